@@ -11,10 +11,10 @@ find_path(HDF5_HEADERS hdf5.h PATH_SUFFIXES hdf5/serial REQUIRED)
 add_executable(fuzz parsers.cpp ../src/base/check.cpp ../src/base/federation.cpp ../src/base/files.cpp
                ../src/base/digest.cpp ../src/base/file.cpp ../src/base/malformed.cpp
                ../src/api/http.cpp ../src/api/json_writer.cpp)
-foreach(name arithmetic case_fields change_table csv csv_numbers csv_rows csv_splits dc_lines fields foreign_formats
-             hdf5_paths islands mat_file mat_sizes matlab matpower_reader matpower_writer named_text names numbering
-             outages review revision schema snapshot text topology unit_limits validation)
-  target_sources(fuzz PRIVATE ../src/grid/${name}.cpp)
+file(GLOB_RECURSE parsers CONFIGURE_DEPENDS ../src/grid/formats/*.cpp)
+target_sources(fuzz PRIVATE ${parsers} ../src/grid/diagnosis/review.cpp)
+foreach(name dc_lines fields islands names numbering outages revision schema snapshot topology unit_limits validation)
+  target_sources(fuzz PRIVATE ../src/grid/model/${name}.cpp)
 endforeach()
 target_include_directories(fuzz PRIVATE ../src ../build)
 target_include_directories(fuzz SYSTEM PRIVATE ${HDF5_HEADERS})

@@ -8,12 +8,12 @@
 
 #include "api/http.hpp"
 #include "base/check.hpp"
-#include "grid/matpower.hpp"
-#include "grid/named_text.hpp"
-#include "grid/outages.hpp"
-#include "grid/review.hpp"
-#include "grid/snapshot.hpp"
-#include "grid/topology.hpp"
+#include "grid/diagnosis/review.hpp"
+#include "grid/formats/matpower/matpower.hpp"
+#include "grid/formats/named_text.hpp"
+#include "grid/model/outages.hpp"
+#include "grid/model/snapshot.hpp"
+#include "grid/model/topology.hpp"
 
 namespace tieline {
 namespace {

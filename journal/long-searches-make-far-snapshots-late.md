@@ -15,7 +15,7 @@ turned down there, since a slow replica would change verdicts. But the choice is
 
 ## The fix
 
-`round/countdown` raises a `Haste` that the conductors read before each question, so the solver still has no clock. It does so only when what is left of the deadline is
+`round/cancellation_timer` raises a `Haste` that the conductors read before each question, so the solver still has no clock. It does so only when what is left of the deadline is
 needed to seal and decide. Long searches stop first, so that outages which wait behind them get their turn. An outage that is cut short is `undetermined`, as under the other bounds.
 
 Replicas need not agree on the moment. Two could always finish one batch differently, and only the manifest that is sealed counts.

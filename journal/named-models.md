@@ -19,7 +19,7 @@ Only the last of these was built. The others were weighed on paper.
 A study keeps a MATPOWER view beside the model, for other programs. Two files invite an edit to the wrong one. Comparing the view
 with a fresh one would refuse old studies whenever the writer changes, so the view carries a digest of itself.
 
-`grid/schema.cpp` lists each column once, with its default and range. The reader, the writer, the stored form, the split and the
+`grid/model/schema.cpp` lists each column once, with its default and range. The reader, the writer, the stored form, the split and the
 comparison of two models walk that list. A case of 700,000 nodes and 630,000 switches, each named by a UUID (107 MB), is read and
 validated in 1.3 s of CPU time and 470 MB. Its 70,000 buses as MATPOWER text take 0.2 s.
 

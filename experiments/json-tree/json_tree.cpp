@@ -7,7 +7,7 @@
 #include <random>
 
 #include "api/json_writer.hpp"
-#include "solver/report.hpp"
+#include "solver/results/report.hpp"
 
 namespace {
 

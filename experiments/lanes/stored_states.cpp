@@ -8,8 +8,8 @@
 #include <map>
 #include <numbers>
 
-#include "grid/study.hpp"
-#include "solver/lanes/boundary_code.hpp"
+#include "grid/formats/study.hpp"
+#include "solver/codec/boundary_code.hpp"
 #include "solver_support/federation.hpp"
 #include "store/compression.hpp"
 

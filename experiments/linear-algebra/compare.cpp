@@ -14,8 +14,8 @@
 #include <map>
 #include <numeric>
 
-#include "grid/split.hpp"
-#include "grid/study.hpp"
+#include "grid/formats/study.hpp"
+#include "grid/split/split.hpp"
 #include "solver/algebra/boundary_system.hpp"
 #include "solver/area/equations.hpp"
 

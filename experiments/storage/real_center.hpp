@@ -10,14 +10,14 @@
 #include <random>
 #include <shared_mutex>
 
-#include "store/file_disk.hpp"
-#include "store/vault.hpp"
+#include "store/disk/file_disk.hpp"
+#include "store/replicated_store.hpp"
 
 namespace tieline::store {
 
 using WrapDisk = std::function<std::unique_ptr<Disk>(std::unique_ptr<Disk>)>;
 
-/// Three vaults on real disks, each on a thread of its own. Messages pass in memory.
+/// Three stores on real disks, each on a thread of its own. Messages pass in memory.
 class RealCenter {
  public:
   static constexpr std::uint32_t replicas = 3;
@@ -45,10 +45,10 @@ class RealCenter {
     guard.unlock();
   }
   void await_healthy(std::uint32_t index) { replicas_[index]->healthy.get_future().wait(); }
-  void run(std::uint32_t index, std::function<void(Vault&)> task) {
+  void run(std::uint32_t index, std::function<void(ReplicatedStore&)> task) {
     const std::shared_lock guard(mutex_);
     if (Replica* replica = replicas_[index].get()) {
-      boost::asio::post(replica->thread, [replica, task = std::move(task)] { task(*replica->vault); });
+      boost::asio::post(replica->thread, [replica, task = std::move(task)] { task(*replica->store); });
     }
   }
 
@@ -69,16 +69,16 @@ class RealCenter {
     void declare(const Declaration& /*declaration*/) override {}
   };
 
-  struct Replica final : Runtime, Link<center::VaultMessage> {
+  struct Replica final : Runtime, Link<center::StoreMessage> {
     Replica(RealCenter& center, std::uint32_t index) : center(center), self{CenterId{1}, index} {
       disk = center.wrap_(open_disk(center.folder(index), [this](Task task) { after({}, std::move(task)); }));
       after({}, [this] {
-        vault = Vault::create(self, {self.center, "", replicas}, {}, witness, *this, *disk, *this,
-                              {.healthy = [this] { healthy.set_value(); },
-                               .confirmed = [](SnapshotId, const Digest&) {},
-                               .unconfirmed = [](SnapshotId) {},
-                               .model = [](const Digest&) {}},
-                              self.index);
+        store = ReplicatedStore::create(self, {self.center, "", replicas}, {}, witness, *this, *disk, *this,
+                                        {.healthy = [this] { healthy.set_value(); },
+                                         .confirmed = [](SnapshotId, const Digest&) {},
+                                         .unconfirmed = [](SnapshotId) {},
+                                         .model = [](const Digest&) {}},
+                                        self.index);
       });
     }
     ~Replica() override {
@@ -102,10 +102,10 @@ class RealCenter {
       after({}, std::move(work));
       after({}, std::move(done));
     }
-    void send(std::span<const ReplicaId> to, center::VaultMessage message) override {
-      const auto shared = std::make_shared<const center::VaultMessage>(std::move(message));
+    void send(std::span<const ReplicaId> to, center::StoreMessage message) override {
+      const auto shared = std::make_shared<const center::StoreMessage>(std::move(message));
       for (const ReplicaId target : to) {
-        center.run(target.index, [from = self, shared](Vault& other) { other.receive(from, *shared); });
+        center.run(target.index, [from = self, shared](ReplicatedStore& other) { other.receive(from, *shared); });
       }
     }
     [[nodiscard]] bool connected(ReplicaId) const override { return true; }
@@ -118,7 +118,7 @@ class RealCenter {
     boost::asio::thread_pool thread{1};
     std::unique_ptr<Disk> disk;
     NoLedger witness;
-    std::unique_ptr<Vault> vault;
+    std::unique_ptr<ReplicatedStore> store;
   };
 
   std::filesystem::path folder_;

@@ -60,8 +60,8 @@ double at_all(Centers& centers, const Call& call) {
   const auto answered = std::make_shared<std::latch>(centers.size());
   const Instant start = Clock::now();
   for (RealCenter& center : centers) {
-    center.run(0, [&, answered](Vault& vault) {
-      call(vault, [answered](Saved saved) {
+    center.run(0, [&, answered](ReplicatedStore& store) {
+      call(store, [answered](Saved saved) {
         check(saved == Saved::yes, "a write without faults is saved");
         answered->count_down();
       });
@@ -75,12 +75,14 @@ void publish(Centers& centers, SnapshotId snapshot, std::size_t bytes, Duration 
   const Blob submission = fresh_blob(std::min<std::size_t>(bytes / 10, 100'000));
   const Bundle bundle{fresh_blob(100), {fresh_blob(bytes / 5), fresh_blob(bytes / 5)}, {fresh_blob(bytes * 3 / 5)}};
   times.submit_ms.push_back(
-      at_all(centers, [&](Vault& vault, const auto& done) { vault.submit(snapshot, submission, done); }));
+      at_all(centers, [&](ReplicatedStore& store, const auto& done) { store.submit(snapshot, submission, done); }));
   std::this_thread::sleep_for(solve);
-  times.seal_ms.push_back(at_all(centers, [&](Vault& vault, const auto& done) { vault.seal(snapshot, bundle, done); }));
+  times.seal_ms.push_back(
+      at_all(centers, [&](ReplicatedStore& store, const auto& done) { store.seal(snapshot, bundle, done); }));
   for (RealCenter& center : centers) {
     for (std::uint32_t index = 0; index < RealCenter::replicas; ++index) {
-      center.run(index, [snapshot, seal = bundle.seal.digest](Vault& vault) { vault.settle(snapshot, seal); });
+      center.run(index,
+                 [snapshot, seal = bundle.seal.digest](ReplicatedStore& store) { store.settle(snapshot, seal); });
     }
   }
   std::this_thread::sleep_for(solve);
@@ -163,7 +165,7 @@ void measure_growth(const Job& job) {
   measure_restart(centers.front(), true);
 }
 
-/// Rows of the sizes and in the order that the ledger and the vault leave.
+/// Rows of the sizes and in the order that the ledger and the store leave.
 void write_history(const Job& job) {
   const auto disk = open_disk(job.folder, [](const Task& task) { task(); });
   std::vector<Disk::Write> writes;

@@ -10,8 +10,8 @@
 #include "api/render_area.hpp"
 #include "api/render_solution.hpp"
 #include "api/verdicts.hpp"
-#include "node/charter.hpp"
-#include "node/desk/hindrance.hpp"
+#include "node/service/unready_reason.hpp"
+#include "node/settings/charter.hpp"
 
 namespace tieline::api {
 namespace {
@@ -104,7 +104,7 @@ Calls::Queues::Queues(const Server::Context& context)
       computed_reads(std::make_shared<ReadQueue>(context.runtime, context.config.threads + spare_reads)) {}
 
 Calls::Calls(const Server::Context& context, const Queues& queues)
-    : desk_(context.desk),
+    : service_(context.service),
       runtime_(context.runtime),
       post_(context.post),
       metrics_(context.metrics),
@@ -145,17 +145,17 @@ void Calls::in_turn(node::Wanted wanted, node::Answered<Text> done, std::functio
 }
 
 void Calls::health(Request& request, const Respond& respond) {
-  const auto check =
-      request.query.flag("synced").value_or(false) ? &node::Desk::check_synced : &node::Desk::check_health;
-  (desk_.*check)([self = shared_from_this(), respond](std::optional<node::Hindrance> hindrance) {
+  const auto check = request.query.flag("synced").value_or(false) ? &node::ClientService::check_synced
+                                                                  : &node::ClientService::check_health;
+  (service_.*check)([self = shared_from_this(), respond](std::optional<node::UnreadyReason> unready_reason) {
     Response response;
-    if (hindrance) {
+    if (unready_reason) {
       response = failure(node::not_caught_up());
       for (const std::string& dispute : self->disputes_()) {
-        hindrance->message = fmt::format("{}; {}", dispute, hindrance->message);
+        unready_reason->message = fmt::format("{}; {}", dispute, unready_reason->message);
       }
     }
-    response.start = render_health(hindrance, self->desk_.position(), self->identity_.membership);
+    response.start = render_health(unready_reason, self->service_.position(), self->identity_.membership);
     respond(std::move(response));
   });
 }
@@ -168,22 +168,23 @@ void Calls::recover(Request& request, const Respond& respond) {
       spdlog::warn("event=override passed_over={}", node::names_of(result.passed_over, identity_.membership));
     }
     respond({.start = render_override(result, accepted, identity_)});
-  })(desk_.override_wait(!accepted, certificates_.kept_waiting()));
+  })(service_.override_wait(!accepted, certificates_.kept_waiting()));
 }
 
 void Calls::metrics(Request& /*request*/, const Respond& respond) {
-  desk_.check_health([self = shared_from_this(), respond](const std::optional<node::Hindrance>& hindrance) {
-    self->desk_.newest_known([self, respond, healthy = !hindrance](const node::Answer<node::SolutionRead>& answer) {
-      const auto* read = std::get_if<node::SolutionRead>(&answer);
-      const std::string verdicts = read != nullptr ? render_verdict_metrics(read->solution->assessment) : "";
-      respond(
-          {.content_type = "text/plain; version=0.0.4; charset=utf-8", .start = self->metrics_(healthy) + verdicts});
-    });
+  service_.check_health([self = shared_from_this(), respond](const std::optional<node::UnreadyReason>& unready_reason) {
+    self->service_.newest_known(
+        [self, respond, healthy = !unready_reason](const node::Answer<node::SolutionRead>& answer) {
+          const auto* read = std::get_if<node::SolutionRead>(&answer);
+          const std::string verdicts = read != nullptr ? render_verdict_metrics(read->solution->assessment) : "";
+          respond({.content_type = "text/plain; version=0.0.4; charset=utf-8",
+                   .start = self->metrics_(healthy) + verdicts});
+        });
   });
 }
 
 void Calls::status(Request& /*request*/, const Respond& respond) {
-  desk_.overview([self = shared_from_this(), respond](const node::Overview& overview) {
+  service_.overview([self = shared_from_this(), respond](const node::Overview& overview) {
     std::vector<std::string> warnings = self->disputes_();
     std::ranges::move(self->machine_warnings_(), std::back_inserter(warnings));
     respond({.status = overview.healthy ? 200U : 503U,
@@ -192,15 +193,15 @@ void Calls::status(Request& /*request*/, const Respond& respond) {
 }
 
 void Calls::model_ranks(Request& /*request*/, const Respond& respond) {
-  desk_.model_ranks(or_refuse<store::RankedModels>(
+  service_.model_ranks(or_refuse<store::RankedModels>(
       respond, [respond](const store::RankedModels& models) { respond({.start = render_ranks(models)}); }));
 }
 
 void Calls::raise_ranks(Request& request, const Respond& respond) {
-  desk_.raise_ranks(read_ranks(request.body),
-                    or_refuse<store::RankedModels>(respond, [respond](const store::RankedModels& models) {
-                      respond({.start = render_ranks(models)});
-                    }));
+  service_.raise_ranks(read_ranks(request.body),
+                       or_refuse<store::RankedModels>(respond, [respond](const store::RankedModels& models) {
+                         respond({.start = render_ranks(models)});
+                       }));
 }
 
 void Calls::register_model(Request& request, const Respond& respond) {
@@ -209,7 +210,7 @@ void Calls::register_model(Request& request, const Respond& respond) {
                rank = request.query.count("rank")](node::ModelFiles files) {
     files.rank = rank;
     files.wanted = wanted;
-    self->desk_.register_model(std::move(files), or_refuse<node::Registration>(respond, answer));
+    self->service_.register_model(std::move(files), or_refuse<node::Registration>(respond, answer));
   };
   node::compute_answer(
       runtime_, Urgency::read, [body = std::move(request.body)] { return read_model_files(body); },
@@ -221,7 +222,7 @@ void Calls::approve(Request& request, const Respond& respond) {
   const node::FederationConfig next = node::parse_federation(request.body, "the amendment");
   const Membership& present = federation_.membership;
   // Only then is this replica's charter known to be the ledger's.
-  if (!desk_.healthy()) {
+  if (!service_.healthy()) {
     // The centers that it waits for may have their certificates from the very authorities that this brings.
     if (const auto amendment = lawful_amendment(federation_, next); amendment && !dry_run) {
       trust_if_pending_(*amendment);
@@ -238,7 +239,7 @@ void Calls::approve(Request& request, const Respond& respond) {
   const CenterId own = identity_.self.center;
   const Center* after = next.membership.find(own);
   const bool grows = after != nullptr && after->replicas > present.at(own).replicas;
-  desk_.approve(
+  service_.approve(
       {.amendment = motion.amendment, .grows_here = grows, .dry_run = dry_run, .physics = next.settings.physics},
       or_refuse<std::vector<CenterId>>(respond, [respond, motion, present](const auto& awaited) {
         respond({.start = render_approval(motion.amendment.revision(), motion.changes, awaited, present)});
@@ -246,7 +247,7 @@ void Calls::approve(Request& request, const Respond& respond) {
 }
 
 void Calls::charter(Request& /*request*/, const Respond& respond) {
-  if (!desk_.healthy()) {
+  if (!service_.healthy()) {
     respond(failure(node::not_caught_up()));
     return;
   }
@@ -275,41 +276,42 @@ void Calls::submit(Request& request, const Respond& respond) {
   if (!measured_at) {
     throw InputError("measured_at is required: when the readings were taken, such as 2026-01-31T12:00:00Z");
   }
-  desk_.submit({.snapshot = snapshot,
-                .measured_at = *measured_at,
-                .model_version = request.query.text("model_version"),
-                .partial = request.query.flag("partial").value_or(false),
-                .text = std::move(request.body)},
-               or_refuse<std::string>(respond, [respond, snapshot](const std::string& version) {
-                 JsonWriter json;
-                 json.object([&] { json.field("snapshot", raw(snapshot)).field("model_version", version); });
-                 respond({.start = json.take()});
-               }));
+  service_.submit({.snapshot = snapshot,
+                   .measured_at = *measured_at,
+                   .model_version = request.query.text("model_version"),
+                   .partial = request.query.flag("partial").value_or(false),
+                   .text = std::move(request.body)},
+                  or_refuse<std::string>(respond, [respond, snapshot](const std::string& version) {
+                    JsonWriter json;
+                    json.object([&] { json.field("snapshot", raw(snapshot)).field("model_version", version); });
+                    respond({.start = json.take()});
+                  }));
 }
 
 void Calls::snapshot(Request& request, const Respond& respond) {
-  desk_.snapshot(parse_snapshot_id(request.id), request.query.seconds("wait", longest_wait).value_or(Duration::zero()),
-                 request.wanted,
-                 or_refuse<node::SnapshotState>(respond, [self = shared_from_this(), respond](const auto& state) {
-                   respond({.start = render_state(state, self->identity_.membership)});
-                 }));
+  service_.snapshot(parse_snapshot_id(request.id),
+                    request.query.seconds("wait", longest_wait).value_or(Duration::zero()), request.wanted,
+                    or_refuse<node::SnapshotState>(respond, [self = shared_from_this(), respond](const auto& state) {
+                      respond({.start = render_state(state, self->identity_.membership)});
+                    }));
 }
 
 template <typename Render>
 void Calls::read(const Request& request, const Respond& respond, Render render) {
   const bool allow_stale = request.query.flag("allow_stale").value_or(false);
   auto answer = [self = shared_from_this(), respond, render = std::move(render)](const node::SolutionRead& read) {
-    render(read.solution, or_refuse<Text>(respond, [self, respond, read](Text members) {
-             JsonWriter json;
-             json.field("age_s", self->desk_.age_s(read.solution->record)).field("possibly_stale", read.possibly_stale);
-             respond({.start = fmt::format("{{{},", json.take()), .rest = std::move(members)});
-           }));
+    render(
+        read.solution, or_refuse<Text>(respond, [self, respond, read](Text members) {
+          JsonWriter json;
+          json.field("age_s", self->service_.age_s(read.solution->record)).field("possibly_stale", read.possibly_stale);
+          respond({.start = fmt::format("{{{},", json.take()), .rest = std::move(members)});
+        }));
   };
   if (request.id == "latest") {
-    desk_.latest(allow_stale, or_refuse<node::SolutionRead>(respond, std::move(answer)));
+    service_.latest(allow_stale, or_refuse<node::SolutionRead>(respond, std::move(answer)));
   } else {
-    desk_.solution(parse_snapshot_id(request.id), allow_stale,
-                   or_refuse<node::SolutionRead>(respond, std::move(answer)));
+    service_.solution(parse_snapshot_id(request.id), allow_stale,
+                      or_refuse<node::SolutionRead>(respond, std::move(answer)));
   }
 }
 
@@ -352,8 +354,8 @@ void Calls::area(Request& request, const Respond& respond) {
              node::compute_answer(self->runtime_, Urgency::read, std::move(work), loaded);
            };
            auto next = node::then<node::AreaRead>(loaded, std::move(render));
-           choice.outage&& choice.last_state ? self->desk_.last_state(solution, *choice.outage, std::move(next))
-                                             : self->desk_.area(solution, choice.outage, std::move(next));
+           choice.outage&& choice.last_state ? self->service_.last_state(solution, *choice.outage, std::move(next))
+                                             : self->service_.area(solution, choice.outage, std::move(next));
          };
          if (choice.outage || choice.lists) {  // Everyone reads the whole base case; other choices seldom repeat.
            self->in_turn(wanted, std::move(done), load);
@@ -377,24 +379,24 @@ void Calls::area_case(Request& request, const Respond& respond) {
              auto work = [=] { return share(render_case(*solution, area, outage, self->identity_.membership)); };
              node::compute_answer(self->runtime_, Urgency::read, std::move(work), done);
            };
-           self->desk_.area(solution, outage, node::then<node::AreaRead>(done, std::move(render)));
+           self->service_.area(solution, outage, node::then<node::AreaRead>(done, std::move(render)));
          });
        });
 }
 
 void Calls::events(Request& request, const Respond& respond) {
-  const ledger::Slot last = request.last_event_id ? slot_of_event(*request.last_event_id) : desk_.position();
+  const ledger::Slot last = request.last_event_id ? slot_of_event(*request.last_event_id) : service_.position();
   const auto open = [=, self = shared_from_this(), given = request.last_event_id,
                      wanted = request.wanted](const auto& /*outcomes*/) {
     // It may be of another history, or ahead in this one, and nothing tells which until the ledger has grown.
-    if (const ledger::Slot position = self->desk_.position(); last > position) {
+    if (const ledger::Slot position = self->service_.position(); last > position) {
       respond(failure({node::Obstacle::unavailable,
                        fmt::format("Last-Event-ID is of record {}, but this replica's ledger ends at {}; ask a "
                                    "sibling. If every center has been restored since, it is of another history",
                                    last, position)}));
       return;
     }
-    const std::string id = event_id(last, last == 0 ? Digest() : self->desk_.chain_at(last));
+    const std::string id = event_id(last, last == 0 ? Digest() : self->service_.chain_at(last));
     if (given.value_or(id) != id) {
       respond(failure({node::Obstacle::conflict,
                        "Last-Event-ID is of another history, as after every center has been restored; begin afresh, "
@@ -404,11 +406,11 @@ void Calls::events(Request& request, const Respond& respond) {
     // An id with no data fires no event, but a standard client resumes from it if the stream breaks before the first.
     respond(self->event_piece(given ? "" : fmt::format("id: {}\n\n", id), last, wanted));
   };
-  desk_.check_health([=, self = shared_from_this()](const auto& hindrance) {
-    if (hindrance) {
-      respond(failure({node::Obstacle::unavailable, hindrance->message}));
-    } else if (last > self->desk_.position()) {
-      self->desk_.outcomes(last - 1, catching_up_wait, or_refuse<std::vector<node::SnapshotState>>(respond, open));
+  service_.check_health([=, self = shared_from_this()](const auto& unready_reason) {
+    if (unready_reason) {
+      respond(failure({node::Obstacle::unavailable, unready_reason->message}));
+    } else if (last > self->service_.position()) {
+      self->service_.outcomes(last - 1, catching_up_wait, or_refuse<std::vector<node::SnapshotState>>(respond, open));
     } else {
       open(nullptr);
     }
@@ -426,7 +428,7 @@ Response Calls::event_piece(std::string text, ledger::Slot last, const node::Wan
       respond(self->event_piece(std::move(events), states.empty() ? last : *states.back().slot, wanted));
     };
     self->post_read(wanted, [=] {
-      self->desk_.outcomes(last, heartbeat_period, or_refuse<std::vector<node::SnapshotState>>(respond, answer));
+      self->service_.outcomes(last, heartbeat_period, or_refuse<std::vector<node::SnapshotState>>(respond, answer));
     });
   };
   return {.content_type = "text/event-stream",

@@ -8,11 +8,11 @@
 #include "api/read_queue.hpp"
 #include "api/render_status.hpp"
 #include "api/server.hpp"
-#include "node/desk/answers.hpp"
+#include "node/service/answers.hpp"
 
 namespace tieline::api {
 
-/// Turns each HTTP call into a call of the desk, and its answer into JSON. A call throws InputError for a bad
+/// Turns each HTTP call into a call of the client service, and its answer into JSON. A call throws InputError for a bad
 /// parameter, before it has done anything.
 class Calls : public std::enable_shared_from_this<Calls> {
  public:
@@ -56,7 +56,7 @@ class Calls : public std::enable_shared_from_this<Calls> {
   void in_turn(node::Wanted wanted, node::Answered<Text> done, std::function<void(node::Answered<Text>)> compute);
   Response event_piece(std::string text, ledger::Slot last, const node::Wanted& wanted);
 
-  node::Desk& desk_;
+  node::ClientService& service_;
   Runtime& runtime_;
   std::function<void(Task)> post_;
   std::function<std::string(bool)> metrics_;

@@ -8,7 +8,7 @@
 
 #include "api/connection_table.hpp"
 #include "api/http.hpp"
-#include "node/handshake_log.hpp"
+#include "node/transport/handshake_log.hpp"
 
 namespace tieline::api {
 

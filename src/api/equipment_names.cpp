@@ -4,7 +4,7 @@
 #include <map>
 #include <tuple>
 
-#include "grid/equipment.hpp"
+#include "grid/model/equipment.hpp"
 
 namespace tieline::api {
 

@@ -5,9 +5,9 @@
 #include <vector>
 
 #include "api/json_writer.hpp"
-#include "grid/names.hpp"
-#include "grid/topology.hpp"
-#include "solver/report.hpp"
+#include "grid/model/names.hpp"
+#include "grid/model/topology.hpp"
+#include "solver/results/report.hpp"
 
 namespace tieline::api {
 

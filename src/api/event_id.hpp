@@ -4,7 +4,7 @@
 #include <string_view>
 
 #include "base/digest.hpp"
-#include "node/desk/desk.hpp"
+#include "node/service/client_service.hpp"
 
 namespace tieline::api {
 

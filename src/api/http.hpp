@@ -14,7 +14,7 @@
 #include <vector>
 
 #include "base/ports.hpp"
-#include "node/desk/desk.hpp"
+#include "node/service/client_service.hpp"
 
 namespace tieline::api {
 

@@ -9,7 +9,7 @@
 
 #include "api/json_writer.hpp"
 #include "base/federation.hpp"
-#include "proto/peer.pb.h"
+#include "proto/outcome.pb.h"
 
 namespace tieline::api {
 

@@ -6,7 +6,7 @@
 #include <memory>
 
 #include "base/ports.hpp"
-#include "node/desk/desk.hpp"
+#include "node/service/client_service.hpp"
 
 namespace tieline::api {
 

@@ -14,7 +14,7 @@
 #include "api/names.hpp"
 #include "api/verdicts.hpp"
 #include "base/check.hpp"
-#include "node/desk/standalone_case.hpp"
+#include "node/service/standalone_case.hpp"
 
 namespace tieline::api {
 namespace {

@@ -5,7 +5,7 @@
 #include <vector>
 
 #include "api/http.hpp"
-#include "node/desk/desk.hpp"
+#include "node/service/client_service.hpp"
 
 namespace tieline::api {
 

@@ -3,8 +3,8 @@
 #include <fmt/format.h>
 
 #include <cmath>
-#include "grid/fields.hpp"
-#include "grid/names.hpp"
+#include "grid/model/fields.hpp"
+#include "grid/model/names.hpp"
 
 namespace tieline::api {
 namespace {

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "api/json_writer.hpp"
-#include "node/desk/desk.hpp"
+#include "node/service/client_service.hpp"
 
 namespace tieline::api {
 

@@ -8,7 +8,7 @@
 #include <string>
 
 #include "api/http.hpp"
-#include "node/desk/desk.hpp"
+#include "node/service/client_service.hpp"
 
 namespace tieline::api {
 

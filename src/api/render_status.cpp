@@ -10,8 +10,8 @@
 #include "api/names.hpp"
 #include "api/render_diagnosis.hpp"
 #include "api/render_disk.hpp"
-#include "node/certificates.hpp"
-#include "node/desk/hindrance.hpp"
+#include "node/identity/certificates.hpp"
+#include "node/service/unready_reason.hpp"
 
 namespace tieline::api {
 namespace {
@@ -119,14 +119,14 @@ std::string render_approval(std::uint64_t revision, const std::vector<std::strin
   return json.take();
 }
 
-std::string render_health(const std::optional<node::Hindrance>& hindrance, ledger::Slot position,
+std::string render_health(const std::optional<node::UnreadyReason>& unready_reason, ledger::Slot position,
                           const Membership& membership) {
   JsonWriter json;
   json.object([&] {
-    json.field("healthy", !hindrance).field("position", position);
-    if (hindrance) {
-      json.field("error", "unavailable").field("message", hindrance->message);
-      write_replicas(json, "awaiting", hindrance->awaited, membership);
+    json.field("healthy", !unready_reason).field("position", position);
+    if (unready_reason) {
+      json.field("error", "unavailable").field("message", unready_reason->message);
+      write_replicas(json, "awaiting", unready_reason->awaited, membership);
     }
   });
   return json.take();
@@ -150,9 +150,9 @@ std::string render_status(const node::Overview& overview, const Identity& identi
   const auto write_text = [&](const std::string& text) { json.value(text); };
   json.object([&] {
     if (!overview.healthy) {
-      json.field("error", "unavailable").field("message", overview.hindrance.message);
+      json.field("error", "unavailable").field("message", overview.unready_reason.message);
     }
-    write_replicas(json, "awaiting", overview.hindrance.awaited, membership);
+    write_replicas(json, "awaiting", overview.unready_reason.awaited, membership);
     write_replicas(json, "other_histories", overview.other_histories, membership);
     write_replicas(json, "excused", overview.excused, membership);
     json.field("center", membership.name_of(identity.self.center))

@@ -3,9 +3,9 @@
 #include <optional>
 #include <string>
 
-#include "node/config.hpp"
-#include "node/desk/desk.hpp"
 #include "node/disk_forecast.hpp"
+#include "node/service/client_service.hpp"
+#include "node/settings/config.hpp"
 
 namespace tieline::api {
 
@@ -22,7 +22,7 @@ Identity identity_of(const node::NodeConfig& config);
 std::string render_state(const node::SnapshotState& state, const Membership& membership);
 std::string render_approval(std::uint64_t revision, const std::vector<std::string>& changes,
                             const std::vector<CenterId>& awaited, const Membership& membership);
-std::string render_health(const std::optional<node::Hindrance>& hindrance, ledger::Slot position,
+std::string render_health(const std::optional<node::UnreadyReason>& unready_reason, ledger::Slot position,
                           const Membership& membership);
 std::string render_override(const node::Override& result, bool accepted, const Identity& identity);
 std::string render_status(const node::Overview& overview, const Identity& identity, WallTime now,

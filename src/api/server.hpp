@@ -10,11 +10,11 @@
 #include <vector>
 
 #include "base/ports.hpp"
-#include "node/config.hpp"
-#include "node/desk/desk.hpp"
 #include "node/disk_forecast.hpp"
-#include "node/known_certificates.hpp"
-#include "node/tokens.hpp"
+#include "node/identity/known_certificates.hpp"
+#include "node/identity/tokens.hpp"
+#include "node/service/client_service.hpp"
+#include "node/settings/config.hpp"
 
 namespace tieline::api {
 
@@ -24,7 +24,7 @@ class Server {
   struct Context {
     const node::NodeConfig& config;
     std::shared_ptr<const node::Tokens> tokens;
-    node::Desk& desk;  ///< Used on the protocol thread only, as is `runtime`.
+    node::ClientService& service;  ///< Used on the protocol thread only, as is `runtime`.
     Runtime& runtime;
     /// Runs a task on the protocol thread. It is called from the server's thread.
     std::function<void(Task)> post;

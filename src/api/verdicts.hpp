@@ -6,7 +6,7 @@
 #include <optional>
 #include <string>
 
-#include "proto/peer.pb.h"
+#include "proto/outcome.pb.h"
 
 namespace tieline::api {
 

@@ -4,14 +4,14 @@
 
 #include "base/files.hpp"
 #include "cli/commands.hpp"
-#include "cli/whereabouts.hpp"
+#include "cli/replica_discovery.hpp"
 #include "cli/wording.hpp"
 
 namespace tieline::cli {
 namespace {
 
 struct ApproveOptions {
-  Whereabouts where;
+  ReplicaDiscovery where;
   std::filesystem::path file;
   bool dry_run = false;
 };
@@ -20,14 +20,15 @@ void run_approve(const ApproveOptions& options) {
   constexpr double patience_s = 20;
   const std::string text = read_file(options.file);
   node::parse_federation(text, options.file);
-  Contact contact = options.where.contact(node::Role::admin, Whereabouts::Default::only_center);
+  ReplicaClient replica_client =
+      options.where.replica_client(node::Role::admin, ReplicaDiscovery::Default::only_center);
   const std::string path = fmt::format("/v1/approvals?dry_run={}", options.dry_run);
   // An approval may rightly take long, so a quick call finds out first whether the replica answers at all.
   const auto post = [&](Client& client) {
     const Response health = client.get("/v1/health", std::chrono::seconds(3));
     return health.status == 0 ? health : client.send("POST", path, "application/toml", text);
   };
-  const Json answer = expect(contact.insist(post, for_seconds(patience_s)));
+  const Json answer = expect(replica_client.insist(post, for_seconds(patience_s)));
   for (const Json& change : answer.at("changes")) {
     fmt::print("  {}\n", text_of(change));
   }

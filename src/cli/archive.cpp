@@ -3,8 +3,8 @@
 
 #include "cli/commands.hpp"
 #include "cli/ownership.hpp"
-#include "node/backup.hpp"
-#include "store/file.hpp"
+#include "node/maintenance/backup.hpp"
+#include "store/disk/file.hpp"
 
 namespace tieline::cli {
 namespace {

@@ -1,4 +1,4 @@
-#include "node/backup.hpp"
+#include "node/maintenance/backup.hpp"
 
 #include <fmt/format.h>
 
@@ -8,11 +8,11 @@
 
 #include "cli/client.hpp"
 #include "cli/commands.hpp"
-#include "cli/contact.hpp"
 #include "cli/ownership.hpp"
-#include "node/toml_table.hpp"
-#include "store/data_folder.hpp"
-#include "store/whole_copy.hpp"
+#include "cli/replica_client.hpp"
+#include "node/settings/toml_table.hpp"
+#include "store/disk/data_folder.hpp"
+#include "store/disk/whole_copy.hpp"
 
 namespace tieline::cli {
 namespace {

@@ -7,11 +7,11 @@
 #include <limits>
 #include <map>
 
-#include "grid/agreement.hpp"
-#include "grid/equipment.hpp"
-#include "grid/names.hpp"
+#include "grid/model/agreement.hpp"
+#include "grid/model/equipment.hpp"
+#include "grid/model/names.hpp"
 #include "node/replace_file.hpp"
-#include "node/toml_table.hpp"
+#include "node/settings/toml_table.hpp"
 
 namespace tieline::cli {
 namespace {

@@ -9,8 +9,8 @@
 #include <string>
 #include <vector>
 
-#include "grid/model.hpp"
-#include "node/config.hpp"
+#include "grid/model/model.hpp"
+#include "node/settings/config.hpp"
 
 namespace tieline::cli {
 

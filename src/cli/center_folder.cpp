@@ -6,11 +6,11 @@
 
 #include "base/check.hpp"
 #include "base/files.hpp"
-#include "grid/study.hpp"
-#include "grid/unit_limits.hpp"
-#include "node/certificates.hpp"
-#include "node/layout.hpp"
-#include "node/toml_table.hpp"
+#include "grid/formats/study.hpp"
+#include "grid/model/unit_limits.hpp"
+#include "node/identity/certificates.hpp"
+#include "node/settings/layout.hpp"
+#include "node/settings/toml_table.hpp"
 
 namespace tieline::cli {
 

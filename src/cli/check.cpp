@@ -13,13 +13,13 @@
 #include "cli/commands.hpp"
 #include "cli/options.hpp"
 #include "cli/user_tables.hpp"
-#include "grid/equipment.hpp"
-#include "grid/matpower.hpp"
-#include "grid/resonance.hpp"
-#include "grid/review.hpp"
-#include "grid/study.hpp"
-#include "node/federation_config.hpp"
-#include "node/layout.hpp"
+#include "grid/diagnosis/review.hpp"
+#include "grid/formats/matpower/matpower.hpp"
+#include "grid/formats/study.hpp"
+#include "grid/model/equipment.hpp"
+#include "grid/model/resonance.hpp"
+#include "node/settings/federation_config.hpp"
+#include "node/settings/layout.hpp"
 
 namespace tieline::cli {
 namespace {

@@ -10,8 +10,8 @@
 #include "base/check.hpp"
 #include "base/files.hpp"
 #include "cli/name_lookup.hpp"
-#include "node/certificates.hpp"
-#include "node/layout.hpp"
+#include "node/identity/certificates.hpp"
+#include "node/settings/layout.hpp"
 
 namespace tieline::cli {
 namespace {

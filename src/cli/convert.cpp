@@ -6,8 +6,8 @@
 #include "base/check.hpp"
 #include "base/files.hpp"
 #include "cli/commands.hpp"
-#include "grid/study.hpp"
-#include "grid/unit_limits.hpp"
+#include "grid/formats/study.hpp"
+#include "grid/model/unit_limits.hpp"
 
 namespace tieline::cli {
 namespace {

@@ -11,9 +11,9 @@
 #include "cli/commands.hpp"
 #include "cli/nodes_file.hpp"
 #include "cli/up.hpp"
-#include "node/config.hpp"
-#include "node/layout.hpp"
-#include "node/toml_table.hpp"
+#include "node/settings/config.hpp"
+#include "node/settings/layout.hpp"
+#include "node/settings/toml_table.hpp"
 
 namespace tieline::cli {
 namespace {

@@ -3,7 +3,7 @@
 #include "base/check.hpp"
 #include "cli/commands.hpp"
 #include "cli/processes.hpp"
-#include "node/layout.hpp"
+#include "node/settings/layout.hpp"
 
 namespace tieline::cli {
 

@@ -9,9 +9,9 @@
 #include "cli/commands.hpp"
 #include "cli/options.hpp"
 #include "cli/outage_names.hpp"
-#include "cli/whereabouts.hpp"
+#include "cli/replica_discovery.hpp"
 #include "cli/wording.hpp"
-#include "grid/csv.hpp"
+#include "grid/formats/csv.hpp"
 
 namespace tieline::cli {
 namespace {
@@ -19,7 +19,7 @@ namespace {
 namespace fs = std::filesystem;
 
 struct ExportOptions {
-  Whereabouts where;
+  ReplicaDiscovery where;
   std::uint64_t snapshot = 0;
   std::string contingency;
   std::string csv_folder;
@@ -147,19 +147,19 @@ void write_tables(Json area, const Json& solution, const fs::path& folder) {
 
 void export_solution(const ExportOptions& options) {
   const node::Role role = options.case_file.empty() ? node::Role::read : node::Role::admin;
-  Contact contact = options.where.contact(role, Whereabouts::Default::only_center);
-  const Json outline =
-      read_solution(contact, options.snapshot, "/area?lists=contingencies,unsolved_buses", Client::usual_timeout);
+  ReplicaClient replica_client = options.where.replica_client(role, ReplicaDiscovery::Default::only_center);
+  const Json outline = read_solution(replica_client, options.snapshot, "/area?lists=contingencies,unsolved_buses",
+                                     Client::usual_timeout);
   const std::string id = text_of(outline.at("snapshot"));
   const Json solution =
-      expect(contact.get(solution_path(outline.at("snapshot")), Client::usual_timeout)).at("solution");
+      expect(replica_client.get(solution_path(outline.at("snapshot")), Client::usual_timeout)).at("solution");
   fmt::print(stderr, "{}{}", unsolved_line(outline), partial_lines(solution));
   const std::string query =
       options.contingency.empty() ? "?" : "?contingency=" + key_of(options.contingency, names_in(outline));
   const auto path_of = [&](std::string_view part) { return fmt::format("/v1/solutions/{}/{}{}", id, part, query); };
   if (options.case_file.empty()) {
     const Json area =
-        read_area(contact, path_of("area"),
+        read_area(replica_client, path_of("area"),
                   "contingencies,buses,generators,branches,ties,losses,no_solution,unconnected,unsolved_buses");
     write_tables(area, solution, options.csv_folder);
     if (area.contains("unlisted")) {
@@ -167,7 +167,7 @@ void export_solution(const ExportOptions& options) {
                                text_of(area.at("unlisted")));
     }
   } else {
-    const Json answer = expect(contact.get(path_of("case"), Client::usual_timeout));
+    const Json answer = expect(replica_client.get(path_of("case"), Client::usual_timeout));
     write_file(options.case_file, answer.at("case").get<std::string>(), FileMode::owner_only);
   }
   fmt::print("Wrote {}'s part of solution {} to {}{}\nIt was measured {} ago\n", text_of(outline.at("center")), id,

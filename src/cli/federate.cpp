@@ -8,9 +8,9 @@
 #include "cli/commands.hpp"
 #include "cli/options.hpp"
 #include "cli/present_charter.hpp"
-#include "node/charter.hpp"
-#include "node/layout.hpp"
 #include "node/replace_file.hpp"
+#include "node/settings/charter.hpp"
+#include "node/settings/layout.hpp"
 
 namespace tieline::cli {
 namespace {

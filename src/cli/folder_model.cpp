@@ -15,11 +15,11 @@
 #include "cli/center_folder.hpp"
 #include "cli/submission.hpp"
 #include "cli/user_tables.hpp"
-#include "grid/boundaries.hpp"
-#include "grid/study.hpp"
-#include "grid/unit_limits.hpp"
-#include "node/desk/registration.hpp"
+#include "grid/formats/study.hpp"
+#include "grid/model/boundaries.hpp"
+#include "grid/model/unit_limits.hpp"
 #include "node/replace_file.hpp"
+#include "node/service/registration.hpp"
 
 namespace tieline::cli {
 namespace {
@@ -147,9 +147,9 @@ struct Note {
   bool operator==(const Note&) const = default;
 };
 
-Json read_status(Contact& contact, const std::function<bool()>& keep_trying) {
+Json read_status(ReplicaClient& replica_client, const std::function<bool()>& keep_trying) {
   const auto get = [](Client& client) { return client.get("/v1/status", std::chrono::seconds(5)); };
-  return expect(contact.insist(get, keep_trying));
+  return expect(replica_client.insist(get, keep_trying));
 }
 
 /// One that no note need know of: the center finds it in the ledger.
@@ -170,15 +170,15 @@ std::optional<std::string> loss_text(std::string_view center, const std::optiona
   return fmt::format("{} has lost its newest {}, as after a restore, and would go on with {}", center, *lost, left);
 }
 
-Order read_order(Contact& contact, const std::function<bool()>& keep_trying) {
-  const Json answer = read_ranks(contact, keep_trying).value_or(Json::object());
+Order read_order(ReplicaClient& replica_client, const std::function<bool()>& keep_trying) {
+  const Json answer = read_ranks(replica_client, keep_trying).value_or(Json::object());
   return {answer.value("ranks", Ranks()), answer.value("offered_at", Ranks())};
 }
 
 /// Ranks only rise, so the notes of any number of machines may be sent in any order. Gives whether one rose.
-bool restore_ranks(Contact& contact, const Note& note, const std::function<bool()>& keep_trying) {
+bool restore_ranks(ReplicaClient& replica_client, const Note& note, const std::function<bool()>& keep_trying) {
   Ranks lost;
-  for (const auto& [version, rank] : read_order(contact, keep_trying).ranks) {
+  for (const auto& [version, rank] : read_order(replica_client, keep_trying).ranks) {
     if (const auto noted = note.ranks.find(version); noted != note.ranks.end() && noted->second > rank) {
       lost.insert(*noted);
     }
@@ -186,20 +186,20 @@ bool restore_ranks(Contact& contact, const Note& note, const std::function<bool(
   if (!lost.empty()) {
     const std::string body = Json{{"ranks", lost}}.dump();
     const auto post = [&](Client& client) { return client.send("POST", "/v1/models/ranks", "application/json", body); };
-    expect(contact.insist(post, keep_trying));
+    expect(replica_client.insist(post, keep_trying));
   }
   return !lost.empty();
 }
 
-std::string register_files(Contact& contact, const Files& files, const std::function<bool()>& keep_trying,
+std::string register_files(ReplicaClient& replica_client, const Files& files, const std::function<bool()>& keep_trying,
                            std::optional<std::uint64_t> rank) {
-  const Response response = register_model(contact, files.model, files.outages, keep_trying, rank).response;
+  const Response response = register_model(replica_client, files.model, files.outages, keep_trying, rank).response;
   if (response.status == 400) {
     throw InputError(fmt::format("{}: {}", files.model.parent_path().string(), response.message()));
   }
   if (!response.ok()) {
     throw std::runtime_error(
-        fmt::format("{} did not take {}: {}", contact.url(), files.model.string(), response.message()));
+        fmt::format("{} did not take {}: {}", replica_client.url(), files.model.string(), response.message()));
   }
   const Json answer = expect(response);
   print_remarks(files.model, answer.at("remarks").get<std::vector<std::string>>());
@@ -221,18 +221,18 @@ void print_change(std::string_view center, const Files& files, const std::string
 
 }  // namespace
 
-Loaded load_folder_model(Contact& contact, const fs::path& center, std::string_view center_key, const Listing& listed,
-                         const std::function<bool()>& keep_trying) {
+Loaded load_folder_model(ReplicaClient& replica_client, const fs::path& center, std::string_view center_key,
+                         const Listing& listed, const std::function<bool()>& keep_trying) {
   const Files files = files_in(center);
   const std::string digest = files.digest();
   const std::string name = center.filename().string();
   const Note before = Note::read(center);
-  if (restore_ranks(contact, before, keep_trying)) {
+  if (restore_ranks(replica_client, before, keep_trying)) {
     fmt::print("{} has its models in the order again that they had before a restore.\n", name);
   }
-  Json status = read_status(contact, keep_trying);
+  Json status = read_status(replica_client, keep_trying);
   std::vector<std::string> versions = status.at("model_versions");
-  Order order = read_order(contact, keep_trying);
+  Order order = read_order(replica_client, keep_trying);
   Ranks& ranks = order.ranks;
   const bool has_ranks = !ranks.empty();  // An earlier release's replicas give none.
   const auto is_registered = [&](const std::string& version) { return std::ranges::count(versions, version) > 0; };
@@ -271,11 +271,12 @@ Loaded load_folder_model(Contact& contact, const fs::path& center, std::string_v
     version = *own;
     keep_newest_in_place_of(own);
   } else {
-    version = register_files(contact, files, keep_trying, was_lost ? std::optional(last.own_rank) : std::nullopt);
+    version =
+        register_files(replica_client, files, keep_trying, was_lost ? std::optional(last.own_rank) : std::nullopt);
     print_change(name, files, version, versions);
     versions.push_back(version);
-    order = read_order(contact, keep_trying);
-    status = read_status(contact, keep_trying);
+    order = read_order(replica_client, keep_trying);
+    status = read_status(replica_client, keep_trying);
   }
   // Files that were passed over go below the model that stands in for them.
   const bool stands_in = ranks[version] > 0 && !last.is_source_of(version, ranks[version]) &&

@@ -8,7 +8,7 @@
 #include <optional>
 #include <string>
 
-#include "cli/contact.hpp"
+#include "cli/replica_client.hpp"
 
 namespace tieline::cli {
 
@@ -28,8 +28,8 @@ struct Loaded {
 /// which every submission has to name its version. Nor does it put changed files back in force whose model the center
 /// has replaced since that call. After a restore every model gets the rank again that it had, and that of the files is
 /// registered if it was lost, unless the center has a later one.
-Loaded load_folder_model(Contact& contact, const std::filesystem::path& center, std::string_view center_key,
-                         const Listing& listed, const std::function<bool()>& keep_trying);
+Loaded load_folder_model(ReplicaClient& replica_client, const std::filesystem::path& center,
+                         std::string_view center_key, const Listing& listed, const std::function<bool()>& keep_trying);
 
 /// Whether `load_folder_model` can do without a Listing.
 bool has_load_note(const std::filesystem::path& center);

@@ -14,13 +14,13 @@
 #include "cli/ownership.hpp"
 #include "cli/present_charter.hpp"
 #include "cli/user_tables.hpp"
-#include "grid/change_table.hpp"
-#include "grid/matpower.hpp"
-#include "grid/outages.hpp"
-#include "grid/unit_limits.hpp"
-#include "node/config.hpp"
-#include "node/layout.hpp"
-#include "node/provision.hpp"
+#include "grid/formats/matpower/change_table.hpp"
+#include "grid/formats/matpower/matpower.hpp"
+#include "grid/model/outages.hpp"
+#include "grid/model/unit_limits.hpp"
+#include "node/identity/provision.hpp"
+#include "node/settings/config.hpp"
+#include "node/settings/layout.hpp"
 
 namespace tieline::cli {
 namespace {

@@ -13,11 +13,11 @@
 #include "cli/commands.hpp"
 #include "cli/ownership.hpp"
 #include "cli/present_charter.hpp"
-#include "cli/whereabouts.hpp"
+#include "cli/replica_discovery.hpp"
 #include "cli/wording.hpp"
-#include "grid/study.hpp"
-#include "node/certificates.hpp"
-#include "node/provision.hpp"
+#include "grid/formats/study.hpp"
+#include "node/identity/certificates.hpp"
+#include "node/identity/provision.hpp"
 
 namespace tieline::cli {
 namespace {

@@ -15,7 +15,7 @@
 #include "cli/processes.hpp"
 #include "cli/restart.hpp"
 #include "cli/stop_signals.hpp"
-#include "node/scheduling.hpp"
+#include "node/runtime/scheduling.hpp"
 #include "node/succession.hpp"
 
 namespace tieline::cli {
@@ -53,7 +53,7 @@ void restart_with_tuned_heap(const std::filesystem::path& config_file, const nod
 /// What one run in this process begins with.
 struct Run {
   node::NodeConfig config;
-  std::optional<center::LogCursor> stored_before;  ///< See Vault::hand_over.
+  std::optional<center::LogCursor> stored_before;  ///< See ReplicatedStore::hand_over.
   bool inherits_seat = false;
   ledger::Lineage lineage;
 };
@@ -90,7 +90,7 @@ std::optional<Run> serve(Run run, const std::shared_ptr<const node::Tokens>& tok
   node::require_own_place(run.config);
   node::Node node = open_node(run.config, restart);
   if (run.stored_before) {
-    node.replica().vault().carry_on_from(*run.stored_before);
+    node.replica().store().carry_on_from(*run.stored_before);
     node.certificates().vouch_for_all();
   }
   if (run.inherits_seat) {
@@ -100,11 +100,11 @@ std::optional<Run> serve(Run run, const std::shared_ptr<const node::Tokens>& tok
   const auto hand_on_lineage = [&] { restart.hand_on(node.replica().ledger().lineage()); };
   hand_on_lineage();
   node.replica().subscribe({.decided = [=](const ledger::Entry&) { hand_on_lineage(); }});
-  const auto desk = node::Desk::create(node.replica());
+  const auto service = node::ClientService::create(node.replica());
   const StopSignals signals(node.runtime().context(), [&] { node.runtime().stop(); });
   std::optional<node::FederationConfig> next;
   const auto succeed = [&] {
-    node.replica().vault().hand_over([&](std::optional<center::LogCursor> stored) {
+    node.replica().store().hand_over([&](std::optional<center::LogCursor> stored) {
       run.stored_before = std::move(stored);
       next = node::take_charter(node);
       if (next) {
@@ -115,7 +115,7 @@ std::optional<Run> serve(Run run, const std::shared_ptr<const node::Tokens>& tok
   node.replica().subscribe({.superseded = [&] { node.runtime().after(parting, succeed); }});
   const auto metrics = [&](bool healthy) {
     node.metrics().ready.Set(healthy ? 1 : 0);
-    const store::Loss loss = node.replica().vault().loss();
+    const store::Loss loss = node.replica().store().loss();
     node.metrics().lost_solutions.Set(static_cast<double>(loss.solutions));
     node.metrics().lost_files.Set(static_cast<double>(loss.files));
     if (const auto disk = node.disk_outlook()) {
@@ -130,7 +130,7 @@ std::optional<Run> serve(Run run, const std::shared_ptr<const node::Tokens>& tok
   };
   const auto server = api::Server::start({.config = node.config(),
                                           .tokens = tokens,
-                                          .desk = *desk,
+                                          .service = *service,
                                           .runtime = node.runtime(),
                                           .post = node.runtime().poster(),
                                           .metrics = metrics,

@@ -5,7 +5,7 @@
 #include <memory>
 #include <new>
 
-#include "node/small_blocks.hpp"
+#include "node/runtime/small_blocks.hpp"
 
 void* operator new(std::size_t bytes) {
   void* const block = tieline::node::take_block(bytes);

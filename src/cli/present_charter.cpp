@@ -6,10 +6,10 @@
 #include <future>
 
 #include "cli/center_folder.hpp"
-#include "cli/whereabouts.hpp"
-#include "node/layout.hpp"
+#include "cli/replica_discovery.hpp"
 #include "node/replace_file.hpp"
-#include "node/toml_table.hpp"
+#include "node/settings/layout.hpp"
+#include "node/settings/toml_table.hpp"
 
 namespace tieline::cli {
 namespace {

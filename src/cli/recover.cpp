@@ -3,24 +3,24 @@
 #include <memory>
 
 #include "cli/commands.hpp"
-#include "cli/whereabouts.hpp"
+#include "cli/replica_discovery.hpp"
 #include "cli/wording.hpp"
 
 namespace tieline::cli {
 namespace {
 
 struct RecoverOptions {
-  Whereabouts where;
+  ReplicaDiscovery where;
   bool accept_loss = false;
 };
 
 /// The answers of the replicas that wait for a sibling. Throws the first reason if there is none.
-std::vector<Json> ask_waiting(Contact& contact, bool accept_loss) {
+std::vector<Json> ask_waiting(ReplicaClient& replica_client, bool accept_loss) {
   constexpr int conflict = 409;
   const std::string path = fmt::format("/v1/recovery?accept_loss={}", accept_loss);
   std::vector<Json> answers;
   Response refusal;
-  for (Response& response : contact.ask_each(
+  for (Response& response : replica_client.ask_each(
            [&](Client& client) { return client.send("POST", path, "text/plain", "", std::chrono::seconds(3)); })) {
     if (response.ok()) {
       answers.push_back(expect(response));
@@ -35,8 +35,9 @@ std::vector<Json> ask_waiting(Contact& contact, bool accept_loss) {
 }
 
 void run_recover(const RecoverOptions& options) {
-  Contact contact = options.where.contact(node::Role::admin, Whereabouts::Default::only_center);
-  for (const Json& answer : ask_waiting(contact, false)) {
+  ReplicaClient replica_client =
+      options.where.replica_client(node::Role::admin, ReplicaDiscovery::Default::only_center);
+  for (const Json& answer : ask_waiting(replica_client, false)) {
     fmt::print("{} waits for {}. If it goes on:\n", text_of(answer.at("replica")), text_of(answer.at("passed_over")));
     for (const Json& risk : answer.at("risks")) {
       fmt::print("  {}\n", text_of(risk));
@@ -46,7 +47,7 @@ void run_recover(const RecoverOptions& options) {
     fmt::print("Nothing was changed. If the absent replicas cannot come back with their disks, add --accept-loss.\n");
     return;
   }
-  for (const Json& answer : ask_waiting(contact, true)) {
+  for (const Json& answer : ask_waiting(replica_client, true)) {
     fmt::print("{} goes on without {}.\n", text_of(answer.at("replica")), text_of(answer.at("passed_over")));
   }
   fmt::print("Empty the data folder of each absent replica before it starts again.\n");

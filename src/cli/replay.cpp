@@ -12,11 +12,11 @@
 #include "base/files.hpp"
 #include "cli/commands.hpp"
 #include "cli/options.hpp"
+#include "cli/replica_discovery.hpp"
 #include "cli/submission.hpp"
-#include "cli/whereabouts.hpp"
 #include "cli/wording.hpp"
-#include "grid/study.hpp"
-#include "node/layout.hpp"
+#include "grid/formats/study.hpp"
+#include "node/settings/layout.hpp"
 
 namespace tieline::cli {
 namespace {
@@ -39,7 +39,7 @@ struct ReplayOptions {
 struct Member {
   std::string name;
   std::map<SnapshotId, fs::path> snapshots;
-  Contact contact;
+  ReplicaClient replica_client;
 };
 
 /// What one center saw of one snapshot.
@@ -66,7 +66,7 @@ std::set<SnapshotId> file_numbers(const std::vector<Member>& members) {
 }
 
 /// The first ID after `last` and after the latest solution that no center has used.
-std::uint64_t next_id(Contact& anyone, std::uint64_t last) {
+std::uint64_t next_id(ReplicaClient& anyone, std::uint64_t last) {
   const Json latest = expect(anyone.get("/v1/status")).at("latest");
   const std::uint64_t first = std::max(last, latest.is_null() ? 0 : latest.at("snapshot").get<std::uint64_t>()) + 1;
   for (std::uint64_t id = first; id < first + most_skipped_ids; ++id) {
@@ -80,7 +80,8 @@ std::uint64_t next_id(Contact& anyone, std::uint64_t last) {
 }
 
 Response get_from(Member& member, const std::string& path, const std::function<bool()>& keep_trying) {
-  return member.contact.insist([&](Client& client) { return client.get(path, std::chrono::seconds(5)); }, keep_trying);
+  return member.replica_client.insist([&](Client& client) { return client.get(path, std::chrono::seconds(5)); },
+                                      keep_trying);
 }
 
 struct UnknownNewest : InputError {
@@ -130,8 +131,8 @@ Witness take_part(Member& member, const Version& version, Submission submission,
   try {
     submission.model_version = version.get();
     witness.began = Clock::now();
-    expect(submit(member.contact, submission, keep_trying));
-    witness.state = expect(member.contact.await_outcome(submission.snapshot, keep_trying));
+    expect(submit(member.replica_client, submission, keep_trying));
+    witness.state = expect(member.replica_client.await_outcome(submission.snapshot, keep_trying));
     if (witness.state.at("state") == "published") {
       Response read = get_from(member, solution_path(submission.snapshot), keep_trying);
       if (!read.ok()) {
@@ -181,7 +182,7 @@ std::vector<Witness> play(std::vector<Member>& members, std::uint64_t id, Snapsh
 
 /// The snapshot's state, and for a published one its figures. The latency is null unless every center has read it.
 /// `where_to_look` is by center.
-Json summarise(std::uint64_t id, const std::vector<Witness>& witnesses, Contact& anyone) {
+Json summarise(std::uint64_t id, const std::vector<Witness>& witnesses, ReplicaClient& anyone) {
   const auto weight = [](const Json& state) {
     return state.is_null() ? 0 : state.at("state") == "pending" ? 1 : is_own_verdict(state) ? 2 : 3;
   };
@@ -251,7 +252,7 @@ bool replay(const ReplayOptions& options) {
   for (const Center& center : federation.membership.centers) {
     const fs::path folder = node::center_folder(options.federation, center.name);
     const std::vector<Endpoint> replicas = center_endpoints(folder, node::Role::submit, federation);
-    members.push_back({center.name, grid::snapshot_files(folder), Contact(replicas)});
+    members.push_back({center.name, grid::snapshot_files(folder), ReplicaClient(replicas)});
     everyone.insert(everyone.end(), replicas.begin(), replicas.end());
   }
   const std::set<SnapshotId> numbers = file_numbers(members);
@@ -259,7 +260,7 @@ bool replay(const ReplayOptions& options) {
   const double patience_s = std::chrono::duration<double>(federation.settings.deadline).count() + grace_s;
   const auto period = std::chrono::duration_cast<Clock::duration>(std::chrono::duration<double>(options.period_s));
 
-  Contact anyone(everyone);
+  ReplicaClient anyone(everyone);
   bool all_published = true;
   std::uint64_t id = 0;
   Clock::time_point due = Clock::now();

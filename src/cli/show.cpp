@@ -8,15 +8,15 @@
 #include "cli/commands.hpp"
 #include "cli/options.hpp"
 #include "cli/outage_names.hpp"
+#include "cli/replica_discovery.hpp"
 #include "cli/table.hpp"
-#include "cli/whereabouts.hpp"
 #include "cli/wording.hpp"
 
 namespace tieline::cli {
 namespace {
 
 struct ShowOptions {
-  Whereabouts where;
+  ReplicaDiscovery where;
   std::uint64_t snapshot = 0;
   bool area = false;
   bool ties = false;
@@ -334,14 +334,16 @@ void print_json(const Response& part, const Json& read) {
 }
 
 void show(const ShowOptions& options) {
-  Contact contact = options.where.contact(node::Role::read, Whereabouts::Default::first_center);
-  const Json read = read_solution(contact, options.snapshot, fmt::format("?allow_stale={}", options.allow_stale),
+  ReplicaClient replica_client =
+      options.where.replica_client(node::Role::read, ReplicaDiscovery::Default::first_center);
+  const Json read = read_solution(replica_client, options.snapshot, fmt::format("?allow_stale={}", options.allow_stale),
                                   std::chrono::seconds(5));
   const auto fetch = [&](const std::string& part) {
     const std::string stale = !options.allow_stale                  ? ""
                               : part.find('?') == std::string::npos ? "?allow_stale=true"
                                                                     : "&allow_stale=true";
-    return contact.get(solution_path(read.at("solution").at("snapshot")) + "/" + part + stale, Client::usual_timeout);
+    return replica_client.get(solution_path(read.at("solution").at("snapshot")) + "/" + part + stale,
+                              Client::usual_timeout);
   };
   const auto get = [&](const std::string& part) { return expect(fetch(part)); };
   const auto own_names = [&] { return names_in(get("area?lists=contingencies")); };
@@ -365,7 +367,7 @@ void show(const ShowOptions& options) {
   } else if (options.contingencies) {
     print_outages(get("contingencies?order=margin").at("contingencies"), own_names(), options.rows);
   } else {
-    const Json state = read_area(contact,
+    const Json state = read_area(replica_client,
                                  fmt::format("{}/{}&allow_stale={}", solution_path(read.at("solution").at("snapshot")),
                                              area, options.allow_stale),
                                  fmt::format("contingencies,losses,no_solution,unconnected,unsolved_buses{}",

@@ -1,5 +1,5 @@
-#include "grid/split.hpp"
-#include "grid/resonance.hpp"
+#include "grid/split/split.hpp"
+#include "grid/model/resonance.hpp"
 
 #include <fmt/format.h>
 
@@ -16,12 +16,12 @@
 #include "cli/commands.hpp"
 #include "cli/options.hpp"
 #include "cli/user_tables.hpp"
-#include "grid/matpower.hpp"
-#include "grid/named_text.hpp"
-#include "grid/outages.hpp"
-#include "grid/study.hpp"
-#include "node/provision.hpp"
-#include "store/file.hpp"
+#include "grid/formats/matpower/matpower.hpp"
+#include "grid/formats/named_text.hpp"
+#include "grid/formats/study.hpp"
+#include "grid/model/outages.hpp"
+#include "node/identity/provision.hpp"
+#include "store/disk/file.hpp"
 
 namespace tieline::cli {
 namespace {

@@ -5,15 +5,15 @@
 
 #include "cli/commands.hpp"
 #include "cli/options.hpp"
+#include "cli/replica_discovery.hpp"
 #include "cli/table.hpp"
-#include "cli/whereabouts.hpp"
 #include "cli/wording.hpp"
 
 namespace tieline::cli {
 namespace {
 
 struct StatusOptions {
-  Whereabouts where;
+  ReplicaDiscovery where;
   std::uint64_t snapshot = 0;
   double wait_s = 0;
   std::size_t rows = 10;
@@ -110,12 +110,12 @@ Json status_in(const Response& response) {
 }
 
 /// What no one replica can say: who is silent or behind, and the state of the others' disks and certificates.
-std::vector<std::string> compare_replicas(Contact& contact, const Json& first) {
+std::vector<std::string> compare_replicas(ReplicaClient& replica_client, const Json& first) {
   // One snapshot's record, and a model's, may be on their way.
   constexpr std::uint64_t usual_lag = 2;
   std::vector<std::string> warnings;
   std::vector<Json> serving;
-  for (const auto& [url, response] : contact.ask_others("/v1/status", std::chrono::seconds(3))) {
+  for (const auto& [url, response] : replica_client.ask_others("/v1/status", std::chrono::seconds(3))) {
     const Json status = status_in(response);
     if (status.is_null()) {
       const std::string cause(absl::StripPrefix(response.message(), url + ": "));
@@ -145,29 +145,30 @@ std::vector<std::string> compare_replicas(Contact& contact, const Json& first) {
   return warnings;
 }
 
-void status_of_replica(Contact& contact, const StatusOptions& options) {
-  const Response response = contact.get("/v1/status");
+void status_of_replica(ReplicaClient& replica_client, const StatusOptions& options) {
+  const Response response = replica_client.get("/v1/status");
   Json status = status_in(response);
   if (status.is_null()) {
     status = expect(response);
   }
-  for (std::string& warning : compare_replicas(contact, status)) {
+  for (std::string& warning : compare_replicas(replica_client, status)) {
     status.at("warnings").push_back(std::move(warning));
   }
   if (options.json) {
     fmt::print("{}\n", status.dump());
   } else {
-    print_status(status, contact.url(), options.rows);
+    print_status(status, replica_client.url(), options.rows);
   }
   if (!response.ok()) {
     throw Exit{ExitCode::failure};
   }
 }
 
-void status_of_snapshot(Contact& contact, const StatusOptions& options) {
-  const Response response = options.wait_s > 0 ? contact.await_outcome(options.snapshot, for_seconds(options.wait_s))
-                                               : contact.get(fmt::format("/v1/snapshots/{}", options.snapshot));
-  const Json state = as_decided(contact, expect(response));
+void status_of_snapshot(ReplicaClient& replica_client, const StatusOptions& options) {
+  const Response response = options.wait_s > 0
+                                ? replica_client.await_outcome(options.snapshot, for_seconds(options.wait_s))
+                                : replica_client.get(fmt::format("/v1/snapshots/{}", options.snapshot));
+  const Json state = as_decided(replica_client, expect(response));
   fmt::print("{}\n", options.json ? state.dump() : state_line(state));
   if (state.at("state") != "published") {
     throw Exit{ExitCode::incomplete};
@@ -187,8 +188,9 @@ void add_status(CLI::App& app) {
   command.add_option("--rows", options->rows, "Snapshots to list; 0 for all recent ones")->capture_default_str();
   command.add_flag("--json", options->json, "Print the answer as JSON");
   command.callback([options] {
-    Contact contact = options->where.contact(node::Role::read, Whereabouts::Default::any_center);
-    (options->snapshot == 0 ? status_of_replica : status_of_snapshot)(contact, *options);
+    ReplicaClient replica_client =
+        options->where.replica_client(node::Role::read, ReplicaDiscovery::Default::any_center);
+    (options->snapshot == 0 ? status_of_replica : status_of_snapshot)(replica_client, *options);
   });
 }
 

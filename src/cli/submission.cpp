@@ -22,7 +22,7 @@ std::string escape(const std::string& text) {
 
 }  // namespace
 
-Response submit(Contact& contact, const Submission& submission, const std::function<bool()>& keep_trying) {
+Response submit(ReplicaClient& replica_client, const Submission& submission, const std::function<bool()>& keep_trying) {
   const std::string path =
       fmt::format("/v1/snapshots/{}?measured_at={}{}{}", submission.snapshot, escape(submission.measured_at),
                   submission.model_version ? "&model_version=" + escape(*submission.model_version) : "",
@@ -37,16 +37,16 @@ Response submit(Contact& contact, const Submission& submission, const std::funct
     }
     return response;
   };
-  return contact.insist(put, keep_trying);
+  return replica_client.insist(put, keep_trying);
 }
 
-std::optional<Json> read_ranks(Contact& contact, const std::function<bool()>& keep_trying) {
+std::optional<Json> read_ranks(ReplicaClient& replica_client, const std::function<bool()>& keep_trying) {
   const Response response =
-      contact.insist([](Client& client) { return client.get("/v1/models/ranks", 15s); }, keep_trying);
+      replica_client.insist([](Client& client) { return client.get("/v1/models/ranks", 15s); }, keep_trying);
   return response.status == 404 ? std::nullopt : std::optional(expect(response));
 }
 
-Registration register_model(Contact& contact, const std::filesystem::path& case_file,
+Registration register_model(ReplicaClient& replica_client, const std::filesystem::path& case_file,
                             const std::optional<std::filesystem::path>& outages_file,
                             const std::function<bool()>& keep_trying, std::optional<std::uint64_t> rank) {
   Json files{{"case", read_model_text(case_file)}, {"case_name", case_file.filename().string()}};
@@ -62,11 +62,11 @@ Registration register_model(Contact& contact, const std::filesystem::path& case_
   // Old case files have Latin-1 letters in their comments.
   const std::string body = files.dump(-1, ' ', false, Json::error_handler_t::replace);
   // Every try has the same rank, so one that is given up and arrives late passes no later registration.
-  const std::optional<Json> ranks = read_ranks(contact, keep_trying);
+  const std::optional<Json> ranks = read_ranks(replica_client, keep_trying);
   const std::uint64_t asked = ranks ? rank.value_or(ranks->at("next_rank").get<std::uint64_t>()) : 0;
   const std::string path = ranks ? fmt::format("/v1/models?rank={}", asked) : "/v1/models";
   const auto post = [&](Client& client) { return client.send("POST", path, "application/json", body, 2min); };
-  return {contact.insist(post, keep_trying), asked};
+  return {replica_client.insist(post, keep_trying), asked};
 }
 
 }  // namespace tieline::cli

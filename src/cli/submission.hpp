@@ -8,7 +8,7 @@
 #include <optional>
 #include <string>
 
-#include "cli/contact.hpp"
+#include "cli/replica_client.hpp"
 
 namespace tieline::cli {
 
@@ -20,10 +20,10 @@ struct Submission {
   std::string text;
 };
 
-Response submit(Contact& contact, const Submission& submission, const std::function<bool()>& keep_trying);
+Response submit(ReplicaClient& replica_client, const Submission& submission, const std::function<bool()>& keep_trying);
 
 /// The answer of `/v1/models/ranks`. None from replicas that still run a release before 0.6.0.
-std::optional<Json> read_ranks(Contact& contact, const std::function<bool()>& keep_trying);
+std::optional<Json> read_ranks(ReplicaClient& replica_client, const std::function<bool()>& keep_trying);
 
 struct Registration {
   Response response;       ///< It has `model_version`.
@@ -32,7 +32,7 @@ struct Registration {
 
 /// Needs the admin token. The model becomes the newest, unless it is given the `rank` of an earlier registration.
 /// Throws InputError if a file cannot be read.
-Registration register_model(Contact& contact, const std::filesystem::path& case_file,
+Registration register_model(ReplicaClient& replica_client, const std::filesystem::path& case_file,
                             const std::optional<std::filesystem::path>& outages_file,
                             const std::function<bool()>& keep_trying, std::optional<std::uint64_t> rank = {});
 

@@ -5,9 +5,9 @@
 #include "cli/commands.hpp"
 #include "cli/folder_model.hpp"
 #include "cli/options.hpp"
+#include "cli/replica_discovery.hpp"
 #include "cli/submission.hpp"
 #include "cli/table.hpp"
-#include "cli/whereabouts.hpp"
 #include "cli/wording.hpp"
 
 namespace tieline::cli {
@@ -16,7 +16,7 @@ namespace {
 constexpr double patience_s = 10;
 
 struct SubmitOptions {
-  Whereabouts where;
+  ReplicaDiscovery where;
   Submission submission;
   std::string file;
   std::string model;
@@ -26,8 +26,10 @@ struct SubmitOptions {
 };
 
 void submit_model(const SubmitOptions& options) {
-  Contact contact = options.where.contact(node::Role::admin, Whereabouts::Default::only_center);
-  const Registration sent = register_model(contact, options.model, options.contingencies, for_seconds(patience_s));
+  ReplicaClient replica_client =
+      options.where.replica_client(node::Role::admin, ReplicaDiscovery::Default::only_center);
+  const Registration sent =
+      register_model(replica_client, options.model, options.contingencies, for_seconds(patience_s));
   const Json answer = expect(sent.response);
   const auto center = options.where.center_folder().value_or(std::filesystem::absolute(options.model).parent_path());
   note_registration(center, options.model, options.contingencies, answer.at("model_version"), sent.rank);
@@ -50,9 +52,10 @@ void submit_model(const SubmitOptions& options) {
 }
 
 void submit_snapshot(SubmitOptions& options) {
-  Contact contact = options.where.contact(node::Role::submit, Whereabouts::Default::only_center);
+  ReplicaClient replica_client =
+      options.where.replica_client(node::Role::submit, ReplicaDiscovery::Default::only_center);
   options.submission.text = read_file(options.file);
-  const Response response = submit(contact, options.submission, for_seconds(patience_s));
+  const Response response = submit(replica_client, options.submission, for_seconds(patience_s));
   // The replica knows the file only by its ID.
   const std::string remote_name = fmt::format("snapshot {}", options.submission.snapshot);
   if (response.status == 400 && response.message().starts_with(remote_name)) {
@@ -64,7 +67,7 @@ void submit_snapshot(SubmitOptions& options) {
                text_of(answer.at("model_version")));
   }
   if (options.wait_s > 0) {
-    answer.update(expect(contact.await_outcome(options.submission.snapshot, for_seconds(options.wait_s))));
+    answer.update(expect(replica_client.await_outcome(options.submission.snapshot, for_seconds(options.wait_s))));
   }
   if (options.json || options.wait_s > 0) {
     fmt::print("{}\n", options.json ? answer.dump() : state_line(answer));

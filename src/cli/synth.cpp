@@ -12,8 +12,8 @@
 #include "base/file_batch.hpp"
 #include "base/files.hpp"
 #include "cli/commands.hpp"
-#include "grid/matpower.hpp"
-#include "grid/outages.hpp"
+#include "grid/formats/matpower/matpower.hpp"
+#include "grid/model/outages.hpp"
 
 namespace tieline::cli {
 namespace {

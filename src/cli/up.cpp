@@ -16,8 +16,8 @@
 #include "cli/nodes_file.hpp"
 #include "cli/options.hpp"
 #include "cli/ownership.hpp"
-#include "node/config.hpp"
-#include "node/layout.hpp"
+#include "node/settings/config.hpp"
+#include "node/settings/layout.hpp"
 
 namespace tieline::cli {
 namespace {
@@ -164,9 +164,9 @@ std::optional<std::string> load_model(std::span<Local> replicas, const Listing& 
   std::vector<Endpoint> endpoints;
   std::ranges::transform(replicas, std::back_inserter(endpoints),
                          [](const Local& each) { return each.endpoint(node::Role::admin); });
-  Contact contact(endpoints);
-  const Loaded loaded =
-      load_folder_model(contact, replicas.front().folder(), replicas.front().config.center_key, listed, keep_trying);
+  ReplicaClient replica_client(endpoints);
+  const Loaded loaded = load_folder_model(replica_client, replicas.front().folder(), replicas.front().config.center_key,
+                                          listed, keep_trying);
   for (Local& each : replicas) {
     each.model_version = loaded.version;
   }

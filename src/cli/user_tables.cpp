@@ -7,13 +7,13 @@
 #include <boost/locale/encoding_utf.hpp>
 #include "base/files.hpp"
 #include "cli/wording.hpp"
-#include "grid/foreign_formats.hpp"
-#include "grid/mat_file.hpp"
-#include "grid/matpower.hpp"
-#include "grid/named_text.hpp"
-#include "grid/outages.hpp"
-#include "grid/text.hpp"
-#include "grid/unit_limits.hpp"
+#include "grid/formats/foreign_formats.hpp"
+#include "grid/formats/matpower/mat_file.hpp"
+#include "grid/formats/matpower/matpower.hpp"
+#include "grid/formats/named_text.hpp"
+#include "grid/formats/text.hpp"
+#include "grid/model/outages.hpp"
+#include "grid/model/unit_limits.hpp"
 
 namespace tieline::cli {
 

@@ -7,7 +7,7 @@
 #include <string>
 #include <vector>
 
-#include "grid/model.hpp"
+#include "grid/model/model.hpp"
 
 namespace tieline::cli {
 

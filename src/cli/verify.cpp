@@ -3,7 +3,7 @@
 
 #include "cli/commands.hpp"
 #include "cli/options.hpp"
-#include "node/audit.hpp"
+#include "node/maintenance/audit.hpp"
 
 namespace tieline::cli {
 namespace {

@@ -5,22 +5,22 @@
 #include <thread>
 
 #include "cli/commands.hpp"
-#include "cli/whereabouts.hpp"
+#include "cli/replica_discovery.hpp"
 #include "cli/wording.hpp"
 
 namespace tieline::cli {
 namespace {
 
 struct WatchOptions {
-  Whereabouts where;
+  ReplicaDiscovery where;
   bool from_start = false;
   std::size_t count = 0;
   bool json = false;
 };
 
 /// A center that reaches no majority of the centers hears of no outcome, while the others may decide on.
-void leave_a_cut_off_center(Contact& contact) {
-  contact.ask([](Client& client) {
+void leave_a_cut_off_center(ReplicaClient& replica_client) {
+  replica_client.ask([](Client& client) {
     Response response = client.get("/v1/status", std::chrono::seconds(3));
     const Json centers = response.ok() ? expect(response).at("centers") : Json::array();
     const auto in_reach = std::count_if(centers.begin(), centers.end(),
@@ -34,13 +34,13 @@ class Watcher {
  public:
   Watcher(const WatchOptions& options, std::string after) : options_(options), after_(std::move(after)) {}
 
-  void run(Contact& contact) {
+  void run(ReplicaClient& replica_client) {
     const auto follow = [&](Client& client) {
       heartbeats_ = 0;
       return client.follow("/v1/events", after_, [&](std::string_view line) { return take(line); });
     };
     while (options_.count == 0 || printed_ < options_.count) {
-      const Response response = contact.ask(follow);
+      const Response response = replica_client.ask(follow);
       if (response.status == 409) {
         throw std::runtime_error(
             "the federation now has another history, as after every center has been restored. Watch again, with "
@@ -48,7 +48,7 @@ class Watcher {
       }
       if (response.ok()) {
         if (heartbeats_ > 1) {
-          leave_a_cut_off_center(contact);
+          leave_a_cut_off_center(replica_client);
         }
         continue;
       }
@@ -98,12 +98,13 @@ void add_watch(CLI::App& app) {
   command.add_option("--count", options->count, "Stop after this many outcomes")->check(CLI::PositiveNumber);
   command.add_flag("--json", options->json, "Print one JSON object per line");
   command.callback([options] {
-    Contact contact = options->where.contact(node::Role::read, Whereabouts::Default::any_center);
-    const Json status = expect(contact.get("/v1/status"));
+    ReplicaClient replica_client =
+        options->where.replica_client(node::Role::read, ReplicaDiscovery::Default::any_center);
+    const Json status = expect(replica_client.get("/v1/status"));
     if (!options->json) {
       fmt::print(stderr, "Watching at {}. Ctrl-C stops.\n", text_of(status.at("center")));
     }
-    Watcher(*options, options->from_start ? "0" : status.at("event_id").get<std::string>()).run(contact);
+    Watcher(*options, options->from_start ? "0" : status.at("event_id").get<std::string>()).run(replica_client);
   });
 }
 

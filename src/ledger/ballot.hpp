@@ -5,7 +5,7 @@
 #include <tuple>
 
 #include "base/ids.hpp"
-#include "proto/peer.pb.h"
+#include "proto/ledger.pb.h"
 
 namespace tieline::ledger {
 

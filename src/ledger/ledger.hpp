@@ -10,7 +10,7 @@
 
 #include "base/federation.hpp"
 #include "base/ports.hpp"
-#include "proto/peer.pb.h"
+#include "proto/ledger.pb.h"
 
 namespace tieline::ledger {
 

@@ -100,7 +100,7 @@ void Proposer::slot_filled(const Entry& entry) {
     last_urgent_slot_ = entry.slot;
     giving_way_until_ = Instant::min();
   }
-  const bool won = slot_.attempt && slot_.attempt->phase() == Attempt::Phase::chosen;
+  const bool won = slot_.attempt && slot_.attempt->phase() == BallotAttempt::Phase::chosen;
   const bool contested = slot_.ordinary.rivals > 1 || slot_.outranked;
   slot_ = {};
   spread_turns(contested);
@@ -196,11 +196,11 @@ void Proposer::step() {
     survey_.set_polling(false);
     return;
   }
-  Attempt* attempt = slot_.attempt.get();
+  BallotAttempt* attempt = slot_.attempt.get();
   if (attempt != nullptr && attempt->ballot().cold()) {
     attempt->tally();  // The grace may have ended since the last vote.
   }
-  if (attempt != nullptr && attempt->phase() == Attempt::Phase::chosen) {
+  if (attempt != nullptr && attempt->phase() == BallotAttempt::Phase::chosen) {
     chosen_(*attempt->record());
     return;
   }
@@ -210,7 +210,7 @@ void Proposer::step() {
   const std::optional<Kind> kind = wishing || slot_.preparing_ahead ? possible_kind() : std::nullopt;
   if (!kind) {
     // Phase 2 needs only majorities, so it goes on when a cold quorum has broken up.
-    if (wishing && attempt != nullptr && attempt->phase() != Attempt::Phase::preparing) {
+    if (wishing && attempt != nullptr && attempt->phase() != BallotAttempt::Phase::preparing) {
       drive(*attempt);
     }
     return;
@@ -232,7 +232,7 @@ void Proposer::step() {
   }
 }
 
-bool Proposer::is_worth_continuing(const Attempt& attempt, Kind kind) const {
+bool Proposer::is_worth_continuing(const BallotAttempt& attempt, Kind kind) const {
   const bool superseded = attempt.outdated() && context_.runtime.now() >= slot_.cold.not_before;
   return kind_of(attempt.ballot()) == kind && !slot_.outranked && !superseded;
 }
@@ -248,7 +248,7 @@ void Proposer::begin(Kind kind) {
   }
   *ballot.mutable_proposer() = encode_boot(context_.self, context_.boot);
   context_.count(kind == Kind::cold ? "ledger_cold_ballot" : "ledger_ballot");
-  slot_.attempt = std::make_unique<Attempt>(context_, survey_, ballot);
+  slot_.attempt = std::make_unique<BallotAttempt>(context_, survey_, ballot);
   slot_.outranked = false;
   if (kind == Kind::cold) {
     hold_back(kind, gathering + 4 * context_.round_trip);  // It gets this long even if it is soon outdated.
@@ -256,8 +256,8 @@ void Proposer::begin(Kind kind) {
   drive(*slot_.attempt);
 }
 
-void Proposer::drive(Attempt& attempt) {
-  if (attempt.phase() == Attempt::Phase::prepared) {
+void Proposer::drive(BallotAttempt& attempt) {
+  if (attempt.phase() == BallotAttempt::Phase::prepared) {
     if (attempt.record() != nullptr) {
       attempt.offer(*attempt.record());
     } else if (const std::optional<peer::Record> record = wish()) {

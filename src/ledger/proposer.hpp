@@ -4,8 +4,8 @@
 #include <memory>
 #include <optional>
 
-#include "ledger/attempt.hpp"
 #include "ledger/backlog.hpp"
+#include "ledger/ballot_attempt.hpp"
 #include "ledger/context.hpp"
 #include "ledger/declarations.hpp"
 #include "ledger/follower.hpp"
@@ -13,7 +13,7 @@
 
 namespace tieline::ledger {
 
-/// Decides what this replica proposes, when, and with which kind of ballot. Safety rests on Attempt, not on this.
+/// Decides what this replica proposes, when, and with which kind of ballot. Safety rests on BallotAttempt, not on this.
 class Proposer {
  public:
   /// `chosen` must fill the open slot with the record.
@@ -46,7 +46,7 @@ class Proposer {
   };
 
   struct OpenSlot {
-    std::unique_ptr<Attempt> attempt;
+    std::unique_ptr<BallotAttempt> attempt;
     bool outranked = false;
     Contest ordinary;
     Contest cold;
@@ -67,8 +67,8 @@ class Proposer {
   [[nodiscard]] std::optional<peer::Record> wish();
   [[nodiscard]] std::optional<Kind> possible_kind() const;
   void begin(Kind kind);
-  void drive(Attempt& attempt);
-  [[nodiscard]] bool is_worth_continuing(const Attempt& attempt, Kind kind) const;
+  void drive(BallotAttempt& attempt);
+  [[nodiscard]] bool is_worth_continuing(const BallotAttempt& attempt, Kind kind) const;
   Contest& contest(Kind kind) { return kind == Kind::cold ? slot_.cold : slot_.ordinary; }
   void spread_turns(bool contested);
   void hold_back(Kind kind, Duration delay);

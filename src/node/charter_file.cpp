@@ -5,8 +5,8 @@
 
 #include <utility>
 
-#include "node/federation_config.hpp"
 #include "node/replace_file.hpp"
+#include "node/settings/federation_config.hpp"
 
 namespace tieline::node {
 namespace {

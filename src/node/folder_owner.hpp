@@ -4,7 +4,7 @@
 
 #include "base/ports.hpp"
 #include "ledger/ledger.hpp"
-#include "node/config.hpp"
+#include "node/settings/config.hpp"
 
 namespace tieline::node {
 

@@ -13,28 +13,28 @@ constexpr std::size_t fingerprint_bytes = 8;
 
 /// Such a request changes no record, and its sender checks the reply. Answering it shows a sibling that is ahead that
 /// this replica is present.
-bool only_reads(const center::VaultRequest& request) {
+bool only_reads(const center::StoreRequest& request) {
   return request.has_pull() || request.has_survey() || request.has_get();
 }
 
 }  // namespace
 
 HistoryCheck::HistoryCheck(std::string_view center_key, Runtime& runtime, ledger::Ledger& ledger,
-                           Link<center::VaultMessage>& link, Events events)
+                           Link<center::StoreMessage>& link, Events events)
     : key_fingerprint_(Digest::keyed(center_key, "siblings").bytes().substr(0, fingerprint_bytes)),
       runtime_(runtime),
       ledger_(ledger),
       link_(link),
       events_(std::move(events)) {}
 
-void HistoryCheck::send(std::span<const ReplicaId> to, center::VaultMessage message) {
+void HistoryCheck::send(std::span<const ReplicaId> to, center::StoreMessage message) {
   message.set_ledger_position(ledger_.position());
   message.set_ledger_chain(ledger_.chain().bytes());
   message.set_center_key(key_fingerprint_);
   link_.send(to, std::move(message));
 }
 
-void HistoryCheck::receive(ReplicaId from, center::VaultMessage message) {
+void HistoryCheck::receive(ReplicaId from, center::StoreMessage message) {
   if (message.center_key() != key_fingerprint_) {
     if (other_keys_.insert(from).second) {
       spdlog::error(
@@ -50,7 +50,7 @@ void HistoryCheck::receive(ReplicaId from, center::VaultMessage message) {
     events_.deliver(from, message);
   } else {
     ledger_.follow(from, message.ledger_position());
-    std::deque<center::VaultMessage>& waiting = waiting_[from];
+    std::deque<center::StoreMessage>& waiting = waiting_[from];
     waiting.push_back(std::move(message));
     if (waiting.size() > most_waiting) {
       waiting.pop_front();
@@ -67,7 +67,7 @@ void HistoryCheck::ledger_advanced() {
 void HistoryCheck::release() {
   release_due_ = false;
   for (auto& [from, messages] : std::exchange(waiting_, {})) {
-    for (center::VaultMessage& message : messages) {
+    for (center::StoreMessage& message : messages) {
       if (message.ledger_position() > ledger_.position()) {
         waiting_[from].push_back(std::move(message));
       } else {

@@ -10,7 +10,7 @@
 
 #include "base/ports.hpp"
 #include "ledger/ledger.hpp"
-#include "proto/vault.pb.h"
+#include "proto/replication.pb.h"
 
 namespace tieline::node {
 
@@ -19,23 +19,23 @@ namespace tieline::node {
 ///
 /// Every message names the end of its sender's ledger, and counts only once this replica's ledger has that very entry.
 /// One from a sibling that is ahead waits for that, which the store cannot tell from a slow network.
-class HistoryCheck final : public Link<center::VaultMessage> {
+class HistoryCheck final : public Link<center::StoreMessage> {
  public:
   struct Events {
-    std::function<void(ReplicaId from, const center::VaultMessage&)> deliver;
+    std::function<void(ReplicaId from, const center::StoreMessage&)> deliver;
     std::function<void(std::string_view what)> counted;
   };
 
-  HistoryCheck(std::string_view center_key, Runtime& runtime, ledger::Ledger& ledger, Link<center::VaultMessage>& link,
+  HistoryCheck(std::string_view center_key, Runtime& runtime, ledger::Ledger& ledger, Link<center::StoreMessage>& link,
                Events events);
 
-  void send(std::span<const ReplicaId> to, center::VaultMessage message) override;
+  void send(std::span<const ReplicaId> to, center::StoreMessage message) override;
   [[nodiscard]] bool connected(ReplicaId replica) const override { return link_.connected(replica); }
   [[nodiscard]] bool stopped(ReplicaId sibling) const override { return link_.stopped(sibling); }
   [[nodiscard]] bool still_sending(ReplicaId replica) const override { return link_.still_sending(replica); }
   [[nodiscard]] bool reaches_far() const override { return link_.reaches_far(); }
 
-  void receive(ReplicaId from, center::VaultMessage message);
+  void receive(ReplicaId from, center::StoreMessage message);
   /// May be called from within the ledger.
   void ledger_advanced();
 
@@ -46,9 +46,9 @@ class HistoryCheck final : public Link<center::VaultMessage> {
   std::set<ReplicaId> other_keys_;  ///< Those that have been logged.
   Runtime& runtime_;
   ledger::Ledger& ledger_;
-  Link<center::VaultMessage>& link_;
+  Link<center::StoreMessage>& link_;
   Events events_;
-  std::map<ReplicaId, std::deque<center::VaultMessage>> waiting_;
+  std::map<ReplicaId, std::deque<center::StoreMessage>> waiting_;
   bool release_due_ = false;
 };
 

@@ -8,7 +8,7 @@
 #include <set>
 #include <string>
 
-#include "store/file.hpp"
+#include "store/disk/file.hpp"
 #include "store/rows.hpp"
 
 namespace tieline::node {

@@ -2,7 +2,7 @@
 
 #include <cstdint>
 
-#include "node/config.hpp"
+#include "node/settings/config.hpp"
 
 namespace tieline::node {
 

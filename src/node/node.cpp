@@ -2,10 +2,10 @@
 
 #include <spdlog/spdlog.h>
 
-#include "node/backup.hpp"
-#include "node/certificates.hpp"
 #include "node/folder_owner.hpp"
 #include "node/host.hpp"
+#include "node/identity/certificates.hpp"
+#include "node/maintenance/backup.hpp"
 
 namespace tieline::node {
 namespace {
@@ -86,7 +86,7 @@ std::vector<std::string> Node::warnings() {
   for (const std::filesystem::path& file : misplaced_keys(config_)) {
     found.push_back(fmt::format("{} does not belong on this replica's machine; see tieline pack", file.string()));
   }
-  const store::Loss loss = replica_.vault().loss();
+  const store::Loss loss = replica_.store().loss();
   if (loss.solutions > 0) {
     const std::string which = loss.solutions == 1 ? fmt::format("solution {}", raw(loss.first))
                                                   : fmt::format("{} solutions, from {} to {}", loss.solutions,

@@ -5,15 +5,15 @@
 #include <set>
 
 #include "node/charter_file.hpp"
-#include "node/config.hpp"
 #include "node/disk_forecast.hpp"
-#include "node/heap.hpp"
 #include "node/metrics.hpp"
 #include "node/replica.hpp"
-#include "node/threaded_runtime.hpp"
+#include "node/runtime/heap.hpp"
+#include "node/runtime/threaded_runtime.hpp"
+#include "node/settings/config.hpp"
 #include "node/transport/transport.hpp"
-#include "store/archive_reader.hpp"
-#include "store/file_disk.hpp"
+#include "store/disk/archive_reader.hpp"
+#include "store/disk/file_disk.hpp"
 
 namespace tieline::node {
 

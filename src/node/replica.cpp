@@ -15,34 +15,34 @@ Replica::Replica(Setup setup, Ports ports)
       ports_(ports),
       ledger_link_(ports.peers),
       round_link_(ports.peers),
-      vault_link_(ports.siblings),
-      crew_link_(ports.siblings),
+      store_link_(ports.siblings),
+      intra_center_link_(ports.siblings),
       ledger_(ledger::Ledger::create(setup_.self, setup_.membership, setup_.grace, ports.runtime, ports.disk,
                                      ledger_link_, ledger_events(), setup_.provenance)),
       witness_(setup_.self.center, *ledger_),
-      history_check_(setup_.center_key, ports.runtime, *ledger_, vault_link_,
+      history_check_(setup_.center_key, ports.runtime, *ledger_, store_link_,
                      {.deliver =
                           [this](ReplicaId from, const auto& message) {
                             if (hears_siblings()) {
-                              vault_->receive(from, message);
+                              store_->receive(from, message);
                             }
                           },
                       .counted = [this](std::string_view what) { tell(&Observer::counted, what); }}),
-      vault_(store::Vault::create(setup_.self, setup_.membership.at(setup_.self.center), setup_.retention, witness_,
-                                  ports.runtime, ports.disk, history_check_, vault_events(), setup_.host,
-                                  setup_.former_host)),
-      library_(round::Library::create(setup_.self.center, setup_.center_key, setup_.settings.physics, ports.runtime,
-                                      *vault_)),
+      store_(store::ReplicatedStore::create(setup_.self, setup_.membership.at(setup_.self.center), setup_.retention,
+                                            witness_, ports.runtime, ports.disk, history_check_, store_events(),
+                                            setup_.host, setup_.former_host)),
+      model_cache_(round::ModelCache::create(setup_.self.center, setup_.center_key, setup_.settings.physics,
+                                             ports.runtime, *store_)),
       rounds_(round::Rounds::create({.self = setup_.self,
                                      .membership = setup_.membership,
                                      .settings = setup_.settings,
                                      .center_key = setup_.center_key,
                                      .runtime = ports.runtime,
                                      .peers = round_link_,
-                                     .crew = crew_link_,
+                                     .intra_center = intra_center_link_,
                                      .ledger = *ledger_,
-                                     .vault = *vault_,
-                                     .library = *library_},
+                                     .store = *store_,
+                                     .model_cache = *model_cache_},
                                     round_events())) {}
 
 template <typename Envelope>
@@ -74,10 +74,10 @@ void Replica::receive(ReplicaId from, wire::CenterEnvelope envelope) {
   if (!hears_siblings() || refuses(from, envelope)) {
     return;
   }
-  if (envelope.has_vault()) {
-    history_check_.receive(from, std::move(*envelope.mutable_vault()));
-  } else if (envelope.has_crew() && !is_stray(from)) {
-    rounds_->receive(from, std::move(*envelope.mutable_crew()));
+  if (envelope.has_store()) {
+    history_check_.receive(from, std::move(*envelope.mutable_store()));
+  } else if (envelope.has_intra_center() && !is_stray(from)) {
+    rounds_->receive(from, std::move(*envelope.mutable_intra_center()));
   }
 }
 
@@ -95,14 +95,14 @@ bool Replica::is_stray(ReplicaId replica) const {
 ledger::Ledger::Events Replica::ledger_events() {
   return {.enrolled =
               [this] {
-                vault_->witnessed();
+                store_->witnessed();
                 start_when_caught_up();
               },
           .decided =
               [this](const ledger::Entry& entry) {
                 history_check_.ledger_advanced();
                 if (entry.record.has_absences()) {
-                  vault_->witnessed();
+                  store_->witnessed();
                 }
                 rounds_->decided(entry);
                 tell(&Observer::decided, entry);
@@ -125,7 +125,7 @@ ledger::Ledger::Events Replica::ledger_events() {
               }};
 }
 
-store::Vault::Events Replica::vault_events() {
+store::ReplicatedStore::Events Replica::store_events() {
   return {
       .healthy = [this] { start_when_caught_up(); },
       .accepted = [this](SnapshotId snapshot, const Digest& submission) { rounds_->confirmed(snapshot, submission); },
@@ -138,7 +138,7 @@ store::Vault::Events Replica::vault_events() {
       .overdue =
           [this](SnapshotId snapshot) {
             const auto pending = rounds_->pending(snapshot);
-            return pending ? pending->overdue : vault_->age_of(snapshot) >= setup_.settings.deadline;
+            return pending ? pending->overdue : store_->age_of(snapshot) >= setup_.settings.deadline;
           }};
 }
 
@@ -149,7 +149,7 @@ round::Rounds::Events Replica::round_events() {
 }
 
 void Replica::start_when_caught_up() {
-  if (ready_ || !ledger_->enrolled() || !vault_->healthy()) {
+  if (ready_ || !ledger_->enrolled() || !store_->healthy()) {
     return;
   }
   ready_ = true;

@@ -14,9 +14,9 @@
 #include "node/history_check.hpp"
 #include "node/ledger_witness.hpp"
 #include "proto/envelope.pb.h"
-#include "round/library.hpp"
+#include "round/model_cache.hpp"
 #include "round/round.hpp"
-#include "store/vault.hpp"
+#include "store/replicated_store.hpp"
 
 namespace tieline::node {
 
@@ -33,7 +33,7 @@ class Replica {
     Duration grace = std::chrono::seconds(10);
     store::Retention retention;
     ledger::Provenance provenance = ledger::Provenance::own;
-    std::uint64_t host = 0;  ///< These two are as for Vault::create.
+    std::uint64_t host = 0;  ///< These two are as for ReplicatedStore::create.
     std::optional<std::uint64_t> former_host;
   };
 
@@ -46,7 +46,7 @@ class Replica {
 
   /// Any of these may be left empty.
   struct Observer {
-    /// The ledger is enrolled, the vault is healthy and the rounds have started. Called once.
+    /// The ledger is enrolled, the store is healthy and the rounds have started. Called once.
     Task ready;
     /// As Ledger::Events::decided, after the rounds have been told.
     std::function<void(const ledger::Entry&)> decided;
@@ -79,8 +79,8 @@ class Replica {
   [[nodiscard]] const Setup& setup() const { return setup_; }
   [[nodiscard]] Runtime& runtime() const { return ports_.runtime; }
   [[nodiscard]] ledger::Ledger& ledger() const { return *ledger_; }
-  [[nodiscard]] store::Vault& vault() const { return *vault_; }
-  [[nodiscard]] round::Library& library() const { return *library_; }
+  [[nodiscard]] store::ReplicatedStore& store() const { return *store_; }
+  [[nodiscard]] round::ModelCache& model_cache() const { return *model_cache_; }
   [[nodiscard]] round::Rounds& rounds() const { return *rounds_; }
 
  private:
@@ -106,7 +106,7 @@ class Replica {
   };
 
   [[nodiscard]] ledger::Ledger::Events ledger_events();
-  [[nodiscard]] store::Vault::Events vault_events();
+  [[nodiscard]] store::ReplicatedStore::Events store_events();
   [[nodiscard]] round::Rounds::Events round_events();
   void start_when_caught_up();
   template <typename Envelope>
@@ -132,14 +132,15 @@ class Replica {
 
   Enclosing<peer::LedgerMessage, wire::PeerEnvelope, &wire::PeerEnvelope::mutable_ledger> ledger_link_;
   Enclosing<peer::RoundMessage, wire::PeerEnvelope, &wire::PeerEnvelope::mutable_round> round_link_;
-  Enclosing<center::VaultMessage, wire::CenterEnvelope, &wire::CenterEnvelope::mutable_vault> vault_link_;
-  Enclosing<center::CrewMessage, wire::CenterEnvelope, &wire::CenterEnvelope::mutable_crew> crew_link_;
+  Enclosing<center::StoreMessage, wire::CenterEnvelope, &wire::CenterEnvelope::mutable_store> store_link_;
+  Enclosing<center::IntraCenterMessage, wire::CenterEnvelope, &wire::CenterEnvelope::mutable_intra_center>
+      intra_center_link_;
 
   std::unique_ptr<ledger::Ledger> ledger_;
   LedgerWitness witness_;
   HistoryCheck history_check_;
-  std::unique_ptr<store::Vault> vault_;
-  std::unique_ptr<round::Library> library_;
+  std::unique_ptr<store::ReplicatedStore> store_;
+  std::unique_ptr<round::ModelCache> model_cache_;
   std::unique_ptr<round::Rounds> rounds_;
 };
 

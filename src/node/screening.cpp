@@ -36,10 +36,10 @@ class Screen {
       digest(message.announcement().submission());
     } else if (message.has_base()) {
       base(message.base());
-    } else if (message.has_testimony()) {
-      members(message.testimony().unannounced());
-      members(message.testimony().unreachable());
-      members(message.testimony().awaited());
+    } else if (message.has_timeout_report()) {
+      members(message.timeout_report().unannounced());
+      members(message.timeout_report().unreachable());
+      members(message.timeout_report().awaited());
     } else if (message.response().has_sealed()) {
       sealed(message.response().sealed());
     } else if (message.response().has_manifest()) {
@@ -47,7 +47,7 @@ class Screen {
     }
   }
 
-  void operator()(const center::CrewMessage& message) {
+  void operator()(const center::IntraCenterMessage& message) {
     if (message.has_common()) {
       (*this)(message.common());
     } else if (message.response().common().has_sealed()) {
@@ -64,14 +64,14 @@ class Screen {
     }
   }
 
-  void operator()(const center::VaultMessage& message) const {
-    const center::VaultRequest& request = message.request();
+  void operator()(const center::StoreMessage& message) const {
+    const center::StoreRequest& request = message.request();
     if (message.has_accepted()) {
-      vault_record(message.accepted());
+      store_record(message.accepted());
       require(store::snapshot_of(message.accepted()).has_value(), "a submission is for a snapshot");
       digest(message.accepted().content().confirmed());
     } else if (request.has_write()) {
-      vault_record(request.write());
+      store_record(request.write());
     } else if (request.has_get()) {
       digest(request.get());
     }
@@ -81,7 +81,7 @@ class Screen {
     for (const auto& blob : request.blobs()) {
       require(Digest::of(blob.content()).bytes() == blob.digest(), "a blob has its digest");
     }
-    std::ranges::for_each(message.reply().records(), vault_record);
+    std::ranges::for_each(message.reply().records(), store_record);
   }
 
  private:
@@ -97,7 +97,7 @@ class Screen {
     }
   }
 
-  static void vault_record(const center::VaultRecord& record) {
+  static void store_record(const center::StoreRecord& record) {
     const std::string& name = record.name();
     require(name.starts_with(store::snapshot_letter)
                 ? name.size() == store::name_of(SnapshotId{}).size()
@@ -113,7 +113,7 @@ class Screen {
       std::ranges::for_each(attempt.kept(), digest);
       std::ranges::for_each(attempt.expiring(), digest);
     }
-    require(center::VaultRecord::Expiry_IsValid(record.expired()), "an expiry is of a known kind");
+    require(center::StoreRecord::Expiry_IsValid(record.expired()), "an expiry is of a known kind");
   }
 
   void expect_of_members(bool holds) { fits_members_ = fits_members_ && holds; }
@@ -197,7 +197,7 @@ bool screen(const wire::PeerEnvelope& envelope, const Membership& membership) {
 
 bool screen(const wire::CenterEnvelope& envelope, const Membership& membership) {
   Screen screen(membership);
-  envelope.has_vault() ? screen(envelope.vault()) : screen(envelope.crew());
+  envelope.has_store() ? screen(envelope.store()) : screen(envelope.intra_center());
   return screen.fits_members();
 }
 

@@ -1,6 +1,6 @@
 #pragma once
 
-// The ledger, the vault and the rounds change their state as they read a message, so they cannot refuse it half way.
+// The ledger, the store and the rounds change their state as they read a message, so they cannot refuse it half way.
 // What they take for granted is tested here first. What only the solver reads, it tests itself, on a worker.
 
 #include "base/federation.hpp"

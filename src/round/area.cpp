@@ -1,7 +1,7 @@
 #include "round/area.hpp"
 
 #include "base/malformed.hpp"
-#include "grid/encoding.hpp"
+#include "grid/stored/encoding.hpp"
 
 namespace tieline::round {
 namespace {
@@ -18,7 +18,7 @@ void Area::confirm(const Digest& submission) {
 }
 
 void Area::read() {
-  site_.vault.fetch(digest_, scope_.guard([this](const store::Vault::Fetched& fetched) {
+  site_.store.fetch(digest_, scope_.guard([this](const store::ReplicatedStore::Fetched& fetched) {
     if (!fetched.blob) {
       scope_.after(retry_after, [this] { read(); });
       return;
@@ -56,20 +56,20 @@ void Area::open(Later<Open>::Waiter waiter) {
 }
 
 void Area::load() {
-  site_.library.load(Digest::from_bytes(submission_.get()->model()).value(),
-                     scope_.guard([this](std::shared_ptr<const solver::AreaSolver> solver) {
-                       if (!solver) {
-                         scope_.after(retry_after, [this] { load(); });
-                         return;
-                       }
-                       scope_.compute(
-                           Urgency::critical,
-                           [solver = std::move(solver), submission = submission_.get()] {
-                             return share(Open{solver, solver->open(grid::decode_snapshot(submission->readings()))});
-                           },
-                           [this](auto open) { open_.set(std::move(open)); },
-                           site_.refusing("a stored submission", [] {}));
-                     }));
+  site_.model_cache.load(
+      Digest::from_bytes(submission_.get()->model()).value(),
+      scope_.guard([this](std::shared_ptr<const solver::AreaSolver> solver) {
+        if (!solver) {
+          scope_.after(retry_after, [this] { load(); });
+          return;
+        }
+        scope_.compute(
+            Urgency::critical,
+            [solver = std::move(solver), submission = submission_.get()] {
+              return share(Open{solver, solver->open(grid::decode_snapshot(submission->readings()))});
+            },
+            [this](auto open) { open_.set(std::move(open)); }, site_.refusing("a stored submission", [] {}));
+      }));
 }
 
 }  // namespace tieline::round

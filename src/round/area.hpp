@@ -8,7 +8,7 @@
 
 namespace tieline::round {
 
-/// This center's submission for one snapshot, from the vault to the solver.
+/// This center's submission for one snapshot, from the store to the solver.
 class Area {
  public:
   struct Open {

@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <set>
 
-#include "solver/results.hpp"
+#include "solver/results/results.hpp"
 
 namespace tieline::round {
 namespace {
@@ -33,11 +33,11 @@ void Batches::serve(const Duty& duty) {
     owner_.when(scope.guard([this, batch, &scope](const auto& owner) {
       scope.compute(
           Urgency::long_chain, [owner, batch] { return owner->conduct(batch); },
-          [this, batch](auto conductor) {
-            batches_[batch].own_conductor = conductor;
-            batches_[batch].conductors = 1;
+          [this, batch](auto driver) {
+            batches_[batch].own_driver = driver;
+            batches_[batch].drivers = 1;
             batches_[batch].is_on_fast_path = true;
-            conduct(batch, std::move(conductor), false);
+            conduct(batch, std::move(driver), false);
           },
           solve_.refusing("a request for a batch"));
     }));
@@ -45,7 +45,7 @@ void Batches::serve(const Duty& duty) {
   batches_[batch].manifest.when([this, duty](const auto& manifest) {
     center::Response response;
     *response.mutable_batch() = *manifest;
-    solve_.site.post.respond(duty, std::move(response));
+    solve_.site.outbox.respond(duty, std::move(response));
   });
 }
 
@@ -63,7 +63,7 @@ void Batches::review_offers() {
   for (auto& [batch, offer] : std::exchange(offers_, {})) {
     const bool complete = !site.liveness.siblings_far() || std::ranges::all_of(offer.manifest->used(), has_come);
     if (!complete && !site.liveness.trusted(offer.worker)) {
-      site.post.count("batch_lost_with_its_worker");
+      site.outbox.count("batch_lost_with_its_worker");
     } else if (complete || site.runtime.now() - offer.at > details_awaited_for) {
       keep(batch, std::move(offer.manifest));
     } else {
@@ -75,9 +75,9 @@ void Batches::review_offers() {
 void Batches::keep(std::uint32_t batch, std::shared_ptr<const peer::Manifest> manifest) {
   batches_[batch].scope.reset();
   batches_[batch].is_on_fast_path = false;
-  running_offshoots_ -= std::exchange(batches_[batch].running_offshoots, 0);
-  std::erase_if(waiting_, [batch](const Offshoot& offshoot) { return offshoot.batch == batch; });
-  start_offshoots();
+  running_hard_tasks_ -= std::exchange(batches_[batch].running_hard_tasks, 0);
+  std::erase_if(waiting_, [batch](const HardTask& hard_task) { return hard_task.batch == batch; });
+  start_hard_tasks();
   batches_[batch].manifest.set(std::move(manifest));
 }
 
@@ -97,43 +97,43 @@ std::shared_ptr<const peer::Manifest> Batches::finished(std::uint32_t batch) con
   return found == batches_.end() ? nullptr : found->second.manifest.get();
 }
 
-void Batches::conduct(std::uint32_t batch, std::shared_ptr<solver::Conductor> conductor, bool is_offshoot) {
+void Batches::conduct(std::uint32_t batch, std::shared_ptr<solver::SolveDriver> driver, bool is_hard_task) {
   run(solve_.site, *batches_[batch].scope, solve_.details,
       {.stamp = solve_.stamp(),
-       .conductor = std::move(conductor),
-       .urgency = is_offshoot ? Urgency::long_chain : Urgency::batch,
+       .driver = std::move(driver),
+       .urgency = is_hard_task ? Urgency::long_chain : Urgency::batch,
        .head_start = batch == 0 ? first_batch_head_start : 0,
-       .stepped = [this, batch, is_offshoot](solver::Step& step,
-                                             const Delegates&) { stepped(batch, is_offshoot, step); },
+       .stepped = [this, batch, is_hard_task](solver::Step& step,
+                                              const Delegates&) { stepped(batch, is_hard_task, step); },
        .lost = solve_.lost});
 }
 
-void Batches::stepped(std::uint32_t batch, bool is_offshoot, solver::Step& step) {
+void Batches::stepped(std::uint32_t batch, bool is_hard_task, solver::Step& step) {
   Batch& running = batches_[batch];
   if (step.finished.outages_size() > 0) {
     running.parts.push_back(share(std::move(step.finished)));
   }
-  if (step.questions.empty() && is_offshoot) {
-    --running.running_offshoots;
-    --running_offshoots_;
+  if (step.questions.empty() && is_hard_task) {
+    --running.running_hard_tasks;
+    --running_hard_tasks_;
   }
-  bool leaves_fast_path = step.questions.empty() && !is_offshoot;
-  for (auto& offshoot : step.offshoots) {
-    ++running.conductors;
-    if (offshoot == running.own_conductor.lock()) {
+  bool leaves_fast_path = step.questions.empty() && !is_hard_task;
+  for (auto& hard_task : step.hard_tasks) {
+    ++running.drivers;
+    if (hard_task == running.own_driver.lock()) {
       leaves_fast_path = false;
-      conduct(batch, std::move(offshoot), false);
+      conduct(batch, std::move(hard_task), false);
     } else {
-      solve_.site.post.count("hard_outage");
-      waiting_.push_back({batch, std::move(offshoot)});
-      if (running_offshoots_ + std::ssize(waiting_) > offshoot_window) {
-        solve_.site.post.count("hard_outage_waited");
+      solve_.site.outbox.count("hard_outage");
+      waiting_.push_back({batch, std::move(hard_task)});
+      if (running_hard_tasks_ + std::ssize(waiting_) > hard_task_window) {
+        solve_.site.outbox.count("hard_outage_waited");
       }
     }
   }
   running.is_on_fast_path = running.is_on_fast_path && !leaves_fast_path;
-  start_offshoots();
-  if (step.questions.empty() && --running.conductors == 0) {
+  start_hard_tasks();
+  if (step.questions.empty() && --running.drivers == 0) {
     running.scope->compute(
         Urgency::critical, [parts = std::move(running.parts)] { return share(merged(parts)); },
         [this, batch](auto manifest) { finish(batch, std::move(manifest)); }, solve_.refusing("an outage's result"));
@@ -144,21 +144,22 @@ void Batches::stepped(std::uint32_t batch, bool is_offshoot, solver::Step& step)
   }
 }
 
-bool Batches::holds_back_offshoots() const {
+bool Batches::holds_back_hard_tasks() const {
   return solve_.site.runtime.now() - began_at_ > share_of_the_head_start * (solve_.deadline - began_at_) &&
          std::ranges::any_of(batches_, [](const auto& each) { return each.second.is_on_fast_path; });
 }
 
-void Batches::start_offshoots() {
-  for (; !waiting_.empty() && running_offshoots_ < offshoot_window && !holds_back_offshoots(); waiting_.pop_front()) {
-    ++running_offshoots_;
-    ++batches_[waiting_.front().batch].running_offshoots;
-    conduct(waiting_.front().batch, std::move(waiting_.front().conductor), true);
+void Batches::start_hard_tasks() {
+  for (; !waiting_.empty() && running_hard_tasks_ < hard_task_window && !holds_back_hard_tasks();
+       waiting_.pop_front()) {
+    ++running_hard_tasks_;
+    ++batches_[waiting_.front().batch].running_hard_tasks;
+    conduct(waiting_.front().batch, std::move(waiting_.front().driver), true);
   }
 }
 
 void Batches::tell_siblings(std::uint32_t batch, const peer::Manifest* manifest) {
-  center::CrewMessage message;
+  center::IntraCenterMessage message;
   message.set_snapshot(raw(solve_.snapshot()));
   center::FinishedBatch& news = manifest != nullptr ? *message.mutable_finished() : *message.mutable_past_fast_path();
   *news.mutable_stamp() = solve_.stamp();
@@ -166,7 +167,7 @@ void Batches::tell_siblings(std::uint32_t batch, const peer::Manifest* manifest)
   if (manifest != nullptr) {
     *news.mutable_manifest() = *manifest;
   }
-  solve_.site.post.tell(solve_.site.post.siblings(), std::move(message));
+  solve_.site.outbox.tell(solve_.site.outbox.siblings(), std::move(message));
 }
 
 void Batches::finish(std::uint32_t batch, std::shared_ptr<const peer::Manifest> manifest) {

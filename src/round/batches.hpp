@@ -20,9 +20,9 @@ inline constexpr int batch_window = 6;
 /// Where no peer is far, a long list gets more than this only while cores are idle. Otherwise they would only take
 /// memory.
 inline constexpr int least_batch_window = 2;
-/// The same for the offshoots that a replica conducts. Each has one question open at each center, so this also bounds
-/// the bytes in flight, and the work that one owner can queue at the others.
-inline constexpr int offshoot_window = 8;
+/// The same for the hard-outage tasks that a replica conducts. Each has one question open at each center, so this also
+/// bounds the bytes in flight, and the work that one owner can queue at the others.
+inline constexpr int hard_task_window = 8;
 
 /// Conducts the batches of this center's outages that a lead gives to this replica, each at most once.
 class Batches {
@@ -48,16 +48,16 @@ class Batches {
   struct Batch {
     Later<peer::Manifest> manifest;
     std::vector<std::shared_ptr<const peer::Manifest>> parts;
-    std::weak_ptr<solver::Conductor> own_conductor;
-    int conductors = 0;  ///< Running or waiting.
-    int running_offshoots = 0;
+    std::weak_ptr<solver::SolveDriver> own_driver;
+    int drivers = 0;  ///< Running or waiting.
+    int running_hard_tasks = 0;
     bool is_on_fast_path = false;
     std::unique_ptr<Scope> scope;  ///< Ends as soon as any replica has finished the batch.
   };
 
-  struct Offshoot {
+  struct HardTask {
     std::uint32_t batch = 0;
-    std::shared_ptr<solver::Conductor> conductor;
+    std::shared_ptr<solver::SolveDriver> driver;
   };
 
   struct Offered {
@@ -67,10 +67,10 @@ class Batches {
   };
 
   void keep(std::uint32_t batch, std::shared_ptr<const peer::Manifest> manifest);
-  void conduct(std::uint32_t batch, std::shared_ptr<solver::Conductor> conductor, bool is_offshoot);
-  void stepped(std::uint32_t batch, bool is_offshoot, solver::Step& step);
-  [[nodiscard]] bool holds_back_offshoots() const;
-  void start_offshoots();
+  void conduct(std::uint32_t batch, std::shared_ptr<solver::SolveDriver> driver, bool is_hard_task);
+  void stepped(std::uint32_t batch, bool is_hard_task, solver::Step& step);
+  [[nodiscard]] bool holds_back_hard_tasks() const;
+  void start_hard_tasks();
   void tell_siblings(std::uint32_t batch, const peer::Manifest* manifest);
   void finish(std::uint32_t batch, std::shared_ptr<const peer::Manifest> manifest);
 
@@ -81,8 +81,8 @@ class Batches {
   std::set<std::uint32_t> past_fast_path_;
   std::map<std::uint32_t, Batch> batches_;
   std::map<std::uint32_t, Offered> offers_;
-  std::deque<Offshoot> waiting_;
-  int running_offshoots_ = 0;
+  std::deque<HardTask> waiting_;
+  int running_hard_tasks_ = 0;
 };
 
 }  // namespace tieline::round

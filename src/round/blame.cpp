@@ -10,9 +10,9 @@
 namespace tieline::round {
 namespace {
 
-auto given_by(const Testimonies& testimonies, const Center& center) {
-  return std::ranges::subrange(testimonies.lower_bound({center.id, 0}),
-                               testimonies.lower_bound({center.id, center.replicas})) |
+auto given_by(const TimeoutReports& timeout_reports, const Center& center) {
+  return std::ranges::subrange(timeout_reports.lower_bound({center.id, 0}),
+                               timeout_reports.lower_bound({center.id, center.replicas})) |
          std::views::values;
 }
 
@@ -21,23 +21,23 @@ bool lists(const google::protobuf::RepeatedField<std::uint32_t>& centers, Center
 }
 
 /// The most that a majority of the center's replicas reach.
-std::int64_t by_majority(const Testimonies& testimonies, const Center& center,
-                         std::int64_t (peer::Testimony::*measure)() const) {
+std::int64_t by_majority(const TimeoutReports& timeout_reports, const Center& center,
+                         std::int64_t (peer::TimeoutReport::*measure)() const) {
   std::vector<std::int64_t> values;
-  std::ranges::transform(given_by(testimonies, center), std::back_inserter(values), measure);
+  std::ranges::transform(given_by(timeout_reports, center), std::back_inserter(values), measure);
   std::ranges::sort(values, std::greater());
   return values.size() < center.majority() ? std::numeric_limits<std::int64_t>::min() : values[center.majority() - 1];
 }
 
 /// Those whose majority has run from the first center's deadline until now.
-std::set<CenterId> awake_throughout(const Testimonies& testimonies, const Membership& membership) {
+std::set<CenterId> awake_throughout(const TimeoutReports& timeout_reports, const Membership& membership) {
   std::int64_t overdue_ms = std::numeric_limits<std::int64_t>::min();
   for (const Center& center : membership.centers) {
-    overdue_ms = std::max(overdue_ms, by_majority(testimonies, center, &peer::Testimony::overdue_ms));
+    overdue_ms = std::max(overdue_ms, by_majority(timeout_reports, center, &peer::TimeoutReport::overdue_ms));
   }
   std::set<CenterId> awake;
   for (const Center& center : membership.centers) {
-    if (by_majority(testimonies, center, &peer::Testimony::awake_ms) > overdue_ms) {
+    if (by_majority(timeout_reports, center, &peer::TimeoutReport::awake_ms) > overdue_ms) {
       awake.insert(center.id);
     }
   }
@@ -46,15 +46,15 @@ std::set<CenterId> awake_throughout(const Testimonies& testimonies, const Member
 
 /// The centers whose witnesses reached less than half, while a larger group was together. Those that ran and had not
 /// heard of the snapshot make such a group.
-std::set<CenterId> cut_off(const Testimonies& testimonies, const Membership& membership) {
+std::set<CenterId> cut_off(const TimeoutReports& timeout_reports, const Membership& membership) {
   const auto centers = std::ssize(membership.centers);
   std::map<CenterId, std::int64_t> reached;
-  for (const auto& [replica, testimony] : testimonies) {
-    if (testimony.witness()) {
-      reached[replica.center] = std::max(reached[replica.center], centers - testimony.unreachable_size());
+  for (const auto& [replica, timeout_report] : timeout_reports) {
+    if (timeout_report.witness()) {
+      reached[replica.center] = std::max(reached[replica.center], centers - timeout_report.unreachable_size());
     }
   }
-  const std::set<CenterId> awake = awake_throughout(testimonies, membership);
+  const std::set<CenterId> awake = awake_throughout(timeout_reports, membership);
   std::int64_t largest = std::ranges::count_if(awake, [&](CenterId center) { return !reached.contains(center); });
   for (const auto& [center, group] : reached) {
     largest = std::max(largest, awake.contains(center) ? group : 0);
@@ -70,10 +70,11 @@ std::set<CenterId> cut_off(const Testimonies& testimonies, const Membership& mem
 
 /// One center, one vote, which accuses only if all its witnesses do.
 template <typename Accuses>
-bool most_accuse(const Testimonies& testimonies, const Membership& membership, CenterId accused, Accuses accuses) {
+bool most_accuse(const TimeoutReports& timeout_reports, const Membership& membership, CenterId accused,
+                 Accuses accuses) {
   int margin = 0;
   for (const Center& center : membership.centers) {
-    auto witnesses = given_by(testimonies, center) | std::views::filter(&peer::Testimony::witness);
+    auto witnesses = given_by(timeout_reports, center) | std::views::filter(&peer::TimeoutReport::witness);
     if (center.id != accused && !witnesses.empty()) {
       margin += std::ranges::all_of(witnesses, accuses) ? 1 : -1;
     }
@@ -83,37 +84,38 @@ bool most_accuse(const Testimonies& testimonies, const Membership& membership, C
 
 /// Where all have started since, none bears witness. Then a center is away if it does not testify, and most others
 /// cannot reach it now.
-bool is_away_unwitnessed(const Testimonies& testimonies, const Membership& membership, const Center& accused) {
+bool is_away_unwitnessed(const TimeoutReports& timeout_reports, const Membership& membership, const Center& accused) {
   int margin = 0;
   for (const Center& center : membership.centers) {
-    const auto given = given_by(testimonies, center);
+    const auto given = given_by(timeout_reports, center);
     if (center.id == accused.id || given.empty()) {
       continue;
     }
-    if (std::ranges::any_of(given, &peer::Testimony::witness)) {
+    if (std::ranges::any_of(given, &peer::TimeoutReport::witness)) {
       return false;
     }
-    const auto misses = [&](const peer::Testimony& each) { return lists(each.unreachable(), accused.id); };
+    const auto misses = [&](const peer::TimeoutReport& each) { return lists(each.unreachable(), accused.id); };
     margin += std::ranges::any_of(given, misses) ? 1 : -1;
   }
-  return margin > 0 && std::ranges::distance(given_by(testimonies, accused)) < accused.majority();
+  return margin > 0 && std::ranges::distance(given_by(timeout_reports, accused)) < accused.majority();
 }
 
 /// A replica that is cut off from its siblings has no submission and can store no seal, whatever its center has.
-bool admits(const Testimonies& testimonies, const Center& center) {
-  const auto own = given_by(testimonies, center);
-  const bool cannot_seal =
-      std::ranges::any_of(own, &peer::Testimony::seal_failed) && std::ranges::none_of(own, &peer::Testimony::sealed);
+bool admits(const TimeoutReports& timeout_reports, const Center& center) {
+  const auto own = given_by(timeout_reports, center);
+  const bool cannot_seal = std::ranges::any_of(own, &peer::TimeoutReport::seal_failed) &&
+                           std::ranges::none_of(own, &peer::TimeoutReport::sealed);
   return std::ranges::distance(own) >= center.majority() &&
-         (cannot_seal || std::ranges::none_of(own, &peer::Testimony::submitted));
+         (cannot_seal || std::ranges::none_of(own, &peer::TimeoutReport::submitted));
 }
 
 /// Nobody is known to lack its submission, and yet nobody that testifies has seen the work begin.
-void name_interrupted(const Testimonies& testimonies, const Membership& membership, peer::Incomplete& incomplete) {
-  const std::set<CenterId> awake = awake_throughout(testimonies, membership);
+void name_interrupted(const TimeoutReports& timeout_reports, const Membership& membership,
+                      peer::Incomplete& incomplete) {
+  const std::set<CenterId> awake = awake_throughout(timeout_reports, membership);
   const bool all_ran = awake.size() == membership.centers.size();
   for (const Center& center : membership.centers) {
-    const bool unheard = std::ranges::all_of(testimonies, [&](const auto& each) {
+    const bool unheard = std::ranges::all_of(timeout_reports, [&](const auto& each) {
       return each.first.center == center.id || lists(each.second.unannounced(), center.id);
     });
     if (all_ran ? unheard : !awake.contains(center.id)) {
@@ -127,30 +129,30 @@ void name_interrupted(const Testimonies& testimonies, const Membership& membersh
 
 }  // namespace
 
-peer::Incomplete blame(const Testimonies& given, const Membership& membership) {
-  Testimonies testimonies = given;
+peer::Incomplete blame(const TimeoutReports& given, const Membership& membership) {
+  TimeoutReports timeout_reports = given;
   std::map<CenterId, std::uint32_t> witnesses_of_own_cut;
   for (const CenterId center : cut_off(given, membership)) {
-    for (auto& [replica, testimony] : testimonies) {
-      if (replica.center == center && testimony.witness()) {
-        testimony.set_witness(false);
-        testimony.clear_unreachable();
+    for (auto& [replica, timeout_report] : timeout_reports) {
+      if (replica.center == center && timeout_report.witness()) {
+        timeout_report.set_witness(false);
+        timeout_report.clear_unreachable();
         ++witnesses_of_own_cut[center];
       }
     }
   }
-  const bool unwitnessed = std::ranges::none_of(testimonies | std::views::values, &peer::Testimony::witness);
+  const bool unwitnessed = std::ranges::none_of(timeout_reports | std::views::values, &peer::TimeoutReport::witness);
   peer::Incomplete incomplete;
   incomplete.set_reason(peer::REASON_LATE);
   for (const Center& center : membership.centers) {
-    const auto unreachable = [&](const peer::Testimony& each) { return lists(each.unreachable(), center.id); };
-    const auto absent = [&](const peer::Testimony& each) {
+    const auto unreachable = [&](const peer::TimeoutReport& each) { return lists(each.unreachable(), center.id); };
+    const auto absent = [&](const peer::TimeoutReport& each) {
       return unreachable(each) || lists(each.unannounced(), center.id);
     };
-    const bool away = most_accuse(testimonies, membership, center.id, unreachable) ||
-                      is_away_unwitnessed(testimonies, membership, center) ||
+    const bool away = most_accuse(timeout_reports, membership, center.id, unreachable) ||
+                      is_away_unwitnessed(timeout_reports, membership, center) ||
                       (unwitnessed && witnesses_of_own_cut[center.id] >= center.majority());
-    if (away || most_accuse(testimonies, membership, center.id, absent) || admits(testimonies, center)) {
+    if (away || most_accuse(timeout_reports, membership, center.id, absent) || admits(timeout_reports, center)) {
       incomplete.add_missing_centers(raw(center.id));
     }
     if (away) {
@@ -160,23 +162,24 @@ peer::Incomplete blame(const Testimonies& given, const Membership& membership) {
   return incomplete;
 }
 
-void name_unfinished(const Testimonies& testimonies, const Membership& membership, peer::Incomplete& incomplete) {
+void name_unfinished(const TimeoutReports& timeout_reports, const Membership& membership,
+                     peer::Incomplete& incomplete) {
   std::map<CenterId, peer::Stage> stages;
-  for (const auto& [replica, testimony] : testimonies) {
-    stages[replica.center] = std::max(stages[replica.center], testimony.stage());
+  for (const auto& [replica, timeout_report] : timeout_reports) {
+    stages[replica.center] = std::max(stages[replica.center], timeout_report.stage());
   }
   // The submissions and the base case are common to all, so one replica that saw them end speaks for everyone.
   const auto [slowest, furthest] = std::ranges::minmax(stages | std::views::values);
   const peer::Stage common = std::min(furthest, peer::STAGE_OUTAGES);
   const peer::Stage stage = std::max(slowest, common);
   if (stage == peer::STAGE_SUBMISSIONS && incomplete.missing_centers().empty()) {
-    name_interrupted(testimonies, membership, incomplete);
+    name_interrupted(timeout_reports, membership, incomplete);
     return;
   }
   std::set<std::uint32_t> whose;
-  for (const auto& [replica, testimony] : testimonies) {
+  for (const auto& [replica, timeout_report] : timeout_reports) {
     if (stage == peer::STAGE_BASE_CASE) {
-      whose.insert(testimony.awaited().begin(), testimony.awaited().end());
+      whose.insert(timeout_report.awaited().begin(), timeout_report.awaited().end());
     } else if ((stage == peer::STAGE_OUTAGES || stage == peer::STAGE_SEALING) && stages[replica.center] <= stage) {
       whose.insert(raw(replica.center));
     }

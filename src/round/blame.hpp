@@ -3,11 +3,12 @@
 #include <map>
 
 #include "base/federation.hpp"
-#include "proto/peer.pb.h"
+#include "proto/outcome.pb.h"
+#include "proto/round.pb.h"
 
 namespace tieline::round {
 
-using Testimonies = std::map<ReplicaId, peer::Testimony>;
+using TimeoutReports = std::map<ReplicaId, peer::TimeoutReport>;
 
 /// The missing centers and the reason, `unreachable` or `late`.
 ///
@@ -15,11 +16,11 @@ using Testimonies = std::map<ReplicaId, peer::Testimony>;
 /// testify and admit to having no submission or no working storage. A center that was on the smaller side
 /// of a cut, or paused, blames nobody. With no witness at all, it is missing if it is out of reach now, or if it is
 /// known to have been on that side.
-peer::Incomplete blame(const Testimonies& testimonies, const Membership& membership);
+peer::Incomplete blame(const TimeoutReports& timeout_reports, const Membership& membership);
 
 /// Adds to a `late` refusal the first stage that was unfinished, and whose: the centers that had not submitted, had not
 /// answered in the base case, had outages of their own left, or had not sealed. If all who knew that have restarted
 /// since, the centers that did not run through the deadline are missing.
-void name_unfinished(const Testimonies& testimonies, const Membership& membership, peer::Incomplete& incomplete);
+void name_unfinished(const TimeoutReports& timeout_reports, const Membership& membership, peer::Incomplete& incomplete);
 
 }  // namespace tieline::round

@@ -1,9 +1,9 @@
 #include "round/bundle.hpp"
 
-#include "round/brief.hpp"
+#include "round/base_summary.hpp"
 #include "round/salt.hpp"
-#include "solver/packed_results.hpp"
-#include "solver/results.hpp"
+#include "solver/results/packed_results.hpp"
+#include "solver/results/results.hpp"
 
 namespace tieline::round {
 namespace {
@@ -63,7 +63,7 @@ void make_bundle(const Solve& solve, Manifests manifests, std::function<void(sto
           if (bundled.misread.empty()) {
             done(std::move(bundled.bundle));
           } else {
-            solve.site.post.count("answer_misread");
+            solve.site.outbox.count("answer_misread");
             lost(std::move(bundled.misread));
           }
         },

@@ -64,15 +64,16 @@ std::optional<ReplicaId> Calls::next_choice(const Running& call) {
   for (std::uint32_t step = 1; step <= replicas; ++step) {
     const ReplicaId replica{call.center, (call.legs.back().to.index + step) % replicas};
     const auto tried = std::ranges::find(call.legs, replica, &Leg::to);
-    const bool open = tried == call.legs.end() || (tried->excuse == peer::EXCUSE_BUSY &&
+    const bool open = tried == call.legs.end() || (tried->decline_reason == peer::DECLINE_REASON_BUSY &&
                                                    context_.runtime.now() - tried->checked_at > pause_after_busy(call));
-    // A stranded replica is the last resort, since it may hold what the others have lost.
-    const bool all_declined = std::ranges::count(call.legs, peer::EXCUSE_NONE, &Leg::excuse) == 0;
+    // An isolated replica is the last resort, since it may hold what the others have lost.
+    const bool all_declined = std::ranges::count(call.legs, peer::DECLINE_REASON_NONE, &Leg::decline_reason) == 0;
     if (!open || !(all_declined ? liveness_.trusted(replica) : liveness_.fit(replica))) {
       continue;
     }
     if (std::ranges::all_of(call.legs, [&](const Leg& leg) {
-          return leg.excuse != peer::EXCUSE_NONE || liveness_.trusted(leg.to) || liveness_.outlived(replica, leg.to);
+          return leg.decline_reason != peer::DECLINE_REASON_NONE || liveness_.trusted(leg.to) ||
+                 liveness_.outlived(replica, leg.to);
         })) {
       return replica;
     }
@@ -84,7 +85,7 @@ std::optional<ReplicaId> Calls::next_choice(const Running& call) {
 void Calls::transmit(const Running& call, Leg& leg) {
   leg.sent_at = leg.checked_at = context_.runtime.now();
   leg.leaving = std::cmp_greater(call.request.ByteSizeLong(), overtaken_bytes);
-  post_.send(leg.to, call.request);
+  outbox_.send(leg.to, call.request);
 }
 
 void Calls::send(Running& call, ReplicaId to) {
@@ -101,30 +102,31 @@ void Calls::receive(ReplicaId from, center::Response response) {
   }
   Running& call = found->second;
   const auto leg = std::ranges::find(call.legs, from, &Leg::to);
-  const peer::Excuse excuse = response.common().excuse();
-  const bool fits = leg != call.legs.end() && (excuse != peer::EXCUSE_NONE || answers(call.request, response));
+  const peer::DeclineReason decline_reason = response.common().decline_reason();
+  const bool fits =
+      leg != call.legs.end() && (decline_reason != peer::DECLINE_REASON_NONE || answers(call.request, response));
   const auto result =
       Result::against(call.request.common().stamp(), share(Received<center::Response>{from, std::move(response)}));
   if (!fits || !result) {
-    post_.count("dropped_for_pin");
+    outbox_.count("dropped_for_pin");
     return;
   }
-  if (excuse != peer::EXCUSE_NONE) {
-    leg->excuse = excuse;
+  if (decline_reason != peer::DECLINE_REASON_NONE) {
+    leg->decline_reason = decline_reason;
     leg->checked_at = context_.runtime.now();
-    if (excuse == peer::EXCUSE_BUSY) {
+    if (decline_reason == peer::DECLINE_REASON_BUSY) {
       call.first_declined_at = call.first_declined_at.value_or(leg->checked_at);
       liveness_.mark_lagging(from);
     }
     review(nonce);
     return;
   }
-  post_.note_progress();
-  if (call.errand == Errand::question) {
+  outbox_.note_progress();
+  if (call.call_kind == CallKind::question) {
     any_question_.add(context_.runtime.now() - leg->sent_at);
   }
-  if (call.errand != Errand::waiting) {
-    latencies_[{call.center, call.errand}].add(context_.runtime.now() - leg->sent_at);
+  if (call.call_kind != CallKind::waiting) {
+    latencies_[{call.center, call.call_kind}].add(context_.runtime.now() - leg->sent_at);
     std::for_each(call.legs.begin(), leg, [this](const Leg& loser) { liveness_.mark_lagging(loser.to); });
   }
   running_.extract(found).mapped().done(*result);
@@ -139,8 +141,9 @@ void Calls::probe_replied(ReplicaId from, const peer::Probe& reply) {
     }
     Running& call = found->second;
     const auto leg = std::ranges::find(call.legs, from, &Leg::to);
-    if (leg != call.legs.end() && leg->excuse == peer::EXCUSE_NONE && !leg->leaving && leg->sent_at <= asked_at) {
-      post_.count("request_resent");
+    if (leg != call.legs.end() && leg->decline_reason == peer::DECLINE_REASON_NONE && !leg->leaving &&
+        leg->sent_at <= asked_at) {
+      outbox_.count("request_resent");
       transmit(call, *leg);
     }
   }
@@ -157,22 +160,23 @@ std::set<CenterId> Calls::awaited(const peer::Stamp& stamp) const {
 }
 
 bool Calls::hopeless(const Running& call) const {
-  return std::ranges::count(call.legs, peer::EXCUSE_LOST, &Leg::excuse) > 0 &&
+  return std::ranges::count(call.legs, peer::DECLINE_REASON_LOST, &Leg::decline_reason) > 0 &&
          std::ranges::all_of(context_.membership.replicas_of(call.center), [&](ReplicaId replica) {
            const auto leg = std::ranges::find(call.legs, replica, &Leg::to);
-           return liveness_.gone(replica) || (leg != call.legs.end() && leg->excuse != peer::EXCUSE_NONE);
+           return liveness_.gone(replica) ||
+                  (leg != call.legs.end() && leg->decline_reason != peer::DECLINE_REASON_NONE);
          });
 }
 
 bool Calls::late(const Running& call) {
-  if (call.errand == Errand::waiting || call.legs.size() > 1 || call.legs.front().leaving || hedge_credit_ < 1) {
+  if (call.call_kind == CallKind::waiting || call.legs.size() > 1 || call.legs.front().leaving || hedge_credit_ < 1) {
     return false;
   }
   // A batch is dear, so it is doubled only when there is nothing else to do.
-  if (call.errand == Errand::batch && post_.idle_since(call.started_at) < 2 * any_question_.mean) {
+  if (call.call_kind == CallKind::batch && outbox_.idle_since(call.started_at) < 2 * any_question_.mean) {
     return false;
   }
-  const Usual& usual = latencies_[{call.center, call.errand}];
+  const LatencyEstimate& usual = latencies_[{call.center, call.call_kind}];
   return usual.samples >= samples_before_hedging &&
          context_.runtime.now() - call.started_at > liveness_.patience(call.center) + 3 * usual.mean + 4 * usual.spread;
 }
@@ -188,21 +192,21 @@ void Calls::review(std::uint64_t nonce) {
     return;
   }
   const bool attended = std::ranges::any_of(call.legs, [&](const Leg& leg) {
-    return leg.excuse == peer::EXCUSE_NONE &&
-           (liveness_.fit(leg.to) || (call.errand == Errand::batch && liveness_.worth_awaiting(leg.to)));
+    return leg.decline_reason == peer::DECLINE_REASON_NONE &&
+           (liveness_.fit(leg.to) || (call.call_kind == CallKind::batch && liveness_.worth_awaiting(leg.to)));
   });
   // A replica may answer probes and yet be stuck, as when it alone cannot reach some center.
-  const bool stuck = post_.stalled_since(call.legs.back().sent_at) > context_.settings.deadline / 5;
+  const bool stuck = outbox_.stalled_since(call.legs.back().sent_at) > context_.settings.deadline / 5;
   const bool slow = attended && !stuck;
   if (slow && !late(call)) {
     return;
   }
   if (const auto next = next_choice(call)) {
     hedge_credit_ -= slow ? 1 : 0;
-    if (std::ranges::count(call.legs, peer::EXCUSE_NONE, &Leg::excuse) > 0) {
-      post_.count(slow ? "hedge_for_lateness" : (attended ? "hedge_for_stall" : "hedge_for_silence"));
-      if (call.errand == Errand::batch) {
-        post_.count("batch_doubled");
+    if (std::ranges::count(call.legs, peer::DECLINE_REASON_NONE, &Leg::decline_reason) > 0) {
+      outbox_.count(slow ? "hedge_for_lateness" : (attended ? "hedge_for_stall" : "hedge_for_silence"));
+      if (call.call_kind == CallKind::batch) {
+        outbox_.count("batch_doubled");
       }
     }
     send(call, *next);
@@ -213,7 +217,7 @@ void Calls::review(std::uint64_t nonce) {
 bool Calls::probe_due(const Running& call, const Leg& leg) {
   const Instant now = context_.runtime.now();
   const Duration least =
-      std::max(liveness_.patience(call.center) / 2, latencies_[{call.center, Errand::question}].mean);
+      std::max(liveness_.patience(call.center) / 2, latencies_[{call.center, CallKind::question}].mean);
   const Duration age = now - leg.sent_at;
   const Duration period = std::max(least, liveness_.probe_period(age));
   // A replica that replies to other things is alive, but may still have lost this request.
@@ -225,15 +229,15 @@ void Calls::send_probes() {
   std::map<ReplicaId, std::vector<std::uint64_t>> due;
   for (const auto& [nonce, call] : running_) {
     for (const Leg& leg : call.legs) {
-      if (leg.excuse == peer::EXCUSE_NONE && liveness_.trusted(leg.to) && probe_due(call, leg)) {
+      if (leg.decline_reason == peer::DECLINE_REASON_NONE && liveness_.trusted(leg.to) && probe_due(call, leg)) {
         due[leg.to];
       }
     }
   }
   for (auto& [nonce, call] : running_) {
     for (Leg& leg : call.legs) {
-      if (const auto probe = due.find(leg.to); probe != due.end() && leg.excuse == peer::EXCUSE_NONE) {
-        leg.leaving = leg.leaving && post_.still_sending(leg.to);
+      if (const auto probe = due.find(leg.to); probe != due.end() && leg.decline_reason == peer::DECLINE_REASON_NONE) {
+        leg.leaving = leg.leaving && outbox_.still_sending(leg.to);
         if (!leg.leaving) {
           probe->second.push_back(nonce);
         }

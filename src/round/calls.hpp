@@ -15,7 +15,7 @@
 namespace tieline::round {
 
 /// Calls of one kind take about equally long, so one that takes much longer is worth a second try.
-enum class Errand {
+enum class CallKind {
   newton,
   question,
   batch,
@@ -32,15 +32,15 @@ class Calls {
     CenterId center{};
     /// If this replica is not trusted, every caller turns to the same next one. Unset, replicas take turns.
     std::optional<std::uint32_t> preferred;
-    Errand errand = Errand::waiting;
+    CallKind call_kind = CallKind::waiting;
     center::Request request;
     std::function<void(const Result&)> done;
     /// A replica has lost what the request needs, and no other can serve it.
     Task lost;
   };
 
-  Calls(const Rounds::Context& context, Post& post, Liveness& liveness)
-      : context_(context), post_(post), liveness_(liveness) {}
+  Calls(const Rounds::Context& context, Outbox& outbox, Liveness& liveness)
+      : context_(context), outbox_(outbox), liveness_(liveness) {}
 
   /// The call ends with `scope`.
   void start(const Scope& scope, const peer::Stamp& stamp, Call call);
@@ -56,7 +56,7 @@ class Calls {
     ReplicaId to;
     Instant sent_at;
     Instant checked_at;
-    peer::Excuse excuse = peer::EXCUSE_NONE;
+    peer::DeclineReason decline_reason = peer::DECLINE_REASON_NONE;
     bool leaving = false;  ///< The request is long, and still on its way out.
   };
 
@@ -79,12 +79,12 @@ class Calls {
   void send_probes();
 
   const Rounds::Context& context_;
-  Post& post_;
+  Outbox& outbox_;
   Liveness& liveness_;
   std::map<std::uint64_t, Running> running_;  ///< By nonce.
   std::map<CenterId, std::uint32_t> turns_;
-  boost::container::flat_map<std::pair<CenterId, Errand>, Usual> latencies_;
-  Usual any_question_;
+  boost::container::flat_map<std::pair<CenterId, CallKind>, LatencyEstimate> latencies_;
+  LatencyEstimate any_question_;
   double hedge_credit_ = 0;
 };
 

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "round/brief.hpp"
+#include "round/base_summary.hpp"
 #include "round/relay_tree.hpp"
 #include "round/suspects.hpp"
 
@@ -10,7 +10,7 @@ namespace tieline::round {
 namespace {
 
 constexpr auto pause_per_generation = std::chrono::milliseconds(50);
-constexpr auto pause_while_stranded = std::chrono::milliseconds(100);
+constexpr auto pause_while_isolated = std::chrono::milliseconds(100);
 
 peer::SealedArea inputs_of(CenterId center, const peer::Announcement& announcement) {
   peer::SealedArea area;
@@ -24,14 +24,14 @@ peer::SealedArea inputs_of(CenterId center, const peer::Announcement& announceme
 
 }  // namespace
 
-Combiner::Combiner(Site& site, const Roll& roll, Details& details, std::uint32_t rank, Instant deadline,
-                   solver::SharedHaste haste, Solved solved)
+Combiner::Combiner(Site& site, const AnnouncementSet& announcements, Details& details, std::uint32_t rank,
+                   Instant deadline, solver::SharedCancellation cancellation, Solved solved)
     : site_(site),
-      roll_(roll),
+      announcements_(announcements),
       details_(details),
       rank_(rank),
       deadline_(deadline),
-      haste_(std::move(haste)),
+      cancellation_(std::move(cancellation)),
       solved_(std::move(solved)) {}
 
 void Combiner::next_stage() {
@@ -41,7 +41,7 @@ void Combiner::next_stage() {
 
 void Combiner::solve_base(solver::PerCenter<Offer> offers) {
   next_stage();
-  if (const auto apart = measured_apart(roll_.announcements(), site_.settings.cycle); !apart.empty()) {
+  if (const auto apart = measured_apart(announcements_.announcements(), site_.settings.cycle); !apart.empty()) {
     peer::Incomplete incomplete;
     incomplete.set_reason(peer::REASON_MEASUREMENTS_APART);
     refuse(std::move(incomplete), apart);
@@ -59,7 +59,7 @@ void Combiner::solve_base(solver::PerCenter<Offer> offers) {
                            },
                        .lost = [this] { start_over(); }};
       call.request.mutable_common()->mutable_outline();
-      site_.calls.start(*scope_, *roll_.pin(), std::move(call));
+      site_.calls.start(*scope_, *announcements_.pin(), std::move(call));
     }
   }
   if (offers_.size() == site_.membership.centers.size()) {
@@ -76,7 +76,7 @@ void Combiner::offer(CenterId center, Offer offer) {
 
 void Combiner::conduct() {
   next_stage();
-  Exchange exchange{.stamp = *roll_.pin(),
+  Exchange exchange{.stamp = *announcements_.pin(),
                     .spare = standby_,
                     .stepped =
                         [this](solver::Step& step, const Delegates& answerers) {
@@ -100,15 +100,15 @@ void Combiner::conduct() {
   }
   scope_->compute(
       Urgency::critical,
-      [offers = offers_, settings = site_.settings, haste = haste_] {
+      [offers = offers_, settings = site_.settings, cancellation = cancellation_] {
         solver::PerCenter<peer::Outline> outlines;
         for (const auto& [center, offered] : offers) {
           outlines[center] = *offered.outline;
         }
-        return solver::conduct_base(std::move(outlines), settings.physics, haste, settings.precedence);
+        return solver::conduct_base(std::move(outlines), settings.physics, cancellation, settings.precedence);
       },
-      [this, exchange = std::move(exchange)](auto conductor) mutable {
-        exchange.conductor = std::move(conductor);
+      [this, exchange = std::move(exchange)](auto driver) mutable {
+        exchange.driver = std::move(driver);
         run(site_, *scope_, details_, std::move(exchange));
       },
       site_.refusing("an outline", [this] { start_over(); }));
@@ -136,9 +136,9 @@ void Combiner::conclude(peer::BaseResult result, const Delegates& answerers) {
     outlines.push_back(offered.outline.get());
     ties[center] = offered.outline->halves_size();
   }
-  peer::Base base = brief(result, outlines);
+  peer::Base base = summary(result, outlines);
   plan_relays(ties, base);
-  *base.mutable_stamp() = *roll_.pin();
+  *base.mutable_stamp() = *announcements_.pin();
   base.mutable_stamp()->set_attempt(next_attempt(followed_, rank_));
   base.mutable_stamp()->set_base(digest_of(result));
   base.set_author(raw(site_.self.center));
@@ -155,7 +155,7 @@ void Combiner::follow(const peer::Base& base) {
   for (const Center& center : site_.membership.centers) {
     request_seal(center.id, base.leads().at(raw(center.id)), {});
   }
-  if (!site_.liveness.stranded()) {
+  if (!site_.liveness.isolated()) {
     site_.ledger.prepare();
   }
 }
@@ -191,7 +191,7 @@ void Combiner::compare_seals() {
                            &peer::ManifestName::digest)) {
       return false;
     }
-    site_.post.count("sealed_again");
+    site_.outbox.count("sealed_again");
     request_seal(entry.first, seal.from().index, wanted);
     return true;
   });
@@ -208,10 +208,10 @@ void Combiner::publish() {
   published.set_assessment(seals_.begin()->second->common().sealed().assessment());
   published.set_combiner_center(raw(site_.self.center));
   published.set_combiner_replica(site_.self.index);
-  for (const auto& [center, announcement] : roll_.announcements()) {
+  for (const auto& [center, announcement] : announcements_.announcements()) {
     const peer::Sealed& sealed = seals_.at(center)->common().sealed();
     if (sealed.assessment() != published.assessment()) {
-      site_.post.count("assessments_differ");
+      site_.outbox.count("assessments_differ");
       start_over();
       return;
     }
@@ -224,8 +224,8 @@ void Combiner::publish() {
 
 // A ballot that reaches no quorum still outranks those of a combiner that could finish.
 void Combiner::propose(const peer::Record& record) {
-  if (site_.liveness.stranded()) {
-    scope_->after(pause_while_stranded, [this, record] { propose(record); });
+  if (site_.liveness.isolated()) {
+    scope_->after(pause_while_isolated, [this, record] { propose(record); });
   } else if (record.has_published()) {
     site_.ledger.propose(record, deadline_);
     watch_seals();
@@ -241,19 +241,19 @@ void Combiner::watch_seals() {
     if (seal->common().sealed().after_slot() >= site_.ledger.recovered_slot(center)) {
       return false;
     }
-    site_.post.count("seal_voided");
+    site_.outbox.count("seal_voided");
     request_seal(center, seal.from().index, {});
     return true;
   });
   if (seals_.size() == site_.membership.centers.size()) {
-    scope_->after(pause_while_stranded, [this] { watch_seals(); });
+    scope_->after(pause_while_isolated, [this] { watch_seals(); });
   }
 }
 
 void Combiner::refuse(peer::Incomplete incomplete, const std::set<CenterId>& suspects) {
   peer::Record record;
-  incomplete.set_snapshot(roll_.pin()->snapshot());
-  for (const auto& [center, announcement] : roll_.announcements()) {
+  incomplete.set_snapshot(announcements_.pin()->snapshot());
+  for (const auto& [center, announcement] : announcements_.announcements()) {
     *incomplete.add_areas() = inputs_of(center, announcement);
     if (suspects.contains(center)) {
       incomplete.add_suspect_centers(raw(center));
@@ -268,7 +268,7 @@ void Combiner::refuse(peer::Incomplete incomplete, const std::set<CenterId>& sus
 
 // Nothing ever stands in for an answer that is gone: the snapshot is solved again, until its deadline.
 void Combiner::start_over() {
-  site_.post.count("fresh_attempt");
+  site_.outbox.count("fresh_attempt");
   next_stage();
   scope_->after(generation(followed_) * pause_per_generation, [this] { solve_base({}); });
 }

@@ -4,8 +4,8 @@
 #include <memory>
 #include <set>
 
+#include "round/announcement_set.hpp"
 #include "round/exchange.hpp"
-#include "round/roll.hpp"
 
 namespace tieline::round {
 
@@ -21,9 +21,9 @@ class Combiner {
  public:
   using Solved = std::function<void(peer::Base, peer::BaseResult whole)>;
 
-  /// `roll` has its pin. `solved` must lead to `follow`, unless a better base is known.
-  Combiner(Site& site, const Roll& roll, Details& details, std::uint32_t rank, Instant deadline,
-           solver::SharedHaste haste, Solved solved);
+  /// `announcements` has its pin. `solved` must lead to `follow`, unless a better base is known.
+  Combiner(Site& site, const AnnouncementSet& announcements, Details& details, std::uint32_t rank, Instant deadline,
+           solver::SharedCancellation cancellation, Solved solved);
 
   /// It is next in order, and solves the base case beside the first, with other replicas. Its result waits a moment, so
   /// that it is used only if the first's is late.
@@ -51,11 +51,11 @@ class Combiner {
   void start_over();
 
   Site& site_;
-  const Roll& roll_;
+  const AnnouncementSet& announcements_;
   Details& details_;
   std::uint32_t rank_;
   Instant deadline_;
-  solver::SharedHaste haste_;
+  solver::SharedCancellation cancellation_;
   Solved solved_;
   solver::PerCenter<Offer> offers_;
   bool standby_ = false;

@@ -11,7 +11,7 @@ void Copyist::take(center::RelayedManifest relayed) {
     make_bundle(
         solve_, manifests_,
         [this](store::Bundle bundle) {
-          solve_.site.post.count("seal_rebuilt");
+          solve_.site.outbox.count("seal_rebuilt");
           bundle_.set(share(share(std::move(bundle))));
         },
         [this](const auto&) { bundle_.set(share(std::shared_ptr<const store::Bundle>())); });
@@ -19,7 +19,7 @@ void Copyist::take(center::RelayedManifest relayed) {
 }
 
 void Copyist::rebuild(store::Rebuilt done) {
-  // The vault's request may overtake the last manifest, which left just before it.
+  // The store's request may overtake the last manifest, which left just before it.
   constexpr Duration patience = std::chrono::milliseconds(5);
   const auto answer = [this, done = std::move(done)] {
     complete() ? bundle_.when([done](const auto& bundle) { done(*bundle); }) : done(nullptr);

@@ -8,7 +8,7 @@
 namespace tieline::round {
 
 /// Builds the same seal as the sibling that seals, from the manifests that it relays and the details that are here
-/// already. The seal then need not cross a slow link while all centers wait. If this fails, the vault sends it.
+/// already. The seal then need not cross a slow link while all centers wait. If this fails, the store sends it.
 class Copyist {
  public:
   Copyist(const Solve& solve, WholeResult& whole) : solve_(solve), whole_(whole) {}

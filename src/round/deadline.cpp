@@ -24,21 +24,22 @@ constexpr Duration as_good_as_due = 500ms;
 
 }  // namespace
 
-Deadline::Deadline(Site& site, SnapshotId snapshot, const Roll& roll, std::span<const ReplicaId> order)
+Deadline::Deadline(Site& site, SnapshotId snapshot, const AnnouncementSet& announcements,
+                   std::span<const ReplicaId> order)
     : site_(site),
       snapshot_(snapshot),
-      roll_(roll),
+      announcements_(announcements),
       order_(order),
       began_at_(site.runtime.now()),
-      due_at_(began_at_ + site.settings.deadline - site.vault.age_of(snapshot)),
+      due_at_(began_at_ + site.settings.deadline - site.store.age_of(snapshot)),
       at_(std::max(due_at_, began_at_)),
-      refused_before_(site.vault.has_refused(snapshot)),
+      refused_before_(site.store.has_refused(snapshot)),
       scope_(site.runtime) {}
 
 std::vector<CenterId> Deadline::missing() const {
   std::vector<CenterId> centers;
   for (const Center& center : site_.membership.centers) {
-    if (!roll_.announcements().contains(center.id) || !site_.liveness.reachable(center)) {
+    if (!announcements_.announcements().contains(center.id) || !site_.liveness.reachable(center)) {
       centers.push_back(center.id);
     }
   }
@@ -48,7 +49,7 @@ std::vector<CenterId> Deadline::missing() const {
 Pending Deadline::pending() const {
   const Instant now = site_.runtime.now();
   // A sibling may have written the mark.
-  const bool refused = refused_for_ || site_.vault.has_refused(snapshot_);
+  const bool refused = refused_for_ || site_.store.has_refused(snapshot_);
   std::vector<CenterId> centers = refused_for_ ? *refused_for_ : missing();
   if (refused_before_ && submitted_) {  // A run that begins overdue announces nothing.
     std::erase(centers, site_.self.center);
@@ -69,25 +70,25 @@ bool Deadline::has_just_woken() const {
          (long_pause_ended_at > site_.started_at && now - long_pause_ended_at < reconnection_span);
 }
 
-peer::Testimony Deadline::view() const {
+peer::TimeoutReport Deadline::view() const {
   const Instant now = site_.runtime.now();
-  peer::Testimony testimony;
-  testimony.set_witness(now - began_at_ >= site_.settings.deadline / 4 && !has_just_woken());
-  for (const CenterId center : roll_.unannounced()) {
-    testimony.add_unannounced(raw(center));
+  peer::TimeoutReport timeout_report;
+  timeout_report.set_witness(now - began_at_ >= site_.settings.deadline / 4 && !has_just_woken());
+  for (const CenterId center : announcements_.unannounced()) {
+    timeout_report.add_unannounced(raw(center));
   }
   for (const Center& center : site_.membership.centers) {
     if (!site_.liveness.reachable(center)) {
-      testimony.add_unreachable(raw(center.id));
+      timeout_report.add_unreachable(raw(center.id));
     }
   }
-  testimony.set_stage(stage_);
+  timeout_report.set_stage(stage_);
   if (stage_ == peer::STAGE_BASE_CASE) {
-    for (const CenterId center : site_.calls.awaited(*roll_.pin())) {
-      testimony.add_awaited(raw(center));
+    for (const CenterId center : site_.calls.awaited(*announcements_.pin())) {
+      timeout_report.add_awaited(raw(center));
     }
   }
-  return testimony;
+  return timeout_report;
 }
 
 void Deadline::stored(store::Saved saved) {
@@ -122,32 +123,32 @@ void Deadline::answer_inquiry(ReplicaId inquirer) {
 
 void Deadline::testify_to(ReplicaId inquirer) {
   peer::RoundMessage message = about(snapshot_);
-  peer::Testimony& testimony = *message.mutable_testimony() = final_view_ ? *final_view_ : view();
-  if (!testimony.witness()) {  // Its view may be from the moment of its start, when it knew nothing of the others.
-    *testimony.mutable_unreachable() = view().unreachable();
+  peer::TimeoutReport& timeout_report = *message.mutable_timeout_report() = final_view_ ? *final_view_ : view();
+  if (!timeout_report.witness()) {  // Its view may be from the moment of its start, when it knew nothing of the others.
+    *timeout_report.mutable_unreachable() = view().unreachable();
   }
   const Instant now = site_.runtime.now();
   const Instant awake_since =
       std::max({site_.started_at, site_.ledger.awake_since(), site_.liveness.woke_at().value_or(site_.started_at)});
-  testimony.set_in_time(now + as_good_as_due < at_);
-  testimony.set_overdue_ms((now - due_at_) / 1ms);
-  testimony.set_awake_ms((now - awake_since) / 1ms);
-  testimony.set_submitted(submitted_);
-  testimony.set_sealed(seal_ == store::Saved::yes);
-  testimony.set_seal_failed(seal_ && seal_ != store::Saved::yes);
-  site_.post.send(inquirer, std::move(message));
+  timeout_report.set_in_time(now + as_good_as_due < at_);
+  timeout_report.set_overdue_ms((now - due_at_) / 1ms);
+  timeout_report.set_awake_ms((now - awake_since) / 1ms);
+  timeout_report.set_submitted(submitted_);
+  timeout_report.set_sealed(seal_ == store::Saved::yes);
+  timeout_report.set_seal_failed(seal_ && seal_ != store::Saved::yes);
+  site_.outbox.send(inquirer, std::move(message));
 }
 
-void Deadline::receive(ReplicaId from, const peer::Testimony& testimony) {
+void Deadline::receive(ReplicaId from, const peer::TimeoutReport& timeout_report) {
   site_.liveness.heard(from);
   if (inquired_at_) {
     // They come at different times, so all are counted back from one moment.
-    peer::Testimony& kept = testimonies_[from] = testimony;
+    peer::TimeoutReport& kept = timeout_reports_[from] = timeout_report;
     const std::int64_t later_ms = (site_.runtime.now() - began_at_) / 1ms;
     kept.set_overdue_ms(kept.overdue_ms() - later_ms);
     kept.set_awake_ms(kept.awake_ms() - later_ms);
   }
-  if (!testimony.in_time()) {
+  if (!timeout_report.in_time()) {
     overdue_replicas_.insert(from);
   }
 }
@@ -200,7 +201,7 @@ void Deadline::inquire() {
   inquired_at_ = site_.runtime.now();
   peer::RoundMessage message = about(snapshot_);
   message.mutable_inquiry();
-  site_.post.send(order_, std::move(message));
+  site_.outbox.send(order_, std::move(message));
 }
 
 // A minority may have counted by a wrong clock. A center whose majority is overdue can no longer seal.
@@ -217,7 +218,7 @@ void Deadline::ask_siblings() {
     siblings_asked_at_ = site_.runtime.now();
     peer::RoundMessage message = about(snapshot_);
     message.mutable_inquiry();
-    site_.post.send(site_.membership.replicas_of(site_.self.center), std::move(message));
+    site_.outbox.send(site_.membership.replicas_of(site_.self.center), std::move(message));
   }
 }
 
@@ -226,22 +227,24 @@ void Deadline::ask_siblings() {
 bool Deadline::awaits_reconnection() const {
   const Instant recently = site_.runtime.now() - reconnection_span;
   const bool was_cut_off = 2 * final_view_->unreachable_size() > std::ssize(site_.membership.centers);
-  const bool is_unwitnessed = std::ranges::none_of(testimonies_ | std::views::values, &peer::Testimony::witness);
+  const bool is_unwitnessed =
+      std::ranges::none_of(timeout_reports_ | std::views::values, &peer::TimeoutReport::witness);
   return !superseded_ &&
          ((was_cut_off && recently < cut_off_at_) ||
           (is_unwitnessed && recently < std::max(ended_at_, site_.ledger.awake_since()))) &&
          std::ranges::any_of(site_.membership.centers, [this](const Center& center) {
-           return std::ranges::count(testimonies_ | std::views::keys, center.id, &ReplicaId::center) <
+           return std::ranges::count(timeout_reports_ | std::views::keys, center.id, &ReplicaId::center) <
                   center.majority();
          });
 }
 
-// Testimonies add up over inquiries, so a lossy link needs only a few.
+// Timeout reports add up over inquiries, so a lossy link needs only a few.
 void Deadline::conclude() {
-  const bool complete = std::ranges::all_of(
-      order_, [this](ReplicaId replica) { return testimonies_.contains(replica) || !site_.liveness.trusted(replica); });
+  const bool complete = std::ranges::all_of(order_, [this](ReplicaId replica) {
+    return timeout_reports_.contains(replica) || !site_.liveness.trusted(replica);
+  });
   const bool enough = !awaits_reconnection() && ledger::is_quorum(site_.membership, [this](ReplicaId replica) {
-    return testimonies_.contains(replica);
+    return timeout_reports_.contains(replica);
   });
   if (!(complete && enough) && site_.runtime.now() - *inquired_at_ < inquiry_span) {
     return;
@@ -251,8 +254,8 @@ void Deadline::conclude() {
     return;
   }
   if (!superseded_ && !is_overdue_somewhere()) {
-    site_.post.count("deadline_not_shared");
-    testimonies_.clear();
+    site_.outbox.count("deadline_not_shared");
+    timeout_reports_.clear();
     queued_at_ = site_.runtime.now() + inquiry_span;
     return;
   }
@@ -261,10 +264,10 @@ void Deadline::conclude() {
   if (superseded_) {  // Its time has not run out, so no center can be said to have missed it.
     incomplete.set_reason(peer::REASON_SUPERSEDED);
   } else {
-    incomplete = blame(testimonies_, site_.membership);
+    incomplete = blame(timeout_reports_, site_.membership);
   }
   if (incomplete.reason() == peer::REASON_LATE) {
-    name_unfinished(testimonies_, site_.membership, incomplete);
+    name_unfinished(timeout_reports_, site_.membership, incomplete);
   }
   incomplete.set_snapshot(raw(snapshot_));
   proposed_ = true;
@@ -277,10 +280,10 @@ void Deadline::refuse_alone() {
   if (std::exchange(refusing_, true)) {
     return;
   }
-  site_.vault.refuse(snapshot_, scope_.guard([this](store::Saved saved) {
+  site_.store.refuse(snapshot_, scope_.guard([this](store::Saved saved) {
     if (saved == store::Saved::yes) {
       refused_for_ = missing();
-      site_.post.count("refused_alone");
+      site_.outbox.count("refused_alone");
       if (site_.events.refused) {
         site_.events.refused(snapshot_);
       }

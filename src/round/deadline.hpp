@@ -5,8 +5,8 @@
 #include <span>
 #include <vector>
 
+#include "round/announcement_set.hpp"
 #include "round/blame.hpp"
-#include "round/roll.hpp"
 
 namespace tieline::round {
 
@@ -23,7 +23,7 @@ struct Outlook {
 /// quorum saw them, or by this center alone while there is no quorum.
 class Deadline {
  public:
-  Deadline(Site& site, SnapshotId snapshot, const Roll& roll, std::span<const ReplicaId> order);
+  Deadline(Site& site, SnapshotId snapshot, const AnnouncementSet& announcements, std::span<const ReplicaId> order);
 
   [[nodiscard]] Instant at() const { return at_; }
   /// This replica has stopped working on the snapshot.
@@ -40,11 +40,11 @@ class Deadline {
   void supersede();
   void answer_inquiry(ReplicaId inquirer);
   void testify_to(ReplicaId inquirer);
-  void receive(ReplicaId from, const peer::Testimony& testimony);
+  void receive(ReplicaId from, const peer::TimeoutReport& timeout_report);
   void tick(Outlook outlook);
 
  private:
-  [[nodiscard]] peer::Testimony view() const;
+  [[nodiscard]] peer::TimeoutReport view() const;
   [[nodiscard]] std::vector<CenterId> missing() const;
   [[nodiscard]] bool my_turn() const;
   [[nodiscard]] bool is_overdue_at(const Center& center) const;
@@ -59,7 +59,7 @@ class Deadline {
 
   Site& site_;
   SnapshotId snapshot_;
-  const Roll& roll_;
+  const AnnouncementSet& announcements_;
   std::span<const ReplicaId> order_;
   Instant began_at_;
   /// Counted from the submission, if this center had it earlier: a restart does not extend it.
@@ -70,7 +70,7 @@ class Deadline {
   peer::Stage stage_ = peer::STAGE_SUBMISSIONS;
   std::optional<store::Saved> seal_;
   bool superseded_ = false;
-  std::optional<peer::Testimony> final_view_;
+  std::optional<peer::TimeoutReport> final_view_;
   Instant ended_at_;
   Instant queued_at_;  ///< Turns count from here.
   Instant quorum_seen_at_;
@@ -78,7 +78,7 @@ class Deadline {
   Instant inquiry_heard_at_ = Instant::min();
   Instant siblings_asked_at_ = Instant::min();
   std::optional<Instant> inquired_at_;
-  Testimonies testimonies_;
+  TimeoutReports timeout_reports_;
   std::set<ReplicaId> overdue_replicas_;
   bool proposed_ = false;
   bool refusing_ = false;

@@ -4,13 +4,13 @@
 #include <cmath>
 #include <ranges>
 
-#include "solver/results.hpp"
+#include "solver/results/results.hpp"
 
 namespace tieline::round {
 namespace {
 
 constexpr std::size_t response_bytes = 4 << 20;
-/// Twice as many answers as one conductor can get, so that the word keeps up with them, and a question stays short.
+/// Twice as many answers as one driver can get, so that the word keeps up with them, and a question stays short.
 constexpr std::ptrdiff_t most_unused_reported = 400;
 /// A detail lets other traffic pass for 0.3 s, then has its turn, and a failure takes a while to notice.
 constexpr Duration questions_kept_for = std::chrono::seconds(1);
@@ -45,7 +45,7 @@ Urgency Details::urgency_of(const peer::Request& request) {
 }
 
 std::vector<ReplicaId> Details::keepers(const peer::Stamp& stamp) const {
-  std::vector<ReplicaId> siblings(site_.post.siblings().begin(), site_.post.siblings().end());
+  std::vector<ReplicaId> siblings(site_.outbox.siblings().begin(), site_.outbox.siblings().end());
   // Every replica settles from the base case's detail, and far siblings all build the seal.
   if (stamp.base().empty() || site_.liveness.siblings_far()) {
     return siblings;
@@ -59,12 +59,12 @@ std::vector<ReplicaId> Details::keepers(const peer::Stamp& stamp) const {
 }
 
 void Details::send(const peer::Stamp& stamp, solver::AnswerId answer) {
-  center::CrewMessage message;
+  center::IntraCenterMessage message;
   message.set_snapshot(stamp.snapshot());
   message.mutable_detail()->set_answer(raw(answer));
   message.mutable_detail()->set_detail(*held_.at(answer));
   message.mutable_detail()->set_of_outages(!stamp.base().empty());
-  site_.post.tell(keepers(stamp), std::move(message));
+  site_.outbox.tell(keepers(stamp), std::move(message));
 }
 
 void Details::publish(const peer::Stamp& stamp, solver::AnswerId answer, std::optional<std::string> detail) {
@@ -76,7 +76,8 @@ void Details::publish(const peer::Stamp& stamp, solver::AnswerId answer, std::op
 
 // The asker turns to a sibling, and in time to this replica again.
 Scope::Refused Details::declining(const Duty& duty) {
-  return site_.refusing("a question", [this, duty] { site_.post.decline(duty.received(), peer::EXCUSE_BUSY); });
+  return site_.refusing("a question",
+                        [this, duty] { site_.outbox.decline(duty.received(), peer::DECLINE_REASON_BUSY); });
 }
 
 void Details::give(const Duty& duty, const peer::Question& question, solver::AnswerId id,
@@ -90,7 +91,7 @@ void Details::give(const Duty& duty, const peer::Question& question, solver::Ans
   }
   center::Response response;
   *response.mutable_common()->mutable_answer() = std::move(answer);
-  site_.post.respond(duty, std::move(response));
+  site_.outbox.respond(duty, std::move(response));
   publish(stamp, id, std::move(detail));
 }
 
@@ -145,13 +146,13 @@ void Details::restore(const Scope& scope, const Duty& duty,
       [this, duty](Found found) {
         for (auto& [id, detail] : found) {
           if (!holds(id)) {
-            site_.post.count(detail ? "detail_restored" : "detail_not_restored");
+            site_.outbox.count(detail ? "detail_restored" : "detail_not_restored");
             publish(duty->common().stamp(), id, std::move(detail));
           }
         }
         center::Response response;
         response.mutable_common()->mutable_answer();
-        site_.post.respond(duty, std::move(response));
+        site_.outbox.respond(duty, std::move(response));
       },
       declining(duty));
 }
@@ -160,7 +161,7 @@ void Details::follow(const peer::Base& base) {
   lead_ = base.leads().at(raw(site_.self.center));
   for (const solver::AnswerId named : solver::base_answers(site_.self.center, base.result())) {
     if (withheld_.erase(named) > 0) {
-      site_.post.count("base_detail_sent_late");
+      site_.outbox.count("base_detail_sent_late");
       send(pin_stamp(base.stamp()), named);
     }
   }
@@ -191,17 +192,17 @@ void Details::pass_on_unused(const peer::Request& request) {
   if (request.unused_answers().empty()) {
     return;
   }
-  center::CrewMessage message;
+  center::IntraCenterMessage message;
   message.set_snapshot(request.stamp().snapshot());
   *message.mutable_unused()->mutable_answers() = request.unused_answers();
   drop(message.unused());
-  site_.post.tell(site_.post.siblings(), std::move(message));
+  site_.outbox.tell(site_.outbox.siblings(), std::move(message));
 }
 
 void Details::drop(const center::UnusedAnswers& unused) {
   for (const std::uint64_t answer : unused.answers()) {
     if (held_.erase(solver::AnswerId{answer}) > 0) {
-      site_.post.count("detail_dropped");
+      site_.outbox.count("detail_dropped");
     }
   }
 }
@@ -222,9 +223,9 @@ void Details::serve(const Duty& duty) {
     }
   }
   if (response.has_details()) {
-    site_.post.respond(duty, std::move(response));
+    site_.outbox.respond(duty, std::move(response));
   } else {
-    site_.post.decline(duty.received(), peer::EXCUSE_LOST);
+    site_.outbox.decline(duty.received(), peer::DECLINE_REASON_LOST);
   }
 }
 
@@ -240,7 +241,7 @@ void Details::gather(const Scope& scope, const peer::Stamp& pin, std::vector<sol
   }
   gatherings_.push_back(gathering);
   const bool all_well =
-      std::ranges::all_of(site_.post.siblings(), [this](ReplicaId each) { return site_.liveness.trusted(each); });
+      std::ranges::all_of(site_.outbox.siblings(), [this](ReplicaId each) { return site_.liveness.trusted(each); });
   scope.after(all_well ? site_.liveness.patience(site_.self.center) : Duration(),
               [this, gathering] { drain(gathering); });
 }
@@ -268,7 +269,7 @@ void Details::fetch(const std::shared_ptr<Gathering>& gathering) {
   if (gathering->missing.empty()) {
     return;
   }
-  site_.post.count("details_fetched");
+  site_.outbox.count("details_fetched");
   Calls::Call call{.center = site_.self.center,
                    .preferred = lead_ + (lead_ == site_.self.index ? 1 : 0),
                    .done =

@@ -78,7 +78,7 @@ void Equivalents::take(CenterId author, std::shared_ptr<const peer::Equivalent> 
     keep(author, {std::move(given)});
     return;
   }
-  solve_.site.post.count("equivalent_as_change");
+  solve_.site.outbox.count("equivalent_as_change");
   solve_.scope.compute(
       Urgency::critical,
       [given, last = earlier(author)] {
@@ -101,7 +101,7 @@ void Equivalents::serve(const Duty& duty) {
                        wanted.known_jacobian() == forms->change->jacobian().changed_from();
     center::Response response;
     *response.mutable_common()->mutable_equivalent() = knows ? *forms->change : *forms->whole;
-    solve_.site.post.respond(duty, std::move(response));
+    solve_.site.outbox.respond(duty, std::move(response));
   });
 }
 

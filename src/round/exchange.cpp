@@ -23,15 +23,15 @@ class Driver : public std::enable_shared_from_this<Driver> {
     const solver::AnswerId id{site_.runtime.random()};
     scope_.compute(
         urgency_,
-        [conductor = std::move(exchange_.conductor), results = std::exchange(results_, {}), id]() mutable {
+        [driver = std::move(exchange_.driver), results = std::exchange(results_, {}), id]() mutable {
           solver::PerCenter<peer::Answer> answers;
           for (const Result& result : results) {
             answers[result.from().center] = result->common().answer();
           }
-          Advanced advanced{.step = conductor->advance(answers, id), .conductor = std::move(conductor)};
+          Advanced advanced{.step = driver->advance(answers, id), .driver = std::move(driver)};
           advanced.detail = Details::pack(std::exchange(advanced.step.detail, std::nullopt));
           if (advanced.step.questions.empty()) {
-            advanced.conductor.reset();
+            advanced.driver.reset();
           }
           return advanced;
         },
@@ -42,7 +42,7 @@ class Driver : public std::enable_shared_from_this<Driver> {
  private:
   struct Advanced {
     solver::Step step;
-    std::shared_ptr<solver::Conductor> conductor;
+    std::shared_ptr<solver::SolveDriver> driver;
     std::optional<std::string> detail;
   };
 
@@ -56,7 +56,7 @@ class Driver : public std::enable_shared_from_this<Driver> {
   }
 
   void take(solver::AnswerId id, Advanced advanced) {
-    exchange_.conductor = std::move(advanced.conductor);
+    exchange_.driver = std::move(advanced.driver);
     details_.publish(exchange_.stamp, id, std::move(advanced.detail));
     for (const peer::UsedAnswer& used : advanced.step.finished.used()) {
       unnamed_.erase(used.answer());
@@ -79,7 +79,7 @@ class Driver : public std::enable_shared_from_this<Driver> {
     const bool has_path = !question->has_batch();
     Calls::Call call{
         .center = center,
-        .errand = has_path ? Errand::newton : Errand::question,
+        .call_kind = has_path ? CallKind::newton : CallKind::question,
         .done = [self = shared_from_this(), question](const Result& result) { self->answered(question, result); },
         .lost = exchange_.lost};
     if (const auto last = exchange_.answerers.find(center);

@@ -10,14 +10,14 @@ namespace tieline::round {
 /// For each center, the index of one of its replicas.
 using Delegates = solver::PerCenter<std::uint32_t>;
 
-/// Drives one conductor to its end, taking its questions to the areas and their answers back.
+/// Drives one driver to its end, taking its questions to the areas and their answers back.
 struct Exchange {
   peer::Stamp stamp;
-  std::shared_ptr<solver::Conductor> conductor;
+  std::shared_ptr<solver::SolveDriver> driver;
   Urgency urgency = Urgency::critical;
   /// So many of its first exchanges count as those of a long chain. After them it has no more to go than the others.
   int head_start = 0;
-  /// Its result is wanted only if another conductor fails.
+  /// Its result is wanted only if another driver fails.
   bool spare = false;
   /// Who answered last. A Newton question goes there again, since that replica has the factors.
   Delegates answerers;

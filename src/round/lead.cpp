@@ -15,7 +15,7 @@ void Lead::serve(const Duty& duty) {
   joined_.when([this, duty](const auto& joined) {
     const std::string& wanted = duty->common().manifest().digest();
     if (!wanted.empty() && wanted != joined->digest) {
-      solve_.site.post.decline(duty.received(), peer::EXCUSE_LOST);
+      solve_.site.outbox.decline(duty.received(), peer::DECLINE_REASON_LOST);
       return;
     }
     center::Response response;
@@ -27,7 +27,7 @@ void Lead::serve(const Duty& duty) {
         *named.mutable_manifest()->add_used() = used;
       }
     }
-    solve_.site.post.respond(duty, std::move(response));
+    solve_.site.outbox.respond(duty, std::move(response));
   });
 }
 
@@ -96,7 +96,7 @@ void Lead::give(std::uint32_t replica, std::uint32_t batch) {
   places_[batch] = replica;
   Calls::Call call{.center = solve_.site.self.center,
                    .preferred = replica,
-                   .errand = Errand::batch,
+                   .call_kind = CallKind::batch,
                    .done = [this, batch](const Result& result) {
                      batches_.offer(batch, result.keep(result->batch()), result.from());
                      --given_[batch];

@@ -31,13 +31,13 @@ constexpr double credit_per_probe = 1.0 / 300;
 constexpr double most_credit = 2;
 
 /// TCP sends a lone packet again after 200 ms and a round trip or two.
-Duration with_retransmission(const Usual& round_trip) {
+Duration with_retransmission(const LatencyEstimate& round_trip) {
   return 250ms + 3 * round_trip.least;
 }
 
 }  // namespace
 
-void Usual::add(Duration sample) {
+void LatencyEstimate::add(Duration sample) {
   least = samples == 0 ? sample : std::min(least, sample);
   if (samples++ == 0) {
     mean = sample;
@@ -48,8 +48,8 @@ void Usual::add(Duration sample) {
   mean += (sample - mean) / 8;
 }
 
-Liveness::Liveness(const Rounds::Context& context, Post& post)
-    : context_(context), post_(post), strain_(context.settings.deadline) {
+Liveness::Liveness(const Rounds::Context& context, Outbox& outbox)
+    : context_(context), outbox_(outbox), strain_(context.settings.deadline) {
   for (const ReplicaId replica : context.membership.replicas()) {
     peers_[replica];
     round_trips_[replica.center];
@@ -66,7 +66,7 @@ Duration Liveness::tick_period() const {
 }
 
 Duration Liveness::patience(CenterId center) const {
-  const Usual& round_trip = round_trips_.at(center);
+  const LatencyEstimate& round_trip = round_trips_.at(center);
   const Duration usual = round_trip.samples == 0 ? std::max(first_patience, least_patience())
                                                  : least_patience() + round_trip.mean + 4 * round_trip.spread;
   const bool lossy = context_.runtime.now() < lossy_until_ && round_trip.least >= wide_area_round_trip;
@@ -74,7 +74,7 @@ Duration Liveness::patience(CenterId center) const {
 }
 
 Duration Liveness::longest_round_trip() const {
-  return std::ranges::max(round_trips_ | std::views::values | std::views::transform(&Usual::mean));
+  return std::ranges::max(round_trips_ | std::views::values | std::views::transform(&LatencyEstimate::mean));
 }
 
 Duration Liveness::probe_period(Duration age) const {
@@ -82,16 +82,16 @@ Duration Liveness::probe_period(Duration age) const {
 }
 
 bool Liveness::trusted(ReplicaId replica) const {
-  return !peers_.at(replica).silent && post_.connected(replica);
+  return !peers_.at(replica).silent && outbox_.connected(replica);
 }
 
 bool Liveness::fit(ReplicaId replica) const {
-  return trusted(replica) && (stranded_ || replica == context_.self || !peers_.at(replica).stranded);
+  return trusted(replica) && (isolated_ || replica == context_.self || !peers_.at(replica).isolated);
 }
 
 bool Liveness::gone(ReplicaId replica) const {
   const Peer& peer = peers_.at(replica);
-  return !post_.connected(replica) ||
+  return !outbox_.connected(replica) ||
          (peer.silent && peer.waiting_since &&
           context_.runtime.now() - *peer.waiting_since > gone_after_patiences * patience(replica.center));
 }
@@ -101,7 +101,7 @@ bool Liveness::gone(ReplicaId replica) const {
 bool Liveness::worth_awaiting(ReplicaId replica) const {
   const Peer& peer = peers_.at(replica);
   const Duration limit = std::min(8 * (least_patience() - scheduling_allowance), most_patience / 2);
-  return peer.silent && peer.waiting_since && post_.connected(replica) &&
+  return peer.silent && peer.waiting_since && outbox_.connected(replica) &&
          context_.runtime.now() - *peer.waiting_since < limit;
 }
 
@@ -111,7 +111,7 @@ bool Liveness::lagging(ReplicaId replica) const {
 
 bool Liveness::outlived(ReplicaId replica, ReplicaId silent) const {
   const Peer& peer = peers_.at(silent);
-  return replica == context_.self || !post_.connected(silent) || peer.reported || !peer.waiting_since ||
+  return replica == context_.self || !outbox_.connected(silent) || peer.reported || !peer.waiting_since ||
          heard_at(replica) > *peer.waiting_since;
 }
 
@@ -124,11 +124,11 @@ bool Liveness::reachable(const Center& center) const {
 }
 
 // One that is parted from its siblings answers probes, and has neither their submission nor their answers. A majority
-// always counts, or centers could keep each other stranded after the cut has healed.
+// always counts, or centers could keep each other isolated after the cut has healed.
 bool Liveness::lost(const Center& center) const {
   return center.id != context_.self.center && !reachable(center) &&
          std::ranges::none_of(std::views::iota(0U, center.replicas), [&](std::uint32_t index) {
-           return trusted({center.id, index}) && !peers_.at({center.id, index}).stranded;
+           return trusted({center.id, index}) && !peers_.at({center.id, index}).isolated;
          });
 }
 
@@ -137,13 +137,13 @@ bool Liveness::quorum_reachable() const {
 }
 
 bool Liveness::siblings_far() const {
-  return context_.crew.reaches_far() && round_trips_.at(context_.self.center).least >= wide_area_round_trip;
+  return context_.intra_center.reaches_far() && round_trips_.at(context_.self.center).least >= wide_area_round_trip;
 }
 
 void Liveness::probe(ReplicaId replica, std::span<const std::uint64_t> nonces) {
   if (replica.center == context_.self.center) {
     send_probe(replica, nonces);
-  } else if (post_.connected(replica)) {
+  } else if (outbox_.connected(replica)) {
     queued_probes_.add(replica, nonces);
     send_queued_probes();
   }
@@ -156,7 +156,7 @@ void Liveness::send_queued_probes() {
 }
 
 void Liveness::send_probe(ReplicaId replica, std::span<const std::uint64_t> nonces) {
-  if (!post_.connected(replica)) {
+  if (!outbox_.connected(replica)) {
     return;
   }
   Peer& peer = peers_.at(replica);
@@ -168,34 +168,34 @@ void Liveness::send_probe(ReplicaId replica, std::span<const std::uint64_t> nonc
   message.mutable_probe()->set_sent_us(std::chrono::ceil<microseconds>(peer.probed_at.time_since_epoch()).count());
   message.mutable_probe()->mutable_nonces()->Add(nonces.begin(), nonces.end());
   // In a probe the flag says only that this replica has been held up, which is for its siblings alone.
-  message.mutable_probe()->set_stranded(replica.center == context_.self.center && strain_.held_up());
+  message.mutable_probe()->set_isolated(replica.center == context_.self.center && strain_.held_up());
   for (const auto& [center, loss] : lost_) {
     if (!loss.vouched && replica.center == context_.self.center) {
       message.mutable_probe()->add_centers(raw(center));
     }
   }
-  post_.count("probe");
-  post_.send(replica, std::move(message));
+  outbox_.count("probe");
+  outbox_.send(replica, std::move(message));
 }
 
 void Liveness::answer(ReplicaId from, const peer::Probe& probe) {
-  peers_.at(from).held_up = probe.stranded();
+  peers_.at(from).held_up = probe.isolated();
   peer::RoundMessage message;
   message.mutable_probe_reply()->set_sent_us(probe.sent_us());
-  const Duration stalled = post_.stalled_since(context_.runtime.now() - context_.settings.deadline);
+  const Duration stalled = outbox_.stalled_since(context_.runtime.now() - context_.settings.deadline);
   message.mutable_probe_reply()->set_stalled_us(std::chrono::ceil<microseconds>(stalled).count());
-  message.mutable_probe_reply()->set_stranded(steps_aside());
+  message.mutable_probe_reply()->set_isolated(steps_aside());
   for (const std::uint32_t id : probe.centers()) {
     if (const Center* center = context_.membership.find(CenterId{id}); center && vouch_for(*center)) {
       message.mutable_probe_reply()->add_centers(id);
     }
   }
   for (const std::uint64_t nonce : probe.nonces()) {
-    if (!post_.serving(from, nonce)) {
+    if (!outbox_.serving(from, nonce)) {
       message.mutable_probe_reply()->add_nonces(nonce);
     }
   }
-  post_.send(from, std::move(message));
+  outbox_.send(from, std::move(message));
 }
 
 bool Liveness::needs_probe(ReplicaId replica, Duration recently) const {
@@ -224,7 +224,7 @@ void Liveness::watch_all(Duration recently) {
 void Liveness::look_for_strain(ReplicaId replica, Duration waited) {
   const Duration limit = patience(replica.center);
   if (waited > limit - least_patience() / 4) {
-    const Usual& round_trip = round_trips_.at(replica.center);
+    const LatencyEstimate& round_trip = round_trips_.at(replica.center);
     const Duration unloaded = round_trip.samples > 0 ? round_trip.least : limit - least_patience();
     if (replica.center == context_.self.center || peers_.at(replica).reported) {
       strain_.note_late_replica(context_.runtime.now(), waited - unloaded);
@@ -251,14 +251,14 @@ void Liveness::heard(ReplicaId replica) {
 }
 
 void Liveness::watch_siblings(Duration recently) {
-  for (const ReplicaId sibling : post_.siblings()) {
+  for (const ReplicaId sibling : outbox_.siblings()) {
     watch(sibling, std::max(recently, least_patience()));
   }
 }
 
 void Liveness::follow_siblings(Duration period) {
   const Instant now = context_.runtime.now();
-  for (const ReplicaId sibling : post_.siblings()) {
+  for (const ReplicaId sibling : outbox_.siblings()) {
     if (Peer& peer = peers_.at(sibling); trusted(sibling) && now - peer.probed_at >= period) {
       peer.following.push_back(now);
       probe(sibling, {});
@@ -282,7 +282,7 @@ bool Liveness::starting(ReplicaId replica) {
   if (std::exchange(peers_.at(replica).silent, true)) {
     return false;
   }
-  post_.count("starting_replica");
+  outbox_.count("starting_replica");
   take_stock();
   return true;
 }
@@ -290,8 +290,8 @@ bool Liveness::starting(ReplicaId replica) {
 void Liveness::announce_change() {
   peer::RoundMessage message;
   message.mutable_probe_reply()->set_changed(true);
-  message.mutable_probe_reply()->set_stranded(steps_aside());
-  post_.send(context_.membership.replicas(), std::move(message));
+  message.mutable_probe_reply()->set_isolated(steps_aside());
+  outbox_.send(context_.membership.replicas(), std::move(message));
 }
 
 // Until it may do so again, only its replies say so.
@@ -303,8 +303,8 @@ void Liveness::announce_stepping_aside() {
 }
 
 // Bad news is believed. Good news counts only once a probe has shown that both directions work.
-void Liveness::changed(ReplicaId replica, bool stranded) {
-  peers_.at(replica).stranded |= stranded;
+void Liveness::changed(ReplicaId replica, bool isolated) {
+  peers_.at(replica).isolated |= isolated;
   if (peers_.at(replica).silent) {
     probe(replica, {});
   }
@@ -322,22 +322,22 @@ bool Liveness::vouch_for(const Center& center) {
 
 // A replica that hears too few of its siblings is more likely the one at fault, and keeps its view to itself.
 void Liveness::take_stock() {
-  stranded_ =
+  isolated_ =
       !reachable(context_.membership.at(context_.self.center)) || !quorum_reachable() || !context_.ledger.has_room();
   for (const Center& center : context_.membership.centers) {
     if (lost(center)) {
-      stranded_ |= lost_.try_emplace(center.id, context_.runtime.now()).first->second.vouched;
+      isolated_ |= lost_.try_emplace(center.id, context_.runtime.now()).first->second.vouched;
     } else {
       lost_.erase(center.id);
     }
   }
   std::vector<std::uint32_t> silent;
-  for (const ReplicaId sibling : post_.siblings()) {
+  for (const ReplicaId sibling : outbox_.siblings()) {
     if (peers_.at(sibling).silent && reachable(context_.membership.at(sibling.center))) {
       silent.push_back(sibling.index);
     }
   }
-  post_.report_silent(std::move(silent), allowances_between_reports * strain_.allowance());
+  outbox_.report_silent(std::move(silent), allowances_between_reports * strain_.allowance());
 }
 
 // A probe that sat out a pause, ours or theirs, says nothing about the link, and would make us slow to notice the next
@@ -349,14 +349,14 @@ bool Liveness::measures_the_link(ReplicaId replica, Instant sent_at) const {
   }
   const bool in_time = !peer.silent && context_.runtime.now() - sent_at <= patience(replica.center);
   return in_time || std::ranges::all_of(context_.membership.replicas_of(replica.center), [&](ReplicaId each) {
-           const bool awaited = peers_.at(each).waiting_since || !post_.connected(each);
+           const bool awaited = peers_.at(each).waiting_since || !outbox_.connected(each);
            return each == context_.self || (awaited && heard_at(each) <= sent_at);
          });
 }
 
 // Taking a replica for silent whenever a packet is lost would double its work, on a link that is short of room already.
 void Liveness::look_for_loss(CenterId center, Duration waited) {
-  const Usual& round_trip = round_trips_.at(center);
+  const LatencyEstimate& round_trip = round_trips_.at(center);
   const bool resent = waited > round_trip.least + 150ms && waited < with_retransmission(round_trip);
   loss_credit_ = std::clamp(loss_credit_ + (resent ? -1 : credit_per_probe), -1.0, most_credit);
   if (resent && loss_credit_ < 0) {
@@ -375,19 +375,19 @@ Instant Liveness::replied(ReplicaId replica, const peer::Probe& reply) {
     look_for_loss(replica.center, context_.runtime.now() - *since);
   }
   heard(replica);
-  peers_.at(replica).stranded = reply.stranded();
+  peers_.at(replica).isolated = reply.isolated();
   for (const std::uint32_t center : reply.centers()) {
     if (const auto found = lost_.find(CenterId{center});
         found != lost_.end() && !std::exchange(found->second.vouched, true)) {
-      const bool was_stranded = stranded_;
+      const bool was_isolated = isolated_;
       take_stock();
-      if (!was_stranded) {
+      if (!was_isolated) {
         announce_stepping_aside();
       }
     }
   }
   // Counting from the probe's departure, the word only ever ages as it is passed on.
-  post_.note_progress_elsewhere(std::min(sent_at, context_.runtime.now()) - microseconds(reply.stalled_us()));
+  outbox_.note_progress_elsewhere(std::min(sent_at, context_.runtime.now()) - microseconds(reply.stalled_us()));
   return sent_at;
 }
 
@@ -399,20 +399,20 @@ void Liveness::mark_lagging(ReplicaId replica) {
 // helps only if the cause is its own: on one machine, or if a sibling is held up too, it is a load that they share.
 void Liveness::review_sluggishness() {
   const bool alone = std::ranges::none_of(
-      post_.siblings(), [this](ReplicaId sibling) { return trusted(sibling) && peers_.at(sibling).held_up; });
+      outbox_.siblings(), [this](ReplicaId sibling) { return trusted(sibling) && peers_.at(sibling).held_up; });
   const bool was = std::exchange(
-      sluggish_, context_.peers.reaches_far() && strain_.runs_in_fits() && alone && !post_.siblings().empty());
+      sluggish_, context_.peers.reaches_far() && strain_.runs_in_fits() && alone && !outbox_.siblings().empty());
   if (sluggish_ && !was) {
-    post_.count("sluggish");
+    outbox_.count("sluggish");
     announce_stepping_aside();
   }
 }
 
 // Round trips from before peers became far, or near, would mislead: the least of them for good.
 void Liveness::follow_routes() {
-  const std::pair reach(context_.peers.reaches_far(), context_.crew.reaches_far());
+  const std::pair reach(context_.peers.reaches_far(), context_.intra_center.reaches_far());
   if (std::exchange(reach_, reach) != reach) {
-    std::ranges::fill(round_trips_ | std::views::values, Usual());
+    std::ranges::fill(round_trips_ | std::views::values, LatencyEstimate());
   }
 }
 
@@ -440,7 +440,7 @@ void Liveness::tick(Duration stalled, bool interrupted) {
   if (std::ranges::any_of(lost_ | std::views::values, [this](const Loss& loss) {
         return !loss.vouched && context_.runtime.now() - loss.since < most_patience;
       })) {
-    for (const ReplicaId sibling : post_.siblings()) {
+    for (const ReplicaId sibling : outbox_.siblings()) {
       watch(sibling, {});
     }
   }
@@ -457,7 +457,7 @@ void Liveness::rest() {
 
 void Liveness::review(ReplicaId replica, Peer& peer) {
   if (!peer.waiting_since && !peer.silent) {
-    if (peer.stranded && context_.runtime.now() - peer.probed_at > stretched(silent_probe_period)) {
+    if (peer.isolated && context_.runtime.now() - peer.probed_at > stretched(silent_probe_period)) {
       probe(replica, {});
     }
     return;
@@ -472,7 +472,7 @@ void Liveness::review(ReplicaId replica, Peer& peer) {
   }
   if (!peer.silent && now - *peer.waiting_since > limit) {
     peer.silent = true;
-    post_.count("silent_replica");
+    outbox_.count("silent_replica");
   }
   if (now - peer.probed_at > (peer.silent ? stretched(silent_probe_period) : limit / 2)) {
     probe(replica, {});

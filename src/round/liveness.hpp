@@ -8,14 +8,14 @@
 #include <span>
 #include <vector>
 
-#include "round/post.hpp"
+#include "round/outbox.hpp"
 #include "round/probe_queue.hpp"
 #include "round/strain.hpp"
 
 namespace tieline::round {
 
 /// A running mean of durations and of their distance from it.
-struct Usual {
+struct LatencyEstimate {
   Duration mean{};
   Duration spread{};
   Duration least{};
@@ -28,7 +28,7 @@ struct Usual {
 /// this concludes steers where work goes and who is listed as missing, and never a result.
 class Liveness {
  public:
-  Liveness(const Rounds::Context& context, Post& post);
+  Liveness(const Rounds::Context& context, Outbox& outbox);
 
   /// How long a probe to that center may go unanswered. It follows the measured round trip.
   [[nodiscard]] Duration patience(CenterId center) const;
@@ -43,14 +43,14 @@ class Liveness {
   [[nodiscard]] Duration probe_period(Duration age) const;
   /// Connected, and not silent. A silent replica stays so from one snapshot to the next, until it replies.
   [[nodiscard]] bool trusted(ReplicaId replica) const;
-  /// Trusted, and has not said that it is stranded. One that is stranded itself can do no better, and ignores that.
+  /// Trusted, and has not said that it is isolated. One that is isolated itself can do no better, and ignores that.
   [[nodiscard]] bool fit(ReplicaId replica) const;
   /// This replica reaches no majority of its own center or of the centers, or none of a center that a sibling reaches.
   /// Or its ledger has stopped for want of a disk. It answers probes, but cannot finish work.
-  [[nodiscard]] bool stranded() const { return stranded_; }
-  /// What it replies to probes: it is stranded, or it alone in its center is held up so often that its siblings do its
+  [[nodiscard]] bool isolated() const { return isolated_; }
+  /// What it replies to probes: it is isolated, or it alone in its center is held up so often that its siblings do its
   /// work sooner.
-  [[nodiscard]] bool steps_aside() const { return stranded_ || sluggish_; }
+  [[nodiscard]] bool steps_aside() const { return isolated_ || sluggish_; }
   /// Down, or silent for much longer than a busy machine explains.
   [[nodiscard]] bool gone(ReplicaId replica) const;
   /// Silent on a crowded machine, and not yet for long enough to begin its batches again.
@@ -87,7 +87,7 @@ class Liveness {
   bool starting(ReplicaId replica);
   /// Tells everyone of a change that others would otherwise learn of only at their next probe.
   void announce_change();
-  void changed(ReplicaId replica, bool stranded);
+  void changed(ReplicaId replica, bool isolated);
   /// Gives the time at which the probe was sent.
   Instant replied(ReplicaId replica, const peer::Probe& reply);
   void mark_lagging(ReplicaId replica);
@@ -107,11 +107,11 @@ class Liveness {
     Instant lagging_until = Instant::min();
     bool silent = false;
     bool reported = false;  ///< As silent, by a sibling that hears a majority of its center.
-    bool stranded = false;
+    bool isolated = false;
     bool held_up = false;  ///< A sibling, by its own word.
   };
 
-  /// Another center, with no trusted replica but a stranded minority.
+  /// Another center, with no trusted replica but an isolated minority.
   struct Loss {
     Instant since;
     bool vouched = false;  ///< A sibling still hears it.
@@ -134,19 +134,19 @@ class Liveness {
   void review(ReplicaId replica, Peer& peer);
 
   const Rounds::Context& context_;
-  Post& post_;
+  Outbox& outbox_;
   Strain strain_;
   ProbeQueue queued_probes_;
   /// Every tick reads them all, with a cold cache.
   boost::container::flat_map<ReplicaId, Peer> peers_;
-  boost::container::flat_map<CenterId, Usual> round_trips_;
+  boost::container::flat_map<CenterId, LatencyEstimate> round_trips_;
   std::pair<bool, bool> reach_;  ///< Whether some peer, and some sibling, was far when those were measured.
   double load_ = 0;              ///< Of this machine, smoothed, unless the peers are far.
   double loss_credit_ = 1;
   Instant lossy_until_ = Instant::min();
   std::optional<Instant> woke_at_;
   std::map<CenterId, Loss> lost_;
-  bool stranded_ = false;
+  bool isolated_ = false;
   bool sluggish_ = false;
   Instant may_announce_at_ = Instant::min();
 };

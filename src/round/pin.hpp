@@ -9,7 +9,7 @@
 #include <vector>
 
 #include "base/federation.hpp"
-#include "proto/crew.pb.h"
+#include "proto/intra_center.pb.h"
 
 namespace tieline::round {
 

@@ -4,7 +4,7 @@
 // others were idle. A large one therefore goes down a tree of centers.
 
 #include "base/federation.hpp"
-#include "proto/peer.pb.h"
+#include "proto/round.pb.h"
 #include "solver/solver.hpp"
 
 namespace tieline::round {

@@ -78,7 +78,7 @@ class ReplicaRounds final : public Rounds {
         review();
       }
     } else if (message.probe_reply().changed()) {
-      site_.liveness.changed(from, message.probe_reply().stranded());
+      site_.liveness.changed(from, message.probe_reply().isolated());
     } else if (message.has_probe_reply()) {
       site_.calls.probe_replied(from, message.probe_reply());
     } else if (message.has_request()) {
@@ -101,7 +101,7 @@ class ReplicaRounds final : public Rounds {
     }
   }
 
-  void receive(ReplicaId from, center::CrewMessage message) override {
+  void receive(ReplicaId from, center::IntraCenterMessage message) override {
     note_running();
     if (message.has_common()) {
       receive(from, std::move(*message.mutable_common()));
@@ -142,7 +142,7 @@ class ReplicaRounds final : public Rounds {
     }
     // Ordering a model takes longer than solving a snapshot of it. Of several that come at once, the last is readied.
     newest_model_ = model;
-    scope_.after({}, [this] { site_.library.load(newest_model_, [](const auto&) {}); });
+    scope_.after({}, [this] { site_.model_cache.load(newest_model_, [](const auto&) {}); });
     peer::Record record;
     record.mutable_model_registered()->set_center(raw(site_.self.center));
     record.mutable_model_registered()->set_model(model.bytes());
@@ -156,11 +156,11 @@ class ReplicaRounds final : public Rounds {
 
   void decided(const ledger::Entry& entry) override {
     const auto snapshot = subject(entry.record);
-    // What the vault takes to be undecided at the start, it reports, and that is settled then.
+    // What the store takes to be undecided at the start, it reports, and that is settled then.
     if (!snapshot || !started_) {
       return;
     }
-    site_.vault.settle(*snapshot, seal_of(site_.self.center, entry.record));
+    site_.store.settle(*snapshot, seal_of(site_.self.center, entry.record));
     if (const auto round = rounds_.extract(*snapshot); round && site_.events.finished) {
       site_.events.finished(round.mapped().decided());
     }
@@ -196,7 +196,7 @@ class ReplicaRounds final : public Rounds {
     if (is_starting) {
       peer::RoundMessage message;
       message.mutable_probe_reply()->set_starting(true);
-      site_.post.send(asker, std::move(message));
+      site_.outbox.send(asker, std::move(message));
     }
     return !is_starting;
   }
@@ -220,11 +220,11 @@ class ReplicaRounds final : public Rounds {
     return &round;
   }
 
-  /// For a snapshot that the vault takes to be undecided.
+  /// For a snapshot that the store takes to be undecided.
   SnapshotRound* open_or_settle(SnapshotId snapshot) {
     SnapshotRound* round = open(snapshot, true);
     if (const auto outcome = round == nullptr ? site_.ledger.outcome(snapshot) : std::nullopt) {
-      site_.vault.settle(snapshot, seal_of(site_.self.center, outcome->record));
+      site_.store.settle(snapshot, seal_of(site_.self.center, outcome->record));
     }
     return round;
   }
@@ -254,7 +254,7 @@ class ReplicaRounds final : public Rounds {
   void serve(ReplicaId from, center::Request request) {
     const SnapshotId snapshot{request.common().stamp().snapshot()};
     if (SnapshotRound* round = open(snapshot, rounds_.size() < most_rounds)) {
-      if (const Asked asked = site_.post.take(from, std::move(request))) {
+      if (const Asked asked = site_.outbox.take(from, std::move(request))) {
         round->serve(asked);
       }
     } else {
@@ -265,7 +265,7 @@ class ReplicaRounds final : public Rounds {
   void tell_decided(ReplicaId replica, SnapshotId snapshot) {
     peer::RoundMessage message = about(snapshot);
     message.mutable_decided();
-    site_.post.send(replica, std::move(message));
+    site_.outbox.send(replica, std::move(message));
   }
 
   void catch_up(Duration period) {
@@ -325,7 +325,7 @@ class ReplicaRounds final : public Rounds {
     }
     choose();
     site_.calls.tick();
-    site_.post.forget_abandoned();
+    site_.outbox.forget_abandoned();
   }
 
   Site site_;

@@ -11,10 +11,10 @@
 #include "base/federation.hpp"
 #include "base/ports.hpp"
 #include "ledger/ledger.hpp"
-#include "proto/crew.pb.h"
-#include "proto/peer.pb.h"
-#include "round/library.hpp"
-#include "store/vault.hpp"
+#include "proto/intra_center.pb.h"
+#include "proto/round.pb.h"
+#include "round/model_cache.hpp"
+#include "store/replicated_store.hpp"
 
 namespace tieline::round {
 
@@ -50,10 +50,10 @@ class Rounds {
     std::string center_key;
     Runtime& runtime;
     Link<peer::RoundMessage>& peers;
-    Link<center::CrewMessage>& crew;
+    Link<center::IntraCenterMessage>& intra_center;
     ledger::Ledger& ledger;
-    store::Vault& vault;
-    Library& library;
+    store::ReplicatedStore& store;
+    ModelCache& model_cache;
   };
 
   struct Events {
@@ -69,20 +69,21 @@ class Rounds {
 
   virtual ~Rounds() = default;
 
-  /// Called once the ledger is enrolled and the vault is healthy. Until then this replica takes no part, but it
-  /// remembers what the vault tells it.
+  /// Called once the ledger is enrolled and the store is healthy. Until then this replica takes no part, but it
+  /// remembers what the store tells it.
   virtual void start() = 0;
   virtual void receive(ReplicaId from, peer::RoundMessage message) = 0;
-  virtual void receive(ReplicaId from, center::CrewMessage message) = 0;
-  /// From Vault::Events::confirmed.
+  virtual void receive(ReplicaId from, center::IntraCenterMessage message) = 0;
+  /// From ReplicatedStore::Events::confirmed.
   virtual void confirmed(SnapshotId snapshot, const Digest& submission) = 0;
-  /// From Vault::Events::unconfirmed. It starts the deadline, so that the ID has an outcome even if no center confirms.
+  /// From ReplicatedStore::Events::unconfirmed. It starts the deadline, so that the ID has an outcome even if no center
+  /// confirms.
   virtual void unconfirmed(SnapshotId snapshot) = 0;
-  /// From Vault::Events::model. The model is made ready to solve, and registered in the ledger.
+  /// From ReplicatedStore::Events::model. The model is made ready to solve, and registered in the ledger.
   virtual void model(const Digest& model) = 0;
-  /// From Vault::Events::rebuild.
+  /// From ReplicatedStore::Events::rebuild.
   virtual void rebuild(SnapshotId snapshot, store::Rebuilt done) = 0;
-  /// From Ledger::Events::decided. It settles the snapshot in the vault.
+  /// From Ledger::Events::decided. It settles the snapshot in the store.
   virtual void decided(const ledger::Entry& entry) = 0;
 
   /// Nothing for a snapshot that is decided or not yet heard of.

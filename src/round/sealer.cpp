@@ -46,12 +46,12 @@ void Sealer::request_manifests(Job& job, const peer::WantSeal& wanted) {
 void Sealer::take(Job& job, CenterId owner, std::shared_ptr<const peer::NamedManifest> manifest) {
   Site& site = solve_.site;
   if (job.relayed) {
-    center::CrewMessage message;
+    center::IntraCenterMessage message;
     message.set_snapshot(raw(solve_.snapshot()));
     *message.mutable_relayed()->mutable_stamp() = solve_.stamp();
     message.mutable_relayed()->set_owner(raw(owner));
     *message.mutable_relayed()->mutable_manifest() = *manifest;
-    site.post.tell(site.post.siblings(), std::move(message));
+    site.outbox.tell(site.outbox.siblings(), std::move(message));
   }
   job.manifests[owner] = std::move(manifest);
   if (job.manifests.size() == site.membership.centers.size()) {
@@ -64,8 +64,8 @@ void Sealer::pack(Job& job) {
   make_bundle(
       solve_, job.manifests, [this, &job](store::Bundle bundle) { store(job, std::move(bundle)); },
       [this](std::vector<solver::AnswerId> missing) {
-        // A stranded replica cannot tell what its siblings hold.
-        if (solve_.site.liveness.stranded() ||
+        // An isolated replica cannot tell what its siblings hold.
+        if (solve_.site.liveness.isolated() ||
             std::ranges::find_first_of(missing, solve_.base_answers()) != missing.end()) {
           Task(solve_.lost)();
         } else {
@@ -88,7 +88,7 @@ void Sealer::store(Job& job, store::Bundle bundle) {
   sealed.set_after_slot(solve_.site.ledger.position());
   bundle.rebuilt = job.relayed;
   bundle.submission = solve_.area.submission();
-  solve_.site.vault.seal(solve_.snapshot(), std::move(bundle),
+  solve_.site.store.seal(solve_.snapshot(), std::move(bundle),
                          solve_.scope.guard([this, &job, sealed](store::Saved saved) {
                            if (saved == store::Saved::yes) {
                              solve_.reached("sealed");
@@ -105,9 +105,9 @@ void Sealer::respond(Job& job) {
     if (job.sealed) {
       center::Response response;
       *response.mutable_common()->mutable_sealed() = *job.sealed;
-      solve_.site.post.respond(duty, std::move(response));
+      solve_.site.outbox.respond(duty, std::move(response));
     } else {
-      solve_.site.post.decline(duty.received(), peer::EXCUSE_BUSY);
+      solve_.site.outbox.decline(duty.received(), peer::DECLINE_REASON_BUSY);
     }
   }
   solve_.site.discard(std::exchange(job.manifests, {}));

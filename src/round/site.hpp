@@ -9,7 +9,7 @@
 
 #include "round/calls.hpp"
 #include "round/liveness.hpp"
-#include "round/post.hpp"
+#include "round/outbox.hpp"
 #include "round/round.hpp"
 
 namespace tieline::round {
@@ -19,9 +19,9 @@ struct Site : Rounds::Context {
   Site(Rounds::Context context, Rounds::Events handlers)
       : Rounds::Context(std::move(context)),
         events(std::move(handlers)),
-        post(*this, events),
-        liveness(*this, post),
-        calls(*this, post, liveness) {}
+        outbox(*this, events),
+        liveness(*this, outbox),
+        calls(*this, outbox, liveness) {}
 
   /// Frees large values away from the protocol thread.
   template <typename... Values>
@@ -36,7 +36,7 @@ struct Site : Rounds::Context {
   [[nodiscard]] Scope::Refused refusing(std::string_view what, Task then) {
     return [this, what, then = std::move(then)](const std::string& flaw) {
       report_malformed(what, flaw);
-      post.count(malformed_event);
+      outbox.count(malformed_event);
       last_equivalents.clear();  // The flaw may lie in one, and would pass to all that are changes from it.
       then();
     };
@@ -45,7 +45,7 @@ struct Site : Rounds::Context {
   [[nodiscard]] const Center& center() const { return membership.at(self.center); }
 
   Rounds::Events events;
-  Post post;
+  Outbox outbox;
   Liveness liveness;
   Calls calls;
   std::string agreed_settings = settings_digest(membership, settings);

@@ -10,17 +10,17 @@ SnapshotRound::SnapshotRound(Site& site, SnapshotId snapshot, Task pinned)
       began_at_(site.runtime.now()),
       timeline_{.snapshot = snapshot},
       order_(rendezvous_order(snapshot, site.membership)),
-      roll_(site, snapshot),
-      deadline_(site, snapshot, roll_, order_),
+      announcements_(site, snapshot),
+      deadline_(site, snapshot, announcements_, order_),
       work_(std::make_unique<Work>(Work::Context{.site = site,
                                                  .snapshot = snapshot,
-                                                 .roll = roll_,
+                                                 .announcements = announcements_,
                                                  .deadline = deadline_,
                                                  .order = order_,
                                                  .reached = [this](std::string_view phase) { reached(phase); }})) {
   work_->area().announcement([this](const peer::Announcement& own) {
     reached("announced");
-    roll_.announce(own);
+    announcements_.announce(own);
     announced();
   });
 }
@@ -63,7 +63,7 @@ void SnapshotRound::announced() {
 
 void SnapshotRound::serve(const Asked& asked) {
   if (over()) {
-    site_.post.decline(*asked, peer::EXCUSE_BUSY);
+    site_.outbox.decline(*asked, peer::DECLINE_REASON_BUSY);
   } else {
     work_->serve(asked);
   }
@@ -74,20 +74,20 @@ void SnapshotRound::receive(ReplicaId from, peer::RoundMessage message) {
     deadline_.answer_inquiry(from);
   } else if (message.has_combine() && site_.runtime.now() >= deadline_.at()) {
     deadline_.testify_to(from);  // Or the sender would wait for this replica to combine.
-  } else if (message.has_testimony()) {
-    deadline_.receive(from, message.testimony());
+  } else if (message.has_timeout_report()) {
+    deadline_.receive(from, message.timeout_report());
   } else if (over()) {
     return;
   } else if (message.has_announcement() && from.center == site_.self.center) {
-    // A sibling's word that the submission is confirmed is as good as the vault's.
+    // A sibling's word that the submission is confirmed is as good as the store's.
     if (const auto submission = Digest::from_bytes(message.announcement().submission())) {
       confirmed(*submission);
     }
   } else if (message.has_announcement()) {
-    roll_.receive(from.center, message.announcement());
+    announcements_.receive(from.center, message.announcement());
     announced();
   } else if (message.has_want_announcement()) {
-    roll_.repeat_to(from);
+    announcements_.repeat_to(from);
   } else if (message.has_opened()) {
     work_->receive(from, std::move(*message.mutable_opened()));
   } else if (message.has_combine()) {
@@ -99,7 +99,7 @@ void SnapshotRound::receive(ReplicaId from, peer::RoundMessage message) {
   }
 }
 
-void SnapshotRound::receive(ReplicaId from, center::CrewMessage message) {
+void SnapshotRound::receive(ReplicaId from, center::IntraCenterMessage message) {
   if (!over()) {
     work_->receive(from, std::move(message));
   }
@@ -111,7 +111,7 @@ void SnapshotRound::tick(Outlook outlook) {
     work_.reset();
     return;
   }
-  roll_.tick(work_->behind());
+  announcements_.tick(work_->behind());
   work_->tick(outlook.next_deadline);
 }
 

@@ -17,7 +17,7 @@ class SnapshotRound {
 
   [[nodiscard]] bool over() const { return deadline_.over(); }
   [[nodiscard]] bool refusal_proposed() const { return deadline_.proposed(); }
-  [[nodiscard]] bool solvable() const { return !over() && roll_.pin(); }
+  [[nodiscard]] bool solvable() const { return !over() && announcements_.pin(); }
   [[nodiscard]] bool under_way() const { return work_ && work_->under_way(); }
   [[nodiscard]] Instant deadline() const { return deadline_.at(); }
   [[nodiscard]] Pending pending() const { return deadline_.pending(); }
@@ -32,7 +32,7 @@ class SnapshotRound {
 
   void serve(const Asked& asked);
   void receive(ReplicaId from, peer::RoundMessage message);
-  void receive(ReplicaId from, center::CrewMessage message);
+  void receive(ReplicaId from, center::IntraCenterMessage message);
   void rebuild(store::Rebuilt done) { over() ? done(nullptr) : work_->rebuild(std::move(done)); }
   void tick(Outlook outlook);
 
@@ -45,7 +45,7 @@ class SnapshotRound {
   Instant began_at_;
   Timeline timeline_;
   std::vector<ReplicaId> order_;
-  Roll roll_;
+  AnnouncementSet announcements_;
   Deadline deadline_;
   std::unique_ptr<Work> work_;  ///< Freed by the first tick after the deadline is over.
 };

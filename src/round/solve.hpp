@@ -6,7 +6,7 @@
 
 #include "round/area.hpp"
 #include "round/details.hpp"
-#include "solver/results.hpp"
+#include "solver/results/results.hpp"
 
 namespace tieline::round {
 
@@ -19,7 +19,7 @@ struct Solve {
   std::shared_ptr<const peer::Base> base;
   Later<peer::BaseResult>& whole;
   Instant deadline;
-  solver::SharedHaste haste;
+  solver::SharedCancellation cancellation;
   /// Notes the end of a phase in the snapshot's timeline.
   std::function<void(std::string_view phase)> reached;
   /// This center's manifest is complete.
@@ -28,7 +28,7 @@ struct Solve {
   Task lost;
   /// Starts the next attempt from the same base, without these answers.
   std::function<void(std::vector<solver::AnswerId>)> reopen;
-  /// Tells how the vault took a seal.
+  /// Tells how the store took a seal.
   std::function<void(store::Saved)> stored;
 
   [[nodiscard]] const peer::Stamp& stamp() const { return base->stamp(); }

@@ -29,13 +29,13 @@ void WholeResult::fetch(Later<peer::BaseResult>::Waiter waiter) {
 
 void WholeResult::serve(const Duty& duty) {
   if (source() == solve_.site.self.center && !solve_.whole.get()) {
-    solve_.site.post.decline(duty.received(), peer::EXCUSE_LOST);
+    solve_.site.outbox.decline(duty.received(), peer::DECLINE_REASON_LOST);
     return;
   }
   fetch([this, duty](const auto& whole) {
     center::Response response;
     *response.mutable_common()->mutable_base_result() = *whole;
-    solve_.site.post.respond(duty, std::move(response));
+    solve_.site.outbox.respond(duty, std::move(response));
   });
 }
 

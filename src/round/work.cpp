@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <ranges>
 
-#include "round/brief.hpp"
+#include "round/base_summary.hpp"
 
 namespace tieline::round {
 namespace {
@@ -13,7 +13,7 @@ using namespace std::chrono_literals;
 constexpr std::size_t most_held = 4096;
 /// Twice what an asker's windows allow. More pile up only at a replica so slow that the asker has had them answered by
 /// its siblings, and has gone on.
-constexpr int most_questions_of_one_asker = 2 * (batch_window + offshoot_window);
+constexpr int most_questions_of_one_asker = 2 * (batch_window + hard_task_window);
 /// A request that has waited this many times our patience for the pin or the base is better served by a sibling.
 constexpr int patiences_held = 8;
 /// The next two in order watch the combiner from the start. More join as time passes, in case those are down too.
@@ -31,7 +31,7 @@ Work::Work(Context context)
       site_(context_.site),
       area_(site_),
       details_(site_),
-      countdown_(site_),
+      cancellation_timer_(site_),
       newcomer_(site_.runtime.now() - site_.started_at < newcomer_for),
       scope_(site_.runtime) {}
 
@@ -65,14 +65,14 @@ void Work::prepare() {
   area_.open([this](const auto& open) {
     context_.reached("opened");
     peer::RoundMessage message = about(context_.snapshot);
-    message.mutable_opened()->set_submission(context_.roll.announcements().at(site_.self.center).submission());
+    message.mutable_opened()->set_submission(context_.announcements.announcements().at(site_.self.center).submission());
     *message.mutable_opened()->mutable_outline() = open->area_case->outline();
     std::vector<ReplicaId> to{first_fit()};
     if (const auto second = standby()) {
       to.push_back(*second);
     }
     if (!site_.liveness.steps_aside()) {
-      site_.post.send(to, std::move(message));
+      site_.outbox.send(to, std::move(message));
     }
   });
 }
@@ -82,17 +82,17 @@ void Work::begin() {
   prepare();
   watch_combiner();
   if (!combiner_ && !base_ && standby() == site_.self) {
-    site_.post.count("stood_by");
+    site_.outbox.count("stood_by");
     start_combiner(true);
   }
 }
 
 void Work::combine() {
-  combine_when_pinned_ = !context_.roll.pin();
+  combine_when_pinned_ = !context_.announcements.pin();
   if ((combiner_ && !combiner_->standby()) || combine_when_pinned_) {
     return;
   }
-  site_.post.count(rank() == 0 ? "combined" : "combined_in_place_of_another");
+  site_.outbox.count(rank() == 0 ? "combined" : "combined_in_place_of_another");
   if (combiner_ && !base_) {
     combiner_->set_standby(false);
   } else {
@@ -102,9 +102,9 @@ void Work::combine() {
 
 void Work::start_combiner(bool as_standby) {
   under_way_ = true;
-  combiner_ =
-      std::make_unique<Combiner>(site_, context_.roll, details_, rank(), context_.deadline.at(), countdown_.haste(),
-                                 [this](auto base, auto whole) { spread(std::move(base), std::move(whole)); });
+  combiner_ = std::make_unique<Combiner>(site_, context_.announcements, details_, rank(), context_.deadline.at(),
+                                         cancellation_timer_.cancellation(),
+                                         [this](auto base, auto whole) { spread(std::move(base), std::move(whole)); });
   combiner_->set_standby(as_standby);
   if (base_) {
     combiner_->follow(*base_);
@@ -112,7 +112,7 @@ void Work::start_combiner(bool as_standby) {
   }
   solver::PerCenter<Offer> offers;
   for (const auto& [center, offer] : offers_) {
-    if (offer.first == context_.roll.announcements().at(center).submission()) {
+    if (offer.first == context_.announcements.announcements().at(center).submission()) {
       offers[center] = offer.second;
     }
   }
@@ -132,17 +132,17 @@ void Work::pinned() {
 void Work::serve(const Asked& asked) {
   under_way_ = true;
   const peer::Stamp& stamp = asked->message.common().stamp();
-  const auto& pin = context_.roll.pin();
+  const auto& pin = context_.announcements.pin();
   if (pin && !same(pin_stamp(stamp), *pin)) {
-    site_.post.count("dropped_for_pin");
+    site_.outbox.count("dropped_for_pin");
   } else if ((base_ && catching_up(asked)) ||
              (!asked->message.has_details() && !site_.liveness.reachable(site_.center()))) {
     // Without its siblings, the details of its answers would be nowhere else, and it could not seal them.
-    site_.post.decline(*asked, peer::EXCUSE_BUSY);
+    site_.outbox.decline(*asked, peer::DECLINE_REASON_BUSY);
   } else if (asked->message.common().has_question() &&
-             site_.post.open_questions(asked->from) > most_questions_of_one_asker) {
-    site_.post.count("question_declined");
-    site_.post.decline(*asked, peer::EXCUSE_BUSY);
+             site_.outbox.open_questions(asked->from) > most_questions_of_one_asker) {
+    site_.outbox.count("question_declined");
+    site_.outbox.decline(*asked, peer::DECLINE_REASON_BUSY);
   } else if (!pin || better_base(stamp, best_base())) {
     if (held_.size() < most_held) {
       held_.push_back({asked, site_.runtime.now()});
@@ -150,12 +150,12 @@ void Work::serve(const Asked& asked) {
   } else if (const auto duty = Duty::against(*pin, asked)) {
     serve_base_case(*duty);
   } else if (const auto outage_duty = Duty::against(best_base(), asked); !outage_duty) {
-    site_.post.count("dropped_for_base");
+    site_.outbox.count("dropped_for_base");
     compare_bases(asked->from);
   } else if (attempt_) {
     attempt_->serve(*outage_duty);
   } else {
-    site_.post.decline(*asked, peer::EXCUSE_LOST);
+    site_.outbox.decline(*asked, peer::DECLINE_REASON_LOST);
   }
 }
 
@@ -168,7 +168,7 @@ void Work::serve_base_case(const Duty& duty) {
     area_.open([this, duty](const auto& open) {
       center::Response response;
       *response.mutable_common()->mutable_outline() = open->area_case->outline();
-      site_.post.respond(duty, std::move(response));
+      site_.outbox.respond(duty, std::move(response));
     });
   }
 }
@@ -183,19 +183,19 @@ void Work::serve_held() {
 void Work::receive(ReplicaId from, peer::Opened opened) {
   const Offer offer{from.index, share(std::move(*opened.mutable_outline()))};
   offers_.try_emplace(from.center, opened.submission(), offer);
-  if (combiner_ && opened.submission() == context_.roll.announcements().at(from.center).submission()) {
+  if (combiner_ && opened.submission() == context_.announcements.announcements().at(from.center).submission()) {
     combiner_->offer(from.center, offer);
   }
 }
 
 void Work::receive(ReplicaId from, peer::Base base) {
-  const auto& pin = context_.roll.pin();
+  const auto& pin = context_.announcements.pin();
   if (!pin) {
     early_base_ = {from, std::move(base)};
   } else if (same(pin_stamp(base.stamp()), *pin)) {
     adopt(share(std::move(base)));
   } else {
-    site_.post.count("dropped_for_pin");
+    site_.outbox.count("dropped_for_pin");
   }
 }
 
@@ -204,24 +204,24 @@ void Work::spread(peer::Base base) {
   *message.mutable_base() = base;
   std::vector<ReplicaId> others = site_.membership.replicas();
   std::erase(others, site_.self);
-  site_.post.send(others, std::move(message));
+  site_.outbox.send(others, std::move(message));
   adopt(share(std::move(base)));
 }
 
 // Siblings get the whole result at once, so that it outlasts this replica.
 void Work::spread(peer::Base base, peer::BaseResult whole) {
-  center::CrewMessage message;
+  center::IntraCenterMessage message;
   message.set_snapshot(raw(context_.snapshot));
   *message.mutable_base_result() = whole;
   whole_results_[base.stamp().base()].set(share(std::move(whole)));
   spread(std::move(base));
-  site_.post.tell(site_.post.siblings(), std::move(message));
+  site_.outbox.tell(site_.outbox.siblings(), std::move(message));
 }
 
 // Nothing ever stands in for an answer that is gone: the batches that used it are solved again.
 void Work::reopen(const std::vector<solver::AnswerId>& lost) {
-  site_.post.count("fresh_attempt");
-  site_.post.count("batches_reopened");
+  site_.outbox.count("fresh_attempt");
+  site_.outbox.count("batches_reopened");
   peer::Base base = *base_;
   base.mutable_stamp()->set_attempt(next_attempt(base.stamp(), rank()));
   base.clear_lost_answers();
@@ -236,7 +236,7 @@ void Work::adopt(std::shared_ptr<const peer::Base> base) {
     return;
   }
   if (base_) {
-    site_.post.count("base_replaced");
+    site_.outbox.count("base_replaced");
   }
   under_way_ = true;
   base_ = std::move(base);
@@ -245,26 +245,26 @@ void Work::adopt(std::shared_ptr<const peer::Base> base) {
   context_.deadline.entered(peer::STAGE_OUTAGES);
   attempt_scope_ = std::make_unique<Scope>(site_.runtime);
   const Task give_up = [this] {
-    site_.post.count("attempt_lost");
-    site_.post.decline_all(base_->stamp(), peer::EXCUSE_LOST);
+    site_.outbox.count("attempt_lost");
+    site_.outbox.decline_all(base_->stamp(), peer::DECLINE_REASON_LOST);
     attempt_scope_.reset();
     attempt_.reset();
   };
-  attempt_ =
-      std::make_unique<Attempt>(Solve{.site = site_,
-                                      .area = area_,
-                                      .details = details_,
-                                      .scope = *attempt_scope_,
-                                      .base = base_,
-                                      .whole = whole_results_[base_->stamp().base()],
-                                      .deadline = context_.deadline.at(),
-                                      .haste = countdown_.haste(),
-                                      .reached = context_.reached,
-                                      .outages_finished = [this] { context_.deadline.entered(peer::STAGE_SEALING); },
-                                      .lost = give_up,
-                                      .reopen = [this](const auto& lost) { reopen(lost); },
-                                      .stored = [this](store::Saved saved) { context_.deadline.stored(saved); }},
-                                attempt_.get());
+  attempt_ = std::make_unique<SolveAttempt>(
+      Solve{.site = site_,
+            .area = area_,
+            .details = details_,
+            .scope = *attempt_scope_,
+            .base = base_,
+            .whole = whole_results_[base_->stamp().base()],
+            .deadline = context_.deadline.at(),
+            .cancellation = cancellation_timer_.cancellation(),
+            .reached = context_.reached,
+            .outages_finished = [this] { context_.deadline.entered(peer::STAGE_SEALING); },
+            .lost = give_up,
+            .reopen = [this](const auto& lost) { reopen(lost); },
+            .stored = [this](store::Saved saved) { context_.deadline.stored(saved); }},
+      attempt_.get());
   if (combiner_ && combiner_->standby()) {
     combiner_->rest();
   } else if (combiner_) {
@@ -277,8 +277,8 @@ void Work::receive(ReplicaId from, const peer::Stamp& best_base) {
   if (better_base(this->best_base(), best_base)) {
     peer::RoundMessage message = about(context_.snapshot);
     *message.mutable_base() = *base_;
-    site_.post.count("base_resent");
-    site_.post.send(from, std::move(message));
+    site_.outbox.count("base_resent");
+    site_.outbox.send(from, std::move(message));
   } else if (better_base(best_base, this->best_base())) {
     compare_bases(from);
   }
@@ -293,10 +293,10 @@ void Work::compare_bases(ReplicaId with) {
   compared_at_ = now;
   peer::RoundMessage message = about(context_.snapshot);
   *message.mutable_best_base() = best_base();
-  site_.post.send(with, std::move(message));
+  site_.outbox.send(with, std::move(message));
 }
 
-void Work::receive(ReplicaId from, center::CrewMessage message) {
+void Work::receive(ReplicaId from, center::IntraCenterMessage message) {
   if (message.has_detail()) {
     details_.keep(std::move(*message.mutable_detail()));
     if (attempt_) {
@@ -322,7 +322,7 @@ void Work::rebuild(store::Rebuilt done) {
 
 void Work::tick(std::optional<Instant> next_deadline) {
   if (under_way_) {
-    countdown_.tick(context_.deadline.at(), next_deadline);
+    cancellation_timer_.tick(context_.deadline.at(), next_deadline);
   }
   review_held();
   watch_combiner();
@@ -356,7 +356,7 @@ void Work::review_held() {
   std::erase_if(held_, [&](const Held& held) {
     const bool stale = catching_up(held.asked) || patiences_waited(held) >= patiences_held;
     if (stale) {
-      site_.post.decline(*held.asked, peer::EXCUSE_BUSY);
+      site_.outbox.decline(*held.asked, peer::DECLINE_REASON_BUSY);
     }
     return stale;
   });
@@ -365,14 +365,14 @@ void Work::review_held() {
 // It has much to fetch and to compute, which its siblings have done already.
 bool Work::catching_up(const Asked& asked) const {
   const bool ready = base_ && (!attempt_ || attempt_->settled());
-  return missed_base_ && !ready && !site_.post.siblings().empty() && !asked->message.common().stamp().base().empty();
+  return missed_base_ && !ready && !site_.outbox.siblings().empty() && !asked->message.common().stamp().base().empty();
 }
 
 // The wait counts from when the last one seemed to fail, which all see at about the same time.
 bool Work::has_its_turn(ReplicaId combiner) {
   const Instant now = site_.runtime.now();
   const ReplicaId last = std::exchange(nominee_, combiner).value_or(combiner);
-  const bool may_still_finish = site_.post.connected(last) && !context_.deadline.is_overdue_at(last);
+  const bool may_still_finish = site_.outbox.connected(last) && !context_.deadline.is_overdue_at(last);
   if (last != combiner && may_still_finish && ++handovers_ > prompt_handovers) {
     const int doublings = std::min(handovers_ - prompt_handovers - 1, most_doublings);
     next_turn_at_ =
@@ -394,7 +394,7 @@ void Work::watch_combiner() {
   const auto ahead = std::count_if(context_.order.begin(), std::ranges::find(context_.order, site_.self),
                                    [this](ReplicaId replica) { return can_combine(replica); });
   // Those ahead may answer probes and still get nowhere, as when they cannot reach some center that we can.
-  if (site_.post.stalled_since(*begun_at_) >= ahead * Duration(site_.settings.deadline) / 4) {
+  if (site_.outbox.stalled_since(*begun_at_) >= ahead * Duration(site_.settings.deadline) / 4) {
     combine();
     return;
   }
@@ -406,7 +406,7 @@ void Work::watch_combiner() {
   site_.liveness.watch_at_once(combiner, period / 2);
   peer::RoundMessage message = about(context_.snapshot);
   message.mutable_combine();
-  site_.post.send(combiner, std::move(message));
+  site_.outbox.send(combiner, std::move(message));
 }
 
 }  // namespace tieline::round

@@ -5,10 +5,10 @@
 #include <span>
 #include <vector>
 
-#include "round/attempt.hpp"
+#include "round/cancellation_timer.hpp"
 #include "round/combiner.hpp"
-#include "round/countdown.hpp"
 #include "round/deadline.hpp"
+#include "round/solve_attempt.hpp"
 
 namespace tieline::round {
 
@@ -18,7 +18,7 @@ class Work {
   struct Context {
     Site& site;
     SnapshotId snapshot{};
-    Roll& roll;
+    AnnouncementSet& announcements;
     Deadline& deadline;
     std::span<const ReplicaId> order;
     std::function<void(std::string_view phase)> reached;
@@ -44,7 +44,7 @@ class Work {
   void receive(ReplicaId from, peer::Opened opened);
   void receive(ReplicaId from, peer::Base base);
   void receive(ReplicaId from, const peer::Stamp& best_base);
-  void receive(ReplicaId from, center::CrewMessage message);
+  void receive(ReplicaId from, center::IntraCenterMessage message);
   void rebuild(store::Rebuilt done);
   void tick(std::optional<Instant> next_deadline);
 
@@ -79,7 +79,7 @@ class Work {
   Site& site_;
   Area area_;
   Details details_;
-  Countdown countdown_;
+  CancellationTimer cancellation_timer_;
   bool newcomer_;  ///< This replica has only just started, so the solve may have begun without it.
   bool under_way_ = false;
   bool prepared_ = false;
@@ -96,7 +96,7 @@ class Work {
   std::optional<Received<peer::Base>> early_base_;
   std::shared_ptr<const peer::Base> base_;
   std::map<std::string, Later<peer::BaseResult>> whole_results_;  ///< By digest.
-  std::unique_ptr<Attempt> attempt_;                              ///< Null with a base once the attempt is lost.
+  std::unique_ptr<SolveAttempt> attempt_;                         ///< Null with a base once the attempt is lost.
   std::unique_ptr<Scope> attempt_scope_;
   std::unique_ptr<Combiner> combiner_;
   Scope scope_;

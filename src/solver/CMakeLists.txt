@@ -13,6 +13,6 @@ target_compile_options(tieline_solver PRIVATE -ftree-vectorize)
 # A sanitizer's checks of every pointer and temporary in the unrolled kernels take many minutes to compile. Each
 # access is still checked against its allocation.
 if(CMAKE_CXX_FLAGS MATCHES "sanitize=.*(address|undefined)")
-  set_source_files_properties(lanes/kernels.cpp PROPERTIES COMPILE_OPTIONS
+  set_source_files_properties(batch/kernels.cpp PROPERTIES COMPILE_OPTIONS
     "-fno-sanitize=null,alignment,pointer-overflow,object-size,bounds;-fno-sanitize-address-use-after-scope")
 endif()

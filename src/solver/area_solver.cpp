@@ -43,7 +43,7 @@ std::shared_ptr<const Seed> ModelSolver::seed() const {
   return seed_;
 }
 
-void ModelSolver::sow(Seed seed, PartSolvers parts) const {
+void ModelSolver::store_warm_start(Seed seed, PartSolvers parts) const {
   auto shared = std::make_shared<const Seed>(std::move(seed));
   const std::scoped_lock lock(mutex_);
   seed_ = std::move(shared);

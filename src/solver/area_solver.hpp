@@ -4,12 +4,12 @@
 #include <mutex>
 #include <vector>
 
-#include "grid/selection.hpp"
+#include "grid/model/selection.hpp"
 #include "solver/area/base_solution.hpp"
 #include "solver/area/equations.hpp"
 #include "solver/area/starts.hpp"
-#include "solver/lanes/batches.hpp"
-#include "solver/lanes/memory.hpp"
+#include "solver/batch/batches.hpp"
+#include "solver/batch/memory.hpp"
 #include "solver/solver.hpp"
 
 namespace tieline::solver {
@@ -38,7 +38,7 @@ class ModelSolver final : public AreaSolver, public std::enable_shared_from_this
   /// The last base solution, if there was one. It is only ever a place to start from.
   [[nodiscard]] std::shared_ptr<const Seed> seed() const;
   /// `parts` are kept in place of the last ones, since islands seldom change from one snapshot to the next.
-  void sow(Seed seed, PartSolvers parts) const;
+  void store_warm_start(Seed seed, PartSolvers parts) const;
   /// For a part of the model that is solved by itself.
   [[nodiscard]] std::shared_ptr<const ModelSolver> solver_of(const grid::Selection& part) const;
 

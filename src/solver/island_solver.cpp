@@ -1,7 +1,7 @@
 #include "solver/island_solver.hpp"
 
 #include "solver/area/pieces.hpp"
-#include "solver/area/saved_state.hpp"
+#include "solver/results/saved_state.hpp"
 
 namespace tieline::solver {
 namespace {

@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "base/spare_threads.hpp"
-#include "solver/results.hpp"
+#include "solver/results/results.hpp"
 
 namespace tieline::solver {
 namespace {
@@ -58,10 +58,10 @@ void add_detail(std::optional<center::Detail>& detail, std::optional<center::Det
 void add_step(Step& step, Step more) {
   merge(step.finished, more.finished);
   add_detail(step.detail, std::move(more.detail));
-  step.offshoots.insert(step.offshoots.end(), more.offshoots.begin(), more.offshoots.end());
+  step.hard_tasks.insert(step.hard_tasks.end(), more.hard_tasks.begin(), more.hard_tasks.end());
 }
 
-Step ConductorGroup::advance(const PerCenter<peer::Answer>& answers, AnswerId own_id) {
+Step DriverGroup::advance(const PerCenter<peer::Answer>& answers, AnswerId own_id) {
   const SharedExchange last = std::exchange(exchange_, {});
   Step step;
   // Those under way come first. Each that ends makes room for another in the same exchange.

@@ -32,18 +32,18 @@ void add_detail(std::optional<center::Detail>& detail, std::optional<center::Det
 /// Adds all but its questions.
 void add_step(Step& step, Step more);
 
-/// One conductor for several, of which at most `window` are under way at a time.
-class ConductorGroup final : public Conductor {
+/// One driver for several, of which at most `window` are under way at a time.
+class DriverGroup final : public SolveDriver {
  public:
-  ConductorGroup(std::vector<std::shared_ptr<Conductor>> members, std::size_t window)
+  DriverGroup(std::vector<std::shared_ptr<SolveDriver>> members, std::size_t window)
       : members_(std::move(members)), window_(window) {}
 
   Step advance(const PerCenter<peer::Answer>& answers, AnswerId own_id) override;
   /// Each is null once it has ended.
-  [[nodiscard]] const std::vector<std::shared_ptr<Conductor>>& members() const { return members_; }
+  [[nodiscard]] const std::vector<std::shared_ptr<SolveDriver>>& members() const { return members_; }
 
  private:
-  std::vector<std::shared_ptr<Conductor>> members_;
+  std::vector<std::shared_ptr<SolveDriver>> members_;
   std::size_t window_;
   SharedExchange exchange_;
 };

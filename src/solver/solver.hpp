@@ -2,7 +2,7 @@
 
 // The solver as the rest of Tieline sees it: computation only, with no threads, clocks or I/O.
 //
-// Whoever combines a case, a Conductor, asks the areas questions until every tie mismatch closes. A question says
+// Whoever combines a case, a SolveDriver, asks the areas questions until every tie mismatch closes. A question says
 // everything, so any replica of the area can answer it, in any order, any number of times. Every const method here
 // may be called from several threads at once.
 //
@@ -20,11 +20,11 @@
 #include <vector>
 
 #include "base/federation.hpp"
-#include "grid/model.hpp"
-#include "grid/snapshot.hpp"
-#include "proto/peer.pb.h"
+#include "grid/model/model.hpp"
+#include "grid/model/snapshot.hpp"
 #include "proto/results.pb.h"
-#include "solver/haste.hpp"
+#include "proto/solve.pb.h"
+#include "solver/cancellation.hpp"
 
 namespace tieline::solver {
 
@@ -43,26 +43,26 @@ struct Reply {
   std::optional<center::Detail> detail;
 };
 
-class Conductor;
+class SolveDriver;
 
-/// What a conductor wants next. It has finished when there are no questions.
+/// What a driver wants next. It has finished when there are no questions.
 struct Step {
-  /// To be sent at once. They may include one for the conductor's own center.
+  /// To be sent at once. They may include one for the driver's own center.
   PerCenter<peer::Question> questions;
   /// Set by the last step of a base case.
   std::optional<peer::BaseResult> base;
-  /// Outages that this step finished. They may rest on any answer that this same conductor has been given.
+  /// Outages that this step finished. They may rest on any answer that this same driver has been given.
   peer::Manifest finished;
   /// The owner's own side of those outages, which `finished` names by the ID given to `advance`.
   std::optional<center::Detail> detail;
-  /// Hard outages that go on by themselves. A batch is done when its conductor and all its offshoots are.
-  std::vector<std::shared_ptr<Conductor>> offshoots;
+  /// Hard outages that go on by themselves. A batch is done when its driver and all its hard-outage tasks are.
+  std::vector<std::shared_ptr<SolveDriver>> hard_tasks;
 };
 
 /// Drives one base case, or some outages, to the end in a bounded number of steps. One thread at a time.
-class Conductor {
+class SolveDriver {
  public:
-  virtual ~Conductor() = default;
+  virtual ~SolveDriver() = default;
   /// `answers` is empty at first, then has an answer to each question of the last step.
   virtual Step advance(const PerCenter<peer::Answer>& answers, AnswerId own_id) = 0;
 };
@@ -71,7 +71,7 @@ class OutageOwner {
  public:
   virtual ~OutageOwner() = default;
   /// The batches cover the outage list once. Their number and content depend on the model alone, so siblings agree.
-  [[nodiscard]] virtual std::shared_ptr<Conductor> conduct(std::size_t batch) const = 0;
+  [[nodiscard]] virtual std::shared_ptr<SolveDriver> conduct(std::size_t batch) const = 0;
 };
 
 class AreaBase {
@@ -82,7 +82,7 @@ class AreaBase {
   [[nodiscard]] virtual Reply answer(const peer::Question& question, AnswerId id) const = 0;
   /// `others` has the equivalent of every other center.
   [[nodiscard]] virtual std::shared_ptr<const OutageOwner> own(const PerCenter<peer::Equivalent>& others,
-                                                               SharedHaste haste) const = 0;
+                                                               SharedCancellation cancellation) const = 0;
 };
 
 class AreaCase {
@@ -90,7 +90,7 @@ class AreaCase {
   virtual ~AreaCase() = default;
   /// Goes to the combiner.
   [[nodiscard]] virtual const peer::Outline& outline() const = 0;
-  /// Fastest at the replica that answered the conductor's last question.
+  /// Fastest at the replica that answered the driver's last question.
   [[nodiscard]] virtual Reply answer(const peer::Question& question, AnswerId id) const = 0;
   /// `detail` is from `base_detail`. A sibling may have given its answers. Of the ties, `base` need only have the
   /// limits of this area's.
@@ -114,7 +114,7 @@ class AreaSolver {
 };
 
 /// The combiner's side of a base case. It needs no model.
-std::shared_ptr<Conductor> conduct_base(PerCenter<peer::Outline> outlines, Physics physics, SharedHaste haste = {},
-                                        std::vector<CenterId> precedence = {});
+std::shared_ptr<SolveDriver> conduct_base(PerCenter<peer::Outline> outlines, Physics physics,
+                                          SharedCancellation cancellation = {}, std::vector<CenterId> precedence = {});
 
 }  // namespace tieline::solver

@@ -5,7 +5,7 @@
 #include <mutex>
 #include <vector>
 
-#include "grid/topology.hpp"
+#include "grid/model/topology.hpp"
 #include "solver/area_solver.hpp"
 
 namespace tieline::solver {

@@ -1,7 +1,7 @@
 #pragma once
 
 // The ladder is a long chain of "try this, else that", each part of which waits for answers. Coroutines let it be
-// written in that order while a conductor still only takes answers and returns questions.
+// written in that order while a driver still only takes answers and returns questions.
 
 #include <coroutine>
 #include <optional>
@@ -118,8 +118,8 @@ class Script {
   std::optional<Task<Value>> task_;
 };
 
-/// A conductor whose whole work is one coroutine, which returns the last step.
-class ScriptedConductor : public Conductor {
+/// A driver whose whole work is one coroutine, which returns the last step.
+class ScriptedDriver : public SolveDriver {
  public:
   Step advance(const PerCenter<peer::Answer>& answers, AnswerId own_id) final {
     script_.channel.own_id = own_id;

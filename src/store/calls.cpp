@@ -53,7 +53,7 @@ std::size_t count_of(const Replies& replies, Reply::Verdict verdict) {
   return std::ranges::count(replies, verdict, [](const auto& reply) { return reply.second.verdict(); });
 }
 
-Calls::Calls(const Context& context, Link<center::VaultMessage>& link, Serve serve)
+Calls::Calls(const Context& context, Link<center::StoreMessage>& link, Serve serve)
     : context_(context),
       link_(link),
       serve_(std::move(serve)),
@@ -80,7 +80,7 @@ void Calls::start_all(Call call) {
   start(std::move(call));
 }
 
-void Calls::receive(std::uint32_t from, const center::VaultMessage& message) {
+void Calls::receive(std::uint32_t from, const center::StoreMessage& message) {
   if (message.has_request()) {
     serve(from, message);
   } else if (message.has_reply()) {
@@ -118,7 +118,7 @@ bool Calls::stopped(std::uint32_t sibling) const {
   return link_.stopped({context_.self.center, sibling});
 }
 
-void Calls::serve(std::uint32_t from, const center::VaultMessage& message) {
+void Calls::serve(std::uint32_t from, const center::StoreMessage& message) {
   if (message.request().pull().starting()) {
     starts_seen_.insert(message.boot());
     fence(from);
@@ -159,7 +159,7 @@ bool Calls::is_crossing(std::uint32_t to, std::uint64_t id) {
   return now < found->second.until;
 }
 
-void Calls::take_reply(std::uint32_t from, const center::VaultMessage& message) {
+void Calls::take_reply(std::uint32_t from, const center::StoreMessage& message) {
   const auto found = open_.find(message.call());
   if (found == open_.end() || found->second.replies.contains(from)) {
     return;
@@ -223,7 +223,7 @@ void Calls::tell_accepted(Record submission) {
 
 /// A replica may start while this one is paused or cut off, and so never poll it. But it has then polled one of those
 /// whose acknowledgements a write needs, and that one passes the news on.
-void Calls::hear(std::uint32_t from, const center::VaultMessage& message) {
+void Calls::hear(std::uint32_t from, const center::StoreMessage& message) {
   const Instant heard = message.reply().disk_hangs() ? contacts_[from].heard : context_.runtime.now();
   const Contact before = std::exchange(contacts_[from], {message.boot(), message.starts_seen(), heard});
   if (from == context_.self.index || (before.boot == message.boot() && before.starts_seen == message.starts_seen())) {
@@ -322,8 +322,8 @@ void Calls::finish(std::uint64_t id, bool close) {
   }
 }
 
-center::VaultMessage Calls::envelope(std::uint64_t id, std::uint64_t transmission) const {
-  center::VaultMessage message;
+center::StoreMessage Calls::envelope(std::uint64_t id, std::uint64_t transmission) const {
+  center::StoreMessage message;
   message.set_boot(context_.boot);
   message.set_host(context_.host);
   message.set_replicas(context_.center.replicas);

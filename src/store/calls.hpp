@@ -46,13 +46,13 @@ class Calls {
 
   using Serve = std::function<void(std::uint32_t from, const Request&, const std::vector<Blob>&, const Respond&)>;
 
-  Calls(const Context& context, Link<center::VaultMessage>& link, Serve serve);
+  Calls(const Context& context, Link<center::StoreMessage>& link, Serve serve);
 
   /// A write goes on after `done`, until every target has replied or the patience has run out.
   void start(Call call);
   /// Calls every replica of the center.
   void start_all(Call call);
-  void receive(std::uint32_t from, const center::VaultMessage& message);
+  void receive(std::uint32_t from, const center::StoreMessage& message);
   /// Asks `goes_on` again.
   void review();
   /// Voids what a replica has acknowledged in the open calls, or is about to, and asks it again.
@@ -78,21 +78,21 @@ class Calls {
     Instant until;
   };
 
-  void serve(std::uint32_t from, const center::VaultMessage& message);
-  void take_reply(std::uint32_t from, const center::VaultMessage& message);
+  void serve(std::uint32_t from, const center::StoreMessage& message);
+  void take_reply(std::uint32_t from, const center::StoreMessage& message);
   [[nodiscard]] bool still_sending(std::uint32_t sibling) const;
   [[nodiscard]] bool is_crossing(std::uint32_t to, std::uint64_t id);
   void announce_long_reply(std::uint32_t to, std::uint64_t id);
   void await_long_reply(std::uint64_t id);
-  void hear(std::uint32_t from, const center::VaultMessage& message);
+  void hear(std::uint32_t from, const center::StoreMessage& message);
   void conclude(std::uint64_t id);
   void transmit(std::uint64_t id, const std::vector<std::uint32_t>& to, bool with_blobs);
   void retry_after(std::uint64_t id, Duration delay);
   void finish(std::uint64_t id, bool close);
-  [[nodiscard]] center::VaultMessage envelope(std::uint64_t id, std::uint64_t transmission) const;
+  [[nodiscard]] center::StoreMessage envelope(std::uint64_t id, std::uint64_t transmission) const;
 
   const Context& context_;
-  Link<center::VaultMessage>& link_;
+  Link<center::StoreMessage>& link_;
   Serve serve_;
   std::map<std::uint64_t, Open> open_;
   std::uint64_t last_id_;

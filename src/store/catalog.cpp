@@ -32,12 +32,12 @@ bool is_overruled(const Record& record, const Record& facts, const Witness& witn
 
 }  // namespace
 
-Catalog::Catalog(const Context& context, Rows& rows, Shelf& shelf, Changed changed)
+Catalog::Catalog(const Context& context, Rows& rows, BlobIndex& blob_index, Changed changed)
     : context_(context),
       rows_(rows),
-      shelf_(shelf),
+      blob_index_(blob_index),
       changed_(std::move(changed)),
-      head_(rows.read<center::VaultHead>(Table::head, "")),
+      head_(rows.read<center::StoreHead>(Table::head, "")),
       service_began_(context.runtime.now() - milliseconds(head_.service_clock_ms())),
       position_(from_sortable(rows.get(Table::position, "").value_or(sortable(0)))) {}
 
@@ -76,7 +76,7 @@ Record Catalog::learn(const Record& facts) {
   log(after);
   index(before, after);
   save_head();
-  shelf_.relink(after.name(), references_of(before), references_of(after));
+  blob_index_.relink(after.name(), references_of(before), references_of(after));
   changed_(before, after);
   return after;
 }

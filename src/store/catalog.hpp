@@ -6,10 +6,10 @@
 #include <string>
 #include <vector>
 
+#include "store/blob_index.hpp"
 #include "store/context.hpp"
 #include "store/record.hpp"
 #include "store/rows.hpp"
-#include "store/shelf.hpp"
 
 namespace tieline::store {
 
@@ -18,7 +18,7 @@ class Catalog {
  public:
   using Changed = std::function<void(const Record& before, const Record& after)>;
 
-  Catalog(const Context& context, Rows& rows, Shelf& shelf, Changed changed);
+  Catalog(const Context& context, Rows& rows, BlobIndex& blob_index, Changed changed);
 
   [[nodiscard]] Record get(const std::string& name) const;
   /// Merges the facts, and gives the record as it then stands. Writes nothing if they are no news.
@@ -26,7 +26,7 @@ class Catalog {
   /// Makes the proposed submission this boot's vote, in place of another.
   void change_vote(const Record& proposal);
 
-  [[nodiscard]] const center::VaultHead& head() const { return head_; }
+  [[nodiscard]] const center::StoreHead& head() const { return head_; }
   [[nodiscard]] std::uint64_t position() const { return position_; }
   void raise_position(std::uint64_t known);
 
@@ -57,9 +57,9 @@ class Catalog {
 
   const Context& context_;
   Rows& rows_;
-  Shelf& shelf_;
+  BlobIndex& blob_index_;
   Changed changed_;
-  center::VaultHead head_;
+  center::StoreHead head_;
   Instant service_began_;
   std::uint64_t position_;
   /// Of the undecided records that this run has learnt. Its wall clock may have been wrong then.

@@ -152,7 +152,7 @@ void CatchUp::check_holdings() {
 }
 
 void CatchUp::survey(const std::string& after) {
-  Wants wants = parts_.shelf.wants(after, wants_per_survey);
+  Wants wants = parts_.blob_index.wants(after, wants_per_survey);
   if (wants.empty()) {
     finish();
     return;

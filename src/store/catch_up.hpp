@@ -24,7 +24,7 @@ class CatchUp {
  public:
   struct Parts {
     Rows& rows;
-    Shelf& shelf;
+    BlobIndex& blob_index;
     Catalog& catalog;
     Calls& calls;
     Finder& finder;

@@ -15,7 +15,7 @@
 
 namespace tieline::store {
 
-/// What the parts of one vault share.
+/// What the parts of one store share.
 struct Context {
   ReplicaId self;
   Center center;

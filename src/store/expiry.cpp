@@ -77,7 +77,7 @@ void Expiry::step() {
 }
 
 Reply Expiry::past_limits() const {
-  const center::VaultHead& head = catalog_.head();
+  const center::StoreHead& head = catalog_.head();
   Changes changes;
   const std::uint64_t details_left =
       apply({Table::detail, Record::DETAILS, retention_.detail_age, retention_.detail_bytes, detail_bytes},

@@ -2,7 +2,7 @@
 
 #include "store/calls.hpp"
 #include "store/catalog.hpp"
-#include "store/vault.hpp"
+#include "store/replicated_store.hpp"
 
 namespace tieline::store {
 

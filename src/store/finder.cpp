@@ -40,7 +40,7 @@ struct Finder::Search {
 
 void Finder::find(const Digest& digest, Purpose purpose, Done done) {
   const auto search = std::make_shared<Search>(Search{digest, std::move(done)});
-  shelf_.read(digest, [this, search, purpose](Disk::Read read) {
+  blob_index_.read(digest, [this, search, purpose](Disk::Read read) {
     search->own_disk_awaited = false;
     overdue_reads_ -= search->overdue ? 1 : 0;
     if (read.blob) {
@@ -86,7 +86,7 @@ void Finder::ask_siblings(const std::shared_ptr<Search>& search, Purpose purpose
 }
 
 void Finder::copy(const Want& want, std::function<void(bool, const Found&)> done) {
-  if (shelf_.close(want)) {
+  if (blob_index_.close(want)) {
     done(true, {});
     return;
   }
@@ -95,23 +95,23 @@ void Finder::copy(const Want& want, std::function<void(bool, const Found&)> done
     return;
   }
   find(want.digest, Purpose::upkeep, [this, want, done = std::move(done)](const Found& found) {
-    if (found.blob && !shelf_.close(want)) {
+    if (found.blob && !blob_index_.close(want)) {
       store(want, *found.blob, done);
     } else {
-      done(shelf_.close(want), found);
+      done(blob_index_.close(want), found);
     }
   });
 }
 
 void Finder::store(const Want& want, const Blob& blob, std::function<void(bool, const Found&)> done) {
-  shelf_.store(blob, [this, want, blob, done = std::move(done)](bool synced) {
+  blob_index_.store(blob, [this, want, blob, done = std::move(done)](bool synced) {
     refused_.remove_if([&](const Blob& kept) { return kept.digest == blob.digest; });
     if (!synced) {
       keep_refused(blob);
     }
     Found outcome;
     outcome.refused = !synced;
-    done(shelf_.close(want), outcome);
+    done(blob_index_.close(want), outcome);
   });
 }
 
@@ -205,7 +205,7 @@ void Finder::take(Search& search, std::uint32_t sibling, Reply& reply) {
 // One replica's mark is not enough: a newer snapshot that it has missed may share the blob. But that snapshot's record
 // would be on a majority.
 void Finder::review_expiry(Search& search) const {
-  const center::BlobState own = shelf_.state(search.digest);
+  const center::BlobState own = blob_index_.state(search.digest);
   search.found.expired = own.references() == 0 && (own.expired() || search.marked_expired) &&
                          search.unneeded_at + (context_.healthy ? 1 : 0) >= context_.center.majority();
 }

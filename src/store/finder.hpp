@@ -6,16 +6,16 @@
 #include <memory>
 #include <set>
 
+#include "store/blob_index.hpp"
 #include "store/calls.hpp"
-#include "store/shelf.hpp"
-#include "store/vault.hpp"
+#include "store/replicated_store.hpp"
 
 namespace tieline::store {
 
 /// Looks for a blob on this disk, and then at one sibling after another.
 class Finder {
  public:
-  struct Found : Vault::Fetched {
+  struct Found : ReplicatedStore::Fetched {
     std::set<std::uint32_t> lacking;       ///< The siblings that said they do not have it.
     std::set<std::uint32_t> out_of_reach;  ///< Those that have a file, or an archive, which they cannot read now.
     std::size_t archived_at = 0;           ///< How many of those have it in an archive.
@@ -26,8 +26,8 @@ class Finder {
   /// those that are being dialled, but it waits long only for one that gives a sign of life.
   enum class Purpose { read, upkeep };
 
-  Finder(const Context& context, Shelf& shelf, Calls& calls)
-      : context_(context), shelf_(shelf), calls_(calls), order_(context.siblings) {}
+  Finder(const Context& context, BlobIndex& blob_index, Calls& calls)
+      : context_(context), blob_index_(blob_index), calls_(calls), order_(context.siblings) {}
 
   void find(const Digest& digest, Purpose purpose, Done done);
   /// Finds the blob and syncs it here, unless the want is met or void already. If it is found but the disk refuses
@@ -51,7 +51,7 @@ class Finder {
   void take(Search& search, std::uint32_t sibling, Reply& reply);
 
   const Context& context_;
-  Shelf& shelf_;
+  BlobIndex& blob_index_;
   Calls& calls_;
   /// The sibling that last gave a blob is first, so a paused one delays only one search.
   std::vector<std::uint32_t> order_;

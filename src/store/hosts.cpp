@@ -15,7 +15,7 @@ Hosts::Hosts(const Context& context, Rows& rows) : context_(context), rows_(rows
   known_.ended_tenures.insert(stored.ended_tenures().begin(), stored.ended_tenures().end());
 }
 
-bool Hosts::admit(std::uint32_t sibling, const center::VaultMessage& message) {
+bool Hosts::admit(std::uint32_t sibling, const center::StoreMessage& message) {
   const Request::Pull& pull = message.request().pull();
   // It names the boots, so that a poll which comes late cannot fence its own successor.
   for (const std::uint64_t boot : pull.supplants()) {

@@ -25,7 +25,7 @@ class Hosts {
   Hosts(const Context& context, Rows& rows);
 
   /// Takes note of where a sibling's message comes from. False if that process has been fenced.
-  [[nodiscard]] bool admit(std::uint32_t sibling, const center::VaultMessage& message);
+  [[nodiscard]] bool admit(std::uint32_t sibling, const center::StoreMessage& message);
   void add_to(Reply& page, const Request::Pull& pull) const;
   /// For a start: this replica's boots that may still run on other hosts, with 0 for those that the page's sender has
   /// not heard. It also learns where the others may run, since its own disk may have forgotten.

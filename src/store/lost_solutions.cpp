@@ -58,7 +58,7 @@ Loss LostSolutions::summary() const {
 
 bool LostSolutions::lacks_a_lost_blob(const Record& record) const {
   return std::ranges::any_of(record.lost_blobs(), [&](const std::string& blob) {
-    return references_of(record).live.contains(to_digest(blob)) && !shelf_.at_hand(to_digest(blob));
+    return references_of(record).live.contains(to_digest(blob)) && !blob_index_.at_hand(to_digest(blob));
   });
 }
 

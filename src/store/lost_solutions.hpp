@@ -5,7 +5,7 @@
 
 #include "store/catalog.hpp"
 #include "store/finder.hpp"
-#include "store/vault.hpp"
+#include "store/replicated_store.hpp"
 
 namespace tieline::store {
 
@@ -13,8 +13,8 @@ namespace tieline::store {
 /// Operators and readers are told of them. One leaves the list when a disk, a backup or an archive brings it back.
 class LostSolutions {
  public:
-  LostSolutions(const Context& context, Catalog& catalog, Shelf& shelf, Disk& disk, Finder& finder)
-      : context_(context), catalog_(catalog), shelf_(shelf), disk_(disk), finder_(finder) {}
+  LostSolutions(const Context& context, Catalog& catalog, BlobIndex& blob_index, Disk& disk, Finder& finder)
+      : context_(context), catalog_(catalog), blob_index_(blob_index), disk_(disk), finder_(finder) {}
 
   /// Lists those of them that are lost, and no others.
   void review(std::span<const Witness::Solution> solutions, const Task& done);
@@ -30,7 +30,7 @@ class LostSolutions {
 
   const Context& context_;
   Catalog& catalog_;
-  Shelf& shelf_;
+  BlobIndex& blob_index_;
   Disk& disk_;
   Finder& finder_;
   std::map<SnapshotId, Digest> seals_;

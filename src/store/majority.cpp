@@ -58,16 +58,16 @@ std::vector<Blob> blobs_of(const Bundle& bundle) {
   return blobs;
 }
 
-void Majority::write_content(const std::string& name, Blob content, Vault::Done done, bool repeat) {
+void Majority::write_content(const std::string& name, Blob content, ReplicatedStore::Done done, bool repeat) {
   write_until_final({name, std::move(content), std::move(done), context_.runtime.now()}, repeat);
 }
 
-void Majority::write_model(Blob model, Placing placing, Vault::Done done) {
+void Majority::write_model(Blob model, Placing placing, ReplicatedStore::Done done) {
   const std::string name = name_of(model.digest);
   write_until_final({name, std::move(model), std::move(done), context_.runtime.now(), placing}, false);
 }
 
-void Majority::write_rank(const Digest& model, std::uint64_t rank, Vault::Done done) {
+void Majority::write_rank(const Digest& model, std::uint64_t rank, ReplicatedStore::Done done) {
   Record fact;
   fact.set_name(name_of(model));
   fact.mutable_content()->set_confirmed(model.bytes());
@@ -122,7 +122,7 @@ void Majority::write_once(const ContentWrite& content, bool repeat, Written done
                });
 }
 
-void Majority::write_mark(SnapshotId snapshot, const std::optional<Bundle>& bundle, Vault::Done done) {
+void Majority::write_mark(SnapshotId snapshot, const std::optional<Bundle>& bundle, ReplicatedStore::Done done) {
   Record proposal;
   proposal.set_name(name_of(snapshot));
   proposal.mutable_mark()->add_seen(bundle ? "sealed" : "refused");
@@ -134,7 +134,7 @@ void Majority::write_mark(SnapshotId snapshot, const std::optional<Bundle>& bund
   Record news;
   news.set_name(proposal.name());
   news.mutable_mark()->set_confirmed(proposal.mark().seen(0));
-  const auto confirm = [this, news](Record vote, Calls::Call voting, Vault::Done confirmed) {
+  const auto confirm = [this, news](Record vote, Calls::Call voting, ReplicatedStore::Done confirmed) {
     write_to_all(std::move(vote), std::move(voting), news,
                  [this, news, confirmed = std::move(confirmed)](Saved saved, const Replies&) {
                    if (saved == Saved::yes) {

@@ -8,7 +8,7 @@
 
 #include "store/calls.hpp"
 #include "store/excuses.hpp"
-#include "store/vault.hpp"
+#include "store/replicated_store.hpp"
 
 namespace tieline::store {
 
@@ -30,11 +30,11 @@ class Majority {
   /// Writes a model or a submission. Every replica is told as soon as it is confirmed. The answer also waits until
   /// they have synced that news, so that no restart can leave a saved submission in doubt.
   /// If the write is a `repeat`, only those that lack the content are sent it.
-  void write_content(const std::string& name, Blob content, Vault::Done done, bool repeat = false);
-  void write_model(Blob model, Placing placing, Vault::Done done);
-  void write_rank(const Digest& model, std::uint64_t rank, Vault::Done done);
+  void write_content(const std::string& name, Blob content, ReplicatedStore::Done done, bool repeat = false);
+  void write_model(Blob model, Placing placing, ReplicatedStore::Done done);
+  void write_rank(const Digest& model, std::uint64_t rank, ReplicatedStore::Done done);
   /// Writes `sealed` with a bundle, and `refused` without.
-  void write_mark(SnapshotId snapshot, const std::optional<Bundle>& bundle, Vault::Done done);
+  void write_mark(SnapshotId snapshot, const std::optional<Bundle>& bundle, ReplicatedStore::Done done);
   void rank_models(std::function<void(std::optional<RankedModels>)> done);
   void find_refusals(std::vector<SnapshotId> snapshots, std::function<void(std::optional<std::set<SnapshotId>>)> done);
   void read_position(std::uint64_t known, Position done);
@@ -46,7 +46,7 @@ class Majority {
   struct ContentWrite {
     std::string name;
     Blob blob;
-    Vault::Done done;
+    ReplicatedStore::Done done;
     Instant began_at;
     Placing placing{};  ///< Of a model.
   };

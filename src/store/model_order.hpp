@@ -10,7 +10,7 @@
 #include <vector>
 
 #include "base/digest.hpp"
-#include "proto/vault.pb.h"
+#include "proto/replication.pb.h"
 
 namespace tieline::store {
 
@@ -37,6 +37,6 @@ struct RankedModels {
 
 /// From confirmed models' records, one for each. The next rank is above all others, and `clock_us` at least, since no
 /// sibling knows of a rank that a client has yet to use.
-RankedModels order_models(std::vector<center::VaultRecord> records, std::uint64_t clock_us);
+RankedModels order_models(std::vector<center::StoreRecord> records, std::uint64_t clock_us);
 
 }  // namespace tieline::store

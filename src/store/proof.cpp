@@ -32,7 +32,7 @@ std::string describe(const Record& record) {
 
 }  // namespace
 
-std::optional<std::vector<Indices>> Proof::testimony() const {
+std::optional<std::vector<Indices>> Proof::timeout_report() const {
   // Any recovery that is decided after this boot has enrolled will do, a sibling's too.
   if (!declared_after_slot_ || context_.witness.recovered_slot() <= *declared_after_slot_) {
     return std::nullopt;
@@ -46,7 +46,7 @@ std::optional<std::vector<Indices>> Proof::testimony() const {
 }
 
 void Proof::begin_polls() {
-  excuses_ = testimony();
+  excuses_ = timeout_report();
   unproven_.clear();
   for (std::uint32_t replica = 0; replica < context_.center.replicas; ++replica) {
     if (!context_.witness.caught_up_once(replica)) {
@@ -89,7 +89,7 @@ bool Proof::suffices(const Polled& polled) {
       !has_outgrown_smaller_sizes(polled.replicas, context_.center.replicas)) {
     return fails("if this center has grown, the absent replicas may still be serving as its old majority");
   }
-  if (!testimony() && context_.witness.enrolled() && !context_.witness.declaring()) {
+  if (!timeout_report() && context_.witness.enrolled() && !context_.witness.declaring()) {
     declared_after_slot_ = context_.witness.position();
     context_.witness.declare({.excused = context_.witness.declared(context_.self.index).excused, .recovers = true});
   }

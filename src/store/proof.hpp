@@ -6,7 +6,7 @@
 #include <vector>
 
 #include "store/catalog.hpp"
-#include "store/vault.hpp"
+#include "store/replicated_store.hpp"
 
 namespace tieline::store {
 
@@ -31,7 +31,7 @@ class Proof {
   /// Declares a recovery in the ledger, if it needs one.
   [[nodiscard]] bool suffices(const Polled& polled);
   /// Whether the ledger has since said something that new polls could use.
-  [[nodiscard]] bool outdated() const { return testimony() != excuses_; }
+  [[nodiscard]] bool outdated() const { return timeout_report() != excuses_; }
 
   enum class Holdings { held, lacking, more_to_check };
   /// Compares the catalog with the next stretch of the ledger, unless the polls have made that needless.
@@ -50,7 +50,7 @@ class Proof {
  private:
   enum class Ground { all_replicas, healthy_majority, ledger, operator_override };
 
-  [[nodiscard]] std::optional<std::vector<Indices>> testimony() const;
+  [[nodiscard]] std::optional<std::vector<Indices>> timeout_report() const;
   bool lacks(const std::string& what);
   bool fails(std::string obstacle);
 

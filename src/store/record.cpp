@@ -62,7 +62,7 @@ std::optional<SnapshotId> snapshot_of(const Record& record) {
 
 Digest to_digest(std::string_view bytes) {
   const auto digest = Digest::from_bytes(bytes);
-  check(digest.has_value(), "a digest in the vault has 32 bytes");
+  check(digest.has_value(), "a digest in the store has 32 bytes");
   return *digest;
 }
 

@@ -11,13 +11,13 @@
 
 #include "base/digest.hpp"
 #include "base/ids.hpp"
-#include "proto/vault.pb.h"
+#include "proto/replication.pb.h"
 
 namespace tieline::store {
 
-using Record = center::VaultRecord;
-using Request = center::VaultRequest;
-using Reply = center::VaultReply;
+using Record = center::StoreRecord;
+using Request = center::StoreRequest;
+using Reply = center::StoreReply;
 
 /// Names sort with the models first, and then the snapshots from the highest ID down: the order of repair.
 constexpr char model_letter = 'm';
@@ -27,7 +27,7 @@ std::string name_of(const Digest& model);
 /// Nothing for a model.
 std::optional<SnapshotId> snapshot_of(const Record& record);
 
-/// For a digest that a vault has written.
+/// For a digest that a store has written.
 Digest to_digest(std::string_view bytes);
 
 /// Adds `facts` to what this replica knows. `voting_boot` is 0 until it has caught up.

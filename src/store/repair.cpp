@@ -31,7 +31,7 @@ void Repair::wake() {
 }
 
 void Repair::copy_after(const std::string& key) {
-  const std::vector<Want> wants = shelf_.wants(key, copies_at_once);
+  const std::vector<Want> wants = blob_index_.wants(key, copies_at_once);
   if (wants.empty() || refusals_in_a_row_ >= most_refusals_in_a_row) {
     lost_ = lost_ || (mending_ && !wants.empty());
     end_pass();

@@ -2,15 +2,16 @@
 
 #include <string>
 
+#include "store/blob_index.hpp"
 #include "store/finder.hpp"
-#include "store/shelf.hpp"
 
 namespace tieline::store {
 
 /// Copies every wanted blob in the background, newest snapshot first, a few at a time.
 class Repair {
  public:
-  Repair(const Context& context, Shelf& shelf, Finder& finder) : context_(context), shelf_(shelf), finder_(finder) {}
+  Repair(const Context& context, BlobIndex& blob_index, Finder& finder)
+      : context_(context), blob_index_(blob_index), finder_(finder) {}
 
   /// There may be new wants. Does nothing until the replica has caught up.
   void wake();
@@ -26,7 +27,7 @@ class Repair {
   void end_pass();
 
   const Context& context_;
-  Shelf& shelf_;
+  BlobIndex& blob_index_;
   Finder& finder_;
   bool passing_ = false;
   bool woken_ = false;  ///< Since this pass began.

@@ -22,11 +22,11 @@ std::uint64_t from_sortable(std::string_view bytes);
 template <typename Message>
 Message parse_row(const std::string& value) {
   Message message;
-  check(message.ParseFromString(value), "a row of the vault parses");
+  check(message.ParseFromString(value), "a row of the store parses");
   return message;
 }
 
-/// The vault's rows, each in a table. A change is visible at once and reaches the disk soon. The disk always holds
+/// The store's rows, each in a table. A change is visible at once and reaches the disk soon. The disk always holds
 /// the state at some earlier moment, so rows that change in one step stay consistent through a crash.
 class Rows {
  public:

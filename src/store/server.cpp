@@ -86,7 +86,8 @@ void Server::accept(std::uint32_t from, const Record& proposal, const std::vecto
     return;
   }
   std::set<Digest> needed = blobs_of(proposal);
-  if (blobs.empty() && !std::ranges::all_of(needed, [this](const Digest& digest) { return shelf_.at_hand(digest); })) {
+  if (blobs.empty() &&
+      !std::ranges::all_of(needed, [this](const Digest& digest) { return blob_index_.at_hand(digest); })) {
     respond(with_verdict(Reply::SEND_BLOBS));
     return;
   }
@@ -97,9 +98,9 @@ void Server::accept(std::uint32_t from, const Record& proposal, const std::vecto
   const auto synced = after_all(needed.size() + 1, respond_once_synced(std::move(reply), respond));
   for (const Digest& digest : needed) {
     if (const auto blob = std::ranges::find(blobs, digest, &Blob::digest); blob != blobs.end()) {
-      shelf_.store(*blob, synced);
+      blob_index_.store(*blob, synced);
     } else {
-      shelf_.await(digest, synced);
+      blob_index_.await(digest, synced);
     }
   }
   rows_.flush(synced);
@@ -150,9 +151,9 @@ void Server::pull(const Request::Pull& pull, const Respond& respond) {
 }
 
 void Server::get(const Digest& digest, const Respond& respond) {
-  shelf_.read(digest, [this, digest, respond](const Disk::Read& read) {
-    const center::BlobState state = shelf_.state(digest);
-    Reply reply = with_verdict(shelf_.expired(digest) ? Reply::EXPIRED : Reply::NO);
+  blob_index_.read(digest, [this, digest, respond](const Disk::Read& read) {
+    const center::BlobState state = blob_index_.state(digest);
+    Reply reply = with_verdict(blob_index_.expired(digest) ? Reply::EXPIRED : Reply::NO);
     reply.set_disk_hangs(disk_hangs());
     reply.set_unneeded(context_.healthy && state.references() == 0);
     if (read.blob) {

@@ -14,13 +14,18 @@ namespace tieline::store {
 /// but takes part in no majority.
 class Server {
  public:
-  Server(const Context& context, Rows& rows, Shelf& shelf, Catalog& catalog, const Hosts& hosts,
+  Server(const Context& context, Rows& rows, BlobIndex& blob_index, Catalog& catalog, const Hosts& hosts,
          SplitVotes& split_votes)
-      : context_(context), rows_(rows), shelf_(shelf), catalog_(catalog), hosts_(hosts), split_votes_(split_votes) {}
+      : context_(context),
+        rows_(rows),
+        blob_index_(blob_index),
+        catalog_(catalog),
+        hosts_(hosts),
+        split_votes_(split_votes) {}
 
   void serve(std::uint32_t from, const Request& request, const std::vector<Blob>& blobs, const Respond& respond);
   /// A write has not returned for so long that its writer has given up. Until it does, this replica is as if silent.
-  [[nodiscard]] bool disk_hangs() const { return rows_.hangs() || shelf_.hangs(); }
+  [[nodiscard]] bool disk_hangs() const { return rows_.hangs() || blob_index_.hangs(); }
 
  private:
   void write(std::uint32_t from, const Record& proposal, const std::vector<Blob>& blobs, const Respond& respond);
@@ -33,11 +38,11 @@ class Server {
 
   const Context& context_;
   Rows& rows_;
-  Shelf& shelf_;
+  BlobIndex& blob_index_;
   Catalog& catalog_;
   const Hosts& hosts_;
   SplitVotes& split_votes_;
-  Vouching vouching_{context_, shelf_, catalog_};
+  Vouching vouching_{context_, blob_index_, catalog_};
 };
 
 }  // namespace tieline::store

@@ -13,7 +13,7 @@ namespace tieline::store {
 /// Sees through the submissions that their writers have left unconfirmed.
 class Takeover {
  public:
-  /// `unconfirmed` is that of Vault::Events.
+  /// `unconfirmed` is that of ReplicatedStore::Events.
   Takeover(const Context& context, const Catalog& catalog, Finder& finder, Majority& majority,
            std::function<void(SnapshotId)> unconfirmed)
       : context_(context),

@@ -43,8 +43,8 @@ void Vouching::read_next(const std::shared_ptr<Reading>& reading) {
     const Request::Want& want = reading->survey.wants(place);
     // A blob that is held for another record only may be collected at any time.
     if (const Digest digest = to_digest(want.digest());
-        shelf_.state(digest).held() && references_of(catalog_.get(want.record())).live.contains(digest)) {
-      shelf_.read(digest, [this, reading, place](const Disk::Read& read) {
+        blob_index_.state(digest).held() && references_of(catalog_.get(want.record())).live.contains(digest)) {
+      blob_index_.read(digest, [this, reading, place](const Disk::Read& read) {
         const bool is_own = read.source != Disk::Read::Source::out_of_reach;  // Else another's archive has it.
         reading->reply.set_held(place, is_own && read.blob.has_value());
         read_next(reading);

@@ -13,8 +13,8 @@ namespace tieline::store {
 /// has become of a file, so each blob is read first.
 class Vouching {
  public:
-  Vouching(const Context& context, Shelf& shelf, const Catalog& catalog)
-      : context_(context), shelf_(shelf), catalog_(catalog) {}
+  Vouching(const Context& context, BlobIndex& blob_index, const Catalog& catalog)
+      : context_(context), blob_index_(blob_index), catalog_(catalog) {}
 
   /// A blob that is not read in time counts as lacking, and the asker copies it.
   void answer(const Request::Survey& survey, const Respond& respond);
@@ -26,7 +26,7 @@ class Vouching {
   void finish(Reading& reading);
 
   const Context& context_;
-  Shelf& shelf_;
+  BlobIndex& blob_index_;
   const Catalog& catalog_;
   /// By the survey's bytes, so that a repeat joins the reading that is under way.
   std::map<std::string, std::shared_ptr<Reading>> readings_;

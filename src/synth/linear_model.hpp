@@ -15,7 +15,7 @@
 #include <complex>
 #include <vector>
 
-#include "grid/model.hpp"
+#include "grid/model/model.hpp"
 
 namespace tieline::synth {
 

@@ -5,8 +5,8 @@
 #include <cstdint>
 #include <vector>
 
-#include "grid/model.hpp"
-#include "grid/snapshot.hpp"
+#include "grid/model/model.hpp"
+#include "grid/model/snapshot.hpp"
 
 namespace tieline::synth {
 

@@ -1,4 +1,4 @@
-#include "solver/lanes/boundary_code.hpp"
+#include "solver/codec/boundary_code.hpp"
 
 #include <fmt/format.h>
 #include <gtest/gtest.h>

@@ -1,14 +1,14 @@
-// The desk over real replicas in the simulator: three centers of three, round a ring of six buses and a spur.
+// The client service over real replicas in the simulator: three centers of three, round a ring of six buses and a spur.
 
-#include "node/desk/desk.hpp"
+#include "node/service/client_service.hpp"
 
 #include <fmt/format.h>
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
-#include "grid/matpower.hpp"
-#include "grid/outages.hpp"
-#include "grid/split.hpp"
+#include "grid/formats/matpower/matpower.hpp"
+#include "grid/model/outages.hpp"
+#include "grid/split/split.hpp"
 #include "node/replica.hpp"
 #include "simulation/network.hpp"
 
@@ -60,13 +60,13 @@ Value value(Answer<Value> answer) {
   return std::get<Value>(std::move(answer));
 }
 
-class DeskTest : public testing::Test {
+class ServiceTest : public testing::Test {
  protected:
   struct Program {
     Program(Replica::Setup setup, Replica::Ports ports)
-        : replica(std::move(setup), ports), desk(Desk::create(replica)) {}
+        : replica(std::move(setup), ports), service(ClientService::create(replica)) {}
     Replica replica;
-    std::unique_ptr<Desk> desk;
+    std::unique_ptr<ClientService> service;
   };
 
   void SetUp() override {
@@ -97,21 +97,21 @@ class DeskTest : public testing::Test {
     };
     peers.listen(id, receive);
     siblings.listen(id, receive);
-    desks[id] = program->desk.get();
-    vaults[id] = &program->replica.vault();
+    services[id] = program->service.get();
+    stores[id] = &program->replica.store();
     return program;
   }
 
   void await_health() {
     const auto healthy = [](const auto& entry) { return entry.second->healthy(); };
-    ASSERT_TRUE(world.run_until([&] { return std::ranges::all_of(desks, healthy); }, 2min));
+    ASSERT_TRUE(world.run_until([&] { return std::ranges::all_of(services, healthy); }, 2min));
   }
 
-  /// Runs the world until the desk has answered.
+  /// Runs the world until the client service has answered.
   template <typename Value, typename... Parameters, typename... Arguments>
-  Answer<Value> ask(ReplicaId at, void (Desk::*call)(Parameters...), const Arguments&... arguments) {
+  Answer<Value> ask(ReplicaId at, void (ClientService::*call)(Parameters...), const Arguments&... arguments) {
     auto answer = std::make_shared<std::optional<Answer<Value>>>();
-    (desks.at(at)->*call)(arguments..., [answer](Answer<Value> given) {
+    (services.at(at)->*call)(arguments..., [answer](Answer<Value> given) {
       EXPECT_FALSE(answer->has_value()) << "answered twice";
       *answer = std::move(given);
     });
@@ -119,7 +119,9 @@ class DeskTest : public testing::Test {
     return answer->value();
   }
 
-  std::uint64_t next_rank(ReplicaId at) { return value(ask<store::RankedModels>(at, &Desk::model_ranks)).next_rank; }
+  std::uint64_t next_rank(ReplicaId at) {
+    return value(ask<store::RankedModels>(at, &ClientService::model_ranks)).next_rank;
+  }
 
   static ModelFiles files_of(const grid::Model& model, std::optional<std::uint64_t> rank) {
     return {.case_text = grid::write_matpower(model.grid, ""),
@@ -128,11 +130,11 @@ class DeskTest : public testing::Test {
   }
 
   Answer<Registration> register_model(ReplicaId at, const grid::Model& model) {
-    return ask<Registration>(at, &Desk::register_model, files_of(model, next_rank(at)));
+    return ask<Registration>(at, &ClientService::register_model, files_of(model, next_rank(at)));
   }
 
   Registration register_without_rank(ReplicaId at, const grid::Model& model) {
-    return value(ask<Registration>(at, &Desk::register_model, files_of(model, std::nullopt)));
+    return value(ask<Registration>(at, &ClientService::register_model, files_of(model, std::nullopt)));
   }
 
   /// The first center's model, with one outage of this name.
@@ -164,19 +166,19 @@ class DeskTest : public testing::Test {
   }
 
   Answer<std::string> submit(ReplicaId at, const SnapshotFile& file) {
-    return ask<std::string>(at, &Desk::submit, file);
+    return ask<std::string>(at, &ClientService::submit, file);
   }
   Answer<SnapshotState> state(ReplicaId at, std::uint64_t id, Duration wait = 0s) {
-    return ask<SnapshotState>(at, &Desk::snapshot, SnapshotId{id}, wait, [] { return true; });
+    return ask<SnapshotState>(at, &ClientService::snapshot, SnapshotId{id}, wait, [] { return true; });
   }
   Answer<SolutionRead> solution(ReplicaId at, std::uint64_t id, bool allow_stale = false) {
-    return ask<SolutionRead>(at, &Desk::solution, SnapshotId{id}, allow_stale);
+    return ask<SolutionRead>(at, &ClientService::solution, SnapshotId{id}, allow_stale);
   }
   Answer<SolutionRead> latest(ReplicaId at, bool allow_stale = false) {
-    return ask<SolutionRead>(at, &Desk::latest, allow_stale);
+    return ask<SolutionRead>(at, &ClientService::latest, allow_stale);
   }
   Answer<AreaRead> area(ReplicaId at, std::uint64_t id, std::optional<solver::OutageKey> outage = {}) {
-    return ask<AreaRead>(at, &Desk::area, value(solution(at, id)).solution, outage);
+    return ask<AreaRead>(at, &ClientService::area, value(solution(at, id)).solution, outage);
   }
 
   void publish(std::uint64_t id) {
@@ -197,12 +199,12 @@ class DeskTest : public testing::Test {
     siblings.drop_if(
         [](ReplicaId from, ReplicaId to, const auto&) { return from != to && (from == third || to == third); });
     publish(id);
-    ASSERT_TRUE(world.run_until([&] { return desks[third]->position() == desks[first]->position(); }, 5s));
+    ASSERT_TRUE(world.run_until([&] { return services[third]->position() == services[first]->position(); }, 5s));
   }
 
   Overview overview(ReplicaId at) {
     std::optional<Overview> answer;
-    desks.at(at)->overview([&](Overview given) { answer = std::move(given); });
+    services.at(at)->overview([&](Overview given) { answer = std::move(given); });
     world.run_until([&] { return answer.has_value(); }, 5min);
     return answer.value();
   }
@@ -211,24 +213,24 @@ class DeskTest : public testing::Test {
   const std::map<CenterId, grid::Model> models = grid::split(whole, grid::all_single_outages(whole));
   Membership membership;
   std::map<CenterId, std::string> versions;
-  std::map<ReplicaId, Desk*> desks;
-  std::map<ReplicaId, store::Vault*> vaults;
+  std::map<ReplicaId, ClientService*> services;
+  std::map<ReplicaId, store::ReplicatedStore*> stores;
   simulation::World world{7};
   simulation::Network<wire::PeerEnvelope> peers{world};
   simulation::Network<wire::CenterEnvelope> siblings{world};
 };
 
-TEST_F(DeskTest, AReadPositionThatNamesNoSolutionGivesTheNewest) {
+TEST_F(ServiceTest, AReadPositionThatNamesNoSolutionGivesTheNewest) {
   publish(5);
   world.machine(third).restart();
   await_health();
   world.run_for(1s);
-  vaults.at(first)->read_position(desks.at(first)->position(), [](auto /*position*/) {});
+  stores.at(first)->read_position(services.at(first)->position(), [](auto /*position*/) {});
   world.run_for(1s);
   EXPECT_EQ(value(latest(second)).solution->record.snapshot(), 5);
 }
 
-TEST_F(DeskTest, EveryReplicaReadsTheSameSolutionAndItsOwnArea) {
+TEST_F(ServiceTest, EveryReplicaReadsTheSameSolutionAndItsOwnArea) {
   EXPECT_EQ(obstacle(latest(first)), Obstacle::not_found);
   publish(5);
   const SolutionRead expected = value(latest(first));
@@ -243,7 +245,7 @@ TEST_F(DeskTest, EveryReplicaReadsTheSameSolutionAndItsOwnArea) {
   EXPECT_EQ(obstacle(solution(first, 4)), Obstacle::not_found);
 }
 
-TEST_F(DeskTest, AgeCountsFromTheOldestAreaAndIsNeverNegative) {
+TEST_F(ServiceTest, AgeCountsFromTheOldestAreaAndIsNeverNegative) {
   publish(1);
   EXPECT_NEAR(value(solution(first, 1)).age_s, 6.5, 0.5);
   world.run_for(100s);
@@ -252,7 +254,7 @@ TEST_F(DeskTest, AgeCountsFromTheOldestAreaAndIsNeverNegative) {
   EXPECT_EQ(value(latest(first)).age_s, 0);
 }
 
-TEST_F(DeskTest, ARetryAtASiblingIsTheSameSubmissionAndAnyChangeConflicts) {
+TEST_F(ServiceTest, ARetryAtASiblingIsTheSameSubmissionAndAnyChangeConflicts) {
   const SnapshotFile original = file(first.center, 1);
   EXPECT_EQ(value(submit(first, original)), versions[first.center]);
   SnapshotFile named = original;
@@ -268,7 +270,7 @@ TEST_F(DeskTest, ARetryAtASiblingIsTheSameSubmissionAndAnyChangeConflicts) {
   }
 }
 
-TEST_F(DeskTest, BadInputStoresNothing) {
+TEST_F(ServiceTest, BadInputStoresNothing) {
   const SnapshotFile good = file(first.center, 1);
   std::vector<SnapshotFile> bad(4, good);
   bad[0].measured_at += 1min;
@@ -283,7 +285,7 @@ TEST_F(DeskTest, BadInputStoresNothing) {
   EXPECT_EQ(value(submit(first, good)), versions[first.center]);
 }
 
-TEST_F(DeskTest, ASecondModelAtASiblingMakesTheVersionRequired) {
+TEST_F(ServiceTest, ASecondModelAtASiblingMakesTheVersionRequired) {
   value(submit(first, file(first.center, 1)));
   grid::Model changed = models.at(first.center);
   EXPECT_EQ(value(register_model(second, changed)).version, versions[first.center]);
@@ -296,7 +298,7 @@ TEST_F(DeskTest, ASecondModelAtASiblingMakesTheVersionRequired) {
   EXPECT_EQ(value(submit(first, next)), version);
 }
 
-TEST_F(DeskTest, ALaggingReplicaNeverDeniesWhatASiblingHasShown) {
+TEST_F(ServiceTest, ALaggingReplicaNeverDeniesWhatASiblingHasShown) {
   publish(1);
   world.run_for(1s);
   keep_ledger_from(third);
@@ -313,7 +315,7 @@ TEST_F(DeskTest, ALaggingReplicaNeverDeniesWhatASiblingHasShown) {
   EXPECT_EQ(fresh.solution->record.snapshot(), 2);
 }
 
-TEST_F(DeskTest, AReplicaWithoutItsSiblingsServesByIdButIsNotSureOfTheLatest) {
+TEST_F(ServiceTest, AReplicaWithoutItsSiblingsServesByIdButIsNotSureOfTheLatest) {
   publish(1);
   world.run_for(1s);
   world.machine(first).pause();
@@ -333,40 +335,40 @@ TEST_F(DeskTest, AReplicaWithoutItsSiblingsServesByIdButIsNotSureOfTheLatest) {
   EXPECT_LT(world.elapsed() - crashed_at, 100ms) << "siblings that are known to be down are not waited for";
 }
 
-TEST_F(DeskTest, AReplicaWithoutItsSiblingsSoonSaysThatItLacksItsNewestSolution) {
+TEST_F(ServiceTest, AReplicaWithoutItsSiblingsSoonSaysThatItLacksItsNewestSolution) {
   publish_without_third(1);
   const Duration asked_at = world.elapsed();
   EXPECT_EQ(obstacle(latest(third, true)), Obstacle::unavailable);
   EXPECT_LT(world.elapsed() - asked_at, 2600ms);
 }
 
-TEST_F(DeskTest, AReplicaWithoutItsSiblingsSoonSaysThatItLacksASolutionAskedForById) {
+TEST_F(ServiceTest, AReplicaWithoutItsSiblingsSoonSaysThatItLacksASolutionAskedForById) {
   publish_without_third(1);
   const Duration asked_at = world.elapsed();
   EXPECT_EQ(obstacle(solution(third, 1)), Obstacle::unavailable);
   EXPECT_LT(world.elapsed() - asked_at, 2500ms);
 }
 
-TEST_F(DeskTest, ASolutionThatTheSiblingsWouldDenyIsNotShown) {
+TEST_F(ServiceTest, ASolutionThatTheSiblingsWouldDenyIsNotShown) {
   // The third replica alone hears of the outcome, and from then on is cut off from its siblings.
   bool parted = false;
   peers.drop_if([&](ReplicaId from, ReplicaId to, const wire::PeerEnvelope& envelope) {
     return from != to && (to == first || to == second) && envelope.has_ledger();
   });
-  const ledger::Slot before = desks[third]->position();
+  const ledger::Slot before = services[third]->position();
   siblings.drop_if([&](ReplicaId from, ReplicaId to, const auto&) {
-    parted = parted || desks[third]->position() > before;
+    parted = parted || services[third]->position() > before;
     return parted && from != to && (from == third || to == third);
   });
   for (const Center& center : membership.centers) {
     value(submit({center.id, 0}, file(center.id, 1)));
   }
-  ASSERT_TRUE(world.run_until([&] { return desks[third]->position() > before; }, 1min));
+  ASSERT_TRUE(world.run_until([&] { return services[third]->position() > before; }, 1min));
   ASSERT_EQ(obstacle(solution(first, 1)), Obstacle::not_found);
 
   EXPECT_EQ(obstacle(solution(third, 1)), Obstacle::unavailable);
   EXPECT_EQ(obstacle(state(third, 1)), Obstacle::unavailable);
-  EXPECT_EQ(obstacle(ask<std::vector<SnapshotState>>(third, &Desk::outcomes, before, Duration(0))),
+  EXPECT_EQ(obstacle(ask<std::vector<SnapshotState>>(third, &ClientService::outcomes, before, Duration(0))),
             Obstacle::unavailable);
   EXPECT_FALSE(overview(third).latest.has_value());
   EXPECT_TRUE(value(solution(third, 1, true)).possibly_stale);
@@ -377,7 +379,7 @@ TEST_F(DeskTest, ASolutionThatTheSiblingsWouldDenyIsNotShown) {
   EXPECT_EQ(value(latest(first)).solution->record.snapshot(), 1);
 }
 
-TEST_F(DeskTest, AReplicaThatIsCutOffDoesNotSayThatNothingHasHappened) {
+TEST_F(ServiceTest, AReplicaThatIsCutOffDoesNotSayThatNothingHasHappened) {
   value(submit(third, file(third.center, 1)));
   ASSERT_EQ(value(state(third, 1)).stage, Stage::pending);
   std::vector<ReplicaId> others = membership.replicas();
@@ -387,17 +389,18 @@ TEST_F(DeskTest, AReplicaThatIsCutOffDoesNotSayThatNothingHasHappened) {
   EXPECT_EQ(obstacle(state(third, 1, 1min)), Obstacle::unavailable);
   EXPECT_LT(world.elapsed() - parted_at, 8s) << "the reader has time left to wait at a sibling";
   EXPECT_EQ(obstacle(state(third, 1)), Obstacle::unavailable);
-  EXPECT_EQ(obstacle(ask<std::vector<SnapshotState>>(third, &Desk::outcomes, desks[third]->position(), Duration(5s))),
+  EXPECT_EQ(obstacle(ask<std::vector<SnapshotState>>(third, &ClientService::outcomes, services[third]->position(),
+                                                     Duration(5s))),
             Obstacle::unavailable);
   EXPECT_FALSE(overview(third).healthy);
   EXPECT_TRUE(overview(first).healthy);
 }
 
-TEST_F(DeskTest, TheOverviewLooksBackPastAnyNumberOfRestarts) {
+TEST_F(ServiceTest, TheOverviewLooksBackPastAnyNumberOfRestarts) {
   publish(1);
   value(submit(first, file(first.center, 2)));
   ASSERT_EQ(value(state(first, 2, 1min)).stage, Stage::incomplete);
-  for (const ledger::Slot refused_at = desks[first]->position(); desks[first]->position() < refused_at + 300;) {
+  for (const ledger::Slot refused_at = services[first]->position(); services[first]->position() < refused_at + 300;) {
     world.machine(third).crash();
     world.machine(third).start();
     await_health();
@@ -413,18 +416,18 @@ TEST_F(DeskTest, TheOverviewLooksBackPastAnyNumberOfRestarts) {
   EXPECT_FALSE(overview(first).refusal.has_value());
 }
 
-TEST_F(DeskTest, ARegistrationWhoseClientHasLeftSavesNothing) {
+TEST_F(ServiceTest, ARegistrationWhoseClientHasLeftSavesNothing) {
   ModelFiles files = files_of(variant("abandoned"), std::nullopt);
   files.wanted = [] { return false; };
-  EXPECT_EQ(obstacle(ask<Registration>(second, &Desk::register_model, files)), Obstacle::unavailable);
+  EXPECT_EQ(obstacle(ask<Registration>(second, &ClientService::register_model, files)), Obstacle::unavailable);
   EXPECT_THAT(overview(first).model_versions.value(), ElementsAre(versions[first.center]));
 }
 
-TEST_F(DeskTest, ARegistrationThatIsPausedAtAnyStepDoesNotPassALaterOne) {
+TEST_F(ServiceTest, ARegistrationThatIsPausedAtAnyStepDoesNotPassALaterOne) {
   for (int step = 0; step < 40; ++step) {
     const auto rank = step % 2 == 0 ? std::optional(next_rank(first)) : std::nullopt;
     world.machine(third).pause();  // The writer waits a little for it.
-    desks[first]->register_model(files_of(variant(fmt::format("abandoned-{}", step)), rank), [](const auto&) {});
+    services[first]->register_model(files_of(variant(fmt::format("abandoned-{}", step)), rank), [](const auto&) {});
     world.run_for(step * step * 200us);
     world.machine(first).pause();
     world.machine(third).resume();
@@ -437,7 +440,7 @@ TEST_F(DeskTest, ARegistrationThatIsPausedAtAnyStepDoesNotPassALaterOne) {
   }
 }
 
-TEST_F(DeskTest, ARegistrationWithoutARankIsSavedButTakesNoOtherModelsPlace) {
+TEST_F(ServiceTest, ARegistrationWithoutARankIsSavedButTakesNoOtherModelsPlace) {
   const std::string newest = value(register_model(first, variant("newer"))).version;
   EXPECT_TRUE(register_without_rank(second, variant("newer")).is_newest);
   EXPECT_THAT(overview(third).newest_models, ElementsAre(newest));
@@ -462,17 +465,20 @@ TEST_F(DeskTest, ARegistrationWithoutARankIsSavedButTakesNoOtherModelsPlace) {
   EXPECT_THAT(overview(second).newest_models, ElementsAre(unseen.version));
 }
 
-TEST_F(DeskTest, ARankThatWasDrawnBeforeARegistrationWithoutOneSettlesNothing) {
+TEST_F(ServiceTest, ARankThatWasDrawnBeforeARegistrationWithoutOneSettlesNothing) {
   const std::uint64_t early = next_rank(first);
   const std::string offered = register_without_rank(second, variant("offered")).version;
-  const auto delayed = value(ask<Registration>(third, &Desk::register_model, files_of(variant("delayed"), early)));
+  const auto delayed =
+      value(ask<Registration>(third, &ClientService::register_model, files_of(variant("delayed"), early)));
   EXPECT_FALSE(delayed.is_newest);
   EXPECT_THAT(overview(first).newest_models, ElementsAre(delayed.version, offered));
 }
 
-TEST_F(DeskTest, RanksOnlyRiseAndOnlyForModelsThatTheCenterHas) {
+TEST_F(ServiceTest, RanksOnlyRiseAndOnlyForModelsThatTheCenterHas) {
   using Ranks = std::map<std::string, std::uint64_t>;
-  const auto raise = [&](const Ranks& ranks) { return ask<store::RankedModels>(second, &Desk::raise_ranks, ranks); };
+  const auto raise = [&](const Ranks& ranks) {
+    return ask<store::RankedModels>(second, &ClientService::raise_ranks, ranks);
+  };
   const std::string older = versions[first.center];
   const std::string newer = value(register_model(first, variant("newer"))).version;
   value(raise({{older, 2}, {newer, 1}}));
@@ -483,12 +489,12 @@ TEST_F(DeskTest, RanksOnlyRiseAndOnlyForModelsThatTheCenterHas) {
   EXPECT_THAT(overview(third).model_versions.value(), ElementsAre(newer, older));
 }
 
-TEST_F(DeskTest, ARegistrationWithARankPassesNoLaterOneEvenWhileTheClockIsBehind) {
+TEST_F(ServiceTest, ARegistrationWithARankPassesNoLaterOneEvenWhileTheClockIsBehind) {
   const grid::Model& model = models.at(first.center);
   const auto register_at = [&](std::uint64_t rank, const std::string& name) {
     grid::Outage outage = model.outages.back();
     outage.id = name;
-    return value(ask<Registration>(second, &Desk::register_model,
+    return value(ask<Registration>(second, &ClientService::register_model,
                                    ModelFiles{.case_text = grid::write_matpower(model.grid, ""),
                                               .outages_text = grid::write_outages(std::vector{outage}, model.grid),
                                               .rank = rank}));
@@ -507,7 +513,7 @@ TEST_F(DeskTest, ARegistrationWithARankPassesNoLaterOneEvenWhileTheClockIsBehind
   }
 }
 
-TEST_F(DeskTest, ARefusalAtTheDeadlineOutlastsTheSolutionBeforeItUnlessItsIdIsFarAhead) {
+TEST_F(ServiceTest, ARefusalAtTheDeadlineOutlastsTheSolutionBeforeItUnlessItsIdIsFarAhead) {
   publish(100);
   for (const std::uint64_t refused : {160, 9000}) {
     value(submit(first, file(first.center, refused)));
@@ -522,7 +528,7 @@ TEST_F(DeskTest, ARefusalAtTheDeadlineOutlastsTheSolutionBeforeItUnlessItsIdIsFa
   EXPECT_FALSE(overview(first).refusal.has_value());
 }
 
-TEST_F(DeskTest, AFullDiskLeavesASubmissionInDoubtAndSaysSo) {
+TEST_F(ServiceTest, AFullDiskLeavesASubmissionInDoubtAndSaysSo) {
   for (const ReplicaId id : {first, second}) {
     world.machine(id).disk().set_full(true);
   }
@@ -536,7 +542,7 @@ TEST_F(DeskTest, AFullDiskLeavesASubmissionInDoubtAndSaysSo) {
   EXPECT_EQ(value(submit(first, sent)), versions[first.center]);
 }
 
-TEST_F(DeskTest, AReplicaThatStartedWithoutTheOtherCentersServesByIdOnceItIsAlone) {
+TEST_F(ServiceTest, AReplicaThatStartedWithoutTheOtherCentersServesByIdOnceItIsAlone) {
   publish(1);
   world.run_for(1s);
   for (const ReplicaId id : membership.replicas()) {
@@ -551,7 +557,7 @@ TEST_F(DeskTest, AReplicaThatStartedWithoutTheOtherCentersServesByIdOnceItIsAlon
   EXPECT_FALSE(value(solution(third, 1)).possibly_stale);
 }
 
-TEST_F(DeskTest, AReadWaitsForSiblingsThatAreBeingDialledAgain) {
+TEST_F(ServiceTest, AReadWaitsForSiblingsThatAreBeingDialledAgain) {
   for (const std::uint64_t id : {1, 2}) {
     publish_without_third(id);
     peers.hang_up(third);
@@ -566,7 +572,7 @@ TEST_F(DeskTest, AReadWaitsForSiblingsThatAreBeingDialledAgain) {
   }
 }
 
-TEST_F(DeskTest, ACenterCutOffFromTheOthersIsStillSureOfItsLatest) {
+TEST_F(ServiceTest, ACenterCutOffFromTheOthersIsStillSureOfItsLatest) {
   publish(1);
   world.run_for(1s);
   world.partition(membership.replicas_of(CenterId{1}), membership.replicas_of(CenterId{2}));
@@ -578,7 +584,7 @@ TEST_F(DeskTest, ACenterCutOffFromTheOthersIsStillSureOfItsLatest) {
   EXPECT_EQ(value(latest(second)).solution->record.snapshot(), 1);
 }
 
-TEST_F(DeskTest, NoSiblingCallsASnapshotPendingThatOneHasShownAsRefused) {
+TEST_F(ServiceTest, NoSiblingCallsASnapshotPendingThatOneHasShownAsRefused) {
   // The third replica hears of it later, and so comes to its own refusal later.
   world.machine(third).pause();
   value(submit({CenterId{2}, 0}, file(CenterId{2}, 1)));
@@ -590,11 +596,11 @@ TEST_F(DeskTest, NoSiblingCallsASnapshotPendingThatOneHasShownAsRefused) {
   expect_not_pending(third, 1);
 }
 
-TEST_F(DeskTest, NorDoesOneThatWasExcusedFromTheRefusal) {
+TEST_F(ServiceTest, NorDoesOneThatWasExcusedFromTheRefusal) {
   value(submit(first, file(first.center, 1)));
   const auto about_records = [](ReplicaId from, ReplicaId to, const wire::CenterEnvelope& sent) {
     return from != to && (from == third || to == third) &&
-           (sent.vault().request().has_write() || sent.vault().request().has_pull());
+           (sent.store().request().has_write() || sent.store().request().has_pull());
   };
   siblings.drop_if(about_records);
   for (const ReplicaId writer : {first, second}) {
@@ -602,19 +608,19 @@ TEST_F(DeskTest, NorDoesOneThatWasExcusedFromTheRefusal) {
   }
   cut_off_first_center();
   ASSERT_EQ(value(state(first, 1, 2min)).stage, Stage::incomplete);
-  ASSERT_FALSE(vaults[third]->has_refused(SnapshotId{1}));
+  ASSERT_FALSE(stores[third]->has_refused(SnapshotId{1}));
   EXPECT_THAT(overview(third).pending, testing::IsEmpty());
   EXPECT_EQ(obstacle(state(third, 1)), Obstacle::unavailable);
   siblings.drop_if({});
   expect_not_pending(third, 1);
 }
 
-TEST_F(DeskTest, ARefusalThatWasShownOutlastsACrashBeforeItsConfirmationIsSynced) {
+TEST_F(ServiceTest, ARefusalThatWasShownOutlastsACrashBeforeItsConfirmationIsSynced) {
   cut_off_first_center();
   value(submit(first, file(first.center, 1)));
   std::map<ReplicaId, simulation::SimulatedDisk::Image> synced;
   siblings.drop_if([&](ReplicaId, ReplicaId, const wire::CenterEnvelope& sent) {
-    if (!sent.vault().request().write().mark().confirmed().empty()) {
+    if (!sent.store().request().write().mark().confirmed().empty()) {
       for (const ReplicaId id : {first, second, third}) {
         synced.try_emplace(id, world.machine(id).disk().image());
       }
@@ -636,7 +642,7 @@ TEST_F(DeskTest, ARefusalThatWasShownOutlastsACrashBeforeItsConfirmationIsSynced
   }
 }
 
-TEST_F(DeskTest, ARestartedReplicaRefusesUntilItHasCaughtUp) {
+TEST_F(ServiceTest, ARestartedReplicaRefusesUntilItHasCaughtUp) {
   publish(1);
   world.machine(first).restart();
   EXPECT_EQ(obstacle(solution(first, 1)), Obstacle::unavailable);
@@ -644,7 +650,7 @@ TEST_F(DeskTest, ARestartedReplicaRefusesUntilItHasCaughtUp) {
   EXPECT_EQ(value(latest(first)).solution->record.snapshot(), 1);
 }
 
-TEST_F(DeskTest, OutcomesComeInOrderAndNameWhoIsMissing) {
+TEST_F(ServiceTest, OutcomesComeInOrderAndNameWhoIsMissing) {
   publish(1);
   value(submit(first, file(CenterId{1}, 2)));
   value(submit({CenterId{3}, 1}, file(CenterId{3}, 2)));
@@ -653,7 +659,8 @@ TEST_F(DeskTest, OutcomesComeInOrderAndNameWhoIsMissing) {
   EXPECT_THAT(pending.missing, ElementsAre(CenterId{2}));
 
   using States = std::vector<SnapshotState>;
-  const States held = value(ask<States>(second, &Desk::outcomes, desks[second]->position(), Duration(2min)));
+  const States held =
+      value(ask<States>(second, &ClientService::outcomes, services[second]->position(), Duration(2min)));
   ASSERT_EQ(held.size(), 1);
   EXPECT_EQ(held[0].stage, Stage::incomplete);
   EXPECT_THAT(held[0].missing, ElementsAre(CenterId{2}));
@@ -661,13 +668,13 @@ TEST_F(DeskTest, OutcomesComeInOrderAndNameWhoIsMissing) {
 
   publish(3);
   std::vector<std::uint64_t> ids;
-  for (const SnapshotState& each : value(ask<States>(first, &Desk::outcomes, ledger::Slot{0}, Duration(0)))) {
+  for (const SnapshotState& each : value(ask<States>(first, &ClientService::outcomes, ledger::Slot{0}, Duration(0)))) {
     ids.push_back(raw(each.snapshot));
   }
   EXPECT_THAT(ids, ElementsAre(1, 2, 3));
 }
 
-TEST_F(DeskTest, TheStateAfterAnOutageExpiresAndTheBaseCaseStays) {
+TEST_F(ServiceTest, TheStateAfterAnOutageExpiresAndTheBaseCaseStays) {
   publish(1);
   const AreaRead base = value(area(first, 1));
   const auto& outages = base.solver->model().outages;

@@ -2,11 +2,11 @@
 
 #include <gmock/gmock.h>
 
-#include "node/desk/desk.hpp"
+#include "node/service/client_service.hpp"
 
 namespace tieline::api {
 
-class ScriptedDesk : public node::Desk {
+class ScriptedService : public node::ClientService {
  public:
   template <typename Value>
   using Answered = node::Answered<Value>;
@@ -15,8 +15,8 @@ class ScriptedDesk : public node::Desk {
   MOCK_METHOD(void, refused, (SnapshotId), (override));
   MOCK_METHOD(void, finished, (const round::Timeline&), (override));
   MOCK_METHOD(bool, healthy, (), (const, override));
-  MOCK_METHOD(void, check_synced, (std::function<void(std::optional<node::Hindrance>)>), (override));
-  MOCK_METHOD(void, check_health, (std::function<void(std::optional<node::Hindrance>)>), (override));
+  MOCK_METHOD(void, check_synced, (std::function<void(std::optional<node::UnreadyReason>)>), (override));
+  MOCK_METHOD(void, check_health, (std::function<void(std::optional<node::UnreadyReason>)>), (override));
   MOCK_METHOD(node::Answer<node::Override>, override_wait, (bool, const std::vector<ReplicaId>&), (override));
   MOCK_METHOD(void, overview, (std::function<void(node::Overview)>), (override));
   MOCK_METHOD(void, model_ranks, (Answered<store::RankedModels>), (override));

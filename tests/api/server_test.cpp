@@ -1,4 +1,4 @@
-// The HTTP server and client on real sockets, in front of a scripted desk.
+// The HTTP server and client on real sockets, in front of a scripted client service.
 
 #include "api/server.hpp"
 
@@ -22,10 +22,10 @@
 #include "api/router.hpp"
 #include "api/scripted_desk.hpp"
 #include "cli/client.hpp"
-#include "node/certificates.hpp"
-#include "node/charter.hpp"
+#include "node/identity/certificates.hpp"
 #include "node/metrics.hpp"
-#include "node/threaded_runtime.hpp"
+#include "node/runtime/threaded_runtime.hpp"
+#include "node/settings/charter.hpp"
 
 namespace tieline::api {
 namespace {
@@ -61,12 +61,12 @@ class ServerTest : public testing::Test {
     config.self = {CenterId{1}, 0};
     config.http.host = "127.0.0.1";
     config.tokens = {{node::Role::read, "reader"}, {node::Role::submit, "submitter"}, {node::Role::admin, "keeper"}};
-    ON_CALL(desk, healthy).WillByDefault(Return(true));
-    ON_CALL(desk, check_health).WillByDefault([this](const auto& done) {
-      done(desk.healthy() ? std::nullopt : std::optional(node::Hindrance{node::not_caught_up().message}));
+    ON_CALL(service, healthy).WillByDefault(Return(true));
+    ON_CALL(service, check_health).WillByDefault([this](const auto& done) {
+      done(service.healthy() ? std::nullopt : std::optional(node::UnreadyReason{node::not_caught_up().message}));
     });
-    ON_CALL(desk, submit).WillByDefault(InvokeArgument<1>(std::string("v1")));
-    ON_CALL(desk, newest_known).WillByDefault(InvokeArgument<0>(node::Refusal{node::Obstacle::not_found}));
+    ON_CALL(service, submit).WillByDefault(InvokeArgument<1>(std::string("v1")));
+    ON_CALL(service, newest_known).WillByDefault(InvokeArgument<0>(node::Refusal{node::Obstacle::not_found}));
     start();
     protocol = std::thread([this] { runtime.run(); });
   }
@@ -78,7 +78,7 @@ class ServerTest : public testing::Test {
   }
 
   void start() {
-    server = Server::start({config, std::make_shared<node::Tokens>(config), desk, runtime,
+    server = Server::start({config, std::make_shared<node::Tokens>(config), service, runtime,
                             [this](Task task) { runtime.post(std::move(task)); },
                             [](bool healthy) { return healthy ? "up 1\n" : "up 0\n"; },
                             metrics.failed_client_handshakes, certificates, [] { return std::vector<std::string>(); }});
@@ -116,20 +116,20 @@ class ServerTest : public testing::Test {
       outage.set_no_solution(key == 2 ? peer::REASON_SHORTFALL : peer::REASON_NONE);
     }
     solution->assessment.mutable_outages(3)->add_overloaded_ties(9);
-    ON_CALL(desk, solution).WillByDefault(InvokeArgument<2>(node::SolutionRead{solution}));
+    ON_CALL(service, solution).WillByDefault(InvokeArgument<2>(node::SolutionRead{solution}));
   }
 
   node::NodeConfig config;
   node::Metrics metrics;
   node::KnownCertificates certificates{config};
   node::ThreadedRuntime runtime{2};
-  testing::NiceMock<ScriptedDesk> desk;
+  testing::NiceMock<ScriptedService> service;
   std::unique_ptr<Server> server;
   std::thread protocol;
 };
 
 TEST_F(ServerTest, EachCallNeedsItsRole) {
-  EXPECT_CALL(desk, submit).Times(2);
+  EXPECT_CALL(service, submit).Times(2);
   EXPECT_EQ(client("").get("/v1/health").status, 200);
   for (const char* stranger : {"", "reade", "readers", "READER"}) {
     EXPECT_EQ(client(stranger).get("/metrics").status, 401);
@@ -143,9 +143,9 @@ TEST_F(ServerTest, EachCallNeedsItsRole) {
 }
 
 TEST_F(ServerTest, AnUnhealthyReplicaAnswers503) {
-  ON_CALL(desk, healthy).WillByDefault(Return(false));
-  ON_CALL(desk, overview)
-      .WillByDefault(InvokeArgument<0>(node::Overview{.hindrance = {node::not_caught_up().message}}));
+  ON_CALL(service, healthy).WillByDefault(Return(false));
+  ON_CALL(service, overview)
+      .WillByDefault(InvokeArgument<0>(node::Overview{.unready_reason = {node::not_caught_up().message}}));
   for (const char* path : {"/v1/health", "/v1/events", "/v1/status"}) {
     const cli::Response response = get(path);
     EXPECT_EQ(response.status, 503);
@@ -155,7 +155,7 @@ TEST_F(ServerTest, AnUnhealthyReplicaAnswers503) {
 
 TEST_F(ServerTest, EverySpellingOfOneTimeIsTheSameSubmission) {
   const WallTime expected(1577836800s + 250ms);
-  EXPECT_CALL(desk, submit(testing::Field(&node::SnapshotFile::measured_at, expected), _)).Times(5);
+  EXPECT_CALL(service, submit(testing::Field(&node::SnapshotFile::measured_at, expected), _)).Times(5);
   for (const char* time :
        {"2020-01-01T00:00:00.25Z", "2020-01-01%2000:00:00.250000+00:00", "2020-01-01T01:00:00.250+01:00",
         "2020-01-01T01%3A00%3A00.25%2B01%3A00", "2019-12-31t19:00:00.2500001-05:00"}) {
@@ -164,7 +164,7 @@ TEST_F(ServerTest, EverySpellingOfOneTimeIsTheSameSubmission) {
 }
 
 TEST_F(ServerTest, ABadRequestIsRefusedByName) {
-  EXPECT_CALL(desk, submit).Times(0);
+  EXPECT_CALL(service, submit).Times(0);
   const std::map<std::string, std::string> puts = {{"/v1/snapshots/7", "measured_at is required"},
                                                    {"/v1/snapshots/7?measured_at=2020-01-01T00:00:00", "zone"},
                                                    {"/v1/snapshots/7?measured_at=2020-02-30T00:00:00Z", "RFC 3339"},
@@ -195,7 +195,7 @@ TEST_F(ServerTest, ABadRequestIsRefusedByName) {
 
 TEST_F(ServerTest, NumbersReadBackExactlyAndNaNIsNull) {
   script_solution();
-  EXPECT_CALL(desk, age_s).WillOnce(Return(2.5)).WillOnce(Return(4));
+  EXPECT_CALL(service, age_s).WillOnce(Return(2.5)).WillOnce(Return(4));
   const Json read = Json::parse(get("/v1/solutions/7").body);
   EXPECT_EQ(read["age_s"], 2.5);
   EXPECT_EQ(read["solution"]["ties"][0]["p_from_mw"], 0.1 + 0.2);
@@ -212,7 +212,7 @@ TEST_F(ServerTest, ATieIsNamedAlikeBeforeAndAfterItsFarCenterJoins) {
   peer::TieFlow& tie = *solution->assessment.add_ties();
   tie.set_from_center(1);
   tie.set_to_center(2);
-  ON_CALL(desk, solution).WillByDefault(InvokeArgument<2>(node::SolutionRead{solution}));
+  ON_CALL(service, solution).WillByDefault(InvokeArgument<2>(node::SolutionRead{solution}));
   EXPECT_THAT(get("/v1/solutions/7").body, HasSubstr(R"("from_center":"north","to_center":"center-2")"));
 }
 
@@ -262,8 +262,8 @@ TEST_F(ServerTest, VerdictsAreCountedAndOrderedByMargin) {
     outage.set_no_solution(reason);
     outage.set_margin(margin);
   }
-  ON_CALL(desk, solution).WillByDefault(InvokeArgument<2>(node::SolutionRead{solution}));
-  ON_CALL(desk, newest_known).WillByDefault(InvokeArgument<0>(node::SolutionRead{solution}));
+  ON_CALL(service, solution).WillByDefault(InvokeArgument<2>(node::SolutionRead{solution}));
+  ON_CALL(service, newest_known).WillByDefault(InvokeArgument<0>(node::SolutionRead{solution}));
   const auto list = [&](const std::string& query) {
     Json found;
     const Json page = Json::parse(get("/v1/solutions/7/contingencies?" + query).body);
@@ -284,7 +284,7 @@ TEST_F(ServerTest, VerdictsAreCountedAndOrderedByMargin) {
 }
 
 TEST_F(ServerTest, OneConnectionCarriesPipelinedAndContinuedRequests) {
-  EXPECT_CALL(desk, submit(testing::Field(&node::SnapshotFile::text, "rows"), _)).Times(2);
+  EXPECT_CALL(service, submit(testing::Field(&node::SnapshotFile::text, "rows"), _)).Times(2);
   Socket socket = connect(head("PUT", put_target, "Expect: 100-continue\r\nContent-Length: 4\r\n"));
   EXPECT_THAT(line_of(socket), HasSubstr("100 Continue"));
   socket << "rows" << head("PUT", put_target, "Transfer-Encoding: chunked\r\n") << "2\r\nro\r\n2\r\nws\r\n0\r\n\r\n"
@@ -293,8 +293,8 @@ TEST_F(ServerTest, OneConnectionCarriesPipelinedAndContinuedRequests) {
   EXPECT_THAT(answers, testing::ContainsRegex("\"v1\".*\"v1\".*Content-Length: 5\r\n\r\nHTTP.*healthy"));
 }
 
-TEST_F(ServerTest, ABodyThatIsTooLargeOrCutShortNeverReachesTheDesk) {
-  EXPECT_CALL(desk, submit).Times(0);
+TEST_F(ServerTest, ABodyThatIsTooLargeOrCutShortNeverReachesTheService) {
+  EXPECT_CALL(service, submit).Times(0);
   Socket announced = connect(head("PUT", put_target, "Expect: 100-continue\r\nContent-Length: 33554433\r\n"));
   EXPECT_THAT(line_of(announced), HasSubstr("413"));
   Socket chunked = connect(head("PUT", put_target, "Transfer-Encoding: chunked\r\n") + "2000001\r\n");
@@ -307,7 +307,7 @@ TEST_F(ServerTest, ABodyThatIsTooLargeOrCutShortNeverReachesTheDesk) {
 }
 
 TEST_F(ServerTest, TheLimitOfTheHeadCoversItsLineItsFieldsAndATrailer) {
-  EXPECT_CALL(desk, submit).Times(0);
+  EXPECT_CALL(service, submit).Times(0);
   const std::string filling(10'000, 'x');
   Socket halves = connect(head("GET", "/v1/health?" + filling, "Cookie: " + filling + "\r\n"));
   EXPECT_THAT(line_of(halves), HasSubstr("431"));
@@ -332,13 +332,13 @@ TEST_F(ServerTest, WaitingReadsAreLimitedAndThoseWhoHangUpFreeTheirPlace) {
   std::vector<node::Answered<node::SnapshotState>> held;
   constexpr std::size_t most_waiting = quotas.at(raw(CallKind::waiting_read)).most_calls;
   std::latch all_wait(most_waiting);
-  EXPECT_CALL(desk, snapshot(SnapshotId{1}, _, _, _))
+  EXPECT_CALL(service, snapshot(SnapshotId{1}, _, _, _))
       .Times(most_waiting)
       .WillRepeatedly([&](SnapshotId, Duration, const auto& /*wanted*/, const auto& done) {
         held.push_back(done);
         all_wait.count_down();
       });
-  EXPECT_CALL(desk, snapshot(SnapshotId{2}, _, _, _)).WillRepeatedly(InvokeArgument<3>(node::SnapshotState{}));
+  EXPECT_CALL(service, snapshot(SnapshotId{2}, _, _, _)).WillRepeatedly(InvokeArgument<3>(node::SnapshotState{}));
   std::list<Socket> waiting;
   for (std::size_t index = 0; index < most_waiting; ++index) {
     waiting.emplace_back(server->port(), head("GET", "/v1/snapshots/1?wait=600", ""));
@@ -369,8 +369,8 @@ TEST_F(ServerTest, AReadWhoseClientHasLeftIsNeverComputed) {
   std::vector<node::Wanted> clients;
   std::latch all_asked(readers);
   // The reads that found room stay under way, so the others queue.
-  ON_CALL(desk, area).WillByDefault([&](const auto&, auto, const auto& done) { begun.push_back(done); });
-  ON_CALL(desk, snapshot).WillByDefault([&](SnapshotId, Duration, const node::Wanted& wanted, const auto& /*done*/) {
+  ON_CALL(service, area).WillByDefault([&](const auto&, auto, const auto& done) { begun.push_back(done); });
+  ON_CALL(service, snapshot).WillByDefault([&](SnapshotId, Duration, const node::Wanted& wanted, const auto& /*done*/) {
     clients.push_back(wanted);
     all_asked.count_down();
   });
@@ -397,7 +397,7 @@ TEST_F(ServerTest, AReadWhoseClientHasLeftIsNeverComputed) {
   EXPECT_THAT(begun, testing::IsEmpty());
 }
 
-TEST_F(ServerTest, EventsResumeKeepAliveAndBreakOffWhenTheDeskRefuses) {
+TEST_F(ServerTest, EventsResumeKeepAliveAndBreakOffWhenTheServiceRefuses) {
   using States = std::vector<node::SnapshotState>;
   const node::SnapshotState refused{.snapshot = SnapshotId{3},
                                     .stage = node::SnapshotState::Stage::incomplete,
@@ -405,12 +405,12 @@ TEST_F(ServerTest, EventsResumeKeepAliveAndBreakOffWhenTheDeskRefuses) {
                                     .chain = Digest::of("twelve"),
                                     .reason = peer::REASON_LATE,
                                     .missing = {CenterId{2}}};
-  ON_CALL(desk, position).WillByDefault(Return(10));
-  ON_CALL(desk, chain_at(10)).WillByDefault(Return(Digest::of("ten")));
-  EXPECT_CALL(desk, outcomes(10, _, _))
+  ON_CALL(service, position).WillByDefault(Return(10));
+  ON_CALL(service, chain_at(10)).WillByDefault(Return(Digest::of("ten")));
+  EXPECT_CALL(service, outcomes(10, _, _))
       .WillOnce(InvokeArgument<2>(States{}))
       .WillOnce(InvokeArgument<2>(States{refused}));
-  EXPECT_CALL(desk, outcomes(12, _, _)).WillOnce(InvokeArgument<2>(node::Refusal{node::Obstacle::unavailable}));
+  EXPECT_CALL(service, outcomes(12, _, _)).WillOnce(InvokeArgument<2>(node::Refusal{node::Obstacle::unavailable}));
   std::string lines;
   const cli::Response end =
       client("reader").follow("/v1/events", event_id(10, Digest::of("ten")), [&](std::string_view line) {
@@ -424,18 +424,18 @@ TEST_F(ServerTest, EventsResumeKeepAliveAndBreakOffWhenTheDeskRefuses) {
 }
 
 TEST_F(ServerTest, ANewStreamOpensWithTheIdToResumeFrom) {
-  ON_CALL(desk, position).WillByDefault(Return(41));
-  ON_CALL(desk, chain_at(41)).WillByDefault(Return(Digest::of("ours")));
-  ON_CALL(desk, outcomes).WillByDefault(InvokeArgument<2>(node::Refusal{node::Obstacle::unavailable}));
+  ON_CALL(service, position).WillByDefault(Return(41));
+  ON_CALL(service, chain_at(41)).WillByDefault(Return(Digest::of("ours")));
+  ON_CALL(service, outcomes).WillByDefault(InvokeArgument<2>(node::Refusal{node::Obstacle::unavailable}));
   Socket stream = connect(head("GET", "/v1/events", ""));
   EXPECT_THAT(std::string(std::istreambuf_iterator(stream), {}),
               HasSubstr("\r\nid: " + event_id(41, Digest::of("ours")) + "\n\n"));
 }
 
 TEST_F(ServerTest, AStreamResumesOnlyFromAnIdOfItsOwnHistory) {
-  ON_CALL(desk, position).WillByDefault(Return(41));
-  ON_CALL(desk, chain_at(7)).WillByDefault(Return(Digest::of("ours")));
-  ON_CALL(desk, outcomes).WillByDefault(InvokeArgument<2>(std::vector<node::SnapshotState>()));
+  ON_CALL(service, position).WillByDefault(Return(41));
+  ON_CALL(service, chain_at(7)).WillByDefault(Return(Digest::of("ours")));
+  ON_CALL(service, outcomes).WillByDefault(InvokeArgument<2>(std::vector<node::SnapshotState>()));
   const auto status_after = [&](const std::string& id) {
     return client("reader").follow("/v1/events", id, [](std::string_view /*line*/) { return false; }).status;
   };
@@ -460,7 +460,7 @@ TEST_F(ServerTest, TheCharterOfAThousandCentersIsReadWhileAllChangeTheirAuthorit
       next.cards[center].replicas.push_back({fmt::format("replica-{}.center-{}.example", replica, id), 7400});
     }
   }
-  ON_CALL(desk, healthy).WillByDefault(Return(false));
+  ON_CALL(service, healthy).WillByDefault(Return(false));
   const cli::Response response =
       client("keeper").send("POST", "/v1/approvals?dry_run=true", "application/toml", node::charter_text(next), 2min);
   EXPECT_EQ(response.message(), node::not_caught_up().message);
@@ -470,7 +470,7 @@ TEST_F(ServerTest, RanksAreRaisedOnlyForABodyOfVersionsAndWholeNumbers) {
   const auto post = [&](std::string_view body) {
     return client("keeper").send("POST", "/v1/models/ranks", "application/json", body).status;
   };
-  EXPECT_CALL(desk, raise_ranks(testing::ElementsAre(testing::Pair("v1", 7)), _))
+  EXPECT_CALL(service, raise_ranks(testing::ElementsAre(testing::Pair("v1", 7)), _))
       .WillOnce(InvokeArgument<1>(store::RankedModels{}));
   EXPECT_EQ(post(R"({"ranks": {"v1": 7}})"), 200);
   for (const char* body : {"", "[]", "{}", R"({"ranks": [7]})", R"({"ranks": {"v1": -7}})", R"({"ranks": {"v1": 7.5}})",
@@ -479,13 +479,13 @@ TEST_F(ServerTest, RanksAreRaisedOnlyForABodyOfVersionsAndWholeNumbers) {
   }
 }
 
-TEST_F(ServerTest, AScrapeAsksTheDeskOnTheProtocolThreadAndTellsItsHealth) {
-  EXPECT_CALL(desk, newest_known).WillRepeatedly([this](const auto& done) {
+TEST_F(ServerTest, AScrapeAsksTheServiceOnTheProtocolThreadAndTellsItsHealth) {
+  EXPECT_CALL(service, newest_known).WillRepeatedly([this](const auto& done) {
     EXPECT_EQ(std::this_thread::get_id(), protocol.get_id());
     done(node::Refusal{node::Obstacle::not_found});
   });
   EXPECT_EQ(get("/metrics").body, "up 1\n");
-  ON_CALL(desk, healthy).WillByDefault(Return(false));
+  ON_CALL(service, healthy).WillByDefault(Return(false));
   EXPECT_EQ(get("/metrics").body, "up 0\n");
 }
 
@@ -512,7 +512,7 @@ TEST_F(ServerTest, OffLoopbackItSpeaksOnlyHttps) {
     for (int id = 0; id < ties; ++id) {
       solution->assessment.add_ties()->set_id(id);
     }
-    EXPECT_CALL(desk, latest).WillOnce(InvokeArgument<1>(node::SolutionRead{solution}));
+    EXPECT_CALL(service, latest).WillOnce(InvokeArgument<1>(node::SolutionRead{solution}));
     const cli::Response response = reader.get("/v1/solutions/latest");
     ASSERT_EQ(response.status, 200) << response.body;
     EXPECT_EQ(Json::parse(response.body)["solution"]["ties"].size(), ties);

@@ -1,4 +1,4 @@
-"""Changes a voltage inside a PackedResults blob. The coder is that of src/grid/packed_numbers.cpp."""
+"""Changes a voltage inside a PackedResults blob. The coder is that of src/grid/stored/packed_numbers.cpp."""
 
 import struct
 from itertools import accumulate

@@ -8,12 +8,12 @@
 #include <numbers>
 
 #include "base/files.hpp"
-#include "grid/encoding.hpp"
-#include "grid/matlab.hpp"
-#include "grid/matpower.hpp"
-#include "grid/outages.hpp"
+#include "grid/formats/matpower/matlab.hpp"
+#include "grid/formats/matpower/matpower.hpp"
+#include "grid/model/outages.hpp"
+#include "grid/model/snapshot.hpp"
 #include "grid/samples.hpp"
-#include "grid/snapshot.hpp"
+#include "grid/stored/encoding.hpp"
 
 namespace tieline::grid {
 namespace {

@@ -1,11 +1,11 @@
 // DC lines, own halves and reference ranks in files, snapshots, outage lists and stored models.
 
-#include "grid/encoding.hpp"
-#include "grid/matpower.hpp"
-#include "grid/outages.hpp"
+#include "grid/formats/matpower/matpower.hpp"
+#include "grid/model/outages.hpp"
+#include "grid/model/snapshot.hpp"
 #include "grid/samples.hpp"
-#include "grid/snapshot.hpp"
-#include "grid/split.hpp"
+#include "grid/split/split.hpp"
+#include "grid/stored/encoding.hpp"
 
 namespace tieline::grid::samples {
 namespace {

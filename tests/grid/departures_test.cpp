@@ -1,12 +1,12 @@
-#include "grid/departures.hpp"
+#include "grid/diagnosis/departures.hpp"
 
 #include <gmock/gmock.h>
 
 #include <algorithm>
 
-#include "grid/fields.hpp"
-#include "grid/split.hpp"
-#include "grid/strains.hpp"
+#include "grid/diagnosis/dc_loading.hpp"
+#include "grid/model/fields.hpp"
+#include "grid/split/split.hpp"
 #include "synth/synth.hpp"
 
 namespace tieline::grid {

@@ -1,13 +1,13 @@
-#include "grid/matpower.hpp"
+#include "grid/formats/matpower/matpower.hpp"
 
 #include <cmath>
 #include <filesystem>
 #include <regex>
 
-#include "grid/encoding.hpp"
-#include "grid/review.hpp"
+#include "grid/diagnosis/review.hpp"
+#include "grid/formats/study.hpp"
 #include "grid/samples.hpp"
-#include "grid/study.hpp"
+#include "grid/stored/encoding.hpp"
 
 namespace tieline::grid {
 namespace {

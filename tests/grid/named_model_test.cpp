@@ -1,17 +1,17 @@
 #include <gmock/gmock.h>
 
 #include "base/files.hpp"
-#include "grid/boundaries.hpp"
-#include "grid/encoding.hpp"
-#include "grid/equipment.hpp"
-#include "grid/matpower.hpp"
-#include "grid/named_text.hpp"
-#include "grid/names.hpp"
-#include "grid/outages.hpp"
-#include "grid/revision.hpp"
+#include "grid/formats/matpower/matpower.hpp"
+#include "grid/formats/named_text.hpp"
+#include "grid/model/boundaries.hpp"
+#include "grid/model/equipment.hpp"
+#include "grid/model/names.hpp"
+#include "grid/model/outages.hpp"
+#include "grid/model/revision.hpp"
+#include "grid/model/topology.hpp"
 #include "grid/samples.hpp"
-#include "grid/split.hpp"
-#include "grid/topology.hpp"
+#include "grid/split/split.hpp"
+#include "grid/stored/encoding.hpp"
 
 namespace tieline::grid {
 namespace {

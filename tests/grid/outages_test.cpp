@@ -1,7 +1,7 @@
-#include "grid/outages.hpp"
+#include "grid/model/outages.hpp"
 
 #include "grid/samples.hpp"
-#include "grid/split.hpp"
+#include "grid/split/split.hpp"
 
 namespace tieline::grid {
 namespace {

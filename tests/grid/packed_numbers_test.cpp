@@ -1,4 +1,4 @@
-#include "grid/packed_numbers.hpp"
+#include "grid/stored/packed_numbers.hpp"
 
 #include <gtest/gtest.h>
 

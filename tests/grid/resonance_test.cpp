@@ -1,9 +1,9 @@
-#include "grid/resonance.hpp"
+#include "grid/model/resonance.hpp"
 
 #include <gmock/gmock.h>
 
 #include "base/check.hpp"
-#include "grid/split.hpp"
+#include "grid/split/split.hpp"
 
 namespace tieline::grid {
 namespace {

@@ -1,4 +1,4 @@
-#include "grid/revision.hpp"
+#include "grid/model/revision.hpp"
 
 #include "grid/samples.hpp"
 

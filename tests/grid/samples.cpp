@@ -3,7 +3,7 @@
 #include <cmath>
 #include <random>
 
-#include "grid/matpower.hpp"
+#include "grid/formats/matpower/matpower.hpp"
 
 namespace tieline::grid::samples {
 

@@ -7,7 +7,7 @@
 #include <string_view>
 
 #include "base/check.hpp"
-#include "grid/model.hpp"
+#include "grid/model/model.hpp"
 
 namespace tieline::grid::samples {
 

@@ -1,10 +1,10 @@
-#include "grid/snapshot.hpp"
+#include "grid/model/snapshot.hpp"
 
 #include <cmath>
 
-#include "grid/encoding.hpp"
 #include "grid/samples.hpp"
-#include "grid/split.hpp"
+#include "grid/split/split.hpp"
+#include "grid/stored/encoding.hpp"
 
 namespace tieline::grid {
 namespace {

@@ -1,15 +1,15 @@
-#include "grid/split.hpp"
+#include "grid/split/split.hpp"
 
 #include <boost/pending/disjoint_sets.hpp>
 #include <random>
 #include <set>
 #include <span>
 
-#include "grid/encoding.hpp"
-#include "grid/fields.hpp"
-#include "grid/matpower.hpp"
-#include "grid/outages.hpp"
+#include "grid/formats/matpower/matpower.hpp"
+#include "grid/model/fields.hpp"
+#include "grid/model/outages.hpp"
 #include "grid/samples.hpp"
+#include "grid/stored/encoding.hpp"
 
 namespace tieline::grid {
 namespace {

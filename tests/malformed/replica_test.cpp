@@ -130,7 +130,7 @@ TEST(MessageUnderAnotherCharter, IsDroppedAndNotCalledMalformed) {
   federation.publish(1);
   wire::PeerEnvelope envelope;
   envelope.mutable_round()->set_snapshot(2);
-  envelope.mutable_round()->mutable_testimony()->add_unannounced(99);
+  envelope.mutable_round()->mutable_timeout_report()->add_unannounced(99);
   federation.peers().inject({CenterId{1}, 0}, {CenterId{2}, 0}, envelope);
   federation.publish(2);
   EXPECT_EQ(federation.counted("dropped_for_members"), 1);

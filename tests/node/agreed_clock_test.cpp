@@ -1,4 +1,4 @@
-#include "node/agreed_clock.hpp"
+#include "node/runtime/agreed_clock.hpp"
 
 #include <gtest/gtest.h>
 

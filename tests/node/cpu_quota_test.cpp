@@ -1,4 +1,4 @@
-#include "node/cpu_quota.hpp"
+#include "node/runtime/cpu_quota.hpp"
 
 #include <gtest/gtest.h>
 

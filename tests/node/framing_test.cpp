@@ -39,7 +39,7 @@ TEST(Framing, ShortEnvelopesThatSmallFramesBeganAreFinishedByLargeOnes) {
   Inbox inbox;
   push(outbox, std::string(5000, 't'));
   EXPECT_TRUE(inbox.take(outbox.next_frame(3000))->empty());
-  outbox.push(std::make_shared<const std::string>(5000, 'h'), {}, Haste::hasty);
+  outbox.push(std::make_shared<const std::string>(5000, 'h'), {}, CancellationLevel::hasty);
   EXPECT_TRUE(inbox.take(outbox.next_frame(3000))->empty());
   push(outbox, "next");
   EXPECT_THAT(*inbox.take(outbox.next_frame()), ElementsAre(std::string(5000, 'h')));
@@ -52,7 +52,8 @@ TEST(Framing, ADecidedSnapshotsEnvelopesAreDroppedUnlessTheyHaveBegunToLeave) {
   Outbox outbox;
   Inbox inbox;
   const auto push_for = [&](std::uint64_t snapshot, std::string text) {
-    return outbox.push(std::make_shared<const std::string>(std::move(text)), {}, Haste::in_turn, SnapshotId{snapshot});
+    return outbox.push(std::make_shared<const std::string>(std::move(text)), {}, CancellationLevel::in_turn,
+                       SnapshotId{snapshot});
   };
   push_for(1, long_text('a'));
   EXPECT_TRUE(inbox.take(outbox.next_frame())->empty());
@@ -72,10 +73,10 @@ TEST(Framing, ADecidedSnapshotsEnvelopesAreDroppedUnlessTheyHaveBegunToLeave) {
 
 TEST(Framing, SmallFramesTakeHastyEnvelopesFirstAndPatientOnesLast) {
   Outbox outbox;
-  outbox.push(std::make_shared<const std::string>(5000, 'p'), {}, Haste::patient);
+  outbox.push(std::make_shared<const std::string>(5000, 'p'), {}, CancellationLevel::patient);
   EXPECT_GT(outbox.turn(), Instant());
   push(outbox, std::string(5000, 't'));
-  outbox.push(std::make_shared<const std::string>("hasty"), {}, Haste::hasty);
+  outbox.push(std::make_shared<const std::string>("hasty"), {}, CancellationLevel::hasty);
   Inbox inbox;
   std::vector<std::vector<std::string>> frames;
   while (!outbox.empty()) {
@@ -89,9 +90,10 @@ TEST(Framing, OtherLanesPassAHalfSentEnvelope) {
   Inbox inbox;
   std::vector<std::string> arrived;
   const auto pass_frame = [&] { std::ranges::move(*inbox.take(outbox.next_frame(3000)), std::back_inserter(arrived)); };
-  for (const auto& [letter, haste] :
-       {std::pair('b', Haste::background), {'p', Haste::patient}, {'t', Haste::in_turn}}) {
-    outbox.push(std::make_shared<const std::string>(5000, letter), {}, haste);
+  for (const auto& [letter, cancellation] : {std::pair('b', CancellationLevel::background),
+                                             {'p', CancellationLevel::patient},
+                                             {'t', CancellationLevel::in_turn}}) {
+    outbox.push(std::make_shared<const std::string>(5000, letter), {}, cancellation);
     pass_frame();
   }
   while (!outbox.empty()) {
@@ -143,7 +145,7 @@ TEST(Framing, APatientEnvelopeWaitsBehindALongOne) {
   Outbox outbox;
   Inbox inbox;
   push(outbox, long_text('a'));
-  outbox.push(std::make_shared<const std::string>("patient"), {}, Haste::patient);
+  outbox.push(std::make_shared<const std::string>("patient"), {}, CancellationLevel::patient);
   push(outbox, "hasty");
   std::vector<std::string> arrived;
   while (!outbox.empty()) {

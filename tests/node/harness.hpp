@@ -10,8 +10,8 @@
 #include <thread>
 
 #include "base/files.hpp"
-#include "node/provision.hpp"
-#include "node/threaded_runtime.hpp"
+#include "node/identity/provision.hpp"
+#include "node/runtime/threaded_runtime.hpp"
 #include "node/transport/transport.hpp"
 
 namespace tieline::node::harness {

@@ -1,4 +1,4 @@
-#include "node/heap.hpp"
+#include "node/runtime/heap.hpp"
 
 #include <gtest/gtest.h>
 

@@ -6,7 +6,7 @@
 #include <future>
 #include <set>
 
-#include "node/threaded_runtime.hpp"
+#include "node/runtime/threaded_runtime.hpp"
 
 namespace tieline::node {
 namespace {

@@ -1,4 +1,4 @@
-#include "node/small_blocks.hpp"
+#include "node/runtime/small_blocks.hpp"
 
 #include <gtest/gtest.h>
 #include <malloc.h>

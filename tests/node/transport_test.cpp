@@ -5,8 +5,8 @@
 #include <mutex>
 
 #include "base/check.hpp"
-#include "node/certificates.hpp"
 #include "node/harness.hpp"
+#include "node/identity/certificates.hpp"
 #include "node/transport/connection.hpp"
 
 namespace tieline::node::harness {

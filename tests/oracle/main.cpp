@@ -10,8 +10,8 @@
 #include <CLI/CLI.hpp>
 #include <mutex>
 
-#include "grid/outages.hpp"
-#include "grid/study.hpp"
+#include "grid/formats/study.hpp"
+#include "grid/model/outages.hpp"
 #include "solver_support/island_outage.hpp"
 #include "solver_support/parallel.hpp"
 #include "solver_support/root_search.hpp"
@@ -77,7 +77,7 @@ std::optional<CentralState> root_nearby(const grid::Grid& after, Physics physics
   const auto is_near = [&](const Slack& slack) {
     return Island(after, physics, network, slack).move_pu(start, state) <= near_pu;
   };
-  const bool is_found = after.buses.size() >= least_buses_for_haste &&
+  const bool is_found = after.buses.size() >= least_buses_for_cancellation &&
                         Newton(network, {.hasty = true}).solve_with_limits(state) && network.spare(state.slack) >= 0 &&
                         std::ranges::all_of(network.slacks, is_near);
   return is_found ? std::optional(std::move(state)) : std::nullopt;

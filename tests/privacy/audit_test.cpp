@@ -8,9 +8,9 @@
 #include <bit>
 #include <cmath>
 
-#include "solver/continuation/path_code.hpp"
-#include "solver/lanes/bit_stream.hpp"
-#include "solver/lanes/boundary_code.hpp"
+#include "solver/codec/bit_stream.hpp"
+#include "solver/codec/boundary_code.hpp"
+#include "solver/codec/path_code.hpp"
 
 namespace tieline::privacy {
 namespace {

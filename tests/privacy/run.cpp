@@ -43,7 +43,7 @@ void TappedRun::submit(CenterId center, const Edit& edit, Duration measured_ago)
   const Blob submission = round::submission_blob(key, id, round::model_blob(key, model).digest,
                                                  WallTime(snapshot_ * 30s) - measured_ago, snapshot_ == 1, readings);
   const auto saved = std::make_shared<bool>(false);
-  federation_.replica({center, 0})->vault().submit(id, submission, [saved](store::Saved) { *saved = true; });
+  federation_.replica({center, 0})->store().submit(id, submission, [saved](store::Saved) { *saved = true; });
   EXPECT_TRUE(federation_.world().run_until([&] { return *saved; }, 60s));
 }
 

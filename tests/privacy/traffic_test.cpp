@@ -74,7 +74,7 @@ TEST(Traffic, HoldsNoMarkThroughFaultsAndRefusals) {
     for (const char* field :
          {"BatchAnswer.corrections", "Entries.records", "Equivalent.jacobian", "Incomplete.disputed_ties",
           "Incomplete.missing_centers", "Joined.boots", "Ballot.cold", "PathQuestion.outage", "Scope.dead_ties",
-          "OutageResult.no_solution", "SurveyAnswer.highs", "Testimony.unreachable", "Record.model_registered",
+          "OutageResult.no_solution", "SurveyAnswer.highs", "TimeoutReport.unreachable", "Record.model_registered",
           "BatchAnswer.weak", "PathQuestion.tangent", "OutageResult.margin", "Move.newton", "Move.stops_at_set_points",
           "Answers.each"}) {
       EXPECT_TRUE(run.audit().seen().contains(field)) << field << " never crossed with seed " << seed;

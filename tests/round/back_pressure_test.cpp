@@ -4,7 +4,7 @@
 
 #include "round/batches.hpp"
 #include "round/phases.hpp"
-#include "solver/constants.hpp"
+#include "solver/continuation/constants.hpp"
 
 namespace tieline::round::testing {
 namespace {
@@ -47,7 +47,7 @@ TEST(BackPressure, AnOwnerKeepsNoMoreQuestionsOpenThanItsWindows) {
   federation.submit_everywhere(1);
   ASSERT_TRUE(federation.outcome(1).has_published());
   EXPECT_GT(federation.counted("hard_outage_waited"), 0);
-  EXPECT_THAT(most_open, ::testing::AllOf(::testing::Gt(1), ::testing::Le(offshoot_window)));
+  EXPECT_THAT(most_open, ::testing::AllOf(::testing::Gt(1), ::testing::Le(hard_task_window)));
 }
 
 // Otherwise batches would still be waiting when the hard outages are cut short, and the snapshot would be late.
@@ -138,7 +138,7 @@ TEST(BackPressure, AnAnswererDeclinesWhatOneAskerPilesUp) {
         }
       });
   federation.publish(1);
-  EXPECT_GE(federation.counted("question_declined"), copies - 2 * (batch_window + offshoot_window));
+  EXPECT_GE(federation.counted("question_declined"), copies - 2 * (batch_window + hard_task_window));
 }
 
 }  // namespace

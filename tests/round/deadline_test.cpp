@@ -113,7 +113,7 @@ TEST(Deadline, IsNotCutShortAtAReplicaWhoseSlowClockIsCorrected) {
   federation.machine(slow).start();
   ASSERT_TRUE(federation.await_ready(1s));
   federation.machine(slow).jump_wall_clock(2min);
-  EXPECT_LT(federation.replica(slow)->vault().age_of(SnapshotId{1}), 3s);
+  EXPECT_LT(federation.replica(slow)->store().age_of(SnapshotId{1}), 3s);
 }
 
 TEST(Deadline, NamesAnAbsentCenterThoughAllOthersHaveStartedSince) {

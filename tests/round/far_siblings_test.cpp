@@ -15,9 +15,9 @@ void scatter(Federation& federation) {
 template <typename Lose>
 void watch_seals(Federation& federation, int& sent, Lose lose) {
   federation.siblings().drop_if([&sent, lose](ReplicaId from, ReplicaId to, const wire::CenterEnvelope& envelope) {
-    const center::VaultRequest& request = envelope.vault().request();
+    const center::StoreRequest& request = envelope.store().request();
     sent += request.write().has_mark() && request.blobs_size() > 0 ? 1 : 0;
-    return lose(from, to, envelope.crew());
+    return lose(from, to, envelope.intra_center());
   });
 }
 
@@ -60,7 +60,8 @@ TEST(FarSiblings, AreSentTheSealIfTheyLackAManifest) {
   Federation federation(1, busy);
   scatter(federation);
   int sent = 0;
-  watch_seals(federation, sent, [](ReplicaId, ReplicaId, const auto& crew) { return crew.relayed().owner() == 2; });
+  watch_seals(federation, sent,
+              [](ReplicaId, ReplicaId, const auto& intra_center) { return intra_center.relayed().owner() == 2; });
   federation.publish(1);
   EXPECT_GE(sent, 3);
 }
@@ -69,11 +70,11 @@ TEST(FarSiblings, AreSentTheSealIfTheirsDiffers) {
   Federation federation(1, busy);
   scatter(federation);
   int sent = 0;
-  watch_seals(federation, sent, [&](ReplicaId from, ReplicaId to, const center::CrewMessage& crew) {
-    if (crew.has_relayed()) {
+  watch_seals(federation, sent, [&](ReplicaId from, ReplicaId to, const center::IntraCenterMessage& intra_center) {
+    if (intra_center.has_relayed()) {
       wire::CenterEnvelope other;
-      *other.mutable_crew() = crew;
-      other.mutable_crew()
+      *other.mutable_intra_center() = intra_center;
+      other.mutable_intra_center()
           ->mutable_relayed()
           ->mutable_manifest()
           ->mutable_manifest()
@@ -81,7 +82,7 @@ TEST(FarSiblings, AreSentTheSealIfTheirsDiffers) {
           ->set_rotation_rad(1);
       federation.siblings().inject(from, to, other);
     }
-    return crew.has_relayed();
+    return intra_center.has_relayed();
   });
   federation.publish(1);
   EXPECT_GT(federation.counted("seal_rebuilt"), 0);
@@ -101,7 +102,7 @@ TEST(FarSiblings, LostDetailsReopenTheirBatchesAndKeepTheBase) {
     return envelope.round().request().repeats_size() > 0;  // Or a sibling would restore them.
   });
   federation.siblings().drop_if([&](ReplicaId from, ReplicaId, const auto& envelope) {
-    return from == victim && envelope.crew().detail().of_outages();
+    return from == victim && envelope.intra_center().detail().of_outages();
   });
   federation.on_first(manifests.match(),
                       [&](ReplicaId, ReplicaId, const auto&) { federation.machine(*victim).crash(); });
@@ -115,7 +116,7 @@ TEST(FarSiblings, AWholeResultThatIsGoneIsSolvedAgain) {
   scatter(federation);
   const ReplicaId combiner = rendezvous_order(SnapshotId{1}, federation.membership()).front();
   federation.siblings().drop_if([&](ReplicaId from, ReplicaId, const auto& envelope) {
-    return from == combiner && envelope.crew().has_base_result();
+    return from == combiner && envelope.intra_center().has_base_result();
   });
   federation.on_first(base_solved.match(),
                       [&](ReplicaId, ReplicaId, const auto&) { federation.machine(combiner).crash(); });
@@ -166,7 +167,7 @@ TEST(FarSiblings, AReplicaThatPausesWithItsDetailsUnsentCostsUnderHalfASecond) {
     Federation federation(1, busy);
     const auto pause = [&](ReplicaId victim) {
       federation.siblings().drop_if([victim](ReplicaId from, ReplicaId, const auto& envelope) {
-        return from == victim && envelope.crew().has_detail();
+        return from == victim && envelope.intra_center().has_detail();
       });
       federation.world().after(100ms, [&, victim] { federation.machine(victim).pause(); });
     };
@@ -181,10 +182,10 @@ TEST(FarSiblings, ABatchWhoseWorkerFailsBeforeItsDetailsHaveComeIsSolvedAgainAtO
   federation.publish(1);
   const ReplicaId victim{CenterId{1}, 0};
   federation.siblings().drop_if([&](ReplicaId from, ReplicaId, const auto& envelope) {
-    if (from == victim && envelope.crew().has_finished()) {
+    if (from == victim && envelope.intra_center().has_finished()) {
       federation.world().after(1ms, [&] { federation.machine(victim).pause(); });
     }
-    return from == victim && envelope.crew().detail().of_outages();
+    return from == victim && envelope.intra_center().detail().of_outages();
   });
   federation.publish(2);
   EXPECT_GT(federation.counted("batch_lost_with_its_worker"), 0);

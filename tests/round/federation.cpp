@@ -1,6 +1,6 @@
 #include "round/federation.hpp"
 
-#include "solver/packed_results.hpp"
+#include "solver/results/packed_results.hpp"
 
 #include <algorithm>
 #include <ranges>
@@ -40,7 +40,7 @@ Federation::Federation(std::uint64_t seed, Shape shape)
     });
   });
   siblings_.tap([this](ReplicaId from, ReplicaId to, const wire::CenterEnvelope& envelope) {
-    messages_sent_ += envelope.has_crew() ? 1 : 0;
+    messages_sent_ += envelope.has_intra_center() ? 1 : 0;
     EXPECT_EQ(from.center, to.center) << "P5: a center's own traffic left it";
   });
   for (const ReplicaId id : membership_.replicas()) {
@@ -233,7 +233,7 @@ void Federation::add_model(CenterId center, const grid::Model& model) {
 void Federation::offer_model(ReplicaId at, const grid::Model& model) {
   const Blob blob = model_blob(center_key(at.center), model);
   const Model offered{blob.digest, std::make_shared<const grid::Model>(model)};
-  replica(at)->vault().add_model(blob, [this, at, offered](store::Saved saved) {
+  replica(at)->store().add_model(blob, [this, at, offered](store::Saved saved) {
     if (saved == store::Saved::yes) {
       world_.count("model saved");
       models_[at.center] = offered;
@@ -265,7 +265,7 @@ void Federation::offer(ReplicaId at, SnapshotId snapshot, const Blob& submission
   const bool listening = serves(at);
   if (listening) {
     Drafts& drafts = submitted_.at({snapshot, at.center});
-    replica(at)->vault().submit(
+    replica(at)->store().submit(
         snapshot, submission, [this, answered, &drafts, &own = drafts.at(submission.digest)](store::Saved saved) {
           *answered = saved == store::Saved::yes || saved == store::Saved::conflict;
           own.confirmed |= saved == store::Saved::yes;
@@ -333,8 +333,8 @@ Duration Federation::publish(int snapshot) {
 }
 
 std::string Federation::fetch_bytes(ReplicaId at, const std::string& digest) {
-  const auto fetched = std::make_shared<std::optional<store::Vault::Fetched>>();
-  replica(at)->vault().fetch(*Digest::from_bytes(digest), [fetched](auto result) { *fetched = std::move(result); });
+  const auto fetched = std::make_shared<std::optional<store::ReplicatedStore::Fetched>>();
+  replica(at)->store().fetch(*Digest::from_bytes(digest), [fetched](auto result) { *fetched = std::move(result); });
   world_.run_until([&] { return fetched->has_value(); }, 60s);
   const bool is_there = *fetched && (*fetched)->blob;
   EXPECT_TRUE(is_there) << "P2: a blob cannot be read at " << raw(at.center) << "/" << at.index;

@@ -91,7 +91,7 @@ TEST(Round, ReplicaThatIsStartingHoldsUpNobody) {
   for (int snapshot = 3; snapshot <= 8; ++snapshot) {
     const ReplicaId starting = rendezvous_order(SnapshotId(snapshot), federation.membership()).front();
     federation.siblings().drop_if([starting](ReplicaId from, ReplicaId, const auto& envelope) {
-      return from == starting && envelope.has_vault();
+      return from == starting && envelope.has_store();
     });
     federation.machine(starting).restart();
     federation.world().run_for(1s);
@@ -131,7 +131,7 @@ TEST(Round, CrowdedMachineBeginsNoBatchAgainForAShortSilence) {
     federation.publish(1);
     bool paused = false;
     federation.siblings().drop_if([&](ReplicaId from, ReplicaId to, const auto& envelope) {
-      if (from != to && envelope.crew().request().has_batch() && !std::exchange(paused, true)) {
+      if (from != to && envelope.intra_center().request().has_batch() && !std::exchange(paused, true)) {
         federation.machine(to).pause();
         federation.world().after(900ms, [&, to] { federation.machine(to).resume(); });
       }
@@ -148,7 +148,7 @@ TEST(Round, RequestLostOnTheWayToATalkativeReplicaIsSentAgain) {
   spread_out(federation);
   bool dropped = false;
   federation.siblings().drop_if([&](ReplicaId from, ReplicaId to, const auto& envelope) {
-    return from != to && envelope.crew().request().has_batch() && !std::exchange(dropped, true);
+    return from != to && envelope.intra_center().request().has_batch() && !std::exchange(dropped, true);
   });
   EXPECT_LT(federation.publish(1), 2s);
   EXPECT_TRUE(dropped);

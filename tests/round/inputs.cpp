@@ -4,7 +4,7 @@
 
 #include <tuple>
 
-#include "grid/split.hpp"
+#include "grid/split/split.hpp"
 
 namespace tieline::round::testing {
 
@@ -38,15 +38,15 @@ peer::BaseResult Inputs::reference(const std::map<CenterId, Sent>& sent) {
     cases[center] = solvers[center]->open(own.readings);
     outlines[center] = cases[center]->outline();
   }
-  const auto conductor = solver::conduct_base(outlines, {});
+  const auto driver = solver::conduct_base(outlines, {});
   std::uint64_t ids = 0;
-  solver::Step step = conductor->advance({}, solver::AnswerId{++ids});
+  solver::Step step = driver->advance({}, solver::AnswerId{++ids});
   while (!step.questions.empty()) {
     solver::PerCenter<peer::Answer> answers;
     for (const auto& [center, question] : step.questions) {
       answers[center] = cases.at(center)->answer(question, solver::AnswerId{++ids}).answer;
     }
-    step = conductor->advance(answers, solver::AnswerId{++ids});
+    step = driver->advance(answers, solver::AnswerId{++ids});
   }
   return *step.base;
 }

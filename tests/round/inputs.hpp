@@ -4,7 +4,7 @@
 #include <memory>
 #include <string>
 
-#include "round/library.hpp"
+#include "round/model_cache.hpp"
 #include "synth/synth.hpp"
 
 namespace tieline::round::testing {

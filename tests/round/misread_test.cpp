@@ -3,7 +3,7 @@
 #include <numeric>
 
 #include "round/federation.hpp"
-#include "solver/lanes/bit_stream.hpp"
+#include "solver/codec/bit_stream.hpp"
 
 namespace tieline::round::testing {
 namespace {

@@ -8,9 +8,9 @@
 #include <cstdlib>
 #include <ranges>
 
+#include "round/outbox.hpp"
 #include "round/phases.hpp"
 #include "round/pin.hpp"
-#include "round/post.hpp"
 #include "round/probe_queue.hpp"
 #include "round/strain.hpp"
 
@@ -216,7 +216,7 @@ TEST(Retries, OfACallThatIsDeclinedThinOut) {
   federation.peers().drop_if(
       [&](auto from, auto to, const auto& sent) { return count(from, to, sent.round().request()); });
   federation.siblings().drop_if(
-      [&](auto from, auto to, const auto& sent) { return count(from, to, sent.crew().request().common()); });
+      [&](auto from, auto to, const auto& sent) { return count(from, to, sent.intra_center().request().common()); });
   federation.submit_everywhere(1);
   federation.world().run_for(5s);
   const int at_first = std::exchange(asked, 0);

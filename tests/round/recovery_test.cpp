@@ -22,9 +22,9 @@ TEST(RoundRecovery, ASealThatOnlyAnAbsentReplicaHoldsIsMadeAgainBeforeItIsPublis
   }
   const auto old_disk = federation.machine({restarting, 0}).disk().image();
   federation.siblings().drop_if([](ReplicaId from, ReplicaId to, const wire::CenterEnvelope& envelope) {
-    const auto& vault = envelope.vault();
+    const auto& store = envelope.store();
     return to == ReplicaId{restarting, 2} && from != to &&
-           (vault.request().write().has_mark() || vault.reply().records_size() > 0);
+           (store.request().write().has_mark() || store.reply().records_size() > 0);
   });
   // The combiner hears of no seal but this center's.
   federation.peers().drop_if([](ReplicaId from, ReplicaId, const wire::PeerEnvelope& envelope) {

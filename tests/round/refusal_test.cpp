@@ -136,7 +136,7 @@ void tie_everywhere(Federation& federation) {
   for (const Center& center : federation.membership().centers) {
     federation.machine({center.id, 2}).crash();
     for (const std::uint32_t index : {0, 1}) {
-      federation.replica({center.id, index})->vault().submit(SnapshotId{1}, Blob::of(std::to_string(index)), [](auto) {
+      federation.replica({center.id, index})->store().submit(SnapshotId{1}, Blob::of(std::to_string(index)), [](auto) {
       });
     }
   }
@@ -153,7 +153,7 @@ void expect_tie_to_end(Federation& federation) {
   std::vector<store::Saved> answers;
   for (const std::uint32_t index : {0, 1}) {
     federation.replica({absent, index})
-        ->vault()
+        ->store()
         .submit(SnapshotId{1}, Blob::of(std::to_string(index)), [&](auto saved) { answers.push_back(saved); });
   }
   federation.world().run_for(1s);
@@ -228,7 +228,7 @@ TEST(Refusal, LateNamesTheCenterThatTheBaseCaseWaitedFor) {
     return from.center == absent && (sent.round().response().has_answer() || sent.round().has_base());
   });
   federation.siblings().drop_if([](ReplicaId from, ReplicaId, const wire::CenterEnvelope& sent) {
-    return from.center == absent && sent.crew().response().common().has_answer();
+    return from.center == absent && sent.intra_center().response().common().has_answer();
   });
   federation.submit_everywhere(1);
   expect_refusal(federation, 1, peer::REASON_LATE, {});
@@ -369,18 +369,18 @@ TEST(Refusal, DoesNotWaitBehindABacklog) {
 
 TEST(Blame, OneDissentingReplicaOrCenterAccusesNobody) {
   const Membership membership{{{CenterId{1}, "a", 3}, {CenterId{2}, "b", 3}, {CenterId{3}, "c", 3}}};
-  Testimonies testimonies;
+  TimeoutReports timeout_reports;
   for (const ReplicaId id : membership.replicas()) {
-    testimonies[id].set_witness(true);
-    testimonies[id].set_submitted(true);
+    timeout_reports[id].set_witness(true);
+    timeout_reports[id].set_submitted(true);
     if (id.center == CenterId{1} || id == ReplicaId{CenterId{2}, 0}) {
-      testimonies[id].add_unreachable(3);
+      timeout_reports[id].add_unreachable(3);
     }
   }
-  EXPECT_THAT(blame(testimonies, membership).missing_centers(), IsEmpty());
-  testimonies[{CenterId{2}, 1}].add_unreachable(3);
-  testimonies[{CenterId{2}, 2}].set_witness(false);
-  EXPECT_THAT(blame(testimonies, membership).missing_centers(), ElementsAre(3));
+  EXPECT_THAT(blame(timeout_reports, membership).missing_centers(), IsEmpty());
+  timeout_reports[{CenterId{2}, 1}].add_unreachable(3);
+  timeout_reports[{CenterId{2}, 2}].set_witness(false);
+  EXPECT_THAT(blame(timeout_reports, membership).missing_centers(), ElementsAre(3));
 }
 
 }  // namespace

@@ -5,7 +5,7 @@
 #include <latch>
 
 #include "base/spare_threads.hpp"
-#include "node/threaded_runtime.hpp"
+#include "node/runtime/threaded_runtime.hpp"
 
 namespace tieline::round {
 namespace {

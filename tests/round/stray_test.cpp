@@ -45,7 +45,7 @@ TEST_P(StrayDisk, GivesItsSiblingsNothing) {
   federation.peers().drop_if([](ReplicaId from, ReplicaId to, const auto&) { return from == stray || to == stray; });
   federation.machine(stray).start();
   federation.world().run_for(5s);
-  EXPECT_FALSE(federation.replica(stray)->vault().healthy());
+  EXPECT_FALSE(federation.replica(stray)->store().healthy());
   federation.peers().drop_if(nullptr);
   expect_it_stops_only_itself();
 }

@@ -31,7 +31,7 @@ void leave_the_common_history(Federation& federation) {
 void expect_read_position(Federation& federation, ReplicaId at) {
   const auto position = std::make_shared<std::optional<std::uint64_t>>();
   const ledger::Slot newest = federation.replica(at)->ledger().latest_published().value_or(ledger::Entry()).slot;
-  federation.replica(at)->vault().read_position(newest, [position](auto given) { *position = given; });
+  federation.replica(at)->store().read_position(newest, [position](auto given) { *position = given; });
   federation.world().run_until([&] { return position->has_value(); }, 20s);
   EXPECT_EQ(*position, newest) << "P3: a read position of another history";
 }

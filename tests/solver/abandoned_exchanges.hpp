@@ -20,7 +20,7 @@ class AbandonedExchanges {
       count_ = so_far_;
       range_.clear();
     } else if (path.outage() != 0 && !path.moves().empty() && path.moves().rbegin()->has_slack_range()) {
-      // No area is asked if the end is the conductor's own.
+      // No area is asked if the end is the driver's own.
       const std::string before = std::exchange(range_, path.moves().rbegin()->slack_range().SerializeAsString());
       count_ = before.empty() || before == range_ ? count_ : so_far_ - 1;
     }

@@ -53,23 +53,23 @@ TEST(AreasOnReferencesOfTheirOwn, AreSolvedAsQuicklyAsOnOne) {
   EXPECT_LE(run->base_case.exchanges, usual + 2);
 }
 
-Conditions in_utmost_haste(Conditions conditions = {}) {
-  conditions.haste = std::make_shared<std::atomic<Haste>>(Haste::ends_hard_outages);
+Conditions is_fully_cancelled(Conditions conditions = {}) {
+  conditions.cancellation = std::make_shared<std::atomic<CancellationLevel>>(CancellationLevel::ends_hard_outages);
   return conditions;
 }
 
-TEST(Haste, RefusesNoBaseCaseThatACurveOrARelaxationSolves) {
+TEST(CancellationLevel, RefusesNoBaseCaseThatACurveOrARelaxationSolves) {
   const auto [grid, outages, conditions] = random_study(71'000'093, 250);
-  EXPECT_EQ(Federation(grid, {}, in_utmost_haste(conditions)).solve()->base().refusal(), peer::REASON_NONE);
+  EXPECT_EQ(Federation(grid, {}, is_fully_cancelled(conditions)).solve()->base().refusal(), peer::REASON_NONE);
 }
 
 // Only the last resorts solve several of the kept cases.
-TEST(Haste, ChangesNoResultOfABaseCaseThatHasASolution) {
+TEST(CancellationLevel, ChangesNoResultOfABaseCaseThatHasASolution) {
   for (const std::filesystem::path& file : kept_case_files(TIELINE_SOURCE_DIR "/tests/solver/cases")) {
     const auto [grid, outages, conditions] = read_kept_case(file).study;
     const peer::BaseResult whole = Federation(grid, {}, conditions).solve_base()->base();
     if (whole.refusal() == peer::REASON_NONE) {
-      const peer::BaseResult hurried = Federation(grid, {}, in_utmost_haste(conditions)).solve_base()->base();
+      const peer::BaseResult hurried = Federation(grid, {}, is_fully_cancelled(conditions)).solve_base()->base();
       EXPECT_TRUE(std::ranges::equal(hurried.ties(), whole.ties(), {}, &peer::TieFlow::q_from_mvar,
                                      &peer::TieFlow::q_from_mvar))
           << file;
@@ -80,14 +80,14 @@ TEST(Haste, ChangesNoResultOfABaseCaseThatHasASolution) {
   }
 }
 
-TEST(Haste, EndsTheLastResortsOfAHopelessBaseCaseAndKeepsItsSuspect) {
+TEST(CancellationLevel, EndsTheLastResortsOfAHopelessBaseCaseAndKeepsItsSuspect) {
   grid::Grid grid = five_areas();
   const auto area = grid.buses.back().area;
   for (grid::Bus& bus : grid.buses) {
     bus.pd_mw *= bus.area == area ? 1000 : 1;
   }
   const auto whole = Federation(grid, {}, {}).solve();
-  const auto hurried = Federation(grid, {}, in_utmost_haste()).solve();
+  const auto hurried = Federation(grid, {}, is_fully_cancelled()).solve();
   EXPECT_EQ(hurried->base().refusal(), peer::REASON_DIVERGED);
   EXPECT_THAT(hurried->base().suspect_centers(), ::testing::ElementsAre(whole->base().suspect_centers().at(0)));
   EXPECT_LT(hurried->base_case.exchanges, whole->base_case.exchanges / 2);

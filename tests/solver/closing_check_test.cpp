@@ -315,8 +315,8 @@ TEST_F(ACollapse, IsNotShownByATurnAtTheWholeOutage) {
 }
 
 TEST_F(ACollapse, IsUndeterminedOnceASearchHasBeenCutShort) {
-  const auto haste = std::make_shared<std::atomic<Haste>>(Haste::ends_hard_outages);
-  ramp_.coordinator().heed(haste, Haste::ends_hard_outages, Haste::ends_searches);
+  const auto cancellation = std::make_shared<std::atomic<CancellationLevel>>(CancellationLevel::ends_hard_outages);
+  ramp_.coordinator().heed(cancellation, CancellationLevel::ends_hard_outages, CancellationLevel::ends_searches);
   ASSERT_FALSE(ramp_.coordinator().has_budget());
   EXPECT_EQ(reason_at(turn_), peer::REASON_UNDETERMINED);
 }

@@ -6,10 +6,10 @@
 #include <numeric>
 #include <set>
 
-#include "grid/outages.hpp"
-#include "grid/split.hpp"
-#include "grid/study.hpp"
-#include "solver/constants.hpp"
+#include "grid/formats/study.hpp"
+#include "grid/model/outages.hpp"
+#include "grid/split/split.hpp"
+#include "solver/continuation/constants.hpp"
 #include "solver/side_by_side.hpp"
 #include "solver/small_grids.hpp"
 #include "solver_support/audit.hpp"

@@ -10,7 +10,7 @@
 #include "base/spare_threads.hpp"
 #include "small_grids.hpp"
 #include "solver/abandoned_exchanges.hpp"
-#include "solver/constants.hpp"
+#include "solver/continuation/constants.hpp"
 #include "solver_support/kept_case.hpp"
 #include "solver_support/random_grids.hpp"
 #include "synth/synth.hpp"
@@ -361,19 +361,22 @@ TEST(HardOutages, ThatTheSnapshotsBoundCutsShortAreUndetermined) {
   EXPECT_GT(cut_short, 10);
 }
 
-TEST(HardOutages, ThatHasteCutsShortAreUndetermined) {
+TEST(HardOutages, ThatCancellationCutsShortAreUndetermined) {
   RandomStudy study =
       read_kept_case(TIELINE_SOURCE_DIR "/tests/solver/cases/base-solution-past-a-fold/5016510.m").study;
   std::erase_if(study.outages, [](const grid::Outage& each) { return !each.id.starts_with("generator-1"); });
   study.conditions.lanes = false;
   const auto whole = Federation(study.grid, study.outages, study.conditions).solve();
-  std::map<Haste, int> cut_short;
-  for (const Haste level : {Haste::ends_last_resorts, Haste::ends_searches, Haste::ends_hard_outages}) {
+  std::map<CancellationLevel, int> cut_short;
+  for (const CancellationLevel level :
+       {CancellationLevel::ends_last_resorts, CancellationLevel::ends_searches, CancellationLevel::ends_hard_outages}) {
     for (int answers = 1; answers < 3000; answers *= 3) {
-      const auto haste = std::make_shared<std::atomic<Haste>>();
+      const auto cancellation = std::make_shared<std::atomic<CancellationLevel>>();
       int left = std::numeric_limits<int>::max();
-      const Tap hurry = [&](CenterId, const auto&, const auto&) { *haste = --left > 0 ? Haste::none : level; };
-      study.conditions.haste = haste;
+      const Tap hurry = [&](CenterId, const auto&, const auto&) {
+        *cancellation = --left > 0 ? CancellationLevel::none : level;
+      };
+      study.conditions.cancellation = cancellation;
       study.conditions.tap = &hurry;
       const auto run = Federation(study.grid, study.outages, study.conditions).solve_base();
       left = answers;
@@ -386,9 +389,9 @@ TEST(HardOutages, ThatHasteCutsShortAreUndetermined) {
       }
     }
   }
-  EXPECT_EQ(cut_short[Haste::ends_last_resorts], 0);
-  EXPECT_GT(cut_short[Haste::ends_searches], 0);
-  EXPECT_GT(cut_short[Haste::ends_hard_outages], cut_short[Haste::ends_searches]);
+  EXPECT_EQ(cut_short[CancellationLevel::ends_last_resorts], 0);
+  EXPECT_GT(cut_short[CancellationLevel::ends_searches], 0);
+  EXPECT_GT(cut_short[CancellationLevel::ends_hard_outages], cut_short[CancellationLevel::ends_searches]);
 }
 
 // The answers about links, or about roots, are those of a replica that could not follow its sibling's path.

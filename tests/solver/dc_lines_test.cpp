@@ -1,6 +1,6 @@
 // The voltages are a central solver's.
 
-#include "grid/split.hpp"
+#include "grid/split/split.hpp"
 #include "solver/small_grids.hpp"
 
 namespace tieline::solver::testing {

@@ -4,8 +4,8 @@
 
 #include <random>
 
+#include "solver/batch/overlay.hpp"
 #include "solver/islands/settled_area.hpp"
-#include "solver/lanes/overlay.hpp"
 #include "solver_support/random_grids.hpp"
 
 namespace tieline::solver::testing {

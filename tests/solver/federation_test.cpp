@@ -1,6 +1,6 @@
 // What follows from several centers, replicas and snapshots.
 
-#include "grid/split.hpp"
+#include "grid/split/split.hpp"
 #include "solver/small_grids.hpp"
 #include "solver_support/random_grids.hpp"
 

@@ -4,7 +4,7 @@
 
 #include <cmath>
 
-#include "grid/study.hpp"
+#include "grid/formats/study.hpp"
 #include "solver/small_grids.hpp"
 #include "solver_support/audit.hpp"
 #include "solver_support/random_grids.hpp"

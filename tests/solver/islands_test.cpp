@@ -1,7 +1,7 @@
 // Islands, the part that survives an outage, and the reference. The voltages are a central solver's.
 
-#include "grid/outages.hpp"
-#include "grid/split.hpp"
+#include "grid/model/outages.hpp"
+#include "grid/split/split.hpp"
 #include "solver/small_grids.hpp"
 
 namespace tieline::solver::testing {

@@ -2,7 +2,7 @@
 
 #include <numeric>
 
-#include "solver/lanes/batches.hpp"
+#include "solver/batch/batches.hpp"
 #include "solver/small_grids.hpp"
 
 namespace tieline::solver::testing {

@@ -1,6 +1,6 @@
 // The last state before a nose, in a network that is too large for lockstep.
 
-#include "grid/study.hpp"
+#include "grid/formats/study.hpp"
 #include "solver/small_grids.hpp"
 #include "solver_support/random_grids.hpp"
 

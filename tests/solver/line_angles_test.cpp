@@ -5,8 +5,8 @@
 #include <cmath>
 #include <numbers>
 
-#include "grid/study.hpp"
-#include "solver/constants.hpp"
+#include "grid/formats/study.hpp"
+#include "solver/continuation/constants.hpp"
 #include "solver/small_grids.hpp"
 #include "solver_support/random_grids.hpp"
 

@@ -7,9 +7,9 @@
 
 #include "solver/area/flow_sketch.hpp"
 #include "solver/area/violations.hpp"
-#include "solver/constants.hpp"
+#include "solver/batch/constants.hpp"
+#include "solver/batch/lane_area.hpp"
 #include "solver/islands/settled_area.hpp"
-#include "solver/lanes/lane_area.hpp"
 #include "solver_support/random_grids.hpp"
 
 namespace tieline::solver::testing {
@@ -133,7 +133,7 @@ double expect_solved(const LaneArea& area, const std::vector<double>& boundary, 
   }
   EXPECT_TRUE(interior.converge());
   EXPECT_THAT(flow_changes_of(base.network, interior.state(), base),
-              Pointwise(DoubleNear(lanes::pending_flow_pu / tie_weight), true_flows));
+              Pointwise(DoubleNear(batch::pending_flow_pu / tie_weight), true_flows));
   return mismatch_pu;
 }
 

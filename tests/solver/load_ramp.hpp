@@ -7,7 +7,7 @@
 
 #include <map>
 
-#include "grid/split.hpp"
+#include "grid/split/split.hpp"
 #include "solver/area/settled.hpp"
 #include "solver/area/starts.hpp"
 #include "solver/continuation/closing_check.hpp"

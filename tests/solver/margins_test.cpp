@@ -1,7 +1,7 @@
 // A verdict without a solution claims only what was shown.
 
-#include "grid/split.hpp"
-#include "grid/study.hpp"
+#include "grid/formats/study.hpp"
+#include "grid/split/split.hpp"
 #include "solver/small_grids.hpp"
 #include "solver_support/kept_case.hpp"
 

@@ -6,7 +6,7 @@
 #include <numbers>
 #include <random>
 
-#include "grid/schema.hpp"
+#include "grid/model/schema.hpp"
 #include "solver_support/federation.hpp"
 #include "synth/synth.hpp"
 

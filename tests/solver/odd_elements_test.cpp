@@ -1,6 +1,6 @@
 // What exported cases contain and textbooks do not.
 
-#include "solver/lanes/schedule.hpp"
+#include "solver/batch/schedule.hpp"
 #include "solver/small_grids.hpp"
 #include "solver_support/random_grids.hpp"
 

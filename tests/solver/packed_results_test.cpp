@@ -1,9 +1,9 @@
-#include "solver/packed_results.hpp"
+#include "solver/results/packed_results.hpp"
 
 #include <google/protobuf/text_format.h>
 #include <gtest/gtest.h>
 
-#include "solver/results.hpp"
+#include "solver/results/results.hpp"
 
 namespace tieline::solver {
 namespace {

@@ -1,6 +1,6 @@
 // What an outage of a large island sends, and the budget for it.
 
-#include "solver/continuation/path_code.hpp"
+#include "solver/codec/path_code.hpp"
 
 #include <gmock/gmock.h>
 
@@ -36,7 +36,7 @@ peer::PathAnswer answer_after(double moved) {
   return answer;
 }
 
-/// Gives its bytes. The area has answered `areas_last` before, and the conductor `held` is replaced.
+/// Gives its bytes. The area has answered `areas_last` before, and the driver `held` is replaced.
 std::size_t send(peer::PathAnswer answer, const peer::PathAnswer& areas_last, peer::PathAnswer& held) {
   shorten(answer, areas_last, digest_of_flows(held));
   const std::size_t bytes = answer.ByteSizeLong();
@@ -115,7 +115,7 @@ TEST(PathCode, AnExchangeTakesHalfTheBytesOfItsVoltagesAndFlowsAsDoubles) {
   EXPECT_LT(sum.bytes - branch_test_bytes, rounded_exchanges * asked_rows * 4 * sizeof(double) / 2);
 }
 
-/// Of two areas that are stiff sources at every X-node, to a conductor that would go on asking.
+/// Of two areas that are stiff sources at every X-node, to a driver that would go on asking.
 std::int64_t bytes_until_spent(std::int64_t most_bytes) {
   Parties::Party party{.x_nodes = std::vector<int>(rows / 2)};
   std::iota(party.x_nodes.begin(), party.x_nodes.end(), 0);

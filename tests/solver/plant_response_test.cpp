@@ -6,7 +6,7 @@
 
 #include <random>
 
-#include "grid/split.hpp"
+#include "grid/split/split.hpp"
 #include "solver/algebra/boundary_system.hpp"
 #include "solver/area/starts.hpp"
 #include "solver/continuation/linearisation.hpp"

@@ -1,6 +1,6 @@
 // Small cases of the kinds that power-flow programs get wrong.
 
-#include "grid/split.hpp"
+#include "grid/split/split.hpp"
 #include "solver/small_grids.hpp"
 
 namespace tieline::solver::testing {

@@ -6,9 +6,9 @@
 #include <fstream>
 #include <map>
 
-#include "grid/outages.hpp"
-#include "grid/split.hpp"
-#include "grid/study.hpp"
+#include "grid/formats/study.hpp"
+#include "grid/model/outages.hpp"
+#include "grid/split/split.hpp"
 #include "solver_support/audit.hpp"
 #include "solver_support/random_grids.hpp"
 

@@ -1,4 +1,4 @@
-#include "solver/results.hpp"
+#include "solver/results/results.hpp"
 
 #include <gtest/gtest.h>
 

@@ -5,8 +5,8 @@
 #include <numeric>
 #include <sstream>
 
-#include "grid/split.hpp"
-#include "solver/report.hpp"
+#include "grid/split/split.hpp"
+#include "solver/results/report.hpp"
 #include "solver_support/federation.hpp"
 #include "solver_support/kept_case.hpp"
 

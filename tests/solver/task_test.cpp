@@ -8,7 +8,7 @@ namespace tieline::solver {
 namespace {
 
 /// Calls many tasks, most of which return at once, and notes how deep in the stack they run.
-class BusyConductor final : public ScriptedConductor {
+class BusyDriver final : public ScriptedDriver {
  public:
   static constexpr int calls = 3000;
   static constexpr int calls_per_exchange = 1000;
@@ -40,14 +40,14 @@ class BusyConductor final : public ScriptedConductor {
 };
 
 TEST(Task, CallsAndReturnsDoNotDeepenTheStack) {
-  BusyConductor conductor;
+  BusyDriver driver;
   int advances = 0;
   for (bool asks = true; asks; ++advances) {
-    asks = !conductor.advance({}, {}).questions.empty();
+    asks = !driver.advance({}, {}).questions.empty();
   }
-  EXPECT_EQ(advances, 1 + BusyConductor::calls / BusyConductor::calls_per_exchange);
-  EXPECT_EQ(conductor.sum, 2 * BusyConductor::calls);
-  EXPECT_LE(std::ssize(conductor.frames), advances);
+  EXPECT_EQ(advances, 1 + BusyDriver::calls / BusyDriver::calls_per_exchange);
+  EXPECT_EQ(driver.sum, 2 * BusyDriver::calls);
+  EXPECT_LE(std::ssize(driver.frames), advances);
 }
 
 }  // namespace

@@ -2,7 +2,7 @@
 
 #include <gmock/gmock.h>
 
-#include "solver/constants.hpp"
+#include "solver/continuation/constants.hpp"
 #include "solver_support/narrow_ranges.hpp"
 
 namespace tieline::solver::testing {

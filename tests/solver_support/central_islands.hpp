@@ -4,7 +4,7 @@
 
 #include <vector>
 
-#include "grid/model.hpp"
+#include "grid/model/model.hpp"
 
 namespace tieline::solver::testing {
 

@@ -12,7 +12,7 @@ namespace tieline::solver::testing {
 
 /// A reactive limit, a setpoint or the headroom must be passed by this much.
 constexpr double band_pu = 1e-6;
-constexpr std::size_t least_buses_for_haste = 1000;
+constexpr std::size_t least_buses_for_cancellation = 1000;
 
 /// By bus.
 struct CentralState {

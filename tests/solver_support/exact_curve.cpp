@@ -71,7 +71,7 @@ bool ExactCurve::jump(const Point& from, double distance_pu) {
 }
 
 bool ExactCurve::search(const Point& from, double share, const std::function<bool(const CentralState&)>& is_wanted) {
-  const int most_limit_states = size() < static_cast<int>(least_buses_for_haste) ? 3000 : 30;
+  const int most_limit_states = size() < static_cast<int>(least_buses_for_cancellation) ? 3000 : 30;
   constexpr double unsolved = 1e9;
   std::multimap<double, std::vector<int>> waiting{{0, from.limit}};
   std::set<std::vector<int>> seen{from.limit};
@@ -111,7 +111,7 @@ OutageStart::OutageStart(const grid::Grid& after, const WholeNetwork& network, c
 
 std::optional<Root> root_by_loading(const Island& island) {
   // At half its load, a large network takes minutes to settle the limits of its plants.
-  const double loading = island.grid.buses.size() < least_buses_for_haste ? 0.5 : 0.95;
+  const double loading = island.grid.buses.size() < least_buses_for_cancellation ? 0.5 : 0.95;
   // Stored voltages may be those of the lower branch.
   constexpr double least_start_pu = 0.9;
   constexpr double step_pu = 0.02;

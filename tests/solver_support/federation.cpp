@@ -8,9 +8,9 @@
 
 #include "base/check.hpp"
 #include "base/malformed.hpp"
-#include "grid/split.hpp"
+#include "grid/split/split.hpp"
 #include "solver/islands/area_owner.hpp"
-#include "solver/islands/outage_conductor.hpp"
+#include "solver/islands/outage_driver.hpp"
 #include "solver/side_by_side.hpp"
 #include "solver_support/parallel.hpp"
 
@@ -91,8 +91,8 @@ Solve::Solve(const PerCenter<std::vector<std::shared_ptr<const AreaSolver>>>& so
       ids_[keys_[name] = center.solver->keys()[outage]] = name;
     }
   }
-  std::vector<std::shared_ptr<Conductor>> none;
-  base_ = drive(*conduct_base(std::move(outlines), conditions.physics, conditions.haste, conditions.precedence),
+  std::vector<std::shared_ptr<SolveDriver>> none;
+  base_ = drive(*conduct_base(std::move(outlines), conditions.physics, conditions.cancellation, conditions.precedence),
                 base_case, none)
               .base.value();
   if (base_.refusal() == peer::REASON_NONE) {
@@ -132,19 +132,19 @@ PerCenter<peer::Answer> Solve::ask(const PerCenter<peer::Question>& questions, C
   return answers;
 }
 
-Step Solve::drive(Conductor& conductor, Cost& cost, std::vector<std::shared_ptr<Conductor>>& offshoots) {
+Step Solve::drive(SolveDriver& driver, Cost& cost, std::vector<std::shared_ptr<SolveDriver>>& hard_tasks) {
   constexpr int most_exchanges = 2500;
   PerCenter<peer::Answer> answers;
   for (;;) {
     const AnswerId own_id{++last_id_};
     Step step;
-    const double ms = cpu_ms_of([&] { step = conductor.advance(answers, own_id); });
+    const double ms = cpu_ms_of([&] { step = driver.advance(answers, own_id); });
     cost += {.cpu_ms = ms, .critical_ms = ms};
     keep(own_id, std::move(step.detail));
     {
       const std::scoped_lock lock(mutex_);
       merge(manifest_, carried(step.finished));
-      offshoots.insert(offshoots.end(), step.offshoots.begin(), step.offshoots.end());
+      hard_tasks.insert(hard_tasks.end(), step.hard_tasks.begin(), step.hard_tasks.end());
     }
     if (step.questions.empty()) {
       return step;
@@ -166,8 +166,8 @@ void Solve::settle() {
   }
 }
 
-std::vector<std::shared_ptr<Conductor>> Solve::first_conductors() {
-  std::vector<std::shared_ptr<Conductor>> conductors;
+std::vector<std::shared_ptr<SolveDriver>> Solve::first_drivers() {
+  std::vector<std::shared_ptr<SolveDriver>> drivers;
   for (const auto& [id, center] : centers_) {
     PerCenter<peer::Equivalent> others;
     for (const auto& [other_id, other] : centers_) {
@@ -176,39 +176,39 @@ std::vector<std::shared_ptr<Conductor>> Solve::first_conductors() {
       }
     }
     for (const auto& base : center.bases) {
-      add_beside(owning, [&] { owners_.push_back(base->own(others, conditions_.haste)); });
+      add_beside(owning, [&] { owners_.push_back(base->own(others, conditions_.cancellation)); });
     }
     const std::shared_ptr<const OutageOwner>& owner = owners_.back();
     for (std::size_t batch = 0; conditions_.lanes && batch < center.solver->batch_count(); ++batch) {
-      conductors.push_back(owner->conduct(batch));
+      drivers.push_back(owner->conduct(batch));
     }
     for (int outage = 0; !conditions_.lanes && outage < std::ssize(center.solver->keys()); ++outage) {
-      conductors.push_back(dynamic_cast<const AreaOwner&>(*owner).conduct_alone(outage));
-      dynamic_cast<OutageConductor&>(*conductors.back())
-          .set_handover({.budget = {owner, conditions_.budget}, .haste = conditions_.haste});
+      drivers.push_back(dynamic_cast<const AreaOwner&>(*owner).conduct_alone(outage));
+      dynamic_cast<OutageDriver&>(*drivers.back())
+          .set_handover({.budget = {owner, conditions_.budget}, .cancellation = conditions_.cancellation});
     }
   }
-  return conductors;
+  return drivers;
 }
 
 void Solve::solve_outages() {
   if (base_.refusal() != peer::REASON_NONE) {
     return;
   }
-  std::vector<std::shared_ptr<Conductor>> conductors = first_conductors();
-  for (bool alone = !conditions_.lanes; !conductors.empty(); alone = true) {
-    std::vector<std::shared_ptr<Conductor>> offshoots;
-    in_parallel(conductors.size(), conditions_.threads, [&](std::size_t index) {
+  std::vector<std::shared_ptr<SolveDriver>> drivers = first_drivers();
+  for (bool alone = !conditions_.lanes; !drivers.empty(); alone = true) {
+    std::vector<std::shared_ptr<SolveDriver>> hard_tasks;
+    in_parallel(drivers.size(), conditions_.threads, [&](std::size_t index) {
       Cost cost;
-      const Step last = drive(*std::exchange(conductors[index], nullptr), cost, offshoots);
+      const Step last = drive(*std::exchange(drivers[index], nullptr), cost, hard_tasks);
       const std::scoped_lock lock(mutex_);
       const bool is_one = alone && last.finished.outages_size() == 1;
       (is_one ? hard_outages[ids_.at(OutageKey{last.finished.outages(0).key()})] : batches) += cost;
     });
-    conductors.clear();
-    for (std::shared_ptr<Conductor>& offshoot : offshoots) {
-      const auto* group = conditions_.groups ? nullptr : dynamic_cast<ConductorGroup*>(offshoot.get());
-      std::ranges::copy(group != nullptr ? group->members() : std::vector{offshoot}, std::back_inserter(conductors));
+    drivers.clear();
+    for (std::shared_ptr<SolveDriver>& hard_task : hard_tasks) {
+      const auto* group = conditions_.groups ? nullptr : dynamic_cast<DriverGroup*>(hard_task.get());
+      std::ranges::copy(group != nullptr ? group->members() : std::vector{hard_task}, std::back_inserter(drivers));
     }
   }
   owners_.clear();

@@ -11,8 +11,8 @@
 #include <vector>
 
 #include "solver/continuation/work_budget.hpp"
-#include "solver/report.hpp"
-#include "solver/results.hpp"
+#include "solver/results/report.hpp"
+#include "solver/results/results.hpp"
 
 namespace tieline::solver::testing {
 
@@ -30,11 +30,11 @@ struct Conditions {
   SnapshotBudget* budget = nullptr;  ///< Bounds the outages that skip the lanes, which have no other.
   /// May change each message on its way.
   const Tamper* tamper = nullptr;
-  SharedHaste haste;
+  SharedCancellation cancellation;
   std::vector<CenterId> precedence;  ///< A federation that is cut from a whole case has that of `split`.
 };
 
-/// What one conductor took.
+/// What one driver took.
 struct Cost {
   int exchanges = 0;
   std::size_t bytes = 0;
@@ -85,12 +85,12 @@ class Solve {
 
  private:
   PerCenter<peer::Answer> ask(const PerCenter<peer::Question>& questions, Cost& cost);
-  Step drive(Conductor& conductor, Cost& cost, std::vector<std::shared_ptr<Conductor>>& offshoots);
+  Step drive(SolveDriver& driver, Cost& cost, std::vector<std::shared_ptr<SolveDriver>>& hard_tasks);
   void keep(AnswerId id, std::optional<center::Detail> detail);
   template <typename Message>
   [[nodiscard]] Message carried(Message message) const;
   void settle();
-  std::vector<std::shared_ptr<Conductor>> first_conductors();
+  std::vector<std::shared_ptr<SolveDriver>> first_drivers();
   void seal();
 
   Conditions conditions_;

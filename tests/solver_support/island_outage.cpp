@@ -95,7 +95,7 @@ void IslandOutage::seek_past_turn() {
   Tracer::End next = curve_->advance(1, short_jump_pu);
   if (next == Tracer::End::turned) {
     const Point turn = curve_->tracer().turns().back().point;
-    const bool is_large = curve_->size() >= static_cast<int>(least_buses_for_haste);
+    const bool is_large = curve_->size() >= static_cast<int>(least_buses_for_cancellation);
     if (curve_->advance(1, is_large ? wide_turn_of_large_network_pu : wide_turn_pu) == Tracer::End::reached) {
       add_if_ordinary(Root(island, curve_->state()), Way::wide_turns);
     }

@@ -9,8 +9,8 @@
 #include <stdexcept>
 
 #include "base/files.hpp"
-#include "grid/matpower.hpp"
-#include "grid/outages.hpp"
+#include "grid/formats/matpower/matpower.hpp"
+#include "grid/model/outages.hpp"
 
 namespace tieline::solver::testing {
 namespace {

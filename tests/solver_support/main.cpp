@@ -7,10 +7,10 @@
 #include <set>
 
 #include "base/check.hpp"
-#include "grid/outages.hpp"
-#include "grid/resonance.hpp"
-#include "grid/split.hpp"
-#include "grid/study.hpp"
+#include "grid/formats/study.hpp"
+#include "grid/model/outages.hpp"
+#include "grid/model/resonance.hpp"
+#include "grid/split/split.hpp"
 #include "solver_support/audit.hpp"
 #include "solver_support/kept_case.hpp"
 #include "solver_support/narrow_ranges.hpp"

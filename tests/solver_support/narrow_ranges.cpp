@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <cmath>
 
-#include "grid/outages.hpp"
+#include "grid/model/outages.hpp"
 #include "solver_support/dice.hpp"
 #include "solver_support/random_grids.hpp"
 #include "solver_support/reported.hpp"

@@ -5,7 +5,7 @@
 #include <map>
 #include <string>
 
-#include "grid/outages.hpp"
+#include "grid/model/outages.hpp"
 #include "solver_support/dice.hpp"
 
 namespace tieline::solver::testing {

@@ -3,8 +3,8 @@
 #include <cstdint>
 #include <vector>
 
-#include "grid/model.hpp"
-#include "solver/constants.hpp"
+#include "grid/model/model.hpp"
+#include "solver/continuation/constants.hpp"
 #include "solver_support/federation.hpp"
 
 namespace tieline::solver::testing {

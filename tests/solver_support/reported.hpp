@@ -9,7 +9,7 @@
 #include <utility>
 #include <vector>
 
-#include "solver/report.hpp"
+#include "solver/results/report.hpp"
 #include "solver_support/central_newton.hpp"
 
 namespace tieline::solver::testing {

@@ -37,7 +37,7 @@ std::vector<Root> find_roots(const Island& island, const CentralState* base) {
   std::vector<Root> roots;
   for (const Attempt attempt :
        {Attempt{.hasty = true}, Attempt{}, Attempt{.released = true}, Attempt{.released = true, .flat = true}}) {
-    if (!network.is_balanced() || (attempt.hasty && network.sites.size() < least_buses_for_haste) ||
+    if (!network.is_balanced() || (attempt.hasty && network.sites.size() < least_buses_for_cancellation) ||
         (attempt.flat && roots.empty())) {
       continue;
     }

@@ -6,7 +6,7 @@
 #include <numeric>
 #include <ranges>
 
-#include "grid/split.hpp"
+#include "grid/split/split.hpp"
 #include "solver_support/dice.hpp"
 #include "solver_support/random_grids.hpp"
 #include "solver_support/reported.hpp"

@@ -368,7 +368,8 @@ Audit judge_base_island(const std::string& name, const Reported* ours, peer::Rea
   std::vector<Root> roots = network.is_balanced() ? find_roots(island) : std::vector<Root>();
   const auto agrees = [&](const Root& root) { return island.distance_pu(own->state, root.state) < base_tolerance_pu; };
   // In a large network that curve stops at thousands of limits, so it is followed only if Newton's method disagrees.
-  const bool may_have_sunk = own && own->lowest_pu < lowest_normal_pu && grid.buses.size() < least_buses_for_haste;
+  const bool may_have_sunk =
+      own && own->lowest_pu < lowest_normal_pu && grid.buses.size() < least_buses_for_cancellation;
   if (network.is_balanced() && (!own || may_have_sunk || std::ranges::none_of(roots, agrees))) {
     if (std::optional<Root> root = root_by_loading(island); root && root->is_ordinary()) {
       roots.push_back(std::move(*root));

@@ -23,21 +23,21 @@ void SimulatedCenter::grow_to(std::uint32_t replicas) {
 std::shared_ptr<SimulatedCenter::Replica> SimulatedCenter::boot(std::uint32_t index) {
   auto life = std::make_shared<Replica>();
   Replica* told = life.get();
-  Vault::Events events{.healthy = [] {},
-                       .confirmed =
-                           [this, told](SnapshotId snapshot, const Digest& submission) {
-                             told->confirmed[snapshot] = submission;
-                             ever_confirmed[snapshot].insert(submission);
-                           },
-                       .unconfirmed = [](SnapshotId) {},
-                       .model = [told](const Digest& model) { told->models.insert(model); },
-                       .counted = [this](std::string_view what) { world.count(what); }};
+  ReplicatedStore::Events events{.healthy = [] {},
+                                 .confirmed =
+                                     [this, told](SnapshotId snapshot, const Digest& submission) {
+                                       told->confirmed[snapshot] = submission;
+                                       ever_confirmed[snapshot].insert(submission);
+                                     },
+                                 .unconfirmed = [](SnapshotId) {},
+                                 .model = [told](const Digest& model) { told->models.insert(model); },
+                                 .counted = [this](std::string_view what) { world.count(what); }};
   life->witness =
-      std::make_unique<SimulatedLedger::View>(ledger, index, machine(index), [told] { told->vault->witnessed(); });
-  life->vault =
-      Vault::create(id(index), {CenterId{1}, "area-1", known_sizes_[index]}, own_retention_[index], *life->witness,
-                    machine(index), disk(index), network.link(id(index)), std::move(events), hosts_[index]);
-  network.listen(id(index), [told](ReplicaId from, const auto& message) { told->vault->receive(from, message); });
+      std::make_unique<SimulatedLedger::View>(ledger, index, machine(index), [told] { told->store->witnessed(); });
+  life->store = ReplicatedStore::create(id(index), {CenterId{1}, "area-1", known_sizes_[index]}, own_retention_[index],
+                                        *life->witness, machine(index), disk(index), network.link(id(index)),
+                                        std::move(events), hosts_[index]);
+  network.listen(id(index), [told](ReplicaId from, const auto& message) { told->store->receive(from, message); });
   lives_[index] = life;
   return life;
 }
@@ -75,34 +75,34 @@ std::uint32_t SimulatedCenter::holders(const Blob& blob) {
 }
 
 Saved SimulatedCenter::submit(std::uint32_t at, std::uint64_t snapshot, const Blob& submission) {
-  return await<Saved>([&](const auto& done) { vault(at).submit(SnapshotId{snapshot}, submission, done); });
+  return await<Saved>([&](const auto& done) { store(at).submit(SnapshotId{snapshot}, submission, done); });
 }
 
 Saved SimulatedCenter::seal(std::uint32_t at, std::uint64_t snapshot, const Bundle& bundle) {
-  return await<Saved>([&](const auto& done) { vault(at).seal(SnapshotId{snapshot}, bundle, done); });
+  return await<Saved>([&](const auto& done) { store(at).seal(SnapshotId{snapshot}, bundle, done); });
 }
 
 Saved SimulatedCenter::refuse(std::uint32_t at, std::uint64_t snapshot) {
-  return await<Saved>([&](const auto& done) { vault(at).refuse(SnapshotId{snapshot}, done); });
+  return await<Saved>([&](const auto& done) { store(at).refuse(SnapshotId{snapshot}, done); });
 }
 
 Saved SimulatedCenter::add_model(std::uint32_t at, const Blob& model) {
-  const auto ranked = await<std::optional<RankedModels>>([&](const auto& done) { vault(at).rank_models(done); });
+  const auto ranked = await<std::optional<RankedModels>>([&](const auto& done) { store(at).rank_models(done); });
   const Placing placing{.rank = ranked ? ranked->next_rank : 0};
-  return await<Saved>([&](const auto& done) { vault(at).add_model(model, placing, done); });
+  return await<Saved>([&](const auto& done) { store(at).add_model(model, placing, done); });
 }
 
 std::optional<std::vector<Digest>> SimulatedCenter::list_models(std::uint32_t at) {
-  return await<std::optional<std::vector<Digest>>>([&](const auto& done) { vault(at).list_models(done); });
+  return await<std::optional<std::vector<Digest>>>([&](const auto& done) { store(at).list_models(done); });
 }
 
-Vault::Fetched SimulatedCenter::fetch(std::uint32_t at, const Blob& blob) {
-  return await<Vault::Fetched>([&](const auto& done) { vault(at).fetch(blob.digest, done); });
+ReplicatedStore::Fetched SimulatedCenter::fetch(std::uint32_t at, const Blob& blob) {
+  return await<ReplicatedStore::Fetched>([&](const auto& done) { store(at).fetch(blob.digest, done); });
 }
 
 std::optional<std::uint64_t> SimulatedCenter::read_position(std::uint32_t at, std::uint64_t known) {
   ledger.allow_read_position(known);
-  return await<std::optional<std::uint64_t>>([&](const auto& done) { vault(at).read_position(known, done); });
+  return await<std::optional<std::uint64_t>>([&](const auto& done) { store(at).read_position(known, done); });
 }
 
 void SimulatedCenter::publish(std::uint64_t snapshot) {
@@ -114,7 +114,7 @@ void SimulatedCenter::publish(std::uint64_t snapshot) {
 
 void SimulatedCenter::settle(std::uint64_t snapshot, std::optional<Digest> seal) {
   for (std::uint32_t index = 0; index < size(); ++index) {
-    machine(index).run([=, this] { vault(index).settle(SnapshotId{snapshot}, seal); });
+    machine(index).run([=, this] { store(index).settle(SnapshotId{snapshot}, seal); });
   }
 }
 

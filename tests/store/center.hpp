@@ -12,19 +12,19 @@
 #include "simulation/network.hpp"
 #include "simulation/world.hpp"
 #include "store/ledger.hpp"
-#include "store/vault.hpp"
+#include "store/replicated_store.hpp"
 
 namespace tieline::store {
 
 using namespace std::chrono_literals;
 
-/// The vaults of one center in a simulated world.
+/// The stores of one center in a simulated world.
 class SimulatedCenter {
  public:
   /// What one life of a replica has been told.
   struct Replica {
     std::unique_ptr<Witness> witness;
-    std::unique_ptr<Vault> vault;
+    std::unique_ptr<ReplicatedStore> store;
     std::map<SnapshotId, Digest> confirmed;
     std::set<Digest> models;
   };
@@ -42,8 +42,8 @@ class SimulatedCenter {
   simulation::Machine& machine(std::uint32_t index) { return world.machine(id(index)); }
   simulation::SimulatedDisk& disk(std::uint32_t index) { return machine(index).disk(); }
   Replica& replica(std::uint32_t index) { return *lives_[index].lock(); }
-  Vault& vault(std::uint32_t index) { return *replica(index).vault; }
-  bool healthy(std::uint32_t index) { return machine(index).up() && vault(index).healthy(); }
+  ReplicatedStore& store(std::uint32_t index) { return *replica(index).store; }
+  bool healthy(std::uint32_t index) { return machine(index).up() && store(index).healthy(); }
 
   /// Starts those that are down, and waits until all are healthy and enrolled.
   [[nodiscard]] bool start_all(Duration limit = 1s);
@@ -77,14 +77,14 @@ class SimulatedCenter {
   Saved refuse(std::uint32_t at, std::uint64_t snapshot);
   Saved add_model(std::uint32_t at, const Blob& model);
   std::optional<std::vector<Digest>> list_models(std::uint32_t at);
-  Vault::Fetched fetch(std::uint32_t at, const Blob& blob);
+  ReplicatedStore::Fetched fetch(std::uint32_t at, const Blob& blob);
   std::optional<std::uint64_t> read_position(std::uint32_t at, std::uint64_t known);
   /// Submits and seals at replica 0, tells the ledger, and settles at every replica that is up.
   void publish(std::uint64_t snapshot);
   void settle(std::uint64_t snapshot, std::optional<Digest> seal);
 
   simulation::World world;
-  simulation::Network<center::VaultMessage> network{world};
+  simulation::Network<center::StoreMessage> network{world};
   SimulatedLedger ledger{world};
   /// Every submission that any replica was ever told is confirmed.
   std::map<SnapshotId, std::set<Digest>> ever_confirmed;

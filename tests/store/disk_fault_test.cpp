@@ -8,10 +8,10 @@
 
 #include <atomic>
 
-#include "store/archive.hpp"
-#include "store/blob_files.hpp"
 #include "store/compression.hpp"
-#include "store/data_folder.hpp"
+#include "store/disk/archive.hpp"
+#include "store/disk/blob_files.hpp"
+#include "store/disk/data_folder.hpp"
 #include "store/real_disk.hpp"
 
 namespace tieline::store {

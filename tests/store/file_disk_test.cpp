@@ -1,4 +1,4 @@
-#include "store/file_disk.hpp"
+#include "store/disk/file_disk.hpp"
 
 #include <fcntl.h>
 #include <gmock/gmock.h>
@@ -11,9 +11,9 @@
 #include <tuple>
 
 #include "base/check.hpp"
-#include "store/file.hpp"
+#include "store/disk/file.hpp"
+#include "store/disk/reserve.hpp"
 #include "store/real_disk.hpp"
-#include "store/reserve.hpp"
 
 namespace tieline::store {
 namespace {
@@ -183,7 +183,7 @@ class RealLargeDisk : public RealDisk {
     ASSERT_TRUE(commit({{"key", "a promise"}, {"other", "row"}}));
     disk.reset();
   }
-  void reopen_under_constant_patrol() {
+  void reopen_under_constant_database_scrub() {
     disk.reset();
     disk = open_disk(folder, [](const Task& task) { task(); }, nullptr, Duration::zero());
   }
@@ -192,7 +192,7 @@ class RealLargeDisk : public RealDisk {
 
 TEST_F(RealLargeDisk, ACheckThatIsCutShortFindsNoDamage) {
   for (int milliseconds = 0; milliseconds < 40; milliseconds += 2) {
-    reopen_under_constant_patrol();
+    reopen_under_constant_database_scrub();
     std::this_thread::sleep_for(std::chrono::milliseconds(milliseconds));
   }
   EXPECT_EQ(disk->get("key"), "a promise");
@@ -200,7 +200,7 @@ TEST_F(RealLargeDisk, ACheckThatIsCutShortFindsNoDamage) {
 
 TEST_F(RealLargeDisk, DamageThatNobodyReadsStopsTheProcessAndTheNextStartSetsItAside) {
   GTEST_FLAG_SET(death_test_style, "fast");  // The dying process must use this folder, and no thread runs yet.
-  EXPECT_DEATH((reopen_under_constant_patrol(), damage(), std::this_thread::sleep_for(std::chrono::minutes(1))),
+  EXPECT_DEATH((reopen_under_constant_database_scrub(), damage(), std::this_thread::sleep_for(std::chrono::minutes(1))),
                "does not match its checksum");
   reopen();
   EXPECT_EQ(disk->get("other"), std::nullopt);

@@ -79,9 +79,9 @@ TEST_F(LostBlobs, ARunningReplicaAilsUntilItHasCopiedWhatItLost) {
   center.disk(0).mislay(oldest.digest);
   center.fetch(0, oldest);
   center.world.run_for(1min);
-  EXPECT_TRUE(center.vault(0).ailment());
+  EXPECT_TRUE(center.store(0).ailment());
   center.network.drop_if({});
-  ASSERT_TRUE(center.world.run_until([&] { return !center.vault(0).ailment(); }, 30s));
+  ASSERT_TRUE(center.world.run_until([&] { return !center.store(0).ailment(); }, 30s));
   EXPECT_EQ(center.holders(oldest), 3);
 }
 
@@ -91,14 +91,14 @@ TEST_F(LostBlobs, ButNotForWhatNoSiblingHas) {
   }
   center.fetch(0, oldest);
   center.world.run_for(1s);
-  EXPECT_FALSE(center.vault(0).ailment());
+  EXPECT_FALSE(center.store(0).ailment());
 }
 
 TEST_F(LostBlobs, ADiskWhoseWritesHangIsToldOfAndTakesNoMoreBlobs) {
   center.disk(2).hang_writes(true);
   center.publish(solutions + 1);
   center.world.run_for(20s);
-  EXPECT_TRUE(center.vault(2).ailment());
+  EXPECT_TRUE(center.store(2).ailment());
   const std::size_t in_memory = center.disk(2).hung_writes();
   for (std::uint64_t snapshot = solutions + 2; snapshot < solutions + 20; ++snapshot) {
     center.publish(snapshot);
@@ -107,7 +107,7 @@ TEST_F(LostBlobs, ADiskWhoseWritesHangIsToldOfAndTakesNoMoreBlobs) {
   EXPECT_EQ(center.disk(2).hung_writes(), in_memory);
   center.disk(2).hang_writes(false);
   center.world.run_for(10s);
-  EXPECT_FALSE(center.vault(2).ailment());
+  EXPECT_FALSE(center.store(2).ailment());
   EXPECT_EQ(center.holders(submission_of(solutions + 19)), 3);
 }
 
@@ -169,7 +169,7 @@ TEST_F(LostBlobs, AStartEndsUnderLoadBesideADiskThatHasJustBegunToHang) {
   center.machine(1).restart();
   center.world.conditions().within_center = {10ms, 11ms};
   for (std::uint64_t second = 1; second <= 5; ++second) {
-    center.vault(2).submit(SnapshotId{solutions + 1 + second}, submission_of(solutions + 1 + second), [](Saved) {});
+    center.store(2).submit(SnapshotId{solutions + 1 + second}, submission_of(solutions + 1 + second), [](Saved) {});
     center.world.run_for(1s);
   }
   EXPECT_TRUE(center.healthy(1));
@@ -248,7 +248,7 @@ TEST_F(ReusedBlob, IsNotCalledExpiredOnTheWordOfASiblingThatIsStillCopying) {
   center.disk(1).mislay(roster.digest);
   center.network.drop_if([](ReplicaId from, ReplicaId to, const auto& message) {
     return from.index == 2 || to.index == 2 ||
-           !(message.request().has_get() || message.reply().verdict() == center::VaultReply::NO);
+           !(message.request().has_get() || message.reply().verdict() == center::StoreReply::NO);
   });
   center.world.heal();
   EXPECT_FALSE(center.fetch(0, roster).expired);

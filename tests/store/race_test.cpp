@@ -1,4 +1,4 @@
-// Schedules that random faults are too unlikely to find. Each fails if one rule of the vault is removed.
+// Schedules that random faults are too unlikely to find. Each fails if one rule of the store is removed.
 
 #include <gmock/gmock.h>
 
@@ -7,7 +7,7 @@
 namespace tieline::store {
 namespace {
 
-using Message = center::VaultMessage;
+using Message = center::StoreMessage;
 
 template <std::uint32_t replicas>
 class Race : public testing::Test {
@@ -27,7 +27,7 @@ class Race : public testing::Test {
 
   /// Begins a refusal, whose answer `refused` will hold.
   void begin_refusal(std::uint32_t at) {
-    center.vault(at).refuse(SnapshotId{1}, [this](Saved saved) { refused = saved; });
+    center.store(at).refuse(SnapshotId{1}, [this](Saved saved) { refused = saved; });
   }
 
   SimulatedCenter center{{.replicas = replicas}};
@@ -50,7 +50,7 @@ TEST_F(RaceOfThree, AnAcknowledgementFromBeforeALostDiskDoesNotCount) {
     return from == center.id(0) && to == center.id(2) && message.request().has_write();
   });
   std::optional<Saved> sealed;
-  center.vault(0).seal(SnapshotId{2}, bundle_of(2), [&](Saved saved) { sealed = saved; });
+  center.store(0).seal(SnapshotId{2}, bundle_of(2), [&](Saved saved) { sealed = saved; });
   center.world.run_for(20ms);
   center.disk(0).set_full(false);
   center.network.drop_if([&](ReplicaId from, ReplicaId, const auto& message) {
@@ -75,13 +75,13 @@ TEST_F(RaceOfThree, AnAcknowledgementThatArrivesAfterALostDiskDoesNotCount) {
   center.world.run_for(20ms);
   std::optional<Message> held;
   allow([&](auto from, auto to, const Message& message) {
-    if (from == 1 && message.reply().verdict() == center::VaultReply::YES) {
+    if (from == 1 && message.reply().verdict() == center::StoreReply::YES) {
       held = message;
     }
     return from == 0 && to == 1 && message.request().has_write();
   });
   std::optional<Saved> sealed;
-  center.vault(0).seal(SnapshotId{2}, bundle_of(2), [&](Saved saved) { sealed = saved; });
+  center.store(0).seal(SnapshotId{2}, bundle_of(2), [&](Saved saved) { sealed = saved; });
   center.world.run_for(20ms);
   center.disk(0).set_full(false);
   allow([](auto from, auto, const Message& message) { return from != 0 || !message.request().has_write(); });
@@ -191,7 +191,7 @@ TEST_F(RaceOfFive, AWriterThatMissedAStartCountsNoAcknowledgementFromBeforeIt) {
   center.world.run_for(4s);
   allow([](auto from, auto to, const Message& message) { return message.has_reply() || (from == 4 && to == 0); });
   std::optional<Saved> sealed;
-  center.vault(4).seal(SnapshotId{1}, bundle_of(1), [&](Saved saved) { sealed = saved; });
+  center.store(4).seal(SnapshotId{1}, bundle_of(1), [&](Saved saved) { sealed = saved; });
   center.world.run_for(20ms);
   center.machine(4).pause();
   allow([](auto from, auto to, const Message&) { return from != 4 && to != 4; });
@@ -222,8 +222,8 @@ TEST_F(RaceOfThree, ABlobHeldForAnotherSnapshotIsNoCopy) {
   Bundle second = bundle_of(2);
   second.kept = bundle_of(1).kept;
   ASSERT_EQ(center.seal(0, 2, second), Saved::yes);
-  center.vault(1).settle(SnapshotId{2}, second.seal.digest);
-  center.vault(1).settle(SnapshotId{1}, std::nullopt);
+  center.store(1).settle(SnapshotId{2}, second.seal.digest);
+  center.store(1).settle(SnapshotId{1}, std::nullopt);
   allow([](auto from, auto, const Message& message) { return message.has_reply() || from != 2; });
   center.restart_with(0, {});
   ASSERT_TRUE(center.await_healthy(0));

@@ -9,7 +9,7 @@
 #include <random>
 
 #include "base/check.hpp"
-#include "store/file_disk.hpp"
+#include "store/disk/file_disk.hpp"
 
 namespace tieline::store {
 
@@ -29,7 +29,7 @@ inline std::string content_of(const fs::path& file) {
 
 inline void flip_bit(const fs::path& file, std::size_t place) {
   const char flipped = static_cast<char>(content_of(file).at(place) ^ 1);
-  // In place, since a patrol may be reading the file.
+  // In place, since a database scrub may be reading the file.
   std::fstream(file, std::ios::binary | std::ios::in | std::ios::out)
       .seekp(static_cast<std::streamoff>(place))
       .put(flipped);

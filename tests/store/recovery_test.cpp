@@ -116,7 +116,7 @@ TEST_F(Recovery, WithoutASiblingOrTheLedgerAStartingReplicaAcknowledgesNothing) 
   EXPECT_EQ(center.submit(0, 1, submission_of(1)), Saved::unavailable);
   EXPECT_EQ(center.read_position(0, 1), std::nullopt);
   EXPECT_FALSE(center.await_healthy(1, 1h));
-  EXPECT_EQ(center.vault(1).wait().absent, Indices{2});
+  EXPECT_EQ(center.store(1).wait().absent, Indices{2});
   center.ledger.cut_off.clear();
   EXPECT_TRUE(center.await_healthy(1));
   EXPECT_EQ(center.submit(0, 1, submission_of(1)), Saved::yes);

@@ -17,7 +17,7 @@ class Rivals : public testing::Test {
   }
 
   void send(std::uint32_t at, const Blob& content) {
-    center.vault(at).submit(SnapshotId{1}, content, [](Saved) {});
+    center.store(at).submit(SnapshotId{1}, content, [](Saved) {});
   }
 
   /// Replica 2 is paused with its own vote for `first`. That of replica 0 is on its way to it. Replica 1 has `second`.
@@ -35,7 +35,7 @@ class Rivals : public testing::Test {
   std::vector<Saved> race(std::uint32_t one, std::uint32_t other) {
     const auto answers = std::make_shared<std::vector<Saved>>();
     for (const auto& [at, content] : {std::pair(one, first), std::pair(other, second)}) {
-      center.vault(at).submit(SnapshotId{1}, content, [answers](Saved saved) { answers->push_back(saved); });
+      center.store(at).submit(SnapshotId{1}, content, [answers](Saved saved) { answers->push_back(saved); });
     }
     center.world.run_for(3s);
     return *answers;
@@ -100,7 +100,7 @@ TEST_F(RivalsAmongFive, OneIsTakenFromTwoVotesEach) {
 TEST_F(Rivals, AVoteThatAnAbsentWriterMayCountNeverChanges) {
   for (const auto& [snapshot, of_absent, other] : {std::tuple(1, first, second), std::tuple(2, second, first)}) {
     center.world.cut(center.id(2), center.id(1));
-    center.vault(2).submit(SnapshotId(snapshot), of_absent, [](Saved) {});
+    center.store(2).submit(SnapshotId(snapshot), of_absent, [](Saved) {});
     center.machine(2).pause();
     center.world.run_for(20ms);
     EXPECT_EQ(center.submit(1, snapshot, other), Saved::conflict);
@@ -117,7 +117,7 @@ TEST_F(Rivals, ThatAreTiedStaySoWhenTheThirdReplicaWakesAndVotes) {
   send(1, second);
   center.world.run_for(20ms);  // Too soon for a vote to change.
   for (const std::uint32_t index : {0, 1}) {
-    center.vault(index).settle(SnapshotId{1}, std::nullopt);
+    center.store(index).settle(SnapshotId{1}, std::nullopt);
   }
   center.world.run_for(4s);
   for (int turn = 0; turn < 2; ++turn) {

@@ -11,8 +11,8 @@
 #include <future>
 #include <mutex>
 
-#include "store/blob_files.hpp"
-#include "store/file_disk.hpp"
+#include "store/disk/blob_files.hpp"
+#include "store/disk/file_disk.hpp"
 
 namespace tieline::store {
 namespace {

@@ -8,7 +8,7 @@ namespace {
 using testing::ElementsAre;
 using testing::Optional;
 
-class VaultOfAnySize : public testing::TestWithParam<std::uint32_t> {
+class StoreOfAnySize : public testing::TestWithParam<std::uint32_t> {
  protected:
   void SetUp() override { ASSERT_TRUE(center.start_all(100ms)); }
 
@@ -23,9 +23,9 @@ class VaultOfAnySize : public testing::TestWithParam<std::uint32_t> {
   std::uint32_t last = GetParam() - 1;
 };
 
-INSTANTIATE_TEST_SUITE_P(Replicas, VaultOfAnySize, testing::Values(1, 2, 3, 5), testing::PrintToStringParamName());
+INSTANTIATE_TEST_SUITE_P(Replicas, StoreOfAnySize, testing::Values(1, 2, 3, 5), testing::PrintToStringParamName());
 
-TEST_P(VaultOfAnySize, ASubmissionIsWrittenOnceEvenAfterItsDecision) {
+TEST_P(StoreOfAnySize, ASubmissionIsWrittenOnceEvenAfterItsDecision) {
   for (int stage = 0; stage < 2; ++stage) {
     EXPECT_EQ(center.submit(0, 7, submission_of(7)), Saved::yes);
     EXPECT_EQ(center.submit(last, 7, submission_of(7)), Saved::yes);
@@ -37,7 +37,7 @@ TEST_P(VaultOfAnySize, ASubmissionIsWrittenOnceEvenAfterItsDecision) {
   EXPECT_EQ(center.holders(submission_of(7, 1)), 0);
 }
 
-TEST_P(VaultOfAnySize, AMarkIsWrittenOnce) {
+TEST_P(StoreOfAnySize, AMarkIsWrittenOnce) {
   EXPECT_EQ(center.seal(0, 1, bundle_of(1)), Saved::yes);
   EXPECT_EQ(center.refuse(0, 2), Saved::yes);
   restart_all();
@@ -47,7 +47,7 @@ TEST_P(VaultOfAnySize, AMarkIsWrittenOnce) {
   EXPECT_EQ(center.refuse(last, 2), Saved::yes);
 }
 
-TEST_P(VaultOfAnySize, UndecidedSubmissionsAreConfirmedAgainAfterARestart) {
+TEST_P(StoreOfAnySize, UndecidedSubmissionsAreConfirmedAgainAfterARestart) {
   center.publish(1);
   ASSERT_EQ(center.submit(0, 2, submission_of(2)), Saved::yes);
   center.world.run_for(2s);
@@ -58,7 +58,7 @@ TEST_P(VaultOfAnySize, UndecidedSubmissionsAreConfirmedAgainAfterARestart) {
   }
 }
 
-TEST_P(VaultOfAnySize, ModelsAreListedAsTheyWereLastAdded) {
+TEST_P(StoreOfAnySize, ModelsAreListedAsTheyWereLastAdded) {
   std::vector<Digest> added;
   for (std::uint32_t model = 0; model < 6; ++model) {
     added.push_back(blob_of("model", model).digest);
@@ -72,7 +72,7 @@ TEST_P(VaultOfAnySize, ModelsAreListedAsTheyWereLastAdded) {
   EXPECT_EQ(center.replica(last).models, std::set(added.begin(), added.end()));
 }
 
-TEST_P(VaultOfAnySize, AnUnchangedReadPositionNeedsNoWrite) {
+TEST_P(StoreOfAnySize, AnUnchangedReadPositionNeedsNoWrite) {
   EXPECT_THAT(center.read_position(0, 5), Optional(5));
   restart_all();
   center.world.run_for(5s);
@@ -84,7 +84,7 @@ TEST_P(VaultOfAnySize, AnUnchangedReadPositionNeedsNoWrite) {
   EXPECT_EQ(center.read_position(last, 6), std::nullopt);
 }
 
-TEST_P(VaultOfAnySize, AFullDiskRefusesUntilThereIsRoom) {
+TEST_P(StoreOfAnySize, AFullDiskRefusesUntilThereIsRoom) {
   for (const bool full : {true, false}) {
     for (std::uint32_t index = 0; index < center.size(); ++index) {
       center.disk(index).set_full(full);
@@ -94,7 +94,7 @@ TEST_P(VaultOfAnySize, AFullDiskRefusesUntilThereIsRoom) {
   }
 }
 
-TEST_P(VaultOfAnySize, OnlyTheNamedAttemptIsKept) {
+TEST_P(StoreOfAnySize, OnlyTheNamedAttemptIsKept) {
   ASSERT_EQ(center.seal(0, 1, bundle_of(1, 0)), Saved::yes);
   ASSERT_EQ(center.seal(last, 1, bundle_of(1, 1)), Saved::yes);
   ASSERT_EQ(center.seal(last, 2, bundle_of(2)), Saved::yes);
@@ -108,7 +108,7 @@ TEST_P(VaultOfAnySize, OnlyTheNamedAttemptIsKept) {
   EXPECT_EQ(center.disk(last).image().blobs.size(), blobs_in(bundle_of(1, 1)).size());
 }
 
-TEST(Vault, NothingIsSavedOrReadWithoutAMajority) {
+TEST(ReplicatedStore, NothingIsSavedOrReadWithoutAMajority) {
   SimulatedCenter center({});
   ASSERT_TRUE(center.start_all());
   center.isolate(0);
@@ -119,13 +119,13 @@ TEST(Vault, NothingIsSavedOrReadWithoutAMajority) {
   EXPECT_FALSE(center.fetch(0, submission_of(2)).expired);
 }
 
-TEST(Vault, OfTwoContentsAtTwoReplicasExactlyOneIsSaved) {
+TEST(ReplicatedStore, OfTwoContentsAtTwoReplicasExactlyOneIsSaved) {
   for (std::uint64_t seed = 0; seed < 20; ++seed) {
     SimulatedCenter center({.seed = seed});
     ASSERT_TRUE(center.start_all());
     std::map<Saved, std::uint32_t> answered;
     for (const std::uint32_t at : {0, 1}) {
-      center.vault(at).submit(SnapshotId{1}, submission_of(1, at), [&, at](Saved saved) { answered[saved] = at; });
+      center.store(at).submit(SnapshotId{1}, submission_of(1, at), [&, at](Saved saved) { answered[saved] = at; });
     }
     center.world.run_for(5s);
     ASSERT_TRUE(answered.contains(Saved::yes) && answered.contains(Saved::conflict));
@@ -134,18 +134,18 @@ TEST(Vault, OfTwoContentsAtTwoReplicasExactlyOneIsSaved) {
   }
 }
 
-TEST(Vault, SiblingsConfirmASubmissionWhoseWriterDied) {
+TEST(ReplicatedStore, SiblingsConfirmASubmissionWhoseWriterDied) {
   SimulatedCenter center({});
   ASSERT_TRUE(center.start_all());
   center.world.cut(center.id(0), center.id(2));
-  center.vault(0).submit(SnapshotId{1}, submission_of(1), [](Saved) {});
+  center.store(0).submit(SnapshotId{1}, submission_of(1), [](Saved) {});
   center.machine(0).crash();
   center.world.run_for(300ms);
   EXPECT_TRUE(center.replica(1).confirmed.contains(SnapshotId{1}));
   EXPECT_TRUE(center.replica(2).confirmed.contains(SnapshotId{1}));
 }
 
-TEST(Vault, ASiblingThatMissedTheBlobsGetsThemFromTheWriter) {
+TEST(ReplicatedStore, ASiblingThatMissedTheBlobsGetsThemFromTheWriter) {
   SimulatedCenter center({});
   ASSERT_TRUE(center.start_all());
   center.isolate(2);
@@ -155,7 +155,7 @@ TEST(Vault, ASiblingThatMissedTheBlobsGetsThemFromTheWriter) {
   EXPECT_EQ(center.holders(bundle_of(1).seal), 3);
 }
 
-TEST(Vault, AnIdleCenterSendsLittleAndWritesNothing) {
+TEST(ReplicatedStore, AnIdleCenterSendsLittleAndWritesNothing) {
   SimulatedCenter center({});
   ASSERT_TRUE(center.start_all());
   center.publish(1);
@@ -175,8 +175,9 @@ TEST(Fetch, UnderWayWhenAMajorityAnswersAgainSucceeds) {
     ASSERT_TRUE(center.start_all());
     center.isolate(2);
     center.publish(1);
-    std::optional<Vault::Fetched> fetched;
-    center.vault(2).fetch(bundle_of(1).seal.digest, [&](Vault::Fetched given) { fetched = std::move(given); });
+    std::optional<ReplicatedStore::Fetched> fetched;
+    center.store(2).fetch(bundle_of(1).seal.digest,
+                          [&](ReplicatedStore::Fetched given) { fetched = std::move(given); });
     center.world.run_for(cut);
     center.world.heal();
     center.isolate(1);
@@ -196,7 +197,7 @@ TEST(Fetch, WaitsForABlobThatCrossesSlowlyFromASiblingThatLives) {
   center.world.run_for(15s);
   center.world.heal();
   const Duration arrives_at = center.world.elapsed() + 5s;
-  center.network.drop_if([&](ReplicaId, ReplicaId, const center::VaultMessage& message) {
+  center.network.drop_if([&](ReplicaId, ReplicaId, const center::StoreMessage& message) {
     return !message.reply().content().empty() && center.world.elapsed() < arrives_at;
   });
   EXPECT_TRUE(center.fetch(2, bundle_of(1).seal).blob);

@@ -7,7 +7,7 @@
 namespace tieline::store {
 namespace {
 
-using Message = center::VaultMessage;
+using Message = center::StoreMessage;
 using testing::HasSubstr;
 using testing::IsEmpty;
 using testing::Optional;
@@ -98,13 +98,13 @@ TEST_F(Witnessed, AReplicaCarriesOnOnlyIfItsDiskStillEndsWhereItsLastRunDid) {
   ASSERT_EQ(center.submit(1, 1, submission_of(1)), Saved::yes);
   center.machine(1).crash();
   const auto end =
-      center.await<std::optional<center::LogCursor>>([&](const auto& done) { center.vault(0).hand_over(done); });
+      center.await<std::optional<center::LogCursor>>([&](const auto& done) { center.store(0).hand_over(done); });
   const simulation::SimulatedDisk::Image own_disk = center.disk(0).image();
   center.network.drop_if({});
   for (const bool went_back : {true, false}) {
     center.machine(2).restart();
     center.restart_with(0, went_back ? old_disk : own_disk);
-    center.vault(0).carry_on_from(end.value());
+    center.store(0).carry_on_from(end.value());
     EXPECT_EQ(center.world.run_until([&] { return center.healthy(0) && center.healthy(2); }, 1min), !went_back);
   }
   EXPECT_EQ(center.submit(2, 1, submission_of(1, 1)), Saved::conflict);
@@ -122,13 +122,13 @@ TEST_F(Witnessed, TwoThatWereBothExcusedGoOnOnlyIfBothCarryOn) {
   std::map<std::uint32_t, std::optional<center::LogCursor>> ends;
   for (const std::uint32_t index : {0, 2}) {
     ends[index] =
-        center.await<std::optional<center::LogCursor>>([&](const auto& done) { center.vault(index).hand_over(done); });
+        center.await<std::optional<center::LogCursor>>([&](const auto& done) { center.store(index).hand_over(done); });
   }
   for (const Indices& carrying_on : {Indices{0}, Indices{0, 2}}) {
     center.machine(0).restart();
     center.machine(2).restart();
     for (const std::uint32_t index : carrying_on) {
-      center.vault(index).carry_on_from(ends[index].value());
+      center.store(index).carry_on_from(ends[index].value());
     }
     EXPECT_EQ(center.world.run_until([&] { return center.healthy(0) && center.healthy(2); }, 1min),
               carrying_on.size() == 2);
@@ -153,8 +153,8 @@ TEST_F(Witnessed, APublishedSealThatOnlyTheAbsentReplicaHoldsIsWaitedFor) {
   ASSERT_EQ(center.seal(1, 1, bundle_of(1)), Saved::yes);
   center.ledger.publish({SnapshotId{1}, submission_of(1).digest, bundle_of(1).seal.digest});
   ASSERT_FALSE(recovers_from_a_power_cut());
-  EXPECT_EQ(center.vault(0).wait().absent, Indices{1});
-  EXPECT_THAT(center.vault(0).wait().obstacle, HasSubstr("snapshot 1 was saved"));
+  EXPECT_EQ(center.store(0).wait().absent, Indices{1});
+  EXPECT_THAT(center.store(0).wait().obstacle, HasSubstr("snapshot 1 was saved"));
   center.machine(1).resume();
   EXPECT_TRUE(center.start_all(2s));
   EXPECT_TRUE(center.fetch(0, bundle_of(1).seal).blob);
@@ -181,8 +181,8 @@ TEST_F(Witnessed, AReplicaWaitsForItsOwnDamagedBlobThatOnlyTheAbsentOneHolds) {
   center.machine(2).restart();
   ASSERT_EQ(center.holders(damaged), 1);
   ASSERT_FALSE(center.await_healthy(2, 1min));
-  EXPECT_EQ(center.vault(2).wait().absent, Indices{1});
-  EXPECT_THAT(center.vault(2).wait().obstacle, HasSubstr("damaged"));
+  EXPECT_EQ(center.store(2).wait().absent, Indices{1});
+  EXPECT_THAT(center.store(2).wait().obstacle, HasSubstr("damaged"));
   center.machine(1).resume();
   ASSERT_TRUE(center.await_healthy(2, 3s));
   EXPECT_TRUE(center.disk(2).holds(damaged.digest));
@@ -199,7 +199,7 @@ TEST_F(Witnessed, TheReadPositionDoesNotGoBack) {
 TEST_F(Witnessed, AWriteThatARecoveryHasOvertakenIsNotConfirmed) {
   keep_from_replica_2();
   std::optional<Saved> first;
-  center.vault(1).refuse(SnapshotId{1}, [&](Saved saved) { first = saved; });
+  center.store(1).refuse(SnapshotId{1}, [&](Saved saved) { first = saved; });
   center.world.run_for(20ms);
   center.machine(1).pause();
   center.network.drop_if(
@@ -250,8 +250,8 @@ TEST_F(Witnessed, ADiskThatWasPassedOverGivesWayToThePublishedSubmission) {
   center.restart_with(1, {});
   center.restart_with(0, old_disk);
   ASSERT_FALSE(center.await_healthy(0, 10s));
-  center.vault(0).override_wait();
-  center.vault(1).override_wait();
+  center.store(0).override_wait();
+  center.store(1).override_wait();
   ASSERT_TRUE(center.await_healthy(0) && center.await_healthy(1));
   center.publish(1);
   center.world.run_for(2s);
@@ -272,7 +272,7 @@ TEST_F(Witnessed, ADiskThatWasPassedOverGivesWayToThePublishedSubmission) {
 TEST_F(Witnessed, AReplicaThatHasMovedWaitsForEverySiblingAndOnlyOnce) {
   center.move(0);
   ASSERT_FALSE(recovers_from_a_power_cut());
-  EXPECT_THAT(center.vault(0).wait().obstacle, HasSubstr("another machine"));
+  EXPECT_THAT(center.store(0).wait().obstacle, HasSubstr("another machine"));
   ASSERT_FALSE(recovers_from_a_power_cut());
   center.machine(1).resume();
   ASSERT_TRUE(center.start_all(2s));
@@ -321,8 +321,8 @@ TEST_F(Witnessed, ASiblingThatLostItsDiskLearnsWhereAnAbsentReplicaRan) {
   center.machine(1).pause();
   center.restart_with(0, {});
   EXPECT_FALSE(center.await_healthy(0, 1min));
-  EXPECT_THAT(center.vault(0).wait().obstacle, HasSubstr("another machine"));
-  center.vault(0).override_wait();
+  EXPECT_THAT(center.store(0).wait().obstacle, HasSubstr("another machine"));
+  center.store(0).override_wait();
   EXPECT_TRUE(center.await_healthy(0));
 }
 
@@ -337,7 +337,7 @@ TEST_F(Witnessed, ASiblingThatLostItsDiskLearnsWhereThoseRunThatItPolls) {
   center.restart_with(0, {});
   center.network.drop_if({});
   EXPECT_FALSE(center.await_healthy(0, 1min));
-  EXPECT_THAT(center.vault(0).wait().obstacle, HasSubstr("another machine"));
+  EXPECT_THAT(center.store(0).wait().obstacle, HasSubstr("another machine"));
 }
 
 TEST_F(Witnessed, AReturnToAnEarlierHostIsAMoveAndSoIsTheNext) {
@@ -353,7 +353,7 @@ TEST_F(Witnessed, AReturnToAnEarlierHostIsAMoveAndSoIsTheNext) {
   ASSERT_TRUE(run_on(0, old_disk));
   center.machine(1).pause();
   EXPECT_FALSE(run_on(1, disk_of_host_1));
-  EXPECT_THAT(center.vault(0).wait().obstacle, HasSubstr("another machine"));
+  EXPECT_THAT(center.store(0).wait().obstacle, HasSubstr("another machine"));
 }
 
 TEST_F(Witnessed, TheSiblingsOfAReplicaThatHasMovedIgnoreItsOldProcess) {
@@ -370,7 +370,7 @@ TEST_F(Witnessed, TheSiblingsOfAReplicaThatHasMovedIgnoreItsOldProcess) {
   const auto is_answered = [&](std::uint32_t sibling) {
     center.world.run_for(100ms);
     answers = 0;
-    center.machine(sibling).run([&] { center.vault(sibling).receive(SimulatedCenter::id(0), request); });
+    center.machine(sibling).run([&] { center.store(sibling).receive(SimulatedCenter::id(0), request); });
     center.world.run_for(100ms);
     return answers > 0;
   };
@@ -407,8 +407,8 @@ TEST_F(Witnessed, AnOverrideEndsTheWaitForThisStartOnly) {
   center.isolate(2);
   ASSERT_EQ(center.submit(1, 1, submission_of(1)), Saved::yes);
   ASSERT_FALSE(recovers_from_a_power_cut());
-  center.vault(0).override_wait();
-  center.vault(2).override_wait();
+  center.store(0).override_wait();
+  center.store(2).override_wait();
   EXPECT_TRUE(center.await_healthy(0) && center.await_healthy(2));
   center.machine(0).restart();
   EXPECT_FALSE(center.await_healthy(0, 1min));

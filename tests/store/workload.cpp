@@ -60,7 +60,7 @@ void Workload::submit(std::uint32_t at, std::uint64_t snapshot) {
     }
     require(!known.submitted || !known.in_conflict.contains(*known.submitted), "a conflict is never saved", snapshot);
   };
-  center_.vault(at).submit(SnapshotId{snapshot}, submission_of(snapshot, variant), once(at, check));
+  center_.store(at).submit(SnapshotId{snapshot}, submission_of(snapshot, variant), once(at, check));
 }
 
 void Workload::seal(std::uint32_t at, std::uint64_t snapshot) {
@@ -72,7 +72,7 @@ void Workload::seal(std::uint32_t at, std::uint64_t snapshot) {
       snapshots_[snapshot].sealed.insert(attempt);
     }
   };
-  center_.vault(at).seal(SnapshotId{snapshot}, overlapping_bundle(snapshot, attempt), once(at, check));
+  center_.store(at).seal(SnapshotId{snapshot}, overlapping_bundle(snapshot, attempt), once(at, check));
 }
 
 void Workload::refuse(std::uint32_t at, std::uint64_t snapshot) {
@@ -83,7 +83,7 @@ void Workload::refuse(std::uint32_t at, std::uint64_t snapshot) {
       snapshots_[snapshot].refused = true;
     }
   };
-  center_.vault(at).refuse(SnapshotId{snapshot}, once(at, check));
+  center_.store(at).refuse(SnapshotId{snapshot}, once(at, check));
 }
 
 void Workload::settle(std::uint32_t at, std::uint64_t snapshot) {
@@ -97,7 +97,7 @@ void Workload::settle(std::uint32_t at, std::uint64_t snapshot) {
     latest_published_ = std::max(latest_published_, snapshot);
   }
   const auto seal = known.named ? std::optional(bundle_of(snapshot, *known.named).seal.digest) : std::nullopt;
-  center_.vault(at).settle(SnapshotId{snapshot}, seal);
+  center_.store(at).settle(SnapshotId{snapshot}, seal);
 }
 
 /// The ledger publishes no seal from before a recovery.
@@ -112,7 +112,7 @@ void Workload::forget_void_seals() {
 
 void Workload::add_model(std::uint32_t at) {
   const Blob model = blob_of("model", calls_);
-  center_.vault(at).add_model(model, once(at, [this, model](Saved saved) {
+  center_.store(at).add_model(model, once(at, [this, model](Saved saved) {
                                 if (saved == Saved::yes) {
                                   models_.push_back(model);
                                 }
@@ -120,7 +120,7 @@ void Workload::add_model(std::uint32_t at) {
 }
 
 void Workload::list_models(std::uint32_t at) {
-  center_.vault(at).list_models(once(at, [this, earlier = models_](const std::optional<std::vector<Digest>>& listed) {
+  center_.store(at).list_models(once(at, [this, earlier = models_](const std::optional<std::vector<Digest>>& listed) {
     for (const Blob& model : earlier) {
       require(!listed || std::ranges::count(*listed, model.digest) == 1, "a saved model is listed once");
     }
@@ -136,14 +136,14 @@ void Workload::read_position(std::uint32_t at) {
       position_ = std::max(position_, *position);
     }
   };
-  center_.vault(at).read_position(known, once(at, check));
+  center_.store(at).read_position(known, once(at, check));
 }
 
 void Workload::fetch(std::uint32_t at) {
   forget_void_seals();
   if (const std::vector<Blob> blobs = needed(); !blobs.empty()) {
     const Blob blob = center_.world.random().pick(blobs);
-    center_.vault(at).fetch(blob.digest, once(at, [this, blob](const Vault::Fetched& fetched) {
+    center_.store(at).fetch(blob.digest, once(at, [this, blob](const ReplicatedStore::Fetched& fetched) {
                               forget_void_seals();
                               require(!fetched.expired || std::ranges::count(needed(), blob.digest, &Blob::digest) == 0,
                                       "nothing expires early");

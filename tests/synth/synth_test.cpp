@@ -13,8 +13,8 @@
 
 #include "base/check.hpp"
 #include "base/digest.hpp"
-#include "grid/matpower.hpp"
-#include "grid/outages.hpp"
+#include "grid/formats/matpower/matpower.hpp"
+#include "grid/model/outages.hpp"
 
 namespace tieline::synth {
 namespace {

@@ -1,4 +1,4 @@
-#include "node/transport/conduit.hpp"
+#include "node/transport/peer_channel.hpp"
 
 #include <utility>
 

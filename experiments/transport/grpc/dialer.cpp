@@ -4,7 +4,7 @@
 #include <grpcpp/security/credentials.h>
 #include <spdlog/spdlog.h>
 
-#include "node/certificates.hpp"
+#include "node/identity/certificates.hpp"
 #include "proto/services.grpc.pb.h"
 
 namespace tieline::node {

@@ -5,8 +5,8 @@
 #include <memory>
 #include <string>
 
-#include "node/config.hpp"
-#include "node/transport/conduit.hpp"
+#include "node/settings/config.hpp"
+#include "node/transport/peer_channel.hpp"
 #include "node/transport/terms.hpp"
 
 namespace tieline::node {

@@ -7,7 +7,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/check.hpp"
-#include "node/certificates.hpp"
+#include "node/identity/certificates.hpp"
 
 namespace tieline::node {
 namespace {

@@ -6,8 +6,8 @@
 #include <memory>
 #include <string>
 
-#include "node/config.hpp"
-#include "node/transport/conduit.hpp"
+#include "node/settings/config.hpp"
+#include "node/transport/peer_channel.hpp"
 #include "node/transport/terms.hpp"
 #include "proto/services.grpc.pb.h"
 

@@ -4,8 +4,8 @@
 #include <memory>
 
 #include "base/ports.hpp"
-#include "node/config.hpp"
 #include "node/metrics.hpp"
+#include "node/settings/config.hpp"
 #include "proto/envelope.pb.h"
 
 namespace tieline::node {

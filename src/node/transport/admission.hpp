@@ -5,7 +5,7 @@
 #include <set>
 
 #include "base/ports.hpp"
-#include "node/config.hpp"
+#include "node/settings/config.hpp"
 
 namespace tieline::node {
 

@@ -6,11 +6,11 @@
 #include <string>
 #include <variant>
 
-#include "node/handshake_log.hpp"
-#include "node/known_certificates.hpp"
+#include "node/identity/known_certificates.hpp"
 #include "node/metrics.hpp"
 #include "node/transport/connection.hpp"
 #include "node/transport/founding.hpp"
+#include "node/transport/handshake_log.hpp"
 
 namespace tieline::node {
 

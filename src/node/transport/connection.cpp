@@ -10,9 +10,9 @@
 #include <string_view>
 #include <utility>
 
-#include "node/certificates.hpp"
-#include "node/handshake_log.hpp"
+#include "node/identity/certificates.hpp"
 #include "node/transport/framing.hpp"
+#include "node/transport/handshake_log.hpp"
 
 namespace tieline::node {
 namespace {

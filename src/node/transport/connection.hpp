@@ -12,7 +12,7 @@
 #include <optional>
 #include <string>
 
-#include "node/config.hpp"
+#include "node/settings/config.hpp"
 #include "node/transport/tcp_state.hpp"
 #include "proto/frame.pb.h"
 

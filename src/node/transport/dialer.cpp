@@ -28,7 +28,7 @@ constexpr Duration knock_gap = 1s;
 }  // namespace
 
 Dialer::Dialer(asio::io_context& loop, Authentication& authentication, Admission& admission, Gates& gates,
-               const NodeConfig& config, ReplicaId peer, wire::Service service, Conduit& conduit)
+               const NodeConfig& config, ReplicaId peer, wire::Service service, PeerChannel& channel)
     : loop_(loop),
       authentication_(authentication),
       admission_(admission),
@@ -39,7 +39,7 @@ Dialer::Dialer(asio::io_context& loop, Authentication& authentication, Admission
       log_field_("peer=" + federation_.name_of(peer)),
       only_knocks_(peer < config.self),
       service_(service),
-      conduit_(conduit),
+      channel_(channel),
       timer_(loop),
       lookup_(loop, address()) {
   dial_after(asks_for_welcome() ? first_knock : Duration());
@@ -77,7 +77,7 @@ void Dialer::dial_after(Duration delay) {
 
 bool Dialer::has_no_need_to_knock() const {
   return only_knocks_ &&
-         (conduit_.connected() || (asks_for_welcome() && (admission_.is_being_let_in() || admission_.has_quorum())));
+         (channel_.connected() || (asks_for_welcome() && (admission_.is_being_let_in() || admission_.has_quorum())));
 }
 
 void Dialer::dial() {
@@ -105,8 +105,8 @@ void Dialer::connect() {
   std::vector<Tcp::endpoint> order = lookup_.endpoints();
   std::ranges::rotate(order, order.begin() + (order.empty() ? 0 : timeouts_ % std::ssize(order)));
   asio::async_connect(connection->socket(), order, [this, connection](error_code failed, const Tcp::endpoint&) {
-    conduit_.set_refused(failed == asio::error::connection_refused);
-    if (conduit_.refused()) {
+    channel_.set_refused(failed == asio::error::connection_refused);
+    if (channel_.refused()) {
       failures_ = 0;  // The next to listen there is another process.
     }
     if (failed || (only_knocks_ && !asks_for_welcome())) {
@@ -175,7 +175,7 @@ void Dialer::take_reply(const std::shared_ptr<Connection>& connection, const wir
       return;
     }
     timer_.cancel();
-    conduit_.open(connection, [this] { dial_after(redial_gap / 10); });
+    channel_.open(connection, [this] { dial_after(redial_gap / 10); });
   }
 }
 

@@ -9,13 +9,13 @@
 
 #include "node/transport/admission.hpp"
 #include "node/transport/authentication.hpp"
-#include "node/transport/conduit.hpp"
 #include "node/transport/handshake_gate.hpp"
 #include "node/transport/name_lookup.hpp"
+#include "node/transport/peer_channel.hpp"
 
 namespace tieline::node {
 
-/// Keeps a conduit supplied with a connection whose other end is `peer`, vouched for by the peer's own center.
+/// Keeps a channel supplied with a connection whose other end is `peer`, vouched for by the peer's own center.
 ///
 /// Only the lower of two replicas opens connections. The higher one's dialer only knocks while it has none: at a
 /// sibling to learn whether it has stopped or is out of reach, and without a quorum at other centers, to hear whether
@@ -32,7 +32,7 @@ class Dialer {
   };
 
   Dialer(boost::asio::io_context& loop, Authentication& authentication, Admission& admission, Gates& gates,
-         const NodeConfig& config, ReplicaId peer, wire::Service service, Conduit& conduit);
+         const NodeConfig& config, ReplicaId peer, wire::Service service, PeerChannel& channel);
 
  private:
   [[nodiscard]] const Address& address() const { return federation_.cards.at(peer_.center).replicas.at(peer_.index); }
@@ -63,7 +63,7 @@ class Dialer {
   std::string log_field_;
   bool only_knocks_;
   wire::Service service_;
-  Conduit& conduit_;
+  PeerChannel& channel_;
   boost::asio::steady_timer timer_;  ///< Limits an attempt, or the pause after one.
   NameLookup lookup_;
   HandshakeGate::Done turn_;

@@ -11,28 +11,28 @@ constexpr std::size_t most_hasty_bytes = 8 << 10;
 constexpr std::size_t most_awaited_blob_bytes = 128 << 10;
 
 // A probe that passed a request, or a reply that passed a response, would have it sent again.
-Haste haste_of(const peer::RoundMessage& message, std::size_t bytes) {
+CancellationLevel cancellation_of(const peer::RoundMessage& message, std::size_t bytes) {
   const bool names_calls = message.probe().nonces_size() + message.probe_reply().nonces_size() > 0;
-  return bytes <= most_hasty_bytes && !names_calls ? Haste::hasty : Haste::in_turn;
+  return bytes <= most_hasty_bytes && !names_calls ? CancellationLevel::hasty : CancellationLevel::in_turn;
 }
 
 }  // namespace
 
-// A repeated write and a page of the vault's log name blobs without carrying them. If they passed the blobs, the
+// A repeated write and a page of the store's log name blobs without carrying them. If they passed the blobs, the
 // receiver would ask for those again, and on a slow link the copies would pile up. So it is with a response that has no
 // details. Nobody waits for an outage's detail before the seal.
-Haste haste_of(const wire::CenterEnvelope& envelope, std::size_t bytes) {
-  if (envelope.vault().reply().content().size() > most_awaited_blob_bytes) {
-    return Haste::background;
+CancellationLevel cancellation_of(const wire::CenterEnvelope& envelope, std::size_t bytes) {
+  if (envelope.store().reply().content().size() > most_awaited_blob_bytes) {
+    return CancellationLevel::background;
   }
-  const bool patient = envelope.vault().request().has_write() || envelope.vault().reply().records_size() > 0 ||
-                       envelope.crew().response().has_details() ||
-                       (envelope.crew().detail().of_outages() && bytes > most_hasty_bytes);
-  return patient ? Haste::patient : haste_of(envelope.crew().common(), bytes);
+  const bool patient = envelope.store().request().has_write() || envelope.store().reply().records_size() > 0 ||
+                       envelope.intra_center().response().has_details() ||
+                       (envelope.intra_center().detail().of_outages() && bytes > most_hasty_bytes);
+  return patient ? CancellationLevel::patient : cancellation_of(envelope.intra_center().common(), bytes);
 }
 
-Haste haste_of(const wire::PeerEnvelope& envelope, std::size_t bytes) {
-  return haste_of(envelope.round(), bytes);
+CancellationLevel cancellation_of(const wire::PeerEnvelope& envelope, std::size_t bytes) {
+  return cancellation_of(envelope.round(), bytes);
 }
 
 // A receiver that still waits for one of these asks again, and is told of the decision.

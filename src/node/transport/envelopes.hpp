@@ -10,8 +10,8 @@
 namespace tieline::node {
 
 /// `bytes` is its serialised size.
-Haste haste_of(const wire::CenterEnvelope& envelope, std::size_t bytes);
-Haste haste_of(const wire::PeerEnvelope& envelope, std::size_t bytes);
+CancellationLevel cancellation_of(const wire::CenterEnvelope& envelope, std::size_t bytes);
+CancellationLevel cancellation_of(const wire::PeerEnvelope& envelope, std::size_t bytes);
 
 /// `remote` is false on loopback, where saving bytes saves no time.
 std::string serialise(const wire::CenterEnvelope& envelope, bool remote);

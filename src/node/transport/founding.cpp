@@ -4,7 +4,7 @@
 
 #include <algorithm>
 
-#include "node/charter.hpp"
+#include "node/settings/charter.hpp"
 
 namespace tieline::node {
 

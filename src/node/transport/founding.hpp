@@ -5,7 +5,7 @@
 #include <string>
 #include <vector>
 
-#include "node/federation_config.hpp"
+#include "node/settings/federation_config.hpp"
 #include "proto/frame.pb.h"
 
 namespace tieline::node {

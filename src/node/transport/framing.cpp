@@ -10,21 +10,22 @@ namespace {
 // Counted for each entry, so that the limits also bound a queue of tiny envelopes.
 constexpr std::size_t entry_bytes = 128;
 
-Lane lane_of(Haste haste, std::size_t bytes) {
-  if (haste == Haste::background) {
+Lane lane_of(CancellationLevel cancellation, std::size_t bytes) {
+  if (cancellation == CancellationLevel::background) {
     return background_lane;
   }
-  if (haste == Haste::patient || bytes > piece_bytes) {
+  if (cancellation == CancellationLevel::patient || bytes > piece_bytes) {
     return long_lane;
   }
-  return haste == Haste::hasty ? hasty_lane : short_lane;
+  return cancellation == CancellationLevel::hasty ? hasty_lane : short_lane;
 }
 
-Duration giving_way(Haste haste) {
+Duration giving_way(CancellationLevel cancellation) {
   using namespace std::chrono_literals;
   // Long enough for a burst of questions to go first, and short enough to bound what a crash takes with it.
   constexpr Duration moment = 300ms;
-  return haste == Haste::background ? 20s : (haste == Haste::patient ? moment : 0s);
+  return cancellation == CancellationLevel::background ? 20s
+                                                       : (cancellation == CancellationLevel::patient ? moment : 0s);
 }
 
 }  // namespace
@@ -35,8 +36,8 @@ void Outbox::Queue::pop() {
   entries.pop_front();
 }
 
-bool Outbox::push(Envelope envelope, Instant now, Haste haste, SnapshotId serves) {
-  const Lane lane = lane_of(haste, envelope->size());
+bool Outbox::push(Envelope envelope, Instant now, CancellationLevel cancellation, SnapshotId serves) {
+  const Lane lane = lane_of(cancellation, envelope->size());
   const bool is_long = lane >= long_lane;
   Queue& queue = queues_.at(lane);
   // On a slow link a sender may repeat itself before its first copy has left. Queuing both would slow the link more.
@@ -47,7 +48,7 @@ bool Outbox::push(Envelope envelope, Instant now, Haste haste, SnapshotId serves
     return false;
   }
   queue.bytes += envelope->size() + entry_bytes;
-  queue.entries.push_back({std::move(envelope), now, now + giving_way(haste), serves});
+  queue.entries.push_back({std::move(envelope), now, now + giving_way(cancellation), serves});
   return true;
 }
 

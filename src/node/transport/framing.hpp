@@ -19,7 +19,7 @@ namespace tieline::node {
 inline constexpr std::size_t piece_bytes = std::size_t{64} << 10;
 inline constexpr std::size_t longest_envelope_bytes = std::size_t{512} << 20;
 
-enum class Haste {
+enum class CancellationLevel {
   hasty,       ///< Passes all others.
   in_turn,     ///< Keeps its order, except that short envelopes pass long ones.
   patient,     ///< Waits behind long envelopes, however short it is, and for a moment gives way to other peers' too.
@@ -40,7 +40,8 @@ class Outbox {
   static constexpr std::size_t long_limit_bytes = std::size_t{128} << 20;
 
   /// False if the envelope was dropped because the peer is too far behind. It is of no use once `serves` is decided.
-  bool push(Envelope envelope, Instant now, Haste haste = Haste::in_turn, SnapshotId serves = {});
+  bool push(Envelope envelope, Instant now, CancellationLevel cancellation = CancellationLevel::in_turn,
+            SnapshotId serves = {});
   /// Drops what serves that snapshot, but not an envelope that has begun to leave.
   void drop_serving(SnapshotId decided);
   /// Drops what was queued before `limit`, and says how many envelopes that was.

@@ -9,7 +9,7 @@
 #include <vector>
 
 #include "base/ports.hpp"
-#include "node/federation_config.hpp"
+#include "node/settings/federation_config.hpp"
 
 namespace tieline::node {
 

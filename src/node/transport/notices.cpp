@@ -15,9 +15,9 @@ constexpr int certificates_per_notice = 16;
 
 }  // namespace
 
-Notices::Notices(ReplicaId self, std::map<ReplicaId, Conduit>& conduits, AgreedClock& clock,
+Notices::Notices(ReplicaId self, std::map<ReplicaId, PeerChannel>& channels, AgreedClock& clock,
                  KnownCertificates& certificates, Metrics& metrics)
-    : self_(self), conduits_(conduits), clock_(clock), certificates_(certificates), metrics_(metrics) {
+    : self_(self), channels_(channels), clock_(clock), certificates_(certificates), metrics_(metrics) {
   certificates_.subscribe([this](ReplicaId certified) { pass_on(certified); });
 }
 
@@ -55,7 +55,7 @@ void Notices::tell(ReplicaId peer, wire::Notice notice) {
   untold.awaits_answer = notice.certificates_size() > 0;
   if (untold.awaits_answer) {
     notice.MergeFrom(clock_question());
-    conduits_.at(peer).notify(notice);
+    channels_.at(peer).notify(notice);
   }
 }
 
@@ -75,15 +75,15 @@ void Notices::connection_changed(ReplicaId peer, bool connected) {
   }
 }
 
-void Notices::sibling_connection_changed(ReplicaId sibling, Conduit& conduit) {
-  if (conduit.connected()) {
-    conduit.notify(clock_question());
-  } else if (!conduits_.at(sibling).connected()) {
+void Notices::sibling_connection_changed(ReplicaId sibling, PeerChannel& channel) {
+  if (channel.connected()) {
+    channel.notify(clock_question());
+  } else if (!channels_.at(sibling).connected()) {
     clock_.note_disconnected(sibling);
   }
 }
 
-void Notices::receive(ReplicaId from, Conduit& conduit, const wire::Notice& notice) {
+void Notices::receive(ReplicaId from, PeerChannel& channel, const wire::Notice& notice) {
   if (notice.clock_answer_us() != 0) {
     clock_.note(from, WallTime(microseconds(notice.unix_us())), began_at_ + microseconds(notice.clock_answer_us()),
                 std::chrono::steady_clock::now());
@@ -95,7 +95,7 @@ void Notices::receive(ReplicaId from, Conduit& conduit, const wire::Notice& noti
     wire::Notice answer;
     answer.set_clock_answer_us(notice.clock_question_us());
     answer.set_unix_us(std::chrono::system_clock::now().time_since_epoch() / microseconds(1));
-    conduit.notify(answer);
+    channel.notify(answer);
   }
   for (const std::string& pem : notice.certificates()) {
     certificates_.note(pem);
@@ -104,16 +104,16 @@ void Notices::receive(ReplicaId from, Conduit& conduit, const wire::Notice& noti
 
 void Notices::announce_certificates() {
   const wire::Notice notice = own_certificates();
-  for (auto& [peer, conduit] : conduits_) {
-    conduit.notify(notice);
+  for (auto& [peer, channel] : channels_) {
+    channel.notify(notice);
   }
 }
 
 void Notices::tick() {
   std::uint64_t turn = ticks_++;
-  for (auto& [peer, conduit] : conduits_) {
+  for (auto& [peer, channel] : channels_) {
     if (++turn % ticks_per_round == 0 || peer.center == self_.center) {
-      conduit.notify(clock_question());
+      channel.notify(clock_question());
     }
   }
   report_clock();

@@ -5,10 +5,10 @@
 #include <string>
 #include <vector>
 
-#include "node/agreed_clock.hpp"
-#include "node/known_certificates.hpp"
+#include "node/identity/known_certificates.hpp"
 #include "node/metrics.hpp"
-#include "node/transport/conduit.hpp"
+#include "node/runtime/agreed_clock.hpp"
+#include "node/transport/peer_channel.hpp"
 
 namespace tieline::node {
 
@@ -18,14 +18,14 @@ namespace tieline::node {
 /// retirement learns of it without the help of the center that made it.
 class Notices {
  public:
-  /// `conduits` are those of the peer service.
-  Notices(ReplicaId self, std::map<ReplicaId, Conduit>& conduits, AgreedClock& clock, KnownCertificates& certificates,
-          Metrics& metrics);
+  /// `channels` are those of the peer service.
+  Notices(ReplicaId self, std::map<ReplicaId, PeerChannel>& channels, AgreedClock& clock,
+          KnownCertificates& certificates, Metrics& metrics);
 
   void connection_changed(ReplicaId peer, bool connected);
   /// Of the center's own service. A sibling's clock is then read before its word can make this replica healthy.
-  void sibling_connection_changed(ReplicaId sibling, Conduit& conduit);
-  void receive(ReplicaId from, Conduit& conduit, const wire::Notice& notice);
+  void sibling_connection_changed(ReplicaId sibling, PeerChannel& channel);
+  void receive(ReplicaId from, PeerChannel& channel, const wire::Notice& notice);
   void announce_certificates();
   void tick();
 
@@ -44,7 +44,7 @@ class Notices {
   void report_clock();
 
   ReplicaId self_;
-  std::map<ReplicaId, Conduit>& conduits_;
+  std::map<ReplicaId, PeerChannel>& channels_;
   AgreedClock& clock_;
   KnownCertificates& certificates_;
   Metrics& metrics_;

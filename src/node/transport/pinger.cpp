@@ -11,22 +11,22 @@ constexpr int pings_per_tick = 8;
 
 }  // namespace
 
-Pinger::Pinger(boost::asio::io_context& loop, std::vector<Conduit*> conduits)
-    : timer_(loop), conduits_(std::move(conduits)) {
+Pinger::Pinger(boost::asio::io_context& loop, std::vector<PeerChannel*> channels)
+    : timer_(loop), channels_(std::move(channels)) {
   tick();
 }
 
 void Pinger::tick() {
-  const auto under_way = [](const Conduit* conduit) { return conduit->tcp_state().flying_bytes > 0; };
-  if (std::ranges::any_of(conduits_, &Conduit::ping_due) && std::ranges::none_of(conduits_, under_way)) {
-    auto next = conduits_.begin();
-    for (int pings = 0; next != conduits_.end() && pings < pings_per_tick; ++next) {
+  const auto under_way = [](const PeerChannel* channel) { return channel->tcp_state().flying_bytes > 0; };
+  if (std::ranges::any_of(channels_, &PeerChannel::ping_due) && std::ranges::none_of(channels_, under_way)) {
+    auto next = channels_.begin();
+    for (int pings = 0; next != channels_.end() && pings < pings_per_tick; ++next) {
       if ((*next)->ping_due()) {
         (*next)->ping();
         ++pings;
       }
     }
-    std::ranges::rotate(conduits_, next);
+    std::ranges::rotate(channels_, next);
   }
   timer_.expires_after(tick_period);
   timer_.async_wait([this](boost::system::error_code cancelled) {

@@ -5,22 +5,22 @@
 #include <boost/asio/steady_timer.hpp>
 #include <vector>
 
-#include "node/transport/conduit.hpp"
+#include "node/transport/peer_channel.hpp"
 
 namespace tieline::node {
 
-/// Has the conduits ping their peers in turn, at moments when nothing of this replica's is under way. So its own queue
+/// Has the channels ping their peers in turn, at moments when nothing of this replica's is under way. So its own queue
 /// never passes for a longer route.
 class Pinger {
  public:
-  /// The conduits must last as long as the loop runs.
-  Pinger(boost::asio::io_context& loop, std::vector<Conduit*> conduits);
+  /// The channels must last as long as the loop runs.
+  Pinger(boost::asio::io_context& loop, std::vector<PeerChannel*> channels);
 
  private:
   void tick();
 
   boost::asio::steady_timer timer_;
-  std::vector<Conduit*> conduits_;  ///< In the order of their turns.
+  std::vector<PeerChannel*> channels_;  ///< In the order of their turns.
 };
 
 }  // namespace tieline::node

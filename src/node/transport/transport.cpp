@@ -27,7 +27,7 @@ struct Wiring {
   boost::asio::io_context& loop;
   Uplink& uplink;
   Admission& admission;
-  std::optional<Notices>& notices;  ///< Made once the conduits are.
+  std::optional<Notices>& notices;  ///< Made once the channels are.
 };
 
 /// Whether peers may be on other machines.
@@ -35,7 +35,7 @@ bool is_remote(const NodeConfig& config) {
   return !config.card().replicas.at(config.self.index).is_loopback();
 }
 
-/// One service's conduits to all the replicas that share it with this one.
+/// One service's channels to all the replicas that share it with this one.
 template <typename Envelope>
 class ServiceLink final : public Link<Envelope> {
  public:
@@ -45,22 +45,22 @@ class ServiceLink final : public Link<Envelope> {
       : wiring_(wiring), self_(wiring_.config.self), receive_(std::move(receive)) {
     for (const ReplicaId peer : replicas) {
       if (peer != self_) {
-        conduits_.try_emplace(peer, events(peer));
+        channels_.try_emplace(peer, events(peer));
       }
     }
   }
 
   void send(std::span<const ReplicaId> to, Envelope envelope) override {
-    std::vector<Conduit*> conduits;
+    std::vector<PeerChannel*> channels;
     for (const ReplicaId peer : to) {
       if (peer != self_) {
-        check(conduits_.contains(peer), "a message goes only to replicas that share its service");
-        conduits.push_back(&conduits_.at(peer));
+        check(channels_.contains(peer), "a message goes only to replicas that share its service");
+        channels.push_back(&channels_.at(peer));
       }
     }
-    const bool to_self = conduits.size() < to.size();
-    if (!conduits.empty()) {
-      enqueue(std::move(conduits), envelope);
+    const bool to_self = channels.size() < to.size();
+    if (!channels.empty()) {
+      enqueue(std::move(channels), envelope);
     }
     if (to_self) {
       boost::asio::post(wiring_.loop,
@@ -72,17 +72,17 @@ class ServiceLink final : public Link<Envelope> {
     if (all_connected_) {
       return true;
     }
-    const auto found = conduits_.find(replica);
-    return found == conduits_.end() ? replica == self_ : found->second.connected();
+    const auto found = channels_.find(replica);
+    return found == channels_.end() ? replica == self_ : found->second.connected();
   }
 
   [[nodiscard]] bool stopped(ReplicaId sibling) const override {
-    return !connected(sibling) && conduits_.at(sibling).refused();
+    return !connected(sibling) && channels_.at(sibling).refused();
   }
 
   [[nodiscard]] bool still_sending(ReplicaId replica) const override {
-    const auto found = conduits_.find(replica);
-    if (found == conduits_.end() || !found->second.connected()) {
+    const auto found = channels_.find(replica);
+    if (found == channels_.end() || !found->second.connected()) {
       return false;
     }
     // On a very slow link, what the kernel has taken is worth seconds.
@@ -94,22 +94,22 @@ class ServiceLink final : public Link<Envelope> {
   [[nodiscard]] bool reaches_far() const override { return any_far_; }
   [[nodiscard]] Welcome welcome() const override { return wiring_.admission.welcome(); }
 
-  [[nodiscard]] std::map<ReplicaId, Conduit>& conduits() { return conduits_; }
+  [[nodiscard]] std::map<ReplicaId, PeerChannel>& channels() { return channels_; }
 
  private:
   struct Outgoing {
-    std::vector<Conduit*> conduits;
+    std::vector<PeerChannel*> channels;
     Outbox::Envelope envelope;
-    Haste haste;
+    CancellationLevel cancellation;
     SnapshotId serves;
   };
 
   // What the tasks now waiting send to one peer shares a frame.
-  void enqueue(std::vector<Conduit*> conduits, const Envelope& envelope) {
+  void enqueue(std::vector<PeerChannel*> channels, const Envelope& envelope) {
     auto bytes = std::make_shared<const std::string>(serialise(envelope, is_remote(wiring_.config)));
-    const Haste haste = haste_of(envelope, bytes->size());
+    const CancellationLevel cancellation = cancellation_of(envelope, bytes->size());
     const std::scoped_lock lock(mutex_);
-    outgoing_.push_back({std::move(conduits), std::move(bytes), haste, snapshot_served_by(envelope)});
+    outgoing_.push_back({std::move(channels), std::move(bytes), cancellation, snapshot_served_by(envelope)});
     if (outgoing_.size() == 1) {
       boost::asio::post(wiring_.loop, [this] { flush(); });
     }
@@ -119,17 +119,17 @@ class ServiceLink final : public Link<Envelope> {
     std::unique_lock lock(mutex_);
     const std::vector<Outgoing> outgoing = std::exchange(outgoing_, {});
     lock.unlock();
-    for (const auto& [conduits, envelope, haste, serves] : outgoing) {
-      for (Conduit* conduit : conduits) {
-        conduit->queue(envelope, haste, serves);
+    for (const auto& [channels, envelope, cancellation, serves] : outgoing) {
+      for (PeerChannel* channel : channels) {
+        channel->queue(envelope, cancellation, serves);
       }
     }
     for (const Outgoing& each : outgoing) {
-      std::ranges::for_each(each.conduits, &Conduit::flush);
+      std::ranges::for_each(each.channels, &PeerChannel::flush);
     }
   }
 
-  // A seal is tens of MB, and the vault makes its own copy, so the bytes are freed first.
+  // A seal is tens of MB, and the store makes its own copy, so the bytes are freed first.
   void deliver(ReplicaId from, std::string serialised) {
     Envelope envelope;
     const bool is_readable = parse(std::exchange(serialised, {}), envelope);
@@ -142,8 +142,8 @@ class ServiceLink final : public Link<Envelope> {
 
   // The protocol asks on every tick, about every replica.
   void summarise() {
-    all_connected_ = std::ranges::all_of(conduits_, [](const auto& each) { return each.second.connected(); });
-    any_far_ = std::ranges::any_of(conduits_, [](const auto& each) { return each.second.far(); });
+    all_connected_ = std::ranges::all_of(channels_, [](const auto& each) { return each.second.connected(); });
+    any_far_ = std::ranges::any_of(channels_, [](const auto& each) { return each.second.far(); });
   }
 
   void note_change(ReplicaId peer, bool connected) {
@@ -157,7 +157,7 @@ class ServiceLink final : public Link<Envelope> {
         wiring_.admission.connected(peer);
       }
     } else {
-      wiring_.notices->sibling_connection_changed(peer, conduits_.at(peer));
+      wiring_.notices->sibling_connection_changed(peer, channels_.at(peer));
     }
   }
 
@@ -179,21 +179,21 @@ class ServiceLink final : public Link<Envelope> {
     }
   }
 
-  Conduit::Events events(ReplicaId peer) {
+  PeerChannel::Events events(ReplicaId peer) {
     return {.changed = [this, peer](bool connected) { note_change(peer, connected); },
             .moved = [this, peer](bool far, Duration round_trip) { note_move(peer, far, round_trip); },
             .received = [this, peer](std::string serialised) { deliver(peer, std::move(serialised)); },
             .noticed = [this, peer](
-                           const wire::Notice& notice) { wiring_.notices->receive(peer, conduits_.at(peer), notice); },
+                           const wire::Notice& notice) { wiring_.notices->receive(peer, channels_.at(peer), notice); },
             .sent = [this, peer](const wire::Frame& frame) { count_sent(peer, frame); },
             .dropped = [this](std::size_t envelopes) { wiring_.metrics.dropped_messages.Increment(envelopes); },
-            .waiting = [this](Conduit& conduit) { wiring_.uplink.offer(conduit); }};
+            .waiting = [this](PeerChannel& channel) { wiring_.uplink.offer(channel); }};
   }
 
   Wiring wiring_;
   ReplicaId self_;
   Receive receive_;
-  std::map<ReplicaId, Conduit> conduits_;
+  std::map<ReplicaId, PeerChannel> channels_;
   std::atomic<bool> all_connected_ = false;
   bool any_far_ = false;
   std::mutex mutex_;
@@ -213,15 +213,15 @@ class TlsTransport final : public Transport {
                   config.federation.membership.replicas_of(config.self.center), std::move(delivery.from_sibling)),
         listener_(delivery.loop, authentication_, config,
                   [this](ReplicaId peer, wire::Service service, std::shared_ptr<Connection> connection) {
-                    conduits(service).at(peer).open(std::move(connection), [] {});
+                    channels(service).at(peer).open(std::move(connection), [] {});
                   }),
-        dialing_gates_(delivery.loop, peers_.conduits().size()),
+        dialing_gates_(delivery.loop, peers_.channels().size()),
         ticker_(delivery.loop),
         stall_watch_(delivery.loop) {
     delivery.clock.set_center(config.center());
-    notices_.emplace(config.self, peers_.conduits(), delivery.clock, certificates_, metrics);
+    notices_.emplace(config.self, peers_.channels(), delivery.clock, certificates_, metrics);
     certificates_.subscribe([this, &loop = delivery.loop, own = config.self.center](ReplicaId renewed) {
-      // Later, since the news may come from the very conduit that it closes.
+      // Later, since the news may come from the very channel that it closes.
       boost::asio::post(loop, [this, renewed, is_own = renewed.center == own] {
         if (is_own) {
           notices_->announce_certificates();
@@ -229,14 +229,14 @@ class TlsTransport final : public Transport {
         close_if_retired(renewed);
       });
     });
-    std::vector<Conduit*> all;
+    std::vector<PeerChannel*> all;
     // One connection serves both directions, which halves the handshakes and the memory.
     for (const wire::Service service : services) {
-      for (auto& [peer, conduit] : conduits(service)) {
-        all.push_back(&conduit);
+      for (auto& [peer, channel] : channels(service)) {
+        all.push_back(&channel);
         if (peer > config.self || peer.center != config.self.center || service == wire::SERVICE_CENTER) {
           dialers_.emplace_back(delivery.loop, authentication_, admission_, dialing_gates_, config, peer, service,
-                                conduit);
+                                channel);
         }
       }
     }
@@ -253,22 +253,22 @@ class TlsTransport final : public Transport {
   std::vector<std::string> disputes() override { return authentication_.founding().disputes(); }
 
   void drop_messages_of(SnapshotId decided) override {
-    for (auto& [peer, conduit] : peers_.conduits()) {
-      conduit.drop_serving(decided);
+    for (auto& [peer, channel] : peers_.channels()) {
+      channel.drop_serving(decided);
     }
   }
 
  private:
   static constexpr std::array services{wire::SERVICE_PEER, wire::SERVICE_CENTER};
 
-  std::map<ReplicaId, Conduit>& conduits(wire::Service service) {
-    return service == wire::SERVICE_PEER ? peers_.conduits() : siblings_.conduits();
+  std::map<ReplicaId, PeerChannel>& channels(wire::Service service) {
+    return service == wire::SERVICE_PEER ? peers_.channels() : siblings_.channels();
   }
 
   void close_if_retired(ReplicaId peer) {
     for (const wire::Service service : services) {
-      if (const auto found = conduits(service).find(peer);
-          found != conduits(service).end() && found->second.connected()) {
+      if (const auto found = channels(service).find(peer);
+          found != channels(service).end() && found->second.connected()) {
         const auto standing = certificates_.note(found->second.peer_certificate());
         if (standing && standing->retired) {
           found->second.close();
@@ -279,24 +279,24 @@ class TlsTransport final : public Transport {
 
   void tick() {
     listener_.tick();
-    for (const auto& [peer, conduit] : peers_.conduits()) {
+    for (const auto& [peer, channel] : peers_.channels()) {
       close_if_retired(peer);  // One may have been retired between its handshake and its first frame.
     }
     certificates_.save();
     notices_->tick();
     for (const wire::Service service : services) {
-      for (auto& [peer, conduit] : conduits(service)) {
-        conduit.tick();
+      for (auto& [peer, channel] : channels(service)) {
+        channel.tick();
       }
     }
-    ticker_.expires_after(Conduit::tick_period);
+    ticker_.expires_after(PeerChannel::tick_period);
     ticker_.async_wait([this](boost::system::error_code) { tick(); });
   }
 
   void watch_for_stalls() {
     for (const wire::Service service : services) {
-      for (auto& [peer, conduit] : conduits(service)) {
-        conduit.spare_stalled_peer();
+      for (auto& [peer, channel] : channels(service)) {
+        channel.spare_stalled_peer();
       }
     }
     stall_watch_.expires_after(std::chrono::seconds(1));

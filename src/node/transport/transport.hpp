@@ -9,10 +9,10 @@
 #include <vector>
 
 #include "base/ports.hpp"
-#include "node/agreed_clock.hpp"
-#include "node/config.hpp"
-#include "node/known_certificates.hpp"
+#include "node/identity/known_certificates.hpp"
 #include "node/metrics.hpp"
+#include "node/runtime/agreed_clock.hpp"
+#include "node/settings/config.hpp"
 #include "proto/envelope.pb.h"
 
 namespace tieline::node {

@@ -17,9 +17,9 @@ constexpr std::size_t packet_overhead_bytes = 80;
 
 }  // namespace
 
-void Uplink::offer(Conduit& conduit) {
-  if (!busy_.contains(&conduit)) {
-    busy_[&conduit] = conduit.tcp_state();
+void Uplink::offer(PeerChannel& channel) {
+  if (!busy_.contains(&channel)) {
+    busy_[&channel] = channel.tcp_state();
   }
   wake_at(free_at_ - slice);
 }
@@ -27,9 +27,9 @@ void Uplink::offer(Conduit& conduit) {
 Duration Uplink::backlog() const {
   const Instant now = std::chrono::steady_clock::now();
   Instant oldest = now;
-  for (const auto& [conduit, state] : busy_) {
-    if (conduit->can_send() && conduit->outbox().has_hasty()) {
-      oldest = std::min(oldest, conduit->outbox().turn());
+  for (const auto& [channel, state] : busy_) {
+    if (channel->can_send() && channel->outbox().has_hasty()) {
+      oldest = std::min(oldest, channel->outbox().turn());
     }
   }
   return now - oldest;
@@ -56,8 +56,8 @@ void Uplink::read_sockets(Instant now) {
     return;
   }
   Duration round_trip{};
-  for (auto& [conduit, state] : busy_) {
-    const TcpState before = std::exchange(state, conduit->tcp_state());
+  for (auto& [channel, state] : busy_) {
+    const TcpState before = std::exchange(state, channel->tcp_state());
     // A new connection counts from nothing.
     totals_.delivered_bytes += std::max<std::int64_t>(0, state.delivered_bytes - before.delivered_bytes);
     totals_.resent_bytes += state.overflow_since(before);
@@ -71,7 +71,7 @@ void Uplink::read_sockets(Instant now) {
 double Uplink::load() const {
   double rate = 0;
   double flying_bytes = 0;
-  for (const auto& [conduit, state] : busy_) {
+  for (const auto& [channel, state] : busy_) {
     rate += static_cast<double>(state.flying_bytes) / Seconds(state.least_round_trip + queue).count();
     flying_bytes += static_cast<double>(state.flying_bytes);
   }
@@ -79,15 +79,17 @@ double Uplink::load() const {
   return beyond_burst * rate / capacity_.bytes_per_s();
 }
 
-Conduit* Uplink::next_in_turn(std::size_t frame_bytes) const {
+PeerChannel* Uplink::next_in_turn(std::size_t frame_bytes) const {
   const bool full = load() >= 1;
-  const auto rank = [](const Conduit* each) { return std::pair(!each->outbox().has_hasty(), each->outbox().turn()); };
-  Conduit* next = nullptr;
-  for (const auto& [conduit, state] : busy_) {
-    const bool may = conduit->can_send() &&
-                     (conduit->outbox().has_hasty() || (!full && std::cmp_less(state.unsent_bytes, 2 * frame_bytes)));
-    if (may && (next == nullptr || rank(conduit) < rank(next))) {
-      next = conduit;
+  const auto rank = [](const PeerChannel* each) {
+    return std::pair(!each->outbox().has_hasty(), each->outbox().turn());
+  };
+  PeerChannel* next = nullptr;
+  for (const auto& [channel, state] : busy_) {
+    const bool may = channel->can_send() &&
+                     (channel->outbox().has_hasty() || (!full && std::cmp_less(state.unsent_bytes, 2 * frame_bytes)));
+    if (may && (next == nullptr || rank(channel) < rank(next))) {
+      next = channel;
     }
   }
   return next;
@@ -99,13 +101,13 @@ void Uplink::serve() {
   const auto frame_bytes =
       std::max(least_frame_bytes, static_cast<std::size_t>(capacity_.bytes_per_s() * Seconds(slice).count()));
   while (free_at_ <= now + slice) {
-    Conduit* conduit = next_in_turn(frame_bytes);
-    if (conduit == nullptr) {
+    PeerChannel* channel = next_in_turn(frame_bytes);
+    if (channel == nullptr) {
       break;
     }
-    TcpState& state = busy_.at(conduit);
+    TcpState& state = busy_.at(channel);
     const double pace = capacity_.bytes_per_s() * (1 + Seconds(queue) / std::max(state.least_round_trip, queue));
-    const std::size_t bytes = conduit->send(frame_bytes, pace + capacity_.burst_bytes() / Seconds(queue).count());
+    const std::size_t bytes = channel->send(frame_bytes, pace + capacity_.burst_bytes() / Seconds(queue).count());
     state.flying_bytes += static_cast<std::int64_t>(bytes);
     const auto time_for = [pace](double size) { return std::chrono::round<Duration>(Seconds(size / pace)); };
     free_at_ = std::max(free_at_, now - time_for(capacity_.burst_bytes())) +

@@ -6,11 +6,11 @@
 #include <map>
 
 #include "node/transport/capacity.hpp"
-#include "node/transport/conduit.hpp"
+#include "node/transport/peer_channel.hpp"
 
 namespace tieline::node {
 
-/// Lets the conduits to far peers take turns on the link that they share.
+/// Lets the channels to far peers take turns on the link that they share.
 ///
 /// Left to itself each TCP connection sends a burst's share at once. Together they overflow the link's buffer, and each
 /// concludes that its path is slow, which then holds up its next long message. So frames leave one at a time, a little
@@ -20,8 +20,8 @@ class Uplink {
  public:
   explicit Uplink(boost::asio::io_context& loop) : timer_(loop) {}
 
-  /// The conduit has something to send. It must last as long as the loop runs.
-  void offer(Conduit& conduit);
+  /// The channel has something to send. It must last as long as the loop runs.
+  void offer(PeerChannel& channel);
   [[nodiscard]] double bytes_per_s() const { return capacity_.bytes_per_s(); }
   /// For how long the oldest hasty envelope has waited for its turn. One that waits for its receiver does not count.
   [[nodiscard]] Duration backlog() const;
@@ -33,11 +33,11 @@ class Uplink {
   /// The rate at which bytes beyond one burst are under way, as a share of the capacity.
   [[nodiscard]] double load() const;
   /// Null if none may send now.
-  [[nodiscard]] Conduit* next_in_turn(std::size_t frame_bytes) const;
+  [[nodiscard]] PeerChannel* next_in_turn(std::size_t frame_bytes) const;
 
   boost::asio::steady_timer timer_;
   std::optional<Instant> alarm_;
-  std::map<Conduit*, TcpState> busy_;  ///< With something to send, or under way.
+  std::map<PeerChannel*, TcpState> busy_;  ///< With something to send, or under way.
   Capacity::Reading totals_;
   Capacity capacity_;
   Instant free_at_;

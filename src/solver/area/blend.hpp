@@ -9,7 +9,7 @@
 #include <array>
 #include <vector>
 
-#include "proto/peer.pb.h"
+#include "proto/solve.pb.h"
 #include "solver/area/interior.hpp"
 
 namespace tieline::solver {

@@ -3,7 +3,7 @@
 #include <cmath>
 #include <random>
 
-#include "solver/constants.hpp"
+#include "solver/continuation/constants.hpp"
 
 namespace tieline::solver {
 

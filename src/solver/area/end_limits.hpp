@@ -7,7 +7,7 @@
 #include <span>
 #include <vector>
 
-#include "grid/model.hpp"
+#include "grid/model/model.hpp"
 #include "solver/area/network.hpp"
 
 namespace tieline::solver {

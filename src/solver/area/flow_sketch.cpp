@@ -5,7 +5,7 @@
 #include <cstdint>
 
 #include "solver/area/equations.hpp"
-#include "solver/constants.hpp"
+#include "solver/results/constants.hpp"
 
 namespace tieline::solver {
 namespace {

@@ -5,7 +5,7 @@
 #include <queue>
 #include <utility>
 
-#include "solver/lanes/rows.hpp"
+#include "solver/batch/rows.hpp"
 
 namespace tieline::solver {
 namespace {

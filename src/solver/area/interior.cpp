@@ -6,7 +6,7 @@
 #include "base/malformed.hpp"
 #include "solver/area/circulation.hpp"
 #include "solver/area/drawn_start.hpp"
-#include "solver/constants.hpp"
+#include "solver/continuation/constants.hpp"
 
 namespace tieline::solver {
 namespace {
@@ -458,7 +458,7 @@ void Interior::refactor_from(const Interior& other) {
     }
   }
   tangent_ = other.tangent_;
-  refactor_moved(continuation::conductor_refactor_distance, std::move(changed));
+  refactor_moved(continuation::driver_refactor_distance, std::move(changed));
 }
 
 void Interior::switch_and_refactor(std::vector<Mode> modes) {
@@ -507,7 +507,7 @@ bool Interior::converge() {
     }
     const bool fresh = !tangent_.factors || has_leapt;
     if (fresh) {
-      refactor_moved(continuation::conductor_refactor_distance);
+      refactor_moved(continuation::driver_refactor_distance);
     }
     const std::vector<Pair> step = response(newton_side(1));
     const double stride = stride_of(step);
@@ -518,7 +518,7 @@ bool Interior::converge() {
     const bool is_slow = !fresh && residual_pu_ > 0.2 * before_pu;
     has_leapt = stride > chord_stride || is_slow;
     // Where it is slow although nothing moves far, the rows that were kept are at fault.
-    if (is_slow && stride < continuation::conductor_refactor_distance) {
+    if (is_slow && stride < continuation::driver_refactor_distance) {
       tangent_ = {};
     }
     setbacks += fresh && residual_pu_ > before_pu && stride > near_stride ? 1 : 0;

@@ -10,12 +10,12 @@
 #include <optional>
 #include <vector>
 
-#include "proto/peer.pb.h"
-#include "solver/area/droop.hpp"
+#include "proto/solve.pb.h"
 #include "solver/area/equations.hpp"
-#include "solver/area/limits.hpp"
 #include "solver/area/packed_network.hpp"
-#include "solver/area/slack.hpp"
+#include "solver/controls/droop.hpp"
+#include "solver/controls/reactive_limits.hpp"
+#include "solver/controls/slack.hpp"
 
 namespace tieline::solver {
 

@@ -9,7 +9,7 @@
 #include <functional>
 
 #include "base/malformed.hpp"
-#include "solver/lanes/bit_stream.hpp"
+#include "solver/codec/bit_stream.hpp"
 
 namespace tieline::solver {
 namespace {

@@ -4,7 +4,7 @@
 
 #include <span>
 
-#include "proto/peer.pb.h"
+#include "proto/solve.pb.h"
 #include "solver/algebra/bordered_lu.hpp"
 #include "solver/algebra/matrix.hpp"
 

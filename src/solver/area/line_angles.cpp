@@ -5,7 +5,7 @@
 #include <numbers>
 #include <numeric>
 
-#include "solver/constants.hpp"
+#include "solver/continuation/constants.hpp"
 
 namespace tieline::solver {
 

@@ -6,7 +6,7 @@
 #include <numbers>
 #include <utility>
 
-#include "solver/constants.hpp"
+#include "solver/continuation/constants.hpp"
 
 namespace tieline::solver {
 namespace {

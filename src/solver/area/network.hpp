@@ -10,7 +10,7 @@
 #include <vector>
 
 #include "base/federation.hpp"
-#include "grid/model.hpp"
+#include "grid/model/model.hpp"
 #include "solver/algebra/bordered_lu.hpp"
 
 namespace tieline::solver {

@@ -7,7 +7,7 @@
 #include <span>
 #include <vector>
 
-#include "proto/peer.pb.h"
+#include "proto/solve.pb.h"
 #include "solver/area/network.hpp"
 
 namespace tieline::solver {
@@ -29,7 +29,7 @@ class Pieces {
   /// `network` must outlive this.
   explicit Pieces(const Network& network);
 
-  /// By name, as peer.proto gives it. Those with neither a live half nor a running unit are left out.
+  /// By name, as solve.proto gives it. Those with neither a live half nor a running unit are left out.
   [[nodiscard]] const std::map<int, Piece>& all() const { return pieces_; }
   /// -1 for a bus that is in none of them.
   [[nodiscard]] int piece_of(Node bus) const { return piece_of_[bus]; }

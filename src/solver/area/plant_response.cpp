@@ -5,8 +5,8 @@
 
 #include "base/malformed.hpp"
 #include "solver/algebra/boundary_system.hpp"
+#include "solver/codec/path_code.hpp"
 #include "solver/continuation/linearisation.hpp"
-#include "solver/continuation/path_code.hpp"
 #include "solver/sort_unique.hpp"
 
 namespace tieline::solver {

@@ -16,7 +16,7 @@
 #include <span>
 #include <vector>
 
-#include "proto/peer.pb.h"
+#include "proto/solve.pb.h"
 #include "solver/algebra/quadratic_form.hpp"
 #include "solver/area/interior.hpp"
 

@@ -3,16 +3,16 @@
 #include <cmath>
 #include <numbers>
 
-#include "grid/dc_lines.hpp"
+#include "grid/model/dc_lines.hpp"
 #include "solver/area/flow_sketch.hpp"
 #include "solver/area/jacobian.hpp"
 #include "solver/area/pieces.hpp"
-#include "solver/area/rebuild.hpp"
-#include "solver/area/saved_state.hpp"
 #include "solver/area/starts.hpp"
 #include "solver/area/unit_outputs.hpp"
 #include "solver/area/violations.hpp"
 #include "solver/continuation/slack_ends.hpp"
+#include "solver/results/rebuild.hpp"
+#include "solver/results/saved_state.hpp"
 #include "solver/sort_unique.hpp"
 
 namespace tieline::solver {

@@ -3,7 +3,7 @@
 #include <cmath>
 #include <numbers>
 
-#include "solver/area/limits.hpp"
+#include "solver/controls/reactive_limits.hpp"
 
 namespace tieline::solver {
 namespace {

@@ -4,7 +4,7 @@
 
 #include <vector>
 
-#include "grid/model.hpp"
+#include "grid/model/model.hpp"
 #include "solver/area/network.hpp"
 
 namespace tieline::solver {

@@ -3,7 +3,7 @@
 #include <span>
 #include <vector>
 
-#include "grid/model.hpp"
+#include "grid/model/model.hpp"
 #include "proto/results.pb.h"
 #include "solver/area/base_solution.hpp"
 

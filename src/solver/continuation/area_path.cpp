@@ -7,7 +7,7 @@
 #include "base/digest.hpp"
 #include "base/malformed.hpp"
 #include "solver/area/line_angles.hpp"
-#include "solver/constants.hpp"
+#include "solver/continuation/constants.hpp"
 #include "solver/continuation/linear_step.hpp"
 #include "solver/continuation/lockstep.hpp"
 #include "solver/continuation/short_move.hpp"
@@ -76,7 +76,7 @@ void set_slack_range(Interior& area, const peer::Move& move) {
 void renew_factors(Interior& area, const peer::Move& move) {
   const Tangent& tangent = area.tangent();
   if (has_cheap_factors(area.network()) || move.has_curve() || move.newton().droops() || !tangent.factors ||
-      !(area.distance_from(*tangent.state) < continuation::conductor_refactor_distance)) {
+      !(area.distance_from(*tangent.state) < continuation::driver_refactor_distance)) {
     area.refactor(!move.newton().undivided());
   }
 }
@@ -183,7 +183,7 @@ void step_along_curve(Interior& area, const peer::Move& move, Answer& answer) {
 }
 
 /// Held at its X-nodes, an area can have a fold that the whole network lacks, as behind a series capacitor. So it stops
-/// just past a fold, and the conductor tells by the whole determinant which kind it was.
+/// just past a fold, and the driver tells by the whole determinant which kind it was.
 void follow_own_curve(Interior& area, const peer::Move& move, bool is_base_case, Answer& answer) {
   const std::span<const double> boundary = boundary_of(move);
   const bool closely = move.stops_at_set_points() || !is_base_case;
@@ -193,7 +193,7 @@ void follow_own_curve(Interior& area, const peer::Move& move, bool is_base_case,
       start, {.sign = start->sign,
               .longest_step = is_small(area.network()) ? continuation::small_networks_step : continuation::longest_step,
               .refactor_distance = is_small(area.network()) ? 0
-                                                            : (closely ? continuation::conductor_refactor_distance
+                                                            : (closely ? continuation::driver_refactor_distance
                                                                        : continuation::answerer_refactor_distance),
               .passes_switchbacks = is_base_case});
   if (leg.end == Leg::arrived) {

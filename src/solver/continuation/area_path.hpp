@@ -1,6 +1,6 @@
 #pragma once
 
-// An area's side of a solve that another center conducts. The conductor's moves take it from point to point, and at
+// An area's side of a solve that another center conducts. The driver's moves take it from point to point, and at
 // each it gives its tie flows and their derivatives.
 
 #include <functional>
@@ -14,7 +14,7 @@ namespace tieline::solver {
 /// Takes the area through a move that all areas make together, and says how that went in `answer`.
 void step_in_lockstep(Interior& area, const peer::Move& move, peer::PathAnswer& answer);
 
-/// What a conductor needs to know of an area to judge a point, without its flows.
+/// What a driver needs to know of an area to judge a point, without its flows.
 void describe_state(const Interior& area, peer::PathAnswer& answer);
 
 /// The true equations hold at the area's share, and so do the limit rules.
@@ -22,7 +22,7 @@ bool is_solved(const peer::PathAnswer& answer);
 
 struct PathPoint {
   Interior area;
-  /// What the conductor holds of the area's Jacobian. Null before the first move, unless that is the equivalent's.
+  /// What the driver holds of the area's Jacobian. Null before the first move, unless that is the equivalent's.
   std::shared_ptr<const KnownJacobian> jacobian;
   peer::PathAnswer answer;  ///< Without the whole Jacobian, or what concludes a solve.
   UpdateHistory history;

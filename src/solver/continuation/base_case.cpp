@@ -1,6 +1,6 @@
 #include <cmath>
 
-#include "solver/constants.hpp"
+#include "solver/continuation/constants.hpp"
 #include "solver/continuation/method.hpp"
 #include "solver/continuation/relaxation.hpp"
 #include "solver/continuation/switching.hpp"
@@ -15,7 +15,7 @@ using Start = peer::PathStart;
 
 constexpr Tolerance base_tolerance{continuation::base_tie_tolerance_pu, continuation::last_boundary_step};
 
-/// The conductor sees only the X-nodes, and the lower of two roots may show at none of them.
+/// The driver sees only the X-nodes, and the lower of two roots may show at none of them.
 float sag_of(const CheckedPoint& root) {
   float sag = root.own.sag();
   for (const auto& area : root.others()) {
@@ -70,8 +70,8 @@ bool is_plain_collapse(const Candidate& end) {
 
 class BaseCase {
  public:
-  BaseCase(Channel& channel, const IslandProblem& problem, SharedHaste haste)
-      : problem_(problem), haste_(std::move(haste)), coordinator_(channel, problem.parties, {}) {}
+  BaseCase(Channel& channel, const IslandProblem& problem, SharedCancellation cancellation)
+      : problem_(problem), cancellation_(std::move(cancellation)), coordinator_(channel, problem.parties, {}) {}
 
   /// Earlier snapshots must not choose among the roots, of which several may be sound. So the last solution has a say
   /// only if no start that is always the same leads to one.
@@ -103,10 +103,10 @@ class BaseCase {
     co_return best_;
   }
 
-  /// The load is many times what the network carries, so haste may end the rest of the search.
+  /// The load is many times what the network carries, so a cancellation may end the rest of the search.
   void give_up_hope() {
     is_hopeless_ = true;
-    coordinator_.heed(haste_, Haste::ends_last_resorts, Haste::ends_last_resorts);
+    coordinator_.heed(cancellation_, CancellationLevel::ends_last_resorts, CancellationLevel::ends_last_resorts);
     hurry_warm_search();
   }
   [[nodiscard]] bool is_hopeless() const { return is_hopeless_; }
@@ -168,7 +168,7 @@ class BaseCase {
 
   /// It keeps its results apart, and the ends of the slack's range that it comes near, since they may not count.
   Task<bool> search_warm(Channel& channel) {
-    warm_ = std::make_unique<BaseCase>(channel, problem_, haste_);
+    warm_ = std::make_unique<BaseCase>(channel, problem_, cancellation_);
     warm_->coordinator_ = Coordinator(channel, std::make_shared<const Parties>(*problem_.parties), {});
     warm_->coordinator_.conclude_only_on_demand();
     hurry_warm_search();
@@ -178,7 +178,7 @@ class BaseCase {
   /// That is brief and tells the suspects best, so it goes on for longer than the other last resorts.
   void hurry_warm_search() {
     if (warm_ && is_hopeless_) {
-      warm_->coordinator_.heed(haste_, Haste::ends_searches, Haste::ends_searches);
+      warm_->coordinator_.heed(cancellation_, CancellationLevel::ends_searches, CancellationLevel::ends_searches);
     }
   }
 
@@ -399,7 +399,7 @@ class BaseCase {
   }
 
   const IslandProblem& problem_;
-  SharedHaste haste_;
+  SharedCancellation cancellation_;
   Coordinator coordinator_;
   CheckedPoint origin_;  ///< The model's start or, once that has been tried, the last solution's.
   CheckedPoint loaded_;  ///< Where the curve from no load has ended.
@@ -420,10 +420,10 @@ class BaseCase {
 }  // namespace
 
 Task<Candidate> solve_base_case(Channel& channel, const IslandProblem& problem) {
-  SharedHaste haste = problem.handover.haste;
+  SharedCancellation cancellation = problem.handover.cancellation;
   std::optional<Candidate> refusal;  // Of a solve that was hopeless, and then had to begin again.
   for (;;) {
-    BaseCase base_case(channel, problem, haste);
+    BaseCase base_case(channel, problem, cancellation);
     if (refusal) {
       base_case.give_up_hope();
     }
@@ -431,7 +431,7 @@ Task<Candidate> solve_base_case(Channel& channel, const IslandProblem& problem) 
     const bool restarts = problem.parties->slack_ends.restart();
     if (base_case.has_met_a_solution()) {
       // Only the whole search may choose among the solutions.
-      haste.reset();
+      cancellation.reset();
       refusal.reset();
       if (!base_case.was_cut_short() && !restarts) {
         co_return candidate;

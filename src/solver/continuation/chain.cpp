@@ -4,7 +4,6 @@
 #include <cmath>
 #include <list>
 
-#include "solver/constants.hpp"
 #include "solver/continuation/area_path.hpp"
 #include "solver/continuation/link.hpp"
 

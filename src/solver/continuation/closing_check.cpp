@@ -17,7 +17,7 @@ constexpr double largest_share_error = 2.5e-3;
 constexpr double largest_mismatch_pu = 1e-3;
 /// The points on both sides of a turn lie this close together.
 constexpr double widest_turn_pu = 0.01;
-/// The most share for which their distance from the curve may stand. Searches aim closer, but a conductor that hardly
+/// The most share for which their distance from the curve may stand. Searches aim closer, but a driver that hardly
 /// sees the buses that give way cannot steer so well.
 constexpr double roughest_turn = 0.01;
 

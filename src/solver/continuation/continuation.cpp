@@ -4,8 +4,8 @@
 #include <cmath>
 #include <numeric>
 
-#include "solver/constants.hpp"
 #include "solver/continuation/area_path.hpp"
+#include "solver/continuation/constants.hpp"
 #include "solver/continuation/tracer.hpp"
 
 namespace tieline::solver {
@@ -107,7 +107,7 @@ class Continuation {
   }
 
   [[nodiscard]] Leg trace_from(const CurvePoint& point, int sign, double share) const {
-    return trace(point, {sign, share, radius_, radius_, continuation::conductor_refactor_distance, true});
+    return trace(point, {sign, share, radius_, radius_, continuation::driver_refactor_distance, true});
   }
 
   // Limits and headroom in other areas bend the equations where no equivalent shows it, and Newton's method can leap

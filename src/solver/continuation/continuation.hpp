@@ -1,6 +1,6 @@
 #pragma once
 
-// Follows a base case's curve in long steps. Between exchanges the conductor traces its own area against the others'
+// Follows a base case's curve in long steps. Between exchanges the driver traces its own area against the others'
 // equivalents. Each exchange checks the point reached and renews the equivalents there, and only checked points count.
 
 #include "solver/continuation/jobs.hpp"

@@ -7,9 +7,9 @@
 #include "base/malformed.hpp"
 #include "base/spare_threads.hpp"
 #include "solver/area/jacobian.hpp"
-#include "solver/constants.hpp"
+#include "solver/codec/path_code.hpp"
 #include "solver/continuation/area_path.hpp"
-#include "solver/continuation/path_code.hpp"
+#include "solver/continuation/constants.hpp"
 #include "solver/continuation/tracer.hpp"
 
 namespace tieline::solver {
@@ -135,7 +135,7 @@ bool Tolerance::is_met_at(const CheckedPoint& point, double share) const {
 void describe_nose(const Linearisation& point, std::span<const int> x_nodes, peer::PathQuestion& question) {
   const std::vector<double> tangent = part_of(point.tangent.boundary, x_nodes);
   question.mutable_tangent()->Assign(tangent.begin(), tangent.end());
-  // To a power of two, since the fastest may be a bus of the conductor's own.
+  // To a power of two, since the fastest may be a bus of the driver's own.
   question.set_fastest(std::exp2(std::floor(std::log2(static_cast<float>(point.top_speed())))));
 }
 
@@ -144,9 +144,10 @@ bool Coordinator::has_budget() const {
       (extent_ && (searched_->buses > extent_->buses || searched_->bytes > extent_->bytes))) {
     return false;
   }
-  const bool is_over_bound = (outage_ != OutageKey{} && !traffic_->work.is_within(continuation::outage_work)) ||
-                             (snapshot_budget_ && !snapshot_budget_->allows(is_searching())) ||
-                             has_reached(haste_, is_searching() ? last_haste_in_a_search_ : last_haste_);
+  const bool is_over_bound =
+      (outage_ != OutageKey{} && !traffic_->work.is_within(continuation::outage_work)) ||
+      (snapshot_budget_ && !snapshot_budget_->allows(is_searching())) ||
+      has_reached(cancellation_, is_searching() ? last_cancellation_in_a_search_ : last_cancellation_);
   traffic_->was_cut_short = traffic_->was_cut_short || is_over_bound;
   return !is_over_bound;
 }

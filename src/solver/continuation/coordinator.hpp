@@ -1,6 +1,6 @@
 #pragma once
 
-// A conductor's exchanges about one island. It moves its own area itself, if it has one, and asks the others.
+// A driver's exchanges about one island. It moves its own area itself, if it has one, and asks the others.
 
 #include <functional>
 #include <memory>
@@ -14,7 +14,7 @@ namespace tieline::solver {
 /// A point at which every area has answered. It is null if one has failed, or the budget is spent.
 struct CheckedPoint {
   CurvePoint point;
-  peer::PathAnswer own;                ///< What the conductor's own area would have answered, without its flows.
+  peer::PathAnswer own;                ///< What the driver's own area would have answered, without its flows.
   double allowed_length = 0;           ///< If a Newton step was too long, the part of it that is not.
   std::optional<double> allowed_part;  ///< Likewise for a step along the curve, where that may be negative.
 
@@ -46,7 +46,7 @@ struct CurveStep {
   bool marks = false;  ///< The areas measure jumps from where it ends.
 };
 
-/// Of one party's plants that would break a limit rule. The conductor's own area counts as the last party.
+/// Of one party's plants that would break a limit rule. The driver's own area counts as the last party.
 struct PlantSwitch {
   std::size_t party = 0;
   int rank = 0;  ///< The worst at 1, and none at 0.
@@ -86,13 +86,13 @@ class Coordinator {
   void catch_up(int exchanges) { exchanges_ = exchanges; }
   /// Of exchanges and work. A solve that must restart, by the parties' `slack_ends`, has none.
   [[nodiscard]] bool has_budget() const;
-  /// From now on it also stops at that haste or, after its first questions, at the second.
-  void heed(SharedHaste haste, Haste last, Haste last_in_a_search) {
-    haste_ = std::move(haste);
-    last_haste_ = last;
-    last_haste_in_a_search_ = last_in_a_search;
+  /// From now on it also stops at that level or, after its first questions, at the second.
+  void heed(SharedCancellation cancellation, CancellationLevel last, CancellationLevel last_in_a_search) {
+    cancellation_ = std::move(cancellation);
+    last_cancellation_ = last;
+    last_cancellation_in_a_search_ = last_in_a_search;
   }
-  /// Haste, or the bound on the outage's whole work or on the snapshot's, has denied a question that its budget
+  /// The deadline, or the bound on the outage's whole work or on the snapshot's, has denied a question that its budget
   /// allowed.
   [[nodiscard]] bool was_cut_short() const { return traffic_->was_cut_short; }
 
@@ -161,7 +161,7 @@ class Coordinator {
   };
 
   Task<CheckedPoint> ask(Position position, Request request, peer::PathAnswer own);
-  /// The same for a move that the conductor's own area makes as the others do.
+  /// The same for a move that the driver's own area makes as the others do.
   Task<CheckedPoint> ask_in_lockstep(Position position, peer::Move move, std::optional<std::size_t> only_party);
   Task<PerCenter<peer::Answer>> exchange(const EquivalentList& areas, const Request& request);
   [[nodiscard]] peer::PathQuestion question_for(std::size_t party, const Equivalent& area, const Request& request,
@@ -179,9 +179,9 @@ class Coordinator {
   std::shared_ptr<const Parties> parties_;
   OutageKey outage_;
   std::shared_ptr<SnapshotBudget> snapshot_budget_;
-  SharedHaste haste_;
-  Haste last_haste_{};
-  Haste last_haste_in_a_search_{};
+  SharedCancellation cancellation_;
+  CancellationLevel last_cancellation_{};
+  CancellationLevel last_cancellation_in_a_search_{};
   std::optional<SlackRange> slack_range_;
   bool stops_at_set_points_ = false;
   bool wants_whole_jacobians_ = false;

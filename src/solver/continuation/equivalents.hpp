@@ -1,11 +1,11 @@
 #pragma once
 
-// The other areas as a conductor knows them: each is linear about the boundary at which it last answered,
+// The other areas as a driver knows them: each is linear about the boundary at which it last answered,
 //
 //   flows = balanced flows + (J + U V^T) d(X-nodes) + by_slack d(slack) + by_share d(share)
 //
-// The Jacobians J are reduced to the conductor's own X-nodes once. The updates U V^T and the flows are reduced once for
-// each exchange, so a step between exchanges solves only a system of the conductor's own X-nodes.
+// The Jacobians J are reduced to the driver's own X-nodes once. The updates U V^T and the flows are reduced once for
+// each exchange, so a step between exchanges solves only a system of the driver's own X-nodes.
 
 #include <limits>
 #include <memory>
@@ -19,7 +19,7 @@
 
 namespace tieline::solver {
 
-/// The areas that a conductor asks, and where they stand in its boundaries.
+/// The areas that a driver asks, and where they stand in its boundaries.
 struct Parties {
   struct Party {
     CenterId center{};
@@ -35,7 +35,7 @@ struct Parties {
   /// Those with a load or a unit. No area tells its size, so work is estimated as if each had as many as the owner.
   int own_active_buses = 0;
   bool send_updates = false;     ///< A whole Jacobian would have all of a large island reduced again.
-  mutable SlackEnds slack_ends;  ///< One thread at a time runs a conductor.
+  mutable SlackEnds slack_ends;  ///< One thread at a time runs a driver.
   /// As its own area and the X-nodes show them. The X-nodes alone would not tell the roots of a small feeder apart.
   mutable std::vector<std::vector<double>> lower_roots;
   std::shared_ptr<const BoundaryPart> own_base_part;  ///< In an outage: the owner's at the base solution.
@@ -75,7 +75,7 @@ class Equivalents final : public BoundaryCondition {
 
   /// By X-node, of power or of current, where every area has answered at the position.
   [[nodiscard]] std::vector<double> mismatches_pu(const Position& position) const;
-  /// All the other areas, as the conductor's own X-nodes see them.
+  /// All the other areas, as the driver's own X-nodes see them.
   [[nodiscard]] BoundaryPart surroundings() const { return reduction_.value().equivalent(); }
   /// As BoundaryLu::solve, at a position where every area has answered. The island has an X-node.
   void solve_sides(const Position& position, Matrix& sides) const;
@@ -87,7 +87,7 @@ class Equivalents final : public BoundaryCondition {
   void relieve(std::span<const double> own_flows);
 
  private:
-  /// The factors of the system of the conductor's own X-nodes, and what its own area's part in them came from.
+  /// The factors of the system of the driver's own X-nodes, and what its own area's part in them came from.
   struct Closed {
     std::weak_ptr<const BorderedLu> own_factors;
     std::vector<double> own_by_slack;
@@ -99,11 +99,11 @@ class Equivalents final : public BoundaryCondition {
 
   std::shared_ptr<const Parties> parties_;
   EquivalentList areas_;
-  std::optional<UpdatedReduction> reduction_;  ///< Unset if the conductor's own area is the whole island.
+  std::optional<UpdatedReduction> reduction_;  ///< Unset if the driver's own area is the whole island.
   std::vector<double> relief_;                 ///< By row, or empty.
   std::vector<double> origin_;                 ///< The boundary at which the areas answered.
   Matrix sides_;                               ///< Reduced: the corrector's at the origin, and the tangent's.
-  mutable std::optional<Closed> closed_;       ///< The last. One thread at a time runs a conductor.
+  mutable std::optional<Closed> closed_;       ///< The last. One thread at a time runs a driver.
 };
 
 inline const Equivalents& equivalents_at(const Position& position) {

@@ -38,7 +38,7 @@ Effort effort_for(const Parties& parties) {
   return parties.own_active_buses > continuation::small_area_buses ? Effort::thorough : Effort::exhaustive;
 }
 
-/// Of the X-nodes and the conductor's own buses, the voltage that moves fastest along the curve rises.
+/// Of the X-nodes and the driver's own buses, the voltage that moves fastest along the curve rises.
 bool is_rising(const Linearisation& point) {
   std::vector<double> speeds{0};
   std::ranges::transform(point.tangent.nodes, std::back_inserter(speeds), &Pair::q);
@@ -250,7 +250,8 @@ class SearchOffCurve {
 
 Task<Verdict> solve_outage(Channel& channel, const IslandProblem& problem, OutageKey key) {
   Coordinator coordinator(channel, problem.parties, key, problem.handover.budget);
-  coordinator.heed(problem.handover.haste, Haste::ends_hard_outages, Haste::ends_searches);
+  coordinator.heed(problem.handover.cancellation, CancellationLevel::ends_hard_outages,
+                   CancellationLevel::ends_searches);
   coordinator.set_budget(continuation::curve_exchanges);
   const CheckedPoint start = co_await coordinator.begin(problem.start(peer::PathStart::LAST_SOLUTION));
   if (!start) {

@@ -6,7 +6,6 @@
 
 #include "base/malformed.hpp"
 #include "solver/area/starts.hpp"
-#include "solver/constants.hpp"
 #include "solver/continuation/method.hpp"
 
 namespace tieline::solver {
@@ -36,11 +35,11 @@ class TiedIsland {
     }
   }
 
-  Task<peer::BaseResult> solve(Channel& channel, SharedHaste haste) {
+  Task<peer::BaseResult> solve(Channel& channel, SharedCancellation cancellation) {
     IslandProblem problem{.parties = parties_, .start = [this](Start::Kind kind) { return start(kind); }};
     problem.has_last_solution = midpoint_voltages(Start::LAST_SOLUTION) != midpoint_voltages(Start::MODEL);
     problem.prepare_no_load = [this](Channel& own) { return learn_no_load_angles(own); };
-    problem.handover.haste = std::move(haste);
+    problem.handover.cancellation = std::move(cancellation);
     const Candidate candidate = co_await solve_base_case(channel, problem);
     peer::BaseResult result;
     result.set_refusal(candidate.reason);
@@ -195,10 +194,10 @@ class TiedIsland {
 }  // namespace
 
 Task<peer::BaseResult> solve_island_base(Channel& channel, const PerCenter<peer::Outline>& outlines,
-                                         const Island& island, SharedHaste haste) {
+                                         const Island& island, SharedCancellation cancellation) {
   if (!island.live_ties.empty()) {
     TiedIsland base(outlines, island);
-    co_return co_await base.solve(channel, std::move(haste));
+    co_return co_await base.solve(channel, std::move(cancellation));
   }
   const PerCenter<peer::Answer> answers = co_await leave_to_one_area(channel, island.scopes, {});
   peer::BaseResult result;

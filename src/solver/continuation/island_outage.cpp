@@ -3,9 +3,9 @@
 #include <algorithm>
 #include <cmath>
 
-#include "solver/constants.hpp"
+#include "solver/codec/path_code.hpp"
+#include "solver/continuation/constants.hpp"
 #include "solver/continuation/hard_outage.hpp"
-#include "solver/continuation/path_code.hpp"
 
 namespace tieline::solver {
 namespace {

@@ -6,8 +6,9 @@
 #include <ranges>
 
 #include "solver/area/jacobian.hpp"
-#include "solver/constants.hpp"
-#include "solver/continuation/path_code.hpp"
+#include "solver/batch/constants.hpp"
+#include "solver/codec/path_code.hpp"
+#include "solver/continuation/constants.hpp"
 
 namespace tieline::solver {
 namespace {
@@ -88,7 +89,7 @@ class Directions {
     const Network& network = area.network();
     return std::ranges::any_of(std::views::iota(0, size_ / 2), [&](int x_node) {
       const Line& tie = network.lines[network.branch_count + area.ties()[x_node]];
-      const bool is_weak = std::abs(tie.y_tt) * lanes::firm_impedance_pu < 1 || area.packed().impedance.is_high();
+      const bool is_weak = std::abs(tie.y_tt) * batch::firm_impedance_pu < 1 || area.packed().impedance.is_high();
       const double stiffness_pu = own_block_of(known_.exact, 2 * x_node);
       return is_weak && stiffness_pu < feeder_stiffness_pu &&
              own_block_of(change_, 2 * x_node) > negligible_on_feeder * stiffness_pu;

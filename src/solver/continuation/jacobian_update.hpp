@@ -7,7 +7,7 @@
 #include <memory>
 #include <mutex>
 
-#include "proto/peer.pb.h"
+#include "proto/solve.pb.h"
 #include "solver/algebra/dense.hpp"
 #include "solver/continuation/linearisation.hpp"
 
@@ -58,7 +58,7 @@ struct UpdateHistory {
   void note_step(std::span<const double> from, std::vector<double> to);
 };
 
-/// Gives what the conductor is to hold whole, and adds any update of that to `answer`.
+/// Gives what the driver is to hold whole, and adds any update of that to `answer`.
 std::shared_ptr<const KnownJacobian> tell_jacobian(const ReducedArea& area, std::shared_ptr<const KnownJacobian> known,
                                                    UpdateHistory& history, Precision precision,
                                                    peer::PathAnswer& answer);

@@ -1,6 +1,6 @@
 #pragma once
 
-// Several searches of one conductor, which share their exchanges and their budget.
+// Several searches of one driver, which share their exchanges and their budget.
 
 #include <algorithm>
 #include <functional>

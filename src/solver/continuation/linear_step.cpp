@@ -5,7 +5,7 @@
 #include <ranges>
 
 #include "solver/algebra/vectors.hpp"
-#include "solver/constants.hpp"
+#include "solver/continuation/constants.hpp"
 
 namespace tieline::solver {
 namespace {

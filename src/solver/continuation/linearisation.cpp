@@ -7,7 +7,7 @@
 #include "solver/algebra/boundary_system.hpp"
 #include "solver/algebra/vectors.hpp"
 #include "solver/area/jacobian.hpp"
-#include "solver/constants.hpp"
+#include "solver/continuation/constants.hpp"
 
 namespace tieline::solver {
 namespace {

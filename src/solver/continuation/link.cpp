@@ -7,7 +7,7 @@
 #include "base/malformed.hpp"
 #include "solver/algebra/boundary_system.hpp"
 #include "solver/area/plant_response.hpp"
-#include "solver/continuation/path_code.hpp"
+#include "solver/codec/path_code.hpp"
 #include "solver/continuation/tracer.hpp"
 
 namespace tieline::solver {
@@ -106,7 +106,7 @@ std::array<peer::PlantResponse, 2> responses_of(const Interior& from, const Inte
   return {told(held_response(from, plants), fineness), told(held_response(to, plants), fineness)};
 }
 
-/// The conductor's view of one end.
+/// The driver's view of one end.
 struct End {
   End(const Linearisation& point, const Way& way)
       : point(point),
@@ -151,7 +151,7 @@ class Link {
     std::vector<peer::LinkQuestion> questions;
     for (const Parties::Party& party : parties.others) {
       peer::LinkQuestion& question = questions.emplace_back();
-      // To a power of two, since the conductor's own buses may give it.
+      // To a power of two, since the driver's own buses may give it.
       question.set_distance(static_cast<float>(std::exp2(std::floor(std::log2(2 * allowed_)))));
       for (const int end : {0, 1}) {
         peer::LinkEnd& told = *question.add_ends();

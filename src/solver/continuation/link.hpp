@@ -18,7 +18,7 @@ Task<bool> are_linked(Coordinator& coordinator, CheckedPoint from, CheckedPoint 
 /// An area's side of that. Both ends are evaluated, and have factors.
 peer::LinkAnswer answer_link(const Interior& from, const Interior& to, const peer::LinkQuestion& question);
 
-/// The miss at `to` over what a link allows, as far as the conductor's own area shows it. That takes no exchange.
+/// The miss at `to` over what a link allows, as far as the driver's own area shows it. That takes no exchange.
 double own_bend_between(const Linearisation& from, const Linearisation& to);
 
 }  // namespace tieline::solver

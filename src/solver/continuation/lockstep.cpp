@@ -3,9 +3,9 @@
 #include <algorithm>
 #include <cmath>
 
-#include "solver/constants.hpp"
 #include "solver/continuation/area_path.hpp"
 #include "solver/continuation/chain.hpp"
+#include "solver/continuation/constants.hpp"
 #include "solver/continuation/switching.hpp"
 #include "solver/continuation/tracer.hpp"
 

@@ -1,6 +1,6 @@
 #include "solver/continuation/method.hpp"
 
-#include "solver/constants.hpp"
+#include "solver/continuation/constants.hpp"
 #include "solver/continuation/switching.hpp"
 
 namespace tieline::solver {

@@ -5,7 +5,7 @@
 #include <functional>
 #include <limits>
 
-#include "solver/constants.hpp"
+#include "solver/continuation/constants.hpp"
 #include "solver/continuation/continuation.hpp"
 
 namespace tieline::solver {
@@ -13,10 +13,10 @@ namespace tieline::solver {
 /// What bounds a solve beyond its own budgets.
 struct Handover {
   std::shared_ptr<SnapshotBudget> budget;  ///< Of the owner. Null where another area solves the outage for it.
-  SharedHaste haste;
+  SharedCancellation cancellation;
 };
 
-/// One island's equations, as their conductor sees them.
+/// One island's equations, as their driver sees them.
 struct IslandProblem {
   std::shared_ptr<const Parties> parties;
   /// At a share of 0. An outage has only the first kind of start.

@@ -1,7 +1,7 @@
 #include "solver/continuation/path_cache.hpp"
 
 #include "base/malformed.hpp"
-#include "solver/continuation/path_code.hpp"
+#include "solver/codec/path_code.hpp"
 
 namespace tieline::solver {
 

@@ -12,7 +12,7 @@
 
 namespace tieline::solver {
 
-/// The points that recent questions reached, so that a conductor's next question costs one move.
+/// The points that recent questions reached, so that a driver's next question costs one move.
 class PathCache {
  public:
   /// The end of the question's path, evaluated and factored unless it has failed. Nothing if the question continues a

@@ -1,10 +1,9 @@
 #include "solver/continuation/path_server.hpp"
 
 #include "base/malformed.hpp"
-#include "solver/constants.hpp"
+#include "solver/codec/path_code.hpp"
 #include "solver/continuation/hard_outage.hpp"
 #include "solver/continuation/link.hpp"
-#include "solver/continuation/path_code.hpp"
 #include "solver/continuation/tracer.hpp"
 #include "solver/continuation/upper_branch.hpp"
 

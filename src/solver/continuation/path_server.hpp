@@ -7,7 +7,7 @@
 
 namespace tieline::solver {
 
-/// Answers the questions that conductors ask one area about one island.
+/// Answers the questions that drivers ask one area about one island.
 class PathServer {
  public:
   /// The area's equations within a scope, at a share of 0.

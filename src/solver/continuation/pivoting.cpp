@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "solver/constants.hpp"
+#include "solver/continuation/constants.hpp"
 #include "solver/continuation/lockstep.hpp"
 
 namespace tieline::solver {

@@ -32,7 +32,7 @@ Course course_to(const Linearisation& from, double until, double reach = continu
   return {.sign = from.sign,
           .until = until,
           .longest_step = reach,
-          .refactor_distance = continuation::conductor_refactor_distance};
+          .refactor_distance = continuation::driver_refactor_distance};
 }
 
 /// Toward a nose, the tangent grows as one over the square root of the share that is left. Limits make a flat one grow

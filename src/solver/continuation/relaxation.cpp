@@ -4,7 +4,7 @@
 #include <cmath>
 #include <numeric>
 
-#include "solver/constants.hpp"
+#include "solver/continuation/constants.hpp"
 #include "solver/continuation/switching.hpp"
 
 namespace tieline::solver {

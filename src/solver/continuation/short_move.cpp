@@ -1,6 +1,6 @@
 #include "solver/continuation/short_move.hpp"
 
-#include "solver/constants.hpp"
+#include "solver/continuation/constants.hpp"
 
 namespace tieline::solver {
 
@@ -32,8 +32,8 @@ std::optional<Interior> after_short_move(Interior area, std::span<const double> 
       last_stride = continuation::short_move;
     }
     if (const bool stalls = is_slow && !is_solved && breaches.empty();
-        stalls || area.distance_from(*area.tangent().state) > continuation::conductor_refactor_distance) {
-      area.refactor_moved(stalls ? 0 : continuation::conductor_refactor_distance);
+        stalls || area.distance_from(*area.tangent().state) > continuation::driver_refactor_distance) {
+      area.refactor_moved(stalls ? 0 : continuation::driver_refactor_distance);
       last_stride = continuation::short_move;
     }
     if (area.sign() != sign) {

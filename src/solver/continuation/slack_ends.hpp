@@ -8,15 +8,15 @@
 #include <utility>
 #include <vector>
 
-#include "proto/peer.pb.h"
-#include "solver/area/slack.hpp"
+#include "proto/solve.pb.h"
+#include "solver/controls/slack.hpp"
 
 namespace tieline::solver {
 
 /// What an area tells of its range. If `asked_end` is one of its coarse ends, it gives that one closely.
 peer::SlackRange told_slack_range(const Network& network, std::optional<double> asked_end = {});
 
-/// Which ends of its island's range a conductor needs closely. That lasts when its solve begins again.
+/// Which ends of its island's range a driver needs closely. That lasts when its solve begins again.
 class SlackEnds {
  public:
   /// The solve is about to go to `slack`. If that is near a coarse end of `range`, it `must_restart`.

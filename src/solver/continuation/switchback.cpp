@@ -4,7 +4,7 @@
 #include <cmath>
 #include <ranges>
 
-#include "solver/constants.hpp"
+#include "solver/continuation/constants.hpp"
 #include "solver/continuation/jobs.hpp"
 #include "solver/continuation/method.hpp"
 #include "solver/continuation/switching.hpp"

@@ -2,7 +2,7 @@
 
 #include <cmath>
 
-#include "solver/constants.hpp"
+#include "solver/continuation/constants.hpp"
 #include "solver/continuation/pivoting.hpp"
 #include "solver/continuation/upper_branch.hpp"
 
@@ -31,9 +31,9 @@ class Places {
   std::vector<std::vector<double>> places_;
 };
 
-class Attempt {
+class SwitchingTrial {
  public:
-  Attempt(Coordinator& coordinator, const Search& search, int number)
+  SwitchingTrial(Coordinator& coordinator, const Search& search, int number)
       : coordinator_(coordinator),
         search_(search),
         number_(number),
@@ -134,7 +134,7 @@ class Attempt {
 };
 
 Task<Candidate> attempt(Coordinator& coordinator, const Search& search, int number) {
-  Attempt one(coordinator, search, number);
+  SwitchingTrial one(coordinator, search, number);
   co_return co_await one.run();
 }
 

@@ -29,7 +29,7 @@ struct Search {
   bool raises = false;  ///< Every attempt starts from the highest plausible voltages, at the angles of its start.
 };
 
-/// Of the X-nodes and the conductor's own buses. It takes in 1 pu.
+/// Of the X-nodes and the driver's own buses. It takes in 1 pu.
 std::ranges::minmax_result<double> voltage_range_of(const Position& position);
 
 /// The best root that any attempt finds, not concluded.

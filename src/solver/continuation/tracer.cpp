@@ -3,7 +3,7 @@
 #include <cmath>
 #include <numeric>
 
-#include "solver/constants.hpp"
+#include "solver/continuation/constants.hpp"
 #include "solver/continuation/linear_step.hpp"
 
 namespace tieline::solver {

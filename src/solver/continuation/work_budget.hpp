@@ -8,7 +8,7 @@
 namespace tieline::solver {
 
 struct Work {
-  std::int64_t cpu_us = 0;  ///< Of the conductor and the areas together.
+  std::int64_t cpu_us = 0;  ///< Of the driver and the areas together.
   std::int64_t bytes = 0;   ///< Of questions and answers.
 
   [[nodiscard]] Work operator+(Work more) const { return {cpu_us + more.cpu_us, bytes + more.bytes}; }

@@ -3,17 +3,17 @@
 #include <algorithm>
 
 #include "solver/area/bridges.hpp"
-#include "solver/constants.hpp"
-#include "solver/islands/outage_conductor.hpp"
-#include "solver/results.hpp"
+#include "solver/continuation/constants.hpp"
+#include "solver/islands/outage_driver.hpp"
+#include "solver/results/results.hpp"
 
 namespace tieline::solver {
 namespace {
 
 /// Names the island in all that one of its batches asks and saves.
-class InIsland final : public Conductor {
+class InIsland final : public SolveDriver {
  public:
-  InIsland(std::shared_ptr<Conductor> lanes, std::uint32_t number) : lanes_(std::move(lanes)), number_(number) {}
+  InIsland(std::shared_ptr<SolveDriver> lanes, std::uint32_t number) : lanes_(std::move(lanes)), number_(number) {}
 
   Step advance(const PerCenter<peer::Answer>& answers, AnswerId own_id) override {
     Step step = lanes_->advance(answers, own_id);
@@ -26,30 +26,30 @@ class InIsland final : public Conductor {
         mark_reach(outage, {number_});
       }
     }
-    for (std::shared_ptr<Conductor>& offshoot : step.offshoots) {
-      if (dynamic_cast<OutageConductor*>(offshoot.get()) == nullptr) {
-        offshoot = std::make_shared<InIsland>(std::move(offshoot), number_);
+    for (std::shared_ptr<SolveDriver>& hard_task : step.hard_tasks) {
+      if (dynamic_cast<OutageDriver*>(hard_task.get()) == nullptr) {
+        hard_task = std::make_shared<InIsland>(std::move(hard_task), number_);
       }
     }
     return step;
   }
 
  private:
-  std::shared_ptr<Conductor> lanes_;
+  std::shared_ptr<SolveDriver> lanes_;
   std::uint32_t number_;
 };
 
 /// Goes on as one island's batch, and brings the rest of the area's batch along with its first step.
-class WholeBatch final : public Conductor {
+class WholeBatch final : public SolveDriver {
  public:
-  std::shared_ptr<Conductor> first;
-  std::vector<std::shared_ptr<Conductor>> untied;  ///< They ask nothing, so each ends or hands on in one step.
+  std::shared_ptr<SolveDriver> first;
+  std::vector<std::shared_ptr<SolveDriver>> untied;  ///< They ask nothing, so each ends or hands on in one step.
   Step rest;
 
   Step advance(const PerCenter<peer::Answer>& answers, AnswerId own_id) override {
     Step step = first ? first->advance(answers, own_id) : Step();
     add_step(step, std::exchange(rest, {}));
-    for (const std::shared_ptr<Conductor>& each : std::exchange(untied, {})) {
+    for (const std::shared_ptr<SolveDriver>& each : std::exchange(untied, {})) {
       add_step(step, each->advance({}, own_id));
     }
     return step;
@@ -69,46 +69,46 @@ GroupSize group_size_of(const IslandMap& map) {
           static_cast<std::size_t>(is_small(network) ? continuation::small_group_window : window)};
 }
 
-/// Lets the hard outages that a conductor hands on share their exchanges, in a few groups that each take one thread.
-class Grouping final : public Conductor {
+/// Lets the hard outages that a driver hands on share their exchanges, in a few groups that each take one thread.
+class Grouping final : public SolveDriver {
  public:
-  Grouping(std::shared_ptr<Conductor> batch, GroupSize size, Handover so_far)
+  Grouping(std::shared_ptr<SolveDriver> batch, GroupSize size, Handover so_far)
       : batch_(std::move(batch)), size_(size), so_far_(std::move(so_far)) {}
 
   Step advance(const PerCenter<peer::Answer>& answers, AnswerId own_id) override {
     Step step = batch_->advance(answers, own_id);
-    std::vector<std::shared_ptr<Conductor>> hard;
-    for (std::shared_ptr<Conductor>& offshoot : std::exchange(step.offshoots, {})) {
-      if (auto* outage = dynamic_cast<OutageConductor*>(offshoot.get())) {
+    std::vector<std::shared_ptr<SolveDriver>> hard;
+    for (std::shared_ptr<SolveDriver>& hard_task : std::exchange(step.hard_tasks, {})) {
+      if (auto* outage = dynamic_cast<OutageDriver*>(hard_task.get())) {
         outage->set_handover(so_far_);
-        hard.push_back(std::move(offshoot));
+        hard.push_back(std::move(hard_task));
       } else {
-        step.offshoots.push_back(std::make_shared<Grouping>(std::move(offshoot), size_, so_far_));
+        step.hard_tasks.push_back(std::make_shared<Grouping>(std::move(hard_task), size_, so_far_));
       }
     }
-    std::vector<std::vector<std::shared_ptr<Conductor>>> groups(
+    std::vector<std::vector<std::shared_ptr<SolveDriver>>> groups(
         std::min<std::size_t>((hard.size() + size_.fill - 1) / size_.fill, continuation::hard_outage_groups));
     for (std::size_t index = 0; index < hard.size(); ++index) {
       groups[index % groups.size()].push_back(std::move(hard[index]));
     }
-    for (std::vector<std::shared_ptr<Conductor>>& members : groups) {
-      step.offshoots.insert(step.offshoots.begin(), std::make_shared<ConductorGroup>(std::move(members), size_.window));
+    for (std::vector<std::shared_ptr<SolveDriver>>& members : groups) {
+      step.hard_tasks.insert(step.hard_tasks.begin(), std::make_shared<DriverGroup>(std::move(members), size_.window));
     }
     return step;
   }
 
  private:
-  std::shared_ptr<Conductor> batch_;
+  std::shared_ptr<SolveDriver> batch_;
   GroupSize size_;
   Handover so_far_;
 };
 
 }  // namespace
 
-AreaOwner::AreaOwner(std::shared_ptr<const IslandMap> map, SharedHaste haste)
+AreaOwner::AreaOwner(std::shared_ptr<const IslandMap> map, SharedCancellation cancellation)
     : map_(std::move(map)),
       budget_(std::make_shared<SnapshotBudget>(continuation::snapshot_work, continuation::snapshot_search_work)),
-      haste_(std::move(haste)) {
+      cancellation_(std::move(cancellation)) {
   const SettledArea& area = map_->area();
   std::map<std::uint32_t, std::vector<std::vector<int>>> by_island;
   for (const std::vector<int>& outages : area.whole().solver->batches()) {
@@ -162,33 +162,33 @@ std::shared_ptr<const OutageOwner> AreaOwner::lanes_of(const SettledArea::OwnIsl
         return found && add_dc_partners(island.network(), found->change) ? std::move(found) : std::nullopt;
       },
       [map = map_, &island](int outage) {
-        return std::make_shared<OutageConductor>(map, island.model.in_area(&grid::Selection::outages, outage));
+        return std::make_shared<OutageDriver>(map, island.model.in_area(&grid::Selection::outages, outage));
       }};
   return own_outages(island.base->lanes(), view->interconnection, std::move(batches), std::move(general),
                      island.model.solver->outage_memory());
 }
 
-std::shared_ptr<Conductor> AreaOwner::conduct_alone(int outage) const {
-  return std::make_shared<OutageConductor>(map_, outage);
+std::shared_ptr<SolveDriver> AreaOwner::conduct_alone(int outage) const {
+  return std::make_shared<OutageDriver>(map_, outage);
 }
 
-std::shared_ptr<Conductor> AreaOwner::conduct(std::size_t batch) const {
+std::shared_ptr<SolveDriver> AreaOwner::conduct(std::size_t batch) const {
   const Batch& plan = batches_.at(batch);
   auto whole = std::make_shared<WholeBatch>();
   whole->rest.finished = plan.without_solve;
   for (const int outage : plan.alone) {
-    whole->rest.offshoots.push_back(conduct_alone(outage));
+    whole->rest.hard_tasks.push_back(conduct_alone(outage));
   }
   for (const auto& [number, own_batch] : plan.in_lanes) {
     auto lanes = std::make_shared<InIsland>(lanes_.at(number)->conduct(own_batch), number);
     if (!whole->first) {
       whole->first = std::move(lanes);
     } else {
-      (number >= first_untied_island ? whole->untied : whole->rest.offshoots).push_back(std::move(lanes));
+      (number >= first_untied_island ? whole->untied : whole->rest.hard_tasks).push_back(std::move(lanes));
     }
   }
   return std::make_shared<Grouping>(std::move(whole), group_size_of(*map_),
-                                    Handover{.budget = budget_, .haste = haste_});
+                                    Handover{.budget = budget_, .cancellation = cancellation_});
 }
 
 }  // namespace tieline::solver

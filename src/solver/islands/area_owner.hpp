@@ -12,11 +12,11 @@ namespace tieline::solver {
 /// Deals each batch of an area's outages out to the lanes of the islands that they are in.
 class AreaOwner final : public OutageOwner {
  public:
-  AreaOwner(std::shared_ptr<const IslandMap> map, SharedHaste haste);
+  AreaOwner(std::shared_ptr<const IslandMap> map, SharedCancellation cancellation);
 
-  [[nodiscard]] std::shared_ptr<Conductor> conduct(std::size_t batch) const override;
+  [[nodiscard]] std::shared_ptr<SolveDriver> conduct(std::size_t batch) const override;
   /// By the general path, whatever the outage.
-  [[nodiscard]] std::shared_ptr<Conductor> conduct_alone(int outage) const;
+  [[nodiscard]] std::shared_ptr<SolveDriver> conduct_alone(int outage) const;
 
  private:
   struct Batch {
@@ -32,7 +32,7 @@ class AreaOwner final : public OutageOwner {
 
   std::shared_ptr<const IslandMap> map_;
   std::shared_ptr<SnapshotBudget> budget_;
-  SharedHaste haste_;
+  SharedCancellation cancellation_;
   std::vector<Batch> batches_;
   std::map<std::uint32_t, std::shared_ptr<const OutageOwner>> lanes_;
 };

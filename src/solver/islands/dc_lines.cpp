@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "grid/agreement.hpp"
+#include "grid/model/agreement.hpp"
 #include "solver/sort_unique.hpp"
 
 namespace tieline::solver {

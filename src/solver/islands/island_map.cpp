@@ -1,7 +1,7 @@
 #include "solver/islands/island_map.hpp"
 
 #include "base/malformed.hpp"
-#include "grid/dc_lines.hpp"
+#include "grid/model/dc_lines.hpp"
 
 namespace tieline::solver {
 namespace {
@@ -22,7 +22,7 @@ std::shared_ptr<const Settled> dark_area(const AreaSolver& owner, double slack) 
 }
 
 /// Notes where an outage's elements stand.
-struct Whereabouts {
+struct ReplicaDiscovery {
   std::set<std::uint32_t> islands;
   std::optional<std::uint32_t> first_solved;
   bool changes_unsolved = false;
@@ -110,7 +110,7 @@ std::span<const IslandMap::FarEnd> IslandMap::far_ends(const DcLineId& line) con
 IslandMap::Reach IslandMap::reach_of(int outage) const {
   const grid::Grid& grid = *area_->whole().grid;
   const grid::Outage& lost = area_->whole().solver->model().outages[outage];
-  Whereabouts found;
+  ReplicaDiscovery found;
   for (const int branch : lost.branches) {
     const Line& line = area_->whole().network->lines[branch];
     found.note(area_->island_at(line.from), line.live);

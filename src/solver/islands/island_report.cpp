@@ -5,10 +5,10 @@
 #include <set>
 
 #include "base/malformed.hpp"
-#include "grid/numbering.hpp"
-#include "solver/area/rebuild.hpp"
-#include "solver/area/saved_state.hpp"
+#include "grid/model/numbering.hpp"
 #include "solver/area/unit_outputs.hpp"
+#include "solver/results/rebuild.hpp"
+#include "solver/results/saved_state.hpp"
 
 namespace tieline::solver {
 namespace {

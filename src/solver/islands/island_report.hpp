@@ -6,7 +6,7 @@
 #include "solver/area/settled.hpp"
 #include "solver/area/violations.hpp"
 #include "solver/islands/division.hpp"
-#include "solver/report.hpp"
+#include "solver/results/report.hpp"
 
 namespace tieline::solver {
 

@@ -1,5 +1,5 @@
 #include "solver/islands/open_area.hpp"
-#include "grid/unit_limits.hpp"
+#include "grid/model/unit_limits.hpp"
 
 #include <algorithm>
 
@@ -71,7 +71,7 @@ class OpenArea final : public AreaCase {
   }
 
  private:
-  /// Every conductor of one snapshot chooses the same base.
+  /// Every driver of one snapshot chooses the same base.
   [[nodiscard]] std::shared_ptr<const Division> on_base(std::uint32_t decades) const {
     const std::scoped_lock lock(mutex_);
     if (decades > 0 && !rebased_) {

@@ -2,7 +2,7 @@
 
 #include "base/malformed.hpp"
 #include "solver/islands/area_owner.hpp"
-#include "solver/islands/outage_conductor.hpp"
+#include "solver/islands/outage_driver.hpp"
 #include "solver/islands/survey.hpp"
 
 namespace tieline::solver {
@@ -41,7 +41,7 @@ SettledArea::SettledArea(std::shared_ptr<const Division> division, const peer::B
     }
   }
   describe_islands();
-  sow(base);
+  store_warm_start(base);
 }
 
 void SettledArea::describe_islands() {
@@ -63,7 +63,7 @@ void SettledArea::describe_islands() {
   equivalent_.mutable_untied_dc_ends()->Add(untied_ends.begin(), untied_ends.end());
 }
 
-void SettledArea::sow(const peer::BaseResult& result) const {
+void SettledArea::store_warm_start(const peer::BaseResult& result) const {
   const Network& network = *whole().network;
   Seed seed{flat_state(network), std::vector<std::uint8_t>(network.node_count()),
             std::ranges::count(result.islands(), false, &peer::Island::de_energised) > 1};
@@ -89,7 +89,7 @@ void SettledArea::sow(const peer::BaseResult& result) const {
       parts[island.model.selection->buses] = island.model.solver;
     }
   }
-  whole().solver->sow(std::move(seed), std::move(parts));
+  whole().solver->store_warm_start(std::move(seed), std::move(parts));
 }
 
 const SettledArea::OwnIsland* SettledArea::find(std::uint32_t number) const {
@@ -123,9 +123,9 @@ Reply SettledArea::answer_one(const peer::Question& question, AnswerId id) const
 }
 
 std::shared_ptr<const OutageOwner> SettledArea::own(const PerCenter<peer::Equivalent>& others,
-                                                    SharedHaste haste) const {
+                                                    SharedCancellation cancellation) const {
   return std::make_shared<const AreaOwner>(std::make_shared<const IslandMap>(shared_from_this(), others),
-                                           std::move(haste));
+                                           std::move(cancellation));
 }
 
 void mark_reach(peer::OutageResult& outage, std::vector<std::uint32_t> islands) {

@@ -30,7 +30,7 @@ class SettledArea final : public AreaBase, public std::enable_shared_from_this<S
   [[nodiscard]] const peer::Equivalent& equivalent() const override { return equivalent_; }
   [[nodiscard]] Reply answer(const peer::Question& question, AnswerId id) const override;
   [[nodiscard]] std::shared_ptr<const OutageOwner> own(const PerCenter<peer::Equivalent>& others,
-                                                       SharedHaste haste) const override;
+                                                       SharedCancellation cancellation) const override;
 
   [[nodiscard]] const IslandModel& whole() const { return division_->whole(); }
   [[nodiscard]] const std::vector<OwnIsland>& islands() const { return islands_; }
@@ -47,7 +47,7 @@ class SettledArea final : public AreaBase, public std::enable_shared_from_this<S
  private:
   [[nodiscard]] Reply answer_one(const peer::Question& question, AnswerId id) const;
   void describe_islands();
-  void sow(const peer::BaseResult& result) const;
+  void store_warm_start(const peer::BaseResult& result) const;
 
   std::shared_ptr<const Division> division_;
   std::vector<OwnIsland> islands_;

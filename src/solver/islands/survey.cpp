@@ -57,7 +57,7 @@ class Comparison {
     }
   }
 
-  /// The conductor's own values count no more finely than a peer's, so that it does not matter who conducts.
+  /// The driver's own values count no more finely than a peer's, so that it does not matter who conducts.
   void know(CenterId center, const Pieces& pieces) {
     for (const std::size_t rival : open_) {
       if (const auto found = rivals_[rival].find(center); found != rivals_[rival].end()) {

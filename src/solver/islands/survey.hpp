@@ -23,7 +23,7 @@ class Survey {
  public:
   /// `precedence` is as in the federation's settings, and must outlive this.
   Survey(Channel& channel, std::span<const CenterId> precedence) : channel_(channel), precedence_(precedence) {}
-  /// For a conductor that has its own area at hand.
+  /// For a driver that has its own area at hand.
   Survey(Channel& channel, std::span<const CenterId> precedence, CenterId self, const Pieces& own)
       : channel_(channel), precedence_(precedence), self_(self), own_(&own) {}
 

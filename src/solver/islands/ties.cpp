@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <array>
 
-#include "grid/agreement.hpp"
+#include "grid/model/agreement.hpp"
 #include "solver/area/violations.hpp"
 
 namespace tieline::solver {

@@ -13,8 +13,8 @@
 #include <vector>
 
 #include "base/digest.hpp"
-#include "solver/continuation/path_code.hpp"
-#include "solver/lanes/boundary_code.hpp"
+#include "solver/codec/boundary_code.hpp"
+#include "solver/codec/path_code.hpp"
 
 namespace tieline::privacy {
 namespace {

@@ -4,7 +4,7 @@
 #include <map>
 #include <string>
 
-#include "grid/model.hpp"
+#include "grid/model/model.hpp"
 
 namespace tieline::privacy {
 

@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <functional>
 
-#include "solver/continuation/path_code.hpp"
+#include "solver/codec/path_code.hpp"
 
 namespace tieline::privacy {
 

@@ -7,7 +7,7 @@
 #include <utility>
 #include <vector>
 
-#include "proto/peer.pb.h"
+#include "proto/solve.pb.h"
 
 namespace tieline::privacy {
 

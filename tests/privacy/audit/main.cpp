@@ -8,8 +8,8 @@
 #include <filesystem>
 
 #include "base/files.hpp"
-#include "grid/matpower.hpp"
-#include "grid/outages.hpp"
+#include "grid/formats/matpower/matpower.hpp"
+#include "grid/model/outages.hpp"
 #include "privacy/audit/audit.hpp"
 
 namespace tieline::privacy {

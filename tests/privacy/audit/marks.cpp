@@ -6,8 +6,8 @@
 #include <cmath>
 #include <ranges>
 
-#include "grid/schema.hpp"
-#include "grid/split.hpp"
+#include "grid/model/schema.hpp"
+#include "grid/split/split.hpp"
 #include "solver/area/disjoint_sets.hpp"
 
 namespace tieline::privacy {

@@ -1,0 +1,15 @@
+#pragma once
+
+#include <span>
+
+#include "base/federation.hpp"
+#include "grid/model/model.hpp"
+
+namespace tieline::grid {
+
+/// Gives each of the center's ties at a named boundary the ID, peer, end and nominal voltage that the federation has
+/// for it. One that the federation does not list is left without a peer. Throws InputError if a numbered tie has such
+/// an ID.
+Grid with_boundaries(Grid grid, CenterId center, std::span<const Boundary> boundaries);
+
+}  // namespace tieline::grid

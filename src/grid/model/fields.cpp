@@ -1,0 +1,243 @@
+#include "grid/model/fields.hpp"
+
+#include <algorithm>
+#include <cmath>
+#include <limits>
+#include <span>
+
+#include "base/malformed.hpp"
+#include "grid/model/dc_lines.hpp"
+#include "grid/model/equipment.hpp"
+#include "grid/model/unit_limits.hpp"
+
+namespace tieline::grid {
+namespace {
+
+void put(Bus& bus, Field field, double value) {
+  static constexpr std::array members = {&Bus::pd_mw, &Bus::qd_mvar, &Bus::gs_mw, &Bus::bs_mvar};
+  bus.*members[raw(field) - raw(Field::bus_pd)] = value;
+}
+
+void put(Generator& unit, Field field, double value) {
+  static constexpr std::array<double Generator::*, 8> members = {
+      &Generator::pg_mw,   &Generator::qg_mvar, &Generator::vg_pu,     nullptr,
+      &Generator::pmax_mw, &Generator::pmin_mw, &Generator::qmax_mvar, &Generator::qmin_mvar};
+  if (field == Field::gen_status) {
+    unit.in_service = value > 0;
+  } else {
+    unit.*members[raw(field) - raw(Field::gen_pg)] = value;
+  }
+}
+
+void put(Circuit& circuit, Field field, double value) {
+  static constexpr std::array ratings = {&Ratings::a_mva, &Ratings::b_mva, &Ratings::c_mva};
+  if (field == Field::branch_status) {
+    circuit.in_service = value > 0;
+  } else if (field == Field::branch_tap) {
+    circuit.tap = tap_ratio(value);
+  } else if (field == Field::branch_shift) {
+    circuit.shift_deg = value;
+  } else {
+    circuit.ratings.*ratings[raw(field) - raw(Field::branch_rate_a)] = value;
+  }
+}
+
+bool concerns(Field field, const DcTerminal& terminal) {
+  if (field == Field::dcline_vf || field == Field::dcline_vt) {
+    return terminal.end == (field == Field::dcline_vf ? DcEnd::from : DcEnd::to);
+  }
+  return field == Field::dcline_status || terminal.end != DcEnd::unstated;
+}
+
+void put(DcTerminal& terminal, Field field, double value) {
+  if (field == Field::dcline_status) {
+    terminal.in_service = value > 0;
+  } else if (field == Field::dcline_pf) {
+    terminal.set_flow(value);
+  } else if (concerns(field, terminal)) {
+    terminal.vm_pu = value;
+  }
+}
+
+void put(Grid& grid, Equipment& equipment, const Reading& reading) {
+  const auto& [field, index, value] = reading;
+  const auto position = [&] { return static_cast<std::int32_t>(std::clamp(reading.value, -1e9, 1e9)); };
+  switch (field) {
+    case Field::gen_regulates:
+      grid.generators[index].regulates = value > 0;
+      break;
+    case Field::switch_status:
+      equipment.switches[index].closed = value > 0;
+      break;
+    case Field::load_p:
+    case Field::load_q:
+      (field == Field::load_p ? equipment.loads[index].p_mw : equipment.loads[index].q_mvar) = value;
+      break;
+    case Field::load_status:
+      equipment.loads[index].in_service = value > 0;
+      break;
+    case Field::shunt_status:
+      equipment.shunts[index].in_service = value > 0;
+      break;
+    case Field::shunt_position:
+      equipment.shunts[index].position = position();
+      break;
+    case Field::shunt_g:
+    case Field::shunt_b:
+      (field == Field::shunt_g ? equipment.shunts[index].g_mw : equipment.shunts[index].b_mvar) = value;
+      break;
+    case Field::tap_position:
+      equipment.taps[index].position = position();
+      break;
+    case Field::limit_value:
+      grid.limits[index].value = value;
+      break;
+    default:
+      (field == Field::tie_p ? equipment.ties[index].p_mw : equipment.ties[index].q_mvar) = value;
+  }
+}
+
+/// A curve is linear between its points, and flat beyond its ends.
+void read_curves(std::span<const CurvePoint> points, std::vector<Generator>& units) {
+  std::vector<std::pair<const CurvePoint*, const CurvePoint*>> nearest(points.empty() ? 0 : units.size());
+  for (const CurvePoint& point : points) {
+    auto& [below, above] = nearest[point.generator];
+    if (point.p_mw <= units[point.generator].pg_mw) {
+      below = below == nullptr || point.p_mw > below->p_mw ? &point : below;
+    } else {
+      above = above == nullptr || point.p_mw < above->p_mw ? &point : above;
+    }
+  }
+  for (std::size_t index = 0; index < nearest.size(); ++index) {
+    const auto [below, above] = nearest[index];
+    if (below == nullptr && above == nullptr) {
+      continue;
+    }
+    const CurvePoint& low = below != nullptr ? *below : *above;
+    const CurvePoint& high = above != nullptr ? *above : *below;
+    const double share = &low == &high ? 0 : (units[index].pg_mw - low.p_mw) / (high.p_mw - low.p_mw);
+    units[index].qmin_mvar = std::lerp(low.qmin_mvar, high.qmin_mvar, share);
+    units[index].qmax_mvar = std::lerp(low.qmax_mvar, high.qmax_mvar, share);
+  }
+}
+
+}  // namespace
+
+bool belongs_to_peer(const Grid& grid, Field field, std::int32_t index) {
+  if ((field != Field::branch_tap && field != Field::branch_shift) || index < grid.branches.size()) {
+    return false;
+  }
+  const std::size_t tie = index - grid.branches.size();
+  return !grid.ties[tie].from_end && (!grid.equipment || grid.equipment->ties[tie].boundary.empty());
+}
+
+bool has_dc_end(const Grid& grid, Field field, std::int32_t index) {
+  return std::ranges::any_of(ends_of(grid, index),
+                             [&](std::int32_t end) { return concerns(field, grid.dc_terminals[end]); });
+}
+
+Grid with_readings(Grid grid, const Snapshot& snapshot) {
+  const auto equipment = grid.equipment ? std::make_shared<Equipment>(*grid.equipment) : nullptr;
+  grid.equipment = equipment;
+  for (const auto& [field, index, value] : snapshot.readings) {
+    const Table table = info(field).table;
+    require(index >= 0 && index < table_size(grid, table) && (equipment || !is_of_equipment(field)),
+            "a snapshot is applied to the model it was read against");
+    if (is_of_equipment(field)) {
+      put(grid, *equipment, {field, index, value});
+    } else if (table == Table::bus) {
+      put(grid.buses[index], field, value);
+    } else if (table == Table::gen) {
+      put(grid.generators[index], field, value);
+    } else if (table == Table::dcline) {
+      for (const std::int32_t end : ends_of(grid, index)) {
+        put(grid.dc_terminals[end], field, value);
+      }
+    } else {
+      put(circuit_at(grid, index), field, value);
+    }
+  }
+  if (!equipment) {
+    inherit_setpoints(grid.generators);
+    return grid;
+  }
+  read_curves(equipment->curves, grid.generators);
+  for (const Field limit : {Field::gen_qmax, Field::gen_qmin}) {
+    for (const Reading& reading : std::ranges::equal_range(snapshot.readings, limit, {}, &Reading::field)) {
+      put(grid.generators[reading.index], limit, reading.value);
+    }
+  }
+  return grid;
+}
+
+double Readings::add(const Reading& reading) {
+  std::vector<double>& values = values_[raw(reading.field)];
+  if (values.empty()) {
+    values.assign(table_size(grid_, info(reading.field).table), std::numeric_limits<double>::quiet_NaN());
+  }
+  if (std::isnan(values[reading.index])) {
+    values[reading.index] = reading.value;
+    ++count_;
+  }
+  return values[reading.index];
+}
+
+bool Readings::has(Field field, std::int32_t index) const {
+  return !values_[raw(field)].empty() && !std::isnan(values_[raw(field)][index]);
+}
+
+std::vector<Generator> Readings::generators() const {
+  std::vector<Generator> units = grid_.generators;
+  for (auto field = raw(Field::gen_pg); field <= raw(Field::gen_qmin); ++field) {
+    for (std::int32_t index = 0; index < values_[field].size(); ++index) {
+      if (has(Field{field}, index)) {
+        put(units[index], Field{field}, values_[field][index]);
+      }
+    }
+  }
+  return units;
+}
+
+std::vector<Reading> Readings::unstated() const {
+  std::vector<Reading> missing;
+  const auto require = [&](Field field, std::int32_t index, double value) {
+    if (!has(field, index)) {
+      missing.push_back({field, index, value});
+    }
+  };
+  for (std::int32_t index = 0; index < grid_.buses.size(); ++index) {
+    if (const Bus& bus = grid_.buses[index]; bus.pd_mw != 0 || bus.qd_mvar != 0) {
+      require(Field::bus_pd, index, bus.pd_mw);
+      require(Field::bus_qd, index, bus.qd_mvar);
+    }
+  }
+  const std::vector<Generator> units = generators();
+  for (std::int32_t index = 0; index < units.size(); ++index) {
+    if (units[index].in_service) {
+      require(Field::gen_pg, index, units[index].pg_mw);
+    }
+  }
+  for (std::int32_t index = 0; index < table_size(grid_, Table::load); ++index) {
+    const Load& load = grid_.equipment->loads[index];
+    if (has(Field::load_status, index) ? values_[raw(Field::load_status)][index] > 0 : load.in_service) {
+      require(Field::load_p, index, load.p_mw);
+      require(Field::load_q, index, load.q_mvar);
+    }
+  }
+  return missing;
+}
+
+Snapshot Readings::snapshot() const {
+  Snapshot snapshot;
+  snapshot.readings.reserve(count_);
+  for (std::size_t field = 0; field < values_.size(); ++field) {
+    for (std::int32_t index = 0; index < values_[field].size(); ++index) {
+      if (!std::isnan(values_[field][index])) {
+        snapshot.readings.push_back({static_cast<Field>(field), index, values_[field][index]});
+      }
+    }
+  }
+  return snapshot;
+}
+
+}  // namespace tieline::grid

@@ -1,0 +1,80 @@
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/federation.hpp"
+#include "grid/model/model.hpp"
+
+namespace tieline::grid {
+
+/// Stored snapshots hold these numbers.
+enum class Field : std::uint8_t {
+  bus_pd,
+  bus_qd,
+  bus_gs,
+  bus_bs,
+  gen_pg,
+  gen_qg,
+  gen_vg,
+  gen_status,
+  gen_pmax,
+  gen_pmin,
+  gen_qmax,
+  gen_qmin,
+  branch_status,
+  branch_tap,
+  branch_shift,
+  branch_rate_a,
+  branch_rate_b,
+  branch_rate_c,
+  dcline_status,
+  dcline_pf,
+  dcline_vf,
+  dcline_vt,
+  gen_regulates,
+  switch_status,
+  load_p,
+  load_q,
+  load_status,
+  shunt_status,
+  shunt_position,
+  shunt_g,
+  shunt_b,
+  tap_position,
+  limit_value,
+  tie_p,
+  tie_q,
+};
+
+struct Reading {
+  Field field{};
+  /// A position in the field's table.
+  std::int32_t index = 0;
+  double value = 0;
+};
+
+/// Values that replace a grid's own. They are in order of field and index, so equal content compares equal.
+struct Snapshot {
+  std::vector<Reading> readings;
+};
+
+enum class Coverage {
+  study,    ///< Any rows, with no end marker.
+  partial,  ///< A center's file: it ends with `end,,,`.
+  whole,    ///< The same, and it states every load and every running unit.
+};
+
+/// Throws InputError, naming `file_name`, the line and the cause. `physics` says which limits are in use.
+Snapshot read_snapshot(std::string_view text, std::string_view file_name, const Grid& grid, Coverage coverage,
+                       Physics physics = {});
+std::string write_snapshot(const Snapshot& snapshot, const Grid& grid, Coverage coverage);
+
+/// `grid` with the snapshot's values in place of its own.
+Grid with_readings(Grid grid, const Snapshot& snapshot);
+/// The same, and a named model then goes through the topology step.
+Grid with_snapshot(Grid grid, const Snapshot& snapshot);
+
+}  // namespace tieline::grid

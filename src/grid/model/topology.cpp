@@ -1,0 +1,510 @@
+#include "grid/model/topology.hpp"
+
+#include <algorithm>
+#include <boost/pending/disjoint_sets.hpp>
+#include <map>
+
+#include "base/malformed.hpp"
+#include "grid/model/equipment.hpp"
+#include "grid/model/names.hpp"
+#include "grid/model/range.hpp"
+#include "grid/model/unit_limits.hpp"
+
+namespace tieline::grid {
+namespace {
+
+/// On 100 MVA. With less, many openings of a coupler leave the batch solver's path.
+constexpr double retained_switch_pu = 1e-5;
+
+/// Of a node, to stand for its bus.
+int merit_of(const Grid& grid, BusIndex node) {
+  return grid.buses[node].hidden ? 0 : grid.equipment->nodes[node].busbar ? 2 : 1;
+}
+
+std::vector<bool> closed_switches(const Grid& model, const Snapshot& snapshot) {
+  std::vector<bool> closed;
+  closed.reserve(model.equipment->switches.size());
+  for (const Switch& each : model.equipment->switches) {
+    closed.push_back(each.closed);
+  }
+  for (const Reading& reading :
+       std::ranges::equal_range(snapshot.readings, Field::switch_status, {}, &Reading::field)) {
+    closed.at(reading.index) = reading.value > 0;
+  }
+  return closed;
+}
+
+Topology join_nodes(const Grid& grid, const auto& is_closed) {
+  const std::vector<Switch>& switches = grid.equipment->switches;
+  std::vector<NodePair> links;
+  links.reserve(switches.size());
+  for (std::size_t position = 0; position < switches.size(); ++position) {
+    const Switch& each = switches[position];
+    if (is_closed(position) && !each.retained && grid.buses[each.from].type != BusType::isolated &&
+        grid.buses[each.to].type != BusType::isolated) {
+      links.emplace_back(each.from, each.to);
+    }
+  }
+  return topology_of(grid, links);
+}
+
+/// Where the model's ties and switches stand in a bus-branch grid.
+struct Places {
+  explicit Places(const Grid& model) : of_tie(model.ties.size()) {
+    branch_count = static_cast<std::int32_t>(model.branches.size());
+    for (std::int32_t tie = 0; tie < std::ssize(model.ties); ++tie) {
+      if (model.ties[tie].peer == CenterId{}) {
+        of_tie[tie] = branch_count++;
+      } else {
+        paired.push_back(tie);
+      }
+    }
+    const auto place_switches = [&](Table table, const auto& rows) {
+      for (std::int32_t position = 0; position < std::ssize(rows); ++position) {
+        if (rows[position].retained) {
+          of_switch[{table, position}] = branch_count++;
+        }
+      }
+    };
+    place_switches(Table::switchgear, model.equipment->switches);
+    place_switches(Table::load, model.equipment->loads);
+    place_switches(Table::shunt, model.equipment->shunts);
+    std::ranges::sort(paired, {}, [&](std::int32_t tie) { return model.ties[tie].id; });
+    for (std::int32_t place = 0; place < std::ssize(paired); ++place) {
+      of_tie[paired[place]] = branch_count + place;
+    }
+  }
+
+  std::int32_t branch_count = 0;
+  std::vector<std::int32_t> paired;  ///< The ties that have a peer, in order of ID.
+  std::vector<std::int32_t> of_tie;  ///< Positions in Table::branch, like the next.
+  std::map<std::pair<Table, std::int32_t>, std::int32_t> of_switch;
+};
+
+/// Where 0 means none.
+double lower_of(double a, double b) {
+  return a != 0 && b != 0 ? std::min(a, b) : a + b;
+}
+
+class Merger {
+ public:
+  Merger(const Grid& stated, const Topology& topology)
+      : stated_(stated), equipment_(*stated.equipment), bus_of_(topology.bus_of), places_(stated) {
+    grid_.base_mva = stated.base_mva;
+    merge_nodes(topology);
+    add_branches();
+    add_ties();
+    add_switches();
+    add_loads();
+    add_shunts();
+    apply_taps();
+    convert_boundaries();
+    add_units();
+    grid_.limits = stated.limits;
+    for (FlowLimit& limit : grid_.limits) {
+      limit.branch = place_of(limit.branch);
+    }
+  }
+
+  Grid take() { return std::move(grid_); }
+
+ private:
+  [[nodiscard]] std::int32_t place_of(std::int32_t branch) const {
+    return branch < std::ssize(stated_.branches) ? branch : places_.of_tie[branch - stated_.branches.size()];
+  }
+
+  void merge_nodes(const Topology& topology) {
+    grid_.buses.reserve(topology.node_of.size());
+    for (const BusIndex node : topology.node_of) {
+      Bus& bus = grid_.buses.emplace_back(stated_.buses[node]);
+      bus.pd_mw = bus.qd_mvar = bus.gs_mw = bus.bs_mvar = bus.vmin_pu = bus.vmax_pu = 0;
+      // Exports give dead nodes 0 pu, from which no iteration can start.
+      bus.vm_pu = bus.vm_pu == 0 ? 1 : bus.vm_pu;
+    }
+    for (std::size_t position = 0; position < stated_.buses.size(); ++position) {
+      const Bus& node = stated_.buses[position];
+      Bus& bus = grid_.buses[bus_of_[position]];
+      last_bus_number_ = std::max(last_bus_number_, node.number);
+      bus.pd_mw += node.pd_mw;
+      bus.qd_mvar += node.qd_mvar;
+      bus.gs_mw += node.gs_mw;
+      bus.bs_mvar += node.bs_mvar;
+      if (!node.hidden) {
+        bus.vmin_pu = std::max(bus.vmin_pu, node.vmin_pu);
+        bus.vmax_pu = lower_of(bus.vmax_pu, node.vmax_pu);
+      }
+      if (node.type == BusType::reference && (bus.type != node.type || node.reference_rank < bus.reference_rank)) {
+        bus.type = node.type;
+        bus.reference_rank = node.reference_rank;
+        bus.va_deg = node.va_deg;
+      }
+    }
+    for (Bus& bus : grid_.buses) {
+      bus.va_deg = usable_angle_deg(bus.va_deg);
+    }
+  }
+
+  /// One with no load and no limits, which starts at the voltage of `near`. Its number goes on after the model's.
+  BusIndex add_bus(BusIndex near) {
+    const Bus like = grid_.buses[near];
+    grid_.buses.push_back({.number = ++last_bus_number_,
+                           .area = like.area,
+                           .vm_pu = like.vm_pu,
+                           .va_deg = like.va_deg,
+                           .base_kv = like.base_kv,
+                           .vmax_pu = 0,
+                           .vmin_pu = 0});
+    return static_cast<BusIndex>(grid_.buses.size() - 1);
+  }
+
+  void add_switch(BusIndex from, BusIndex to, bool closed) {
+    grid_.branches.push_back(
+        {static_cast<std::int32_t>(++last_branch_number_),
+         from,
+         to,
+         {.x_pu = retained_switch_pu * grid_.base_mva / 100, .in_service = closed, .is_switch = true}});
+  }
+
+  /// Of a load or a shunt.
+  BusIndex bus_for(const auto& device) {
+    if (!device.retained) {
+      return bus_of_[device.bus];
+    }
+    const BusIndex own = add_bus(bus_of_[device.bus]);
+    grid_.buses[own].hidden = true;
+    add_switch(bus_of_[device.bus], own, true);
+    return own;
+  }
+
+  void add_loads() {
+    for (const Load& load : equipment_.loads) {
+      Bus& bus = grid_.buses[bus_for(load)];
+      if (load.in_service) {
+        bus.pd_mw += load.p_mw * (1 - load.p_impedance);
+        bus.qd_mvar += load.q_mvar * (1 - load.q_impedance);
+        bus.gs_mw += load.p_mw * load.p_impedance;
+        bus.impedance_load_mw += load.p_mw * load.p_impedance;
+        bus.bs_mvar -= load.q_mvar * load.q_impedance;
+      }
+    }
+  }
+
+  void add_shunts() {
+    std::vector<BusIndex> buses;
+    buses.reserve(equipment_.shunts.size());
+    const auto add = [&](std::size_t shunt, const auto& admittance) {
+      if (equipment_.shunts[shunt].in_service) {
+        grid_.buses[buses[shunt]].gs_mw += admittance.g_mw;
+        grid_.buses[buses[shunt]].bs_mvar += admittance.b_mvar;
+      }
+    };
+    for (const Shunt& shunt : equipment_.shunts) {
+      buses.push_back(bus_for(shunt));
+      add(buses.size() - 1, shunt);
+    }
+    for (const ShuntStep& step : equipment_.shunt_steps) {
+      if (step.position == equipment_.shunts[step.shunt].position) {
+        add(step.shunt, step);
+      }
+    }
+  }
+
+  void add_branches() {
+    grid_.branches.reserve(places_.branch_count);
+    for (const Branch& branch : stated_.branches) {
+      last_branch_number_ = std::max<std::int64_t>(last_branch_number_, branch.element);
+      grid_.branches.push_back({branch.element, bus_of_[branch.from], bus_of_[branch.to], branch.circuit});
+    }
+  }
+
+  void add_ties() {
+    for (const std::int32_t tie : places_.paired) {
+      grid_.ties.emplace_back(stated_.ties[tie]).bus = bus_of_[stated_.ties[tie].bus];
+    }
+    for (std::size_t position = 0; position < stated_.ties.size(); ++position) {
+      const HalfTie& tie = stated_.ties[position];
+      last_branch_number_ = std::max<std::int64_t>(last_branch_number_, tie.element);
+      if (tie.peer == CenterId{}) {
+        grid_.branches.push_back({tie.element, bus_of_[tie.bus], add_bus(bus_of_[tie.bus]), tie.circuit});
+        Bus& x_node = grid_.buses.back();
+        x_node.pd_mw = equipment_.ties[position].p_mw;
+        x_node.qd_mvar = equipment_.ties[position].q_mvar;
+        x_node.base_kv = tie.base_kv;
+      }
+    }
+  }
+
+  void add_switches() {
+    for (const Switch& each : equipment_.switches) {
+      if (each.retained) {
+        add_switch(bus_of_[each.from], bus_of_[each.to], each.closed);
+      }
+    }
+  }
+
+  void apply_taps() {
+    for (const TapStep& step : equipment_.tap_steps) {
+      if (const TapChanger& changer = equipment_.taps[step.tap]; step.position == changer.position) {
+        Circuit& circuit = circuit_at(grid_, place_of(changer.branch));
+        circuit.tap *= step.ratio;
+        circuit.shift_deg += step.shift_deg;
+        circuit.r_pu *= step.r_factor;
+        circuit.x_pu *= step.x_factor;
+        circuit.g_pu *= step.g_factor;
+        circuit.g_asym_pu *= step.g_factor;
+        circuit.b_pu *= step.b_factor;
+        circuit.b_asym_pu *= step.b_factor;
+      }
+    }
+  }
+
+  /// The same ohms and siemens, in pu of the X-node's agreed voltage. The ratio to it joins the tap.
+  void convert_boundaries() {
+    for (std::size_t place = 0; place < grid_.ties.size(); ++place) {
+      HalfTie& tie = grid_.ties[place];
+      if (const double agreed_kv = equipment_.ties[places_.paired[place]].agreed_kv; agreed_kv > 0) {
+        const double scale = std::exchange(tie.base_kv, agreed_kv) / agreed_kv;
+        tie.circuit.tap /= scale;
+        tie.circuit.r_pu *= scale * scale;
+        tie.circuit.x_pu *= scale * scale;
+        for (double* shunt : tie.circuit.shunts()) {
+          *shunt /= scale * scale;
+        }
+      }
+    }
+  }
+
+  /// By bus, whether anything could join it to another.
+  [[nodiscard]] std::vector<bool> linked_buses() const {
+    std::vector<bool> is_linked(grid_.buses.size());
+    for (const Branch& branch : grid_.branches) {
+      if (branch.circuit.in_service) {
+        is_linked[branch.from] = is_linked[branch.to] = true;
+      }
+    }
+    for (const HalfTie& tie : grid_.ties) {
+      is_linked[tie.bus] = is_linked[tie.bus] || tie.circuit.in_service;
+    }
+    return is_linked;
+  }
+
+  void add_units() {
+    const std::vector<bool> is_linked = linked_buses();
+    const auto is_cut_off = [&](BusIndex bus) { return !is_linked[bus] || grid_.buses[bus].type == BusType::isolated; };
+    grid_.generators = stated_.generators;
+    for (std::size_t position = 0; position < grid_.generators.size(); ++position) {
+      Generator& unit = grid_.generators[position];
+      unit.bus = bus_of_[unit.bus];
+      if (const BusIndex node = equipment_.units[position].regulated_bus; node != no_row && bus_of_[node] != unit.bus) {
+        // A unit whose regulated bus is in another island keeps its QG.
+        unit.regulates = unit.regulates && !is_cut_off(unit.bus) && !is_cut_off(bus_of_[node]);
+      }
+      if (BusType& type = grid_.buses[unit.bus].type; unit.regulates && type == BusType::pq) {
+        type = BusType::pv;
+      }
+    }
+    inherit_setpoints(grid_.generators);
+    grid_.dc_terminals = stated_.dc_terminals;
+    for (DcTerminal& terminal : grid_.dc_terminals) {
+      terminal.bus = bus_of_[terminal.bus];
+    }
+  }
+
+  const Grid& stated_;
+  const Equipment& equipment_;
+  const std::vector<BusIndex>& bus_of_;
+  Places places_;
+  std::int64_t last_bus_number_ = 0;
+  std::int64_t last_branch_number_ = 0;
+  Grid grid_;
+};
+
+/// The busbars that outages name, each with what is connected to it. `further` has the switches.
+std::map<BusIndex, Outage> busbar_bays(const Grid& grid, std::span<const Outage> outages) {
+  std::map<BusIndex, Outage> bays;
+  for (const Outage& outage : outages) {
+    for (const auto& [table, position] : outage.further) {
+      if (table == Table::bus) {
+        bays.try_emplace(position);
+      }
+    }
+  }
+  const auto gather = [&](const auto& rows, auto end, auto list, const auto& entry_of) {
+    for (std::int32_t position = 0; !bays.empty() && position < std::ssize(rows); ++position) {
+      if (const auto bay = bays.find(rows[position].*end); bay != bays.end()) {
+        (bay->second.*list).push_back(entry_of(position));
+      }
+    }
+  };
+  for (const auto end : {&Branch::from, &Branch::to}) {
+    gather(grid.branches, end, &Outage::branches, std::identity());
+  }
+  for (const auto end : {&Switch::from, &Switch::to}) {
+    gather(grid.equipment->switches, end, &Outage::further,
+           [](std::int32_t position) { return TableRow{Table::switchgear, position}; });
+  }
+  gather(grid.ties, &HalfTie::bus, &Outage::ties, std::identity());
+  gather(grid.generators, &Generator::bus, &Outage::generators, std::identity());
+  Numbering lines(grid, Table::dcline);
+  gather(grid.dc_terminals, &DcTerminal::bus, &Outage::dc_lines,
+         [&](std::int32_t position) { return lines.find(grid.dc_terminals[position].element).value(); });
+  return bays;
+}
+
+/// `outage`, with what its busbars take with them.
+Outage traced(Outage outage, const std::map<BusIndex, Outage>& bays) {
+  const auto add = [](auto& list, const auto& more) {
+    std::ranges::copy_if(more, std::back_inserter(list),
+                         [&](auto each) { return std::ranges::count(list, each) == 0; });
+  };
+  for (const auto& [table, position] : std::vector(outage.further)) {
+    if (table == Table::bus) {
+      const Outage& bay = bays.at(position);
+      add(outage.branches, bay.branches);
+      add(outage.ties, bay.ties);
+      add(outage.generators, bay.generators);
+      add(outage.dc_lines, bay.dc_lines);
+      add(outage.further, bay.further);
+    }
+  }
+  return outage;
+}
+
+}  // namespace
+
+Topology topology_of(const Grid& model, const std::vector<NodePair>& links) {
+  boost::disjoint_sets_with_storage<> joined(model.buses.size());
+  for (const auto& [from, to] : links) {
+    joined.union_set(from, to);
+  }
+  Topology topology{.bus_of = std::vector<BusIndex>(model.buses.size(), no_row)};
+  for (BusIndex node = 0; node < std::ssize(model.buses); ++node) {
+    BusIndex& bus = topology.bus_of[joined.find_set(node)];
+    if (bus == no_row) {
+      bus = static_cast<BusIndex>(topology.node_of.size());
+      topology.node_of.push_back(node);
+    } else if (merit_of(model, node) > merit_of(model, topology.node_of[bus])) {
+      topology.node_of[bus] = node;
+    }
+    topology.bus_of[node] = bus;
+  }
+  return topology;
+}
+
+Topology topology_of(const Grid& stated) {
+  return join_nodes(stated, [&](std::size_t position) { return stated.equipment->switches[position].closed; });
+}
+
+Topology topology_of(const Grid& model, const Snapshot& snapshot) {
+  const std::vector<bool> closed = closed_switches(model, snapshot);
+  return join_nodes(model, [&](std::size_t position) { return closed[position]; });
+}
+
+SwitchedBuses::SwitchedBuses(const Model& model, const Snapshot& snapshot, const Topology& topology)
+    : grid_(model.grid), topology_(topology), outages_(bus_branch_outages(model)) {
+  const Places places(grid_);
+  const std::vector<bool> closed = closed_switches(grid_, snapshot);
+  for (std::size_t position = 0; position < closed.size(); ++position) {
+    if (const Switch& each = grid_.equipment->switches[position]; each.retained && closed[position]) {
+      const std::int32_t branch = places.of_switch.at({Table::switchgear, static_cast<std::int32_t>(position)});
+      links_.emplace(topology.bus_of[each.from], Link{topology.bus_of[each.to], branch});
+      links_.emplace(topology.bus_of[each.to], Link{topology.bus_of[each.from], branch});
+    }
+  }
+}
+
+BusIndex SwitchedBuses::node_of(BusIndex node, std::optional<std::size_t> outage) const {
+  std::vector<BusIndex> reached = {topology_.bus_of[node]};
+  for (std::size_t next = 0; next < reached.size(); ++next) {
+    for (auto [link, end] = links_.equal_range(reached[next]); link != end; ++link) {
+      const bool is_opened = outage && std::ranges::count(outages_[*outage].branches, link->second.branch) > 0;
+      if (!is_opened && std::ranges::count(reached, link->second.bus) == 0) {
+        reached.push_back(link->second.bus);
+      }
+    }
+  }
+  return topology_.node_of[std::ranges::min(reached, {}, [&](BusIndex bus) {
+    return std::pair(-merit_of(grid_, topology_.node_of[bus]), topology_.node_of[bus]);
+  })];
+}
+
+Grid bus_branch_grid(const Grid& stated, const Topology& topology) {
+  return Merger(stated, topology).take();
+}
+
+Grid with_snapshot(Grid grid, const Snapshot& snapshot) {
+  grid = with_readings(std::move(grid), snapshot);
+  return grid.equipment ? bus_branch_grid(grid, topology_of(grid)) : std::move(grid);
+}
+
+Grid with_retained_switches(Grid grid, std::span<const Outage> outages) {
+  if (std::ranges::all_of(outages, [](const Outage& outage) { return outage.further.empty(); })) {
+    return grid;
+  }
+  const auto equipment = std::make_shared<Equipment>(*grid.equipment);
+  const std::map<BusIndex, Outage> bays = busbar_bays(grid, outages);
+  for (const Outage& outage : outages) {
+    for (const auto& [table, position] : traced(outage, bays).further) {
+      if (table == Table::switchgear) {
+        equipment->switches[position].retained = true;
+      } else if (table == Table::load) {
+        equipment->loads[position].retained = true;
+      } else if (table == Table::shunt) {
+        equipment->shunts[position].retained = true;
+      }
+    }
+  }
+  grid.equipment = equipment;
+  return grid;
+}
+
+std::vector<Outage> bus_branch_outages(const Model& model) {
+  if (!model.grid.equipment) {
+    return model.outages;
+  }
+  const Places places(model.grid);
+  const std::map<BusIndex, Outage> bays = busbar_bays(model.grid, model.outages);
+  std::vector<Outage> outages;
+  for (const Outage& listed : model.outages) {
+    Outage& outage = outages.emplace_back(traced(listed, bays));
+    for (const std::int32_t tie : std::exchange(outage.ties, {})) {
+      const std::int32_t place = places.of_tie[tie];
+      place < places.branch_count ? outage.branches.push_back(place)
+                                  : outage.ties.push_back(place - places.branch_count);
+    }
+    for (const auto& [table, position] : std::exchange(outage.further, {})) {
+      if (table != Table::bus) {
+        const auto place = places.of_switch.find({table, position});
+        require(place != places.of_switch.end(), "an outage takes only what the solver can");
+        outage.branches.push_back(place->second);
+      }
+    }
+  }
+  return outages;
+}
+
+Grid matpower_view(const Grid& model) {
+  if (!model.equipment) {
+    return model;
+  }
+  Grid view = with_snapshot(model, {});
+  view.names = names_of_buses(view, model);
+  return view;
+}
+
+BusIndex node_of(const Grid& model, TableRow element) {
+  const auto [table, position] = element;
+  return table == Table::bus     ? position
+         : table == Table::load  ? model.equipment->loads[position].bus
+         : table == Table::shunt ? model.equipment->shunts[position].bus
+                                 : model.equipment->switches[position].from;
+}
+
+BusIndex bus_at_end(const Grid& grid, std::int32_t branch, bool at_to_end) {
+  if (branch >= std::ssize(grid.branches)) {
+    return grid.ties[branch - grid.branches.size()].bus;
+  }
+  return at_to_end ? grid.branches[branch].to : grid.branches[branch].from;
+}
+
+}  // namespace tieline::grid

@@ -1,0 +1,249 @@
+#include "node/identity/certificates.hpp"
+
+#include <fmt/format.h>
+#include <openssl/err.h>
+#include <openssl/pem.h>
+#include <openssl/rand.h>
+#include <openssl/x509v3.h>
+
+#include <algorithm>
+#include <array>
+#include <boost/asio/ip/address.hpp>
+#include <ctime>
+#include <memory>
+#include <stdexcept>
+
+#include "base/digest.hpp"
+
+namespace tieline::node {
+namespace {
+
+constexpr int authority_days = 20 * 365;
+constexpr int replica_days = 2 * 365;
+// A peer whose clock is behind must still accept a new certificate.
+constexpr int backdating_days = 30;
+
+template <auto Free>
+struct Freeing {
+  void operator()(auto* object) const { Free(object); }
+};
+using Certificate = std::unique_ptr<X509, Freeing<X509_free>>;
+using Key = std::unique_ptr<EVP_PKEY, Freeing<EVP_PKEY_free>>;
+using Buffer = std::unique_ptr<BIO, Freeing<BIO_free>>;
+using Extension = std::unique_ptr<X509_EXTENSION, Freeing<X509_EXTENSION_free>>;
+
+void require(bool succeeded) {
+  if (!succeeded) {
+    throw std::runtime_error(fmt::format("OpenSSL: {}", ERR_error_string(ERR_get_error(), nullptr)));
+  }
+}
+
+/// OpenSSL queues its errors per thread, where a later TLS call would take them for its own.
+template <typename Result>
+Result quietly(Result result) {
+  ERR_clear_error();
+  return result;
+}
+
+Buffer reading(std::string_view pem) {
+  return Buffer(BIO_new_mem_buf(pem.empty() ? "" : pem.data(), static_cast<int>(pem.size())));
+}
+
+Certificate parse_certificate(std::string_view pem) {
+  return quietly(Certificate(PEM_read_bio_X509(reading(pem).get(), nullptr, nullptr, nullptr)));
+}
+
+Key parse_key(std::string_view pem) {
+  return quietly(Key(PEM_read_bio_PrivateKey(reading(pem).get(), nullptr, nullptr, nullptr)));
+}
+
+std::string written(auto write) {
+  const Buffer buffer(BIO_new(BIO_s_mem()));
+  require(write(buffer.get()) == 1);
+  char* text = nullptr;
+  const auto size = static_cast<std::size_t>(BIO_get_mem_data(buffer.get(), &text));
+  return {text, size};
+}
+
+std::optional<WallTime> time_of(const ASN1_TIME* time) {
+  std::tm parts{};
+  return ASN1_TIME_to_tm(time, &parts) == 1 ? std::optional(std::chrono::system_clock::from_time_t(timegm(&parts)))
+                                            : std::nullopt;
+}
+
+std::vector<Certificate> parse_certificates(std::string_view pem) {
+  const Buffer text = reading(pem);
+  std::vector<Certificate> all;
+  while (Certificate next{quietly(PEM_read_bio_X509(text.get(), nullptr, nullptr, nullptr))}) {
+    all.push_back(std::move(next));
+  }
+  return all;
+}
+
+/// A new key and its certificate, not yet signed.
+class Draft {
+ public:
+  Draft(const std::string& name, int days) {
+    std::uint64_t serial = 0;
+    require(key_ && RAND_bytes(reinterpret_cast<unsigned char*>(&serial), sizeof serial) == 1 &&
+            X509_set_version(certificate(), X509_VERSION_3) == 1 &&
+            ASN1_INTEGER_set_uint64(X509_get_serialNumber(certificate()), serial) == 1 &&
+            X509_time_adj_ex(X509_getm_notBefore(certificate()), -backdating_days, 0, nullptr) != nullptr &&
+            X509_time_adj_ex(X509_getm_notAfter(certificate()), days, 0, nullptr) != nullptr &&
+            X509_NAME_add_entry_by_NID(X509_get_subject_name(certificate()), NID_commonName, MBSTRING_UTF8,
+                                       reinterpret_cast<const unsigned char*>(name.c_str()), -1, -1, 0) == 1 &&
+            X509_set_pubkey(certificate(), key()) == 1);
+  }
+
+  [[nodiscard]] X509* certificate() const { return certificate_.get(); }
+  [[nodiscard]] EVP_PKEY* key() const { return key_.get(); }
+
+  /// The replaced one may be from this same second, or from a clock that was ahead. One not yet valid was never used.
+  void follow(std::string_view replaced_pem) const {
+    if (const Certificate replaced = parse_certificate(replaced_pem)) {
+      const ASN1_TIME* before = X509_get0_notBefore(replaced.get());
+      if (ASN1_TIME_compare(before, X509_get0_notBefore(certificate())) >= 0 && X509_cmp_current_time(before) < 0) {
+        const std::time_t later = std::chrono::system_clock::to_time_t(time_of(before).value()) + 1;
+        require(ASN1_TIME_set(X509_getm_notBefore(certificate()), later) != nullptr);
+      }
+    }
+  }
+
+  Credential sign(X509* issuer, EVP_PKEY* issuer_key, std::vector<std::pair<int, std::string>> extensions) const {
+    require(X509_set_issuer_name(certificate(), X509_get_subject_name(issuer)) == 1);
+    X509V3_CTX context{};
+    X509V3_set_ctx(&context, issuer, certificate(), nullptr, nullptr, 0);
+    extensions.emplace_back(NID_subject_key_identifier, "hash");
+    extensions.emplace_back(NID_authority_key_identifier, "keyid:always");
+    for (const auto& [kind, value] : extensions) {
+      const Extension extension(X509V3_EXT_conf_nid(nullptr, &context, kind, value.c_str()));
+      require(extension && X509_add_ext(certificate(), extension.get(), -1) == 1);
+    }
+    require(X509_sign(certificate(), issuer_key, EVP_sha256()) > 0);
+    return {to_pem(*certificate()), written([&](BIO* out) {
+              return PEM_write_bio_PrivateKey(out, key(), nullptr, nullptr, 0, nullptr, nullptr);
+            })};
+  }
+
+ private:
+  Key key_{EVP_EC_gen("P-256")};
+  Certificate certificate_{X509_new()};
+};
+
+std::string common_name(const X509& certificate) {
+  std::array<char, 128> name{};
+  X509_NAME_get_text_by_NID(X509_get_subject_name(&certificate), NID_commonName, name.data(), name.size());
+  return name.data();
+}
+
+bool is_later(const X509& certificate, const X509& other) {
+  return ASN1_TIME_compare(X509_get0_notBefore(&certificate), X509_get0_notBefore(&other)) > 0;
+}
+
+}  // namespace
+
+std::string certificate_name(ReplicaId replica) {
+  return fmt::format("replica-{}.center-{}.tieline", replica.index, raw(replica.center));
+}
+
+Credential make_authority(CenterId center, std::string_view replaced_pem) {
+  const Draft draft(fmt::format("Tieline authority of center {}", raw(center)), authority_days);
+  draft.follow(replaced_pem);
+  return draft.sign(draft.certificate(), draft.key(),
+                    {{NID_basic_constraints, "critical,CA:TRUE,pathlen:0"}, {NID_key_usage, "critical,keyCertSign"}});
+}
+
+std::string later_authorities(const std::string& one_pem, const std::string& other_pem) {
+  const std::vector<Certificate> one = parse_certificates(one_pem);
+  const std::vector<Certificate> other = parse_certificates(other_pem);
+  if (one.empty() || other.empty()) {
+    return other.empty() ? one_pem : other_pem;
+  }
+  const bool same_newest = X509_cmp(one.front().get(), other.front().get()) == 0;
+  return (same_newest ? other.size() < one.size() : is_later(*other.front(), *one.front())) ? other_pem : one_pem;
+}
+
+Credential issue_certificate(const Credential& authority, ReplicaId replica, const std::string& host,
+                             std::string_view replaced_pem) {
+  const Certificate issuer = parse_certificate(authority.certificate_pem);
+  const Key issuer_key = parse_key(authority.private_key_pem);
+  require(issuer && issuer_key);
+  boost::system::error_code not_numeric;
+  boost::asio::ip::make_address(host, not_numeric);
+  const std::string name = certificate_name(replica);
+  const Draft draft(name, replica_days);
+  draft.follow(replaced_pem);
+  return draft.sign(issuer.get(), issuer_key.get(),
+                    {{NID_basic_constraints, "critical,CA:FALSE"},
+                     {NID_key_usage, "critical,digitalSignature"},
+                     {NID_ext_key_usage, "serverAuth,clientAuth"},
+                     {NID_subject_alt_name, fmt::format("DNS:{},{}:{}", name, not_numeric ? "DNS" : "IP", host)}});
+}
+
+std::optional<Certified> identify(const FederationConfig& federation, std::string_view certificate_pem) {
+  const Certificate certificate = parse_certificate(certificate_pem);
+  const std::optional<WallTime> from = certificate ? time_of(X509_get0_notBefore(certificate.get())) : std::nullopt;
+  if (!from) {
+    return std::nullopt;
+  }
+  const std::vector<ReplicaId> replicas = federation.membership.replicas();
+  const auto named = std::ranges::find(replicas, common_name(*certificate), certificate_name);
+  if (named == replicas.end()) {
+    return std::nullopt;
+  }
+  Recency recency{.valid_from = *from};
+  for (const Certificate& authority : parse_certificates(federation.cards.at(named->center).authority_pem)) {
+    if (quietly(X509_verify(certificate.get(), X509_get0_pubkey(authority.get()))) == 1) {
+      return Certified{*named, recency, to_pem(*certificate)};
+    }
+    --recency.authority;
+  }
+  return std::nullopt;
+}
+
+bool claims_former_center(const Membership& membership, std::string_view certificate_pem) {
+  const Certificate certificate = parse_certificate(certificate_pem);
+  return certificate && std::ranges::any_of(membership.former, [&](const Center& center) {
+           const std::string name = certificate_name({center.id, 0});
+           return common_name(*certificate).ends_with(name.substr(name.find('.')));
+         });
+}
+
+bool is_outdated(std::string_view certificate_pem, std::string_view others_pem) {
+  const Certificate certificate = parse_certificate(certificate_pem);
+  return certificate && std::ranges::any_of(parse_certificates(others_pem), [&](const Certificate& other) {
+           return common_name(*other) == common_name(*certificate) && is_later(*other, *certificate) &&
+                  X509_cmp_current_time(X509_get0_notBefore(other.get())) < 0;
+         });
+}
+
+std::string to_pem(const X509& certificate) {
+  return written([&](BIO* out) { return PEM_write_bio_X509(out, &certificate); });
+}
+
+std::vector<std::string> certificates_in(std::string_view pem) {
+  std::vector<std::string> texts;
+  for (const Certificate& certificate : parse_certificates(pem)) {
+    texts.push_back(to_pem(*certificate));
+  }
+  return texts;
+}
+
+std::optional<WallTime> expiry(std::string_view certificate_pem) {
+  const Certificate certificate = parse_certificate(certificate_pem);
+  return certificate ? time_of(X509_get0_notAfter(certificate.get())) : std::nullopt;
+}
+
+bool key_matches(const Credential& credential) {
+  const Certificate certificate = parse_certificate(credential.certificate_pem);
+  const Key key = parse_key(credential.private_key_pem);
+  return certificate && key && quietly(X509_check_private_key(certificate.get(), key.get())) == 1;
+}
+
+std::string make_secret() {
+  Digest bits;
+  require(RAND_priv_bytes(bits.value.data(), bits.value.size()) == 1);
+  return bits.hex();
+}
+
+}  // namespace tieline::node

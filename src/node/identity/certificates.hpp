@@ -1,0 +1,69 @@
+#pragma once
+
+// Each center is its own certificate authority, and vouches only for its own replicas. All texts are PEM.
+
+#include <openssl/types.h>
+
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/ids.hpp"
+#include "base/ports.hpp"
+#include "node/settings/config.hpp"
+
+namespace tieline::node {
+
+struct Credential {
+  std::string certificate_pem;
+  std::string private_key_pem;
+};
+
+/// The name in a replica's certificate. It is never looked up in DNS.
+std::string certificate_name(ReplicaId replica);
+
+/// It is more recent than the first certificate of `replaced_pem`.
+Credential make_authority(CenterId center, std::string_view replaced_pem = {});
+/// The more recent of two lists of one center's authorities. A list gains a newer one in front, and loses its oldest.
+std::string later_authorities(const std::string& one_pem, const std::string& other_pem);
+/// Good for both ends of a peer connection, and for HTTPS at `host`. It is more recent than `replaced_pem`.
+Credential issue_certificate(const Credential& authority, ReplicaId replica, const std::string& host,
+                             std::string_view replaced_pem = {});
+
+/// Orders one replica's certificates. Whoever holds a center's older authority cannot outdo its newer one.
+struct Recency {
+  int authority = 0;  ///< 0 for the center's newest, and less for older ones.
+  WallTime valid_from;
+
+  auto operator<=>(const Recency&) const = default;
+};
+
+struct Certified {
+  ReplicaId replica;
+  Recency recency;
+  std::string pem;  ///< As `to_pem` writes it.
+};
+
+/// The replica that a certificate names, provided that an authority of that replica's own center signed it.
+/// TLS alone accepts the signature of any member's authority.
+std::optional<Certified> identify(const FederationConfig& federation, std::string_view certificate_pem);
+
+/// Whether a certificate claims to be of a center that has left. No charter has the authority to check that with.
+bool claims_former_center(const Membership& membership, std::string_view certificate_pem);
+
+/// Whether `others_pem` holds a certificate for the same replica that is valid by now, and was issued later.
+bool is_outdated(std::string_view certificate_pem, std::string_view others_pem);
+
+std::string to_pem(const X509& certificate);
+/// Each certificate of a text that holds several, as `to_pem` writes it.
+std::vector<std::string> certificates_in(std::string_view pem);
+
+/// Nothing if the text is not a certificate.
+std::optional<WallTime> expiry(std::string_view certificate_pem);
+bool key_matches(const Credential& credential);
+
+/// 256 random bits, in hexadecimal.
+std::string make_secret();
+
+}  // namespace tieline::node

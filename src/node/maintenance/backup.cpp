@@ -1,0 +1,104 @@
+#include "node/maintenance/backup.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "base/files.hpp"
+#include "ledger/ledger.hpp"
+#include "ledger/rows.hpp"
+#include "node/folder_owner.hpp"
+#include "node/maintenance/stored_ledger.hpp"
+#include "proto/ledger_rows.pb.h"
+#include "store/disk/data_folder.hpp"
+
+namespace tieline::node {
+namespace {
+
+store::Folders folders_of(const DataConfig& config) {
+  return {config.data_dir, config.archive_link};
+}
+
+store::ReadLedger parts_published_by(CenterId center) {
+  return [center](store::Database& rows) {
+    std::vector<store::PublishedPart> parts;
+    read_ledger(rows, [&](const peer::Record& record, const Digest& /*chain*/) {
+      const peer::Published& published = record.published();
+      if (const auto own = std::ranges::find(published.areas(), raw(center), &peer::SealedArea::center);
+          own != published.areas().end()) {
+        parts.push_back(part_of(published, *own));
+      }
+    });
+    return parts;
+  };
+}
+
+/// An empty ledger has none.
+ledger::rows::Head head_in(store::Database& rows) {
+  ledger::rows::Head head;
+  return ledger::decode_row(rows.get(ledger::head_key).value_or(""), head) ? head : ledger::rows::Head();
+}
+
+void require_same_ledger(store::Database& archived, store::Database& present) {
+  const ledger::rows::Head earlier = head_in(archived);
+  if (const std::uint64_t position = head_in(present).position(); position < earlier.position()) {
+    throw std::runtime_error(fmt::format(
+        "nothing was moved: the archive's ledger has {} records, and this replica's only {}. Run this again "
+        "once it has caught up. If no center has the rest, first move the archive's rows.db to a safe place",
+        earlier.position(), position));
+  }
+  ledger::rows::Entry entry;
+  if (earlier.position() > 0 &&
+      !(ledger::decode_row(present.get(ledger::entry_key(earlier.position())).value_or(""), entry) &&
+        entry.chain() == earlier.chain())) {
+    throw std::runtime_error(
+        "nothing was moved: the archive's ledger is of another history than this replica's. If this one is right, "
+        "first move the archive's rows.db to a safe place");
+  }
+}
+
+}  // namespace
+
+// The center's key tells apart federations whose centers have the same names.
+std::string owner_of(const DataConfig& config) {
+  return fmt::format("{} (center key {:.8})", config.federation.name_of(config.self),
+                     Digest::keyed(config.center_key, "backup").hex());
+}
+
+store::PublishedPart part_of(const peer::Published& published, const peer::SealedArea& area) {
+  return {SnapshotId{published.snapshot()}, store::to_digest(area.model()), store::to_digest(area.submission()),
+          store::to_digest(area.seal())};
+}
+
+std::uint64_t stored_position(const DataConfig& config) {
+  return head_in(*store::read_rows(config.data_dir)).position();
+}
+
+std::uint64_t stored_revision(const DataConfig& config) {
+  const std::unique_ptr<store::Database> rows = store::read_rows(config.data_dir);
+  ledger::rows::Entry entry;
+  return ledger::decode_row(rows->get(ledger::entry_key(head_in(*rows).amended_slot())).value_or(""), entry)
+             ? entry.record().approval().amendment().revision()
+             : 0;
+}
+
+store::Copied check_backup(const DataConfig& config, const std::filesystem::path& backup) {
+  return store::check_whole(backup, parts_published_by(config.self.center));
+}
+
+store::Copied back_up(const DataConfig& config, const std::filesystem::path& backup, std::size_t allowed_incomplete) {
+  require_own_folder(config);
+  return store::back_up(folders_of(config), backup, owner_of(config), parts_published_by(config.self.center),
+                        allowed_incomplete, read_file(config.federation_file));
+}
+
+store::Copied restore(const DataConfig& config, const std::filesystem::path& backup) {
+  return store::restore(backup, folders_of(config), owner_of(config), parts_published_by(config.self.center));
+}
+
+store::Archived move_to_archive(const DataConfig& config, const std::filesystem::path& archive, std::uint64_t keep) {
+  require_own_folder(config);
+  return store::move_to_archive(folders_of(config), archive, owner_of(config), keep, require_same_ledger);
+}
+
+}  // namespace tieline::node

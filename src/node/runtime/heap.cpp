@@ -1,0 +1,40 @@
+#include "node/runtime/heap.hpp"
+
+#include <malloc.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <fstream>
+
+namespace tieline::node {
+
+bool HeapWatch::is_swollen(std::size_t resident_bytes) {
+  // Like snapshots differ by less than this.
+  constexpr double slack = 1.25;
+  constexpr double growth = 1.1;
+  const auto resident = static_cast<double>(resident_bytes);
+  usual_bytes_ = std::min(usual_bytes_, resident);
+  const bool is_swollen = resident > slack * usual_bytes_;
+  usual_bytes_ *= is_swollen ? growth : 1;
+  return is_swollen;
+}
+
+std::size_t resident_bytes() {
+  std::size_t mapped = 0;
+  std::size_t resident = 0;
+  std::size_t of_files = 0;
+  std::ifstream("/proc/self/statm") >> mapped >> resident >> of_files;
+  return (resident - of_files) * static_cast<std::size_t>(sysconf(_SC_PAGESIZE));
+}
+
+void trim_heap() {
+  malloc_trim(0);
+}
+
+void trim_heap_if_much_is_free(std::size_t much_bytes) {
+  if (const struct mallinfo2 heap = mallinfo2(); resident_bytes() > heap.uordblks + heap.hblkhd + much_bytes) {
+    trim_heap();
+  }
+}
+
+}  // namespace tieline::node

@@ -1,0 +1,184 @@
+#include "node/runtime/threaded_runtime.hpp"
+
+#include <pthread.h>
+
+#include <algorithm>
+#include <boost/asio/executor_work_guard.hpp>
+#include <boost/asio/post.hpp>
+#include <boost/asio/steady_timer.hpp>
+#include <memory>
+
+#include "base/check.hpp"
+
+namespace tieline::node {
+namespace {
+
+constexpr std::array batches_first{Urgency::intake, Urgency::critical, Urgency::long_chain,
+                                   Urgency::batch,  Urgency::read,     Urgency::background};
+constexpr std::array reads_first{Urgency::intake,     Urgency::critical, Urgency::read,
+                                 Urgency::long_chain, Urgency::batch,    Urgency::background};
+
+/// A long chain passes only the batches that came this shortly before it. Held back for longer, a batch would begin its
+/// own exchanges, and find its hard outages, when all else has ended.
+constexpr Duration longest_lead = std::chrono::milliseconds(120);
+
+bool can_wait(Urgency urgency) {
+  return urgency >= Urgency::read;
+}
+
+std::mt19937_64 seeded() {
+  std::random_device device;
+  std::seed_seq seed{device(), device(), device(), device(), device(), device(), device(), device()};
+  return std::mt19937_64(seed);
+}
+
+}  // namespace
+
+ThreadedRuntime::ThreadedRuntime(unsigned workers, std::function<CoreUse()> core_use, unsigned reserved)
+    : random_(seeded()),
+      core_use_(std::move(core_use)),
+      reading_first_(workers / 3),
+      most_reading_((workers + 1) / 2),
+      most_unhurried_(workers),
+      most_computing_(static_cast<int>(workers + reserved)) {
+  for (unsigned index = 0; index <= workers + reserved; ++index) {
+    workers_.emplace_back([this] { work(); });
+  }
+}
+
+double ThreadedRuntime::load() const {
+  const CoreUse use = core_use_();
+  return static_cast<double>(use.runnable_threads) / use.cores;
+}
+
+void ThreadedRuntime::check_thread() const {
+  const std::thread::id owner = protocol_thread_.load(std::memory_order_relaxed);
+  check(owner == std::thread::id() || owner == std::this_thread::get_id(), "protocol code runs on the protocol thread");
+}
+
+std::uint64_t ThreadedRuntime::random() {
+  check_thread();
+  return random_();
+}
+
+void ThreadedRuntime::after(Duration delay, Task task) {
+  check_thread();
+  if (delay <= Duration::zero()) {
+    post(std::move(task));
+    return;
+  }
+  auto timer = std::make_unique<boost::asio::steady_timer>(context_, delay);
+  auto& started = *timer;
+  started.async_wait([timer = std::move(timer), task = std::move(task)](boost::system::error_code) { task(); });
+}
+
+void ThreadedRuntime::compute(Urgency urgency, Task work, Task done) {
+  check_thread();
+  {
+    const std::scoped_lock lock(mutex_);
+    waiting_.at(raw(urgency)).push_back({urgency, std::move(work), std::move(done), now()});
+  }
+  wake_.notify_one();
+}
+
+void ThreadedRuntime::lend(int most, const Task& help) {
+  const CoreUse use = core_use_();
+  most = std::min(most, use.cores - use.runnable_threads);
+  std::unique_lock lock(mutex_);
+  auto& queue = waiting_.at(raw(Urgency::critical));
+  const int lent = std::min(most, std::min(idle_, most_computing_ - computing_) - static_cast<int>(queue.size()));
+  for (int count = 0; count < lent; ++count) {
+    queue.push_back({Urgency::critical, help, nullptr, {}});
+  }
+  lock.unlock();
+  for (int count = 0; count < lent; ++count) {
+    wake_.notify_one();
+  }
+}
+
+void ThreadedRuntime::post(Task task) {
+  boost::asio::post(context_, std::move(task));
+}
+
+void ThreadedRuntime::run() {
+  const auto busy = boost::asio::make_work_guard(context_);
+  protocol_thread_ = std::this_thread::get_id();
+  context_.run();
+  join_workers();
+  protocol_thread_ = std::thread::id();
+}
+
+bool ThreadedRuntime::may_start(Urgency urgency) const {
+  if (urgency != Urgency::intake && computing_ >= most_computing_) {
+    return false;
+  }
+  if (urgency == Urgency::long_chain) {
+    return !batch_is_overdue() || unhurried_ >= most_unhurried_;
+  }
+  return (urgency < Urgency::batch || unhurried_ < most_unhurried_) && (!can_wait(urgency) || reading_ < most_reading_);
+}
+
+bool ThreadedRuntime::batch_is_overdue() const {
+  const auto& batches = waiting_.at(raw(Urgency::batch));
+  const auto& chains = waiting_.at(raw(Urgency::long_chain));
+  return !batches.empty() && !chains.empty() && batches.front().queued_at + longest_lead < chains.front().queued_at;
+}
+
+std::optional<ThreadedRuntime::Job> ThreadedRuntime::next_job(bool was_computing) {
+  std::unique_lock lock(mutex_);
+  computing_ -= was_computing ? 1 : 0;
+  while (!stopping_) {
+    for (const Urgency urgency : reading_ < reading_first_ ? reads_first : batches_first) {
+      if (auto& queue = waiting_.at(raw(urgency)); !queue.empty() && may_start(urgency)) {
+        Job job = std::move(queue.front());
+        queue.pop_front();
+        reading_ += can_wait(urgency) ? 1 : 0;
+        unhurried_ += urgency >= Urgency::batch ? 1 : 0;
+        computing_ += urgency != Urgency::intake ? 1 : 0;
+        if (was_computing && urgency == Urgency::intake) {
+          wake_.notify_one();  // Its place is free.
+        }
+        return job;
+      }
+    }
+    ++idle_;
+    wake_.wait(lock);
+    --idle_;
+  }
+  return std::nullopt;
+}
+
+void ThreadedRuntime::work() {
+  pthread_setname_np(pthread_self(), "worker");
+  schedule_for_arithmetic();
+  serve_this_thread();
+  bool was_computing = false;
+  while (std::optional<Job> job = next_job(was_computing)) {
+    was_computing = job->urgency != Urgency::intake;
+    job->work();
+    job->work = nullptr;  // Frees its inputs here, off the protocol thread.
+    if (job->done) {
+      post(std::move(job->done));
+    }
+    if (job->urgency >= Urgency::batch) {
+      const std::scoped_lock lock(mutex_);
+      --unhurried_;
+      reading_ -= can_wait(job->urgency) ? 1 : 0;
+      // This worker may take something more urgent next, and leave its place to another.
+      if (std::ranges::any_of(waiting_, [](const auto& queue) { return !queue.empty(); })) {
+        wake_.notify_one();
+      }
+    }
+  }
+}
+
+void ThreadedRuntime::join_workers() {
+  {
+    const std::scoped_lock lock(mutex_);
+    stopping_ = true;
+  }
+  wake_.notify_all();
+  workers_.clear();
+}
+
+}  // namespace tieline::node

@@ -1,0 +1,89 @@
+#pragma once
+
+#include <array>
+#include <atomic>
+#include <boost/asio/io_context.hpp>
+#include <condition_variable>
+#include <deque>
+#include <mutex>
+#include <optional>
+#include <random>
+#include <thread>
+#include <vector>
+
+#include "base/ports.hpp"
+#include "base/spare_threads.hpp"
+#include "node/runtime/agreed_clock.hpp"
+#include "node/runtime/scheduling.hpp"
+
+namespace tieline::node {
+
+/// The real Runtime: the thread that calls `run` is the protocol thread, and a fixed pool does the computing.
+class ThreadedRuntime final : public Runtime, private SpareThreads {
+ public:
+  /// No more workers help with a loop than there are idle cores: one that lost its core would hold the loop up.
+  /// The `reserved` ones come on top, so that what is more urgent than a batch need not wait for one to end.
+  /// So does one for the intake.
+  explicit ThreadedRuntime(unsigned workers, std::function<CoreUse()> core_use = node::core_use, unsigned reserved = 0);
+  ~ThreadedRuntime() override { join_workers(); }
+
+  [[nodiscard]] Instant now() const override { return std::chrono::steady_clock::now(); }
+  [[nodiscard]] WallTime wall_time() const override { return clock_.now({}); }
+  std::uint64_t random() override;
+  [[nodiscard]] double load() const override;
+  void after(Duration delay, Task task) override;
+  void compute(Urgency urgency, Task work, Task done) override;
+
+  /// Runs `task` on the protocol thread. Any thread may call it.
+  void post(Task task);
+  [[nodiscard]] std::function<void(Task)> poster() {
+    return [this](Task task) { post(std::move(task)); };
+  }
+  /// Runs tasks until `stop`. When it returns no work is running, and no task ever runs again.
+  void run();
+  /// Any thread may call it.
+  void stop() { context_.stop(); }
+  [[nodiscard]] boost::asio::io_context& context() { return context_; }
+  [[nodiscard]] AgreedClock& clock() { return clock_; }
+
+ private:
+  struct Job {
+    Urgency urgency{};
+    Task work;
+    Task done;
+    Instant queued_at;
+  };
+
+  /// Protocol code has no locks, so a call from another thread would tear what clients are shown.
+  void check_thread() const;
+  void lend(int most, const Task& help) override;
+  void work();
+  [[nodiscard]] bool may_start(Urgency urgency) const;
+  [[nodiscard]] bool batch_is_overdue() const;
+  /// `was_computing` is for the worker's last job.
+  std::optional<Job> next_job(bool was_computing);
+  void join_workers();
+
+  boost::asio::io_context context_{1};
+  std::atomic<std::thread::id> protocol_thread_;  ///< Nobody's, before and after `run`.
+  std::mt19937_64 random_;
+  AgreedClock clock_;
+  std::function<CoreUse()> core_use_;
+
+  std::mutex mutex_;
+  std::condition_variable wake_;
+  std::array<std::deque<Job>, 6> waiting_;  ///< By urgency.
+  int idle_ = 0;                            ///< Workers that wait for a job.
+  unsigned reading_ = 0;                    ///< Workers that have a read or background work.
+  /// While fewer have, a read goes before the batches: a long list of outages leaves no gap for seconds on end.
+  unsigned reading_first_;
+  unsigned most_reading_;   ///< The rest stay free for the next snapshot.
+  unsigned unhurried_ = 0;  ///< Workers that have a batch, or something less urgent.
+  unsigned most_unhurried_;
+  int computing_ = 0;  ///< Workers that have anything but intake.
+  int most_computing_;
+  bool stopping_ = false;
+  std::vector<std::jthread> workers_;
+};
+
+}  // namespace tieline::node

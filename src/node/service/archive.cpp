@@ -1,0 +1,232 @@
+#include "node/service/archive.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <stdexcept>
+
+#include "grid/stored/encoding.hpp"
+#include "solver/results/packed_results.hpp"
+
+namespace tieline::node {
+namespace {
+
+/// An assessment this small, with its roster, unpacks in under a millisecond, which is less than a wait for a busy
+/// compute thread.
+constexpr std::size_t unpacked_in_place_bytes = 96 << 10;
+
+void parse(const Blob& blob, google::protobuf::MessageLite& message) {
+  if (!message.ParseFromString(*blob.content)) {
+    throw std::runtime_error(fmt::format("stored blob {} is not a {}", blob.digest.hex(), message.GetTypeName()));
+  }
+}
+
+std::shared_ptr<const solver::AreaSolver> with_physics(std::shared_ptr<const solver::AreaSolver> present,
+                                                       Physics physics) {
+  if (present->physics() == physics) {
+    return present;
+  }
+  return solver::AreaSolver::create(present->center(), present->model(),
+                                    {present->keys().begin(), present->keys().end()}, physics);
+}
+
+/// Before 0.5.0 only the areas that an outage reached kept its share.
+std::optional<double> share_of(const peer::OutageResult& outage, std::span<const center::OutageState> states) {
+  if (outage.has_last_share()) {
+    return outage.last_share();
+  }
+  const auto found = std::ranges::find_if(states, [](const auto& state) { return state.saved().has_share(); });
+  return found == states.end() ? std::nullopt : std::optional(found->saved().share());
+}
+
+std::string_view lack_of(const peer::OutageResult& outage, peer::Reason expected) {
+  if (expected == peer::REASON_COLLAPSE) {
+    return "is not a collapse, so it has no last state that held";
+  }
+  return outage.no_solution() == peer::REASON_COLLAPSE
+             ? "has no solution, so there is no state after it; last_state=true, or show --last-state, gives the last "
+               "that held"
+             : "has no solution, so there is no state after it";
+}
+
+}  // namespace
+
+Physics physics_of(const center::Seal& seal) {
+  return {seal.slack_at_reference() ? SlackRule::reference : SlackRule::shared, !seal.without_q_limits(),
+          static_cast<Rules>(seal.rules())};
+}
+
+Archive::Archive(const ClientService::Context& context)
+    : context_(context), solutions_(context.runtime, 3), parts_(context.runtime, 2), states_(context.runtime, 1) {}
+
+void Archive::fetch(const std::string& digest, Subject what, Answered<Blob> done) {
+  const std::optional<Digest> name = Digest::from_bytes(digest);
+  if (!name) {
+    done(Refusal{Obstacle::broken, fmt::format("the record of {} has a malformed digest", what.text)});
+    return;
+  }
+  context_.store.fetch(*name, [this, what = std::move(what),
+                               done = std::move(done)](store::ReplicatedStore::Fetched fetched) {
+    if (fetched.blob) {
+      done(std::move(*fetched.blob));
+    } else if (fetched.expired) {
+      done(Refusal{Obstacle::expired, fmt::format("{} has expired under this center's retention limits", what.text)});
+    } else if (fetched.lost || context_.store.has_lost(what.snapshot)) {
+      done(Refusal{
+          Obstacle::unavailable,
+          fmt::format(
+              "{} was lost at every replica of this center. Only a backup or an archive that has it can bring it back",
+              what.text)});
+    } else {
+      done(Refusal{Obstacle::unavailable, fmt::format("no replica in reach has {} now", what.text)});
+    }
+  });
+}
+
+void Archive::fetch_roster(const Blob& assessment, const Subject& what, const Answered<Blob>& done) {
+  if (const std::optional<std::string> digest = solver::roster_of(*assessment.content); !digest) {
+    done(Blob::of(""));
+  } else if (last_roster_ && last_roster_->digest.bytes() == *digest) {
+    done(*last_roster_);
+  } else {
+    fetch(*digest, what, then<Blob>(done, [this, done](const Blob& roster) { done(last_roster_.emplace(roster)); }));
+  }
+}
+
+void Archive::solution(const ledger::Entry& entry, Answered<std::shared_ptr<const Solution>> done) {
+  using Shared = std::shared_ptr<const Solution>;
+  const peer::Published& record = entry.record.published();
+  if (std::ranges::count(record.areas(), raw(context_.self.center), &peer::SealedArea::center) == 0) {
+    done(Refusal{Obstacle::expired, fmt::format("solution {} is from before this center joined", record.snapshot())});
+    return;
+  }
+  const auto load = [&](const Answered<Shared>& loaded) {
+    // Publish latency ends with the newest solution. Readers of older ones must not get ahead of a solve.
+    const std::optional<ledger::Entry> newest = context_.ledger.latest_published();
+    const Urgency urgency = newest && newest->slot > entry.slot ? Urgency::read : Urgency::critical;
+    const Subject what{SnapshotId{record.snapshot()}, fmt::format("solution {}", record.snapshot())};
+    auto read = [this, record, chain = entry.chain, urgency, what, loaded](const Blob& blob) {
+      fetch_roster(blob, what, then<Blob>(loaded, [=, this](const Blob& roster) {
+                     auto work = [record, chain, blob, roster] {
+                       const auto solution = std::make_shared<Solution>(record, chain);
+                       solver::unpack(*blob.content, *roster.content, solution->assessment);
+                       return Shared(solution);
+                     };
+                     if (blob.content->size() + roster.content->size() <= unpacked_in_place_bytes) {
+                       loaded(attempt<Shared>(work));
+                     } else {
+                       compute_answer(context_.runtime, urgency, std::move(work), loaded);
+                     }
+                   }));
+    };
+    fetch(record.assessment(), what, then<Blob>(loaded, std::move(read)));
+  };
+  solutions_.get(SnapshotId{record.snapshot()}, load, std::move(done));
+}
+
+void Archive::load_part(const SharedSolution& solution, const Answered<SharedPart>& done) {
+  const peer::Published& record = solution->record;
+  const auto own = std::ranges::find(record.areas(), raw(context_.self.center), &peer::SealedArea::center);
+  check(own != record.areas().end(), "a solution that was read has this center in it");
+  const Subject what{SnapshotId{record.snapshot()},
+                     fmt::format("this center's part of solution {}", record.snapshot())};
+  fetch(own->seal(), what, then<Blob>(done, [this, solution, area = *own, what, done](const Blob& seal) {
+          auto part = std::make_shared<Part>();
+          part->solution = solution;
+          const std::optional<Digest> model = Digest::from_bytes(area.model());
+          if (!model || !part->seal.ParseFromString(*seal.content)) {
+            done(Refusal{Obstacle::broken, fmt::format("the seal of {} is malformed", what.text)});
+            return;
+          }
+          context_.model_cache.load(*model, [=, this](std::shared_ptr<const solver::AreaSolver> solver) {
+            part->solver = std::move(solver);
+            load_results(area, what, part, done);
+          });
+        }));
+}
+
+void Archive::load_results(const peer::SealedArea& area, const Subject& what, std::shared_ptr<Part> part,
+                           const Answered<SharedPart>& done) {
+  if (!part->solver) {
+    done(Refusal{Obstacle::unavailable, fmt::format("no replica in reach has the model for {} now", what.text)});
+    return;
+  }
+  fetch(area.submission(), what, then<Blob>(done, [this, what, part = std::move(part), done](const Blob& submission) {
+          fetch(part->seal.results(), what, then<Blob>(done, [=, this](const Blob& results) {
+                  auto decode = [part, submission, results] {
+                    part->solver = with_physics(part->solver, physics_of(part->seal));
+                    center::Submission submitted;
+                    parse(submission, submitted);
+                    part->readings = grid::decode_snapshot(submitted.readings());
+                    solver::unpack(*results.content, part->solution->assessment, part->results);
+                    return SharedPart(part);
+                  };
+                  compute_answer(context_.runtime, Urgency::read, std::move(decode), done);
+                }));
+        }));
+}
+
+void Archive::report_outage(const SharedPart& part, int position, const Answered<AreaRead>& done) {
+  const SnapshotId snapshot{part->solution->record.snapshot()};
+  const auto load = [&](const Answered<SharedStates>& loaded) {
+    fetch(part->seal.outage_states(), {snapshot, fmt::format("the detail of solution {}'s outages", raw(snapshot))},
+          then<Blob>(loaded, [this, loaded](const Blob& blob) {
+            auto index = [blob] { return std::make_shared<const solver::StateIndex>(blob.content); };
+            compute_answer(context_.runtime, Urgency::read, std::move(index), loaded);
+          }));
+  };
+  auto report = [this, part, position, done](SharedStates states) {
+    auto rebuild = [part, position, states = std::move(states)]() -> Answer<AreaRead> {
+      const peer::OutageResult outage = states->with_rotation(part->solution->assessment, position);
+      const auto state = states->find(solver::OutageKey{outage.key()});
+      if (!state) {
+        throw std::runtime_error(fmt::format("this center's state after outage {:016x} is malformed", outage.key()));
+      }
+      return AreaRead{part->solver,
+                      std::make_shared<const solver::AreaReport>(
+                          solver::report_outage(*part->solver, part->readings, part->results, outage, *state)),
+                      {part, &part->readings},
+                      share_of(outage, *state)};
+    };
+    compute_answer(context_.runtime, Urgency::read, std::move(rebuild), done);
+  };
+  states_.get(snapshot, load, then<SharedStates>(done, std::move(report)));
+}
+
+void Archive::area(const std::shared_ptr<const Solution>& solution, std::optional<solver::OutageKey> outage,
+                   peer::Reason expected, const Answered<AreaRead>& done) {
+  const SnapshotId snapshot{solution->record.snapshot()};
+  std::optional<int> position;
+  if (outage) {
+    const auto& outages = solution->assessment.outages();
+    const auto found = std::ranges::find(outages, raw(*outage), &peer::OutageResult::key);
+    if (found == outages.end()) {
+      done(Refusal{Obstacle::not_found,
+                   fmt::format("solution {} has no contingency with key {:016x}", raw(snapshot), raw(*outage))});
+      return;
+    }
+    if (found->no_solution() != expected) {
+      done(Refusal{Obstacle::conflict, fmt::format("contingency {:016x} {}", raw(*outage), lack_of(*found, expected))});
+      return;
+    }
+    position = static_cast<int>(found - outages.begin());
+  }
+  auto report = [this, position, done](const SharedPart& part) {
+    if (position) {
+      report_outage(part, *position, done);
+      return;
+    }
+    auto rebuild = [part] {
+      return AreaRead{part->solver,
+                      std::make_shared<const solver::AreaReport>(
+                          solver::report_base(*part->solver, part->readings, part->results, most_listed_violations)),
+                      {part, &part->readings}};
+    };
+    compute_answer(context_.runtime, Urgency::read, std::move(rebuild), done);
+  };
+  parts_.get(
+      snapshot, [&](const Answered<SharedPart>& loaded) { load_part(solution, loaded); },
+      then<SharedPart>(done, std::move(report)));
+}
+
+}  // namespace tieline::node

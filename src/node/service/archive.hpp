@@ -1,0 +1,64 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+
+#include "node/service/answers.hpp"
+#include "node/service/client_service.hpp"
+#include "proto/stored.pb.h"
+#include "solver/results/results.hpp"
+
+namespace tieline::node {
+
+/// The physics that a seal's results were solved with.
+Physics physics_of(const center::Seal& seal);
+
+/// Reads published solutions back from the store, by the digests that the ledger names.
+class Archive {
+ public:
+  explicit Archive(const ClientService::Context& context);
+
+  /// `entry` is a published one.
+  void solution(const ledger::Entry& entry, Answered<std::shared_ptr<const Solution>> done);
+  /// An outage whose verdict is not the `expected` one is refused, so that no caller takes one state for the other.
+  void area(const std::shared_ptr<const Solution>& solution, std::optional<solver::OutageKey> outage,
+            peer::Reason expected, const Answered<AreaRead>& done);
+
+ private:
+  using SharedSolution = std::shared_ptr<const Solution>;
+
+  /// This center's inputs and results for one solution.
+  struct Part {
+    SharedSolution solution;
+    std::shared_ptr<const solver::AreaSolver> solver;
+    grid::Snapshot readings;
+    google::protobuf::Arena arena;
+    center::AreaResults& results = *google::protobuf::Arena::CreateMessage<center::AreaResults>(&arena);
+    center::Seal seal;
+  };
+  using SharedPart = std::shared_ptr<const Part>;
+  using SharedStates = std::shared_ptr<const solver::StateIndex>;
+
+  /// What a blob belongs to, for the message if it is not found.
+  struct Subject {
+    SnapshotId snapshot{};
+    std::string text;
+  };
+
+  void fetch(const std::string& digest, Subject what, Answered<Blob> done);
+  /// Empty for an assessment that has none.
+  void fetch_roster(const Blob& assessment, const Subject& what, const Answered<Blob>& done);
+  void load_part(const SharedSolution& solution, const Answered<SharedPart>& done);
+  void load_results(const peer::SealedArea& area, const Subject& what, std::shared_ptr<Part> part,
+                    const Answered<SharedPart>& done);
+  /// `position` is the outage's in the assessment.
+  void report_outage(const SharedPart& part, int position, const Answered<AreaRead>& done);
+
+  const ClientService::Context& context_;
+  AnswerCache<SnapshotId, Solution> solutions_;
+  AnswerCache<SnapshotId, Part> parts_;
+  AnswerCache<SnapshotId, solver::StateIndex> states_;
+  std::optional<Blob> last_roster_;
+};
+
+}  // namespace tieline::node

@@ -1,0 +1,205 @@
+#include "node/transport/peer_channel.hpp"
+
+#include <algorithm>
+#include <utility>
+
+namespace tieline::node {
+namespace {
+
+using std::chrono::microseconds;
+
+// A starting replica speaks before its peers have redialled. Keeping its words this long saves it a round of retries.
+constexpr Duration keep_while_down = std::chrono::seconds(1);
+/// A living peer sends something at least every second tick. Ticks, unlike a clock, stop while this replica is paused.
+constexpr int most_quiet_ticks = 4;
+constexpr Duration far_round_trip = std::chrono::milliseconds(5);
+/// What one peer may have read before the others and the timers have their turn.
+constexpr std::size_t bytes_per_turn = piece_bytes;
+constexpr std::size_t least_frame_weight = 256;
+
+}  // namespace
+
+PeerChannel::~PeerChannel() {
+  if (session_) {
+    session_->connection->close();
+  }
+}
+
+void PeerChannel::open(std::shared_ptr<Connection> connection, Task ended) {
+  close();
+  drop_stale();
+  session_ = std::make_shared<Session>(Session{.connection = std::move(connection), .ended = std::move(ended)});
+  session_->far = tcp_state().least_round_trip >= far_round_trip;
+  connected_ = true;
+  refused_ = false;
+  events_.changed(true);
+  read(session_);
+  flush();
+}
+
+void PeerChannel::close() {
+  if (const auto session = std::exchange(session_, nullptr)) {
+    session->connection->close();
+    outbox_.rewind();
+    drop_stale();
+    connected_ = false;
+    events_.changed(false);
+  }
+}
+
+void PeerChannel::queue(Outbox::Envelope envelope, CancellationLevel cancellation, SnapshotId serves) {
+  if (!session_) {
+    drop_stale();
+  }
+  if (!outbox_.push(std::move(envelope), std::chrono::steady_clock::now(), cancellation, serves)) {
+    events_.dropped(1);
+  }
+}
+
+void PeerChannel::drop_stale() {
+  events_.dropped(outbox_.drop_older(std::chrono::steady_clock::now() - keep_while_down));
+}
+
+void PeerChannel::notify(const wire::Notice& notice) {
+  if (session_) {
+    (session_->notice ? *session_->notice : session_->notice.emplace()).MergeFrom(notice);
+    flush();
+  }
+}
+
+void PeerChannel::flush() {
+  if (session_ && !session_->writing && session_->notice) {
+    wire::Frame frame;
+    *frame.mutable_notice() = *std::exchange(session_->notice, std::nullopt);
+    transmit(frame);
+  }
+  if (can_send()) {
+    session_->far ? events_.waiting(*this) : write(outbox_.next_frame());
+  }
+}
+
+std::size_t PeerChannel::send(std::size_t bytes, double bytes_per_s) {
+  const wire::Frame frame = outbox_.next_frame(bytes);
+  if (session_->far) {  // It may have become near while it waited, and would keep that pace.
+    session_->connection->set_pace(bytes_per_s);
+  }
+  write(frame);
+  return frame.ByteSizeLong();
+}
+
+TcpState PeerChannel::tcp_state() const {
+  if (!session_) {
+    return {};
+  }
+  TcpState state = session_->connection->tcp_state();
+  state.least_round_trip = session_->route.round_trip(state.least_round_trip);
+  return state;
+}
+
+bool PeerChannel::ping_due() const {
+  return session_ && !session_->writing &&
+         std::chrono::steady_clock::now() >= session_->pinged_at + session_->route.ping_gap();
+}
+
+void PeerChannel::ping() {
+  session_->pinged_at = std::chrono::steady_clock::now();
+  wire::Frame frame;
+  frame.set_ping_us((session_->pinged_at - session_->began_at) / microseconds(1));
+  transmit(frame);
+}
+
+// Both ends leave out the time that a frame lay unread, or a busy process would pass for a distant one.
+void PeerChannel::echo(Duration ping) {
+  if (!session_->writing) {
+    wire::Frame frame;
+    frame.set_echo_us((ping + tcp_state().since_arrival) / microseconds(1));
+    transmit(frame);
+  }
+}
+
+void PeerChannel::take_echo(Duration echo) {
+  const Instant now = std::chrono::steady_clock::now();
+  const TcpState kernels = session_->connection->tcp_state();
+  session_->route.note_echo(now, now - kernels.since_arrival - session_->began_at - echo, kernels.least_round_trip);
+  const Duration round_trip = session_->route.round_trip(kernels.least_round_trip);
+  if (const bool far = round_trip >= far_round_trip; std::exchange(session_->far, far) != far) {
+    session_->connection->lift_pace();
+    events_.moved(far, round_trip);
+  }
+}
+
+void PeerChannel::spare_stalled_peer() {
+  if (session_) {
+    session_->connection->spare_stalled_peer();
+  }
+}
+
+void PeerChannel::tick() {
+  if (!session_) {
+    return;
+  }
+  if (session_->connection->tick() >= most_quiet_ticks) {
+    close();
+  } else if (!std::exchange(session_->wrote_since_tick, false) && !session_->writing) {
+    transmit({});
+  }
+}
+
+void PeerChannel::write(const wire::Frame& frame) {
+  events_.sent(frame);
+  transmit(frame);
+}
+
+void PeerChannel::transmit(const wire::Frame& frame) {
+  session_->writing = session_->wrote_since_tick = true;
+  session_->connection->write(frame, [this, session = session_](bool ok) {
+    session->writing = !ok;  // After a failure the read fails too, and ends the session.
+    flush();
+  });
+}
+
+void PeerChannel::read(const std::shared_ptr<Session>& session) {
+  session->connection->read([this, session](auto frame) { take_frames(session, std::move(frame)); });
+}
+
+// A busy loop takes long over each turn. At one frame a turn, it would fall ever further behind a peer that is less
+// busy.
+void PeerChannel::take_frames(const std::shared_ptr<Session>& session, std::optional<wire::Frame> first) {
+  std::size_t bytes = 0;
+  for (auto frame = std::move(first);; frame = session->connection->take_frame()) {
+    bytes += frame ? std::max(least_frame_weight, frame->ByteSizeLong()) : 0;
+    if (!take_frame(session, std::move(frame))) {
+      return;
+    }
+    if (bytes >= bytes_per_turn || !session->connection->has_frame()) {
+      read(session);
+      return;
+    }
+  }
+}
+
+bool PeerChannel::take_frame(const std::shared_ptr<Session>& session, std::optional<wire::Frame> frame) {
+  const bool current = frame && session == session_;
+  if (current && frame->ping_us() != 0) {
+    echo(microseconds(frame->ping_us()));
+  } else if (current && frame->echo_us() != 0) {
+    take_echo(microseconds(frame->echo_us()));
+  }
+  if (current && frame->has_notice()) {
+    events_.noticed(frame->notice());
+  }
+  auto envelopes = current ? session->inbox.take(std::move(*frame)) : std::nullopt;
+  if (!envelopes) {
+    if (session == session_) {
+      close();
+    }
+    session->ended();
+    return false;
+  }
+  for (std::string& envelope : *envelopes) {
+    events_.received(std::move(envelope));
+  }
+  return true;
+}
+
+}  // namespace tieline::node

@@ -1,0 +1,39 @@
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "round/site.hpp"
+
+namespace tieline::round {
+
+/// Who has announced one snapshot. A center speaks only for itself.
+class AnnouncementSet {
+ public:
+  AnnouncementSet(Site& site, SnapshotId snapshot);
+
+  [[nodiscard]] const Announcements& announcements() const { return announcements_; }
+  [[nodiscard]] std::vector<CenterId> unannounced() const;
+  /// Known once every center has announced.
+  [[nodiscard]] const std::optional<peer::Stamp>& pin() const { return pin_; }
+
+  void announce(const peer::Announcement& own);
+  void receive(CenterId center, const peer::Announcement& announcement);
+  void repeat_to(ReplicaId replica);
+  /// Asks for what is missing, sooner if others are known to have it.
+  void tick(bool urgent);
+
+ private:
+  [[nodiscard]] peer::RoundMessage own_message() const;
+
+  Site& site_;
+  SnapshotId snapshot_;
+  Announcements announcements_;
+  std::optional<peer::Stamp> pin_;
+  Instant began_at_;
+  Instant asked_at_;
+  std::optional<Instant> urgent_since_;
+  std::uint32_t times_asked_ = 0;
+};
+
+}  // namespace tieline::round

@@ -1,0 +1,139 @@
+#include "round/solve_attempt.hpp"
+
+#include "round/base_summary.hpp"
+
+namespace tieline::round {
+
+SolveAttempt::SolveAttempt(Solve solve, const SolveAttempt* earlier) : solve_(std::move(solve)) {
+  if (earlier != nullptr && earlier->solve_.stamp().base() == solve_.stamp().base()) {
+    settled_.set(earlier->settled_.get());
+    owner_.set(earlier->owner_.get());
+    batches_.inherit(earlier->batches_);
+  }
+  settled_.when([this](const auto& settled) {
+    solve_.area.open(solve_.scope.guard([this, settled](const auto& open) {
+      peer::Equivalent own = settled->equivalent();
+      own.set_all_propose(open->solver->batch_count() >= solve_.site.center().replicas);
+      equivalents_.offer(std::move(own));
+    }));
+  });
+  if (!settled_.get()) {
+    solve_.area.open(solve_.scope.guard([this](const auto& open) { settle(open->area_case); }));
+  }
+  if (!owner_.get()) {
+    equivalents_.gather([this](Equivalents::All others) {
+      solve_.reached("equivalents");
+      // The link is idle for the moment.
+      if (solve_.lead_of(solve_.site.self.center) == solve_.site.self.index || solve_.site.liveness.siblings_far()) {
+        whole_.fetch([](const auto&) {});
+      }
+      others_.set(share(std::move(others)));
+    });
+  }
+}
+
+void SolveAttempt::settle(std::shared_ptr<const solver::AreaCase> area_case) {
+  auto compute = [this, area_case = std::move(area_case)](Details::Held details) {
+    solve_.scope.compute(
+        Urgency::critical,
+        [area_case, center = solve_.site.self.center, base = solve_.base, held = std::move(details)] {
+          const auto find = [&](solver::AnswerId answer) -> std::string_view { return *held.at(answer); };
+          return area_case->settle(expand(*base, area_case->outline()),
+                                   solver::base_detail(center, base->result(), find));
+        },
+        [this](auto settled) {
+          solve_.reached("settled");
+          settled_.set(std::move(settled));
+        },
+        solve_.refusing("a base case"));
+  };
+  solve_.details.gather(solve_.scope, pin_stamp(solve_.stamp()), solve_.base_answers(), std::move(compute),
+                        [lost = solve_.lost](const auto&) { lost(); });
+}
+
+// The reduction takes more time and memory than all else that a replica without a batch does.
+void SolveAttempt::own_when_ready() {
+  if (owner_.claim()) {
+    others_.when(
+        [this](const auto& others) { settled_.when([this, others](const auto& settled) { own(settled, others); }); });
+  }
+}
+
+void SolveAttempt::own(std::shared_ptr<const solver::AreaBase> settled,
+                       std::shared_ptr<const Equivalents::All> others) {
+  solve_.scope.compute(
+      Urgency::critical,
+      [settled = std::move(settled), others = std::move(others), cancellation = solve_.cancellation] {
+        solver::PerCenter<peer::Equivalent> equivalents;
+        for (const auto& [center, equivalent] : *others) {
+          equivalents[center] = *equivalent;
+        }
+        return settled->own(equivalents, cancellation);
+      },
+      [this](auto owner) {
+        solve_.reached("owned");
+        solve_.site.outbox.count("reduced");
+        owner_.set(std::move(owner));
+      },
+      solve_.refusing("the equivalents"));
+}
+
+void SolveAttempt::serve(const Duty& duty) {
+  const peer::Request& common = duty->common();
+  if (duty->has_batch()) {
+    if (!batches_.finished(duty->batch())) {
+      own_when_ready();
+    }
+    batches_.serve(duty);
+  } else if (common.has_question()) {
+    serve_question(duty);
+  } else if (common.has_equivalent() &&
+             solve_.site.membership.find(CenterId{common.equivalent().center()}) != nullptr) {
+    equivalents_.serve(duty);
+  } else if (common.has_manifest()) {
+    lead_.serve(duty);
+  } else if (common.has_seal()) {
+    sealer_.serve(duty);
+  } else if (common.has_base_result()) {
+    whole_.serve(duty);
+  }
+}
+
+void SolveAttempt::serve_question(const Duty& duty) {
+  solve_.reached("outages");
+  const auto answer = [this, duty](const auto&) { solve_.details.answer(solve_.scope, duty, settled_.get()); };
+  if (duty->common().question().batch().assumed().empty()) {
+    settled_.when(answer);
+  } else {
+    // A proposal is solved against the other areas' equivalents.
+    own_when_ready();
+    owner_.when(answer);
+  }
+}
+
+void SolveAttempt::review_batches() {
+  batches_.review_offers();
+  lead_.dispatch();
+}
+
+void SolveAttempt::pass_fast_path(const center::FinishedBatch& batch) {
+  if (same(batch.stamp(), solve_.stamp())) {
+    batches_.pass_fast_path(batch.batch());
+    lead_.dispatch();
+  }
+}
+
+void SolveAttempt::keep(ReplicaId from, center::FinishedBatch finished) {
+  if (same(finished.stamp(), solve_.stamp())) {
+    batches_.offer(finished.batch(), share(std::move(*finished.mutable_manifest())), from);
+    lead_.dispatch();
+  }
+}
+
+void SolveAttempt::keep(center::RelayedManifest relayed) {
+  if (same(relayed.stamp(), solve_.stamp())) {
+    copyist_.take(std::move(relayed));
+  }
+}
+
+}  // namespace tieline::round

@@ -1,0 +1,48 @@
+#pragma once
+
+#include <memory>
+
+#include "round/batches.hpp"
+#include "round/copyist.hpp"
+#include "round/equivalents.hpp"
+#include "round/lead.hpp"
+#include "round/sealer.hpp"
+
+namespace tieline::round {
+
+/// This replica's part in all that follows one base solution. Requests that come early wait for what they need.
+class SolveAttempt {
+ public:
+  /// It takes over what still holds of an `earlier` attempt from the same base. That may be null.
+  SolveAttempt(Solve solve, const SolveAttempt* earlier);
+  SolveAttempt(const SolveAttempt&) = delete;
+  SolveAttempt& operator=(const SolveAttempt&) = delete;
+  ~SolveAttempt() { solve_.site.discard(settled_.release(), owner_.release()); }
+
+  [[nodiscard]] bool settled() const { return settled_.get() != nullptr; }
+  void serve(const Duty& duty);
+  void review_batches();
+  void keep(ReplicaId from, center::FinishedBatch finished);
+  void pass_fast_path(const center::FinishedBatch& batch);
+  void keep(center::RelayedManifest relayed);
+  void rebuild(store::Rebuilt done) { copyist_.rebuild(std::move(done)); }
+
+ private:
+  void settle(std::shared_ptr<const solver::AreaCase> area_case);
+  void own_when_ready();
+  void own(std::shared_ptr<const solver::AreaBase> settled, std::shared_ptr<const Equivalents::All> others);
+  void serve_question(const Duty& duty);
+
+  Solve solve_;
+  Later<solver::AreaBase> settled_;
+  Later<Equivalents::All> others_;
+  Later<solver::OutageOwner> owner_;
+  Equivalents equivalents_{solve_};
+  Batches batches_{solve_, owner_, [this] { lead_.dispatch(); }};
+  Lead lead_{solve_, batches_};
+  WholeResult whole_{solve_};
+  Sealer sealer_{solve_, whole_};
+  Copyist copyist_{solve_, whole_};
+};
+
+}  // namespace tieline::round

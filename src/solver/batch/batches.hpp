@@ -1,0 +1,43 @@
+#pragma once
+
+// The fast path for outages: many side by side in SIMD lanes, on the base case's factors.
+
+#include <functional>
+#include <memory>
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "solver/area/bridges.hpp"
+
+namespace tieline::solver {
+
+class LaneArea;
+class OutageMemory;
+struct Layout;
+struct Schedule;
+
+std::size_t element_count(const grid::Outage& outage);
+/// Each batch's positions in the outage list.
+std::vector<std::vector<int>> plan_batches(const grid::Model& model);
+
+std::shared_ptr<const Schedule> schedule_lanes(const grid::Grid& grid, const Layout& layout);
+/// `schedule` lives as long as the area's solver.
+std::shared_ptr<const LaneArea> prepare_lanes(const Schedule& schedule, std::shared_ptr<const Settled> area);
+Reply answer_batch(const LaneArea& area, const peer::BatchQuestion& question, AnswerId id);
+
+/// What the fast path needs from the general one. Both take a position in the outage list, on any thread.
+struct GeneralPath {
+  /// As Bridges::local_change.
+  std::function<std::optional<OwnersChange>(int outage)> local_change;
+  /// A driver for one outage that the lanes cannot take or could not solve.
+  std::function<std::shared_ptr<SolveDriver>(int outage)> conduct_alone;
+};
+
+/// `memory` lives as long as the area's solver.
+std::shared_ptr<const OutageOwner> own_outages(std::shared_ptr<const LaneArea> area,
+                                               std::shared_ptr<const Interconnection> interconnection,
+                                               std::vector<std::vector<int>> batches, GeneralPath general,
+                                               OutageMemory& memory);
+
+}  // namespace tieline::solver

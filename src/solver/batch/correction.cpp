@@ -1,0 +1,401 @@
+#include "solver/batch/correction.hpp"
+
+#include <algorithm>
+#include <cmath>
+
+#include "solver/controls/reactive_limits.hpp"
+#include "solver/sort_unique.hpp"
+
+namespace tieline::solver {
+namespace {
+
+Wish wish_of(const Correction::Switch& change, double voltage, double q) {
+  return solver::wish_of(change.mode, voltage - change.held, q, change.q_min, change.q_max);
+}
+
+}  // namespace
+
+Correction::Correction(const BaseSolution& base, const LinearModel& model)
+    : base_(base), model_(model), tables_(model.tables()) {}
+
+void Correction::cut(int near, int far, const EndFlow& flow) {
+  const int near_place = model_.place_of(near);
+  const int far_place = model_.place_of(far);
+  cuts_.push_back(
+      {row_at(near, 0),
+       far,
+       near_place,
+       far_place,
+       {flow.by_near.p_by_angle, flow.by_near.p_by_magnitude, flow.by_far.p_by_angle, flow.by_far.p_by_magnitude},
+       flow.power.real()});
+  cuts_.push_back(
+      {row_at(near, 1),
+       far,
+       near_place,
+       far_place,
+       {flow.by_near.q_by_angle, flow.by_near.q_by_magnitude, flow.by_far.q_by_angle, flow.by_far.q_by_magnitude},
+       flow.power.imag()});
+  const int plant = tables_.plant_at[near];
+  if (plant >= 0 && tables_.regulators[plant].mode == Mode::holding) {
+    std::vector<float>& response = direct_responses_.emplace_back(model_.response_size());
+    response[plant] = -1;
+    cuts_.back().holding_plant = plant;
+    cuts_.back().response = response.data();
+  }
+}
+
+Correction::Switch Correction::switch_of(int plant, const Plant& limits) const {
+  const Tables::Regulator& regulator = tables_.regulators[plant];
+  return {plant, regulator.mode, (limits.set_point - regulator.set_point) * regulator.stiffness,
+          limits.q_min - regulator.base_q, limits.q_max - regulator.base_q};
+}
+
+void Correction::alter(int plant, const Plant& rest) {
+  Switch change =
+      switch_of(plant, rest.regulates ? rest : Plant{.q_min = rest.scheduled.imag(), .q_max = rest.scheduled.imag()});
+  change.altered = true;
+  if (!rest.regulates) {
+    change.mode = Mode::scheduled;
+  } else if (!std::isfinite(target(change))) {
+    change.mode = Mode::holding;
+    note_switch(change);
+  }
+  switches_.push_back(change);
+}
+
+void Correction::note_switch(const Switch& change) {
+  if (change.q_min < change.q_max) {
+    ever_switched_.push_back(change.plant);
+  }
+}
+
+void Correction::ignore(int plant) {
+  ignored_.insert(std::ranges::upper_bound(ignored_, plant), plant);
+}
+
+void Correction::mark(EquationLanes& equations, int lane, float in_base_mode) const {
+  for (const Switch& change : switches_) {
+    equations.in_base_mode(change.plant, 0, lane) = in_base_mode;
+  }
+  for (const int plant : ignored_) {
+    equations.in_base_mode(plant, 0, lane) = 0;
+  }
+}
+
+std::vector<int> Correction::ever_switched() const {
+  std::vector<int> plants = ever_switched_;
+  sort_unique(plants);
+  return plants;
+}
+
+void Correction::note_near_switch(int plant) {
+  if (!std::ranges::binary_search(ignored_, plant)) {
+    const auto altered = std::ranges::find(switches_, plant, &Switch::plant);
+    note_switch(altered != switches_.end()
+                    ? *altered
+                    : switch_of(plant, base_.network.buses[tables_.regulators[plant].bus].plant));
+  }
+}
+
+std::vector<int> Correction::lost_regulators() const {
+  std::vector<int> plants;
+  for (const Switch& change : switches_) {
+    if (change.q_min >= change.q_max && tables_.regulators[change.plant].mode == Mode::holding) {
+      plants.push_back(change.plant);
+    }
+  }
+  return plants;
+}
+
+bool Correction::loses_all_control() const {
+  const auto held = [this](int plant) { return tables_.regulators[plant].mode == Mode::holding; };
+  const auto before = tables_.holding_count;
+  const auto left = std::ranges::count_if(switches_, held, &Switch::plant) + std::ranges::count_if(ignored_, held);
+  // A plant that comes off its limit does not count, since the curve from the base case may lead away from its
+  // setpoint.
+  const auto still_holds = [&](const Switch& change) { return change.mode == Mode::holding && held(change.plant); };
+  return before > 0 && before == left && std::ranges::none_of(switches_, still_holds);
+}
+
+double Correction::lost_support() const {
+  double lost = 0;
+  for (const Switch& change : switches_) {
+    lost += change.mode == Mode::holding ? 0 : tables_.regulators[change.plant].support;
+  }
+  return lost;
+}
+
+bool Correction::fixes_input(const Switch& change) const {
+  return (change.mode == Mode::holding) == (tables_.regulators[change.plant].mode == Mode::holding);
+}
+
+std::pair<double, double> Correction::voltage_and_q(const Switch& change, double input, double output) const {
+  return tables_.regulators[change.plant].mode == Mode::holding ? std::pair(input, output) : std::pair(output, input);
+}
+
+double Correction::target(const Switch& change) {
+  if (change.mode == Mode::holding) {
+    return change.held;
+  }
+  return change.mode == Mode::at_q_max ? change.q_max : change.q_min;
+}
+
+double Correction::worst_error(const Voltages& state, int lane) const {
+  double worst = 0;
+  for (const Switch& change : switches_) {
+    const double input = state.regulators(change.plant, 0, lane);
+    const double output = state.regulators(change.plant, 1, lane);
+    const auto [voltage, q] = voltage_and_q(change, input, output);
+    const double error = std::abs((fixes_input(change) ? input : output) - target(change));
+    worst = std::max({worst, error, wish_of(change, voltage, q).size});
+  }
+  return worst;
+}
+
+void Correction::take_cuts_from_outputs(LinearLanes& linear, int lane) const {
+  for (std::size_t index = 0; index < std::min(cuts_.size(), weights_.size()); ++index) {
+    if (const int plant = cuts_[index].holding_plant; plant >= 0) {
+      linear.outputs(plant, 0, lane) -= weights_[index];
+    }
+  }
+}
+
+double Correction::Cut::flow_of(const LinearLanes& linear, int lane) const {
+  const int near = raw(row) / 2;
+  return by_step[0] * linear.steps(near, 0, lane) + by_step[1] * linear.steps(near, 1, lane) +
+         by_step[2] * linear.steps(far, 0, lane) + by_step[3] * linear.steps(far, 1, lane);
+}
+
+double Correction::Cut::flow_of(const float* step) const {
+  return by_step[0] * step[near_place] + by_step[1] * step[near_place + 1] + by_step[2] * step[far_place] +
+         by_step[3] * step[far_place + 1];
+}
+
+void Correction::begin(const Voltages& state, const LinearLanes& linear, int lane) {
+  start_ = linear.outputs_of(lane);
+  for (Cut& cut : cuts_) {
+    cut.start = (from_base_ ? cut.base_flow : 0) + cut.flow_of(linear, lane);
+  }
+  for (Switch& change : switches_) {
+    change.input = state.regulators(change.plant, 0, lane);
+  }
+  from_base_ = false;
+  rounds_ = 0;
+}
+
+void Correction::list_wanted(std::vector<Row>& rows) const {
+  for (const Cut& cut : cuts_) {
+    if (cut.response == nullptr) {
+      rows.push_back(cut.row);
+    }
+  }
+  for (const Switch& change : switches_) {
+    if (change.response == nullptr) {
+      rows.push_back(row_at(tables_.regulators[change.plant].position, 1));
+    }
+  }
+}
+
+void Correction::take(std::span<const float* const>& responses) {
+  responses_.clear();
+  responses_.reserve(cuts_.size() + switches_.size());
+  const auto fill = [&](const float*& response) {
+    if (response == nullptr) {
+      response = responses.front();
+      responses = responses.subspan(1);
+    }
+    responses_.push_back(response);
+  };
+  for (Cut& cut : cuts_) {
+    fill(cut.response);
+  }
+  for (Switch& change : switches_) {
+    fill(change.response);
+  }
+}
+
+void Correction::factor() {
+  const int size = static_cast<int>(responses_.size());
+  Matrix matrix(size, size);
+  int row = 0;
+  for (const Cut& cut : cuts_) {
+    for (int column = 0; column < size; ++column) {
+      matrix[row][column] = -cut.flow_of(responses_[column]);
+    }
+    matrix[row][row] += 1;
+    ++row;
+  }
+  for (const Switch& change : switches_) {
+    if (fixes_input(change)) {
+      matrix[row][row] = 1;
+    } else {
+      std::ranges::transform(responses_, matrix[row], [&](const float* response) { return response[change.plant]; });
+    }
+    ++row;
+  }
+  factors_.emplace(std::move(matrix));
+  is_past_fold_ = factors_->sign() < 0;
+  began_past_fold_ = began_past_fold_.value_or(is_past_fold_);
+}
+
+bool Correction::solve(Workspace& workspace) {
+  if (!factors_) {
+    factor();
+  }
+  if (is_past_fold_ && std::ssize(switches_) >= batch::most_switches_past_fold) {
+    is_exhausted_ = true;
+    return true;
+  }
+  Matrix sides(static_cast<int>(responses_.size()), 1);
+  double* side = sides[0];
+  for (const Cut& cut : cuts_) {
+    *side++ = cut.start;
+  }
+  for (const Switch& change : switches_) {
+    *side++ = target(change) - (fixes_input(change) ? change.input : start_[change.plant]);
+  }
+  factors_->solve(sides.view());
+  weights_.assign(sides[0], side);
+
+  workspace.outside.clear();
+  workspace.outputs.resize(tables_.lowest.size());
+  kernels_for(most_lanes)
+      .superpose(tables_, start_, responses_, weights_, tables_.switch_margin_pu, workspace.outputs.data(),
+                 workspace.outside);
+  if (++rounds_ == batch::most_rounds || !switch_modes(workspace)) {
+    return true;
+  }
+  factors_.reset();
+  dense_work_ += std::pow(cuts_.size() + switches_.size(), 3);
+  is_exhausted_ = dense_work_ > batch::most_dense_work;
+  return is_exhausted_;
+}
+
+bool Correction::switch_modes(const Workspace& workspace) {
+  const std::size_t known = switches_.size();
+  const auto by_plant = [](int plant) { return [plant](const Switch& change) { return change.plant == plant; }; };
+  for (const int plant : workspace.outside) {
+    if (std::ranges::none_of(std::span(switches_).first(known), by_plant(plant)) &&
+        !std::ranges::binary_search(ignored_, plant)) {
+      switches_.push_back(switch_of(plant, base_.network.buses[tables_.regulators[plant].bus].plant));
+    }
+  }
+
+  const auto wish_at = [&](std::size_t index) {
+    const Switch& change = switches_[index];
+    const double input = index < known ? change.input + weights_[cuts_.size() + index] : 0;
+    const auto [voltage, q] = voltage_and_q(change, input, workspace.outputs[change.plant]);
+    return wish_of(change, voltage, q);
+  };
+  double least = tables_.switch_margin_pu;
+  for (std::size_t index = 0; rounds_ > batch::joint_rounds && index < switches_.size(); ++index) {
+    least = std::max(least, wish_at(index).size);
+  }
+  bool changed = switches_.size() > known;
+  for (std::size_t index = 0; index < switches_.size(); ++index) {
+    if (const Wish wish = wish_at(index); wish.size >= least) {
+      switches_[index].mode = wish.mode;
+      note_switch(switches_[index]);
+      changed = true;
+    }
+  }
+  return changed;
+}
+
+void Correction::add_weights(int lane, std::vector<Side>& sides) const {
+  const float* weight = weights_.data();
+  for (const Cut& cut : cuts_) {
+    if (cut.holding_plant < 0) {
+      sides.push_back(model_.side_of(cut.row, lane, *weight));
+    }
+    ++weight;
+  }
+  for (const Switch& change : switches_) {
+    sides.push_back(model_.side_of(row_at(tables_.regulators[change.plant].position, 1), lane, *weight++));
+  }
+}
+
+void Correction::finish(int lane, std::vector<Side>& sides) {
+  if (is_exhausted()) {
+    return;
+  }
+  add_weights(lane, sides);
+  const auto is_back = [this](const Switch& change) {
+    return !change.altered && change.mode == tables_.regulators[change.plant].mode;
+  };
+  if (std::erase_if(switches_, is_back) > 0) {
+    factors_.reset();
+  }
+}
+
+double Correction::strain() {
+  factor();
+  Matrix weights(static_cast<int>(responses_.size()), 1);
+  std::ranges::transform(cuts_, weights[0], &Cut::base_flow);
+  factors_->solve(weights.view());
+  // A dark end follows the live one. A magnitude bends the equations about twice as much as an angle.
+  const bool has_two_ends = cuts_.size() > 2;
+  double most = 0;
+  for (const Cut& cut : cuts_) {
+    double across = 0;
+    double magnitude = 0;
+    for (int column = 0; column < weights.rows(); ++column) {
+      across += weights[column][0] * (responses_[column][cut.near_place] - responses_[column][cut.far_place]);
+      magnitude += weights[column][0] * responses_[column][cut.near_place + 1];
+    }
+    most = std::max(most, (has_two_ends ? std::abs(across) : 0) + 2 * std::abs(magnitude));
+  }
+  return most;
+}
+
+double Correction::added_impedance_pu(std::span<const int> positions) const {
+  if (cuts_.empty()) {
+    return 0;
+  }
+  Matrix weights(static_cast<int>(responses_.size()), static_cast<int>(cuts_.size()));
+  for (int cut = 0; cut < weights.columns(); ++cut) {
+    weights[cut][cut] = 1;
+  }
+  factors_.value().solve(weights.view());
+  for (int cut = 0; cut < weights.columns(); ++cut) {
+    weights[cut][cut] -= 1;
+  }
+  double most = 0;
+  for (const int position : positions) {
+    const int place = model_.place_of(position);
+    for (int cut = 0; cut < weights.columns(); ++cut) {
+      double angle = 0;
+      double magnitude = 0;
+      for (int row = 0; row < weights.rows(); ++row) {
+        angle += weights[row][cut] * responses_[row][place];
+        magnitude += weights[row][cut] * responses_[row][place + 1];
+      }
+      most = std::max({most, std::abs(angle), std::abs(magnitude)});
+    }
+  }
+  return most;
+}
+
+void Correction::respond(const LinearLanes& linear, int lane, std::vector<Side>& sides) {
+  if (empty()) {
+    return;
+  }
+  if (!factors_) {
+    std::span<const float* const> none;
+    take(none);
+    factor();
+  }
+  Matrix wanted(static_cast<int>(responses_.size()), 1);
+  double* side = wanted[0];
+  for (const Cut& cut : cuts_) {
+    *side++ = cut.flow_of(linear, lane);
+  }
+  for (const Switch& change : switches_) {
+    *side++ = fixes_input(change) ? 0 : -linear.outputs(change.plant, 0, lane);
+  }
+  factors_->solve(wanted.view());
+  weights_.assign(wanted[0], side);
+  add_weights(lane, sides);
+}
+
+}  // namespace tieline::solver

@@ -1,0 +1,391 @@
+#include "solver/batch/group.hpp"
+
+#include <algorithm>
+#include <cmath>
+#include <limits>
+#include <ranges>
+#include <utility>
+
+#include "base/spare_threads.hpp"
+#include "solver/batch/border.hpp"
+#include "solver/batch/kept_voltages.hpp"
+#include "solver/batch/overlay.hpp"
+#include "solver/batch/remaining_error.hpp"
+#include "solver/results/constants.hpp"
+
+namespace tieline::solver {
+namespace {
+
+bool must_give_up(const LaneCase& each) {
+  return each.weakness.is_too_much() || each.correction.is_exhausted();
+}
+
+class Group {
+ public:
+  Group(const LaneArea& area, const LinearModel& model, const BoundaryGrid& grid, std::span<LaneCase* const> cases)
+      : area_(area),
+        tables_(area.tables),
+        model_(model),
+        grid_(grid),
+        cases_(cases),
+        width_(width_for(cases.size())),
+        kernels_(kernels_for(width_)),
+        voltages_(tables_, width_),
+        equations_(overlay(area, cases)),
+        linear_(tables_, width_),
+        border_(area, model, grid, cases, equations_, linear_),
+        is_drafting_(!std::ranges::all_of(cases, &LaneCase::may_pass_at_once)) {
+    for (int lane = 0; lane < count(); ++lane) {
+      cases_[lane]->residual_pu.reset();
+      moving_[lane] = 1;
+    }
+    best_.fill(std::numeric_limits<double>::infinity());
+  }
+
+  void solve() {
+    const bool from_base = cases_.front()->last_group == nullptr;
+    std::vector<Side> sides;
+    if (from_base) {
+      sides = start_at_base();
+    } else {
+      resume_voltages(cases_, voltages_);
+      origin_ = Origin::draft;
+    }
+    for (; std::ranges::count(moving_, 1.0F) > 0; ++iteration_) {
+      choose_step(std::exchange(sides, {}));
+      take_out_units(area_, cases_, equations_);
+      const bool notes_curvature = is_owner() && from_base && iteration_ < batch::curvature_iterations;
+      const PerLane<double> residuals = evaluate(moving_, notes_curvature);
+      if (origin_ == Origin::exact) {
+        judge(residuals);
+      } else if (judge_draft(residuals)) {
+        judge(evaluate({}, false));
+      }
+    }
+    conclude();
+  }
+
+ private:
+  [[nodiscard]] int count() const { return static_cast<int>(cases_.size()); }
+  [[nodiscard]] bool is_owner() const { return model_.surroundings() != nullptr; }
+
+  /// Where a solve starts, the interior is in balance but for the outage, so the first step needs no evaluation. Gives
+  /// its sides.
+  std::vector<Side> start_at_base() {
+    for (int plant = 0; plant < std::ssize(tables_.regulators); ++plant) {
+      std::fill_n(&voltages_.regulators(plant, 0, 0), width_, 0.0);
+      std::fill_n(&voltages_.regulators(plant, 1, 0), width_, tables_.regulators[plant].base_output);
+    }
+    std::vector<Side> sides = lost_generation(area_, cases_);
+    for (int lane = 0; lane < count(); ++lane) {
+      cases_[lane]->curvature.apply(tables_, lane, sides, voltages_);
+    }
+    return sides;
+  }
+
+  /// By arrival.
+  [[nodiscard]] std::vector<Complex> voltages_of(int lane) const {
+    std::vector<Complex> voltages(tables_.bus_count);
+    for (int bus = 0; bus < tables_.bus_count; ++bus) {
+      voltages[bus] = tables_.arrivals[bus].voltage * voltages_.ratio(bus, lane);
+    }
+    return voltages;
+  }
+
+  /// Whether the interior is in balance, and so closely that it takes no forward solve to see that its residuals would
+  /// hardly move a tie flow. An area with no tie needs that solve for its slack.
+  [[nodiscard]] bool is_settled(const Residuals& inside) const {
+    bool settled = !area_.live_ties.empty();
+    for (int lane = 0; lane < count(); ++lane) {
+      settled &= moving_[lane] == 0 || (inside.largest[lane] < interior_tolerance_pu &&
+                                        inside.at_ties[lane] * grid_.largest_weight() < batch::pending_flow_pu);
+    }
+    return settled;
+  }
+
+  [[nodiscard]] bool moves_weak_bus(int lane) const {
+    return std::ranges::any_of(tables_.weak_arrivals, [&](int bus) {
+      return std::abs(std::sqrt(std::norm(voltages_.ratio(bus, lane))) - 1) >
+             batch::felt_pu * tables_.arrivals[bus].inverse_magnitude;
+    });
+  }
+
+  /// Behind a high impedance, a residual within the tolerance can stand for a large error, which the steps show. In an
+  /// area with no tie it can also be a lack of power, which no step need show.
+  [[nodiscard]] bool may_be_far_out(int lane, double residual) const {
+    if (!tables_.impedance.is_high() || residual < tables_.impedance.narrowed(interior_tolerance_pu) / 5) {
+      return false;
+    }
+    return area_.live_ties.empty() || !(step_lengths_[lane] < batch::last_step_pu);
+  }
+
+  void measure_steps() {
+    step_lengths_ = largest_steps(tables_, linear_);
+    for (int lane = 0; lane < count(); ++lane) {
+      // A dark bus drifts.
+      if (!cases_[lane]->dark.empty() && step_lengths_[lane] >= batch::last_step_pu && !moves_live_bus(lane)) {
+        step_lengths_[lane] = 0;
+      }
+    }
+  }
+
+  [[nodiscard]] bool moves_live_bus(int lane) const {
+    return std::ranges::any_of(std::views::iota(0, tables_.bus_count), [&](int position) {
+      return std::max(std::abs(linear_.steps(position, 0, lane)), std::abs(linear_.steps(position, 1, lane))) >=
+                 batch::last_step_pu &&
+             !cases_[lane]->is_dark(position);
+    });
+  }
+
+  /// Behind a series capacitor the limits can allow several states, far apart, and the base voltages show too little of
+  /// a distant one. An area with few plants can afford the general path for that.
+  [[nodiscard]] bool may_have_left_curve(int lane) const {
+    const LaneCase& each = *cases_[lane];
+    if (!tables_.has_few_plants() || !tables_.has_series_capacitor || each.correction.switches().empty()) {
+      return false;
+    }
+    // That is how a curve doubles back, and the state on its other side may hardly differ from the base case's.
+    const auto has_crossed_its_range = [this](const Correction::Switch& change) {
+      const auto [low, high] = std::minmax(tables_.regulators[change.plant].mode, change.mode);
+      return low == Mode::at_q_min && high == Mode::at_q_max && change.q_min < change.q_max;
+    };
+    if (std::ranges::any_of(each.correction.switches(), has_crossed_its_range)) {
+      return true;
+    }
+    const std::vector<Complex> voltages = voltages_of(lane);
+    return std::ranges::any_of(std::views::iota(0, tables_.bus_count), [&](Node bus) {
+      return area_.base->network.energised[bus] != 0 && !each.is_dark(area_.position_of(bus)) &&
+             std::abs(std::abs(voltages[tables_.evaluation.arrival_of[bus]]) - area_.base->state.vm[bus]) >
+                 batch::far_among_limits_pu;
+    });
+  }
+
+  /// No step shows where the curve leads between the base case and the solution. It may touch the limit of any plant
+  /// that has moved by a good part of its distance from there.
+  void note_near_switches(int lane) const {
+    for (const int plant : tables_.watched_plants) {
+      const double before = tables_.regulators[plant].base_output;
+      const double moved = std::abs(voltages_.regulators(plant, 1, lane) - before);
+      const double room = std::min(before - tables_.lowest[plant], tables_.highest[plant] - before);
+      if (moved > tables_.switch_margin_pu && moved > batch::near_limit_share * room) {
+        cases_[lane]->correction.note_near_switch(plant);
+      }
+    }
+  }
+
+  /// Takes the step in the lanes where `taken` is 1, and gives the worst residual of each lane that is moving.
+  PerLane<double> evaluate(const PerLane<float>& taken, bool notes_curvature) {
+    found_.clear();
+    if (notes_curvature) {
+      predict_outputs(tables_, cases_, voltages_, linear_);
+    }
+    const Residuals inside = (is_drafting_ ? kernels_.draft : kernels_.evaluate)(tables_, taken, origin_, voltages_,
+                                                                                 equations_, linear_, found_);
+    origin_ = is_drafting_ ? Origin::draft : Origin::exact;
+    if (notes_curvature) {
+      note_curvature(tables_, cases_, moving_, inside, voltages_, linear_);
+    }
+    forward_is_due_ = is_settled(inside);
+    if (!forward_is_due_) {
+      // A held area's X-nodes matter only to a result.
+      linear_.leaves_out_x_nodes = !is_owner() && is_drafting_;
+      kernels_.forward(tables_, linear_);
+    }
+    linear_.leaves_out_x_nodes = !is_owner();
+    PerLane<double> residuals = border_.balance();
+    for (int lane = 0; lane < count(); ++lane) {
+      if (moving_[lane] != 0) {
+        residuals[lane] = std::max(
+            {double{inside.largest[lane]}, residuals[lane], cases_[lane]->correction.worst_error(voltages_, lane)});
+      }
+    }
+    return residuals;
+  }
+
+  /// Stops a lane that has failed.
+  void note_progress(int lane, double residual) {
+    if (residual < best_[lane]) {
+      best_[lane] = residual;
+      best_at_[lane] = iteration_;
+    }
+    if (!std::isfinite(residual) || iteration_ == batch::most_iterations ||
+        iteration_ - best_at_[lane] == batch::patience || must_give_up(*cases_[lane])) {
+      moving_[lane] = 0;
+    }
+  }
+
+  /// Ends the drafts once the next step is likely to bring every lane within the tolerance. Says if all are there now.
+  bool judge_draft(const PerLane<double>& residuals) {
+    const double near_pu = std::max(is_owner() ? batch::near_at_owner_pu : batch::near_when_held_pu,
+                                    tables_.largest_admittance_pu * batch::draft_rounding_pu);
+    double worst = 0;
+    for (int lane = 0; lane < count(); ++lane) {
+      if (moving_[lane] == 0) {
+        continue;
+      }
+      if (residuals[lane] < near_pu) {
+        // It waits for the others, and its rounding is no sign of a stall.
+        best_at_[lane] = iteration_;
+        ++near_drafts_[lane];
+      }
+      note_progress(lane, std::max(residuals[lane], near_pu));
+      count_iteration(lane);
+      worst = std::max(worst, moving_[lane] != 0 ? residuals[lane] : 0);
+    }
+    is_drafting_ = worst >= near_pu;
+    return worst < interior_tolerance_pu && std::ranges::count(moving_, 1.0F) > 0;
+  }
+
+  void count_iteration(int lane) {
+    cases_[lane]->iterations = std::max(cases_[lane]->iterations, iteration_ + 1 - std::max(near_drafts_[lane] - 1, 0));
+  }
+
+  void judge(const PerLane<double>& residuals) {
+    for (int lane = 0; lane < count(); ++lane) {
+      if (moving_[lane] == 0) {
+        continue;
+      }
+      LaneCase& each = *cases_[lane];
+      const double residual = residuals[lane];
+      note_progress(lane, residual);
+      count_iteration(lane);
+      if (residual < interior_tolerance_pu && !each.weakness.is_here() &&
+          (moves_weak_bus(lane) || each.correction.lost_support() > batch::weak_loss_of_support)) {
+        each.weakness.note_in_this_area();
+      }
+      const int passes = each.weakness.is_notable() ? batch::most_passes : each.least_passes;
+      if (residual < interior_tolerance_pu && !may_be_far_out(lane, residual) &&
+          (residual < batch::weak_aim_pu || ++passes_[lane] >= passes)) {
+        each.residual_pu = residual;
+        moving_[lane] = 0;
+      }
+    }
+  }
+
+  void choose_step(std::span<const Side> sides) {
+    if (forward_is_due_) {
+      kernels_.forward(tables_, linear_);
+    }
+    model_.add_step(sides, linear_);
+    if (is_owner()) {
+      border_.follow_kink();
+    }
+    model_.probe(&voltages_, linear_);
+    const bool corrected = correct_step(model_, cases_, moving_, voltages_, equations_, linear_);
+    kernels_.backward(tables_, 0, corrected ? tables_.bus_count : tables_.solves.trunk_start, linear_);
+    // The first steps carry the outage itself, and say little about the slow error that is left after them.
+    const int first_mixed = is_owner() ? 2 : 4;
+    if (iteration_ >= first_mixed - 1) {
+      accelerate();
+    }
+    if (tables_.impedance.is_high()) {
+      measure_steps();
+    }
+    if (is_owner()) {
+      border_.move(moving_);
+    }
+  }
+
+  void accelerate() {
+    const bool first = !history_;
+    if (first) {
+      history_.emplace(LaneArray<float, 2>(tables_.node_count + 1, width_),
+                       LaneArray<float, 2>(tables_.node_count + 1, width_));
+    }
+    const PerLane<float> weaknesses =
+        kernels_.accelerate(tables_, linear_, *history_, first, origin_ == Origin::draft ? batch::least_draft_step : 0);
+    for (int lane = 0; lane < count(); ++lane) {
+      if (moving_[lane] != 0) {
+        cases_[lane]->weakness.note_step(weaknesses[lane]);
+      }
+    }
+  }
+
+  /// A lane that has stopped keeps its voltages, so the last evaluation holds for all.
+  void conclude() {
+    for (LaneCase* each : cases_) {
+      each->violations.Clear();
+    }
+    if (origin_ != Origin::exact) {
+      return;  // All have failed.
+    }
+    border_.conclude();
+    for (int lane = 0; lane < count(); ++lane) {
+      LaneCase& each = *cases_[lane];
+      each.flow_sketch = sketch_of(each.flow_changes_pu);
+      // With nothing left to hold a voltage, or past a fold, the root found could be the low one. The general path
+      // decides.
+      const bool is_past_fold = each.correction.is_past_fold() || each.weakness.is_repelled();
+      if (is_past_fold || each.correction.loses_all_control() || must_give_up(each) ||
+          !encodable(each.flow_changes_pu) || may_have_left_curve(lane)) {
+        each.residual_pu.reset();
+      }
+      note_near_switches(lane);
+      if (const auto reference = area_.base->reference) {
+        const int bus = tables_.evaluation.arrival_of[*reference];
+        each.reference_turn_rad = border_.turn_rad(lane) + std::arg(voltages_.ratio(bus, lane));
+      }
+      const bool needs_trial_read =
+          each.weakness.of_steps() > batch::weak_steps ||
+          (area_.base->resonates && (is_owner() || each.iterations > reading::few_iterations)) ||
+          (is_owner() && is_small(area_.base->network)) || (area_.live_ties.empty() && is_modest(area_.base->network));
+      each.trial_voltages = needs_trial_read ? voltages_of(lane) : std::vector<Complex>();
+      each.last_lane = lane;
+      each.last_turn_rad = border_.turn_rad(lane);
+    }
+    const bool worth_keeping = is_owner() && std::ranges::any_of(cases_, &LaneCase::is_far_reaching);
+    const std::shared_ptr<const KeptVoltages> kept = worth_keeping ? keep_voltages(tables_, voltages_) : nullptr;
+    for (LaneCase* each : cases_) {
+      each->last_group = kept;
+    }
+    for (const Excess& excess : found_) {
+      if (excess.lane < count() && cases_[excess.lane]->residual_pu) {
+        cases_[excess.lane]->note(area_, excess);
+      }
+    }
+  }
+
+  const LaneArea& area_;
+  const Tables& tables_;
+  const LinearModel& model_;
+  const BoundaryGrid& grid_;
+  std::span<LaneCase* const> cases_;
+  int width_;
+  const Kernels& kernels_;
+  Voltages voltages_;
+  EquationLanes equations_;
+  LinearLanes linear_;
+  Border border_;
+  bool is_drafting_;
+  std::optional<History> history_;
+  std::vector<Excess> found_;
+  PerLane<float> moving_{};        ///< 1 or 0.
+  PerLane<float> step_lengths_{};  ///< Measured only in an area with a high impedance.
+  PerLane<double> best_{};
+  PerLane<int> best_at_{};
+  PerLane<int> passes_{};
+  PerLane<int> near_drafts_{};
+  Origin origin_ = Origin::base;
+  bool forward_is_due_ = false;
+  int iteration_ = 0;
+};
+
+}  // namespace
+
+void solve_in_lanes(const LaneArea& area, const LinearModel& model, const BoundaryGrid& grid,
+                    std::span<LaneCase* const> cases) {
+  std::vector<LaneCase*> sorted(cases.begin(), cases.end());
+  const std::span<LaneCase*> fresh =
+      std::ranges::stable_partition(sorted, [](const LaneCase* each) { return each->last_group != nullptr; });
+  std::vector<std::span<LaneCase*>> groups;
+  for (const std::span<LaneCase*> alike : {fresh, std::span(sorted).first(sorted.size() - fresh.size())}) {
+    for (std::size_t first = 0; first < alike.size(); first += most_lanes) {
+      groups.push_back(alike.subspan(first, std::min<std::size_t>(most_lanes, alike.size() - first)));
+    }
+  }
+  for_each_index(
+      static_cast<int>(groups.size()), [&](int index) { Group(area, model, grid, groups[index]).solve(); },
+      area.tables.node_count >= batch::fewest_nodes_for_spare_threads);
+}
+
+}  // namespace tieline::solver

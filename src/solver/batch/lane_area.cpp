@@ -1,0 +1,75 @@
+#include "solver/batch/lane_area.hpp"
+
+#include <algorithm>
+#include <numeric>
+
+#include "base/spare_threads.hpp"
+#include "solver/batch/batches.hpp"
+
+namespace tieline::solver {
+namespace {
+
+std::vector<int> half_ties_of(const Network& network) {
+  std::vector<int> lines(network.tie_count());
+  std::iota(lines.begin(), lines.end(), network.branch_count);
+  return lines;
+}
+
+std::vector<float> tie_gains_of(const Tables& tables) {
+  std::vector<float> largest(tables.bus_count);
+  std::mutex mutex;
+  for_each_block(2 * tables.tie_count(), 8 * most_lanes, [&](int first, int rows) {
+    const std::vector<float> gains = kernels_for(most_lanes).tie_gains(tables, first, first + rows);
+    const std::scoped_lock lock(mutex);
+    std::ranges::transform(gains, largest, largest.begin(), std::ranges::max);
+  });
+  return largest;
+}
+
+}  // namespace
+
+LaneArea::LaneArea(const Schedule& schedule, std::shared_ptr<const Settled> area)
+    : settled(std::move(area)),
+      base(settled->base()),
+      tables(schedule, *base),
+      live_ties(solver::live_ties(base->network)),
+      prediction(base->part, base->kink.flows, base->state.slack),
+      tie_gains(tie_gains_of(tables)),
+      held(tables, live_ties, nullptr, ends_of(half_ties_of(base->network))),
+      pieces(*base) {
+  for (const int tie : live_ties) {
+    const Line& line = base->network.lines[base->network.branch_count + tie];
+    const Complex flow = end_flow(line.y_tt, line.y_tf, tables.terminal(line.to), tables.terminal(line.from)).power;
+    base_flows_pu.insert(base_flows_pu.end(), {flow.real(), flow.imag()});
+  }
+}
+
+std::vector<int> LaneArea::ends_of(std::span<const int> lines) const {
+  std::vector<int> positions;
+  for (const int index : lines) {
+    const Line& line = base->network.lines[index];
+    positions.insert(positions.end(), {position_of(line.from), position_of(line.to)});
+  }
+  return positions;
+}
+
+const LinearBound& LaneArea::linear_bound() const {
+  std::call_once(bound_once_, [this] { bound_.emplace(*this); });
+  return bound_.value();
+}
+
+std::shared_ptr<const Owner> LaneArea::owner() const {
+  const std::scoped_lock lock(mutex_);
+  return owner_.lock();
+}
+
+void LaneArea::set_owner(std::weak_ptr<const Owner> owner) const {
+  const std::scoped_lock lock(mutex_);
+  owner_ = std::move(owner);
+}
+
+std::shared_ptr<const LaneArea> prepare_lanes(const Schedule& schedule, std::shared_ptr<const Settled> area) {
+  return std::make_shared<LaneArea>(schedule, std::move(area));
+}
+
+}  // namespace tieline::solver

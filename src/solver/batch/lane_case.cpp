@@ -1,0 +1,145 @@
+#include "solver/batch/lane_case.hpp"
+
+#include <algorithm>
+#include <cmath>
+
+#include "solver/area/flow_sketch.hpp"
+#include "solver/continuation/constants.hpp"
+#include "solver/results/rebuild.hpp"
+
+namespace tieline::solver {
+namespace {
+
+void cut_lines_out(const LaneArea& area, LaneCase& outage) {
+  const auto cut = [&](Node near_node, Node far_node, Complex y_near, Complex y_far) {
+    const int near = area.position_of(near_node);
+    const int far = area.position_of(far_node);
+    // A dark end keeps its line in the factors: the island then follows the rest without acting on it.
+    if (!outage.is_dark(near)) {
+      outage.correction.cut(near, far,
+                            end_flow(y_near, y_far, area.tables.terminal(near_node), area.tables.terminal(far_node)));
+    }
+  };
+  for (const int index : outage.change.lines) {
+    if (const Line& line = area.base->network.lines[index]; line.live) {
+      outage.cut_lines.push_back(index);
+      cut(line.from, line.to, line.y_ff, line.y_ft);
+      cut(line.to, line.from, line.y_tt, line.y_tf);
+    }
+  }
+}
+
+void alter_plants(const LaneArea& area, LaneCase& outage) {
+  const Network& network = area.base->network;
+  std::vector<Node> done;
+  for (const int unit : outage.change.units) {
+    const Node bus = network.units[unit].bus;
+    const int position = area.position_of(bus);
+    const int plant = area.tables.plant_at[position];
+    if (plant >= 0 && !outage.is_dark(position) && std::ranges::count(done, bus) == 0) {
+      outage.correction.alter(plant, plant_without(network, bus, outage.change.units));
+      done.push_back(bus);
+    }
+  }
+  for (const int position : outage.dark) {
+    if (const int plant = area.tables.plant_at[position]; plant >= 0) {
+      outage.correction.ignore(plant);
+    }
+  }
+}
+
+}  // namespace
+
+LaneCase::LaneCase(const LaneArea& area, const LinearModel& model, OutageKey outage_key, Change outage,
+                   std::span<const int> dead_ties)
+    : key(outage_key),
+      change(std::move(outage)),
+      correction(*area.base, model),
+      flow_changes_pu(area.base_flows_pu.size()) {
+  for (const Node bus : change.dark) {
+    dark.push_back(area.position_of(bus));
+  }
+  for (const int tie : dead_ties) {
+    dark.push_back(area.tables.bus_count + tie);
+  }
+  std::ranges::sort(dark);
+  cut_lines_out(area, *this);
+  alter_plants(area, *this);
+}
+
+bool LaneCase::is_far_reaching() const {
+  return std::ranges::any_of(flow_changes_pu, [](double change) { return std::abs(change) > batch::far_reaching_pu; });
+}
+
+void LaneCase::return_to_base() {
+  correction.return_to_base();
+  std::ranges::fill(flow_changes_pu, 0);
+  boundary.assign(flow_changes_pu.size() + 1, 0);
+}
+
+void LaneCase::note(const LaneArea& area, const Excess& excess) {
+  const BaseSolution& base = *area.base;
+  const bool is_flow = excess.kind == center::VIOLATION_KIND_FLOW;
+  const int line = is_flow ? excess.index % static_cast<int>(base.network.lines.size()) : 0;
+  const Node bus = is_flow ? base.network.lines[line].from : area.tables.solves.node_at[excess.index];
+  const double value = std::sqrt(excess.squared);
+  if (!is_flow && value > batch::wildest_dark_vm_pu) {
+    residual_pu.reset();
+  }
+  if (is_dark(area.position_of(bus)) || (is_flow && std::ranges::count(cut_lines, line) > 0)) {
+    return;
+  }
+  const double ratio = value / base.state.vm[bus];
+  if (!is_flow) {
+    const bool within_thresholds = value >= base.thresholds.vm_low[bus] && value <= base.thresholds.vm_high[bus];
+    if (value <= area.tables.lowest_vm[bus] || ratio >= batch::highest_swell ||
+        value >= continuation::highest_plausible_vm_pu || within_thresholds) {
+      residual_pu.reset();
+    }
+    weakness.note_voltage(ratio);
+  }
+  add_violation(violations, excess.kind, is_flow ? excess.index : bus, value);
+}
+
+void LaneCase::write_state(const LaneArea& area, State& state) const {
+  for (Node bus = 0; bus < area.tables.bus_count; ++bus) {
+    if (area.base->network.energised[bus] != 0 && !is_dark(area.position_of(bus))) {
+      const int index = area.tables.evaluation.arrival_of[bus];
+      const Complex voltage = trial_voltages[index];
+      state.vm[bus] = std::abs(voltage);
+      state.va[bus] =
+          area.base->state.va[bus] + last_turn_rad + std::arg(voltage / area.tables.arrivals[index].voltage);
+    }
+  }
+}
+
+void LaneCase::record(const LaneArea& area, const BoundaryGrid& grid, std::string packed,
+                      center::Detail& detail) const {
+  center::OutageState& state = *detail.add_states();
+  state.set_key(raw(key));
+  center::BatchState& saved = *state.mutable_batch();
+  saved.set_boundary(std::move(packed));
+  saved.set_exponents(grid.exponents());
+  for (const Correction::Switch& each : correction.switches()) {
+    saved.add_switches(switch_code(area.tables.regulators[each.plant].bus, each.mode));
+  }
+  saved.mutable_flow_sketch()->Assign(flow_sketch.begin(), flow_sketch.end());
+  saved.mutable_lines()->Assign(change.lines.begin(), change.lines.end());
+  saved.mutable_units()->Assign(change.units.begin(), change.units.end());
+  saved.mutable_dark()->Assign(change.dark.begin(), change.dark.end());
+  if (!trial_voltages.empty()) {
+    const StoredOutage stored = load_outage(state, *area.base);
+    State solution = stored.state;
+    write_state(area, solution);
+    if (!leads_back(*area.settled, stored, solution)) {
+      saved.mutable_vm()->Assign(solution.vm.begin(), solution.vm.begin() + area.tables.bus_count);
+      saved.mutable_va()->Assign(solution.va.begin(), solution.va.begin() + area.tables.bus_count);
+    }
+  }
+
+  center::OutageFindings findings = violations;
+  set_dark_buses(findings, area.base->network, change.dark);
+  add_findings(detail, key, std::move(findings));
+}
+
+}  // namespace tieline::solver

@@ -1,0 +1,69 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "solver/area/flow_sketch.hpp"
+#include "solver/area/violations.hpp"
+#include "solver/batch/correction.hpp"
+#include "solver/batch/curvature.hpp"
+#include "solver/batch/lane_area.hpp"
+#include "solver/batch/weakness.hpp"
+#include "solver/codec/boundary_code.hpp"
+
+namespace tieline::solver {
+
+struct KeptVoltages;
+
+/// One outage as one area solves it.
+struct LaneCase {
+  /// `dead_ties` are half ties whose X-nodes have no live half left.
+  LaneCase(const LaneArea& area, const LinearModel& model, OutageKey outage_key, Change outage,
+           std::span<const int> dead_ties);
+
+  [[nodiscard]] bool is_dark(int position) const { return !dark.empty() && std::ranges::binary_search(dark, position); }
+
+  /// For an owner: it has moved a tie flow so far that it may need another exchange.
+  [[nodiscard]] bool is_far_reaching() const;
+  /// For an owner that has not kept where its last solve ended.
+  void return_to_base();
+  /// Lists a violation, unless it is on a dark bus or a lost line. A voltage that has moved too far fails the case.
+  void note(const LaneArea& area, const Excess& excess);
+  /// Gives `state` the `trial_voltages`.
+  void write_state(const LaneArea& area, State& state) const;
+  /// Adds the private side of a solved case to `detail`, given its packed boundary.
+  void record(const LaneArea& area, const BoundaryGrid& grid, std::string packed, center::Detail& detail) const;
+
+  OutageKey key;
+  Change change;
+  std::vector<int> cut_lines;  ///< Live in the base case, and now open or dark at an end.
+  std::vector<int> dark;       ///< Positions, in order.
+  Correction correction;
+  int least_passes = 1;           ///< How many evaluations within the tolerance end its solve, unless it is weak.
+  bool may_pass_at_once = false;  ///< It is so slight that its first evaluation need be no draft.
+  bool is_declined = false;       ///< It needs the general path, so it is not solved.
+
+  /// Given to a held area. An owner finds it.
+  std::vector<double> boundary;
+  /// For an owner: its flows' change plus the surroundings' J times the boundary must equal this.
+  std::vector<double> surroundings_side;
+  /// The group, and the lane in it, where its last solve ended, if that was worth keeping.
+  std::shared_ptr<const KeptVoltages> last_group;
+  int last_lane = 0;
+  double last_turn_rad = 0;  ///< What was left out of all that lane's angles.
+  Curvature curvature;       ///< For an owner.
+  Weakness weakness;
+  int iterations = 0;  ///< Of its longest solve.
+
+  /// The worst residual at the end, unless the solve failed. The fields below go with it.
+  std::optional<double> residual_pu;
+  std::vector<double> flow_changes_pu;
+  FlowSketch flow_sketch{};
+  /// By arrival, if the area may have another root nearby when it is held at its X-nodes. A read is then tried.
+  std::vector<Complex> trial_voltages;
+  center::OutageFindings violations;
+  double reference_turn_rad = 0;
+};
+
+}  // namespace tieline::solver

@@ -1,0 +1,168 @@
+#include "solver/batch/linear_model.hpp"
+
+#include <algorithm>
+
+#include "base/check.hpp"
+#include "base/spare_threads.hpp"
+#include "solver/batch/constants.hpp"
+#include "solver/sort_unique.hpp"
+
+namespace tieline::solver {
+
+LinearModel::LinearModel(const Tables& tables, std::span<const int> live_ties, const Surroundings* surroundings,
+                         std::vector<int> watched)
+    : tables_(tables), live_ties_(live_ties), surroundings_(surroundings), watched_(std::move(watched)) {
+  if (const auto reference = tables.base.reference; reference && live_ties.empty()) {
+    watched_.push_back(tables.solves.position_of[*reference]);
+  }
+  sort_unique(watched_);
+  for (const int position : watched_) {
+    for (int bus = position; bus >= 0 && bus < tables.solves.trunk_start; bus = tables.solves.parents[bus]) {
+      probed_twigs_.push_back(bus);
+    }
+  }
+  sort_unique(probed_twigs_);
+  std::ranges::reverse(probed_twigs_);
+}
+
+void LinearModel::add_step(std::span<const Side> sides, LinearLanes& linear) const {
+  if (!sides.empty()) {
+    kernels_for(linear.width).spread(tables_, sides, linear);
+  }
+  if (surroundings_ != nullptr && surroundings_->slack_by_turn) {
+    const PerLane<double> turns = reference_turns(linear);
+    for (int lane = 0; lane < linear.width; ++lane) {
+      linear.steps(tables_.node_count, 0, lane) += static_cast<float>(*surroundings_->slack_by_turn * turns[lane]);
+    }
+  } else if (surroundings_ != nullptr) {
+    const int rows = 2 * static_cast<int>(live_ties_.size());
+    LaneArray<float, 1> reduced(rows, linear.width);
+    LaneArray<float, 1> steps(rows + 1, linear.width);
+    for (int row = 0; row < rows; ++row) {
+      std::copy_n(&linear.halfway(position_of(row), row % 2, 0), linear.width, &reduced(row, 0, 0));
+    }
+    kernels_for(linear.width).multiply(surroundings_->single_closed, reduced, steps);
+    for (int row = 0; row <= rows; ++row) {
+      float* sum = &linear.steps(position_of(row), row % 2, 0);
+      std::transform(sum, sum + linear.width, steps.row(row), sum, std::plus{});
+    }
+  }
+  linear.halfway.clear_from(tables_.bus_count);
+}
+
+void LinearModel::unfold_probed(LinearLanes& linear) const {
+  const Kernels& kernels = kernels_for(linear.width);
+  kernels.backward(tables_, tables_.solves.trunk_start, tables_.bus_count, linear);
+  for (const int bus : probed_twigs_) {
+    kernels.backward(tables_, bus, bus + 1, linear);
+  }
+}
+
+void LinearModel::probe(const Voltages* from, LinearLanes& linear) const {
+  unfold_probed(linear);
+  kernels_for(linear.width).predict(tables_, from, linear);
+}
+
+PerLane<double> LinearModel::reference_turns(LinearLanes& linear) const {
+  unfold_probed(linear);
+  PerLane<double> turns{};
+  std::copy_n(linear.steps.row(tables_.solves.position_of[tables_.base.reference.value()]), linear.width,
+              turns.begin());
+  return turns;
+}
+
+std::vector<const float*> LinearModel::responses(std::span<const Row> rows) const {
+  std::unique_lock lock(mutex_);
+  std::vector<Row> missing;
+  std::ranges::copy_if(rows, std::back_inserter(missing), [this](Row row) { return !responses_.contains(row); });
+  lock.unlock();
+
+  sort_unique(missing);
+  for_each_index(
+      static_cast<int>((missing.size() + most_lanes - 1) / most_lanes),
+      [&](int group) {
+        const std::span<const Row> rest = std::span(missing).subspan(std::size_t{most_lanes} * group);
+        compute(rest.first(std::min<std::size_t>(most_lanes, rest.size())));
+      },
+      tables_.node_count >= batch::fewest_nodes_for_spare_threads);
+
+  lock.lock();
+  std::vector<const float*> found;
+  found.reserve(rows.size());
+  for (const Row row : rows) {
+    found.push_back(responses_.at(row).data());
+  }
+  return found;
+}
+
+LinearLanes LinearModel::cleared_lanes(std::size_t count) const {
+  LinearLanes linear(tables_, width_for(count));
+  // No side lies outside the probed part, and nothing else is read.
+  for (const int bus : probed_twigs_) {
+    std::fill_n(&linear.halfway(bus, 0, 0), 2 * linear.width, 0.0F);
+  }
+  linear.halfway.clear_from(tables_.solves.trunk_start);
+  linear.steps.clear_from(tables_.bus_count);
+  return linear;
+}
+
+std::vector<float> LinearModel::response_in(const LinearLanes& linear, int lane) const {
+  const std::size_t first_watched = tables_.lowest.size();
+  std::vector<float> response(response_size());
+  std::copy_n(linear.outputs_of(lane), first_watched, response.begin());
+  for (int place = 0; place < 2 * std::ssize(watched_); ++place) {
+    response[first_watched + place] = linear.steps(watched_[place / 2], place % 2, lane);
+  }
+  return response;
+}
+
+const std::vector<const float*>& LinearModel::boundary_responses() const {
+  std::call_once(boundary_once_, [this] {
+    const int rows = 2 * static_cast<int>(live_ties_.size()) + 1;
+    for (int first = 0; first < rows; first += most_lanes) {
+      const int count = std::min(most_lanes, rows - first);
+      LinearLanes linear = cleared_lanes(count);
+      for (int lane = 0; lane < count; ++lane) {
+        linear.steps(position_of(first + lane), (first + lane) % 2, lane) = 1;
+      }
+      probe(nullptr, linear);
+      linear.turn_outputs();
+      for (int lane = 0; lane < count; ++lane) {
+        boundary_responses_.push_back(by_boundary_.emplace_back(response_in(linear, lane)).data());
+      }
+    }
+  });
+  return boundary_responses_;
+}
+
+void LinearModel::compute(std::span<const Row> rows) const {
+  LinearLanes linear = cleared_lanes(rows.size());
+  std::vector<Side> sides;
+  sides.reserve(rows.size());
+  for (int lane = 0; lane < std::ssize(rows); ++lane) {
+    sides.push_back(side_of(rows[lane], lane, 1));
+  }
+  add_step(sides, linear);
+  probe(nullptr, linear);
+  linear.turn_outputs();
+
+  for (int lane = 0; lane < std::ssize(rows); ++lane) {
+    std::vector<float> response = response_in(linear, lane);
+    const std::lock_guard lock(mutex_);
+    responses_.try_emplace(rows[lane], std::move(response));
+  }
+}
+
+int LinearModel::place_of(int position) const {
+  const auto found = std::ranges::lower_bound(watched_, position);
+  check(found != watched_.end() && *found == position, "the ends of a lost line are watched");
+  return static_cast<int>(tables_.lowest.size() + 2 * (found - watched_.begin()));
+}
+
+Side LinearModel::side_of(Row row, int lane, float units) const {
+  const int position = raw(row) / 2;
+  const int part = raw(row) % 2;
+  return {position, part, lane, part == 0 ? units : units * tables_.q_side_of_unit(position)};
+}
+
+}  // namespace tieline::solver

@@ -1,0 +1,48 @@
+#include "solver/batch/memory.hpp"
+
+#include <algorithm>
+#include <cmath>
+
+#include "solver/area/network.hpp"
+
+namespace tieline::solver {
+
+void OutageMemory::keep(int outage, const Ties& ties, std::span<const double> corrections, Solve solve) {
+  // Most outages of a long list need none.
+  const auto matters = [](double correction) { return std::abs(correction) > tie_tolerance_pu / 4; };
+  Entry entry;
+  if (std::ranges::any_of(corrections, matters)) {
+    entry = {ties, {corrections.begin(), corrections.end()}};
+  }
+  entry.solve = std::move(solve);
+  const std::scoped_lock lock(mutex_);
+  entries_[outage] = std::move(entry);
+}
+
+std::vector<double> OutageMemory::recall(int outage, const Ties& ties) const {
+  std::vector<double> corrections(2 * ties->size());
+  const std::scoped_lock lock(mutex_);
+  const Entry& entry = entries_[outage];
+  std::size_t now = 0;
+  for (std::size_t then = 0; then < entry.corrections.size() / 2; ++then) {
+    while (now < ties->size() && (*ties)[now] < (*entry.ties)[then]) {
+      ++now;
+    }
+    if (now < ties->size() && (*ties)[now] == (*entry.ties)[then]) {
+      std::copy_n(&entry.corrections[2 * then], 2, &corrections[2 * now]);
+    }
+  }
+  return corrections;
+}
+
+OutageMemory::Solve OutageMemory::last_solve(int outage) const {
+  const std::scoped_lock lock(mutex_);
+  return entries_[outage].solve;
+}
+
+void OutageMemory::forget(int outage, int iterations) {
+  const std::scoped_lock lock(mutex_);
+  entries_[outage] = {.solve = {iterations}};
+}
+
+}  // namespace tieline::solver

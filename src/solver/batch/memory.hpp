@@ -1,0 +1,45 @@
+#pragma once
+
+#include <memory>
+#include <mutex>
+#include <span>
+#include <vector>
+
+#include "base/ids.hpp"
+#include "solver/batch/curvature.hpp"
+
+namespace tieline::solver {
+
+/// What an owner has learned about its outages in earlier snapshots. It decides only where a solve starts.
+class OutageMemory {
+ public:
+  using Ties = std::shared_ptr<const std::vector<TieId>>;
+
+  /// Of the owner's own solves.
+  struct Solve {
+    int iterations = 0;  ///< Of the longest; 0 if that is not known.
+    Curvature curvature;
+  };
+
+  explicit OutageMemory(std::size_t outage_count) : entries_(outage_count) {}
+
+  /// `corrections` has two rows for each of `ties`, which are in order.
+  void keep(int outage, const Ties& ties, std::span<const double> corrections, Solve solve);
+  /// All but how many `iterations` it took, which decides only what it shares its lanes with.
+  void forget(int outage, int iterations);
+  /// The last corrections, in the rows of today's `ties`; zero where there were none.
+  [[nodiscard]] std::vector<double> recall(int outage, const Ties& ties) const;
+  [[nodiscard]] Solve last_solve(int outage) const;
+
+ private:
+  struct Entry {
+    Ties ties;
+    std::vector<float> corrections;
+    Solve solve;
+  };
+
+  mutable std::mutex mutex_;
+  std::vector<Entry> entries_;
+};
+
+}  // namespace tieline::solver

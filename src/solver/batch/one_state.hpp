@@ -1,0 +1,17 @@
+#pragma once
+
+// The test of area/plant_response.hpp on the fast path: at the base voltages, in the network after the outage. It
+// covers every plant that any step has switched, and takes their responses from those that the steps needed.
+
+#include "solver/batch/outage_iteration.hpp"
+
+namespace tieline::solver {
+
+/// At an area whose regulators `plants` have switched in another center's outage.
+peer::PlantResponse held_plant_response(const LaneArea& area, std::span<const int> plants, double tie_weight,
+                                        bool is_loose);
+
+/// At the owner, whose `model` watches its X-nodes and the slack.
+bool limits_allow_one_state(const Owner& owner, const LinearModel& model, const OutageIteration& attempt);
+
+}  // namespace tieline::solver

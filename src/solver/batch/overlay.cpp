@@ -1,0 +1,132 @@
+#include "solver/batch/overlay.hpp"
+
+#include <algorithm>
+#include <map>
+
+namespace tieline::solver {
+namespace {
+
+/// The generation that a lost unit takes with it. A regulating plant's Q is the correction's concern.
+Complex output_of(const Network& network, int index, double slack) {
+  const Unit& unit = network.units[index];
+  const double q = network.buses[unit.bus].plant.regulates ? 0 : unit.scheduled.imag();
+  return unit.running ? Complex(unit.scheduled.real() + unit.move(slack), q) : 0;
+}
+
+std::vector<Patch> patches_of(const LaneArea& area, std::span<LaneCase* const> cases) {
+  const Network& network = area.base->network;
+  const EvaluationOrder& order = area.tables.evaluation;
+  std::map<int, Patch> by_equation{{network.node_count(), {}}};
+  const auto at = [&](Node node) -> Patch& { return by_equation[order.equation_of[node]]; };
+  for (std::size_t lane = 0; lane < cases.size(); ++lane) {
+    PerLane<double> open{};
+    open[lane] = 1;
+    const auto add_end = [&](Node near, Node far, Complex by_near, Complex by_far) {
+      const Complex turn = area.tables.turned(1, near, far);
+      const Complex power = std::conj(area.tables.turned(by_near, near, near) + by_far * turn);
+      at(near).ends.push_back({by_near, by_far, turn, std::complex<float>(power), order.seat_of(far), open});
+    };
+    for (const int index : cases[lane]->cut_lines) {
+      const Line& line = network.lines[index];
+      add_end(line.from, line.to, line.y_ff, line.y_ft);
+      add_end(line.to, line.from, line.y_tt, line.y_tf);
+    }
+    for (const int unit : cases[lane]->change.units) {
+      at(network.units[unit].bus);
+    }
+    for (const int position : cases[lane]->dark) {
+      at(area.tables.solves.node_at[position]).dark[lane] = 1;
+    }
+  }
+  std::vector<Patch> patches;
+  patches.reserve(by_equation.size());
+  for (auto& [equation, patch] : by_equation) {
+    patches.emplace_back(std::move(patch)).equation = equation;
+  }
+  return patches;
+}
+
+}  // namespace
+
+EquationLanes overlay(const LaneArea& area, std::span<LaneCase* const> cases) {
+  EquationLanes equations(area.tables, width_for(cases.size()));
+  equations.patches = patches_of(area, cases);
+  equations.tie_gains = area.tie_gains;
+  equations.in_base_mode.fill(1);
+  for (int lane = 0; lane < std::ssize(cases); ++lane) {
+    cases[lane]->correction.mark(equations, lane, 0);
+  }
+  return equations;
+}
+
+std::vector<Side> lost_generation(const LaneArea& area, std::span<LaneCase* const> cases) {
+  std::vector<Side> sides;
+  for (int lane = 0; lane < std::ssize(cases); ++lane) {
+    for (const int unit : cases[lane]->change.units) {
+      const Complex lost = output_of(area.base->network, unit, area.base->state.slack);
+      if (const int bus = area.position_of(area.base->network.units[unit].bus); !cases[lane]->is_dark(bus)) {
+        sides.push_back({bus, 0, lane, static_cast<float>(-lost.real())});
+        sides.push_back({bus, 1, lane, static_cast<float>(-lost.imag())});
+      }
+    }
+  }
+  return sides;
+}
+
+void take_out_units(const LaneArea& area, std::span<LaneCase* const> cases, EquationLanes& equations) {
+  const Network& network = area.base->network;
+  for (Patch& patch : equations.patches) {
+    patch.lost_p = patch.lost_q = {};
+  }
+  for (int lane = 0; lane < std::ssize(cases); ++lane) {
+    for (const int unit : cases[lane]->change.units) {
+      const int equation = area.tables.evaluation.equation_of[network.units[unit].bus];
+      Patch& patch = *std::ranges::lower_bound(equations.patches, equation, {}, &Patch::equation);
+      const Complex lost = output_of(network, unit, equations.slacks[lane]);
+      patch.lost_p[lane] += lost.real();
+      patch.lost_q[lane] += lost.imag();
+    }
+  }
+}
+
+bool correct_step(const LinearModel& model, std::span<LaneCase* const> cases, const PerLane<float>& moving,
+                  const Voltages& voltages, EquationLanes& equations, LinearLanes& linear) {
+  const PerLane<float> beyond = kernels_for(linear.width).overreach(model.tables(), equations, linear);
+  std::vector<int> corrected;
+  for (int lane = 0; lane < std::ssize(cases); ++lane) {
+    Correction& correction = cases[lane]->correction;
+    if (moving[lane] != 0 && (!correction.empty() || beyond[lane] > model.tables().switch_margin_pu)) {
+      correction.mark(equations, lane, 1);
+      correction.begin(voltages, linear, lane);
+      corrected.push_back(lane);
+    }
+  }
+  if (corrected.empty()) {
+    return false;
+  }
+
+  linear.turn_outputs();
+  Correction::Workspace workspace;
+  // The lanes go in step, so that the responses they lack are computed together.
+  for (std::vector<int> unsettled = corrected; !unsettled.empty();) {
+    std::vector<Row> wanted;
+    for (const int lane : unsettled) {
+      cases[lane]->correction.list_wanted(wanted);
+    }
+    const std::vector<const float*> found = model.responses(wanted);
+    std::span<const float* const> responses = found;
+    for (const int lane : unsettled) {
+      cases[lane]->correction.take(responses);
+    }
+    std::erase_if(unsettled, [&](int lane) { return cases[lane]->correction.solve(workspace); });
+  }
+  std::vector<Side> sides;
+  for (const int lane : corrected) {
+    cases[lane]->correction.finish(lane, sides);
+    cases[lane]->correction.mark(equations, lane, 0);
+  }
+  model.add_step(sides, linear);
+  return true;
+}
+
+}  // namespace tieline::solver

@@ -1,0 +1,69 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "solver/batch/batches.hpp"
+#include "solver/batch/lane_area.hpp"
+#include "solver/batch/memory.hpp"
+#include "solver/codec/boundary_code.hpp"
+
+namespace tieline::solver {
+
+/// The rows of a boundary without the slack's.
+inline std::span<const int> flow_rows(std::span<const int> rows) {
+  return rows.first(rows.size() - 1);
+}
+
+/// For an area that is the whole island.
+Surroundings empty_surroundings(const LaneArea& area);
+
+/// What all of an owner's batches share: the rest of the interconnection, reduced to the owner's X-nodes.
+class Owner : public OutageOwner, public std::enable_shared_from_this<Owner> {
+ public:
+  /// An area with a live tie, as the owner addresses it.
+  struct Party {
+    CenterId center{};
+    std::vector<int> rows;  ///< Where its boundary stands among the interconnection's rows.
+    BoundaryGrid grid;
+    Prediction prediction;
+    int first = 0;  ///< Where its flows start among those of all `others`.
+
+    template <typename Value>
+    [[nodiscard]] std::span<Value> part_of(std::span<Value> all_flows) const {
+      return all_flows.subspan(first, rows.size() - 1);
+    }
+  };
+
+  Owner(std::shared_ptr<const LaneArea> own_area, std::shared_ptr<const Interconnection> whole,
+        std::vector<std::vector<int>> batches, GeneralPath general_path, OutageMemory& outage_memory);
+
+  [[nodiscard]] std::shared_ptr<SolveDriver> conduct(std::size_t batch) const override;
+  /// Of the interconnection: two for each X-node, and the slack's.
+  [[nodiscard]] int row_count() const { return 2 * static_cast<int>(halves.size()) + 1; }
+  /// As BoundaryLu::solve, for sides that the `reduction` has reduced.
+  void solve_reduced(Matrix& sides) const;
+
+  const std::shared_ptr<const LaneArea> area;
+  const std::shared_ptr<const Interconnection> interconnection;
+  const GeneralPath general;
+  OutageMemory& memory;
+  OutageMemory::Ties ties;  ///< By X-node.
+  BoundaryGrid grid;        ///< Of every X-node.
+  std::vector<int> own_rows;
+  BoundaryGrid own_grid;
+  std::vector<Party> others;
+  int others_rows = 0;      ///< Of their flows, in all.
+  std::vector<int> halves;  ///< By X-node: how many live halves it has.
+  /// Both are absent for an owner that is dark, whose outages all take the general path.
+  std::shared_ptr<const Reduction> reduction;
+  std::optional<Surroundings> surroundings;
+  double impedance_pu = 0;  ///< The most that an X-node moves for weighted mismatches of one pu at them all.
+  Matrix reduced_kink;      ///< The sides that the other areas' kinks make, after the reduction.
+
+ private:
+  std::vector<std::vector<int>> batches_;
+};
+
+}  // namespace tieline::solver

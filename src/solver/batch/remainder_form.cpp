@@ -1,0 +1,213 @@
+#include "solver/batch/remainder_form.hpp"
+
+#include <algorithm>
+#include <cmath>
+#include <limits>
+#include <numbers>
+
+#include "solver/batch/constants.hpp"
+
+namespace tieline::solver {
+namespace {
+
+using Bounds = RemainderForm::Bounds;
+
+double size_of(Complex value) {
+  return std::sqrt(std::norm(value));
+}
+
+/// How far the slack can go, upward or downward by `sign`, until the units that have reached or left a limit are
+/// `allowed_pu` from their slopes in all.
+double straight_range(const BaseSolution& base, double sign, double allowed_pu) {
+  const double from = base.state.slack;
+  // At zero, a slope is that of the side above.
+  if (from == 0 && sign < 0) {
+    return 0;
+  }
+  std::vector<std::pair<double, double>> bends;
+  for (const Unit& unit : base.network.units) {
+    for (const double room : {unit.room_up, -unit.room_down}) {
+      if (unit.running && unit.weight > 0 && room != 0 && sign * (room / unit.weight - from) >= 0) {
+        bends.emplace_back(sign * (room / unit.weight - from), unit.weight);
+      }
+    }
+  }
+  std::ranges::sort(bends);
+  double range = std::numeric_limits<double>::infinity();
+  double slope = 0;
+  for (const auto& [distance, weight] : bends) {
+    if (distance >= range) {
+      break;
+    }
+    slope += weight;
+    allowed_pu += weight * distance;
+    range = allowed_pu / slope;
+  }
+  return range;
+}
+
+class Builder {
+ public:
+  Builder(const Tables& tables, std::span<const float> gains, RemainderForm& form)
+      : tables_(tables),
+        base_(tables.base),
+        gains_(gains),
+        form_(form),
+        injections_(tables.node_count),
+        rises_(tables.bus_count, {-bound::most_rise, bound::most_rise}),
+        spreads_(tables.node_count) {}
+
+  void build() {
+    form_.weights.by_magnitude.resize(tables_.node_count);
+    for (int index = 0; index < std::ssize(base_.network.lines); ++index) {
+      if (base_.network.lines[index].live) {
+        add_line(index);
+      }
+    }
+    for (int plant = 0; plant < std::ssize(tables_.regulators); ++plant) {
+      add_plant(plant);
+    }
+    for (const int arrival : tables_.weak_arrivals) {
+      const Node bus = tables_.solves.node_at[tables_.evaluation.arrivals[arrival].position];
+      keep_between(bus, base_.state.vm[bus] - batch::felt_pu, base_.state.vm[bus] + batch::felt_pu);
+    }
+    add_buses();
+    const double allowed_pu = bound::bent_slack_pu / std::max(1.0F, std::ranges::max(gains_));
+    form_.slack = {-straight_range(base_, -1, allowed_pu), straight_range(base_, 1, allowed_pu)};
+  }
+
+ private:
+  [[nodiscard]] int position_of(Node node) const { return tables_.solves.position_of[node]; }
+  [[nodiscard]] float inverse_vm(Node node) const { return static_cast<float>(1 / base_.state.vm[node]); }
+  [[nodiscard]] double gain_of(Node node) const { return node < tables_.bus_count ? gains_[position_of(node)] : 0; }
+
+  /// For a term that puts at most `largest` into one bus's mismatch, and `pending` into a tie flow.
+  static double weight_for(double largest, double pending) {
+    return bound::higher_orders * std::max(largest / bound::mismatch_pu, pending / bound::pending_flow_pu);
+  }
+
+  void add_close(std::span<const Tables::Sensitivity> terms, Bounds bounds) {
+    for (const Tables::Sensitivity& term : terms) {
+      bounds.rounding += bound::step_rounding * (std::abs(term.by_angle) + std::abs(term.by_magnitude));
+      form_.close.entries.push_back(term);
+    }
+    form_.close.close_row();
+    form_.bounds.push_back(bounds);
+  }
+
+  /// For any x, 1 - 1/x <= ln x; and ln x <= x - 1.
+  void keep_between(Node bus, double lowest_vm, double highest_vm) {
+    const double vm = base_.state.vm[bus];
+    rises_[bus] = {std::max(rises_[bus].lowest, lowest_vm / vm - 1),
+                   std::min(rises_[bus].highest, highest_vm > 0 ? 1 - vm / highest_vm : -1)};
+  }
+
+  void add_line(int index) {
+    const Line& line = base_.network.lines[index];
+    const Complex from = tables_.terminal(line.from).voltage;
+    const Complex to = tables_.terminal(line.to).voltage;
+    const Complex at_from = from * std::conj(line.y_ff * from + line.y_ft * to);
+    const Complex at_to = to * std::conj(line.y_tf * from + line.y_tt * to);
+    injections_[line.from] += at_from;
+    injections_[line.to] += at_to;
+    const double mutual = base_.state.vm[line.from] * base_.state.vm[line.to] *
+                          std::sqrt(std::max(std::norm(line.y_ft), std::norm(line.y_tf)));
+    const double weight = std::max(weight_for(mutual / 2, mutual / 2 * (gain_of(line.from) + gain_of(line.to))),
+                                   1 / (bound::most_across * bound::most_across));
+    form_.weights.lines.push_back({position_of(line.from), position_of(line.to), inverse_vm(line.from),
+                                   inverse_vm(line.to), static_cast<float>(weight)});
+    spreads_[line.from] += mutual * mutual / weight;
+    spreads_[line.to] += mutual * mutual / weight;
+
+    // An end's flow is exp(2a) (its base flow + b (exp(d) - 1)). The first factor gets at most half of the margin.
+    double across = std::numeric_limits<double>::infinity();
+    const auto keep_below = [&](double threshold, double flow, Node end, Node other_end) {
+      const double rise = std::min(bound::most_rise, (1 - flow / threshold) / 4);
+      for (const Node each : {end, other_end}) {
+        rises_[each].highest = std::min(rises_[each].highest, rise);
+      }
+      across = std::min(across, (threshold * (1 - 2 * rise) - flow) / (bound::higher_orders * mutual));
+    };
+    if (const double threshold = base_.thresholds.flow_pu[index]; !std::isinf(threshold)) {
+      const bool is_half_tie = line.to >= tables_.bus_count;
+      keep_below(threshold, std::max(size_of(at_from), is_half_tie ? 0 : size_of(at_to)), line.from,
+                 is_half_tie ? line.from : line.to);
+    }
+    // The same holds for its real part, and for its current times the base voltage, which has exp(a) for exp(2a).
+    for (const auto& [gauge, position, threshold] : limits_on(base_.thresholds.ends, index)) {
+      const Node end = gauge.node(base_.network);
+      const Complex power = gauge.at_to_end ? at_to : at_from;
+      keep_below(gauge.unit == grid::FlowUnit::ampere ? threshold * base_.state.vm[end] : threshold,
+                 gauge.unit == grid::FlowUnit::mw ? std::abs(power.real()) : size_of(power), end, end);
+    }
+    if (across * std::sqrt(weight) < 1) {
+      using Terms = std::array<Tables::Sensitivity, 2>;
+      const Bounds part{-across / std::numbers::sqrt2, across / std::numbers::sqrt2};
+      add_close(Terms{{{1, 0, position_of(line.from)}, {-1, 0, position_of(line.to)}}}, part);
+      add_close(
+          Terms{{{0, inverse_vm(line.from), position_of(line.from)}, {0, -inverse_vm(line.to), position_of(line.to)}}},
+          part);
+    }
+  }
+
+  void add_plant(int plant) {
+    const Tables::Regulator& regulator = tables_.regulators[plant];
+    const bool is_holding = regulator.mode == Mode::holding;
+    const double past_pu = is_holding ? bound::past_limit_pu : bound::past_set_point_pu;
+    const Bounds output{tables_.lowest[plant] - past_pu, tables_.highest[plant] + past_pu};
+    if (!is_holding) {
+      keep_between(regulator.bus, regulator.set_point + output.lowest / regulator.stiffness,
+                   regulator.set_point + output.highest / regulator.stiffness);
+    } else if (std::min(-output.lowest, output.highest) < std::sqrt(spreads_[regulator.bus])) {
+      add_close(tables_.outputs[plant], output);
+    }
+  }
+
+  void add_buses() {
+    std::vector<double> shares(tables_.bus_count);
+    for (const Unit& unit : base_.network.units) {
+      shares[unit.bus] += unit.running ? unit.weight : 0;
+    }
+    double largest_share = 0;
+    double pending_shares = 0;
+    for (Node bus = 0; bus < tables_.bus_count; ++bus) {
+      // Where a voltage is held, a = 0.
+      if (base_.network.energised[bus] != 0 && !is_held(base_.state, bus)) {
+        add_bus(bus, shares[bus]);
+        largest_share = std::max(largest_share, shares[bus]);
+        pending_shares += gain_of(bus) * shares[bus];
+      }
+    }
+    form_.slack_weight = weight_for(largest_share, pending_shares);
+  }
+
+  void add_bus(Node bus, double share) {
+    const double vm = base_.state.vm[bus];
+    const Tables::Arrival& arrival = tables_.arrivals[tables_.evaluation.arrival_of[bus]];
+    keep_between(bus, std::sqrt(std::max(arrival.low_squared, 0.0)), std::sqrt(std::max(arrival.high_squared, 0.0)));
+    const double margin = std::min(-rises_[bus].lowest, rises_[bus].highest);
+    if (margin < bound::least_rise) {
+      add_close(std::array{Tables::Sensitivity{0, inverse_vm(bus), position_of(bus)}}, rises_[bus]);
+    }
+    const double term = 2 * size_of(injections_[bus] + vm * vm * std::conj(base_.network.buses[bus].shunt)) + share;
+    const double rise = margin < bound::least_rise ? bound::most_rise : margin;
+    const double weight = std::max(weight_for(term, term * gain_of(bus)), 1 / (rise * rise));
+    form_.weights.by_magnitude[position_of(bus)] = static_cast<float>(weight / (vm * vm));
+  }
+
+  const Tables& tables_;
+  const BaseSolution& base_;
+  std::span<const float> gains_;
+  RemainderForm& form_;
+  std::vector<Complex> injections_;  ///< By node, into its lines.
+  std::vector<Bounds> rises_;        ///< By bus: on its a.
+  std::vector<double> spreads_;      ///< By node: the square of the most that the form lets its lines' sum of b d be.
+};
+
+}  // namespace
+
+RemainderForm::RemainderForm(const Tables& tables, std::span<const float> gains) {
+  Builder(tables, gains, *this).build();
+}
+
+}  // namespace tieline::solver

@@ -1,0 +1,92 @@
+#pragma once
+
+// The order in which the kernels visit an area. It serves every snapshot, so it depends on nothing that one can change.
+//
+// A bus costs the kernels about as much as two mispredicted branches. So the order puts like work together: long
+// loops with one body, over few enough buses to stay in the cache.
+
+#include <cstdint>
+#include <optional>
+#include <vector>
+
+#include "grid/model/model.hpp"
+#include "solver/area/equations.hpp"
+#include "solver/batch/rows.hpp"
+
+namespace tieline::solver {
+
+/// For the triangular solves. Each node has a *position*, which comes before those of its ancestors in the
+/// elimination tree: first the twigs, then the trunk, then the X-nodes. The *trunk* is all that must be solved to learn
+/// the plants' outputs.
+struct SolveOrder {
+  /// The factors' two blocks between a bus and a node above it, as slots of the pattern.
+  struct Coupling {
+    int upper = 0;
+    int lower = 0;
+  };
+
+  SolveOrder(const grid::Grid& grid, const Layout& layout);
+
+  int bus_count = 0;
+  int node_count = 0;
+  int trunk_start = 0;
+  std::vector<Node> node_at;
+  std::vector<int> position_of;
+  std::vector<int> parents;  ///< By position; -1 for a root.
+  /// By position. *Twins* are a bus of the trunk and its parent, next to it, whose rows reach the same nodes above.
+  std::vector<std::uint8_t> is_twin;
+  Rows<int> above;                  ///< By position: those that its row of the factors reaches, the nearest first.
+  std::vector<int> interior_ends;   ///< By position: where the X-nodes begin in its row of `above`.
+  std::vector<Coupling> couplings;  ///< Beside the entries of `above`.
+};
+
+/// For the AC equations. They are evaluated in *stages* of neighbouring buses. From the first stage that needs a bus's
+/// voltage to the last, it has a *seat* in a small array. Half tie t's X-node always has seat t.
+struct EvaluationOrder {
+  struct Seated {
+    int position = 0;
+    int seat = 0;
+  };
+
+  /// Where a line's mutual admittances stand among the entries of `neighbours`.
+  struct Entries {
+    int from_by_to = 0;
+    int to_by_from = 0;
+  };
+
+  struct Places {
+    std::optional<Entries> mutuals;  ///< A branch into itself has none.
+    int stage = 0;                   ///< The first with both ends.
+  };
+
+  /// Where each stage's part of the lists below ends. Its equations are those of buses with no generator or DC
+  /// terminal, and then those of *stations*.
+  struct Stage {
+    int arrivals = 0;
+    int loads = 0;
+    int equations = 0;
+  };
+
+  EvaluationOrder(const grid::Grid& grid, const Layout& layout, const SolveOrder& solves);
+
+  [[nodiscard]] int seat_of(Node node) const { return equations[equation_of[node]].seat; }
+
+  int seat_count = 0;
+  std::vector<Stage> stages;
+  std::vector<Seated> arrivals;   ///< The buses, as they take their seats.
+  std::vector<Seated> equations;  ///< The buses as they are balanced, and then the X-nodes.
+  Rows<int> neighbours;           ///< By equation: their seats. Parallel lines have one entry.
+
+  std::vector<int> arrival_of;   ///< By bus.
+  std::vector<int> equation_of;  ///< By node.
+  std::vector<Places> places;    ///< By line.
+};
+
+struct Schedule {
+  Schedule(const grid::Grid& grid, const Layout& layout) : solves(grid, layout), evaluation(grid, layout, solves) {}
+
+  SolveOrder solves;
+  EvaluationOrder evaluation;
+};
+
+}  // namespace tieline::solver

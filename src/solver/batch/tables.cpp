@@ -1,0 +1,379 @@
+#include "solver/batch/tables.hpp"
+
+#include <algorithm>
+#include <cmath>
+#include <limits>
+#include <utility>
+
+#include "base/check.hpp"
+#include "solver/batch/constants.hpp"
+#include "solver/batch/kernels.hpp"
+#include "solver/continuation/constants.hpp"
+
+namespace tieline::solver {
+namespace {
+
+constexpr float unbounded = std::numeric_limits<float>::infinity();
+
+/// Scaled by at least the first, the interior tolerance keeps a voltage within the setpoint tolerance.
+constexpr double least_stiffness_pu = interior_tolerance_pu / set_point_tolerance_pu;
+constexpr double most_stiffness_pu = 1e4;
+
+Tables::SingleBlock single(const Block& block) {
+  return {static_cast<float>(block.p_by_angle), static_cast<float>(block.p_by_magnitude),
+          static_cast<float>(block.q_by_angle), static_cast<float>(block.q_by_magnitude)};
+}
+
+/// Beyond the rounding of a shift, which a line with no reactance may have.
+bool is_capacitive(const Line& line) {
+  const Complex series = series_admittance(line);
+  return series.imag() > 1e-6 * std::abs(series.real());
+}
+
+double squared(double value) {
+  return std::copysign(value * value, value);
+}
+
+/// The current into an end is a multiple of the voltage across, plus a leg's current. So at an end whose voltage is at
+/// most v, the flow is at most v (|multiple| |voltage across| + |leg| v). Negative if the legs leave no room.
+double most_across(const Line& line, double ratio, double threshold_pu, const State& state) {
+  const auto size = [](Complex y) { return std::sqrt(std::norm(y)); };
+  const auto at_end = [&](Node end, Complex multiple, Complex leg) {
+    const double vm = batch::highest_swell * state.vm[end];
+    return (threshold_pu / vm - size(leg) * vm) / size(multiple);
+  };
+  constexpr double rounding = 1 - 1e-6;
+  return rounding * std::min(at_end(line.from, line.y_ft, line.y_ff + ratio * line.y_ft),
+                             at_end(line.to, line.y_tf / ratio, line.y_tt + line.y_tf / ratio));
+}
+
+/// By node: how firmly an X-node holds it. That is the least admittance on its best path of a tie and stiff lines.
+std::vector<double> grips_of_x_nodes(const Network& network) {
+  std::vector<const Line*> stiff;
+  for (const Line& line : network.lines) {
+    if (line.live && (line.to >= network.bus_count() || std::norm(line.y_ft) > squared(most_stiffness_pu))) {
+      stiff.push_back(&line);
+    }
+  }
+  std::vector<double> grips(network.bus_count());
+  grips.resize(network.node_count(), unbounded);
+  for (bool grew = true; std::exchange(grew, false);) {
+    for (const Line* line : stiff) {
+      const auto [weaker, firmer] =
+          std::minmax(line->from, line->to, [&](Node a, Node b) { return grips[a] < grips[b]; });
+      const double grip = std::min(grips[firmer], std::sqrt(std::norm(line->y_ft)));
+      if (grip > grips[weaker]) {
+        grips[weaker] = grip;
+        grew = true;
+      }
+    }
+  }
+  return grips;
+}
+
+/// The steps and outputs when all X-nodes rise by one. In one lane the setpoints rise with them, and a bus's step is
+/// then its *magnification*, which is near 1 in a sound area.
+constexpr int with_set_points = 0;
+constexpr int x_nodes_alone = 1;
+LinearLanes rises_of(const Tables& tables) {
+  const Kernels& kernels = kernels_for(fewest_lanes);
+  LinearLanes linear(tables, fewest_lanes);
+  linear.halfway.clear_from(0);
+  linear.steps.clear_from(tables.bus_count);
+  for (const Tables::Regulator& regulator : tables.regulators) {
+    linear.halfway(regulator.position, 1, with_set_points) = regulator.mode == Mode::holding ? 1 : 0;
+  }
+  for (int x_node = tables.bus_count; x_node < tables.node_count; ++x_node) {
+    linear.steps(x_node, 1, with_set_points) = linear.steps(x_node, 1, x_nodes_alone) = 1;
+  }
+  kernels.forward(tables, linear);
+  kernels.backward(tables, 0, tables.bus_count, linear);
+  kernels.predict(tables, nullptr, linear);
+  return linear;
+}
+
+}  // namespace
+
+Tables::Tables(const Schedule& schedule, const BaseSolution& solution)
+    : base(solution),
+      solves(schedule.solves),
+      evaluation(schedule.evaluation),
+      bus_count(solves.bus_count),
+      node_count(solves.node_count),
+      impedance(solution.network),
+      voltages(node_count, 1),
+      plant_at(node_count, -1) {
+  for (Node node = 0; node < node_count; ++node) {
+    if (base.network.energised[node] != 0) {
+      voltages[solves.position_of[node]] = std::polar(base.state.vm[node], base.state.va[node]);
+    }
+  }
+  add_factors();
+  add_buses();
+  add_lines();
+  add_drafts();
+  add_thresholds();
+  add_shares();
+  add_regulators();
+  add_watched_plants();
+  const LinearLanes rises = rises_of(*this);
+  add_voltage_bounds(rises);
+  add_supports(rises);
+}
+
+void Tables::add_factors() {
+  std::vector<Pair> column(node_count);
+  for (Node bus = 0; bus < bus_count; ++bus) {
+    column[bus].p = base.p_by_slack[bus];
+  }
+  base.factors.forward(column);
+
+  const auto blocks = base.factors.blocks();
+  inverse_pivots.reserve(bus_count);
+  by_slack.reserve(bus_count);
+  for (const Node bus : std::span(solves.node_at).first(bus_count)) {
+    inverse_pivots.push_back(single(blocks[base.factors.pattern().diagonal_slot(bus)]));
+    by_slack.push_back(single({column[bus].p, base.kink.halfway[bus].p, column[bus].q, base.kink.halfway[bus].q}));
+  }
+  uppers.reserve(solves.couplings.size());
+  lowers.reserve(solves.couplings.size());
+  for (const SolveOrder::Coupling& coupling : solves.couplings) {
+    uppers.push_back(single(blocks[coupling.upper]));
+    lowers.push_back(single(blocks[coupling.lower]));
+  }
+}
+
+void Tables::add_buses() {
+  arrivals.resize(bus_count, {.high_squared = unbounded});
+  equations.resize(node_count);
+  for (Node node = 0; node < bus_count; ++node) {
+    if (base.network.energised[node] != 0) {
+      const Bus& bus = base.network.buses[node];
+      arrivals[evaluation.arrival_of[node]] = {.voltage = voltages[solves.position_of[node]],
+                                               .inverse_magnitude = static_cast<float>(1 / base.state.vm[node])};
+      equations[evaluation.equation_of[node]] = {
+          bus.shunt, bus.load - (bus.plant.regulates ? bus.plant.scheduled.real() : bus.plant.scheduled)};
+    }
+  }
+}
+
+void Tables::add_supports(const LinearLanes& rises) {
+  double total = std::numeric_limits<double>::min();
+  for (int plant = 0; Regulator & regulator : regulators) {
+    const double output = rises.outputs(plant++, 0, x_nodes_alone);
+    total += regulator.support = regulator.mode == Mode::holding ? std::abs(output) : 0;
+  }
+  for (Regulator& regulator : regulators) {
+    regulator.support /= total;
+  }
+}
+
+void Tables::add_voltage_bounds(const LinearLanes& rises) {
+  lowest_vm.resize(bus_count);
+  for (Node bus = 0; bus < bus_count; ++bus) {
+    if (base.network.energised[bus] != 0) {
+      const double vm = base.state.vm[bus];
+      const double magnification = std::abs(rises.steps(solves.position_of[bus], 1, with_set_points));
+      const double sag_pu =
+          magnification > batch::weak_magnification ? batch::weak_sag_toward_nose_pu : batch::sag_toward_nose_pu;
+      lowest_vm[bus] =
+          std::max({batch::deepest_sag * vm, vm - sag_pu / std::max(magnification - 0.5, 0.0),
+                    std::min(batch::lowest_vm_pu, batch::slight_sag * vm), continuation::lowest_plausible_vm_pu});
+      Arrival& arrival = arrivals[evaluation.arrival_of[bus]];
+      arrival.low_squared = squared(std::max(base.thresholds.vm_low[bus], lowest_vm[bus]));
+      arrival.high_squared = squared(
+          std::min({base.thresholds.vm_high[bus], batch::highest_swell * vm, continuation::highest_plausible_vm_pu}));
+      if (magnification > batch::weak_magnification) {
+        weak_arrivals.push_back(evaluation.arrival_of[bus]);
+      }
+    }
+  }
+}
+
+void Tables::add_lines() {
+  mutuals.resize(evaluation.neighbours.entries.size());
+  for (std::size_t index = 0; index < base.network.lines.size(); ++index) {
+    if (const Line& line = base.network.lines[index]; line.live) {
+      equations[evaluation.equation_of[line.from]].admittance += line.y_ff;
+      equations[evaluation.equation_of[line.to]].admittance += line.y_tt;
+      if (const auto& entries = evaluation.places[index].mutuals) {
+        mutuals[entries->from_by_to] += line.y_ft;
+        mutuals[entries->to_by_from] += line.y_tf;
+      }
+    }
+  }
+}
+
+void Tables::add_drafts() {
+  inverse_magnitudes.resize(bus_count);
+  std::ranges::transform(arrivals, inverse_magnitudes.begin(), &Arrival::inverse_magnitude);
+  draft_mutuals.resize(mutuals.size());
+  std::vector<Complex> sums(node_count);
+  const auto add_mutual = [&](int entry, Node near, Node far) {
+    draft_mutuals[entry] = {std::complex<float>(turned(mutuals[entry], near, far)), evaluation.seat_of(far)};
+  };
+  for (std::size_t index = 0; index < base.network.lines.size(); ++index) {
+    const Line& line = base.network.lines[index];
+    if (const auto& entries = evaluation.places[index].mutuals) {
+      add_mutual(entries->from_by_to, line.from, line.to);
+      add_mutual(entries->to_by_from, line.to, line.from);
+    }
+    if (line.live) {
+      sums[line.from] += turned(line.y_ft, line.from, line.to);
+      sums[line.to] += turned(line.y_tf, line.to, line.from);
+    }
+  }
+  draft_equations.resize(node_count);
+  for (Node node = 0; node < node_count; ++node) {
+    const Equation& equation = equations[evaluation.equation_of[node]];
+    const Complex power = std::conj(sums[node] + turned(equation.admittance, node, node));
+    draft_equations[evaluation.equation_of[node]] = {std::complex<float>(power),
+                                                     std::complex<float>(power + equation.load)};
+    largest_admittance_pu = std::max(largest_admittance_pu, std::norm(equation.admittance));
+  }
+  largest_admittance_pu = std::sqrt(largest_admittance_pu);
+}
+
+Tables::LoadedLine Tables::loaded_line(int index) const {
+  const Line& line = base.network.lines[index];
+  const double judged = line.to < bus_count ? 1 : 0;
+  return {evaluation.seat_of(line.from),
+          evaluation.seat_of(line.to),
+          index,
+          line.y_ff,
+          line.y_ft,
+          judged * line.y_tf,
+          judged * line.y_tt,
+          squared(base.thresholds.flow_pu[index]),
+          limits_on(base.thresholds.ends, index)};
+}
+
+void Tables::add_thresholds() {
+  std::vector<std::pair<int, CalmLine>> calm;
+  std::vector<std::pair<int, LoadedLine>> loaded;
+  calm.reserve(base.network.lines.size());
+  for (int index = 0; index < std::ssize(base.network.lines); ++index) {
+    const Line& line = base.network.lines[index];
+    // `most_across` bounds the current by this over the highest voltage, and so the active power too.
+    double threshold_pu = base.thresholds.flow_pu[index];
+    for (const EndLimit& limit : limits_on(base.thresholds.ends, index)) {
+      const double vm = batch::highest_swell * base.state.vm[limit.gauge.node(base.network)];
+      threshold_pu = std::min(threshold_pu, limit.threshold_pu * (limit.gauge.unit == grid::FlowUnit::ampere ? vm : 1));
+    }
+    if (!line.live || std::isinf(threshold_pu)) {
+      continue;
+    }
+    const int stage = evaluation.places[index].stage;
+    const double ratio = std::sqrt(std::sqrt(std::norm(line.y_ff) / std::norm(line.y_tt)));
+    const double most_squared = squared(most_across(line, ratio, threshold_pu, base.state));
+    const Complex across = voltages[solves.position_of[line.to]] - ratio * voltages[solves.position_of[line.from]];
+    constexpr double calm_share = 0.9;
+    if (std::norm(across) < calm_share * most_squared) {
+      calm.push_back({stage, {evaluation.seat_of(line.from), evaluation.seat_of(line.to), index, ratio, most_squared}});
+    } else {
+      loaded.emplace_back(stage, loaded_line(index));
+    }
+  }
+  calm_lines = by_row(static_cast<int>(evaluation.stages.size()), calm);
+  loaded_lines = by_row(static_cast<int>(evaluation.stages.size()), loaded);
+}
+
+void Tables::add_shares() {
+  std::vector<std::pair<int, Share>> sharing;
+  for (const Unit& unit : base.network.units) {
+    if (unit.running && unit.weight > 0) {
+      sharing.push_back({evaluation.equation_of[unit.bus], {unit.weight, -unit.room_down, unit.room_up}});
+    }
+  }
+  shares = by_row(bus_count, sharing);
+}
+
+void Tables::add_regulators() {
+  const Network& network = base.network;
+  const auto regulates = [&](Node node) {
+    return node < bus_count && network.energised[node] != 0 && network.buses[node].plant.regulates;
+  };
+  std::vector<std::pair<int, LineEnd>> ends;
+  for (const Line& line : network.lines) {
+    if (line.live && regulates(line.from)) {
+      ends.push_back({line.from, {line.y_ff, line.y_ft, line.to}});
+    }
+    if (line.live && regulates(line.to)) {
+      ends.push_back({line.to, {line.y_tt, line.y_tf, line.from}});
+    }
+  }
+  const std::vector<double> grips = grips_of_x_nodes(network);
+  const Rows<LineEnd> ends_at = by_row(bus_count, ends);
+  for (const auto [position, seat] : evaluation.equations) {
+    if (const Node bus = solves.node_at[position]; regulates(bus)) {
+      add_regulator(position, ends_at[bus], grips[bus]);
+    }
+  }
+  const std::size_t padded = (regulators.size() + most_lanes - 1) / most_lanes * most_lanes;
+  lowest.resize(padded, -unbounded);
+  highest.resize(padded, unbounded);
+}
+
+void Tables::add_watched_plants() {
+  std::vector<std::uint8_t> is_near(node_count);
+  for (int lines = 0; lines <= batch::lines_to_a_capacitor; ++lines) {
+    const std::vector<std::uint8_t> was_near = is_near;
+    for (const Line& line : base.network.lines) {
+      if (line.live && (was_near[line.from] != 0 || was_near[line.to] != 0 || is_capacitive(line))) {
+        is_near[line.from] = is_near[line.to] = 1;
+      }
+    }
+  }
+  has_series_capacitor = std::ranges::count(is_near, 1) > 0;
+  for (int plant = 0; plant < std::ssize(regulators); ++plant) {
+    if (is_near[regulators[plant].bus] != 0 || has_few_plants()) {
+      watched_plants.push_back(plant);
+    }
+  }
+}
+
+void Tables::add_regulator(int position, std::span<const LineEnd> lines, double grip_pu) {
+  const Node bus = solves.node_at[position];
+  check(position >= solves.trunk_start, "a bus that regulates is a station");
+  const Plant& plant = base.network.buses[bus].plant;
+  Complex self_admittance = base.network.buses[bus].shunt;
+  for (const LineEnd& line : lines) {
+    self_admittance += line.near_by_near;
+  }
+  // A report puts the bus exactly at its setpoint and keeps the X-nodes, which must not change the flow of a stiff tie.
+  const double stiffness =
+      std::max(std::clamp(std::sqrt(std::norm(self_admittance)), least_stiffness_pu, most_stiffness_pu), grip_pu);
+  Regulator regulator{bus, position, base.state.modes[bus], stiffness, plant.set_point};
+  regulator.base_vm = static_cast<float>(base.state.vm[bus]);
+  regulator.base_above_set_point = static_cast<float>(base.state.vm[bus] - plant.set_point);
+
+  if (regulator.mode == Mode::holding) {
+    ++holding_count;
+    const EndFlow own = end_flow(self_admittance, 0, terminal(bus), terminal(bus));
+    regulator.base_q = own.power.imag() + base.network.buses[bus].load.imag();
+    Pair by_own{0, own.by_near.q_by_magnitude};
+    for (const LineEnd& line : lines) {
+      const EndFlow flow = end_flow(0, line.near_by_far, terminal(bus), terminal(line.far));
+      regulator.base_q += flow.power.imag();
+      by_own = {by_own.p + flow.by_near.q_by_angle, by_own.q + flow.by_near.q_by_magnitude};
+      outputs.entries.push_back({static_cast<float>(flow.by_far.q_by_angle),
+                                 static_cast<float>(flow.by_far.q_by_magnitude), solves.position_of[line.far]});
+    }
+    outputs.entries.push_back({static_cast<float>(by_own.p), static_cast<float>(by_own.q), position});
+    lowest.push_back(static_cast<float>(plant.q_min - regulator.base_q));
+    highest.push_back(static_cast<float>(plant.q_max - regulator.base_q));
+  } else {
+    const bool at_max = regulator.mode == Mode::at_q_max;
+    const bool no_range = plant.q_min >= plant.q_max;
+    regulator.base_q = at_max ? plant.q_max : plant.q_min;
+    regulator.base_output = stiffness * (base.state.vm[bus] - plant.set_point);
+    outputs.entries.push_back({0, static_cast<float>(stiffness), position});
+    lowest.push_back(at_max || no_range ? -unbounded : 0);
+    highest.push_back(at_max && !no_range ? 0 : unbounded);
+  }
+  outputs.close_row();
+  plant_at[position] = static_cast<int>(regulators.size());
+  regulators.push_back(regulator);
+}
+
+}  // namespace tieline::solver

@@ -1,0 +1,170 @@
+#pragma once
+
+// A base solution laid out for the kernels, in the orders of a Schedule.
+
+#include <span>
+#include <vector>
+
+#include "solver/area/base_solution.hpp"
+#include "solver/area/equations.hpp"
+#include "solver/area/impedance.hpp"
+#include "solver/batch/constants.hpp"
+#include "solver/batch/schedule.hpp"
+
+namespace tieline::solver {
+
+struct LinearLanes;
+
+struct Tables {
+  struct SingleBlock {
+    float p_by_angle = 0;
+    float p_by_magnitude = 0;
+    float q_by_angle = 0;
+    float q_by_magnitude = 0;
+  };
+
+  struct Arrival {
+    Complex voltage = 1;
+    double low_squared = 0;
+    double high_squared = 0;
+    float inverse_magnitude = 1;
+  };
+
+  struct Equation {
+    Complex admittance;  ///< On the diagonal of the admittance matrix.
+    Complex load;        ///< Less scheduled generation, of which a regulating plant has only P.
+  };
+
+  /// For these two, see draft-inl.hpp.
+  struct DraftEquation {
+    std::complex<float> base_power;    ///< S0.
+    std::complex<float> base_balance;  ///< That plus the equation's `load`.
+  };
+
+  struct DraftMutual {
+    std::complex<float> value;  ///< K.
+    int seat = 0;
+  };
+
+  /// A line that is well within its threshold. So it stays, at any voltages that the lanes accept, while the square of
+  /// the voltage across it is below `most_squared`: the to end's, less `ratio` times the from end's.
+  struct CalmLine {
+    int from_seat = 0;
+    int to_seat = 0;
+    int line = 0;
+    double ratio = 1;
+    double most_squared = 0;
+  };
+
+  /// Any other line that has a threshold. A half tie is judged at its bus alone, so `y_tf` and `y_tt` are zero.
+  struct LoadedLine {
+    int from_seat = 0;
+    int to_seat = 0;
+    int line = 0;
+    Complex y_ff, y_ft, y_tf, y_tt;
+    double threshold_squared = 0;
+    std::span<const EndLimit> end_limits;
+  };
+
+  struct Share {
+    double weight = 0;
+    double lowest = 0;
+    double highest = 0;
+  };
+
+  struct Sensitivity {
+    float by_angle = 0;
+    float by_magnitude = 0;
+    int position = 0;
+  };
+
+  /// A regulating plant. Its base mode gives one of two quantities, its *input*, and bounds the other, its *output*:
+  /// reactive power, and `stiffness` times the voltage's distance from the setpoint. Both are in pu of power.
+  struct Regulator {
+    Node bus = 0;
+    int position = 0;
+    Mode mode{};
+    double stiffness = 0;
+    double set_point = 0;
+    double base_q = 0;  ///< Reactive power counts from here: the limit it is at, or else its base value.
+    double base_output = 0;
+    float base_vm = 0;
+    float base_above_set_point = 0;
+    double support = 0;  ///< Its share of the reactive power with which the area's plants resist a rise of the X-nodes.
+  };
+
+  /// Both must outlive the tables.
+  Tables(const Schedule& schedule, const BaseSolution& solution);
+
+  [[nodiscard]] int tie_count() const { return node_count - bus_count; }
+  [[nodiscard]] bool has_few_plants() const { return std::ssize(regulators) <= batch::few_plants; }
+  [[nodiscard]] Terminal terminal(Node node) const { return {voltages[solves.position_of[node]], base.state.vm[node]}; }
+  /// The side of a node's second equation for one pu of residual. Where a bus holds its voltage, that is in its input.
+  [[nodiscard]] float q_side_of_unit(int position) const {
+    const int plant = plant_at[position];
+    return plant >= 0 && regulators[plant].mode == Mode::holding ? static_cast<float>(1 / regulators[plant].stiffness)
+                                                                 : 1;
+  }
+  /// An admittance between two nodes, as a draft takes it.
+  [[nodiscard]] Complex turned(Complex admittance, Node near, Node far) const {
+    return std::conj(terminal(near).voltage) * admittance * terminal(far).voltage;
+  }
+  [[nodiscard]] LoadedLine loaded_line(int index) const;
+
+  const BaseSolution& base;
+  const SolveOrder& solves;
+  const EvaluationOrder& evaluation;
+  int bus_count = 0;
+  int node_count = 0;
+  const InteriorImpedance impedance;
+  /// A plant switches past this. It is below the tolerance, so that a mode that is left alone passes the check.
+  const double switch_margin_pu = impedance.narrowed(interior_tolerance_pu) / 2;
+
+  std::vector<Complex> voltages;  ///< By position, as are the next three.
+  std::vector<int> plant_at;      ///< Its regulator, or -1.
+  std::vector<SingleBlock> inverse_pivots;
+  std::vector<SingleBlock> by_slack;  ///< The slack's column and its kink, after the forward solve.
+  std::vector<SingleBlock> uppers;    ///< By coupling.
+  std::vector<SingleBlock> lowers;
+
+  std::vector<Arrival> arrivals;
+  std::vector<double> lowest_vm;   ///< By bus. Below it, the root could be the low one.
+  std::vector<int> weak_arrivals;  ///< The buses that are near their noses.
+  std::vector<Equation> equations;
+  std::vector<Complex> mutuals;           ///< Beside the entries of the order's `neighbours`.
+  std::vector<float> inverse_magnitudes;  ///< By arrival.
+  std::vector<DraftEquation> draft_equations;
+  std::vector<DraftMutual> draft_mutuals;
+  double largest_admittance_pu = 0;  ///< On the diagonal.
+  Rows<Share> shares;                ///< By equation.
+  Rows<CalmLine> calm_lines;         ///< By stage, as are the next.
+  Rows<LoadedLine> loaded_lines;
+
+  std::vector<Regulator> regulators;  ///< In the order of their stations.
+  int holding_count = 0;
+  bool has_series_capacitor = false;
+  std::vector<int> watched_plants;  ///< In order: the regulators that may work against another.
+  Rows<Sensitivity> outputs;        ///< By regulator: how its output follows a step.
+  std::vector<float> lowest;        ///< Bounds on the outputs, padded to whole vectors.
+  std::vector<float> highest;
+
+ private:
+  struct LineEnd {
+    Complex near_by_near, near_by_far;
+    Node far = 0;
+  };
+
+  void add_factors();
+  void add_buses();
+  void add_lines();
+  void add_drafts();
+  void add_thresholds();
+  void add_shares();
+  void add_regulators();
+  void add_watched_plants();
+  void add_voltage_bounds(const LinearLanes& rises);
+  void add_supports(const LinearLanes& rises);
+  void add_regulator(int position, std::span<const LineEnd> lines, double grip_pu);
+};
+
+}  // namespace tieline::solver

@@ -1,0 +1,115 @@
+#include "solver/controls/droop.hpp"
+
+#include <algorithm>
+#include <cmath>
+#include <limits>
+#include <utility>
+
+#include "solver/continuation/constants.hpp"
+#include "solver/controls/reactive_limits.hpp"
+
+namespace tieline::solver {
+namespace {
+
+double first_gain(const Plant& plant) {
+  return std::min(plant.q_max - plant.q_min, relaxation::widest_range_pu) / relaxation::first_droop_pu;
+}
+
+double within_limits(const Plant& plant, double reactive) {
+  return std::max(plant.q_min, std::min(reactive, plant.q_max));
+}
+
+Plant without_limits(Plant plant) {
+  plant.q_max = std::numeric_limits<double>::infinity();
+  plant.q_min = -plant.q_max;
+  return plant;
+}
+
+}  // namespace
+
+Droops::Droops(const Network& network, std::span<const double> reactive) {
+  for (Node bus = 0; bus < network.bus_count(); ++bus) {
+    if (const Plant& plant = network.buses[bus].plant; plant.regulates) {
+      const bool has_range = plant.q_min < plant.q_max;
+      plants_.push_back({.bus = bus,
+                         .mode = has_range ? Mode::holding : Mode::at_q_max,
+                         .reactive = within_limits(plant, reactive[bus]),
+                         .gain = has_range ? first_gain(plant) : 0});
+    }
+  }
+}
+
+bool Droops::lift_limits(const Network& network, std::size_t rank) {
+  const auto range_of = [&](const Droop* droop) {
+    return network.buses[droop->bus].plant.q_max - network.buses[droop->bus].plant.q_min;
+  };
+  std::vector<Droop*> ranked;
+  for (Droop& droop : plants_) {
+    if (range_of(&droop) > 0) {
+      ranked.push_back(&droop);
+    }
+  }
+  if (rank > ranked.size()) {
+    return false;
+  }
+  std::ranges::stable_sort(ranked, std::greater{}, range_of);
+  Droop& droop = *ranked[rank - 1];
+  droop.is_unlimited = true;
+  droop.gain = first_gain(without_limits(network.buses[droop.bus].plant));
+  return true;
+}
+
+bool Droops::regulates() const {
+  return std::ranges::count(plants_, Mode::holding, &Droop::mode) > 0;
+}
+
+void Droops::subtract_outputs(const Network& network, std::span<const double> vm, std::span<Complex> powers) const {
+  for (const Droop& droop : plants_) {
+    const Plant& plant = network.buses[droop.bus].plant;
+    const double made = droop.reactive + droop.gain * (plant.set_point - vm[droop.bus]);
+    powers[droop.bus] -= Complex(0, made - plant.scheduled.imag());
+  }
+}
+
+double Droops::gain_at(Node bus) const {
+  const auto found = std::ranges::lower_bound(plants_, bus, {}, &Droop::bus);
+  return found != plants_.end() && found->bus == bus ? found->gain : 0;
+}
+
+void Droops::advance(const Network& network, std::span<const double> vm) {
+  is_at_rest_ = true;
+  for (Droop& droop : plants_) {
+    is_at_rest_ &= droop.advance(network.buses[droop.bus].plant, vm[droop.bus]);
+  }
+}
+
+// Behind a series capacitor a plant lowers its voltage by making more, and too long a step then leads the wrong way,
+// back to the limit that the plant has left. So each return shortens its next steps, and slows their growth.
+bool Droops::Droop::advance(Plant plant, double vm) {
+  plant = is_unlimited ? without_limits(plant) : plant;
+  const double last_error = std::exchange(error, plant.set_point - vm);
+  const double made = reactive + gain * error;
+  reactive = within_limits(plant, made);
+  if (const Wish wish = wish_of(mode, -error, made, plant.q_min, plant.q_max); wish.size > 0) {
+    mode = wish.mode;
+    if (mode == Mode::holding) {
+      gain = std::ldexp(first_gain(plant), -std::min(returns, relaxation::most_halvings));
+    } else {
+      gain = 0;
+      returns += std::exchange(last_limit, mode) == mode ? 1 : 0;
+    }
+    return false;
+  }
+  if (error * last_error >= 0 || std::abs(error) < relaxation::least_overshoot_pu) {
+    gain = std::min(gain * (1 + 1.0 / (1 + returns)), relaxation::highest_gain_pu);
+  }
+  return mode != Mode::holding || std::abs(error) < set_point_tolerance_pu;
+}
+
+void Droops::give_modes(std::span<Mode> modes) const {
+  for (const Droop& droop : plants_) {
+    modes[droop.bus] = droop.mode;
+  }
+}
+
+}  // namespace tieline::solver

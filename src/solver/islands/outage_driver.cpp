@@ -1,0 +1,425 @@
+// First, what survives in each island that the outage touches. Then the DC lines that this takes out, which may touch
+// more islands but darken nothing. Then each island is solved, all at one share of the outage.
+
+#include "solver/islands/outage_driver.hpp"
+
+#include <algorithm>
+
+#include "grid/model/dc_lines.hpp"
+#include "solver/continuation/constants.hpp"
+#include "solver/continuation/island_outage.hpp"
+#include "solver/sort_unique.hpp"
+
+namespace tieline::solver {
+namespace {
+
+using OwnIsland = SettledArea::OwnIsland;
+
+/// An outage in one island.
+struct Effect {
+  std::shared_ptr<const OwnerView> view;
+  Change change;
+  Part survivor;
+  Island main;
+};
+
+/// What is solved in one go: an island that the owner conducts, or another center's islands with no tie.
+struct Target {
+  std::uint32_t island = first_untied_island;
+  std::optional<CenterId> untied_at;
+  std::optional<IslandOutcome> outcome;  ///< The latest.
+  int solves = 0;
+};
+
+/// The center with the island's largest unit, if the base case tells and that unit survives.
+std::optional<CenterId> standing_largest(const Effect& effect, const Network& after, const Pieces& own) {
+  const BaseSolution& base = *effect.view->area->base();
+  for (const auto& [center, equivalent] : effect.view->equivalents) {
+    const auto& halves = equivalent.outline().halves();
+    const peer::Scope& scope = equivalent.scope();
+    if (!(scope.gives_reference() && std::ranges::none_of(halves, &peer::Half::reaches_reference)) &&
+        !(scope.takes_slack() && std::ranges::none_of(halves, &peer::Half::reaches_reference_unit))) {
+      continue;
+    }
+    if (center == base.solver->center()) {
+      const Unit& unit = after.units[largest_unit(base.network).value()];
+      return unit.running && effect.survivor.holds(center, own.piece_of(unit.bus)) ? std::optional(center)
+                                                                                   : std::nullopt;
+    }
+    const bool is_whole = std::ranges::all_of(halves, [&, &id = center](const peer::Half& half) {
+      return !half.reaches_unit() || effect.survivor.holds(id, half.piece());
+    });
+    return is_whole ? std::optional(center) : std::nullopt;
+  }
+  return std::nullopt;
+}
+
+/// Sets the survivor and the scopes. False if no part has a running unit.
+Task<bool> find_survivor(Channel& channel, Effect& effect, const TieSet& lost_ties,
+                         std::span<const CenterId> precedence) {
+  const Settled& area = *effect.view->area;
+  const CenterId owner = area.base()->solver->center();
+  const Network network = area.network_after(effect.change, nullptr);
+  const Pieces pieces(network);
+  PerCenter<peer::Outline> outlines;
+  for (const auto& [center, equivalent] : effect.view->equivalents) {
+    outlines[center] = center == owner ? pieces.outline(area.model_grid(), false) : equivalent.outline();
+  }
+  std::vector<Part> parts = parts_of(outlines, lost_ties);
+  std::erase_if(parts, [](const Part& part) { return !part.has_unit; });
+  if (outlines[owner].has_untied_piece()) {
+    parts.push_back({.pieces = {{owner, {static_cast<std::uint32_t>(network.tie_count())}}}, .has_unit = true});
+  }
+  if (parts.empty()) {
+    co_return false;
+  }
+  Survey survey(channel, precedence, owner, pieces);
+  const std::size_t main = co_await main_part(survey, parts);
+  effect.survivor = std::move(parts[main]);
+  const std::optional<CenterId> largest = standing_largest(effect, network, pieces);
+  effect.main = co_await scope_out(survey, effect.survivor, outlines, area.base()->solver->physics(), largest);
+  co_return true;
+}
+
+class OutageStudy {
+ public:
+  /// `asked` is kept at the number of the island that the channel's questions are about.
+  OutageStudy(const IslandMap& map, OutageKey key, const Handover& handover, Channel& channel, std::uint32_t& asked)
+      : map_(map),
+        area_(map.area()),
+        self_(area_.whole().solver->center()),
+        key_(key),
+        handover_(handover),
+        channel_(channel),
+        asked_(asked) {
+    peer::OutageResult& result = *step_.finished.add_outages();
+    result.set_key(raw(key));
+    result.set_center(raw(self_));
+  }
+
+  Task<Step> own(int outage) {
+    const IslandMap::Reach reach = map_.reach_of(outage);
+    if (reach.islands.empty()) {
+      result() = result_without_solve(area_, outage, reach.unstudied);
+      co_return std::move(step_);
+    }
+    const grid::Model& model = area_.whole().solver->model();
+    for (const int tie : model.outages[outage].ties) {
+      lost_ties_.insert(raw(model.grid.ties[tie].id));
+    }
+    for (const std::uint32_t number : reach.islands) {
+      const bool survives = co_await touch(number, elements_in(number, outage));
+      if (!survives) {
+        co_return no_solution(peer::REASON_SHORTFALL);
+      }
+    }
+    for (const std::uint32_t number : reach.islands) {
+      follow_dc_lines(number, effects_.at(number));
+    }
+    co_return co_await solve();
+  }
+
+  Task<Step> untied(const peer::UntiedQuestion& question) {
+    share_ = question.has_share() ? question.share() : 1;
+    for (const OwnIsland& island : area_.islands()) {
+      if (island.base && island.number >= first_untied_island) {
+        if (std::vector<int> units = converters_of(island.network(), question.dead_dc_lines()); !units.empty()) {
+          own_terminals_[island.number] = std::move(units);
+        }
+      }
+    }
+    co_return co_await solve();
+  }
+
+  /// Of the states that the last step keeps.
+  [[nodiscard]] double share() const { return share_; }
+
+ private:
+  peer::OutageResult& result() { return *step_.finished.mutable_outages(0); }
+
+  Step no_solution(peer::Reason reason) {
+    result().set_no_solution(reason);
+    return std::move(step_);
+  }
+
+  [[nodiscard]] Change elements_in(std::uint32_t number, int outage) const {
+    const OwnIsland* island = area_.find(number);
+    const auto there = island != nullptr ? island->model.in_island(&grid::Selection::outages, outage) : std::nullopt;
+    return there ? island->base->area()->elements_of(*there) : Change();
+  }
+
+  Task<bool> touch(std::uint32_t number, Change change) {
+    const auto [effect, is_new] = effects_.try_emplace(number);
+    if (!is_new) {
+      co_return true;
+    }
+    effect->second = {map_.view_of(number), std::move(change)};
+    asked_ = number;
+    co_return co_await find_survivor(channel_, effect->second, lost_ties_, area_.precedence());
+  }
+
+  void follow_dc_lines(std::uint32_t number, const Effect& effect) {
+    for (const auto& [center, equivalent] : effect.view->equivalents) {
+      for (const peer::DcEnd& end : equivalent.outline().dc_ends()) {
+        if (center != self_ && !effect.survivor.holds(center, end.piece())) {
+          lose(id_of(center, end));
+        }
+      }
+    }
+    const OwnIsland* island = area_.find(number);
+    if (island == nullptr || island->model.grid->dc_terminals.empty()) {
+      return;
+    }
+    const Network after = effect.view->area->network_after(effect.change, &effect.main.scopes.at(self_));
+    const int first = static_cast<int>(island->model.grid->generators.size());
+    for (int index = first; index < std::ssize(after.units); ++index) {
+      const Unit& unit = after.units[index];
+      if (unit.running || !island->network().units[index].running || unit.link.line == 0) {
+        continue;
+      }
+      if (unit.link.peer != 0) {
+        lose(id_of(self_, unit.link));
+        continue;
+      }
+      const int terminal = island->model.in_area(&grid::Selection::dc_terminals, index - first);
+      for (const int end : grid::ends_of(*area_.whole().grid, terminal)) {
+        lose_own(end);
+      }
+    }
+  }
+
+  /// A line that has an end in another area.
+  void lose(const DcLineId& line) {
+    for (const auto& [center, island] : map_.far_ends(line)) {
+      (island ? far_lines_[*island] : far_untied_lines_)[center].insert(line);
+    }
+    const std::vector<grid::DcTerminal>& terminals = area_.whole().grid->dc_terminals;
+    for (int terminal = 0; terminal < std::ssize(terminals); ++terminal) {
+      if (id_of(self_, DcLink{raw(terminals[terminal].peer), terminals[terminal].link}) == line) {
+        lose_own(terminal);
+      }
+    }
+  }
+
+  void lose_own(int terminal) {
+    const OwnIsland* island = area_.island_at(area_.whole().grid->dc_terminals[terminal].bus);
+    if (island != nullptr && island->base) {
+      own_terminals_[island->number].push_back(island->unit_of(terminal));
+    }
+  }
+
+  Task<bool> take_out_dc_lines() {
+    for (const auto& [number, units] : own_terminals_) {
+      co_await touch(number, {});
+      std::vector<int>& lost = effects_.at(number).change.units;
+      lost.insert(lost.end(), units.begin(), units.end());
+      sort_unique(lost);
+    }
+    for (const auto& [number, centers] : far_lines_) {
+      co_await touch(number, {});
+      for (const auto& [center, lines] : centers) {
+        for (const DcLineId& line : lines) {
+          *effects_.at(number).main.scopes.at(center).add_dead_dc_lines() = name_at(center, line);
+        }
+      }
+    }
+    co_return true;
+  }
+
+  /// Where one island collapses, the others are solved again at the share of its last state, and may collapse sooner.
+  Task<Step> solve() {
+    co_await take_out_dc_lines();
+    std::vector<Target> targets;
+    targets.reserve(effects_.size() + far_untied_lines_.size());
+    for (const auto& [number, effect] : effects_) {
+      targets.push_back({.island = number});
+    }
+    for (const auto& [center, lines] : far_untied_lines_) {
+      targets.push_back({.untied_at = center});
+    }
+    const auto is_open = [this](const Target& target) { return !target.outcome || target.outcome->share != share_; };
+    for (auto next = targets.begin(); next != targets.end(); next = std::ranges::find_if(targets, is_open)) {
+      if (++next->solves > continuation::most_solves_of_an_island) {
+        co_return no_solution(peer::REASON_UNDETERMINED);
+      }
+      if (next->untied_at) {
+        next->outcome = co_await ask_untied(*next->untied_at);
+      } else {
+        next->outcome = co_await solve_island(next->island);
+      }
+      share_ = next->outcome->share;
+    }
+    co_return join(std::move(targets));
+  }
+
+  Task<IslandOutcome> solve_island(std::uint32_t number) {
+    const Effect& effect = effects_.at(number);
+    asked_ = number;
+    IslandOutcome outcome =
+        co_await solve_island_outage(channel_, *effect.view, key_, effect.change, effect.main, share_, handover_);
+    mark_island(outcome.step.detail, number);
+    if (area_.find(number) == nullptr) {
+      leave_owner_out(outcome.step);
+    }
+    co_return outcome;
+  }
+
+  Step join(std::vector<Target> targets) {
+    for (const peer::Reason reason : {peer::REASON_SHORTFALL, peer::REASON_UNDETERMINED}) {
+      if (std::ranges::any_of(targets,
+                              [&](const Target& each) { return each.outcome->result().no_solution() == reason; })) {
+        return no_solution(reason);
+      }
+    }
+    std::vector<std::uint32_t> islands(targets.size());
+    std::ranges::transform(targets, islands.begin(), &Target::island);
+    mark_reach(result(), std::move(islands));
+    for (Target& target : targets) {
+      IslandOutcome& outcome = target.outcome.value();
+      add(outcome.result(), target.island);
+      step_.finished.mutable_used()->MergeFrom(outcome.step.finished.used());
+      add_detail(step_.detail, std::move(outcome.step.detail));
+    }
+    if (result().no_solution() != peer::REASON_NONE) {
+      result().clear_max_tie_mismatch_pu();
+      result().set_last_share(share_);
+    } else {
+      result().set_connected(
+          std::ranges::all_of(targets, [](const Target& each) { return each.outcome->result().connected(); }));
+    }
+    // All of the owner's states go out with the last step.
+    for (peer::UsedAnswer& used : *step_.finished.mutable_used()) {
+      used.set_answer(CenterId{used.center()} == self_ ? raw(channel_.own_id) : used.answer());
+    }
+    return std::move(step_);
+  }
+
+  void leave_owner_out(Step& part) const {
+    part.detail.reset();
+    auto& used = *part.finished.mutable_used();
+    used.erase(std::remove_if(used.begin(), used.end(),
+                              [this](const peer::UsedAnswer& each) { return CenterId{each.center()} == self_; }),
+               used.end());
+  }
+
+  Task<IslandOutcome> ask_untied(CenterId center) {
+    asked_ = 0;
+    peer::UntiedQuestion& question = *channel_.questions[center].mutable_untied();
+    question.set_outage(raw(key_));
+    if (share_ < 1) {
+      question.set_share(share_);
+    }
+    for (const DcLineId& line : far_untied_lines_.at(center)) {
+      *question.add_dead_dc_lines() = name_at(center, line);
+    }
+    co_await channel_.exchange();
+    const peer::Answer& answer = channel_.answers->at(center);
+    const bool collapses = answer.untied().outage().no_solution() == peer::REASON_COLLAPSE;
+    IslandOutcome outcome{.share = collapses ? answer.untied().last_share() : share_};
+    *outcome.step.finished.add_outages() = answer.untied().outage();
+    if (answer.untied().has_state()) {
+      peer::UsedAnswer& used = *outcome.step.finished.add_used();
+      used.set_center(raw(center));
+      used.set_answer(answer.id());
+      used.add_outages(0);
+    }
+    co_return outcome;
+  }
+
+  void add(const peer::OutageResult& part, std::uint32_t number) {
+    peer::OutageResult& whole = result();
+    if (part.no_solution() == peer::REASON_COLLAPSE) {
+      const bool is_first = whole.no_solution() == peer::REASON_NONE;
+      whole.set_margin(is_first ? part.margin() : std::min(whole.margin(), part.margin()));
+      whole.set_no_solution(peer::REASON_COLLAPSE);
+    }
+    whole.set_islanding(whole.islanding() || part.islanding());
+    whole.set_max_tie_mismatch_pu(std::max(whole.max_tie_mismatch_pu(), part.max_tie_mismatch_pu()));
+    whole.mutable_overloaded_ties()->MergeFrom(part.overloaded_ties());
+    sort_unique(*whole.mutable_overloaded_ties());
+    if (number >= first_untied_island) {
+      return;  // A read turns it by itself.
+    }
+    if (number == effects_.begin()->first) {
+      whole.set_rotation_rad(part.rotation_rad());
+    } else {
+      peer::OutageResult::Rotation& rotation = *whole.add_rotations();
+      rotation.set_island(number);
+      rotation.set_rotation_rad(part.rotation_rad());
+    }
+  }
+
+  const IslandMap& map_;
+  const SettledArea& area_;
+  CenterId self_;
+  OutageKey key_;
+  const Handover& handover_;
+  Channel& channel_;
+  std::uint32_t& asked_;
+  TieSet lost_ties_;
+  std::map<std::uint32_t, Effect> effects_;  ///< By island, as are the next two.
+  std::map<std::uint32_t, std::vector<int>> own_terminals_;
+  std::map<std::uint32_t, PerCenter<std::set<DcLineId>>> far_lines_;
+  PerCenter<std::set<DcLineId>> far_untied_lines_;
+  double share_ = 1;  ///< The least that an island has been found to carry.
+  Step step_;
+};
+
+Task<Step> study(const IslandMap& map, int outage, const Handover& handover, Channel& channel, std::uint32_t& asked) {
+  OutageStudy study(map, map.area().whole().solver->keys()[outage], handover, channel, asked);
+  co_return co_await study.own(outage);
+}
+
+}  // namespace
+
+OutageDriver::OutageDriver(std::shared_ptr<const IslandMap> map, int outage) : map_(std::move(map)), outage_(outage) {}
+
+Step OutageDriver::advance(const PerCenter<peer::Answer>& answers, AnswerId own_id) {
+  script_.channel.own_id = own_id;
+  std::optional<Step> last =
+      script_.advance(answers, [this] { return study(*map_, outage_, handover_, script_.channel, island_); });
+  if (last) {
+    return std::move(*last);
+  }
+  Step step{std::exchange(script_.channel.questions, {})};
+  for (auto& [center, question] : step.questions) {
+    for_each_question(question, [this](peer::Question& each) { each.set_island(island_); });
+  }
+  return step;
+}
+
+peer::OutageResult result_without_solve(const SettledArea& area, int outage, peer::OutageResult::Unstudied unstudied) {
+  peer::OutageResult result;
+  result.set_key(raw(area.whole().solver->keys()[outage]));
+  result.set_center(raw(area.whole().solver->center()));
+  result.set_unstudied(unstudied);
+  if (unstudied == peer::OutageResult::STUDIED) {
+    result.set_connected(true);
+    mark_reach(result, {});
+    result.set_max_tie_mismatch_pu(static_cast<float>(area.base_mismatch_pu()));
+  } else {
+    result.set_no_solution(peer::REASON_UNDETERMINED);
+  }
+  return result;
+}
+
+Reply answer_untied_outage(std::shared_ptr<const SettledArea> area, const peer::UntiedQuestion& question, AnswerId id) {
+  const IslandMap map(std::move(area), {});
+  Script<Step> script;
+  std::uint32_t asked = 0;
+  const Handover handover;
+  OutageStudy study(map, OutageKey{question.outage()}, handover, script.channel, asked);
+  Step step = script.advance({}, [&] { return study.untied(question); }).value();
+  Reply reply{.detail = std::move(step.detail)};
+  reply.answer.set_id(raw(id));
+  peer::UntiedAnswer& answer = *reply.answer.mutable_untied();
+  *answer.mutable_outage() = step.finished.outages(0);
+  answer.mutable_outage()->clear_rotation_rad();
+  answer.set_has_state(!step.finished.used().empty());
+  if (answer.outage().no_solution() == peer::REASON_COLLAPSE) {
+    answer.set_last_share(study.share());
+  }
+  return reply;
+}
+
+}  // namespace tieline::solver

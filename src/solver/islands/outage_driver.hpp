@@ -1,0 +1,32 @@
+#pragma once
+
+#include <memory>
+
+#include "solver/continuation/method.hpp"
+#include "solver/islands/island_map.hpp"
+
+namespace tieline::solver {
+
+/// Takes any one outage to the end, in every island that it touches.
+class OutageDriver final : public SolveDriver {
+ public:
+  OutageDriver(std::shared_ptr<const IslandMap> map, int outage);
+  Step advance(const PerCenter<peer::Answer>& answers, AnswerId own_id) override;
+  /// Before the first step.
+  void set_handover(Handover handover) { handover_ = std::move(handover); }
+
+ private:
+  std::shared_ptr<const IslandMap> map_;
+  int outage_;
+  Handover handover_;
+  std::uint32_t island_ = 0;  ///< The one that is being asked about.
+  Script<Step> script_;
+};
+
+/// The result of an outage that needs no solve: it changes nothing, or it is left unstudied.
+peer::OutageResult result_without_solve(const SettledArea& area, int outage, peer::OutageResult::Unstudied unstudied);
+
+/// An area's side of another center's outage that takes DC lines from its islands with no tie.
+Reply answer_untied_outage(std::shared_ptr<const SettledArea> area, const peer::UntiedQuestion& question, AnswerId id);
+
+}  // namespace tieline::solver

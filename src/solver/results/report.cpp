@@ -1,0 +1,141 @@
+#include "solver/results/report.hpp"
+
+#include <algorithm>
+
+#include "base/malformed.hpp"
+#include "solver/islands/island_report.hpp"
+#include "solver/switched_solver.hpp"
+
+namespace tieline::solver {
+namespace {
+
+peer::BaseResult base_result_of(const center::AreaResults& results) {
+  peer::BaseResult base;
+  require(base.ParseFromString(results.base_result()), "stored results hold a base result");
+  return base;
+}
+
+/// An area's stored base solution, island by island.
+class Baseline {
+ public:
+  Baseline(const AreaSolver& solver, const grid::Snapshot& snapshot, const center::AreaResults& results)
+      : Baseline(at_snapshot(solver, snapshot), results, base_result_of(results)) {}
+
+  Baseline(AreaAtSnapshot area, const center::AreaResults& results, peer::BaseResult base)
+      : division_(std::move(area.solver), std::move(area.grid), base.base_decades()),
+        negative_load_generates_(results.negative_load_generates()) {
+    Division::Islands found = division_.islands_in(base, results.islands());
+    if (results.has_base()) {
+      found.all.push_back({0, &results.base(), division_.whole(), std::move(base)});
+    }
+    const Network& network = *division_.whole().network;
+    blank_.least_impedance_pu = least_impedance_of(network) * division_.whole().grid->base_mva / network.base_mva;
+    list_elements([&](Node bus) { return found.of_bus[bus] >= 0 && found.all[found.of_bus[bus]].saved == nullptr; });
+    for (AreaIsland& island : found.all) {
+      if (const std::uint32_t number = island.number; island.saved != nullptr) {
+        blank_.unrated_branches += islands.try_emplace(number, std::move(island)).first->second.unrated_branches();
+      }
+    }
+    for (const center::OutageFindings& findings : results.findings()) {
+      islands.at(findings.island()).add_weak_buses(findings, blank_);
+    }
+  }
+
+  /// `add` fills in one island's rows.
+  AreaReport report(const auto& add) const {
+    AreaReport report = blank_;
+    for (const auto& [number, island] : islands) {
+      add(island, report);
+    }
+    std::vector<Node> dark;
+    std::vector<Node> unsolved;
+    for (Node bus = 0; bus < std::ssize(report.buses); ++bus) {
+      if (const BusReport& row = report.buses[bus]; !row.energised) {
+        (row.unsolved ? unsolved : dark).push_back(bus);
+      }
+    }
+    const Stake lost = stake_at(*division_.whole().network, dark, negative_load_generates_);
+    report.lost_load_mw = lost.load_mw;
+    report.lost_generation_mw = lost.generation_mw;
+    report.unsolved_load_mw = stake_at(*division_.whole().network, unsolved, negative_load_generates_).load_mw;
+    return report;
+  }
+
+  std::map<std::uint32_t, IslandReport> islands;  ///< The solved ones, by number.
+
+ private:
+  void list_elements(const auto& is_unsolved) {
+    const grid::Grid& grid = *division_.whole().grid;
+    for (Node bus = 0; bus < std::ssize(grid.buses); ++bus) {
+      blank_.buses.push_back({.bus = grid.buses[bus].number, .unsolved = is_unsolved(bus)});
+    }
+    for (const grid::Generator& unit : grid.generators) {
+      blank_.generators.push_back({.element = unit.element, .unsolved = unit.in_service && is_unsolved(unit.bus)});
+    }
+    for (const grid::Branch& branch : grid.branches) {
+      blank_.branches.push_back(
+          {.element = branch.element, .unsolved = branch.circuit.in_service && is_unsolved(branch.from)});
+    }
+    for (const grid::HalfTie& tie : grid.ties) {
+      blank_.ties.push_back({.id = tie.id, .unsolved = tie.circuit.in_service && is_unsolved(tie.bus)});
+    }
+    for (const grid::DcTerminal& terminal : grid.dc_terminals) {
+      blank_.dc_terminals.push_back({.line = terminal.element,
+                                     .bus = grid.buses[terminal.bus].number,
+                                     .unsolved = terminal.in_service && is_unsolved(terminal.bus)});
+    }
+  }
+
+  Division division_;
+  bool negative_load_generates_;
+  AreaReport blank_;  ///< With nothing energised.
+};
+
+}  // namespace
+
+AreaReport report_base(const AreaSolver& solver, const grid::Snapshot& snapshot, const center::AreaResults& results,
+                       std::size_t most_violations) {
+  const Baseline base(solver, snapshot, results);
+  AreaReport report = base.report([](const IslandReport& island, AreaReport& rows) { island.add_base(rows); });
+  std::size_t count = 0;
+  for (const center::OutageFindings& findings : results.findings()) {
+    count += findings.violations_size();
+  }
+  report.unlisted_violations = count > most_violations ? count : 0;
+  for (const center::OutageFindings& findings : results.findings()) {
+    if (report.unlisted_violations == 0) {
+      base.islands.at(findings.island()).add_violations(findings, report);
+    }
+    add_losses(findings, report);
+  }
+  return report;
+}
+
+AreaReport report_outage(const AreaSolver& solver, const grid::Snapshot& snapshot, const center::AreaResults& results,
+                         const peer::OutageResult& outage, std::span<const center::OutageState> states) {
+  return outage_reporter(solver, snapshot, results)(outage, states);
+}
+
+OutageReporter outage_reporter(const AreaSolver& solver, const grid::Snapshot& snapshot,
+                               const center::AreaResults& results) {
+  const auto base = std::make_shared<const Baseline>(solver, snapshot, results);
+  std::map<std::uint32_t, std::shared_ptr<const Settled>> areas;
+  for (const auto& [number, island] : base->islands) {
+    areas[number] = island.settle();
+  }
+  return [base, areas = std::move(areas), &results](const peer::OutageResult& outage,
+                                                    std::span<const center::OutageState> states) {
+    const auto all_findings =
+        std::ranges::equal_range(results.findings(), outage.key(), {}, &center::OutageFindings::key);
+    return base->report([&](const IslandReport& island, AreaReport& report) {
+      const auto state = std::ranges::find(states, island.number(), &center::OutageState::island);
+      const auto found = std::ranges::find(all_findings, island.number(), &center::OutageFindings::island);
+      center::OutageFindings findings = found == all_findings.end() ? center::OutageFindings() : *found;
+      findings.set_key(outage.key());
+      island.add_outage(outage, areas.at(island.number()).get(), state == states.end() ? nullptr : &*state, findings,
+                        report);
+    });
+  };
+}
+
+}  // namespace tieline::solver

@@ -1,0 +1,210 @@
+#include "store/blob_index.hpp"
+
+namespace tieline::store {
+namespace {
+
+constexpr std::size_t erasures_per_sweep = 256;
+
+}  // namespace
+
+void BlobIndex::relink(const std::string& record, const References& before, const References& after) {
+  for (const Digest& digest : after.live) {
+    if (!before.live.contains(digest)) {
+      refer({record, digest});
+    }
+  }
+  for (const Digest& digest : before.live) {
+    if (!after.live.contains(digest)) {
+      release({record, digest});
+    }
+  }
+  for (const Digest& digest : after.expired) {
+    if (!before.expired.contains(digest)) {
+      auto blob = state(digest);
+      blob.set_expired(true);
+      save(digest, blob);
+      // Its file may be here even if it was never referred to: a crash can keep a blob and lose its record.
+      discard_if_unused(digest);
+    }
+  }
+}
+
+center::BlobState BlobIndex::state(const Digest& digest) const {
+  return rows_.read<center::BlobState>(Table::blob, digest.bytes());
+}
+
+bool BlobIndex::expired(const Digest& digest) const {
+  const auto blob = state(digest);
+  return blob.expired() && blob.references() == 0;
+}
+
+bool BlobIndex::at_hand(const Digest& digest) const {
+  return storing_.contains(digest) || state(digest).held();
+}
+
+void BlobIndex::store(const Blob& blob, Disk::Synced done) {
+  const auto [storing, fresh] = storing_.try_emplace(blob.digest, Storing{blob, context_.runtime.now()});
+  if (fresh) {
+    storing->second.waiting.push_back(std::move(done));
+    disk_.put_blob(blob, [this, digest = blob.digest](bool synced) { stored(digest, synced); });
+    return;
+  }
+  // The write under way may have begun before there was room.
+  storing->second.waiting.emplace_back(
+      [this, blob, done = std::move(done)](bool synced) { synced ? done(true) : store(blob, done); });
+}
+
+void BlobIndex::await(const Digest& digest, Disk::Synced done) {
+  if (const auto storing = storing_.find(digest); storing != storing_.end()) {
+    storing->second.waiting.push_back(std::move(done));
+  } else {
+    done(state(digest).held());
+  }
+}
+
+void BlobIndex::read(const Digest& digest, std::function<void(Disk::Read)> done) {
+  if (const auto storing = storing_.find(digest); storing != storing_.end()) {
+    context_.runtime.after({}, [done = std::move(done), blob = storing->second.blob] { done({blob}); });
+    return;
+  }
+  disk_.get_blob(digest, [this, digest, held = state(digest).held(), done = std::move(done)](Disk::Read read) {
+    if (read.blob && read.source == Disk::Read::Source::archive) {
+      note_held(digest);
+      if (outlasts_its_snapshot(state(digest), rows_.get(Table::record, name_of(digest)).has_value())) {
+        store(*read.blob, [](bool) {});
+      }
+    } else if (held && read.source == Disk::Read::Source::unreadable) {
+      // Its repair looks here first, so an error that passes costs no copy.
+      context_.count("blob_unreadable");
+      want_again(digest);
+    } else if (held && !read.blob && read.source != Disk::Read::Source::out_of_reach) {
+      // Copying all that an absent archive holds would fill the disk again.
+      lose(digest);
+    }
+    done(std::move(read));
+  });
+}
+
+void BlobIndex::confirm(const std::vector<Digest>& digests, Task done) {
+  if (digests.empty()) {
+    done();
+    return;
+  }
+  disk_.look_for_blobs(digests, [this, digests, done = std::move(done)](const std::vector<Disk::Presence>& found) {
+    for (std::size_t place = 0; place < digests.size(); ++place) {
+      if (found[place] == Disk::Presence::absent) {
+        lose(digests[place]);
+      }
+    }
+    done();
+  });
+}
+
+bool BlobIndex::hangs() const {
+  return std::ranges::any_of(
+      storing_, [this](const auto& each) { return context_.runtime.now() - each.second.began_at > longest_write; });
+}
+
+std::vector<Want> BlobIndex::wants(std::string_view after, std::size_t limit) const {
+  std::vector<Want> found;
+  for (const auto& [key, value] : rows_.scan(Table::want, after, limit)) {
+    const std::size_t name_size = key.size() - sizeof(Digest::value);
+    found.push_back({key.substr(0, name_size), to_digest(key.substr(name_size))});
+  }
+  return found;
+}
+
+bool BlobIndex::close(const Want& want) {
+  const auto blob = state(want.digest);
+  if (!blob.held() && blob.references() > 0) {
+    return false;
+  }
+  rows_.erase(Table::want, want.key());
+  return true;
+}
+
+void BlobIndex::discard_if_unused(const Digest& digest) {
+  if (state(digest).references() == 0) {
+    rows_.put(Table::trash, digest.bytes());
+  }
+}
+
+void BlobIndex::empty_trash() {
+  for (const auto& [key, value] : rows_.scan(Table::trash, "", erasures_per_sweep)) {
+    // Until the release is synced, a crash would bring back a row that calls the blob held.
+    if (const Digest digest = to_digest(key); rows_.synced(Table::trash, key) && !storing_.contains(digest)) {
+      disk_.erase_blob(digest);
+      rows_.erase(Table::trash, key);
+      context_.count("blob_collected");
+    }
+  }
+}
+
+void BlobIndex::refer(const Want& want) {
+  auto blob = state(want.digest);
+  blob.set_references(blob.references() + 1);
+  save(want.digest, blob);
+  if (rows_.get(Table::trash, want.digest.bytes())) {
+    rows_.erase(Table::trash, want.digest.bytes());
+  }
+  if (!blob.held()) {
+    rows_.put(Table::want, want.key());
+    events_.wanted();
+  }
+}
+
+void BlobIndex::release(const Want& want) {
+  auto blob = state(want.digest);
+  check(blob.references() > 0, "a released blob was referred to");
+  blob.set_references(blob.references() - 1);
+  if (blob.references() == 0) {
+    blob.set_held(false);
+    rows_.put(Table::trash, want.digest.bytes());
+  }
+  save(want.digest, blob);
+  rows_.erase(Table::want, want.key());
+}
+
+void BlobIndex::stored(const Digest& digest, bool synced) {
+  const auto storing = storing_.extract(digest);
+  discard_if_unused(digest);
+  if (synced) {
+    note_held(digest);
+  }
+  for (const Disk::Synced& done : storing.mapped().waiting) {
+    done(synced);
+  }
+}
+
+void BlobIndex::note_held(const Digest& digest) {
+  if (auto blob = state(digest); blob.references() > 0 && !blob.held()) {
+    blob.set_held(true);
+    save(digest, blob);
+  }
+}
+
+bool BlobIndex::want_again(const Digest& digest) {
+  auto blob = state(digest);
+  if (!blob.held()) {
+    return false;
+  }
+  blob.set_held(false);
+  save(digest, blob);
+  rows_.put(Table::want, Want{"", digest}.key());
+  events_.wanted();
+  return true;
+}
+
+void BlobIndex::lose(const Digest& digest) {
+  if (want_again(digest)) {
+    context_.count("blob_damaged");
+    events_.damaged();
+  }
+}
+
+void BlobIndex::save(const Digest& digest, const center::BlobState& state) {
+  const bool matters = state.references() > 0 || state.expired();
+  rows_.put(Table::blob, digest.bytes(), matters ? std::optional(state.SerializeAsString()) : std::nullopt);
+}
+
+}  // namespace tieline::store

@@ -1,0 +1,92 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "store/context.hpp"
+#include "store/record.hpp"
+#include "store/rows.hpp"
+
+namespace tieline::store {
+
+/// A blob that this replica should hold, and may lack.
+struct Want {
+  std::string record;  ///< Empty for a blob that was found damaged.
+  Digest digest;
+
+  [[nodiscard]] std::string key() const { return record + digest.bytes(); }
+};
+
+/// Whether new snapshots may need the blob, which must then be in the data folder even if the archive has it: a model,
+/// or one that solutions share, as they do a roster.
+inline bool outlasts_its_snapshot(const center::BlobState& blob, bool is_model) {
+  return is_model || blob.references() > 1;
+}
+
+/// The blobs of this replica: which it needs, which it holds, and which may go. Records may share a blob, so
+/// references are counted.
+class BlobIndex {
+ public:
+  struct Events {
+    Task wanted;
+    Task damaged;
+  };
+
+  BlobIndex(const Context& context, Rows& rows, Disk& disk, Events events)
+      : context_(context), rows_(rows), disk_(disk), events_(std::move(events)) {}
+
+  /// Follows a change in what a record refers to.
+  void relink(const std::string& record, const References& before, const References& after);
+  [[nodiscard]] center::BlobState state(const Digest& digest) const;
+  /// Gone by retention, and needed by no other record.
+  [[nodiscard]] bool expired(const Digest& digest) const;
+  /// Held, or being written.
+  [[nodiscard]] bool at_hand(const Digest& digest) const;
+
+  void store(const Blob& blob, Disk::Synced done);
+  /// Waits for a blob that is at hand to be synced.
+  void await(const Digest& digest, Disk::Synced done);
+  /// Looks at the disk whatever the rows say. A held blob that fails to read is wanted again, and one
+  /// that the archive has is held.
+  void read(const Digest& digest, std::function<void(Disk::Read)> done);
+  /// Looks for the files of these held blobs. One that has none is wanted again.
+  void confirm(const std::vector<Digest>& digests, Task done);
+  [[nodiscard]] bool hangs() const;
+  [[nodiscard]] std::uint64_t outside_changes() const { return disk_.outside_changes(); }
+
+  /// Up to `limit` wants with keys above `after`.
+  [[nodiscard]] std::vector<Want> wants(std::string_view after, std::size_t limit) const;
+  /// Forgets the want if its blob is held or no longer needed, and says so.
+  bool close(const Want& want);
+  /// Has the blob erased soon, unless a record refers to it by then.
+  void discard_if_unused(const Digest& digest);
+  /// Erases some of the blobs that no synced record refers to.
+  void empty_trash();
+
+ private:
+  struct Storing {
+    Blob blob;
+    Instant began_at;
+    std::vector<Disk::Synced> waiting;
+  };
+
+  void refer(const Want& want);
+  void release(const Want& want);
+  void stored(const Digest& digest, bool synced);
+  void note_held(const Digest& digest);
+  /// False if it was not held.
+  bool want_again(const Digest& digest);
+  void lose(const Digest& digest);
+  void save(const Digest& digest, const center::BlobState& state);
+
+  const Context& context_;
+  Rows& rows_;
+  Disk& disk_;
+  Events events_;
+  std::map<Digest, Storing> storing_;
+};
+
+}  // namespace tieline::store

@@ -1,0 +1,245 @@
+#include "store/disk/archive.hpp"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <spdlog/spdlog.h>
+
+#include <cerrno>
+#include <set>
+
+#include "base/check.hpp"
+#include "base/files.hpp"
+#include "store/disk/blob_files.hpp"
+#include "store/disk/data_folder.hpp"
+#include "store/disk/destination.hpp"
+#include "store/rows.hpp"
+
+namespace tieline::store {
+namespace {
+
+namespace fs = std::filesystem;
+
+/// A wait for each small blob would take hours, and one for all would free no room until the end.
+constexpr std::size_t blobs_per_batch = 1024;
+
+bool is_linked(const Folders& folders) {
+  return fs::is_symlink(folders.archive);
+}
+
+/// Each replica needs its own: siblings that shared one would have one copy among them.
+void require_usable(const Folders& folders, const fs::path& archive, std::string_view owner) {
+  require_outside(archive, folders.data);
+  if (is_linked(folders) && resolved(folders.archive) != archive && fs::exists(folders.archive / archive_owner_file)) {
+    throw InputError(fmt::format("this replica's archive is {}, and it has only one; to change that, move the folder",
+                                 fs::read_symlink(folders.archive).string()));
+  }
+  if (fs::exists(archive / archive_owner_file)) {
+    if (const std::string stated = read_file(archive / archive_owner_file); stated != owner) {
+      throw InputError(fmt::format("{} is the archive of {}, and this is {}", archive.string(), stated, owner));
+    }
+  } else if (is_linked(folders)) {
+    throw InputError(fmt::format("this replica's archive {} is out of reach. Mount it; if it is lost, remove {}",
+                                 fs::read_symlink(folders.archive).string(), folders.archive.string()));
+  } else if (fs::exists(archive) && !is_vacant(archive)) {
+    throw InputError(fmt::format("{} is neither empty nor an archive", archive.string()));
+  }
+}
+
+void link(const Folders& folders, const fs::path& archive) {
+  if (!is_linked(folders) || fs::read_symlink(folders.archive) != archive) {
+    const fs::path draft = folders.archive.string() + ".new";
+    fs::remove(draft);
+    fs::create_directory_symlink(archive, draft);
+    fs::rename(draft, folders.archive);
+  }
+  require(sync_path(fs::absolute(folders.archive).parent_path()), folders.archive);
+}
+
+/// Null if it has none yet, or they are damaged and only new ones can mend that.
+std::unique_ptr<Database> earlier_rows(const fs::path& archive) {
+  try {
+    if (fs::exists(archive / "rows.db")) {
+      auto rows = std::make_unique<Database>(archive / "rows.db", Database::Access::read);
+      rows->verify();
+      return rows;
+    }
+  } catch (const Damaged& damage) {
+    spdlog::warn("{} is damaged ({}), and is replaced", (archive / "rows.db").string(), damage.what());
+  }
+  return nullptr;
+}
+
+/// A replica learns the ledger from any center, but its records only from siblings, which may be slow or have lost
+/// them.
+void carry_over_records(Database& archived, Database& draft) {
+  std::vector<Disk::Write> writes;
+  for_each_record(archived, [&](const Record& earlier) {
+    const Record present = read_record(draft, earlier.name());
+    Record both = present;
+    merge(both, earlier, 0);
+    if (both.SerializeAsString() != present.SerializeAsString()) {
+      writes.push_back({full_key(Table::record, both.name()), both.SerializeAsString()});
+    }
+  });
+  if (!draft.commit(writes)) {
+    throw std::runtime_error("the archive's records cannot be written");
+  }
+}
+
+/// Gives the archive its name and the present rows, each whole or not at all.
+void prepare(const fs::path& data, const fs::path& archive, std::string_view owner,
+             const RequireSameLedger& require_same_ledger) {
+  const fs::path draft = archive / draft_name;
+  fs::remove_all(draft);
+  fs::create_directory(draft);
+  fs::permissions(draft, fs::perms::owner_all);
+  try {
+    copy_rows(data, draft);
+    if (const std::unique_ptr<Database> archived = earlier_rows(archive)) {
+      auto present = std::make_unique<Database>(draft / "rows.db", Database::Access::amend);
+      require_same_ledger(*archived, *present);
+      carry_over_records(*archived, *present);
+      present.reset();
+      read_back_rows(draft);
+    }
+    FileBatch files = files_of_a_copy();
+    files.write(draft / archive_owner_file, owner);
+    files.finish();
+  } catch (...) {
+    fs::remove_all(draft);
+    throw;
+  }
+  move_up(draft, {archive_owner_file, "rows.db", "format"});
+  create_blob_folders(archive / "blobs");
+}
+
+class Move {
+ public:
+  /// `made_room` is called after each batch of blobs has left the data folder.
+  Move(fs::path data, fs::path archive, Task made_room)
+      : data_(std::move(data)),
+        archive_(std::move(archive)),
+        made_room_(std::move(made_room)),
+        present_(read_rows(data_)) {}
+
+  Archived run(std::uint64_t keep) {
+    for_each_record(*read_rows(archive_), [&](const Record& record) {
+      const std::set<Digest> blobs = references_of(record).live;
+      const bool model = !snapshot_of(record);
+      if (model || keep > 0 || !record.decided()) {
+        staying_.insert(blobs.begin(), blobs.end());
+        keep -= keep > 0 && !record.named_seal().empty() ? 1 : 0;
+        if (!model) {
+          return;
+        }
+      }
+      bool is_moving = false;
+      for (const Digest& digest : blobs) {
+        // The archive must be whole by itself, so it also gets what it shares with the snapshots that stay.
+        if (!staying_.contains(digest)) {
+          const bool is_copied = copy(digest);
+          is_moving = is_moving || is_copied;
+          outdated_ = outdated_ || (!is_copied && has_expired_since(record, digest));
+        } else if (in_both_.insert(digest).second) {
+          copy(digest);
+        }
+      }
+      moved_.snapshots += is_moving ? 1 : 0;
+      if (batch_.size() >= blobs_per_batch) {
+        finish_batch();
+      }
+    });
+    finish_batch();
+    return moved_;
+  }
+
+  /// The archive's rows name a blob that expired before it could be copied.
+  [[nodiscard]] bool are_rows_outdated() const { return outdated_; }
+
+ private:
+  /// A file is erased only after its record says so.
+  bool has_expired_since(const Record& record, const Digest& digest) {
+    return read_record(*present_, record.name()).expired() > record.expired() &&
+           !fs::exists(blob_path(archive_ / "blobs", digest));
+  }
+
+  /// One that is damaged stays, for the replica to find and repair.
+  bool copy(const Digest& digest) {
+    if (const std::optional<std::string> packed = read_packed(data_, digest)) {
+      // A sound file may be the only copy, and is never cut. Writing it again makes up for a sync that failed.
+      const std::optional<std::string> sound = read_packed(archive_, digest);
+      const fs::path target = blob_path(archive_ / "blobs", digest);
+      sound ? files_.write_again(target, *sound) : files_.write(target, *packed);
+      batch_.emplace_back(digest, packed->size());
+      return true;
+    }
+    return false;
+  }
+
+  void finish_batch() {
+    files_.finish();
+    for (const auto& [digest, bytes] : batch_) {
+      if (!staying_.contains(digest) && fs::remove(blob_path(data_ / "blobs", digest))) {
+        ++moved_.blobs;
+        moved_.bytes += bytes;
+      }
+    }
+    batch_.clear();
+    made_room_();
+  }
+
+  fs::path data_;
+  fs::path archive_;
+  Task made_room_;
+  std::unique_ptr<Database> present_;
+  FileBatch files_ = files_of_a_copy();
+  bool outdated_ = false;
+  std::set<Digest> staying_;
+  std::set<Digest> in_both_;
+  std::vector<std::pair<Digest, std::size_t>> batch_;
+  Archived moved_;
+};
+
+}  // namespace
+
+bool is_archive_of(const fs::path& archive, std::string_view owner) {
+  return read_whole(archive / archive_owner_file).bytes == owner;
+}
+
+Archived move_to_archive(const Folders& folders, const fs::path& archive, std::string_view owner, std::uint64_t keep,
+                         const RequireSameLedger& require_same_ledger) {
+  const fs::path to = resolved(archive);
+  require_usable(folders, to, owner);
+  read_rows(folders.data);  // Nothing is created for a replica that has no data.
+  if (!has_present_format(folders.data) && !File(folders.data / "lock", O_RDONLY | O_CREAT).lock()) {
+    throw InputError("this replica runs an earlier version, which may not look in an archive; stop or upgrade it");
+  }
+  if (!fs::exists(to)) {
+    create_synced_folders(to);
+    fs::permissions(to, fs::perms::owner_all);
+  }
+  const std::unique_ptr<File> lock = lock_folder(to);
+  const File own_lock(folders.data, O_RDONLY);
+  if (!own_lock.lock() && errno == EWOULDBLOCK) {
+    throw std::runtime_error("nothing was moved: this replica is being archived already");
+  }
+  // Another run may have taken the folder, or given this replica another, before the locks were held.
+  require_usable(folders, to, owner);
+  prepare(folders.data, to, owner, require_same_ledger);
+  // On a full disk the link may need the room that the first blobs leave. Until then the replica reads them elsewhere.
+  try {
+    link(folders, to);
+  } catch (const fs::filesystem_error& error) {
+    if (error.code() != std::errc::no_space_on_device) {
+      throw;
+    }
+  }
+  Move move(folders.data, to, [&] { link(folders, to); });
+  const Archived moved = move.run(keep);
+  if (move.are_rows_outdated()) {
+    prepare(folders.data, to, owner, require_same_ledger);
+  }
+  return moved;
+}
+
+}  // namespace tieline::store

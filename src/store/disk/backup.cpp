@@ -1,0 +1,102 @@
+#include "store/disk/backup.hpp"
+
+#include <fmt/format.h>
+#include <sys/stat.h>
+
+#include <cstdlib>
+
+#include "base/check.hpp"
+#include "base/files.hpp"
+#include "store/disk/archive.hpp"
+#include "store/disk/data_folder.hpp"
+#include "store/disk/destination.hpp"
+
+namespace tieline::store {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr std::string_view owner_file = "backup-of";
+/// Long enough for a replica to read a sibling's log, and to copy what it has missed.
+constexpr Duration patience = std::chrono::seconds(10);
+
+void require_vacant(const fs::path& folder) {
+  if (!is_vacant(folder)) {
+    throw InputError(
+        fmt::format("{} is not empty, and nothing is ever overwritten: move its content aside", folder.string()));
+  }
+}
+
+/// `finish` is given the copy, before that has its name.
+Copied copy_whole(const CopyPlan& plan, const fs::path& destination,
+                  const std::function<void(const fs::path&, const Copied&)>& finish) {
+  // A link to a folder on another disk must be followed, not replaced.
+  const fs::path to = resolved(destination);
+  // A folder that is there may be a mount point, which can be filled but not replaced.
+  const bool in_place = fs::exists(to);
+  if (in_place) {
+    require_vacant(to);
+  }
+  require_outside(to, plan.from.data);
+  create_synced_folders(to.parent_path());
+  const std::unique_ptr<File> lock = in_place ? lock_folder(to) : nullptr;
+  std::string draft = in_place ? (to / draft_name).string() : to.string() + ".unfinished-XXXXXX";
+  if (in_place) {
+    // Another process may have filled it before the lock was held.
+    require_vacant(to);
+    fs::remove_all(draft);
+  }
+  require(in_place ? mkdir(draft.c_str(), S_IRWXU) == 0 : mkdtemp(draft.data()) != nullptr, draft);
+  try {
+    Copied copied = copy_rows_and_blobs(plan, draft);
+    finish(draft, copied);
+    if (in_place) {
+      // Without `format` it is no backup, and without rows it is an empty disk.
+      move_up(draft, {"blobs", charter_copy, owner_file, "rows.db", "format"});
+    } else {
+      rename_synced(draft, to);
+    }
+    return copied;
+  } catch (...) {
+    fs::remove_all(draft);
+    throw;
+  }
+}
+
+}  // namespace
+
+bool is_backup(const fs::path& folder) {
+  return fs::exists(folder / owner_file);
+}
+
+Copied back_up(const Folders& folders, const fs::path& backup, std::string_view owner, const ReadLedger& read_ledger,
+               std::size_t allowed_incomplete, std::string_view charter) {
+  const CopyPlan plan{.from = folders, .read_ledger = read_ledger, .patience = patience};
+  return copy_whole(plan, backup, [&](const fs::path& copy, const Copied& copied) {
+    if (copied.incomplete.size() > allowed_incomplete) {
+      throw std::runtime_error(fmt::format(
+          "no backup was made, since {}. Back up a sibling, or this replica once it has copied them again and its "
+          "archive, if any, is in reach. If no replica has them, pass --allow-incomplete {}",
+          describe_incomplete(copied), copied.incomplete.size()));
+    }
+    FileBatch files = files_of_a_copy();
+    files.write(copy / charter_copy, charter);
+    files.write(copy / owner_file, owner);
+    files.finish();
+  });
+}
+
+Copied restore(const fs::path& backup, const Folders& folders, std::string_view owner, const ReadLedger& read_ledger) {
+  if (!is_backup(backup)) {
+    throw InputError(fmt::format("{} is not a folder that `tieline backup` made", backup.string()));
+  }
+  if (const std::string stated = read_file(backup / owner_file); stated != owner) {
+    throw InputError(fmt::format("{} is a backup of {}, and this is {}", backup.string(), stated, owner));
+  }
+  const CopyPlan plan{.from = {.data = backup},
+                      .already_archived = is_archive_of(folders.archive, owner) ? folders.archive : fs::path(),
+                      .read_ledger = read_ledger};
+  return copy_whole(plan, folders.data, [](const fs::path&, const Copied&) {});
+}
+
+}  // namespace tieline::store

@@ -1,0 +1,30 @@
+#pragma once
+
+#include <filesystem>
+#include <memory>
+
+#include "store/disk/database.hpp"
+#include "store/disk/file.hpp"
+
+namespace tieline::store {
+
+/// Keeps other processes out while the result lives. Throws if the folder is in use or cannot be written.
+std::unique_ptr<File> lock_folder(const std::filesystem::path& folder);
+/// Whether a process, even a paused one, has locked the folder.
+bool is_in_use(const std::filesystem::path& folder);
+/// Locks the folder for a replica, and creates it if need be. Also throws if it has an unknown format.
+std::unique_ptr<File> claim_folder(const std::filesystem::path& folder);
+
+/// The rows of a claimed folder, checked and synced. A database that fails its check twice is set aside, and replaced
+/// by an empty one. Where only its log does, the rows go back to the last checkpoint. Throws if a read fails.
+std::unique_ptr<Database> open_rows(const std::filesystem::path& folder);
+bool has_rows_set_aside(const std::filesystem::path& folder);
+
+/// The rows of a data folder or a backup, to be read only. Its replica may be running. Throws InputError if it is no
+/// such folder, or has an unknown format.
+std::unique_ptr<Database> read_rows(const std::filesystem::path& folder);
+
+/// False until this program, or one of the same format, has started on the folder.
+bool has_present_format(const std::filesystem::path& folder);
+
+}  // namespace tieline::store

@@ -1,0 +1,241 @@
+#include "store/disk/whole_copy.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <array>
+#include <atomic>
+#include <chrono>
+#include <map>
+#include <ranges>
+#include <set>
+#include <thread>
+
+#include "store/blob_index.hpp"
+#include "store/disk/blob_files.hpp"
+#include "store/disk/data_folder.hpp"
+
+namespace tieline::store {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr Duration retry_gap = std::chrono::milliseconds(50);
+/// For a write that was under way at the moment of a later pass.
+constexpr Duration least_patience = std::chrono::seconds(1);
+constexpr int most_passes = 12;
+
+/// What the ledger proves of a model and a snapshot. The store's own rows may lag behind that.
+std::array<Record, 2> facts_in(const PublishedPart& part) {
+  Record model;
+  model.set_name(name_of(part.model));
+  model.mutable_content()->set_confirmed(part.model.bytes());
+  Record snapshot;
+  snapshot.set_name(name_of(part.snapshot));
+  snapshot.mutable_content()->set_confirmed(part.submission.bytes());
+  snapshot.set_decided(true);
+  snapshot.set_named_seal(part.seal.bytes());
+  return {model, snapshot};
+}
+
+std::string describe(const Record& record) {
+  const auto snapshot = snapshot_of(record);
+  return snapshot ? fmt::format("snapshot {}", raw(*snapshot))
+                  : fmt::format("model {:.16}", to_digest(record.name().substr(1)).hex());
+}
+
+/// The blobs that must not be missing. A write that was never confirmed, and an attempt that the ledger
+/// has not named, may lack their blobs for ever.
+std::set<Digest> required_by(Record record) {
+  if (find_attempt(record, record.named_seal()) == nullptr) {
+    record.clear_attempts();
+  }
+  record.mutable_content()->clear_seen();
+  return references_of(record).live;
+}
+
+/// Asks `has` for every blob of the record in `rows`. True if none is missing, and the record names them all.
+bool is_whole(Database& rows, const Record& facts, const std::function<bool(const Digest&)>& has) {
+  Record record = read_record(rows, facts.name());
+  const std::set<Digest> named = references_of(record).live;
+  // The submission that the ledger names counts, whichever this disk took for confirmed.
+  if (!facts.content().confirmed().empty()) {
+    record.clear_content();
+  }
+  merge(record, facts, 0);
+  std::set<Digest> found = references_of(record).live;
+  std::erase_if(found, std::not_fn(has));
+  const std::set<Digest> required = required_by(record);
+  return (record.named_seal().empty() || find_attempt(record, record.named_seal()) != nullptr ||
+          record.expired() == Record::EVERYTHING) &&
+         std::ranges::includes(found, required) && std::ranges::includes(named, required);
+}
+
+/// The records that are not whole, by name.
+using Open = std::map<std::string, Record>;
+
+Open open_records(Database& rows, const std::vector<PublishedPart>& parts,
+                  const std::function<bool(const Digest&)>& has) {
+  Open open;
+  std::set<std::string> judged;
+  const auto judge = [&](const Record& facts) {
+    if (judged.insert(facts.name()).second && !is_whole(rows, facts, has)) {
+      open.emplace(facts.name(), facts);
+    }
+  };
+  for (const PublishedPart& part : parts) {
+    std::ranges::for_each(facts_in(part), judge);
+  }
+  for_each_record(rows, judge);
+  return open;
+}
+
+std::vector<std::string> describe(const Open& open) {
+  std::vector<std::string> found;
+  for (const auto& [name, facts] : open) {
+    found.push_back(describe(facts));
+  }
+  return found;
+}
+
+std::atomic<bool> interrupted = false;
+
+void require_uninterrupted() {
+  if (interrupted) {
+    throw std::runtime_error("interrupted, so no copy was made");
+  }
+}
+
+class Copy {
+ public:
+  Copy(const CopyPlan& plan, fs::path to) : plan_(plan), to_(std::move(to)) { create_blob_folders(to_ / "blobs"); }
+
+  // Only the copied rows say what is whole, since a restoring has no others. Where the replica's rows have since gained
+  // a record, or let a blob expire, they are copied anew. The blobs that are there by then make that pass shorter.
+  Copied run() {
+    Open open;
+    for (int pass = 1; pass <= most_passes; ++pass) {
+      open = copy_one_moment();
+      await_replica(open);
+      std::erase_if(open, [&](const auto& entry) { return is_whole(*rows_, entry.second, copier()); });
+      if (plan_.patience == Duration() || std::ranges::includes(given_up_, std::views::keys(open))) {
+        break;
+      }
+    }
+    if (!open.empty()) {
+      copy_unnamed_blobs();
+    }
+    files_.finish();
+    copied_.incomplete = describe(open);
+    return copied_;
+  }
+
+ private:
+  using Clock = std::chrono::steady_clock;
+
+  Open copy_one_moment() {
+    rows_.reset();
+    rows_ = copy_rows(plan_.from.data, to_);
+    const std::vector<PublishedPart> parts = plan_.read_ledger(*rows_);
+    copied_.solutions = parts.size();
+    return open_records(*rows_, parts, copier());
+  }
+
+  /// Until the present rows and blobs make each of these whole, or it is given up.
+  void await_replica(Open open) {
+    if (open.empty() || plan_.patience == Duration()) {
+      return;
+    }
+    give_up_ = std::max(give_up_.value_or(Clock::now() + plan_.patience), Clock::now() + least_patience);
+    for (bool again = true; again && !open.empty();) {
+      require_uninterrupted();
+      again = Clock::now() < *give_up_;
+      const std::unique_ptr<Database> present = read_rows(plan_.from.data);
+      std::erase_if(open, [&](const auto& entry) {
+        if (is_whole(*present, entry.second, copier())) {
+          given_up_.erase(entry.first);
+          return true;
+        }
+        return given_up_.contains(entry.first);
+      });
+      std::this_thread::sleep_for(open.empty() ? Duration() : retry_gap);
+    }
+    std::ranges::copy(std::views::keys(open), std::inserter(given_up_, given_up_.end()));
+  }
+
+  /// A solution that has lost its record is still read from its files, by the digests in the ledger and the seal.
+  void copy_unnamed_blobs() {
+    for (int group = 0; group < Disk::blob_groups; ++group) {
+      for (const Digest& digest : list_blob_files(plan_.from.data / "blobs", group)) {
+        copy_blob(digest);
+      }
+    }
+  }
+
+  std::function<bool(const Digest&)> copier() { return std::bind_front(&Copy::copy_blob, this); }
+
+  bool is_left_in_archive(const Digest& digest) {
+    return !plan_.already_archived.empty() &&
+           !outlasts_its_snapshot(
+               parse_row<center::BlobState>(rows_->get(full_key(Table::blob, digest.bytes())).value_or("")),
+               read_record(*rows_, name_of(digest)).has_content()) &&
+           read_packed(plan_.already_archived, digest);
+  }
+
+  bool copy_blob(const Digest& digest) {
+    require_uninterrupted();
+    const fs::path target = blob_path(to_ / "blobs", digest);
+    if (fs::exists(target) || is_left_in_archive(digest)) {
+      return true;
+    }
+    std::optional<std::string> packed = read_packed(plan_.from, digest);
+    if (!packed && !plan_.already_archived.empty()) {
+      packed = read_packed(plan_.already_archived, digest);
+    }
+    if (packed) {
+      files_.write(target, *packed);
+      ++copied_.blobs;
+    }
+    return packed.has_value();
+  }
+
+  const CopyPlan& plan_;
+  fs::path to_;
+  FileBatch files_ = files_of_a_copy();
+  std::unique_ptr<Database> rows_;
+  std::optional<Clock::time_point> give_up_;
+  std::set<std::string> given_up_;
+  Copied copied_;
+};
+
+}  // namespace
+
+void interrupt_copies() {
+  interrupted = true;
+}
+
+std::string describe_incomplete(const Copied& copied) {
+  constexpr std::size_t most_named = 10;
+  const std::span named(copied.incomplete.data(), std::min(copied.incomplete.size(), most_named));
+  return fmt::format("blobs are missing or damaged for {} snapshots or models ({}{})", copied.incomplete.size(),
+                     fmt::join(named, ", "), named.size() < copied.incomplete.size() ? ", ..." : "");
+}
+
+Copied check_whole(const fs::path& backup, const ReadLedger& read_ledger) {
+  const std::unique_ptr<Database> rows = read_rows(backup);
+  rows->verify();
+  const std::vector<PublishedPart> parts = read_ledger(*rows);
+  const auto has = [&](const Digest& digest) { return read_packed(backup, digest).has_value(); };
+  return {.solutions = parts.size(), .incomplete = describe(open_records(*rows, parts, has))};
+}
+
+bool has_records_of(Database& rows, const PublishedPart& part) {
+  return std::ranges::all_of(
+      facts_in(part), [&](const Record& facts) { return is_whole(rows, facts, [](const Digest&) { return true; }); });
+}
+
+Copied copy_rows_and_blobs(const CopyPlan& plan, const fs::path& to) {
+  return Copy(plan, to).run();
+}
+
+}  // namespace tieline::store

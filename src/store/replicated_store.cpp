@@ -1,0 +1,345 @@
+#include "store/replicated_store.hpp"
+
+#include <algorithm>
+#include <deque>
+#include <utility>
+
+#include "store/blob_scrub.hpp"
+#include "store/catch_up.hpp"
+#include "store/expiry.hpp"
+#include "store/garbage_collector.hpp"
+#include "store/losses.hpp"
+#include "store/majority.hpp"
+#include "store/repair.hpp"
+#include "store/server.hpp"
+#include "store/takeover.hpp"
+
+namespace tieline::store {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Duration first_look = 2ms;
+constexpr Duration longest_look = 100ms;
+constexpr Duration housekeeping_interval = 1s;
+
+Context make_context(ReplicaId self, Center center, Runtime& runtime, Witness& witness,
+                     const ReplicatedStore::Events& events) {
+  Context context{.self = self,
+                  .center = std::move(center),
+                  .boot = runtime.random() | 1U,
+                  .runtime = runtime,
+                  .witness = witness,
+                  .count = events.counted ? events.counted : [](std::string_view) {},
+                  .seems_silent = events.seems_silent ? events.seems_silent : [](std::uint32_t) { return false; }};
+  for (std::uint32_t index = 0; index < context.center.replicas; ++index) {
+    if (index != self.index) {
+      context.siblings.push_back(index);
+    }
+  }
+  return context;
+}
+
+class StoreOfThree final : public ReplicatedStore {
+ public:
+  StoreOfThree(Context context, Retention retention, Disk& disk, Link<center::StoreMessage>& link, Events events)
+      : context_(std::move(context)),
+        events_(std::move(events)),
+        rows_(context_.runtime, disk),
+        blob_index_(context_, rows_, disk, {.wanted = [this] { repair_.wake(); }, .damaged = [this] { on_damage(); }}),
+        catalog_(context_, rows_, blob_index_,
+                 [this](const Record& before, const Record& after) {
+                   split_votes_.changed(before, after);
+                   lost_solutions_.changed(after);
+                   changed(before, after);
+                 }),
+        hosts_(context_, rows_),
+        calls_(context_, link, std::bind_front(&StoreOfThree::serve, this)),
+        split_votes_(context_, catalog_, calls_),
+        server_(context_, rows_, blob_index_, catalog_, hosts_, split_votes_),
+        excuses_(context_, rows_, catalog_, calls_),
+        majority_(context_, catalog_, calls_, excuses_,
+                  [this](const Record& submission) {
+                    split_votes_.counted_majority(submission.name());
+                    accepted(submission);
+                  }),
+        finder_(context_, blob_index_, calls_),
+        takeover_(context_, catalog_, finder_, majority_, events_.unconfirmed),
+        repair_(context_, blob_index_, finder_),
+        scrub_(context_, rows_, blob_index_),
+        garbage_collector_(context_, rows_, blob_index_, disk),
+        expiry_(context_, retention, rows_, catalog_, calls_),
+        catch_up_(context_, {rows_, blob_index_, catalog_, calls_, finder_, followers_}, [this] { become_healthy(); }),
+        lost_solutions_(context_, catalog_, blob_index_, disk, finder_) {
+    for (const std::uint32_t sibling : context_.siblings) {
+      followers_.emplace_back(context_, sibling, rows_, catalog_, hosts_, calls_, [this] { catch_up_.advance(); });
+    }
+    for (const Record& model : catalog_.models()) {
+      changed({}, model);
+    }
+    context_.runtime.after({}, [this] { scrub_.start([this] { catch_up_.start(); }); });
+  }
+
+  void receive(ReplicaId from, const center::StoreMessage& message) override {
+    // Majorities of two sizes need not meet. So while a center grows, a replica is no witness for the larger size until
+    // it has stopped counting by the smaller.
+    if (from.center != context_.self.center || from.index >= context_.center.replicas ||
+        message.replicas() != context_.center.replicas || !hosts_.admit(from.index, message)) {
+      return;
+    }
+    message.has_accepted() ? accepted(message.accepted()) : calls_.receive(from.index, message);
+  }
+
+  void witnessed() override {
+    context_.runtime.after({}, [this] {
+      if (context_.healthy) {
+        calls_.review();
+        excuses_.introduce();
+        // One declaration waits at a time, so this one may have been dropped.
+        if (takeover_.watching()) {
+          excuses_.excuse_disconnected();
+        }
+      } else {
+        catch_up_.advance();
+      }
+    });
+  }
+
+  [[nodiscard]] bool healthy() const override { return context_.healthy; }
+  [[nodiscard]] Wait wait() const override { return catch_up_.wait(); }
+  [[nodiscard]] std::optional<std::string> ailment() const override {
+    if (server_.disk_hangs()) {
+      return "this replica's disk has not finished a write, and seems to hang";
+    }
+    if (repair_.mending()) {
+      return "this replica has lost stored files, and is copying them from its siblings; replace no other disk yet";
+    }
+    return std::nullopt;
+  }
+  [[nodiscard]] Loss loss() const override {
+    Loss loss = lost_solutions_.summary();
+    loss.files = repair_.irreparable();
+    return loss;
+  }
+  [[nodiscard]] bool has_lost(SnapshotId snapshot) const override { return lost_solutions_.contains(snapshot); }
+  void override_wait() override { catch_up_.override_wait(); }
+
+  void hand_over(std::function<void(std::optional<center::LogCursor>)> done) override {
+    center::LogCursor end;
+    end.set_head_boot(catalog_.head().boot());
+    end.set_head_change(catalog_.head().change());
+    rows_.flush([this, end, intact = context_.healthy || context_.carries_on, done = std::move(done)](bool synced) {
+      context_.runtime.after({}, [=] { done(synced && intact ? std::optional(end) : std::nullopt); });
+    });
+  }
+
+  void carry_on_from(const center::LogCursor& end) override { context_.carries_on = !catalog_.went_back_since(end); }
+
+  void add_model(Blob model, Placing placing, Done done) override {
+    majority_.write_model(std::move(model), placing, std::move(done));
+  }
+
+  void raise_rank(const Digest& model, std::uint64_t rank, Done done) override {
+    majority_.write_rank(model, rank, std::move(done));
+  }
+
+  void rank_models(std::function<void(std::optional<RankedModels>)> done) override {
+    majority_.rank_models(std::move(done));
+  }
+
+  void submit(SnapshotId snapshot, Blob submission, Done done) override {
+    // The ledger remembers what was solved, even if the center was restored from backups or has joined since.
+    if (context_.witness.published_without(snapshot, submission.digest)) {
+      context_.runtime.after({}, [done = std::move(done)] { done(Saved::conflict); });
+      return;
+    }
+    majority_.write_content(name_of(snapshot), std::move(submission), std::move(done));
+  }
+
+  [[nodiscard]] Duration age_of(SnapshotId snapshot) const override {
+    return catalog_.age_of(catalog_.get(name_of(snapshot)));
+  }
+
+  void seal(SnapshotId snapshot, Bundle bundle, Done done) override {
+    const std::optional<Digest> submission = bundle.submission;
+    majority_.write_mark(snapshot, std::move(bundle), [=, this, done = std::move(done)](Saved saved) {
+      saved == Saved::yes&& submission ? await_confirmation(snapshot, *submission, first_look, done) : done(saved);
+    });
+  }
+
+  void refuse(SnapshotId snapshot, Done done) override {
+    majority_.write_mark(snapshot, std::nullopt, std::move(done));
+  }
+
+  [[nodiscard]] bool has_refused(SnapshotId snapshot) const override {
+    return catalog_.get(name_of(snapshot)).mark().confirmed() == "refused";
+  }
+
+  void find_refusals(std::vector<SnapshotId> snapshots,
+                     std::function<void(std::optional<std::set<SnapshotId>>)> done) override {
+    majority_.find_refusals(std::move(snapshots), std::move(done));
+  }
+
+  void settle(SnapshotId snapshot, std::optional<Digest> seal) override {
+    Record decision;
+    decision.set_name(name_of(snapshot));
+    decision.set_decided(true);
+    decision.set_named_seal(seal ? seal->bytes() : "");
+    // A replica whose disk has long been full learns the decision from its siblings later.
+    if (!rows_.overflowing()) {
+      catalog_.learn(decision);
+    }
+  }
+
+  void fetch(const Digest& digest, std::function<void(Fetched)> done) override {
+    finder_.find(digest, Finder::Purpose::read, std::move(done));
+  }
+
+  void sync_with_siblings(Done done) override { await_polls(Polls(followers_), {}, std::move(done)); }
+
+  void read_position(std::uint64_t known, std::function<void(std::optional<std::uint64_t>)> done) override {
+    majority_.read_position(std::max(known, catalog_.position()), std::move(done));
+  }
+
+ private:
+  void await_confirmation(SnapshotId snapshot, const Digest& submission, Duration waited, const Done& done) {
+    const std::string confirmed = catalog_.get(name_of(snapshot)).content().confirmed();
+    if (!confirmed.empty() || waited >= context_.patience) {
+      done(confirmed == submission.bytes() ? Saved::yes : Saved::unavailable);
+      return;
+    }
+    context_.count("seal_awaited_confirmation");
+    std::ranges::for_each(followers_, &Follower::refresh);
+    const Duration delay = std::clamp(waited / 4, first_look, longest_look);
+    context_.runtime.after(delay, [=, this] { await_confirmation(snapshot, submission, waited + delay, done); });
+  }
+
+  void await_polls(const Polls& polls, Duration waited, Done done) {
+    if (polls.finished() + 1 >= context_.center.majority()) {
+      rows_.flush([done = std::move(done)](bool synced) { done(synced ? Saved::yes : Saved::disk_full); });
+    } else if (waited >= context_.patience) {
+      done(Saved::unavailable);
+    } else {
+      const Duration delay = std::clamp(waited / 4, first_look, longest_look);
+      context_.runtime.after(delay, [=, this, done = std::move(done)] { await_polls(polls, waited + delay, done); });
+    }
+  }
+
+  void accepted(const Record& submission) {
+    if (context_.healthy && events_.accepted) {
+      context_.runtime.after({}, [this, submission] {
+        events_.accepted(*snapshot_of(submission), to_digest(submission.content().confirmed()));
+      });
+    }
+  }
+
+  void serve(std::uint32_t from, const Request& request, const std::vector<Blob>& blobs, const Respond& respond) {
+    if (request.has_pull() && excuses_.polled(from, request.pull())) {
+      server_.serve(from, request, blobs, [respond](Reply page) {
+        page.set_excused(true);
+        respond(std::move(page));
+      });
+      return;
+    }
+    if (request.has_past_limits() && context_.healthy) {
+      respond(expiry_.past_limits());
+      return;
+    }
+    // The sealer may have heard of the submission late. But each majority has a replica that knows when it came.
+    const bool asks_for_a_seal = !request.write().attempts().empty() && !request.write().mark().seen().empty();
+    if (asks_for_a_seal && events_.overdue && events_.overdue(*snapshot_of(request.write()))) {
+      context_.count("seal_past_the_deadline");
+      return;
+    }
+    if (request.write().attempts().empty() || !blobs.empty() || !events_.rebuild) {
+      server_.serve(from, request, blobs, respond);
+      return;
+    }
+    events_.rebuild(*snapshot_of(request.write()), [this, from, request, respond](const auto& bundle) {
+      // The seal names the other blobs by their digests.
+      const bool same = bundle && bundle->seal.digest.bytes() == request.write().attempts(0).seal();
+      server_.serve(from, request, same ? blobs_of(*bundle) : std::vector<Blob>(), respond);
+    });
+  }
+
+  void become_healthy() {
+    context_.healthy = true;
+    hosts_.begin_tenure(catch_up_.rests_on_all_replicas());
+    catalog_.keep_ages();
+    for (const Record& record : catalog_.undecided()) {
+      changed({}, record);
+    }
+    excuses_.start();
+    repair_.wake();
+    garbage_collector_.start();
+    losses_.start(catch_up_.rests_on_override());
+    keep_house();
+    events_.healthy();
+  }
+
+  /// Events run later, so that their handlers may call the store.
+  void changed(const Record& before, const Record& after) {
+    const auto snapshot = snapshot_of(after);
+    if (snapshot && (!context_.healthy || after.decided())) {
+      return;
+    }
+    if (after.content().confirmed() != before.content().confirmed()) {
+      context_.runtime.after({}, [this, snapshot, digest = to_digest(after.content().confirmed())] {
+        snapshot ? events_.confirmed(*snapshot, digest) : events_.model(digest);
+      });
+    } else if (snapshot && !after.content().seen().empty()) {
+      takeover_.watch(*snapshot);
+      excuses_.excuse_disconnected();
+    }
+  }
+
+  void on_damage() {
+    // A start copies what it has lost before it is healthy.
+    if (context_.healthy) {
+      repair_.note_loss();
+    }
+    scrub_.on_damage();
+  }
+
+  void keep_house() {
+    expiry_.step();
+    blob_index_.empty_trash();
+    context_.runtime.after(housekeeping_interval, [this] { keep_house(); });
+  }
+
+  Context context_;
+  Events events_;
+  Rows rows_;
+  BlobIndex blob_index_;
+  Catalog catalog_;
+  Hosts hosts_;
+  Calls calls_;
+  SplitVotes split_votes_;
+  Server server_;
+  Excuses excuses_;
+  Majority majority_;
+  Finder finder_;
+  Takeover takeover_;
+  Repair repair_;
+  BlobScrub scrub_;
+  GarbageCollector garbage_collector_;
+  Expiry expiry_;
+  std::deque<Follower> followers_;
+  CatchUp catch_up_;
+  LostSolutions lost_solutions_;
+  Losses losses_{context_, catalog_, followers_, lost_solutions_};
+};
+
+}  // namespace
+
+std::unique_ptr<ReplicatedStore> ReplicatedStore::create(ReplicaId self, Center center, Retention retention,
+                                                         Witness& witness, Runtime& runtime, Disk& disk,
+                                                         Link<center::StoreMessage>& link, Events events,
+                                                         std::uint64_t host, std::optional<std::uint64_t> former_host) {
+  Context context = make_context(self, std::move(center), runtime, witness, events);
+  context.host = host;
+  context.former_host = former_host;
+  return std::make_unique<StoreOfThree>(std::move(context), retention, disk, link, std::move(events));
+}
+
+}  // namespace tieline::store

@@ -1,0 +1,169 @@
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <memory>
+#include <optional>
+#include <set>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/federation.hpp"
+#include "base/ports.hpp"
+#include "proto/replication.pb.h"
+#include "store/model_order.hpp"
+#include "store/witness.hpp"
+
+namespace tieline::store {
+
+enum class Saved {
+  yes,          ///< Synced on a majority of the center's replicas.
+  conflict,     ///< The write-once value can never be this one: it is another, or rivals have tied it for good.
+  unavailable,  ///< No majority answered in time. The write may still take effect.
+  unwitnessed,  ///< A majority has it, but the ledger has not excused the others. It may still take effect.
+  disk_full,
+};
+
+/// The blobs of one attempt at a snapshot.
+struct Bundle {
+  Blob seal;  ///< Its digest is the one that the ledger may name.
+  std::vector<Blob> kept;
+  std::vector<Blob> expiring;
+  /// Siblings can make the same blobs, so only one that fails to is sent them. See ReplicatedStore::Events::rebuild.
+  bool rebuilt = false;
+  /// What was solved. The seal counts only once that is confirmed.
+  std::optional<Digest> submission;
+};
+
+/// Is given null if the bundle cannot be made.
+using Rebuilt = std::function<void(const std::shared_ptr<const Bundle>&)>;
+
+/// Why a replica has not caught up.
+struct Wait {
+  Indices absent;        ///< The siblings that do not answer.
+  std::string obstacle;  ///< Why it cannot do without them, if it has found that.
+};
+
+/// The published solutions of which a center has lost its part at every replica.
+struct Loss {
+  std::uint64_t solutions = 0;
+  SnapshotId first{};
+  SnapshotId last{};
+  std::uint64_t files = 0;  ///< Blobs that this replica held, and now finds at none. They may be of other solutions.
+};
+
+struct Retention {
+  Duration detail_age = std::chrono::hours(24);
+  std::uint64_t detail_bytes = std::uint64_t{8} << 30;
+  std::optional<Duration> solution_age;
+  std::optional<std::uint64_t> solution_bytes;
+};
+
+/// One center's replicated storage, at one replica. It needs no consensus: blobs never change, and the two values of
+/// a snapshot ID, its submission and its mark, are written once at each replica and count at a majority.
+///
+/// Every `done` is called exactly once, within a bounded time.
+class ReplicatedStore {
+ public:
+  using Done = std::function<void(Saved)>;
+
+  struct Events {
+    /// This replica has caught up with its siblings. Called once.
+    Task healthy;
+    /// A majority has voted for a submission, so that solving may begin. Short of a lost disk, it is the one that will
+    /// be confirmed. May be left empty.
+    std::function<void(SnapshotId, const Digest& submission)> accepted;
+    /// A submission is saved. Called at every replica that learns of it, and again after a
+    /// restart for each one that is undecided.
+    std::function<void(SnapshotId, const Digest& submission)> confirmed;
+    /// A submission has waited here unconfirmed, and may do so for ever. Called again after a restart.
+    std::function<void(SnapshotId)> unconfirmed;
+    /// A model is known here, whether new, copied from a sibling, or found on the disk at the start.
+    std::function<void(const Digest& model)> model;
+    /// Something happened that operators count, such as a damaged blob. May be left empty.
+    std::function<void(std::string_view what)> counted;
+    /// A sibling seals without sending the blobs. It asks again if it gets no answer. May be left empty.
+    std::function<void(SnapshotId, Rebuilt)> rebuild;
+    /// A hint that a write should not wait for this sibling, but have it excused. May be left empty.
+    std::function<bool(std::uint32_t sibling)> seems_silent;
+    /// Whether an undecided snapshot's deadline has passed here, so that no seal gets this vote. May be left empty.
+    std::function<bool(SnapshotId)> overdue;
+  };
+
+  struct Fetched {
+    std::optional<Blob> blob;
+    bool expired = false;  ///< With no blob: gone for good, not merely out of reach.
+    bool lost = false;     ///< It has not expired, yet every replica says that it has none.
+  };
+
+  /// Starts at once, and calls no event before it returns. No two processes of a replica that run at the same time may
+  /// have the same `host`. Siblings may still know that by its `former_host`, of which the same must be true.
+  static std::unique_ptr<ReplicatedStore> create(ReplicaId self, Center center, Retention retention, Witness& witness,
+                                                 Runtime& runtime, Disk& disk, Link<center::StoreMessage>& link,
+                                                 Events events, std::uint64_t host,
+                                                 std::optional<std::uint64_t> former_host = {});
+
+  virtual ~ReplicatedStore() = default;
+
+  virtual void receive(ReplicaId from, const center::StoreMessage& message) = 0;
+  /// The witness has news.
+  virtual void witnessed() = 0;
+  [[nodiscard]] virtual bool healthy() const = 0;
+  /// While it is not healthy.
+  [[nodiscard]] virtual Wait wait() const = 0;
+  /// Why a replica that has caught up, and serves, must not be counted on as one of the center's copies now.
+  [[nodiscard]] virtual std::optional<std::string> ailment() const = 0;
+  /// These two are known soon after it has caught up.
+  [[nodiscard]] virtual Loss loss() const = 0;
+  [[nodiscard]] virtual bool has_lost(SnapshotId snapshot) const = 0;
+  /// An operator accepts the loss of what only the absent siblings hold. Any majority is then enough for this start.
+  virtual void override_wait() = 0;
+  /// For a run that another follows in the same process. Gives the end of its log of changes once that is synced, or
+  /// nothing if it may have forgotten something.
+  virtual void hand_over(std::function<void(std::optional<center::LogCursor>)> done) = 0;
+  /// Before the first task of that next run. If the disk still reaches that end, this replica has forgotten nothing.
+  virtual void carry_on_from(const center::LogCursor& end) = 0;
+
+  virtual void add_model(Blob model, Placing placing, Done done) = 0;
+  void add_model(Blob model, Done done) { add_model(std::move(model), {}, std::move(done)); }
+  /// Moves a model that the center has up to `rank`, unless it is there already.
+  virtual void raise_rank(const Digest& model, std::uint64_t rank, Done done) = 0;
+  /// Every model that a majority has confirmed. Nothing without a majority.
+  virtual void rank_models(std::function<void(std::optional<RankedModels>)> done) = 0;
+  void list_models(std::function<void(std::optional<std::vector<Digest>>)> done) {
+    rank_models([done = std::move(done)](const std::optional<RankedModels>& models) {
+      done(models ? std::optional(models->digests()) : std::nullopt);
+    });
+  }
+
+  virtual void submit(SnapshotId snapshot, Blob submission, Done done) = 0;
+  /// How long this center has had a submission of an undecided snapshot, by the wall clock.
+  [[nodiscard]] virtual Duration age_of(SnapshotId snapshot) const = 0;
+  /// Syncs the bundle and the mark `sealed`. A conflict means that the ID is marked `refused`. An attempt that the
+  /// ledger has already passed over is `unavailable`.
+  virtual void seal(SnapshotId snapshot, Bundle bundle, Done done) = 0;
+  /// Writes the mark `refused`. After a yes, no attempt at this ID can ever be sealed here.
+  virtual void refuse(SnapshotId snapshot, Done done) = 0;
+  /// This replica knows that mark to be confirmed.
+  [[nodiscard]] virtual bool has_refused(SnapshotId snapshot) const = 0;
+  /// Those of `snapshots` for which one of a majority knows of a vote for that mark. They include all for which any
+  /// replica has been told yes. Nothing without a majority.
+  virtual void find_refusals(std::vector<SnapshotId> snapshots,
+                             std::function<void(std::optional<std::set<SnapshotId>>)> done) = 0;
+  /// The ledger has decided. `seal` names the bundle to keep, if the snapshot was published; the others may go.
+  /// It is harmless to say this again.
+  virtual void settle(SnapshotId snapshot, std::optional<Digest> seal) = 0;
+
+  /// From this disk, or else through a sibling. One that gives no sign of life is waited for during 2 s.
+  virtual void fetch(const Digest& digest, std::function<void(Fetched)> done) = 0;
+
+  /// Reads a majority's logs to their ends, and syncs. This disk then has the record of all that was confirmed before.
+  virtual void sync_with_siblings(Done done) = 0;
+
+  /// Raises the center's read position to at least `known`, and gives the highest one, once a majority has synced
+  /// it. Nothing without a majority.
+  virtual void read_position(std::uint64_t known, std::function<void(std::optional<std::uint64_t>)> done) = 0;
+};
+
+}  // namespace tieline::store
