@@ -245,8 +245,8 @@ TEST_F(RealDisk, AFolderInUseIsRefused) {
 
 TEST_F(RealDisk, AnUnknownFormatIsRefusedByName) {
   disk.reset();
-  std::ofstream(folder / "format") << "tieline-store 3\n";
-  EXPECT_THAT([&] { open(); }, ThrowsMessage<InputError>(HasSubstr("storage format 3")));
+  std::ofstream(folder / "format") << "tieline-store 4\n";
+  EXPECT_THAT([&] { open(); }, ThrowsMessage<InputError>(HasSubstr("storage format 4")));
 }
 
 TEST_F(RealDisk, OnlyTheOwnerCanReadAnything) {

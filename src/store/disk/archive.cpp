@@ -211,7 +211,7 @@ Archived move_to_archive(const Folders& folders, const fs::path& archive, std::s
   const fs::path to = resolved(archive);
   require_usable(folders, to, owner);
   read_rows(folders.data);  // Nothing is created for a replica that has no data.
-  if (!has_present_format(folders.data) && !File(folders.data / "lock", O_RDONLY | O_CREAT).lock()) {
+  if (!format_knows_archives(folders.data) && !File(folders.data / "lock", O_RDONLY | O_CREAT).lock()) {
     throw InputError("this replica runs an earlier version, which may not look in an archive; stop or upgrade it");
   }
   if (!fs::exists(to)) {

@@ -4,6 +4,8 @@
 #include <fmt/format.h>
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
+#include <array>
 #include <chrono>
 #include <regex>
 #include <system_error>
@@ -17,9 +19,9 @@ namespace {
 
 namespace fs = std::filesystem;
 
-constexpr std::string_view format_version = "2";
-/// Its blobs are read as they are. The number rises so that its programs refuse the new ones by name.
-constexpr std::string_view earlier_format_version = "1";
+constexpr std::string_view format_version = "3";
+/// Their rows and blobs are read as they are. The number rises so that their programs refuse the new ones by name.
+constexpr std::array<std::string_view, 2> earlier_format_versions = {"1", "2"};
 
 /// Empty for a file that names no version, being new or damaged. The rows and blobs have checks of their own.
 std::string format_in(const fs::path& path) {
@@ -30,7 +32,7 @@ std::string format_in(const fs::path& path) {
   const std::string text = read.bytes.substr(0, 100);
   std::smatch match;
   const bool named = std::regex_search(text, match, std::regex("^tieline-store ([0-9]+)"));
-  if (named && match.str(1) != format_version && match.str(1) != earlier_format_version) {
+  if (named && match.str(1) != format_version && std::ranges::count(earlier_format_versions, match.str(1)) == 0) {
     throw InputError(
         fmt::format("it has storage format {}, and this program reads up to {}", match.str(1), format_version));
   }
@@ -155,8 +157,8 @@ bool has_rows_set_aside(const fs::path& folder) {
   return fs::exists(folder / "damaged/rows.db", failure) || failure;
 }
 
-bool has_present_format(const fs::path& folder) {
-  return format_in(folder / "format") == format_version;
+bool format_knows_archives(const fs::path& folder) {
+  return format_in(folder / "format") > earlier_format_versions.front();
 }
 
 std::unique_ptr<Database> read_rows(const fs::path& folder) {

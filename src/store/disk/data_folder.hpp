@@ -24,7 +24,7 @@ bool has_rows_set_aside(const std::filesystem::path& folder);
 /// such folder, or has an unknown format.
 std::unique_ptr<Database> read_rows(const std::filesystem::path& folder);
 
-/// False until this program, or one of the same format, has started on the folder.
-bool has_present_format(const std::filesystem::path& folder);
+/// False until a program that looks for blobs in an archive has started on the folder.
+bool format_knows_archives(const std::filesystem::path& folder);
 
 }  // namespace tieline::store

@@ -17,6 +17,15 @@ namespace {
 
 constexpr int checkpoint_pages = 1000;
 constexpr int busy_timeout_ms = 10'000;
+/// A search among the rows reads the whole of each one that it compares. So a longer value lies in a table of its own,
+/// and its row has its number there. A small federation has none, and so never gets that table.
+constexpr std::size_t longest_inline_value = 4000;
+constexpr const char* large_values_schema =
+    "CREATE TABLE IF NOT EXISTS large_values (id INTEGER PRIMARY KEY, value BLOB);"
+    "CREATE TRIGGER IF NOT EXISTS large_value_replaced BEFORE INSERT ON rows BEGIN DELETE FROM large_values WHERE id = "
+    "(SELECT value FROM rows WHERE key = NEW.key AND typeof(value) = 'integer'); END;"
+    "CREATE TRIGGER IF NOT EXISTS large_value_erased BEFORE DELETE ON rows WHEN typeof(OLD.value) = 'integer' BEGIN "
+    "DELETE FROM large_values WHERE id = OLD.value; END";
 
 std::int64_t checksum(std::string_view key, std::string_view value) {
   boost::crc_32_type crc;
@@ -133,7 +142,7 @@ void Database::verify() {
   std::optional<std::string> previous;
   int code = SQLITE_OK;
   while ((code = sqlite3_step(rows.get())) == SQLITE_ROW) {
-    verify_row(rows.get());
+    checked_value(rows.get());
     if (previous && *previous >= column(rows.get(), 0)) {
       found_wrong("its rows are out of order");
     }
@@ -211,17 +220,17 @@ std::vector<Disk::Row> Database::scan(std::string_view first, std::string_view e
   bind_bytes(statement, 1, first);
   std::vector<Disk::Row> rows;
   while (rows.size() < limit && sqlite3_step(statement) == SQLITE_ROW) {
-    verify_row(statement);
+    std::string value = checked_value(statement);
     if (column(statement, 0) >= end) {
       break;
     }
-    rows.emplace_back(column(statement, 0), column(statement, 1));
+    rows.emplace_back(column(statement, 0), std::move(value));
   }
   require(sqlite3_reset(statement));
   if (rows.empty() || rows.front().first != first) {
     bind_bytes(before_.get(), 1, first);
     if (sqlite3_step(before_.get()) == SQLITE_ROW) {
-      verify_row(before_.get());
+      checked_value(before_.get());
     }
     require(sqlite3_reset(before_.get()));
   }
@@ -248,18 +257,43 @@ bool Database::apply(const Disk::Write& write) {
   sqlite3_stmt* statement = write.value ? put_.get() : erase_.get();
   bind_bytes(statement, 1, write.key);
   if (write.value) {
-    bind_bytes(statement, 2, *write.value);
+    if (write.value->size() <= longest_inline_value) {
+      bind_bytes(statement, 2, *write.value);
+    } else if (put_large_value(*write.value)) {
+      sqlite3_bind_int64(statement, 2, sqlite3_last_insert_rowid(connection_.get()));
+    } else {
+      return false;
+    }
     sqlite3_bind_int64(statement, 3, checksum(write.key, *write.value));
   }
   sqlite3_step(statement);
   return succeeded(sqlite3_reset(statement));
 }
 
-void Database::verify_row(sqlite3_stmt* statement) {
-  if (sqlite3_column_type(statement, 0) != SQLITE_BLOB ||
-      checksum(column(statement, 0), column(statement, 1)) != sqlite3_column_int64(statement, 2)) {
+bool Database::put_large_value(std::string_view value) {
+  // Each time, since the commit that created the table may have been rolled back.
+  if (!execute(large_values_schema)) {
+    return false;
+  }
+  const Statement put = prepare("INSERT INTO large_values (value) VALUES (?)");
+  bind_bytes(put.get(), 1, value);
+  return succeeded(sqlite3_step(put.get()));
+}
+
+std::string Database::large_value(std::int64_t id) {
+  const Statement get = prepare("SELECT value FROM large_values WHERE id = ?");
+  sqlite3_bind_int64(get.get(), 1, id);
+  require(sqlite3_step(get.get()));
+  return std::string(column(get.get(), 0));
+}
+
+std::string Database::checked_value(sqlite3_stmt* row) {
+  std::string value = sqlite3_column_type(row, 1) == SQLITE_INTEGER ? large_value(sqlite3_column_int64(row, 1))
+                                                                    : std::string(column(row, 1));
+  if (sqlite3_column_type(row, 0) != SQLITE_BLOB || checksum(column(row, 0), value) != sqlite3_column_int64(row, 2)) {
     found_wrong("a row does not match its checksum");
   }
+  return value;
 }
 
 // SQLite reports EIO as corruption, and `quick_check` lists a page that it could not read among its findings.

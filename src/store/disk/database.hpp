@@ -63,7 +63,10 @@ class Database {
   std::int64_t number(const char* sql);
   void roll_back();
   bool apply(const Disk::Write& write);
-  void verify_row(sqlite3_stmt* statement);
+  bool put_large_value(std::string_view value);
+  std::string large_value(std::int64_t id);
+  /// Of the row at which a query for keys, values and checksums stands.
+  std::string checked_value(sqlite3_stmt* row);
   /// Throws Damaged, unless a failed read explains the finding.
   [[noreturn]] void found_wrong(const std::string& finding);
   /// These two throw Damaged if `code` says so. `require` throws on other failures too.
