@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 #include <openssl/err.h>
 #include <openssl/pem.h>
+#include <openssl/provider.h>
 #include <openssl/rand.h>
 #include <openssl/x509v3.h>
 
@@ -75,6 +76,31 @@ std::vector<Certificate> parse_certificates(std::string_view pem) {
   const Buffer text = reading(pem);
   std::vector<Certificate> all;
   while (Certificate next{quietly(PEM_read_bio_X509(text.get(), nullptr, nullptr, nullptr))}) {
+    all.push_back(std::move(next));
+  }
+  return all;
+}
+
+/// OpenSSL 3.0 spends nearly all of a certificate's parsing on its key. A library with no algorithms leaves that coded.
+OSSL_LIB_CTX* library_without_algorithms() {
+  static OSSL_LIB_CTX* const library = OSSL_LIB_CTX_new();
+  static const OSSL_PROVIDER* const provider = OSSL_PROVIDER_load(library, "null");
+  require(provider != nullptr);
+  return library;
+}
+
+/// The next one, good for its names, dates and bytes. Nothing can be verified with it.
+Certificate read_without_key(const Buffer& text) {
+  X509* certificate = X509_new_ex(library_without_algorithms(), nullptr);
+  const bool is_read = quietly(PEM_read_bio_X509(text.get(), &certificate, nullptr, nullptr)) != nullptr;
+  Certificate owned(certificate);
+  return is_read ? std::move(owned) : nullptr;
+}
+
+std::vector<Certificate> parse_without_keys(std::string_view pem) {
+  const Buffer text = reading(pem);
+  std::vector<Certificate> all;
+  while (Certificate next = read_without_key(text)) {
     all.push_back(std::move(next));
   }
   return all;
@@ -202,7 +228,7 @@ std::optional<Certified> identify(const FederationConfig& federation, std::strin
 }
 
 bool claims_former_center(const Membership& membership, std::string_view certificate_pem) {
-  const Certificate certificate = parse_certificate(certificate_pem);
+  const Certificate certificate = read_without_key(reading(certificate_pem));
   return certificate && std::ranges::any_of(membership.former, [&](const Center& center) {
            const std::string name = certificate_name({center.id, 0});
            return common_name(*certificate).ends_with(name.substr(name.find('.')));
@@ -210,8 +236,8 @@ bool claims_former_center(const Membership& membership, std::string_view certifi
 }
 
 bool is_outdated(std::string_view certificate_pem, std::string_view others_pem) {
-  const Certificate certificate = parse_certificate(certificate_pem);
-  return certificate && std::ranges::any_of(parse_certificates(others_pem), [&](const Certificate& other) {
+  const Certificate certificate = read_without_key(reading(certificate_pem));
+  return certificate && std::ranges::any_of(parse_without_keys(others_pem), [&](const Certificate& other) {
            return common_name(*other) == common_name(*certificate) && is_later(*other, *certificate) &&
                   X509_cmp_current_time(X509_get0_notBefore(other.get())) < 0;
          });
@@ -223,14 +249,14 @@ std::string to_pem(const X509& certificate) {
 
 std::vector<std::string> certificates_in(std::string_view pem) {
   std::vector<std::string> texts;
-  for (const Certificate& certificate : parse_certificates(pem)) {
+  for (const Certificate& certificate : parse_without_keys(pem)) {
     texts.push_back(to_pem(*certificate));
   }
   return texts;
 }
 
 std::optional<WallTime> expiry(std::string_view certificate_pem) {
-  const Certificate certificate = parse_certificate(certificate_pem);
+  const Certificate certificate = read_without_key(reading(certificate_pem));
   return certificate ? time_of(X509_get0_notAfter(certificate.get())) : std::nullopt;
 }
 
