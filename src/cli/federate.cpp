@@ -62,6 +62,14 @@ void check_ties(const std::vector<PublicCard>& cards) {
 /// A card that was merely forgotten must not expel its center.
 void retire(const Membership& present, const std::vector<std::string>& leaving, Membership& next) {
   next.former = present.former;
+  for (const Center& former : present.former) {
+    if (next.find(former.id) != nullptr || std::ranges::count(next.centers, former.name, &Center::name) > 0) {
+      throw InputError(
+          fmt::format("{} has left, and its name and its ID {} stay taken, since earlier solutions have them; a center "
+                      "that returns or joins needs a card with another name and ID",
+                      former.name, raw(former.id)));
+    }
+  }
   for (const Center& center : present.centers) {
     if (next.find(center.id) != nullptr) {
       continue;

@@ -71,6 +71,7 @@ def test_a_center_that_has_left_serves_nothing(program, tmp_path):
         grid = Interconnection(program, tmp_path, cleanup)
         grid.found()
         grid.publish()
+        cards = [shutil.copy(card, tmp_path / f"founder-{place}.toml") for place, card in enumerate(grid.cards())]
         leaver = grid.rooms.pop(3)
         grid.rebuild(ring([1, 2]))
         grid.adopt(grid.draft("--without", leaver.name), [1, 2])
@@ -78,3 +79,6 @@ def test_a_center_that_has_left_serves_nothing(program, tmp_path):
             wait_until(lambda each=replica: "has left the federation" in health(each), "it says that it has left")
             for path in ("latest", "latest?allow_stale=true", "1", "1/area"):
                 assert replica.call("GET", f"/v1/solutions/{path}").status == 503
+
+        result = program.run("federate", *cards, "--amend", grid.rooms[1].charter, "--out", tmp_path / "return.toml")
+        assert (result.returncode, "area-3 has left, and its name" in result.stderr) == (2, True)

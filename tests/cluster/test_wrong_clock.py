@@ -1,6 +1,7 @@
 """One wrong clock costs nothing."""
 
 import json
+import subprocess
 import time
 from datetime import UTC, datetime, timedelta
 
@@ -85,3 +86,12 @@ def test_clients_ask_a_sibling_when_one_replica_says_future_and_give_up_when_all
             client.submit(3, pd.read_csv(readings), measured_at=datetime.now(UTC))
             with pytest.raises(tieline.Refused, match="future"):
                 client.submit(4, pd.read_csv(readings), measured_at=datetime.now(UTC) + timedelta(hours=1))
+
+
+def test_a_start_with_a_clock_years_ahead_fails_so_that_systemd_tries_again(program, study, tmp_path):
+    settings = split(program, study, tmp_path / "federation").folder / "centers/area-1/replica-0.toml"
+    years_ahead = wrong_clock(5 * 365 * 86400, tmp_path)
+    result = subprocess.run(
+        [program.path, "node", "--config", settings], env=years_ahead, capture_output=True, text=True, check=False
+    )
+    assert (result.returncode, "this machine's clock says" in result.stderr) == (1, True)

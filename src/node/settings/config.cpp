@@ -53,8 +53,12 @@ void check_certificate(const TomlTable& table, NodeConfig& config) {
   if (!key_matches({config.certificate_pem, config.private_key_pem})) {
     table.refuse("private_key", "is not the key of the certificate");
   }
-  if (const WallTime end = *expiry(config.certificate_pem); end < std::chrono::system_clock::now()) {
-    table.refuse("certificate", fmt::format("expired on {:%F}; `tieline renew` makes a new one", end));
+  const WallTime now = std::chrono::system_clock::now();
+  if (const WallTime end = *expiry(config.certificate_pem); end < now) {
+    // No InputError, at which a service manager gives up: a clock that is wrong at boot is soon set.
+    throw std::runtime_error(fmt::format(
+        "{} expired on {:%F}, and this machine's clock says {:%F}; if that is right, `tieline renew` makes a new one",
+        table.path("certificate").string(), end, now));
   }
 }
 
