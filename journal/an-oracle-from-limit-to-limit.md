@@ -80,7 +80,7 @@ that the solver does not study, probably idle ones beside an unsolved island. Se
 | Not connected, though the curve is unbroken | 710000953 `branch-44`, 710000992 `generator-2`, 710009910 `generator-12` | Open |
 | The same | 710003953 `branch-5` | Gone at `d24e16f` |
 | A margin of 0.149, though another island turns at 0.029 | 710010581 `busbar-1` | Cured afterwards: at a part of the outage, only the curve counts |
-| Connected, but 0.0012 pu from the curve's end | 710013682 `branch-29` | Open |
+| Connected, but 0.0012 pu from the curve's end | 710013682 `branch-29` | [Cured](plants-that-switch.md#which-plants-a-link-tests) |
 | A base case with a root between 0.965 and 1.053 pu is refused, as by 0.6.0 | 740000662 with 8,000 idle buses | Open |
 
 After the cures, only the narrow ranges were run anew: 3,000 from 721,000,000 at `d24e16f`, with no fault and no stall.

@@ -48,3 +48,19 @@ A quarter passes both, and 1,000 random networks audited in full show no fault w
 | In every area | Hands on 507 more outages of `stitched-62k`, 753 of `strained-62k` and 315 of `west-10k` |
 | Only the crossing, for plants near a capacitor | Hands on 104 more of `strained-62k` and 92 of `west-10k`, and misses 4116540 |
 | **In an area with up to 32 plants** | Kept |
+
+## Which plants a link tests
+
+In 710013682, `branch-29` was published as connected 0.0012 pu from the curve's end. Two plants at QMIN face each other across a capacitor, and
+whichever holds its voltage first pushes the other away from its setpoint. The plan ended with one, and the curve takes the other. That one was at its limit at both ends, and the
+tangents brought it from 0.00067 to 0.00005 pu of its setpoint, so it was left out of a matrix that it would have made indefinite.
+
+| Option | Result |
+|---|---|
+| A guard band, as on the fast path | Not built. It has no reason for its width, and misses a plant on which two large effects cancel |
+| Follow the linearised curve from limit to limit | Not built. Across borders that takes an exchange for each limit |
+| **The worst order of the causes** | Kept |
+
+A plant's output changes by a sum: the tangent's part, one part for each plant that has switched, and a rest. Those of one sign, added up, bound it
+in whichever order they act, if each acts in one direction. The solves are those that the matrix needs anyway. This includes the earlier trial of each tangent from the other end.
+Other areas' plants count as one cause, in the rest. No count of the audit changed in 600 small networks and 2,000 with narrow ranges, with every outage on the general path.

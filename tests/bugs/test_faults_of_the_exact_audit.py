@@ -17,9 +17,8 @@ def test_a_margin_is_the_first_turn_in_any_island(program):
     audit(program, 710010581, "--only", "busbar-1")
 
 
-@open_bug("connected-state-beside-the-curve")
 def test_a_connected_state_is_the_curves_end(program):
-    """Five plants switch on the way, and the published state is 0.0012 pu from the end."""
+    """Five plants switch on the way, and another legal state lies 0.0012 pu from the end."""
     audit(program, 710013682, "--only", "branch-29")
 
 

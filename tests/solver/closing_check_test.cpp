@@ -119,6 +119,16 @@ TEST(ALink, PassesNoTurnBetweenTheLastPlantAndTheNext) {
   EXPECT_FALSE(result.connected());
 }
 
+// Two plants face each other across a capacitor, and either may hold its voltage. The curve frees the one that both
+// tangents leave just short of its setpoint, and the plan ends with the other.
+TEST(ALink, CountsAPlantThatOnlySomeOrdersOfSwitchingReach) {
+  const RandomStudy study = random_study(710'013'682);
+  const std::vector outages{branch_outage(29)};
+  const auto run = Federation(study.grid, outages, study.conditions).solve();
+  EXPECT_TRUE(run->outage("branch-29").connected());
+  EXPECT_THAT(survey(*run, study.grid, outages, study.conditions).faults, ::testing::IsEmpty());
+}
+
 // No voltage is held at the start, and the curve runs down, away from the setpoint.
 TEST(ALink, DoesNotStandForALeapFromAVerticalStart) {
   const RandomStudy study = narrow_range_study(720'002'968);

@@ -1,6 +1,7 @@
 #include "solver/area/plant_response.hpp"
 
 #include <cmath>
+#include <map>
 #include <numeric>
 
 #include "base/malformed.hpp"
@@ -66,89 +67,154 @@ struct PlantValues {
     reactive = area.reactive_after(step, boundary_step.back());
   }
 
-  /// As far as from one to the other.
-  [[nodiscard]] PlantValues moved(const PlantValues& from, const PlantValues& to) const {
-    PlantValues values = *this;
-    for (std::size_t bus = 0; bus < vm.size(); ++bus) {
-      values.vm[bus] += to.vm[bus] - from.vm[bus];
-      values.reactive[bus] += to.reactive[bus] - from.reactive[bus];
-    }
-    return values;
-  }
+  /// In the limit states of `state`, as is the next.
+  [[nodiscard]] double input(const State& state, Node bus) const { return (is_held(state, bus) ? vm : reactive)[bus]; }
+  double& output(const State& state, Node bus) { return (is_held(state, bus) ? reactive : vm)[bus]; }
 
   std::vector<double> vm;
   std::vector<double> reactive;
 };
 
-}  // namespace
+/// What a unit of each plant's input does at one state, with the X-nodes held. Each takes a solve, when it is first
+/// wanted.
+class UnitInputs {
+ public:
+  struct Effect {
+    std::vector<double> outputs;  ///< By regulator.
+    std::vector<double> sums;     ///< As in a HeldResponse.
+  };
 
-std::vector<Node> plants_switching(const Interior& from, const Interior& to, std::span<const double> step_from,
-                                   std::span<const double> step_to) {
-  const std::vector<Mode>& modes = from.state().modes;
-  const std::array ends{PlantValues(from), PlantValues(to)};
-  const std::array predicted{PlantValues(from, step_from), PlantValues(to, step_to)};
-  std::vector<Node> plants;
-  for (const int end : {0, 1}) {
-    const Interior& area = end == 0 ? from : to;
-    // The limit states on the way may be those of neither end, and nearer to the far one's.
-    for (const PlantValues& values : {predicted[end], ends[end].moved(predicted[1 - end], ends[1 - end])}) {
-      for (const Breach& breach : area.breaches(area.state().modes, values.vm, values.reactive)) {
-        plants.push_back(breach.bus);
+  explicit UnitInputs(const Interior& area) : area_(area), rows_(2 * static_cast<int>(area.ties().size())) {}
+
+  const Effect& of(Node plant) {
+    const auto [found, is_new] = effects_.try_emplace(plant);
+    if (is_new) {
+      found->second = solve_for(plant);
+    }
+    return found->second;
+  }
+
+  HeldResponse response_of(std::span<const Node> plants) {
+    const int count = static_cast<int>(plants.size());
+    HeldResponse response{Matrix(count, count), Matrix(count, 2 * rows_ + 1)};
+    std::vector<std::size_t> places(count);
+    std::ranges::transform(plants, places.begin(), [this](Node plant) { return place_of(plant); });
+    for (int plant = 0; plant < count; ++plant) {
+      const Effect& effect = of(plants[plant]);
+      std::ranges::copy(effect.sums, response.sums[plant]);
+      for (int other = 0; other < count; ++other) {
+        response.outputs[other][plant] = effect.outputs[places[other]];
       }
     }
+    return response;
   }
-  for (const PackedNetwork::Regulator& regulator : from.packed().regulators) {
-    if (modes[regulator.bus] != to.state().modes[regulator.bus]) {
-      plants.push_back(regulator.bus);
+
+ private:
+  [[nodiscard]] std::size_t place_of(Node plant) const {
+    const auto& regulators = area_.packed().regulators;
+    return std::ranges::lower_bound(regulators, plant, {}, &PackedNetwork::Regulator::bus) - regulators.begin();
+  }
+
+  void prepare() {
+    std::vector<double> slack_step(rows_ + 2);
+    slack_step[rows_] = 1;
+    by_slack_ = ReducedArea(area_, area_.state().slack, {}).expand(slack_step, false);
+    for (const PackedNetwork::Regulator& regulator : area_.packed().regulators) {
+      outputs_by_slack_.push_back(output_of(weights_.emplace_back(output_weights(area_, regulator.bus)), by_slack_));
     }
   }
+
+  Effect solve_for(Node plant) {
+    if (weights_.empty()) {
+      prepare();
+    }
+    const BorderedLu& factors = *area_.tangent().factors;
+    const std::optional<Node> anchor = area_.problem().anchor;
+    Effect effect{.sums = std::vector<double>(2 * rows_ + 1)};
+    std::vector<Pair> side(area_.network().node_count());
+    side[plant].q = 1;
+    factors.forward(side);
+    copy_x_nodes(area_, side, -1, effect.sums.data());
+    std::fill(side.begin() + area_.network().bus_count(), side.end(), Pair{});
+    factors.backward(side);
+    const double slack = anchor ? -side[*anchor].p / by_slack_[*anchor].p : 0;
+    for (std::size_t other = 0; other < weights_.size(); ++other) {
+      effect.outputs.push_back(output_of(weights_[other], side) + slack * outputs_by_slack_[other]);
+    }
+
+    std::ranges::fill(side, Pair{});
+    for (const auto& [node, weight] : weights_[place_of(plant)]) {
+      side[node] = {side[node].p + weight.p, side[node].q + weight.q};
+    }
+    factors.border_sensitivities(side);
+    copy_x_nodes(area_, side, 1, effect.sums.data() + rows_);
+    effect.sums.back() = anchor ? 0 : outputs_by_slack_[place_of(plant)];
+    return effect;
+  }
+
+  const Interior& area_;
+  int rows_;
+  std::vector<Pair> by_slack_;
+  std::vector<Weights> weights_;  ///< By regulator, as is the next.
+  std::vector<double> outputs_by_slack_;
+  std::map<Node, Effect> effects_;
+};
+
+/// Adds the plants that some order of the causes would take past a limit, on the way from `end` to `other`. The causes
+/// are the tangent, the input of each plant that has `switched`, and all the rest.
+void add_touched(const Interior& end, const Interior& other, std::span<const double> step,
+                 std::span<const Node> switched, UnitInputs& inputs, std::vector<Node>& plants) {
+  const State& state = end.state();
+  PlantValues here(end);
+  PlantValues there(other);
+  PlantValues sum = here;
+  std::array extremes{here, here};
+  const auto add_cause = [&](const auto& change_at) {
+    for (std::size_t place = 0; const PackedNetwork::Regulator& regulator : end.packed().regulators) {
+      const double change = change_at(place++, regulator.bus);
+      extremes[change > 0 ? 1 : 0].output(state, regulator.bus) += change;
+      sum.output(state, regulator.bus) += change;
+    }
+  };
+  PlantValues predicted(end, step);
+  add_cause([&](std::size_t /*place*/, Node bus) { return predicted.output(state, bus) - here.output(state, bus); });
+  for (const Node plant : switched) {
+    const double input = there.input(state, plant) - here.input(state, plant);
+    const std::vector<double>& outputs = inputs.of(plant).outputs;
+    add_cause([&](std::size_t place, Node bus) { return input * outputs[place] * state.vm[bus]; });
+  }
+  add_cause([&](std::size_t /*place*/, Node bus) { return there.output(state, bus) - sum.output(state, bus); });
+  for (const PlantValues& values : extremes) {
+    for (const Breach& breach : end.breaches(state.modes, values.vm, values.reactive)) {
+      plants.push_back(breach.bus);
+    }
+  }
+}
+
+}  // namespace
+
+SwitchingPlants plants_switching(const Interior& from, const Interior& to, std::span<const double> step_from,
+                                 std::span<const double> step_to) {
+  std::vector<Node> switched;
+  for (const PackedNetwork::Regulator& regulator : from.packed().regulators) {
+    if (from.state().modes[regulator.bus] != to.state().modes[regulator.bus]) {
+      switched.push_back(regulator.bus);
+    }
+  }
+  std::array inputs{UnitInputs(from), UnitInputs(to)};
+  std::vector<Node> plants = switched;
+  add_touched(from, to, step_from, switched, inputs[0], plants);
+  add_touched(to, from, step_to, switched, inputs[1], plants);
   std::erase_if(plants, [&](Node bus) {
     const Plant& plant = from.network().buses[bus].plant;
     return plant.q_min >= plant.q_max;
   });
   sort_unique(plants);
-  return plants;
+  return {plants, {inputs[0].response_of(plants), inputs[1].response_of(plants)}};
 }
 
 HeldResponse held_response(const Interior& area, std::span<const Node> plants) {
-  const int count = static_cast<int>(plants.size());
-  const int rows = 2 * static_cast<int>(area.ties().size());
-  HeldResponse response{Matrix(count, count), Matrix(count, 2 * rows + 1)};
-  if (plants.empty()) {
-    return response;
-  }
-  const BorderedLu& factors = *area.tangent().factors;
-  const std::optional<Node> anchor = area.problem().anchor;
-  std::vector<double> slack_step(rows + 2);
-  slack_step[rows] = 1;
-  const std::vector<Pair> by_slack = ReducedArea(area, area.state().slack, {}).expand(slack_step, false);
-  std::vector<Weights> weights;
-  std::vector<double> outputs_by_slack;
-  for (const Node bus : plants) {
-    outputs_by_slack.push_back(output_of(weights.emplace_back(output_weights(area, bus)), by_slack));
-  }
-  std::vector<Pair> side(area.network().node_count());
-  for (int plant = 0; plant < count; ++plant) {
-    std::ranges::fill(side, Pair{});
-    side[plants[plant]].q = 1;
-    factors.forward(side);
-    copy_x_nodes(area, side, -1, response.sums[plant]);
-    std::fill(side.begin() + area.network().bus_count(), side.end(), Pair{});
-    factors.backward(side);
-    const double slack = anchor ? -side[*anchor].p / by_slack[*anchor].p : 0;
-    for (int other = 0; other < count; ++other) {
-      response.outputs[other][plant] = output_of(weights[other], side) + slack * outputs_by_slack[other];
-    }
-
-    std::ranges::fill(side, Pair{});
-    for (const auto& [node, weight] : weights[plant]) {
-      side[node] = {side[node].p + weight.p, side[node].q + weight.q};
-    }
-    factors.border_sensitivities(side);
-    copy_x_nodes(area, side, 1, response.sums[plant] + rows);
-    response.sums[plant][2 * rows] = anchor ? 0 : outputs_by_slack[plant];
-  }
-  return response;
+  return UnitInputs(area).response_of(plants);
 }
 
 peer::PlantResponse told(const HeldResponse& response, Fineness fineness) {

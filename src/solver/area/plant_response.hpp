@@ -12,6 +12,7 @@
 // u = -S^-1 (sum of B_a x), which adds C_a u to the outputs. An area tells only B_a and C_a, in coordinates in which
 // x^T K_a x is a sum of squares.
 
+#include <array>
 #include <functional>
 #include <span>
 #include <vector>
@@ -22,12 +23,6 @@
 
 namespace tieline::solver {
 
-/// In order: those whose limit states differ between two states, and those that the tangent at either would switch on
-/// the way. Each step is the boundary's toward the other, and the buses take their Newton step with it. Both states are
-/// evaluated and have factors.
-std::vector<Node> plants_switching(const Interior& from, const Interior& to, std::span<const double> step_from,
-                                   std::span<const double> step_to);
-
 /// Of some plants, with the X-nodes held.
 struct HeldResponse {
   Matrix outputs;  ///< K_a.
@@ -37,6 +32,18 @@ struct HeldResponse {
 
 /// `area` is evaluated and has factors. If it is the whole island, the slack is a part of K_a.
 HeldResponse held_response(const Interior& area, std::span<const Node> plants);
+
+struct SwitchingPlants {
+  std::vector<Node> plants;  ///< In order.
+  std::array<HeldResponse, 2> responses;
+};
+
+/// Those whose limit states differ between two states, and those that may touch a limit on the way, with their
+/// responses at both ends. A plant that is left out must stay clear of its limits in whichever order the others switch,
+/// or the curve may take it to another legal state. Each step is the boundary's along the tangent, toward the other
+/// state. Both are evaluated and have factors.
+SwitchingPlants plants_switching(const Interior& from, const Interior& to, std::span<const double> step_from,
+                                 std::span<const double> step_to);
 
 struct Fineness {
   int bits = 10;                ///< That the sums keep of the largest.

@@ -97,13 +97,13 @@ std::array<peer::PlantResponse, 2> responses_of(const Interior& from, const Inte
   if (std::abs(step_from.back()) < same_state && from.distance_from(to.state()) < same_state) {
     return {};
   }
-  const std::vector<Node> plants = plants_switching(from, to, step_from, step_to);
+  const SwitchingPlants switching = plants_switching(from, to, step_from, step_to);
   // If these are all that hold a voltage, the level may be all but free between them, and its sign lost in rounding.
   const auto holds_throughout = [&](const PackedNetwork::Regulator& each) {
-    return is_held(from.state(), each.bus) && !std::ranges::binary_search(plants, each.bus);
+    return is_held(from.state(), each.bus) && !std::ranges::binary_search(switching.plants, each.bus);
   };
   const Fineness fineness = std::ranges::any_of(from.packed().regulators, holds_throughout) ? Fineness{} : Fineness{18};
-  return {told(held_response(from, plants), fineness), told(held_response(to, plants), fineness)};
+  return {told(switching.responses[0], fineness), told(switching.responses[1], fineness)};
 }
 
 /// The driver's view of one end.

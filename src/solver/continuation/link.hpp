@@ -5,7 +5,7 @@
 // 1. The determinant has the same sign.
 // 2. The way is all but straight. With r the second-order part of the change of the powers from one end to the other,
 //    a Newton step toward that end misses it by J^-1 r. That is at most half their distance, and 0.01 pu.
-// 3. The limits of the plants that switch, or that either tangent would switch, allow one state only: see
+// 3. The limits of the plants that switch, or that may touch a limit on the way, allow one state only: see
 //    area/plant_response.hpp. The first condition then holds in the other end's limit states too.
 
 #include "solver/continuation/coordinator.hpp"
