@@ -1,1 +1,1 @@
-tieline_library(round tieline_solver tieline_ledger tieline_store tieline_grid tieline_proto tieline_base)
+tieline_library(round tieline_messaging tieline_solver tieline_ledger tieline_store tieline_grid tieline_proto tieline_base)

@@ -29,7 +29,7 @@ peer::Manifest merged(const std::vector<std::shared_ptr<const peer::Manifest>>& 
 void Batches::serve(const Duty& duty) {
   const std::uint32_t batch = duty->batch();
   if (batches_[batch].manifest.claim()) {
-    const Scope& scope = *(batches_[batch].scope = std::make_unique<Scope>(solve_.site.runtime));
+    const Scope& scope = *(batches_[batch].scope = std::make_unique<Scope>(solve_.host.runtime));
     owner_.when(scope.guard([this, batch, &scope](const auto& owner) {
       scope.compute(
           Urgency::long_chain, [owner, batch] { return owner->conduct(batch); },
@@ -45,26 +45,26 @@ void Batches::serve(const Duty& duty) {
   batches_[batch].manifest.when([this, duty](const auto& manifest) {
     center::Response response;
     *response.mutable_batch() = *manifest;
-    solve_.site.outbox.respond(duty, std::move(response));
+    solve_.host.outbox.respond(duty, std::move(response));
   });
 }
 
 void Batches::offer(std::uint32_t batch, std::shared_ptr<const peer::Manifest> manifest, ReplicaId worker) {
-  offers_.insert_or_assign(batch, Offered{std::move(manifest), worker, solve_.site.runtime.now()});
+  offers_.insert_or_assign(batch, Offered{std::move(manifest), worker, solve_.host.runtime.now()});
   review_offers();
 }
 
 // Near siblings send their details to a majority alone, and none is long on its way.
 void Batches::review_offers() {
-  const Site& site = solve_.site;
+  const SolveHost& host = solve_.host;
   const auto has_come = [&](const peer::UsedAnswer& used) {
-    return CenterId{used.center()} != site.self.center || solve_.details.holds(solver::AnswerId{used.answer()});
+    return CenterId{used.center()} != host.self.center || solve_.details.holds(solver::AnswerId{used.answer()});
   };
   for (auto& [batch, offer] : std::exchange(offers_, {})) {
-    const bool complete = !site.liveness.siblings_far() || std::ranges::all_of(offer.manifest->used(), has_come);
-    if (!complete && !site.liveness.trusted(offer.worker)) {
-      site.outbox.count("batch_lost_with_its_worker");
-    } else if (complete || site.runtime.now() - offer.at > details_awaited_for) {
+    const bool complete = !host.liveness.siblings_far() || std::ranges::all_of(offer.manifest->used(), has_come);
+    if (!complete && !host.liveness.trusted(offer.worker)) {
+      host.outbox.count("batch_lost_with_its_worker");
+    } else if (complete || host.runtime.now() - offer.at > details_awaited_for) {
       keep(batch, std::move(offer.manifest));
     } else {
       offers_.emplace(batch, std::move(offer));
@@ -98,7 +98,7 @@ std::shared_ptr<const peer::Manifest> Batches::finished(std::uint32_t batch) con
 }
 
 void Batches::conduct(std::uint32_t batch, std::shared_ptr<solver::SolveDriver> driver, bool is_hard_task) {
-  run(solve_.site, *batches_[batch].scope, solve_.details,
+  run(solve_.host, *batches_[batch].scope, solve_.details,
       {.stamp = solve_.stamp(),
        .driver = std::move(driver),
        .urgency = is_hard_task ? Urgency::long_chain : Urgency::batch,
@@ -124,10 +124,10 @@ void Batches::stepped(std::uint32_t batch, bool is_hard_task, solver::Step& step
       leaves_fast_path = false;
       conduct(batch, std::move(hard_task), false);
     } else {
-      solve_.site.outbox.count("hard_outage");
+      solve_.host.outbox.count("hard_outage");
       waiting_.push_back({batch, std::move(hard_task)});
       if (running_hard_tasks_ + std::ssize(waiting_) > hard_task_window) {
-        solve_.site.outbox.count("hard_outage_waited");
+        solve_.host.outbox.count("hard_outage_waited");
       }
     }
   }
@@ -145,7 +145,7 @@ void Batches::stepped(std::uint32_t batch, bool is_hard_task, solver::Step& step
 }
 
 bool Batches::holds_back_hard_tasks() const {
-  return solve_.site.runtime.now() - began_at_ > share_of_the_head_start * (solve_.deadline - began_at_) &&
+  return solve_.host.runtime.now() - began_at_ > share_of_the_head_start * (solve_.deadline - began_at_) &&
          std::ranges::any_of(batches_, [](const auto& each) { return each.second.is_on_fast_path; });
 }
 
@@ -167,7 +167,7 @@ void Batches::tell_siblings(std::uint32_t batch, const peer::Manifest* manifest)
   if (manifest != nullptr) {
     *news.mutable_manifest() = *manifest;
   }
-  solve_.site.outbox.tell(solve_.site.outbox.siblings(), std::move(message));
+  solve_.host.outbox.tell(solve_.host.outbox.siblings(), std::move(message));
 }
 
 void Batches::finish(std::uint32_t batch, std::shared_ptr<const peer::Manifest> manifest) {

@@ -77,7 +77,7 @@ class Batches {
   const Solve& solve_;
   Later<solver::OutageOwner>& owner_;
   Task room_made_;
-  Instant began_at_ = solve_.site.runtime.now();
+  Instant began_at_ = solve_.host.runtime.now();
   std::set<std::uint32_t> past_fast_path_;
   std::map<std::uint32_t, Batch> batches_;
   std::map<std::uint32_t, Offered> offers_;

@@ -40,18 +40,19 @@ Bundled bundle_of(CenterId center, std::string_view center_key, Physics physics,
 
 }  // namespace
 
-void make_bundle(const Solve& solve, Manifests manifests, std::function<void(store::Bundle)> done, Details::Lost lost) {
+void make_bundle(const Site& site, const Solve& solve, Manifests manifests, std::function<void(store::Bundle)> done,
+                 Details::Lost lost) {
   std::vector<solver::AnswerId> answers = solve.base_answers();
   for (const auto& [owner, named] : manifests) {
     for (const peer::UsedAnswer& used : named->manifest().used()) {
       answers.push_back(solver::AnswerId{used.answer()});
     }
   }
-  auto pack = [&solve, named = std::move(manifests), done = std::move(done), lost](Details::Held details) {
+  auto pack = [&site, &solve, named = std::move(manifests), done = std::move(done), lost](Details::Held details) {
     solve.scope.compute(
         Urgency::critical,
-        [center = solve.site.self.center, key = solve.site.center_key, physics = solve.site.settings.physics,
-         stamp = solve.stamp(), base = solve.whole.get(), named, details = std::move(details)] {
+        [center = solve.host.self.center, key = site.center_key, physics = site.settings.physics, stamp = solve.stamp(),
+         base = solve.whole.get(), named, details = std::move(details)] {
           std::vector<const peer::Manifest*> manifests;
           manifests.reserve(named.size());
           for (const auto& [owner, each] : named) {
@@ -63,7 +64,7 @@ void make_bundle(const Solve& solve, Manifests manifests, std::function<void(sto
           if (bundled.misread.empty()) {
             done(std::move(bundled.bundle));
           } else {
-            solve.site.outbox.count("answer_misread");
+            solve.host.outbox.count("answer_misread");
             lost(std::move(bundled.misread));
           }
         },

@@ -33,21 +33,21 @@ constexpr std::array marks{Mark{CancellationLevel::ends_last_resorts, 3, 0.5, tr
 
 void CancellationTimer::tick(Instant deadline, std::optional<Instant> next_deadline) {
   using Seconds = std::chrono::duration<double>;
-  const Instant now = site_.runtime.now();
+  const Instant now = host_.runtime.now();
   began_at_ = began_at_.value_or(now);
   const Seconds whole = deadline - *began_at_;
-  const Seconds ending = share_of_an_ending * whole + round_trips_of_an_ending * site_.liveness.longest_round_trip();
+  const Seconds ending = share_of_an_ending * whole + round_trips_of_an_ending * host_.liveness.longest_round_trip();
   const Seconds yielded =
       next_deadline ? std::max<Seconds>(Seconds(), endings_of_a_snapshot * ending - (*next_deadline - deadline))
                     : Seconds();
   // On a crowded machine, the questions that are under way when the searches stop take a while to drain.
-  const Seconds draining = share_of_an_ending * whole * std::clamp(site_.runtime.load() - 1, 0.0, 1.0);
+  const Seconds draining = share_of_an_ending * whole * std::clamp(host_.runtime.load() - 1, 0.0, 1.0);
   for (const Mark& mark : marks) {
     const Seconds reserve = draining + mark.endings * ending + (mark.yields ? yielded : Seconds());
     if (*cancellation_ < mark.cancellation && deadline - now < std::min(reserve, mark.most_share * whole)) {
       *cancellation_ = mark.cancellation;
       if (mark.cancellation == CancellationLevel::ends_searches) {
-        site_.outbox.count("hurried");
+        host_.outbox.count("hurried");
       }
     }
   }

@@ -4,7 +4,7 @@
 #include <memory>
 #include <optional>
 
-#include "round/site.hpp"
+#include "round/solve_host.hpp"
 #include "solver/cancellation.hpp"
 
 namespace tieline::round {
@@ -12,7 +12,7 @@ namespace tieline::round {
 /// Hurries one snapshot's drivers at this replica, so that time is left to seal and decide what they have.
 class CancellationTimer {
  public:
-  explicit CancellationTimer(Site& site) : site_(site) {}
+  explicit CancellationTimer(SolveHost& host) : host_(host) {}
 
   [[nodiscard]] solver::SharedCancellation cancellation() const { return cancellation_; }
   /// The time that the work has counts from the first call. A snapshot that waits for this one may have
@@ -20,7 +20,7 @@ class CancellationTimer {
   void tick(Instant deadline, std::optional<Instant> next_deadline);
 
  private:
-  Site& site_;
+  SolveHost& host_;
   std::optional<Instant> began_at_;
   std::shared_ptr<std::atomic<solver::CancellationLevel>> cancellation_ =
       std::make_shared<std::atomic<solver::CancellationLevel>>();

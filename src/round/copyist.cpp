@@ -9,9 +9,9 @@ void Copyist::take(center::RelayedManifest relayed) {
   }
   whole_.fetch([this](const auto&) {
     make_bundle(
-        solve_, manifests_,
+        site_, solve_, manifests_,
         [this](store::Bundle bundle) {
-          solve_.site.outbox.count("seal_rebuilt");
+          solve_.host.outbox.count("seal_rebuilt");
           bundle_.set(share(share(std::move(bundle))));
         },
         [this](const auto&) { bundle_.set(share(std::shared_ptr<const store::Bundle>())); });

@@ -11,14 +11,15 @@ namespace tieline::round {
 /// already. The seal then need not cross a slow link while all centers wait. If this fails, the store sends it.
 class Copyist {
  public:
-  Copyist(const Solve& solve, WholeResult& whole) : solve_(solve), whole_(whole) {}
+  Copyist(const Site& site, const Solve& solve, WholeResult& whole) : site_(site), solve_(solve), whole_(whole) {}
 
   void take(center::RelayedManifest relayed);
   void rebuild(store::Rebuilt done);
 
  private:
-  [[nodiscard]] bool complete() const { return manifests_.size() == solve_.site.membership.centers.size(); }
+  [[nodiscard]] bool complete() const { return manifests_.size() == solve_.host.membership.centers.size(); }
 
+  const Site& site_;
   const Solve& solve_;
   WholeResult& whole_;
   Manifests manifests_;

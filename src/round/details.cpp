@@ -45,14 +45,14 @@ Urgency Details::urgency_of(const peer::Request& request) {
 }
 
 std::vector<ReplicaId> Details::keepers(const peer::Stamp& stamp) const {
-  std::vector<ReplicaId> siblings(site_.outbox.siblings().begin(), site_.outbox.siblings().end());
+  std::vector<ReplicaId> siblings(host_.outbox.siblings().begin(), host_.outbox.siblings().end());
   // Every replica settles from the base case's detail, and far siblings all build the seal.
-  if (stamp.base().empty() || site_.liveness.siblings_far()) {
+  if (stamp.base().empty() || host_.liveness.siblings_far()) {
     return siblings;
   }
-  const Center& home = site_.center();
+  const Center& home = host_.center();
   std::ranges::sort(siblings, {}, [&](ReplicaId sibling) {
-    return std::pair(!site_.liveness.trusted(sibling), (sibling.index + home.replicas - lead_) % home.replicas);
+    return std::pair(!host_.liveness.trusted(sibling), (sibling.index + home.replicas - lead_) % home.replicas);
   });
   siblings.resize(home.majority() - 1);
   return siblings;
@@ -64,7 +64,7 @@ void Details::send(const peer::Stamp& stamp, solver::AnswerId answer) {
   message.mutable_detail()->set_answer(raw(answer));
   message.mutable_detail()->set_detail(*held_.at(answer));
   message.mutable_detail()->set_of_outages(!stamp.base().empty());
-  site_.outbox.tell(keepers(stamp), std::move(message));
+  host_.outbox.tell(keepers(stamp), std::move(message));
 }
 
 void Details::publish(const peer::Stamp& stamp, solver::AnswerId answer, std::optional<std::string> detail) {
@@ -76,8 +76,8 @@ void Details::publish(const peer::Stamp& stamp, solver::AnswerId answer, std::op
 
 // The asker turns to a sibling, and in time to this replica again.
 Scope::Refused Details::declining(const Duty& duty) {
-  return site_.refusing("a question",
-                        [this, duty] { site_.outbox.decline(duty.received(), peer::DECLINE_REASON_BUSY); });
+  return host_.refusing("a question",
+                        [this, duty] { host_.outbox.decline(duty.received(), peer::DECLINE_REASON_BUSY); });
 }
 
 void Details::give(const Duty& duty, const peer::Question& question, solver::AnswerId id,
@@ -91,7 +91,7 @@ void Details::give(const Duty& duty, const peer::Question& question, solver::Ans
   }
   center::Response response;
   *response.mutable_common()->mutable_answer() = std::move(answer);
-  site_.outbox.respond(duty, std::move(response));
+  host_.outbox.respond(duty, std::move(response));
   publish(stamp, id, std::move(detail));
 }
 
@@ -103,12 +103,12 @@ void Details::note_answered(std::shared_ptr<const Answered> answered) {
 }
 
 void Details::restore_from_siblings(const Scope& scope) {
-  while (!answered_.empty() && answered_.front()->at < site_.runtime.now() - questions_kept_for) {
+  while (!answered_.empty() && answered_.front()->at < host_.runtime.now() - questions_kept_for) {
     answered_.pop_front();
   }
   std::erase_if(answered_, [&](const std::shared_ptr<const Answered>& last) {
     const ReplicaId answerer = last->result.from();
-    if (site_.liveness.trusted(answerer) || !site_.liveness.reachable(site_.membership.at(answerer.center))) {
+    if (host_.liveness.trusted(answerer) || !host_.liveness.reachable(host_.membership.at(answerer.center))) {
       return false;
     }
     Calls::Call call{.center = answerer.center, .done = [](const Result&) {}, .lost = [] {}};
@@ -121,7 +121,7 @@ void Details::restore_from_siblings(const Scope& scope) {
       *(each == last.get() ? request.mutable_question() : repeat.mutable_question()) = *each->question;
     }
     std::reverse(request.mutable_repeats()->begin(), request.mutable_repeats()->end());
-    site_.calls.start(scope, last->result->common().stamp(), std::move(call));
+    host_.calls.start(scope, last->result->common().stamp(), std::move(call));
     return true;
   });
 }
@@ -146,22 +146,22 @@ void Details::restore(const Scope& scope, const Duty& duty,
       [this, duty](Found found) {
         for (auto& [id, detail] : found) {
           if (!holds(id)) {
-            site_.outbox.count(detail ? "detail_restored" : "detail_not_restored");
+            host_.outbox.count(detail ? "detail_restored" : "detail_not_restored");
             publish(duty->common().stamp(), id, std::move(detail));
           }
         }
         center::Response response;
         response.mutable_common()->mutable_answer();
-        site_.outbox.respond(duty, std::move(response));
+        host_.outbox.respond(duty, std::move(response));
       },
       declining(duty));
 }
 
 void Details::follow(const peer::Base& base) {
-  lead_ = base.leads().at(raw(site_.self.center));
-  for (const solver::AnswerId named : solver::base_answers(site_.self.center, base.result())) {
+  lead_ = base.leads().at(raw(host_.self.center));
+  for (const solver::AnswerId named : solver::base_answers(host_.self.center, base.result())) {
     if (withheld_.erase(named) > 0) {
-      site_.outbox.count("base_detail_sent_late");
+      host_.outbox.count("base_detail_sent_late");
       send(pin_stamp(base.stamp()), named);
     }
   }
@@ -196,13 +196,13 @@ void Details::pass_on_unused(const peer::Request& request) {
   message.set_snapshot(request.stamp().snapshot());
   *message.mutable_unused()->mutable_answers() = request.unused_answers();
   drop(message.unused());
-  site_.outbox.tell(site_.outbox.siblings(), std::move(message));
+  host_.outbox.tell(host_.outbox.siblings(), std::move(message));
 }
 
 void Details::drop(const center::UnusedAnswers& unused) {
   for (const std::uint64_t answer : unused.answers()) {
     if (held_.erase(solver::AnswerId{answer}) > 0) {
-      site_.outbox.count("detail_dropped");
+      host_.outbox.count("detail_dropped");
     }
   }
 }
@@ -223,9 +223,9 @@ void Details::serve(const Duty& duty) {
     }
   }
   if (response.has_details()) {
-    site_.outbox.respond(duty, std::move(response));
+    host_.outbox.respond(duty, std::move(response));
   } else {
-    site_.outbox.decline(duty.received(), peer::DECLINE_REASON_LOST);
+    host_.outbox.decline(duty.received(), peer::DECLINE_REASON_LOST);
   }
 }
 
@@ -241,8 +241,8 @@ void Details::gather(const Scope& scope, const peer::Stamp& pin, std::vector<sol
   }
   gatherings_.push_back(gathering);
   const bool all_well =
-      std::ranges::all_of(site_.outbox.siblings(), [this](ReplicaId each) { return site_.liveness.trusted(each); });
-  scope.after(all_well ? site_.liveness.patience(site_.self.center) : Duration(),
+      std::ranges::all_of(host_.outbox.siblings(), [this](ReplicaId each) { return host_.liveness.trusted(each); });
+  scope.after(all_well ? host_.liveness.patience(host_.self.center) : Duration(),
               [this, gathering] { drain(gathering); });
 }
 
@@ -251,16 +251,16 @@ void Details::drain(const std::shared_ptr<Gathering>& gathering) {
   if (gathering->missing.empty()) {
     return;
   }
-  const auto awaited = std::make_shared<std::uint32_t>(site_.center().replicas);
-  for (std::uint32_t index = 0; index < site_.center().replicas; ++index) {
+  const auto awaited = std::make_shared<std::uint32_t>(host_.center().replicas);
+  for (std::uint32_t index = 0; index < host_.center().replicas; ++index) {
     Calls::Call call{
-        .center = site_.self.center, .preferred = index, .done = [this, gathering, awaited](const Result&) {
+        .center = host_.self.center, .preferred = index, .done = [this, gathering, awaited](const Result&) {
           if (--*awaited == 0) {
             fetch(gathering);
           }
         }};
     call.request.mutable_details();
-    site_.calls.start(gathering->scope, gathering->pin, std::move(call));
+    host_.calls.start(gathering->scope, gathering->pin, std::move(call));
   }
 }
 
@@ -269,9 +269,9 @@ void Details::fetch(const std::shared_ptr<Gathering>& gathering) {
   if (gathering->missing.empty()) {
     return;
   }
-  site_.outbox.count("details_fetched");
-  Calls::Call call{.center = site_.self.center,
-                   .preferred = lead_ + (lead_ == site_.self.index ? 1 : 0),
+  host_.outbox.count("details_fetched");
+  Calls::Call call{.center = host_.self.center,
+                   .preferred = lead_ + (lead_ == host_.self.index ? 1 : 0),
                    .done =
                        [this, gathering](const Result& result) {
                          for (const center::SharedDetail& shared : result->details().details()) {
@@ -283,12 +283,12 @@ void Details::fetch(const std::shared_ptr<Gathering>& gathering) {
   for (const solver::AnswerId answer : gathering->missing) {
     call.request.mutable_details()->add_answers(raw(answer));
   }
-  site_.calls.start(gathering->scope, gathering->pin, std::move(call));
+  host_.calls.start(gathering->scope, gathering->pin, std::move(call));
 }
 
 // Those who asked the failed replica are putting their questions again.
 void Details::give_up(const std::shared_ptr<Gathering>& gathering) {
-  gathering->scope.after(site_.liveness.patience(site_.self.center), [this, gathering] {
+  gathering->scope.after(host_.liveness.patience(host_.self.center), [this, gathering] {
     if (std::erase(gatherings_, gathering) > 0) {
       gathering->lost({gathering->missing.begin(), gathering->missing.end()});
     }

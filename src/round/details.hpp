@@ -8,7 +8,7 @@
 #include <string>
 #include <vector>
 
-#include "round/site.hpp"
+#include "round/solve_host.hpp"
 
 namespace tieline::round {
 
@@ -29,10 +29,10 @@ class Details {
     std::shared_ptr<const Answered> earlier;  ///< The one that it builds on, if any.
   };
 
-  explicit Details(Site& site) : site_(site) {}
+  explicit Details(SolveHost& host) : host_(host) {}
   Details(const Details&) = delete;
   Details& operator=(const Details&) = delete;
-  ~Details() { site_.discard(std::move(held_)); }
+  ~Details() { host_.discard(std::move(held_)); }
 
   /// These two are for computing threads.
   static std::optional<std::string> pack(const std::optional<center::Detail>& detail);
@@ -71,7 +71,7 @@ class Details {
               [area](const peer::Question& question, solver::AnswerId id) { return area->answer(question, id); });
       return;
     }
-    const solver::AnswerId id{site_.runtime.random()};
+    const solver::AnswerId id{host_.runtime.random()};
     auto question = duty.keep(duty->common().question());
     scope.compute(
         urgency_of(duty->common()),
@@ -108,7 +108,7 @@ class Details {
   void fetch(const std::shared_ptr<Gathering>& gathering);
   void finish(const Gathering& gathering) const;
 
-  Site& site_;
+  SolveHost& host_;
   std::uint32_t lead_ = 0;
   Held held_;
   std::set<solver::AnswerId> withheld_;  ///< Of the base case, and not yet sent to any sibling.

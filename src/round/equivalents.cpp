@@ -16,15 +16,15 @@ int x_count_of(const peer::Equivalent& equivalent) {
 }  // namespace
 
 void Equivalents::gather(const std::function<void(All)>& done) {
-  const Site& site = solve_.site;
-  const std::size_t wanted = site.membership.centers.size() - 1;
+  const SolveHost& host = solve_.host;
+  const std::size_t wanted = host.membership.centers.size() - 1;
   if (wanted == 0) {
     done({});
     return;
   }
   const auto all = std::make_shared<All>();
-  for (const Center& center : site.membership.centers) {
-    if (center.id == site.self.center) {
+  for (const Center& center : host.membership.centers) {
+    if (center.id == host.self.center) {
       continue;
     }
     known_[center.id].when([all, wanted, done, id = center.id](const auto& forms) {
@@ -33,10 +33,10 @@ void Equivalents::gather(const std::function<void(All)>& done) {
         done(std::move(*all));
       }
     });
-    if (const std::uint32_t fetcher = fetcher_at(site.self.center, center.id); fetcher == site.self.index) {
+    if (const std::uint32_t fetcher = fetcher_at(host.self.center, center.id); fetcher == host.self.index) {
       fetch(center.id);
     } else {
-      ask({site.self.center, fetcher}, center.id);
+      ask({host.self.center, fetcher}, center.id);
     }
   }
 }
@@ -48,16 +48,16 @@ std::shared_ptr<const peer::Equivalent> Equivalents::earlier(CenterId author) co
 
 void Equivalents::keep(CenterId author, Forms forms) {
   if (!known_[author].get()) {
-    solve_.site.last_equivalents[author] = forms.whole;
+    solve_.host.last_equivalents[author] = forms.whole;
     known_[author].set(share(std::move(forms)));
   }
 }
 
 void Equivalents::offer(peer::Equivalent own) {
-  const CenterId self = solve_.site.self.center;
+  const CenterId self = solve_.host.self.center;
   const auto whole = share(std::move(own));
   const auto last = earlier(self);
-  if (!solve_.site.peers.reaches_far() || !last || whole->jacobian().rounded().empty() ||
+  if (!solve_.host.peers.reaches_far() || !last || whole->jacobian().rounded().empty() ||
       x_count_of(*last) != x_count_of(*whole)) {
     keep(self, {whole});
     return;
@@ -78,7 +78,7 @@ void Equivalents::take(CenterId author, std::shared_ptr<const peer::Equivalent> 
     keep(author, {std::move(given)});
     return;
   }
-  solve_.site.outbox.count("equivalent_as_change");
+  solve_.host.outbox.count("equivalent_as_change");
   solve_.scope.compute(
       Urgency::critical,
       [given, last = earlier(author)] {
@@ -92,7 +92,7 @@ void Equivalents::take(CenterId author, std::shared_ptr<const peer::Equivalent> 
 
 void Equivalents::serve(const Duty& duty) {
   const CenterId author{duty->common().equivalent().center()};
-  if (author != solve_.site.self.center) {
+  if (author != solve_.host.self.center) {
     fetch(author);
   }
   known_[author].when([this, duty](const auto& forms) {
@@ -101,12 +101,12 @@ void Equivalents::serve(const Duty& duty) {
                        wanted.known_jacobian() == forms->change->jacobian().changed_from();
     center::Response response;
     *response.mutable_common()->mutable_equivalent() = knows ? *forms->change : *forms->whole;
-    solve_.site.outbox.respond(duty, std::move(response));
+    solve_.host.outbox.respond(duty, std::move(response));
   });
 }
 
 std::uint32_t Equivalents::fetcher_at(CenterId center, CenterId author) const {
-  const Membership& membership = solve_.site.membership;
+  const Membership& membership = solve_.host.membership;
   const auto turn = std::ranges::count_if(membership.centers,
                                           [&](const Center& each) { return each.id < author && each.id != center; });
   return static_cast<std::uint32_t>(turn) % membership.at(center).replicas;
@@ -115,8 +115,8 @@ std::uint32_t Equivalents::fetcher_at(CenterId center, CenterId author) const {
 // Centers ask different replicas of the author, which spreads the sending over their links.
 void Equivalents::fetch(CenterId author) {
   if (known_[author].claim()) {
-    const CenterId self = solve_.site.self.center;
-    const CenterId source = source_of(author, self, *solve_.base, solve_.site.membership);
+    const CenterId self = solve_.host.self.center;
+    const CenterId source = source_of(author, self, *solve_.base, solve_.host.membership);
     ask({source, source == author ? raw(self) : fetcher_at(source, author)}, author);
   }
 }
@@ -126,8 +126,8 @@ void Equivalents::ask(ReplicaId holder, CenterId author) {
                      take(author, result.keep(result->common().equivalent()));
                    }};
   call.request.mutable_common()->mutable_equivalent()->set_center(raw(author));
-  const Site& site = solve_.site;
-  const bool is_far = holder.center == site.self.center ? site.liveness.siblings_far() : site.peers.reaches_far();
+  const SolveHost& host = solve_.host;
+  const bool is_far = holder.center == host.self.center ? host.liveness.siblings_far() : host.peers.reaches_far();
   if (const auto last = earlier(author); last && is_far) {
     call.request.mutable_common()->mutable_equivalent()->set_known_jacobian(last->jacobian().id());
   }

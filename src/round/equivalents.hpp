@@ -13,7 +13,7 @@ class Equivalents {
  public:
   using All = solver::PerCenter<std::shared_ptr<const peer::Equivalent>>;
 
-  explicit Equivalents(const Solve& solve) : solve_(solve), earlier_(solve.site.last_equivalents) {}
+  explicit Equivalents(const Solve& solve) : solve_(solve), earlier_(solve.host.last_equivalents) {}
 
   void gather(const std::function<void(All)>& done);
   void offer(peer::Equivalent own);

@@ -16,11 +16,11 @@ bool is_short(const peer::Question& question) {
 /// It lives as long as one of its calls or computations does.
 class Driver : public std::enable_shared_from_this<Driver> {
  public:
-  Driver(Site& site, const Scope& scope, Details& details, Exchange exchange)
-      : site_(site), scope_(scope), details_(details), exchange_(std::move(exchange)), urgency_(urgency_at(0)) {}
+  Driver(SolveHost& host, const Scope& scope, Details& details, Exchange exchange)
+      : host_(host), scope_(scope), details_(details), exchange_(std::move(exchange)), urgency_(urgency_at(0)) {}
 
   void advance() {
-    const solver::AnswerId id{site_.runtime.random()};
+    const solver::AnswerId id{host_.runtime.random()};
     scope_.compute(
         urgency_,
         [driver = std::move(exchange_.driver), results = std::exchange(results_, {}), id]() mutable {
@@ -36,7 +36,7 @@ class Driver : public std::enable_shared_from_this<Driver> {
           return advanced;
         },
         [self = shared_from_this(), id](Advanced advanced) { self->take(id, std::move(advanced)); },
-        site_.refusing("an answer", exchange_.lost));
+        host_.refusing("an answer", exchange_.lost));
   }
 
  private:
@@ -51,8 +51,8 @@ class Driver : public std::enable_shared_from_this<Driver> {
   }
 
   [[nodiscard]] bool all_propose(CenterId center) const {
-    const auto found = site_.last_equivalents.find(center);
-    return found != site_.last_equivalents.end() && found->second->all_propose();
+    const auto found = host_.last_equivalents.find(center);
+    return found != host_.last_equivalents.end() && found->second->all_propose();
   }
 
   void take(solver::AnswerId id, Advanced advanced) {
@@ -85,22 +85,22 @@ class Driver : public std::enable_shared_from_this<Driver> {
     if (const auto last = exchange_.answerers.find(center);
         (has_path || question->batch().has_after()) && last != exchange_.answerers.end()) {
       call.preferred = last->second;
-    } else if (center == site_.self.center) {
-      call.preferred = site_.self.index;
-    } else if (!question->batch().assumed().empty() && !all_propose(center) && !site_.liveness.lagging({center, 0})) {
+    } else if (center == host_.self.center) {
+      call.preferred = host_.self.index;
+    } else if (!question->batch().assumed().empty() && !all_propose(center) && !host_.liveness.lagging({center, 0})) {
       // A proposal needs the reduced equivalents. The home of the first batch has them, and its siblings may be spared.
       call.preferred = 0;
     }
     *call.request.mutable_common()->mutable_question() = *question;
     call.request.mutable_common()->set_can_wait(urgency_ == Urgency::batch || exchange_.spare);
     details_.report_unused(center, *call.request.mutable_common());
-    site_.calls.start(scope_, exchange_.stamp, std::move(call));
+    host_.calls.start(scope_, exchange_.stamp, std::move(call));
   }
 
   void answered(std::shared_ptr<const peer::Question> question, const Result& result) {
     const bool stands_alone = question->has_batch() ? !question->batch().has_after() : question->path().has_start();
     auto& last = last_answered_[result.from().center];
-    last = share(Details::Answered{std::move(question), result, site_.runtime.now(), stands_alone ? nullptr : last});
+    last = share(Details::Answered{std::move(question), result, host_.runtime.now(), stands_alone ? nullptr : last});
     details_.note_answered(last);
     exchange_.answerers[result.from().center] = result.from().index;
     if (!exchange_.stamp.base().empty()) {
@@ -112,7 +112,7 @@ class Driver : public std::enable_shared_from_this<Driver> {
     }
   }
 
-  Site& site_;
+  SolveHost& host_;
   const Scope& scope_;
   Details& details_;
   Exchange exchange_;
@@ -127,8 +127,8 @@ class Driver : public std::enable_shared_from_this<Driver> {
 
 }  // namespace
 
-void run(Site& site, const Scope& scope, Details& details, Exchange exchange) {
-  std::make_shared<Driver>(site, scope, details, std::move(exchange))->advance();
+void run(SolveHost& host, const Scope& scope, Details& details, Exchange exchange) {
+  std::make_shared<Driver>(host, scope, details, std::move(exchange))->advance();
 }
 
 }  // namespace tieline::round

@@ -28,6 +28,6 @@ struct Exchange {
 };
 
 /// The exchange ends early if `scope` does.
-void run(Site& site, const Scope& scope, Details& details, Exchange exchange);
+void run(SolveHost& host, const Scope& scope, Details& details, Exchange exchange);
 
 }  // namespace tieline::round

@@ -15,7 +15,7 @@ void Lead::serve(const Duty& duty) {
   joined_.when([this, duty](const auto& joined) {
     const std::string& wanted = duty->common().manifest().digest();
     if (!wanted.empty() && wanted != joined->digest) {
-      solve_.site.outbox.decline(duty.received(), peer::DECLINE_REASON_LOST);
+      solve_.host.outbox.decline(duty.received(), peer::DECLINE_REASON_LOST);
       return;
     }
     center::Response response;
@@ -27,7 +27,7 @@ void Lead::serve(const Duty& duty) {
         *named.mutable_manifest()->add_used() = used;
       }
     }
-    solve_.site.outbox.respond(duty, std::move(response));
+    solve_.host.outbox.respond(duty, std::move(response));
   });
 }
 
@@ -35,20 +35,20 @@ void Lead::serve(const Duty& duty) {
 // under way already, and a solver finds what it kept from the last time.
 void Lead::start(std::shared_ptr<const solver::AreaSolver> solver) {
   solver_ = std::move(solver);
-  running_.resize(solve_.site.center().replicas);
+  running_.resize(solve_.host.center().replicas);
   given_.resize(solver_->batch_count());
   places_.resize(given_.size());
-  if (solver_->batch_count() > batch_window * running_.size() && !solve_.site.peers.reaches_far()) {
+  if (solver_->batch_count() > batch_window * running_.size() && !solve_.host.peers.reaches_far()) {
     window_ = least_window_ = least_batch_window;
   }
   dispatch();
 }
 
 bool Lead::has_room(std::uint32_t index) const {
-  const Site& site = solve_.site;
-  const ReplicaId replica{site.self.center, index};
+  const SolveHost& host = solve_.host;
+  const ReplicaId replica{host.self.center, index};
   return running_[index] < window_ &&
-         (replica == site.self || (site.liveness.fit(replica) && !site.liveness.lagging(replica)));
+         (replica == host.self || (host.liveness.fit(replica) && !host.liveness.lagging(replica)));
 }
 
 void Lead::dispatch() {
@@ -94,7 +94,7 @@ void Lead::give(std::uint32_t replica, std::uint32_t batch) {
   ++given_[batch];
   ++running_[replica];
   places_[batch] = replica;
-  Calls::Call call{.center = solve_.site.self.center,
+  Calls::Call call{.center = solve_.host.self.center,
                    .preferred = replica,
                    .call_kind = CallKind::batch,
                    .done = [this, batch](const Result& result) {
@@ -110,7 +110,7 @@ void Lead::give(std::uint32_t replica, std::uint32_t batch) {
 void Lead::free_place(std::uint32_t batch) {
   if (const std::optional<std::uint32_t> replica = std::exchange(places_[batch], std::nullopt)) {
     --running_[*replica];
-    window_ = std::clamp(window_ + (solve_.site.runtime.load() < 1 ? 1 : -1), least_window_, batch_window);
+    window_ = std::clamp(window_ + (solve_.host.runtime.load() < 1 ? 1 : -1), least_window_, batch_window);
   }
 }
 

@@ -6,10 +6,10 @@
 #include <list>
 #include <map>
 
+#include "base/scope.hpp"
 #include "grid/stored/encoding.hpp"
 #include "proto/stored.pb.h"
 #include "round/salt.hpp"
-#include "round/scope.hpp"
 
 namespace tieline::round {
 namespace {

@@ -46,11 +46,6 @@ peer::Stamp pin_stamp(const peer::Stamp& stamp) {
   return pinned;
 }
 
-bool same(const peer::Stamp& left, const peer::Stamp& right) {
-  return left.snapshot() == right.snapshot() && left.pin() == right.pin() && left.attempt() == right.attempt() &&
-         left.base() == right.base();
-}
-
 bool better_base(const peer::Stamp& left, const peer::Stamp& right) {
   return left.attempt() != right.attempt() ? left.attempt() > right.attempt() : left.base() > right.base();
 }

@@ -3,15 +3,20 @@
 // What keeps snapshots, and attempts at one snapshot, apart.
 
 #include <map>
-#include <memory>
-#include <optional>
 #include <string>
 #include <vector>
 
 #include "base/federation.hpp"
+#include "messaging/stamped.hpp"
 #include "proto/intra_center.pb.h"
 
 namespace tieline::round {
+
+using messaging::Asked;
+using messaging::Duty;
+using messaging::Received;
+using messaging::Result;
+using messaging::same;
 
 using Announcements = std::map<CenterId, peer::Announcement>;
 
@@ -23,8 +28,6 @@ peer::Stamp pin_stamp(SnapshotId snapshot, const Announcements& announcements);
 
 /// `stamp` without its attempt and base.
 peer::Stamp pin_stamp(const peer::Stamp& stamp);
-
-bool same(const peer::Stamp& left, const peer::Stamp& right);
 
 /// Whether `left` names a base that replaces the one `right` names. Every replica moves to the best that it hears of.
 bool better_base(const peer::Stamp& left, const peer::Stamp& right);
@@ -38,45 +41,5 @@ std::uint64_t next_attempt(const peer::Stamp& stamp, std::uint32_t rank);
 
 /// All replicas in the order in which they take up a snapshot's duties. It differs from one snapshot to the next.
 std::vector<ReplicaId> rendezvous_order(SnapshotId snapshot, const Membership& membership);
-
-/// A request or a response, with its sender. Those from other centers have only their `common` part.
-template <typename Message>
-struct Received {
-  ReplicaId from;
-  Message message;
-};
-
-/// A message whose stamp has been compared with the receiver's own. The solver is given no other kind.
-template <typename Message>
-class Checked {
- public:
-  static std::optional<Checked> against(const peer::Stamp& expected,
-                                        std::shared_ptr<const Received<Message>> received) {
-    if (!same(expected, received->message.common().stamp())) {
-      return std::nullopt;
-    }
-    return Checked(std::move(received));
-  }
-
-  [[nodiscard]] ReplicaId from() const { return received_->from; }
-  [[nodiscard]] const Received<Message>& received() const { return *received_; }
-  const Message* operator->() const { return &received_->message; }
-
-  /// Keeps one of the message's fields alive without copying it.
-  template <typename Field>
-  [[nodiscard]] std::shared_ptr<const Field> keep(const Field& field) const {
-    return {received_, &field};
-  }
-
- private:
-  explicit Checked(std::shared_ptr<const Received<Message>> received) : received_(std::move(received)) {}
-
-  std::shared_ptr<const Received<Message>> received_;
-};
-
-/// A request counts as being served for as long as a copy of it lives.
-using Asked = std::shared_ptr<const Received<center::Request>>;
-using Duty = Checked<center::Request>;
-using Result = Checked<center::Response>;
 
 }  // namespace tieline::round

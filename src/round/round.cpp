@@ -10,8 +10,6 @@ namespace {
 
 using namespace std::chrono_literals;
 
-/// A tick that comes this much too late shows that this replica itself did not run.
-constexpr Duration tick_slack = 30ms;
 /// Beyond this, only this center's own submissions open a round.
 constexpr std::size_t most_rounds = 4096;
 constexpr std::size_t most_prepared = 3;
@@ -43,14 +41,15 @@ bool awaits_outcome(const peer::RoundMessage& message) {
 
 class ReplicaRounds final : public Rounds {
  public:
-  ReplicaRounds(Context context, Events events) : site_(std::move(context), std::move(events)), scope_(site_.runtime) {}
+  ReplicaRounds(Context context, Events events)
+      : site_(std::move(context), std::move(events), handlers()), scope_(site_.runtime) {}
   ReplicaRounds(const ReplicaRounds&) = delete;
   ReplicaRounds& operator=(const ReplicaRounds&) = delete;
   ~ReplicaRounds() override { site_.closing = true; }
 
   void start() override {
     started_ = true;
-    site_.liveness.announce_change();
+    site_.start();
     site_.started_at = site_.runtime.now();
     if (const auto latest = site_.ledger.latest_published()) {
       latest_published_ = *subject(latest->record);
@@ -60,61 +59,8 @@ class ReplicaRounds final : public Rounds {
     }
   }
 
-  void receive(ReplicaId from, peer::RoundMessage message) override {
-    note_running();
-    if (!site_.membership.has(from) || !(message.has_probe_reply() ? started_ : takes_part(from))) {
-      return;
-    }
-    for (const std::uint32_t index : message.silent_siblings()) {
-      if (site_.membership.has({from.center, index}) && site_.liveness.reported_silent({from.center, index})) {
-        scope_.after({}, [this] { review(); });
-      }
-    }
-    const SnapshotId snapshot{message.snapshot()};
-    if (message.has_probe()) {
-      site_.liveness.answer(from, message.probe());
-    } else if (message.probe_reply().starting()) {
-      if (site_.liveness.starting(from)) {
-        review();
-      }
-    } else if (message.probe_reply().changed()) {
-      site_.liveness.changed(from, message.probe_reply().isolated());
-    } else if (message.has_probe_reply()) {
-      site_.calls.probe_replied(from, message.probe_reply());
-    } else if (message.has_request()) {
-      center::Request request;
-      *request.mutable_common() = std::move(*message.mutable_request());
-      serve(from, std::move(request));
-    } else if (message.has_response()) {
-      center::Response response;
-      *response.mutable_common() = std::move(*message.mutable_response());
-      site_.calls.receive(from, std::move(response));
-    } else if (message.has_decided()) {
-      site_.liveness.heard(from);
-      if (rounds_.contains(snapshot)) {
-        catch_up(catch_up_period);
-      }
-    } else if (SnapshotRound* round = open(snapshot, rounds_.size() < most_rounds)) {
-      round->receive(from, std::move(message));
-    } else if (awaits_outcome(message)) {
-      tell_decided(from, snapshot);
-    }
-  }
-
-  void receive(ReplicaId from, center::IntraCenterMessage message) override {
-    note_running();
-    if (message.has_common()) {
-      receive(from, std::move(*message.mutable_common()));
-    } else if (!site_.membership.has(from) || !takes_part(from)) {
-      return;
-    } else if (message.has_request()) {
-      serve(from, std::move(*message.mutable_request()));
-    } else if (message.has_response()) {
-      site_.calls.receive(from, std::move(*message.mutable_response()));
-    } else if (SnapshotRound* round = open(SnapshotId{message.snapshot()}, rounds_.size() < most_rounds)) {
-      round->receive(from, std::move(message));
-    }
-  }
+  void receive(ReplicaId from, peer::RoundMessage message) override { site_.receive(from, std::move(message)); }
+  void receive(ReplicaId from, center::IntraCenterMessage message) override { site_.receive(from, std::move(message)); }
 
   void confirmed(SnapshotId snapshot, const Digest& submission) override {
     if (!started_) {
@@ -189,17 +135,42 @@ class ReplicaRounds final : public Rounds {
   [[nodiscard]] bool seems_silent(ReplicaId replica) const override { return !site_.liveness.trusted(replica); }
 
  private:
-  /// A starting replica has its links up, so it must say that it takes no part, or others would wait for it. So must
-  /// one that has to start again under an amendment, which it cannot do while its disk is full or hangs.
-  bool takes_part(ReplicaId asker) {
-    const bool is_starting = !started_ || site_.ledger.superseded();
-    if (is_starting) {
-      peer::RoundMessage message;
-      message.mutable_probe_reply()->set_starting(true);
-      site_.outbox.send(asker, std::move(message));
-    }
-    return !is_starting;
+  /// A replica that has to start again under an amendment cannot do so while its disk is full or hangs. It takes no
+  /// part meanwhile.
+  Site::Handlers handlers() {
+    return {
+        .takes_part = [this] { return started_ && !site_.ledger.superseded(); },
+        .is_open = [this](SnapshotId snapshot) { return open_for_others(snapshot) != nullptr; },
+        .serve =
+            [this](const Asked& asked) {
+              rounds_.at(SnapshotId{asked->message.common().stamp().snapshot()}).serve(asked);
+            },
+        .from_peer = [this](ReplicaId from, peer::RoundMessage message) { take(from, std::move(message)); },
+        .from_sibling = [this](ReplicaId from, center::IntraCenterMessage message) { take(from, std::move(message)); },
+        .has_work = [this] { return !rounds_.empty(); },
+        .review = [this] { review(); }};
   }
+
+  void take(ReplicaId from, peer::RoundMessage message) {
+    const SnapshotId snapshot{message.snapshot()};
+    if (message.has_decided()) {
+      if (rounds_.contains(snapshot)) {
+        catch_up(catch_up_period);
+      }
+    } else if (SnapshotRound* round = open_for_others(snapshot)) {
+      round->receive(from, std::move(message));
+    } else if (awaits_outcome(message)) {
+      site_.tell_decided(from, snapshot);
+    }
+  }
+
+  void take(ReplicaId from, center::IntraCenterMessage message) {
+    if (SnapshotRound* round = open_for_others(SnapshotId{message.snapshot()})) {
+      round->receive(from, std::move(message));
+    }
+  }
+
+  SnapshotRound* open_for_others(SnapshotId snapshot) { return open(snapshot, rounds_.size() < most_rounds); }
 
   /// Null if the snapshot is decided. The first word of a snapshot starts its deadline clock.
   SnapshotRound* open(SnapshotId snapshot, bool may_create) {
@@ -213,10 +184,7 @@ class ReplicaRounds final : public Rounds {
     if (snapshot < latest_published_) {
       round.supersede();
     }
-    site_.liveness.watch_siblings({});
-    if (!tick_due_at_) {
-      schedule_tick();
-    }
+    site_.wake();
     return &round;
   }
 
@@ -251,54 +219,10 @@ class ReplicaRounds final : public Rounds {
     });
   }
 
-  void serve(ReplicaId from, center::Request request) {
-    const SnapshotId snapshot{request.common().stamp().snapshot()};
-    if (SnapshotRound* round = open(snapshot, rounds_.size() < most_rounds)) {
-      if (const Asked asked = site_.outbox.take(from, std::move(request))) {
-        round->serve(asked);
-      }
-    } else {
-      tell_decided(from, snapshot);
-    }
-  }
-
-  void tell_decided(ReplicaId replica, SnapshotId snapshot) {
-    peer::RoundMessage message = about(snapshot);
-    message.mutable_decided();
-    site_.outbox.send(replica, std::move(message));
-  }
-
   void catch_up(Duration period) {
     if (site_.runtime.now() - period >= caught_up_at_) {
       caught_up_at_ = site_.runtime.now();
       site_.ledger.catch_up();
-    }
-  }
-
-  void schedule_tick() {
-    tick_due_at_ = site_.runtime.now() + site_.liveness.tick_period();
-    scope_.after(site_.liveness.tick_period(), [this] { tick(); });
-  }
-
-  void note_running() {
-    const Instant now = site_.runtime.now();
-    const Instant idle_since = std::max(std::exchange(ran_at_, now), tick_due_at_.value_or(now));
-    interrupted_ = interrupted_ || now - idle_since > tick_slack;
-  }
-
-  void tick() {
-    note_running();
-    const bool interrupted = std::exchange(interrupted_, false);
-    const Duration delay = site_.runtime.now() - *tick_due_at_;
-    if (!rounds_.empty()) {
-      site_.liveness.tick(delay > tick_slack ? delay : Duration{}, interrupted);
-    }
-    review();
-    if (rounds_.empty()) {
-      tick_due_at_.reset();
-      site_.liveness.rest();
-    } else {
-      schedule_tick();
     }
   }
 
@@ -324,8 +248,6 @@ class ReplicaRounds final : public Rounds {
       catch_up(overdue_catch_up_period);
     }
     choose();
-    site_.calls.tick();
-    site_.outbox.forget_abandoned();
   }
 
   Site site_;
@@ -335,9 +257,6 @@ class ReplicaRounds final : public Rounds {
   Digest newest_model_;
   SnapshotId in_hand_{};
   SnapshotId latest_published_{};
-  std::optional<Instant> tick_due_at_;  ///< Unset while there is no round, so an idle replica sleeps.
-  Instant ran_at_;
-  bool interrupted_ = false;  ///< Nothing has run for a while, although a tick was due.
   Instant caught_up_at_ = Instant::min();
   Scope scope_;
 };

@@ -12,7 +12,7 @@ void Sealer::serve(const Duty& duty) {
   }
   Job& job = jobs_[digests];
   job.duties.push_back(duty);
-  if (job.sealed && job.sealed->after_slot() < solve_.site.ledger.recovered_slot(solve_.site.self.center)) {
+  if (job.sealed && job.sealed->after_slot() < site_.ledger.recovered_slot(solve_.host.self.center)) {
     job.sealed.reset();
   }
   if (job.sealed) {
@@ -23,13 +23,13 @@ void Sealer::serve(const Duty& duty) {
 }
 
 void Sealer::request_manifests(Job& job, const peer::WantSeal& wanted) {
-  const Site& site = solve_.site;
+  const SolveHost& host = solve_.host;
   job.manifests.clear();
-  job.relayed = wanted.manifests().empty() && site.liveness.siblings_far();
+  job.relayed = wanted.manifests().empty() && host.liveness.siblings_far();
   int position = 0;
-  for (const Center& center : site.membership.centers) {
+  for (const Center& center : host.membership.centers) {
     Calls::Call call{.center = center.id,
-                     .preferred = center.id == site.self.center ? site.self.index : solve_.lead_of(center.id),
+                     .preferred = center.id == host.self.center ? host.self.index : solve_.lead_of(center.id),
                      .done = [this, &job](const Result& result) {
                        take(job, result.from().center, result.keep(result->common().manifest()));
                      }};
@@ -44,17 +44,17 @@ void Sealer::request_manifests(Job& job, const peer::WantSeal& wanted) {
 }
 
 void Sealer::take(Job& job, CenterId owner, std::shared_ptr<const peer::NamedManifest> manifest) {
-  Site& site = solve_.site;
+  SolveHost& host = solve_.host;
   if (job.relayed) {
     center::IntraCenterMessage message;
     message.set_snapshot(raw(solve_.snapshot()));
     *message.mutable_relayed()->mutable_stamp() = solve_.stamp();
     message.mutable_relayed()->set_owner(raw(owner));
     *message.mutable_relayed()->mutable_manifest() = *manifest;
-    site.outbox.tell(site.outbox.siblings(), std::move(message));
+    host.outbox.tell(host.outbox.siblings(), std::move(message));
   }
   job.manifests[owner] = std::move(manifest);
-  if (job.manifests.size() == site.membership.centers.size()) {
+  if (job.manifests.size() == host.membership.centers.size()) {
     solve_.reached("manifests");
     whole_.fetch([this, &job](const auto&) { pack(job); });
   }
@@ -62,10 +62,10 @@ void Sealer::take(Job& job, CenterId owner, std::shared_ptr<const peer::NamedMan
 
 void Sealer::pack(Job& job) {
   make_bundle(
-      solve_, job.manifests, [this, &job](store::Bundle bundle) { store(job, std::move(bundle)); },
+      site_, solve_, job.manifests, [this, &job](store::Bundle bundle) { store(job, std::move(bundle)); },
       [this](std::vector<solver::AnswerId> missing) {
         // An isolated replica cannot tell what its siblings hold.
-        if (solve_.site.liveness.isolated() ||
+        if (solve_.host.liveness.isolated() ||
             std::ranges::find_first_of(missing, solve_.base_answers()) != missing.end()) {
           Task(solve_.lost)();
         } else {
@@ -75,7 +75,7 @@ void Sealer::pack(Job& job) {
 }
 
 void Sealer::store(Job& job, store::Bundle bundle) {
-  if (solve_.site.runtime.now() >= solve_.deadline) {
+  if (solve_.host.runtime.now() >= solve_.deadline) {
     respond(job);
     return;
   }
@@ -85,18 +85,17 @@ void Sealer::store(Job& job, store::Bundle bundle) {
   for (const auto& [center, named] : job.manifests) {
     sealed.add_manifests(named->digest());
   }
-  sealed.set_after_slot(solve_.site.ledger.position());
+  sealed.set_after_slot(site_.ledger.position());
   bundle.rebuilt = job.relayed;
   bundle.submission = solve_.area.submission();
-  solve_.site.store.seal(solve_.snapshot(), std::move(bundle),
-                         solve_.scope.guard([this, &job, sealed](store::Saved saved) {
-                           if (saved == store::Saved::yes) {
-                             solve_.reached("sealed");
-                             job.sealed = sealed;
-                           }
-                           solve_.stored(saved);
-                           respond(job);
-                         }));
+  site_.store.seal(solve_.snapshot(), std::move(bundle), solve_.scope.guard([this, &job, sealed](store::Saved saved) {
+    if (saved == store::Saved::yes) {
+      solve_.reached("sealed");
+      job.sealed = sealed;
+    }
+    solve_.stored(saved);
+    respond(job);
+  }));
 }
 
 // Without a seal the job is left idle, and the next request starts it again.
@@ -105,12 +104,12 @@ void Sealer::respond(Job& job) {
     if (job.sealed) {
       center::Response response;
       *response.mutable_common()->mutable_sealed() = *job.sealed;
-      solve_.site.outbox.respond(duty, std::move(response));
+      solve_.host.outbox.respond(duty, std::move(response));
     } else {
-      solve_.site.outbox.decline(duty.received(), peer::DECLINE_REASON_BUSY);
+      solve_.host.outbox.decline(duty.received(), peer::DECLINE_REASON_BUSY);
     }
   }
-  solve_.site.discard(std::exchange(job.manifests, {}));
+  solve_.host.discard(std::exchange(job.manifests, {}));
 }
 
 }  // namespace tieline::round

@@ -12,7 +12,7 @@ namespace tieline::round {
 /// Gathers every center's manifest, and syncs exactly the answers that they name on a majority of this center.
 class Sealer {
  public:
-  Sealer(const Solve& solve, WholeResult& whole) : solve_(solve), whole_(whole) {}
+  Sealer(const Site& site, const Solve& solve, WholeResult& whole) : site_(site), solve_(solve), whole_(whole) {}
 
   void serve(const Duty& duty);
 
@@ -31,6 +31,7 @@ class Sealer {
   void store(Job& job, store::Bundle bundle);
   void respond(Job& job);
 
+  const Site& site_;
   const Solve& solve_;
   WholeResult& whole_;
   std::map<std::string, Job> jobs_;  ///< By the digests asked for.

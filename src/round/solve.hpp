@@ -12,7 +12,7 @@ namespace tieline::round {
 
 /// What the roles in one attempt at one replica share.
 struct Solve {
-  Site& site;
+  SolveHost& host;
   Area& area;
   Details& details;
   const Scope& scope;
@@ -36,15 +36,15 @@ struct Solve {
   [[nodiscard]] std::uint32_t lead_of(CenterId center) const { return base->leads().at(raw(center)); }
 
   [[nodiscard]] std::vector<solver::AnswerId> base_answers() const {
-    return solver::base_answers(site.self.center, base->result());
+    return solver::base_answers(host.self.center, base->result());
   }
 
   /// For `Scope::compute`. The attempt is then left to this replica's siblings, or begun anew.
-  [[nodiscard]] Scope::Refused refusing(std::string_view what) const { return site.refusing(what, lost); }
+  [[nodiscard]] Scope::Refused refusing(std::string_view what) const { return host.refusing(what, lost); }
 
   void call(Calls::Call call) const {
     call.lost = lost;
-    site.calls.start(scope, stamp(), std::move(call));
+    host.calls.start(scope, stamp(), std::move(call));
   }
 };
 

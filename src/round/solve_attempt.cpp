@@ -4,7 +4,8 @@
 
 namespace tieline::round {
 
-SolveAttempt::SolveAttempt(Solve solve, const SolveAttempt* earlier) : solve_(std::move(solve)) {
+SolveAttempt::SolveAttempt(Site& site, Solve solve, const SolveAttempt* earlier)
+    : solve_(std::move(solve)), sealer_(site, solve_, whole_), copyist_(site, solve_, whole_) {
   if (earlier != nullptr && earlier->solve_.stamp().base() == solve_.stamp().base()) {
     settled_.set(earlier->settled_.get());
     owner_.set(earlier->owner_.get());
@@ -13,7 +14,7 @@ SolveAttempt::SolveAttempt(Solve solve, const SolveAttempt* earlier) : solve_(st
   settled_.when([this](const auto& settled) {
     solve_.area.open(solve_.scope.guard([this, settled](const auto& open) {
       peer::Equivalent own = settled->equivalent();
-      own.set_all_propose(open->solver->batch_count() >= solve_.site.center().replicas);
+      own.set_all_propose(open->solver->batch_count() >= solve_.host.center().replicas);
       equivalents_.offer(std::move(own));
     }));
   });
@@ -24,7 +25,7 @@ SolveAttempt::SolveAttempt(Solve solve, const SolveAttempt* earlier) : solve_(st
     equivalents_.gather([this](Equivalents::All others) {
       solve_.reached("equivalents");
       // The link is idle for the moment.
-      if (solve_.lead_of(solve_.site.self.center) == solve_.site.self.index || solve_.site.liveness.siblings_far()) {
+      if (solve_.lead_of(solve_.host.self.center) == solve_.host.self.index || solve_.host.liveness.siblings_far()) {
         whole_.fetch([](const auto&) {});
       }
       others_.set(share(std::move(others)));
@@ -36,7 +37,7 @@ void SolveAttempt::settle(std::shared_ptr<const solver::AreaCase> area_case) {
   auto compute = [this, area_case = std::move(area_case)](Details::Held details) {
     solve_.scope.compute(
         Urgency::critical,
-        [area_case, center = solve_.site.self.center, base = solve_.base, held = std::move(details)] {
+        [area_case, center = solve_.host.self.center, base = solve_.base, held = std::move(details)] {
           const auto find = [&](solver::AnswerId answer) -> std::string_view { return *held.at(answer); };
           return area_case->settle(expand(*base, area_case->outline()),
                                    solver::base_detail(center, base->result(), find));
@@ -72,7 +73,7 @@ void SolveAttempt::own(std::shared_ptr<const solver::AreaBase> settled,
       },
       [this](auto owner) {
         solve_.reached("owned");
-        solve_.site.outbox.count("reduced");
+        solve_.host.outbox.count("reduced");
         owner_.set(std::move(owner));
       },
       solve_.refusing("the equivalents"));
@@ -88,7 +89,7 @@ void SolveAttempt::serve(const Duty& duty) {
   } else if (common.has_question()) {
     serve_question(duty);
   } else if (common.has_equivalent() &&
-             solve_.site.membership.find(CenterId{common.equivalent().center()}) != nullptr) {
+             solve_.host.membership.find(CenterId{common.equivalent().center()}) != nullptr) {
     equivalents_.serve(duty);
   } else if (common.has_manifest()) {
     lead_.serve(duty);

@@ -14,10 +14,10 @@ namespace tieline::round {
 class SolveAttempt {
  public:
   /// It takes over what still holds of an `earlier` attempt from the same base. That may be null.
-  SolveAttempt(Solve solve, const SolveAttempt* earlier);
+  SolveAttempt(Site& site, Solve solve, const SolveAttempt* earlier);
   SolveAttempt(const SolveAttempt&) = delete;
   SolveAttempt& operator=(const SolveAttempt&) = delete;
-  ~SolveAttempt() { solve_.site.discard(settled_.release(), owner_.release()); }
+  ~SolveAttempt() { solve_.host.discard(settled_.release(), owner_.release()); }
 
   [[nodiscard]] bool settled() const { return settled_.get() != nullptr; }
   void serve(const Duty& duty);
@@ -41,8 +41,8 @@ class SolveAttempt {
   Batches batches_{solve_, owner_, [this] { lead_.dispatch(); }};
   Lead lead_{solve_, batches_};
   WholeResult whole_{solve_};
-  Sealer sealer_{solve_, whole_};
-  Copyist copyist_{solve_, whole_};
+  Sealer sealer_;
+  Copyist copyist_;
 };
 
 }  // namespace tieline::round

@@ -5,21 +5,21 @@
 namespace tieline::round {
 
 CenterId WholeResult::source() const {
-  const auto& centers = solve_.site.membership.centers;
+  const auto& centers = solve_.host.membership.centers;
   const auto place = [&](CenterId center) { return std::ranges::find(centers, center, &Center::id) - centers.begin(); };
   const auto root = place(CenterId{solve_.base->author()});
-  const auto own = (place(solve_.site.self.center) - root + std::ssize(centers)) % std::ssize(centers);
+  const auto own = (place(solve_.host.self.center) - root + std::ssize(centers)) % std::ssize(centers);
   return centers[(root + (own - 1) / 2) % std::ssize(centers)].id;
 }
 
 void WholeResult::fetch(Later<peer::BaseResult>::Waiter waiter) {
   if (!solve_.whole.get() && !std::exchange(asked_, true)) {
-    const Site& site = solve_.site;
+    const SolveHost& host = solve_.host;
     // A lead asks a lead, which needs it anyway, and their siblings ask each other.
-    const std::uint32_t past_lead = site.self.index + site.center().replicas - solve_.lead_of(site.self.center);
+    const std::uint32_t past_lead = host.self.index + host.center().replicas - solve_.lead_of(host.self.center);
     Calls::Call call{
         .center = source(),
-        .preferred = solve_.lead_of(source()) + past_lead % site.center().replicas,
+        .preferred = solve_.lead_of(source()) + past_lead % host.center().replicas,
         .done = [this](const Result& result) { solve_.whole.set(result.keep(result->common().base_result())); }};
     call.request.mutable_common()->mutable_base_result();
     solve_.call(std::move(call));
@@ -28,14 +28,14 @@ void WholeResult::fetch(Later<peer::BaseResult>::Waiter waiter) {
 }
 
 void WholeResult::serve(const Duty& duty) {
-  if (source() == solve_.site.self.center && !solve_.whole.get()) {
-    solve_.site.outbox.decline(duty.received(), peer::DECLINE_REASON_LOST);
+  if (source() == solve_.host.self.center && !solve_.whole.get()) {
+    solve_.host.outbox.decline(duty.received(), peer::DECLINE_REASON_LOST);
     return;
   }
   fetch([this, duty](const auto& whole) {
     center::Response response;
     *response.mutable_common()->mutable_base_result() = *whole;
-    solve_.site.outbox.respond(duty, std::move(response));
+    solve_.host.outbox.respond(duty, std::move(response));
   });
 }
 

@@ -32,7 +32,7 @@ Work::Work(Context context)
       area_(site_),
       details_(site_),
       cancellation_timer_(site_),
-      newcomer_(site_.runtime.now() - site_.started_at < newcomer_for),
+      arrival_(site_.runtime.now() - site_.started_at < newcomer_for ? Arrival::just_started : Arrival::in_time),
       scope_(site_.runtime) {}
 
 bool Work::can_combine(ReplicaId replica) const {
@@ -101,7 +101,7 @@ void Work::combine() {
 }
 
 void Work::start_combiner(bool as_standby) {
-  under_way_ = true;
+  note_under_way();
   combiner_ = std::make_unique<Combiner>(site_, context_.announcements, details_, rank(), context_.deadline.at(),
                                          cancellation_timer_.cancellation(),
                                          [this](auto base, auto whole) { spread(std::move(base), std::move(whole)); });
@@ -130,7 +130,7 @@ void Work::pinned() {
 }
 
 void Work::serve(const Asked& asked) {
-  under_way_ = true;
+  note_under_way();
   const peer::Stamp& stamp = asked->message.common().stamp();
   const auto& pin = context_.announcements.pin();
   if (pin && !same(pin_stamp(stamp), *pin)) {
@@ -152,7 +152,7 @@ void Work::serve(const Asked& asked) {
   } else if (const auto outage_duty = Duty::against(best_base(), asked); !outage_duty) {
     site_.outbox.count("dropped_for_base");
     compare_bases(asked->from);
-  } else if (attempt_) {
+  } else if (state_ == State::outages) {
     attempt_->serve(*outage_duty);
   } else {
     site_.outbox.decline(*asked, peer::DECLINE_REASON_LOST);
@@ -202,9 +202,7 @@ void Work::receive(ReplicaId from, peer::Base base) {
 void Work::spread(peer::Base base) {
   peer::RoundMessage message = about(context_.snapshot);
   *message.mutable_base() = base;
-  std::vector<ReplicaId> others = site_.membership.replicas();
-  std::erase(others, site_.self);
-  site_.outbox.send(others, std::move(message));
+  site_.outbox.broadcast(std::move(message));
   adopt(share(std::move(base)));
 }
 
@@ -238,7 +236,7 @@ void Work::adopt(std::shared_ptr<const peer::Base> base) {
   if (base_) {
     site_.outbox.count("base_replaced");
   }
-  under_way_ = true;
+  state_ = State::outages;
   base_ = std::move(base);
   details_.follow(*base_);
   context_.reached("base");
@@ -247,11 +245,13 @@ void Work::adopt(std::shared_ptr<const peer::Base> base) {
   const Task give_up = [this] {
     site_.outbox.count("attempt_lost");
     site_.outbox.decline_all(base_->stamp(), peer::DECLINE_REASON_LOST);
+    state_ = State::given_up;
     attempt_scope_.reset();
     attempt_.reset();
   };
   attempt_ = std::make_unique<SolveAttempt>(
-      Solve{.site = site_,
+      site_,
+      Solve{.host = site_,
             .area = area_,
             .details = details_,
             .scope = *attempt_scope_,
@@ -321,7 +321,7 @@ void Work::rebuild(store::Rebuilt done) {
 }
 
 void Work::tick(std::optional<Instant> next_deadline) {
-  if (under_way_) {
+  if (under_way()) {
     cancellation_timer_.tick(context_.deadline.at(), next_deadline);
   }
   review_held();
@@ -351,7 +351,9 @@ void Work::review_held() {
   const Held& chosen = held_[site_.runtime.random() % held_.size()];
   if (patiences_waited(chosen) >= 1 && !chosen.asked->message.common().stamp().base().empty()) {
     compare_bases(chosen.asked->from);
-    missed_base_ = newcomer_;
+    if (arrival_ == Arrival::just_started) {
+      arrival_ = Arrival::missed_base;
+    }
   }
   std::erase_if(held_, [&](const Held& held) {
     const bool stale = catching_up(held.asked) || patiences_waited(held) >= patiences_held;
@@ -364,8 +366,9 @@ void Work::review_held() {
 
 // It has much to fetch and to compute, which its siblings have done already.
 bool Work::catching_up(const Asked& asked) const {
-  const bool ready = base_ && (!attempt_ || attempt_->settled());
-  return missed_base_ && !ready && !site_.outbox.siblings().empty() && !asked->message.common().stamp().base().empty();
+  const bool ready = state_ == State::given_up || (state_ == State::outages && attempt_->settled());
+  return arrival_ == Arrival::missed_base && !ready && !site_.outbox.siblings().empty() &&
+         !asked->message.common().stamp().base().empty();
 }
 
 // The wait counts from when the last one seemed to fail, which all see at about the same time.

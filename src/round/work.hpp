@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <memory>
 #include <optional>
 #include <span>
@@ -28,7 +29,7 @@ class Work {
 
   Area& area() { return area_; }
   /// Some combiner has begun.
-  [[nodiscard]] bool under_way() const { return under_way_; }
+  [[nodiscard]] bool under_way() const { return state_ != State::waiting; }
   /// Others are further, and wait for this replica.
   [[nodiscard]] bool behind() const { return !held_.empty() || early_base_ || combine_when_pinned_; }
 
@@ -49,6 +50,16 @@ class Work {
   void tick(std::optional<Instant> next_deadline);
 
  private:
+  enum class State : std::uint8_t {
+    waiting,    ///< No combiner is known to have begun.
+    base_case,  ///< One has, and no base has come yet.
+    outages,    ///< There is a base, and an attempt from it.
+    given_up,   ///< Something that the attempt rested on is gone from this replica. A better base begins the next.
+  };
+
+  /// Whether this replica was there when the solve began.
+  enum class Arrival : std::uint8_t { in_time, just_started, missed_base };
+
   struct Held {
     Asked asked;
     Instant since;
@@ -61,6 +72,7 @@ class Work {
   [[nodiscard]] std::optional<ReplicaId> standby() const;
   [[nodiscard]] std::uint32_t rank() const;
   [[nodiscard]] peer::Stamp best_base() const;
+  void note_under_way() { state_ = std::max(state_, State::base_case); }
   void start_combiner(bool as_standby);
   void serve_base_case(const Duty& duty);
   void serve_held();
@@ -80,10 +92,9 @@ class Work {
   Area area_;
   Details details_;
   CancellationTimer cancellation_timer_;
-  bool newcomer_;  ///< This replica has only just started, so the solve may have begun without it.
-  bool under_way_ = false;
+  State state_ = State::waiting;
+  Arrival arrival_;
   bool prepared_ = false;
-  bool missed_base_ = false;
   bool combine_when_pinned_ = false;
   std::optional<Instant> begun_at_;
   Instant watched_at_;
@@ -96,7 +107,7 @@ class Work {
   std::optional<Received<peer::Base>> early_base_;
   std::shared_ptr<const peer::Base> base_;
   std::map<std::string, Later<peer::BaseResult>> whole_results_;  ///< By digest.
-  std::unique_ptr<SolveAttempt> attempt_;                         ///< Null with a base once the attempt is lost.
+  std::unique_ptr<SolveAttempt> attempt_;                         ///< Only in the state `outages`.
   std::unique_ptr<Scope> attempt_scope_;
   std::unique_ptr<Combiner> combiner_;
   Scope scope_;

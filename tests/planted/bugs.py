@@ -91,14 +91,14 @@ REAL_AUDIT = Check(
 BUGS = (
     Bug(
         "skipped-pin-check",
-        "src/round/pin.cpp",
+        "src/messaging/stamped.hpp",
         "left.pin() == right.pin()",
         "true",
         (simulator("round", "Round.*"),),
     ),
     Bug(
         "skipped-stamp-check",
-        "src/round/pin.hpp",
+        "src/messaging/stamped.hpp",
         "!same(expected, received->message.common().stamp())",
         "expected.base().empty() != received->message.common().stamp().base().empty()",
         (simulator("round", "Round.*"),),

@@ -8,14 +8,18 @@
 #include <cstdlib>
 #include <ranges>
 
-#include "round/outbox.hpp"
+#include "messaging/outbox.hpp"
+#include "messaging/probe_queue.hpp"
+#include "messaging/strain.hpp"
 #include "round/phases.hpp"
 #include "round/pin.hpp"
-#include "round/probe_queue.hpp"
-#include "round/strain.hpp"
 
 namespace tieline::round::testing {
 namespace {
+
+using messaging::overtaken_bytes;
+using messaging::ProbeQueue;
+using messaging::Strain;
 
 /// What each center has.
 struct Means {

@@ -1,4 +1,4 @@
-#include "round/scope.hpp"
+#include "base/scope.hpp"
 
 #include <gtest/gtest.h>
 

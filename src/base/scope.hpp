@@ -13,7 +13,7 @@
 #include "base/malformed.hpp"
 #include "base/ports.hpp"
 
-namespace tieline::round {
+namespace tieline {
 
 /// Ties timers, computations and callbacks to the life of their owner. Once the scope is gone, queued work is skipped,
 /// running work ends at its next long loop, and no callback runs.
@@ -109,4 +109,4 @@ std::shared_ptr<const Value> share(Value value) {
   return std::make_shared<const Value>(std::move(value));
 }
 
-}  // namespace tieline::round
+}  // namespace tieline

@@ -1,9 +1,9 @@
-#include "round/strain.hpp"
+#include "messaging/strain.hpp"
 
 #include <algorithm>
 #include <utility>
 
-namespace tieline::round {
+namespace tieline::messaging {
 namespace {
 
 using namespace std::chrono_literals;
@@ -57,4 +57,4 @@ void Strain::note_late_link(CenterId to, Duration delay) {
   }
 }
 
-}  // namespace tieline::round
+}  // namespace tieline::messaging

@@ -9,10 +9,10 @@
 #include <utility>
 #include <vector>
 
-#include "round/liveness.hpp"
-#include "round/scope.hpp"
+#include "base/scope.hpp"
+#include "messaging/liveness.hpp"
 
-namespace tieline::round {
+namespace tieline::messaging {
 
 /// Calls of one kind take about equally long, so one that takes much longer is worth a second try.
 enum class CallKind {
@@ -39,7 +39,7 @@ class Calls {
     Task lost;
   };
 
-  Calls(const Rounds::Context& context, Outbox& outbox, Liveness& liveness)
+  Calls(const Context& context, Outbox& outbox, Liveness& liveness)
       : context_(context), outbox_(outbox), liveness_(liveness) {}
 
   /// The call ends with `scope`.
@@ -78,7 +78,7 @@ class Calls {
   void review(std::uint64_t nonce);
   void send_probes();
 
-  const Rounds::Context& context_;
+  const Context& context_;
   Outbox& outbox_;
   Liveness& liveness_;
   std::map<std::uint64_t, Running> running_;  ///< By nonce.
@@ -88,4 +88,4 @@ class Calls {
   double hedge_credit_ = 0;
 };
 
-}  // namespace tieline::round
+}  // namespace tieline::messaging

@@ -1,8 +1,8 @@
-#include "round/outbox.hpp"
+#include "messaging/outbox.hpp"
 
 #include "base/check.hpp"
 
-namespace tieline::round {
+namespace tieline::messaging {
 namespace {
 
 /// A probe's reply may overtake a long response. The request then counts as being served for as long as the
@@ -17,8 +17,8 @@ peer::RoundMessage about(SnapshotId snapshot) {
   return message;
 }
 
-Outbox::Outbox(const Rounds::Context& context, const Rounds::Events& events)
-    : context_(context), events_(events), siblings_(context.membership.replicas_of(context.self.center)) {
+Outbox::Outbox(const Context& context)
+    : context_(context), siblings_(context.membership.replicas_of(context.self.center)) {
   std::erase(siblings_, context.self);
 }
 
@@ -32,8 +32,8 @@ bool Outbox::still_sending(ReplicaId replica) const {
 }
 
 void Outbox::count(std::string_view what) const {
-  if (events_.counted) {
-    events_.counted(what);
+  if (context_.counted) {
+    context_.counted(what);
   }
 }
 
@@ -65,6 +65,12 @@ void Outbox::send(std::span<const ReplicaId> to, peer::RoundMessage message) {
   if (!far.empty()) {
     send_far(far, std::move(message));
   }
+}
+
+void Outbox::broadcast(peer::RoundMessage message) {
+  std::vector<ReplicaId> others = context_.membership.replicas();
+  std::erase(others, context_.self);
+  send(others, std::move(message));
 }
 
 void Outbox::send(ReplicaId to, center::Request request) {
@@ -164,4 +170,4 @@ void Outbox::respond(const Received<center::Request>& asked, center::Response re
   send_far(std::span(&asked.from, 1), std::move(message));
 }
 
-}  // namespace tieline::round
+}  // namespace tieline::messaging

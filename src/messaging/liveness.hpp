@@ -8,11 +8,11 @@
 #include <span>
 #include <vector>
 
-#include "round/outbox.hpp"
-#include "round/probe_queue.hpp"
-#include "round/strain.hpp"
+#include "messaging/outbox.hpp"
+#include "messaging/probe_queue.hpp"
+#include "messaging/strain.hpp"
 
-namespace tieline::round {
+namespace tieline::messaging {
 
 /// A running mean of durations and of their distance from it.
 struct LatencyEstimate {
@@ -28,7 +28,7 @@ struct LatencyEstimate {
 /// this concludes steers where work goes and who is listed as missing, and never a result.
 class Liveness {
  public:
-  Liveness(const Rounds::Context& context, Outbox& outbox);
+  Liveness(const Context& context, Outbox& outbox);
 
   /// How long a probe to that center may go unanswered. It follows the measured round trip.
   [[nodiscard]] Duration patience(CenterId center) const;
@@ -133,7 +133,7 @@ class Liveness {
   void look_for_loss(CenterId center, Duration waited);
   void review(ReplicaId replica, Peer& peer);
 
-  const Rounds::Context& context_;
+  const Context& context_;
   Outbox& outbox_;
   Strain strain_;
   ProbeQueue queued_probes_;
@@ -151,4 +151,4 @@ class Liveness {
   Instant may_announce_at_ = Instant::min();
 };
 
-}  // namespace tieline::round
+}  // namespace tieline::messaging

@@ -1,11 +1,11 @@
-#include "round/liveness.hpp"
+#include "messaging/liveness.hpp"
 
 #include <algorithm>
 #include <ranges>
 
 #include "ledger/quorum.hpp"
 
-namespace tieline::round {
+namespace tieline::messaging {
 namespace {
 
 using namespace std::chrono_literals;
@@ -48,8 +48,8 @@ void LatencyEstimate::add(Duration sample) {
   mean += (sample - mean) / 8;
 }
 
-Liveness::Liveness(const Rounds::Context& context, Outbox& outbox)
-    : context_(context), outbox_(outbox), strain_(context.settings.deadline) {
+Liveness::Liveness(const Context& context, Outbox& outbox)
+    : context_(context), outbox_(outbox), strain_(context.deadline) {
   for (const ReplicaId replica : context.membership.replicas()) {
     peers_[replica];
     round_trips_[replica.center];
@@ -78,7 +78,7 @@ Duration Liveness::longest_round_trip() const {
 }
 
 Duration Liveness::probe_period(Duration age) const {
-  return std::min(age / 3, Duration(context_.settings.deadline) / 30);
+  return std::min(age / 3, context_.deadline / 30);
 }
 
 bool Liveness::trusted(ReplicaId replica) const {
@@ -182,7 +182,7 @@ void Liveness::answer(ReplicaId from, const peer::Probe& probe) {
   peers_.at(from).held_up = probe.isolated();
   peer::RoundMessage message;
   message.mutable_probe_reply()->set_sent_us(probe.sent_us());
-  const Duration stalled = outbox_.stalled_since(context_.runtime.now() - context_.settings.deadline);
+  const Duration stalled = outbox_.stalled_since(context_.runtime.now() - context_.deadline);
   message.mutable_probe_reply()->set_stalled_us(std::chrono::ceil<microseconds>(stalled).count());
   message.mutable_probe_reply()->set_isolated(steps_aside());
   for (const std::uint32_t id : probe.centers()) {
@@ -322,8 +322,7 @@ bool Liveness::vouch_for(const Center& center) {
 
 // A replica that hears too few of its siblings is more likely the one at fault, and keeps its view to itself.
 void Liveness::take_stock() {
-  isolated_ =
-      !reachable(context_.membership.at(context_.self.center)) || !quorum_reachable() || !context_.ledger.has_room();
+  isolated_ = !reachable(context_.membership.at(context_.self.center)) || !quorum_reachable() || !context_.has_room();
   for (const Center& center : context_.membership.centers) {
     if (lost(center)) {
       isolated_ |= lost_.try_emplace(center.id, context_.runtime.now()).first->second.vouched;
@@ -479,4 +478,4 @@ void Liveness::review(ReplicaId replica, Peer& peer) {
   }
 }
 
-}  // namespace tieline::round
+}  // namespace tieline::messaging

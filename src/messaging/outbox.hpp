@@ -8,10 +8,10 @@
 #include <utility>
 #include <vector>
 
-#include "round/pin.hpp"
-#include "round/round.hpp"
+#include "messaging/context.hpp"
+#include "messaging/stamped.hpp"
 
-namespace tieline::round {
+namespace tieline::messaging {
 
 /// Shorter messages, probes among them, may pass one of this size on the way out.
 inline constexpr std::int64_t overtaken_bytes = 60'000;
@@ -22,7 +22,7 @@ peer::RoundMessage about(SnapshotId snapshot);
 /// which requests are being served.
 class Outbox {
  public:
-  Outbox(const Rounds::Context& context, const Rounds::Events& events);
+  explicit Outbox(const Context& context);
 
   [[nodiscard]] bool connected(ReplicaId replica) const;
   /// See Link::still_sending.
@@ -36,6 +36,8 @@ class Outbox {
 
   void send(std::span<const ReplicaId> to, peer::RoundMessage message);
   void send(ReplicaId to, peer::RoundMessage message) { send(std::span(&to, 1), std::move(message)); }
+  /// To every other replica.
+  void broadcast(peer::RoundMessage message);
   void send(ReplicaId to, center::Request request);
   void tell(std::span<const ReplicaId> siblings, center::IntraCenterMessage message);
 
@@ -71,8 +73,7 @@ class Outbox {
   void respond(const Received<center::Request>& asked, center::Response response);
   [[nodiscard]] bool inside(ReplicaId replica) const { return replica.center == context_.self.center; }
 
-  const Rounds::Context& context_;
-  const Rounds::Events& events_;
+  const Context& context_;
   std::vector<ReplicaId> siblings_;
   std::vector<std::uint32_t> silent_siblings_;
   std::vector<std::uint32_t> reported_;  ///< Those of them that all have been told of.
@@ -82,4 +83,4 @@ class Outbox {
   std::map<std::pair<ReplicaId, std::uint64_t>, Service> serving_;
 };
 
-}  // namespace tieline::round
+}  // namespace tieline::messaging

@@ -1,9 +1,9 @@
-#include "round/probe_queue.hpp"
+#include "messaging/probe_queue.hpp"
 
 #include <algorithm>
 #include <utility>
 
-namespace tieline::round {
+namespace tieline::messaging {
 
 void ProbeQueue::add(ReplicaId to, std::span<const std::uint64_t> nonces) {
   const auto [waiting, is_new] = nonces_.try_emplace(to);
@@ -32,4 +32,4 @@ void ProbeQueue::clear() {
   nonces_.clear();
 }
 
-}  // namespace tieline::round
+}  // namespace tieline::messaging

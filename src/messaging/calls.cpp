@@ -1,8 +1,8 @@
-#include "round/calls.hpp"
+#include "messaging/calls.hpp"
 
 #include <algorithm>
 
-namespace tieline::round {
+namespace tieline::messaging {
 namespace {
 
 using namespace std::chrono_literals;
@@ -56,7 +56,7 @@ Duration Calls::pause_after_busy(const Running& call) const {
   const Instant now = context_.runtime.now();
   const Duration grown =
       std::max(liveness_.stretched(ask_again_after), (now - call.first_declined_at.value_or(now)) / 4);
-  return std::max(ask_again_after, std::min(grown, Duration(context_.settings.deadline) / 20));
+  return std::max(ask_again_after, std::min(grown, context_.deadline / 20));
 }
 
 std::optional<ReplicaId> Calls::next_choice(const Running& call) {
@@ -196,7 +196,7 @@ void Calls::review(std::uint64_t nonce) {
            (liveness_.fit(leg.to) || (call.call_kind == CallKind::batch && liveness_.worth_awaiting(leg.to)));
   });
   // A replica may answer probes and yet be stuck, as when it alone cannot reach some center.
-  const bool stuck = outbox_.stalled_since(call.legs.back().sent_at) > context_.settings.deadline / 5;
+  const bool stuck = outbox_.stalled_since(call.legs.back().sent_at) > context_.deadline / 5;
   const bool slow = attended && !stuck;
   if (slow && !late(call)) {
     return;
@@ -263,4 +263,4 @@ void Calls::tick() {
   send_probes();
 }
 
-}  // namespace tieline::round
+}  // namespace tieline::messaging

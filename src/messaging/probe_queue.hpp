@@ -9,7 +9,7 @@
 
 #include "base/ports.hpp"
 
-namespace tieline::round {
+namespace tieline::messaging {
 
 /// Holds a replica's probes of other centers to a fixed rate, however many replicas it waits for or suspects.
 class ProbeQueue {
@@ -36,4 +36,4 @@ class ProbeQueue {
   std::optional<Instant> credited_at_;
 };
 
-}  // namespace tieline::round
+}  // namespace tieline::messaging

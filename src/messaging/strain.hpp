@@ -5,7 +5,7 @@
 
 #include "base/ports.hpp"
 
-namespace tieline::round {
+namespace tieline::messaging {
 
 /// How overloaded this replica and those around it are. Overload makes replies late just as a failure does, and a
 /// replica that is wrongly taken for silent has its work done twice. So waits grow with the delays that turned out to
@@ -47,4 +47,4 @@ class Strain {
   bool runs_in_fits_ = false;
 };
 
-}  // namespace tieline::round
+}  // namespace tieline::messaging

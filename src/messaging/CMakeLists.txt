@@ -1,0 +1,1 @@
+tieline_library(messaging tieline_ledger tieline_proto tieline_base)

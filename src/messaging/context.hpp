@@ -1,0 +1,30 @@
+#pragma once
+
+#include <functional>
+#include <string_view>
+
+#include "base/federation.hpp"
+#include "base/ports.hpp"
+#include "proto/intra_center.pb.h"
+#include "proto/round.pb.h"
+
+namespace tieline::messaging {
+
+/// What messaging knows of its replica.
+struct Context {
+  ReplicaId self;
+  Membership membership;
+  /// Of a snapshot. The longest waits are fractions of it.
+  Duration deadline{};
+  Runtime& runtime;
+  Link<peer::RoundMessage>& peers;
+  Link<center::IntraCenterMessage>& intra_center;
+  /// False once a full disk has stopped the replica's ledger.
+  std::function<bool()> has_room;
+  /// Hears of events that operators count. It may be empty.
+  std::function<void(std::string_view what)> counted;
+
+  [[nodiscard]] const Center& center() const { return membership.at(self.center); }
+};
+
+}  // namespace tieline::messaging

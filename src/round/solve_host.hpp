@@ -1,0 +1,48 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <tuple>
+
+#include "messaging/messenger.hpp"
+#include "round/pin.hpp"
+#include "solver/solver.hpp"
+
+namespace tieline::round {
+
+using messaging::about;
+using messaging::CallKind;
+using messaging::Calls;
+
+/// What solving needs of a replica: its threads and the other replicas. It has neither the ledger nor the store, so
+/// a role that is given only this knows nothing of publication.
+struct SolveHost : messaging::Messenger {
+  using Messenger::Messenger;
+
+  /// Frees large values away from the protocol thread.
+  template <typename... Values>
+  void discard(Values... values) {
+    if (!closing) {
+      auto heap = std::make_shared<std::optional<std::tuple<Values...>>>(std::in_place, std::move(values)...);
+      runtime.compute(Urgency::background, [heap] { heap->reset(); }, [] {});
+    }
+  }
+
+  /// For `Scope::compute`: says that `what` was malformed, and goes on with `then`.
+  [[nodiscard]] Scope::Refused refusing(std::string_view what, Task then) {
+    return [this, what, then = std::move(then)](const std::string& flaw) {
+      report_malformed(what, flaw);
+      outbox.count(malformed_event);
+      last_equivalents.clear();  // The flaw may lie in one, and would pass to all that are changes from it.
+      then();
+    };
+  }
+
+  /// The newest of each center, this one too. The next are sent as changes from them.
+  solver::PerCenter<std::shared_ptr<const peer::Equivalent>> last_equivalents;
+  bool closing = false;
+};
+
+}  // namespace tieline::round
