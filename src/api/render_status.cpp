@@ -59,6 +59,16 @@ void write_replicas(JsonWriter& json, std::string_view key, const std::vector<Re
   json.key(key).array(replicas, [&](ReplicaId replica) { json.value(membership.name_of(replica)); });
 }
 
+void write_protocol(JsonWriter& json, const ledger::ProtocolStatus& protocol, const Membership& membership) {
+  json.key("protocol").object([&] {
+    json.field("active", protocol.active)
+        .field("oldest", protocol.supported.oldest)
+        .field("newest", protocol.supported.newest)
+        .field("next", protocol.next);
+    write_replicas(json, "held_back_by", protocol.held_back_by, membership);
+  });
+}
+
 bool has_majority(const node::Overview::Peer& peer, const Membership& membership) {
   return std::ranges::count(peer.connected, true) >= membership.at(peer.center).majority();
 }
@@ -168,6 +178,7 @@ std::string render_status(const node::Overview& overview, const Identity& identi
     all.insert(all.end(), machine_warnings.begin(), machine_warnings.end());
     json.key("warnings").array(all, write_text);
     write_disk(json, disk);
+    write_protocol(json, overview.protocol, membership);
     json.key("model_versions");
     overview.model_versions ? json.array(*overview.model_versions, write_text) : json.value(std::nullopt);
     json.key("newest_models");

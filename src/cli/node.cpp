@@ -115,6 +115,7 @@ std::optional<Run> serve(Run run, const std::shared_ptr<const node::Tokens>& tok
   node.replica().subscribe({.superseded = [&] { node.runtime().after(parting, succeed); }});
   const auto metrics = [&](bool healthy) {
     node.metrics().ready.Set(healthy ? 1 : 0);
+    node.metrics().record(node.replica().ledger().protocol_status(), node.config().self.center);
     const store::Loss loss = node.replica().store().loss();
     node.metrics().lost_solutions.Set(static_cast<double>(loss.solutions));
     node.metrics().lost_files.Set(static_cast<double>(loss.files));
@@ -142,15 +143,18 @@ std::optional<Run> serve(Run run, const std::shared_ptr<const node::Tokens>& tok
                                           .trust_if_pending = std::bind_front(&node::Node::trust_if_pending, &node)});
   spdlog::info("event=started pid={} url={} threads={} revision={}", getpid(), node.config().url(),
                node.config().threads, node.config().federation.membership.revision);
-  bool displaced = false;
-  node.replica().subscribe({.displaced = [&] {
-    displaced = true;
+  std::optional<std::string> objection;
+  const auto give_up = [&](const std::string& cause) {
+    objection = cause;
     node.runtime().stop();
-  }});
+  };
+  constexpr const char* displaced =
+      "another process has started as this replica, and has taken its place in the federation";
+  node.replica().subscribe({.displaced = [=] { give_up(displaced); }, .unsupported = give_up});
   node.runtime().run();
   const bool is_stopped = StopSignals::release();
-  if (displaced) {
-    throw InputError("another process has started as this replica, and has taken its place in the federation");
+  if (objection) {
+    throw InputError(*objection);
   }
   if (!next || is_stopped) {
     return std::nullopt;

@@ -73,6 +73,19 @@ void print_disk(const Json& disk) {
   }
 }
 
+void print_protocol(const Json& protocol) {
+  if (protocol.is_null()) {
+    return;
+  }
+  std::string upgrade;
+  if (const Json& next = protocol.at("next"); !next.is_null()) {
+    const Json& holding = protocol.at("held_back_by");
+    upgrade = fmt::format("; {} {}", text_of(next),
+                          holding.empty() ? "begins with the next solution" : "is held back by " + text_of(holding));
+  }
+  fmt::print("Protocol  {}{}\n", text_of(protocol.at("active")), upgrade);
+}
+
 void print_status(const Json& status, const std::string& url, std::size_t rows) {
   const bool healthy = status.at("healthy");
   fmt::print("Replica   {}, {}\n", name_in(status),
@@ -95,6 +108,7 @@ void print_status(const Json& status, const std::string& url, std::size_t rows) 
     }
   }
   print_disk(status.at("disk"));
+  print_protocol(status.value("protocol", Json()));
   for (const Json& warning : status.at("warnings")) {
     fmt::print("WARNING   {}\n", text_of(warning));
   }

@@ -22,13 +22,15 @@ std::vector<ReplicaId> Context::others() const {
 }
 
 void Context::send(std::span<const ReplicaId> to, peer::LedgerMessage message) const {
-  if (to.empty() || displaced) {
+  if (to.empty() || ended) {
     return;
   }
   message.set_format(wire_format);
   message.set_boot(raw(boot));
   message.set_position(log.position());
   message.set_chain(log.chain().bytes());
+  message.set_protocol(protocol());
+  message.set_newest_protocol(supported.newest);
   link.send(to, std::move(message));
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <functional>
 #include <span>
 #include <string_view>
@@ -22,6 +23,7 @@ struct Context {
   BootId boot{};
   std::vector<ReplicaId> everyone;  ///< This replica too.
   Membership membership;
+  ProtocolRange supported;
   Runtime& runtime;
   Link<peer::LedgerMessage>& link;
   Log log;
@@ -31,16 +33,19 @@ struct Context {
   bool override_given = false;
   /// Most replicas of some center have another history.
   bool forked = false;
-  /// Another process has taken this boot's seat. It sends nothing more, lest it be seated again in turn.
-  bool displaced = false;
+  /// Another process has taken this boot's seat, or this program lacks the active protocol version. It sends nothing
+  /// more, lest it be seated again.
+  bool ended = false;
   /// See Ledger::inherit_seat.
   bool heir = false;
 
   [[nodiscard]] Standing standing() const;
+  /// The version of this run's ballots and votes.
+  [[nodiscard]] Protocol protocol() const { return std::max(log.protocol(), supported.oldest); }
   /// Whether this run counts the open slot's quorums rightly. If not, it proposes nothing.
-  [[nodiscard]] bool in_force() const { return standing() == Standing::in_force && !forked && !displaced; }
+  [[nodiscard]] bool in_force() const { return standing() == Standing::in_force && !forked && !ended; }
   /// A vote is the same under any charter, so an early run casts it. A superseded one is about to end.
-  [[nodiscard]] bool votes() const { return standing() != Standing::superseded && !forked && !displaced; }
+  [[nodiscard]] bool votes() const { return standing() != Standing::superseded && !forked && !ended; }
   /// Whether this boot votes on ordinary ballots in the open slot.
   [[nodiscard]] bool seated() const { return votes() && log.seat(self).boot == boot; }
   /// It votes like a seated boot until its replica's first seat under this charter is given. No other boot can have

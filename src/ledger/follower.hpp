@@ -24,7 +24,8 @@ class Follower {
   void gossip();
   /// Compares positions with all siblings and a few others.
   void ask_around();
-  void serve(ReplicaId to, Slot after);
+  /// `newest` is the last version that the asker supports.
+  void serve(ReplicaId to, Slot after, Protocol newest);
 
  private:
   struct Fetch {

@@ -13,9 +13,11 @@
 #include "ledger/declarations.hpp"
 #include "ledger/follower.hpp"
 #include "ledger/forks.hpp"
+#include "ledger/incumbents.hpp"
 #include "ledger/proposer.hpp"
 #include "ledger/survey.hpp"
 #include "ledger/tally.hpp"
+#include "ledger/version_gate.hpp"
 
 namespace tieline::ledger {
 namespace {
@@ -26,20 +28,21 @@ constexpr Duration tick_interval = std::chrono::seconds(1);
 class Replica final : public Ledger {
  public:
   Replica(ReplicaId self, Membership membership, Duration grace, Runtime& runtime, Disk& disk,
-          Link<peer::LedgerMessage>& link, Events events, Provenance provenance)
+          Link<peer::LedgerMessage>& link, Events events, Provenance provenance, ProtocolRange supported)
       : events_(std::move(events)),
         context_{.self = self,
                  .boot = BootId{runtime.random() | 1},
                  .everyone = membership.replicas(),
                  .membership = std::move(membership),
+                 .supported = supported,
                  .runtime = runtime,
                  .link = link,
-                 .log = Log(runtime, disk, [this] { synced(); }),
+                 .log = Log(runtime, disk, supported, [this] { synced(); }),
                  .counted = events_.counted},
         survey_(context_, grace, [this] { proposer_.wake(); }),
         follower_(context_),
         forks_(context_, provenance, [this] { histories_compared(); }),
-        proposer_(context_, survey_, follower_, declarations_,
+        proposer_(context_, survey_, follower_, declarations_, gate_,
                   [this](peer::Record record) { announce(std::move(record)); }) {
     runtime.after(context_.jitter(tick_interval), [this] { tick(); });
     if (context_.standing() == Standing::superseded) {
@@ -48,7 +51,7 @@ class Replica final : public Ledger {
   }
 
   void receive(ReplicaId from, const peer::LedgerMessage& message) override {
-    if (!is_intelligible(from, message)) {
+    if (context_.ended || !is_intelligible(from, message)) {
       return;
     }
     forks_.hear(from, message);
@@ -60,27 +63,25 @@ class Replica final : public Ledger {
       return;
     }
     survey_.hear(from, message);
+    gate_.hear(from, message);
+    if (stops_for_protocol()) {
+      return;
+    }
     switch (message.body_case()) {
       case peer::LedgerMessage::kFetch:
-        answer_fetch(from, message.position());
+        answer_fetch(from, message);
         break;
       case peer::LedgerMessage::kEntries:
         learn_batch(from, message);
         break;
-      case peer::LedgerMessage::kAbsence:
-        declarations_.hear(from, message.absence());
-        break;
-      case peer::LedgerMessage::kPrepare:
-      case peer::LedgerMessage::kAccept:
-        answer_request(from, message);
+      case peer::LedgerMessage::kChallenge:
+      case peer::LedgerMessage::kChallengeMet:
+        incumbents_.hear(from, message);
         break;
       default:
-        proposer_.receive_vote(from, message);
-        if (message.has_accepted() && message.accepted().slot() == context_.log.open_slot()) {
-          vote_heard_at_ = context_.runtime.now();
-        }
-        if (message.has_accepted() && tally_.count(from, message.accepted()) && context_.log.has_room()) {
-          learn_from_votes();
+        // In one slot, versions differ only if a program is too new for it.
+        if (message.position() != position() || message.protocol() == context_.protocol()) {
+          take_part(from, message);
         }
     }
     if (!forks_.differs(from)) {
@@ -110,10 +111,27 @@ class Replica final : public Ledger {
       follower_.hear(replica, position);
     }
   }
+  void hear_of_protocol(ReplicaId replica, Protocol active) override {
+    gate_.hear(replica, active);
+    stops_for_protocol();
+  }
+  Rivalry judge(ReplicaId replica, SeatClaim claim) override {
+    return enrolled() ? incumbents_.judge(replica, claim) : Rivalry::none;
+  }
+  void displace() override {
+    if (!std::exchange(context_.ended, true) && events_.displaced) {
+      events_.displaced();
+    }
+  }
 
   [[nodiscard]] bool enrolled() const override { return enrolled_ && context_.in_force(); }
-  [[nodiscard]] bool bequeaths_seat() const override { return was_seated_ && !context_.displaced && !context_.forked; }
+  [[nodiscard]] bool bequeaths_seat() const override { return was_seated_ && !context_.ended && !context_.forked; }
   [[nodiscard]] Lineage lineage() const override { return lineage_; }
+  [[nodiscard]] SeatClaim seat_claim() const override {
+    return {raw(context_.boot), std::max(lineage_.since, context_.log.own_seat_slot())};
+  }
+  [[nodiscard]] Protocol protocol() const override { return context_.log.protocol(); }
+  [[nodiscard]] ProtocolStatus protocol_status() const override { return gate_.status(); }
   [[nodiscard]] Instant awake_since() const override {
     return context_.runtime.now() - ticked_at_ > 2 * tick_interval ? context_.runtime.now() : awake_since_;
   }
@@ -180,12 +198,36 @@ class Replica final : public Ledger {
     return true;
   }
 
-  void answer_fetch(ReplicaId from, Slot after) {
-    if (after >= position()) {
+  bool stops_for_protocol() {
+    const std::optional<std::string> objection = gate_.objection();
+    if (objection && !std::exchange(context_.ended, true) && events_.unsupported) {
+      events_.unsupported(*objection);
+    }
+    return objection.has_value();
+  }
+
+  void take_part(ReplicaId from, const peer::LedgerMessage& message) {
+    if (message.has_absence()) {
+      declarations_.hear(from, message.absence());
+    } else if (message.has_prepare() || message.has_accept()) {
+      answer_request(from, message);
+    } else {
+      proposer_.receive_vote(from, message);
+      if (message.has_accepted() && message.accepted().slot() == context_.log.open_slot()) {
+        vote_heard_at_ = context_.runtime.now();
+      }
+      if (message.has_accepted() && tally_.count(from, message.accepted()) && context_.log.has_room()) {
+        learn_from_votes();
+      }
+    }
+  }
+
+  void answer_fetch(ReplicaId from, const peer::LedgerMessage& fetch) {
+    if (fetch.position() >= position()) {
       return;
     }
     if (corroborated() || (from.center == context_.self.center && !context_.forked && forks_.agrees_with_center())) {
-      follower_.serve(from, after);
+      follower_.serve(from, fetch.position(), fetch.newest_protocol());
     } else {
       context_.count("ledger_entries_withheld");
     }
@@ -265,6 +307,7 @@ class Replica final : public Ledger {
   }
 
   void report(const Entry& entry) {
+    stops_for_protocol();
     watch_seat();
     proposer_.slot_filled(entry);
     events_.decided(entry);
@@ -272,14 +315,14 @@ class Replica final : public Ledger {
 
   /// A boot takes a seat only after it has seen the holder take it. So the two have run at the same time.
   void watch_seat() {
-    const auto [holder, since] = context_.log.seat(context_.self);
-    if (holder == context_.boot) {
+    const Log::Seat seat = context_.log.seat(context_.self);
+    if (seat.boot == context_.boot) {
       was_seated_ = true;
-      lineage_ = {{raw(holder)}, since};
-    } else if (!lineage_.boots.empty() && holder != BootId{} && since > lineage_.since &&
-               std::ranges::count(lineage_.boots, raw(holder)) == 0 && !std::exchange(context_.displaced, true) &&
-               events_.displaced) {
-      events_.displaced();
+      lineage_ = {{raw(seat.boot)}, seat.since};
+      context_.log.note_own_seat(seat.since);
+    } else if (!lineage_.boots.empty() && seat.boot != BootId{} && seat.since > lineage_.since &&
+               std::ranges::count(lineage_.boots, raw(seat.boot)) == 0) {
+      displace();
     }
   }
 
@@ -348,6 +391,8 @@ class Replica final : public Ledger {
   Survey survey_;
   Follower follower_;
   Declarations declarations_{context_};
+  VersionGate gate_{context_, survey_};
+  Incumbents incumbents_{context_, survey_};
   Forks forks_;
   Proposer proposer_;
   Tally tally_{context_};
@@ -366,9 +411,9 @@ class Replica final : public Ledger {
 
 std::unique_ptr<Ledger> Ledger::create(ReplicaId self, Membership membership, Duration cold_start_grace,
                                        Runtime& runtime, Disk& disk, Link<peer::LedgerMessage>& link, Events events,
-                                       Provenance provenance) {
+                                       Provenance provenance, ProtocolRange supported) {
   return std::make_unique<Replica>(self, std::move(membership), cold_start_grace, runtime, disk, link,
-                                   std::move(events), provenance);
+                                   std::move(events), provenance, supported);
 }
 
 }  // namespace tieline::ledger

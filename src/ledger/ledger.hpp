@@ -10,6 +10,7 @@
 
 #include "base/federation.hpp"
 #include "base/ports.hpp"
+#include "ledger/protocol.hpp"
 #include "proto/ledger.pb.h"
 
 namespace tieline::ledger {
@@ -39,6 +40,15 @@ struct Lineage {
   Slot since = 0;  ///< Where that one took it. A run that has lost its disk learns of the earlier holders again.
 };
 
+/// What a process says of itself when it asks for a connection.
+struct SeatClaim {
+  std::uint64_t boot = 0;
+  Slot seated_at = 0;  ///< Where it, or an earlier process on its disk, last took the seat. 0 if none has.
+};
+
+/// Whether a caller's seat has passed to another process that is running.
+enum class Rivalry { none, in_doubt, replaced };
+
 /// The federation's one log of decisions, at one replica.
 ///
 /// It keeps its own rules in every slot: an ID has one outcome for good, and published IDs increase strictly.
@@ -62,12 +72,16 @@ class Ledger {
     Task histories_compared;
     /// Optional. Another process runs as this replica, and has taken its seat. This run is over. Called once.
     Task displaced;
+    /// Optional. This program lacks the active protocol version. This run is over. Called once.
+    std::function<void(const std::string& message)> unsupported;
   };
 
-  /// Starts at once, and calls no event before it returns. Throws InputError for a disk in an unknown format.
+  /// Starts at once, and calls no event before it returns. Throws InputError for a disk in an unknown format, or of a
+  /// protocol version after those that are `supported`.
   static std::unique_ptr<Ledger> create(ReplicaId self, Membership membership, Duration cold_start_grace,
                                         Runtime& runtime, Disk& disk, Link<peer::LedgerMessage>& link, Events events,
-                                        Provenance provenance = Provenance::own);
+                                        Provenance provenance = Provenance::own,
+                                        ProtocolRange supported = supported_protocols());
 
   virtual ~Ledger() = default;
 
@@ -92,11 +106,21 @@ class Ledger {
   virtual void catch_up() = 0;
   /// Fetches from a replica that the caller has heard to be at this position, if that is ahead.
   virtual void follow(ReplicaId replica, Slot position) = 0;
+  /// An enrolled replica, with which no connection is possible, has this version active.
+  virtual void hear_of_protocol(ReplicaId replica, Protocol active) = 0;
+  /// For a process that calls as `replica`. If it is in doubt, the holder of the seat is asked for the next call.
+  virtual Rivalry judge(ReplicaId replica, SeatClaim claim) = 0;
+  /// A peer has judged this process to be replaced.
+  virtual void displace() = 0;
 
   [[nodiscard]] virtual bool enrolled() const = 0;
   /// For a run that is superseded: it was the last to hold its replica's seat, and has cast no vote since.
   [[nodiscard]] virtual bool bequeaths_seat() const = 0;
   [[nodiscard]] virtual Lineage lineage() const = 0;
+  [[nodiscard]] virtual SeatClaim seat_claim() const = 0;
+  /// The version of all that this replica may send and store now. It is 0 until the log has named one.
+  [[nodiscard]] virtual Protocol protocol() const = 0;
+  [[nodiscard]] virtual ProtocolStatus protocol_status() const = 0;
   /// Its start, or the end of its last pause of over a second or two.
   [[nodiscard]] virtual Instant awake_since() const = 0;
   /// False once its disk has taken no entry for so long that it learns no more, and so can have nothing decided.

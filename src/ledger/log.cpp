@@ -33,7 +33,9 @@ Digest extend_chain(const Digest& before, const peer::Record& record) {
   return Digest::of(before.bytes() + record.SerializeAsString());
 }
 
-Log::Log(Runtime& runtime, Disk& disk, Task synced) : runtime_(runtime), disk_(disk), synced_(std::move(synced)) {
+Log::Log(Runtime& runtime, Disk& disk, ProtocolRange supported, Task synced)
+    : runtime_(runtime), disk_(disk), synced_(std::move(synced)) {
+  require_readable(disk_.get(activated_key), supported);
   if (const auto format = disk_.get(format_key); format && *format != disk_format) {
     throw InputError(
         fmt::format("the ledger on this disk has format {}, and this program reads format {}", *format, disk_format));
@@ -61,8 +63,10 @@ void Log::load() {
   chain_ = Digest::from_bytes(head.chain()).value();
   adopt(*amended);
   for (const rows::Seat& seat : head.seats()) {
-    seats_[replica_of(seat.boot())] = {BootId{seat.boot().id()}, seat.since_slot()};
+    seats_[replica_of(seat.boot())] = {BootId{seat.boot().id()}, seat.since_slot(), seat.boot().newest_protocol()};
   }
+  own_seat_slot_ = head.own_seat_slot();
+  protocol_ = head.protocol();
   votes_ = head.votes();
   for (const rows::Declared& declared : head.declared()) {
     declared_[replica_of(declared.absence())] = declared;
@@ -74,6 +78,20 @@ void Log::adopt(const Entry& last_approval) {
   charter_ = Digest::of(amendment_.charter());
   amended_slot_ = last_approval.slot;
   seats_.clear();
+}
+
+// Commits take effect in order, and the log's own may have to wait. So this one precedes every row of the new version.
+void Log::activate(Protocol protocol) {
+  protocol_ = protocol;
+  if (protocol > first_protocol) {
+    disk_.commit({activated_row()}, [](bool) {});
+  }
+}
+
+Disk::Write Log::activated_row() const {
+  rows::Activated activated;
+  activated.set_protocol(protocol_);
+  return {std::string(activated_key), encode_row(activated)};
 }
 
 Digest Log::chain_at(Slot position) const {
@@ -209,7 +227,10 @@ Entry Log::append(peer::Record record) {
     latest_published_ = entry;
   }
   for (const peer::Boot& boot : entry.record.joined().boots()) {
-    seats_[replica_of(boot)] = {BootId{boot.id()}, entry.slot};
+    seats_[replica_of(boot)] = {BootId{boot.id()}, entry.slot, boot.newest_protocol()};
+  }
+  if (entry.record.activates() > protocol_) {
+    activate(entry.record.activates());
   }
   for (const peer::Absence& absence : entry.record.absences().declared()) {
     rows::Declared& declared = declared_[replica_of(absence)];
@@ -258,8 +279,11 @@ rows::Head Log::head() const {
   for (const auto& [replica, seat] : seats_) {
     rows::Seat& stored = *head.add_seats();
     *stored.mutable_boot() = encode_boot(replica, seat.boot);
+    stored.mutable_boot()->set_newest_protocol(seat.newest_protocol);
     stored.set_since_slot(seat.since);
   }
+  head.set_own_seat_slot(own_seat_slot_);
+  head.set_protocol(protocol_);
   *head.mutable_votes() = votes_;
   head.set_amended_slot(amended_slot_);
   for (const auto& [replica, declared] : declared_) {
@@ -278,6 +302,9 @@ std::vector<Disk::Write> Log::unsynced_writes() const {
       rows::Index index;
       index.set_slot(entry.slot);
       writes.push_back({std::move(*subject), encode_row(index)});
+    }
+    if (entry.record.activates() > 0) {
+      writes.push_back(activated_row());
     }
     rows::Entry stored;
     stored.set_chain(entry.chain.bytes());

@@ -25,10 +25,11 @@ class Log {
   struct Seat {
     BootId boot{};
     Slot since = 0;  ///< The slot of its `joined` record.
+    Protocol newest_protocol = 0;
   };
 
   /// Calls `synced` after every commit that succeeds.
-  Log(Runtime& runtime, Disk& disk, Task synced);
+  Log(Runtime& runtime, Disk& disk, ProtocolRange supported, Task synced);
 
   [[nodiscard]] Slot position() const { return position_; }
   [[nodiscard]] Slot open_slot() const { return position_ + 1; }
@@ -38,6 +39,10 @@ class Log {
   [[nodiscard]] Digest chain_at(Slot position) const;
   /// The one boot of a replica that votes in the open slot; boot 0 if none has joined under this charter.
   [[nodiscard]] Seat seat(ReplicaId replica) const;
+  /// Where a run on this disk last took its replica's seat, or 0.
+  [[nodiscard]] Slot own_seat_slot() const { return own_seat_slot_; }
+  /// The version that governs the open slot, or 0 if no record has named one.
+  [[nodiscard]] Protocol protocol() const { return protocol_; }
   [[nodiscard]] std::vector<Entry> entries(Slot after, std::size_t limit) const;
   [[nodiscard]] std::optional<Entry> outcome(SnapshotId snapshot) const;
   [[nodiscard]] const std::optional<Entry>& latest_published() const { return latest_published_; }
@@ -65,6 +70,7 @@ class Log {
   Entry append(peer::Record record);
   /// Likewise with a proposal that is decided. Several refusals fill the following slots too.
   std::vector<Entry> append_chosen(peer::Record chosen);
+  void note_own_seat(Slot slot) { own_seat_slot_ = slot; }
 
   [[nodiscard]] const rows::Votes& votes() const { return votes_; }
   void promise(const peer::Ballot& ballot);
@@ -77,6 +83,8 @@ class Log {
  private:
   void load();
   void adopt(const Entry& last_approval);
+  void activate(Protocol protocol);
+  [[nodiscard]] Disk::Write activated_row() const;
   [[nodiscard]] std::optional<Entry> read_entry(Slot slot) const;
   [[nodiscard]] std::optional<Slot> slot_about(const std::string& subject) const;
   [[nodiscard]] Slot before_recent() const { return position_ - recent_.size(); }
@@ -97,6 +105,8 @@ class Log {
   peer::Amendment amendment_;
   Digest charter_;
   Slot amended_slot_ = 0;
+  Slot own_seat_slot_ = 0;
+  Protocol protocol_ = 0;
   rows::Votes votes_;
   std::deque<Entry> recent_;  ///< Every unsynced entry, and a few before them.
   std::unordered_map<std::string, Slot> recent_subjects_;

@@ -21,11 +21,12 @@ constexpr Duration right_of_way = 1s;
 }  // namespace
 
 Proposer::Proposer(Context& context, Survey& survey, const Follower& follower, const Declarations& declarations,
-                   std::function<void(peer::Record)> chosen)
+                   const VersionGate& gate, std::function<void(peer::Record)> chosen)
     : context_(context),
       survey_(survey),
       follower_(follower),
       declarations_(declarations),
+      gate_(gate),
       chosen_(std::move(chosen)),
       backlog_(context) {
   const peer::Ballot& promised = context_.log.votes().promised();
@@ -164,16 +165,16 @@ Instant Proposer::next_turn(Kind kind) {
 }
 
 std::optional<peer::Record> Proposer::wish() {
-  peer::Record record;
   if (!context_.seated()) {
-    *record.mutable_joined() = survey_.newcomers();
-    return record;
+    return gate_.joining();
   }
   if (declarations_.own() != nullptr) {
+    peer::Record record;
     *record.mutable_absences() = declarations_.waiting();
     return record;
   }
   if (std::optional<peer::Record> next = backlog_.next_proposal()) {
+    gate_.activate_with(*next);
     return next;
   }
   return slot_.finishing ? std::optional(context_.log.votes().accepted().record()) : std::nullopt;
@@ -182,6 +183,9 @@ std::optional<peer::Record> Proposer::wish() {
 std::optional<Proposer::Kind> Proposer::possible_kind() const {
   if (!context_.seated() && follower_.behind()) {
     return std::nullopt;  // An old list of seats would hide the running quorum.
+  }
+  if (context_.log.protocol() > 0 && context_.log.protocol() < context_.supported.oldest && !gate_.joining()) {
+    return std::nullopt;
   }
   const bool running = context_.seated() || survey_.finds_running_quorum();
   // A cold promise shuts out ordinary ballots for the slot, so none is asked for unless it can succeed.

@@ -10,6 +10,7 @@
 #include "ledger/declarations.hpp"
 #include "ledger/follower.hpp"
 #include "ledger/survey.hpp"
+#include "ledger/version_gate.hpp"
 
 namespace tieline::ledger {
 
@@ -18,7 +19,7 @@ class Proposer {
  public:
   /// `chosen` must fill the open slot with the record.
   Proposer(Context& context, Survey& survey, const Follower& follower, const Declarations& declarations,
-           std::function<void(peer::Record)> chosen);
+           const VersionGate& gate, std::function<void(peer::Record)> chosen);
 
   void prepare();
   void propose(peer::Record record, Instant until);
@@ -77,6 +78,7 @@ class Proposer {
   Survey& survey_;
   const Follower& follower_;
   const Declarations& declarations_;
+  const VersionGate& gate_;
   std::function<void(peer::Record)> chosen_;
   Backlog backlog_;
   OpenSlot slot_;

@@ -2,6 +2,8 @@
 
 #include <fmt/core.h>
 
+#include "proto/ledger_rows.pb.h"
+
 namespace tieline::ledger {
 namespace {
 
@@ -61,6 +63,22 @@ bool decode_row(std::string_view row, google::protobuf::MessageLite& message) {
   }
   const std::string_view content = row.substr(checksum_bytes);
   return row.starts_with(checksum(content)) && message.ParseFromArray(content.data(), static_cast<int>(content.size()));
+}
+
+std::string unsupported(Protocol active, ProtocolRange supported) {
+  const std::string_view remedy = supported_protocols().contains(active) ? "Remove `newest_protocol` from its settings"
+                                                                         : "Install a release that supports it";
+  return fmt::format(
+      "the federation uses protocol version {}, and this replica supports only {}. {}, and start it again with the "
+      "same data folder",
+      active, supported.text(), remedy);
+}
+
+void require_readable(const std::optional<std::string>& activated_row, ProtocolRange supported) {
+  if (rows::Activated activated;
+      activated_row && decode_row(*activated_row, activated) && activated.protocol() > supported.newest) {
+    throw UnsupportedProtocol(unsupported(activated.protocol(), supported));
+  }
 }
 
 }  // namespace tieline::ledger

@@ -15,6 +15,7 @@ namespace tieline::ledger {
 inline constexpr std::string_view format_key = "ledger/format";
 inline constexpr std::string_view disk_format = "1";
 inline constexpr std::string_view head_key = "ledger/head";
+inline constexpr std::string_view activated_key = "ledger/activated";
 
 std::string entry_key(Slot slot);
 std::string outcome_key(SnapshotId snapshot);
@@ -27,5 +28,10 @@ std::optional<std::string> subject_key(const peer::Record& record);
 std::string encode_row(const google::protobuf::MessageLite& message);
 /// False if the row is damaged.
 [[nodiscard]] bool decode_row(std::string_view row, google::protobuf::MessageLite& message);
+
+/// What to tell the operator of a program that lacks the active version.
+std::string unsupported(Protocol active, ProtocolRange supported);
+/// Throws if the row at `activated_key` says that the disk may hold what this program would misread.
+void require_readable(const std::optional<std::string>& activated_row, ProtocolRange supported);
 
 }  // namespace tieline::ledger

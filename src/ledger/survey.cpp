@@ -32,7 +32,7 @@ void Survey::set_polling(bool polling) {
   }
   ++polls_begun_;
   for (auto& [replica, peer] : peers_) {
-    peer = {.boot = peer.boot, .position = peer.position, .heard_at = peer.heard_at};
+    peer = {.boot = peer.boot, .position = peer.position, .heard_at = peer.heard_at, .protocols = peer.protocols};
   }
   if (polling) {
     poll(context_.crowd() * first_interval);
@@ -77,6 +77,7 @@ void Survey::hear(ReplicaId from, const peer::LedgerMessage& message) {
   }
   peer.position = std::max(peer.position, message.position());
   peer.heard_at = context_.runtime.now();
+  peer.protocols = {message.protocol(), message.newest_protocol()};
   if (polling_ && message.hello().answers()) {
     peer.answered_at = peer.heard_at;
     peer.overridden = message.hello().overridden();
@@ -133,19 +134,26 @@ std::map<ReplicaId, BootId> Survey::answering_boots() const {
   return boots;
 }
 
+bool Survey::awaits_seat(ReplicaId replica) const {
+  if (replica == context_.self) {
+    return !context_.seated();
+  }
+  const Peer& peer = peers_.at(replica);
+  const Log::Seat seat = context_.log.seat(replica);
+  const bool recent =
+      peer.boot != BootId{} && context_.runtime.now() - peer.heard_at < context_.crowd() * presumed_gone;
+  // It has seen the holder take the seat, so it is the later boot: a late message from a dead one unseats nobody.
+  return recent && peer.boot != seat.boot && peer.position >= seat.since;
+}
+
 peer::Joined Survey::newcomers() const {
   peer::Joined joined;
   for (const auto& [replica, peer] : peers_) {
-    const Log::Seat seat = context_.log.seat(replica);
-    const bool recent =
-        peer.boot != BootId{} && context_.runtime.now() - peer.heard_at < context_.crowd() * presumed_gone;
-    if (replica == context_.self) {
-      if (!context_.seated()) {
-        *joined.add_boots() = encode_boot(replica, context_.boot);
-      }
-    } else if (recent && peer.boot != seat.boot && peer.position >= seat.since) {
-      // It has seen the holder take the seat, so it is the later boot: a late message from a dead one unseats nobody.
-      *joined.add_boots() = encode_boot(replica, peer.boot);
+    const bool is_own = replica == context_.self;
+    const ProtocolRange protocols = is_own ? context_.supported : peer.protocols;
+    if (awaits_seat(replica) && protocols.contains(context_.protocol())) {
+      peer::Boot& boot = *joined.add_boots() = encode_boot(replica, is_own ? context_.boot : peer.boot);
+      boot.set_newest_protocol(protocols.newest);
     }
   }
   return joined;

@@ -26,7 +26,10 @@ class Survey {
   [[nodiscard]] std::vector<ReplicaId> absent() const;
   /// The boot of every replica that has answered.
   [[nodiscard]] std::map<ReplicaId, BootId> answering_boots() const;
-  /// The boots that wait for a seat, in order of replica.
+  /// The one that sent the replica's last message.
+  [[nodiscard]] BootId last_boot(ReplicaId replica) const { return peers_.at(replica).boot; }
+  [[nodiscard]] bool awaits_seat(ReplicaId replica) const;
+  /// The boots that wait for a seat and support this run's protocol version, in order of replica.
   [[nodiscard]] peer::Joined newcomers() const;
 
  private:
@@ -34,6 +37,7 @@ class Survey {
     BootId boot{};
     Slot position = 0;
     Instant heard_at;
+    ProtocolRange protocols;
     std::optional<Instant> answered_at;  ///< By this boot, in this poll.
     bool overridden = false;
     bool inherits_seat = false;

@@ -3,6 +3,7 @@
 #include <prometheus/text_serializer.h>
 #include <sys/resource.h>
 
+#include <algorithm>
 #include <chrono>
 #include <limits>
 
@@ -44,6 +45,10 @@ Metrics::Metrics()
       disk_size_bytes_(gauge(registry_, "disk_size_bytes", "The size of that file system.")),
       disk_left_s_(gauge(registry_, "disk_left_seconds", "Until it is full at the recent pace, or +Inf.")),
       archive_out_of_reach_(gauge(registry_, "archive_out_of_reach", "1 if this replica cannot read its archive.")),
+      protocol_active_(gauge(registry_, "protocol_active", "The protocol version that the federation uses.")),
+      protocol_newest_(gauge(registry_, "protocol_newest", "The newest protocol version that this replica supports.")),
+      holding_back_(gauge(registry_, "upgrade_held_back_by", "Replicas that keep a later protocol version waiting.")),
+      holding_back_here_(gauge(registry_, "upgrade_held_back_here", "Those of them that are this center's.")),
       ledger_position_(gauge(registry_, "ledger_position", "The highest ledger slot known here.")),
       latest_published_(gauge(registry_, "latest_published_snapshot", "The highest published ID known here.")),
       published_(counter(registry_, "snapshots_published", "Snapshots published since this run caught up.")),
@@ -95,6 +100,13 @@ void Metrics::record(const DiskOutlook& disk) {
   disk_size_bytes_.Set(static_cast<double>(disk.size_bytes));
   disk_left_s_.Set(disk.left_s.value_or(std::numeric_limits<double>::infinity()));
   archive_out_of_reach_.Set(disk.archive_in_reach ? 0 : 1);
+}
+
+void Metrics::record(const ledger::ProtocolStatus& protocol, CenterId own) {
+  protocol_active_.Set(protocol.active.value_or(0));
+  protocol_newest_.Set(protocol.supported.newest);
+  holding_back_.Set(static_cast<double>(protocol.held_back_by.size()));
+  holding_back_here_.Set(static_cast<double>(std::ranges::count(protocol.held_back_by, own, &ReplicaId::center)));
 }
 
 void Metrics::count(std::string_view event) {

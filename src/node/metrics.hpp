@@ -31,6 +31,7 @@ class Metrics {
   void count_outcome(const peer::Record& record);
   void record(const round::Timeline& timeline);
   void record(const DiskOutlook& disk);
+  void record(const ledger::ProtocolStatus& protocol, CenterId own);
   void count(std::string_view event);
 
   prometheus::Counter& federation_sent_bytes;
@@ -53,6 +54,10 @@ class Metrics {
   prometheus::Gauge& disk_size_bytes_;
   prometheus::Gauge& disk_left_s_;
   prometheus::Gauge& archive_out_of_reach_;
+  prometheus::Gauge& protocol_active_;
+  prometheus::Gauge& protocol_newest_;
+  prometheus::Gauge& holding_back_;
+  prometheus::Gauge& holding_back_here_;
   prometheus::Gauge& ledger_position_;
   prometheus::Gauge& latest_published_;
   prometheus::Counter& published_;

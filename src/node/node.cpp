@@ -5,6 +5,7 @@
 #include "node/folder_owner.hpp"
 #include "node/host.hpp"
 #include "node/identity/certificates.hpp"
+#include "node/ledger_greeter.hpp"
 #include "node/maintenance/backup.hpp"
 
 namespace tieline::node {
@@ -31,6 +32,9 @@ void log_outcome(const FederationConfig& federation, const ledger::Entry& entry)
     const peer::Approval& approval = entry.record.approval();
     spdlog::info("event=approval revision={} slot={} center={}", approval.amendment().revision(), entry.slot,
                  federation.membership.name_of(CenterId{approval.center()}));
+  }
+  if (entry.record.activates() > 0) {
+    spdlog::info("event=protocol_activated version={} slot={}", entry.record.activates(), entry.slot);
   }
 }
 
@@ -60,7 +64,8 @@ Node::Node(NodeConfig config, store::RowsFailed rows_failed)
                 .retention = config_.retention,
                 .provenance = provenance_,
                 .host = host_of(config_),
-                .former_host = former_host_of(config_)},
+                .former_host = former_host_of(config_),
+                .protocols = config_.protocols},
                {runtime_, *disk_, transport_->peers(), transport_->siblings()}) {
   metrics_.certificate_expiry_s.Set(std::chrono::system_clock::to_time_t(*expiry(config_.certificate_pem)));
   metrics_.record_position(replica_.ledger());
@@ -136,7 +141,8 @@ Transport::Delivery Node::delivery() {
           .clock = runtime_.clock(),
           .certificates = certificates_,
           .from_peer = receive,
-          .from_sibling = receive};
+          .from_sibling = receive,
+          .greeter = std::make_shared<LedgerGreeter>([this]() -> ledger::Ledger& { return replica_.ledger(); })};
 }
 
 void Node::review_heap() {

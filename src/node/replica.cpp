@@ -18,7 +18,7 @@ Replica::Replica(Setup setup, Ports ports)
       store_link_(ports.siblings),
       intra_center_link_(ports.siblings),
       ledger_(ledger::Ledger::create(setup_.self, setup_.membership, setup_.grace, ports.runtime, ports.disk,
-                                     ledger_link_, ledger_events(), setup_.provenance)),
+                                     ledger_link_, ledger_events(), setup_.provenance, setup_.protocols)),
       witness_(setup_.self.center, *ledger_),
       history_check_(setup_.center_key, ports.runtime, *ledger_, store_link_,
                      {.deliver =
@@ -59,7 +59,7 @@ bool Replica::refuses(ReplicaId from, const Envelope& envelope) const {
 }
 
 void Replica::receive(ReplicaId from, wire::PeerEnvelope envelope) {
-  if (refuses(from, envelope)) {
+  if (ended_ || refuses(from, envelope)) {
     return;
   }
   if (envelope.has_ledger()) {
@@ -83,9 +83,9 @@ void Replica::receive(ReplicaId from, wire::CenterEnvelope envelope) {
 
 /// Once it is superseded the center may have grown, and its old majorities must confirm nothing more. Once it has
 /// forked its records are of the other history, and the others take it for silent. Once it is displaced, it
-/// would be a second voter under one name.
+/// would be a second voter under one name. Without the active protocol version it would misread them.
 bool Replica::hears_siblings() const {
-  return !superseded_ && !ledger_->forked() && !displaced_;
+  return !superseded_ && !ledger_->forked() && !ended_;
 }
 
 bool Replica::is_stray(ReplicaId replica) const {
@@ -100,6 +100,9 @@ ledger::Ledger::Events Replica::ledger_events() {
               },
           .decided =
               [this](const ledger::Entry& entry) {
+                if (ended_) {
+                  return;
+                }
                 history_check_.ledger_advanced();
                 if (entry.record.has_absences()) {
                   store_->witnessed();
@@ -120,8 +123,13 @@ ledger::Ledger::Events Replica::ledger_events() {
               },
           .displaced =
               [this] {
-                displaced_ = true;
+                ended_ = true;
                 tell(&Observer::displaced);
+              },
+          .unsupported =
+              [this](const std::string& message) {
+                ended_ = true;
+                tell(&Observer::unsupported, message);
               }};
 }
 

@@ -35,6 +35,7 @@ class Replica {
     ledger::Provenance provenance = ledger::Provenance::own;
     std::uint64_t host = 0;  ///< These two are as for ReplicatedStore::create.
     std::optional<std::uint64_t> former_host;
+    ledger::ProtocolRange protocols = ledger::supported_protocols();
   };
 
   struct Ports {
@@ -60,6 +61,8 @@ class Replica {
     Task histories_compared;
     /// As Ledger::Events::displaced.
     Task displaced;
+    /// As Ledger::Events::unsupported.
+    std::function<void(const std::string& message)> unsupported;
   };
 
   /// Starts at once. An observer that subscribes before the protocol thread's next task misses nothing.
@@ -128,7 +131,7 @@ class Replica {
   std::vector<Observer> observers_;
   bool ready_ = false;
   bool superseded_ = false;
-  bool displaced_ = false;
+  bool ended_ = false;
 
   Enclosing<peer::LedgerMessage, wire::PeerEnvelope, &wire::PeerEnvelope::mutable_ledger> ledger_link_;
   Enclosing<peer::RoundMessage, wire::PeerEnvelope, &wire::PeerEnvelope::mutable_round> round_link_;

@@ -53,6 +53,13 @@ void AnnouncementSet::receive(CenterId center, const peer::Announcement& announc
   }
 }
 
+void AnnouncementSet::reset() {
+  announcements_.clear();
+  pin_.reset();
+  began_at_ = site_.runtime.now();
+  asked_at_ = began_at_ - site_.liveness.stretched(least_period);
+}
+
 void AnnouncementSet::repeat_to(ReplicaId replica) {
   if (announcements_.contains(site_.self.center)) {
     site_.outbox.send(replica, own_message());

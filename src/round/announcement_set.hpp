@@ -19,6 +19,8 @@ class AnnouncementSet {
 
   void announce(const peer::Announcement& own);
   void receive(CenterId center, const peer::Announcement& announcement);
+  /// Forgets all, and asks again at the next tick.
+  void reset();
   void repeat_to(ReplicaId replica);
   /// Asks for what is missing, sooner if others are known to have it.
   void tick(bool urgent);

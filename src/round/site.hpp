@@ -32,7 +32,7 @@ struct Site : SolveHost {
   store::ReplicatedStore& store;
   ModelCache& model_cache;
   Rounds::Events events;
-  std::string agreed_settings = settings_digest(membership, settings);
+  std::string agreed_settings;  ///< From the start on.
   Instant started_at;
 };
 

@@ -11,18 +11,37 @@ SnapshotRound::SnapshotRound(Site& site, SnapshotId snapshot, Task pinned)
       timeline_{.snapshot = snapshot},
       order_(rendezvous_order(snapshot, site.membership)),
       announcements_(site, snapshot),
-      deadline_(site, snapshot, announcements_, order_),
-      work_(std::make_unique<Work>(Work::Context{.site = site,
-                                                 .snapshot = snapshot,
-                                                 .announcements = announcements_,
-                                                 .deadline = deadline_,
-                                                 .order = order_,
-                                                 .reached = [this](std::string_view phase) { reached(phase); }})) {
+      deadline_(site, snapshot, announcements_, order_) {
+  create_work();
+}
+
+void SnapshotRound::create_work() {
+  work_ = std::make_unique<Work>(Work::Context{.site = site_,
+                                               .snapshot = timeline_.snapshot,
+                                               .announcements = announcements_,
+                                               .deadline = deadline_,
+                                               .order = order_,
+                                               .reached = [this](std::string_view phase) { reached(phase); }});
   work_->area().announcement([this](const peer::Announcement& own) {
     reached("announced");
     announcements_.announce(own);
     announced();
   });
+}
+
+void SnapshotRound::restart() {
+  if (over()) {
+    return;
+  }
+  site_.outbox.count("restarted_for_protocol");
+  work_.reset();
+  announcements_.reset();
+  is_pinned_ = false;
+  deadline_.entered(peer::STAGE_SUBMISSIONS);
+  create_work();
+  if (submission_) {
+    work_->area().confirm(*submission_);
+  }
 }
 
 void SnapshotRound::reached(std::string_view phase) {
@@ -37,6 +56,7 @@ Timeline SnapshotRound::decided() {
 
 void SnapshotRound::confirmed(const Digest& submission) {
   deadline_.submitted();
+  submission_ = submission_.value_or(submission);
   if (!over()) {
     work_->area().confirm(submission);
   }
@@ -53,11 +73,11 @@ void SnapshotRound::begin() {
 }
 
 void SnapshotRound::announced() {
-  if (solvable() && pinned_) {
+  if (solvable() && !std::exchange(is_pinned_, true)) {
     reached("pinned");
     deadline_.entered(peer::STAGE_BASE_CASE);
     work_->pinned();
-    std::exchange(pinned_, nullptr)();
+    pinned_();
   }
 }
 

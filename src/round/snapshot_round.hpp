@@ -10,7 +10,7 @@ namespace tieline::round {
 /// One undecided snapshot at one replica. It works on it until the deadline, and then sees to its refusal.
 class SnapshotRound {
  public:
-  /// `pinned` is called once every center has announced.
+  /// `pinned` is called when every center has announced.
   SnapshotRound(Site& site, SnapshotId snapshot, Task pinned);
   SnapshotRound(const SnapshotRound&) = delete;
   SnapshotRound& operator=(const SnapshotRound&) = delete;
@@ -28,6 +28,8 @@ class SnapshotRound {
   /// As in Work.
   void prepare();
   void begin();
+  /// Drops the announcements and all work, but keeps the deadline.
+  void restart();
   void supersede() { deadline_.supersede(); }
 
   void serve(const Asked& asked);
@@ -37,11 +39,14 @@ class SnapshotRound {
   void tick(Outlook outlook);
 
  private:
+  void create_work();
   void announced();
   void reached(std::string_view phase);
 
   Site& site_;
   Task pinned_;
+  bool is_pinned_ = false;
+  std::optional<Digest> submission_;
   Instant began_at_;
   Timeline timeline_;
   std::vector<ReplicaId> order_;

@@ -88,6 +88,8 @@ void Cluster::seat_replacement(ReplicaId id, std::uint64_t boot, ReplicaId joine
   machine(joiner).restart();
   peer::LedgerMessage greeting;
   greeting.set_format(wire_format);
+  greeting.set_protocol(first_protocol);
+  greeting.set_newest_protocol(first_protocol);
   greeting.set_boot(boot);
   greeting.set_position(history_.size());
   greeting.set_chain(history_.back().chain.bytes());
@@ -119,6 +121,33 @@ void Cluster::superseded(ReplicaId id) {
                });
 }
 
+void Cluster::stop(ReplicaId id, const std::string& objection) {
+  world_.count(program(id).newest < protocol_ ? "program too old" : "program too new");
+  lives_.at(id).objection = objection;
+  world_.after({}, [this, id, life = machine(id).life()] {
+    if (machine(id).life() == life) {
+      machine(id).crash();
+    }
+  });
+}
+
+/// Every seat's program supports a version that replaces another, and so does every one that is seated later.
+bool Cluster::count_protocols(const peer::Record& record) {
+  const Protocol before = std::exchange(protocol_, std::max(protocol_, record.activates()));
+  bool lawful = record.activates() == 0 || record.activates() > before;
+  for (const peer::Boot& boot : record.joined().boots()) {
+    const ProtocolRange seated = programs_by_boot_.try_emplace(boot.id(), todays_program).first->second;
+    seated_programs_[replica_of(boot)] = seated;
+    lawful &= seated.contains(protocol_);
+  }
+  if (before > 0 && protocol_ > before) {
+    world_.count("protocol activated");
+    lawful &= std::ranges::all_of(membership().replicas(),
+                                  [this](ReplicaId id) { return seated_programs_[id].contains(protocol_); });
+  }
+  return lawful;
+}
+
 bool Cluster::count_approval(const peer::Approval& approval) {
   const peer::Amendment& amendment = approval.amendment();
   std::set<std::uint32_t>& given = approvals_[amendment.charter()];
@@ -139,13 +168,23 @@ std::shared_ptr<Ledger> Cluster::boot(ReplicaId id) {
   Ledger::Events events{.enrolled = [this, id] { enrolled(id); },
                         .decided = [this, id](const Entry& entry) { decided(id, entry); },
                         .counted = [this](std::string_view what) { world_.count(what); },
-                        .superseded = [this, id] { superseded(id); }};
+                        .superseded = [this, id] { superseded(id); },
+                        .unsupported = [this, id](const std::string& objection) { stop(id, objection); }};
   Membership charter = files_.at(id);
   if (stuck_indices_.contains(id.index) && adopted_.front().find(id.center) != nullptr) {
     charter.centers = adopted_.front().centers;
   }
-  std::shared_ptr<Ledger> ledger =
-      Ledger::create(id, charter, grace, machine(id), machine(id).disk(), network_.link(id), std::move(events));
+  std::shared_ptr<Ledger> ledger;
+  try {
+    ledger = Ledger::create(id, charter, grace, machine(id), machine(id).disk(), network_.link(id), std::move(events),
+                            Provenance::own, program(id));
+  } catch (const UnsupportedProtocol& error) {
+    lives_[id] = {};
+    world_.count("disk refused for its protocol");
+    stop(id, error.what());
+    return nullptr;
+  }
+  programs_by_boot_[ledger->seat_claim().boot] = program(id);
   if (heirs_.erase(id) > 0) {
     world_.count("seat inherited");
     ledger->inherit_seat();
@@ -238,6 +277,7 @@ void Cluster::check_rules(const Entry& entry) {
   const peer::Record& record = entry.record;
   const Digest before = history_.empty() ? Digest{} : history_.back().chain;
   bool lawful = entry.chain == Digest::of(before.bytes() + record.SerializeAsString());
+  lawful &= count_protocols(record);
   if (record.has_published()) {
     const std::uint64_t snapshot = record.published().snapshot();
     lawful &= snapshot > std::exchange(latest_published_, snapshot) && outcomes_.emplace(snapshot, entry.slot).second;

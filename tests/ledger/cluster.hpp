@@ -22,6 +22,10 @@ inline ReplicaId replica(std::uint32_t center, std::uint32_t index) {
   return {CenterId{center}, index};
 }
 
+inline constexpr ProtocolRange todays_program{first_protocol, first_protocol};
+inline constexpr ProtocolRange next_program{first_protocol, first_protocol + 1};
+inline constexpr ProtocolRange program_after_next{first_protocol + 1, first_protocol + 2};
+
 /// Ledgers in a simulated world, under an observer that holds every reported entry against one history.
 class Cluster {
  public:
@@ -52,6 +56,13 @@ class Cluster {
   peer::Amendment draft(std::vector<Center> centers);
   /// The charter that a replica starts from. Like a real one, it saves the ledger's there and restarts.
   Membership& charter_file(ReplicaId id) { return files_.at(id); }
+
+  /// What a replica supports from its next start.
+  ProtocolRange& program(ReplicaId id) { return programs_.try_emplace(id, todays_program).first->second; }
+  /// Why its last run stopped for its protocol versions, if it did. The machine is then down.
+  [[nodiscard]] std::string objection(ReplicaId id) const { return lives_.at(id).objection; }
+  /// The version that is active at the end of the history.
+  [[nodiscard]] Protocol protocol() const { return protocol_; }
 
   void start_all();
   void crash_all();
@@ -85,11 +96,14 @@ class Cluster {
     Slot decided_before_start = 0;
     Digest charter;
     bool enrolled = false;
+    std::string objection;
   };
 
   std::shared_ptr<Ledger> boot(ReplicaId id);
   void install(ReplicaId id, const Membership& charter);
   void superseded(ReplicaId id);
+  void stop(ReplicaId id, const std::string& objection);
+  [[nodiscard]] bool count_protocols(const peer::Record& record);
   [[nodiscard]] bool count_approval(const peer::Approval& approval);
   void enrolled(ReplicaId id);
   void decided(ReplicaId id, const Entry& entry);
@@ -105,6 +119,10 @@ class Cluster {
   std::set<std::uint32_t> stuck_indices_;
   std::vector<ReplicaId> everyone_;
   std::map<ReplicaId, Life> lives_;
+  std::map<ReplicaId, ProtocolRange> programs_;
+  std::map<std::uint64_t, ProtocolRange> programs_by_boot_;
+  std::map<ReplicaId, ProtocolRange> seated_programs_;
+  Protocol protocol_ = 0;
   std::set<ReplicaId> heirs_;
   std::set<ReplicaId> amnesiacs_;
   std::vector<Entry> history_;

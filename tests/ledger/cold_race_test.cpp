@@ -30,6 +30,8 @@ class ColdRace : public testing::Test {
 
   void send(ReplicaId from, std::uint64_t boot, Message message) {
     message.set_format(1);
+    message.set_protocol(first_protocol);
+    message.set_newest_protocol(first_protocol);
     message.set_boot(boot);
     message.set_chain(Digest{}.bytes());
     cluster.network().inject(from, proposer, std::move(message));

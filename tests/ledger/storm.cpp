@@ -23,12 +23,13 @@ std::vector<std::uint32_t> draw_shape(std::uint64_t seed) {
 
 class Storm {
  public:
-  Storm(std::uint64_t seed, Planted planted, Members members)
+  Storm(std::uint64_t seed, Planted planted, Members members, Programs programs)
       : cluster_(seed, draw_shape(seed)),
         world_(cluster_.world()),
         random_(world_.random()),
         planted_(planted),
-        members_(members) {}
+        members_(members),
+        programs_(programs) {}
 
   StormResult run() {
     for (const Center& center : cluster_.membership().centers) {
@@ -52,6 +53,9 @@ class Storm {
       }
     }
     if (cluster_.violation().empty()) {
+      if (programs_ == Programs::mixed) {
+        install_programs_that_fit();
+      }
       heal();
       check_recovery();
     }
@@ -94,6 +98,10 @@ class Storm {
     if (members_ == Members::changing) {
       actions_.insert(actions_.end(), 8, &Storm::approve);
       actions_.insert(actions_.end(), 1 + random_.below(2), &Storm::amend);
+    }
+    if (programs_ == Programs::mixed) {
+      actions_.insert(actions_.end(), 6, &Storm::upgrade);
+      actions_.insert(actions_.end(), 1, &Storm::roll_back);
     }
   }
 
@@ -160,6 +168,33 @@ class Storm {
   void approve(ReplicaId id) {
     if (Machine& machine = cluster_.machine(id); machine.up() && !machine.paused() && !motions_.empty()) {
       cluster_.ledger(id).propose(approval(id.center, random_.pick(motions_)));
+    }
+  }
+
+  /// Each release supports two versions. An operator may install one before the older of them is active.
+  void upgrade(ReplicaId id) {
+    const Protocol oldest = std::max(cluster_.protocol(), first_protocol) + (random_.chance(0.1) ? 1 : 0);
+    install(id, {oldest, oldest + 1});
+  }
+
+  void roll_back(ReplicaId id) {
+    const auto [oldest, newest] = cluster_.program(id);
+    install(id, {std::max(oldest - 1, first_protocol), std::max(newest - 1, first_protocol)});
+  }
+
+  void install(ReplicaId id, ProtocolRange program) {
+    if (std::exchange(cluster_.program(id), program).newest != program.newest) {
+      restart(id);
+    }
+  }
+
+  /// A proposal that is under way may yet activate another version, so the last program supports all.
+  void install_programs_that_fit() {
+    for (const ReplicaId id : cluster_.everyone()) {
+      cluster_.program(id) = {first_protocol, first_protocol + steps};
+      if (!gone_.contains(id)) {
+        restart(id);
+      }
     }
   }
 
@@ -364,6 +399,7 @@ class Storm {
   Random& random_;
   Planted planted_;
   Members members_;
+  Programs programs_;
   std::vector<peer::Amendment> motions_;
   std::set<std::pair<CenterId, std::uint32_t>> sizes_;  ///< Each that a center has had, or may get.
   std::uint32_t newest_center_ = 10;
@@ -377,8 +413,8 @@ class Storm {
 
 }  // namespace
 
-StormResult run_storm(std::uint64_t seed, Planted planted, Members members) {
-  return Storm(seed, planted, members).run();
+StormResult run_storm(std::uint64_t seed, Planted planted, Members members, Programs programs) {
+  return Storm(seed, planted, members, programs).run();
 }
 
 }  // namespace tieline::ledger

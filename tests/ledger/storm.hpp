@@ -12,6 +12,9 @@ enum class Planted { nothing, skipped_sync, reused_boot_id, majority_of_old_disk
 
 enum class Members { fixed, changing };
 
+/// Mixed ones are upgraded and rolled back at any moment, through several releases.
+enum class Programs { same, mixed };
+
 struct StormResult {
   std::string violation;  ///< Empty if every promise held.
   std::size_t replicas = 0;
@@ -23,6 +26,7 @@ struct StormResult {
 ///
 /// The faults keep to P6's assumption alone: in each center, the replicas that have lost their disks and not caught up
 /// are a minority, at every size that the center has had. Any replica may be silent for longer than the grace.
-StormResult run_storm(std::uint64_t seed, Planted planted = Planted::nothing, Members members = Members::fixed);
+StormResult run_storm(std::uint64_t seed, Planted planted = Planted::nothing, Members members = Members::fixed,
+                      Programs programs = Programs::same);
 
 }  // namespace tieline::ledger

@@ -14,11 +14,11 @@ std::uint64_t from_environment(const char* name, std::uint64_t otherwise) {
   return text != nullptr ? std::stoull(text) : otherwise;
 }
 
-simulation::Counters run_seeds(std::uint64_t seeds, Members members) {
+simulation::Counters run_seeds(std::uint64_t seeds, Members members, Programs programs = Programs::same) {
   const std::uint64_t first = from_environment("TIELINE_FIRST_SEED", 0);
   simulation::Counters totals;
   for (std::uint64_t seed = first; seed < first + seeds; ++seed) {
-    const StormResult result = run_storm(seed, Planted::nothing, members);
+    const StormResult result = run_storm(seed, Planted::nothing, members, programs);
     EXPECT_EQ(result.violation, "") << "replay with TIELINE_FIRST_SEED=" << seed << " TIELINE_SEEDS=1";
     for (const auto& [what, count] : result.counters) {
       totals[what] += count;
@@ -72,6 +72,17 @@ TEST(Storm, SurvivesChangesOfMembers) {
   for (const char* path : {"charter replaced", "rival charter replaced", "replica left", "seat inherited", "old disk",
                            "empty disk", "replica gone for good", "ledger_record_recovered_cold"}) {
     EXPECT_TRUE(seeds < 1000 || totals[path] > 0) << path << " never ran";
+  }
+}
+
+TEST(Storm, SurvivesUpgradesAndRollbacks) {
+  const std::uint64_t seeds = from_environment("TIELINE_SEEDS", 500);
+  for (const Members members : {Members::fixed, Members::changing}) {
+    simulation::Counters totals = run_seeds(seeds, members, Programs::mixed);
+    for (const char* path :
+         {"protocol activated", "program too old", "program too new", "disk refused for its protocol"}) {
+      EXPECT_TRUE(seeds < 500 || totals[path] > 0) << path << " never ran";
+    }
   }
 }
 

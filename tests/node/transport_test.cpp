@@ -94,7 +94,7 @@ class TransportTest : public testing::Test {
   }
 
   std::string call_b1(wire::Service service, const Credential& credential, const std::string& payload,
-                      std::uint32_t version = protocol_version) {
+                      std::uint32_t version = ledger::supported_protocols().oldest) {
     wire::Frame first = greeting(service);
     first.mutable_greeting()->set_protocol(version);
     wire::Frame frame;

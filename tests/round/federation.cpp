@@ -60,7 +60,8 @@ void Federation::install(ReplicaId id) {
         node::Replica::Setup{.self = id,
                              .membership = amended_.contains(id) ? membership_ : founding_,
                              .settings = settings_,
-                             .center_key = center_key(id.center)},
+                             .center_key = center_key(id.center),
+                             .protocols = programs_.try_emplace(id, ledger::supported_protocols()).first->second},
         node::Replica::Ports{machine(id), machine(id).disk(), peers_.link(id), siblings_.link(id)});
     const auto receive = [raw = replica.get()](ReplicaId from, const auto& envelope) { raw->receive(from, envelope); };
     peers_.listen(id, receive);
@@ -87,6 +88,11 @@ void Federation::install(ReplicaId id) {
     replicas_[id] = replica;
     return replica;
   });
+}
+
+void Federation::upgrade(ReplicaId id, ledger::ProtocolRange program) {
+  programs_[id] = program;
+  machine(id).restart();
 }
 
 void Federation::grow(CenterId center) {

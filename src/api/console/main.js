@@ -16,6 +16,14 @@ const view = { status: null, latest: null, problem: null };
 /** Since a solution was shown. It may be another federation's. */
 let hasNewToken = false;
 
+function upgradeNote({ active, next, held_back_by: replicas }) {
+  if (next === null) {
+    return "";
+  }
+  const state = replicas.length ? `is held back by ${replicas.join(", ")}` : "begins with the next solution";
+  return `The federation uses protocol ${active}. Protocol ${next} ${state}.`;
+}
+
 function tick() {
   const { status, latest } = view;
   // Whichever clock says more: the monotonic one stops while the computer sleeps, and the other can be set back.
@@ -30,6 +38,7 @@ function tick() {
   if (status) {
     byId("center").textContent = status.center;
     byId("link").textContent = `replica ${status.replica} · ${view.problem ? "not updating" : "live"}`;
+    byId("upgrade").textContent = upgradeNote(status.protocol);
   }
   document.title = `${alarmed ? "⚠ " : ""}Tieline ${status?.center ?? ""}`;
 }

@@ -98,6 +98,7 @@ store::Copied restore(const DataConfig& config, const std::filesystem::path& bac
 
 store::Archived move_to_archive(const DataConfig& config, const std::filesystem::path& archive, std::uint64_t keep) {
   require_own_folder(config);
+  require_supported(*store::read_rows(config.data_dir));
   return store::move_to_archive(folders_of(config), archive, owner_of(config), keep, require_same_ledger);
 }
 

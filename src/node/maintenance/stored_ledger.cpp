@@ -9,10 +9,15 @@
 
 namespace tieline::node {
 
+void require_supported(store::Database& rows) {
+  ledger::require_readable(rows.get(ledger::activated_key), ledger::supported_protocols());
+}
+
 ledger::Slot read_ledger(store::Database& rows, const std::function<void(const peer::Record&, const Digest&)>& visit) {
   const auto read = [&](std::string_view key, google::protobuf::MessageLite& message) {
     return ledger::decode_row(rows.get(key).value_or(""), message);
   };
+  require_supported(rows);
   ledger::rows::Head head;
   if (!read(ledger::head_key, head)) {
     throw std::runtime_error("the ledger's head is missing or damaged");

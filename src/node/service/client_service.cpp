@@ -116,6 +116,7 @@ class ReplicaService final : public ClientService {
                     .other_histories = context_.ledger.other_histories(),
                     .position = position(),
                     .chain = context_.ledger.chain(),
+                    .protocol = context_.ledger.protocol_status(),
                     .centers = reachability()});
     };
     const auto unsure = [this, hindered](const Refusal& refusal) {
@@ -521,6 +522,7 @@ class ReplicaService final : public ClientService {
                       .other_histories = context_.ledger.other_histories(),
                       .position = position(),
                       .chain = context_.ledger.chain(),
+                      .protocol = context_.ledger.protocol_status(),
                       .centers = reachability()};
     const std::vector<ReplicaId> replicas = context_.membership.replicas_of(context_.self.center);
     std::ranges::copy_if(replicas, std::back_inserter(overview.excused), [&](ReplicaId replica) {

@@ -174,6 +174,7 @@ struct Overview {
   std::vector<ReplicaId> excused;  ///< The siblings that may lack what this center has confirmed.
   ledger::Slot position = 0;
   Digest chain;  ///< At `position`.
+  ledger::ProtocolStatus protocol;
   std::vector<Peer> centers;
   std::vector<SnapshotState> pending;
   std::vector<Outcome> recent;  ///< Newest first.

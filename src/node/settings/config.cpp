@@ -131,7 +131,7 @@ DataConfig data_config(const fs::path& file, const TomlTable& table, std::option
 TomlTable read_replica_settings(const fs::path& file) {
   TomlTable settings = versioned(TomlTable::read(file));
   settings.allow_only({"format", "federation", "center", "replica", "address", "data_dir", "http", "certificate",
-                       "private_key", "center_key", "tokens", "threads", "grace_s", "retention"});
+                       "private_key", "center_key", "tokens", "threads", "grace_s", "retention", "newest_protocol"});
   return settings;
 }
 
@@ -218,6 +218,11 @@ NodeConfig read_node_config(const fs::path& file, std::optional<FederationConfig
   }
   if (table.has("grace_s")) {
     config.grace = read_seconds(table, "grace_s");
+  }
+  if (table.has("newest_protocol")) {
+    const std::int64_t most =
+        table.integer("newest_protocol", config.protocols.oldest, std::numeric_limits<ledger::Protocol>::max());
+    config.protocols.newest = std::min(config.protocols.newest, static_cast<ledger::Protocol>(most));
   }
   if (table.has("retention")) {
     config.retention = read_retention(table.table("retention"));

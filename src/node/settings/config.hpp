@@ -9,6 +9,7 @@
 #include <string>
 #include <vector>
 
+#include "ledger/protocol.hpp"
 #include "node/settings/federation_config.hpp"
 #include "store/replicated_store.hpp"
 
@@ -49,6 +50,8 @@ struct NodeConfig : DataConfig {
   std::map<Role, std::filesystem::path> token_files;
   std::chrono::milliseconds grace = std::chrono::seconds(10);
   store::Retention retention;
+  /// The program's, up to the setting `newest_protocol`.
+  ledger::ProtocolRange protocols = ledger::supported_protocols();
 
   [[nodiscard]] std::string url() const { return http.url_for(card().replicas.at(self.index)); }
 };

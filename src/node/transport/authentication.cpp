@@ -4,13 +4,15 @@
 
 namespace tieline::node {
 
-Authentication::Authentication(const NodeConfig& config, KnownCertificates& certificates, Metrics& metrics)
+Authentication::Authentication(const NodeConfig& config, KnownCertificates& certificates, Metrics& metrics,
+                               std::shared_ptr<Greeter> greeter)
     : config_(config),
       certificates_(certificates),
       refused_peers_(metrics.refused_peers),
       tls_(peer_tls(config)),
       log_(metrics.failed_peer_handshakes),
-      founding_(config.federation) {
+      founding_(config.federation),
+      greeter_(std::move(greeter)) {
   // A center that has left gets as far as its refusal. Only `peer_of` admits, and that checks the signature itself.
   tls_.set_verify_callback([this](bool verified, boost::asio::ssl::verify_context& chain) {
     return verified || claims_former_center(config_.federation.membership,
@@ -18,10 +20,37 @@ Authentication::Authentication(const NodeConfig& config, KnownCertificates& cert
   });
 }
 
+wire::Frame Authentication::introduction(wire::Service service) const {
+  wire::Frame frame = greeting(service, config_.protocols);
+  founding_.declare(*frame.mutable_greeting());
+  greeter_->introduce(*frame.mutable_greeting());
+  return frame;
+}
+
+std::optional<std::string> Authentication::compare(ReplicaId peer, const wire::Greeting& greeting) {
+  const ledger::ProtocolRange theirs{greeting.protocol(), greeting.protocol() + greeting.later_protocols()};
+  if (config_.protocols.overlaps(theirs)) {
+    other_protocols_.erase(peer);
+    return founding_.compare(peer, greeting);
+  }
+  other_protocols_[peer] = theirs.text();
+  greeter_->found_incompatible(peer, greeting);
+  return fmt::format("{} supports {}, and {} {}", config_.federation.name_of(peer), theirs.text(),
+                     config_.federation.name_of(config_.self), config_.protocols.text());
+}
+
+std::vector<std::string> Authentication::disputes() const {
+  std::vector<std::string> found = founding_.disputes();
+  for (const auto& [protocols, names] : names_by_difference(other_protocols_, config_.federation)) {
+    found.push_back(fmt::format("the program at {} supports {}, and this one {}, so they cannot connect", names,
+                                protocols, config_.protocols.text()));
+  }
+  return found;
+}
+
 wire::Frame Authentication::greet(ReplicaId peer, wire::Service service, bool knocks) const {
-  wire::Frame frame = greeting(service);
+  wire::Frame frame = introduction(service);
   wire::Greeting& own = *frame.mutable_greeting();
-  founding_.declare(own);
   own.set_knocks(knocks || !certificates_.is_vouched_for(peer));
   for (std::string& pem : certificates_.of([&](ReplicaId replica) { return replica.center == peer.center; })) {
     own.add_certificates(std::move(pem));
@@ -60,11 +89,13 @@ void Authentication::failed(const std::string& other_end, const Connection& conn
   }
 }
 
-void Authentication::refuse(const std::string& other_end, Connection& connection, const std::string& cause) {
+void Authentication::refuse(const std::string& other_end, Connection& connection, const std::string& cause,
+                            bool replaced) {
   refused_peers_.Increment();
   log_.report(other_end, "refused here: " + cause);
-  wire::Frame refusal = greeting(wire::SERVICE_PEER, cause);
-  founding_.declare(*refusal.mutable_greeting());
+  wire::Frame refusal = introduction(wire::SERVICE_PEER);
+  refusal.mutable_greeting()->set_refusal(cause);
+  refusal.mutable_greeting()->set_replaced(replaced);
   connection.write(refusal, [](bool) {});
 }
 
@@ -73,7 +104,8 @@ bool Authentication::dismiss(const std::string& other_end, Connection& connectio
     return false;
   }
   refused_peers_.Increment();
-  wire::Frame refusal = greeting(wire::SERVICE_PEER, "the caller's center has left the federation");
+  wire::Frame refusal = greeting(wire::SERVICE_PEER, config_.protocols);
+  refusal.mutable_greeting()->set_refusal("the caller's center has left the federation");
   refusal.mutable_greeting()->set_has_left(true);
   log_.report(other_end, "refused here: " + refusal.greeting().refusal());
   connection.write(refusal, [](bool) {});

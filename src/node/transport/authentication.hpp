@@ -3,6 +3,9 @@
 #include <utility>  // Boost 1.74 uses std::exchange without including it.
 
 #include <boost/asio/ssl/context.hpp>
+#include <map>
+#include <memory>
+#include <optional>
 #include <string>
 #include <variant>
 
@@ -10,6 +13,7 @@
 #include "node/metrics.hpp"
 #include "node/transport/connection.hpp"
 #include "node/transport/founding.hpp"
+#include "node/transport/greeter.hpp"
 #include "node/transport/handshake_log.hpp"
 
 namespace tieline::node {
@@ -17,10 +21,16 @@ namespace tieline::node {
 /// Decides who is at the other end of a connection, for the listener and the dialers alike.
 class Authentication {
  public:
-  Authentication(const NodeConfig& config, KnownCertificates& certificates, Metrics& metrics);
+  Authentication(const NodeConfig& config, KnownCertificates& certificates, Metrics& metrics,
+                 std::shared_ptr<Greeter> greeter);
 
   [[nodiscard]] boost::asio::ssl::context& tls() { return tls_; }
-  [[nodiscard]] Founding& founding() { return founding_; }
+  [[nodiscard]] Greeter& greeter() { return *greeter_; }
+  /// Why the peer is refused, if the two have no protocol version in common or differ in their founding charters. It is
+  /// remembered until that peer's next greeting.
+  std::optional<std::string> compare(ReplicaId peer, const wire::Greeting& greeting);
+  /// One sentence for each such way in which peers differ.
+  [[nodiscard]] std::vector<std::string> disputes() const;
   /// This replica's first frame to a peer. It only knocks at a sibling that nobody has vouched for.
   [[nodiscard]] wire::Frame greet(ReplicaId peer, wire::Service service, bool knocks) const;
   /// Takes the certificates in a greeting that is no refusal.
@@ -33,18 +43,22 @@ class Authentication {
   /// For a connection that ended before the greetings were through. `other_end` is as for HandshakeLog.
   void failed(const std::string& other_end, const Connection& connection);
   /// Tells the other end the cause, and the log.
-  void refuse(const std::string& other_end, Connection& connection, const std::string& cause);
+  void refuse(const std::string& other_end, Connection& connection, const std::string& cause, bool replaced = false);
   /// Tells a caller whose center has left just that. False for any other.
   bool dismiss(const std::string& other_end, Connection& connection);
   void refused_by(const std::string& other_end, const wire::Greeting& refusal);
 
  private:
+  [[nodiscard]] wire::Frame introduction(wire::Service service) const;
+
   const NodeConfig& config_;
   KnownCertificates& certificates_;
   prometheus::Counter& refused_peers_;
   boost::asio::ssl::context tls_;
   HandshakeLog log_;
   Founding founding_;
+  std::shared_ptr<Greeter> greeter_;
+  std::map<ReplicaId, std::string> other_protocols_;
 };
 
 }  // namespace tieline::node

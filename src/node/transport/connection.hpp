@@ -18,8 +18,6 @@
 
 namespace tieline::node {
 
-/// Raise it with any change to the messages that an older replica would misread.
-inline constexpr std::uint32_t protocol_version = 8;
 /// The most that one TLS record holds.
 inline constexpr std::size_t record_bytes = 16384;
 
@@ -32,7 +30,7 @@ boost::asio::ssl::context peer_tls(const NodeConfig& config);
 std::string encode(const wire::Frame& frame);
 /// Its size in the TCP stream, with the overhead of TLS 1.3.
 std::size_t wire_bytes(const wire::Frame& frame);
-wire::Frame greeting(wire::Service service, const std::string& refusal = {});
+wire::Frame greeting(wire::Service service, ledger::ProtocolRange protocols = ledger::supported_protocols());
 
 /// Frames over one TLS connection. It lives while an operation is under way, and after any failure it is closed and
 /// every operation fails. One read and one write may be under way at a time.

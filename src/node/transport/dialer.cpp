@@ -156,16 +156,15 @@ void Dialer::greet(const std::shared_ptr<Connection>& connection) {
 }
 
 void Dialer::take_reply(const std::shared_ptr<Connection>& connection, const wire::Greeting& reply, bool knocked) {
-  authentication_.founding().compare(peer_, reply);  // The listener is the one that refuses.
+  authentication_.compare(peer_, reply);  // The listener is the one that refuses.
   if (!reply.refusal().empty()) {
     authentication_.refused_by(log_field_, reply);
     if (reply.has_left()) {
       admission_.dismissed_by(peer_);
+    } else if (reply.replaced()) {
+      authentication_.greeter().replaced();
     }
     back_off();
-  } else if (reply.protocol() != protocol_version) {
-    refuse(*connection, fmt::format("it speaks protocol version {}, and this replica version {}", reply.protocol(),
-                                    protocol_version));
   } else {
     authentication_.hear(peer_, reply);
     failures_ = 0;

@@ -8,6 +8,16 @@
 
 namespace tieline::node {
 
+std::map<std::string, std::string> names_by_difference(const std::map<ReplicaId, std::string>& differences,
+                                                       const FederationConfig& federation) {
+  std::map<std::string, std::string> peers;
+  for (const auto& [peer, difference] : differences) {
+    std::string& names = peers[difference];
+    names += (names.empty() ? "" : ", ") + federation.name_of(peer);
+  }
+  return peers;
+}
+
 Founding::Founding(const FederationConfig& federation) : federation_(federation) {
   if (federation.membership.revision == 0) {
     terms_ = terms_of(federation);
@@ -33,15 +43,10 @@ std::optional<std::string> Founding::compare(ReplicaId peer, const wire::Greetin
 }
 
 std::vector<std::string> Founding::disputes() const {
-  std::map<std::string, std::vector<std::string>> peers;
-  for (const auto& [peer, difference] : differences_) {
-    peers[difference].push_back(federation_.name_of(peer));
-  }
   std::vector<std::string> found;
-  found.reserve(peers.size());
-  for (const auto& [difference, names] : peers) {
+  for (const auto& [difference, names] : names_by_difference(differences_, federation_)) {
     found.push_back(fmt::format("federation.toml differs at {} ({}), so they cannot connect until all have the same",
-                                fmt::join(names, ", "), difference));
+                                names, difference));
   }
   return found;
 }

@@ -10,6 +10,10 @@
 
 namespace tieline::node {
 
+/// For each difference, the peers that have it, such as "north/0, south/2".
+std::map<std::string, std::string> names_by_difference(const std::map<ReplicaId, std::string>& differences,
+                                                       const FederationConfig& federation);
+
 /// The ledger has every charter but the first, so replicas compare that one as they greet. With other settings they
 /// could solve nothing together, and with other members they would count quorums that need not meet.
 class Founding {

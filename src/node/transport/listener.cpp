@@ -131,13 +131,12 @@ void Listener::examine(const std::shared_ptr<Connection>& connection, const wire
     refuse(std::get<std::string>(found));
   } else if (!caller.refusal().empty()) {
     authentication_.refused_by("peer=" + config_.federation.name_of(*peer), caller);
-  } else if (caller.protocol() != protocol_version) {
-    refuse(fmt::format("the caller speaks protocol version {}, and this replica version {}", caller.protocol(),
-                       protocol_version));
-  } else if (const auto difference = authentication_.founding().compare(*peer, caller)) {
+  } else if (const auto difference = authentication_.compare(*peer, caller)) {
     refuse(*difference);
   } else if (service != wire::SERVICE_PEER && peer->center != config_.self.center) {
     refuse("this service is for the center's own replicas");
+  } else if (const auto objection = authentication_.greeter().examine(*peer, caller)) {
+    authentication_.refuse(caller_of(*connection), *connection, objection->cause, objection->replaced);
   } else {
     authentication_.hear(*peer, caller);
     const wire::Frame reply = authentication_.greet(*peer, service, caller.knocks());

@@ -204,7 +204,7 @@ class TlsTransport final : public Transport {
  public:
   TlsTransport(const NodeConfig& config, Metrics& metrics, Delivery delivery)
       : certificates_(delivery.certificates),
-        authentication_(config, certificates_, metrics),
+        authentication_(config, certificates_, metrics, std::move(delivery.greeter)),
         uplink_(delivery.loop),
         admission_(config, [this](ReplicaId replica) { return peers_.connected(replica); }),
         peers_({config, metrics, delivery.loop, uplink_, admission_, notices_}, config.federation.membership.replicas(),
@@ -250,7 +250,7 @@ class TlsTransport final : public Transport {
   Link<wire::PeerEnvelope>& peers() override { return peers_; }
   Link<wire::CenterEnvelope>& siblings() override { return siblings_; }
   void trust(const FederationConfig& approved) override { authentication_.trust(approved); }
-  std::vector<std::string> disputes() override { return authentication_.founding().disputes(); }
+  std::vector<std::string> disputes() override { return authentication_.disputes(); }
 
   void drop_messages_of(SnapshotId decided) override {
     for (auto& [peer, channel] : peers_.channels()) {

@@ -13,6 +13,7 @@
 #include "node/metrics.hpp"
 #include "node/runtime/agreed_clock.hpp"
 #include "node/settings/config.hpp"
+#include "node/transport/greeter.hpp"
 #include "proto/envelope.pb.h"
 
 namespace tieline::node {
@@ -30,6 +31,7 @@ class Transport {
     /// These two are called on the protocol thread. The sender is the one that its certificate names.
     std::function<void(ReplicaId from, wire::PeerEnvelope)> from_peer;
     std::function<void(ReplicaId from, wire::CenterEnvelope)> from_sibling;
+    std::shared_ptr<Greeter> greeter = std::make_shared<Greeter>();
   };
 
   /// Listens before it returns, and throws if it cannot. `config` and `metrics` must outlive it.
@@ -42,7 +44,7 @@ class Transport {
   [[nodiscard]] virtual Link<wire::CenterEnvelope>& siblings() = 0;
   /// See KnownCertificates::trust.
   virtual void trust(const FederationConfig& approved) = 0;
-  /// See Founding::disputes.
+  /// See Authentication::disputes.
   [[nodiscard]] virtual std::vector<std::string> disputes() = 0;
   /// Those that still wait to leave would only hold up the next snapshot's.
   virtual void drop_messages_of(SnapshotId decided) = 0;

@@ -1,0 +1,9 @@
+#include "ledger/protocol.hpp"
+
+namespace tieline::ledger {
+
+ProtocolRange supported_protocols() {
+  return {.oldest = first_protocol, .newest = 8};
+}
+
+}  // namespace tieline::ledger

@@ -1,0 +1,90 @@
+#include "ledger/version_gate.hpp"
+
+#include <algorithm>
+#include <map>
+#include <ranges>
+
+#include "ledger/rows.hpp"
+
+namespace tieline::ledger {
+
+ProtocolStatus VersionGate::status() const {
+  ProtocolStatus status{.supported = context_.supported};
+  const Protocol active = context_.log.protocol();
+  if (active == 0) {
+    return status;
+  }
+  status.active = active;
+  for (const ReplicaId replica : context_.everyone) {
+    if (const Protocol newest = context_.log.seat(replica).newest_protocol; newest > active) {
+      status.next = std::min(newest, status.next.value_or(newest));
+    }
+  }
+  if (!status.next) {
+    return status;
+  }
+  // One that is down, or waits for a new seat, may be on its way back to the old program.
+  std::ranges::copy_if(context_.everyone, std::back_inserter(status.held_back_by), [&](ReplicaId replica) {
+    return context_.log.seat(replica).newest_protocol <= active || !context_.link.connected(replica) ||
+           survey_.awaits_seat(replica);
+  });
+  return status;
+}
+
+std::optional<peer::Record> VersionGate::joining() const {
+  peer::Record record;
+  *record.mutable_joined() = survey_.newcomers();
+  if (context_.log.protocol() >= context_.supported.oldest) {
+    return record;
+  }
+  std::map<ReplicaId, Protocol> newest;
+  for (const ReplicaId replica : context_.everyone) {
+    newest[replica] = context_.log.seat(replica).newest_protocol;
+  }
+  for (const peer::Boot& boot : record.joined().boots()) {
+    newest[replica_of(boot)] = boot.newest_protocol();
+  }
+  const Protocol common = std::ranges::min(newest | std::views::values);
+  if (common < context_.supported.oldest && context_.log.protocol() > 0) {
+    return std::nullopt;
+  }
+  record.set_activates(std::max(common, context_.supported.oldest));
+  return record;
+}
+
+void VersionGate::activate_with(peer::Record& record) const {
+  if (record.has_published() && context_.supported.newest > context_.log.protocol()) {
+    if (const ProtocolStatus upgrade = status(); upgrade.next && upgrade.held_back_by.empty()) {
+      record.set_activates(*upgrade.next);
+    }
+  }
+}
+
+// One whose version is older than this log's is merely behind.
+void VersionGate::hear(ReplicaId replica, Protocol protocol) {
+  if (context_.supported.contains(protocol) || protocol < context_.log.protocol()) {
+    unintelligible_.erase(replica);
+  } else {
+    unintelligible_.insert(replica);
+    theirs_ = protocol;
+  }
+}
+
+// A shorter log may lack an activation. A later version counts only once the chain has vouched for its record.
+void VersionGate::hear(ReplicaId replica, const peer::LedgerMessage& message) {
+  const bool is_telling = message.position() >= context_.log.position();
+  hear(replica, is_telling ? std::min(message.protocol(), context_.protocol()) : context_.protocol());
+}
+
+std::optional<std::string> VersionGate::objection() const {
+  if (context_.log.protocol() > context_.supported.newest) {
+    return unsupported(context_.log.protocol(), context_.supported);
+  }
+  if (unintelligible_.empty() || theirs_ < context_.log.protocol() ||
+      is_quorum(context_.membership, [this](ReplicaId replica) { return !unintelligible_.contains(replica); })) {
+    return std::nullopt;
+  }
+  return unsupported(theirs_, context_.supported);
+}
+
+}  // namespace tieline::ledger

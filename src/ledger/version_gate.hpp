@@ -1,0 +1,40 @@
+#pragma once
+
+#include <optional>
+#include <set>
+#include <string>
+
+#include "ledger/context.hpp"
+#include "ledger/survey.hpp"
+
+namespace tieline::ledger {
+
+/// Decides when a protocol version may be activated, and when this program cannot take part.
+///
+/// A seat records the newest version that its boot supports. A program changes only with a restart, which takes a new
+/// seat, so the seats follow every upgrade and rollback.
+class VersionGate {
+ public:
+  VersionGate(const Context& context, const Survey& survey) : context_(context), survey_(survey) {}
+
+  [[nodiscard]] ProtocolStatus status() const;
+  /// The record that seats the waiting boots. It also activates a version if the log has none that this program
+  /// supports. Nothing if that would shut a replica out.
+  [[nodiscard]] std::optional<peer::Record> joining() const;
+  /// Has a solution activate the version that all support. No other snapshot is being solved at that moment.
+  void activate_with(peer::Record& record) const;
+
+  /// Takes note of the version that a replica works under.
+  void hear(ReplicaId replica, Protocol protocol);
+  void hear(ReplicaId replica, const peer::LedgerMessage& message);
+  /// Why this program must stop, in words for its operator.
+  [[nodiscard]] std::optional<std::string> objection() const;
+
+ private:
+  const Context& context_;
+  const Survey& survey_;
+  std::set<ReplicaId> unintelligible_;  ///< Those that work under a version which this program lacks.
+  Protocol theirs_ = 0;
+};
+
+}  // namespace tieline::ledger

@@ -1,0 +1,44 @@
+"""A replaced machine leaves the seat to its successor, also if it has not read of it in the ledger."""
+
+from pathlib import Path
+
+from namespaces import in_namespaces, mount_disk
+from spare_machine import LATEST, replaced_while_cut_off, replacing_the_first, three_centers
+from stalled_ledger import stall_ledger
+
+from harness.replica import wait_until
+
+
+@in_namespaces
+def test_it_exits_though_it_has_crashed_meanwhile(program, tmp_path):
+    with replaced_while_cut_off(program, tmp_path) as (federation, old):
+        federation.kill(old)
+        federation.start([old])
+
+
+@in_namespaces
+def test_it_exits_though_its_ledger_has_stopped(program, tmp_path):
+    federation = three_centers(program, tmp_path)
+    federation.keep_data_in_memory()
+    full, sound, _ = federation.centers["area-1"]
+    disk = mount_disk(Path(full.data_dir), "size=8m")
+    with federation.running():
+        federation.must_publish(LATEST)
+        federation.replicas.remove(full)  # So that no submission goes to it.
+        try:
+            stall_ledger(federation, full, sound, disk)
+        finally:
+            federation.replicas.insert(0, full)
+        with replacing_the_first(federation, patience_s=15):
+            pass
+
+
+@in_namespaces
+def test_it_exits_again_after_a_reboot(program, tmp_path):
+    with three_centers(program, tmp_path).running() as federation:
+        federation.must_publish(LATEST)
+        with replacing_the_first(federation) as old:
+            pass
+        federation.start([old])
+        wait_until(lambda: len(federation.ends()) == 2, "one of the two exits")
+        assert old.has_ended() and federation.log(old).count("has taken its place") == 2
