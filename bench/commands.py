@@ -62,6 +62,10 @@ def cpu_by_process(federation: Federation, center: str) -> dict[int, float]:
     return spent
 
 
+def largest_center(federation: Federation) -> Path:
+    return max(federation.folder.glob("centers/*"), key=lambda each: (each / "model.m").stat().st_size)
+
+
 class Tour:
     """One study, from `synth` to `down`. The steps are generated lazily, since each builds on those before it."""
 
@@ -96,11 +100,8 @@ class Tour:
             yield Step("replay, one snapshot", lambda _: self.run("replay", self.federation.folder, "--count", 1))
             replica = self.federation.centers[self.center.name][0]
             (self.version,) = replica.get("/v1/status")["model_versions"]
-            self.key = replica.get("/v1/solutions/1/area?lists=contingencies")["contingencies"][0]["key"]
-            yield from self.commands_that_read()
-            yield from self.calls_that_read()
-            with tieline.Client.from_folder(self.center, "admin") as client:
-                yield from self.python_that_reads(client)
+            with self.client() as client:
+                yield from self.reading(client)
                 yield from self.keeping()
                 yield from self.writing(client)
             yield from self.repairing()
@@ -111,11 +112,21 @@ class Tour:
         demo = "demo", "--snapshots", 1, *self.sizes, *self.options, "--folder"
         yield Step("demo, one snapshot", lambda turn: self.run(*demo, self.scratch / f"demo-{turn}"))
 
+    def client(self) -> tieline.Client:
+        return tieline.Client.from_folder(self.center, "admin")
+
+    def reading(self, client: tieline.Client) -> Iterator[Step]:
+        solved = client.contingencies(1).query(f"center == '{self.center.name}' and status == 'solved'")
+        self.key = solved.index[0]
+        yield from self.commands_that_read()
+        yield from self.calls_that_read()
+        yield from self.python_that_reads(client)
+
     def preparing(self) -> Iterator[Step]:
         study = self.scratch / "study"
         yield Step("synth, one snapshot", lambda _: self.run("synth", study, "--snapshots", 1, *self.sizes))
         yield Step("split", lambda turn: self.run("split", study, self.scratch / f"federation-{turn}", *self.options))
-        self.center = max(self.federation.folder.glob("centers/*"), key=lambda each: (each / "model.m").stat().st_size)
+        self.center = largest_center(self.federation)
         print(self.run("check", self.center).splitlines()[0].rpartition("/centers/")[2], file=sys.stderr)
         yield Step("check", lambda _: self.run("check", self.center))
         raw, imported = self.scratch / "own.raw", self.scratch / "imported"
@@ -260,7 +271,7 @@ class Tour:
             split(self.federation.program, study, folder, *self.options),
             folder / "centers" / self.center.name,
         )
-        with self.federation.running(), tieline.Client.from_folder(self.center, "admin") as client:
+        with self.federation.running(), self.client() as client:
             self.run("replay", folder, "--count", len(TURNS), "--period", 0)
             key = client.contingencies(1).query("reason == 'collapse'").index[0]
             yield Step("Client.last_state", lambda turn: client.last_state(turn, key))

@@ -74,6 +74,7 @@ the day of the decision; [docs/](../docs) has the current ones. Designs that los
 | [No wait ends in a guess](no-wait-ends-in-a-guess.md) | When may a start go on without a replica, and what did safety cost? |
 | [Catching up inside a center](catching-up-inside-a-center.md) | How does a replica return on an old, empty or damaged disk? |
 | [Syncing blobs and rows](syncing-blobs-and-rows.md) | Which layout on disk waits for the fewest syncs? |
+| [Large rows beside the index](large-rows.md) | Why did a lookup in the ledger read eight records, and how is that cured without rewriting a store? |
 | [Starting after a year](starting-after-a-year.md) | Must a start read every row first? |
 | [Agreeing on removal](agreeing-on-removal.md) | What keeps one mistyped limit from erasing a center's history? |
 | [A disk that fills](a-disk-that-fills.md) | How many days are left, and where do old solutions go? |
