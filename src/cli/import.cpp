@@ -85,7 +85,7 @@ void add_import(CLI::App& app) {
   command.add_option("--watch", options->exports, "Keep running, and submit each export that appears in this folder")
       ->check(CLI::ExistingDirectory);
   command.add_flag("--hold-controls", options->hold_controls,
-                   "Hold the controls that the solver lacks at their solved state, instead of refusing the file");
+                   "Hold the controls that the solver lacks at their schedules, instead of refusing the file");
   command.callback([options] { run_import(*options); });
 }
 

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "solver/controls/controllers.hpp"
 #include "solver/islands/open_area.hpp"
 
 namespace tieline::solver {
@@ -20,9 +21,12 @@ SwitchedSolver::SwitchedSolver(CenterId center, grid::Model model, std::vector<O
     : model_(std::move(model)) {
   model_.grid = grid::with_retained_switches(std::move(model_.grid), model_.outages);
   own_.topology = grid::topology_of(model_.grid);
+  grid::Grid merged = own_values_on(own_.topology, model_.grid);
+  std::vector<grid::Controller> controllers = controllers_for(merged);
   own_.solver = std::make_shared<const ModelSolver>(
-      center, grid::Model{own_values_on(own_.topology, model_.grid), grid::bus_branch_outages(model_)}, std::move(keys),
-      physics);
+      center,
+      grid::Model{with_controllers(std::move(merged), std::move(controllers)), grid::bus_branch_outages(model_)},
+      std::move(keys), physics);
 }
 
 std::shared_ptr<const AreaCase> SwitchedSolver::open(const grid::Snapshot& snapshot) const {
@@ -33,22 +37,29 @@ std::shared_ptr<const AreaCase> SwitchedSolver::open(const grid::Snapshot& snaps
 AreaAtSnapshot SwitchedSolver::at(const grid::Snapshot& snapshot) const {
   const grid::Grid stated = grid::with_readings(model_.grid, snapshot);
   const grid::Topology topology = grid::topology_of(stated);
-  return {solver_for(topology), grid::bus_branch_grid(stated, topology)};
+  grid::Grid merged = grid::bus_branch_grid(stated, topology);
+  const std::shared_ptr<const ModelSolver> solver = solver_for(topology, controllers_for(merged));
+  return {solver, with_controllers(std::move(merged), solver->model().grid.controllers)};
 }
 
-std::shared_ptr<const ModelSolver> SwitchedSolver::solver_for(const grid::Topology& topology) const {
-  if (topology == own_.topology) {
+std::shared_ptr<const ModelSolver> SwitchedSolver::solver_for(const grid::Topology& topology,
+                                                              const std::vector<grid::Controller>& controllers) const {
+  if (topology == own_.topology && covers_paths(own_.solver->model().grid.controllers, controllers)) {
     return own_.solver;
   }
   {
     const std::scoped_lock lock(mutex_);
-    if (const auto known = std::ranges::find(recent_, topology, &Prepared::topology); known != recent_.end()) {
+    const auto fits = [&](const Prepared& each) {
+      return each.topology == topology && each.solver->model().grid.controllers == controllers;
+    };
+    if (const auto known = std::ranges::find_if(recent_, fits); known != recent_.end()) {
       recent_.splice(recent_.begin(), recent_, known);
       return known->solver;
     }
   }
   // Unlocked, so that a read of an old topology holds up no live snapshot.
-  auto solver = std::make_shared<const ModelSolver>(*own_.solver, own_values_on(topology, model_.grid));
+  auto solver = std::make_shared<const ModelSolver>(
+      *own_.solver, with_controllers(own_values_on(topology, model_.grid), controllers));
   const std::scoped_lock lock(mutex_);
   recent_.push_front({topology, solver});
   recent_.resize(std::min(recent_.size(), topologies_kept));

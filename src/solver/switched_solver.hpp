@@ -16,7 +16,7 @@ struct AreaAtSnapshot {
 };
 
 /// What `AreaSolver::create` makes of a named model. Each way of joining its nodes has a ModelSolver, which depends on
-/// the model and that topology alone.
+/// the model, that topology and its controllers' paths alone.
 class SwitchedSolver final : public AreaSolver {
  public:
   SwitchedSolver(CenterId center, grid::Model model, std::vector<OutageKey> keys, Physics physics);
@@ -36,7 +36,8 @@ class SwitchedSolver final : public AreaSolver {
     std::shared_ptr<const ModelSolver> solver;
   };
 
-  [[nodiscard]] std::shared_ptr<const ModelSolver> solver_for(const grid::Topology& topology) const;
+  [[nodiscard]] std::shared_ptr<const ModelSolver> solver_for(const grid::Topology& topology,
+                                                              const std::vector<grid::Controller>& controllers) const;
 
   grid::Model model_;
   Prepared own_;  ///< With the switches as the model has them. Its batches serve every topology.

@@ -28,9 +28,9 @@ std::string appended(std::string_view more) {
 TEST(Matpower, ReadsEveryColumn) {
   const Grid grid = four_bus_grid();
   EXPECT_EQ(grid.base_mva, 100);
-  EXPECT_THAT(grid.buses[3], FieldsAre(40, BusType::pq, 50, 0, 0, 5, 2, 1, 0, 400, 1, 1.1, 0.9, 0, false, 0));
-  EXPECT_THAT(grid.generators[0], FieldsAre(1, 0, 100, 0, HUGE_VAL, -HUGE_VAL, 1.02, true, 300, 0, true));
-  EXPECT_THAT(grid.generators[2], FieldsAre(3, 2, 0, 0, 40, -40, 1.01, false, 80, 10, true));
+  EXPECT_EQ(grid.buses[3], (Bus{40, BusType::pq, 50, 0, 0, 5, 2, 1, 0, 400, 1, 1.1, 0.9, 0, false, 0}));
+  EXPECT_EQ(grid.generators[0], (Generator{1, 0, 100, 0, HUGE_VAL, -HUGE_VAL, 1.02, true, 300, 0, true}));
+  EXPECT_EQ(grid.generators[2], (Generator{3, 2, 0, 0, 40, -40, 1.01, false, 80, 10, true}));
   EXPECT_THAT(grid.branches[0],
               FieldsAre(1, 0, 1, FieldsAre(0.01, 0.1, 0.02, FieldsAre(100, 110, 120), 1, 0, true, 0, 0, 0, false)));
   EXPECT_THAT(grid.branches[1],

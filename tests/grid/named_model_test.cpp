@@ -110,19 +110,16 @@ TEST(NamedModel, AMistakeIsRefusedWithItsLineAndCause) {
 }
 
 TEST(NamedModel, WhatTheSolverLacksIsRefusedByName) {
-  const auto with = [](std::string_view old_part, std::string_view new_part) {
-    return [=] { read(replaced(two_stations(), old_part, new_part)); };
-  };
-  EXPECT_THAT(with("1.03,1,Hill A", "1.03,1,Vale A"), refuses_with("gen 2 (Unit 1): it regulates bus 3 (Vale A)"));
-  EXPECT_THAT(with("q_mvar,p_impedance", "q_mvar,p_current"), refuses_with("load 3 (Works): Tieline does not solve"));
-  EXPECT_THAT(with("qg_mvar,pmax_mw,vg_pu", "qg_mvar,pmax_mw,slope_pu"),
-              refuses_with("gen 2 (Unit 1): Tieline does not"));
   EXPECT_THAT([] { outages_of(read(), "a,scheme,1\n"); },
               refuses_with("does not fire schemes, such as scheme 1 (Shed mill)"));
-  EXPECT_THAT([] { outages_of(read(), "a,switch,Unit breaker\n"); }, refuses_with("gen 2 (Unit 1): it regulates"));
+}
 
-  const Grid idle = read(replaced(two_stations(), "0.7,0,", "1.03,0,Vale A"));
-  EXPECT_THAT([&] { snapshot_of(idle, "gen,Wind,regulates,1\n"); }, refuses_with("gen 1 (Wind): it regulates"));
+TEST(NamedModel, AUnitWithASlopeMustRegulateAlone) {
+  const std::string text = replaced(two_stations(), "qg_mvar,pmax_mw,vg_pu", "qg_mvar,pmax_mw,slope_pu");
+  const Grid alone = read(text);
+  EXPECT_THAT([&] { snapshot_of(alone, "gen,Wind,regulates,1\n"); }, refuses_with("gen 1 (Wind): it has a slope"));
+  EXPECT_NO_THROW(snapshot_of(alone, "gen,Wind,regulates,1\ngen,Unit 1,status,0\n"));
+  EXPECT_THAT([&] { read(replaced(text, "0.7,0,", "0,1,")); }, refuses_with("gen 2 (Unit 1): it has a slope"));
 }
 
 TEST(Topology, NodesJoinedByClosedSwitchesAreOneBusWithTheTightestLimits) {
@@ -138,8 +135,6 @@ TEST(Topology, NodesJoinedByClosedSwitchesAreOneBusWithTheTightestLimits) {
   ASSERT_EQ(split.buses.size(), 6);
   EXPECT_EQ(split.buses[split.branches[0].to].pd_mw, 200);
   EXPECT_EQ(split.buses[split.branches[1].to].pd_mw, 70);
-  EXPECT_FALSE(at("switch,Unit breaker,status,0\n").generators[1].regulates)
-      << "its regulated bus is in another island";
 }
 
 TEST(Topology, TablesAndCurvesAreReadAtTheSnapshot) {

@@ -74,7 +74,7 @@ def test_microgrid_runs_on_two_operators_own_files(program, networks, tmp_path):
     """Cycle 2 moves phase shifters, cycle 3 splits a busbar in the Netherlands, and cycle 4 has a new Belgian line."""
     files = {name: networks / f"{name}1.xiidm" for name in ("be", "nl")}
     versions = {name: [] for name in files}
-    with founded(program, tmp_path, files, "--hold-controls") as centers:
+    with founded(program, tmp_path, files) as centers:
         for cycle in (1, 2, 3, 4):
             snapshots = set()
             for name, (_, watcher) in centers.items():
@@ -116,7 +116,7 @@ def test_steady_states_update_the_loaded_network_and_bad_ones_change_nothing(pro
         "3.zip": ((networks / "cgmes3.zip").read_bytes(), "lacks 4 of the model's 4 branches"),
         "timeless.raw": (raw_case.raw(35).encode(), "name it by its snapshot"),
     }
-    with founded(program, tmp_path, {"solo": networks / "feed0.zip"}, "--hold-controls") as centers:
+    with founded(program, tmp_path, {"solo": networks / "feed0.zip"}) as centers:
         [(replica, watcher)] = centers.values()
         _, version = submitted(watcher.take("1.xml", first))
         assert_flows(own_flows(centers, 1), networks / "feed1.flows")

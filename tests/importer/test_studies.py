@@ -35,20 +35,20 @@ def refusal(program, network, folder, *options):
 
 
 @pytest.mark.parametrize(
-    ("name", "options"),
+    "name",
     [
-        ("open-ends.xiidm", []),
-        ("ieee118.raw", []),
-        ("cgmes2.zip", []),
-        ("multivoltage.json", []),
-        ("cgmes3.zip", ["--hold-controls"]),
-        ("nodes.xiidm", ["--hold-controls"]),
-        ("belgium.xiidm", ["--hold-controls"]),
-        ("merged.xiidm", ["--hold-controls"]),
+        "open-ends.xiidm",
+        "ieee118.raw",
+        "cgmes2.zip",
+        "multivoltage.json",
+        "cgmes3.zip",
+        "nodes.xiidm",
+        "belgium.xiidm",
+        "merged.xiidm",
     ],
 )
-def test_the_flows_are_those_of_the_files_own_tool(program, networks, tmp_path, name, options):
-    program.succeed("import", networks / name, tmp_path / "study", *options)
+def test_the_flows_are_those_of_the_files_own_tool(program, networks, tmp_path, name):
+    program.succeed("import", networks / name, tmp_path / "study")
     slack = ["--slack", "reference"] if name.endswith(".json") else []
     with published(program, tmp_path / "study", *slack) as federation:
         assert_flows(flows_in(areas(federation)), networks / f"{name}.flows")
@@ -166,10 +166,10 @@ def test_an_outage_is_also_listed_as_protection_clears_it(program, networks, tmp
 
 
 def test_controls_that_the_solver_lacks_are_refused_or_listed(program, networks, tmp_path):
-    said = refusal(program, networks / "merged.xiidm", tmp_path)
-    assert "BE-G1" in said and "NL-Load_3" in said and "--hold-controls" in said
-    said = program.succeed("import", networks / "merged.xiidm", tmp_path / "study", "--hold-controls")
-    assert "BE-G1" in said and "NL-Load_3" in said
+    said = refusal(program, networks / "droop.xiidm", tmp_path)
+    assert "HVDC1" in said and "--hold-controls" in said
+    said = program.succeed("import", networks / "droop.xiidm", tmp_path / "study", "--hold-controls")
+    assert "HVDC1" in said
 
 
 def test_equipment_that_tieline_lacks_is_refused_by_name(program, tmp_path):
@@ -199,9 +199,9 @@ def edited_cgmes(source, target, pattern, replacement):
 
 
 def test_a_flag_of_1_is_true(program, networks, tmp_path):
-    program.succeed("import", networks / "cgmes3.zip", tmp_path / "words", "--hold-controls")
+    program.succeed("import", networks / "cgmes3.zip", tmp_path / "words")
     digits = edited_cgmes(networks / "cgmes3.zip", tmp_path / "digits.zip", rb"Switch.open>true", b"Switch.open>1")
-    program.succeed("import", digits, tmp_path / "digits", "--hold-controls")
+    program.succeed("import", digits, tmp_path / "digits")
     assert (tmp_path / "digits/case.csv").read_text() == (tmp_path / "words/case.csv").read_text()
 
 

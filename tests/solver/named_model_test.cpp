@@ -8,6 +8,7 @@
 
 #include "grid/model/schema.hpp"
 #include "solver_support/federation.hpp"
+#include "solver_support/random_controls.hpp"
 #include "synth/synth.hpp"
 
 namespace tieline::solver::testing {
@@ -18,20 +19,6 @@ using grid::FlowUnit;
 synth::Study study_of(int seed) {
   return synth::make_study(
       {.areas = 4, .buses = 800, .ties = 16, .contingencies = 150, .seed = static_cast<std::uint64_t>(seed)});
-}
-
-grid::Draft named(const grid::Grid& plain) {
-  grid::Draft draft;
-  draft.grid = plain;
-  draft.grid.names = draft.names;
-  draft.grid.equipment = draft.equipment;
-  for (const grid::TableSchema& table : grid::schema()) {
-    table.resize(draft, table.size(draft.grid));
-  }
-  for (grid::Generator& unit : draft.grid.generators) {
-    unit.regulates = plain.buses[unit.bus].type != grid::BusType::pq;
-  }
-  return draft;
 }
 
 /// Gives the from end of each branch a bay, with a switch to its bus.

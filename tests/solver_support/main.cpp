@@ -12,9 +12,11 @@
 #include "grid/model/resonance.hpp"
 #include "grid/split/split.hpp"
 #include "solver_support/audit.hpp"
+#include "solver_support/controlled_flow.hpp"
 #include "solver_support/kept_case.hpp"
 #include "solver_support/narrow_ranges.hpp"
 #include "solver_support/parallel.hpp"
+#include "solver_support/random_controls.hpp"
 #include "solver_support/random_grids.hpp"
 #include "solver_support/reported.hpp"
 #include "solver_support/shocks.hpp"
@@ -37,6 +39,7 @@ struct Options {
   std::pair<int, int> drifts;  ///< The first, and how many.
   bool flat = false;
   bool narrow_ranges = false;
+  std::string controls;
   bool each_hard_outage = false;
   std::uint64_t cut_seed = 0;
   std::string audit;
@@ -140,6 +143,10 @@ grid::Study load(const Options& options) {
   } else if (options.areas > 0) {
     grid::partition(study.grid, options.areas);
   }
+  if (!options.controls.empty()) {
+    study.grid = with_random_controls(study.grid, 1).grid;
+    study.snapshots.clear();
+  }
   return study;
 }
 
@@ -203,6 +210,41 @@ int run_random(const Options& options) {
   });
 }
 
+std::size_t print(const ControlAudit& found) {
+  fmt::print(
+      "  solved {} (within {:.1e} pu), of them hard {}; groups holding {} (partly at limits {}), at a limit {}\n",
+      found.solved, found.largest_difference_pu, found.hard, found.holding, found.partly_limited, found.limited);
+  for (const auto& [label, cases] :
+       {std::pair("OTHER STATE", found.other_states), {"MISSED", found.missed}, {"FAULT", found.faults}}) {
+    for (const std::string& each : cases) {
+      fmt::print("  {} {}\n", label, each);
+    }
+  }
+  return found.faults.size();
+}
+
+int run_controlled(const Options& options) {
+  ControlAudit total;
+  std::mutex mutex;
+  in_parallel(options.seeds.second, options.conditions.threads, [&](std::size_t index) {
+    const int seed = options.seeds.first + static_cast<int>(index);
+    RandomStudy study =
+        controlled_study(seed, options.areas > 0 ? options.areas : 1 + seed % 5, options.controls == "tame");
+    select(study.outages, options);
+    study.conditions.lanes = options.conditions.lanes;
+    const auto run = Federation(study.grid, study.outages, study.conditions).solve();
+    if (options.each_hard_outage) {
+      print(*run, true);
+    }
+    write_verdicts(std::to_string(seed), *run, study.outages, options);
+    const ControlAudit found = audit_controls(*run, grid::with_snapshot(study.grid, {}), study.outages,
+                                              study.conditions.physics, fmt::format("seed {}, ", seed));
+    const std::scoped_lock lock(mutex);
+    total += found;
+  });
+  return print(total) == 0 ? 0 : 1;
+}
+
 int run_kept(const Options& options) {
   const std::vector<std::filesystem::path> files = kept_case_files(options.kept);
   return run_each(files.size(), options, [&](std::size_t index) {
@@ -255,7 +297,10 @@ int run(const Options& options) {
     fmt::print("snapshot {}: {}\n", number, peer::Reason_Name(solved->base().refusal()));
     print(*solved, options.each_hard_outage);
     write_verdicts(std::to_string(number), *solved, study.outages, options);
-    if (!options.audit.empty() && options.audit != "none") {
+    if (options.audit == "all" && !options.controls.empty()) {
+      faults += print(
+          audit_controls(*solved, grid::with_snapshot(start, snapshot), study.outages, options.conditions.physics));
+    } else if (!options.audit.empty() && options.audit != "none") {
       faults += count_faults(*solved, grid::with_snapshot(start, snapshot), grid::with_snapshot(study.grid, snapshot),
                              study.outages, options);
     }
@@ -280,6 +325,10 @@ int main(int argc, char** argv) try {
                  "Hang this many unloaded buses on each, so that it counts as large");
   app.add_flag("--narrow-ranges", options.narrow_ranges,
                "Draw networks of a few units with little reactive range, and try all their limit states");
+  app.add_option("--controls", options.controls,
+                 "Add remote regulation, compensators and loads that depend on the voltage. A tame random network has "
+                 "no series capacitor or stiff link")
+      ->check(CLI::IsMember({"tame", "unkind"}));
   app.add_option("--areas", options.areas, "Partition the case anew");
   app.add_option("--snapshots", options.snapshots, "At most this many");
   app.add_option("--outages", options.outages, "At most this many");
@@ -303,6 +352,9 @@ int main(int argc, char** argv) try {
   CLI11_PARSE(app, argc, argv);
   if (!options.kept.empty()) {
     return run_kept(options);
+  }
+  if (options.study.empty() && !options.controls.empty()) {
+    return run_controlled(options);
   }
   return options.study.empty() ? run_random(options) : run(options);
 } catch (const std::exception& error) {

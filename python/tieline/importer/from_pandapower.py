@@ -64,17 +64,7 @@ class _Conversion:
         model.detailed = np.zeros(model.count("bus"), bool)
         slack = [*net.ext_grid.bus[net.ext_grid.in_service], *net.gen.bus[net.gen.slack & net.gen.in_service]]
         choose_reference(model, self._rows(slack))
-        return Converted(model, self._solve)
-
-    def _solve(self) -> Any:
-        try:
-            pandapower.runpp(self._net, numba=False, enforce_q_lims=True)
-        except pandapower.LoadflowNotConverged as error:
-            raise BadInput(
-                "pandapower finds no solution, so there is no state at which to hold the controls"
-            ) from error
-        solved = self._net.res_bus.vm_pu.reindex(self._net.bus.index).to_numpy()
-        return np.pad(solved, (0, self._model.count("bus") - len(solved)))
+        return Converted(model)
 
     def _rows(self, buses: Any) -> Any:
         rows = self._net.bus.index.get_indexer(buses)

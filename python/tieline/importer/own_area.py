@@ -29,7 +29,11 @@ def keep_area(model: Model, area: int) -> None:
             at_home = inside[rows.bus if table == "shunt" else model["branch"].from_bus[rows.branch]]
             model.remarks += listed("controls that watch another area, left out", rows.name[abroad & at_home])
             rows["regulates"] &= ~abroad
-    model["gen"].loc[~inside[model["gen"].regulated_bus], "regulated_bus"] = NONE
+    units = model["gen"]
+    abroad = (units.regulated_bus != NONE) & ~inside[units.regulated_bus]
+    acts_at_home = units.status & units.regulates & inside[units.bus]
+    refuse("units that regulate a bus of another area", units.name[abroad & acts_at_home])
+    units.loc[abroad, "regulated_bus"] = NONE
     model.keep("bus", inside)
     for table, owner in (("transformer", "branch"), ("voltage_level", "bus"), ("substation", "voltage_level")):
         if model.count(table):

@@ -11,8 +11,6 @@
 
 namespace tieline::grid {
 
-inline constexpr std::int32_t no_row = -1;
-
 /// A substation, or a transformer of three windings.
 struct Group {
   std::int32_t element = 0;
@@ -26,13 +24,6 @@ struct VoltageLevel {
 struct NodeDetail {
   std::int32_t voltage_level = no_row;
   bool busbar = false;
-};
-
-struct UnitControl {
-  BusIndex regulated_bus = no_row;
-  double key = 0;
-  double slope_pu = 0;
-  bool compensator = false;
 };
 
 struct BranchDetail {

@@ -17,6 +17,8 @@ namespace tieline::grid {
 /// A position in a `buses` vector. Users see `Bus::number` instead.
 using BusIndex = std::int32_t;
 
+inline constexpr std::int32_t no_row = -1;
+
 /// The tables of a model. Positions in `branch` run over a grid's branches followed by its ties, and a DC line's is
 /// that of its first terminal. A MATPOWER case has no table after `tie`.
 enum class Table : std::uint8_t {
@@ -61,8 +63,18 @@ struct Bus {
   std::int32_t reference_rank = 0;
   bool hidden = false;           ///< No equipment, such as a transformer's star point. Its going dark is no islanding.
   double impedance_load_mw = 0;  ///< Not stored. The part of `gs_mw` that the topology step has made of loads.
+  std::complex<double> current_load_mva;  ///< Not stored. The part of `pd_mw` and `qd_mvar` that goes with the voltage.
 
   bool operator==(const Bus&) const = default;
+};
+
+struct UnitControl {
+  BusIndex regulated_bus = no_row;  ///< Its own.
+  double key = 0;
+  double slope_pu = 0;
+  bool compensator = false;
+
+  bool operator==(const UnitControl&) const = default;
 };
 
 /// Limits may be infinite.
@@ -78,6 +90,9 @@ struct Generator {
   double pmax_mw = 0;
   double pmin_mw = 0;
   bool regulates = true;  ///< If not, it keeps `qg_mvar` on any type of bus.
+  UnitControl control;    ///< Not stored. The topology step takes it from the equipment.
+
+  [[nodiscard]] BusIndex regulated_bus() const { return control.regulated_bus == no_row ? bus : control.regulated_bus; }
 
   bool operator==(const Generator&) const = default;
 };
@@ -179,6 +194,15 @@ struct FlowLimit {
   double duration_s = std::numeric_limits<double>::infinity();
 };
 
+/// Not stored. The solver adds one, with a bus of its own, for each bus that a group of plants may regulate.
+struct Controller {
+  BusIndex bus = 0;
+  BusIndex regulated = 0;
+  std::vector<BusIndex> path;  ///< In order: the buses between the plants and that one.
+
+  bool operator==(const Controller&) const = default;
+};
+
 struct Equipment;
 struct Names;
 
@@ -190,6 +214,7 @@ struct Grid {
   std::vector<Branch> branches;
   std::vector<HalfTie> ties;  ///< In order of `id`.
   std::vector<DcTerminal> dc_terminals;
+  std::vector<Controller> controllers;
   double working_base_mva = 100;       ///< Not stored. The solver sets it to the base that it works on.
   std::vector<FlowLimit> limits;       ///< They hold beside the circuits' ratings.
   std::shared_ptr<const Names> names;  ///< Null if nothing has a name.

@@ -46,8 +46,11 @@ std::vector<Selection> select(const Model& model, std::span<const int> group_of_
   const Grid& grid = model.grid;
   std::vector<Selection> selections(count);
   const auto at_bus = [&](const auto& row) { return group_of_bus[row.bus]; };
-  sort_rows(grid.buses, selections, &Selection::buses,
-            [&](const Bus& bus) { return group_of_bus[&bus - grid.buses.data()]; });
+  std::vector<int> buses(group_of_bus.begin(), group_of_bus.end());
+  for (const Controller& controller : grid.controllers) {
+    buses[controller.bus] = buses[controller.regulated];
+  }
+  sort_rows(buses, selections, &Selection::buses, std::identity());
   const auto generators = sort_rows(grid.generators, selections, &Selection::generators, at_bus);
   const auto ties = sort_rows(grid.ties, selections, &Selection::ties, at_bus);
   const auto terminals = sort_rows(grid.dc_terminals, selections, &Selection::dc_terminals, at_bus);
@@ -98,6 +101,19 @@ Grid part_of(const Grid& grid, const Selection& selection) {
   renumber(part.branches, &Branch::to);
   renumber(part.ties, &HalfTie::bus);
   renumber(part.dc_terminals, &DcTerminal::bus);
+  for (Generator& unit : part.generators) {
+    if (BusIndex& regulated = unit.control.regulated_bus; regulated != no_row) {
+      // A unit whose regulated bus is in another island keeps its QG.
+      regulated = place_in(selection.buses, regulated).value_or(no_row);
+      unit.regulates = unit.regulates && regulated != no_row;
+    }
+  }
+  for (const auto& [bus, regulated, path] : grid.controllers) {
+    if (const auto place = place_in(selection.buses, bus)) {
+      part.controllers.push_back(
+          {*place, place_in(selection.buses, regulated).value(), places_in(selection.buses, path)});
+    }
+  }
   const auto branch_count = static_cast<std::int32_t>(grid.branches.size());
   for (const FlowLimit& limit : grid.limits) {
     const bool is_tie = limit.branch >= branch_count;

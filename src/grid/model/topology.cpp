@@ -182,6 +182,7 @@ class Merger {
       if (load.in_service) {
         bus.pd_mw += load.p_mw * (1 - load.p_impedance);
         bus.qd_mvar += load.q_mvar * (1 - load.q_impedance);
+        bus.current_load_mva += std::complex(load.p_mw * load.p_current, load.q_mvar * load.q_current);
         bus.gs_mw += load.p_mw * load.p_impedance;
         bus.impedance_load_mw += load.p_mw * load.p_impedance;
         bus.bs_mvar -= load.q_mvar * load.q_impedance;
@@ -274,30 +275,14 @@ class Merger {
     }
   }
 
-  /// By bus, whether anything could join it to another.
-  [[nodiscard]] std::vector<bool> linked_buses() const {
-    std::vector<bool> is_linked(grid_.buses.size());
-    for (const Branch& branch : grid_.branches) {
-      if (branch.circuit.in_service) {
-        is_linked[branch.from] = is_linked[branch.to] = true;
-      }
-    }
-    for (const HalfTie& tie : grid_.ties) {
-      is_linked[tie.bus] = is_linked[tie.bus] || tie.circuit.in_service;
-    }
-    return is_linked;
-  }
-
   void add_units() {
-    const std::vector<bool> is_linked = linked_buses();
-    const auto is_cut_off = [&](BusIndex bus) { return !is_linked[bus] || grid_.buses[bus].type == BusType::isolated; };
     grid_.generators = stated_.generators;
     for (std::size_t position = 0; position < grid_.generators.size(); ++position) {
       Generator& unit = grid_.generators[position];
       unit.bus = bus_of_[unit.bus];
-      if (const BusIndex node = equipment_.units[position].regulated_bus; node != no_row && bus_of_[node] != unit.bus) {
-        // A unit whose regulated bus is in another island keeps its QG.
-        unit.regulates = unit.regulates && !is_cut_off(unit.bus) && !is_cut_off(bus_of_[node]);
+      unit.control = equipment_.units[position];
+      if (BusIndex& regulated = unit.control.regulated_bus; regulated != no_row) {
+        regulated = bus_of_[regulated];
       }
       if (BusType& type = grid_.buses[unit.bus].type; unit.regulates && type == BusType::pq) {
         type = BusType::pv;

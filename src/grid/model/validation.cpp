@@ -210,25 +210,37 @@ Found missing_step(Table table, const std::vector<Device>& devices, const std::v
   });
 }
 
-/// The devices that change the flows at once, and that the solver has no equations for.
-Found unsolvable_device(const Grid& stated, const Grid& merged, const Topology& topology) {
-  const auto in_unit = [&](const UnitControl& control, std::int32_t position) -> std::string {
-    const Generator& unit = merged.generators[position];
-    if (!unit.in_service || !unit.regulates || merged.buses[unit.bus].type == BusType::isolated) {
-      return "";
+/// A slope is that of one unit, so it must regulate alone.
+Found shared_slope(const Grid& stated) {
+  const std::vector<UnitControl>& controls = stated.equipment->units;
+  if (std::ranges::count(controls, 0.0, &UnitControl::slope_pu) == std::ssize(controls)) {
+    return std::nullopt;
+  }
+  std::vector<NodePair> closed;
+  for (const Switch& each : stated.equipment->switches) {
+    if (each.closed) {
+      closed.emplace_back(each.from, each.to);
     }
-    if (control.regulated_bus != no_row && topology.bus_of[control.regulated_bus] != unit.bus) {
-      return fmt::format("it regulates {}, and Tieline does not solve remote regulation",
-                         designation(stated, Table::bus, control.regulated_bus));
-    }
-    return control.compensator     ? "Tieline does not solve a static compensator that regulates"
-           : control.slope_pu != 0 ? "Tieline does not solve regulation with a slope"
-                                   : "";
+  }
+  const std::vector<BusIndex> bus_of = topology_of(stated, closed).bus_of;
+  const auto buses_of = [&](std::size_t position) {
+    const Generator& unit = stated.generators[position];
+    const BusIndex regulated = controls[position].regulated_bus;
+    return unit.in_service && unit.regulates && stated.buses[unit.bus].type != BusType::isolated
+               ? std::set{bus_of[unit.bus], bus_of[regulated == no_row ? unit.bus : regulated]}
+               : std::set<BusIndex>();
   };
-  const Found unit = first_flaw(Table::gen, stated.equipment->units, in_unit);
-  return unit ? unit : first_flaw(Table::load, stated.equipment->loads, [](const Load& load) {
-    return load.in_service && (load.p_current * load.p_mw != 0 || load.q_current * load.q_mvar != 0)
-               ? "Tieline does not solve a load of constant current"
+  std::vector<int> regulators(bus_of.size());
+  for (std::size_t position = 0; position < controls.size(); ++position) {
+    std::ranges::for_each(buses_of(position), [&](BusIndex bus) { ++regulators[bus]; });
+  }
+  for (const DcTerminal& terminal : stated.dc_terminals) {
+    regulators[bus_of[terminal.bus]] += terminal.in_service && terminal.vm_pu > 0 ? 1 : 0;
+  }
+  return first_flaw(Table::gen, controls, [&](const UnitControl& control, std::int32_t position) {
+    return control.slope_pu != 0 &&
+                   std::ranges::any_of(buses_of(position), [&](BusIndex bus) { return regulators[bus] > 1; })
+               ? "it has a slope, so it must regulate alone, but another unit regulates its bus or stands at it"
                : "";
   });
 }
@@ -260,11 +272,10 @@ std::optional<Flaw> find_flaw_in_state(const Grid& stated, Physics physics) {
     return contradiction_in(stated, physics);
   }
   const Equipment& equipment = *stated.equipment;
-  const Topology topology = topology_of(stated);
-  const Grid merged = bus_branch_grid(stated, topology);
+  const Grid merged = bus_branch_grid(stated, topology_of(stated));
   for (Found flaw : {missing_step(Table::tap, equipment.taps, equipment.tap_steps, &TapStep::tap),
                      missing_step(Table::shunt, equipment.shunts, equipment.shunt_steps, &ShuntStep::shunt),
-                     unsolvable_device(stated, merged, topology), contradiction_in(merged, physics)}) {
+                     shared_slope(stated), contradiction_in(merged, physics)}) {
     if (flaw) {
       return flaw;
     }

@@ -88,6 +88,25 @@ std::vector<int> inverse_of(std::span<const Node> order) {
   return positions;
 }
 
+/// The other nodes keep their order, so each late one adds about one row to the factors.
+void add_late_nodes(std::span<const Pattern::LateNode> late, Lists& neighbours, std::vector<Node>& order) {
+  std::vector<int> ranks = inverse_of(order);
+  std::ranges::for_each(ranks, [](int& rank) { rank *= 2; });
+  for (const Pattern::LateNode& each : late) {
+    int last = 0;
+    for (const Node other : each.neighbours) {
+      neighbours[each.node].push_back(other);
+      neighbours[other].push_back(each.node);
+      last = std::max(last, ranks[other]);
+    }
+    for (const Node other : each.after) {
+      last = std::max(last, ranks[other]);
+    }
+    ranks[each.node] = last + 1;
+  }
+  std::ranges::stable_sort(order, {}, [&](Node node) { return ranks[node]; });
+}
+
 /// By position: the rows of `changed`, and those that depend on them.
 std::vector<std::uint8_t> rows_reached(const Pattern& pattern, std::span<const Node> changed) {
   std::vector<std::uint8_t> is_reached(pattern.node_count());
@@ -154,10 +173,12 @@ Lists neighbours_of(int node_count, std::span<const std::pair<Node, Node>> edges
   return neighbours;
 }
 
-Pattern::Pattern(int node_count, int interior_count, std::span<const std::pair<Node, Node>> edges)
+Pattern::Pattern(int node_count, int interior_count, std::span<const std::pair<Node, Node>> edges,
+                 std::span<const LateNode> late)
     : interior_count_(interior_count) {
-  const Lists neighbours = neighbours_of(node_count, edges);
-  const std::vector<Node> by_degree = pivot_order(neighbours, interior_count);
+  Lists neighbours = neighbours_of(node_count, edges);
+  std::vector<Node> by_degree = pivot_order(neighbours, interior_count);
+  add_late_nodes(late, neighbours, by_degree);
   node_at_ = postorder(upper_structure(neighbours, by_degree, inverse_of(by_degree), interior_count), by_degree);
   position_of_ = inverse_of(node_at_);
 

@@ -69,8 +69,16 @@ class Pattern {
     std::array<std::pair<int, int>, 2> slots;  ///< The range of each triangle.
   };
 
+  /// An interior node with no edge, whose pivot would vanish if it came before its neighbours' or those of `after`.
+  struct LateNode {
+    Node node = 0;
+    std::vector<Node> neighbours;
+    std::vector<Node> after;
+  };
+
   /// Nodes from `interior_count` on are the border. An edge gives both of its off-diagonal blocks.
-  Pattern(int node_count, int interior_count, std::span<const std::pair<Node, Node>> edges);
+  Pattern(int node_count, int interior_count, std::span<const std::pair<Node, Node>> edges,
+          std::span<const LateNode> late = {});
 
   [[nodiscard]] int node_count() const { return static_cast<int>(node_at_.size()); }
   [[nodiscard]] int interior_count() const { return interior_count_; }

@@ -35,8 +35,23 @@ PackedNetwork blended(const Interior& area, double weight) {
       unloaded -= Complex(0, least_reactor_pu + reactor_share * std::abs(unloaded.imag()));
     }
     packed.own[node] = weight * std::norm(voltages[node]) * packed.own[node] + (1 - weight) * unloaded;
+    if (!packed.currents.empty()) {
+      packed.currents[node] *= weight * area.state().vm[node];
+    }
   }
   return packed;
+}
+
+/// The members share as they do at the root. A compensator at its limit is a shunt.
+std::shared_ptr<const GroupTerms> blended_terms(const Interior& area, double weight) {
+  if (area.groups() == nullptr) {
+    return nullptr;
+  }
+  GroupTerms terms = area.groups()->jacobian_terms(area.state().modes);
+  for (GroupTerm& term : terms.entries) {
+    term.value *= std::lerp(term.is_of_shunt ? 0.0 : 1.0, area.state().vm[term.column], weight);
+  }
+  return std::make_shared<const GroupTerms>(std::move(terms));
 }
 
 Blend blend_of(const Interior& area, const State& flat, double weight) {
@@ -45,7 +60,8 @@ Blend blend_of(const Interior& area, const State& flat, double weight) {
   const PackedNetwork packed = blended(area, weight);
   const std::vector<Complex> ones(network.node_count(), 1);
   const BorderedLu factors(problem.layout->pattern,
-                           jacobian_rows(*problem.layout, network, packed, flat, ones, problem.anchor));
+                           with_terms(jacobian_rows(*problem.layout, network, packed, flat, ones, problem.anchor),
+                                      *problem.layout->pattern, blended_terms(area, weight)));
   std::vector<Pair> by_slack(network.node_count());
   for (const Unit& unit : packed.sharing_units) {
     by_slack[unit.bus].p -= area.slack_range().slope(unit, area.state().slack);

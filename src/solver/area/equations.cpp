@@ -3,8 +3,17 @@
 #include <cmath>
 
 #include "solver/algebra/vectors.hpp"
+#include "solver/controls/group_equations.hpp"
 
 namespace tieline::solver {
+
+namespace {
+
+double made_by(const Plant& plant, Mode mode, double wanted) {
+  return mode == Mode::holding ? std::max(plant.q_min, std::min(wanted, plant.q_max)) : given_reactive(plant, mode);
+}
+
+}  // namespace
 
 Layout::Layout(const grid::Grid& grid) {
   const int bus_count = static_cast<int>(grid.buses.size());
@@ -16,7 +25,7 @@ Layout::Layout(const grid::Grid& grid) {
   for (const grid::HalfTie& tie : grid.ties) {
     edges.emplace_back(tie.bus, node_count++);
   }
-  pattern = std::make_shared<const Pattern>(node_count, bus_count, edges);
+  pattern = std::make_shared<const Pattern>(node_count, bus_count, edges, controller_nodes(grid));
   std::vector<std::vector<End>> by_node(node_count);
   for (int line = 0; const auto& [from, to] : edges) {
     by_node[from].push_back({line, to, pattern->slot(from, to), true});
@@ -57,6 +66,11 @@ std::vector<Complex> node_powers(const Network& network, std::span<const Complex
   for (Node node = 0; node < network.node_count(); ++node) {
     sums[node] = voltages[node] * std::conj(sums[node]);
   }
+  for (Node bus = 0; bus < network.bus_count(); ++bus) {
+    if (const Complex current = network.buses[bus].current; current != 0.0) {
+      sums[bus] += current * std::sqrt(std::norm(voltages[bus]));
+    }
+  }
   return sums;
 }
 
@@ -70,12 +84,21 @@ double given_reactive(const Plant& plant, Mode mode) {
 std::vector<Complex> relief_at(const Network& network, const State& state, std::span<const double> reactive) {
   std::vector<Complex> relief = node_powers(network, phasors(state));
   relief.resize(network.bus_count());
+  const GroupOutputs outputs(network, state.vm, [&](const VoltageGroup& group) {
+    Plant limits;
+    for (const GroupMember& member : group.members) {
+      limits.q_min += member.least(state.vm[member.bus]);
+      limits.q_max += member.most(state.vm[member.bus]);
+    }
+    return made_by(limits, state.modes[group.controller],
+                   reactive.empty() ? drawn_from(network, group, relief) : reactive[group.controller]);
+  });
+  outputs.move_to_controllers(relief);
   for (Node bus = 0; bus < network.bus_count(); ++bus) {
     const Plant& plant = network.buses[bus].plant;
     relief[bus] += network.buses[bus].load;
-    const double held =
-        std::max(plant.q_min, std::min(reactive.empty() ? relief[bus].imag() : reactive[bus], plant.q_max));
-    relief[bus] -= Complex(0, is_held(state, bus) ? held : given_reactive(plant, state.modes[bus]));
+    const double made = made_by(plant, state.modes[bus], reactive.empty() ? relief[bus].imag() : reactive[bus]);
+    relief[bus] = plant.group < 0 ? relief[bus] - Complex(0, made) : 0;
   }
   for (const Unit& unit : network.units) {
     relief[unit.bus] -= unit.running ? unit.scheduled.real() + unit.move(state.slack) : 0;

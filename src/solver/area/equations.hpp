@@ -2,7 +2,7 @@
 
 // The AC equations of one area. With V = vm e^(j va), the power that leaves node i is
 //
-//   S_i = V_i conj(shunt_i V_i + sum over its lines of (y_ff V_i + y_ft V_k))
+//   S_i = V_i conj(shunt_i V_i + sum over its lines of (y_ff V_i + y_ft V_k)) + current_i vm_i
 //
 // and F_i = S_i + load_i - generation_i. A line's mutual term M = V_i conj(y_ft V_k) and own term O = vm_i^2 conj(y_ff)
 // give

@@ -54,8 +54,14 @@ void relieve(Problem& problem, std::span<const double> reactive) {
   const State& start = problem.start;
   problem.relief = relief_at(network, start, reactive);
   problem.set_point_relief.assign(network.bus_count(), 0);
+  std::vector<double> measured = start.vm;
+  if (!network.groups.empty()) {
+    std::vector<Complex> powers = node_powers(network, phasors(start));
+    std::ranges::transform(powers, problem.relief, powers.begin(), std::minus{});
+    GroupOutputs(network, start.vm, powers).put_measured(measured);
+  }
   for (Node bus = 0; bus < network.bus_count(); ++bus) {
-    const double offset = start.vm[bus] - network.buses[bus].plant.set_point;
+    const double offset = measured[bus] - network.buses[bus].plant.set_point;
     const Mode mode = start.modes[bus];
     if (mode == Mode::holding || (mode == Mode::at_q_max && offset > 0) || (mode == Mode::at_q_min && offset < 0)) {
       problem.set_point_relief[bus] = offset;
@@ -188,8 +194,15 @@ void Interior::find_powers() {
   for (std::size_t bus = 0; ramp_ != 1 && bus < problem_->relief.size(); ++bus) {
     powers_[bus] -= (1 - ramp_) * problem_->relief[bus];
   }
+  if (!network_->groups.empty()) {
+    // They keep their network, which `set_ramp` may replace.
+    const auto both = std::make_shared<std::pair<std::shared_ptr<const Network>, GroupOutputs>>(
+        network_, GroupOutputs(*network_, state_.vm, powers_));
+    groups_ = {both, &both->second};
+    groups_->move_to_controllers(powers_);
+  }
   if (droops_) {
-    droops_->subtract_outputs(*network_, state_.vm, powers_);
+    droops_->subtract_outputs(*network_, measured_voltages(), powers_);
   }
   find_residuals();
   is_evaluated_ = true;
@@ -213,7 +226,7 @@ void Interior::find_residuals() {
   for (const auto& [bus, end_coupling, load, plant] : packed.regulators) {
     Pair& residual = residuals_[bus];
     if (is_held(state_, bus)) {
-      residual.q = state_.vm[bus] - plant.set_point - (1 - ramp_) * set_point_relief(bus);
+      residual.q = measured_vm(bus) - plant.set_point - (1 - ramp_) * set_point_relief(bus);
       // A voltage off its setpoint counts as the flow that it could drive.
       raise(residual_pu_, std::abs(residual.p) + std::abs(residual.q) * stiffness_pu_);
     } else {
@@ -283,7 +296,7 @@ void Interior::set_modes(std::vector<Mode> modes) {
 void Interior::advance_droops() {
   if (droops_) {
     auto next = std::make_shared<Droops>(*droops_);
-    next->advance(*network_, state_.vm);
+    next->advance(*network_, measured_voltages());
     droops_ = std::move(next);
   } else {
     std::vector<double> drawn(network_->bus_count());
@@ -346,8 +359,11 @@ std::vector<double> Interior::reactive_after(std::span<const Pair> step, double 
     const double now = powers_[bus].imag() + load;
     const double by_relief = problem_->relief.empty() ? 0 : problem_->relief[bus].imag();
     const double by_share = ahead_ ? (ahead_->reactive(bus) - now) / share_difference : by_relief;
-    double change =
-        by_share * share_step - divided[bus].q * rise - 2 * state_.vm[bus] * packed_->own[bus].imag() * step[bus].q;
+    double change = by_share * share_step - divided[bus].q * rise +
+                    (packed_->current_at(bus).imag() - 2 * state_.vm[bus] * packed_->own[bus].imag()) * step[bus].q;
+    if (plant.group >= 0) {
+      groups_->output_terms(plant.group, [&](GroupTerm term) { change += term.value * step[term.column].q; });
+    }
     for (; next < end_coupling; ++next) {
       const auto& [admittance, far, slot] = packed_->regulators_couplings[next];
       const Complex mutual = voltages_[bus] * std::conj(admittance * voltages_[far]);
@@ -361,9 +377,14 @@ std::vector<double> Interior::reactive_after(std::span<const Pair> step, double 
 std::vector<double> Interior::regulated_after(std::span<const Pair> step, double share_step) const {
   std::vector<double> vm(network_->bus_count());
   for (const auto& [bus, end_coupling, load, plant] : packed_->regulators) {
-    vm[bus] = state_.vm[bus] + (step.empty() ? 0 : step[bus].q) - (1 - ramp_ - share_step) * set_point_relief(bus);
+    vm[bus] = measured_vm(bus) + (step.empty() ? 0 : step[bus].q) - (1 - ramp_ - share_step) * set_point_relief(bus);
+    if (plant.group >= 0 && !step.empty()) {
+      groups_->measured_terms(
+          plant.group, [&, &measured = vm[bus]](GroupTerm term) { measured += term.value * step[term.column].q; });
+    }
     if (ahead_) {
-      vm[bus] -= (ahead_->network().buses[bus].plant.set_point - plant.set_point) / share_difference * share_step;
+      const double set_point_rise = ahead_->network().buses[bus].plant.set_point - plant.set_point;
+      vm[bus] += (ahead_->measured_vm(bus) - measured_vm(bus) - set_point_rise) / share_difference * share_step;
     }
   }
   return vm;
@@ -388,24 +409,48 @@ Interior Interior::restarted(std::uint64_t draw) const {
   return start;
 }
 
-BorderedLu::RowFiller Interior::jacobian_rows(bool divided) const {
+std::vector<double> Interior::measured_voltages() const {
+  std::vector<double> measured = state_.vm;
+  if (groups_) {
+    groups_->put_measured(measured);
+  }
+  return measured;
+}
+
+std::shared_ptr<const GroupTerms> Interior::group_terms() const {
+  const auto gain_at = [this](Node bus) { return droops_ ? droops_->gain_at(bus) : 0; };
+  return groups_ ? std::make_shared<const GroupTerms>(groups_->jacobian_terms(state_.modes, gain_at)) : nullptr;
+}
+
+void Interior::renew_factors(const Tangent& earlier, std::vector<Node> changed) {
+  std::shared_ptr<const GroupTerms> terms = group_terms();
+  add_changed_rows(earlier.group_terms.get(), terms.get(), changed);
+  tangent_.factors = refactored(earlier, changed, jacobian_rows(true, terms));
+  tangent_.is_base = false;
+  tangent_.group_terms = std::move(terms);
+}
+
+BorderedLu::RowFiller Interior::jacobian_rows(bool divided, std::shared_ptr<const GroupTerms> terms) const {
   const std::span<const Pair> residuals = evaluated_ ? *evaluated_ : residuals_;
   BorderedLu::RowFiller rows = solver::jacobian_rows(*problem_->layout, *network_, *packed_, state_, voltages_,
                                                      problem_->anchor, residuals.first(divided ? residuals.size() : 0));
+  rows = with_terms(std::move(rows), *problem_->layout->pattern, std::move(terms));
   if (!droops_) {
     return rows;
   }
   return [this, rows = std::move(rows)](int position, std::span<Block> blocks) {
     rows(position, blocks);
     const Pattern& pattern = *problem_->layout->pattern;
-    blocks[pattern.diagonal_slots()[position]].q_by_magnitude += droops_->gain_at(pattern.node_at(position));
+    if (const Node node = pattern.node_at(position); network_->energised[node] != 0) {
+      blocks[pattern.diagonal_slots()[position]].q_by_magnitude += droops_->gain_at(node);
+    }
   };
 }
 
 void Interior::refactor(bool divided) {
-  tangent_ = {};
-  tangent_ = {std::make_shared<BorderedLu>(problem_->layout->pattern, jacobian_rows(divided)),
-              std::make_shared<const State>(state_)};
+  tangent_ = {.state = std::make_shared<const State>(state_), .group_terms = group_terms()};
+  tangent_.factors =
+      std::make_shared<BorderedLu>(problem_->layout->pattern, jacobian_rows(divided, tangent_.group_terms));
 }
 
 void Interior::refactor_moved(double oldest, std::vector<Node> changed) {
@@ -439,8 +484,9 @@ void Interior::refactor_moved(double oldest, std::vector<Node> changed) {
     }
     ++node;
   }
-  tangent_ = {refactored(tangent_, changed, jacobian_rows(true)), std::make_shared<const State>(state_), false,
-              std::move(ages)};
+  renew_factors(tangent_, std::move(changed));
+  tangent_.state = std::make_shared<const State>(state_);
+  tangent_.ages = std::move(ages);
 }
 
 void Interior::refactor_from(const Interior& other) {
@@ -479,7 +525,7 @@ void Interior::switch_and_refactor(std::vector<Mode> modes) {
     return;
   }
   tangent_ = {nullptr, before.state, false, before.ages};
-  tangent_.factors = refactored(before, changed, jacobian_rows(true));
+  renew_factors(before, std::move(changed));
 }
 
 std::vector<Pair> Interior::response(std::vector<Pair> side) const {
@@ -492,6 +538,7 @@ std::vector<Pair> Interior::response(std::vector<Pair> side) const {
 void Interior::shrink() {
   voltages_ = std::vector<Complex>();
   powers_ = std::vector<Complex>();
+  groups_.reset();
   residuals_ = std::vector<Pair>();
   evaluated_.reset();
   ahead_.reset();

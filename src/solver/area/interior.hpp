@@ -14,6 +14,7 @@
 #include "solver/area/equations.hpp"
 #include "solver/area/packed_network.hpp"
 #include "solver/controls/droop.hpp"
+#include "solver/controls/group_equations.hpp"
 #include "solver/controls/reactive_limits.hpp"
 #include "solver/controls/slack.hpp"
 
@@ -46,6 +47,7 @@ struct Tangent {
   bool is_base = false;  ///< They are the base solution's, which all paths share.
   /// By node: how far its surroundings had moved since its row was taken, at `state`. Null if no row is older.
   std::shared_ptr<const std::vector<float>> ages;
+  std::shared_ptr<const GroupTerms> group_terms;  ///< Those in the factors. Null if there is no group.
 };
 
 /// A distance between states is the largest change of a magnitude or of the angle across a line. Steps longer than the
@@ -96,6 +98,13 @@ class Interior {
   [[nodiscard]] bool is_sane() const;
   /// What the network draws from the bus's plant.
   [[nodiscard]] double reactive(Node bus) const { return (powers_[bus] + network_->buses[bus].load).imag(); }
+  /// The voltage that the bus's plant holds at its setpoint.
+  [[nodiscard]] double measured_vm(Node bus) const {
+    return groups_ && network_->buses[bus].plant.group >= 0 ? groups_->measured_vm(network_->buses[bus].plant.group)
+                                                            : state_.vm[bus];
+  }
+  /// Null if the network has no group.
+  [[nodiscard]] const GroupOutputs* groups() const { return groups_.get(); }
   [[nodiscard]] std::vector<Breach> breaches() const;
   /// Of other modes, at a predicted state.
   [[nodiscard]] std::vector<Breach> breaches(std::span<const Mode> modes, std::span<const double> regulated,
@@ -145,7 +154,11 @@ class Interior {
   void shrink();
 
  private:
-  [[nodiscard]] BorderedLu::RowFiller jacobian_rows(bool divided) const;
+  [[nodiscard]] BorderedLu::RowFiller jacobian_rows(bool divided, std::shared_ptr<const GroupTerms> terms) const;
+  [[nodiscard]] std::shared_ptr<const GroupTerms> group_terms() const;
+  /// From the `earlier` factors, of which the rows of `changed` and those of the groups' changed terms are stale.
+  void renew_factors(const Tangent& earlier, std::vector<Node> changed);
+  [[nodiscard]] std::vector<double> measured_voltages() const;
   [[nodiscard]] std::vector<Pair> newton_side(double length) const;
   [[nodiscard]] double stride_of(std::span<const Pair> step) const;
   [[nodiscard]] double set_point_relief(Node bus) const {
@@ -169,7 +182,9 @@ class Interior {
   std::shared_ptr<const Droops> droops_;
 
   std::vector<Complex> voltages_;
-  std::vector<Complex> powers_;  ///< By node: S, less the relief.
+  /// By node: S, less the relief. What a group makes is at its controller, and not at its members.
+  std::vector<Complex> powers_;
+  std::shared_ptr<const GroupOutputs> groups_;
   std::vector<Pair> residuals_;
   /// The residuals when they were evaluated. The Jacobian is divided by these whatever the modes, so that all modes
   /// share one linear model.

@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "solver/continuation/constants.hpp"
+#include "solver/controls/grouping.hpp"
 
 namespace tieline::solver {
 namespace {
@@ -58,6 +59,7 @@ Unit unit_of(const grid::Generator& generator, grid::BusType type, double base_m
             .element = generator.element,
             .running = generator.in_service,
             .may_regulate = generator.regulates && (type == grid::BusType::pv || type == grid::BusType::reference),
+            .is_compensator = generator.control.compensator,
             .scheduled = Complex(generator.pg_mw, generator.qg_mvar) / base_mva,
             .set_point = generator.vg_pu,
             .p_max = generator.pmax_mw / base_mva};
@@ -107,6 +109,10 @@ Line half_of(const grid::HalfTie& tie, const Network& network, const grid::Circu
 }
 
 void add_unit(Plant& plant, const Unit& unit) {
+  if (unit.controller) {
+    plant.scheduled += unit.scheduled.real();
+    return;
+  }
   if (unit.may_regulate && !plant.regulates) {
     plant.regulates = true;
     plant.set_point = unit.set_point;
@@ -131,6 +137,9 @@ void propagate(Network& network) {
   }
   for (Unit& unit : network.units) {
     unit.running = unit.running && (unit.partner < 0 || network.units[unit.partner].running);
+  }
+  form_groups(network);
+  for (const Unit& unit : network.units) {
     if (unit.running) {
       add_unit(network.buses[unit.bus].plant, unit);
     }
@@ -194,8 +203,9 @@ Network build_network(const grid::Grid& grid, Physics physics) {
   const double per_unit = 1 / network.base_mva;
   network.buses.reserve(grid.buses.size());
   for (const grid::Bus& bus : grid.buses) {
-    network.buses.push_back({.load = Complex(bus.pd_mw, bus.qd_mvar) * per_unit,
+    network.buses.push_back({.load = (Complex(bus.pd_mw, bus.qd_mvar) - bus.current_load_mva) * per_unit,
                              .load_mw = bus.pd_mw + bus.impedance_load_mw,
+                             .current = bus.current_load_mva * per_unit,
                              .shunt = Complex(bus.gs_mw, bus.bs_mvar) * per_unit,
                              .is_reference = bus.type == grid::BusType::reference,
                              .hidden = bus.hidden,
@@ -220,6 +230,9 @@ Network build_network(const grid::Grid& grid, Physics physics) {
   for (const grid::HalfTie& tie : grid.ties) {
     network.lines.push_back(half_of(tie, network, rebased(tie.circuit, grid.base_mva, network.base_mva)));
     network.energised.push_back(1);
+  }
+  if (!grid.controllers.empty()) {
+    network.zones = std::make_shared<const ControlZones>(grid, network.base_mva);
   }
   propagate(network);
   return network;

@@ -9,9 +9,12 @@
 #include <span>
 #include <vector>
 
+#include <memory>
+#include <optional>
 #include "base/federation.hpp"
 #include "grid/model/model.hpp"
 #include "solver/algebra/bordered_lu.hpp"
+#include "solver/controls/sharing.hpp"
 
 namespace tieline::solver {
 
@@ -30,6 +33,9 @@ double base_mva_at(std::uint32_t decades);
 inline constexpr double interior_tolerance_pu = 1e-5;
 inline constexpr double tie_tolerance_pu = 1e-4;
 inline constexpr double set_point_tolerance_pu = 1e-6;
+
+/// Files write "no limit" as any huge number. Beside a wider range than this, an output would be lost in rounding.
+inline constexpr double widest_reactive_range_pu = 1e9;
 
 /// A branch, or a half tie, which runs from its bus to its X-node. Currents flow into the line.
 struct Line {
@@ -55,9 +61,11 @@ struct Unit {
   std::int32_t element = 0;
   bool running = false;  ///< In service and energised.
   bool is_converter = false;
-  bool may_regulate = false;  ///< If not, both its reactive limits are its schedule.
-  int partner = -1;           ///< The other end of a DC line within one piece.
-  DcLink link;                ///< Of any other DC line.
+  bool may_regulate = false;       ///< If not, both its reactive limits are its schedule.
+  bool is_compensator = false;     ///< Its reactive limits go with the square of its voltage.
+  std::optional<Node> controller;  ///< Set if its reactive power is that of a group, and not of its own bus's plant.
+  int partner = -1;                ///< The other end of a DC line within one piece.
+  DcLink link;                     ///< Of any other DC line.
   Complex scheduled;
   double set_point = 1;
   double q_min = 0;  ///< Infinite when reactive limits are off.
@@ -78,10 +86,11 @@ struct Unit {
   }
 };
 
-/// The running units of one bus, together.
+/// The running units of one bus together, or at a controller those of its group.
 struct Plant {
   Complex scheduled;
   bool regulates = false;
+  int group = -1;
   double set_point = 1;
   double q_min = 0;
   double q_max = 0;
@@ -90,12 +99,15 @@ struct Plant {
 struct Bus {
   Complex load;
   double load_mw = 0;  ///< What is lost if the bus goes dark.
+  Complex current;     ///< A further load at 1 pu, which goes with the voltage. It counts in S, as the shunt does.
   Complex shunt;
   bool is_reference = false;  ///< By its type.
   bool hidden = false;
   std::int32_t reference_rank = 0;
   Plant plant;
 };
+
+struct ControlZones;
 
 struct Network {
   double base_mva = usual_base_mva;
@@ -104,8 +116,14 @@ struct Network {
   std::vector<Unit> units;  ///< The generators, then the DC terminals.
   std::vector<Line> lines;  ///< The branches, then the half ties.
   int branch_count = 0;
-  std::vector<std::uint8_t> energised;  ///< By node. The X-node of a half that is not live is not.
+  std::vector<std::uint8_t> energised;        ///< By node. The X-node of a half that is not live is not.
+  std::shared_ptr<const ControlZones> zones;  ///< Null if there is no controller.
+  std::vector<VoltageGroup> groups;
 
+  /// The bus whose voltage a bus's plant regulates.
+  [[nodiscard]] Node regulated_by(Node bus) const {
+    return buses[bus].plant.group < 0 ? bus : groups[buses[bus].plant.group].regulated;
+  }
   [[nodiscard]] int bus_count() const { return static_cast<int>(buses.size()); }
   [[nodiscard]] int tie_count() const { return static_cast<int>(lines.size()) - branch_count; }
   [[nodiscard]] int node_count() const { return bus_count() + tie_count(); }

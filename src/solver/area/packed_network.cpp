@@ -31,7 +31,11 @@ void add_buses(const Layout& layout, const Network& network, PackedNetwork& pack
     const Bus& given = network.buses[bus];
     packed.own[bus] += given.shunt;
     packed.demand[bus] = given.load - Complex(0, given.plant.scheduled.imag());
-    if (network.energised[bus] == 0) {
+    if (given.current != 0.0) {
+      packed.currents.resize(network.node_count());
+      packed.currents[bus] = given.current;
+    }
+    if (network.energised[bus] == 0 && !given.plant.regulates) {
       packed.dark_buses.push_back(bus);
     } else if (given.plant.regulates) {
       const auto [first, end] = layout.end_ranges[layout.pattern->position_of(bus)];
@@ -84,6 +88,9 @@ std::vector<Complex> PackedNetwork::node_powers(std::span<const Complex> voltage
   for (std::size_t node = 0; node < own.size(); ++node) {
     sums[node] = voltages[node] * std::conj(sums[node] + own[node] * voltages[node]);
   }
+  for (std::size_t node = 0; node < currents.size(); ++node) {
+    sums[node] += currents[node] * std::sqrt(std::norm(voltages[node]));
+  }
   return sums;
 }
 
@@ -111,7 +118,7 @@ BorderedLu::RowFiller jacobian_rows(const Layout& layout, const Network& network
     }
     const double vm = state.vm[node];
     const Complex residual = is_bus && !residuals.empty() ? Complex(residuals[node].p, residuals[node].q) : 0;
-    const Complex by_near = 2 * vm * std::conj(packed.own[node]) + (mutuals - residual) / vm;
+    const Complex by_near = 2 * vm * std::conj(packed.own[node]) + (mutuals - residual) / vm + packed.current_at(node);
     Block& block = blocks[layout.pattern->diagonal_slots()[position]];
     block.p_by_angle -= mutuals.imag();
     block.p_by_magnitude += by_near.real();

@@ -35,6 +35,7 @@ struct PackedNetwork {
 
   PackedNetwork(const Layout& layout, const Network& network);
 
+  [[nodiscard]] Complex current_at(Node node) const { return currents.empty() ? 0 : currents[node]; }
   /// S, by node.
   [[nodiscard]] std::vector<Complex> node_powers(std::span<const Complex> voltages) const;
 
@@ -45,6 +46,7 @@ struct PackedNetwork {
   std::vector<Complex> own;         ///< By node: the diagonal of the admittance matrix.
   std::vector<Coupling> couplings;  ///< As the layout's ends.
   std::vector<Complex> demand;      ///< By bus: its load, less what its units are scheduled to make.
+  std::vector<Complex> currents;    ///< By node: Bus::current. Empty if no bus has any.
   std::vector<Regulator> regulators;
   std::vector<Coupling> regulators_couplings;
   std::vector<Unit> sharing_units;  ///< Those that the slack can move.

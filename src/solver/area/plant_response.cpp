@@ -21,13 +21,19 @@ using Weights = std::vector<std::pair<Node, Pair>>;
 /// How a plant's output follows a step by node.
 Weights output_weights(const Interior& area, Node bus) {
   const std::vector<double>& vm = area.state().vm;
+  if (const int group = area.network().buses[bus].plant.group; group >= 0) {
+    Weights weights;
+    const auto add = [&](GroupTerm term) { weights.push_back({term.column, {0, term.value / area.measured_vm(bus)}}); };
+    is_held(area.state(), bus) ? area.groups()->output_terms(group, add) : area.groups()->measured_terms(group, add);
+    return weights;
+  }
   if (!is_held(area.state(), bus)) {
     return {{bus, {0, 1 / vm[bus]}}};
   }
   const PackedNetwork& packed = area.packed();
   const Layout& layout = *area.problem().layout;
   const auto [first, end] = layout.end_ranges[layout.pattern->position_of(bus)];
-  Weights weights{{bus, {0, -2 * packed.own[bus].imag()}}};
+  Weights weights{{bus, {0, packed.current_at(bus).imag() / vm[bus] - 2 * packed.own[bus].imag()}}};
   for (const auto& [admittance, far, slot] : std::span(packed.couplings).first(end).subspan(first)) {
     const EndFlow flow =
         end_flow(0, admittance / vm[bus], {area.voltages()[bus], vm[bus]}, {area.voltages()[far], vm[far]});

@@ -135,8 +135,13 @@ Settled::Settled(std::shared_ptr<const AreaSolver> solver, std::shared_ptr<const
   }
   const std::vector<Complex> voltages = phasors(state);
   packed_ = std::make_shared<const PackedNetwork>(*layout_, network);
+  if (!network.groups.empty()) {
+    group_terms_ = std::make_shared<const GroupTerms>(
+        GroupOutputs(network, state.vm, packed_->node_powers(voltages)).jacobian_terms(state.modes));
+  }
   BorderedLu factors(layout_->pattern,
-                     jacobian_rows(*layout_, network, *packed_, state, voltages, anchor_of(network, scope)));
+                     with_terms(jacobian_rows(*layout_, network, *packed_, state, voltages, anchor_of(network, scope)),
+                                *layout_->pattern, group_terms_));
   auto base = std::make_shared<BaseSolution>(
       BaseSolution{std::move(solver), std::move(network), std::move(state), std::move(factors)});
   base->p_by_slack = slack_slopes(base->network, base->state.slack);
@@ -210,8 +215,9 @@ void Settled::relieve(Problem& problem) const {
   const Network& network = *problem.network;
   const std::vector<Complex> outputs = unit_powers(base_->network, base_->state, phasors(base_->state));
   std::vector<double> reactive(network.bus_count());
-  for (std::size_t unit = 0; unit < outputs.size(); ++unit) {
-    reactive[network.units[unit].bus] += network.units[unit].running ? outputs[unit].imag() : 0;
+  for (auto output = outputs.begin(); const Unit& unit : network.units) {
+    reactive[unit.controller.value_or(unit.bus)] += unit.running ? output->imag() : 0;
+    ++output;
   }
   solver::relieve(problem, reactive);
 }

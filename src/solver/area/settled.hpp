@@ -53,7 +53,9 @@ class Settled {
   void relieve(Problem& problem) const;
   /// Empty if it was made for reading.
   [[nodiscard]] Tangent base_tangent() const {
-    return purpose_ == Purpose::solving ? Tangent{{base_, &base_->factors}, {base_, &base_->state}, true} : Tangent{};
+    return purpose_ == Purpose::solving
+               ? Tangent{{base_, &base_->factors}, {base_, &base_->state}, true, nullptr, group_terms_}
+               : Tangent{};
   }
 
  private:
@@ -61,7 +63,8 @@ class Settled {
 
   std::shared_ptr<const Layout> layout_;
   std::shared_ptr<const BaseSolution> base_;
-  std::shared_ptr<const PackedNetwork> packed_;  ///< The base solution's.
+  std::shared_ptr<const PackedNetwork> packed_;  ///< The base solution's, as are the next.
+  std::shared_ptr<const GroupTerms> group_terms_;
   peer::Equivalent equivalent_;
   std::shared_ptr<const KnownJacobian> jacobian_;  ///< The equivalent's.
   double base_mismatch_pu_;

@@ -36,9 +36,11 @@ State flat_state(const Network& network) {
 State stored_state(const grid::Grid& grid, const Network& network) {
   State state = flat_state(network);
   for (Node bus = 0; bus < network.bus_count(); ++bus) {
-    const double vm = state.vm[bus] = grid.buses[bus].vm_pu > 0.1 ? grid.buses[bus].vm_pu : 1;
+    state.vm[bus] = grid.buses[bus].vm_pu > 0.1 ? grid.buses[bus].vm_pu : 1;
     state.va[bus] = grid.buses[bus].va_deg * std::numbers::pi / 180;
     if (const Plant& plant = network.buses[bus].plant; plant.regulates) {
+      const double vm = state.vm[network.regulated_by(bus)];  // Controllers come last.
+
       constexpr double band = set_point_tolerance_pu;
       if (plant.scheduled.imag() > plant.q_max - band && vm < plant.set_point - band) {
         state.modes[bus] = Mode::at_q_max;
@@ -143,6 +145,7 @@ void spread_slack(Network& network, const Network& full) {
 
 grid::Grid ramped(grid::Grid grid, const State& no_load, double share) {
   for (grid::Bus& bus : grid.buses) {
+    bus.current_load_mva *= share;
     for (double* value : {&bus.pd_mw, &bus.qd_mvar, &bus.gs_mw, &bus.bs_mvar}) {
       *value *= share;
     }

@@ -4,12 +4,10 @@
 #include <map>
 
 #include "solver/area/equations.hpp"
+#include "solver/controls/group_equations.hpp"
 
 namespace tieline::solver {
 namespace {
-
-/// Files write "no limit" as any huge number. Beside a wider range than this, an output would be lost in rounding.
-constexpr double widest_range_pu = 1e9;
 
 /// Each unit goes as far through its range as the others. If a range is unlimited, each makes the same, as far as its
 /// limits allow.
@@ -24,7 +22,7 @@ std::vector<double> share_reactive(std::span<const Unit* const> units, const Pla
     }
     return sum;
   };
-  if (range < widest_range_pu) {
+  if (range < widest_reactive_range_pu) {
     const double part = range > 0 ? std::clamp((total - plant.q_min) / range, 0.0, 1.0) : 0;
     fill([&](const Unit& unit) { return std::lerp(unit.q_min, unit.q_max, part); });
     return shares;
@@ -36,6 +34,28 @@ std::vector<double> share_reactive(std::span<const Unit* const> units, const Pla
     level += std::ldexp(sum < total ? 1 : -1, 24 - halving);
   }
   return shares;
+}
+
+/// Gives the units of a group's member their reactive outputs. `drawn` is what the network takes from them.
+void share_member(const Network& network, const State& state, const VoltageGroup& group, const GroupMember& member,
+                  double drawn, std::span<Complex> outputs) {
+  const double vm = state.vm[member.bus];
+  std::vector<int> indices = group.units;
+  std::erase_if(indices, [&](int index) { return network.units[index].bus != member.bus; });
+  std::vector<Unit> at_voltage(indices.size());
+  std::vector<const Unit*> units;
+  for (const int index : indices) {
+    Unit& unit = at_voltage[units.size()] = network.units[index];
+    unit.q_min *= unit.is_compensator ? vm * vm : 1;
+    unit.q_max *= unit.is_compensator ? vm * vm : 1;
+    units.push_back(&unit);
+  }
+  const Plant plant{.q_min = member.least(vm), .q_max = member.most(vm)};
+  const Mode mode = state.modes[group.controller];
+  auto index = indices.begin();
+  for (const double share : share_reactive(units, plant, mode == Mode::holding ? drawn : given_reactive(plant, mode))) {
+    outputs[*index++].imag(share);
+  }
 }
 
 }  // namespace
@@ -63,6 +83,11 @@ std::vector<Complex> unit_powers(const Network& network, const State& state, std
     const std::vector<double> shares = share_reactive(units, bus.plant, total);
     for (std::size_t place = 0; place < units.size(); ++place) {
       outputs[units[place] - network.units.data()].imag(shares[place]);
+    }
+  }
+  for (const VoltageGroup& group : network.groups) {
+    for (const GroupMember& member : group.members) {
+      share_member(network, state, group, member, drawn_from(network, member, powers), outputs);
     }
   }
   return outputs;

@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "solver/area/violations.hpp"
+#include "solver/batch/altered_groups.hpp"
 #include "solver/batch/exchange.hpp"
 #include "solver/batch/group.hpp"
 #include "solver/batch/one_state.hpp"
@@ -114,6 +115,9 @@ class BatchDriver : public SolveDriver, public std::enable_shared_from_this<Batc
       std::vector<int> watched = area_.ends_of(lines);
       std::ranges::copy(own_x_nodes(), std::back_inserter(watched));
       watched.push_back(area_.tables.node_count);  // The slack.
+      for (const auto& [outage, found] : admitted) {
+        watch_groups(area_, found.change, watched);
+      }
       model_.emplace(area_.tables, area_.live_ties, &*owner_->surroundings, std::move(watched));
     }
     for (auto& [outage, found] : admitted) {

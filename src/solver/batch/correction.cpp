@@ -44,6 +44,10 @@ void Correction::cut(int near, int far, const EndFlow& flow) {
   }
 }
 
+void Correction::add_reactive(int near, double at_once, int far, double by_far) {
+  cuts_.push_back({row_at(near, 1), far, model_.place_of(near), model_.place_of(far), {0, 0, 0, by_far}, at_once});
+}
+
 Correction::Switch Correction::switch_of(int plant, const Plant& limits) const {
   const Tables::Regulator& regulator = tables_.regulators[plant];
   return {plant, regulator.mode, (limits.set_point - regulator.set_point) * regulator.stiffness,

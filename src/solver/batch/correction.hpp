@@ -60,6 +60,8 @@ class Correction {
 
   /// Takes a line out of the equations at its `near` end.
   void cut(int near, int far, const EndFlow& flow);
+  /// Gives the bus at `near` more reactive power: `at_once`, and `by_far` times the steps of the magnitude at `far`.
+  void add_reactive(int near, double at_once, int far, double by_far);
   /// Gives a regulator what is left of its plant.
   void alter(int plant, const Plant& rest);
   /// Leaves a dark regulator out of everything.

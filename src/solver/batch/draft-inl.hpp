@@ -90,6 +90,11 @@ class DraftPowers {
     return power;
   }
 
+  /// Of a magnitude to that in the base solution.
+  HWY_INLINE static Real ratio_of(std::ptrdiff_t /*index*/, const Phasor& draft) {
+    return (growth_of(draft) + 1).sqrt();
+  }
+
   HWY_INLINE static Real above_set_point(const Tables::Regulator& regulator, const Phasor& draft) {
     const Real growth = growth_of(draft);
     return growth / ((growth + 1).sqrt() + 1) * regulator.base_vm + regulator.base_above_set_point;

@@ -7,6 +7,7 @@
 #define TIELINE_SOLVER_LANES_EVALUATION_INL_HPP
 #endif
 
+#include "solver/batch/groups-inl.hpp"
 #include "solver/batch/kernels.hpp"
 #include "solver/batch/pack-inl.hpp"
 
@@ -41,6 +42,7 @@ class Evaluation {
       evaluation.powers_.check_lines(index++);
       done = stage;
     }
+    evaluation.regulate_groups(voltages, equations);
     evaluation.find_tie_flows(equations.flows.data());
     // Each side has replaced its bus's step, which was still in the cache.
     std::swap(linear.halfway, linear.steps);
@@ -78,17 +80,26 @@ class Evaluation {
         tie_gains_(equations.tie_gains.data()),
         sides_(linear.steps.data()),
         regulators_(voltages.regulators.data()),
+        drawn_(equations.drawn.data()),
+        currents_(tables.currents.empty() ? nullptr : tables.currents.data()),
         slacks_(Real::from(equations.slacks)) {}
 
   template <bool Stations>
   HWY_INLINE Phasor residual_at(std::ptrdiff_t index, const Phasor& voltage) {
     if (index != patch_->equation) [[likely]] {
-      return less_slack<Stations>(index, powers_.power_at(index, voltage));
+      return less_slack<Stations>(index, with_current(index, voltage, powers_.power_at(index, voltage)));
     }
     const Patch& patch = *patch_++;
     const Phasor lost{Real::from(patch.lost_p), Real::from(patch.lost_q)};
-    return (less_slack<Stations>(index, powers_.power_at(patch, voltage)) + lost) *
+    return (less_slack<Stations>(index, with_current(index, voltage, powers_.power_at(patch, voltage))) + lost) *
            (Real::all(1) - Real::from(patch.dark));
+  }
+
+  [[nodiscard]] HWY_INLINE Phasor with_current(std::ptrdiff_t index, const Phasor& voltage, const Phasor& power) const {
+    if (currents_ == nullptr) [[likely]] {
+      return power;
+    }
+    return power + Phasor::all(std::complex<Value>(currents_[index])) * powers_.ratio_of(index, voltage);
   }
 
   template <bool Stations>
@@ -119,11 +130,32 @@ class Evaluation {
       const Phasor voltage = powers_.seated(seat);
       Phasor residual = residual_at<Stations>(index, voltage);
       if (Stations && tables_.plant_at[position] >= 0) {
-        residual.y = regulate(tables_.plant_at[position], voltage, residual.y, tie_gains_[position]);
+        const int plant = tables_.plant_at[position];
+        residual.y = regulate(plant, Powers::above_set_point(tables_.regulators[plant], voltage), residual.y,
+                              tie_gains_[position]);
+      } else if (Stations && tables_.groups.member_at[position] >= 0) {
+        Pack<double, Width>::from(residual.y).store(drawn_ + tables_.groups.member_at[position] * Width);
+        residual.y = Real::all(0);
       }
       const Step side{-Single::from(residual.x), -Single::from(residual.y)};
       worst_.add(side.x, side.y, tie_gains_[position]);
       side.store(sides_, position);
+    }
+  }
+
+  /// The second equations of their members and controllers, which `balance` has left at zero.
+  HWY_INLINE void regulate_groups(const Voltages& voltages, EquationLanes& equations) {
+    GroupLanes<Value, Width> groups(tables_, voltages, equations);
+    for (int index = 0; const GroupTables::Entry& entry : tables_.groups.entries) {
+      const auto [above, output] = groups.share(index++);
+      const Real residual = regulate(tables_.plant_at[entry.position], above, output, tie_gains_[entry.position]);
+      (-Single::from(residual)).store(sides_ + (2 * entry.position + 1) * Width);
+      for (int member = entry.first_member; member < entry.end_member; ++member) {
+        const int position = tables_.groups.members[member].position;
+        const Single side = -Single::from(Pack<double, Width>::load(drawn_ + member * Width));
+        worst_.add(side, Single::all(0), tie_gains_[position]);
+        side.store(sides_ + (2 * position + 1) * Width);
+      }
     }
   }
 
@@ -134,10 +166,10 @@ class Evaluation {
   }
 
   /// Gives the residual of the plant's second equation.
-  HWY_INLINE Real regulate(int plant, const Phasor& voltage, const Real& generation, float gain) {
+  HWY_INLINE Real regulate(int plant, const Real& above, const Real& generation, float gain) {
     const Tables::Regulator& regulator = tables_.regulators[plant];
     const Real q = generation - static_cast<Value>(regulator.base_q);
-    const Real above = Powers::above_set_point(regulator, voltage);
+
     const Real v = above * static_cast<Value>(regulator.stiffness);
     const bool holding = regulator.mode == Mode::holding;
     const Phasor both = holding ? Phasor{v, q} : Phasor{q, v};
@@ -160,6 +192,8 @@ class Evaluation {
   const float* tie_gains_;
   float* sides_;
   double* regulators_;
+  double* drawn_;
+  const Complex* currents_;
   Real slacks_;
   Worst worst_;
 };

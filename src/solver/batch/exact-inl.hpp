@@ -88,6 +88,11 @@ class ExactPowers {
     return power;
   }
 
+  /// Of the magnitude at an equation to that in the base solution.
+  [[nodiscard]] HWY_INLINE Real ratio_of(std::ptrdiff_t index, const Phasor& voltage) const {
+    return (voltage.norm() * (1 / std::norm(tables_.voltages[tables_.evaluation.equations[index].position]))).sqrt();
+  }
+
   HWY_INLINE static Real above_set_point(const Tables::Regulator& regulator, const Phasor& voltage) {
     return voltage.norm().sqrt() - regulator.set_point;
   }

@@ -17,7 +17,7 @@ namespace tieline::solver {
 namespace {
 
 bool must_give_up(const LaneCase& each) {
-  return each.weakness.is_too_much() || each.correction.is_exhausted();
+  return each.weakness.is_too_much() || each.correction.is_exhausted() || each.regroups;
 }
 
 class Group {

@@ -87,7 +87,15 @@ struct EquationLanes {
       : in_base_mode(static_cast<int>(tables.regulators.size()), width),
         seats(tables.evaluation.seat_count, width),
         draft_seats(tables.evaluation.seat_count, width),
-        flows(tables.tie_count(), width) {}
+        flows(tables.tie_count(), width),
+        drawn(static_cast<int>(tables.groups.members.size()), width) {}
+
+  /// What is left of one of the network's groups of plants in a lane.
+  struct AlteredGroup {
+    int index = 0;
+    int lane = 0;
+    const VoltageGroup* group = nullptr;
+  };
 
   LaneArray<float, 1> in_base_mode;  ///< By regulator: 1, or 0 where the lane's correction answers for it.
   std::vector<Patch> patches;        ///< In order of equation, and then one that is past them all.
@@ -95,7 +103,9 @@ struct EquationLanes {
   PerLane<double> slacks{};
   LaneArray<double, 2> seats;  ///< Voltages. The caller sets the X-nodes'.
   LaneArray<float, 2> draft_seats;
-  LaneArray<double, 2> flows;  ///< Into each half tie, at its X-node.
+  LaneArray<double, 2> flows;                ///< Into each half tie, at its X-node.
+  LaneArray<double, 1> drawn;                ///< By member of a group: see groups-inl.hpp.
+  std::vector<AlteredGroup> altered_groups;  ///< In order of index, and then of lane.
 };
 
 /// One term of a sparse side.

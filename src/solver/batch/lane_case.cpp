@@ -4,6 +4,7 @@
 #include <cmath>
 
 #include "solver/area/flow_sketch.hpp"
+#include "solver/batch/altered_groups.hpp"
 #include "solver/continuation/constants.hpp"
 #include "solver/results/rebuild.hpp"
 
@@ -65,6 +66,7 @@ LaneCase::LaneCase(const LaneArea& area, const LinearModel& model, OutageKey out
   std::ranges::sort(dark);
   cut_lines_out(area, *this);
   alter_plants(area, *this);
+  alter_groups(area, model, *this);
 }
 
 bool LaneCase::is_far_reaching() const {

@@ -40,9 +40,11 @@ struct LaneCase {
   std::vector<int> cut_lines;  ///< Live in the base case, and now open or dark at an end.
   std::vector<int> dark;       ///< Positions, in order.
   Correction correction;
-  int least_passes = 1;           ///< How many evaluations within the tolerance end its solve, unless it is weak.
-  bool may_pass_at_once = false;  ///< It is so slight that its first evaluation need be no draft.
-  bool is_declined = false;       ///< It needs the general path, so it is not solved.
+  std::vector<VoltageGroup> groups;  ///< What is left of those that it changes.
+  bool regroups = false;             ///< It takes a running unit out of its group, which only the general path can do.
+  int least_passes = 1;              ///< How many evaluations within the tolerance end its solve, unless it is weak.
+  bool may_pass_at_once = false;     ///< It is so slight that its first evaluation need be no draft.
+  bool is_declined = false;          ///< It needs the general path, so it is not solved.
 
   /// Given to a held area. An owner finds it.
   std::vector<double> boundary;

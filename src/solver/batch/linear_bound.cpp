@@ -111,6 +111,11 @@ void LinearBound::measure_base_solution() {
       base_mismatch_pu_ = std::max({base_mismatch_pu_, std::abs(side[bus].p), held ? 0 : std::abs(side[bus].q)});
     }
   }
+  for (int index = 0; index < std::ssize(base.network.groups); ++index) {
+    const GroupOutputs& outputs = area_.tables.groups.outputs;
+    const Node bus = base.network.groups[index].controller;
+    side[bus].q = is_held(base.state, bus) ? outputs.measured_vm(index) - base.network.groups[index].set_point : 0;
+  }
   base.factors.forward(side);
   for (const int tie : area_.live_ties) {
     const Pair pending = side[base.network.bus_count() + tie];

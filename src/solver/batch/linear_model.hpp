@@ -59,6 +59,7 @@ class LinearModel {
   /// The same for a unit step of each row of the boundary, while the others stand still.
   [[nodiscard]] const std::vector<const float*>& boundary_responses() const;
   [[nodiscard]] std::size_t response_size() const { return tables_.lowest.size() + 2 * watched_.size(); }
+  [[nodiscard]] bool watches(int position) const { return std::ranges::binary_search(watched_, position); }
   /// Where a response has the steps of a watched position.
   [[nodiscard]] int place_of(int position) const;
   /// The side that stands for some units on `row`.

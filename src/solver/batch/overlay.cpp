@@ -9,7 +9,7 @@ namespace {
 /// The generation that a lost unit takes with it. A regulating plant's Q is the correction's concern.
 Complex output_of(const Network& network, int index, double slack) {
   const Unit& unit = network.units[index];
-  const double q = network.buses[unit.bus].plant.regulates ? 0 : unit.scheduled.imag();
+  const double q = network.buses[unit.controller.value_or(unit.bus)].plant.regulates ? 0 : unit.scheduled.imag();
   return unit.running ? Complex(unit.scheduled.real() + unit.move(slack), q) : 0;
 }
 
@@ -55,7 +55,11 @@ EquationLanes overlay(const LaneArea& area, std::span<LaneCase* const> cases) {
   equations.in_base_mode.fill(1);
   for (int lane = 0; lane < std::ssize(cases); ++lane) {
     cases[lane]->correction.mark(equations, lane, 0);
+    for (const VoltageGroup& group : cases[lane]->groups) {
+      equations.altered_groups.push_back({area.base->network.buses[group.controller].plant.group, lane, &group});
+    }
   }
+  std::ranges::stable_sort(equations.altered_groups, {}, &EquationLanes::AlteredGroup::index);
   return equations;
 }
 

@@ -55,7 +55,9 @@ class Builder {
         form_(form),
         injections_(tables.node_count),
         rises_(tables.bus_count, {-bound::most_rise, bound::most_rise}),
-        spreads_(tables.node_count) {}
+        spreads_(tables.node_count),
+        terms_(tables.bus_count),
+        pendings_(tables.bus_count) {}
 
   void build() {
     form_.weights.by_magnitude.resize(tables_.node_count);
@@ -86,9 +88,12 @@ class Builder {
     return bound::higher_orders * std::max(largest / bound::mismatch_pu, pending / bound::pending_flow_pu);
   }
 
+  /// The rounding of a controller's step is in `bounds` already.
   void add_close(std::span<const Tables::Sensitivity> terms, Bounds bounds) {
     for (const Tables::Sensitivity& term : terms) {
-      bounds.rounding += bound::step_rounding * (std::abs(term.by_angle) + std::abs(term.by_magnitude));
+      if (base_.network.energised[tables_.solves.node_at[term.position]] != 0) {
+        bounds.rounding += bound::step_rounding * (std::abs(term.by_angle) + std::abs(term.by_magnitude));
+      }
       form_.close.entries.push_back(term);
     }
     form_.close.close_row();
@@ -155,11 +160,100 @@ class Builder {
     const bool is_holding = regulator.mode == Mode::holding;
     const double past_pu = is_holding ? bound::past_limit_pu : bound::past_set_point_pu;
     const Bounds output{tables_.lowest[plant] - past_pu, tables_.highest[plant] + past_pu};
-    if (!is_holding) {
+    if (const int group = base_.network.buses[regulator.bus].plant.group; group >= 0) {
+      is_holding ? add_holding_group(regulator, group) : add_limited_group(regulator, group, output);
+    } else if (!is_holding) {
       keep_between(regulator.bus, regulator.set_point + output.lowest / regulator.stiffness,
                    regulator.set_point + output.highest / regulator.stiffness);
     } else if (std::min(-output.lowest, output.highest) < std::sqrt(spreads_[regulator.bus])) {
       add_close(tables_.outputs[plant], output);
+    }
+  }
+
+  /// A compensator that is cut off is a shunt. Gives the most by which their outputs follow their a, in all.
+  double add_compensators(int index) {
+    double sum = 0;
+    auto member = base_.network.groups[index].members.begin();
+    for (const MemberShare& share : tables_.groups.outputs.shares(index)) {
+      const double term = 2 * std::max(std::abs(member->b_min), std::abs(member->b_max)) * share.vm * share.vm;
+      terms_[(member++)->bus] += term;
+      sum += bound::higher_orders * term;
+    }
+    return sum;
+  }
+
+  /// With a slope, the compensators' voltages and the regulated one share the margin.
+  void add_limited_group(const Tables::Regulator& regulator, int index, Bounds output) {
+    const VoltageGroup& group = base_.network.groups[index];
+    const double vm = base_.state.vm[group.regulated];
+    const double by_slope = group.slope * add_compensators(index);
+    const double lowest = (output.lowest - regulator.base_output) / regulator.stiffness / (vm + by_slope);
+    const double highest = (output.highest - regulator.base_output) / regulator.stiffness / (vm + by_slope);
+    keep_between(group.regulated, vm * (1 + lowest), vm * (1 + highest));
+    for (const GroupMember& member : std::span(group.members).first(by_slope > 0 ? group.members.size() : 0)) {
+      const double rise = std::min(-lowest, highest);
+      keep_between(member.bus, base_.state.vm[member.bus] * (1 - rise), base_.state.vm[member.bus] * (1 + rise));
+    }
+  }
+
+  /// A member's part c of the push m leaves 2 c |a| |m| <= c (t a^2 + m^2 / t), for any t.
+  void add_holding_group(const Tables::Regulator& regulator, int index) {
+    // The bound is tightest where t is about m / a.
+    constexpr double stiffest_member_pu = 100;
+    const VoltageGroup& group = base_.network.groups[index];
+    const std::span shares = tables_.groups.outputs.shares(index);
+    add_compensators(index);
+    double largest = 0;
+    double pending = 0;
+    double admittances_pu = 0;
+    for (std::size_t place = 0; place < shares.size(); ++place) {
+      const Node bus = group.members[place].bus;
+      const double own_pu = size_of(tables_.equations[tables_.evaluation.equation_of[bus]].admittance);
+      const double stiffness_pu = std::clamp(own_pu, 1.0, stiffest_member_pu);
+      if (const double part = shares[place].by_push; part > 0) {
+        terms_[bus] += stiffness_pu;
+        largest = std::max(largest, part * part / stiffness_pu);
+        pending += gain_of(bus) * part * part / stiffness_pu;
+      }
+      admittances_pu += own_pu;
+    }
+    const double weight = weight_for(largest, pending);
+    form_.weights.by_magnitude[regulator.position] = static_cast<float>(weight * push_per_step * push_per_step);
+    if (group.slope != 0) {
+      // The linear state holds V0 a, in place of V0 (exp(a) - 1).
+      const double term = regulator.stiffness * base_.state.vm[group.regulated] / 2;
+      terms_[group.regulated] += term;
+      pendings_[group.regulated] += term * gain_of(regulator.bus);
+    }
+    // The push is as uncertain as the members' outputs would be, if they were read from the voltages.
+    add_bends(index, 1 / std::sqrt(weight), 4 * bound::step_rounding * admittances_pu);
+  }
+
+  /// Every member stays on its side of its limits, and so the group within its own.
+  void add_bends(int index, double most_push, double rounding) {
+    const VoltageGroup& group = base_.network.groups[index];
+    const GroupOutputs& outputs = tables_.groups.outputs;
+    const Tables::Sensitivity push{0, push_per_step, position_of(group.controller)};
+    constexpr double unbounded = std::numeric_limits<double>::infinity();
+    Bounds pushes{-unbounded, unbounded, rounding};
+    const double past_pu = bound::past_limit_pu / static_cast<double>(group.members.size());
+    for (const auto& [member, by_push, by_square, room] :
+         bends_of(group, outputs.whole(index), outputs.shares(index))) {
+      const Node bus = group.members[member].bus;
+      const double vm = base_.state.vm[bus];
+      const double second_order = bound::higher_orders * 2 * std::abs(by_square) * std::pow(vm * bound::most_rise, 2);
+      const double end = (room + past_pu - second_order) / by_push;
+      const Bounds side{by_push > 0 ? -unbounded : end, by_push > 0 ? end : unbounded, rounding};
+      if (by_square != 0) {
+        add_close(std::array{push, Tables::Sensitivity{0, static_cast<float>(2 * vm * by_square / by_push),
+                                                       position_of(bus)}},
+                  side);
+      } else {
+        pushes = {std::max(pushes.lowest, side.lowest), std::min(pushes.highest, side.highest), rounding};
+      }
+    }
+    if (std::min(-pushes.lowest, pushes.highest) < most_push) {
+      add_close(std::array{push}, pushes);
     }
   }
 
@@ -189,9 +283,11 @@ class Builder {
     if (margin < bound::least_rise) {
       add_close(std::array{Tables::Sensitivity{0, inverse_vm(bus), position_of(bus)}}, rises_[bus]);
     }
-    const double term = 2 * size_of(injections_[bus] + vm * vm * std::conj(base_.network.buses[bus].shunt)) + share;
+    const Bus& given = base_.network.buses[bus];
+    const double term = 2 * size_of(injections_[bus] + vm * vm * std::conj(given.shunt)) +
+                        2.5 * vm * size_of(given.current) + share + terms_[bus];
     const double rise = margin < bound::least_rise ? bound::most_rise : margin;
-    const double weight = std::max(weight_for(term, term * gain_of(bus)), 1 / (rise * rise));
+    const double weight = std::max(weight_for(term, term * gain_of(bus) + pendings_[bus]), 1 / (rise * rise));
     form_.weights.by_magnitude[position_of(bus)] = static_cast<float>(weight / (vm * vm));
   }
 
@@ -202,6 +298,8 @@ class Builder {
   std::vector<Complex> injections_;  ///< By node, into its lines.
   std::vector<Bounds> rises_;        ///< By bus: on its a.
   std::vector<double> spreads_;      ///< By node: the square of the most that the form lets its lines' sum of b d be.
+  std::vector<double> terms_;        ///< By bus: what the groups add to the factor of its a^2 in a mismatch.
+  std::vector<double> pendings_;     ///< And in a tie flow, through another bus's equation.
 };
 
 }  // namespace

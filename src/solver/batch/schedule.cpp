@@ -32,7 +32,7 @@ int parent_of(const Pattern& pattern, int pivot) {
   return reach.empty() || reach.front() >= pattern.interior_count() ? -1 : reach.front();
 }
 
-/// By pivot: the stations, their neighbours, and the ancestors of both.
+/// By pivot: the stations, their neighbours, the buses that they regulate, and the ancestors of all.
 std::vector<bool> find_trunk(const grid::Grid& grid, const Layout& layout) {
   const Pattern& pattern = *layout.pattern;
   const std::vector<bool> is_station = find_stations(grid);
@@ -44,6 +44,9 @@ std::vector<bool> find_trunk(const grid::Grid& grid, const Layout& layout) {
     if (is_station[from] || is_station[to]) {
       in_trunk[pattern.position_of(from)] = in_trunk[pattern.position_of(to)] = true;
     }
+  }
+  for (const grid::Controller& controller : grid.controllers) {
+    in_trunk[pattern.position_of(controller.regulated)] = true;
   }
   in_trunk.resize(pattern.interior_count());
   for (int pivot = 0; pivot < pattern.interior_count(); ++pivot) {

@@ -101,6 +101,7 @@ Tables::Tables(const Schedule& schedule, const BaseSolution& solution)
       bus_count(solves.bus_count),
       node_count(solves.node_count),
       impedance(solution.network),
+      groups(schedule, solution),
       voltages(node_count, 1),
       plant_at(node_count, -1) {
   for (Node node = 0; node < node_count; ++node) {
@@ -153,6 +154,10 @@ void Tables::add_buses() {
                                                .inverse_magnitude = static_cast<float>(1 / base.state.vm[node])};
       equations[evaluation.equation_of[node]] = {
           bus.shunt, bus.load - (bus.plant.regulates ? bus.plant.scheduled.real() : bus.plant.scheduled)};
+      if (bus.current != 0.0) {
+        currents.resize(node_count);
+        currents[evaluation.equation_of[node]] = bus.current * base.state.vm[node];
+      }
     }
   }
 }
@@ -290,23 +295,24 @@ void Tables::add_shares() {
 
 void Tables::add_regulators() {
   const Network& network = base.network;
-  const auto regulates = [&](Node node) {
-    return node < bus_count && network.energised[node] != 0 && network.buses[node].plant.regulates;
-  };
+  std::vector<std::uint8_t> is_regulated(node_count);
+  for (Node bus = 0; bus < bus_count; ++bus) {
+    is_regulated[network.regulated_by(bus)] |= network.buses[bus].plant.regulates ? 1 : 0;
+  }
   std::vector<std::pair<int, LineEnd>> ends;
   for (const Line& line : network.lines) {
-    if (line.live && regulates(line.from)) {
+    if (line.live && is_regulated[line.from] != 0) {
       ends.push_back({line.from, {line.y_ff, line.y_ft, line.to}});
     }
-    if (line.live && regulates(line.to)) {
+    if (line.live && is_regulated[line.to] != 0) {
       ends.push_back({line.to, {line.y_tt, line.y_tf, line.from}});
     }
   }
   const std::vector<double> grips = grips_of_x_nodes(network);
   const Rows<LineEnd> ends_at = by_row(bus_count, ends);
   for (const auto [position, seat] : evaluation.equations) {
-    if (const Node bus = solves.node_at[position]; regulates(bus)) {
-      add_regulator(position, ends_at[bus], grips[bus]);
+    if (const Node bus = solves.node_at[position]; bus < bus_count && network.buses[bus].plant.regulates) {
+      add_regulator(position, ends_at[network.regulated_by(bus)], grips[network.regulated_by(bus)]);
     }
   }
   const std::size_t padded = (regulators.size() + most_lanes - 1) / most_lanes * most_lanes;
@@ -325,6 +331,12 @@ void Tables::add_watched_plants() {
     }
   }
   has_series_capacitor = std::ranges::count(is_near, 1) > 0;
+  for (const VoltageGroup& group : base.network.groups) {
+    is_near[group.controller] = is_near[group.regulated];
+    for (const GroupMember& member : group.members) {
+      is_near[group.controller] |= is_near[member.bus];
+    }
+  }
   for (int plant = 0; plant < std::ssize(regulators); ++plant) {
     if (is_near[regulators[plant].bus] != 0 || has_few_plants()) {
       watched_plants.push_back(plant);
@@ -332,42 +344,63 @@ void Tables::add_watched_plants() {
   }
 }
 
+double Tables::add_own_output(const Regulator& regulator, Complex self_admittance, std::span<const LineEnd> lines) {
+  if (regulator.mode != Mode::holding) {
+    outputs.entries.push_back({0, static_cast<float>(regulator.stiffness), regulator.position});
+    return 0;
+  }
+  const Bus& bus = base.network.buses[regulator.bus];
+  const Terminal near = terminal(regulator.bus);
+  const EndFlow own = end_flow(self_admittance, 0, near, near);
+  double reactive = (own.power + bus.load + bus.current * near.vm).imag();
+  Pair by_own{0, own.by_near.q_by_magnitude + bus.current.imag()};
+  for (const LineEnd& line : lines) {
+    const EndFlow flow = end_flow(0, line.near_by_far, near, terminal(line.far));
+    reactive += flow.power.imag();
+    by_own = {by_own.p + flow.by_near.q_by_angle, by_own.q + flow.by_near.q_by_magnitude};
+    outputs.entries.push_back({static_cast<float>(flow.by_far.q_by_angle),
+                               static_cast<float>(flow.by_far.q_by_magnitude), solves.position_of[line.far]});
+  }
+  outputs.entries.push_back({static_cast<float>(by_own.p), static_cast<float>(by_own.q), regulator.position});
+  return reactive;
+}
+
+double Tables::add_group_output(const Regulator& regulator, int group) {
+  const bool is_holding = regulator.mode == Mode::holding;
+  const auto add = [&](GroupTerm term) {
+    outputs.entries.push_back(
+        {0, static_cast<float>(term.value * (is_holding ? 1 : regulator.stiffness)), solves.position_of[term.column]});
+  };
+  is_holding ? groups.outputs.output_terms(group, add) : groups.outputs.measured_terms(group, add);
+  return groups.outputs.whole(group).output;
+}
+
 void Tables::add_regulator(int position, std::span<const LineEnd> lines, double grip_pu) {
   const Node bus = solves.node_at[position];
   check(position >= solves.trunk_start, "a bus that regulates is a station");
   const Plant& plant = base.network.buses[bus].plant;
-  Complex self_admittance = base.network.buses[bus].shunt;
+  Complex self_admittance = base.network.buses[base.network.regulated_by(bus)].shunt;
   for (const LineEnd& line : lines) {
     self_admittance += line.near_by_near;
   }
   // A report puts the bus exactly at its setpoint and keeps the X-nodes, which must not change the flow of a stiff tie.
   const double stiffness =
       std::max(std::clamp(std::sqrt(std::norm(self_admittance)), least_stiffness_pu, most_stiffness_pu), grip_pu);
+  const double vm = plant.group < 0 ? base.state.vm[bus] : groups.outputs.measured_vm(plant.group);
   Regulator regulator{bus, position, base.state.modes[bus], stiffness, plant.set_point};
-  regulator.base_vm = static_cast<float>(base.state.vm[bus]);
-  regulator.base_above_set_point = static_cast<float>(base.state.vm[bus] - plant.set_point);
-
+  regulator.base_vm = static_cast<float>(vm);
+  regulator.base_above_set_point = static_cast<float>(vm - plant.set_point);
+  regulator.base_q =
+      plant.group < 0 ? add_own_output(regulator, self_admittance, lines) : add_group_output(regulator, plant.group);
   if (regulator.mode == Mode::holding) {
     ++holding_count;
-    const EndFlow own = end_flow(self_admittance, 0, terminal(bus), terminal(bus));
-    regulator.base_q = own.power.imag() + base.network.buses[bus].load.imag();
-    Pair by_own{0, own.by_near.q_by_magnitude};
-    for (const LineEnd& line : lines) {
-      const EndFlow flow = end_flow(0, line.near_by_far, terminal(bus), terminal(line.far));
-      regulator.base_q += flow.power.imag();
-      by_own = {by_own.p + flow.by_near.q_by_angle, by_own.q + flow.by_near.q_by_magnitude};
-      outputs.entries.push_back({static_cast<float>(flow.by_far.q_by_angle),
-                                 static_cast<float>(flow.by_far.q_by_magnitude), solves.position_of[line.far]});
-    }
-    outputs.entries.push_back({static_cast<float>(by_own.p), static_cast<float>(by_own.q), position});
     lowest.push_back(static_cast<float>(plant.q_min - regulator.base_q));
     highest.push_back(static_cast<float>(plant.q_max - regulator.base_q));
   } else {
     const bool at_max = regulator.mode == Mode::at_q_max;
     const bool no_range = plant.q_min >= plant.q_max;
     regulator.base_q = at_max ? plant.q_max : plant.q_min;
-    regulator.base_output = stiffness * (base.state.vm[bus] - plant.set_point);
-    outputs.entries.push_back({0, static_cast<float>(stiffness), position});
+    regulator.base_output = stiffness * (vm - plant.set_point);
     lowest.push_back(at_max || no_range ? -unbounded : 0);
     highest.push_back(at_max && !no_range ? 0 : unbounded);
   }

@@ -9,6 +9,7 @@
 #include "solver/area/equations.hpp"
 #include "solver/area/impedance.hpp"
 #include "solver/batch/constants.hpp"
+#include "solver/batch/group_tables.hpp"
 #include "solver/batch/schedule.hpp"
 
 namespace tieline::solver {
@@ -117,6 +118,7 @@ struct Tables {
   int bus_count = 0;
   int node_count = 0;
   const InteriorImpedance impedance;
+  const GroupTables groups;
   /// A plant switches past this. It is below the tolerance, so that a mode that is left alone passes the check.
   const double switch_margin_pu = impedance.narrowed(interior_tolerance_pu) / 2;
 
@@ -131,7 +133,8 @@ struct Tables {
   std::vector<double> lowest_vm;   ///< By bus. Below it, the root could be the low one.
   std::vector<int> weak_arrivals;  ///< The buses that are near their noses.
   std::vector<Equation> equations;
-  std::vector<Complex> mutuals;           ///< Beside the entries of the order's `neighbours`.
+  std::vector<Complex> currents;  ///< By equation: Bus::current times the base voltage. Empty if no bus has any.
+  std::vector<Complex> mutuals;   ///< Beside the entries of the order's `neighbours`.
   std::vector<float> inverse_magnitudes;  ///< By arrival.
   std::vector<DraftEquation> draft_equations;
   std::vector<DraftMutual> draft_mutuals;
@@ -164,7 +167,11 @@ struct Tables {
   void add_watched_plants();
   void add_voltage_bounds(const LinearLanes& rises);
   void add_supports(const LinearLanes& rises);
+  /// The lines and the grip are those of the bus that it regulates.
   void add_regulator(int position, std::span<const LineEnd> lines, double grip_pu);
+  /// These add a row to `outputs`, and give what the plant makes in the base solution if it holds its voltage.
+  double add_own_output(const Regulator& regulator, Complex self_admittance, std::span<const LineEnd> lines);
+  double add_group_output(const Regulator& regulator, int group);
 };
 
 }  // namespace tieline::solver

@@ -286,12 +286,12 @@ void describe_state(const Interior& area, Answer& answer) {
   const State& state = area.state();
   double lowest_pu = 1;
   double highest_pu = 1;
-  answer.set_holds_voltage(area.droops() && area.droops()->regulates());
+  answer.set_holds_voltage(area.droops() ? area.droops()->regulates()
+                                         : std::ranges::count(state.modes, Mode::holding) > 0);
   for (Node node = 0; node < network.bus_count(); ++node) {
     if (network.energised[node] != 0) {
       lowest_pu = std::min(lowest_pu, state.vm[node]);
       highest_pu = std::max(highest_pu, state.vm[node]);
-      answer.set_holds_voltage(answer.holds_voltage() || is_held(state, node));
     }
   }
   answer.set_implausible(lowest_pu < continuation::lowest_plausible_vm_pu ||

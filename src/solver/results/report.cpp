@@ -66,7 +66,7 @@ class Baseline {
  private:
   void list_elements(const auto& is_unsolved) {
     const grid::Grid& grid = *division_.whole().grid;
-    for (Node bus = 0; bus < std::ssize(grid.buses); ++bus) {
+    for (Node bus = 0; bus < std::ssize(grid.buses) - std::ssize(grid.controllers); ++bus) {
       blank_.buses.push_back({.bus = grid.buses[bus].number, .unsolved = is_unsolved(bus)});
     }
     for (const grid::Generator& unit : grid.generators) {

@@ -32,7 +32,8 @@ void take_state(grid::Grid& area, const AreaReport& report) {
     unit.in_service = unit.in_service && lit(unit.bus);
     unit.pg_mw = report.generators[index].power_mva.real();
     unit.qg_mvar = report.generators[index].power_mva.imag();
-    if (unit.in_service && unit.regulates && std::abs(report.buses[unit.bus].vm_pu - unit.vg_pu) < at_set_point_pu) {
+    if (unit.in_service && unit.regulates && unit.regulated_bus() == unit.bus &&
+        std::abs(report.buses[unit.bus].vm_pu - unit.vg_pu) < at_set_point_pu) {
       holding[unit.bus] = true;
     }
   }
@@ -41,6 +42,9 @@ void take_state(grid::Grid& area, const AreaReport& report) {
     bus.type = !lit(index) ? BusType::isolated : holding[index] ? bus.type : BusType::pq;
     bus.vm_pu = lit(index) ? report.buses[index].vm_pu : 1;
     bus.va_deg = report.buses[index].va_deg;
+    const std::complex<double> by_current = (bus.vm_pu - 1) * std::exchange(bus.current_load_mva, 0);
+    bus.pd_mw += by_current.real();
+    bus.qd_mvar += by_current.imag();
   }
   for (grid::Branch& branch : area.branches) {
     branch.circuit.in_service = branch.circuit.in_service && lit(branch.from) && lit(branch.to);
@@ -133,6 +137,8 @@ grid::Grid solved_case(const AreaSolver& solver, const grid::Snapshot& snapshot,
   if (const auto own = std::ranges::find(keys, outage); own != keys.end()) {
     apply_outage(area, prepared->model().outages[own - keys.begin()]);
   }
+  area.buses.resize(report.buses.size());
+  area.controllers.clear();
   take_state(area, report);
   move_branch_shunts_to_buses(area);
   add_injections(area, report);

@@ -14,7 +14,6 @@ from tieline.importer.model import Model
 from tieline.importer.powsybl.branches import Branches
 from tieline.importer.powsybl.details import Details
 from tieline.importer.powsybl.devices import Devices
-from tieline.importer.powsybl.load_flow import solve
 from tieline.importer.powsybl.nodes import Nodes
 from tieline.importer.powsybl.tables import fetch_equipment
 from tieline.importer.refusal import listed, refuse
@@ -39,7 +38,7 @@ def convert(loaded: Loaded, with_ties: bool) -> Converted:
     model.detailed = nodes.are_detailed()
     choose_reference(model, _stated_references(network, equipment["generators"], nodes))
     _account_for_the_rest(network, model)
-    return Converted(model, lambda: solve(network, equipment["generators"], nodes), _held(network, equipment))
+    return Converted(model, _held(network, equipment))
 
 
 def _stated_references(network: Network, units: pd.DataFrame, nodes: Nodes) -> Any:
