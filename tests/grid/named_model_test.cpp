@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 
 #include "base/files.hpp"
+#include "grid/diagnosis/review.hpp"
 #include "grid/formats/matpower/matpower.hpp"
 #include "grid/formats/named_text.hpp"
 #include "grid/model/boundaries.hpp"
@@ -66,6 +67,19 @@ TEST(NamedModel, ReadsTheSameAsASpreadsheetSavesIt) {
   EXPECT_EQ(encode({read(saved)}), encode({read()}));
 }
 
+TEST(NamedModel, APositionOfZeroMayHaveDecimals) {
+  EXPECT_EQ(encode({read(replaced(two_stations(), "T3 middle,0,", "T3 middle,0.0,"))}), encode({read()}));
+}
+
+TEST(NamedModel, ALoadsShareThatLooksLikeAPercentageIsRemarkedOn) {
+  const auto remark = Contains(::testing::ContainsRegex("share.*Town"));
+  const auto with_share = [](const std::string& share) {
+    return review(read(replaced(two_stations(), "Town,Vale A,200,40,", "Town,Vale A,200,40," + share)));
+  };
+  EXPECT_THAT(with_share("30"), remark);
+  EXPECT_THAT(with_share("0.3"), ::testing::Not(remark));
+}
+
 TEST(NamedModel, EveryCutIsRefused) {
   for (std::size_t length = 0; length + 1 < two_stations().size(); ++length) {
     EXPECT_THROW(read(two_stations().substr(0, length)), InputError) << length;
@@ -97,6 +111,7 @@ TEST(NamedModel, AMistakeIsRefusedWithItsLineAndCause) {
   refuses("busbar,hidden", "busbar,quality", "line 15: the column 'quality' is unknown");
   refuses("Town,Vale A", "Town,Vale C", "bus is 'Vale C', and there is no such bus");
   refuses("Town,Vale A,200,", "Town,Vale A,200,5,", "cells do not fit the header of [load]");
+  refuses("Mill,Vale B", "name,bus,p_mw,q_mvar,p_impedance,q_impedance\nMill,Vale B", "header of [load] is repeated");
   refuses("0.002,0.03,", "0.002,,", "x_pu is empty");
   refuses("Mill,Vale B", "Town,Vale B", "load 2 (Town): number 1 has that name too");
   refuses("Town,Vale A", "2,Vale A", "its name is the number of another row");
@@ -222,6 +237,11 @@ TEST(BusNames, AreReadWrittenSplitAndUsed) {
   EXPECT_THAT([&] { snapshot_of(grid, "bus,Twin,pd,5\n"); }, refuses_with("more than one bus has the name 'Twin'"));
   EXPECT_THAT(read_case_text(std::string(samples::four_buses) + "mpc.bus_name = {'One'};\n", "case.m", {}).remarks,
               ElementsAre(::testing::HasSubstr("bus_name is passed over")));
+}
+
+TEST(BusNames, LettersThatAreNotUtf8AreRemarkedOn) {
+  const std::string text = std::string(samples::four_buses) + "mpc.bus_name = {'K\xF6ln'; 'B'; 'C'; 'D'};\n";
+  EXPECT_THAT(read_case_text(text, "case.m", {}).remarks, ElementsAre(::testing::HasSubstr("save the file as UTF-8")));
 }
 
 }  // namespace

@@ -7,6 +7,7 @@
 #include <set>
 #include <span>
 
+#include "grid/model/equipment.hpp"
 #include "grid/model/islands.hpp"
 #include "grid/model/names.hpp"
 #include "grid/model/snapshot.hpp"
@@ -130,6 +131,13 @@ std::vector<std::string> review(const Grid& model) {
   remark(Table::dcline,
          "DC terminals without FROM_END, which no other center checks, and which run on if an end elsewhere is dark",
          fixed_dc_terminals(grid));
+  if (model.equipment) {
+    // Fitted shares of real loads can lie outside 0 and 1, so they are not refused.
+    remark(Table::load, "Loads with a share over 2, where 1 is the whole load",
+           elements_where(model.equipment->loads, [](const Load& load) {
+             return std::max({load.p_impedance, load.q_impedance, load.p_current, load.q_current}) > 2;
+           }));
+  }
   return remarks;
 }
 

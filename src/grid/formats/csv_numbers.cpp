@@ -32,7 +32,7 @@ std::optional<std::int64_t> whole_number_with_decimals(std::string text) {
   const auto whole = static_cast<std::int64_t>(*value);
   const auto digits_written = std::ranges::count_if(text.substr(0, text.find_first_of("eE")), absl::ascii_isdigit);
   const auto digits_needed = std::ssize(std::to_string(std::abs(whole)));
-  return text.front() != '0' && digits_written >= digits_needed ? std::optional(whole) : std::nullopt;
+  return (text.front() != '0' || whole == 0) && digits_written >= digits_needed ? std::optional(whole) : std::nullopt;
 }
 
 }  // namespace

@@ -182,7 +182,8 @@ class NamedReader : CsvRows {
     move_to(section.offset, section.line);
     next_row();
     const std::vector<std::size_t> places = read_header(table);
-    const std::size_t width = cells_.size();
+    const std::vector<std::string> header(cells_.begin(), cells_.end());
+    const std::size_t width = header.size();
     std::vector<std::size_t> unnamed;
     for (std::size_t place = 1; place < width; ++place) {  // The first may be a DataFrame's index.
       if (cells_[place].empty()) {
@@ -195,6 +196,9 @@ class NamedReader : CsvRows {
     for (std::size_t row = 0; row + 1 < section.rows; ++row) {
       next_row();
       lines_[raw(table.table)].push_back(static_cast<std::uint32_t>(line()));
+      if (std::ranges::equal(cells_, header)) {
+        fail(fmt::format("the header of [{}] is repeated here; remove this row", table.name));
+      }
       if (cells_.size() != width || std::ranges::any_of(unnamed, [&](auto at) { return !cells_[at].empty(); })) {
         fail(fmt::format("the row's {} cells do not fit the header of [{}]; a comma in a name or number needs quotes",
                          cells_.size(), table.name));

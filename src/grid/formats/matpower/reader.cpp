@@ -270,12 +270,19 @@ class CaseReader {
       }
       return;
     }
+    bool has_lost_letters = false;
     for (std::string& name : names) {
       std::erase_if(name, [](unsigned char letter) { return letter < ' ' || letter == 0x7f; });
+      const std::size_t size = name.size();
       // The conversion drops whatever is not UTF-8. A client has put U+FFFD in its place, and must get the same model.
       absl::StrReplaceAll({{"\xEF\xBF\xBD", ""}}, &name);
       using boost::locale::conv::utf_to_utf;
-      name = trimmed(utf_to_utf<char>(std::string(trimmed(utf_to_utf<char>(name)).substr(0, longest_name))));
+      name = utf_to_utf<char>(name);
+      has_lost_letters = has_lost_letters || name.size() < size;
+      name = trimmed(utf_to_utf<char>(std::string(trimmed(name).substr(0, longest_name))));
+    }
+    if (has_lost_letters) {
+      file.remarks.emplace_back("bus_name has letters in another encoding, which are left out; save the file as UTF-8");
     }
     file.grid.names = bus_names(names);
   }
