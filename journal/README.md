@@ -115,6 +115,7 @@ the day of the decision; [docs/](../docs) has the current ones. Designs that los
 
 | Entry | Question |
 |---|---|
+| [Folders and names](folders-and-names.md) | What was moved and renamed, what do the old words mean, and why are headers not precompiled? |
 | [Comparing with other solvers](comparing-with-other-solvers.md) | When two solvers differ, which is right? |
 | [A continuation as the oracle](a-continuation-as-the-oracle.md) | Which root is the connected one, and where does a curve end? |
 | [An oracle from limit to limit](an-oracle-from-limit-to-limit.md) | How are verdicts judged with none of the solver's rules, and what did the closing run find? |

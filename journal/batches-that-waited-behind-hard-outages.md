@@ -35,7 +35,14 @@ The third row was chosen. The three parts were not measured apart, nor against t
 the cores idle: half of its list is one center's, whose chains then began too late. More groups at once hardly helped either.
 I first told siblings of a free place by a finished batch with no manifest. A fault test took that for a finished batch, so it has its own message.
 
-**What remains.** Both studies publish with a second or so to spare, and `faults-65k` only by cutting hard outages short. A profile of
+Those single runs flattered it. Alternating with the release on a quiet machine, at `bc98298`:
+
+| Study | `7dbb7d4` | Published | Seconds | `undetermined` |
+|---|---|---|---|---|
+| `continent-250k` | 19 to 29 s, 1 `undetermined` | 5 of 6 | 29.3 to 30.0 | 49 to 59 |
+| `faults-65k` | 17 to 20 s, none | 4 of 6 | 28.8 to 29.5 | 36 to 54 |
+
+**What remains.** Both studies run into the deadline. A profile of
 `continent-250k` is flat, with hard outages at 243 of 405 CPU-s, so the cure is [fewer answers from distant areas](one-closing-check.md#what-it-costs).
 
 **Test.** `BackPressure.NoBatchWaitsForTheHardOutagesOfAnother`. The other two parts have none.
