@@ -228,7 +228,8 @@ void Interior::find_residuals() {
     if (is_held(state_, bus)) {
       residual.q = measured_vm(bus) - plant.set_point - (1 - ramp_) * set_point_relief(bus);
       // A voltage off its setpoint counts as the flow that it could drive.
-      raise(residual_pu_, std::abs(residual.p) + std::abs(residual.q) * stiffness_pu_);
+      const double stiffness_pu = plant.group < 0 ? stiffness_pu_ : network_->stiffness_at(bus, stiffness_pu_);
+      raise(residual_pu_, std::abs(residual.p) + std::abs(residual.q) * stiffness_pu);
     } else {
       residual.q = powers_[bus].imag() + load - given_reactive(plant, state_.modes[bus]);
     }

@@ -124,6 +124,13 @@ struct Network {
   [[nodiscard]] Node regulated_by(Node bus) const {
     return buses[bus].plant.group < 0 ? bus : groups[buses[bus].plant.group].regulated;
   }
+  /// The power that a unit of error in a plant's measured voltage stands for, where the lines have `admittance_pu`.
+  /// With
+  /// a slope, the plant itself gives way.
+  [[nodiscard]] double stiffness_at(Node bus, double admittance_pu) const {
+    const int group = buses[bus].plant.group;
+    return admittance_pu / (1 + (group < 0 ? 0 : groups[group].slope * admittance_pu));
+  }
   [[nodiscard]] int bus_count() const { return static_cast<int>(buses.size()); }
   [[nodiscard]] int tie_count() const { return static_cast<int>(lines.size()) - branch_count; }
   [[nodiscard]] int node_count() const { return bus_count() + tie_count(); }

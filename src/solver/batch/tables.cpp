@@ -384,8 +384,8 @@ void Tables::add_regulator(int position, std::span<const LineEnd> lines, double 
     self_admittance += line.near_by_near;
   }
   // A report puts the bus exactly at its setpoint and keeps the X-nodes, which must not change the flow of a stiff tie.
-  const double stiffness =
-      std::max(std::clamp(std::sqrt(std::norm(self_admittance)), least_stiffness_pu, most_stiffness_pu), grip_pu);
+  const double lines_pu = std::max(std::min(std::sqrt(std::norm(self_admittance)), most_stiffness_pu), grip_pu);
+  const double stiffness = std::max(base.network.stiffness_at(bus, lines_pu), least_stiffness_pu);
   const double vm = plant.group < 0 ? base.state.vm[bus] : groups.outputs.measured_vm(plant.group);
   Regulator regulator{bus, position, base.state.modes[bus], stiffness, plant.set_point};
   regulator.base_vm = static_cast<float>(vm);
