@@ -19,5 +19,17 @@ too was only on those two disks, nobody knows the ID, and its client may send it
 A third looked at making a seal wait for every replica that is not excused, as a submission does. The pair that starts without the
 mark reaches the ledger, and so excuses the one that has it. Nothing is gained.
 
+**No protocol can do it,** if `incomplete` is final and P6 holds. The replicas are A, B and C, and the center is cut off.
+
+- *It has sealed.* In one run its seal arrived just before the cut, and the others publish. In another the seal was lost, and they
+  refuse. The center has the same bytes in both. To add a round only moves the doubt to that round's last message. To let the center's silence
+  veto a solution would make `published` wait for ever instead.
+- *It has lost C as well.* Say A and B answer `incomplete`. Then B falls silent, A's disk goes back, C returns and the cut ends. That is one lost disk, which P6
+  allows. A, C and all other centers now hold the same bytes as in a run where A restarted and B died before the deadline. There they should publish, as they do today. Only
+  clocks tell the two runs apart, and a paused machine's clock may have stood still.
+
+So the second case can be bought, by refusing every snapshot that is under way when a center recovers without a replica. That gives up assessments to
+replace a 503, which says that the outcome cannot be known, with a word that changes nothing for the operator.
+
 **Tests.** `Refusal.CenterThatSealedStaysPendingWhileCutOff`, `tests/bugs/test_cut_off_center_stays_pending.py`, and for what is
 open `tests/bugs/test_cut_off_center_cannot_refuse.py`.

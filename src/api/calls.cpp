@@ -10,6 +10,7 @@
 #include "api/render_area.hpp"
 #include "api/render_solution.hpp"
 #include "api/verdicts.hpp"
+#include "node/identity/endorsements.hpp"
 #include "node/service/unready_reason.hpp"
 #include "node/settings/charter.hpp"
 
@@ -114,7 +115,7 @@ Calls::Calls(const Server::Context& context, const Queues& queues)
       disputes_(context.disputes),
       trust_if_pending_(context.trust_if_pending),
       identity_(identity_of(context.config)),
-      federation_(context.config.federation),
+      config_(context.config),
       reader_tasks_(queues.reader_tasks),
       computed_reads_(queues.computed_reads),
       solutions_(runtime_, 3),
@@ -239,11 +240,14 @@ void Calls::approve(Request& request, const Respond& respond) {
   const CenterId own = identity_.self.center;
   const Center* after = next.membership.find(own);
   const bool grows = after != nullptr && after->replicas > present.at(own).replicas;
-  service_.approve(
-      {.amendment = motion.amendment, .grows_here = grows, .dry_run = dry_run, .physics = next.settings.physics},
-      or_refuse<std::vector<CenterId>>(respond, [respond, motion, present](const auto& awaited) {
-        respond({.start = render_approval(motion.amendment.revision(), motion.changes, awaited, present)});
-      }));
+  service_.approve({.amendment = motion.amendment,
+                    .endorsement = node::endorse(config_, next),
+                    .grows_here = grows,
+                    .dry_run = dry_run,
+                    .physics = next.settings.physics},
+                   or_refuse<std::vector<CenterId>>(respond, [respond, motion, present](const auto& awaited) {
+                     respond({.start = render_approval(motion.amendment.revision(), motion.changes, awaited, present)});
+                   }));
 }
 
 void Calls::charter(Request& /*request*/, const Respond& respond) {

@@ -66,7 +66,8 @@ class Calls : public std::enable_shared_from_this<Calls> {
   std::function<std::vector<std::string>()> disputes_;
   std::function<void(const peer::Amendment&)> trust_if_pending_;
   Identity identity_;
-  node::FederationConfig federation_;
+  node::NodeConfig config_;
+  const node::FederationConfig& federation_ = config_.federation;
   std::weak_ptr<ReadQueue> reader_tasks_;
   std::weak_ptr<ReadQueue> computed_reads_;
   node::AnswerCache<Digest, std::string> solutions_;

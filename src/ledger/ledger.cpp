@@ -169,8 +169,8 @@ class Replica final : public Ledger {
   [[nodiscard]] std::optional<peer::Amendment> amendment() const override {
     return context_.log.amended_slot() > 0 ? std::optional(context_.log.amendment()) : std::nullopt;
   }
-  [[nodiscard]] std::vector<peer::Amendment> approved_here() const override {
-    return context_.log.approved_by(context_.self.center);
+  [[nodiscard]] std::vector<peer::Approval> approvals_by(CenterId center) const override {
+    return context_.log.approvals_by(center);
   }
   [[nodiscard]] std::vector<CenterId> awaited(const peer::Amendment& amendment) const override {
     return context_.log.awaited(amendment);

@@ -154,8 +154,8 @@ class Ledger {
   [[nodiscard]] virtual Slot recovered_slot(CenterId center) const = 0;
   /// The last amendment that was adopted.
   [[nodiscard]] virtual std::optional<peer::Amendment> amendment() const = 0;
-  /// The amendments, of any revision, whose approval by this center is on the disk.
-  [[nodiscard]] virtual std::vector<peer::Amendment> approved_here() const = 0;
+  /// A center's approvals, of any revision, that are on the disk.
+  [[nodiscard]] virtual std::vector<peer::Approval> approvals_by(CenterId center) const = 0;
   /// Those of its approvers that have yet to approve an amendment.
   [[nodiscard]] virtual std::vector<CenterId> awaited(const peer::Amendment& amendment) const = 0;
 };

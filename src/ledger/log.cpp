@@ -159,15 +159,15 @@ std::vector<CenterId> Log::awaited(const peer::Amendment& amendment) const {
   return centers;
 }
 
-std::vector<peer::Amendment> Log::approved_by(CenterId center) const {
-  std::vector<peer::Amendment> amendments;
+std::vector<peer::Approval> Log::approvals_by(CenterId center) const {
+  std::vector<peer::Approval> approvals;
   for (const auto& [key, row] :
        disk_.scan(first_approval_key(center), first_approval_key(CenterId{raw(center) + 1}), position_)) {
     if (rows::Index index; decode_row(row, index) && index.slot() <= position_) {
-      amendments.push_back(read_entry(index.slot()).value_or(Entry()).record.approval().amendment());
+      approvals.push_back(read_entry(index.slot()).value_or(Entry()).record.approval());
     }
   }
-  return amendments;
+  return approvals;
 }
 
 const rows::Declared& Log::declared(ReplicaId replica) const {

@@ -52,8 +52,8 @@ class Log {
   [[nodiscard]] const Digest& charter() const { return charter_; }
   [[nodiscard]] Slot amended_slot() const { return amended_slot_; }
   [[nodiscard]] std::vector<CenterId> awaited(const peer::Amendment& amendment) const;
-  /// Those on the disk that the center has approved.
-  [[nodiscard]] std::vector<peer::Amendment> approved_by(CenterId center) const;
+  /// Those on the disk.
+  [[nodiscard]] std::vector<peer::Approval> approvals_by(CenterId center) const;
   /// Empty if the replica has declared nothing.
   [[nodiscard]] const rows::Declared& declared(ReplicaId replica) const;
   /// The slot that a replica's next declaration must follow.

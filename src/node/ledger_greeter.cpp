@@ -1,5 +1,7 @@
 #include "node/ledger_greeter.hpp"
 
+#include <ranges>
+
 namespace tieline::node {
 
 void LedgerGreeter::introduce(wire::Greeting& own) const {
@@ -8,6 +10,23 @@ void LedgerGreeter::introduce(wire::Greeting& own) const {
   const ledger::SeatClaim claim = ledger_().seat_claim();
   own.set_boot(claim.boot);
   own.set_seated_at(claim.seated_at);
+}
+
+// The sibling needs to hear only one other center. If one of these has no endorsement, it can hear that one as it is.
+void LedgerGreeter::add_endorsements(wire::Greeting& own) {
+  constexpr std::size_t centers = 3;
+  constexpr std::size_t most_in_a_frame = 32;
+  if (!endorsements_) {
+    endorsements_.emplace();
+    for (const Center& center : config_.federation.membership.centers | std::views::take(centers)) {
+      for (const peer::Approval& approval : ledger_().approvals_by(center.id)) {
+        if (center.id != config_.self.center && approval.has_endorsement() && endorsements_->size() < most_in_a_frame) {
+          endorsements_->push_back(approval.endorsement().SerializeAsString());
+        }
+      }
+    }
+  }
+  own.mutable_endorsements()->Assign(endorsements_->begin(), endorsements_->end());
 }
 
 std::optional<Greeter::Objection> LedgerGreeter::examine(ReplicaId caller, const wire::Greeting& greeting) {

@@ -1,9 +1,13 @@
 #pragma once
 
 #include <functional>
+#include <optional>
+#include <string>
 #include <utility>
+#include <vector>
 
 #include "ledger/ledger.hpp"
+#include "node/settings/config.hpp"
 #include "node/transport/greeter.hpp"
 
 namespace tieline::node {
@@ -12,15 +16,19 @@ namespace tieline::node {
 class LedgerGreeter final : public Greeter {
  public:
   /// The ledger is made after the transport, but before any greeting.
-  explicit LedgerGreeter(std::function<ledger::Ledger&()> ledger) : ledger_(std::move(ledger)) {}
+  LedgerGreeter(const NodeConfig& config, std::function<ledger::Ledger&()> ledger)
+      : config_(config), ledger_(std::move(ledger)) {}
 
   void introduce(wire::Greeting& own) const override;
+  void add_endorsements(wire::Greeting& own) override;
   std::optional<Objection> examine(ReplicaId caller, const wire::Greeting& greeting) override;
   void found_incompatible(ReplicaId peer, const wire::Greeting& greeting) override;
   void replaced() override { ledger_().displace(); }
 
  private:
+  const NodeConfig& config_;
   std::function<ledger::Ledger&()> ledger_;
+  std::optional<std::vector<std::string>> endorsements_;  ///< An amendment starts a new run, so they are read once.
 };
 
 }  // namespace tieline::node

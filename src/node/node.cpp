@@ -70,8 +70,8 @@ Node::Node(NodeConfig config, store::RowsFailed rows_failed)
   metrics_.certificate_expiry_s.Set(std::chrono::system_clock::to_time_t(*expiry(config_.certificate_pem)));
   metrics_.record_position(replica_.ledger());
   replica_.subscribe(reporter());
-  for (const peer::Amendment& approved : replica_.ledger().approved_here()) {
-    trust_if_pending(approved);
+  for (const peer::Approval& approval : replica_.ledger().approvals_by(config_.self.center)) {
+    trust_if_pending(approval.amendment());
   }
   watch_long_snapshots({}, 0);
 }
@@ -137,12 +137,13 @@ std::optional<DiskOutlook> Node::disk_outlook() const {
 
 Transport::Delivery Node::delivery() {
   const auto receive = [this](ReplicaId from, auto envelope) { replica_.receive(from, std::move(envelope)); };
-  return {.loop = runtime_.context(),
-          .clock = runtime_.clock(),
-          .certificates = certificates_,
-          .from_peer = receive,
-          .from_sibling = receive,
-          .greeter = std::make_shared<LedgerGreeter>([this]() -> ledger::Ledger& { return replica_.ledger(); })};
+  return {
+      .loop = runtime_.context(),
+      .clock = runtime_.clock(),
+      .certificates = certificates_,
+      .from_peer = receive,
+      .from_sibling = receive,
+      .greeter = std::make_shared<LedgerGreeter>(config_, [this]() -> ledger::Ledger& { return replica_.ledger(); })};
 }
 
 void Node::review_heap() {

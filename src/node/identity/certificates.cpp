@@ -32,6 +32,11 @@ using Certificate = std::unique_ptr<X509, Freeing<X509_free>>;
 using Key = std::unique_ptr<EVP_PKEY, Freeing<EVP_PKEY_free>>;
 using Buffer = std::unique_ptr<BIO, Freeing<BIO_free>>;
 using Extension = std::unique_ptr<X509_EXTENSION, Freeing<X509_EXTENSION_free>>;
+using Hashing = std::unique_ptr<EVP_MD_CTX, Freeing<EVP_MD_CTX_free>>;
+
+const unsigned char* bytes_of(std::string_view text) {
+  return reinterpret_cast<const unsigned char*>(text.data());
+}
 
 void require(bool succeeded) {
   if (!succeeded) {
@@ -264,6 +269,27 @@ bool key_matches(const Credential& credential) {
   const Certificate certificate = parse_certificate(credential.certificate_pem);
   const Key key = parse_key(credential.private_key_pem);
   return certificate && key && quietly(X509_check_private_key(certificate.get(), key.get())) == 1;
+}
+
+std::string sign(std::string_view private_key_pem, std::string_view text) {
+  const Key key = parse_key(private_key_pem);
+  const Hashing hashing(EVP_MD_CTX_new());
+  require(key && EVP_DigestSignInit(hashing.get(), nullptr, EVP_sha256(), nullptr, key.get()) == 1);
+  std::string signature(EVP_PKEY_get_size(key.get()), '\0');
+  std::size_t size = signature.size();
+  require(EVP_DigestSign(hashing.get(), reinterpret_cast<unsigned char*>(signature.data()), &size, bytes_of(text),
+                         text.size()) == 1);
+  signature.resize(size);
+  return signature;
+}
+
+bool is_signed(std::string_view certificate_pem, std::string_view text, std::string_view signature) {
+  const Certificate certificate = parse_certificate(certificate_pem);
+  const Hashing hashing(EVP_MD_CTX_new());
+  return quietly(
+      certificate &&
+      EVP_DigestVerifyInit(hashing.get(), nullptr, EVP_sha256(), nullptr, X509_get0_pubkey(certificate.get())) == 1 &&
+      EVP_DigestVerify(hashing.get(), bytes_of(signature), signature.size(), bytes_of(text), text.size()) == 1);
 }
 
 std::string make_secret() {

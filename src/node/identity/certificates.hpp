@@ -63,6 +63,9 @@ std::vector<std::string> certificates_in(std::string_view pem);
 std::optional<WallTime> expiry(std::string_view certificate_pem);
 bool key_matches(const Credential& credential);
 
+std::string sign(std::string_view private_key_pem, std::string_view text);
+bool is_signed(std::string_view certificate_pem, std::string_view text, std::string_view signature);
+
 /// 256 random bits, in hexadecimal.
 std::string make_secret();
 

@@ -30,11 +30,15 @@ std::optional<Refusal> objection_to(Physics physics, const solver::AreaSolver* n
   return std::nullopt;
 }
 
-void propose(const ClientService::Context& context, ReadWatermark& watermark, const peer::Amendment& amendment,
+void propose(const ClientService::Context& context, ReadWatermark& watermark, const ApprovalRequest& request,
              const Answered<std::vector<CenterId>>& done) {
+  const peer::Amendment& amendment = request.amendment;
   peer::Record record;
   record.mutable_approval()->set_center(raw(context.self.center));
   *record.mutable_approval()->mutable_amendment() = amendment;
+  if (request.endorsement) {
+    *record.mutable_approval()->mutable_endorsement() = *request.endorsement;
+  }
   context.ledger.propose(std::move(record));
   const auto recorded = [&context, amendment] { return !is_awaited(context, amendment); };
   watermark.hold(ledger_patience, recorded, [&context, amendment, recorded, done] {
@@ -67,8 +71,7 @@ void record_approval(const ClientService::Context& context, ReadWatermark& water
       return;
     }
     const auto go_on = [&context, &watermark, request, done] {
-      request.dry_run ? done(context.ledger.awaited(request.amendment))
-                      : propose(context, watermark, request.amendment, done);
+      request.dry_run ? done(context.ledger.awaited(request.amendment)) : propose(context, watermark, request, done);
     };
     if (models->all.empty() || request.physics == context.physics) {
       go_on();

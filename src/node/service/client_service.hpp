@@ -186,6 +186,7 @@ struct Overview {
 
 struct ApprovalRequest {
   peer::Amendment amendment;
+  std::optional<peer::Endorsement> endorsement;
   bool grows_here = false;  ///< This center gets more replicas.
   bool dry_run = false;
   Physics physics;  ///< The amendment's.

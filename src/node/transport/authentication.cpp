@@ -27,14 +27,17 @@ wire::Frame Authentication::introduction(wire::Service service) const {
   return frame;
 }
 
-std::optional<std::string> Authentication::compare(ReplicaId peer, const wire::Greeting& greeting) {
+std::optional<std::string> Authentication::compare(ReplicaId peer, const Connection& connection,
+                                                   const wire::Greeting& greeting) {
   const ledger::ProtocolRange theirs{greeting.protocol(), greeting.protocol() + greeting.later_protocols()};
   if (config_.protocols.overlaps(theirs)) {
     other_protocols_.erase(peer);
     return founding_.compare(peer, greeting);
   }
   other_protocols_[peer] = theirs.text();
-  greeter_->found_incompatible(peer, greeting);
+  if (is_trusted(peer, connection)) {
+    greeter_->found_incompatible(peer, greeting);
+  }
   return fmt::format("{} supports {}, and {} {}", config_.federation.name_of(peer), theirs.text(),
                      config_.federation.name_of(config_.self), config_.protocols.text());
 }
@@ -48,10 +51,14 @@ std::vector<std::string> Authentication::disputes() const {
   return found;
 }
 
-wire::Frame Authentication::greet(ReplicaId peer, wire::Service service, bool knocks) const {
+wire::Frame Authentication::greet(ReplicaId peer, const Connection& connection, wire::Service service,
+                                  bool knocks) const {
   wire::Frame frame = introduction(service);
   wire::Greeting& own = *frame.mutable_greeting();
-  own.set_knocks(knocks || !certificates_.is_vouched_for(peer));
+  own.set_knocks(knocks || !is_trusted(peer, connection));
+  if (peer.center == config_.self.center) {
+    greeter_->add_endorsements(own);
+  }
   for (std::string& pem : certificates_.of([&](ReplicaId replica) { return replica.center == peer.center; })) {
     own.add_certificates(std::move(pem));
   }
@@ -60,6 +67,27 @@ wire::Frame Authentication::greet(ReplicaId peer, wire::Service service, bool kn
 
 void Authentication::hear(ReplicaId peer, const wire::Greeting& greeting) {
   certificates_.hear(peer, {greeting.certificates().begin(), greeting.certificates().end()});
+  if (!certificates_.is_vouched_for(peer)) {
+    take_endorsements(greeting);
+  }
+}
+
+// One may be signed under the authority that another brings.
+void Authentication::take_endorsements(const wire::Greeting& greeting) {
+  for (bool any_new = true; std::exchange(any_new, false);) {
+    for (const std::string& bytes : greeting.endorsements()) {
+      if (peer::Endorsement endorsement; endorsement.ParseFromString(bytes) && endorsed_.add(endorsement)) {
+        boost::system::error_code unusable;
+        std::ignore = tls_.add_certificate_authority(boost::asio::buffer(endorsement.authorities()), unusable);
+        any_new = true;
+      }
+    }
+  }
+}
+
+bool Authentication::is_trusted(ReplicaId peer, const Connection& connection) const {
+  const std::string& certificate = connection.peer_certificate();
+  return certificates_.is_vouched_for(peer) && (!endorsed_.identify(certificate) || certificates_.note(certificate));
 }
 
 void Authentication::trust(const FederationConfig& approved) {
@@ -73,6 +101,9 @@ void Authentication::trust(const FederationConfig& approved) {
 
 std::variant<ReplicaId, std::string> Authentication::peer_of(const Connection& connection) {
   const std::optional<KnownCertificates::Standing> standing = certificates_.note(connection.peer_certificate());
+  if (const auto voucher = standing ? std::nullopt : endorsed_.identify(connection.peer_certificate())) {
+    return *voucher;
+  }
   if (!standing || standing->replica == config_.self) {
     return "the certificate was not issued to another replica by its own center";
   }

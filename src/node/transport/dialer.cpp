@@ -146,7 +146,7 @@ void Dialer::greet(const std::shared_ptr<Connection>& connection) {
   } else if (std::get<ReplicaId>(found) != peer_) {
     refuse(*connection, "its address answers with another's certificate");
   } else {
-    const wire::Frame call = authentication_.greet(peer_, service_, only_knocks_);
+    const wire::Frame call = authentication_.greet(peer_, *connection, service_, only_knocks_);
     connection->write(call, [this, connection, knocked = call.greeting().knocks()](bool) {
       connection->read([this, connection, knocked](const auto& frame) {
         frame ? take_reply(connection, frame->greeting(), knocked) : give_up(*connection);
@@ -156,12 +156,12 @@ void Dialer::greet(const std::shared_ptr<Connection>& connection) {
 }
 
 void Dialer::take_reply(const std::shared_ptr<Connection>& connection, const wire::Greeting& reply, bool knocked) {
-  authentication_.compare(peer_, reply);  // The listener is the one that refuses.
+  authentication_.compare(peer_, *connection, reply);  // The listener is the one that refuses.
   if (!reply.refusal().empty()) {
     authentication_.refused_by(log_field_, reply);
     if (reply.has_left()) {
       admission_.dismissed_by(peer_);
-    } else if (reply.replaced()) {
+    } else if (reply.replaced() && authentication_.is_trusted(peer_, *connection)) {
       authentication_.greeter().replaced();
     }
     back_off();

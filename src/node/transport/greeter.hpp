@@ -19,6 +19,7 @@ class Greeter {
   virtual ~Greeter() = default;
 
   virtual void introduce(wire::Greeting& /*own*/) const {}
+  virtual void add_endorsements(wire::Greeting& /*own*/) {}
   /// Why a caller, whose certificate and settings are in order, gets no connection.
   virtual std::optional<Objection> examine(ReplicaId /*caller*/, const wire::Greeting& /*greeting*/) {
     return std::nullopt;

@@ -131,7 +131,7 @@ void Listener::examine(const std::shared_ptr<Connection>& connection, const wire
     refuse(std::get<std::string>(found));
   } else if (!caller.refusal().empty()) {
     authentication_.refused_by("peer=" + config_.federation.name_of(*peer), caller);
-  } else if (const auto difference = authentication_.compare(*peer, caller)) {
+  } else if (const auto difference = authentication_.compare(*peer, *connection, caller)) {
     refuse(*difference);
   } else if (service != wire::SERVICE_PEER && peer->center != config_.self.center) {
     refuse("this service is for the center's own replicas");
@@ -139,7 +139,7 @@ void Listener::examine(const std::shared_ptr<Connection>& connection, const wire
     authentication_.refuse(caller_of(*connection), *connection, objection->cause, objection->replaced);
   } else {
     authentication_.hear(*peer, caller);
-    const wire::Frame reply = authentication_.greet(*peer, service, caller.knocks());
+    const wire::Frame reply = authentication_.greet(*peer, *connection, service, caller.knocks());
     connection->write(reply, [this, from = *peer, service, connection, knocks = reply.greeting().knocks()](bool ok) {
       if (ok && !knocks) {
         admitted_(from, service, connection);

@@ -5,7 +5,7 @@ import shutil
 import pytest
 from amendments import change_authority
 from deployment import Deployment, synth
-from open_bugs import open_bug, promised, within
+from open_bugs import promised, within
 
 
 @pytest.fixture
@@ -24,7 +24,6 @@ def federation(program, tmp_path):
         yield deployment
 
 
-@open_bug("returning-replica-never-vouched-for")
 def test_it_returns_by_itself(federation):
     returning = federation.centers["area-1"][2]
     federation.start([returning])
