@@ -23,10 +23,23 @@ constexpr double link_angle_weight = 0.4;
 constexpr double negligible_part = 0.125;
 /// Two states of an area are one if neither their shares nor any voltage differ by this much.
 constexpr double same_state = 1e-4;
-/// A miss travels in units of so many bits below the allowed. A step and a remainder are counts of 2 to these powers.
+/// A miss travels in units of so many bits below the allowed. A remainder is a count of 2 to this power.
 constexpr int miss_bits = 12;
-constexpr int step_exponent = -22;
 constexpr int remainder_exponent = -24;
+
+/// The step tells an area which plants would switch. One beside a tie of no impedance crosses its whole range while the
+/// X-node moves by 1e-7 pu, so the rounding follows the area's stiffness.
+int step_exponent_for(const Equivalent& area) {
+  constexpr int coarsest = -22;
+  constexpr int finest = -40;
+  constexpr double flow_rounding_pu = 1e-4;
+  const Matrix& jacobian = area.part->jacobian;
+  double stiffness_pu = 1;
+  for (int row = 0; row < jacobian.rows(); ++row) {
+    stiffness_pu = std::max({stiffness_pu, std::abs(jacobian[row][row]), std::abs(jacobian[row][row ^ 1])});
+  }
+  return std::clamp(std::ilogb(flow_rounding_pu / stiffness_pu), finest, coarsest);
+}
 
 /// Of a step by node. No X-node counts, and half a tie stands for the whole, so that the borders play no part.
 double length_of(const Interior& area, std::span<const Pair> step) {
@@ -149,7 +162,8 @@ class Link {
 
   [[nodiscard]] std::vector<peer::LinkQuestion> questions(const Parties& parties, bool with_steps) const {
     std::vector<peer::LinkQuestion> questions;
-    for (const Parties::Party& party : parties.others) {
+    for (std::size_t index = 0; index < parties.others.size(); ++index) {
+      const Parties::Party& party = parties.others[index];
       peer::LinkQuestion& question = questions.emplace_back();
       // To a power of two, since the driver's own buses may give it.
       question.set_distance(static_cast<float>(std::exp2(std::floor(std::log2(2 * allowed_)))));
@@ -157,7 +171,8 @@ class Link {
         peer::LinkEnd& told = *question.add_ends();
         *told.mutable_miss() = round_to(std::ilogb(allowed_) - miss_bits, part_of(ends_[end].miss, party.x_nodes));
         if (with_steps) {
-          *told.mutable_step() = round_to(step_exponent, part_of(steps_[end], party.x_nodes));
+          const Equivalent& area = *equivalents_at(ends_[end].point.at).areas()[index];
+          *told.mutable_step() = round_to(step_exponent_for(area), part_of(steps_[end], party.x_nodes));
         }
       }
     }
