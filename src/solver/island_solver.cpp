@@ -1,5 +1,6 @@
 #include "solver/island_solver.hpp"
 
+#include "solver/area/opposed_plants.hpp"
 #include "solver/area/pieces.hpp"
 #include "solver/results/saved_state.hpp"
 
@@ -47,6 +48,9 @@ PathPoint IslandCase::start(const peer::Scope& scope, const peer::PathStart& sta
     turn_to_x_nodes(*network, boundary, problem->start);
   }
   fit_modes(*network, problem->start.modes);
+  problem->stated_modes = stored_.modes;
+  fit_modes(*network, problem->stated_modes);
+  problem->has_opposed_plants = physics.q_limits && may_have_opposed_plants(*problem->layout, *network);
   Interior area(problem);
   boundary.insert(boundary.end(), {0, 0});
   area.place(boundary);

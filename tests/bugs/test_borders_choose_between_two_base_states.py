@@ -2,7 +2,7 @@
 
 from pathlib import Path
 
-from open_bugs import open_bug, promised
+from open_bugs import promised
 from steps import publish
 
 from harness.federation import split
@@ -15,7 +15,6 @@ def base_voltages(program, folder, *cut):
         return {bus["bus"]: bus["vm_pu"] or 0 for area in publish(federation, 1).areas for bus in area["buses"]}
 
 
-@open_bug("borders-choose-between-two-base-states")
 def test_three_cuts_give_one_base_case(program, tmp_path):
     first, *others = (
         base_voltages(program, tmp_path / str(index), *cut)

@@ -148,12 +148,26 @@ struct NarrowRangeForLastSolution {
   }
 };
 
+/// The base case then takes the long searches that its canonical state would spare it.
+void hide_opposed_plants(google::protobuf::Message& message) {
+  if (auto* answer = dynamic_cast<peer::Answer*>(&message); answer != nullptr && answer->has_several()) {
+    std::ranges::for_each(*answer->mutable_several()->mutable_each(), hide_opposed_plants);
+  } else if (answer != nullptr && answer->has_path()) {
+    answer->mutable_path()->clear_has_opposed_plants();
+  }
+}
+
 TEST(ASearchFromTheLastSolution, RestartsNoSearchThatSucceedsWithoutIt) {
   for (const int seed : {71'000'003, 71'000'005, 71'000'009}) {
     auto [grid, outages, conditions] = random_study(seed, 250);
+    const Tamper hiding = hide_opposed_plants;
+    conditions.tamper = &hiding;
     const int alone = Federation(grid, {}, conditions).solve()->base_case.exchanges;
     NarrowRangeForLastSolution narrowing;
-    const Tamper tamper = std::ref(narrowing);
+    const Tamper tamper = [&narrowing](google::protobuf::Message& message) {
+      hide_opposed_plants(message);
+      narrowing(message);
+    };
     conditions.tamper = &tamper;
     const Federation federation(grid, {}, conditions);
     ASSERT_EQ(federation.solve()->base().refusal(), peer::REASON_NONE);

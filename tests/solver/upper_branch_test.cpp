@@ -407,7 +407,7 @@ TEST_P(NetworkOfAnySize, ForgetsASoundRootThatOneSnapshotLedTo) {
   grid.set_areas({1, 1, 1, 1, 2, 2, 2, 2});
   grid.bus(1).type = grid::BusType::pq;
   grid.bus(3).type = grid::BusType::reference;
-  grid::Snapshot lighter;
+  grid::Snapshot heavier;
   using Load = std::tuple<int, double, double, double>;
   for (const auto& [bus, pd_mw, qd_mvar, bs_mvar] : {Load{1, 21.94, 7.17, 13.11},
                                                      {3, 15.7, 3.88, 0},
@@ -418,7 +418,7 @@ TEST_P(NetworkOfAnySize, ForgetsASoundRootThatOneSnapshotLedTo) {
                                                      {8, 29.69, 11.48, 19.96}}) {
     grid.load(bus, pd_mw, qd_mvar);
     grid.bus(bus).bs_mvar = bs_mvar;
-    lighter.readings.push_back({Field::bus_qd, bus - 1, 0.9 * qd_mvar});
+    heavier.readings.push_back({Field::bus_qd, bus - 1, 1.1 * qd_mvar});
   }
   for (const auto& [bus, pg_mw, qmax_mvar, qmin_mvar, vg_pu] : {std::tuple(3, 24.51, 7.35, -3.79, 1.0455),
                                                                 {8, 34.51, 5.18, -3.46, 1.0066},
@@ -443,7 +443,7 @@ TEST_P(NetworkOfAnySize, ForgetsASoundRootThatOneSnapshotLedTo) {
   }
   const Federation federation(enlarged(grid, 1), {});
   const double first_pu = bus_of(federation.solve()->report(), 3).vm_pu;
-  EXPECT_GT(bus_of(federation.solve(lighter)->report(), 3).vm_pu, first_pu + 0.02);
+  EXPECT_LT(bus_of(federation.solve(heavier)->report(), 3).vm_pu, first_pu - 0.02);
   EXPECT_NEAR(bus_of(federation.solve()->report(), 3).vm_pu, first_pu, 1e-6);
 }
 

@@ -15,6 +15,7 @@
 #include "solver_support/controlled_flow.hpp"
 #include "solver_support/kept_case.hpp"
 #include "solver_support/narrow_ranges.hpp"
+#include "solver_support/other_cuts.hpp"
 #include "solver_support/parallel.hpp"
 #include "solver_support/random_controls.hpp"
 #include "solver_support/random_grids.hpp"
@@ -33,6 +34,7 @@ struct Options {
   int areas = 0;
   int more_buses = 0;
   int idle_buses = 0;
+  int other_cuts = 0;
   int snapshots = 3;
   std::size_t outages = 1'000'000;
   std::set<std::string> only;
@@ -165,6 +167,9 @@ Audit survey_small(const std::string& label, RandomStudy study, const Options& o
   enlarge(whole, 0, options.idle_buses);
   study.conditions.threads = 1;
   study.conditions.groups = options.conditions.groups;
+  if (options.other_cuts > 0) {
+    return {.faults = differences_among_cuts({whole, study.outages, study.conditions}, options.other_cuts)};
+  }
   const auto run = Federation(whole, study.outages, study.conditions).solve();
   if (options.each_hard_outage) {
     print(*run, true);
@@ -329,6 +334,8 @@ int main(int argc, char** argv) try {
                  "Add remote regulation, compensators and loads that depend on the voltage. A tame random network has "
                  "no series capacitor or stiff link")
       ->check(CLI::IsMember({"tame", "unkind"}));
+  app.add_option("--other-cuts", options.other_cuts,
+                 "In place of the audit, compare each random or kept network with so many other cuts of it");
   app.add_option("--areas", options.areas, "Partition the case anew");
   app.add_option("--snapshots", options.snapshots, "At most this many");
   app.add_option("--outages", options.outages, "At most this many");

@@ -294,7 +294,7 @@ void Interior::set_modes(std::vector<Mode> modes) {
   find_residuals();
 }
 
-void Interior::advance_droops() {
+void Interior::advance_droops(bool at_schedule) {
   if (droops_) {
     auto next = std::make_shared<Droops>(*droops_);
     next->advance(*network_, measured_voltages());
@@ -302,7 +302,7 @@ void Interior::advance_droops() {
   } else {
     std::vector<double> drawn(network_->bus_count());
     for (Node bus = 0; bus < network_->bus_count(); ++bus) {
-      drawn[bus] = reactive(bus);
+      drawn[bus] = at_schedule ? network_->buses[bus].plant.scheduled.imag() : reactive(bus);
     }
     droops_ = std::make_shared<const Droops>(*network_, drawn);
     std::ranges::fill(state_.modes, Mode::scheduled);

@@ -35,6 +35,9 @@ struct Problem {
   std::function<Network(double share)> ramped;
   int base_sign = 1;            ///< Of the determinant behind the area's equivalent, while that stands in for it.
   std::vector<double> last_vm;  ///< In a small area's base case: of the last solution or the model, as it began.
+  /// In a base case: the limit states that the model gives, and what area/opposed_plants.hpp says.
+  std::vector<Mode> stated_modes;
+  bool has_opposed_plants = false;
 };
 
 /// Gives `problem` the reliefs with which its start is a solution. `reactive` is as for `relief_at`.
@@ -115,7 +118,8 @@ class Interior {
   /// Null unless the plants droop. They then count as `scheduled`, and the equations are not the true ones.
   [[nodiscard]] const std::shared_ptr<const Droops>& droops() const { return droops_; }
   /// The plants begin to droop or, if they do, end one step and begin the next. `evaluate` must follow.
-  void advance_droops();
+  /// They begin at their present outputs, or `at_schedule`.
+  void advance_droops(bool at_schedule = false);
   /// One of them loses its limits while they droop: see `Droops::lift_limits`. `evaluate` must follow.
   bool lift_limits(std::size_t rank);
   /// They take the limit states that they have reached. `evaluate` must follow.

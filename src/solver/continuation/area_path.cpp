@@ -103,7 +103,8 @@ void flatten(Interior& area, const peer::NewtonStep& flat) {
 }
 
 void switch_plants(Interior& area, const peer::NewtonStep& step) {
-  std::vector<Mode> modes = area.state().modes;
+  std::vector<Mode> modes = step.resets_plants() ? area.problem().stated_modes : area.state().modes;
+  require(modes.size() == area.state().modes.size(), "only a base case has stated limit states");
   if (step.releases()) {
     std::ranges::replace_if(modes, [](Mode mode) { return mode != Mode::scheduled; }, Mode::holding);
   }
@@ -257,7 +258,7 @@ void step_in_lockstep(Interior& area, const peer::Move& move, Answer& answer) {
       renew_factors(area, move);
     }
     take_newton_step(area, boundary_of(move), step.length(), answer);
-    if (step.droops() && !answer.failed()) {
+    if (step.droops() && !step.keeps_droops() && !answer.failed()) {
       area.advance_droops();
       area.evaluate();
     }
@@ -271,7 +272,7 @@ void step_in_lockstep(Interior& area, const peer::Move& move, Answer& answer) {
     }
     area.place(boundary_of(move));
     area.evaluate();
-    step.droops() ? area.advance_droops() : switch_plants(area, step);
+    step.droops() ? area.advance_droops(step.resets_plants()) : switch_plants(area, step);
     answer.set_failed(step.droops() && step.unlimited_rank() > 0 && !area.lift_limits(step.unlimited_rank()));
     area.evaluate();
   }
@@ -293,6 +294,12 @@ void describe_state(const Interior& area, Answer& answer) {
       lowest_pu = std::min(lowest_pu, state.vm[node]);
       highest_pu = std::max(highest_pu, state.vm[node]);
     }
+  }
+  if (!area.problem().stated_modes.empty()) {
+    const std::ptrdiff_t holding = std::ranges::count(state.modes, Mode::holding);
+    answer.set_holding_plants(std::min<std::ptrdiff_t>(holding, relaxation::few_plants + 1));
+    answer.set_has_switched(state.modes != area.problem().stated_modes);
+    answer.set_has_opposed_plants(area.problem().has_opposed_plants);
   }
   answer.set_implausible(lowest_pu < continuation::lowest_plausible_vm_pu ||
                          highest_pu > continuation::highest_plausible_vm_pu ||

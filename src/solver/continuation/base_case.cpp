@@ -1,5 +1,6 @@
 #include <cmath>
 
+#include "solver/continuation/canonical_state.hpp"
 #include "solver/continuation/constants.hpp"
 #include "solver/continuation/method.hpp"
 #include "solver/continuation/relaxation.hpp"
@@ -76,15 +77,16 @@ class BaseCase {
   /// Earlier snapshots must not choose among the roots, of which several may be sound. So the last solution has a say
   /// only if no start that is always the same leads to one.
   Task<Candidate> solve() {
-    consider(co_await solve_directly(Start::MODEL));
-    if (!is_settled() || (has_few_ties() && sag_of(best_.point) > 0)) {
-      co_await search_side_by_side();
-    }
-    if (problem_.has_last_solution && !is_answer(best_) && !must_restart()) {
-      if (!warm_) {
-        co_await search_warm(coordinator_.channel());
+    CheckedPoint start = co_await begin_directly(Start::MODEL);
+    if (!start || !start.any(&Answer::has_opposed_plants)) {
+      co_await search_and_choose(start);
+    } else {
+      start = co_await begin(problem_.start(Start::MODEL));
+      co_await take_canonical_state(start);
+      if (!has_met_a_solution()) {
+        start = co_await begin_directly(Start::MODEL);
+        co_await search_and_choose(start);
       }
-      take_over(*warm_);
     }
     if (was_cut_short()) {
       co_return refusal();
@@ -127,6 +129,39 @@ class BaseCase {
   [[nodiscard]] bool is_settled() const {
     return best_.is_sound() && (!has_few_ties() || rank_of(best_) >= 1 ||
                                 (best_.reason == peer::REASON_NONE && !best_.point.any(&Answer::has_shifted)));
+  }
+
+  /// `start` is that of the direct solve.
+  Task<bool> search_and_choose(CheckedPoint start) {
+    consider(co_await follow_from(start));
+    const bool searches = !is_settled() || (has_few_ties() && sag_of(best_.point) > 0);
+    if (searches) {
+      co_await search_side_by_side();
+    }
+    const bool needs_history = problem_.has_last_solution && !is_answer(best_) && !must_restart();
+    if (needs_history) {
+      if (!warm_) {
+        co_await search_warm(coordinator_.channel());
+      }
+      take_over(*warm_);
+    }
+    if (is_answer(best_) && !is_surely_canonical(best_.point)) {
+      start = best_.point;
+      // The last search may have left the coordinator with another range of slack.
+      if (searches || needs_history) {
+        start = co_await begin(best_.point->at, true);
+      }
+      co_await take_canonical_state(start);
+    }
+    co_return true;
+  }
+
+  Task<bool> take_canonical_state(CheckedPoint start) {
+    Candidate root = co_await canonical_state(coordinator_, std::move(start), base_tolerance);
+    if (is_answer(root)) {
+      best_ = std::move(root);
+    }
+    co_return true;
   }
 
   /// Where there is no solution every search runs to its end, and one after another they would outlast the deadline
@@ -224,7 +259,8 @@ class BaseCase {
   }
 
   Task<bool> search_from_last_solution() {
-    consider(co_await solve_directly(Start::LAST_SOLUTION));
+    const CheckedPoint start = co_await begin_directly(Start::LAST_SOLUTION);
+    consider(co_await follow_from(start));
     co_await search_from(Start::LAST_SOLUTION);
     co_return true;
   }
@@ -258,12 +294,12 @@ class BaseCase {
   }
 
   /// Newton's method starts at the end of the curve, unless the island lies in one area, where steps cost no exchange.
-  Task<Candidate> solve_directly(Start::Kind kind) {
+  Task<CheckedPoint> begin_directly(Start::Kind kind) {
     Position position = problem_.start(kind);
     position.parameter = position.boundary.back() = position.area ? 0 : 1;
-    const CheckedPoint start = co_await begin(std::move(position));
+    CheckedPoint start = co_await begin(std::move(position));
     coordinator_.set_budget(coordinator_.budget() - continuation::base_path_exchanges / 2);
-    co_return co_await follow_from(start);
+    co_return start;
   }
 
   /// Along the curve from that start, and then by relaxation.
@@ -408,6 +444,7 @@ class BaseCase {
   CheckedPoint lower_;                      ///< The last root on the lower branch.
   std::unique_ptr<BaseCase> warm_;          ///< The search from the last solution, once it has begun.
   std::optional<Candidate> relaxed_ahead_;  ///< From flat voltages.
+  bool is_canonical_ = false;
   bool has_begun_from_flat_ = false;
   bool was_warm_search_cut_short_ = false;
   bool ran_out_ = false;

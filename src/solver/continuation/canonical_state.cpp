@@ -1,0 +1,161 @@
+#include "solver/continuation/canonical_state.hpp"
+
+#include <algorithm>
+#include <cmath>
+
+#include "solver/continuation/constants.hpp"
+#include "solver/continuation/relaxation.hpp"
+#include "solver/continuation/upper_branch.hpp"
+
+namespace tieline::solver {
+namespace {
+
+using Answer = peer::PathAnswer;
+
+/// Among opposed plants, switching that takes more is going round in a circle.
+constexpr int most_rounds = 5;
+constexpr int most_shortenings = 5;
+constexpr int most_exchanges = 2 * relaxation::most_exchanges;
+/// After a whole Newton step that is shorter than this, the rest of the error is too small to move a plant.
+constexpr double last_step_pu = 1e-3;
+
+peer::NewtonStep drooping(double length, bool keeps_droops) {
+  peer::NewtonStep step;
+  step.set_length(length);
+  step.set_droops(true);
+  step.set_keeps_droops(keeps_droops);
+  return step;
+}
+
+class Sequence {
+ public:
+  Sequence(Coordinator& coordinator, Tolerance tolerance) : coordinator_(coordinator), tolerance_(tolerance) {}
+
+  Task<Candidate> by_switching(CheckedPoint start) {
+    peer::NewtonStep step;
+    step.set_resets_plants(true);
+    co_return co_await switch_from(co_await take(start, step));
+  }
+
+  Task<Candidate> by_relaxing(CheckedPoint start) {
+    peer::NewtonStep step;
+    step.set_resets_plants(true);
+    step.set_droops(true);
+    CheckedPoint here = co_await take(start, step);
+    for (;;) {
+      here = co_await approach(std::move(here), true);
+      here = co_await take(here, drooping(1, false));
+      if (!here || !here.any(&Answer::wants_switching)) {
+        break;
+      }
+      here = co_await first_step_from(std::move(here));
+    }
+    co_return co_await switch_from(co_await take(here, {}));
+  }
+
+ private:
+  Task<CheckedPoint> take(CheckedPoint from, peer::NewtonStep step) {
+    if (!from) {
+      co_return from;
+    }
+    co_return co_await coordinator_.step_in_lockstep(from.point, 1, std::move(step));
+  }
+
+  /// A droop that resonates with a series capacitor has no power flow nearby. Its plants reach their limits in the
+  /// first Newton step, which is the same in every cut since it leaves a solved state. So a long one moves them at
+  /// once.
+  Task<CheckedPoint> first_step_from(CheckedPoint solved) {
+    CheckedPoint next = co_await take(solved, drooping(1, true));
+    if (next && next.all(&Answer::is_near)) {
+      co_return next;
+    }
+    next = {};
+    for (int tries = 0; !next && tries < most_shortenings; ++tries) {
+      next = co_await take(solved, drooping(std::ldexp(1.0, -2 * tries), false));
+    }
+    co_return next;
+  }
+
+  [[nodiscard]] bool is_in_balance(const CheckedPoint& point) const {
+    return point.all(&Answer::is_balanced) && point.mismatch_pu() < tolerance_.mismatch_pu;
+  }
+
+  /// Newton's method, while no plant moves, until one short step is left at most.
+  Task<CheckedPoint> approach(CheckedPoint here, bool droops) {
+    peer::NewtonStep step;
+    step.set_droops(droops);
+    step.set_keeps_droops(droops);
+    double allowed = 1;
+    for (int steps = 0; here && std::isfinite(here->distance) && steps <= relaxation::most_long_steps; ++steps) {
+      const double corrector = here->length_of(0);
+      if (is_in_balance(here) || (here.all(&Answer::is_near) && corrector < last_step_pu)) {
+        co_return here;
+      }
+      step.set_length(allowed * std::min(1.0, relaxation::longest_step / corrector));
+      if (CheckedPoint next = co_await take(here, step)) {
+        here = std::move(next);
+        allowed = 1;
+      } else {
+        allowed *= (next.allowed_length > 0 ? next.allowed_length : 1) / 2;
+      }
+    }
+    co_return CheckedPoint{};
+  }
+
+  Task<Candidate> switch_from(CheckedPoint here) {
+    peer::NewtonStep last;
+    last.set_length(1);
+    peer::NewtonStep switches;
+    switches.set_switching_share(1);
+    for (int round = 1; here; ++round) {
+      here = co_await approach(std::move(here), false);
+      if (here && !is_in_balance(here)) {
+        here = co_await take(here, last);
+      }
+      for (int steps = 0; here && !here.any(&Answer::wants_switching); ++steps) {
+        if (tolerance_.is_met_at(here)) {
+          co_return co_await with_standing(coordinator_, candidate_at_root(std::move(here)));
+        }
+        if (steps == continuation::most_corrections) {
+          co_return Candidate{};
+        }
+        here = co_await take(here, last);
+      }
+      if (round >= most_rounds) {
+        break;
+      }
+      here = co_await take(here, switches);
+    }
+    co_return Candidate{};
+  }
+
+  Coordinator& coordinator_;
+  Tolerance tolerance_;
+};
+
+}  // namespace
+
+bool is_surely_canonical(const CheckedPoint& root) {
+  std::uint32_t holding = 0;
+  const bool are_opposed = root.any([&holding](const Answer& answer) {
+    holding += answer.holding_plants();
+    return answer.has_opposed_plants();
+  });
+  return !root.any(&Answer::has_switched) || (!are_opposed && holding > relaxation::few_plants);
+}
+
+Task<Candidate> canonical_state(Coordinator& coordinator, CheckedPoint start, Tolerance tolerance) {
+  coordinator.set_budget(coordinator.exchanges() + most_exchanges);
+  Sequence sequence(coordinator, tolerance);
+  Candidate root = co_await sequence.by_switching(start);
+  if (root.is_sound() && root.reason == peer::REASON_NONE) {
+    co_return root;
+  }
+  root = co_await sequence.by_relaxing(start);
+  if (root.is_root() && !root.point.any(&Answer::holds_voltage)) {
+    root = co_await regain_voltage_control(coordinator, root.point, tolerance);
+  }
+  co_return root;
+}
+
+}  // namespace tieline::solver

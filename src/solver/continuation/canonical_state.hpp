@@ -1,0 +1,25 @@
+#pragma once
+
+// Where the limit rules allow several base states, the one that is published must follow from the network alone. The
+// quick searches switch plants at states that only one area has solved, so the borders steer them. Here a plant moves
+// only at a solved power flow of the whole island, and by its own voltage and output. So every cut meets the same
+// sequence of power flows, from any start that Newton's method leads to the first of them:
+//
+// 1. The plants take the limit states that the model gives. All that then break a rule switch, as in a central solver.
+// 2. If a few such rounds reach no legal state, they relax from the outputs that the model gives: see
+// controls/droop.hpp.
+// 3. If that ends with no voltage held, between two ordinary states, the trials of plants give the higher.
+
+#include "solver/continuation/continuation.hpp"
+
+namespace tieline::solver {
+
+/// A sound root is that state if it has the model's limit states, or if the limits allow no other. They can where
+/// plants are opposed, and where so few hold a voltage that the level can pass from them to others. The borders may
+/// make this doubt a root, which only costs exchanges.
+bool is_surely_canonical(const CheckedPoint& root);
+
+/// The root at which that sequence ends, not concluded. It has a budget of its own.
+Task<Candidate> canonical_state(Coordinator& coordinator, CheckedPoint start, Tolerance tolerance);
+
+}  // namespace tieline::solver

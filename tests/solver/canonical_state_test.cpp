@@ -1,0 +1,71 @@
+// Where the limit rules allow several base states, the borders do not choose.
+
+#include <gmock/gmock.h>
+
+#include "solver/small_grids.hpp"
+#include "solver_support/narrow_ranges.hpp"
+#include "solver_support/other_cuts.hpp"
+
+namespace tieline::solver::testing {
+namespace {
+
+void expect_one_base_state(RandomStudy study) {
+  study.outages.clear();
+  EXPECT_THAT(differences_among_cuts(study, 4), ::testing::IsEmpty());
+}
+
+TEST(CanonicalState, IsThatOfEveryCutWherePlantsAreOpposed) {
+  // In the last two, a droop resonates with a series capacitor.
+  for (const auto& [seed, more_buses] :
+       {std::pair(91'000'007, 0), {92'000'002, 150}, {93'000'219, 80}, {91'002'093, 0}, {92'000'197, 150}}) {
+    SCOPED_TRACE(seed);
+    expect_one_base_state(random_study(seed, more_buses));
+  }
+}
+
+TEST(CanonicalState, IsThatOfEveryCutWhereTheLevelCanRestOnOtherPlants) {
+  for (const int seed : {91'000'775, 91'001'116, 91'003'670}) {
+    SCOPED_TRACE(seed);
+    expect_one_base_state(narrow_range_study(seed));
+  }
+}
+
+TEST(CanonicalState, IsThatOfEveryCutOfRandomNetworks) {
+  for (int seed = 91'000'100; seed < 91'000'300; ++seed) {
+    SCOPED_TRACE(seed);
+    expect_one_base_state(random_study(seed));
+  }
+}
+
+/// Of two plants that are joined by a line and a series capacitor. The first `own` buses lie in one area.
+bool some_area_has_opposed_plants(double capacitor_pu, int own) {
+  SmallGrid grid(4);
+  for (int bus = 1; bus <= 4; ++bus) {
+    grid.bus(bus).area = bus <= own ? 1 : 2;
+  }
+  grid.line(1, 2, 0.1);
+  grid.line(2, 3, -capacitor_pu);
+  grid.line(3, 4, 0.1);
+  grid.load(4, 50, 10);
+  grid.unit(1, 25, 100);
+  grid.unit(3, 25, 100);
+  bool are_opposed = false;
+  const Tap tap = [&](CenterId, const peer::Question&, const peer::Answer& answer) {
+    are_opposed = are_opposed || answer.path().has_opposed_plants();
+  };
+  EXPECT_EQ(Federation(grid, {}, {.tap = &tap}).solve()->base().refusal(), peer::REASON_NONE);
+  return are_opposed;
+}
+
+TEST(OpposedPlants, AreSeenWhereverTheBorderRuns) {
+  for (const int own : {1, 2, 3}) {
+    EXPECT_TRUE(some_area_has_opposed_plants(0.13, own)) << own;
+  }
+}
+
+TEST(OpposedPlants, AreNotThoseAtTheEndsOfACompensatedLine) {
+  EXPECT_FALSE(some_area_has_opposed_plants(0.07, 3));
+}
+
+}  // namespace
+}  // namespace tieline::solver::testing
