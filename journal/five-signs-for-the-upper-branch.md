@@ -85,6 +85,16 @@ three parallel paths, in two areas. The measure is therefore the least ratio, ov
 | The tightest of MATPOWER's cases up to 25,000 buses, `west-10k` and `stitched-62k` | 0.22 |
 | Kept cases under 0.05 | 4 of 273 |
 
-Under 0.05 the model is refused. `split` sees every loop. A center sees only its own, and refuses one only if it cancels with its ties both open and joined. A loop that
-crosses a border in a federation that was never split from one case, or that a snapshot closes, is not seen. That would take the
-neighbours' impedances in every base case, and was not built.
+Under 0.05 the model is refused. `split` sees every loop. A center sees only its own, and refuses one only if it cancels with its ties both open and joined. It checks each snapshot
+that switches anything in the same way.
+
+For loops across borders the iteration runs over all areas, in up to 13 exchanges beside the base case. That would be dear in every snapshot, so each area
+first counts the negative pivots of one real factorisation, which shows whether it is inductive by a margin between all its X-nodes. If all are, no loop can resonate.
+
+| Networks | An area may resonate | Cost of the count |
+|---|--:|---|
+| Nine large studies | In none | At most 21 ms in one area; 145 ms in all of `continent-250k` |
+| 30,000 small random ones | In 2,477 | |
+
+The two of those that `split` refuses were refused by the federation too, as are five kept cases. Of 510 others with such an area, 509 were solved; why the last was refused was not traced.
+Counting the pivots of the whole boundary system would take one exchange, and was not built: it must leave out the resistances, and so would refuse damped loops.

@@ -114,8 +114,9 @@ void run_check(CheckOptions options) {
     attempt(snapshot, [&] {
       const auto coverage = is_study ? grid::Coverage::study : center_coverage;
       const std::string text = read_file(snapshot);
-      return fmt::format("{} values",
-                         grid::read_snapshot(text, snapshot.string(), grid, coverage, physics).readings.size());
+      const grid::Snapshot read = grid::read_snapshot(text, snapshot.string(), grid, coverage, physics);
+      grid::refuse_resonant_loops(grid, read, snapshot.string());
+      return fmt::format("{} values", read.readings.size());
     });
   }
   if (!all_good) {

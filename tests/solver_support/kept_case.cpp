@@ -53,7 +53,8 @@ KeptCase read_kept_case(const fs::path& file) {
                                                word("q_limits") == "1"},
                                    .replicas = std::stoi(word("replicas")),
                                    .threads = std::stoi(word("threads")),
-                                   .lanes = word("lanes") == "1"}};
+                                   .lanes = word("lanes") == "1",
+                                   .ignores_resonance = !words_of(text, "ignores_resonance").empty()}};
   for (const std::string& id : words_of(text, "outages")) {
     study.outages.push_back(outage_named(id, study.grid));
   }

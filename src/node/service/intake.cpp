@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "grid/model/resonance.hpp"
 #include "grid/model/unit_limits.hpp"
 #include "node/service/answers.hpp"
 
@@ -125,14 +126,17 @@ void Intake::store_snapshot(std::shared_ptr<const SnapshotFile> file, const Dige
     auto encode = [file, model, format, name, solver = std::move(solver), key = context_.center_key] {
       const auto coverage = file->partial ? grid::Coverage::partial : grid::Coverage::whole;
       const auto under = [&](Physics physics) {
-        return round::submission_blob(key, file->snapshot, model, file->measured_at, file->partial,
-                                      grid::read_snapshot(file->text, name, solver->model().grid, coverage, physics),
-                                      format);
+        return grid::read_snapshot(file->text, name, solver->model().grid, coverage, physics);
+      };
+      const auto blob_of = [&](const grid::Snapshot& snapshot) {
+        return round::submission_blob(key, file->snapshot, model, file->measured_at, file->partial, snapshot, format);
       };
       try {
-        return Encoded{under(solver->physics()), std::nullopt};
+        const grid::Snapshot snapshot = under(solver->physics());
+        grid::refuse_resonant_loops(solver->model().grid, snapshot, name);
+        return Encoded{blob_of(snapshot), std::nullopt};
       } catch (const InputError& error) {
-        return Encoded{under(grid::physics_without_limits), Refusal{Obstacle::bad_input, error.what()}};
+        return Encoded{blob_of(under(grid::physics_without_limits)), Refusal{Obstacle::bad_input, error.what()}};
       }
     };
     auto save = [this, file, model, format, name, done](Blob submission) {

@@ -6,6 +6,7 @@
 #include "base/malformed.hpp"
 #include "solver/continuation/island_base.hpp"
 #include "solver/islands/dc_lines.hpp"
+#include "solver/islands/resonance.hpp"
 #include "solver/islands/ties.hpp"
 #include "solver/side_by_side.hpp"
 #include "solver/sort_unique.hpp"
@@ -64,11 +65,12 @@ class BaseDriver final : public ScriptedDriver {
       co_return step;
     }
     std::vector<std::function<Task<peer::BaseResult>(Channel&)>> jobs;
-    jobs.reserve(energised_.size() + 1);
+    jobs.reserve(energised_.size() + 2);
     for (const Part& part : energised_) {
       jobs.emplace_back([this, &part](Channel& own) { return solve_tied(own, part); });
     }
     jobs.emplace_back([this](Channel& own) { return ask_untied(own); });
+    jobs.emplace_back([this](Channel& own) { return refuse_resonance(own); });
     const QuestionLabel name_island = [this](std::size_t job, CenterId center, peer::Question& question) {
       question.set_base_decades(base_decades_);
       if (question.has_path()) {
@@ -79,6 +81,11 @@ class BaseDriver final : public ScriptedDriver {
       }
     };
     auto outcomes = co_await side_by_side<peer::BaseResult>(channel, std::move(jobs), nullptr, name_island);
+    if (outcomes.back()->refusal() != peer::REASON_NONE) {
+      step.base = std::move(outcomes.back());
+      co_return step;
+    }
+    outcomes.pop_back();
     for (std::optional<peer::BaseResult>& each : outcomes) {
       outcomes_.push_back(std::move(each).value());
     }
@@ -140,6 +147,16 @@ class BaseDriver final : public ScriptedDriver {
       }
     }
     return result;
+  }
+
+  Task<peer::BaseResult> refuse_resonance(Channel& channel) const {
+    const std::vector<CenterId> centers = co_await find_resonance(channel, outlines_);
+    peer::BaseResult result;
+    for (const CenterId center : centers) {
+      result.set_refusal(peer::REASON_DIVERGED);
+      result.add_suspect_centers(raw(center));
+    }
+    co_return result;
   }
 
   Task<peer::BaseResult> solve_tied(Channel& channel, const Part& part) {

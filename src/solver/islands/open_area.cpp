@@ -6,6 +6,7 @@
 #include "solver/area/violations.hpp"
 #include "solver/continuation/island_base.hpp"
 #include "solver/islands/dc_lines.hpp"
+#include "solver/islands/resonance.hpp"
 #include "solver/islands/settled_area.hpp"
 
 namespace tieline::solver {
@@ -51,6 +52,7 @@ class OpenArea final : public AreaCase {
       }
     }
     outline_.set_is_senseless(grid::find_contradiction(*whole_.grid, solver->physics()).has_value());
+    outline_.set_may_resonate(grid::may_resonate(*whole_.grid));
     outline_.set_base_decades(base_decades_for(*whole_.grid));
     declare_dc_lines(*whole_.grid, division_->pieces(), outline_);
   }
@@ -66,6 +68,7 @@ class OpenArea final : public AreaCase {
     {
       const std::scoped_lock lock(mutex_);
       cases_.clear();
+      loops_.reset();
     }
     return std::make_shared<const SettledArea>(on_base(base.base_decades()), base, detail);
   }
@@ -78,6 +81,11 @@ class OpenArea final : public AreaCase {
       rebased_ = std::make_shared<const Division>(whole_.solver, *whole_.grid, decades);
     }
     return decades > 0 ? rebased_ : division_;
+  }
+
+  [[nodiscard]] grid::LoopIteration loop_iteration() const {
+    const std::scoped_lock lock(mutex_);
+    return loops_ ? *loops_ : loops_.emplace(*whole_.grid, grid::LoopIteration::Ties::held);
   }
 
   void declare(int position) {
@@ -116,6 +124,8 @@ class OpenArea final : public AreaCase {
       const std::vector<double> angles = no_load_state(*whole_.network, {}).va;
       reply.answer.mutable_path()->mutable_no_load_angles()->Assign(angles.begin() + whole_.network->bus_count(),
                                                                     angles.end());
+    } else if (question.has_loop()) {
+      *reply.answer.mutable_loop() = answer_loop(loop_iteration(), outline_.halves_size(), question.loop());
     } else if (question.has_untied()) {
       solve_untied(question, *reply.answer.mutable_untied(), reply.detail.emplace());
     } else {
@@ -227,6 +237,7 @@ class OpenArea final : public AreaCase {
   peer::Outline outline_;
   mutable std::mutex mutex_;
   mutable std::shared_ptr<const Division> rebased_;
+  mutable std::optional<grid::LoopIteration> loops_;
   mutable std::map<std::pair<Names, bool>, std::shared_ptr<const IslandCase>> cases_;
 };
 

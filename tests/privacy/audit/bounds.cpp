@@ -19,6 +19,7 @@ PublicSizes PublicSizes::of(const std::map<CenterId, grid::Model>& models, std::
 std::map<std::string, std::size_t> list_bounds(const PublicSizes& sizes) {
   const auto [centers, replicas, ties, halves, outages, dc_lines] = sizes;
   const std::size_t dc_ends = dc_lines + (halves + 1) * halves;
+  constexpr std::size_t loop_steps = 12;
   constexpr std::size_t moves = 200;
   constexpr std::size_t side_by_side = 32;
   constexpr std::size_t entries_at_once = 256;
@@ -42,9 +43,12 @@ std::map<std::string, std::size_t> list_bounds(const PublicSizes& sizes) {
       {"UntiedQuestion.pieces", halves},
       {"UntiedQuestion.tied", halves},
       {"UntiedAnswer.verdicts", halves + 1},
+      {"LoopQuestion.voltages", 2 * halves * loop_steps},
+      {"LoopAnswer.admittances", 2 * halves * halves},
+      {"LoopAnswer.injections", 2 * halves},
       {"Question.pieces", halves},
-      {"Questions.each", std::max(halves + 1, side_by_side)},
-      {"Answers.each", std::max(halves + 1, side_by_side)},
+      {"Questions.each", std::max(halves + 2, side_by_side)},
+      {"Answers.each", std::max(halves + 2, side_by_side)},
       {"Island.members", centers},
       {"Island.ties", ties},
       {"Member.pieces", halves},
