@@ -146,7 +146,7 @@ grid::Study load(const Options& options) {
     grid::partition(study.grid, options.areas);
   }
   if (!options.controls.empty()) {
-    study.grid = with_random_controls(study.grid, 1).grid;
+    study.grid = with_usual_controls(study.grid, 1).grid;
     study.snapshots.clear();
   }
   return study;

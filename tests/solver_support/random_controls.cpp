@@ -1,5 +1,6 @@
 #include "solver_support/random_controls.hpp"
 
+#include <set>
 #include "solver_support/dice.hpp"
 
 namespace tieline::solver::testing {
@@ -39,13 +40,33 @@ void add_compensator(grid::Grid& grid, int bus, Dice& dice) {
                        .qmin_mvar = dice.between(-30, -2),
                        .vg_pu = grid.buses[bus].vm_pu + dice.between(-0.005, 0.025),
                        .control = {.compensator = true}};
-  if (grid.buses[bus].type == grid::BusType::pq && dice.chance(0.6)) {
+  if (grid.buses[bus].type == grid::BusType::pq && dice.chance(0.6) &&
+      std::ranges::none_of(grid.generators,
+                           [bus](const grid::Generator& other) { return other.control.regulated_bus == bus; })) {
     unit.control.slope_pu = dice.between(0.005, 0.1);
   }
   if (dice.chance(0.4)) {
     move_behind_transformer(grid, unit, dice);
   }
   grid.generators.push_back(unit);
+}
+
+grid::Draft with_compensators_and_loads(grid::Grid grid, const grid::Grid& plain, Dice& dice,
+                                        const std::set<int>& unregulated = {}) {
+  for (int bus = 0; bus < std::ssize(plain.buses); ++bus) {
+    if (dice.chance(std::max(0.005, 3.0 / static_cast<double>(plain.buses.size()))) && !unregulated.contains(bus)) {
+      add_compensator(grid, bus, dice);
+    }
+  }
+  grid::Draft draft = named(grid);
+  for (int index = 0; index < std::ssize(plain.buses); ++index) {
+    if (grid::Bus& bus = draft.grid.buses[index]; dice.chance(0.7)) {
+      draft.equipment->loads.push_back({index + 1, index, std::exchange(bus.pd_mw, 0), std::exchange(bus.qd_mvar, 0),
+                                        true, dice.between(0, 0.7), dice.between(0, 0.3), dice.between(0, 0.5),
+                                        dice.between(0, 0.5)});
+    }
+  }
+  return draft;
 }
 
 }  // namespace
@@ -76,20 +97,35 @@ grid::Draft with_random_controls(const grid::Grid& plain, std::uint64_t seed) {
       }
     }
   }
-  for (int bus = 0; bus < std::ssize(plain.buses); ++bus) {
-    if (dice.chance(std::max(0.005, 3.0 / static_cast<double>(plain.buses.size())))) {
-      add_compensator(grid, bus, dice);
+  return with_compensators_and_loads(std::move(grid), plain, dice);
+}
+
+grid::Draft with_usual_controls(const grid::Grid& plain, std::uint64_t seed) {
+  Dice dice(seed);
+  std::vector<std::set<int>> neighbours(plain.buses.size());
+  // Nobody regulates a star point, or a bus inside a compensated line.
+  std::set<int> unregulated;
+  for (const grid::Branch& branch : plain.branches) {
+    if (branch.circuit.x_pu < 0) {
+      unregulated.insert({branch.from, branch.to});
+    }
+    if (branch.circuit.in_service) {
+      neighbours[branch.from].insert(branch.to);
+      neighbours[branch.to].insert(branch.from);
     }
   }
-  grid::Draft draft = named(grid);
-  for (int index = 0; index < std::ssize(plain.buses); ++index) {
-    if (grid::Bus& bus = draft.grid.buses[index]; dice.chance(0.7)) {
-      draft.equipment->loads.push_back({index + 1, index, std::exchange(bus.pd_mw, 0), std::exchange(bus.qd_mvar, 0),
-                                        true, dice.between(0, 0.7), dice.between(0, 0.3), dice.between(0, 0.5),
-                                        dice.between(0, 0.5)});
+  grid::Grid grid = plain;
+  for (grid::Generator& unit : grid.generators) {
+    if (const grid::Bus& own = plain.buses[unit.bus];
+        own.type != grid::BusType::pq && neighbours[unit.bus].size() == 1) {
+      if (const int far = *neighbours[unit.bus].begin();
+          plain.buses[far].area == own.area && neighbours[far].size() > 1 && !unregulated.contains(far)) {
+        unit.control.regulated_bus = far;
+        unit.vg_pu = plain.buses[far].vm_pu;
+      }
     }
   }
-  return draft;
+  return with_compensators_and_loads(std::move(grid), plain, dice, unregulated);
 }
 
 RandomStudy controlled_study(int seed, int areas, bool tame) {
