@@ -2,8 +2,13 @@
 
 #include <gmock/gmock.h>
 
+#include <fmt/format.h>
+#include "grid/formats/named_text.hpp"
+#include "grid/model/outages.hpp"
+#include "grid/model/snapshot.hpp"
 #include "solver_support/controlled_flow.hpp"
 #include "solver_support/random_controls.hpp"
+#include "synth/synth.hpp"
 
 namespace tieline::solver::testing {
 namespace {
@@ -31,6 +36,163 @@ TEST_P(RandomControls, EveryOutageEndsWhereACentralSolverDoes) {
 }
 
 INSTANTIATE_TEST_SUITE_P(, RandomControls, ::testing::Combine(::testing::Values(1, 2, 5), ::testing::Bool()));
+
+// Each has a compensator with a slope in an area with a link of no impedance.
+TEST(Controls, ASlopeIsSolvedAndReadBesideStiffLinks) {
+  for (const int seed : {144, 188, 193, 428}) {
+    const RandomStudy study = controlled_study(seed, 1 + seed % 5, false);
+    const auto run = Federation(study.grid, study.outages, study.conditions).solve();
+    const ControlAudit found =
+        audit_controls(*run, grid::with_snapshot(study.grid, {}), study.outages, study.conditions.physics);
+    EXPECT_THAT(found.faults, IsEmpty()) << seed;
+    EXPECT_THAT(found.missed, IsEmpty()) << seed;
+    EXPECT_GT(found.solved, 10) << seed;
+  }
+}
+
+TEST(Controls, OutagesOfALargerNetworkStayOnTheFastPath) {
+  const synth::Study study = synth::make_study({.areas = 4, .buses = 800, .ties = 16, .contingencies = 10, .seed = 1});
+  const grid::Grid grid = with_random_controls(study.grid, 1).grid;
+  std::vector<grid::Outage> outages = grid::all_single_outages(grid);
+  // What is left are the units, and their paths.
+  std::erase_if(outages, [&](const grid::Outage& each) {
+    return !each.branches.empty() && each.branches[0] < std::ssize(study.grid.branches);
+  });
+  const ControlAudit found =
+      audit_controls(*Federation(grid, outages).solve(), grid::with_snapshot(grid, {}), outages, {});
+  EXPECT_THAT(found.faults, IsEmpty());
+  EXPECT_THAT(found.missed, IsEmpty());
+  EXPECT_GT(found.solved, 100);
+  EXPECT_LT(found.hard, found.solved / 20);
+}
+
+/// Units 2 and 3 stand behind transformers at two sections of a busbar, which a distant source feeds.
+class Station : public ::testing::TestWithParam<bool> {
+ protected:
+  enum Bus : std::uint8_t { source = 1, west, east, west_unit, east_unit };
+
+  /// Each unit has `qmin_mvar,qmax_mvar,vg_pu,regulated_bus,key,slope_pu,compensator,regulates`.
+  void solve(std::string_view west_unit_row, std::string_view east_unit_row, std::string_view outage_rows = "",
+             std::string_view readings = "") {
+    const grid::Grid grid = grid::read_named_text(fmt::format(R"(tieline model,1
+base_mva,100
+[bus]
+name,base_kv,reference,area
+Source,400,1,1
+West,400,,2
+East,400,,2
+West unit,20,,2
+East unit,20,,2
+[switch]
+name,from_bus,to_bus
+Coupler,West,East
+[branch]
+name,from_bus,to_bus,x_pu
+West line,Source,West,0.1
+East line,Source,East,0.1
+West step-up,West unit,West,0.05
+East step-up,East unit,East,0.05
+[gen]
+name,bus,pg_mw,qg_mvar,pmax_mw,qmin_mvar,qmax_mvar,vg_pu,regulated_bus,key,slope_pu,compensator,regulates
+Grid,Source,100,0,900,,,1,,,,,
+G2,West unit,0,7,0,{}
+G3,East unit,0,9,0,{}
+[load]
+name,bus,p_mw,q_mvar
+Far town,Source,100,0
+Town,West,0,20
+[end]
+)",
+                                                              west_unit_row, east_unit_row),
+                                                  "station.csv", {});
+    const auto outages =
+        grid::read_outages(fmt::format("id,kind,element\nidle,branch,West line\n{}", outage_rows), "list", grid);
+    run_ = Federation(grid, outages, {.lanes = GetParam()})
+               .solve(grid::read_snapshot(fmt::format("table,element,field,value\n{}", readings), "snapshot", grid,
+                                          grid::Coverage::study, {}));
+  }
+
+  [[nodiscard]] AreaReport state(const std::string& outage) const {
+    return outage.empty() ? run_->report() : run_->report(outage);
+  }
+  [[nodiscard]] double vm(Bus bus, const std::string& outage = "") const {
+    const AreaReport report = state(outage);
+    return std::ranges::find(report.buses, std::int64_t{bus}, &BusReport::bus)->vm_pu;
+  }
+  [[nodiscard]] double mvar(int unit, const std::string& outage = "") const {
+    const AreaReport report = state(outage);
+    return std::ranges::find(report.generators, unit, &GeneratorReport::element)->power_mva.imag();
+  }
+
+ private:
+  std::unique_ptr<Solve> run_;
+};
+
+TEST_P(Station, PlantsShareByTheirKeysOrElseByTheirRangesOrElseAlike) {
+  for (const auto& [first, second, ratio] : {std::tuple("-100,100,1.02,West,75,,,", "-200,200,1.05,East,25,,,", 3.0),
+                                             {"-100,100,1.02,West,75,,,", "-200,200,1.05,East,,,,", 0.5},
+                                             {"-9999,9999,1.02,West,,,,", "-200,200,1.05,East,,,,", 1.0}}) {
+    solve(first, second, "first,generator,G2\n");
+    EXPECT_NEAR(vm(west), 1.02, 1e-6);
+    EXPECT_NEAR(mvar(2) / mvar(3), ratio, 1e-5);
+    EXPECT_NEAR(vm(west, "first"), 1.05, 1e-6) << "the setpoint is the first running unit's";
+  }
+}
+
+TEST_P(Station, AGroupIsOneAcrossAClosedCouplerAndTwoOnceItOpens) {
+  solve("-100,100,1.02,West,75,,,", "-200,200,1.05,East,25,,,", "split,switch,Coupler\n");
+  EXPECT_NEAR(vm(east), 1.02, 1e-4);
+  EXPECT_NEAR(mvar(2) / mvar(3), 3, 1e-5);
+  EXPECT_NEAR(vm(west, "split"), 1.02, 1e-6);
+  EXPECT_NEAR(vm(east, "split"), 1.05, 1e-6);
+}
+
+TEST_P(Station, APlantWhoseBusIsRegulatedByAnotherJoinsIt) {
+  solve("-100,100,1.06,West,,,,", "-100,100,1.02,West unit,,,,", "other,generator,G3\n");
+  EXPECT_NEAR(vm(west_unit), 1.02, 1e-6);
+  EXPECT_NEAR(mvar(2), mvar(3), 1e-4);
+  EXPECT_NEAR(mvar(2, "other"), 100, 1e-3) << "it regulates the busbar again, and cannot reach 1.06 pu";
+}
+
+TEST_P(Station, AUnitKeepsItsScheduleWhileItsRegulatedBusIsDark) {
+  solve("-100,100,1.02,East unit,,,,", "0,0,1,,,,,0", "dark,branch,East step-up\n");
+  EXPECT_NEAR(vm(east_unit), 1.02, 1e-6);
+  EXPECT_NEAR(mvar(2, "dark"), 7, 1e-9);
+  const double after_outage = vm(west_unit, "dark");
+  solve("-100,100,1.02,East unit,,,,", "0,0,1,,,,,0", "", "branch,East step-up,status,0\n");
+  EXPECT_NEAR(mvar(2), 7, 1e-9);
+  EXPECT_NEAR(vm(west_unit), after_outage, 1e-5);
+}
+
+TEST_P(Station, AUnitWhosePathLeadsThroughAnotherCentersPlantGoesToItsLimit) {
+  solve("-30,80,1.02,East,,,,", "0,0,1,,,,,0", "split,switch,Coupler\n");
+  EXPECT_NEAR(vm(east), 1.02, 1e-6);
+  EXPECT_NEAR(mvar(2, "split"), 80, 1e-3);
+  solve("-30,80,1.02,East,,,,", "0,0,1,,,,,0", "", "switch,Coupler,status,0\n");
+  EXPECT_NEAR(mvar(2), 80, 1e-3);
+}
+
+TEST_P(Station, AUnitHoldsABusThatItReachesOnlyThroughAnotherCenter) {
+  const std::string weak_source = "gen,Grid,regulates,0\nbus,Source,bs,-60\n";
+  solve("-300,300,1.02,East,,,,", "0,0,1,,,,,0", "split,switch,Coupler\n", weak_source);
+  EXPECT_NEAR(vm(east, "split"), 1.02, 1e-5);
+  const double after_outage = mvar(2, "split");
+  solve("-300,300,1.02,East,,,,", "0,0,1,,,,,0", "town,load,Town\n", weak_source + "switch,Coupler,status,0\n");
+  EXPECT_NEAR(vm(east), 1.02, 1e-6);
+  EXPECT_NEAR(mvar(2), after_outage, 0.01);
+  EXPECT_NEAR(vm(east, "town"), 1.02, 1e-5);
+  EXPECT_NEAR(mvar(2, "town"), after_outage - 21, 1);
+}
+
+TEST_P(Station, ACompensatorFollowsItsSlopeAndEndsAsAShunt) {
+  solve("-30,30,1.02,,,0.04,1,", "0,0,1,,,,,0", "lighter,load,Town\n");
+  EXPECT_NEAR(vm(west_unit, "lighter") + 0.04 * mvar(2, "lighter") / 100, 1.02, 1e-6);
+  solve("-30,10,1.02,,,0.04,1,", "0,0,1,,,,,0", "weaker,generator,G3\nweaker,branch,East line\n");
+  EXPECT_LT(vm(west_unit, "weaker"), 0.996);
+  EXPECT_NEAR(mvar(2, "weaker"), 10 * std::pow(vm(west_unit, "weaker"), 2), 1e-4);
+}
+
+INSTANTIATE_TEST_SUITE_P(, Station, ::testing::Bool());
 
 }  // namespace
 }  // namespace tieline::solver::testing

@@ -10,6 +10,7 @@
 #include "solver/batch/constants.hpp"
 #include "solver/batch/lane_area.hpp"
 #include "solver/islands/settled_area.hpp"
+#include "solver_support/random_controls.hpp"
 #include "solver_support/random_grids.hpp"
 
 namespace tieline::solver::testing {
@@ -116,8 +117,9 @@ double expect_solved(const LaneArea& area, const std::vector<double>& boundary, 
   EXPECT_EQ(find_violations(base.network, interior.state(), interior.voltages(), base.thresholds).violations_size(), 0);
   for (Node bus = 0; bus < base.network.bus_count(); ++bus) {
     const Plant& plant = base.network.buses[bus].plant;
-    const double above_pu = interior.state().vm[bus] - plant.set_point;
+    const double above_pu = interior.measured_vm(bus) - plant.set_point;
     if (const Mode mode = base.state.modes[bus]; mode == Mode::holding) {
+      EXPECT_LT(std::abs(above_pu), set_point_tolerance_pu);
       EXPECT_GT(interior.reactive(bus), plant.q_min - interior_tolerance_pu);
       EXPECT_LT(interior.reactive(bus), plant.q_max + interior_tolerance_pu);
     } else if (mode != Mode::scheduled && plant.q_min < plant.q_max) {
@@ -174,9 +176,10 @@ std::vector<double> random_direction(const LaneArea& area, std::mt19937& random)
   return direction;
 }
 
-class LinearBounds : public ::testing::TestWithParam<Limit> {};
+class LinearBounds : public ::testing::TestWithParam<std::tuple<Limit, bool>> {};
 
 TEST_P(LinearBounds, WhatIsProvedHoldsInTheTrueEquations) {
+  const auto [limit, has_controls] = GetParam();
   int edges = 0;
   double worst_pu = 0;
   double worst_slip = 0;
@@ -185,8 +188,9 @@ TEST_P(LinearBounds, WhatIsProvedHoldsInTheTrueEquations) {
     std::mt19937 random(seed);
     grid::Grid grid = random_grid(20 + 3 * seed, seed);
     cut_at_random(grid, 2 + seed % 4, seed);
+    grid = has_controls ? with_random_controls(grid, seed).grid : grid;
     if (const auto loose = Federation(grid, {}).solve(); loose->base().refusal() == peer::REASON_NONE) {
-      tighten(grid, loose->report(), GetParam(), random);
+      tighten(grid, loose->report(), limit, random);
     }
     const auto solve = Federation(grid, {}).solve_base();
     for (const auto& [id, center] : solve->centers()) {
@@ -226,8 +230,9 @@ TEST(LinearBound, AnAnswersLastBitsDoNotShowWhetherItWasProved) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Close, LinearBounds,
-                         ::testing::Values(Limit::none, Limit::flow, Limit::low_voltage, Limit::high_voltage,
-                                           Limit::reactive, Limit::headroom));
+                         ::testing::Combine(::testing::Values(Limit::none, Limit::flow, Limit::low_voltage,
+                                                              Limit::high_voltage, Limit::reactive, Limit::headroom),
+                                            ::testing::Bool()));
 
 }  // namespace
 }  // namespace tieline::solver::testing
