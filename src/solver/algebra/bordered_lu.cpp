@@ -181,6 +181,10 @@ Pattern::Pattern(int node_count, int interior_count, std::span<const std::pair<N
   add_late_nodes(late, neighbours, by_degree);
   node_at_ = postorder(upper_structure(neighbours, by_degree, inverse_of(by_degree), interior_count), by_degree);
   position_of_ = inverse_of(node_at_);
+  is_late_.resize(node_count);
+  for (const LateNode& each : late) {
+    is_late_[position_of_[each.node]] = 1;
+  }
 
   const Lists upper = upper_structure(neighbours, node_at_, position_of_, interior_count);
   Lists lower(node_count);
@@ -383,6 +387,9 @@ void BorderedLu::factor_panel(int first, int end, const RowFiller& fill) {
 void BorderedLu::divide_by_pivot(int row) {
   if (row < pattern_->interior_count()) {
     const Pattern::Row slots = pattern_->rows()[row];
+    if (double& pivot = blocks_[slots.pivot].q_by_magnitude; std::abs(pivot) < 1 && pattern_->is_late(row)) {
+      pivot = 1;
+    }
     const Block inverse = blocks_[slots.pivot] = inverse_of(blocks_[slots.pivot]);
     sign_ *= sign_of(inverse);
     for (int slot = slots.upper; slot < slots.end; ++slot) {

@@ -70,6 +70,7 @@ class Pattern {
   };
 
   /// An interior node with no edge, whose pivot would vanish if it came before its neighbours' or those of `after`.
+  /// If its `q_by_magnitude` is still under 1 in size, it counts as 1.
   struct LateNode {
     Node node = 0;
     std::vector<Node> neighbours;
@@ -87,6 +88,7 @@ class Pattern {
   [[nodiscard]] int slot(Node row, Node column) const;
   [[nodiscard]] int diagonal_slot(Node node) const { return diagonals_[position_of_[node]]; }
 
+  [[nodiscard]] bool is_late(int position) const { return is_late_[position] != 0; }
   [[nodiscard]] int position_of(Node node) const { return position_of_[node]; }
   [[nodiscard]] Node node_at(int position) const { return node_at_[position]; }
   /// By position.
@@ -120,6 +122,7 @@ class Pattern {
   int interior_count_;
   std::vector<Node> node_at_;
   std::vector<int> position_of_;
+  std::vector<std::uint8_t> is_late_;
   std::vector<Row> rows_;
   std::vector<Visit> lower_visits_;
   std::vector<Visit> upper_visits_;

@@ -125,7 +125,7 @@ BorderedLu::RowFiller jacobian_rows(const Layout& layout, const Network& network
     block.q_by_angle += free * mutuals.real();
     block.q_by_magnitude += free * by_near.imag() + holding;
     if (is_bus && network.energised[node] == 0) {
-      block = {1, 0, 0, 1};
+      block = {1, 0, 0, free};
     }
     if (node == anchor) {
       block.p_by_angle += 1 + 2 * std::abs(block.p_by_angle);

@@ -25,6 +25,14 @@ double small_log(double x) {
   return x * (1 - x * (1.0 / 2 - x * (1.0 / 3 - x * (1.0 / 4 - x * (1.0 / 5)))));
 }
 
+/// Its group reaches the regulated bus only through other areas, if at all, so the factors are not the true Jacobian's.
+bool has_drooping_controller(const Tables& tables) {
+  return std::ranges::any_of(tables.base.network.groups, [&](const VoltageGroup& group) {
+    return is_held(tables.base.state, group.controller) &&
+           tables.inverse_pivots[tables.solves.position_of[group.controller]].q_by_magnitude == 1;
+  });
+}
+
 /// A common turn of the X-nodes turns every bus alike. Near a resonance, factors in single precision miss that by far.
 bool has_accurate_responses(const Tables& tables) {
   LinearLanes linear(tables, fewest_lanes);
@@ -43,7 +51,8 @@ bool has_accurate_responses(const Tables& tables) {
 
 }  // namespace
 
-LinearBound::LinearBound(const LaneArea& area) : area_(area), is_accurate_(has_accurate_responses(area.tables)) {
+LinearBound::LinearBound(const LaneArea& area)
+    : area_(area), is_accurate_(has_accurate_responses(area.tables) && !has_drooping_controller(area.tables)) {
   const BaseSolution& base = *area.base;
   for (const int tie : area.live_ties) {
     const Line& line = base.network.lines[base.network.branch_count + tie];

@@ -17,8 +17,8 @@
 
 namespace tieline::solver {
 
-/// The push, for each unit of the step of a controller's magnitude. So that step is too small to count in any distance,
-/// and the identity of a dark bus's row adds a droop of 1e-9 to the Jacobian, which keeps every pivot from vanishing.
+/// The push, for each unit of the step of a controller's magnitude. So that step is too small to count in any distance.
+/// Where the buses before its pivot do not pass the push on, the least pivot of 1 is a droop of 1e-9 in the Jacobian.
 inline constexpr double push_per_step = 0x1p30;
 
 /// Those that any snapshot or outage could need. Only their paths depend on the grid's state.
