@@ -11,6 +11,7 @@ the day of the decision; [docs/](../docs) has the current ones. Designs that los
 | [Area factors and equivalents](area-factors-and-equivalents.md) | Why a bordered block LU, and not KLU? |
 | [One closing check for outages](one-closing-check.md) | What shows that a state is connected, or where a curve first turns, and what does that cost? |
 | [Five signs for the upper branch](five-signs-for-the-upper-branch.md) | How is a root shown to be upper, whatever the borders, and what does it lose? |
+| [A group is one plant](a-group-is-one-plant.md) | How does remote and shared regulation fit a solver of fixed pivots, without a second rule for limits? |
 | [Plants that switch](plants-that-switch.md) | How is dQ/dV of all areas' plants tested, if no area may list them? |
 | [Every island](every-island.md) | How are many islands, and DC lines between them, solved by a solver of one? |
 | [Which part survives](which-part-survives.md) | How is the main part found without telling loads, whatever the borders? |
