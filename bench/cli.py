@@ -20,6 +20,7 @@ SYNTHETIC_STUDIES = {
     "synth:heavy": "--seed 3 --load-scale 1.5 --collapse-share 0.01",
     "synth:trip": "--seed 4 --snapshots 4 --trip-snapshot 3",
     "synth:large": "--seed 5 --areas 40 --buses 250000 --ties 2000",
+    "synth:devices": "--controls --steps --schemes",
     "synth:small": "--areas 3 --buses 600 --ties 15 --contingencies 60",
 }
 
@@ -47,10 +48,11 @@ def add_study_options(parser: argparse.ArgumentParser, *split_options: str) -> N
         )
     passed.add_argument("--slack", choices=("shared", "reference"), default="shared")
     passed.add_argument("--no-q-limits", action="store_true")
+    passed.add_argument("--settle", action="store_true")
 
 
 def rules_of(arguments: argparse.Namespace) -> Rules:
-    return Rules(shared_slack=arguments.slack == "shared", q_limits=not arguments.no_q_limits)
+    return Rules(shared_slack=arguments.slack == "shared", q_limits=not arguments.no_q_limits, settles=arguments.settle)
 
 
 def study_folder(program: Program, name: str, scratch: Path) -> Path:

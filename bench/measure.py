@@ -19,9 +19,11 @@ import numpy as np
 from bench.workload import Workload
 from harness.case import read_case, read_outages, single_outages
 from harness.checker import Assessment, check_assessment
+from harness.devices import read_named_case
 from harness.federation import Federation, Publication
 from harness.physics import Rules, expect
 from harness.replica import Replica, at_once
+from harness.settling import check_with_devices
 
 Figures = dict[str, Any]
 
@@ -137,13 +139,18 @@ class Run:
     def check_answers(self, rules: Rules, every_outage: bool, snapshots: int, outages_each: int) -> Figures:
         """Takes the newest snapshots, whose detail cannot have expired. Raises WrongAnswer."""
         model = read_case(self.study / "case.m")
+        named = read_named_case(self.study) if (self.study / "case.csv").exists() else None
         outages = single_outages(model) if every_outage else read_outages(self.study, model)
         checked: Counter[str] = Counter()
         for snapshot in self.published()[-snapshots:]:
             print(f"checking snapshot {snapshot}", file=sys.stderr)
             assessment = Assessment(self.readers(snapshot), snapshot)
             names = assessment.sample(outages_each, snapshot)
-            check_assessment(assessment, self.workload.case(model, snapshot), outages, rules, names)
+            if named:
+                names = list(dict.fromkeys(assessment.moving()[: outages_each // 2] + names))[:outages_each]
+                check_with_devices(assessment, self.workload.case(named, snapshot), outages, rules, names)
+            else:
+                check_assessment(assessment, self.workload.case(model, snapshot), outages, rules, names)
             checked.update(base_cases=1, outages=len(names))
         return {"checked": dict(checked)}
 

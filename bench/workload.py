@@ -3,13 +3,17 @@
 from __future__ import annotations
 
 from pathlib import Path
+from typing import TypeVar
 
 import numpy as np
 
 from harness.case import Case
+from harness.devices import NamedCase
 from harness.federation import Federation
 
-DRIFTING_FIELDS = ("pd", "qd", "pg")
+Model = TypeVar("Model", Case, NamedCase)
+
+DRIFTING_FIELDS = ("pd", "qd", "pg", "p", "q")
 CENTER_DRIFT = 0.005
 ELEMENT_DRIFT = 0.01
 
@@ -51,7 +55,7 @@ class Workload:
         random = np.random.default_rng([self._seed, snapshot])
         return {center: file.drifted(random) for center, file in self._files[self._number(snapshot)].items()}
 
-    def case(self, model: Case, snapshot: int) -> Case:
+    def case(self, model: Model, snapshot: int) -> Model:
         """The whole network as it was submitted. The study's own file goes in too, in case `split` lost a row."""
         study_file = (self._study / "snapshots" / f"{self._number(snapshot)}.csv").read_text()
         files = {int(center.removeprefix("area-")): file.decode() for center, file in self.files(snapshot).items()}

@@ -24,6 +24,7 @@ class Assessment:
 
     replicas: Sequence[Replica]
     snapshot: int
+    stage: str | None = None
 
     def __post_init__(self) -> None:
         self.solution = self._identical("", "solution")
@@ -38,6 +39,8 @@ class Assessment:
                 self._violations[entry["contingency"]][holder].append(entry)
 
     def _read(self, tail: str) -> list[Any]:
+        if self.stage and tail:
+            tail += f"{'&' if '?' in tail else '?'}stage={self.stage}"
         return at_once(self.replicas, lambda replica: replica.get(f"/v1/solutions/{self.snapshot}{tail}"))
 
     def _identical(self, tail: str, member: str) -> Any:
@@ -54,6 +57,11 @@ class Assessment:
 
     def solved(self) -> list[str]:
         return [name for name, entry in self.outages.items() if entry["status"] == "solved"]
+
+    def moving(self) -> list[str]:
+        """The outages after which a device moves, those with the most rounds first."""
+        rounds = {name: entry["settled"]["rounds"] for name, entry in self.outages.items() if "settled" in entry}
+        return sorted(filter(rounds.get, rounds), key=lambda name: -rounds[name])
 
     def sample(self, count: int, seed: int) -> list[str]:
         """Solved outages: a third of them islanding, a third with the most violations, and the rest at random."""

@@ -43,11 +43,11 @@ def expect_all(holds: Mask, names: Floats | Indices, complaint: str) -> None:
 class Rules:
     shared_slack: bool = True
     q_limits: bool = True
+    settles: bool = False
 
     def split_options(self) -> list[str]:
-        return ["--slack", "shared" if self.shared_slack else "reference"] + (
-            [] if self.q_limits else ["--no-q-limits"]
-        )
+        slack = ["--slack", "shared" if self.shared_slack else "reference"]
+        return slack + ["--no-q-limits"] * (not self.q_limits) + ["--settle"] * self.settles
 
 
 @dataclass(frozen=True)
@@ -153,6 +153,7 @@ def _check_balance(state: State) -> None:
     start, end = branch_ends(case)
     shunt_mva = np.abs(state.voltage) ** 2 * (bus["gs"] - 1j * bus["bs"])
     surplus = -shunt_mva - state.live * (bus["pd"] + 1j * bus["qd"])
+    surplus -= np.abs(state.voltage) * (bus.get("p_current", 0) + 1j * bus.get("q_current", 0))
     np.add.at(surplus, case.positions(case.gen["bus"]), state.output_mva)
     np.subtract.at(surplus, start, state.from_mva)
     np.subtract.at(surplus, end, state.to_mva)
@@ -176,12 +177,19 @@ def _check_voltage_control(state: State, rules: Rules) -> None:
     rows, at, running = np.arange(len(gen["bus"])) + 1, case.positions(gen["bus"]), _running(state)
     q_mvar = state.output_mva.imag
     holding = running & holds_voltage(case)
+    if "regulated_bus" in gen:
+        holding &= (gen["regulated_bus"] == 0) | state.live[case.positions(gen["regulated_bus"])]
     expect_all(running | (state.output_mva == 0), rows, "stopped units produce")
     expect_all(~running | holding | (abs(q_mvar - gen["qg"]) < slop), rows, "units on PQ buses left their QG")
 
     plants, first, plant = np.unique(at[holding], return_index=True, return_inverse=True)
     names = case.bus["number"][plants]
-    excess_pu = np.abs(state.voltage[plants]) - gen["vg"][holding][first]
+    vm_pu = measured_pu = np.abs(state.voltage[at])
+    if "regulated_bus" in gen:
+        regulated = case.positions(np.where(gen["regulated_bus"] > 0, gen["regulated_bus"], gen["bus"]))
+        measured_pu = np.abs(state.voltage[regulated]) + gen["slope"] * q_mvar / case.base_mva
+        gen = gen | {limit: gen[limit] * np.where(gen["compensator"] > 0, vm_pu**2, 1) for limit in ("qmin", "qmax")}
+    excess_pu = (measured_pu - gen["vg"])[holding][first]
     low, high = excess_pu < -VOLTAGE_TOLERANCE_PU, excess_pu > VOLTAGE_TOLERANCE_PU
     if not rules.q_limits:
         expect_all(~low & ~high, names, "buses are off their setpoints")

@@ -106,6 +106,7 @@ the day of the decision; [docs/](../docs) has the current ones. Designs that los
 |---|---|
 | [Named models](named-models.md) | How do names, switches and limits in amperes reach a solver of buses, and at what cost? |
 | [Importing operators' files](importing-operators-files.md) | Which readers, and what do they misread? |
+| [Settling outages, and schemes](settling-outages.md) | How do taps step across borders when no position may cross? |
 | [Reading files without guessing](reading-files-without-guessing.md) | Which spellings are accepted, and which are refused? |
 | [Following the operator's guide](following-the-operators-guide.md) | What broke under systemd, in a renewal, or at ten times the size? |
 | [Which model a replay uses](which-model-a-replay-uses.md) | What if a center's files are changed, and then put back? |

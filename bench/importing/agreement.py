@@ -4,9 +4,7 @@ from __future__ import annotations
 
 import argparse
 import csv
-import io
 import json
-import re
 import subprocess
 import sys
 import tempfile
@@ -15,17 +13,13 @@ from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Any
 
+from harness.devices import tables_of
 from harness.federation import Federation, Program, split
 from harness.replica import Refused
 
 TOLERANCE_PU = 1e-4
 CUTS = (1, 2, 3, 4)
 Tables = dict[str, list[dict[str, str]]]
-
-
-def tables_of(case: Path) -> Tables:
-    _, *parts = re.split(r"^\[(\w+)\]\n", case.read_text(), flags=re.M)
-    return {name: list(csv.DictReader(io.StringIO(rows))) for name, rows in zip(parts[::2], parts[1::2], strict=True)}
 
 
 class Places:
@@ -137,7 +131,7 @@ def state_as_powsybl(study: Path, tables: Tables, expected: Any) -> None:
     (study / "snapshots/1.csv").write_text("\n".join(["table,element,field,value", *outputs, "end,,,", ""]))
 
 
-def compare(federation: Federation, places: Places, expected: Any, base: Tally, outages: Tally) -> None:
+def compare(federation: Federation, places: Places, expected: Any, base: Tally, outages: Tally, settled: Tally) -> None:
     def read(query: str = "") -> list[Any]:
         return [replica.get(f"/v1/solutions/1/area{query}") for replica in federation.one_per_center()]
 
@@ -148,10 +142,19 @@ def compare(federation: Federation, places: Places, expected: Any, base: Tally, 
     base.add("base case", places, expected["base"], areas, None)
     keys = {outage["id"]: outage["key"] for area in areas for outage in area["contingencies"]}
     unsolved = {outage["contingency"] for outage in areas[0]["no_solution"]}
+    unsettled = {outage["contingency"] for outage in read("?stage=settled&lists=no_solution")[0]["no_solution"]}
+    listed = federation.replicas[0].get("/v1/solutions/1/contingencies?stage=settled")["contingencies"]
+    rounds = {outage["key"]: outage["rounds"] for outage in listed}
     for name, result in expected["outages"].items():
         if result["instant"] and result["instant"]["binding"]:
             key = keys[name.strip()]
             outages.add(name, places, result["instant"], None if key in unsolved else read(f"?contingency={key}"), key)
+            theirs = result.get("settled", result["instant"])
+            if (rounds[key] or "settled" in result) and theirs and theirs["binding"] and not result["close_call"]:
+                ours = None if key in unsettled else read(f"?contingency={key}&stage=settled")
+                settled.add(
+                    f"{name} after {rounds[key]} rounds for {result.get('rounds', 0)}", places, theirs, ours, key
+                )
 
 
 def expectation(given: argparse.Namespace, file: Path) -> Any:
@@ -177,7 +180,7 @@ def try_file(given: argparse.Namespace, file: Path, scratch: Path) -> Iterator[s
     if not expected or not expected["base"]:
         yield "PowSyBl cannot read it" if not expected else "PowSyBl finds no solution"
         return
-    tables, base, outages = tables_of(study / "case.csv"), Tally(), Tally()
+    tables, base, outages, settled = tables_of(study / "case.csv"), Tally(), Tally(), Tally()
     places = Places(tables, expected["buses"], file.suffix.lower() in (".raw", ".rawx"))
     state_as_powsybl(study, tables, expected)
     # Substations, regulators and outages keep a small network from falling into many areas.
@@ -187,18 +190,24 @@ def try_file(given: argparse.Namespace, file: Path, scratch: Path) -> Iterator[s
         if "cannot make" not in program.run("split", study, scratch / f"trial-{count}", "--areas", count).stderr
     ]
     for count in counts[-3:]:
-        with split(program, study, scratch / f"in-{count}", "--areas", count, "--replicas", 1).running() as federation:
-            compare(federation, places, expected, base, outages)
-    (given.out / f"{file.name}.txt").write_text("".join(f"{note}\n" for note in base.notes + outages.notes))
+        with split(
+            program, study, scratch / f"in-{count}", "--areas", count, "--replicas", 1, "--settle"
+        ).running() as federation:
+            compare(federation, places, expected, base, outages, settled)
+    (given.out / f"{file.name}.txt").write_text(
+        "".join(f"{note}\n" for note in base.notes + outages.notes + settled.notes)
+    )
     yield (
         "unsolved"
         if base.unsolved
         else f"{base.worst_pu:.0e}" + ("" if expected["base"]["binding"] else ", not binding")
     )
-    yield f"{outages.agreeing} of {outages.states}" + f", {outages.unsolved} unsolved" * bool(outages.unsolved)
-    yield f"{outages.worst_pu:.0e}" if outages.states else ""
+    for stage in (outages, settled):
+        yield f"{stage.agreeing} of {stage.states}" + f", {stage.unsolved} unsolved" * bool(stage.unsolved)
+    yield f"{max(outages.worst_pu, settled.worst_pu):.0e}" if outages.states else ""
     yield from (
-        str(getattr(base, count) + getattr(outages, count)) for count in ("violations", "missed", "extra", "unwatched")
+        str(sum(getattr(each, count) for each in (base, outages, settled)))
+        for count in ("violations", "missed", "extra", "unwatched")
     )
 
 
@@ -214,9 +223,10 @@ def main() -> int:
     given = parser.parse_args()
     given.out.mkdir(parents=True, exist_ok=True)
     print(
-        "| File | Controls | Base case, pu | Outages that agree | Worst, pu | Violations | Missed | Extra | Unwatched |"
+        "| File | Controls | Base case, pu | Outages that agree | Settled | "
+        "Worst, pu | Violations | Missed | Extra | Unwatched |"
     )
-    print("|---|---|--:|--:|--:|--:|--:|--:|--:|")
+    print("|---|---|--:|--:|--:|--:|--:|--:|--:|--:|")
     failed = False
     for file in (file for file in given.files if file.suffix.lower() != ".con"):
         cells = [f"`{file.name}`"]
@@ -228,7 +238,7 @@ def main() -> int:
                 print(f"{file}: {failure}", file=sys.stderr)
                 cells.append("failed")
                 failed = True
-        print(f"| {' | '.join(cells + [''] * (9 - len(cells)))} |", flush=True)
+        print(f"| {' | '.join(cells + [''] * (10 - len(cells)))} |", flush=True)
     return int(failed)
 
 

@@ -25,6 +25,8 @@ COLUMNS = {
     "losses": "contingency center lost_load_mw dark_buses lost_generation_mw",
     "no_solution": "contingency center reason margin unstudied",
     "unconnected": "contingency center",
+    "devices": "kind element position base_position status value low high unit name label",
+    "moves": "contingency center kind element position base_position hunting name label",
     "gave_way": "contingency center margin bus vm_pu base_vm_pu name label",
 }
 
@@ -125,6 +127,8 @@ class Solution:
     ties: pd.DataFrame
     islands: pd.DataFrame
     """Each that has a tie or holds a center's main part. More than one means that the interconnection is split."""
+    settled_counts: dict[str, int | None] | None
+    """As `contingency_counts` once the devices have settled, if the federation has that setting."""
 
     @classmethod
     def of(cls, answer: Any) -> Solution:
@@ -135,6 +139,7 @@ class Solution:
             measured_at=datetime.fromisoformat(solution["measured_at"]),
             age_s=answer["age_s"],
             contingency_counts=solution["contingencies"],
+            settled_counts=solution.get("settled"),
             smallest_margin=solution["smallest_margin"],
             areas=table("areas", solution["areas"]),
             ties=table("tie_flows", solution["ties"]).set_index("id"),
@@ -191,10 +196,15 @@ class Area:
     """Every center's solved outages whose state is not on the curve from the base case, so that others may exist."""
     connected: bool | None
     """After an outage: whether this state is on that curve."""
+    devices: pd.DataFrame
+    """The regulating taps and shunts, and the schemes that have a trigger, in the state shown."""
+    moves: pd.DataFrame
+    """What each outage does to them."""
 
     @classmethod
     def of(cls, answer: Any) -> Area:
-        about_outages = ("violations", "losses", "no_solution", "gave_way", "unconnected")
+        answer = {"devices": [], "moves": []} | answer  # A center may still run a release without them.
+        about_outages = ("violations", "losses", "no_solution", "gave_way", "unconnected", "moves")
         tables = _state_tables(answer) | _outage_tables(answer, *about_outages)
         figures = (
             "snapshot",
@@ -210,6 +220,7 @@ class Area:
             **{name: answer[name] for name in figures},
             **tables,
             dc_terminals=table("dc_terminals", answer["dc_terminals"]),
+            devices=table("devices", answer["devices"]),
             unsolved_buses=tuple(row["bus"] for row in answer["unsolved_buses"]),
         )
 

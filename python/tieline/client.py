@@ -73,6 +73,10 @@ def _urls(folder: Path, settings: list[dict[str, Any]]) -> list[str]:
     return urls
 
 
+def _stage(settled: bool) -> dict[str, str]:
+    return {"stage": "settled"} if settled else {}
+
+
 class Client:
     """One center, through any of its replicas. Use one per thread.
 
@@ -182,20 +186,23 @@ class Client:
     def solution(self, snapshot: SolutionId = "latest") -> Solution:
         return Solution.of(self._replicas.get(f"/v1/solutions/{snapshot}"))
 
-    def contingencies(self, snapshot: SolutionId = "latest") -> pd.DataFrame:
+    def contingencies(self, snapshot: SolutionId = "latest", *, settled: bool = False) -> pd.DataFrame:
         """Every center's outages, by key. Its `attrs` have the solution's `snapshot` and `age_s`."""
-        answer = self._replicas.get(f"/v1/solutions/{snapshot}/contingencies")
+        answer = self._replicas.get(f"/v1/solutions/{snapshot}/contingencies", **_stage(settled))
         outages = table("outages", answer["contingencies"]).set_index("key")
         outages.attrs.update(snapshot=answer["snapshot"], age_s=answer["age_s"])
         return outages
 
-    def area(self, snapshot: SolutionId = "latest", contingency: str | None = None) -> Area:
-        """This center's base case, or its state after an outage: one of its own by name, or any by key."""
-        return Area.of(self._area(snapshot, contingency))
+    def area(self, snapshot: SolutionId = "latest", contingency: str | None = None, *, settled: bool = False) -> Area:
+        """This center's base case, or its state after an outage: one of its own by name, or any by key.
 
-    def last_state(self, snapshot: SolutionId, contingency: str) -> LastState:
+        With `settled`, outages are as they end once taps, shunts and triggered schemes have acted.
+        """
+        return Area.of(self._area(snapshot, contingency, **_stage(settled)))
+
+    def last_state(self, snapshot: SolutionId, contingency: str, *, settled: bool = False) -> LastState:
         """The last state that held on the way to a collapse, named as for `area`. Any other outage is refused."""
-        return LastState.of(self._area(snapshot, contingency, last_state="true"))
+        return LastState.of(self._area(snapshot, contingency, last_state="true", **_stage(settled)))
 
     def _area(self, snapshot: SolutionId, contingency: str | None, **more: str) -> Any:
         if contingency is not None:

@@ -334,6 +334,10 @@ void Calls::contingencies(Request& request, const Respond& respond) {
   read(request, respond,
        [self = shared_from_this(), filter, wanted = request.wanted](const SharedSolution& solution,
                                                                     node::Answered<Text> done) {
+         if (auto lack = lack_of(filter.stage, *solution)) {
+           done(std::move(*lack));
+           return;
+         }
          auto render = [self, solution, filter] {
            return share(render_contingencies(*solution, filter, self->identity_.membership));
          };
@@ -348,6 +352,10 @@ void Calls::area(Request& request, const Respond& respond) {
   read(request, respond,
        [self = shared_from_this(), choice, wanted = request.wanted](const SharedSolution& solution,
                                                                     node::Answered<Text> done) {
+         if (auto lack = lack_of(choice.stage, *solution)) {
+           done(std::move(*lack));
+           return;
+         }
          const auto load = [self, solution, choice](const node::Answered<Text>& loaded) {
            auto render = [self, solution, choice, loaded](const node::AreaRead& area) {
              if (area.report->unlisted_violations > 0 && choice.has("violations")) {
@@ -358,10 +366,12 @@ void Calls::area(Request& request, const Respond& respond) {
              node::compute_answer(self->runtime_, Urgency::read, std::move(work), loaded);
            };
            auto next = node::then<node::AreaRead>(loaded, std::move(render));
-           choice.outage&& choice.last_state ? self->service_.last_state(solution, *choice.outage, std::move(next))
-                                             : self->service_.area(solution, choice.outage, std::move(next));
+           const auto key = stored_key(choice.outage, choice.stage, solution->assessment);
+           key&& choice.last_state ? self->service_.last_state(solution, *key, std::move(next))
+                                   : self->service_.area(solution, key, std::move(next));
          };
-         if (choice.outage || choice.lists) {  // Everyone reads the whole base case; other choices seldom repeat.
+         // Everyone reads the whole base case; other choices seldom repeat.
+         if (choice.outage || choice.lists || choice.stage == Stage::settled) {
            self->in_turn(wanted, std::move(done), load);
          } else if (self->areas_.has(solution->digest)) {
            self->areas_.get(solution->digest, load, std::move(done));
@@ -374,16 +384,21 @@ void Calls::area(Request& request, const Respond& respond) {
 }
 
 void Calls::area_case(Request& request, const Respond& respond) {
-  const std::optional<solver::OutageKey> outage = request.query.key("contingency");
+  const AreaChoice choice = read_area_choice(request.query);
   read(request, respond,
-       [self = shared_from_this(), outage, wanted = request.wanted](const SharedSolution& solution,
+       [self = shared_from_this(), choice, wanted = request.wanted](const SharedSolution& solution,
                                                                     node::Answered<Text> answer) {
-         self->in_turn(wanted, std::move(answer), [self, solution, outage](const node::Answered<Text>& done) {
-           auto render = [self, solution, outage, done](const node::AreaRead& area) {
-             auto work = [=] { return share(render_case(*solution, area, outage, self->identity_.membership)); };
+         if (auto lack = lack_of(choice.stage, *solution)) {
+           answer(std::move(*lack));
+           return;
+         }
+         self->in_turn(wanted, std::move(answer), [self, solution, choice](const node::Answered<Text>& done) {
+           auto render = [self, solution, choice, done](const node::AreaRead& area) {
+             auto work = [=] { return share(render_case(*solution, area, choice, self->identity_.membership)); };
              node::compute_answer(self->runtime_, Urgency::read, std::move(work), done);
            };
-           self->service_.area(solution, outage, node::then<node::AreaRead>(done, std::move(render)));
+           self->service_.area(solution, stored_key(choice.outage, choice.stage, solution->assessment),
+                               node::then<node::AreaRead>(done, std::move(render)));
          });
        });
 }

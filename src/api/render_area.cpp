@@ -5,6 +5,7 @@
 
 #include <algorithm>
 #include <array>
+#include <cmath>
 #include <ranges>
 #include <span>
 #include <unordered_map>
@@ -14,14 +15,19 @@
 #include "api/names.hpp"
 #include "api/verdicts.hpp"
 #include "base/check.hpp"
+#include "grid/model/fields.hpp"
 #include "node/service/standalone_case.hpp"
 
 namespace tieline::api {
 namespace {
 
-constexpr std::array<std::string_view, 12> list_names = {
-    "buses",       "generators", "branches",     "ties",           "contingencies",   "violations",
-    "no_solution", "losses",     "dc_terminals", "unsolved_buses", "base_violations", "unconnected"};
+constexpr std::array<std::string_view, 14> list_names = {
+    "buses",           "generators",  "branches", "ties",         "contingencies",
+    "violations",      "no_solution", "losses",   "dc_terminals", "unsolved_buses",
+    "base_violations", "unconnected", "devices",  "moves"};
+
+/// By solver::DeviceStatus.
+constexpr std::array<std::string_view, 5> device_statuses = {"held", "in_band", "out_of_band", "hunting", "fired"};
 
 using grid::Table;
 
@@ -31,7 +37,10 @@ class AreaWriter {
              const Membership& membership)
       : solution_(solution),
         solver_(*area.solver),
-        report_(*area.report),
+        settled_(choice.stage == Stage::settled ? settled_outages(solution.assessment) : peer::Assessment()),
+        assessment_(choice.stage == Stage::settled ? settled_ : solution.assessment),
+        staged_(in_stage(area.report, choice.stage, solution.assessment)),
+        report_(*staged_),
         share_(area.share),
         choice_(choice),
         membership_(membership),
@@ -41,6 +50,7 @@ class AreaWriter {
     json_.field("snapshot", solution_.record.snapshot())
         .field("center", membership_.name_of(solver_.center()))
         .field("contingency", choice_.outage ? std::optional(key_name(raw(*choice_.outage))) : std::nullopt)
+        .field("stage", choice_.stage == Stage::settled ? "settled" : "instant")
         .field("share", share_)
         .field("connected", is_connected())
         .field("lost_load_mw", report_.lost_load_mw)
@@ -50,12 +60,14 @@ class AreaWriter {
         .field("unrated_branches", report_.unrated_branches);
     write_state();
     write_names();
+    find_owners();
     // Limits are not judged part of the way into an outage, and an empty list would read as secure.
     if (!choice_.last_state) {
       write_findings();
     }
     write_unsolved();
     write_unconnected();
+    write_devices();
     return json_.take() + '}';
   }
 
@@ -125,6 +137,34 @@ class AreaWriter {
     });
   }
 
+  void write_device(grid::TableRow device, const auto& row) {
+    json_.field("kind", grid::name(device.table))
+        .field("element", grid::number_at(solver_.model().grid, device.table, device.position));
+    names_.write_name(device.table, device.position);
+    json_.field("position", row.position).field("base_position", row.base_position);
+  }
+
+  void write_devices() {
+    list("devices", report_.devices, [&](const auto& entry) {
+      const solver::DeviceReport& row = entry.second;
+      const auto read = [&](double solver::DeviceReport::Reading::* part) {
+        return row.reading && std::isfinite((*row.reading).*part) ? std::optional((*row.reading).*part) : std::nullopt;
+      };
+      write_device(entry.first, row);
+      json_.field("status", device_statuses[raw(row.status)])
+          .field("value", read(&solver::DeviceReport::Reading::value))
+          .field("low", read(&solver::DeviceReport::Reading::low))
+          .field("high", read(&solver::DeviceReport::Reading::high))
+          .field("unit",
+                 !row.reading ? std::nullopt : std::optional(row.reading->unit ? unit_name(*row.reading->unit) : "pu"));
+    });
+    list("moves", report_.moved, [&](const solver::MoveReport& row) {
+      write_outage(row.outage);
+      write_device(row.device, row);
+      json_.field("hunting", row.is_hunting);
+    });
+  }
+
   void write_names() {
     list("contingencies", std::views::iota(std::size_t{0}, solver_.keys().size()), [&](std::size_t index) {
       json_.field("id", solver_.model().outages[index].id).field("key", key_name(raw(solver_.keys()[index])));
@@ -150,7 +190,6 @@ class AreaWriter {
   }
 
   void write_findings() {
-    find_owners();
     const auto write = [&](const solver::ViolationReport* violation) { write_violation(*violation); };
     const std::vector<const solver::ViolationReport*> violations = names_.one_for_each_bus(report_.violations);
     list("violations", violations, write);
@@ -170,7 +209,7 @@ class AreaWriter {
 
   void write_unsolved() {
     std::vector<const peer::OutageResult*> unsolved;
-    for (const peer::OutageResult& outage : solution_.assessment.outages()) {
+    for (const peer::OutageResult& outage : assessment_.outages()) {
       if (outage.no_solution() != peer::REASON_NONE) {
         unsolved.push_back(&outage);
       }
@@ -192,7 +231,7 @@ class AreaWriter {
 
   void write_unconnected() {
     const auto is_unconnected = [](const peer::OutageResult& outage) { return connected_of(outage) == false; };
-    list("unconnected", solution_.assessment.outages() | std::views::filter(is_unconnected),
+    list("unconnected", assessment_.outages() | std::views::filter(is_unconnected),
          [&](const peer::OutageResult& outage) {
            json_.field("contingency", key_name(outage.key()))
                .field("center", membership_.name_of(CenterId{outage.center()}));
@@ -201,7 +240,7 @@ class AreaWriter {
 
   /// Of the outage that is shown.
   [[nodiscard]] std::optional<bool> is_connected() const {
-    const auto& outages = solution_.assessment.outages();
+    const auto& outages = assessment_.outages();
     const auto found =
         choice_.outage ? std::ranges::find(outages, raw(*choice_.outage), &peer::OutageResult::key) : outages.end();
     return found == outages.end() ? std::nullopt : connected_of(*found);
@@ -221,7 +260,10 @@ class AreaWriter {
     for (const solver::LossReport& loss : report_.losses) {
       owners_.try_emplace(loss.outage);
     }
-    for (const peer::OutageResult& outage : solution_.assessment.outages()) {
+    for (const solver::MoveReport& moved : report_.moved) {
+      owners_.try_emplace(moved.outage);
+    }
+    for (const peer::OutageResult& outage : assessment_.outages()) {
       if (const auto owner = owners_.find(solver::OutageKey{outage.key()}); owner != owners_.end()) {
         owner->second = membership_.name_of(CenterId{outage.center()});
         if (outage.no_solution() != peer::REASON_NONE) {
@@ -241,6 +283,9 @@ class AreaWriter {
 
   const node::Solution& solution_;
   const solver::AreaSolver& solver_;
+  peer::Assessment settled_;
+  const peer::Assessment& assessment_;  ///< Its outages are those of the chosen stage, as is the report.
+  std::shared_ptr<const solver::AreaReport> staged_;
   const solver::AreaReport& report_;
   std::optional<double> share_;
   const AreaChoice& choice_;
@@ -258,7 +303,9 @@ bool AreaChoice::has(std::string_view list) const {
 }
 
 AreaChoice read_area_choice(const Query& query) {
-  AreaChoice choice{.outage = query.key("contingency"), .last_state = query.flag("last_state").value_or(false)};
+  AreaChoice choice{.outage = query.key("contingency"),
+                    .last_state = query.flag("last_state").value_or(false),
+                    .stage = read_stage(query)};
   if (choice.last_state && !choice.outage) {
     throw InputError("last_state needs contingency, the key of a collapse");
   }
@@ -281,10 +328,12 @@ std::string render_area(const node::Solution& solution, const node::AreaRead& ar
   return AreaWriter(solution, area, choice, membership).write();
 }
 
-std::string render_case(const node::Solution& solution, const node::AreaRead& area,
-                        std::optional<solver::OutageKey> outage, const Membership& membership) {
+std::string render_case(const node::Solution& solution, const node::AreaRead& area, const AreaChoice& choice,
+                        const Membership& membership) {
+  const std::optional<solver::OutageKey> outage = choice.outage;
   std::string title = fmt::format("{} in solution {}{}.", membership.name_of(area.solver->center()),
                                   solution.record.snapshot(), outage ? ", after outage " + key_name(raw(*outage)) : "");
+  title += outage && choice.stage == Stage::settled ? " Its devices have settled." : "";
   title += fmt::format("\nMeasured at {}.", format_time(node::oldest_measurement(solution.record)));
   if (const auto unsolved = std::ranges::count_if(area.report->buses, &solver::BusReport::unsolved); unsolved > 0) {
     title += fmt::format("\nNOT ASSESSED: {} buses are in an island that has no solution, and stand here as isolated.",

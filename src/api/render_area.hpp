@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "api/http.hpp"
+#include "api/stages.hpp"
 #include "node/service/client_service.hpp"
 
 namespace tieline::api {
@@ -13,6 +14,7 @@ struct AreaChoice {
   std::optional<solver::OutageKey> outage;
   bool last_state = false;                        ///< The outage is a collapse, and the last state that held is wanted.
   std::optional<std::vector<std::string>> lists;  ///< Absent for all of them.
+  Stage stage = Stage::instant;
 
   [[nodiscard]] bool has(std::string_view list) const;
 };
@@ -24,7 +26,7 @@ AreaChoice read_area_choice(const Query& query);
 std::string render_area(const node::Solution& solution, const node::AreaRead& area, const AreaChoice& choice,
                         const Membership& membership);
 
-std::string render_case(const node::Solution& solution, const node::AreaRead& area,
-                        std::optional<solver::OutageKey> outage, const Membership& membership);
+std::string render_case(const node::Solution& solution, const node::AreaRead& area, const AreaChoice& choice,
+                        const Membership& membership);
 
 }  // namespace tieline::api

@@ -97,11 +97,9 @@ void write_counts(JsonWriter& json, const peer::Assessment& assessment) {
   }
 }
 
-void write_outage(JsonWriter& json, const peer::OutageResult& outage, const Membership& membership) {
+void write_result(JsonWriter& json, const peer::OutageResult& outage) {
   const auto if_solved = [&](auto value) { return solved(outage) ? std::optional(value) : std::nullopt; };
-  json.field("key", key_name(outage.key()))
-      .field("center", membership.name_of(CenterId{outage.center()}))
-      .field("status", solved(outage) ? "solved" : "no_solution")
+  json.field("status", solved(outage) ? "solved" : "no_solution")
       .field("reason", reason_name(outage.no_solution()))
       .field("margin", margin_of(outage))
       .field("unstudied", unstudied_name(outage))
@@ -110,6 +108,17 @@ void write_outage(JsonWriter& json, const peer::OutageResult& outage, const Memb
       .field("max_tie_mismatch_pu", if_solved(outage.max_tie_mismatch_pu()))
       .key("overloaded_ties")
       .array(outage.overloaded_ties(), [&](std::uint32_t tie) { json.value(tie); });
+}
+
+void write_outage(JsonWriter& json, const peer::OutageResult& outage, bool is_settled, const Membership& membership) {
+  json.field("key", key_name(outage.key())).field("center", membership.name_of(CenterId{outage.center()}));
+  write_result(json, outage);
+  if (is_settled && solved(outage)) {
+    json.key("settled").object([&] {
+      write_result(json, settled_result(outage));
+      json.field("rounds", outage.settled().rounds());
+    });
+  }
 }
 
 }  // namespace
@@ -121,7 +130,8 @@ OutageFilter read_outage_filter(const Query& query, const Membership& membership
                       .tie = query.count("tie"),
                       .key = query.key("key"),
                       .offset = query.count("offset").value_or(0),
-                      .limit = query.count("limit")};
+                      .limit = query.count("limit"),
+                      .stage = read_stage(query)};
   if (const std::optional<std::string> status = query.text("status")) {
     if (*status != "solved" && *status != "no_solution") {
       throw InputError(fmt::format("status must be solved or no_solution, not \"{}\"", *status));
@@ -161,6 +171,12 @@ std::string render_solution(const node::Solution& solution, const Membership& me
         .field("smallest_margin", smallest_margin(solution.assessment));
     write_combiner(json, membership, node::combiner_of(record));
     json.key("contingencies").object([&] { write_counts(json, solution.assessment); });
+    if (solution.assessment.is_settled()) {
+      json.key("settled").object([&] {
+        write_counts(json, settled_outages(solution.assessment));
+        json.field("moving", std::ranges::count_if(solution.assessment.outages(), &peer::OutageResult::has_settled));
+      });
+    }
     json.objects("areas", record.areas(), [&](const auto& area) { write_area(json, area, membership); });
     json.objects("islands", solution.assessment.islands(),
                  [&](const auto& island) { write_island(json, island, membership); });
@@ -172,8 +188,10 @@ std::string render_solution(const node::Solution& solution, const Membership& me
 
 std::string render_contingencies(const node::Solution& solution, const OutageFilter& filter,
                                  const Membership& membership) {
+  const bool is_instant = filter.stage == Stage::instant;
+  const peer::Assessment settled = is_instant ? peer::Assessment() : settled_outages(solution.assessment);
   std::vector<const peer::OutageResult*> matching;
-  for (const peer::OutageResult& outage : solution.assessment.outages()) {
+  for (const peer::OutageResult& outage : (is_instant ? solution.assessment : settled).outages()) {
     if (passes(filter, outage)) {
       matching.push_back(&outage);
     }
@@ -189,7 +207,12 @@ std::string render_contingencies(const node::Solution& solution, const OutageFil
   if (filter.tie && std::ranges::count(solution.assessment.ties(), *filter.tie, &peer::TieFlow::id) == 0) {
     json.field("remark", fmt::format("solution {} has no tie {}", solution.record.snapshot(), *filter.tie));
   }
-  json.objects("contingencies", page, [&](const auto* outage) { write_outage(json, *outage, membership); });
+  json.objects("contingencies", page, [&](const auto* outage) {
+    write_outage(json, *outage, is_instant && solution.assessment.is_settled(), membership);
+    if (!is_instant) {
+      json.field("rounds", outage->rounds());
+    }
+  });
   return json.field("matching", matching.size()).take() + '}';
 }
 

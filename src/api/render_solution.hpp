@@ -8,6 +8,7 @@
 #include <string>
 
 #include "api/http.hpp"
+#include "api/stages.hpp"
 #include "node/service/client_service.hpp"
 
 namespace tieline::api {
@@ -24,6 +25,7 @@ struct OutageFilter {
   bool by_margin = false;  ///< In place of the order of center and key.
   std::uint64_t offset = 0;
   std::optional<std::uint64_t> limit;
+  Stage stage = Stage::instant;
 };
 
 /// Throws InputError.

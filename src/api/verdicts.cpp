@@ -60,6 +60,12 @@ std::string render_verdict_metrics(const peer::Assessment& assessment) {
   gauges("tieline_outages_unconnected", "Solved in the latest solution, but not on the curve from the base case.")
       .Add({})
       .Set(static_cast<double>(unconnected_count(assessment).value_or(0)));
+  const auto is_unsettled = [](const peer::OutageResult& outage) {
+    return outage.settled().no_solution() != peer::REASON_NONE;
+  };
+  gauges("tieline_outages_unsettled", "Solved in the latest solution, but not once their devices have moved.")
+      .Add({})
+      .Set(static_cast<double>(std::ranges::count_if(assessment.outages(), is_unsettled)));
   gauges("tieline_smallest_margin_ratio", "Of the latest solution's collapses; 1 if it has none.")
       .Add({})
       .Set(smallest_margin(assessment).value_or(1));

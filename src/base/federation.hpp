@@ -19,6 +19,7 @@ struct Physics {
   SlackRule slack = SlackRule::shared;
   bool q_limits = true;
   Rules rules = Rules::current;
+  bool settles = false;  ///< Each solved outage also gets the state after its taps, shunts and schemes have acted.
 
   bool operator==(const Physics&) const = default;
 };

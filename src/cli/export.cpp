@@ -22,6 +22,7 @@ struct ExportOptions {
   ReplicaDiscovery where;
   std::uint64_t snapshot = 0;
   std::string contingency;
+  bool settled = false;
   std::string csv_folder;
   std::string case_file;
 };
@@ -32,7 +33,7 @@ const std::map<std::string, Columns>& tables() {
   static const std::map<std::string, Columns> all = {
       {"solution",
        {"snapshot", "center", "contingency", "name", "measured_at", "age_s", "partial", "lost_load_mw",
-        "lost_generation_mw", "unsolved_load_mw", "slack_mw", "unrated_branches", "connected"}},
+        "lost_generation_mw", "unsolved_load_mw", "slack_mw", "unrated_branches", "connected", "stage"}},
       {"unsolved_buses", {"bus", "name", "label", "voltage_level", "substation"}},
       {"buses", {"bus", "vm_pu", "va_deg", "name", "label", "voltage_level", "substation"}},
       {"generators", {"element", "p_mw", "q_mvar", "name", "label"}},
@@ -48,6 +49,11 @@ const std::map<std::string, Columns>& tables() {
         "end",         "limit_name", "limit_duration_s", "allowed_s"}},
       {"losses", {"contingency", "name", "center", "lost_load_mw", "dark_buses", "lost_generation_mw"}},
       {"no_solution", {"contingency", "name", "center", "reason", "margin", "unstudied"}},
+      {"devices",
+       {"kind", "element", "position", "base_position", "status", "value", "low", "high", "unit", "name", "label"}},
+      {"moves",
+       {"contingency", "name", "center", "kind", "element", "position", "base_position", "hunting", "element_name",
+        "label"}},
       {"unconnected", {"contingency", "name", "center"}},
       {"gave_way", {"contingency", "name", "center", "margin", "bus", "vm_pu", "base_vm_pu", "element_name", "label"}}};
   return all;
@@ -155,12 +161,13 @@ void export_solution(const ExportOptions& options) {
       expect(replica_client.get(solution_path(outline.at("snapshot")), Client::usual_timeout)).at("solution");
   fmt::print(stderr, "{}{}", unsolved_line(outline), partial_lines(solution));
   const std::string query =
-      options.contingency.empty() ? "?" : "?contingency=" + key_of(options.contingency, names_in(outline));
+      (options.settled ? "?stage=settled" : "?stage=instant") +
+      (options.contingency.empty() ? "" : "&contingency=" + key_of(options.contingency, names_in(outline)));
   const auto path_of = [&](std::string_view part) { return fmt::format("/v1/solutions/{}/{}{}", id, part, query); };
   if (options.case_file.empty()) {
-    const Json area =
-        read_area(replica_client, path_of("area"),
-                  "contingencies,buses,generators,branches,ties,losses,no_solution,unconnected,unsolved_buses");
+    const Json area = read_area(
+        replica_client, path_of("area"),
+        "contingencies,buses,generators,branches,ties,losses,no_solution,unconnected,unsolved_buses,devices,moves");
     write_tables(area, solution, options.csv_folder);
     if (area.contains("unlisted")) {
       throw std::runtime_error("the tables are written, but violations.csv has the base case's alone: " +
@@ -182,6 +189,7 @@ void add_export(CLI::App& app) {
   options->where.declare(command);
   add_solution_id(command, options->snapshot);
   command.add_option("--contingency", options->contingency, "The state after this outage: an own name, or any key");
+  command.add_flag("--settled", options->settled, "Outages after taps, shunts and triggered schemes have acted");
   CLI::App& format = *command.add_option_group("Format")->require_option(1);
   format.add_option("--csv", options->csv_folder, "A folder, for one file per table");
   format.add_option("--matpower", options->case_file,

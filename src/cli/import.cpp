@@ -29,6 +29,7 @@ struct ImportOptions {
   int outage_rating = 1;
   bool own = false;
   bool hold_controls = false;
+  std::vector<std::string> faults;
 };
 
 void run_import(const ImportOptions& options) {
@@ -50,6 +51,9 @@ void run_import(const ImportOptions& options) {
   }
   if (options.exports) {
     words.push_back("--watch=" + options.exports->string());
+  }
+  for (const std::string& kind : options.faults) {
+    words.push_back("--faults=" + kind);
   }
   if (options.own) {
     words.emplace_back("--own");
@@ -77,6 +81,11 @@ void add_import(CLI::App& app) {
   command.add_option("FOLDER", options->folder, "The study to write. With --watch, the center's folder")->required();
   command.add_option("--outages", options->outages,
                      "A PSS/E .con file or an outage list. Default: each branch and unit");
+  command.add_option("--faults", options->faults, "Further kinds of outage for the default list, separated by commas")
+      ->delimiter(',')
+      ->allow_extra_args(false)
+      ->transform(CLI::IsMember({"busbar", "switch", "load", "shunt"}, CLI::ignore_case))
+      ->excludes("--outages");
   command.add_flag("--own", options->own, "It is one center's file: write its model, with ties at its boundary points");
   command.add_option("--area", options->area, "Like --own, for a file that covers more than this area");
   command.add_option("--outage-rating", options->outage_rating, "Which of a RAW file's ratings holds after an outage")

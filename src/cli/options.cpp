@@ -64,6 +64,9 @@ CLI::App& SettingsOptions::declare_physics(CLI::App& command) {
   group.add_flag_function(
       "--q-limits,!--no-q-limits", [this](std::int64_t votes) { q_limits_ = votes > 0; },
       "Whether units keep within their reactive limits. Default: they do");
+  group.add_flag_function(
+      "--settle,!--no-settle", [this](std::int64_t votes) { settles_ = votes > 0; },
+      "Whether each outage also gets the state after taps, shunts and triggered schemes have acted. Default: not");
   return group;
 }
 
@@ -83,6 +86,7 @@ Settings SettingsOptions::applied_to(Settings settings) const {
     }
   }
   settings.physics.q_limits = q_limits_.value_or(settings.physics.q_limits);
+  settings.physics.settles = settles_.value_or(settings.physics.settles);
   if (slack_) {
     settings.physics.slack = *slack_ == "shared" ? SlackRule::shared : SlackRule::reference;
   }

@@ -36,6 +36,7 @@ class SettingsOptions {
  private:
   std::optional<std::string> slack_;
   std::optional<bool> q_limits_;
+  std::optional<bool> settles_;
   std::optional<double> deadline_s_;
   std::optional<double> cycle_s_;
 };

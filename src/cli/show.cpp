@@ -23,6 +23,7 @@ struct ShowOptions {
   bool contingencies = false;
   std::string contingency;
   bool last_state = false;
+  bool settled = false;
   bool allow_stale = false;
   std::size_t rows = 10;
   bool json = false;
@@ -138,6 +139,11 @@ void print_heading(const Json& read) {
              text_of(counts.at("total")), text_of(counts.at("solved")), text_of(counts.at("no_solution")),
              text_of(counts.at("islanding")), text_of(counts.at("overloading")));
   print_verdicts(solution);
+  if (solution.contains("settled")) {
+    const Json& settled = solution.at("settled");
+    fmt::print("{} outages move devices. Once those have settled: {} without a solution, {} overload a tie\n",
+               text_of(settled.at("moving")), text_of(settled.at("no_solution")), text_of(settled.at("overloading")));
+  }
   print_islands(solution.at("islands"));
   fmt::print("{}", partial_lines(solution));
 }
@@ -201,11 +207,42 @@ void print_unconnected(const Json& area, const Names& names, std::size_t rows) {
   }
 }
 
+void print_devices(const Json& area, const Names& names, std::size_t rows) {
+  const auto device_text = [](const Json& row) { return text_of(row.at("kind")) + " " + with_name(row, "element"); };
+  Table moves({"outage", "device", ">from", ">to", "remark"});
+  for (const Json* move :
+       worst_first(area.at("moves"), [](const Json& each) { return each.at("hunting") == true ? 1 : 0; })) {
+    moves.add({outage_text(move->at("contingency"), move->at("center"), names), device_text(*move),
+               fixed(move->at("base_position"), 0), fixed(move->at("position"), 0),
+               move->at("hunting") == true    ? "HUNTING"
+               : move->at("kind") == "scheme" ? "fires"
+                                              : ""});
+  }
+  if (!area.at("moves").empty()) {
+    moves.print("Devices here that move", rows);
+  }
+  Table outside({"device", ">position", ">value", ">low", ">high", "unit"});
+  bool has_any = false;
+  for (const Json& device : area.at("devices")) {
+    if (const int decimals = device.at("unit") == "pu" ? 4 : 1; device.at("status") == "out_of_band") {
+      outside.add({device_text(device), fixed(device.at("position"), 0), fixed(device.at("value"), decimals),
+                   fixed(device.at("low"), decimals), fixed(device.at("high"), decimals), text_of(device.at("unit"))});
+      has_any = true;
+    }
+  }
+  if (has_any) {
+    outside.print("Devices outside their bands", rows);
+  }
+}
+
 void print_findings(const Json& area, std::size_t rows) {
   const Names names = names_in(area);
   const Json& outage = area.at("contingency");
-  fmt::print("\n{}, {}: slack {} MW, lost load {} MW, {} unrated branches\n", text_of(area.at("center")),
+  fmt::print("\n{}, {}{}: slack {} MW, lost load {} MW, {} unrated branches\n", text_of(area.at("center")),
              outage.is_null() ? "base case" : "after outage " + outage_text(outage, "another center", names),
+             area.at("stage") != "settled" ? ""
+             : outage.is_null()            ? " and settled outages"
+                                           : ", settled",
              fixed(area.at("slack_mw"), 1), fixed(area.at("lost_load_mw"), 1), text_of(area.at("unrated_branches")));
   if (area.at("lost_generation_mw") != 0) {
     fmt::print("Lost generation: {} MW\n", fixed(area.at("lost_generation_mw"), 1));
@@ -225,6 +262,7 @@ void print_findings(const Json& area, std::size_t rows) {
     }
     losses.print("Outages that darken buses here", rows);
   }
+  print_devices(area, names, rows);
   print_violations(area, names, rows);
 }
 
@@ -347,15 +385,16 @@ void show(const ShowOptions& options) {
   };
   const auto get = [&](const std::string& part) { return expect(fetch(part)); };
   const auto own_names = [&] { return names_in(get("area?lists=contingencies")); };
-  std::string area = "area?";
+  const std::string stage = options.settled ? "stage=settled" : "stage=instant";
+  std::string area = "area?" + stage;
   if (!options.contingency.empty()) {
-    area += "contingency=" + key_of(options.contingency, own_names()) + (options.last_state ? "&last_state=true" : "");
+    area += "&contingency=" + key_of(options.contingency, own_names()) + (options.last_state ? "&last_state=true" : "");
   }
   if (options.json) {
     if (options.area || !options.contingency.empty()) {
       print_json(fetch(area), read);
     } else if (options.contingencies) {
-      print_json(fetch("contingencies"), read);
+      print_json(fetch("contingencies?" + stage), read);
     } else {
       fmt::print("{}\n", read.dump());
     }
@@ -365,13 +404,14 @@ void show(const ShowOptions& options) {
   if (options.ties) {
     print_ties(read.at("solution"), options.rows);
   } else if (options.contingencies) {
-    print_outages(get("contingencies?order=margin").at("contingencies"), own_names(), options.rows);
+    print_outages(get("contingencies?order=margin&" + stage).at("contingencies"), own_names(), options.rows);
   } else {
-    const Json state = read_area(replica_client,
-                                 fmt::format("{}/{}&allow_stale={}", solution_path(read.at("solution").at("snapshot")),
-                                             area, options.allow_stale),
-                                 fmt::format("contingencies,losses,no_solution,unconnected,unsolved_buses{}",
-                                             options.area ? ",buses,generators,branches,ties,dc_terminals" : ""));
+    const Json state =
+        read_area(replica_client,
+                  fmt::format("{}/{}&allow_stale={}", solution_path(read.at("solution").at("snapshot")), area,
+                              options.allow_stale),
+                  fmt::format("contingencies,losses,no_solution,unconnected,unsolved_buses,devices,moves{}",
+                              options.area ? ",buses,generators,branches,ties,dc_terminals" : ""));
     if (state.contains("unlisted")) {
       fmt::print("\nONLY THE BASE CASE'S VIOLATIONS ARE LISTED: {}\n", text_of(state.at("unlisted")));
     }
@@ -395,6 +435,7 @@ void add_show(CLI::App& app) {
                          "The state after one outage: this center's name for it, or any center's key");
   command.add_flag("--last-state", options->last_state, "Of a collapse: the last state that held on the way")
       ->needs(outage);
+  command.add_flag("--settled", options->settled, "Outages after taps, shunts and triggered schemes have acted");
   CLI::Option* ties = command.add_flag("--ties", options->ties, "Every tie's flow instead")->excludes(area, outage);
   command.add_flag("--contingencies", options->contingencies, "Every center's outages instead")
       ->excludes(area, outage, ties);

@@ -13,6 +13,8 @@
 #include "base/files.hpp"
 #include "cli/commands.hpp"
 #include "grid/formats/matpower/matpower.hpp"
+#include "grid/formats/named_text.hpp"
+#include "grid/formats/study.hpp"
 #include "grid/model/outages.hpp"
 
 namespace tieline::cli {
@@ -30,6 +32,9 @@ struct Arguments {
 /// Of all that `synth` would replace.
 std::string digest_of_study(const fs::path& folder) {
   std::set<fs::path> files = {folder / "case.m", folder / "contingencies.csv"};
+  if (fs::exists(folder / "case.csv")) {
+    files.insert(folder / "case.csv");
+  }
   std::error_code absent;
   files.insert(fs::recursive_directory_iterator(folder / "snapshots", absent), {});
   std::string listing;
@@ -56,7 +61,13 @@ void write_study(const fs::path& folder, const synth::Options& options) {
   const auto write = [&](const fs::path& name, std::string_view text) { files.write(folder / name, text); };
   fs::remove_all(folder / "snapshots");
   create_synced_folders(folder / "snapshots");
-  write("case.m", grid::write_matpower(study.grid, "Made by tieline synth. It describes no real grid."));
+  if (study.grid.equipment) {
+    write("case.csv", grid::write_named_text(study.grid));
+    write("case.m", grid::write_view(study.grid));
+  } else {
+    fs::remove(folder / "case.csv");
+    write("case.m", grid::write_matpower(study.grid, "Made by tieline synth. It describes no real grid."));
+  }
   write("contingencies.csv", grid::write_outages(study.outages, study.grid));
   for (int number = 1; number <= options.snapshots; ++number) {
     const grid::Snapshot snapshot = synth::make_snapshot(study, options, number);
@@ -96,6 +107,11 @@ void add_synth(CLI::App& app) {
                      "Share of the outages that are busbar faults or double circuits");
   command.add_option("--trip-snapshot", options.trip_snapshot,
                      "The snapshot in which an area loses its largest plants; 0 for none");
+  command.option_defaults()->group("Devices, in a named model");
+  command.add_flag("--controls", options.controls,
+                   "Remote regulation, compensators, and loads that follow the voltage");
+  command.add_flag("--steps", options.steps, "Regulating taps, switched shunts and phase shifters");
+  command.add_flag("--schemes", options.schemes, "Remedial action schemes, and outages of loads");
   command.callback([arguments, ties] {
     if (arguments->options.areas == 1 && ties->empty()) {
       arguments->options.ties = 0;

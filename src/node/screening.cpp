@@ -171,6 +171,7 @@ class Screen {
                   std::isfinite(outage.max_tie_mismatch_pu() + outage.rotation_rad()),
               "a solved outage's mismatch and rotation are numbers");
       require(!std::isnan(outage.margin() + outage.last_share()), "an outage's margin is a number");
+      require(!outage.has_settled(), "a manifest lists a settled state by itself");
     }
     for (const peer::UsedAnswer& used : manifest.used()) {
       member(used.center());

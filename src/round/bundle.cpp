@@ -24,7 +24,9 @@ Bundled bundle_of(CenterId center, std::string_view center_key, Physics physics,
     return {.misread = std::move(misread)};
   }
   solver::AreaRecord record = solver::collect(center, base, manifests, find);
-  const auto [assessment, roster] = solver::pack(solver::assess(snapshot, base, manifests), record.states);
+  peer::Assessment whole = solver::assess(snapshot, base, manifests);
+  whole.set_is_settled(physics.settles);
+  const auto [assessment, roster] = solver::pack(std::move(whole), record.states);
   const Blob results = solver::pack(std::move(record.results));
   const Blob states = Blob::of(std::move(record.states));
   center::Seal seal;
@@ -35,6 +37,7 @@ Bundled bundle_of(CenterId center, std::string_view center_key, Physics physics,
   seal.set_slack_at_reference(physics.slack == SlackRule::reference);
   seal.set_without_q_limits(!physics.q_limits);
   seal.set_rules(raw(physics.rules));
+  seal.set_settles(physics.settles);
   return {{.seal = salted(center_key, std::move(seal)), .kept = {assessment, roster, results}, .expiring = {states}}};
 }
 

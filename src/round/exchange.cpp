@@ -83,7 +83,7 @@ class Driver : public std::enable_shared_from_this<Driver> {
         .done = [self = shared_from_this(), question](const Result& result) { self->answered(question, result); },
         .lost = exchange_.lost};
     if (const auto last = exchange_.answerers.find(center);
-        (has_path || question->batch().has_after()) && last != exchange_.answerers.end()) {
+        (has_path || question->batch().has_after() || question->has_settling()) && last != exchange_.answerers.end()) {
       call.preferred = last->second;
     } else if (center == host_.self.center) {
       call.preferred = host_.self.index;
@@ -98,7 +98,8 @@ class Driver : public std::enable_shared_from_this<Driver> {
   }
 
   void answered(std::shared_ptr<const peer::Question> question, const Result& result) {
-    const bool stands_alone = question->has_batch() ? !question->batch().has_after() : question->path().has_start();
+    const bool stands_alone = !question->has_settling() &&
+                              (question->has_batch() ? !question->batch().has_after() : question->path().has_start());
     auto& last = last_answered_[result.from().center];
     last = share(Details::Answered{std::move(question), result, host_.runtime.now(), stands_alone ? nullptr : last});
     details_.note_answered(last);

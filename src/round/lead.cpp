@@ -137,7 +137,9 @@ Lead::Joined Lead::join(const std::vector<std::shared_ptr<const peer::Manifest>>
   std::vector<solver::OutageKey> covered;
   for (const peer::OutageResult& outage : whole.outages()) {
     require(CenterId{outage.center()} == solver.center(), "a manifest lists its owner's outages");
-    covered.push_back(solver::OutageKey{outage.key()});
+    if (!outage.has_settles()) {
+      covered.push_back(solver::OutageKey{outage.key()});
+    }
   }
   std::ranges::sort(listed);
   std::ranges::sort(covered);

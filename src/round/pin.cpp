@@ -18,6 +18,7 @@ std::string settings_digest(const Membership& membership, const Settings& settin
   std::string text = fmt::format("protocol {} revision {} slack {} q_limits {} deadline {} cycle {}", protocol,
                                  membership.revision, raw(settings.physics.slack), settings.physics.q_limits,
                                  settings.deadline.count(), settings.cycle.count());
+  text += settings.physics.settles ? " settle" : "";
   for (const Center& center : membership.centers) {
     text += fmt::format(" center {} of {}", raw(center.id), center.replicas);
   }

@@ -76,16 +76,23 @@ center::Detail IslandCase::conclude(const Interior& interior, peer::PathAnswer& 
   return detail;
 }
 
-IslandBase::IslandBase(std::shared_ptr<const Settled> area, const ModelSolver& solver)
+IslandBase::IslandBase(std::shared_ptr<const Settled> area, const ModelSolver& solver, FindMoves moves)
     : area_(std::move(area)),
+      moves_(std::move(moves)),
       lanes_(prepare_lanes(solver.schedule(), area_)),
-      paths_([this](const peer::Scope& scope, const peer::PathStart& /*start*/) { return area_->start({}, scope); },
+      paths_([this](const peer::Scope& scope,
+                    const peer::PathStart& /*start*/) { return area_->start(change_in(scope), scope); },
              [this](const Interior& interior, const peer::PathQuestion& question, peer::PathAnswer& answer) {
-               return area_->conclude(interior, {}, question, answer);
+               return area_->conclude(interior, change_in(interior.problem().scope), question, answer);
              }) {}
 
+Change IslandBase::change_in(const peer::Scope& scope) const {
+  return {.moves = moves_ && scope.has_round() ? moves_(OutageKey{scope.round()}) : Moves()};
+}
+
 Reply IslandBase::answer(const peer::Question& question, AnswerId id) const {
-  return question.has_batch() ? answer_batch(*lanes_, question.batch(), id) : paths_.answer(question.path(), id);
+  return question.has_batch() ? answer_batch(*lanes_, question.batch(), id, moves_)
+                              : paths_.answer(question.path(), id);
 }
 
 }  // namespace tieline::solver

@@ -32,7 +32,8 @@ class IslandCase {
 
 class IslandBase {
  public:
-  IslandBase(std::shared_ptr<const Settled> area, const ModelSolver& solver);
+  /// `moves` is empty if no device can move in a round.
+  IslandBase(std::shared_ptr<const Settled> area, const ModelSolver& solver, FindMoves moves = {});
 
   [[nodiscard]] const std::shared_ptr<const Settled>& area() const { return area_; }
   [[nodiscard]] const std::shared_ptr<const LaneArea>& lanes() const { return lanes_; }
@@ -40,7 +41,10 @@ class IslandBase {
   [[nodiscard]] Reply answer(const peer::Question& question, AnswerId id) const;
 
  private:
+  [[nodiscard]] Change change_in(const peer::Scope& scope) const;
+
   std::shared_ptr<const Settled> area_;
+  FindMoves moves_;
   std::shared_ptr<const LaneArea> lanes_;
   PathServer paths_;
 };

@@ -54,5 +54,6 @@ void draw_ties(Draft& draft, const Options& options, Random& random);
 /// Dispatches the plants, sizes and rates the branches, and stores a state that solves the AC equations.
 void set_operating_point(Draft& draft, const Options& options, Random& random);
 std::vector<grid::Outage> draw_outages(const Draft& draft, const Options& options, Random& random);
+void add_devices(Study& study, const Options& options);
 
 }  // namespace tieline::synth

@@ -6,6 +6,7 @@
 #include <numeric>
 #include <ranges>
 
+#include "grid/model/equipment.hpp"
 #include "synth/random.hpp"
 #include "synth/synth.hpp"
 
@@ -36,6 +37,12 @@ void drift(const grid::Grid& grid, const Options& options, int number, Random& r
       readings[{Field::bus_pd, index}] = rounded(bus.pd_mw * factor, 1e3);
       readings[{Field::bus_qd, index}] = rounded(bus.qd_mvar * factor * random.between(0.98, 1.02), 1e3);
     }
+  }
+  for (int index = 0; grid.equipment && index < std::ssize(grid.equipment->loads); ++index) {
+    const grid::Load& load = grid.equipment->loads[index];
+    const double factor = level[grid.buses[load.bus].area - 1] * random.between(0.98, 1.02);
+    readings[{Field::load_p, index}] = rounded(load.p_mw * factor, 1e3);
+    readings[{Field::load_q, index}] = rounded(load.q_mvar * factor, 1e3);
   }
   for (int index = 0; index < std::ssize(grid.generators); ++index) {
     const grid::Generator& unit = grid.generators[index];

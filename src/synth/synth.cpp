@@ -66,6 +66,9 @@ Study make_study(const Options& options) {
   Study study{.outages = draw_outages(draft, options, random), .spare_branches = find_spare_branches(draft)};
   study.grid = std::move(draft.grid);
   study.flows_mva = std::move(draft.flows_mva);
+  if (options.controls || options.steps || options.schemes) {
+    add_devices(study, options);
+  }
   return study;
 }
 

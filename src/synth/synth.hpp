@@ -23,6 +23,10 @@ struct Options {
   double collapse_share = 0;       ///< Of the outages, past voltage collapse. As many again come close to it.
   double multi_element_share = 0;  ///< Of the outages, busbar faults and double circuits.
   int trip_snapshot = 0;           ///< The snapshot in which an area loses its largest plants; 0 for none.
+  // Any of these makes it a named model.
+  bool controls = false;  ///< Remote regulation, compensators with a slope, and loads that follow the voltage.
+  bool steps = false;     ///< Regulating taps, switched shunts and phase shifters.
+  bool schemes = false;   ///< Remedial action schemes, with and without triggers, and outages of loads.
 };
 
 struct Study {

@@ -52,7 +52,7 @@ TEST(NamedModel, IsTheSameAfterItsTextAndItsStoredForm) {
   EXPECT_EQ(write_outages(stored.outages, stored.grid),
             "id,kind,element\na,busbar,4\na,switch,2\nb,branch,3\nb,branch,4\nb,branch,5\n");
   EXPECT_EQ(label_at(stored.grid, Table::substation, 0), "Hill, upper");
-  EXPECT_THAT(stored.grid.equipment->actions, ElementsAre(FieldsAre(0, "load", "Mill", "status", 0)));
+  EXPECT_THAT(stored.grid.equipment->actions, ElementsAre(FieldsAre(0, "load", "Mill", "status", 0, Operation::set)));
 }
 
 TEST(NamedModel, ReadsTheSameAsASpreadsheetSavesIt) {
@@ -125,8 +125,7 @@ TEST(NamedModel, AMistakeIsRefusedWithItsLineAndCause) {
 }
 
 TEST(NamedModel, WhatTheSolverLacksIsRefusedByName) {
-  EXPECT_THAT([] { outages_of(read(), "a,scheme,1\n"); },
-              refuses_with("does not fire schemes, such as scheme 1 (Shed mill)"));
+  EXPECT_THAT([] { outages_of(read(), "a,scheme,2\n"); }, refuses_with("scheme 2"));
 }
 
 TEST(NamedModel, AUnitWithASlopeMustRegulateAlone) {
@@ -195,7 +194,10 @@ TEST(NamedModel, ASplitGivesEachCenterItsOwnNamesAndItsEndsLimits) {
 }
 
 TEST(NamedModel, NoChosenBorderPartsASubstation) {
-  Grid whole = read();
+  Grid joined_by_scheme = read();
+  EXPECT_THAT([&] { partition(joined_by_scheme, 2); }, refuses_with("tie the nodes into 1 groups"));
+  Grid whole =
+      read(replaced(two_stations(), "high\nShed mill,South line,400", "high,end\nShed mill,South line,400,to"));
   partition(whole, 2);
   EXPECT_EQ(whole.buses[0].area, whole.buses[1].area);
   EXPECT_NE(whole.buses[1].area, whole.buses[2].area);

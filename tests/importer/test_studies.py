@@ -141,15 +141,70 @@ def test_a_con_file_becomes_the_list(program, tmp_path):
     [
         (CON.removesuffix("END\n"), "cut off"),
         (CON.replace("circuit B", "circuit C"), "Both, at once (L-1-3-C)"),
-        (CON.replace("REMOVE MACHINE 1 FROM BUS 1", "SET BUS 4 LOAD TO 10 MW"), "UNIT (change load)"),
+        (CON.replace("REMOVE MACHINE 1 FROM BUS 1", "SET BUS 3 SHUNT TO 10 MVAR"), "UNIT (SET BUS 3 SHUNT TO 10 MVAR)"),
+        (CON.replace("REMOVE MACHINE 1 FROM BUS 1", "SET BUS 3 LOAD TO 10 MW"), "UNIT (B3-L)"),
     ],
-    ids=["cut", "unknown", "unmodelled"],
+    ids=["cut", "unknown", "unmodelled", "no load"],
 )
 def test_a_con_file_is_taken_whole_or_not_at_all(program, tmp_path, text, cause):
     (tmp_path / "case.raw").write_text(raw_case.raw(33))
     (tmp_path / "list.con").write_text(text)
     said = refusal(program, tmp_path / "case.raw", tmp_path, "--outages", tmp_path / "list.con")
     assert "list.con" in said and cause in said
+
+
+def losses(area):
+    names = {each["key"]: each["id"] for each in area["contingencies"]}
+    return {names[each["contingency"]]: each["lost_load_mw"] for each in area["losses"] if each["lost_load_mw"]}
+
+
+def test_a_con_file_may_close_a_branch_and_shed_or_move_load(program, tmp_path):
+    statements = {
+        "CLOSE": "OPEN BRANCH FROM BUS 1 TO BUS 2\nClose line from bus 3 to bus 1 ckt 'B '",
+        "LOAD": "REMOVE LOAD FROM BUS 4",
+        "SHED": "DECREASE BUS 4 LOAD BY 10 PERCENT",
+        "SET": "SET BUS 4 LOAD TO 15 MW",
+        "MOVE": "MOVE 15 MW LOAD FROM BUS 4 TO BUS 2",
+        "SHUNTS": "REMOVE SHUNT 1 FROM BUS 3\nREMOVE SWSHUNT FROM BUS 3",
+        "UNIT": "CHANGE BUS 1 GENERATION BY -20 MW",
+    }
+    (tmp_path / "case.raw").write_text(raw_case.raw(33))
+    (tmp_path / "list.con").write_text(
+        "".join(f"CONTINGENCY {name}\n{text}\nEND\n" for name, text in statements.items()) + "END\n"
+    )
+    program.succeed("import", tmp_path / "case.raw", tmp_path / "study", "--outages", tmp_path / "list.con")
+    (tmp_path / "study/snapshots/1.csv").write_text("table,element,field,value\nbranch,L-1-3-B,status,0\n")
+    with published(program, tmp_path / "study", "--areas", 1) as federation:
+        [base], replica = areas(federation), federation.replicas[0]
+        after = {
+            each["id"]: replica.get(f"/v1/solutions/1/area?contingency={each['key']}") for each in base["contingencies"]
+        }
+    assert losses(base) == pytest.approx({"LOAD": 30, "SHED": 3, "SET": 15})
+    assert flows_in([after["CLOSE"]])["L-1-3-B"][0] > 70
+    for name in ("SET", "MOVE"):
+        [feeder] = [each for each in after[name]["branches"] if each["name"] == "T-3-4-1"]
+        assert (feeder["p_to_mw"], feeder["q_to_mvar"]) == pytest.approx((-15, -4), abs=0.01)
+    assert after["MOVE"]["slack_mw"] - after["SET"]["slack_mw"] == pytest.approx(15, abs=0.5)
+    assert after["UNIT"]["slack_mw"] - base["slack_mw"] == pytest.approx(20, abs=0.01)
+    assert after["SHUNTS"]["generators"][0]["q_mvar"] - base["generators"][0]["q_mvar"] == pytest.approx(16, abs=1)
+
+
+def test_faults_on_busbars_breakers_and_loads_are_traced_too(program, networks, tmp_path):
+    program.succeed("import", networks / "bays.xiidm", tmp_path / "study", "--faults", "busbar,switch,load,shunt")
+    with published(program, tmp_path / "study") as federation:
+        lost = losses(*areas(federation))
+    expected = {"Town": 30, "Mill": 20, "Town breaker": 30, "B to breakers": 20, "Bar 2 to breakers": 30}
+    expected |= {"Coupler to breakers": 50, "A far to breakers": 30, "Town breaker to breakers": 30}
+    assert {name: lost.get(name) for name in expected} == pytest.approx(expected)
+    assert "Coupler" in outages(tmp_path / "study").keys() - lost.keys()
+
+
+def test_overload_management_fires_in_the_settled_stage(program, networks, tmp_path):
+    program.succeed("import", networks / "bays.xiidm", tmp_path / "study")
+    with published(program, tmp_path / "study", "--settle") as federation:
+        settled = federation.replicas[0].get("/v1/solutions/1/area?stage=settled")
+    assert [each["name"] for each in settled["moves"]] == ["Relief 1"]
+    assert losses(settled)["B"] == pytest.approx(20) and not settled["violations"]
 
 
 def test_an_outage_is_also_listed_as_protection_clears_it(program, networks, tmp_path):

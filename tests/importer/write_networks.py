@@ -10,6 +10,7 @@ from pathlib import Path
 import numpy as np
 import pandapower
 import pandapower.networks
+import pandas as pd
 from pypowsybl import loadflow, network
 
 FOLDER = Path(sys.argv[1])
@@ -176,6 +177,12 @@ def bays():
         grid.create_lines(id=name, voltage_level1_id="V1", node1=near, voltage_level2_id="V2", node2=far, r=1, x=10)
     end = {"element_id": ["A"] * 3, "side": ["TWO"] * 3, "type": ["CURRENT"] * 3, "name": ["always", "long", "short"]}
     grid.create_loading_limits(**end, value=[200.0, 250.0, 400.0], acceptable_duration=[-1, 900, 60])
+    system = {"id": "Relief", "substation_id": "S2", "monitored_element_id": "A", "monitored_element_side": "TWO"}
+    tripping = {"id": "Relief", "tripping_key": "1", "tripping_type": "SWITCH_TRIPPING", "current_limit": 240.0}
+    tripping |= {"open_action": True, "element_to_operate_id": "Coupler"}
+    grid.create_overload_management_systems(
+        *(pd.DataFrame([row]).set_index("id") for row in (system | {"enabled": True}, tripping))
+    )
     write("bays.xiidm", balanced(grid))
 
 

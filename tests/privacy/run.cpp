@@ -22,7 +22,7 @@ void scale_loads(grid::Snapshot& readings, double factor) {
 TappedRun::TappedRun(const MarkedStudy& study, std::uint64_t seed)
     : study_(study),
       audit_(study.marks(), PublicSizes::of(study.models(), replicas)),
-      federation_(seed, {.centers = MarkedStudy::centers, .replicas = replicas}) {
+      federation_(seed, {.centers = MarkedStudy::centers, .replicas = replicas, .settles = study.has_devices()}) {
   federation_.peers().tap([this](ReplicaId from, ReplicaId to, const wire::PeerEnvelope& envelope) {
     if (from.center != to.center) {
       audit_.inspect(traffic_.emplace_back(envelope));

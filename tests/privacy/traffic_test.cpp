@@ -83,6 +83,20 @@ TEST(Traffic, HoldsNoMarkThroughFaultsAndRefusals) {
   }
 }
 
+TEST(Traffic, HoldsNoMarkOfADeviceThatMoves) {
+  MarkedStudy study(buses);
+  study.add_names();
+  study.add_devices();
+  TappedRun run(study, 1);
+  run.publish();
+  run.survive_faults();
+  EXPECT_THAT(run.audit().findings(), IsEmpty());
+  for (const char* field :
+       {"Settling.rounds", "Answer.stepping", "Stepping.rewired", "Scope.round", "OutageResult.settles"}) {
+    EXPECT_TRUE(run.audit().seen().contains(field)) << field << " never crossed";
+  }
+}
+
 TEST(Traffic, HoldsNoMarkOfADcLine) {
   MarkedStudy study(buses);
   study.add_dc_lines();

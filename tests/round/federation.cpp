@@ -19,8 +19,8 @@ SnapshotId id_of(int snapshot) {
 }  // namespace
 
 Federation::Federation(std::uint64_t seed, Shape shape)
-    : inputs_(Inputs::of(shape.centers, shape.buses, shape.outages, shape.ties_per_center)),
-      settings_{.deadline = shape.deadline},
+    : inputs_(Inputs::of(shape.centers, shape.buses, shape.outages, shape.ties_per_center, shape.settles)),
+      settings_{.physics = {.settles = shape.settles}, .deadline = shape.deadline},
       world_(seed) {
   for (const auto& [center, model] : inputs_.models()) {
     const std::size_t index = membership_.centers.size();
@@ -400,7 +400,11 @@ void Federation::audit_area(ReplicaId id, const peer::Published& published, cons
 
   EXPECT_EQ(assessment.outages_size(), inputs_.outages());
   std::multiset<std::uint64_t> solved;
+  std::vector<peer::OutageResult> stages(assessment.outages().begin(), assessment.outages().end());
   for (const peer::OutageResult& outage : assessment.outages()) {
+    stages.insert(stages.end(), outage.has_settled() ? 1 : 0, outage.settled());
+  }
+  for (const peer::OutageResult& outage : stages) {
     if (outage.no_solution() == peer::REASON_NONE) {
       EXPECT_LT(outage.max_tie_mismatch_pu(), 1e-3);
       solved.insert(outage.key());

@@ -28,6 +28,7 @@ class Federation {
     std::chrono::milliseconds deadline = 10s;
     /// The replicas of the first centers, where they differ from `replicas`.
     std::vector<std::uint32_t> sizes;
+    bool settles = false;  ///< With that setting, and a study that has devices.
   };
   using Match = std::function<bool(ReplicaId from, ReplicaId to, const peer::RoundMessage&)>;
 

@@ -12,12 +12,16 @@ std::string center_key(CenterId center) {
   return fmt::format("the key of center {}", raw(center));
 }
 
-const Inputs& Inputs::of(int centers, int buses, int outages, int ties_per_center) {
-  static std::map<std::tuple<int, int, int, int>, Inputs> made;
-  const std::tuple size(centers, buses, outages, ties_per_center);
+const Inputs& Inputs::of(int centers, int buses, int outages, int ties_per_center, bool has_devices) {
+  static std::map<std::tuple<int, int, int, int, bool>, Inputs> made;
+  const std::tuple size(centers, buses, outages, ties_per_center, has_devices);
   if (!made.contains(size)) {
-    made.emplace(
-        size, Inputs({.areas = centers, .buses = buses, .ties = ties_per_center * centers, .contingencies = outages}));
+    made.emplace(size, Inputs({.areas = centers,
+                               .buses = buses,
+                               .ties = ties_per_center * centers,
+                               .contingencies = outages,
+                               .steps = has_devices,
+                               .schemes = has_devices}));
   }
   return made.at(size);
 }

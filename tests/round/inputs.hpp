@@ -19,7 +19,7 @@ class Inputs {
   };
 
   /// Made once for each size.
-  static const Inputs& of(int centers, int buses, int outages, int ties_per_center);
+  static const Inputs& of(int centers, int buses, int outages, int ties_per_center, bool has_devices = false);
 
   [[nodiscard]] const std::map<CenterId, grid::Model>& models() const { return models_; }
   [[nodiscard]] std::size_t outages() const { return study_.outages.size(); }

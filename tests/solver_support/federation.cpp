@@ -203,7 +203,7 @@ void Solve::solve_outages() {
       Cost cost;
       const Step last = drive(*std::exchange(drivers[index], nullptr), cost, hard_tasks);
       const std::scoped_lock lock(mutex_);
-      const bool is_one = alone && last.finished.outages_size() == 1;
+      const bool is_one = alone && last.finished.outages_size() == 1 && !last.finished.outages(0).has_settles();
       (is_one ? hard_outages[ids_.at(OutageKey{last.finished.outages(0).key()})] : batches) += cost;
     });
     drivers.clear();
@@ -213,9 +213,10 @@ void Solve::solve_outages() {
     }
   }
   owners_.clear();
-  require(manifest_.outages_size() == std::ssize(keys_), "every outage ends, once");
+  require(std::ranges::count(manifest_.outages(), false, &peer::OutageResult::has_settles) == std::ssize(keys_),
+          "every outage ends, once");
   for (const peer::OutageResult& result : manifest_.outages()) {
-    results_[OutageKey{result.key()}] = result;
+    (result.has_settles() ? settled_[OutageKey{result.settles()}] : results_[OutageKey{result.key()}]) = result;
   }
   seal();
 }
@@ -240,8 +241,7 @@ AreaReport Solve::report() const {
   return whole;
 }
 
-AreaReport Solve::report(const std::string& outage_id) const {
-  const peer::OutageResult& result = outage(outage_id);
+AreaReport Solve::report(const peer::OutageResult& result) const {
   check(result.no_solution() == peer::REASON_NONE || result.no_solution() == peer::REASON_COLLAPSE,
         "the outage has a state");
   AreaReport whole;

@@ -69,11 +69,16 @@ class Solve {
   void solve_outages();
 
   [[nodiscard]] const peer::OutageResult& outage(const std::string& id) const { return results_.at(keys_.at(id)); }
+  /// The same as `outage` if no device has moved.
+  [[nodiscard]] const peer::OutageResult& settled(const std::string& id) const {
+    return settled_.contains(key(id)) ? settled_.at(key(id)) : outage(id);
+  }
   [[nodiscard]] OutageKey key(const std::string& id) const { return keys_.at(id); }
   [[nodiscard]] const PerCenter<Center>& centers() const { return centers_; }
   /// Every center's report, joined.
   [[nodiscard]] AreaReport report() const;
-  [[nodiscard]] AreaReport report(const std::string& outage_id) const;
+  [[nodiscard]] AreaReport report(const std::string& outage_id) const { return report(outage(outage_id)); }
+  [[nodiscard]] AreaReport report(const peer::OutageResult& result) const;
   /// How much of a collapse's outage its last state has, as the centers stored it.
   [[nodiscard]] double last_share(const std::string& outage_id) const;
 
@@ -101,6 +106,7 @@ class Solve {
   std::map<OutageKey, std::string> ids_;
   peer::BaseResult base_;
   std::map<OutageKey, peer::OutageResult> results_;
+  std::map<OutageKey, peer::OutageResult> settled_;
 
   std::atomic<std::uint64_t> last_id_ = 0;
   std::mutex mutex_;

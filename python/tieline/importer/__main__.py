@@ -22,6 +22,7 @@ def run(words: argparse.Namespace) -> None:
         own=words.own or words.watch is not None or words.area is not None,
         area=words.area,
         hold_controls=words.hold_controls,
+        faults=tuple(words.faults),
         outage_rating=words.outage_rating,
     )
     if words.watch:
@@ -39,6 +40,7 @@ def main() -> int:
         parser.add_argument(name, type=Path)
     for name in ("--own", "--hold-controls"):
         parser.add_argument(name, action="store_true")
+    parser.add_argument("--faults", action="append", default=[])
     parser.add_argument("--area", type=int)
     parser.add_argument("--outage-rating", type=int, required=True)
     words = parser.parse_args()

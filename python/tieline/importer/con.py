@@ -4,7 +4,9 @@ from __future__ import annotations
 
 import io
 import json
+import re
 from collections import Counter
+from dataclasses import replace
 from itertools import permutations
 from pathlib import Path
 from typing import Any
@@ -12,9 +14,24 @@ from typing import Any
 import pandas as pd
 import powerio
 
+from tieline.importer.con_actions import power_changes, understood
 from tieline.importer.model import Model
 from tieline.importer.outages import list_text, rows_of, single_outages
 from tieline.importer.refusal import BadInput, refuse
+from tieline.importer.schemes import Action, Scheme, add_schemes
+
+Row = tuple[str, int, str]
+"""Of an outage list: kind, number and name."""
+SCHEME = " actions"
+AT_BUS = ("load", "shunt", "gen")
+INJECTIONS = {
+    "remove_load": ("load", "L"),
+    "change_load": ("load", "L"),
+    "remove_shunt": ("shunt", "SH"),
+    "remove_switched_shunt": ("shunt", "SwSH"),
+    "change_generation": ("gen", "G"),
+}
+"""By the kind of statement: the table, and the letters that PowSyBl's names have after the bus."""
 
 
 def _parsed(text: str) -> Any:
@@ -22,14 +39,14 @@ def _parsed(text: str) -> Any:
 
 
 def _candidates(action: Any) -> list[str]:
-    """The names that PowSyBl may have given to what the action takes out."""
+    """The names that PowSyBl may have given to what the action switches."""
     match action["kind"]:
-        case "open_branch":
+        case "open_branch" | "close_branch":
             ends = permutations([action["from"], action["to"]])
             return [f"{kind}-{one}-{other}-{action['circuit']}" for one, other in ends for kind in "LT"]
         case "open_three_winding":
             return [f"T-{a}-{b}-{c}-{action['circuit']}" for a, b, c in permutations(action["buses"])]
-        case "remove_machine":
+        case "remove_machine" | "add_machine":
             return [f"B{action['bus']}-G{action['id']}"]
         case "disconnect_bus":
             return [f"B{action['bus']}"]
@@ -59,17 +76,64 @@ def _cases(path: Path, raw_text: str | None) -> list[Any]:
             "subsystems that were not found",
             (rule["subsystem"] for rule in parsed["value"]["data"].get("automatic", [])),
         )
-    refuse("statements that were not understood", (finding["message"] for finding in parsed.get("diagnostics", [])))
+    # Those inside an outage are judged with it.
+    cases = list(parsed["value"]["data"].get("cases", []))
+    inner = tuple(each["text"].splitlines()[0] for case in cases for each in case.get("actions", []) if "text" in each)
+    findings = (finding["message"] for finding in parsed.get("diagnostics", []))
+    refuse("statements that were not understood", (finding for finding in findings if not finding.endswith(inner)))
     if sum(words == ["END"] for words in statements) <= sum(words[0] == "CONTINGENCY" for words in statements):
         raise BadInput("it lacks the END that closes the file, so it may be cut off")
-    return list(parsed["value"]["data"].get("cases", []))
+    return cases
 
 
-def con_list(path: Path, model: Model, raw_text: str | None, by_name: bool) -> str:
-    known: dict[str, list[tuple[str, int, str]]] = {}
-    for rows in (*single_outages(model).values(), rows_of(model, "bus", model["bus"].name)):
-        for outage, kind, element, name in rows.itertuples(index=False):
-            known.setdefault(_key(outage), []).append((kind, element, name))
+class _Equipment:
+    """Finds what statements name."""
+
+    def __init__(self, model: Model) -> None:
+        self._model = model
+        self._known: dict[str, list[Row]] = {}
+        for rows in (*single_outages(model).values(), *(rows_of(model, t, model[t].name) for t in ("bus", *AT_BUS))):
+            for outage, kind, element, name in rows.itertuples(index=False):
+                if (kind, element, name) not in self._known.setdefault(_key(outage), []):
+                    self._known[_key(outage)].append((kind, element, name))
+        self._at_bus: dict[str, list[int]] = {}
+        for table in AT_BUS:
+            for row, name in enumerate(model[table].name):
+                if prefix := re.match(r"B\d+-(SwSH|SH|L|G)", name):
+                    self._at_bus.setdefault(prefix[0], []).append(row)
+
+    def _all_at(self, table: str, prefix: str) -> pd.DataFrame:
+        if prefix not in self._at_bus:
+            raise LookupError(prefix)
+        return self._model[table].iloc[self._at_bus[prefix]]
+
+    def effect(self, action: Any) -> tuple[list[Row], list[Action]]:
+        """What a statement takes out, and what else it does. Raises LookupError, with a name, or BadInput."""
+        kind = action["kind"]
+        if kind in INJECTIONS:
+            table, letters = INJECTIONS[kind]
+            prefix = f"B{action['bus']}-{letters}"
+            if "change" in action:
+                return [], power_changes(table, self._all_at(table, prefix), action["change"])
+            names = [prefix + action["id"]] if "id" in action else self._all_at(table, prefix).name
+            return [row for name in names for row in self._first_of([name])], []
+        if not (candidates := _candidates(action)):
+            raise BadInput(action.get("text", kind).splitlines()[0])
+        rows = self._first_of(candidates)
+        if table_closed := {"close_branch": "branch", "add_machine": "gen"}.get(kind):
+            return [], [Action(table_closed, name, "status", 1) for _, _, name in rows]
+        return rows, []
+
+    def _first_of(self, names: list[str]) -> list[Row]:
+        for name in names:
+            if _key(name) in self._known:
+                return self._known[_key(name)]
+        raise LookupError(names[0])
+
+
+def con_list(path: Path, model: Model, raw_text: str | None, by_name: bool) -> tuple[str, Model]:
+    """An outage that does more than take equipment out lists a scheme of its own name, which joins the model."""
+    equipment = _Equipment(model)
     try:
         cases = _cases(path, raw_text)
         refuse(
@@ -77,17 +141,25 @@ def con_list(path: Path, model: Model, raw_text: str | None, by_name: bool) -> s
         )
         refuse("outages that take nothing out", (case["name"] for case in cases if not case.get("actions")))
         outages, unknown, unmodelled = [], [], []
+        schemes: dict[str, list[Action]] = {}
         for case in cases:
-            for action in case["actions"]:
-                names = _candidates(action)
-                if found := [known[_key(name)] for name in names if _key(name) in known]:
-                    outages += [(case["name"], *row) for row in found[0]]
-                elif names:
-                    unknown.append(f"{case['name']} ({names[0]})")
+            for action in (each for statement in case["actions"] for each in understood(statement)):
+                try:
+                    rows, actions = equipment.effect(action)
+                except LookupError as name:
+                    unknown.append(f"{case['name']} ({name})")
+                except BadInput as cause:
+                    unmodelled.append(f"{case['name']} ({cause})")
                 else:
-                    unmodelled.append(f"{case['name']} ({action['kind'].replace('_', ' ')})")
+                    outages += [(case["name"], *row) for row in rows]
+                    if actions:
+                        schemes.setdefault(case["name"] + SCHEME, []).extend(actions)
+                        outages.append((case["name"], "scheme", case["name"] + SCHEME, case["name"] + SCHEME))
         refuse("outages of equipment that the network lacks", unknown)
-        refuse("outages that do more than take out branches, units and buses", unmodelled)
+        refuse("outages with a statement that Tieline cannot carry out", unmodelled)
     except (BadInput, powerio.PowerIOError, UnicodeDecodeError) as error:
         raise BadInput(f"{path}: {error}") from error
-    return list_text(pd.DataFrame(outages, columns=["id", "kind", "element", "name"]).drop_duplicates(), by_name)
+    extended = replace(model, tables=dict(model.tables))
+    add_schemes(extended, [Scheme(name, actions) for name, actions in schemes.items()])
+    listed = pd.DataFrame(outages, columns=["id", "kind", "element", "name"]).drop_duplicates()
+    return list_text(listed, by_name), extended

@@ -54,14 +54,14 @@ class Feed:
             self._admin, self._submitter = Client.from_folder(center, "admin"), Client.from_folder(center)
         except ValueError as error:
             raise BadInput(str(error)) from error
-        self._reader = Reader(options)
+        self._options, self._reader = options, Reader(options)
         self._registered: Registered | None = None
         self._said: set[str] = set()
 
     def start_from(self, network: Path) -> None:
         model = self._reader.read(network)
         if self._outages is None:
-            self._files.require_default_list(outage_list(None, model, None, by_name=True))
+            self._files.require_default_list(outage_list(None, model, None, self._options)[0])
         self._bring_up_to_date(model, network)
 
     def pass_through(self, export: Path) -> None:
@@ -119,7 +119,11 @@ class Feed:
             if remark not in self._said:
                 print(f"{source.name}: {remark}")
         self._said = set(state.remarks)
-        outages = self._outages.read_bytes() if self._outages else traced_outages(state).to_numpy().tolist()
+        outages = (
+            self._outages.read_bytes()
+            if self._outages
+            else traced_outages(state, self._options.faults).to_numpy().tolist()
+        )
         cause = "it is the first"
         if known := self._registered:
             changes = changed_equipment(known.model, state) + ["outages"] * (outages != known.outages)
@@ -135,8 +139,9 @@ class Feed:
         with tempfile.TemporaryDirectory(prefix=".import-", dir=self._center) as scratch, warnings.catch_warnings():
             warnings.simplefilter("ignore")  # The center's remarks are those of `tieline check`.
             case, outages = Path(scratch, MODEL), Path(scratch, OUTAGES)
+            listed, model = outage_list(self._outages, model, self._reader.raw_text, self._options)
             case.write_text(model.text(), "utf-8")
-            outages.write_bytes(listed := outage_list(self._outages, model, self._reader.raw_text, by_name=True))
+            outages.write_bytes(listed)
             if self._outages:
                 require_names(self._outages, listed, model)
             version = self._admin.register_model(case, outages)

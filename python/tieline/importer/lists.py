@@ -8,18 +8,21 @@ from pathlib import Path
 
 from tieline.importer.con import con_list
 from tieline.importer.model import Model
+from tieline.importer.options import Options
 from tieline.importer.outages import KINDS, default_list
 from tieline.importer.refusal import BadInput, refuse
 
 
-def outage_list(file: Path | None, model: Model, raw_text: str | None, by_name: bool) -> bytes:
-    """A list in Tieline's own form names elements as the file does, and Tieline checks it."""
+def outage_list(file: Path | None, model: Model, raw_text: str | None, options: Options) -> tuple[bytes, Model]:
+    """Also gives the model with the schemes that the list brings. A list in Tieline's own form names elements as the
+    file does, and Tieline checks it."""
     if file is None:
-        return default_list(model, by_name).encode()
+        return default_list(model, options.faults, by_name=options.own).encode(), model
     content = file.read_bytes()
     if file.suffix.lower() == ".con" or re.search(rb"^\s*CONTINGENCY\s[^,;]*$", content, re.I | re.M):
-        return con_list(file, model, raw_text, by_name).encode()
-    return content
+        text, extended = con_list(file, model, raw_text, by_name=options.own)
+        return text.encode(), extended
+    return content, model
 
 
 def require_names(file: Path, content: bytes, model: Model) -> None:

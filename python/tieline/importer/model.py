@@ -24,6 +24,8 @@ REFERENCES = {
     "gen": "gen",
     "branch": "branch",
     "transformer": "transformer",
+    "scheme": "scheme",
+    "watched_branch": "branch",
 }
 """By column, the table that it refers to."""
 LOOSE = ("regulated_bus", "transformer")
@@ -51,7 +53,7 @@ class Model:
     def count(self, table: str) -> int:
         return len(self.tables.get(table, ()))
 
-    def add(self, table: str, **columns: Any) -> Any:
+    def add(self, table: str, /, **columns: Any) -> Any:
         """Appends rows and gives their positions. Each call for a table names the same columns, or all but floats."""
         plain = {key: value.to_numpy() if hasattr(value, "to_numpy") else value for key, value in columns.items()}
         rows, start = pd.DataFrame(plain), self.count(table)

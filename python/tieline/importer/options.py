@@ -12,5 +12,7 @@ class Options:
     area: int | None = None
     """The center is only this area of the file."""
     hold_controls: bool = False
+    faults: tuple[str, ...] = ()
+    """The kinds of outage that the default list has beyond branches and units."""
     outage_rating: int = 1
     """Which of a RAW file's ratings holds after an outage."""

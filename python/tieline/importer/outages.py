@@ -2,6 +2,8 @@
 
 from __future__ import annotations
 
+from collections.abc import Collection, Iterator
+
 import numpy as np
 import pandas as pd
 
@@ -10,7 +12,15 @@ from tieline.importer.model import NONE, Model
 from tieline.importer.refusal import BadInput
 
 TRACED = " to breakers"
-KINDS = {"branch": "branch", "gen": "generator", "dc_terminal": "dcline", "switch": "switch", "bus": "busbar"}
+KINDS = {
+    "branch": "branch",
+    "gen": "generator",
+    "dc_terminal": "dcline",
+    "switch": "switch",
+    "bus": "busbar",
+    "load": "load",
+    "shunt": "shunt",
+}
 
 
 def rows_of(model: Model, table: str, ids: object) -> pd.DataFrame:
@@ -33,8 +43,18 @@ def single_outages(model: Model) -> dict[str, pd.DataFrame]:
     return {table: rows_of(model, table, names) for table, names in ids.items()}
 
 
-def default_list(model: Model, by_name: bool) -> str:
-    parts = [rows for rows in (*single_outages(model).values(), traced_outages(model)) if len(rows)]
+def _further_outages(model: Model, faults: Collection[str]) -> Iterator[pd.DataFrame]:
+    """Each such element alone. A busbar with its breakers is left to the tracing."""
+    nodes = model["bus"]
+    chosen = {"switch": model["switch"].kind == "breaker", "bus": ~nodes.hidden & ~model.detailed}
+    for table in (table for table, kind in KINDS.items() if kind in faults):
+        rows = rows_of(model, table, model[table].name)
+        yield rows[chosen[table]] if table in chosen else rows
+
+
+def default_list(model: Model, faults: Collection[str], by_name: bool) -> str:
+    lists = (*single_outages(model).values(), *_further_outages(model, faults), traced_outages(model, faults))
+    parts = [rows for rows in lists if len(rows)]
     if not parts:
         raise BadInput("the network has neither branches nor units")
     return list_text(pd.concat(parts, ignore_index=True).drop_duplicates(), by_name)
@@ -51,12 +71,13 @@ def _terminals(model: Model, singles: dict[str, pd.DataFrame]) -> pd.DataFrame:
     return terminals[(terminals.bus != NONE) & at_node[terminals.bus]]
 
 
-def traced_outages(model: Model) -> pd.DataFrame:
+def traced_outages(model: Model, faults: Collection[str]) -> pd.DataFrame:
     """A fault spreads through closed disconnectors, and through branches, until it meets breakers.
 
     A bay is what it reaches within one voltage level, and a zone all that it reaches. A zone is listed if clearing it
     takes more than one element, or opens several breakers of a bay, as in a ring. Breakers count whatever their
-    state, so that the list does not change when one is operated.
+    state, so that the list does not change when one is operated. A fault in a breaker, or its failure to open,
+    takes the zones on both its sides.
     """
     if not model.detailed.any():
         return pd.DataFrame()
@@ -75,8 +96,20 @@ def traced_outages(model: Model) -> pd.DataFrame:
         np.bincount(breakers.bay, minlength=len(zone)) > 1
     )
 
-    names = faulted.id.groupby(zone[faulted.bay]).first() + TRACED
-    names = names[names.index.isin(zone[is_shared])]
-    rows = pd.concat([terminals[terminals.kind != ""], breakers[is_shared[breakers.bay]]], ignore_index=True)
-    rows["id"] = names.reindex(zone[rows.bay]).to_numpy()
-    return rows.dropna(subset="id").sort_values("id", kind="stable")[["id", "kind", "element", "name"]]
+    # A line alone in its bay is opened at its own end, which spares the solver a switch.
+    is_lone = ~is_shared & np.isin(np.arange(len(zone)), terminals.bay[terminals.kind != ""])
+    cleared = pd.concat([terminals[terminals.kind != ""], breakers[~is_lone[breakers.bay]]], ignore_index=True)
+    cleared = cleared.assign(zone=zone[cleared.bay]).drop(columns="id")
+
+    sites = [faulted[["id", "bay"]]]
+    for table in (table for table in ("bus", "load", "shunt") if KINDS[table] in faults):
+        rows = model[table].assign(bus=model[table].index)[model[table].busbar] if table == "bus" else model[table]
+        rows = rows[model.detailed[rows.bus]]
+        sites.append(pd.DataFrame({"id": rows.name, "bay": bay[rows.bus]}))
+    spots = pd.concat(sites)
+    spots = spots.assign(zone=zone[spots.bay])[["id", "zone"]].drop_duplicates("zone")
+    spots = spots[spots.zone.isin(zone[is_shared])]
+    if "switch" in faults:
+        spots = pd.concat([spots, pd.DataFrame({"id": breakers.name, "zone": zone[breakers.bay]})])
+    rows = spots.assign(id=spots.id + TRACED).merge(cleared.reset_index(), on="zone")
+    return rows.sort_values(["id", "index"])[["id", "kind", "element", "name"]]

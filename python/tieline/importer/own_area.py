@@ -38,9 +38,20 @@ def keep_area(model: Model, area: int) -> None:
     for table, owner in (("transformer", "branch"), ("voltage_level", "bus"), ("substation", "voltage_level")):
         if model.count(table):
             model.keep(table, np.isin(np.arange(model.count(table)), model[owner][table]))
+    _drop_schemes_abroad(model)
     model.detailed = model.detailed[inside]
     if not model["bus"].reference.any():
         choose_reference(model, [])
+
+
+def _drop_schemes_abroad(model: Model) -> None:
+    if not model.count("action"):
+        return
+    actions, branches = model["action"], model["branch"]
+    is_here = actions.element.isin(model["switch"].name) | actions.element.isin(branches.name[branches.to_bus != NONE])
+    abroad = np.isin(np.arange(model.count("scheme")), actions.scheme[~is_here])
+    model.remarks += listed("schemes that work a tie or another area, left out", model["scheme"].name[abroad])
+    model.keep("scheme", ~abroad)
 
 
 def _cut_dc_lines(model: Model, inside: Any) -> None:

@@ -1,5 +1,6 @@
 // What the solution means for this center: the tiles, and the tables of violations, unsolved outages and lost load.
 
+import { deviceColumns, deviceName, moveColumns } from "./devices.js";
 import { byId, count, fixed, html, redraw } from "./dom.js";
 import { openOutage } from "./outage.js";
 import { Table } from "./table.js";
@@ -7,6 +8,7 @@ import { percent, verdict, weakBuses } from "./verdicts.js";
 import { elementName, placeOf, violationColumns, worstOfEachOutage } from "./violations.js";
 
 let reading = null;
+let settledArea = null;
 let names = new Map();
 
 const label = (row) =>
@@ -14,12 +16,13 @@ const label = (row) =>
 const isOwn = (row) => names.has(row.contingency);
 const searchText = (row) => `${label(row)} ${row.contingency ?? ""} ${row.center ?? ""}`;
 const identity = (found) => `${found.contingency} ${found.kind} ${found.element} ${found.end} ${found.unit}`;
+const asSettled = (row) => ({ ...row, isSettled: true });
 
 function outageCell(row, text = label(row)) {
   if (row.contingency === null) {
     return html("span", { class: "alarm-text" }, "base case");
   }
-  const onclick = () => openOutage(row.contingency, label(row), reading);
+  const onclick = () => openOutage(row.contingency, label(row), row.isSettled ? { ...reading, area: settledArea } : reading);
   return html("button", { class: "link", "data-focus": identity(row), onclick }, text);
 }
 
@@ -42,7 +45,7 @@ const tables = {
       { ...outageColumn, cell: (row) => outageCell(row, names.get(row.contingency) ?? row.contingency) },
       { title: "Owner", value: (row) => (isOwn(row) ? "" : row.center),
         cell: (row) => (isOwn(row) ? html("strong", {}, "this center") : row.center) },
-      { title: "Verdict", value: (row) => row.rank, cell: verdict },
+      { title: "Verdict", value: (row) => row.rank, cell: (row) => [verdict(row), row.isSettled ? ", once settled" : ""].flat() },
       { title: "Buses here that gave way", value: weakBuses },
     ],
     sortBy: 2, pageSize: 5,
@@ -65,6 +68,18 @@ const tables = {
     title: "Solved, but not connected to the base case: other legal states may exist",
     columns: [outageColumn, { title: "Owner", value: (row) => row.center }],
     sortBy: 0, pageSize: 5, text: searchText, none: "None.",
+  }),
+  moves: new Table(byId("moves"), {
+    title: "Devices here that move after an outage", columns: [...moveColumns, outageColumn], sortBy: 1, pageSize: 8,
+    text: (row) => `${deviceName(row)} ${searchText(row)}`, none: "None.",
+  }),
+  settled: new Table(byId("settled"), {
+    title: "Violations here once settled", columns: [...violationColumns, outageColumn], sortBy: 0, pageSize: 8,
+    text: (found) => `${elementName(found)} ${placeOf(found)} ${searchText(found)}`,
+    views: { All: (rows) => rows, "Per outage": worstOfEachOutage }, none: "None after any solved outage.",
+  }),
+  devices: new Table(byId("devices"), {
+    title: "Taps, shunts and schemes now", columns: deviceColumns, sortBy: 0, pageSize: 5, text: deviceName, none: "None.",
   }),
   own: new Table(byId("own"), {
     title: "This center's outages: look up a name or a key",
@@ -100,14 +115,29 @@ function showTiles({ solution, area }, previous) {
     tile("Outages without a solution", counts.no_solution, "alarm",
       `${count(area.no_solution.filter(isOwn).length)} here; ${count(counts.total)} listed in all centers${margin}`,
       () => tables.unsolved.visit()),
+    ...(solution.settled
+      ? [tile("Without a solution once settled", solution.settled.no_solution - counts.no_solution, "alarm",
+        `${count(solution.settled.moving)} outages move a device`, () => tables.unsolved.visit())] : []),
     tile("Outages that lose load here", shedding.length, "caution", `At worst ${fixed(worstMw, 1)} MW`,
       () => tables.losses.visit()),
   ]);
 }
 
-/** `previous` is this center's part of the solution before, or null. */
-export function showFindings(latest, previous) {
+function showDevices(area) {
+  tables.devices.show(area.devices);
+  byId("devices").hidden = area.devices.length === 0;
+  byId("settling").hidden = !settledArea;
+  if (settledArea) {
+    tables.moves.show(settledArea.moves.map(asSettled));
+    tables.settled.show(settledArea.violations.filter((found) => found.contingency !== null).map(asSettled),
+      settledArea.unlisted);
+  }
+}
+
+/** `previous` is this center's part of the solution before, and `settled` that of the settled stage, or null. */
+export function showFindings(latest, previous, settled) {
   reading = latest;
+  settledArea = settled;
   const { area } = latest;
   names = new Map(area.contingencies.map((own) => [own.key, own.id]));
   const known = previous && new Set(previous.violations.map(identity));
@@ -116,8 +146,11 @@ export function showFindings(latest, previous) {
   }
   showTiles(latest, previous);
   tables.violations.show(area.violations);
-  tables.unsolved.show(area.no_solution.map((row, rank) => ({ ...row, rank }))); // They come by margin.
+  const unsolved = new Set(area.no_solution.map((row) => row.contingency));
+  const unsettled = settled?.no_solution.filter((row) => !unsolved.has(row.contingency)).map(asSettled) ?? [];
+  tables.unsolved.show([...area.no_solution, ...unsettled].map((row, rank) => ({ ...row, rank }))); // They come by margin.
   tables.losses.show(area.losses);
+  showDevices(area);
   tables.unconnected.show(area.unconnected);
   byId("unconnected").hidden = area.unconnected.length === 0;
   tables.own.show(area.contingencies.map((own) => ({ contingency: own.key, center: area.center })));

@@ -9,7 +9,7 @@ import { showSnapshots } from "./snapshots.js";
 
 // Outcomes arrive as events. Polling is for who is in reach, and for a stream that has silently died.
 const pollMs = 3000;
-const areaLists = "ties,contingencies,no_solution,unconnected,losses,unsolved_buses";
+const areaLists = "ties,contingencies,no_solution,unconnected,losses,unsolved_buses,devices,moves";
 
 /** `latest` is the answer for the latest solution, with this center's `area` and the time `readAt`. */
 const view = { status: null, latest: null, problem: null };
@@ -56,8 +56,8 @@ async function getIfAny(path) {
 }
 
 /** If there are too many violations to list, it has the base case's alone, and the replica's words as `unlisted`. */
-async function readArea(snapshot) {
-  const path = `/v1/solutions/${snapshot}/area?allow_stale=true&lists=${areaLists}`;
+async function readArea(snapshot, stage = "") {
+  const path = `/v1/solutions/${snapshot}/area?allow_stale=true${stage}&lists=${areaLists}`;
   try {
     return await get(`${path},violations`);
   } catch (error) {
@@ -100,9 +100,10 @@ async function readLatest() {
   if (snapshot === view.latest?.solution.snapshot) {
     latest.area = view.latest.area;
   } else {
-    const [area, previous] = await Promise.all([readArea(snapshot), previousArea(snapshot)]);
+    const [area, previous, settled] = await Promise.all([readArea(snapshot), previousArea(snapshot),
+      latest.solution.settled ? readArea(snapshot, "&stage=settled") : null]);
     latest.area = area;
-    showFindings(latest, previous);
+    showFindings(latest, previous, settled);
   }
   view.latest = latest;
 }

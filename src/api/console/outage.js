@@ -1,5 +1,6 @@
 // The dialog for one outage: this center before and after it.
 
+import { moveColumns } from "./devices.js";
 import { byId, count, fixed, signed, withName } from "./dom.js";
 import { get } from "./replica.js";
 import { Table } from "./table.js";
@@ -7,13 +8,19 @@ import { lostPower, meaning, percent } from "./verdicts.js";
 import { violationColumns } from "./violations.js";
 
 const dialog = document.querySelector("dialog");
-const sections = { gaveWay: byId("outage-gave-way"), violations: byId("outage-violations"), ties: byId("outage-ties") };
+const sections = {
+  gaveWay: byId("outage-gave-way"), violations: byId("outage-violations"), moves: byId("outage-moves"),
+  ties: byId("outage-ties"),
+};
 byId("outage-close").addEventListener("click", () => dialog.close());
 
 const megawatts = (title, value, format = fixed) =>
   ({ title, number: true, value, cell: (tie) => format(value(tie), 1) });
 const violations = new Table(sections.violations, {
   title: "Violations here", columns: violationColumns, sortBy: 0, pageSize: 8, none: "None in this center.",
+});
+const moves = new Table(sections.moves, {
+  title: "Devices here that move", columns: moveColumns, sortBy: 1, pageSize: 8, none: "None in this center.",
 });
 const perUnit = (title, value) => ({ title, number: true, value, cell: (weak) => `${fixed(value(weak), 3)} pu` });
 const gaveWay = new Table(sections.gaveWay, {
@@ -53,9 +60,10 @@ function showTies(after, { solution, area }) {
 function showState(after, reading) {
   showTies(after, reading);
   violations.show(after.violations);
+  moves.show(after.moves);
   const loss = after.losses[0];
   const lost = loss
-    ? `It darkens ${count(loss.dark_buses)} of this center's buses, with ${lostPower(loss)}.`
+    ? `It ${loss.dark_buses ? `darkens ${count(loss.dark_buses)} of this center's buses, with` : "takes"} ${lostPower(loss)}.`
     : "No bus of this center goes dark.";
   const moved = signed(after.slack_mw - reading.area.slack_mw, 1);
   const doubt = after.connected === false
@@ -68,7 +76,8 @@ export async function openOutage(key, label, reading) {
   const ticket = ++opened;
   const snapshot = reading.solution.snapshot;
   const summary = byId("outage-summary");
-  byId("outage-title").textContent = `Outage ${label}`;
+  const isSettled = reading.area.stage === "settled";
+  byId("outage-title").textContent = `Outage ${label}${isSettled ? ", settled" : ""}`;
   const unsolved = reading.area.no_solution.find((entry) => entry.contingency === key);
   const finding = unsolved ? `NO SOLUTION (${unsolved.reason}): ${meaning(unsolved)}. ` : "";
   const collapses = unsolved?.reason === "collapse";
@@ -85,13 +94,14 @@ export async function openOutage(key, label, reading) {
   }
   say("Reading…");
   try {
-    const wanted = collapses ? "last_state=true&lists=ties" : "lists=ties,violations,losses";
-    const state = await get(`/v1/solutions/${snapshot}/area?contingency=${key}&${wanted}`);
+    const wanted = collapses ? "last_state=true&lists=ties" : "lists=ties,violations,losses,moves";
+    const stage = isSettled ? "&stage=settled" : "";
+    const state = await get(`/v1/solutions/${snapshot}/area?contingency=${key}&${wanted}${stage}`);
     if (ticket === opened && collapses) {
       showTies(state, reading);
       say(`Below is the last state that held, with ${percent(state.share)} of the outage.`, sections.ties);
     } else if (ticket === opened) {
-      say(showState(state, reading), sections.violations, sections.ties);
+      say(showState(state, reading), sections.violations, sections.ties, state.moves.length > 0 && sections.moves);
     }
   } catch (error) {
     if (ticket === opened) {

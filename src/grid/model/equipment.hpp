@@ -121,9 +121,16 @@ struct Scheme {
   std::int32_t element = 0;
   BusIndex watched_bus = no_row;
   std::int32_t watched_branch = no_row;
-  double low = 0;
-  double high = 0;
+  double low = -std::numeric_limits<double>::infinity();
+  double high = std::numeric_limits<double>::infinity();
+  bool at_to_end = false;
+  FlowUnit unit = FlowUnit::mva;
+
+  /// If not, it fires with each outage that lists it.
+  [[nodiscard]] bool has_trigger() const { return watched_bus != no_row || watched_branch != no_row; }
 };
+
+enum class Operation : std::uint8_t { set, add, scale };
 
 /// As a row of a snapshot.
 struct Action {
@@ -132,6 +139,7 @@ struct Action {
   std::string element;
   std::string field;
   double value = 0;
+  Operation operation = Operation::set;
 };
 
 struct Equipment {

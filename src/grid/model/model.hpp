@@ -205,6 +205,8 @@ struct Controller {
 
 struct Equipment;
 struct Names;
+struct Placement;
+struct Selection;
 
 /// A whole study case, which has no `ties`, or one center's part of it.
 struct Grid {
@@ -220,13 +222,22 @@ struct Grid {
   std::shared_ptr<const Names> names;  ///< Null if nothing has a name.
   /// Only in a named model, whose `buses` are nodes. The solver is given what grid/model/topology.hpp makes of it.
   std::shared_ptr<const Equipment> equipment;
+  /// Not stored. In what the topology step has made of a model with taps, shunts or schemes. See grid/model/moves.hpp.
+  std::shared_ptr<const Placement> placement;
+  std::shared_ptr<const Selection> part;  ///< With a placement, if this is only a part of that grid.
 };
 
 struct TableRow {
   Table table = Table::bus;
   std::int32_t position = 0;
 
-  bool operator==(const TableRow&) const = default;
+  auto operator<=>(const TableRow&) const = default;
+};
+
+/// A tap changer or shunt takes a position, or a scheme fires. A list of them is in the order in which they happened.
+struct Move {
+  TableRow device;
+  std::int32_t to = 0;
 };
 
 /// Elements that are lost together, as positions in a Grid's vectors.
@@ -236,7 +247,9 @@ struct Outage {
   std::vector<std::int32_t> ties;
   std::vector<std::int32_t> generators;
   std::vector<std::int32_t> dc_lines;  ///< Each by its first terminal.
-  std::vector<TableRow> further;       ///< In a named model: busbars, switches, loads, shunts and schemes.
+  /// In a named model: busbars, switches, loads, shunts and schemes. The topology step leaves only the schemes that
+  /// have a trigger, or do more than trip elements.
+  std::vector<TableRow> further;
 };
 
 /// What a center registers as one model version.

@@ -28,7 +28,6 @@ enum Column : std::size_t { id_column, kind_column, element_column };
 struct Kind {
   std::string_view word;
   Table table;
-  bool is_solved = true;
 };
 
 /// The first three are those of a MATPOWER case.
@@ -40,7 +39,7 @@ constexpr auto kinds = std::to_array<Kind>({{"branch", Table::branch},
                                             {"busbar", Table::bus},
                                             {"load", Table::load},
                                             {"shunt", Table::shunt},
-                                            {"scheme", Table::scheme, false}});
+                                            {"scheme", Table::scheme}});
 
 const Kind& kind_of(Table table) {
   return *std::ranges::find(kinds, table, &Kind::table);
@@ -92,10 +91,6 @@ class ListBuilder {
     const auto [entry, is_new] = by_id_.try_emplace(std::move(id), outages_.size());
     Outage& outage = is_new ? outages_.emplace_back(Outage{.id = entry->first}) : outages_[entry->second];
     const TableRow row = find(line, kind, element);
-    if (!kind.is_solved) {
-      reject(file_name_, line,
-             fmt::format("Tieline does not fire schemes, such as {}", designation(grid_, row.table, row.position)));
-    }
     if (row.table == Table::transformer) {
       for (const std::int32_t winding : windings_[row.position]) {
         add(outage, {Table::branch, winding});

@@ -67,7 +67,7 @@ Elements all_elements(const Grid& grid) {
     return all;
   };
   std::vector<TableRow> further;
-  for (const Table table : {Table::bus, Table::switchgear, Table::load, Table::shunt}) {
+  for (const Table table : {Table::bus, Table::switchgear, Table::load, Table::shunt, Table::scheme}) {
     for (std::int32_t position = 0; grid.equipment && position < table_size(grid, table); ++position) {
       further.push_back({table, position});
     }

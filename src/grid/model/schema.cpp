@@ -315,6 +315,8 @@ TableSchema scheme_table() {
       "scheme", {field<rows, &Scheme::element>(number()),
                  field<rows, &Scheme::watched_bus>(reference("watched_bus", Table::bus, no_row)),
                  field<rows, &Scheme::watched_branch>(reference("watched_branch", Table::branch, no_row)),
+                 field<rows, &Scheme::at_to_end>(word("end", {"from", "to"})),
+                 field<rows, &Scheme::unit>(word("unit", {"MVA", "A", "MW"})),
                  field<rows, &Scheme::low>(real("low", -unlimited, Range::lower_limit)),
                  field<rows, &Scheme::high>(real("high", unlimited, Range::upper_limit))});
 }
@@ -325,7 +327,8 @@ TableSchema action_table() {
       "action",
       {field<rows, &Action::scheme>(reference("scheme", Table::scheme)),
        field<rows, &Action::table>(text("table", required)), field<rows, &Action::element>(text("element", required)),
-       field<rows, &Action::field>(text("field", required)), field<rows, &Action::value>(real("value", required))});
+       field<rows, &Action::field>(text("field", required)), field<rows, &Action::value>(real("value", required)),
+       field<rows, &Action::operation>(word("operation", {"set", "add", "scale"}))});
 }
 
 TableSchema voltage_level_table() {

@@ -91,6 +91,10 @@ Grid part_of(const Grid& grid, const Selection& selection) {
             .ties = rows_at(grid.ties, selection.ties),
             .dc_terminals = rows_at(grid.dc_terminals, selection.dc_terminals),
             .working_base_mva = grid.working_base_mva};
+  if (grid.placement) {
+    part.placement = grid.placement;
+    part.part = std::make_shared<const Selection>(selection);
+  }
   const auto renumber = [&](auto& rows, auto end) {
     for (auto& row : rows) {
       row.*end = place_in(selection.buses, row.*end).value();

@@ -6,6 +6,7 @@
 
 #include "base/malformed.hpp"
 #include "grid/model/equipment.hpp"
+#include "grid/model/moves.hpp"
 #include "grid/model/names.hpp"
 #include "grid/model/range.hpp"
 #include "grid/model/unit_limits.hpp"
@@ -97,13 +98,14 @@ class Merger {
     add_switches();
     add_loads();
     add_shunts();
-    apply_taps();
     convert_boundaries();
+    apply_taps();
     add_units();
     grid_.limits = stated.limits;
     for (FlowLimit& limit : grid_.limits) {
       limit.branch = place_of(limit.branch);
     }
+    place_movables();
   }
 
   Grid take() { return std::move(grid_); }
@@ -178,20 +180,15 @@ class Merger {
 
   void add_loads() {
     for (const Load& load : equipment_.loads) {
-      Bus& bus = grid_.buses[bus_for(load)];
+      Bus& bus = grid_.buses[placement_.bus_of_load.emplace_back(bus_for(load))];
       if (load.in_service) {
-        bus.pd_mw += load.p_mw * (1 - load.p_impedance);
-        bus.qd_mvar += load.q_mvar * (1 - load.q_impedance);
-        bus.current_load_mva += std::complex(load.p_mw * load.p_current, load.q_mvar * load.q_current);
-        bus.gs_mw += load.p_mw * load.p_impedance;
-        bus.impedance_load_mw += load.p_mw * load.p_impedance;
-        bus.bs_mvar -= load.q_mvar * load.q_impedance;
+        add_load(load, bus);
       }
     }
   }
 
   void add_shunts() {
-    std::vector<BusIndex> buses;
+    std::vector<BusIndex>& buses = placement_.bus_of_shunt;
     buses.reserve(equipment_.shunts.size());
     const auto add = [&](std::size_t shunt, const auto& admittance) {
       if (equipment_.shunts[shunt].in_service) {
@@ -243,18 +240,30 @@ class Merger {
     }
   }
 
+  void place_movables() {
+    if (equipment_.taps.empty() && equipment_.shunts.empty() && equipment_.schemes.empty()) {
+      return;
+    }
+    placement_.equipment = stated_.equipment;
+    placement_.bus_of_node = bus_of_;
+    placement_.branch_count = places_.branch_count;
+    placement_.branch_of_tie = places_.of_tie;
+    for (const auto& [element, branch] : places_.of_switch) {
+      if (element.first == Table::switchgear) {
+        placement_.branch_of_switch[element.second] = branch;
+      }
+    }
+    placement_.actions = resolved_actions(stated_);
+    grid_.placement = std::make_shared<const Placement>(std::move(placement_));
+  }
+
   void apply_taps() {
+    for (const TapChanger& changer : equipment_.taps) {
+      placement_.untapped.push_back(circuit_at(grid_, place_of(changer.branch)));
+    }
     for (const TapStep& step : equipment_.tap_steps) {
       if (const TapChanger& changer = equipment_.taps[step.tap]; step.position == changer.position) {
-        Circuit& circuit = circuit_at(grid_, place_of(changer.branch));
-        circuit.tap *= step.ratio;
-        circuit.shift_deg += step.shift_deg;
-        circuit.r_pu *= step.r_factor;
-        circuit.x_pu *= step.x_factor;
-        circuit.g_pu *= step.g_factor;
-        circuit.g_asym_pu *= step.g_factor;
-        circuit.b_pu *= step.b_factor;
-        circuit.b_asym_pu *= step.b_factor;
+        apply_step(step, circuit_at(grid_, place_of(changer.branch)));
       }
     }
   }
@@ -299,6 +308,7 @@ class Merger {
   const Equipment& equipment_;
   const std::vector<BusIndex>& bus_of_;
   Places places_;
+  Placement placement_;
   std::int64_t last_bus_number_ = 0;
   std::int64_t last_branch_number_ = 0;
   Grid grid_;
@@ -353,6 +363,23 @@ Outage traced(Outage outage, const std::map<BusIndex, Outage>& bays) {
     }
   }
   return outage;
+}
+
+/// What a scheme without a trigger trips becomes a part of the outage. If that is all, the batch solver can take it.
+void add_scheme(const Grid& model, const Places& places, std::span<const ResolvedAction> actions, Outage& outage) {
+  require(!actions.empty(), "a scheme has an action");
+  const std::int32_t scheme = actions.front().scheme;
+  const bool has_trigger = model.equipment->schemes[scheme].has_trigger();
+  for (const ResolvedAction& action : actions) {
+    if (action.trips() && !has_trigger) {
+      std::vector<std::int32_t>& lost = action.field == Field::gen_status ? outage.generators : outage.branches;
+      lost.push_back(action.field == Field::switch_status ? places.of_switch.at({Table::switchgear, action.row})
+                                                          : action.row);
+    }
+  }
+  if (has_trigger || !std::ranges::all_of(actions, &ResolvedAction::trips)) {
+    outage.further.push_back({Table::scheme, scheme});
+  }
 }
 
 }  // namespace
@@ -413,6 +440,15 @@ BusIndex SwitchedBuses::node_of(BusIndex node, std::optional<std::size_t> outage
   })];
 }
 
+void add_load(const Load& load, Bus& bus) {
+  bus.pd_mw += load.p_mw * (1 - load.p_impedance);
+  bus.qd_mvar += load.q_mvar * (1 - load.q_impedance);
+  bus.current_load_mva += std::complex(load.p_mw * load.p_current, load.q_mvar * load.q_current);
+  bus.gs_mw += load.p_mw * load.p_impedance;
+  bus.impedance_load_mw += load.p_mw * load.p_impedance;
+  bus.bs_mvar -= load.q_mvar * load.q_impedance;
+}
+
 Grid bus_branch_grid(const Grid& stated, const Topology& topology) {
   return Merger(stated, topology).take();
 }
@@ -423,10 +459,16 @@ Grid with_snapshot(Grid grid, const Snapshot& snapshot) {
 }
 
 Grid with_retained_switches(Grid grid, std::span<const Outage> outages) {
-  if (std::ranges::all_of(outages, [](const Outage& outage) { return outage.further.empty(); })) {
+  if ((!grid.equipment || grid.equipment->actions.empty()) &&
+      std::ranges::all_of(outages, [](const Outage& outage) { return outage.further.empty(); })) {
     return grid;
   }
   const auto equipment = std::make_shared<Equipment>(*grid.equipment);
+  for (const ResolvedAction& action : resolved_actions(grid)) {
+    if (action.field == Field::switch_status) {
+      equipment->switches[action.row].retained = true;
+    }
+  }
   const std::map<BusIndex, Outage> bays = busbar_bays(grid, outages);
   for (const Outage& outage : outages) {
     for (const auto& [table, position] : traced(outage, bays).further) {
@@ -449,6 +491,7 @@ std::vector<Outage> bus_branch_outages(const Model& model) {
   }
   const Places places(model.grid);
   const std::map<BusIndex, Outage> bays = busbar_bays(model.grid, model.outages);
+  const std::vector<ResolvedAction> actions = resolved_actions(model.grid);
   std::vector<Outage> outages;
   for (const Outage& listed : model.outages) {
     Outage& outage = outages.emplace_back(traced(listed, bays));
@@ -458,7 +501,10 @@ std::vector<Outage> bus_branch_outages(const Model& model) {
                                   : outage.ties.push_back(place - places.branch_count);
     }
     for (const auto& [table, position] : std::exchange(outage.further, {})) {
-      if (table != Table::bus) {
+      if (table == Table::scheme) {
+        add_scheme(model.grid, places, std::ranges::equal_range(actions, position, {}, &ResolvedAction::scheme),
+                   outage);
+      } else if (table != Table::bus) {
         const auto place = places.of_switch.find({table, position});
         require(place != places.of_switch.end(), "an outage takes only what the solver can");
         outage.branches.push_back(place->second);

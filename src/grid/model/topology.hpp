@@ -11,6 +11,7 @@
 #include <span>
 #include <vector>
 
+#include "grid/model/equipment.hpp"
 #include "grid/model/model.hpp"
 #include "grid/model/snapshot.hpp"
 
@@ -34,10 +35,13 @@ using NodePair = std::pair<BusIndex, BusIndex>;
 /// The same, if those pairs alone are joined.
 Topology topology_of(const Grid& model, const std::vector<NodePair>& links);
 
+/// What a load in service adds to its bus.
+void add_load(const Load& load, Bus& bus);
+
 /// With loads and shunts summed, and tap positions applied. It has no names and no equipment.
 Grid bus_branch_grid(const Grid& stated, const Topology& topology);
 
-/// `grid`, with the switches, loads and shunts marked that those outages take.
+/// `grid`, with the switches, loads and shunts marked that those outages take, and the switches of its schemes.
 Grid with_retained_switches(Grid grid, std::span<const Outage> outages);
 /// The outages as positions in any of the model's bus-branch grids. Its switches are marked.
 std::vector<Outage> bus_branch_outages(const Model& model);
@@ -66,7 +70,7 @@ class SwitchedBuses {
 /// A model in its own state, as MATPOWER can hold it. Each bus has the name of its node.
 Grid matpower_view(const Grid& model);
 
-/// One that an outage's further element is connected to.
+/// One that an outage's further element, other than a scheme, is connected to.
 BusIndex node_of(const Grid& model, TableRow element);
 
 /// `branch` is a position in Table::branch. A tie has only its from end.

@@ -7,6 +7,7 @@
 #include <tuple>
 
 #include "grid/formats/csv_numbers.hpp"
+#include "grid/model/actions.hpp"
 #include "grid/model/dc_lines.hpp"
 #include "grid/model/fields.hpp"
 #include "grid/model/schema.hpp"
@@ -182,16 +183,17 @@ Found flaw_in_tables_of_steps(const Grid& grid) {
 
 Found flaw_in_actions(const Grid& grid) {
   RowFinder finder(grid);
-  return first_flaw(Table::action, grid.equipment->actions, [&](const Action& action) -> std::string {
-    const std::optional<Table> table = table_named(action.table);
-    const std::optional<Field> field = table ? field_named(*table, action.field) : std::nullopt;
-    if (!field) {
-      return fmt::format("no snapshot has the field {} in a table {}", excerpt(action.field), excerpt(action.table));
-    }
-    if (const auto expected = expected_instead(action.value, info(*field).range)) {
-      return fmt::format("value is {}; it must be {}", action.value, *expected);
-    }
-    return finder.find(*table, action.element) ? "" : finder.why_not(*table, action.element, name(*table));
+  return first_flaw(Table::action, grid.equipment->actions,
+                    [&](const Action& action) { return flaw_of(action, grid, finder); });
+}
+
+Found flaw_in_schemes(const Grid& grid) {
+  std::vector<bool> has_action(grid.equipment->schemes.size());
+  for (const Action& action : grid.equipment->actions) {
+    has_action[action.scheme] = true;
+  }
+  return first_flaw(Table::scheme, grid.equipment->schemes, [&](const Scheme& scheme, std::int32_t position) {
+    return has_action[position] ? flaw_of(scheme, grid) : "it has no action";
   });
 }
 
@@ -256,8 +258,8 @@ std::optional<Flaw> find_flaw(const Grid& grid, Physics physics) {
   std::vector rules = {flaw_in_buses, flaw_in_ties, flaw_in_dc_lines};
   if (grid.equipment) {
     rules.insert(rules.begin(), flaw_in_numbers);
-    rules.insert(rules.end(),
-                 {flaw_in_names, flaw_in_switches, flaw_in_limits, flaw_in_tables_of_steps, flaw_in_actions});
+    rules.insert(rules.end(), {flaw_in_names, flaw_in_switches, flaw_in_limits, flaw_in_tables_of_steps,
+                               flaw_in_actions, flaw_in_schemes});
   }
   for (const auto rule : rules) {
     if (Found flaw = rule(grid)) {

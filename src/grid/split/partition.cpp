@@ -10,6 +10,7 @@
 #include <stdexcept>
 
 #include "base/check.hpp"
+#include "grid/model/actions.hpp"
 #include "grid/model/equipment.hpp"
 #include "grid/model/topology.hpp"
 #include "grid/split/split.hpp"
@@ -208,10 +209,10 @@ void fill_empty_parts(const Groups& groups, int areas, std::vector<idx_t>& parts
 }
 
 /// One node of each element, such that a center which has them all holds the outage.
-std::vector<BusIndex> anchors_of(const Outage& outage, const Grid& whole) {
+std::vector<BusIndex> anchors_of(const Outage& outage, const Grid& whole, const NodesOfSchemes& schemes) {
   std::vector<BusIndex> nodes;
   std::ranges::transform(outage.further, std::back_inserter(nodes),
-                         [&](TableRow element) { return node_of(whole, element); });
+                         [&](TableRow element) { return node_of(whole, element, schemes); });
   for (const std::int32_t branch : outage.branches) {
     nodes.push_back(whole.branches[branch].from);
   }
@@ -264,8 +265,12 @@ Topology inseparable_nodes(const Grid& whole, std::span<const Outage> outages) {
     join(whole.branches[changer.branch].from, whole.branches[changer.branch].to);
     join(whole.branches[changer.branch].from, changer.regulated_bus);
   }
+  const NodesOfSchemes schemes = nodes_of_schemes(whole);
+  NodesOfSchemes together = schemes;
   for (const Outage& outage : outages) {
-    const std::vector<BusIndex> nodes = anchors_of(outage, whole);
+    together.push_back(anchors_of(outage, whole, schemes));
+  }
+  for (const std::vector<BusIndex>& nodes : together) {
     for (const BusIndex node : nodes) {
       join(node, nodes.front());
     }
@@ -277,8 +282,8 @@ void partition_nodes(Grid& whole, int areas, std::span<const Outage> outages) {
   const Topology groups = inseparable_nodes(whole, outages);
   if (areas > std::ssize(groups.node_of)) {
     throw InputError(
-        fmt::format("cannot make {} areas: substations, regulators and outages tie the nodes into {} groups", areas,
-                    groups.node_of.size()));
+        fmt::format("cannot make {} areas: substations, regulators, schemes and outages tie the nodes into {} groups",
+                    areas, groups.node_of.size()));
   }
   Grid coarse = bus_branch_grid(whole, groups);
   std::erase_if(coarse.branches, [](const Branch& branch) { return branch.from == branch.to; });

@@ -6,6 +6,7 @@
 #include <array>
 
 #include "base/check.hpp"
+#include "grid/model/actions.hpp"
 #include "grid/model/dc_lines.hpp"
 #include "grid/model/fields.hpp"
 #include "grid/model/names.hpp"
@@ -98,7 +99,7 @@ std::map<CenterId, Model> split_grid(const Grid& whole) {
   return models;
 }
 
-CenterId outage_owner(const Grid& whole, const Outage& outage) {
+CenterId outage_owner(const Grid& whole, const Outage& outage, const NodesOfSchemes& schemes) {
   std::vector<std::array<CenterId, 2>> holders;
   holders.reserve(outage.branches.size() + outage.generators.size() + outage.dc_lines.size());
   for (const std::int32_t branch : outage.branches) {
@@ -111,7 +112,7 @@ CenterId outage_owner(const Grid& whole, const Outage& outage) {
     holders.push_back(dc_owners(whole, line));
   }
   for (const TableRow& element : outage.further) {
-    const CenterId center = owner(whole, node_of(whole, element));
+    const CenterId center = owner(whole, node_of(whole, element, schemes));
     holders.push_back({center, center});
   }
   check(!holders.empty(), "an outage has an element");
@@ -160,8 +161,9 @@ std::map<CenterId, Model> split(const Grid& whole, std::span<const Outage> outag
   }
   std::map<CenterId, Model> models = split_grid(whole);
   std::map<CenterId, RowFinder> finders;
+  const NodesOfSchemes schemes = nodes_of_schemes(whole);
   for (const Outage& outage : outages) {
-    const CenterId center = outage_owner(whole, outage);
+    const CenterId center = outage_owner(whole, outage, schemes);
     Model& model = models.at(center);
     model.outages.push_back(localise(whole, outage, model.grid, finders.try_emplace(center, model.grid).first->second));
   }

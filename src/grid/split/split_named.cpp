@@ -97,7 +97,12 @@ class EquipmentSplitter {
     choose(Table::action, [&](auto row) {
       const Table table = table_named(equipment_.actions[row].table).value();
       const std::int32_t element = finder.find(table, equipment_.actions[row].element).value();
-      return table == Table::branch ? holds_end(element, false) : is_here(table, element);
+      if (table == Table::branch && holds_end(element, false) != holds_end(element, true)) {
+        refuse(Table::scheme, equipment_.actions[row].scheme);
+      }
+      return table == Table::branch ? holds_end(element, false)
+             : table == Table::tap  ? holds_end(equipment_.taps[element].branch, false)
+                                    : is_here(table, element);
     });
     choose_referred(Table::scheme, Table::action, [&](auto row) { return equipment_.actions[row].scheme; });
     for (std::int32_t row = 0; row < std::ssize(equipment_.actions); ++row) {
@@ -178,6 +183,15 @@ class EquipmentSplitter {
     Grid& part = draft_.grid;
     for (FlowLimit& limit : part.limits) {
       limit.at_to_end = limit.at_to_end && limit.branch < std::ssize(part.branches);
+    }
+    for (const std::int32_t row : sources_[raw(Table::scheme)]) {
+      if (const Scheme& scheme = equipment_.schemes[row];
+          scheme.watched_branch != no_row && !holds_end(scheme.watched_branch, scheme.at_to_end)) {
+        refuse(Table::scheme, row);
+      }
+    }
+    for (Scheme& scheme : draft_.equipment->schemes) {
+      scheme.at_to_end = scheme.at_to_end && scheme.watched_branch < std::ssize(part.branches);
     }
     for (TapStep& step : draft_.equipment->tap_steps) {
       if (TapChanger& changer = draft_.equipment->taps[step.tap];

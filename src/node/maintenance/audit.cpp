@@ -198,11 +198,15 @@ class Audit {
     const solver::OutageReporter report = solver::outage_reporter(*solver_, readings_, results_);
     const double worst_pu = largest_of(count, config_.threads, [&](std::size_t turn) {
       const peer::OutageResult outage = states.with_rotation(assessment_, solved[turn * solved.size() / count]);
-      const auto stored = states.find(solver::OutageKey{outage.key()});
-      if (!stored) {
-        throw std::runtime_error(fmt::format("the state after outage {:016x} cannot be read", outage.key()));
-      }
-      return check_outage(outage, report(outage, *stored));
+      const auto check_stage = [&](const peer::OutageResult& stage) {
+        const auto stored = states.find(solver::OutageKey{stage.key()});
+        if (!stored) {
+          throw std::runtime_error(fmt::format("the state after outage {:016x} cannot be read", outage.key()));
+        }
+        return check_outage(outage, report(stage, *stored));
+      };
+      const bool has_settled = outage.has_settled() && outage.settled().no_solution() == peer::REASON_NONE;
+      return std::max(check_stage(outage), has_settled ? check_stage(outage.settled()) : 0);
     });
     passed_(fmt::format("The states after {} of {} solved outages meet them within {:.1e} pu", count, solved.size(),
                         worst_pu));

@@ -53,7 +53,7 @@ std::string_view lack_of(const peer::OutageResult& outage, peer::Reason expected
 
 Physics physics_of(const center::Seal& seal) {
   return {seal.slack_at_reference() ? SlackRule::reference : SlackRule::shared, !seal.without_q_limits(),
-          static_cast<Rules>(seal.rules())};
+          static_cast<Rules>(seal.rules()), seal.settles()};
 }
 
 Archive::Archive(const ClientService::Context& context)
@@ -166,7 +166,7 @@ void Archive::load_results(const peer::SealedArea& area, const Subject& what, st
         }));
 }
 
-void Archive::report_outage(const SharedPart& part, int position, const Answered<AreaRead>& done) {
+void Archive::report_outage(const SharedPart& part, int position, bool is_settled, const Answered<AreaRead>& done) {
   const SnapshotId snapshot{part->solution->record.snapshot()};
   const auto load = [&](const Answered<SharedStates>& loaded) {
     fetch(part->seal.outage_states(), {snapshot, fmt::format("the detail of solution {}'s outages", raw(snapshot))},
@@ -175,9 +175,10 @@ void Archive::report_outage(const SharedPart& part, int position, const Answered
             compute_answer(context_.runtime, Urgency::read, std::move(index), loaded);
           }));
   };
-  auto report = [this, part, position, done](SharedStates states) {
-    auto rebuild = [part, position, states = std::move(states)]() -> Answer<AreaRead> {
-      const peer::OutageResult outage = states->with_rotation(part->solution->assessment, position);
+  auto report = [this, part, position, is_settled, done](SharedStates states) {
+    auto rebuild = [part, position, is_settled, states = std::move(states)]() -> Answer<AreaRead> {
+      const peer::OutageResult outage = is_settled ? part->solution->assessment.outages(position).settled()
+                                                   : states->with_rotation(part->solution->assessment, position);
       const auto state = states->find(solver::OutageKey{outage.key()});
       if (!state) {
         throw std::runtime_error(fmt::format("this center's state after outage {:016x} is malformed", outage.key()));
@@ -197,23 +198,29 @@ void Archive::area(const std::shared_ptr<const Solution>& solution, std::optiona
                    peer::Reason expected, const Answered<AreaRead>& done) {
   const SnapshotId snapshot{solution->record.snapshot()};
   std::optional<int> position;
+  bool is_settled = false;
   if (outage) {
     const auto& outages = solution->assessment.outages();
-    const auto found = std::ranges::find(outages, raw(*outage), &peer::OutageResult::key);
+    const auto found = std::ranges::find_if(outages, [key = raw(*outage)](const peer::OutageResult& each) {
+      return each.key() == key || (each.has_settled() && each.settled().key() == key);
+    });
     if (found == outages.end()) {
       done(Refusal{Obstacle::not_found,
                    fmt::format("solution {} has no contingency with key {:016x}", raw(snapshot), raw(*outage))});
       return;
     }
-    if (found->no_solution() != expected) {
-      done(Refusal{Obstacle::conflict, fmt::format("contingency {:016x} {}", raw(*outage), lack_of(*found, expected))});
+    is_settled = found->key() != raw(*outage);
+    if (const peer::OutageResult& result = is_settled ? found->settled() : *found; result.no_solution() != expected) {
+      done(Refusal{Obstacle::conflict,
+                   fmt::format("contingency {:016x}{} {}", found->key(), is_settled ? ", once its devices move," : "",
+                               lack_of(result, expected))});
       return;
     }
     position = static_cast<int>(found - outages.begin());
   }
-  auto report = [this, position, done](const SharedPart& part) {
+  auto report = [this, position, is_settled, done](const SharedPart& part) {
     if (position) {
-      report_outage(part, *position, done);
+      report_outage(part, *position, is_settled, done);
       return;
     }
     auto rebuild = [part] {

@@ -52,7 +52,7 @@ class Archive {
   void load_results(const peer::SealedArea& area, const Subject& what, std::shared_ptr<Part> part,
                     const Answered<SharedPart>& done);
   /// `position` is the outage's in the assessment.
-  void report_outage(const SharedPart& part, int position, const Answered<AreaRead>& done);
+  void report_outage(const SharedPart& part, int position, bool is_settled, const Answered<AreaRead>& done);
 
   const ClientService::Context& context_;
   AnswerCache<SnapshotId, Solution> solutions_;

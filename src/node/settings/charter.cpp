@@ -40,6 +40,9 @@ void compare_settings(const Settings& present, const Settings& next, Changes& ch
       changes.push_back(fmt::format("{} becomes {}", before[line], after[line]));
     }
   }
+  if (present.physics.settles != next.physics.settles) {
+    changes.push_back(fmt::format("settle = {} becomes settle = {}", present.physics.settles, next.physics.settles));
+  }
 }
 
 void compare_replicas(const Center& center, const Card& present, const Card& next, Changes& changes) {
@@ -163,6 +166,8 @@ std::string charter_text(const FederationConfig& federation) {
     text += fmt::format("revision = {}\n", membership.revision);
   }
   text += fmt::format("\n[settings]\n{}\n", fmt::join(settings_lines(federation.settings), "\n"));
+  // A charter without it keeps the text, and so the digest, that the ledger has.
+  text += federation.settings.physics.settles ? "settle = true\n" : "";
   if (!federation.settings.precedence.empty()) {
     text += precedence_line(federation) + "\n";
   }
@@ -184,6 +189,7 @@ std::vector<std::string> terms_of(const FederationConfig& federation) {
   std::vector<std::string> terms = settings_lines(federation.settings);
   terms.push_back(fmt::format("{} centers with {} replicas, list {:.16}", membership.centers.size(),
                               membership.replicas().size(), Digest::of(members).hex()));
+  terms.back() += federation.settings.physics.settles ? ", settle = true" : "";
   if (!federation.settings.precedence.empty()) {
     terms.back() += fmt::format(", precedence {:.16}", Digest::of(precedence_line(federation)).hex());
   }

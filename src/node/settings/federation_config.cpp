@@ -24,12 +24,14 @@ std::optional<boost::asio::ip::address> numeric(const std::string& host) {
 }
 
 Settings read_settings(const TomlTable& table) {
-  table.allow_only({"slack", "q_limits", "deadline_s", "cycle_s", "precedence"});
+  table.allow_only({"slack", "q_limits", "settle", "deadline_s", "cycle_s", "precedence"});
   const std::string slack = table.text("slack");
   if (slack != "shared" && slack != "reference") {
     table.refuse("slack", "must be 'shared' or 'reference'");
   }
-  return {.physics = {slack == "shared" ? SlackRule::shared : SlackRule::reference, table.flag("q_limits")},
+  return {.physics = {.slack = slack == "shared" ? SlackRule::shared : SlackRule::reference,
+                      .q_limits = table.flag("q_limits"),
+                      .settles = table.has("settle") && table.flag("settle")},
           .deadline = read_seconds(table, "deadline_s"),
           .cycle = read_seconds(table, "cycle_s")};
 }

@@ -13,12 +13,22 @@
 
 namespace tieline::solver {
 
+class Devices;
+
+/// A device moves if this changes by more than `room_pu`, either way.
+struct WatchedFlow {
+  Gauge gauge;
+  double room_pu = 0;
+};
+
 /// The values past which a flow or a voltage is listed after an outage. They allow for standing violations.
 struct Thresholds {
   std::vector<double> flow_pu;  ///< By line; infinite when unrated. A half tie is judged at its bus.
   std::vector<double> vm_low;   ///< By bus.
   std::vector<double> vm_high;
   std::vector<EndLimit> ends;  ///< In order of gauge.
+  /// By line. An evaluation leaves these to `Devices::read`, and a bound must prove them.
+  std::multimap<int, WatchedFlow> watched_flows;
 };
 
 /// One area at the base solution. It never changes: outages are overlays on it.
@@ -40,7 +50,8 @@ struct BaseSolution {
   /// This area's J, over its live halves in their order, rounded exactly as in its peer::Equivalent.
   BoundaryPart part;
   Kink kink;
-  bool resonates = false;  ///< See flow_sketch.hpp.
+  bool resonates = false;                  ///< See flow_sketch.hpp.
+  std::shared_ptr<const Devices> devices;  ///< Null if nothing can move.
 };
 
 /// What an owner knows of the whole interconnection at the base solution.

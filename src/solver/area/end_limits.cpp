@@ -30,13 +30,18 @@ std::optional<Gauge> Gauge::at(int index, int line_count) {
 }
 
 double Gauge::value_pu(const Network& network, std::span<const Complex> voltages) const {
-  const auto [from, to] = line_flows(network.lines[line], voltages);
-  const Complex power = at_to_end ? to : from;
+  const Line& own = network.lines[line];
+  return value_pu(own, voltages[own.from], voltages[own.to]);
+}
+
+double Gauge::value_pu(const Line& like, Complex from, Complex to) const {
+  const auto [at_from, at_to] = line_flows(like, from, to);
+  const Complex power = at_to_end ? at_to : at_from;
   if (unit == grid::FlowUnit::mw) {
     return std::abs(power.real());
   }
   const double square = std::norm(power);
-  return std::sqrt(unit == grid::FlowUnit::ampere && square > 0 ? square / std::norm(voltages[node(network)]) : square);
+  return std::sqrt(unit == grid::FlowUnit::ampere && square > 0 ? square / std::norm(at_to_end ? to : from) : square);
 }
 
 double Gauge::scale(const grid::Grid& grid, const Network& network) const {

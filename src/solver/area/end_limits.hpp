@@ -34,6 +34,8 @@ struct Gauge {
     return at_to_end ? network.lines[line].to : network.lines[line].from;
   }
   [[nodiscard]] double value_pu(const Network& network, std::span<const Complex> voltages) const;
+  /// If its line were `like`, with those voltages at its ends.
+  [[nodiscard]] double value_pu(const Line& like, Complex from, Complex to) const;
   /// Amperes, MVA or MW in one pu.
   [[nodiscard]] double scale(const grid::Grid& grid, const Network& network) const;
 };

@@ -44,11 +44,13 @@ std::vector<Complex> phasors(const State& state) {
 }
 
 std::pair<Complex, Complex> line_flows(const Line& line, std::span<const Complex> voltages) {
+  return line_flows(line, voltages[line.from], voltages[line.to]);
+}
+
+std::pair<Complex, Complex> line_flows(const Line& line, Complex from, Complex to) {
   if (!line.live) {
     return {};
   }
-  const Complex from = voltages[line.from];
-  const Complex to = voltages[line.to];
   return {from * std::conj(line.y_ff * from + line.y_ft * to), to * std::conj(line.y_tf * from + line.y_tt * to)};
 }
 

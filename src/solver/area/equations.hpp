@@ -73,6 +73,7 @@ inline Complex series_admittance(const Line& line) {
 
 /// Into the line at its from end and at its to end.
 std::pair<Complex, Complex> line_flows(const Line& line, std::span<const Complex> voltages);
+std::pair<Complex, Complex> line_flows(const Line& line, Complex from, Complex to);
 
 /// S, by node.
 std::vector<Complex> node_powers(const Network& network, std::span<const Complex> voltages);

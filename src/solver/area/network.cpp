@@ -6,6 +6,7 @@
 #include <numbers>
 #include <utility>
 
+#include "grid/model/equipment.hpp"
 #include "solver/continuation/constants.hpp"
 #include "solver/controls/grouping.hpp"
 
@@ -101,8 +102,7 @@ void add_dc_terminals(const grid::Grid& grid, Physics physics, Network& network)
   }
 }
 
-Line half_of(const grid::HalfTie& tie, const Network& network, const grid::Circuit& circuit) {
-  const Node x_node = network.node_count();
+Line half_of(const grid::HalfTie& tie, Node x_node, const Network& network, const grid::Circuit& circuit) {
   const Complex series = series_admittance(circuit, network);
   return tie.own_half ? line_of(tie.bus, x_node, circuit, series, circuit.shunt_pu(true), circuit.shunt_pu(false))
                       : line_of(tie.bus, x_node, circuit, 2.0 * series, circuit.shunt_pu(tie.from_end), 0);
@@ -196,6 +196,21 @@ grid::Circuit rebased(grid::Circuit circuit, double from_mva, double to_mva) {
   return circuit;
 }
 
+Line line_with(const grid::Grid& grid, const Network& network, int line, const grid::Circuit& stated) {
+  const grid::Circuit circuit = rebased(stated, grid.base_mva, network.base_mva);
+  if (const int tie = line - network.branch_count; tie >= 0) {
+    return half_of(grid.ties[tie], network.bus_count() + tie, network, circuit);
+  }
+  const grid::Branch& branch = grid.branches[line];
+  Line built = line_of(branch.from, branch.to, circuit, series_admittance(circuit, network), circuit.shunt_pu(true),
+                       circuit.shunt_pu(false));
+  if (branch.from == branch.to) {  // Each end is then a shunt, and no bus is coupled to itself.
+    built.y_ff += std::exchange(built.y_ft, 0);
+    built.y_tt += std::exchange(built.y_tf, 0);
+  }
+  return built;
+}
+
 Network build_network(const grid::Grid& grid, Physics physics) {
   Network network{.base_mva = physics.rules != Rules::before_0_4 ? grid.working_base_mva : grid.base_mva,
                   .rules = physics.rules,
@@ -218,22 +233,13 @@ Network build_network(const grid::Grid& grid, Physics physics) {
   }
   add_dc_terminals(grid, physics, network);
   network.lines.reserve(grid.branches.size() + grid.ties.size());
-  for (const auto& [element, from, to, stated] : grid.branches) {
-    const grid::Circuit circuit = rebased(stated, grid.base_mva, network.base_mva);
-    Line& line = network.lines.emplace_back(line_of(from, to, circuit, series_admittance(circuit, network),
-                                                    circuit.shunt_pu(true), circuit.shunt_pu(false)));
-    if (from == to) {  // Each end is then a shunt, and no bus is coupled to itself.
-      line.y_ff += std::exchange(line.y_ft, 0);
-      line.y_tt += std::exchange(line.y_tf, 0);
-    }
-  }
-  for (const grid::HalfTie& tie : grid.ties) {
-    network.lines.push_back(half_of(tie, network, rebased(tie.circuit, grid.base_mva, network.base_mva)));
-    network.energised.push_back(1);
+  for (int line = 0; line < network.branch_count + std::ssize(grid.ties); ++line) {
+    network.lines.push_back(line_with(grid, network, line, circuit_at(grid, line)));
   }
   if (!grid.controllers.empty()) {
     network.zones = std::make_shared<const ControlZones>(grid, network.base_mva);
   }
+  network.energised.resize(network.node_count(), 1);
   propagate(network);
   return network;
 }

@@ -140,11 +140,15 @@ struct Network {
 struct Change {
   std::vector<int> lines;  ///< Opened at both ends, or for a half tie at this one.
   std::vector<int> units;
-  std::vector<Node> dark;  ///< Buses that were energised.
+  std::vector<Node> dark;         ///< Buses that were energised.
+  std::vector<grid::Move> moves;  ///< They come first, and `apply` leaves them to solver/controls/devices.hpp.
 };
 
 /// Every bus that is not of the isolated type is energised, until a scope says which are in the island.
 Network build_network(const grid::Grid& grid, Physics physics);
+
+/// One of the network's lines, if it had that circuit.
+Line line_with(const grid::Grid& grid, const Network& network, int line, const grid::Circuit& stated);
 
 /// A line of less impedance is solved as a reactance of this size, in pu of the network's base.
 double least_impedance_of(const Network& network);

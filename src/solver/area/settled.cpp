@@ -11,6 +11,8 @@
 #include "solver/area/unit_outputs.hpp"
 #include "solver/area/violations.hpp"
 #include "solver/continuation/slack_ends.hpp"
+#include "solver/controls/closing.hpp"
+#include "solver/controls/devices.hpp"
 #include "solver/results/rebuild.hpp"
 #include "solver/results/saved_state.hpp"
 #include "solver/sort_unique.hpp"
@@ -111,9 +113,14 @@ double rotation_to_reference(const Network& network, const State& state, const g
   return grid.buses[bus].va_deg * std::numbers::pi / 180 - state.va[bus];
 }
 
+bool has_devices(const grid::Grid& grid, Physics physics) {
+  return grid.placement && (physics.settles || !grid.placement->actions.empty());
+}
+
 bool leaves_alone(const peer::Scope& scope, const peer::Equivalent& equivalent) {
-  return scope.dead_ties().empty() && scope.dead_dc_lines().empty() && !scope.has_whole_island() &&
-         !equivalent.scope().has_whole_island() && scope.takes_slack() == equivalent.scope().takes_slack();
+  return !scope.has_round() && scope.dead_ties().empty() && scope.dead_dc_lines().empty() &&
+         !scope.has_whole_island() && !equivalent.scope().has_whole_island() &&
+         scope.takes_slack() == equivalent.scope().takes_slack();
 }
 
 Settled::Settled(std::shared_ptr<const AreaSolver> solver, std::shared_ptr<const Layout> layout, const grid::Grid& grid,
@@ -123,6 +130,8 @@ Settled::Settled(std::shared_ptr<const AreaSolver> solver, std::shared_ptr<const
   confine(network, scope, grid, solver->physics());
   State state = load_base(saved, network);
   const std::optional<Node> reference = scope.gives_reference() ? reference_bus(network) : std::nullopt;
+  const auto devices =
+      has_devices(grid, solver->physics()) ? std::make_shared<Devices>(grid, scope, solver->physics()) : nullptr;
   if (purpose == Purpose::reading) {
     std::vector<int> x_nodes = number_x_nodes(grid, network, result);
     base_ = std::make_shared<BaseSolution>(BaseSolution{.solver = std::move(solver),
@@ -130,7 +139,8 @@ Settled::Settled(std::shared_ptr<const AreaSolver> solver, std::shared_ptr<const
                                                         .state = std::move(state),
                                                         .factors = BorderedLu(layout_->pattern),
                                                         .reference = reference,
-                                                        .x_node_of_tie = std::move(x_nodes)});
+                                                        .x_node_of_tie = std::move(x_nodes),
+                                                        .devices = devices});
     return;
   }
   const std::vector<Complex> voltages = phasors(state);
@@ -146,6 +156,10 @@ Settled::Settled(std::shared_ptr<const AreaSolver> solver, std::shared_ptr<const
       BaseSolution{std::move(solver), std::move(network), std::move(state), std::move(factors)});
   base->p_by_slack = slack_slopes(base->network, base->state.slack);
   base->thresholds = outage_thresholds(grid, line_limits(grid, result), base->network, base->state, voltages);
+  if (devices && base->solver->physics().settles) {
+    devices->watch(base->network, voltages, base->thresholds);
+  }
+  base->devices = devices;
   base->reference = reference;
   base->rotation_rad = result.rotation_rad();
   base->x_node_of_tie = number_x_nodes(grid, base->network, result);
@@ -203,7 +217,8 @@ Change Settled::elements_of(int outage) const {
 }
 
 Network Settled::network_after(const Change& change, const peer::Scope* scope) const {
-  Network network = base_->network;
+  require(change.moves.empty() || base_->devices, "only a model with devices has moves");
+  Network network = change.moves.empty() ? base_->network : base_->devices->network_after(base_->network, change.moves);
   apply(network, change);
   if (scope != nullptr) {
     confine(network, *scope, model_grid(), base_->solver->physics());
@@ -219,7 +234,11 @@ void Settled::relieve(Problem& problem) const {
     reactive[unit.controller.value_or(unit.bus)] += unit.running ? output->imag() : 0;
     ++output;
   }
+  close_gradually(base_->network, 1, problem);
+  const std::shared_ptr<const Network> whole = problem.network;
+  problem.network = problem.ramped ? std::make_shared<const Network>(problem.ramped(0)) : whole;
   solver::relieve(problem, reactive);
+  problem.network = whole;
 }
 
 std::shared_ptr<Problem> Settled::pose(const Change& change, const peer::Scope* scope) const {
@@ -237,7 +256,8 @@ std::shared_ptr<Problem> Settled::pose(const Change& change, const peer::Scope* 
 }
 
 PathPoint Settled::start(const Change& change, const peer::Scope& scope) const {
-  const bool is_unchanged = change.lines.empty() && change.units.empty() && leaves_alone(scope, equivalent_);
+  const bool is_unchanged =
+      change.lines.empty() && change.units.empty() && change.moves.empty() && leaves_alone(scope, equivalent_);
   auto intact = std::make_shared<Problem>(
       Problem{layout_, {base_, &base_->network}, base_->state, scope, {}, outage_tolerance_pu});
   intact->base_sign = base_->factors.sign();
@@ -252,6 +272,7 @@ PathPoint Settled::start(const Change& change, const peer::Scope& scope) const {
   relieve(*problem);
   if (scope.has_share()) {
     end_at(scope.share(), *problem);
+    close_gradually(base_->network, scope.share(), *problem);
   }
   PathPoint point{Interior(problem)};
   point.area.set_ramp(0);
@@ -287,6 +308,17 @@ center::Detail Settled::conclude(const Interior& reached, const Change& change, 
     }
   }
   set_dark_buses(findings, base_->network, dark);
+  if (is_solution && base_->devices) {
+    base_->devices->read(
+        {[&](Node node) { return interior.voltages()[node]; }, [&](Node bus) { return network.energised[bus] != 0; },
+         [&](int line) { return network.lines[line]; }},
+        change.moves, findings);
+    if (const double shed_mw = base_->devices->shed_mw(network, change.moves); shed_mw > 0) {
+      findings.set_lost_load_mw(findings.lost_load_mw() + shed_mw);
+      findings.set_lost_generation_mw(findings.lost_generation_mw());
+    }
+  }
+  save_moves(change.moves, *findings.mutable_moves());
   answer.set_islanding(findings.dark_buses() > 0);
   for (const TieId tie : overloaded_ties(findings, model_grid())) {
     answer.add_overloaded_ties(raw(tie));

@@ -17,6 +17,9 @@ std::optional<Node> anchor_of(const Network& network, const peer::Scope& scope);
 /// What turns the area's reference bus to its angle in the case.
 double rotation_to_reference(const Network& network, const State& state, const grid::Grid& grid);
 
+/// Whether anything in `grid` can move after an outage.
+bool has_devices(const grid::Grid& grid, Physics physics);
+
 /// Whether an area's network within `scope` is the one that its equivalent stands for.
 bool leaves_alone(const peer::Scope& scope, const peer::Equivalent& equivalent);
 
@@ -41,7 +44,7 @@ class Settled {
   [[nodiscard]] Change elements_of(int outage) const;
   /// The network after `change`, within `scope` if there is one.
   [[nodiscard]] Network network_after(const Change& change, const peer::Scope* scope) const;
-  /// Where the path of an outage begins. `change` is empty unless this area owns it.
+  /// Where the path of an outage begins. `change` has only moves, unless this area owns it.
   [[nodiscard]] PathPoint start(const Change& change, const peer::Scope& scope) const;
   /// For a solution, or the last state before the question's nose: completes the answer, and gives its private side.
   center::Detail conclude(const Interior& reached, const Change& change, const peer::PathQuestion& question,

@@ -29,6 +29,10 @@ Thresholds plain_thresholds(const grid::Grid& grid, const Network& network, std:
   return thresholds;
 }
 
+double judged_of(std::pair<Complex, Complex> flows, bool at_both_ends) {
+  return std::sqrt(std::max(std::norm(flows.first), at_both_ends ? std::norm(flows.second) : 0));
+}
+
 }  // namespace
 
 double lower_limit(double a, double b) {
@@ -59,8 +63,7 @@ std::vector<FlowLimits> line_limits(const grid::Grid& grid, const peer::BaseResu
 }
 
 double judged_flow_pu(const Network& network, int line, std::span<const Complex> voltages) {
-  const auto [from, to] = line_flows(network.lines[line], voltages);
-  return std::sqrt(std::max(std::norm(from), line < network.branch_count ? std::norm(to) : 0));
+  return judged_of(line_flows(network.lines[line], voltages), line < network.branch_count);
 }
 
 Thresholds base_thresholds(const grid::Grid& grid, const Network& network, std::span<const FlowLimits> limits) {
@@ -117,6 +120,19 @@ center::OutageFindings find_violations(const Network& network, const State& stat
     }
   }
   return findings;
+}
+
+void add_violations_of(const Network& network, int line, const Line& like, Complex from, Complex to,
+                       const Thresholds& thresholds, center::OutageFindings& findings) {
+  if (const double flow = judged_of(line_flows(like, from, to), line < network.branch_count);
+      flow > thresholds.flow_pu[line]) {
+    add_violation(findings, center::VIOLATION_KIND_FLOW, line, flow);
+  }
+  for (const auto& [gauge, position, threshold_pu] : limits_on(thresholds.ends, line)) {
+    if (const double flow = gauge.value_pu(like, from, to); flow > threshold_pu) {
+      add_violation(findings, center::VIOLATION_KIND_FLOW, gauge.index(static_cast<int>(network.lines.size())), flow);
+    }
+  }
 }
 
 void add_violation(center::OutageFindings& findings, center::ViolationKind kind, int index, double value_pu) {

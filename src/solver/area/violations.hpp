@@ -38,6 +38,10 @@ Thresholds outage_thresholds(const grid::Grid& grid, std::span<const FlowLimits>
 center::OutageFindings find_violations(const Network& network, const State& state, std::span<const Complex> voltages,
                                        const Thresholds& thresholds);
 
+/// The same for one line, if it were `like`, with those voltages at its ends.
+void add_violations_of(const Network& network, int line, const Line& like, Complex from, Complex to,
+                       const Thresholds& thresholds, center::OutageFindings& findings);
+
 void add_violation(center::OutageFindings& findings, center::ViolationKind kind, int index, double value_pu);
 
 /// For a bus of `network` that an outage darkens.

@@ -33,7 +33,7 @@ std::vector<int> first_numbers(std::size_t count) {
 class BatchAnswerer {
  public:
   BatchAnswerer(const LaneArea& area, const peer::BatchQuestion& question,
-                std::optional<AnsweredQuestions::Answered> earlier)
+                std::optional<AnsweredQuestions::Answered> earlier, const FindMoves& moves)
       : area_(area),
         question_(question),
         count_(question.keys_size()),
@@ -57,6 +57,12 @@ class BatchAnswerer {
     for (const peer::TieInOutage& each : question.opened()) {
       opened_.at(each.outage()).push_back(each.tie());
       is_plain_[each.outage()] = false;
+    }
+    for (int place = 0; moves && place < count_; ++place) {
+      if (Moves found = moves(OutageKey{question.keys(place)}); !found.empty()) {
+        moves_[place] = std::move(found);
+        is_plain_[place] = false;
+      }
     }
     for (const std::uint32_t place : question.loose()) {
       is_loose_.at(place) = true;
@@ -158,9 +164,12 @@ class BatchAnswerer {
     std::vector<LaneCase> cases;
     cases.reserve(places.size());
     for (const int place : places) {
-      const std::optional<Change> found =
-          opened_[place].size() > batch::most_elements ? std::nullopt : area_.pieces.without(opened_[place]);
+      Moves moves = moves_.contains(place) ? moves_.at(place) : Moves();
+      const std::optional<Change> found = fires_scheme(moves) || opened_[place].size() > batch::most_elements
+                                              ? std::nullopt
+                                              : area_.pieces.without(opened_[place]);
       Change change = found.value_or(Change{});
+      change.moves = found ? std::move(moves) : Moves();
       std::vector<int> dead_ties(change.lines.size());
       std::ranges::transform(change.lines, dead_ties.begin(),
                              [&](int line) { return line - area_.base->network.branch_count; });
@@ -289,13 +298,14 @@ class BatchAnswerer {
   std::vector<bool> is_loose_;
   std::vector<bool> has_failed_;
   std::vector<AnsweredQuestions::Plants> told_plants_;
+  std::map<int, Moves> moves_;  ///< By place.
   peer::BatchAnswer answer_;
   center::Detail detail_;
 };
 
 }  // namespace
 
-Reply answer_batch(const LaneArea& area, const peer::BatchQuestion& question, AnswerId id) {
+Reply answer_batch(const LaneArea& area, const peer::BatchQuestion& question, AnswerId id, const FindMoves& moves) {
   require(question.exponents().size() == area.live_ties.size(), "the question covers the area's X-nodes");
   auto earlier = question.has_after() ? area.answered.take(question) : std::nullopt;
   if (question.has_after() && !earlier) {
@@ -304,7 +314,7 @@ Reply answer_batch(const LaneArea& area, const peer::BatchQuestion& question, An
     reply.answer.mutable_batch()->set_lacks_earlier(true);
     return reply;
   }
-  return BatchAnswerer(area, question, std::move(earlier)).reply(id);
+  return BatchAnswerer(area, question, std::move(earlier), moves).reply(id);
 }
 
 }  // namespace tieline::solver

@@ -31,8 +31,14 @@ OutageMemory::Solve last_solve_of(LaneCase& own) {
 
 class BatchDriver : public SolveDriver, public std::enable_shared_from_this<BatchDriver> {
  public:
-  BatchDriver(std::shared_ptr<const Owner> owner, std::span<const int> outages)
-      : owner_(std::move(owner)), area_(*owner_->area), outages_(outages), questions_(*owner_) {}
+  BatchDriver(std::shared_ptr<const Owner> owner, std::vector<int> outages, std::optional<RepeatedBatch> repeated)
+      : owner_(std::move(owner)),
+        area_(*owner_->area),
+        outages_(std::move(outages)),
+        repeated_(std::move(repeated)),
+        general_(repeated_ ? repeated_->general : owner_->general),
+        memory_(repeated_ ? *repeated_->memory : owner_->memory),
+        questions_(*owner_) {}
 
   Step advance(const PerCenter<peer::Answer>& answers, AnswerId own_id) override {
     Step step;
@@ -104,11 +110,11 @@ class BatchDriver : public SolveDriver, public std::enable_shared_from_this<Batc
       // Where no plant holds a voltage, an ordinary state must be sought.
       const bool may_fit = owner_->surroundings && owner_->interconnection->holds_voltage &&
                            element_count(area_.base->solver->model().outages[outage]) <= batch::most_elements;
-      if (auto found = may_fit ? owner_->general.local_change(outage) : std::nullopt) {
+      if (auto found = may_fit ? general_.local_change(outage) : std::nullopt) {
         lines.insert(lines.end(), found->change.lines.begin(), found->change.lines.end());
         admitted.emplace_back(outage, std::move(*found));
       } else {
-        step.hard_tasks.push_back(owner_->general.conduct_alone(outage));
+        step.hard_tasks.push_back(general_.conduct_alone(outage));
       }
     }
     if (!admitted.empty()) {
@@ -148,7 +154,7 @@ class BatchDriver : public SolveDriver, public std::enable_shared_from_this<Batc
     const std::vector<TieId>& ties = *owner_->ties;
     std::vector<int> dark_x_nodes;
     std::vector<int> dead_ties;
-    std::vector<double> corrections = owner_->memory.recall(outage, owner_->ties);
+    std::vector<double> corrections = memory_.recall(outage, owner_->ties);
     for (const TieId tie : found.dark_ties) {
       const int x_node = static_cast<int>(std::ranges::lower_bound(ties, tie) - ties.begin());
       dark_x_nodes.push_back(x_node);
@@ -158,13 +164,14 @@ class BatchDriver : public SolveDriver, public std::enable_shared_from_this<Batc
         dead_ties.push_back(static_cast<int>(half - own.begin()));
       }
     }
-    OutageMemory::Solve last = owner_->memory.last_solve(outage);
+    OutageMemory::Solve last = memory_.last_solve(outage);
     const std::pair effort(last.iterations, size_of(found.change));
     const bool is_islanding = found.darkens_others || count_shown(area_.base->network, found.change.dark) > 0;
     const bool recalled = std::ranges::any_of(corrections, [](double correction) { return correction != 0; });
-    auto attempt = std::make_unique<OutageIteration>(
-        outage, LaneCase(area_, *model_, area_.base->solver->keys()[outage], std::move(found.change), dead_ties),
-        effort, std::move(dark_x_nodes), is_islanding, std::move(corrections));
+    const OutageKey key = repeated_ ? repeated_->keys.at(outage) : area_.base->solver->keys()[outage];
+    auto attempt =
+        std::make_unique<OutageIteration>(outage, LaneCase(area_, *model_, key, std::move(found.change), dead_ties),
+                                          effort, std::move(dark_x_nodes), is_islanding, std::move(corrections));
     attempt->starts_from_memory = recalled || !last.curvature.empty();
     attempt->own.curvature = std::move(last.curvature);
     return attempt;
@@ -219,9 +226,9 @@ class BatchDriver : public SolveDriver, public std::enable_shared_from_this<Batc
     std::vector<std::unique_ptr<OutageIteration>> fresh;
     for (int place = 0; place < std::ssize(attempts_); ++place) {
       if (const OutageIteration& attempt = *attempts_[place]; attempt.failed && attempt.starts_from_memory) {
-        owner_->memory.forget(attempt.outage, attempt.own.iterations);
+        memory_.forget(attempt.outage, attempt.own.iterations);
         places.push_back(place);
-        fresh.push_back(attempt_at(attempt.outage, owner_->general.local_change(attempt.outage).value()));
+        fresh.push_back(attempt_at(attempt.outage, general_.local_change(attempt.outage).value()));
       }
     }
     if (!fresh.empty()) {
@@ -247,8 +254,8 @@ class BatchDriver : public SolveDriver, public std::enable_shared_from_this<Batc
   void hand_on_failures(Step& step) {
     std::erase_if(attempts_, [&](const auto& attempt) {
       if (attempt->failed) {
-        owner_->memory.forget(attempt->outage, attempt->own.iterations);
-        step.hard_tasks.push_back(owner_->general.conduct_alone(attempt->outage));
+        memory_.forget(attempt->outage, attempt->own.iterations);
+        step.hard_tasks.push_back(general_.conduct_alone(attempt->outage));
       }
       return attempt->failed;
     });
@@ -272,9 +279,9 @@ class BatchDriver : public SolveDriver, public std::enable_shared_from_this<Batc
         finish(*attempt, step);
         // From a good start, a loose outage could close before any exchange has shown that it is loose.
         if (attempt->own.weakness.is_loose()) {
-          owner_->memory.forget(attempt->outage, attempt->own.iterations);
+          memory_.forget(attempt->outage, attempt->own.iterations);
         } else {
-          owner_->memory.keep(attempt->outage, owner_->ties, attempt->answered, last_solve_of(attempt->own));
+          memory_.keep(attempt->outage, owner_->ties, attempt->answered, last_solve_of(attempt->own));
         }
         attempt.reset();
       } else {
@@ -321,7 +328,10 @@ class BatchDriver : public SolveDriver, public std::enable_shared_from_this<Batc
 
   std::shared_ptr<const Owner> owner_;
   const LaneArea& area_;
-  std::span<const int> outages_;
+  std::vector<int> outages_;
+  std::optional<RepeatedBatch> repeated_;
+  const GeneralPath& general_;
+  OutageMemory& memory_;
   Questions questions_;
   PerCenter<std::uint64_t> flow_digests_;  ///< Of the last answers.
   std::optional<LinearModel> model_;
@@ -333,7 +343,16 @@ class BatchDriver : public SolveDriver, public std::enable_shared_from_this<Batc
 }  // namespace
 
 std::shared_ptr<SolveDriver> conduct_batch(std::shared_ptr<const Owner> owner, std::span<const int> outages) {
-  return std::make_shared<BatchDriver>(std::move(owner), outages);
+  return std::make_shared<BatchDriver>(std::move(owner), std::vector(outages.begin(), outages.end()), std::nullopt);
+}
+
+std::shared_ptr<SolveDriver> conduct_again(const OutageOwner& owner, RepeatedBatch batch) {
+  std::vector<int> outages(batch.keys.size());
+  std::ranges::transform(batch.keys, outages.begin(), [](const auto& each) { return each.first; });
+  // Peers see the order of the questions.
+  std::ranges::sort(outages, {}, [&](int outage) { return batch.keys.at(outage); });
+  return std::make_shared<BatchDriver>(dynamic_cast<const Owner&>(owner).shared_from_this(), std::move(outages),
+                                       std::move(batch));
 }
 
 }  // namespace tieline::solver

@@ -79,6 +79,7 @@ class Group {
     std::vector<Side> sides = lost_generation(area_, cases_);
     for (int lane = 0; lane < count(); ++lane) {
       cases_[lane]->curvature.apply(tables_, lane, sides, voltages_);
+      cases_[lane]->step_sides.apply(tables_, lane, sides, voltages_);
     }
     return sides;
   }
@@ -333,16 +334,30 @@ class Group {
       each.last_lane = lane;
       each.last_turn_rad = border_.turn_rad(lane);
     }
-    const bool worth_keeping = is_owner() && std::ranges::any_of(cases_, &LaneCase::is_far_reaching);
-    const std::shared_ptr<const KeptVoltages> kept = worth_keeping ? keep_voltages(tables_, voltages_) : nullptr;
-    for (LaneCase* each : cases_) {
-      each->last_group = kept;
-    }
     for (const Excess& excess : found_) {
       if (excess.lane < count() && cases_[excess.lane]->residual_pu) {
         cases_[excess.lane]->note(area_, excess);
       }
     }
+    for (int lane = 0; area_.base->devices && lane < count(); ++lane) {
+      if (cases_[lane]->residual_pu) {
+        cases_[lane]->read_devices(area_, [this, lane](Node node) { return voltage_at(node, lane); });
+      }
+    }
+    const bool worth_keeping = is_owner() && std::ranges::any_of(cases_, &LaneCase::is_far_reaching);
+    const std::shared_ptr<const KeptVoltages> kept = worth_keeping ? keep_voltages(tables_, voltages_) : nullptr;
+    for (LaneCase* each : cases_) {
+      each->last_group = kept;
+    }
+  }
+
+  /// After an exact evaluation, and without the lane's turn.
+  [[nodiscard]] Complex voltage_at(Node node, int lane) const {
+    if (const int tie = node - tables_.bus_count; tie >= 0) {
+      return {equations_.seats(tie, 0, lane), equations_.seats(tie, 1, lane)};
+    }
+    const int arrival = tables_.evaluation.arrival_of[node];
+    return tables_.arrivals[arrival].voltage * voltages_.ratio(arrival, lane);
   }
 
   const LaneArea& area_;

@@ -6,6 +6,7 @@
 #include "solver/area/flow_sketch.hpp"
 #include "solver/batch/altered_groups.hpp"
 #include "solver/continuation/constants.hpp"
+#include "solver/controls/devices.hpp"
 #include "solver/results/rebuild.hpp"
 
 namespace tieline::solver {
@@ -49,6 +50,32 @@ void alter_plants(const LaneArea& area, LaneCase& outage) {
   }
 }
 
+void take_steps(const LaneArea& area, LaneCase& outage) {
+  const Network& network = area.base->network;
+  SteppedAdmittances stepped = area.base->devices->admittances_after(network, outage.change.moves);
+  std::erase_if(stepped.lines, [&](const auto& each) { return std::ranges::count(outage.cut_lines, each.first) > 0; });
+  for (const auto& [index, now] : stepped.lines) {
+    const Line& before = network.lines[index];
+    outage.step_differences.push_back({now.from, now.to, before.y_ff - now.y_ff, before.y_ft - now.y_ft,
+                                       before.y_tf - now.y_tf, before.y_tt - now.y_tt});
+  }
+  for (const auto& [bus, gain] : stepped.shunts) {
+    outage.step_differences.push_back({.from = bus, .to = bus, .y_ff = -gain});
+  }
+  for (Line& difference : outage.step_differences) {
+    difference.live = true;
+    const auto [at_from, at_to] = line_flows(difference, area.tables.terminal(difference.from).voltage,
+                                             area.tables.terminal(difference.to).voltage);
+    for (const auto& [node, power] : {std::pair(difference.from, at_from), std::pair(difference.to, at_to)}) {
+      if (node < network.bus_count()) {
+        outage.step_sides.add({area.position_of(node), 0, 0, static_cast<float>(power.real())});
+        outage.step_sides.add({area.position_of(node), 1, 0, static_cast<float>(power.imag())});
+      }
+    }
+  }
+  outage.stepped_lines = std::move(stepped.lines);
+}
+
 }  // namespace
 
 LaneCase::LaneCase(const LaneArea& area, const LinearModel& model, OutageKey outage_key, Change outage,
@@ -67,6 +94,9 @@ LaneCase::LaneCase(const LaneArea& area, const LinearModel& model, OutageKey out
   cut_lines_out(area, *this);
   alter_plants(area, *this);
   alter_groups(area, model, *this);
+  if (!change.moves.empty()) {
+    take_steps(area, *this);
+  }
 }
 
 bool LaneCase::is_far_reaching() const {
@@ -88,7 +118,8 @@ void LaneCase::note(const LaneArea& area, const Excess& excess) {
   if (!is_flow && value > batch::wildest_dark_vm_pu) {
     residual_pu.reset();
   }
-  if (is_dark(area.position_of(bus)) || (is_flow && std::ranges::count(cut_lines, line) > 0)) {
+  if (is_dark(area.position_of(bus)) ||
+      (is_flow && (std::ranges::count(cut_lines, line) > 0 || stepped_lines.contains(line)))) {
     return;
   }
   const double ratio = value / base.state.vm[bus];
@@ -101,6 +132,22 @@ void LaneCase::note(const LaneArea& area, const Excess& excess) {
     weakness.note_voltage(ratio);
   }
   add_violation(violations, excess.kind, is_flow ? excess.index : bus, value);
+}
+
+void LaneCase::read_devices(const LaneArea& area, const std::function<Complex(Node)>& voltage) {
+  const BaseSolution& base = *area.base;
+  const auto is_lit = [&](Node node) { return !is_dark(area.position_of(node)); };
+  const auto line_at = [&](int index) {
+    const auto stepped = stepped_lines.find(index);
+    Line line = stepped == stepped_lines.end() ? base.network.lines[index] : stepped->second;
+    line.live = line.live && is_lit(line.from) && std::ranges::count(cut_lines, index) == 0;
+    return line;
+  };
+  for (const auto& [index, line] : stepped_lines) {
+    add_violations_of(base.network, index, line_at(index), voltage(line.from), voltage(line.to), base.thresholds,
+                      violations);
+  }
+  base.devices->read({voltage, is_lit, line_at}, change.moves, violations);
 }
 
 void LaneCase::write_state(const LaneArea& area, State& state) const {
@@ -129,6 +176,7 @@ void LaneCase::record(const LaneArea& area, const BoundaryGrid& grid, std::strin
   saved.mutable_lines()->Assign(change.lines.begin(), change.lines.end());
   saved.mutable_units()->Assign(change.units.begin(), change.units.end());
   saved.mutable_dark()->Assign(change.dark.begin(), change.dark.end());
+  save_moves(change.moves, *saved.mutable_moves());
   if (!trial_voltages.empty()) {
     const StoredOutage stored = load_outage(state, *area.base);
     State solution = stored.state;
@@ -141,6 +189,7 @@ void LaneCase::record(const LaneArea& area, const BoundaryGrid& grid, std::strin
 
   center::OutageFindings findings = violations;
   set_dark_buses(findings, area.base->network, change.dark);
+  save_moves(change.moves, *findings.mutable_moves());
   add_findings(detail, key, std::move(findings));
 }
 

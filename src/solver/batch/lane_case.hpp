@@ -1,5 +1,7 @@
 #pragma once
 
+#include <functional>
+#include <map>
 #include <memory>
 #include <optional>
 #include <vector>
@@ -30,6 +32,8 @@ struct LaneCase {
   void return_to_base();
   /// Lists a violation, unless it is on a dark bus or a lost line. A voltage that has moved too far fails the case.
   void note(const LaneArea& area, const Excess& excess);
+  /// After the last `note`: judges the lines that have stepped, and reads the devices.
+  void read_devices(const LaneArea& area, const std::function<Complex(Node)>& voltage);
   /// Gives `state` the `trial_voltages`.
   void write_state(const LaneArea& area, State& state) const;
   /// Adds the private side of a solved case to `detail`, given its packed boundary.
@@ -40,6 +44,11 @@ struct LaneCase {
   std::vector<int> cut_lines;  ///< Live in the base case, and now open or dark at an end.
   std::vector<int> dark;       ///< Positions, in order.
   Correction correction;
+  /// As a line that is cut: what the base case has more than this one, where devices have stepped. A shunt is a line
+  /// from a bus to itself. They are too slight to need a correction.
+  std::vector<Line> step_differences;
+  std::map<int, Line> stepped_lines;
+  Curvature step_sides;              ///< What those differences add to the first step.
   std::vector<VoltageGroup> groups;  ///< What is left of those that it changes.
   bool regroups = false;             ///< It takes a running unit out of its group, which only the general path can do.
   int least_passes = 1;              ///< How many evaluations within the tolerance end its solve, unless it is weak.

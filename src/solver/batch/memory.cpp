@@ -7,6 +7,14 @@
 
 namespace tieline::solver {
 
+OutageMemory::Entry& OutageMemory::entry_of(int outage) const {
+  if (earlier_ == nullptr) {
+    return entries_[outage];
+  }
+  const std::scoped_lock lock(earlier_->mutex_);
+  return taken_over_.try_emplace(outage, earlier_->entry_of(outage)).first->second;
+}
+
 void OutageMemory::keep(int outage, const Ties& ties, std::span<const double> corrections, Solve solve) {
   // Most outages of a long list need none.
   const auto matters = [](double correction) { return std::abs(correction) > tie_tolerance_pu / 4; };
@@ -16,13 +24,13 @@ void OutageMemory::keep(int outage, const Ties& ties, std::span<const double> co
   }
   entry.solve = std::move(solve);
   const std::scoped_lock lock(mutex_);
-  entries_[outage] = std::move(entry);
+  entry_of(outage) = std::move(entry);
 }
 
 std::vector<double> OutageMemory::recall(int outage, const Ties& ties) const {
   std::vector<double> corrections(2 * ties->size());
   const std::scoped_lock lock(mutex_);
-  const Entry& entry = entries_[outage];
+  const Entry& entry = entry_of(outage);
   std::size_t now = 0;
   for (std::size_t then = 0; then < entry.corrections.size() / 2; ++then) {
     while (now < ties->size() && (*ties)[now] < (*entry.ties)[then]) {
@@ -37,12 +45,12 @@ std::vector<double> OutageMemory::recall(int outage, const Ties& ties) const {
 
 OutageMemory::Solve OutageMemory::last_solve(int outage) const {
   const std::scoped_lock lock(mutex_);
-  return entries_[outage].solve;
+  return entry_of(outage).solve;
 }
 
 void OutageMemory::forget(int outage, int iterations) {
   const std::scoped_lock lock(mutex_);
-  entries_[outage] = {.solve = {iterations}};
+  entry_of(outage) = {.solve = {iterations}};
 }
 
 }  // namespace tieline::solver

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <memory>
 #include <mutex>
 #include <span>
@@ -22,6 +23,8 @@ class OutageMemory {
   };
 
   explicit OutageMemory(std::size_t outage_count) : entries_(outage_count) {}
+  /// It starts as `earlier`, which must outlive it, and leaves that as it is.
+  explicit OutageMemory(const OutageMemory* earlier) : earlier_(earlier) {}
 
   /// `corrections` has two rows for each of `ties`, which are in order.
   void keep(int outage, const Ties& ties, std::span<const double> corrections, Solve solve);
@@ -38,8 +41,13 @@ class OutageMemory {
     Solve solve;
   };
 
+  /// The mutex is held.
+  [[nodiscard]] Entry& entry_of(int outage) const;
+
   mutable std::mutex mutex_;
-  std::vector<Entry> entries_;
+  mutable std::vector<Entry> entries_;
+  const OutageMemory* earlier_ = nullptr;
+  mutable std::map<int, Entry> taken_over_;  ///< From that, in place of `entries_`.
 };
 
 }  // namespace tieline::solver

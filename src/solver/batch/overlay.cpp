@@ -26,11 +26,14 @@ std::vector<Patch> patches_of(const LaneArea& area, std::span<LaneCase* const> c
       const Complex power = std::conj(area.tables.turned(by_near, near, near) + by_far * turn);
       at(near).ends.push_back({by_near, by_far, turn, std::complex<float>(power), order.seat_of(far), open});
     };
-    for (const int index : cases[lane]->cut_lines) {
-      const Line& line = network.lines[index];
+    const auto take_out = [&](const Line& line) {
       add_end(line.from, line.to, line.y_ff, line.y_ft);
       add_end(line.to, line.from, line.y_tt, line.y_tf);
+    };
+    for (const int index : cases[lane]->cut_lines) {
+      take_out(network.lines[index]);
     }
+    std::ranges::for_each(cases[lane]->step_differences, take_out);
     for (const int unit : cases[lane]->change.units) {
       at(network.units[unit].bus);
     }

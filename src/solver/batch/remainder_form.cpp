@@ -145,6 +145,15 @@ class Builder {
       keep_below(gauge.unit == grid::FlowUnit::ampere ? threshold * base_.state.vm[end] : threshold,
                  gauge.unit == grid::FlowUnit::mw ? std::abs(power.real()) : size_of(power), end, end);
     }
+    // With a bounded below as well, the flow itself changes by no more than its size may grow.
+    for (auto [each, last] = base_.thresholds.watched_flows.equal_range(index); each != last; ++each) {
+      const auto& [gauge, room_pu] = each->second;
+      const Node end = gauge.node(base_.network);
+      const double flow = size_of(gauge.at_to_end ? at_to : at_from) + interior_tolerance_pu;
+      const double threshold = flow + (gauge.unit == grid::FlowUnit::ampere ? room_pu * base_.state.vm[end] : room_pu);
+      keep_below(threshold, flow, end, end);
+      rises_[end].lowest = std::max(rises_[end].lowest, -(1 - flow / threshold) / 4);
+    }
     if (across * std::sqrt(weight) < 1) {
       using Terms = std::array<Tables::Sensitivity, 2>;
       const Bounds part{-across / std::numbers::sqrt2, across / std::numbers::sqrt2};

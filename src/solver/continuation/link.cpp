@@ -69,9 +69,13 @@ class Way {
       middle.vm[node] += step[node].q / 2;
     }
     distance_ = length_of(from, step);
-    const PackedNetwork& packed = from.packed();
-    const std::vector<Complex> first = packed.node_powers(from.voltages());
-    const std::vector<Complex> last = packed.node_powers(to.voltages());
+    std::optional<PackedNetwork> between;
+    if (const Problem& problem = from.problem(); problem.ramped) {
+      between.emplace(*problem.layout, problem.ramped(std::midpoint(from.ramp(), to.ramp())));
+    }
+    const PackedNetwork& packed = between ? *between : from.packed();
+    const std::vector<Complex> first = from.packed().node_powers(from.voltages());
+    const std::vector<Complex> last = to.packed().node_powers(to.voltages());
     const std::vector<Complex> halfway = packed.node_powers(phasors(middle));
     for (std::size_t node = 0; node < step.size(); ++node) {
       const Complex remainder = 2.0 * (first[node] + last[node] - 2.0 * halfway[node]);

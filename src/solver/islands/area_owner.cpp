@@ -46,6 +46,15 @@ class WholeBatch final : public SolveDriver {
   std::vector<std::shared_ptr<SolveDriver>> untied;  ///< They ask nothing, so each ends or hands on in one step.
   Step rest;
 
+  void add(std::shared_ptr<SolveDriver> batch, std::uint32_t island) {
+    auto lanes = std::make_shared<InIsland>(std::move(batch), island);
+    if (!first) {
+      first = std::move(lanes);
+    } else {
+      (island >= first_untied_island ? untied : rest.hard_tasks).push_back(std::move(lanes));
+    }
+  }
+
   Step advance(const PerCenter<peer::Answer>& answers, AnswerId own_id) override {
     Step step = first ? first->advance(answers, own_id) : Step();
     add_step(step, std::exchange(rest, {}));
@@ -149,11 +158,13 @@ std::optional<int> AreaOwner::place_in(std::uint32_t number, int outage) const {
     const grid::HalfTie& tie = model.grid.ties[position];
     return map_->island_of(tie.id) == number && area.island_at(tie.bus) != island;
   });
-  return island == nullptr || lacks_tie ? std::nullopt : island->model.in_island(&grid::Selection::outages, outage);
+  const bool has_scheme = !model.outages[outage].further.empty() && !area.controls()->schemes_of(outage).empty();
+  return island == nullptr || lacks_tie || has_scheme ? std::nullopt
+                                                      : island->model.in_island(&grid::Selection::outages, outage);
 }
 
 std::shared_ptr<const OutageOwner> AreaOwner::lanes_of(const SettledArea::OwnIsland& island,
-                                                       std::vector<std::vector<int>> batches) const {
+                                                       std::vector<std::vector<int>> batches) {
   const auto view = map_->view_of(island.number);
   const auto bridges = std::make_shared<const Bridges>(view->area, view->equivalents);
   GeneralPath general{
@@ -164,6 +175,7 @@ std::shared_ptr<const OutageOwner> AreaOwner::lanes_of(const SettledArea::OwnIsl
       [map = map_, &island](int outage) {
         return std::make_shared<OutageDriver>(map, island.model.in_area(&grid::Selection::outages, outage));
       }};
+  general_paths_[island.number] = general;
   return own_outages(island.base->lanes(), view->interconnection, std::move(batches), std::move(general),
                      island.model.solver->outage_memory());
 }
@@ -180,14 +192,58 @@ std::shared_ptr<SolveDriver> AreaOwner::conduct(std::size_t batch) const {
     whole->rest.hard_tasks.push_back(conduct_alone(outage));
   }
   for (const auto& [number, own_batch] : plan.in_lanes) {
-    auto lanes = std::make_shared<InIsland>(lanes_.at(number)->conduct(own_batch), number);
-    if (!whole->first) {
-      whole->first = std::move(lanes);
+    whole->add(lanes_.at(number)->conduct(own_batch), number);
+  }
+  const std::shared_ptr<const ModelSolver>& solver = map_->area().whole().solver;
+  if (!solver->physics().settles) {
+    return grouped(std::move(whole));
+  }
+  const auto prepare = [self = shared_from_this()] {
+    return [self, memories = Memories()](const std::vector<OutageRound>& rounds) mutable {
+      return self->conduct(rounds, memories);
+    };
+  };
+  return with_settling(grouped(std::move(whole)), {solver, {map_, map_->area().controls()}, cancellation_, prepare});
+}
+
+std::shared_ptr<SolveDriver> AreaOwner::conduct(const std::vector<OutageRound>& rounds, Memories& memories) const {
+  const AreaControls* controls = map_->area().controls();
+  const auto moves_in = [controls](OutageKey key) { return controls != nullptr ? controls->moves_in(key) : Moves(); };
+  auto whole = std::make_shared<WholeBatch>();
+  std::map<std::uint32_t, std::map<int, OutageRound>> shares;
+  for (const OutageRound& round : rounds) {
+    const std::set<std::uint32_t> islands = map_->reach_of(round.outage).islands;
+    const bool may_fit = islands.size() == 1 && !fires_scheme(moves_in(round.key));
+    if (const auto place = may_fit ? place_in(*islands.begin(), round.outage) : std::nullopt) {
+      shares[*islands.begin()][*place] = round;
     } else {
-      (number >= first_untied_island ? whole->untied : whole->rest.hard_tasks).push_back(std::move(lanes));
+      whole->rest.hard_tasks.push_back(std::make_shared<OutageDriver>(map_, round));
     }
   }
-  return std::make_shared<Grouping>(std::move(whole), group_size_of(*map_),
+  for (auto& [number, share] : shares) {
+    std::shared_ptr<OutageMemory>& memory = memories[number];
+    memory =
+        memory ? memory : std::make_shared<OutageMemory>(&map_->area().find(number)->model.solver->outage_memory());
+    RepeatedBatch batch{.memory = memory};
+    for (const auto& [place, round] : share) {
+      batch.keys[place] = round.key;
+    }
+    batch.general = {
+        [instant = general_paths_.at(number).local_change, keys = batch.keys, moves_in](int place) {
+          std::optional<OwnersChange> found = instant(place);
+          if (found) {
+            found->change.moves = moves_in(keys.at(place));
+          }
+          return found;
+        },
+        [map = map_, own = std::move(share)](int place) { return std::make_shared<OutageDriver>(map, own.at(place)); }};
+    whole->add(conduct_again(*lanes_.at(number), std::move(batch)), number);
+  }
+  return grouped(std::move(whole));
+}
+
+std::shared_ptr<SolveDriver> AreaOwner::grouped(std::shared_ptr<SolveDriver> batch) const {
+  return std::make_shared<Grouping>(std::move(batch), group_size_of(*map_),
                                     Handover{.budget = budget_, .cancellation = cancellation_});
 }
 

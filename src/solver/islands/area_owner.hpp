@@ -6,11 +6,12 @@
 
 #include "solver/continuation/work_budget.hpp"
 #include "solver/islands/island_map.hpp"
+#include "solver/islands/settling_driver.hpp"
 
 namespace tieline::solver {
 
 /// Deals each batch of an area's outages out to the lanes of the islands that they are in.
-class AreaOwner final : public OutageOwner {
+class AreaOwner final : public OutageOwner, public std::enable_shared_from_this<AreaOwner> {
  public:
   AreaOwner(std::shared_ptr<const IslandMap> map, SharedCancellation cancellation);
 
@@ -25,16 +26,22 @@ class AreaOwner final : public OutageOwner {
     peer::Manifest without_solve;
   };
 
+  /// By island.
+  using Memories = std::map<std::uint32_t, std::shared_ptr<OutageMemory>>;
+
+  [[nodiscard]] std::shared_ptr<SolveDriver> conduct(const std::vector<OutageRound>& rounds, Memories& memories) const;
+  [[nodiscard]] std::shared_ptr<SolveDriver> grouped(std::shared_ptr<SolveDriver> batch) const;
   /// The outage's position in the island's model, if that has all its live elements.
   [[nodiscard]] std::optional<int> place_in(std::uint32_t number, int outage) const;
   [[nodiscard]] std::shared_ptr<const OutageOwner> lanes_of(const SettledArea::OwnIsland& island,
-                                                            std::vector<std::vector<int>> batches) const;
+                                                            std::vector<std::vector<int>> batches);
 
   std::shared_ptr<const IslandMap> map_;
   std::shared_ptr<SnapshotBudget> budget_;
   SharedCancellation cancellation_;
   std::vector<Batch> batches_;
-  std::map<std::uint32_t, std::shared_ptr<const OutageOwner>> lanes_;
+  std::map<std::uint32_t, std::shared_ptr<const OutageOwner>> lanes_;  ///< By island, like the next.
+  std::map<std::uint32_t, GeneralPath> general_paths_;
 };
 
 }  // namespace tieline::solver

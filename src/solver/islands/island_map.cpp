@@ -138,6 +138,11 @@ IslandMap::Reach IslandMap::reach_of(int outage) const {
       found.changes_unsolved = found.changes_unsolved || (runs && far_ends(line).empty());
     }
   }
+  if (const AreaControls* controls = lost.further.empty() ? nullptr : area_->controls()) {
+    for (const Node bus : controls->buses_of(controls->schemes_of(outage))) {
+      found.note(area_->island_at(bus), true);
+    }
+  }
   if (found.changes_unsolved) {
     return {.unstudied = peer::OutageResult::ISLAND_UNSOLVED};
   }

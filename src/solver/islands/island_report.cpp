@@ -7,6 +7,8 @@
 #include "base/malformed.hpp"
 #include "grid/model/numbering.hpp"
 #include "solver/area/unit_outputs.hpp"
+#include "solver/controls/devices.hpp"
+#include "solver/results/device_report.hpp"
 #include "solver/results/rebuild.hpp"
 #include "solver/results/saved_state.hpp"
 
@@ -33,6 +35,9 @@ IslandReport::IslandReport(AreaIsland island)
   confine(network_, island_.saved->scope(), grid_, island_.model.solver->physics());
   state_ = load_base(*island_.saved, network_);
   voltages_ = phasors(state_);
+  if (grid_.placement) {
+    watches_ = find_watches(grid_, grid::Movables(grid_), network_, voltages_);
+  }
 }
 
 std::uint32_t IslandReport::unrated_branches() const {
@@ -80,6 +85,10 @@ void IslandReport::add_outage(const peer::OutageResult& outage, const Settled* a
   describe(network, interior.state(),
            interior.problem().anchor ? rotation_to_reference(network, interior.state(), grid_) : rotation_rad,
            after_outage_, report, stand_ins);
+  if (!findings.moves().empty()) {
+    report.moves = load_moves(findings.moves());
+    report.lost_load_mw += interior.ramp() * area->base()->devices->shed_mw(network, report.moves);
+  }
   add_violations(findings, report);
   add_losses(findings, report);
   add_standing(findings, network, interior.state(), report);
@@ -125,6 +134,7 @@ void IslandReport::describe(const Network& network, const State& state, double r
       row.va_deg = (state.va[bus] + rotation_rad) * 180 / std::numbers::pi;
     }
   }
+  add_readings(watches_, &limits == &in_base_case_ ? &Watch::stated : &Watch::band, grid_, network, voltages, report);
   const std::vector<Complex> outputs = unit_powers(network, state, voltages, stand_ins);
   const int generator_count = static_cast<int>(grid_.generators.size());
   for (int index = 0; index < std::ssize(outputs); ++index) {

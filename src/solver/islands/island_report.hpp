@@ -5,6 +5,7 @@
 
 #include "solver/area/settled.hpp"
 #include "solver/area/violations.hpp"
+#include "solver/controls/watches.hpp"
 #include "solver/islands/division.hpp"
 #include "solver/results/report.hpp"
 
@@ -48,6 +49,7 @@ class IslandReport {
   Thresholds in_base_case_;
   Thresholds after_outage_;
   Endurance endurance_;
+  std::vector<Watch> watches_;
 };
 
 void add_losses(const center::OutageFindings& findings, AreaReport& report);

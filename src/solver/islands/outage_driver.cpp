@@ -21,6 +21,7 @@ struct Effect {
   Change change;
   Part survivor;
   Island main;
+  PerCenter<const peer::Outline*> rewired;  ///< By their schemes, in place of their equivalents' outlines.
 };
 
 /// What is solved in one go: an island that the owner conducts, or another center's islands with no tie.
@@ -49,7 +50,7 @@ std::optional<CenterId> standing_largest(const Effect& effect, const Network& af
     const bool is_whole = std::ranges::all_of(halves, [&, &id = center](const peer::Half& half) {
       return !half.reaches_unit() || effect.survivor.holds(id, half.piece());
     });
-    return is_whole ? std::optional(center) : std::nullopt;
+    return is_whole && !effect.rewired.contains(center) ? std::optional(center) : std::nullopt;
   }
   return std::nullopt;
 }
@@ -64,6 +65,9 @@ Task<bool> find_survivor(Channel& channel, Effect& effect, const TieSet& lost_ti
   PerCenter<peer::Outline> outlines;
   for (const auto& [center, equivalent] : effect.view->equivalents) {
     outlines[center] = center == owner ? pieces.outline(area.model_grid(), false) : equivalent.outline();
+  }
+  for (const auto& [center, outline] : effect.rewired) {
+    outlines.at(center) = *outline;
   }
   std::vector<Part> parts = parts_of(outlines, lost_ties);
   std::erase_if(parts, [](const Part& part) { return !part.has_unit; });
@@ -91,13 +95,23 @@ class OutageStudy {
         key_(key),
         handover_(handover),
         channel_(channel),
-        asked_(asked) {
+        asked_(asked),
+        moves_(area_.controls() != nullptr ? area_.controls()->moves_in(key) : Moves()) {
     peer::OutageResult& result = *step_.finished.add_outages();
     result.set_key(raw(key));
     result.set_center(raw(self_));
   }
 
-  Task<Step> own(int outage) {
+  Task<Step> own(const OutageRound& round) {
+    const int outage = round.outage;
+    stepped_ = round.stepped;
+    if (const AreaControls* controls = area_.controls()) {
+      const Moves schemes = controls->schemes_of(outage);
+      if (!std::ranges::all_of(schemes, [&](const grid::Move& each) { return controls->can_solve(each.device); })) {
+        co_return no_solution(peer::REASON_UNDETERMINED);
+      }
+      moves_ = moves_.empty() ? schemes : moves_;
+    }
     const IslandMap::Reach reach = map_.reach_of(outage);
     if (reach.islands.empty()) {
       result() = result_without_solve(area_, outage, reach.unstudied);
@@ -153,7 +167,15 @@ class OutageStudy {
     if (!is_new) {
       co_return true;
     }
+    change.moves = area_.find(number) != nullptr ? moves_ : Moves();
     effect->second = {map_.view_of(number), std::move(change)};
+    for (const auto& [center, stepping] : stepped_) {
+      for (const peer::Stepping::Rewired& rewired : stepping.rewired()) {
+        if (rewired.island() == number) {
+          effect->second.rewired[center] = &rewired.outline();
+        }
+      }
+    }
     asked_ = number;
     co_return co_await find_survivor(channel_, effect->second, lost_ties_, area_.precedence());
   }
@@ -253,7 +275,12 @@ class OutageStudy {
   }
 
   Task<IslandOutcome> solve_island(std::uint32_t number) {
-    const Effect& effect = effects_.at(number);
+    Effect& effect = effects_.at(number);
+    for (auto& [center, scope] : effect.main.scopes) {
+      if (stepped_.contains(center)) {
+        scope.set_round(raw(key_));
+      }
+    }
     asked_ = number;
     IslandOutcome outcome =
         co_await solve_island_outage(channel_, *effect.view, key_, effect.change, effect.main, share_, handover_);
@@ -356,6 +383,8 @@ class OutageStudy {
   const Handover& handover_;
   Channel& channel_;
   std::uint32_t& asked_;
+  Moves moves_;  ///< This area's.
+  PerCenter<peer::Stepping> stepped_;
   TieSet lost_ties_;
   std::map<std::uint32_t, Effect> effects_;  ///< By island, as are the next two.
   std::map<std::uint32_t, std::vector<int>> own_terminals_;
@@ -365,25 +394,36 @@ class OutageStudy {
   Step step_;
 };
 
-Task<Step> study(const IslandMap& map, int outage, const Handover& handover, Channel& channel, std::uint32_t& asked) {
-  OutageStudy study(map, map.area().whole().solver->keys()[outage], handover, channel, asked);
-  co_return co_await study.own(outage);
+Task<Step> study(const IslandMap& map, const OutageRound& round, const Handover& handover, Channel& channel,
+                 std::uint32_t& asked) {
+  OutageStudy study(map, round.key, handover, channel, asked);
+  co_return co_await study.own(round);
 }
 
 }  // namespace
 
-OutageDriver::OutageDriver(std::shared_ptr<const IslandMap> map, int outage) : map_(std::move(map)), outage_(outage) {}
+OutageDriver::OutageDriver(std::shared_ptr<const IslandMap> map, int outage)
+    : map_(std::move(map)), round_{outage, map_->area().whole().solver->keys()[outage]} {}
+
+OutageDriver::OutageDriver(std::shared_ptr<const IslandMap> map, OutageRound round)
+    : map_(std::move(map)), round_(std::move(round)) {}
 
 Step OutageDriver::advance(const PerCenter<peer::Answer>& answers, AnswerId own_id) {
   script_.channel.own_id = own_id;
   std::optional<Step> last =
-      script_.advance(answers, [this] { return study(*map_, outage_, handover_, script_.channel, island_); });
+      script_.advance(answers, [this] { return study(*map_, round_, handover_, script_.channel, island_); });
   if (last) {
     return std::move(*last);
   }
   Step step{std::exchange(script_.channel.questions, {})};
   for (auto& [center, question] : step.questions) {
-    for_each_question(question, [this](peer::Question& each) { each.set_island(island_); });
+    const bool has_stepped = round_.stepped.contains(center);
+    for_each_question(question, [&](peer::Question& each) {
+      each.set_island(island_);
+      if (has_stepped && each.has_survey()) {
+        each.mutable_survey()->set_round(raw(round_.key));
+      }
+    });
   }
   return step;
 }

@@ -4,6 +4,7 @@
 
 #include "solver/continuation/method.hpp"
 #include "solver/islands/island_map.hpp"
+#include "solver/islands/settling_driver.hpp"
 
 namespace tieline::solver {
 
@@ -11,13 +12,14 @@ namespace tieline::solver {
 class OutageDriver final : public SolveDriver {
  public:
   OutageDriver(std::shared_ptr<const IslandMap> map, int outage);
+  OutageDriver(std::shared_ptr<const IslandMap> map, OutageRound round);
   Step advance(const PerCenter<peer::Answer>& answers, AnswerId own_id) override;
   /// Before the first step.
   void set_handover(Handover handover) { handover_ = std::move(handover); }
 
  private:
   std::shared_ptr<const IslandMap> map_;
-  int outage_;
+  OutageRound round_;
   Handover handover_;
   std::uint32_t island_ = 0;  ///< The one that is being asked about.
   Script<Step> script_;

@@ -19,6 +19,10 @@ SettledArea::SettledArea(std::shared_ptr<const Division> division, const peer::B
   island_of_bus_ = std::move(found.of_bus);
   std::ranges::transform(base.precedence(), std::back_inserter(precedence_),
                          [](std::uint32_t id) { return CenterId{id}; });
+  FindMoves moves;
+  if (has_devices(*whole().grid, whole().solver->physics())) {
+    moves = std::bind_front(&AreaControls::moves_in, &controls_.emplace(*this));
+  }
   for (AreaIsland& each : found.all) {
     require(positions_.emplace(each.number, static_cast<int>(islands_.size())).second, "an island is solved or not");
     OwnIsland& island = islands_.emplace_back(each.number, std::move(each.model));
@@ -26,7 +30,7 @@ SettledArea::SettledArea(std::shared_ptr<const Division> division, const peer::B
       island.base = std::make_shared<const IslandBase>(
           std::make_shared<const Settled>(model.solver, model.solver->layout(), *model.grid, *model.network,
                                           each.result, *each.saved),
-          *model.solver);
+          *model.solver, moves);
     }
   }
   for (int number = 0; number < base.islands_size(); ++number) {
@@ -102,7 +106,10 @@ const SettledArea::OwnIsland* SettledArea::island_at(Node bus) const {
 }
 
 Reply SettledArea::answer(const peer::Question& question, AnswerId id) const {
-  return answer_each(question, id, [&](const peer::Question& each) { return answer_one(each, id); });
+  const auto solve = [this](const peer::Question& whole, AnswerId answer) {
+    return answer_each(whole, answer, [&](const peer::Question& each) { return answer_one(each, answer); });
+  };
+  return controls_ && whole().solver->physics().settles ? controls_->answer(question, id, solve) : solve(question, id);
 }
 
 Reply SettledArea::answer_one(const peer::Question& question, AnswerId id) const {
@@ -114,7 +121,12 @@ Reply SettledArea::answer_one(const peer::Question& question, AnswerId id) const
   if (question.has_survey()) {
     Reply reply;
     reply.answer.set_id(raw(id));
-    *reply.answer.mutable_survey() = answer_survey(Pieces(island->network()), question.survey());
+    std::optional<Network> moved;
+    if (controls_ && question.survey().has_round()) {
+      moved = island->base->area()->network_after({.moves = controls_->moves_in(OutageKey{question.survey().round()})},
+                                                  nullptr);
+    }
+    *reply.answer.mutable_survey() = answer_survey(Pieces(moved ? *moved : island->network()), question.survey());
     return reply;
   }
   Reply reply = island->base->answer(question, id);

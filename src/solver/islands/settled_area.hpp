@@ -6,6 +6,7 @@
 
 #include "solver/island.hpp"
 #include "solver/island_solver.hpp"
+#include "solver/islands/area_controls.hpp"
 #include "solver/islands/division.hpp"
 #include "solver/side_by_side.hpp"
 
@@ -33,6 +34,8 @@ class SettledArea final : public AreaBase, public std::enable_shared_from_this<S
                                                        SharedCancellation cancellation) const override;
 
   [[nodiscard]] const IslandModel& whole() const { return division_->whole(); }
+  /// Null if nothing can move.
+  [[nodiscard]] const AreaControls* controls() const { return controls_ ? &*controls_ : nullptr; }
   [[nodiscard]] const std::vector<OwnIsland>& islands() const { return islands_; }
   /// Null if the area has no part in it.
   [[nodiscard]] const OwnIsland* find(std::uint32_t number) const;
@@ -50,6 +53,7 @@ class SettledArea final : public AreaBase, public std::enable_shared_from_this<S
   void store_warm_start(const peer::BaseResult& result) const;
 
   std::shared_ptr<const Division> division_;
+  std::optional<AreaControls> controls_;
   std::vector<OwnIsland> islands_;
   std::map<std::uint32_t, int> positions_;  ///< In `islands_`, by number.
   std::vector<int> island_of_bus_;

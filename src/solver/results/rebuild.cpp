@@ -7,6 +7,7 @@
 #include "solver/area/flow_sketch.hpp"
 #include "solver/area/least_squares.hpp"
 #include "solver/area/pieces.hpp"
+#include "solver/controls/moves.hpp"
 #include "solver/results/constants.hpp"
 
 namespace tieline::solver {
@@ -259,8 +260,8 @@ center::SavedState save_for_reading(const Settled& area, const Interior& solutio
   const BaseSolution& base = *area.base();
   center::OutageState saved;
   *saved.mutable_saved() = save_outage(solution, change, base, false);
-  const bool has_one_root = !base.resonates && change.lines.empty() && !solution.problem().anchor &&
-                            solution.distance_from(base.state) < reading::near_distance;
+  const bool has_one_root = !base.resonates && change.lines.empty() && !fires_scheme(change.moves) &&
+                            !solution.problem().anchor && solution.distance_from(base.state) < reading::near_distance;
   // The last state before a nose may be only near the curve, or past the last headroom, where a read cannot follow.
   const bool is_exact =
       solution.residual_pu() < interior_tolerance_pu && solution.slack_range().excess(solution.state().slack) == 0;

@@ -4,6 +4,7 @@
 
 #include "base/malformed.hpp"
 #include "solver/islands/island_report.hpp"
+#include "solver/results/device_report.hpp"
 #include "solver/switched_solver.hpp"
 
 namespace tieline::solver {
@@ -31,6 +32,9 @@ class Baseline {
     const Network& network = *division_.whole().network;
     blank_.least_impedance_pu = least_impedance_of(network) * division_.whole().grid->base_mva / network.base_mva;
     list_elements([&](Node bus) { return found.of_bus[bus] >= 0 && found.all[found.of_bus[bus]].saved == nullptr; });
+    if (const grid::Grid& grid = *division_.whole().grid; grid.placement) {
+      list_devices(movables_.emplace(grid).equipment(), blank_);
+    }
     for (AreaIsland& island : found.all) {
       if (const std::uint32_t number = island.number; island.saved != nullptr) {
         blank_.unrated_branches += islands.try_emplace(number, std::move(island)).first->second.unrated_branches();
@@ -55,10 +59,25 @@ class Baseline {
       }
     }
     const Stake lost = stake_at(*division_.whole().network, dark, negative_load_generates_);
-    report.lost_load_mw = lost.load_mw;
+    report.lost_load_mw += lost.load_mw;
     report.lost_generation_mw = lost.generation_mw;
     report.unsolved_load_mw = stake_at(*division_.whole().network, unsolved, negative_load_generates_).load_mw;
     return report;
+  }
+
+  /// Of the outages that have some of `findings`, which are in order of key.
+  void add_moved(const auto& findings, AreaReport& report) const {
+    if (!movables_) {
+      return;
+    }
+    std::vector<const center::OutageFindings*> of_one;
+    for (const center::OutageFindings& each : findings) {
+      if (!of_one.empty() && of_one.front()->key() != each.key()) {
+        solver::add_moved(*movables_, std::exchange(of_one, {}), report);
+      }
+      of_one.push_back(&each);
+    }
+    solver::add_moved(*movables_, of_one, report);
   }
 
   std::map<std::uint32_t, IslandReport> islands;  ///< The solved ones, by number.
@@ -87,6 +106,7 @@ class Baseline {
   }
 
   Division division_;
+  std::optional<grid::Movables> movables_;
   bool negative_load_generates_;
   AreaReport blank_;  ///< With nothing energised.
 };
@@ -108,6 +128,7 @@ AreaReport report_base(const AreaSolver& solver, const grid::Snapshot& snapshot,
     }
     add_losses(findings, report);
   }
+  base.add_moved(results.findings(), report);
   return report;
 }
 
@@ -127,7 +148,7 @@ OutageReporter outage_reporter(const AreaSolver& solver, const grid::Snapshot& s
                                                     std::span<const center::OutageState> states) {
     const auto all_findings =
         std::ranges::equal_range(results.findings(), outage.key(), {}, &center::OutageFindings::key);
-    return base->report([&](const IslandReport& island, AreaReport& report) {
+    AreaReport whole = base->report([&](const IslandReport& island, AreaReport& report) {
       const auto state = std::ranges::find(states, island.number(), &center::OutageState::island);
       const auto found = std::ranges::find(all_findings, island.number(), &center::OutageFindings::island);
       center::OutageFindings findings = found == all_findings.end() ? center::OutageFindings() : *found;
@@ -135,6 +156,9 @@ OutageReporter outage_reporter(const AreaSolver& solver, const grid::Snapshot& s
       island.add_outage(outage, areas.at(island.number()).get(), state == states.end() ? nullptr : &*state, findings,
                         report);
     });
+    base->add_moved(all_findings, whole);
+    move_devices(whole);
+    return whole;
   };
 }
 

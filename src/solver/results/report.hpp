@@ -93,6 +93,32 @@ struct WeakBusReport {
   double base_vm_pu = 0;
 };
 
+enum class DeviceStatus : std::uint8_t { held, in_band, out_of_band, hunting, fired };
+
+/// A tap changer or shunt that regulates or has been moved, or a scheme that has a trigger or has fired.
+struct DeviceReport {
+  struct Reading {
+    double value = 0;  ///< In pu, or in `unit`, like the next two.
+    double low = 0;
+    double high = 0;
+    std::optional<grid::FlowUnit> unit;
+  };
+
+  DeviceStatus status = DeviceStatus::held;
+  std::optional<std::int32_t> position;  ///< A scheme has none.
+  std::optional<std::int32_t> base_position;
+  std::optional<Reading> reading;
+};
+
+/// A device that one outage moves, or leaves hunting.
+struct MoveReport {
+  OutageKey outage{};
+  grid::TableRow device;
+  std::optional<std::int32_t> position;
+  std::optional<std::int32_t> base_position;
+  bool is_hunting = false;
+};
+
 struct AreaReport {
   std::vector<BusReport> buses;
   std::vector<GeneratorReport> generators;
@@ -102,6 +128,9 @@ struct AreaReport {
   std::vector<ViolationReport> violations;
   std::size_t unlisted_violations = 0;
   std::vector<LossReport> losses;
+  std::map<grid::TableRow, DeviceReport> devices;
+  std::vector<MoveReport> moved;
+  std::vector<grid::Move> moves;                             ///< That lead to the state shown.
   std::map<OutageKey, std::vector<WeakBusReport>> gave_way;  ///< For each collapse, the fastest first.
   double lost_load_mw = 0;                                   ///< In the state shown, as is the next.
   double lost_generation_mw = 0;

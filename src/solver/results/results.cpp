@@ -199,9 +199,20 @@ peer::Assessment assess(SnapshotId snapshot, const peer::BaseResult& base,
     outages.MergeFrom(manifest->outages());
   }
   std::ranges::for_each(outages, &peer::OutageResult::clear_reach);
-  std::sort(outages.pointer_begin(), outages.pointer_end(), [](const auto* a, const auto* b) {
-    return std::pair(a->center(), a->key()) < std::pair(b->center(), b->key());
-  });
+  const auto place_of = [](const peer::OutageResult* each) {
+    return std::tuple(each->has_settles(), each->center(), each->has_settles() ? each->settles() : each->key());
+  };
+  std::sort(outages.pointer_begin(), outages.pointer_end(),
+            [&](const auto* a, const auto* b) { return place_of(a) < place_of(b); });
+  for (; !outages.empty() && outages.rbegin()->has_settles(); outages.RemoveLast()) {
+    peer::OutageResult& settled = *outages.rbegin();
+    const auto place = std::tuple(false, settled.center(), settled.settles());
+    const auto instant = std::partition_point(outages.pointer_begin(), outages.pointer_end(),
+                                              [&](const auto* each) { return place_of(each) < place; });
+    require(place_of(*instant) == place && !(*instant)->has_settled(), "a settled state is its outage's only one");
+    settled.clear_settles();
+    *(*instant)->mutable_settled() = std::move(settled);
+  }
   return assessment;
 }
 

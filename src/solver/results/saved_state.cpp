@@ -7,6 +7,7 @@
 #include "solver/area/flow_sketch.hpp"
 #include "solver/area/pieces.hpp"
 #include "solver/codec/boundary_code.hpp"
+#include "solver/controls/moves.hpp"
 
 namespace tieline::solver {
 namespace {
@@ -17,7 +18,8 @@ constexpr unsigned mode_count = 4;
 template <typename Saved>
 StoredOutage load_common(const Saved& saved, const BaseSolution& base) {
   StoredOutage stored{.change = {.lines = {saved.lines().begin(), saved.lines().end()},
-                                 .units = {saved.units().begin(), saved.units().end()}},
+                                 .units = {saved.units().begin(), saved.units().end()},
+                                 .moves = load_moves(saved.moves())},
                       .state = base.state,
                       .flow_sketch = {saved.flow_sketch().begin(), saved.flow_sketch().end()}};
   for (const std::uint32_t code : saved.switches()) {
@@ -96,6 +98,7 @@ center::SavedState save_outage(const Interior& interior, const Change& change, c
   saved.mutable_flow_sketch()->Assign(sketch.begin(), sketch.end());
   saved.mutable_lines()->Add(change.lines.begin(), change.lines.end());
   saved.mutable_units()->Add(change.units.begin(), change.units.end());
+  save_moves(change.moves, *saved.mutable_moves());
   for (Node bus = 0; bus < bus_count; ++bus) {
     if (state.modes[bus] != base.state.modes[bus]) {
       saved.add_switches(switch_code(bus, state.modes[bus]));

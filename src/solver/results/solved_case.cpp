@@ -5,6 +5,7 @@
 #include <map>
 #include <tuple>
 
+#include "grid/model/moves.hpp"
 #include "solver/area/disjoint_sets.hpp"
 #include "solver/switched_solver.hpp"
 
@@ -133,6 +134,9 @@ void choose_references(grid::Grid& area) {
 grid::Grid solved_case(const AreaSolver& solver, const grid::Snapshot& snapshot, const AreaReport& report,
                        std::optional<OutageKey> outage) {
   auto [prepared, area] = at_snapshot(solver, snapshot);
+  if (!report.moves.empty()) {
+    grid::Movables(area).altered_by(report.moves).apply_to(area);
+  }
   const auto& keys = solver.keys();
   if (const auto own = std::ranges::find(keys, outage); own != keys.end()) {
     apply_outage(area, prepared->model().outages[own - keys.begin()]);

@@ -1,4 +1,5 @@
 #include "privacy/audit/bounds.hpp"
+#include "grid/model/equipment.hpp"
 
 #include <algorithm>
 
@@ -10,6 +11,7 @@ PublicSizes PublicSizes::of(const std::map<CenterId, grid::Model>& models, std::
     sizes.ties += std::ranges::count_if(model.grid.ties, &grid::HalfTie::from_end);
     sizes.dc_lines += std::ranges::count_if(model.grid.dc_terminals,
                                             [](const grid::DcTerminal& end) { return end.peer != CenterId{}; });
+    sizes.stages = model.grid.equipment && !model.grid.equipment->schemes.empty() ? 2 : sizes.stages;
     sizes.halves = std::max(sizes.halves, model.grid.ties.size());
     sizes.outages = std::max(sizes.outages, model.outages.size());
   }
@@ -17,7 +19,7 @@ PublicSizes PublicSizes::of(const std::map<CenterId, grid::Model>& models, std::
 }
 
 std::map<std::string, std::size_t> list_bounds(const PublicSizes& sizes) {
-  const auto [centers, replicas, ties, halves, outages, dc_lines] = sizes;
+  const auto [centers, replicas, ties, halves, outages, dc_lines, stages] = sizes;
   const std::size_t dc_ends = dc_lines + (halves + 1) * halves;
   constexpr std::size_t loop_steps = 12;
   constexpr std::size_t moves = 200;
@@ -27,6 +29,7 @@ std::map<std::string, std::size_t> list_bounds(const PublicSizes& sizes) {
   constexpr std::size_t other_requests = 16;
   constexpr std::size_t unused_answers = 400;
   constexpr std::size_t repeats = 64;
+  constexpr std::size_t exchanges_of_a_driver = 1000;
   return {
       {"Outline.halves", halves},
       {"Outline.seeded_voltages", 2 * halves},
@@ -103,8 +106,13 @@ std::map<std::string, std::size_t> list_bounds(const PublicSizes& sizes) {
       {"BatchAnswer.weak", outages},
       {"OutageResult.overloaded_ties", ties},
       {"UsedAnswer.outages", outages},
-      {"Manifest.outages", outages},
-      {"Manifest.used", outages},
+      {"Manifest.outages", stages * outages},
+      {"Manifest.used", stages * outages},
+      {"Settling.rounds", outages},
+      {"Settling.history", exchanges_of_a_driver},
+      {"Answer.stepping", outages},
+      {"Answer.unknown_rounds", outages},
+      {"Stepping.rewired", halves},
       {"Assessment.ties", ties},
       {"Assessment.outages", centers * outages},
       {"Base.leads", centers},

@@ -16,6 +16,7 @@ struct PublicSizes {
   std::size_t halves = 0;    ///< Of the center with the most.
   std::size_t outages = 0;   ///< Likewise.
   std::size_t dc_lines = 0;  ///< Between centers, counted at both ends.
+  std::size_t stages = 1;
 
   static PublicSizes of(const std::map<CenterId, grid::Model>& models, std::size_t replicas);
 };

@@ -171,6 +171,32 @@ void MarkedStudy::add_names() {
   }
 }
 
+void MarkedStudy::add_devices() {
+  has_devices_ = true;
+  for (auto& [center, model] : models_) {
+    const auto equipment = std::make_shared<grid::Equipment>(*model.grid.equipment);
+    const auto position = [&](int steps) { return marks_.plant_integer(919'191'000 + steps); };
+    for (std::int32_t row = 0; grid::Shunt & shunt : equipment->shunts) {
+      // A band is widened until it has the base value.
+      shunt.low_pu = shunt.high_pu = 1;
+      shunt.regulates = true;
+      shunt.position = position(0);
+      equipment->taps.push_back(
+          {.element = shunt.element, .branch = row, .position = position(0), .regulates = true, .low = 1, .high = 1});
+      for (int steps = -2; steps <= 2; ++steps) {
+        marks_.plant_value(equipment->shunt_steps.emplace_back(row, position(steps), 0, 7.0 * steps).b_mvar);
+        equipment->tap_steps.push_back({row, position(steps), 1 + 0.004 * steps});
+      }
+      ++row;
+    }
+    const grid::Switch& bay = equipment->switches.back();
+    equipment->schemes = {
+        {.element = bay.element, .watched_branch = static_cast<std::int32_t>(model.grid.branches.size()), .high = 0}};
+    equipment->actions = {{0, "switch", std::to_string(bay.element), "status", 0}};
+    model.grid.equipment = equipment;
+  }
+}
+
 grid::Snapshot MarkedStudy::readings(CenterId center, int number) const {
   return grid::split_snapshot(study_.grid, snapshot(number), parts_.at(center).grid);
 }

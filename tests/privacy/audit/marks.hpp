@@ -55,6 +55,9 @@ class MarkedStudy {
   void add_dc_lines();
   /// Makes named models of the centers', with switches, loads, shunts and limits, and a marked name on everything.
   void add_names();
+  /// After that: the shunts regulate, the branches at the ties get taps that do, and a scheme opens a switch.
+  void add_devices();
+  [[nodiscard]] bool has_devices() const { return has_devices_; }
 
  private:
   [[nodiscard]] bool is_interior(const grid::Branch& branch) const;
@@ -63,6 +66,7 @@ class MarkedStudy {
   void split();
 
   std::int32_t first_row_;
+  bool has_devices_ = false;
   Marks marks_;
   synth::Study study_;
   std::map<int, grid::Snapshot> snapshots_;

@@ -15,6 +15,7 @@ from tieline.importer.powsybl.branches import Branches
 from tieline.importer.powsybl.details import Details
 from tieline.importer.powsybl.devices import Devices
 from tieline.importer.powsybl.nodes import Nodes
+from tieline.importer.powsybl.overloads import add_overload_management
 from tieline.importer.powsybl.tables import fetch_equipment
 from tieline.importer.refusal import listed, refuse
 
@@ -37,6 +38,7 @@ def convert(loaded: Loaded, with_ties: bool) -> Converted:
     Branches(network, equipment, nodes, model).add_all(with_ties)
     model.detailed = nodes.are_detailed()
     choose_reference(model, _stated_references(network, equipment["generators"], nodes))
+    add_overload_management(network, model)
     _account_for_the_rest(network, model)
     return Converted(model, _held(network, equipment))
 
@@ -56,7 +58,6 @@ def _account_for_the_rest(network: Network, model: Model) -> None:
     refuse("compensators on standby, which Tieline does not model", standby.index[standby.standby | (standby.b0 != 0)])
     for what, names in (
         ("earthing points", network.get_grounds(attributes=[]).index),
-        ("overload management systems", network.get_overload_management_systems().index),
         ("limits on angles", network.get_voltage_angle_limits().index),
     ):
         model.remarks += listed(f"{what}, left out", names)

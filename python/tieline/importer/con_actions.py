@@ -1,0 +1,56 @@
+"""What the statements of a PSS/E contingency do beyond taking equipment out."""
+
+from __future__ import annotations
+
+import re
+from typing import Any
+
+import pandas as pd
+
+from tieline.importer.refusal import BadInput
+from tieline.importer.schemes import Action
+
+_AMOUNT = r"(?P<amount>[-+]?(?:\d+\.?\d*|\.\d+)) (?P<unit>MW|PERCENT)"
+_WHAT = r"(?P<what>LOAD|GENERATION)"
+_CLOSE = re.compile(r"CLOSE (?:BRANCH|LINE) FROM BUS (\d+) TO BUS (\d+)(?: (?:CKT|CIRCUIT) ['\"]? ?(\w+) ?['\"]?)?")
+_CHANGE = re.compile(rf"(?:CHANGE|ALTER|MODIFY) BUS (?P<bus>\d+) {_WHAT} BY {_AMOUNT}")
+_MOVE = re.compile(rf"MOVE {_AMOUNT} {_WHAT} FROM BUS (?P<bus>\d+) TO BUS (?P<other>\d+)")
+
+
+def understood(statement: Any) -> list[Any]:
+    """PowerIO keeps a few common statements as text. Those that this does not know either stay so."""
+    if statement["kind"] != "unrecognized":
+        return [statement]
+    text = " ".join(statement["text"].upper().split())
+    if closing := _CLOSE.fullmatch(text):
+        return [{"kind": "close_branch", "from": closing[1], "to": closing[2], "circuit": closing[3] or "1"}]
+    found = _CHANGE.fullmatch(text) or _MOVE.fullmatch(text)
+    # A share of one bus's power is no fixed amount at the other.
+    if not found or (found.re is _MOVE and found["unit"] != "MW"):
+        return [statement]
+    amount = {"amount": float(found["amount"]), "unit": found["unit"].lower()}
+    ways = {"bus": "decrease", "other": "increase"} if found.re is _MOVE else {"bus": "increase"}
+    kind = f"change_{found['what'].lower()}"
+    return [{"kind": kind, "bus": int(found[bus]), "change": amount | {"op": way}} for bus, way in ways.items()]
+
+
+def power_changes(table: str, rows: pd.DataFrame, change: Any) -> list[Action]:
+    """For the loads or units of one bus. They share megawatts as they share its power now, and a load keeps its power
+    factor."""
+    fields = {"p": "p_mw", "q": "q_mvar"} if table == "load" else {"pg": "pg_mw"}
+    amount = -change["amount"] if change["op"] == "decrease" else change["amount"]
+    if change["unit"] == "percent" or (change["op"], amount) == ("set", 0):
+        factor = amount / 100 + (change["op"] != "set")
+        return [Action(table, name, field, factor, "scale") for name in rows.name for field in fields]
+    running = rows[rows.status]
+    if running.empty:
+        raise BadInput(f"no {'load' if table == 'load' else 'unit'} is in service there")
+    (real, column), *_ = fields.items()
+    operation, total_mw = "set" if change["op"] == "set" else "add", running[column].sum()
+    if total_mw == 0:
+        return [Action(table, name, real, amount / len(running), operation) for name in running.name]
+    return [
+        Action(table, name, field, amount * power / total_mw, operation)
+        for field, column in fields.items()
+        for name, power in zip(running.name, running[column], strict=True)
+    ]

@@ -1,0 +1,252 @@
+#include "grid/model/moves.hpp"
+
+#include <algorithm>
+#include <set>
+
+#include "base/malformed.hpp"
+#include "grid/model/fields.hpp"
+#include "grid/model/topology.hpp"
+
+namespace tieline::grid {
+namespace {
+
+template <typename Row>
+std::vector<const Row*> sorted_by(const std::vector<Row>& rows, std::int32_t Row::* key) {
+  std::vector<const Row*> sorted(rows.size());
+  std::ranges::transform(rows, sorted.begin(), [](const Row& row) { return &row; });
+  if (!std::ranges::is_sorted(rows, {}, key)) {
+    std::ranges::stable_sort(sorted, {}, key);
+  }
+  return sorted;
+}
+
+}  // namespace
+
+void Alteration::apply_to(Grid& grid) const {
+  for (const auto& [position, bus] : buses) {
+    grid.buses[position] = bus;
+  }
+  for (const auto& [position, unit] : generators) {
+    grid.generators[position] = unit;
+  }
+  for (const auto& [position, circuit] : circuits) {
+    circuit_at(grid, position) = circuit;
+  }
+}
+
+void apply_step(const TapStep& step, Circuit& circuit) {
+  circuit.tap *= step.ratio;
+  circuit.shift_deg += step.shift_deg;
+  circuit.r_pu *= step.r_factor;
+  circuit.x_pu *= step.x_factor;
+  circuit.g_pu *= step.g_factor;
+  circuit.g_asym_pu *= step.g_factor;
+  circuit.b_pu *= step.b_factor;
+  circuit.b_asym_pu *= step.b_factor;
+}
+
+class Movables::Editor {
+ public:
+  Editor(const Movables& all, std::span<const Move> moves) : all_(all), equipment_(all.equipment_), moves_(moves) {
+    for (const Move& move : moves) {
+      require(all.has(move.device), "a stored move is of one of the model's devices");
+      const auto [table, row] = move.device;
+      if (table == Table::scheme) {
+        std::ranges::for_each(all.actions_of(row), [this](const ResolvedAction& action) { take(action); });
+      } else {
+        (table == Table::tap ? taps_ : shunts_).insert(row);
+      }
+    }
+    std::ranges::for_each(taps_, [this](std::int32_t tap) { place_tap(tap); });
+    std::ranges::for_each(shunts_, [this](std::int32_t shunt) { place_shunt(shunt); });
+    for (const auto& [row, load] : loads_) {
+      replace_load(row, load);
+    }
+  }
+
+  Alteration altered;
+
+ private:
+  Bus& bus(BusIndex position) { return altered.buses.try_emplace(position, all_.grid_.buses[position]).first->second; }
+  Circuit& circuit(std::int32_t position) {
+    return altered.circuits.try_emplace(position, circuit_at(all_.grid_, position)).first->second;
+  }
+
+  void take(const ResolvedAction& action) {
+    const Table table = info(action.field).table;
+    const std::int32_t place = all_.place_of(table, action.row);
+    if (place == no_row) {
+      return;
+    }
+    const auto work = [&](double& power) { power = action.applied_to(power); };
+    const auto work_injection = [&](bool& in_service, double& power) {
+      info(action.field).range == Range::status ? void(in_service = action.value > 0) : work(power);
+    };
+    if (table == Table::tap || table == Table::shunt) {
+      (table == Table::tap ? taps_ : shunts_).insert(action.row);
+    } else if (table == Table::branch || table == Table::switchgear) {
+      circuit(place).in_service = action.value > 0;
+    } else if (table == Table::gen) {
+      Generator& unit = altered.generators.try_emplace(place, all_.grid_.generators[place]).first->second;
+      work_injection(unit.in_service, action.field == Field::gen_pg ? unit.pg_mw : unit.qg_mvar);
+    } else {
+      Load& load = loads_.try_emplace(action.row, equipment_.loads[action.row]).first->second;
+      work_injection(load.in_service, action.field == Field::load_p ? load.p_mw : load.q_mvar);
+    }
+  }
+
+  void replace_load(std::int32_t row, const Load& now) {
+    const BusIndex place = all_.place_of(Table::load, row);
+    Load undone = equipment_.loads[row];
+    undone.p_mw = -undone.p_mw;
+    undone.q_mvar = -undone.q_mvar;
+    for (const Load& load : {undone, now}) {
+      if (load.in_service) {
+        add_load(load, bus(place));
+        altered.shed_mw[place] -= load.p_mw;
+      }
+    }
+  }
+
+  void place_shunt(std::int32_t row) {
+    const Shunt& shunt = equipment_.shunts[row];
+    const BusIndex place = all_.bus_of_shunt(row);
+    const auto add = [&](double times, std::int32_t position) {
+      const auto steps = all_.steps_of_shunt(row);
+      const auto step = std::ranges::find(steps, position, &ShuntStep::position);
+      bus(place).gs_mw += times * (shunt.g_mw + (step == steps.end() ? 0 : (*step)->g_mw));
+      bus(place).bs_mvar += times * (shunt.b_mvar + (step == steps.end() ? 0 : (*step)->b_mvar));
+    };
+    if (place != no_row) {
+      add(shunt.in_service ? -1 : 0, shunt.position);
+      add(all_.setting(Field::shunt_status, row, moves_), all_.setting(Field::shunt_position, row, moves_));
+    }
+  }
+
+  void place_tap(std::int32_t row) {
+    const std::int32_t place = all_.place_of(Table::tap, row);
+    if (place == no_row) {
+      return;
+    }
+    Circuit moved = all_.placement_.untapped[row];
+    for (const TapChanger* changer :
+         std::ranges::equal_range(all_.taps_by_branch_, equipment_.taps[row].branch, {}, &TapChanger::branch)) {
+      const auto tap = static_cast<std::int32_t>(changer - equipment_.taps.data());
+      const auto steps = all_.steps_of_tap(tap);
+      const auto step = std::ranges::find(steps, all_.setting(Field::tap_position, tap, moves_), &TapStep::position);
+      require(step != steps.end(), "a stored position is in its device's table");
+      apply_step(**step, moved);
+    }
+    // The neighbour's half of a shared impedance stays as it is, so this half takes the whole change.
+    if (const auto tie = place - std::ssize(all_.grid_.branches); tie >= 0 && !all_.grid_.ties[tie].own_half) {
+      moved.r_pu += moved.r_pu - all_.grid_.ties[tie].circuit.r_pu;
+      moved.x_pu += moved.x_pu - all_.grid_.ties[tie].circuit.x_pu;
+    }
+    moved.in_service = circuit(place).in_service;
+    circuit(place) = moved;
+  }
+
+  const Movables& all_;
+  const Equipment& equipment_;
+  std::span<const Move> moves_;
+  std::set<std::int32_t> taps_;
+  std::set<std::int32_t> shunts_;
+  std::map<std::int32_t, Load> loads_;
+};
+
+Movables::Movables(const Grid& grid)
+    : grid_(grid),
+      placement_(*grid.placement),
+      equipment_(*placement_.equipment),
+      tap_steps_(sorted_by(equipment_.tap_steps, &TapStep::tap)),
+      shunt_steps_(sorted_by(equipment_.shunt_steps, &ShuntStep::shunt)),
+      taps_by_branch_(sorted_by(equipment_.taps, &TapChanger::branch)) {}
+
+bool Movables::has(TableRow device) const {
+  const std::size_t count = device.table == Table::tap     ? equipment_.taps.size()
+                            : device.table == Table::shunt ? equipment_.shunts.size()
+                                                           : equipment_.schemes.size();
+  return device.position >= 0 && std::cmp_less(device.position, count);
+}
+
+BusIndex Movables::bus_at(BusIndex in_whole) const {
+  return grid_.part ? place_in(grid_.part->buses, in_whole).value_or(no_row) : in_whole;
+}
+
+std::int32_t Movables::branch_at(std::int32_t in_whole) const {
+  if (!grid_.part) {
+    return in_whole;
+  }
+  if (in_whole < placement_.branch_count) {
+    return place_in(grid_.part->branches, in_whole).value_or(no_row);
+  }
+  const auto tie = place_in(grid_.part->ties, in_whole - placement_.branch_count);
+  return tie ? *tie + static_cast<std::int32_t>(grid_.branches.size()) : no_row;
+}
+
+std::int32_t Movables::branch_of(std::int32_t model_branch) const {
+  const auto tie = model_branch - std::ssize(equipment_.branches);
+  return branch_at(tie < 0 ? model_branch : placement_.branch_of_tie[tie]);
+}
+
+std::int32_t Movables::place_of(Table table, std::int32_t row) const {
+  switch (table) {
+    case Table::gen:
+      return grid_.part ? place_in(grid_.part->generators, row).value_or(no_row) : row;
+    case Table::load:
+      return bus_at(placement_.bus_of_load[row]);
+    case Table::shunt:
+      return bus_of_shunt(row);
+    case Table::switchgear:
+      return branch_at(placement_.branch_of_switch.at(row));
+    default:
+      return branch_of(table == Table::tap ? equipment_.taps[row].branch : row);
+  }
+}
+
+std::array<BusIndex, 2> Movables::buses_of(const ResolvedAction& action) const {
+  const Table table = info(action.field).table;
+  const std::int32_t place = place_of(table, action.row);
+  if (place == no_row || table == Table::load || table == Table::shunt) {
+    return {place, place};
+  }
+  if (table == Table::gen) {
+    return {grid_.generators[place].bus, grid_.generators[place].bus};
+  }
+  return {bus_at_end(grid_, place, false), bus_at_end(grid_, place, true)};
+}
+
+std::span<const ResolvedAction> Movables::actions_of(std::int32_t scheme) const {
+  return std::ranges::equal_range(placement_.actions, scheme, {}, &ResolvedAction::scheme);
+}
+
+std::span<const TapStep* const> Movables::steps_of_tap(std::int32_t tap) const {
+  return std::ranges::equal_range(tap_steps_, tap, {}, &TapStep::tap);
+}
+
+std::span<const ShuntStep* const> Movables::steps_of_shunt(std::int32_t shunt) const {
+  return std::ranges::equal_range(shunt_steps_, shunt, {}, &ShuntStep::shunt);
+}
+
+std::int32_t Movables::setting(Field field, std::int32_t row, std::span<const Move> moves) const {
+  const bool is_status = field == Field::shunt_status;
+  double value = field == Field::tap_position ? equipment_.taps[row].position
+                 : is_status                  ? (equipment_.shunts[row].in_service ? 1 : 0)
+                                              : equipment_.shunts[row].position;
+  for (const Move& move : moves) {
+    if (move.device.table == Table::scheme) {
+      for (const ResolvedAction& action : actions_of(move.device.position)) {
+        value = action.field == field && action.row == row ? action.value : value;
+      }
+    } else if (!is_status && move.device == TableRow{info(field).table, row}) {
+      value = move.to;
+    }
+  }
+  return is_status ? (value > 0 ? 1 : 0) : static_cast<std::int32_t>(value);
+}
+
+Alteration Movables::altered_by(std::span<const Move> moves) const {
+  return Editor(*this, moves).altered;
+}
+
+}  // namespace tieline::grid

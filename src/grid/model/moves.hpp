@@ -1,0 +1,80 @@
+#pragma once
+
+// How a bus-branch grid changes when its taps and shunts take other positions, or its schemes fire.
+
+#include <map>
+#include <memory>
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "grid/model/actions.hpp"
+#include "grid/model/selection.hpp"
+
+namespace tieline::grid {
+
+/// Where the topology step has put the equipment that can move.
+struct Placement {
+  std::shared_ptr<const Equipment> equipment;  ///< With the snapshot's readings.
+  std::vector<BusIndex> bus_of_node;
+  std::vector<BusIndex> bus_of_load;
+  std::vector<BusIndex> bus_of_shunt;
+  std::int32_t branch_count = 0;
+  std::vector<std::int32_t> branch_of_tie;  ///< Positions in Table::branch, like the next.
+  std::map<std::int32_t, std::int32_t> branch_of_switch;
+  std::vector<Circuit> untapped;  ///< By tap changer: its branch before any position was applied.
+  std::vector<ResolvedAction> actions;
+};
+
+/// The rows of a grid that some moves change, with their new values.
+struct Alteration {
+  std::map<BusIndex, Bus> buses;
+  std::map<std::int32_t, Generator> generators;
+  std::map<std::int32_t, Circuit> circuits;  ///< By position in Table::branch.
+  std::map<BusIndex, double> shed_mw;        ///< Negative where a scheme adds load.
+
+  void apply_to(Grid& grid) const;
+};
+
+void apply_step(const TapStep& step, Circuit& circuit);
+
+/// The movable equipment of a bus-branch grid, or of a part of one, in which the rest is passed over.
+class Movables {
+ public:
+  /// `grid` has a placement, and must outlive this.
+  explicit Movables(const Grid& grid);
+
+  [[nodiscard]] const Equipment& equipment() const { return equipment_; }
+  [[nodiscard]] bool has(TableRow device) const;
+  // Positions in the grid, or `no_row` for what it lacks.
+  [[nodiscard]] BusIndex bus_of_node(BusIndex node) const { return bus_at(placement_.bus_of_node[node]); }
+  [[nodiscard]] BusIndex bus_of_shunt(std::int32_t shunt) const { return bus_at(placement_.bus_of_shunt[shunt]); }
+  [[nodiscard]] std::int32_t branch_of(std::int32_t model_branch) const;
+  /// That of the element which the action works, and a branch's other one.
+  [[nodiscard]] std::array<BusIndex, 2> buses_of(const ResolvedAction& action) const;
+
+  [[nodiscard]] std::span<const ResolvedAction> actions_of(std::int32_t scheme) const;
+  [[nodiscard]] std::span<const TapStep* const> steps_of_tap(std::int32_t tap) const;
+  [[nodiscard]] std::span<const ShuntStep* const> steps_of_shunt(std::int32_t shunt) const;
+
+  /// Of a status or a position, after those moves.
+  [[nodiscard]] std::int32_t setting(Field field, std::int32_t row, std::span<const Move> moves) const;
+  [[nodiscard]] Alteration altered_by(std::span<const Move> moves) const;
+
+ private:
+  class Editor;
+
+  [[nodiscard]] BusIndex bus_at(BusIndex in_whole) const;
+  [[nodiscard]] std::int32_t branch_at(std::int32_t in_whole) const;
+  /// In the grid's buses, generators or branches.
+  [[nodiscard]] std::int32_t place_of(Table table, std::int32_t row) const;
+
+  const Grid& grid_;
+  const Placement& placement_;
+  const Equipment& equipment_;
+  std::vector<const TapStep*> tap_steps_;  ///< In order of device, like the next.
+  std::vector<const ShuntStep*> shunt_steps_;
+  std::vector<const TapChanger*> taps_by_branch_;
+};
+
+}  // namespace tieline::grid

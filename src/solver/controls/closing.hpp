@@ -1,0 +1,13 @@
+#pragma once
+
+#include "solver/area/interior.hpp"
+
+namespace tieline::solver {
+
+/// A switch that closes across the base voltages would carry thousands of pu at the start of a continuation, and its
+/// losses alone would end the curve. So each line that is live in `problem` but not in `base` starts behind the ideal
+/// transformer with which it carries nothing, and the continuation parameter takes that away. At a parameter of 1,
+/// the part `extent` of it has gone. Does nothing if no line closes.
+void close_gradually(const Network& base, double extent, Problem& problem);
+
+}  // namespace tieline::solver

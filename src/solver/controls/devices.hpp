@@ -1,0 +1,68 @@
+#pragma once
+
+// The taps, switched shunts, phase shifters and schemes of one island, as a solve sees them: what their moves do to the
+// network, and what they read in a solved state. No device moves during a solve. See outer_loops.hpp.
+
+#include <functional>
+#include <map>
+#include <span>
+#include <vector>
+
+#include "solver/area/base_solution.hpp"
+#include "solver/controls/moves.hpp"
+#include "solver/controls/watches.hpp"
+
+namespace tieline::solver {
+
+/// What moves without a scheme amount to.
+struct SteppedAdmittances {
+  std::map<int, Line> lines;       ///< As they are now.
+  std::map<Node, Complex> shunts;  ///< What they have gained.
+};
+
+/// A solved state, of which only a few places are read.
+struct StateProbe {
+  std::function<Complex(Node)> voltage;
+  std::function<bool(Node)> is_lit;
+  std::function<Line(int)> line;
+};
+
+class Devices {
+ public:
+  /// `grid` has a placement, and `scope` is the base solution's.
+  Devices(grid::Grid grid, peer::Scope scope, Physics physics);
+  Devices(const Devices&) = delete;
+  Devices& operator=(const Devices&) = delete;
+
+  /// Draws the thresholds in to the devices' bands. Whatever finds or rules out violations then does so for those.
+  void watch(const Network& base, std::span<const Complex> voltages, Thresholds& thresholds);
+  /// Null for one that is held.
+  [[nodiscard]] const Watch* watch_of(grid::TableRow device) const;
+
+  [[nodiscard]] Network network_after(const Network& base, std::span<const grid::Move> moves) const;
+  [[nodiscard]] SteppedAdmittances admittances_after(const Network& base, std::span<const grid::Move> moves) const;
+  /// At the buses that are energised in `after`, and never negative.
+  [[nodiscard]] double shed_mw(const Network& after, std::span<const grid::Move> moves) const;
+
+  /// `findings` has what is past the thresholds. This leaves the true violations, and adds a reading for each live
+  /// device that is outside its band.
+  void read(const StateProbe& state, std::span<const grid::Move> moves, center::OutageFindings& findings) const;
+
+ private:
+  [[nodiscard]] bool is_live(const Watch& watch, const StateProbe& state, std::span<const grid::Move> moves) const;
+  /// The first of the buses that closed switches join to `bus`.
+  [[nodiscard]] Node first_joined(Node bus, const StateProbe& state) const;
+
+  grid::Grid grid_;
+  peer::Scope scope_;
+  Physics physics_;
+  grid::Movables movables_;
+  std::vector<Watch> watches_;
+  std::vector<const Watch*> by_bus_;   ///< The taps and shunts that watch a voltage.
+  std::vector<const Watch*> probed_;   ///< The others, which are read in every state.
+  std::multimap<Node, int> switches_;  ///< The lines that are switches, by their ends.
+  std::vector<double> vm_low_;         ///< The thresholds of violations, like the next.
+  std::vector<double> vm_high_;
+};
+
+}  // namespace tieline::solver

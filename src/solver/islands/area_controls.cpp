@@ -1,0 +1,196 @@
+#include "solver/islands/area_controls.hpp"
+
+#include <algorithm>
+
+#include "solver/controls/devices.hpp"
+#include "solver/islands/settled_area.hpp"
+
+namespace tieline::solver {
+
+using grid::Table;
+
+AreaControls::AreaControls(const SettledArea& area) : area_(area), movables_(*area.whole().grid) {
+  const ModelSolver& solver = *area.whole().solver;
+  for (std::size_t outage = 0; outage < solver.keys().size(); ++outage) {
+    for (const grid::TableRow scheme : solver.model().outages[outage].further) {
+      armed_for_[scheme.position].insert(solver.keys()[outage]);
+    }
+  }
+}
+
+Moves AreaControls::schemes_of(int outage) const {
+  Moves schemes;
+  for (const grid::TableRow scheme : area_.whole().solver->model().outages[outage].further) {
+    if (!movables_.equipment().schemes[scheme.position].has_trigger()) {
+      schemes.push_back({scheme});
+    }
+  }
+  return schemes;
+}
+
+std::vector<Node> AreaControls::buses_of(std::span<const grid::Move> schemes) const {
+  std::vector<Node> buses;
+  for (const grid::Move& scheme : schemes) {
+    for (const grid::ResolvedAction& action : movables_.actions_of(scheme.device.position)) {
+      std::ranges::copy(movables_.buses_of(action), std::back_inserter(buses));
+    }
+  }
+  return buses;
+}
+
+bool AreaControls::can_solve(grid::TableRow scheme) const {
+  return std::ranges::all_of(movables_.actions_of(scheme.position), [this](const grid::ResolvedAction& action) {
+    const auto [from, to] = movables_.buses_of(action);
+    return !action.closes() || area_.island_at(from) == area_.island_at(to);
+  });
+}
+
+Moves AreaControls::moves_in(OutageKey round) const {
+  const std::scoped_lock lock(mutex_);
+  const auto found = rounds_.find(round);
+  return found == rounds_.end() ? Moves() : found->second.progress.moves;
+}
+
+bool AreaControls::begin(const peer::Round& round) const {
+  const std::scoped_lock lock(mutex_);
+  const auto earlier = checked_.find({AnswerId{round.earlier_answer()}, OutageKey{round.earlier_key()}});
+  if (earlier == checked_.end()) {
+    return false;
+  }
+  rounds_.try_emplace(OutageKey{round.key()}, earlier->second).first->second.progress.rounds =
+      static_cast<int>(round.number());
+  return true;
+}
+
+void AreaControls::begin_unmoved(OutageKey round, int outage) const {
+  const std::scoped_lock lock(mutex_);
+  rounds_[round] = {area_.whole().solver->keys()[outage], {.moves = schemes_of(outage)}};
+}
+
+std::vector<Excursion> AreaControls::take_excursions(const Findings& findings, OutageKey outage) const {
+  std::vector<Excursion> excursions;
+  for (center::OutageFindings* each : findings) {
+    for (const center::DeviceReading& reading : each->readings()) {
+      const grid::TableRow device = load_device(reading.device());
+      const auto listed = device.table == Table::scheme ? armed_for_.find(device.position) : armed_for_.end();
+      if (listed == armed_for_.end() || listed->second.contains(outage)) {
+        const Devices& devices = *area_.find(each->island())->base->area()->base()->devices;
+        excursions.push_back({devices.watch_of(device), {each->island(), reading.quantity()}, reading.value_pu()});
+      }
+    }
+    each->clear_readings();
+  }
+  return excursions;
+}
+
+/// The owner decides from the areas' outlines what survives, and takes what hangs on no tie for dark.
+void AreaControls::add_outlines(const Moves& moves, peer::Stepping& stepping) const {
+  for (const SettledArea::OwnIsland& island : area_.islands()) {
+    if (!island.base || island.number >= first_untied_island) {
+      continue;
+    }
+    const Settled& base = *island.base->area();
+    const Network network = base.network_after({.moves = moves}, nullptr);
+    const Pieces pieces(network);
+    peer::Outline outline = pieces.outline(base.model_grid(), false);
+    double tied_excess_w = 0;
+    for (const auto& [name, piece] : pieces.all()) {
+      tied_excess_w += name < network.tie_count() ? piece.load_w : -piece.load_w;
+    }
+    const bool loses_dc_line = !base.equivalent().outline().dc_ends().empty() &&
+                               !std::ranges::equal(outline.dc_ends(), base.equivalent().outline().dc_ends(), {},
+                                                   &peer::DcEnd::SerializeAsString, &peer::DcEnd::SerializeAsString);
+    stepping.set_unsolvable(stepping.unsolvable() || tied_excess_w < 0 || loses_dc_line);
+    outline.clear_has_untied_piece();
+    if (outline.SerializeAsString() != base.equivalent().outline().SerializeAsString()) {
+      peer::Stepping::Rewired& rewired = *stepping.add_rewired();
+      rewired.set_island(island.number);
+      *rewired.mutable_outline() = std::move(outline);
+    }
+  }
+}
+
+bool AreaControls::can_solve(std::span<const Excursion> excursions, std::span<const grid::TableRow> moved) const {
+  return std::ranges::all_of(excursions, [&](const Excursion& each) {
+    const grid::TableRow device = each.watch->device;
+    // Only the islands that the outage touches are solved.
+    const auto is_elsewhere = [&](Node bus) {
+      return area_.island_at(bus) != nullptr && area_.island_at(bus)->number != each.quantity.first;
+    };
+    return device.table != Table::scheme || std::ranges::count(moved, device) == 0 ||
+           (can_solve(device) && std::ranges::none_of(buses_of(std::array{grid::Move{device}}), is_elsewhere));
+  });
+}
+
+std::vector<peer::Stepping> AreaControls::check(center::Detail& detail, AnswerId id, Occasion occasion) const {
+  std::map<OutageKey, Findings> by_key;
+  for (center::OutageFindings& findings : *detail.mutable_findings()) {
+    if (!findings.readings().empty() || !findings.moves().empty()) {
+      by_key[OutageKey{findings.key()}].push_back(&findings);
+    }
+  }
+  std::vector<peer::Stepping> steppings;
+  for (const auto& [key, findings] : by_key) {
+    Settling settling{key};
+    {
+      const std::scoped_lock lock(mutex_);
+      if (const auto known = rounds_.find(key); known != rounds_.end()) {
+        settling = known->second;
+      }
+    }
+    Progress& progress = settling.progress;
+    progress.moves = load_moves(findings.front()->moves());
+    const std::vector<Excursion> excursions = take_excursions(findings, settling.outage);
+    const std::vector<grid::TableRow> moved = check_outer_loops(movables_, excursions, progress);
+    if (!moved.empty()) {
+      peer::Stepping& stepping = steppings.emplace_back();
+      stepping.set_key(raw(key));
+      stepping.set_unsolvable(!can_solve(excursions, moved));
+      if (!occasion.is_owner && fires_scheme(progress.moves)) {
+        add_outlines(progress.moves, stepping);
+      }
+    }
+    // Should this state be the last, whatever still wants to move is hunting.
+    std::set<grid::TableRow> hunting(moved.begin(), occasion.may_be_last ? moved.end() : moved.begin());
+    for (const auto& [quantity, devices] : progress.hunting) {
+      hunting.insert(devices.begin(), devices.end());
+    }
+    for (const grid::TableRow device : hunting) {
+      save_device(device, *findings.front()->add_hunting());
+    }
+    const std::scoped_lock lock(mutex_);
+    checked_[{id, key}] = std::move(settling);
+  }
+  return steppings;
+}
+
+Reply AreaControls::answer(const peer::Question& question, AnswerId id, const Answerer& solve) const {
+  for (const peer::Settling::Asked& asked : question.settling().history()) {
+    require(asked.question().settling().history().empty(), "a history holds no other");
+    if (std::unique_lock lock(mutex_); !answered_.contains(AnswerId{asked.answer()})) {
+      lock.unlock();
+      std::ignore = answer(asked.question(), AnswerId{asked.answer()}, solve);
+    }
+  }
+  std::vector<std::uint64_t> unknown;
+  for (const peer::Round& round : question.settling().rounds()) {
+    if (!begin(round)) {
+      unknown.push_back(round.key());
+    }
+  }
+  Reply reply;
+  if (unknown.empty() || !question.settling().history().empty()) {
+    reply = solve(question, id);
+    if (reply.detail) {
+      const std::vector<peer::Stepping> steppings = check(*reply.detail, id, {.may_be_last = question.has_settling()});
+      reply.answer.mutable_stepping()->Assign(steppings.begin(), steppings.end());
+    }
+    const std::scoped_lock lock(mutex_);
+    answered_.insert(id);
+  }
+  reply.answer.set_id(raw(id));
+  reply.answer.mutable_unknown_rounds()->Assign(unknown.begin(), unknown.end());
+  return reply;
+}
+
+}  // namespace tieline::solver

@@ -1,0 +1,75 @@
+#pragma once
+
+// An area's side of the rounds in which outages settle.
+//
+// Each round is solved as an outage of its own, under a key of its own. What the area's devices have done stays here,
+// under the ID of the answer whose state moved them, and the owner names that answer. A replica that did not give it
+// asks for the earlier questions, and answers them again.
+
+#include <map>
+#include <memory>
+#include <mutex>
+#include <set>
+#include <unordered_map>
+#include <unordered_set>
+
+#include "solver/controls/outer_loops.hpp"
+
+namespace tieline::solver {
+
+class SettledArea;
+
+class AreaControls {
+ public:
+  using Answerer = std::function<Reply(const peer::Question&, AnswerId)>;
+
+  struct Occasion {
+    bool is_owner = false;
+    bool may_be_last = false;  ///< The states may be those of rounds.
+  };
+
+  /// `area` owns this, and its grid has a placement.
+  explicit AreaControls(const SettledArea& area);
+
+  /// The schemes that are part of one of the model's outages, beyond the elements that they trip.
+  [[nodiscard]] Moves schemes_of(int outage) const;
+  /// The buses at which those schemes act.
+  [[nodiscard]] std::vector<Node> buses_of(std::span<const grid::Move> schemes) const;
+  /// False if it would light a dark bus or join two islands, to which no curve leads from the base case.
+  [[nodiscard]] bool can_solve(grid::TableRow scheme) const;
+
+  [[nodiscard]] Moves moves_in(OutageKey round) const;
+  /// False if this replica does not know the answer that the round follows.
+  bool begin(const peer::Round& round) const;
+  /// For a round of one of the model's outages in which only other areas have moved devices.
+  void begin_unmoved(OutageKey round, int outage) const;
+  /// Runs the outer loops on the states of `detail`, and takes their readings out of it. Gives the outages in which a
+  /// device has moved.
+  std::vector<peer::Stepping> check(center::Detail& detail, AnswerId id, Occasion occasion) const;
+  /// Does all that around `solve`.
+  [[nodiscard]] Reply answer(const peer::Question& question, AnswerId id, const Answerer& solve) const;
+
+ private:
+  using Findings = std::vector<center::OutageFindings*>;
+
+  [[nodiscard]] std::vector<Excursion> take_excursions(const Findings& findings, OutageKey outage) const;
+  [[nodiscard]] bool can_solve(std::span<const Excursion> excursions, std::span<const grid::TableRow> moved) const;
+  void add_outlines(const Moves& moves, peer::Stepping& stepping) const;
+
+  struct Settling {
+    OutageKey outage{};
+    Progress progress;
+  };
+
+  const SettledArea& area_;
+  grid::Movables movables_;
+  /// By scheme, the outages that list it. One that none lists is armed for all.
+  std::map<std::int32_t, std::set<OutageKey>> armed_for_;
+
+  mutable std::mutex mutex_;
+  mutable std::unordered_map<OutageKey, Settling> rounds_;
+  mutable std::map<std::pair<AnswerId, OutageKey>, Settling> checked_;
+  mutable std::unordered_set<AnswerId> answered_;
+};
+
+}  // namespace tieline::solver

@@ -1,0 +1,273 @@
+#include "solver/islands/settling_driver.hpp"
+
+#include <algorithm>
+#include <cstring>
+
+#include "base/digest.hpp"
+#include "solver/results/results.hpp"
+#include "solver/side_by_side.hpp"
+
+namespace tieline::solver {
+namespace {
+
+/// Outages whose next round is due wait so many exchanges at most for others to fill their lanes.
+constexpr int longest_wait = 2;
+/// Of one outage's rounds, when an area cannot tell any more what its devices have done.
+constexpr int most_restarts = 2;
+
+/// Siblings that conduct one outage may see other devices move, so no two of their rounds have one key.
+OutageKey round_key(OutageKey earlier, AnswerId own_id) {
+  const std::string digest = Digest::of(std::to_string(raw(earlier)) + ' ' + std::to_string(raw(own_id))).bytes();
+  std::uint64_t key = 0;
+  std::memcpy(&key, digest.data(), sizeof key);
+  return OutageKey{key};
+}
+
+/// Keeps what each area has been asked, for a replica that must catch up with its sibling.
+class QuestionLog {
+ public:
+  void note(const PerCenter<peer::Question>& questions) {
+    asked_ = questions;
+    answers_.clear();
+    has_repeated_ = false;
+  }
+
+  /// Gives the questions that must be put again. Once there are none, `answers()` is complete.
+  PerCenter<peer::Question> take(const PerCenter<peer::Answer>& answers) {
+    PerCenter<peer::Question> again;
+    for (const auto& [center, answer] : answers) {
+      auto& history = *histories_[center].mutable_history();
+      if (!answer.unknown_rounds().empty() && !has_repeated_) {
+        *(again[center] = asked_.at(center)).mutable_settling()->mutable_history() = history;
+      } else {
+        peer::Settling::Asked& asked = *history.Add();
+        asked.set_answer(answer.id());
+        *asked.mutable_question() = std::move(asked_.at(center));
+        answers_[center] = answer;
+      }
+    }
+    has_repeated_ = true;
+    return again;
+  }
+
+  [[nodiscard]] const PerCenter<peer::Answer>& answers() const { return answers_; }
+
+ private:
+  PerCenter<peer::Question> asked_;
+  PerCenter<peer::Answer> answers_;
+  PerCenter<peer::Settling> histories_;
+  bool has_repeated_ = false;
+};
+
+class SettlingDriver final : public SolveDriver {
+ public:
+  SettlingDriver(std::shared_ptr<SolveDriver> instant, SettlingOwner owner)
+      : owner_(std::move(owner)), members_{std::move(instant)} {}
+
+  Step advance(const PerCenter<peer::Answer>& answers, AnswerId own_id) override {
+    Step step{log_.take(answers)};
+    if (!step.questions.empty()) {
+      return step;
+    }
+    own_id_ = own_id;
+    hear(log_.answers());
+    const SharedExchange last = std::exchange(exchange_, {});
+    waited_ += due_.empty() ? 0 : 1;
+    for (std::size_t member = 0; member < members_.size(); ++member) {
+      if (members_[member]) {
+        advance_member(member, last.answers_for(member, log_.answers()), step);
+      }
+      const bool has_enough = !members_.front() && due_.size() >= under_way_.size();
+      if (member + 1 == members_.size() && !due_.empty() && (has_enough || waited_ >= longest_wait)) {
+        start_rounds(step);
+      }
+    }
+    step.questions = exchange_.take_questions();
+    name_rounds(step.questions);
+    log_.note(step.questions);
+    return step;
+  }
+
+ private:
+  struct Settling {
+    OutageRound round;
+    OutageKey earlier_key{};
+    PerCenter<AnswerId> earlier_answers;  ///< Those that gave the state of that key.
+    int restarts = 0;
+    bool is_spoilt = false;  ///< An area has solved this round without its moves.
+  };
+
+  void hear(const PerCenter<peer::Answer>& answers) {
+    for (const auto& [center, answer] : answers) {
+      for (const peer::Stepping& stepping : answer.stepping()) {
+        steppings_[{AnswerId{answer.id()}, OutageKey{stepping.key()}}] = stepping;
+      }
+      for (const std::uint64_t key : answer.unknown_rounds()) {
+        under_way_.at(OutageKey{key}).is_spoilt = true;
+      }
+    }
+  }
+
+  void advance_member(std::size_t member, const PerCenter<peer::Answer>& answers, Step& step) {
+    Step own = members_[member]->advance(answers, own_id_);
+    if (own.questions.empty()) {
+      members_[member].reset();
+    }
+    exchange_.add(member, std::move(own.questions));
+    // A hard round stays with this driver, which has the questions that it rests on.
+    for (std::shared_ptr<SolveDriver>& task : std::exchange(own.hard_tasks, {})) {
+      member == 0 ? step.hard_tasks.push_back(with_settling(std::move(task), owner_))
+                  : members_.push_back(std::move(task));
+    }
+    if (own.detail && owner_.controls) {
+      for (peer::Stepping& stepping :
+           owner_.controls->check(*own.detail, own_id_, {.is_owner = true, .may_be_last = member > 0})) {
+        steppings_[{own_id_, OutageKey{stepping.key()}}] = stepping;
+      }
+    }
+    own.finished = final_results(own.finished, member == 0);
+    add_step(step, std::move(own));
+  }
+
+  /// Leaves out the rounds that another follows.
+  peer::Manifest final_results(const peer::Manifest& finished, bool are_instant) {
+    std::vector<std::vector<int>> answers_of(finished.outages_size());
+    for (int used = 0; used < finished.used_size(); ++used) {
+      for (const std::uint32_t position : finished.used(used).outages()) {
+        answers_of[position].push_back(used);
+      }
+    }
+    peer::Manifest kept;
+    auto& used = *kept.mutable_used() = finished.used();
+    std::ranges::for_each(used, &peer::UsedAnswer::clear_outages);
+    for (int position = 0; position < finished.outages_size(); ++position) {
+      const peer::OutageResult& result = finished.outages(position);
+      const OutageKey key{result.key()};
+      Settling settling = are_instant ? Settling{.round = {.outage = -1, .key = key}} : std::move(under_way_.at(key));
+      under_way_.erase(key);
+      const bool goes_on = follow(result, used, answers_of[position], settling);
+      if (are_instant || !goes_on) {
+        for (const int answer : answers_of[position]) {
+          used[answer].add_outages(kept.outages_size());
+        }
+        *kept.add_outages() = are_instant ? result : settled(result, settling.round);
+      }
+      if (goes_on) {
+        const auto keys = owner_.solver->keys();
+        settling.round.outage =
+            are_instant ? static_cast<int>(std::ranges::find(keys, key) - keys.begin()) : settling.round.outage;
+        due_.push_back(std::move(settling));
+      }
+    }
+    used.erase(std::remove_if(used.begin(), used.end(), [](const auto& each) { return each.outages().empty(); }),
+               used.end());
+    return kept;
+  }
+
+  /// Notes what the areas' devices do in the result's state. True if that takes another round.
+  bool follow(const peer::OutageResult& result, const google::protobuf::RepeatedPtrField<peer::UsedAnswer>& used,
+              std::span<const int> answers, Settling& settling) const {
+    OutageRound& round = settling.round;
+    if (settling.is_spoilt) {
+      settling = {.round = {round.outage, round.key, -1}, .restarts = settling.restarts + 1};
+      return true;
+    }
+    if (result.no_solution() != peer::REASON_NONE) {
+      return false;
+    }
+    std::set<CenterId> moving;
+    for (const int answer : answers) {
+      const CenterId center{used[answer].center()};
+      const AnswerId id{used[answer].answer()};
+      // Only an area that has moved before is told the number of the round, and takes a step back after the last.
+      const bool may_move = round.number < most_rounds + (round.stepped.contains(center) ? 1 : 0);
+      if (const auto said = steppings_.find({id, round.key}); said != steppings_.end() && may_move) {
+        // Its answers about two islands have each moved devices, and neither knows of the other's.
+        const bool is_torn = !moving.insert(center).second && settling.earlier_answers[center] != id;
+        const bool is_unsolvable = is_torn || round.stepped[center].unsolvable() || said->second.unsolvable();
+        (round.stepped[center] = said->second).set_unsolvable(is_unsolvable);
+        settling.earlier_answers[center] = id;
+      } else if (round.stepped.contains(center) && !moving.contains(center)) {
+        settling.earlier_answers[center] = id;
+      }
+    }
+    return !moving.empty();
+  }
+
+  [[nodiscard]] peer::OutageResult settled(peer::OutageResult result, const OutageRound& round) const {
+    result.set_key(raw(round.key));
+    result.set_center(raw(owner_.solver->center()));
+    result.set_settles(raw(owner_.solver->keys()[round.outage]));
+    result.set_rounds(round.number);
+    return result;
+  }
+
+  static peer::Round named(const Settling& settling, CenterId center) {
+    peer::Round round;
+    round.set_key(raw(settling.round.key));
+    round.set_number(settling.round.number);
+    round.set_earlier_key(raw(settling.earlier_key));
+    round.set_earlier_answer(raw(settling.earlier_answers.at(center)));
+    return round;
+  }
+
+  void start_rounds(Step& step) {
+    const CenterId self = owner_.solver->center();
+    std::vector<OutageRound> rounds;
+    for (Settling& settling : std::exchange(due_, {})) {
+      OutageRound& round = settling.round;
+      settling.earlier_key = std::exchange(round.key, round_key(round.key, own_id_));
+      ++round.number;
+      if (settling.restarts > most_restarts || has_reached(owner_.cancellation, CancellationLevel::ends_hard_outages) ||
+          std::ranges::any_of(round.stepped, [](const auto& each) { return each.second.unsolvable(); })) {
+        (*step.finished.add_outages() = settled({}, round)).set_no_solution(peer::REASON_UNDETERMINED);
+        continue;
+      }
+      if (round.stepped.contains(self)) {
+        check(owner_.controls->begin(named(settling, self)), "an owner knows its own moves");
+      } else if (owner_.controls) {
+        owner_.controls->begin_unmoved(round.key, round.outage);
+      }
+      rounds.push_back(round);
+      under_way_[rounds.back().key] = std::move(settling);
+    }
+    waited_ = 0;
+    if (!rounds.empty()) {
+      conduct_ = conduct_ ? std::move(conduct_) : owner_.prepare();
+      members_.push_back(conduct_(rounds));
+    }
+  }
+
+  void name_rounds(PerCenter<peer::Question>& questions) const {
+    for (auto& [center, question] : questions) {
+      if (members_.size() > 1 || !due_.empty()) {
+        question.mutable_settling();
+      }
+      for (const auto& [key, settling] : under_way_) {
+        if (settling.round.stepped.contains(center)) {
+          *question.mutable_settling()->add_rounds() = named(settling, center);
+        }
+      }
+    }
+  }
+
+  SettlingOwner owner_;
+  SettlingOwner::Conduct conduct_;
+  std::vector<std::shared_ptr<SolveDriver>>
+      members_;  ///< The first is of the instant states. Each is null once it has ended.
+  SharedExchange exchange_;
+  QuestionLog log_;
+  AnswerId own_id_{};
+  std::map<std::pair<AnswerId, OutageKey>, peer::Stepping> steppings_;
+  std::vector<Settling> due_;
+  std::map<OutageKey, Settling> under_way_;
+  int waited_ = 0;
+};
+
+}  // namespace
+
+std::shared_ptr<SolveDriver> with_settling(std::shared_ptr<SolveDriver> instant, SettlingOwner owner) {
+  return std::make_shared<SettlingDriver>(std::move(instant), std::move(owner));
+}
+
+}  // namespace tieline::solver

@@ -1,0 +1,33 @@
+#pragma once
+
+// The owner's side of the rounds in which outages settle. It wraps any driver of outages.
+
+#include <functional>
+#include <memory>
+#include <vector>
+
+#include "solver/islands/area_controls.hpp"
+
+namespace tieline::solver {
+
+/// One of the owner's outages, to be solved again after some devices have moved.
+struct OutageRound {
+  int outage = 0;
+  OutageKey key{};  ///< Of this round alone.
+  int number = 0;
+  PerCenter<peer::Stepping> stepped;  ///< Every area in which one has moved so far, with the last that it said.
+};
+
+struct SettlingOwner {
+  std::shared_ptr<const AreaSolver> solver;
+  std::shared_ptr<const AreaControls> controls;  ///< Null if the owner has no devices.
+  SharedCancellation cancellation;
+  using Conduct = std::function<std::shared_ptr<SolveDriver>(const std::vector<OutageRound>&)>;
+  /// Gives what conducts the rounds of one driver's outages, so that each can start from the one before.
+  std::function<Conduct()> prepare;
+};
+
+/// Each outage that `instant` or its hard tasks solve, and that moves a device, gets a second result: the settled one.
+std::shared_ptr<SolveDriver> with_settling(std::shared_ptr<SolveDriver> instant, SettlingOwner owner);
+
+}  // namespace tieline::solver
