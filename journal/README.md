@@ -120,6 +120,7 @@ the day of the decision; [docs/](../docs) has the current ones. Designs that los
 | [Folders and names](folders-and-names.md) | What was moved and renamed, what do the old words mean, and why are headers not precompiled? |
 | [Comparing with other solvers](comparing-with-other-solvers.md) | When two solvers differ, which is right? |
 | [A continuation as the oracle](a-continuation-as-the-oracle.md) | Which root is the connected one, and where does a curve end? |
+| [One base state in every cut](one-base-state-in-every-cut.md) | Which of several legal base states is published, and how do the borders stay out of it? |
 | [An oracle from limit to limit](an-oracle-from-limit-to-limit.md) | How are verdicts judged with none of the solver's rules, and what did the closing run find? |
 | [Auditing what crosses](auditing-what-crosses.md) | How would a leak between centers be noticed? |
 | [Ledger bugs](ledger-bugs-the-checks-found.md) | What did Spin and the simulator find? |

@@ -28,7 +28,6 @@ def test_a_curve_is_linked_where_one_plant_hands_over_to_another(program):
     audit(program, 710000992, "--only", "generator-2")
 
 
-@open_bug("solvable-base-case-of-a-large-network-refused")
 def test_a_base_case_with_an_ordinary_root_is_solved_beside_idle_buses(program):
     """Its root lies between 0.965 and 1.053 pu."""
     audit(program, 740000662, "--idle-buses", "8000")

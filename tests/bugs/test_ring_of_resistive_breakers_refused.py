@@ -2,7 +2,7 @@
 
 import pytest
 from deployment import Deployment
-from open_bugs import open_bug, promised
+from open_bugs import promised
 from pytest import approx
 from tiny import Bus, Line, Network, Unit
 
@@ -33,6 +33,5 @@ def test_it_is_solved_in_a_large_network(program, tmp_path):
     check_ring(program, tmp_path, 1600, {"x": 0, "r": 1e-5})
 
 
-@open_bug("ring-of-resistive-breakers-refused")
 def test_it_is_solved_with_over_100_ties(program, tmp_path):
     check_ring(program, tmp_path, 1600, {"x": 0, "r": 1e-5}, idle_ties=120)

@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "grid/split/split.hpp"
 #include "solver/small_grids.hpp"
 #include "solver_support/narrow_ranges.hpp"
 #include "solver_support/other_cuts.hpp"
@@ -15,9 +16,13 @@ void expect_one_base_state(RandomStudy study) {
 }
 
 TEST(CanonicalState, IsThatOfEveryCutWherePlantsAreOpposed) {
-  // In the last two, a droop resonates with a series capacitor.
-  for (const auto& [seed, more_buses] :
-       {std::pair(91'000'007, 0), {92'000'002, 150}, {93'000'219, 80}, {91'002'093, 0}, {92'000'197, 150}}) {
+  // In the last three, a droop resonates with a series capacitor.
+  for (const auto& [seed, more_buses] : {std::pair(91'000'007, 0),
+                                         {92'000'002, 150},
+                                         {93'000'219, 80},
+                                         {91'002'093, 0},
+                                         {92'000'197, 150},
+                                         {195'007'193, 0}}) {
     SCOPED_TRACE(seed);
     expect_one_base_state(random_study(seed, more_buses));
   }
@@ -35,6 +40,14 @@ TEST(CanonicalState, IsThatOfEveryCutOfRandomNetworks) {
     SCOPED_TRACE(seed);
     expect_one_base_state(random_study(seed));
   }
+}
+
+// Its base states lie close together, but the curves from one meet a turn far sooner.
+TEST(CanonicalState, LeavesTheSameOutagesConnectedInEveryCut) {
+  RandomStudy study = random_study(92'000'011, 150);
+  study.outages.resize(60);
+  grid::partition(study.grid, 2);
+  EXPECT_THAT(differences_among_cuts(study, 3), ::testing::IsEmpty());
 }
 
 /// Of two plants that are joined by a line and a series capacitor. The first `own` buses lie in one area.

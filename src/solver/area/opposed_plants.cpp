@@ -21,9 +21,11 @@ std::vector<bool> plants_of(const Network& network) {
   return is_plant;
 }
 
+/// A pure resistance counts as the least negative reactance, since no reactive power moves a magnitude across it.
 double inverse_reactance(const Line& line, double least_pu) {
-  const double reactance = (1.0 / series_admittance(line)).imag();
-  return 1 / (std::abs(reactance) < least_pu ? least_pu : reactance);
+  const Complex series = series_admittance(line);
+  const double reactance = -series.imag() / std::norm(series);
+  return 1 / (std::abs(reactance) < least_pu / 2 ? -least_pu : reactance);
 }
 
 /// B stands in the blocks' first rows and columns, and its part of the buses with no plant in their second.
@@ -49,7 +51,9 @@ BorderedLu factor_both(const Layout& layout, const Network& network) {
 }  // namespace
 
 bool may_have_opposed_plants(const Layout& layout, const Network& network) {
-  const auto is_negative = [](const Line& line) { return line.live && series_admittance(line).imag() > 0; };
+  const auto is_negative = [least_pu = least_impedance_of(network)](const Line& line) {
+    return line.live && inverse_reactance(line, least_pu) < 0;
+  };
   if (std::ranges::none_of(network.lines, is_negative)) {
     return false;
   }

@@ -77,11 +77,19 @@ PackedNetwork::PackedNetwork(const Layout& layout, const Network& network)
 
 std::vector<Complex> PackedNetwork::node_powers(std::span<const Complex> voltages) const {
   std::vector<Complex> sums(own.size());
-  for (std::size_t line = 0; line < ends.size(); ++line) {
+  const auto add = [&](std::size_t line) {
     const auto [from, to] = ends[line];
     sums[from] += y_ft[line] * voltages[to];
     sums[to] += y_ft[line] * voltages[from];
+  };
+  // Each term that follows a stiff link's is rounded as coarsely as that. At a bus with many lines, the errors would
+  // add up to more than any tolerance.
+  constexpr double stiff_pu = 1e5;
+  std::vector<std::size_t> stiff_lines;
+  for (std::size_t line = 0; line < ends.size(); ++line) {
+    std::abs(y_ft[line].real()) + std::abs(y_ft[line].imag()) < stiff_pu ? add(line) : stiff_lines.push_back(line);
   }
+  std::ranges::for_each(stiff_lines, add);
   for (const auto& [line, difference] : asymmetries) {
     sums[ends[line].to] += difference * voltages[ends[line].from];
   }

@@ -77,16 +77,18 @@ class BaseCase {
   /// Earlier snapshots must not choose among the roots, of which several may be sound. So the last solution has a say
   /// only if no start that is always the same leads to one.
   Task<Candidate> solve() {
-    CheckedPoint start = co_await begin_directly(Start::MODEL);
-    if (!start || !start.any(&Answer::has_opposed_plants)) {
-      co_await search_and_choose(start);
-    } else {
-      start = co_await begin(problem_.start(Start::MODEL));
-      co_await take_canonical_state(start);
-      if (!has_met_a_solution()) {
-        start = co_await begin_directly(Start::MODEL);
-        co_await search_and_choose(start);
+    CheckedPoint direct = co_await begin_directly(Start::MODEL);
+    if (!direct || direct.any(&Answer::has_opposed_plants)) {
+      const CheckedPoint start = co_await begin(problem_.start(Start::MODEL));
+      if (start && start.any(&Answer::has_opposed_plants)) {
+        co_await take_canonical_state(start);
       }
+      if (direct && !has_met_a_solution()) {
+        direct = co_await begin_directly(Start::MODEL);
+      }
+    }
+    if (!has_met_a_solution()) {
+      co_await search_and_choose(direct);
     }
     if (was_cut_short()) {
       co_return refusal();
@@ -444,7 +446,6 @@ class BaseCase {
   CheckedPoint lower_;                      ///< The last root on the lower branch.
   std::unique_ptr<BaseCase> warm_;          ///< The search from the last solution, once it has begun.
   std::optional<Candidate> relaxed_ahead_;  ///< From flat voltages.
-  bool is_canonical_ = false;
   bool has_begun_from_flat_ = false;
   bool was_warm_search_cut_short_ = false;
   bool ran_out_ = false;

@@ -14,6 +14,9 @@ using Answer = peer::PathAnswer;
 
 /// Among opposed plants, switching that takes more is going round in a circle.
 constexpr int most_rounds = 5;
+/// Plants that are joined by a small resistance seem at rest while one still creeps toward a limit. Within so many more
+/// steps their gains have doubled to the highest, and it is there.
+constexpr int creeping_steps = 20;
 constexpr int most_shortenings = 5;
 constexpr int most_exchanges = 2 * relaxation::most_exchanges;
 /// After a whole Newton step that is shorter than this, the rest of the error is too small to move a plant.
@@ -27,33 +30,51 @@ peer::NewtonStep drooping(double length, bool keeps_droops) {
   return step;
 }
 
+peer::NewtonStep resetting(bool droops) {
+  peer::NewtonStep step;
+  step.set_resets_plants(true);
+  step.set_droops(droops);
+  return step;
+}
+
 class Sequence {
  public:
   Sequence(Coordinator& coordinator, Tolerance tolerance) : coordinator_(coordinator), tolerance_(tolerance) {}
 
   Task<Candidate> by_switching(CheckedPoint start) {
-    peer::NewtonStep step;
-    step.set_resets_plants(true);
-    co_return co_await switch_from(co_await take(start, step));
+    co_return co_await switch_from(co_await take(start, resetting(false)));
   }
 
   Task<Candidate> by_relaxing(CheckedPoint start) {
-    peer::NewtonStep step;
-    step.set_resets_plants(true);
-    step.set_droops(true);
-    CheckedPoint here = co_await take(start, step);
-    for (;;) {
-      here = co_await approach(std::move(here), true);
-      here = co_await take(here, drooping(1, false));
-      if (!here || !here.any(&Answer::wants_switching)) {
+    CheckedPoint here = co_await approach(co_await take(start, resetting(true)), true);
+    if (!here) {
+      // Even the first droops resonate, so their step leaves the power flow in the model's limit states.
+      here = co_await approach(co_await take(start, resetting(false)), false);
+      here = co_await first_step_from(co_await take(here, resetting(true)));
+    }
+    Candidate root;
+    for (const int least_steps : {1, creeping_steps}) {
+      here = co_await come_to_rest(std::move(here), least_steps);
+      root = co_await switch_from(co_await take(here, {}));
+      if (root.is_root()) {
         break;
       }
-      here = co_await first_step_from(std::move(here));
     }
-    co_return co_await switch_from(co_await take(here, {}));
+    co_return root;
   }
 
  private:
+  Task<CheckedPoint> come_to_rest(CheckedPoint here, int least_steps) {
+    for (int steps = 1;; ++steps) {
+      here = co_await approach(std::move(here), true);
+      here = co_await take(here, drooping(1, false));
+      if (!here || (steps >= least_steps && !here.any(&Answer::wants_switching))) {
+        co_return here;
+      }
+      here = co_await first_step_from(std::move(here));
+    }
+  }
+
   Task<CheckedPoint> take(CheckedPoint from, peer::NewtonStep step) {
     if (!from) {
       co_return from;

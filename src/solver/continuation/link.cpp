@@ -173,10 +173,12 @@ class Link {
       question.set_distance(static_cast<float>(std::exp2(std::floor(std::log2(2 * allowed_)))));
       for (const int end : {0, 1}) {
         peer::LinkEnd& told = *question.add_ends();
-        *told.mutable_miss() = round_to(std::ilogb(allowed_) - miss_bits, part_of(ends_[end].miss, party.x_nodes));
+        const int exponent = step_exponent_for(*equivalents_at(ends_[end].point.at).areas()[index]);
+        // An area that resonates with its half ties magnifies the rounding of the miss.
+        *told.mutable_miss() =
+            round_to(std::min(std::ilogb(allowed_) - miss_bits, exponent), part_of(ends_[end].miss, party.x_nodes));
         if (with_steps) {
-          const Equivalent& area = *equivalents_at(ends_[end].point.at).areas()[index];
-          *told.mutable_step() = round_to(step_exponent_for(area), part_of(steps_[end], party.x_nodes));
+          *told.mutable_step() = round_to(exponent, part_of(steps_[end], party.x_nodes));
         }
       }
     }
