@@ -20,6 +20,9 @@ def test_they_wait_their_turn_and_no_message_is_dropped(program, study, tmp_path
         ties = [tie["id"] for tie in first.areas[0]["ties"]]
         rows = [f"parting-{copy},branch,{tie}\n" for copy in range(700) for tie in ties]
         (folder / "contingencies.csv").write_text("id,kind,element\n" + "".join(rows))
+        # They are hard because they also cut off the reference bus.
+        model = folder / "model.m"
+        model.write_text(model.read_text().replace("mpc.bus = [\n\t1\t1\t", "mpc.bus = [\n\t1\t3\t"))
         federation.load_another_model("area-1")
         dropped = total(federation, "dropped_messages_total")
         outages = publish(federation, 2).outages

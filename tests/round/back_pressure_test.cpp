@@ -11,9 +11,10 @@ namespace {
 
 constexpr CenterId owner{1};
 
-/// Gives the owner a long list of outages that each part it from all its neighbours.
+/// Gives the owner a long list of outages that each part it, and the reference bus, from all its neighbours.
 void list_hard_outages(Federation& federation, int count = 700) {
   grid::Model model = federation.inputs().models().at(owner);
+  model.grid.buses[model.grid.generators.front().bus].type = grid::BusType::reference;
   grid::Outage parting;
   for (std::int32_t tie = 0; tie < std::ssize(model.grid.ties); ++tie) {
     parting.ties.push_back(tie);

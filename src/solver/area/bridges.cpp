@@ -105,7 +105,7 @@ void Bridges::link(const PerCenter<peer::Equivalent>& equivalents) {
       }
     }
     if (!ties.empty()) {
-      ties_of_others_.push_back(std::move(ties));
+      others_.push_back({std::move(ties), equivalent.holds_voltage()});
     }
   }
   tie_at_.resize(count - network.bus_count());
@@ -202,10 +202,6 @@ std::optional<OwnersChange> Bridges::local_change(int outage) const {
   const Network& network = area_->base()->network;
   OwnersChange found{area_->elements_of(outage)};
   Change& change = found.change;
-  const auto is_tie = [&](int line) { return line >= network.branch_count; };
-  if (live_tie_count_ > 0 && std::ranges::count_if(change.lines, is_tie) == live_tie_count_) {
-    return std::nullopt;
-  }
   std::vector<FarPiece> far;
   for (const int vertex : change.lines.empty() ? std::vector<int>() : cut_off(change.lines)) {
     if (vertex < network.bus_count()) {
@@ -219,10 +215,21 @@ std::optional<OwnersChange> Bridges::local_change(int outage) const {
   }
   std::ranges::sort(change.dark);
   std::ranges::sort(found.dark_ties);
-  const auto is_cut_off = [&](const std::vector<TieId>& ties) { return std::ranges::includes(found.dark_ties, ties); };
-  const bool fits = std::ranges::none_of(ties_of_others_, is_cut_off) &&
-                    std::ranges::none_of(far, &FarPiece::has_dc_line) && keeps_main_part(change, far) &&
-                    keeps_reference(*area_->base(), change);
+  std::vector<TieId> dead_ties = found.dark_ties;
+  for (const int line : change.lines) {
+    if (line >= network.branch_count) {
+      dead_ties.push_back(area_->model_grid().ties[line - network.branch_count].id);
+    }
+  }
+  const bool loses_all_ties =
+      live_tie_count_ > 0 && std::ssize(dead_ties) - std::ssize(found.dark_ties) == live_tie_count_;
+  std::ranges::sort(dead_ties);
+  const auto is_cut_off = [&](const OtherArea& other) { return std::ranges::includes(dead_ties, other.ties); };
+  found.needs_survey = loses_all_ties || std::ranges::any_of(others_, is_cut_off) || !keeps_main_part(change, far);
+  // An area that goes dark does not look for a plant that still holds a voltage, so one that stays must.
+  const auto keeps_control = [&](const OtherArea& other) { return other.holds_voltage && !is_cut_off(other); };
+  const bool fits = (!found.needs_survey || std::ranges::any_of(others_, keeps_control)) &&
+                    std::ranges::none_of(far, &FarPiece::has_dc_line) && keeps_reference(*area_->base(), change);
   return fits ? std::optional(std::move(found)) : std::nullopt;
 }
 
@@ -235,7 +242,8 @@ std::optional<Change> TiedPieces::without(std::span<const std::uint32_t> tie_ids
   peer::Scope scope;
   scope.mutable_dead_ties()->Assign(tie_ids.begin(), tie_ids.end());
   Change change = pieces_.beyond(scope, base_.solver->model().grid);
-  const bool fits = holdings_.after(change).is_minor() && keeps_reference(base_, change);
+  const bool is_cut_off = change.lines.size() == base_.part.x_nodes.size();
+  const bool fits = (is_cut_off || holdings_.after(change).is_minor()) && keeps_reference(base_, change);
   return fits ? std::optional(std::move(change)) : std::nullopt;
 }
 

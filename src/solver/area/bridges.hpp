@@ -17,6 +17,7 @@ struct OwnersChange {
   Change change;
   std::vector<TieId> dark_ties;  ///< Any area's, whose X-nodes go dark.
   bool darkens_others = false;   ///< Some buses of another area go dark with them.
+  bool needs_survey = false;     ///< No area can vouch that what stays is the main part, so loads must be compared.
 };
 
 /// An area's load and running units, by which it judges what an outage leaves of it.
@@ -48,7 +49,7 @@ class Bridges {
   /// `equivalents` has every area's, the owner's too.
   Bridges(std::shared_ptr<const Settled> area, const PerCenter<peer::Equivalent>& equivalents);
 
-  /// Nothing for an outage that the lanes cannot take, such as one that cuts a whole area off.
+  /// Nothing for an outage that the lanes cannot take, such as one that moves the reference.
   [[nodiscard]] std::optional<OwnersChange> local_change(int outage) const;
 
  private:
@@ -64,6 +65,11 @@ class Bridges {
     bool has_dc_line = false;
   };
 
+  struct OtherArea {
+    std::vector<TieId> ties;
+    bool holds_voltage = false;
+  };
+
   void link(const PerCenter<peer::Equivalent>& equivalents);
   void search();
   [[nodiscard]] std::vector<int> cut_off(std::span<const int> lines) const;
@@ -77,12 +83,13 @@ class Bridges {
   std::vector<std::pair<int, int>> runs_;  ///< By line, and empty unless it is a bridge.
   int live_tie_count_ = 0;
   std::vector<std::optional<TieId>> tie_at_;  ///< By vertex from the first X-node on, and nothing for a piece.
-  std::vector<std::vector<TieId>> ties_of_others_;
+  std::vector<OtherArea> others_;
   std::map<int, FarPiece> far_pieces_;  ///< By vertex.
   Holdings holdings_;
 };
 
-/// The same for an area that answers: a piece goes dark with the last of its ties.
+/// The same for an area that answers: a piece goes dark with the last of its ties. An owner takes all of an
+/// area's ties only after a survey.
 class TiedPieces {
  public:
   /// `base` must outlive this.

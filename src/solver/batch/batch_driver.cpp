@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "solver/area/violations.hpp"
+#include "solver/batch/admission.hpp"
 #include "solver/batch/altered_groups.hpp"
 #include "solver/batch/exchange.hpp"
 #include "solver/batch/group.hpp"
@@ -42,8 +43,14 @@ class BatchDriver : public SolveDriver, public std::enable_shared_from_this<Batc
 
   Step advance(const PerCenter<peer::Answer>& answers, AnswerId own_id) override {
     Step step;
-    if (!std::exchange(admitted_, true)) {
-      admit(step);
+    if (!admitted_) {
+      std::optional<Admission> admission = admitting_.advance(
+          answers, [this] { return admit_to_lanes(admitting_.channel, *owner_, general_, outages_); });
+      if (!admission) {
+        return {std::exchange(admitting_.channel.questions, {})};
+      }
+      admitted_ = true;
+      admit(std::move(*admission), step);
       if (!step.hard_tasks.empty()) {
         // They take longest, so they must not wait for this batch's first solve.
         step.hard_tasks.push_back(shared_from_this());
@@ -103,19 +110,12 @@ class BatchDriver : public SolveDriver, public std::enable_shared_from_this<Batc
     return positions;
   }
 
-  void admit(Step& step) {
-    std::vector<std::pair<int, OwnersChange>> admitted;
+  void admit(Admission admission, Step& step) {
+    auto& [admitted, refused] = admission;
+    std::ranges::transform(refused, std::back_inserter(step.hard_tasks), general_.conduct_alone);
     std::vector<int> lines;
-    for (const int outage : outages_) {
-      // Where no plant holds a voltage, an ordinary state must be sought.
-      const bool may_fit = owner_->surroundings && owner_->interconnection->holds_voltage &&
-                           element_count(area_.base->solver->model().outages[outage]) <= batch::most_elements;
-      if (auto found = may_fit ? general_.local_change(outage) : std::nullopt) {
-        lines.insert(lines.end(), found->change.lines.begin(), found->change.lines.end());
-        admitted.emplace_back(outage, std::move(*found));
-      } else {
-        step.hard_tasks.push_back(general_.conduct_alone(outage));
-      }
+    for (const auto& [outage, found] : admitted) {
+      lines.insert(lines.end(), found.change.lines.begin(), found.change.lines.end());
     }
     if (!admitted.empty()) {
       std::vector<int> watched = area_.ends_of(lines);
@@ -336,6 +336,7 @@ class BatchDriver : public SolveDriver, public std::enable_shared_from_this<Batc
   PerCenter<std::uint64_t> flow_digests_;  ///< Of the last answers.
   std::optional<LinearModel> model_;
   std::vector<std::unique_ptr<OutageIteration>> attempts_;
+  Script<Admission> admitting_;
   bool admitted_ = false;
   int exchanges_ = 0;
 };

@@ -11,6 +11,7 @@
 
 #include "solver/area/bridges.hpp"
 #include "solver/controls/moves.hpp"
+#include "solver/task.hpp"
 
 namespace tieline::solver {
 
@@ -29,10 +30,12 @@ std::shared_ptr<const LaneArea> prepare_lanes(const Schedule& schedule, std::sha
 /// `moves` may be empty.
 Reply answer_batch(const LaneArea& area, const peer::BatchQuestion& question, AnswerId id, const FindMoves& moves = {});
 
-/// What the fast path needs from the general one. Both take a position in the outage list, on any thread.
+/// What the fast path needs from the general one. Each takes a position in the outage list, on any thread.
 struct GeneralPath {
   /// As Bridges::local_change.
   std::function<std::optional<OwnersChange>(int outage)> local_change;
+  /// A live tie of the main part that an outage leaves, if it has one. That may take a survey.
+  std::function<Task<std::optional<TieId>>(Channel& channel, int outage)> tie_of_main_part;
   /// A driver for one outage that the lanes cannot take or could not solve.
   std::function<std::shared_ptr<SolveDriver>(int outage)> conduct_alone;
 };

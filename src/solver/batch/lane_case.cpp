@@ -99,6 +99,11 @@ LaneCase::LaneCase(const LaneArea& area, const LinearModel& model, OutageKey out
   }
 }
 
+bool LaneCase::darkens_all(const LaneArea& area) const {
+  const Network& network = area.base->network;
+  return std::ssize(change.dark) == std::ranges::count(std::span(network.energised).first(network.bus_count()), 1);
+}
+
 bool LaneCase::is_far_reaching() const {
   return std::ranges::any_of(flow_changes_pu, [](double change) { return std::abs(change) > batch::far_reaching_pu; });
 }

@@ -25,6 +25,7 @@ struct LaneCase {
            std::span<const int> dead_ties);
 
   [[nodiscard]] bool is_dark(int position) const { return !dark.empty() && std::ranges::binary_search(dark, position); }
+  [[nodiscard]] bool darkens_all(const LaneArea& area) const;
 
   /// For an owner: it has moved a tie flow so far that it may need another exchange.
   [[nodiscard]] bool is_far_reaching() const;

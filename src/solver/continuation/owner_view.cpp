@@ -16,6 +16,7 @@ peer::Equivalent without_values(const peer::Equivalent& whole) {
   *rest.mutable_flows() = whole.flows();
   rest.mutable_jacobian()->set_id(whole.jacobian().id());
   *rest.mutable_slack_range() = whole.slack_range();
+  rest.set_holds_voltage(whole.holds_voltage());
   return rest;
 }
 

@@ -18,7 +18,7 @@ class InIsland final : public SolveDriver {
   Step advance(const PerCenter<peer::Answer>& answers, AnswerId own_id) override {
     Step step = lanes_->advance(answers, own_id);
     for (auto& [center, question] : step.questions) {
-      question.set_island(number_);
+      for_each_question(question, [this](peer::Question& each) { each.set_island(number_); });
     }
     mark_island(step.detail, number_);
     for (peer::OutageResult& outage : *step.finished.mutable_outages()) {
@@ -172,6 +172,9 @@ std::shared_ptr<const OutageOwner> AreaOwner::lanes_of(const SettledArea::OwnIsl
         std::optional<OwnersChange> found = bridges->local_change(outage);
         return found && add_dc_partners(island.network(), found->change) ? std::move(found) : std::nullopt;
       },
+      [map = map_, view](Channel& channel, int outage) {
+        return tie_of_main_part(channel, view, outage, map->area().precedence());
+      },
       [map = map_, &island](int outage) {
         return std::make_shared<OutageDriver>(map, island.model.in_area(&grid::Selection::outages, outage));
       }};
@@ -236,6 +239,7 @@ std::shared_ptr<SolveDriver> AreaOwner::conduct(const std::vector<OutageRound>& 
           }
           return found;
         },
+        general_paths_.at(number).tie_of_main_part,
         [map = map_, own = std::move(share)](int place) { return std::make_shared<OutageDriver>(map, own.at(place)); }};
     whole->add(conduct_again(*lanes_.at(number), std::move(batch)), number);
   }

@@ -428,6 +428,19 @@ Step OutageDriver::advance(const PerCenter<peer::Answer>& answers, AnswerId own_
   return step;
 }
 
+Task<std::optional<TieId>> tie_of_main_part(Channel& channel, std::shared_ptr<const OwnerView> view, int outage,
+                                            std::span<const CenterId> precedence) {
+  const grid::Model& model = view->area->base()->solver->model();
+  TieSet lost_ties;
+  for (const int tie : model.outages[outage].ties) {
+    lost_ties.insert(raw(model.grid.ties[tie].id));
+  }
+  Effect effect{view, view->area->elements_of(outage)};
+  co_await find_survivor(channel, effect, lost_ties, precedence);
+  const TieSet& ties = effect.survivor.ties;
+  co_return ties.empty() ? std::nullopt : std::optional(TieId{*ties.begin()});
+}
+
 peer::OutageResult result_without_solve(const SettledArea& area, int outage, peer::OutageResult::Unstudied unstudied) {
   peer::OutageResult result;
   result.set_key(raw(area.whole().solver->keys()[outage]));

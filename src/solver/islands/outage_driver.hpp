@@ -25,6 +25,11 @@ class OutageDriver final : public SolveDriver {
   Script<Step> script_;
 };
 
+/// A live tie of the main part that an outage leaves of an island, if it has one. `outage` is a position in the list
+/// of the island's own model.
+Task<std::optional<TieId>> tie_of_main_part(Channel& channel, std::shared_ptr<const OwnerView> view, int outage,
+                                            std::span<const CenterId> precedence);
+
 /// The result of an outage that needs no solve: it changes nothing, or it is left unstudied.
 peer::OutageResult result_without_solve(const SettledArea& area, int outage, peer::OutageResult::Unstudied unstudied);
 
