@@ -139,12 +139,12 @@ void Bridges::search() {
     int highest;  ///< The earliest place in the order that the vertex and those below it reach.
   };
   runs_.resize(area_->base()->network.lines.size());
-  std::vector<int> places(arc_starts_.size(), -1);
+  places_.assign(arc_starts_.size(), -1);
   std::vector<Visit> stack;
   const auto enter = [&](int vertex, int edge) {
-    places[vertex] = static_cast<int>(order_.size());
+    places_[vertex] = static_cast<int>(order_.size());
     order_.push_back(vertex);
-    stack.push_back({vertex, edge, arc_starts_[vertex], places[vertex]});
+    stack.push_back({vertex, edge, arc_starts_[vertex], places_[vertex]});
   };
   enter(root_, -1);
   while (stack.size() > 1 || stack.back().next_arc < arc_starts_[root_ + 1]) {
@@ -153,34 +153,58 @@ void Bridges::search() {
       const Visit done = top;
       stack.pop_back();
       stack.back().highest = std::min(stack.back().highest, done.highest);
-      if (done.highest == places[done.vertex] && done.edge < std::ssize(runs_)) {
-        runs_[done.edge] = {places[done.vertex], static_cast<int>(order_.size())};
+      if (done.edge < std::ssize(runs_)) {
+        runs_[done.edge] = {places_[done.vertex], static_cast<int>(order_.size()),
+                            done.highest == places_[done.vertex]};
       }
-    } else if (const Arc arc = arcs_[top.next_arc++]; places[arc.to] < 0) {
+    } else if (const Arc arc = arcs_[top.next_arc++]; places_[arc.to] < 0) {
       enter(arc.to, arc.edge);
     } else if (arc.edge != top.edge) {
-      top.highest = std::min(top.highest, places[arc.to]);
+      top.highest = std::min(top.highest, places_[arc.to]);
     }
   }
 }
 
+// The lost lines of the tree break it into fragments, each named by the place of its top. From each top a search goes
+// out until it meets a fragment that is known to be fed, which a mesh allows within a few buses.
 std::vector<int> Bridges::cut_off(std::span<const int> lines) const {
-  if (lines.size() == 1) {
-    return {order_.begin() + runs_[lines[0]].first, order_.begin() + runs_[lines[0]].second};
+  std::vector<Run> runs;
+  for (const int line : lines) {
+    if (const Run& run = runs_[line]; run.first < run.end && (run.is_bridge || lines.size() > 1)) {
+      runs.push_back(run);
+    }
   }
-  std::vector<std::uint8_t> reached(arc_starts_.size());
-  std::vector<int> queue{root_};
-  reached[root_] = 1;
-  for (std::size_t next = 0; next < queue.size(); ++next) {
-    for (int place = arc_starts_[queue[next]]; place < arc_starts_[queue[next] + 1]; ++place) {
-      if (const Arc arc = arcs_[place]; reached[arc.to] == 0 && !std::ranges::binary_search(lines, arc.edge)) {
-        reached[arc.to] = 1;
-        queue.push_back(arc.to);
+  std::ranges::sort(runs, {}, &Run::first);
+  const auto fragment_of = [&](int vertex) {
+    const auto holds = [place = places_[vertex]](const Run& run) { return run.first <= place && place < run.end; };
+    const auto innermost = std::find_if(runs.rbegin(), runs.rend(), holds);
+    return innermost == runs.rend() ? 0 : innermost->first;
+  };
+  std::vector<int> fed_fragments{0};
+  std::vector<int> lost;
+  std::vector<bool> is_seen(runs.empty() ? 0 : places_.size());
+  for (const Run& run : runs) {
+    if (is_seen[order_[run.first]]) {
+      continue;
+    }
+    const std::size_t lost_before = lost.size();
+    is_seen[lost.emplace_back(order_[run.first])] = true;
+    bool is_fed = false;
+    for (std::size_t next = lost_before; next < lost.size() && !is_fed; ++next) {
+      for (int place = arc_starts_[lost[next]]; place < arc_starts_[lost[next] + 1]; ++place) {
+        if (const Arc arc = arcs_[place]; !is_seen[arc.to] && !std::ranges::binary_search(lines, arc.edge)) {
+          is_seen[lost.emplace_back(arc.to)] = true;
+          is_fed = is_fed || std::ranges::binary_search(fed_fragments, fragment_of(arc.to));
+        }
+      }
+    }
+    if (is_fed) {
+      fed_fragments.push_back(run.first);
+      for (; lost.size() > lost_before; lost.pop_back()) {
+        is_seen[lost.back()] = false;
       }
     }
   }
-  std::vector<int> lost = order_;
-  std::erase_if(lost, [&](int vertex) { return reached[vertex] != 0; });
   return lost;
 }
 

@@ -58,6 +58,13 @@ class Bridges {
     int edge = 0;  ///< The owner's lines come first.
   };
 
+  /// The places in the order of the vertices below a line. Empty for a line outside the tree.
+  struct Run {
+    int first = 0;
+    int end = 0;
+    bool is_bridge = false;
+  };
+
   /// A piece of another area.
   struct FarPiece {
     CenterId center{};
@@ -80,7 +87,8 @@ class Bridges {
   std::vector<Arc> arcs_;
   int root_ = 0;
   std::vector<int> order_;
-  std::vector<std::pair<int, int>> runs_;  ///< By line, and empty unless it is a bridge.
+  std::vector<int> places_;  ///< In the order, by vertex.
+  std::vector<Run> runs_;    ///< By line.
   int live_tie_count_ = 0;
   std::vector<std::optional<TieId>> tie_at_;  ///< By vertex from the first X-node on, and nothing for a piece.
   std::vector<OtherArea> others_;
