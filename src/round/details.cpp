@@ -96,34 +96,41 @@ void Details::give(const Duty& duty, const peer::Question& question, solver::Ans
 }
 
 void Details::note_answered(std::shared_ptr<const Answered> answered) {
-  if (answered->earlier && answered->earlier->result.from() == answered->result.from()) {
-    std::erase(answered_, answered->earlier);
+  auto& chains = answered_[answered->result.from()];
+  if (answered->earlier) {
+    std::erase(chains, answered->earlier);
   }
-  answered_.push_back(std::move(answered));
+  chains.push_back(std::move(answered));
 }
 
 void Details::restore_from_siblings(const Scope& scope) {
-  while (!answered_.empty() && answered_.front()->at < host_.runtime.now() - questions_kept_for) {
-    answered_.pop_front();
+  const Instant oldest = host_.runtime.now() - questions_kept_for;
+  for (auto next = answered_.begin(); next != answered_.end();) {
+    auto& [answerer, chains] = *next;
+    while (!chains.empty() && chains.front()->at < oldest) {
+      chains.pop_front();
+    }
+    if (!host_.liveness.trusted(answerer) && host_.liveness.reachable(host_.membership.at(answerer.center))) {
+      for (const auto& last : std::exchange(chains, {})) {
+        ask_sibling(scope, *last);
+      }
+    }
+    next = chains.empty() ? answered_.erase(next) : std::next(next);
   }
-  std::erase_if(answered_, [&](const std::shared_ptr<const Answered>& last) {
-    const ReplicaId answerer = last->result.from();
-    if (host_.liveness.trusted(answerer) || !host_.liveness.reachable(host_.membership.at(answerer.center))) {
-      return false;
-    }
-    Calls::Call call{.center = answerer.center, .done = [](const Result&) {}, .lost = [] {}};
-    peer::Request& request = *call.request.mutable_common();
-    for (const Answered* each = last.get(); each != nullptr && request.repeats_size() < most_repeats;
-         each = each->earlier.get()) {
-      peer::Repeat& repeat = *request.add_repeats();
-      repeat.set_answer(each->result->common().answer().id());
-      repeat.set_digest(digest_of(each->result->common().answer()));
-      *(each == last.get() ? request.mutable_question() : repeat.mutable_question()) = *each->question;
-    }
-    std::reverse(request.mutable_repeats()->begin(), request.mutable_repeats()->end());
-    host_.calls.start(scope, last->result->common().stamp(), std::move(call));
-    return true;
-  });
+}
+
+void Details::ask_sibling(const Scope& scope, const Answered& last) {
+  Calls::Call call{.center = last.result.from().center, .done = [](const Result&) {}, .lost = [] {}};
+  peer::Request& request = *call.request.mutable_common();
+  for (const Answered* each = &last; each != nullptr && request.repeats_size() < most_repeats;
+       each = each->earlier.get()) {
+    peer::Repeat& repeat = *request.add_repeats();
+    repeat.set_answer(each->result->common().answer().id());
+    repeat.set_digest(digest_of(each->result->common().answer()));
+    *(each == &last ? request.mutable_question() : repeat.mutable_question()) = *each->question;
+  }
+  std::reverse(request.mutable_repeats()->begin(), request.mutable_repeats()->end());
+  host_.calls.start(scope, last.result->common().stamp(), std::move(call));
 }
 
 void Details::restore(const Scope& scope, const Duty& duty,

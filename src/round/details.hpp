@@ -99,6 +99,7 @@ class Details {
             std::pair<peer::Answer, std::optional<std::string>> reply);
   void restore(const Scope& scope, const Duty& duty,
                std::function<solver::Reply(const peer::Question&, solver::AnswerId)> answer);
+  void ask_sibling(const Scope& scope, const Answered& last);
   void hold(solver::AnswerId answer, std::string detail);
   void give_up(const std::shared_ptr<Gathering>& gathering);
   void pass_on_unused(const peer::Request& request);
@@ -113,7 +114,8 @@ class Details {
   Held held_;
   std::set<solver::AnswerId> withheld_;  ///< Of the base case, and not yet sent to any sibling.
   solver::PerCenter<std::vector<std::uint64_t>> unused_;
-  std::deque<std::shared_ptr<const Answered>> answered_;  ///< The last of each chain, oldest first.
+  /// By answerer: the last of each chain, oldest first.
+  std::map<ReplicaId, std::deque<std::shared_ptr<const Answered>>> answered_;
   std::vector<std::shared_ptr<Gathering>> gatherings_;
 };
 
