@@ -44,8 +44,7 @@ void restart_with_tuned_heap(const std::filesystem::path& config_file, const nod
   }
   const std::string tunables = fmt::format(
       "glibc.malloc.arena_max={}:glibc.malloc.hugetlb=1:glibc.malloc.mmap_threshold={}:glibc.malloc.trim_threshold={}",
-      (config.threads + threads_per_arena - 1) / threads_per_arena,
-      std::min<std::size_t>(config.spare_heap_bytes / 4, 32 << 20), 256 << 20);
+      (config.threads + threads_per_arena - 1) / threads_per_arena, 32 << 20, 256 << 20);
   setenv(variable, tunables.c_str(), 0);
   replace_this_process(own_command({"node", "--config", config_file}));
 }

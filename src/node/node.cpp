@@ -2,11 +2,14 @@
 
 #include <spdlog/spdlog.h>
 
+#include <bit>
+
 #include "node/folder_owner.hpp"
 #include "node/host.hpp"
 #include "node/identity/certificates.hpp"
 #include "node/ledger_greeter.hpp"
 #include "node/maintenance/backup.hpp"
+#include "node/runtime/block_cache.hpp"
 
 namespace tieline::node {
 namespace {
@@ -51,7 +54,7 @@ void log_timeline(const round::Timeline& timeline) {
 Node::Node(NodeConfig config, store::RowsFailed rows_failed)
     : config_(with_own_folder(std::move(config))),
       certificates_(config_),
-      runtime_(config_.threads, core_use, reserved_workers),
+      runtime_(config_.threads, core_use, reserved_workers, config_.further_threads),
       archive_(config_.archive_link, owner_of(config_)),
       disk_(store::open_disk(config_.data_dir, runtime_.poster(), &archive_, store::daily, std::move(rows_failed))),
       provenance_(take_ownership(config_, *disk_)),
@@ -149,22 +152,25 @@ Transport::Delivery Node::delivery() {
 void Node::review_heap() {
   // By then the snapshot's memory has been freed, and its solution read.
   constexpr auto delay = std::chrono::milliseconds(50);
+  Task tidy = empty_block_cache;
   if (heap_.is_swollen(resident_bytes())) {
     metrics_.count("heap_trimmed");
-    runtime_.after(delay, [this] { runtime_.compute(Urgency::background, trim_heap, [] {}); });
+    tidy = trim_heap;
   }
+  runtime_.after(delay, [this, tidy] { runtime_.compute(Urgency::background, tidy, [] {}); });
 }
 
 void Node::watch_long_snapshots(SnapshotId oldest, int seconds) {
-  // A shorter one would only fault the same pages in again.
-  constexpr int least_seconds = 3;
+  // Most of what is given back is soon faulted in again, so the gaps double.
+  constexpr int least_seconds = 4;
   runtime_.after(std::chrono::seconds(1), [=, this] {
     const std::vector<round::Pending> pending = replica_.rounds().all_pending();
     const SnapshotId now = pending.empty() ? SnapshotId{} : pending.front().snapshot;
     const int age = !pending.empty() && now == oldest ? seconds + 1 : 0;
     const Task go_on = [=, this] { watch_long_snapshots(now, age); };
     const Task trim = [spare = config_.spare_heap_bytes] { trim_heap_if_much_is_free(spare); };
-    age < least_seconds ? go_on() : runtime_.compute(Urgency::background, trim, go_on);
+    const bool is_due = age >= least_seconds && std::has_single_bit(static_cast<unsigned>(age));
+    is_due ? runtime_.compute(Urgency::background, trim, go_on) : go_on();
   });
 }
 

@@ -4,6 +4,7 @@
 #include <array>
 #include <atomic>
 #include <future>
+#include <latch>
 #include <set>
 
 #include "node/runtime/threaded_runtime.hpp"
@@ -192,6 +193,28 @@ TEST(ThreadedRuntime, ReservedWorkerTakesALongChainButNoBatch) {
   runtime.compute(Urgency::batch, [&] { EXPECT_TRUE(first_has_ended); }, [&] { runtime.stop(); });
   runtime.after(std::chrono::milliseconds(20),
                 [&] { runtime.compute(Urgency::long_chain, [&] { chain_has_run.set_value(); }, [] {}); });
+  runtime.run();
+}
+
+TEST(ThreadedRuntime, FurtherWorkersTakeBatchesWhileCoresAreIdle) {
+  ThreadedRuntime runtime(1, [] { return CoreUse{8, 1}; }, 0, 3);
+  std::latch all_have_begun(4);
+  for (int batch = 0; batch < 4; ++batch) {
+    runtime.compute(Urgency::batch, [&] { all_have_begun.arrive_and_wait(); }, [&] { runtime.stop(); });
+  }
+  runtime.run();
+  EXPECT_TRUE(all_have_begun.try_wait());
+}
+
+TEST(ThreadedRuntime, FurtherWorkersRestOnABusyMachine) {
+  ThreadedRuntime runtime(1, [] { return CoreUse{8, 9}; }, 0, 3);
+  std::atomic<bool> first_has_ended = false;
+  const auto first = [&] {
+    std::this_thread::sleep_for(std::chrono::milliseconds(20));
+    first_has_ended = true;
+  };
+  runtime.compute(Urgency::batch, first, [] {});
+  runtime.compute(Urgency::batch, [&] { EXPECT_TRUE(first_has_ended); }, [&] { runtime.stop(); });
   runtime.run();
 }
 

@@ -10,6 +10,8 @@
 #include <thread>
 #include <vector>
 
+#include "node/runtime/block_cache.hpp"
+
 namespace tieline::node {
 namespace {
 
@@ -27,7 +29,7 @@ void churn(Blocks& blocks, int more, std::mt19937& random) {
     free_block(blocks.back().data());
   }
   for (int count = 0; count < more; ++count) {
-    const std::size_t bytes = random() % 1100;
+    const std::size_t bytes = random() % (count % 100 == 0 ? 1100 << random() % 11 : 1100);
     blocks.emplace_back(static_cast<std::uint8_t*>(take_block(bytes)), bytes);
     ASSERT_EQ(reinterpret_cast<std::uintptr_t>(blocks.back().data()) % 16, 0);
     std::ranges::fill(blocks.back(), mark_of(blocks.back()));
@@ -48,6 +50,8 @@ TEST(SmallBlocks, NeverOverlapAndAllGoBackThoughOtherThreadsFreeThem) {
     }
   }
   sets.clear();
+  EXPECT_LT(mallinfo2().uordblks, before + (12 << 20));
+  empty_block_cache();
   EXPECT_LT(mallinfo2().uordblks, before + (100 << 10));
 }
 

@@ -6,6 +6,8 @@
 #include <algorithm>
 #include <fstream>
 
+#include "node/runtime/block_cache.hpp"
+
 namespace tieline::node {
 
 bool HeapWatch::is_swollen(std::size_t resident_bytes) {
@@ -28,6 +30,7 @@ std::size_t resident_bytes() {
 }
 
 void trim_heap() {
+  empty_block_cache();
   malloc_trim(0);
 }
 

@@ -4,10 +4,11 @@
 
 #include <array>
 #include <cstdint>
-#include <cstdlib>
 #include <mutex>
 #include <new>
 #include <utility>
+
+#include "node/runtime/block_cache.hpp"
 
 namespace tieline::node {
 namespace {
@@ -107,7 +108,7 @@ void unlock_pools() {
 
 Chain new_slab(std::size_t size_class) {
   constexpr std::size_t offset = (sizeof(Slab) + header_bytes + alignment - 1) / alignment * alignment;
-  auto* const memory = static_cast<std::byte*>(std::malloc(slab_bytes));
+  auto* const memory = static_cast<std::byte*>(take_cached(slab_bytes));
   if (memory == nullptr) {
     return {};
   }
@@ -149,7 +150,7 @@ void give_back(std::size_t size_class, Chain chain) {
   }
   lock.unlock();
   while (empty_slabs.count > 0) {
-    std::free(empty_slabs.pop());
+    free_cached(empty_slabs.pop(), slab_bytes);
   }
 }
 
@@ -181,12 +182,18 @@ struct ThreadEnd {
   return hand.life == Hand::Life::running;
 }
 
+/// A large block's size stands before its header.
+std::size_t& size_of_large(void* block) {
+  return static_cast<std::size_t*>(block)[-2];
+}
+
 void* take_large(std::size_t bytes) {
-  auto* const memory = static_cast<std::byte*>(bytes < PTRDIFF_MAX ? std::malloc(bytes + alignment) : nullptr);
+  auto* const memory = static_cast<std::byte*>(bytes < PTRDIFF_MAX ? take_cached(bytes + alignment) : nullptr);
   if (memory == nullptr) {
     return nullptr;
   }
   slab_of(memory + alignment) = nullptr;
+  size_of_large(memory + alignment) = bytes;
   return memory + alignment;
 }
 
@@ -210,7 +217,7 @@ void free_block(void* block) noexcept {
   }
   const Slab* const slab = slab_of(block);
   if (slab == nullptr) {
-    std::free(static_cast<std::byte*>(block) - alignment);
+    free_cached(static_cast<std::byte*>(block) - alignment, size_of_large(block) + alignment);
     return;
   }
   Chain& chain = hand.chains[slab->size_class];

@@ -34,13 +34,15 @@ std::mt19937_64 seeded() {
 
 }  // namespace
 
-ThreadedRuntime::ThreadedRuntime(unsigned workers, std::function<CoreUse()> core_use, unsigned reserved)
+ThreadedRuntime::ThreadedRuntime(unsigned workers, std::function<CoreUse()> core_use, unsigned reserved,
+                                 unsigned further)
     : random_(seeded()),
       core_use_(std::move(core_use)),
       reading_first_(workers / 3),
       most_reading_((workers + 1) / 2),
       most_unhurried_(workers),
-      most_computing_(static_cast<int>(workers + reserved)) {
+      most_computing_(static_cast<int>(workers + reserved)),
+      most_with_idle_cores_(most_computing_ + static_cast<int>(further)) {
   for (unsigned index = 0; index <= workers + reserved; ++index) {
     workers_.emplace_back([this] { work(); });
   }
@@ -86,7 +88,7 @@ void ThreadedRuntime::lend(int most, const Task& help) {
   most = std::min(most, use.cores - use.runnable_threads);
   std::unique_lock lock(mutex_);
   auto& queue = waiting_.at(raw(Urgency::critical));
-  const int lent = std::min(most, std::min(idle_, most_computing_ - computing_) - static_cast<int>(queue.size()));
+  const int lent = std::min(most, std::min(idle_, most_with_idle_cores_ - computing_) - static_cast<int>(queue.size()));
   for (int count = 0; count < lent; ++count) {
     queue.push_back({Urgency::critical, help, nullptr, {}});
   }
@@ -124,22 +126,42 @@ bool ThreadedRuntime::batch_is_overdue() const {
   return !batches.empty() && !chains.empty() && batches.front().queued_at + longest_lead < chains.front().queued_at;
 }
 
+std::optional<Urgency> ThreadedRuntime::next_urgency() const {
+  const auto waits = [this](Urgency urgency) { return !waiting_.at(raw(urgency)).empty(); };
+  for (const Urgency urgency : reading_ < reading_first_ ? reads_first : batches_first) {
+    if (waits(urgency) && may_start(urgency)) {
+      return urgency;
+    }
+  }
+  if (most_with_idle_cores_ > std::max(most_computing_, computing_)) {
+    for (const Urgency urgency : {Urgency::critical, Urgency::long_chain, Urgency::batch}) {
+      if (waits(urgency)) {
+        // This thread is among those that are counted.
+        return load() <= 1 ? std::optional(urgency) : std::nullopt;
+      }
+    }
+  }
+  return std::nullopt;
+}
+
 std::optional<ThreadedRuntime::Job> ThreadedRuntime::next_job(bool was_computing) {
   std::unique_lock lock(mutex_);
   computing_ -= was_computing ? 1 : 0;
   while (!stopping_) {
-    for (const Urgency urgency : reading_ < reading_first_ ? reads_first : batches_first) {
-      if (auto& queue = waiting_.at(raw(urgency)); !queue.empty() && may_start(urgency)) {
-        Job job = std::move(queue.front());
-        queue.pop_front();
-        reading_ += can_wait(urgency) ? 1 : 0;
-        unhurried_ += urgency >= Urgency::batch ? 1 : 0;
-        computing_ += urgency != Urgency::intake ? 1 : 0;
-        if (was_computing && urgency == Urgency::intake) {
-          wake_.notify_one();  // Its place is free.
-        }
-        return job;
+    if (const std::optional<Urgency> urgency = next_urgency()) {
+      auto& queue = waiting_.at(raw(*urgency));
+      Job job = std::move(queue.front());
+      queue.pop_front();
+      reading_ += can_wait(job.urgency) ? 1 : 0;
+      unhurried_ += job.urgency >= Urgency::batch ? 1 : 0;
+      computing_ += job.urgency != Urgency::intake ? 1 : 0;
+      if (was_computing && job.urgency == Urgency::intake) {
+        wake_.notify_one();  // Its place is free.
       }
+      if (computing_ == std::ssize(workers_)) {
+        workers_.emplace_back([this] { work(); });  // One is always left for the intake.
+      }
+      return job;
     }
     ++idle_;
     wake_.wait(lock);

@@ -23,8 +23,10 @@ class ThreadedRuntime final : public Runtime, private SpareThreads {
  public:
   /// No more workers help with a loop than there are idle cores: one that lost its core would hold the loop up.
   /// The `reserved` ones come on top, so that what is more urgent than a batch need not wait for one to end.
-  /// So does one for the intake.
-  explicit ThreadedRuntime(unsigned workers, std::function<CoreUse()> core_use = node::core_use, unsigned reserved = 0);
+  /// So does one for the intake. The `further` ones are started at need, and solve only while the machine has idle
+  /// cores: replicas that share it differ tenfold in their work, and the busiest sets the latency.
+  explicit ThreadedRuntime(unsigned workers, std::function<CoreUse()> core_use = node::core_use, unsigned reserved = 0,
+                           unsigned further = 0);
   ~ThreadedRuntime() override { join_workers(); }
 
   [[nodiscard]] Instant now() const override { return std::chrono::steady_clock::now(); }
@@ -60,6 +62,7 @@ class ThreadedRuntime final : public Runtime, private SpareThreads {
   void work();
   [[nodiscard]] bool may_start(Urgency urgency) const;
   [[nodiscard]] bool batch_is_overdue() const;
+  [[nodiscard]] std::optional<Urgency> next_urgency() const;
   /// `was_computing` is for the worker's last job.
   std::optional<Job> next_job(bool was_computing);
   void join_workers();
@@ -82,6 +85,7 @@ class ThreadedRuntime final : public Runtime, private SpareThreads {
   unsigned most_unhurried_;
   int computing_ = 0;  ///< Workers that have anything but intake.
   int most_computing_;
+  int most_with_idle_cores_;
   bool stopping_ = false;
   std::vector<std::jthread> workers_;
 };

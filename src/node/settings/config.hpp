@@ -30,6 +30,7 @@ struct DataConfig {
   std::filesystem::path archive_link;
   std::string center_key;
   unsigned threads = 1;
+  unsigned further_threads = 0;      ///< They solve only while the machine has idle cores.
   std::size_t spare_heap_bytes = 0;  ///< Free memory that it keeps in the course of a snapshot.
 
   [[nodiscard]] const Center& center() const { return federation.membership.at(self.center); }
