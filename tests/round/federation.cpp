@@ -1,6 +1,7 @@
 #include "round/federation.hpp"
 
 #include "solver/results/packed_results.hpp"
+#include "solver/results/results.hpp"
 
 #include <algorithm>
 #include <ranges>
@@ -413,9 +414,12 @@ void Federation::audit_area(ReplicaId id, const peer::Published& published, cons
     }
   }
   std::multiset<std::uint64_t> saved;
-  const auto states = fetch<center::OutageStates>(id, seal.outage_states());
-  for (const center::OutageState& state : states.states()) {
-    saved.insert(state.key());
+  const solver::StateIndex states(std::make_shared<const std::string>(fetch_bytes(id, seal.outage_states())), assessment.outages());
+  for (const peer::OutageResult& outage : stages) {
+    const std::vector<center::OutageState> found = states.find(solver::OutageKey{outage.key()}).value();
+    for (const center::OutageState& state : found) {
+      saved.insert(state.key());
+    }
   }
   EXPECT_EQ(saved, solved) << "P2: an outage's state was not saved";
   center::AreaResults results;

@@ -36,7 +36,7 @@ TEST(PackedResults, AnAssessmentComesBackWithTheRotationsFromTheStates) {
   EXPECT_EQ(roster_of(*stored.content), roster.digest.bytes());
   peer::Assessment back;
   unpack(*stored.content, *roster.content, back);
-  const StateIndex index(std::make_shared<const std::string>(states));
+  const StateIndex index(std::make_shared<const std::string>(states), back.outages());
   for (int position = 0; position < back.outages_size(); ++position) {
     *back.mutable_outages(position) = index.with_rotation(back, position);
   }

@@ -15,7 +15,7 @@ std::string stored_states() {
 }
 
 TEST(StateIndex, FindsEachStoredOutageAndNoOther) {
-  const StateIndex index(std::make_shared<const std::string>(stored_states()));
+  const StateIndex index(std::make_shared<const std::string>(stored_states()), {});
   for (const std::uint32_t key : {0, 5, 9}) {
     EXPECT_EQ(index.find(OutageKey{key}).value().at(0).batch().lines(0), 100 + key);
   }
@@ -25,7 +25,7 @@ TEST(StateIndex, FindsEachStoredOutageAndNoOther) {
 TEST(StateIndex, AStateThatIsCutShortIsAbsent) {
   std::string bytes = stored_states();
   bytes.pop_back();
-  EXPECT_FALSE(StateIndex(std::make_shared<const std::string>(bytes)).find(OutageKey{9}));
+  EXPECT_FALSE(StateIndex(std::make_shared<const std::string>(bytes), {}).find(OutageKey{9}));
 }
 
 }  // namespace

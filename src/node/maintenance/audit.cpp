@@ -187,7 +187,7 @@ class Audit {
       passed_("NOT CHECKED: the states after outages, which have expired");
       return;
     }
-    const solver::StateIndex states(blob(seal_.outage_states(), "outages' detail").content);
+    const solver::StateIndex states(blob(seal_.outage_states(), "outages' detail").content, assessment_.outages());
     std::vector<int> solved;
     for (int position = 0; position < assessment_.outages_size(); ++position) {
       if (assessment_.outages(position).no_solution() == peer::REASON_NONE) {

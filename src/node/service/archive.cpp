@@ -170,8 +170,8 @@ void Archive::report_outage(const SharedPart& part, int position, bool is_settle
   const SnapshotId snapshot{part->solution->record.snapshot()};
   const auto load = [&](const Answered<SharedStates>& loaded) {
     fetch(part->seal.outage_states(), {snapshot, fmt::format("the detail of solution {}'s outages", raw(snapshot))},
-          then<Blob>(loaded, [this, loaded](const Blob& blob) {
-            auto index = [blob] { return std::make_shared<const solver::StateIndex>(blob.content); };
+          then<Blob>(loaded, [this, solution = part->solution, loaded](const Blob& blob) {
+            auto index = [blob, solution] { return std::make_shared<const solver::StateIndex>(blob.content, solution->assessment.outages()); };
             compute_answer(context_.runtime, Urgency::read, std::move(index), loaded);
           }));
   };

@@ -7,6 +7,7 @@
 
 #include "base/malformed.hpp"
 #include "solver/algebra/wide_loops.hpp"
+#include "solver/codec/rounding.hpp"
 #include "solver/batch/constants.hpp"
 
 namespace tieline::solver {
@@ -26,12 +27,6 @@ using Counts = boost::container::small_vector<std::int64_t, 512>;
 
 std::span<std::int64_t> span_of(Counts& counts) {
   return {counts.data(), counts.size()};
-}
-
-/// For sizes under 2^51. Without SSE4, std::rint is a library call.
-double nearest(double value) {
-  constexpr double all_whole = 0x1.8p52;
-  return value + all_whole - all_whole;
 }
 
 }  // namespace
@@ -73,7 +68,7 @@ char BoundaryGrid::exponent_for(double stiffness_pu, bool is_owners) {
 
 void BoundaryGrid::round(std::span<double> boundary) const {
   for (std::size_t row = 0; row + 1 < boundary.size(); ++row) {
-    boundary[row] = nearest(boundary[row] * per_unit_[row / 2]) * quanta_[row / 2];
+    boundary[row] = nearest_whole(boundary[row] * per_unit_[row / 2]) * quanta_[row / 2];
   }
   boundary.back() = static_cast<float>(boundary.back());
 }
@@ -90,7 +85,7 @@ std::vector<int> BoundaryGrid::round_each(Matrix& boundaries) const {
       double* values = boundaries[row];
       for (int column = 0; column < count; ++column) {
         excesses[column] = std::abs(values[column]) < limit ? excesses[column] : 1;
-        values[column] = nearest(values[column] * per_unit) * quantum;
+        values[column] = nearest_whole(values[column] * per_unit) * quantum;
       }
     }
   });
@@ -124,10 +119,10 @@ PackedColumns BoundaryGrid::pack_each(View<const double> columns, std::span<cons
       const double* angles = columns[rows[2 * x_node]];
       const double* magnitudes = columns[rows[2 * x_node + 1]];
       std::transform(angles, angles + count, before, counts.row(0, x_node), [=](double angle, double last) {
-        return nearest(angle * per_unit) - nearest(last * per_unit_before);
+        return nearest_whole(angle * per_unit) - nearest_whole(last * per_unit_before);
       });
       std::transform(magnitudes, magnitudes + count, counts.row(1, x_node),
-                     [=](double magnitude) { return nearest(magnitude * per_unit); });
+                     [=](double magnitude) { return nearest_whole(magnitude * per_unit); });
     }
   });
   return pack_columns(counts);
@@ -144,7 +139,7 @@ Matrix BoundaryGrid::unpack_each(std::string_view bytes, std::span<const std::ui
       const double per_unit_before = per_unit_after(x_node);
       const double* before = boundaries[x_node == 0 ? 1 : 2 * x_node - 2];
       std::transform(counts.row(0, x_node), counts.row(0, x_node) + count, before, boundaries[2 * x_node],
-                     [=](double step, double last) { return (step + nearest(last * per_unit_before)) * quantum; });
+                     [=](double step, double last) { return (step + nearest_whole(last * per_unit_before)) * quantum; });
       std::transform(counts.row(1, x_node), counts.row(1, x_node) + count, boundaries[2 * x_node + 1],
                      [=](double magnitude) { return magnitude * quantum; });
     }
@@ -171,7 +166,7 @@ void BoundaryGrid::round_flows(std::span<double> flows_pu, bool is_loose) const 
   const double quantum_pu = quantum_of(is_loose);
   const double per_unit = 1 / quantum_pu;
   for (std::size_t row = 0; row < flows_pu.size(); ++row) {
-    flows_pu[row] = nearest(flows_pu[row] * per_unit * weight_of_row(row)) * quantum_pu / weight_of_row(row);
+    flows_pu[row] = nearest_whole(flows_pu[row] * per_unit * weight_of_row(row)) * quantum_pu / weight_of_row(row);
   }
 }
 
@@ -179,7 +174,7 @@ void BoundaryGrid::put_flows(BitWriter& writer, std::span<const double> flows_pu
   const double per_unit = 1 / quantum_of(is_loose);
   Counts counts(flows_pu.size(), boost::container::default_init);
   for (std::size_t row = 0; row < flows_pu.size(); ++row) {
-    counts[row] = static_cast<std::int64_t>(nearest(flows_pu[row] * per_unit * weight_of_row(row)));
+    counts[row] = static_cast<std::int64_t>(nearest_whole(flows_pu[row] * per_unit * weight_of_row(row)));
   }
   writer.put_run(span_of(counts));
 }

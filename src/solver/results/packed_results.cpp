@@ -143,7 +143,7 @@ void unpack_ties(const center::PackedAssessment& packed, google::protobuf::Repea
 center::Roster pack_outages(google::protobuf::RepeatedPtrField<peer::OutageResult>& outages,
                             center::PackedAssessment& packed, std::string& states) {
   center::Roster roster;
-  center::OutageStates rotations;
+  std::vector<double> rotations_rad;
   Integers center_steps;
   Integers flags;
   std::vector<double> mismatches;
@@ -155,7 +155,7 @@ center::Roster pack_outages(google::protobuf::RepeatedPtrField<peer::OutageResul
     roster.add_keys(outage.key());
     center_steps.push_back(outage.center() - std::exchange(previous, outage.center()));
     mismatches.push_back(outage.max_tie_mismatch_pu());
-    rotations.add_rotations_rad(outage.rotation_rad());
+    rotations_rad.push_back(outage.rotation_rad());
     outage.clear_islanding();
     outage.clear_connected();
     outage.clear_key();
@@ -167,6 +167,8 @@ center::Roster pack_outages(google::protobuf::RepeatedPtrField<peer::OutageResul
   *packed.mutable_outage_flags() = grid::pack_integers(flags);
   *packed.mutable_outage_mismatches_pu() = grid::pack_leading_bits(mismatches, std::numeric_limits<float>::digits);
   *roster.mutable_center_steps() = grid::pack_integers(center_steps);
+  center::PackedStates rotations;
+  *rotations.mutable_rotations_rad() = grid::pack_exactly(rotations_rad);
   rotations.AppendToString(&states);
   return roster;
 }

@@ -5,11 +5,14 @@
 #include <google/protobuf/wire_format_lite.h>
 
 #include <algorithm>
-#include <deque>
+#include <numeric>
 #include <tuple>
 
 #include "base/malformed.hpp"
+#include "base/spare_threads.hpp"
+#include "grid/stored/packed_numbers.hpp"
 #include "solver/island.hpp"
+#include "solver/results/state_groups.hpp"
 #include "solver/sort_unique.hpp"
 
 namespace tieline::solver {
@@ -53,54 +56,115 @@ Message parse(std::string_view bytes) {
   return message;
 }
 
-/// What the picked states refer to.
-struct Shared {
-  std::deque<std::string> rooms;
-  center::OutageStates exponents;
+/// What one center's details say of the outages that rest on them.
+class Picked {
+ public:
+  explicit Picked(std::span<const peer::Manifest* const> manifests) {
+    // A group of fewer does not pay for its predictor.
+    constexpr int fewest_for_a_group = 64;
+    std::map<std::uint32_t, int> counts;
+    for (const peer::Manifest* manifest : manifests) {
+      for (const peer::OutageResult& outage : manifest->outages()) {
+        owners_.emplace_back(outage.key(), outage.center());
+        ++counts[outage.center()];
+      }
+    }
+    std::ranges::sort(owners_);
+    for (auto& [key, owner] : owners_) {
+      owner = counts[owner] < fewest_for_a_group ? 0 : owner;
+    }
+  }
+
+  /// Adds the states and findings of `detail` that have one of the `keys`.
+  void add(std::string_view detail, const std::vector<std::uint64_t>& keys) {
+    std::vector<std::uint64_t> found;
+    const bool is_whole = for_each_item(detail, [&](int field, const SerialisedItem& item) {
+      if (field == center::Detail::kBareStatesFieldNumber) {
+        add_bare(parse<center::BareStates>(item.bytes), keys, found);
+      } else if (field == center::Detail::kStatesFieldNumber && std::ranges::binary_search(keys, item.key)) {
+        add_state(item);
+        found.push_back(item.key);
+      } else if (field == center::Detail::kFindingsFieldNumber && std::ranges::binary_search(keys, item.key)) {
+        findings_.push_back(item);
+      }
+    });
+    require(is_whole, "a detail can be read");
+    sort_unique(found);
+    require(found == keys, "an answer has a state for every outage that rests on it");
+  }
+
+  AreaRecord finish() && {
+    std::ranges::stable_sort(saved_states_, {}, &SerialisedItem::key);
+    std::ranges::stable_sort(findings_, {}, &SerialisedItem::key);
+    AreaRecord record;
+    center::OutageStates saved;
+    for (const SerialisedItem& item : saved_states_) {
+      *saved.add_states() = parse<center::OutageState>(item.bytes);
+    }
+    saved.AppendToString(&record.states);
+    pack_groups().AppendToString(&record.states);
+    for (const SerialisedItem& item : findings_) {
+      *record.results.add_findings() = parse<center::OutageFindings>(item.bytes);
+    }
+    return record;
+  }
+
+ private:
+  void add_bare(const center::BareStates& bare, const std::vector<std::uint64_t>& keys,
+                std::vector<std::uint64_t>& found) {
+    require(bare.sizes_size() == bare.keys_size() &&
+                std::accumulate(bare.sizes().begin(), bare.sizes().end(), std::size_t{0}) == bare.boundaries().size(),
+            "each bare state has a boundary");
+    std::string_view left = bare.boundaries();
+    for (int index = 0; index < bare.keys_size(); left.remove_prefix(bare.sizes(index++))) {
+      if (std::ranges::binary_search(keys, bare.keys(index))) {
+        add_to_group(bare.keys(index), bare.island(), bare.exponents(), left.substr(0, bare.sizes(index)), "");
+        found.push_back(bare.keys(index));
+      }
+    }
+  }
+
+  void add_state(const SerialisedItem& item) {
+    auto state = parse<center::OutageState>(item.bytes);
+    if (!state.has_batch()) {
+      saved_states_.push_back(item);
+      return;
+    }
+    const std::string exponents = std::exchange(*state.mutable_batch()->mutable_exponents(), {});
+    const std::string boundary = std::exchange(*state.mutable_batch()->mutable_boundary(), {});
+    add_to_group(item.key, state.island(), exponents, boundary, state.batch().SerializeAsString());
+  }
+
+  void add_to_group(std::uint64_t key, std::uint32_t island, const std::string& exponents, std::string_view boundary,
+                    std::string_view rest) {
+    const auto owner = std::ranges::lower_bound(owners_, std::pair(key, 0U));
+    groups_[{owner->second, island}]
+        .try_emplace(exponents, island, exponents)
+        .first->second.add(owner - owners_.begin(), boundary, rest);
+  }
+
+  center::PackedStates pack_groups() {
+    center::PackedStates packed;
+    std::vector<StateGroupWriter*> writers;
+    for (auto& [owner_and_island, by_grid] : groups_) {
+      for (auto& [exponents, writer] : by_grid) {
+        writers.push_back(&writer);
+        packed.add_groups();
+      }
+    }
+    for_each_index(packed.groups_size(), [&](int group) {
+      *packed.mutable_groups(group) = std::move(*writers[group]).finish();
+      packed.mutable_groups(group)->set_key_count(owners_.size());
+    });
+    return packed;
+  }
+
+  std::vector<std::pair<std::uint64_t, std::uint32_t>> owners_;  ///< Of all keys, in order.
+  /// By owner and island, and then by exponents.
+  std::map<std::pair<std::uint32_t, std::uint32_t>, std::map<std::string, StateGroupWriter>> groups_;
+  std::vector<SerialisedItem> saved_states_;
+  std::vector<SerialisedItem> findings_;
 };
-
-/// Adds those of `bare` that have one of the `keys`.
-void pick_bare(const center::BareStates& bare, const std::vector<std::uint64_t>& keys, Shared& shared,
-               std::vector<SerialisedItem>& states) {
-  constexpr std::size_t most_framing_bytes = 48;
-  char* next = shared.rooms.emplace_back(bare.boundaries().size() + bare.keys_size() * most_framing_bytes, '\0').data();
-  auto& known = *shared.exponents.mutable_exponents();
-  const auto position = std::find(known.begin(), known.end(), bare.exponents()) - known.begin();
-  if (position == known.size()) {
-    *known.Add() = bare.exponents();
-  }
-  center::OutageState state;
-  state.set_island(bare.island());
-  state.mutable_batch()->set_shared_exponents(position);
-  std::size_t start = 0;
-  for (int index = 0; index < bare.keys_size(); start += bare.sizes().at(index++)) {
-    if (std::ranges::binary_search(keys, bare.keys(index))) {
-      state.set_key(bare.keys(index));
-      state.mutable_batch()->mutable_boundary()->assign(bare.boundaries(), start, bare.sizes().at(index));
-      states.push_back({state.key(), {next, state.ByteSizeLong()}});
-      next = reinterpret_cast<char*>(state.SerializeWithCachedSizesToArray(reinterpret_cast<std::uint8_t*>(next)));
-    }
-  }
-}
-
-/// Adds the states and findings of `detail` that have one of the `keys`.
-void pick(std::string_view detail, const std::vector<std::uint64_t>& keys, Shared& shared,
-          std::vector<SerialisedItem>& states, std::vector<SerialisedItem>& findings) {
-  const auto earlier = std::ssize(states);
-  const bool is_whole = for_each_item(detail, [&](int field, const SerialisedItem& item) {
-    if (field == center::Detail::kBareStatesFieldNumber) {
-      pick_bare(parse<center::BareStates>(item.bytes), keys, shared, states);
-    } else if ((field == center::Detail::kStatesFieldNumber || field == center::Detail::kFindingsFieldNumber) &&
-               std::ranges::binary_search(keys, item.key)) {
-      (field == center::Detail::kStatesFieldNumber ? states : findings).push_back(item);
-    }
-  });
-  require(is_whole, "a detail can be read");
-  std::vector<std::uint64_t> found(states.size() - earlier);
-  std::transform(states.begin() + earlier, states.end(), found.begin(), std::mem_fn(&SerialisedItem::key));
-  sort_unique(found);
-  require(found == keys, "an answer has a state for every outage that rests on it");
-}
 
 bool has_flows(std::string_view detail, std::uint64_t digest) {
   bool is_found = false;
@@ -113,26 +177,6 @@ bool has_flows(std::string_view detail, std::uint64_t digest) {
     }
   });
   return is_found;
-}
-
-std::string join_states(std::span<const SerialisedItem> states, std::string joined) {
-  constexpr std::size_t most_framing_bytes = 6;
-  std::size_t size = 0;
-  for (const SerialisedItem& state : states) {
-    size += most_framing_bytes + state.bytes.size() + sizeof(double);  // Packing appends the rotations.
-  }
-  joined.reserve(joined.size() + size);
-  {
-    google::protobuf::io::StringOutputStream sink(&joined);
-    google::protobuf::io::CodedOutputStream stream(&sink);
-    for (const auto& [key, bytes] : states) {
-      WireFormatLite::WriteTag(center::OutageStates::kStatesFieldNumber, WireFormatLite::WIRETYPE_LENGTH_DELIMITED,
-                               &stream);
-      stream.WriteVarint64(bytes.size());
-      stream.WriteRaw(bytes.data(), static_cast<int>(bytes.size()));
-    }
-  }
-  return joined;
 }
 
 /// All the untied islands have one answer, which stands under the first of their numbers.
@@ -284,42 +328,54 @@ AreaRecord collect(CenterId center, const peer::BaseResult& base, std::span<cons
     }
   }
 
-  Shared shared;
-  std::vector<SerialisedItem> states;
-  std::vector<SerialisedItem> findings;
+  Picked picked(manifests);
   for (auto& [answer, keys] : wanted) {
     sort_unique(keys);
-    pick(find(answer), keys, shared, states, findings);
+    picked.add(find(answer), keys);
   }
-  std::ranges::stable_sort(states, {}, &SerialisedItem::key);
-  std::ranges::stable_sort(findings, {}, &SerialisedItem::key);
-
-  AreaRecord record{.states = join_states(states, shared.exponents.SerializeAsString())};
+  AreaRecord record = std::move(picked).finish();
   record.results.set_base_result(stable_bytes(base));
   record.results.set_negative_load_generates(true);
   record.results.mutable_islands()->Swap(base_detail(center, base, find).mutable_islands());
-  for (const SerialisedItem& item : findings) {
-    *record.results.add_findings() = parse<center::OutageFindings>(item.bytes);
-  }
   return record;
 }
 
-StateIndex::StateIndex(std::shared_ptr<const std::string> states)
-    : states_(std::move(states)), is_whole_(for_each_item(*states_, [this](int field, const SerialisedItem& item) {
-        if (field == center::OutageStates::kRotationsRadFieldNumber) {
-          rotations_ = item.bytes;
-        } else if (field == center::OutageStates::kExponentsFieldNumber) {
-          exponents_.emplace_back(item.bytes);
-        } else {
-          items_.push_back(item);
-        }
-      })) {}
+StateIndex::StateIndex(std::shared_ptr<const std::string> states,
+                       const google::protobuf::RepeatedPtrField<peer::OutageResult>& outages)
+    : states_(std::move(states)) {
+  for (const peer::OutageResult& outage : outages) {
+    keys_.push_back(outage.key());
+    if (outage.has_settled()) {
+      keys_.push_back(outage.settled().key());
+    }
+  }
+  std::ranges::sort(keys_);
+  is_whole_ = for_each_item(*states_, [this](int field, const SerialisedItem& item) { add(field, item); });
+}
+
+void StateIndex::add(int field, const SerialisedItem& item) {
+  if (field == center::PackedStates::kGroupsFieldNumber) {
+    auto group = parse<center::PackedStateGroup>(item.bytes);
+    require(group.key_count() == keys_.size(), "stored states are of their solution's outages");
+    groups_.push_back(std::make_shared<const StateGroup>(std::move(group)));
+  } else if (field == center::PackedStates::kRotationsRadFieldNumber) {
+    rotations_rad_ = grid::unpack(parse<center::PackedReals>(item.bytes));
+  } else if (field == center::OutageStates::kRotationsRadFieldNumber) {
+    auto reader = reader_of(item.bytes);
+    for (std::uint64_t bits = 0; reader.ReadLittleEndian64(&bits);) {
+      rotations_rad_.push_back(WireFormatLite::DecodeDouble(bits));
+    }
+  } else if (field == center::OutageStates::kExponentsFieldNumber) {
+    exponents_.emplace_back(item.bytes);
+  } else {
+    items_.push_back(item);
+  }
+}
 
 peer::OutageResult StateIndex::with_rotation(const peer::Assessment& assessment, int position) const {
   peer::OutageResult outage = assessment.outages(position);
-  auto reader = reader_of(rotations_);
-  if (std::uint64_t bits = 0; reader.Skip(position * int{sizeof bits}) && reader.ReadLittleEndian64(&bits)) {
-    outage.set_rotation_rad(WireFormatLite::DecodeDouble(bits));
+  if (position < std::ssize(rotations_rad_)) {
+    outage.set_rotation_rad(rotations_rad_[position]);
   }
   return outage;
 }
@@ -335,6 +391,12 @@ std::optional<std::vector<center::OutageState>> StateIndex::find(OutageKey outag
       state.mutable_batch()->set_exponents(exponents_.at(state.batch().shared_exponents()));
       state.mutable_batch()->clear_shared_exponents();
     }
+  }
+  if (const auto key = std::ranges::lower_bound(keys_, raw(outage)); key != keys_.end() && *key == raw(outage)) {
+    for (const auto& group : groups_) {
+      group->find(key - keys_.begin(), found);
+    }
+    std::ranges::for_each(found, [&](center::OutageState& state) { state.set_key(*key); });
   }
   return is_whole_ ? std::optional(std::move(found)) : std::nullopt;
 }

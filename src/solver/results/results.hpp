@@ -36,7 +36,7 @@ std::vector<AnswerId> misread_answers(CenterId center, std::span<const peer::Man
 
 struct AreaRecord {
   center::AreaResults results;
-  std::string states;  ///< A serialised OutageStates.
+  std::string states;  ///< A serialised OutageStates, and then a PackedStates.
 };
 
 /// One center's private part: exactly the answers that `base` and `manifests` name for it. What `find`
@@ -50,21 +50,28 @@ struct SerialisedItem {
   std::string_view bytes;
 };
 
-/// An AreaRecord's `states`, which are in order of key, and of which only those that are asked for are parsed.
+class StateGroup;
+
+/// An AreaRecord's `states`, of which only those that are asked for are parsed.
 class StateIndex {
  public:
-  explicit StateIndex(std::shared_ptr<const std::string> states);
+  /// `outages` are all those of the solution, in any order.
+  StateIndex(std::shared_ptr<const std::string> states, const google::protobuf::RepeatedPtrField<peer::OutageResult>& outages);
   /// One for each of the area's islands that the outage touches. Gives nothing if the states are malformed.
   [[nodiscard]] std::optional<std::vector<center::OutageState>> find(OutageKey outage) const;
   /// One of the assessment's outages, with the rotation that packing has moved to the states.
   [[nodiscard]] peer::OutageResult with_rotation(const peer::Assessment& assessment, int position) const;
 
  private:
+  void add(int field, const SerialisedItem& item);
+
   std::shared_ptr<const std::string> states_;
-  std::vector<SerialisedItem> items_;
-  std::string_view rotations_;
+  std::vector<std::uint64_t> keys_;    ///< In order.
+  std::vector<SerialisedItem> items_;  ///< Those in no group, in order of key. Up to 0.6.0 that was all.
+  std::vector<std::shared_ptr<const StateGroup>> groups_;
+  std::vector<double> rotations_rad_;
   std::vector<std::string> exponents_;
-  bool is_whole_;
+  bool is_whole_ = false;
 };
 
 }  // namespace tieline::solver

@@ -1,0 +1,47 @@
+#pragma once
+
+// A lossless code for many boundaries of one area. An owner's outages reach it through few paths, so its X-nodes move
+// together. With the rows in an order that starts with some *pivots*, the count x_j of row j is stored as
+//
+//   e_j = x_j - round(sum of w_ji e_i, over the pivots i before j)
+//
+// The weights w are the pivoted Cholesky factor of a sample's products, rounded to binary fractions. Every sum is then
+// exact in doubles, so any processor decodes the same. See journal/storing-the-states-after-outages.md.
+
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "proto/packed.pb.h"
+#include "solver/algebra/matrix.hpp"
+
+namespace tieline::solver {
+
+/// A column of `counts` is a boundary: whole numbers, and last the slack, which is a float.
+class BoundaryPredictor {
+ public:
+  struct Chunk {
+    std::string bytes;
+    std::vector<int> left_out;  ///< The columns that are too large for exact sums.
+  };
+
+  /// With as many pivots as pay for their weights among `count` boundaries like those of `sample`.
+  static center::PackedPredictor fit(Matrix sample, std::size_t count);
+  /// Throws std::runtime_error if `packed` is malformed. `rows` does not count the slack.
+  BoundaryPredictor(const center::PackedPredictor& packed, int rows);
+
+  [[nodiscard]] Chunk encode(const Matrix& counts) const;
+  /// Nothing for one that was left out.
+  [[nodiscard]] std::optional<std::vector<double>> decode(std::string_view chunk, int column) const;
+
+ private:
+  [[nodiscard]] Matrix residuals_of(const Matrix& counts) const;
+
+  std::vector<int> order_;
+  Matrix weights_;  ///< By place in the order, and pivot.
+  /// The residuals shrink along the pivots, so they are coded in runs, each with a width of its own.
+  std::vector<int> run_ends_;
+};
+
+}  // namespace tieline::solver
