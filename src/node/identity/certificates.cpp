@@ -11,6 +11,7 @@
 #include <array>
 #include <boost/asio/ip/address.hpp>
 #include <ctime>
+#include <map>
 #include <memory>
 #include <stdexcept>
 
@@ -109,6 +110,16 @@ std::vector<Certificate> parse_without_keys(std::string_view pem) {
     all.push_back(std::move(next));
   }
   return all;
+}
+
+/// Each is needed again for every replica of its center. Only charters give the texts, so they stay few.
+const std::vector<Certificate>& parsed_authorities(const std::string& pem) {
+  thread_local std::map<std::string, std::vector<Certificate>> parsed;
+  const auto [place, is_new] = parsed.try_emplace(pem);
+  if (is_new) {
+    place->second = parse_certificates(pem);
+  }
+  return place->second;
 }
 
 /// A new key and its certificate, not yet signed.
@@ -223,7 +234,7 @@ std::optional<Certified> identify(const FederationConfig& federation, std::strin
     return std::nullopt;
   }
   Recency recency{.valid_from = *from};
-  for (const Certificate& authority : parse_certificates(federation.cards.at(named->center).authority_pem)) {
+  for (const Certificate& authority : parsed_authorities(federation.cards.at(named->center).authority_pem)) {
     if (quietly(X509_verify(certificate.get(), X509_get0_pubkey(authority.get()))) == 1) {
       return Certified{*named, recency, to_pem(*certificate)};
     }
