@@ -161,6 +161,9 @@ void print_violations(const Json& area, const Names& names, std::size_t rows) {
   headings.resize(headings.size() - (has_end_limits ? 0 : 1));
   Table table(headings);
   for (const Json* found : worst_first(violations, severity)) {
+    if (table.skips_row(rows)) {
+      continue;
+    }
     const bool flow = found->at("kind") == "flow";
     const int decimals = flow ? 1 : 4;
     Table::Row row = {
@@ -280,6 +283,9 @@ void print_list(const Json& list, std::string_view title, const Table::Row& fiel
   }
   Table table(headings);
   for (const Json& item : list) {
+    if (table.skips_row(rows)) {
+      continue;
+    }
     Table::Row row{text_of(item.at(fields.front()))};
     std::transform(fields.begin() + 1, fields.end(), std::back_inserter(row),
                    [&](const std::string& field) { return fixed(item.at(field), field.ends_with("vm_pu") ? 4 : 2); });
@@ -350,6 +356,9 @@ void print_outages(const Json& outages, const Names& names, std::size_t rows) {
   };
   Table table({"outage", "result", "overloaded ties"});
   for (const Json* outage : worst_first(outages, gravity)) {
+    if (table.skips_row(rows)) {
+      continue;
+    }
     table.add({outage_text(outage->at("key"), outage->at("center"), names),
                outage->at("status") != "solved"
                    ? "NO SOLUTION: " + verdict_text(*outage)

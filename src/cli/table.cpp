@@ -22,10 +22,11 @@ void Table::print(std::string_view title, std::size_t most_rows) const {
       widths[column] = std::max(widths[column], row[column].size());
     }
   }
+  const std::size_t count = rows_.size() + skipped_;
   // Printed in one piece, since standard output is flushed at each call that ends a line.
   std::string text =
-      fmt::format("\n{}: {}{}\n", title, rows_.size(),
-                  shown.size() < rows_.size() ? fmt::format(" (the first {}; --rows 0 lists all)", shown.size()) : "");
+      fmt::format("\n{}: {}{}\n", title, count,
+                  shown.size() < count ? fmt::format(" (the first {}; --rows 0 lists all)", shown.size()) : "");
   const auto add_line = [&](const Row& row) {
     for (std::size_t column = 0; column < row.size(); ++column) {
       const std::size_t gap = widths[column] - row[column].size();

@@ -16,12 +16,19 @@ class Table {
   explicit Table(Row headings) : headings_(std::move(headings)) {}
 
   void add(Row row) { rows_.push_back(std::move(row)); }
+  /// Counts a row in place of `add`, if `print` will not show it. That spares a long list its formatting.
+  bool skips_row(std::size_t most_rows) {
+    const bool is_full = most_rows > 0 && rows_.size() >= most_rows;
+    skipped_ += is_full ? 1 : 0;
+    return is_full;
+  }
   /// Prints the title with the number of rows, then up to `most_rows` of them; 0 means all.
   void print(std::string_view title, std::size_t most_rows) const;
 
  private:
   Row headings_;
   std::vector<Row> rows_;
+  std::size_t skipped_ = 0;
 };
 
 }  // namespace tieline::cli

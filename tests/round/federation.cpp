@@ -414,7 +414,8 @@ void Federation::audit_area(ReplicaId id, const peer::Published& published, cons
     }
   }
   std::multiset<std::uint64_t> saved;
-  const solver::StateIndex states(std::make_shared<const std::string>(fetch_bytes(id, seal.outage_states())), assessment.outages());
+  const solver::StateIndex states(std::make_shared<const std::string>(fetch_bytes(id, seal.outage_states())),
+                                  assessment.outages());
   for (const peer::OutageResult& outage : stages) {
     const std::vector<center::OutageState> found = states.find(solver::OutageKey{outage.key()}).value();
     for (const center::OutageState& state : found) {

@@ -229,7 +229,8 @@ void Solve::seal() {
             "owners use the flows that were computed");
     details.clear();
     center.record = collect(id, base_, manifests, finder(details_, details));
-    center.states.emplace(std::make_shared<const std::string>(std::exchange(center.record.states, {})), manifest_.outages());
+    center.states.emplace(std::make_shared<const std::string>(std::exchange(center.record.states, {})),
+                          manifest_.outages());
   }
 }
 

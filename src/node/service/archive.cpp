@@ -171,7 +171,9 @@ void Archive::report_outage(const SharedPart& part, int position, bool is_settle
   const auto load = [&](const Answered<SharedStates>& loaded) {
     fetch(part->seal.outage_states(), {snapshot, fmt::format("the detail of solution {}'s outages", raw(snapshot))},
           then<Blob>(loaded, [this, solution = part->solution, loaded](const Blob& blob) {
-            auto index = [blob, solution] { return std::make_shared<const solver::StateIndex>(blob.content, solution->assessment.outages()); };
+            auto index = [blob, solution] {
+              return std::make_shared<const solver::StateIndex>(blob.content, solution->assessment.outages());
+            };
             compute_answer(context_.runtime, Urgency::read, std::move(index), loaded);
           }));
   };

@@ -7,8 +7,8 @@
 
 #include "base/malformed.hpp"
 #include "solver/algebra/wide_loops.hpp"
-#include "solver/codec/rounding.hpp"
 #include "solver/batch/constants.hpp"
+#include "solver/codec/rounding.hpp"
 
 namespace tieline::solver {
 namespace {
@@ -138,8 +138,9 @@ Matrix BoundaryGrid::unpack_each(std::string_view bytes, std::span<const std::ui
       const double quantum = quanta_[x_node];
       const double per_unit_before = per_unit_after(x_node);
       const double* before = boundaries[x_node == 0 ? 1 : 2 * x_node - 2];
-      std::transform(counts.row(0, x_node), counts.row(0, x_node) + count, before, boundaries[2 * x_node],
-                     [=](double step, double last) { return (step + nearest_whole(last * per_unit_before)) * quantum; });
+      std::transform(
+          counts.row(0, x_node), counts.row(0, x_node) + count, before, boundaries[2 * x_node],
+          [=](double step, double last) { return (step + nearest_whole(last * per_unit_before)) * quantum; });
       std::transform(counts.row(1, x_node), counts.row(1, x_node) + count, boundaries[2 * x_node + 1],
                      [=](double magnitude) { return magnitude * quantum; });
     }

@@ -101,9 +101,10 @@ std::vector<Pivot> find_pivots(const Matrix& products, int sampled, double count
     std::erase(open, row);
     Pivot pivot{row, variances[row], {products[row], products[row + 1]}};
     for (const Pivot& earlier : pivots) {
-      std::ranges::transform(
-          pivot.weights, earlier.weights, pivot.weights.begin(),
-          [scale = earlier.weights[row] * earlier.variance](double left, double weight) { return left - scale * weight; });
+      std::ranges::transform(pivot.weights, earlier.weights, pivot.weights.begin(),
+                             [scale = earlier.weights[row] * earlier.variance](double left, double weight) {
+                               return left - scale * weight;
+                             });
     }
     for (const int other : open) {
       const double weight = pivot.weights[other] = std::clamp(pivot.weights[other] / pivot.variance, -1.0, 1.0);
@@ -146,7 +147,8 @@ center::PackedPredictor BoundaryPredictor::fit(Matrix sample, std::size_t count)
   center::PackedPredictor packed;
   for (const Pivot& pivot : pivots) {
     // The roundings of all weights together then add little to a residual.
-    const double bits = rough_log2(pivot.variance * static_cast<double>(pivots.size())) / 2 - pivots.back().residual_bits;
+    const double bits =
+        rough_log2(pivot.variance * static_cast<double>(pivots.size())) / 2 - pivots.back().residual_bits;
     packed.add_pivots(pivot.row);
     packed.add_fraction_bits(std::clamp(static_cast<int>(bits) + 1, 1, most_fraction_bits));
   }

@@ -56,7 +56,8 @@ class StateGroup;
 class StateIndex {
  public:
   /// `outages` are all those of the solution, in any order.
-  StateIndex(std::shared_ptr<const std::string> states, const google::protobuf::RepeatedPtrField<peer::OutageResult>& outages);
+  StateIndex(std::shared_ptr<const std::string> states,
+             const google::protobuf::RepeatedPtrField<peer::OutageResult>& outages);
   /// One for each of the area's islands that the outage touches. Gives nothing if the states are malformed.
   [[nodiscard]] std::optional<std::vector<center::OutageState>> find(OutageKey outage) const;
   /// One of the assessment's outages, with the rotation that packing has moved to the states.

@@ -90,7 +90,8 @@ StateGroup::StateGroup(center::PackedStateGroup packed)
       predictor_(packed_.predictor(), 2 * static_cast<int>(packed_.exponents().size())),
       ranks_(running_sums(packed_.rank_steps())),
       rest_ends_(running_sums(packed_.rest_sizes())) {
-  require_sound(!ranks_.empty() && rest_ends_.size() == ranks_.size() && rest_ends_.back() == std::ssize(packed_.rests()) &&
+  require_sound(!ranks_.empty() && rest_ends_.size() == ranks_.size() &&
+                rest_ends_.back() == std::ssize(packed_.rests()) &&
                 packed_.boundaries_size() == (std::ssize(ranks_) + chunk_size - 1) / chunk_size);
 }
 

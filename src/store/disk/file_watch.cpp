@@ -54,7 +54,8 @@ FileWatch::FileWatch(const std::vector<std::filesystem::path>& files, Alarm alar
     require(::stat(file.c_str(), &opened[file]) == 0, file);
     folders.try_emplace(file.parent_path());
   }
-  thread_ = std::jthread([opened = std::move(opened), folders = std::move(folders), alarm = std::move(alarm)](const std::stop_token& stop) mutable {
+  thread_ = std::jthread([opened = std::move(opened), folders = std::move(folders),
+                          alarm = std::move(alarm)](const std::stop_token& stop) mutable {
     for (std::uint64_t pass = 0; rest(stop, interval); ++pass) {
       if (!note_versions(folders) && pass % passes_between_full_looks != 0) {
         continue;
