@@ -132,6 +132,8 @@ the day of the decision; [docs/](../docs) has the current ones. Designs that los
 | [Planted bugs](planted-bugs.md) | Do the checks notice a bug? |
 | [Tests that were changed](tests-that-were-changed.md) | Was the old test wrong, and is the new one as strict? |
 | [What is kept for good](what-is-kept-for-good.md) | Which bytes of a snapshot must stay, and to how many bits? |
+| [Storing the states after outages](storing-the-states-after-outages.md) | How is a long list's detail halved without losing a bit? |
+| [What the cluster adds](what-the-cluster-adds.md) | What do the heap, idle cores and polling cost on a real list, and which allocator is best? |
 | [What a node adds to the solver](what-a-node-adds-to-the-solver.md) | Where does a federation spend the CPU time that the solver does not? |
 | [Data of a released version](data-of-a-released-version.md) | What shows that old solutions still read the same? |
 | [Checking and copying stored data](checking-and-copying-stored-data.md) | What can `verify` catch, and is a live backup safe? |
