@@ -14,7 +14,7 @@ constexpr CenterId owner{1};
 /// Gives the owner a long list of outages that each part it, and the reference bus, from all its neighbours.
 void list_hard_outages(Federation& federation, int count = 700) {
   grid::Model model = federation.inputs().models().at(owner);
-  model.grid.buses[model.grid.generators.front().bus].type = grid::BusType::reference;
+  model.grid.buses[model.grid.ties.front().bus].type = grid::BusType::reference;
   grid::Outage parting;
   for (std::int32_t tie = 0; tie < std::ssize(model.grid.ties); ++tie) {
     parting.ties.push_back(tie);

@@ -45,7 +45,7 @@ class MisreadAnswer : public ::testing::TestWithParam<Slip> {
   /// An outage that cuts off a whole center with the reference bus takes the general path.
   MisreadAnswer() {
     grid::Model model = federation.inputs().models().at(CenterId{1});
-    model.grid.buses[model.grid.generators.front().bus].type = grid::BusType::reference;
+    model.grid.buses[model.grid.ties.front().bus].type = grid::BusType::reference;
     grid::Outage& outage = model.outages.back() = {.id = "all-ties"};
     outage.ties.resize(model.grid.ties.size());
     std::iota(outage.ties.begin(), outage.ties.end(), 0);
