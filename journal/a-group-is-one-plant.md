@@ -33,6 +33,9 @@ The node's step is scaled by 2⁻³⁰, so that no distance, stride or coordinat
 - **A held voltage's error was weighed by the area's stiffest line.** With a slope the error holds the rounding of an output, times 1e7. Of 600 unkind networks, 5 base cases were
   refused, 3 outages undetermined and 12 reads failed. With the slope in series with that stiffness, none was.
 - **A lost plant on the base factors.** Its share of each step still went to it. By reasoning that converges only by that share in each iteration, so the correction moves it to the others, with one row for each.
+- **Only remote plants got a node.** A switch that some outage opens stays a branch, so local units on its two sides were two plants, and fought if their setpoints differed. The list of outages
+  then changed the base case, by up to 0.009 pu in random models. Every station with units on several buses now has nodes.
+- **A group that has lost its path** moves other buses far more than its own. Its row of dQ/dV fails the test of the symmetric part, though the matrix is a P-matrix. The fast path now takes such rows out one by one.
 - **The trial's own controls.** Regulating star points behind a negative reactance sent 108 outages of `stitched-62k` to the general path, rightly: those groups work against their neighbours. Without them it is 2.
 
 ## Results

@@ -124,7 +124,6 @@ Town,West,0,20
     return std::ranges::find(report.generators, unit, &GeneratorReport::element)->power_mva.imag();
   }
 
- private:
   std::unique_ptr<Solve> run_;
 };
 
@@ -190,6 +189,47 @@ TEST_P(Station, ACompensatorFollowsItsSlopeAndEndsAsAShunt) {
   solve("-30,10,1.02,,,0.04,1,", "0,0,1,,,,,0", "weaker,generator,G3\nweaker,branch,East line\n");
   EXPECT_LT(vm(west_unit, "weaker"), 0.996);
   EXPECT_NEAR(mvar(2, "weaker"), 10 * std::pow(vm(west_unit, "weaker"), 2), 1e-4);
+}
+
+TEST_P(Station, UnitsThatSwitchesJoinAreOnePlantWhateverTheOutagesOpen) {
+  const grid::Grid grid = grid::read_named_text(R"(tieline model,1
+base_mva,100
+[bus]
+name,base_kv,reference,area
+Source,400,1,1
+West,400,,2
+East,400,,2
+Bay,400,,2
+[switch]
+name,from_bus,to_bus
+Coupler,West,East
+Breaker,Bay,East
+[branch]
+name,from_bus,to_bus,x_pu
+West line,Source,West,0.1
+East line,Source,East,0.1
+[gen]
+name,bus,pg_mw,pmax_mw,qmin_mvar,qmax_mvar,vg_pu
+Grid,Source,100,900,,,1
+G2,West,0,0,-50,50,1.03
+G3,Bay,0,0,-100,100,1.01
+G4,East,0,0,-200,200,1
+[load]
+bus,p_mw
+East,100
+[end]
+)",
+                                                "station.csv", {});
+  const auto outages = grid::read_outages(
+      "id,kind,element\nsplit,switch,Coupler\nbay,switch,Breaker\nline,branch,West line\n", "list", grid);
+  run_ = Federation(grid, outages, {.lanes = GetParam()}).solve();
+  for (const char* outage : {"", "bay", "line"}) {
+    EXPECT_NEAR(vm(west, outage), 1.03, 2e-5) << outage;
+    EXPECT_NEAR(mvar(4, outage), 4 * mvar(2, outage), 0.01) << outage;
+  }
+  EXPECT_NEAR(vm(west, "split"), 1.03, 2e-5);
+  EXPECT_NEAR(vm(east, "split"), 1.01, 2e-5);
+  EXPECT_EQ(run_->hard_outages.contains("bay"), !GetParam());
 }
 
 INSTANTIATE_TEST_SUITE_P(, Station, ::testing::Bool());

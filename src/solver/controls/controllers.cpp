@@ -11,18 +11,53 @@
 namespace tieline::solver {
 namespace {
 
-/// By controller: the buses that are its members in some state of the units and switches.
-std::vector<std::vector<Node>> possible_members(const grid::Grid& grid, std::span<const grid::Controller> controllers) {
-  DisjointSets stations(static_cast<int>(grid.buses.size()));
-  for (const grid::Branch& branch : grid.branches) {
-    if (branch.circuit.is_switch) {
-      stations.join(branch.from, branch.to);
+/// Buses that switches join, whether those are open or closed.
+struct Stations {
+  explicit Stations(const grid::Grid& grid) : sets(static_cast<int>(grid.buses.size())) {
+    for (const grid::Branch& branch : grid.branches) {
+      if (branch.circuit.is_switch) {
+        sets.join(branch.from, branch.to);
+      }
+    }
+    for (const Node bus : unit_buses(grid)) {
+      plants[sets.find(bus)].insert(bus);
     }
   }
-  std::map<int, std::set<Node>> plants;
-  for (const Node bus : unit_buses(grid)) {
-    plants[stations.find(bus)].insert(bus);
+
+  DisjointSets sets;
+  std::map<int, std::set<Node>> plants;  ///< By set: its buses that have a unit.
+};
+
+/// Units on several buses of a station are one plant, and so is any part of them that an outage leaves joined. The bus
+/// with most branches comes first, since it outlasts the loss of any one unit.
+std::vector<Node> buses_of_switched_plants(const grid::Grid& grid) {
+  std::vector<Node> buses;
+  if (std::ranges::none_of(grid.branches, [](const grid::Branch& branch) { return branch.circuit.is_switch; })) {
+    return buses;
   }
+  Stations stations(grid);
+  std::vector<int> degrees(grid.buses.size());
+  for (const grid::Branch& branch : grid.branches) {
+    ++degrees[branch.from];
+    ++degrees[branch.to];
+  }
+  std::vector<Node> hubs(grid.buses.size(), grid::no_row);
+  for (Node bus = 0; bus < std::ssize(hubs); ++bus) {
+    Node& hub = hubs[stations.sets.find(bus)];
+    hub = hub == grid::no_row || degrees[bus] > degrees[hub] ? bus : hub;
+  }
+  for (const auto& [station, plant] : stations.plants) {
+    if (plant.size() > 1) {
+      buses.push_back(hubs[station]);
+      buses.insert(buses.end(), plant.begin(), plant.end());
+    }
+  }
+  return buses;
+}
+
+/// By controller: the buses that are its members in some state of the units and switches.
+std::vector<std::vector<Node>> possible_members(const grid::Grid& grid, std::span<const grid::Controller> controllers) {
+  auto [stations, plants] = Stations(grid);
   std::map<int, std::set<Node>> members = plants;
   for (const grid::Generator& unit : grid.generators) {
     const std::set<Node>& plant = plants[stations.find(unit.bus)];
@@ -102,6 +137,7 @@ std::vector<grid::Controller> controllers_for(const grid::Grid& grid) {
       add(unit.bus);
     }
   }
+  std::ranges::for_each(buses_of_switched_plants(grid), add);
   if (!controllers.empty()) {
     Paths paths(grid);
     auto controller = controllers.begin();

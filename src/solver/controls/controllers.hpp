@@ -1,8 +1,8 @@
 // Where a group of plants stands in the equations.
 //
-// A bus that may be regulated from afar, or by a compensator, gets a *controller*: one more bus, with no line, that is
-// never energised. The group is that bus's plant, so it has one limit state, which switches as any other's does. The
-// members' own buses keep their reactive balance, in which each gets its share of the group's total.
+// A bus that may be regulated from afar, across a switch or by a compensator gets a *controller*: one more bus, with no
+// line, that is never energised. The group is that bus's plant, so it has one limit state, which switches as any
+// other's does. The members' own buses keep their reactive balance, in which each gets its share of the group's total.
 //
 // That total is what the network draws from the members, so a state has no further unknown. In a step, the controller's
 // magnitude stands for the push, and its second equation holds the measured voltage or the output. Its pivot is the
