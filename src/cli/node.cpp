@@ -147,9 +147,10 @@ std::optional<Run> serve(Run run, const std::shared_ptr<const node::Tokens>& tok
     objection = cause;
     node.runtime().stop();
   };
-  constexpr const char* displaced =
-      "another process has started as this replica, and has taken its place in the federation";
-  node.replica().subscribe({.displaced = [=] { give_up(displaced); }, .unsupported = give_up});
+  const auto displaced = [&] {
+    give_up("another process has started as this replica, and has taken its place in the federation");
+  };
+  node.replica().subscribe({.displaced = displaced, .unsupported = give_up});
   node.runtime().run();
   const bool is_stopped = StopSignals::release();
   if (objection) {

@@ -1,5 +1,4 @@
 #include <gmock/gmock.h>
-#include <google/protobuf/unknown_field_set.h>
 
 #include "ledger/cluster.hpp"
 
@@ -9,7 +8,6 @@ namespace {
 using namespace std::chrono_literals;
 using testing::ElementsAre;
 using testing::HasSubstr;
-using testing::IsEmpty;
 
 constexpr Protocol next_protocol = next_program.newest;
 
