@@ -27,6 +27,7 @@ ledger_model(CentersLeave holds 3 1 2 2 1 LEAVERS=6 DISK_LOSS_ONLY)
 # Each rule is removed within bounds that hold with it, above.
 ledger_model_needs(PROMISES 1 3 1 2 0)
 ledger_model_needs(ADOPTION 1 3 1 2 0)
+ledger_model_needs(DIGEST_IN_DECISION 1 3 1 2 0)
 ledger_model_needs(MAJORITY_OF_CENTERS 2 1 1 2 0)
 ledger_model_needs(SEATS 1 3 1 2 0)
 ledger_model_needs(NEW_BOOT_ID 1 3 1 2 0)

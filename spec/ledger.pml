@@ -7,7 +7,9 @@
  *  - A ballot has no owner and never gives up. It may begin in any slot that has ever been open, and its requests may
  *    reach any replica at any later time, or never, or twice. That covers every loss, delay, pause and cut.
  *    So any replica may be silent for any time, and the grace may end at any moment.
- *  - A record is decided the moment a quorum has accepted it, and any replica may then learn it.
+ *    It also covers a crowd's relays, which pass requests on unchanged.
+ *  - A record is decided the moment a quorum has accepted it, whoever counts the votes, singly or gathered by center.
+ *    Any replica may then learn it: by a fetch, or from a proposal that matches the decision's digest.
  *  - Every record names every unseated boot that is running when it is first offered. A seat only permits votes.
  *  - A boot ID is a bit, "names the replica's present boot", which a restart clears wherever it is held.
  *  - An amendment restarts every replica. Here each may crash, or keep its seat.
@@ -238,7 +240,16 @@ inline accept(b) {
   fi
 }
 
+/* The record of a proposal that it has accepted, on word that the slot is decided. */
+#define PROPOSED ballot[me.accepted[OPEN]].record
+#ifdef WITHOUT_DIGEST_IN_DECISION
+#define MATCHES true
+#else
+#define MATCHES (PROPOSED == decided[OPEN])
+#endif
+
 inline learn() {
+  assert((me.accepted[OPEN] != 0 && MATCHES -> PROPOSED : decided[OPEN]) == decided[OPEN]);
   me.position++;
   seated = seated | (ballot[decided[me.position]].named_boots & BIT(r))
 }

@@ -11,27 +11,28 @@ peer::LedgerMessage::Vote vote_on(const Context& context, const peer::Ballot& ba
 }
 
 /// Tells the proposer if the reason is a higher ballot.
-bool declines(Context& context, ReplicaId proposer, const peer::Ballot& ballot) {
+bool declines(Context& context, const peer::Ballot& ballot) {
   if (!context.votes() || (!ballot.cold() && !context.seated() && !context.inherits_seat())) {
     context.count("ledger_vote_withheld");
     return true;
   }
   const peer::Ballot& promised = context.log.votes().promised();
   if (rank(ballot) < rank(promised)) {
-    peer::LedgerMessage reply;
-    *reply.mutable_outranked() = vote_on(context, promised);
-    context.send(proposer, std::move(reply));
+    if (const ReplicaId proposer = replica_of(ballot.proposer()); context.membership.has(proposer)) {
+      peer::LedgerMessage reply;
+      *reply.mutable_outranked() = vote_on(context, promised);
+      context.send(proposer, std::move(reply));
+    }
     return true;
   }
   return false;
 }
 
 // Across a wide area all count the votes, and learn the decision a hop before the proposer could tell them. That takes
-// a message for each pair of replicas. So it is done once in a slot, and in a crowd only for what clients wait for.
+// a message for each pair of replicas. So it is done once in a slot, and never in a crowd.
 bool is_worth_telling_all(const Context& context, const peer::Proposal& proposal) {
-  const peer::Record& record = proposal.record();
   return context.link.reaches_far() && !proposal.ballot().cold() && !context.log.votes().has_accepted() &&
-         (context.crowd() == 1 || record.has_published() || record.has_incomplete());
+         context.crowd() == 1;
 }
 
 void send_once_synced(Context& context, const std::vector<ReplicaId>& to, peer::LedgerMessage reply) {
@@ -41,7 +42,7 @@ void send_once_synced(Context& context, const std::vector<ReplicaId>& to, peer::
 }  // namespace
 
 void answer_prepare(Context& context, ReplicaId proposer, const peer::Ballot& ballot) {
-  if (declines(context, proposer, ballot)) {
+  if (declines(context, ballot)) {
     return;
   }
   context.log.promise(ballot);
@@ -59,15 +60,15 @@ void answer_prepare(Context& context, ReplicaId proposer, const peer::Ballot& ba
   }
 }
 
-void answer_accept(Context& context, ReplicaId proposer, const peer::Proposal& proposal) {
-  if (declines(context, proposer, proposal.ballot())) {
+void answer_accept(Context& context, ReplicaId collector, const peer::Proposal& proposal) {
+  if (declines(context, proposal.ballot())) {
     return;
   }
   const bool to_all = is_worth_telling_all(context, proposal);
   context.log.accept(proposal);
   peer::LedgerMessage reply;
   *reply.mutable_accepted() = vote_on(context, proposal.ballot());
-  send_once_synced(context, to_all ? context.everyone : std::vector{proposer}, std::move(reply));
+  send_once_synced(context, to_all ? context.everyone : std::vector{collector}, std::move(reply));
 }
 
 }  // namespace tieline::ledger

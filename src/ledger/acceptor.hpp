@@ -10,6 +10,7 @@ namespace tieline::ledger {
 // answered by any boot, from whatever its disk remembers.
 
 void answer_prepare(Context& context, ReplicaId proposer, const peer::Ballot& ballot);
-void answer_accept(Context& context, ReplicaId proposer, const peer::Proposal& proposal);
+/// The vote goes to `collector`, and a refusal to the proposer.
+void answer_accept(Context& context, ReplicaId collector, const peer::Proposal& proposal);
 
 }  // namespace tieline::ledger

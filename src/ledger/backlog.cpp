@@ -8,7 +8,7 @@ namespace {
 /// Three weeks of refusals at one snapshot every 30 s.
 constexpr std::size_t max_records = 65'536;
 /// About 10 kB at 14 centers, so that an urgent record does not wait long for the link.
-constexpr int refusals_per_ballot = 256;
+constexpr std::size_t records_per_ballot = 256;
 
 std::string identity(const peer::Record& record, peer::Record::KindCase kind) {
   return subject_key(record).value() + static_cast<char>(kind);
@@ -65,18 +65,37 @@ std::optional<peer::Record> Backlog::next_proposal() {
   if (first == nullptr) {
     return std::nullopt;
   }
-  if (!first->has_incomplete() || !urgent_.empty()) {
+  if (!can_wait(*first) || !urgent_.empty()) {
     return *first;
   }
   peer::Record together;
-  peer::Refusals& refusals = *together.mutable_refusals();
-  for (auto key = patient_.begin(); key != patient_.end() && refusals.each_size() < refusals_per_ballot; ++key) {
+  if (first->has_model_registered()) {
+    *together.mutable_registrations() = models();
+    return together.registrations().each_size() > 1 ? together : *first;
+  }
+  for (const peer::Record* record : patient(peer::Record::kIncomplete)) {
+    *together.mutable_refusals()->add_each() = record->incomplete();
+  }
+  return together.refusals().each_size() > 1 ? together : *first;
+}
+
+peer::Registrations Backlog::models() const {
+  peer::Registrations models;
+  for (const peer::Record* record : patient(peer::Record::kModelRegistered)) {
+    *models.add_each() = record->model_registered();
+  }
+  return models;
+}
+
+std::vector<const peer::Record*> Backlog::patient(peer::Record::KindCase kind) const {
+  std::vector<const peer::Record*> records;
+  for (auto key = patient_.begin(); key != patient_.end() && records.size() < records_per_ballot; ++key) {
     const Wish& wish = wishes_.at(*key);
-    if (wish.record.has_incomplete() && context_.runtime.now() < wish.until && context_.log.admits(wish.record)) {
-      *refusals.add_each() = wish.record.incomplete();
+    if (wish.record.kind_case() == kind && context_.runtime.now() < wish.until && context_.log.admits(wish.record)) {
+      records.push_back(&wish.record);
     }
   }
-  return refusals.each_size() > 1 ? together : *first;
+  return records;
 }
 
 void Backlog::drop_oldest(Identities& queue) {

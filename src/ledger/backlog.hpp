@@ -4,6 +4,7 @@
 #include <optional>
 #include <string>
 #include <unordered_map>
+#include <vector>
 
 #include "ledger/context.hpp"
 
@@ -23,8 +24,9 @@ class Backlog {
   /// The first record that the rules admit in the open slot, or null. It drops those that they exclude, and those
   /// whose time is up.
   const peer::Record* next();
-  /// That record. If it is a refusal that can wait, those that wait behind it go with it.
+  /// That record. If it can wait, those of its kind that wait behind it go with it.
   std::optional<peer::Record> next_proposal();
+  [[nodiscard]] peer::Registrations models() const;
 
  private:
   struct Wish {
@@ -35,6 +37,8 @@ class Backlog {
   using Identities = std::deque<std::string>;
 
   [[nodiscard]] bool is_refused_here(const peer::Record& record) const;
+  /// As many of one kind that can wait as may share a ballot.
+  [[nodiscard]] std::vector<const peer::Record*> patient(peer::Record::KindCase kind) const;
   void drop_oldest(Identities& queue);
 
   const Context& context_;

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "base/check.hpp"
+#include "ledger/relay.hpp"
 
 namespace tieline::ledger {
 
@@ -39,14 +40,39 @@ void BallotAttempt::promised(ReplicaId from, BootId boot, const peer::LedgerMess
   if (vote.has_accepted() && (!proposal_ || rank(vote.accepted().ballot()) > rank(proposal_->ballot()))) {
     proposal_ = vote.accepted();
   }
-  tally();
+  if (ballot_.cold() || has_majority(context_.membership.at(from.center))) {
+    tally();
+  }
 }
 
 void BallotAttempt::accepted(ReplicaId from, BootId boot, const peer::LedgerMessage::Vote& vote) {
-  if (counts(from, boot, vote, Phase::accepting)) {
-    voters_[from] = Heard::answer;
-    tally();
+  if (!counts(from, boot, vote, Phase::accepting)) {
+    return;
   }
+  if (vote.voters().empty()) {
+    voters_[from] = Heard::answer;
+  }
+  for (const std::uint32_t index : vote.voters()) {
+    voters_[{from.center, index}] = Heard::answer;
+  }
+  tally();
+}
+
+bool BallotAttempt::has_majority(const Center& center) const {
+  return std::distance(voters_.lower_bound({center.id, 0}), voters_.lower_bound({center.id, center.replicas})) >=
+         center.majority();
+}
+
+std::vector<ReplicaId> BallotAttempt::holders() const {
+  constexpr std::size_t most = 16;
+  std::vector<ReplicaId> found;
+  for (auto voter = voters_.begin(); voter != voters_.end() && found.size() < most; ++voter) {
+    if (const CenterId center = voter->first.center;
+        center != context_.self.center && (found.empty() || found.back().center != center)) {
+      found.push_back(voter->first);
+    }
+  }
+  return found;
 }
 
 Heard BallotAttempt::heard(ReplicaId replica) const {
@@ -85,22 +111,50 @@ void BallotAttempt::begin(Phase phase) {
   voters_.clear();
   begun_at_ = context_.runtime.now();
   patience_ = 30ms + 3 * context_.round_trip;
-  ask(false);
+  repeats_ = 0;
+  ask();
 }
 
 Instant BallotAttempt::remind() {
   if (context_.runtime.now() >= remind_at_) {
     context_.count("ledger_request_repeated");
     patience_ = std::min<Duration>(2 * patience_, context_.crowd() * 1s);
-    ask(true);
+    ++repeats_;
+    ask();
   }
   return remind_at_;
 }
 
-void BallotAttempt::ask(bool again) {
+std::vector<ReplicaId> BallotAttempt::delegates() const {
+  const auto is_awake = [this](ReplicaId replica) { return survey_.is_heard_since(replica, created_at_); };
+  std::vector<ReplicaId> chosen;
+  for (const Center& center : context_.membership.centers) {
+    if (center.id == context_.self.center || has_majority(center)) {
+      continue;
+    }
+    std::vector<ReplicaId> replicas = context_.membership.replicas_of(center.id);
+    if (repeats_ > 0 &&
+        std::ranges::any_of(replicas, [this](ReplicaId id) { return context_.link.still_sending(id); })) {
+      continue;
+    }
+    std::ranges::rotate(replicas, replicas.begin() + (context_.self.index + repeats_) % center.replicas);
+    chosen.push_back(std::ranges::max(
+        replicas, {}, [&](ReplicaId id) { return std::pair(context_.link.connected(id), is_awake(id)); }));
+  }
+  // The first pass it on to others, which is a duty that rotates with the proposer.
+  std::ranges::rotate(chosen, std::ranges::lower_bound(chosen, context_.self));
+  std::ranges::stable_partition(chosen, is_awake);
+  return chosen;
+}
+
+void BallotAttempt::ask() {
+  // In the end no relay is relied on, since a delegate may be cut off from its siblings.
+  constexpr std::uint32_t tries_through_delegates = 2;
+  const bool is_relayed = phase_ == Phase::accepting && context_.crowd() > 1 && repeats_ < tries_through_delegates;
   std::vector<ReplicaId> awaited = context_.everyone;
   std::erase_if(awaited, [&](ReplicaId replica) {
-    return voters_.contains(replica) || (again && context_.link.still_sending(replica));
+    return voters_.contains(replica) || (repeats_ > 0 && context_.link.still_sending(replica)) ||
+           (is_relayed && replica.center != context_.self.center);
   });
   peer::LedgerMessage message;
   if (phase_ == Phase::preparing) {
@@ -109,7 +163,8 @@ void BallotAttempt::ask(bool again) {
     *message.mutable_accept() = *proposal_;
   }
   context_.send(awaited, std::move(message));
-  remind_at_ = context_.runtime.now() + patience_;
+  remind_at_ =
+      context_.runtime.now() + patience_ + (is_relayed ? spread(context_, *proposal_, delegates()) : Duration());
 }
 
 }  // namespace tieline::ledger

@@ -23,6 +23,9 @@ class BallotAttempt {
   /// True if a new cold ballot would do better, because it could count a new boot.
   [[nodiscard]] bool outdated() const { return met_new_boot_; }
 
+  /// A few that have accepted, each of another center.
+  [[nodiscard]] std::vector<ReplicaId> holders() const;
+
   void promised(ReplicaId from, BootId boot, const peer::LedgerMessage::Vote& vote);
   void accepted(ReplicaId from, BootId boot, const peer::LedgerMessage::Vote& vote);
   /// Ends the phase if it has enough votes.
@@ -37,7 +40,10 @@ class BallotAttempt {
   [[nodiscard]] Heard heard(ReplicaId replica) const;
   void begin(Phase phase);
   /// A repeat passes over those to whom the last copy may not even have left.
-  void ask(bool again);
+  void ask();
+  [[nodiscard]] bool has_majority(const Center& center) const;
+  /// One of each other center whose majority is lacking. Those that have been heard in this ballot come first.
+  [[nodiscard]] std::vector<ReplicaId> delegates() const;
 
   Context& context_;
   const Survey& survey_;
@@ -49,7 +55,9 @@ class BallotAttempt {
   std::map<ReplicaId, Heard> voters_;
   std::optional<peer::Proposal> proposal_;
   bool met_new_boot_ = false;
-  Instant begun_at_;
+  Instant created_at_ = context_.runtime.now();
+  Instant begun_at_;  ///< This phase, as is the next.
+  std::uint32_t repeats_ = 0;
   Instant remind_at_;
   Duration patience_{};
 };

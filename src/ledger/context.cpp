@@ -1,6 +1,7 @@
 #include "ledger/context.hpp"
 
 #include <algorithm>
+#include <bit>
 
 namespace tieline::ledger {
 
@@ -19,6 +20,23 @@ std::vector<ReplicaId> Context::others() const {
   std::vector<ReplicaId> replicas = everyone;
   std::erase(replicas, self);
   return replicas;
+}
+
+std::vector<ReplicaId> Context::members_among(const google::protobuf::RepeatedPtrField<peer::Boot>& named) const {
+  std::vector<ReplicaId> replicas;
+  for (const peer::Boot& each : named) {
+    if (const ReplicaId replica = replica_of(each); replica != self && membership.has(replica)) {
+      replicas.push_back(replica);
+    }
+  }
+  return replicas;
+}
+
+int Context::turn_of(ReplicaId replica, std::uint64_t shift) const {
+  constexpr std::size_t first = 4;
+  const std::size_t place = (std::ranges::lower_bound(everyone, replica) - everyone.begin() + shift) % everyone.size();
+  // Far apart in the list, so that they do not fail together.
+  return static_cast<int>(std::bit_width(place % (everyone.size() / first + 1)));
 }
 
 void Context::send(std::span<const ReplicaId> to, peer::LedgerMessage message) const {

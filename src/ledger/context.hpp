@@ -55,12 +55,16 @@ struct Context {
   [[nodiscard]] bool overridden() const { return override_given && !seated(); }
 
   [[nodiscard]] std::vector<ReplicaId> others() const;
+  /// Without this replica, and without those of a charter that it has yet to learn.
+  [[nodiscard]] std::vector<ReplicaId> members_among(const google::protobuf::RepeatedPtrField<peer::Boot>& named) const;
   /// Adds the header.
   void send(std::span<const ReplicaId> to, peer::LedgerMessage message) const;
   void send(ReplicaId to, peer::LedgerMessage message) const { send(std::span(&to, 1), std::move(message)); }
   void count(std::string_view what) const;
   void observe_round_trip(Duration sample);
   [[nodiscard]] int crowd() const { return crowd_of(everyone.size()); }
+  /// Where any of a crowd could act, a few have turn 0, and twice as many each later turn. `shift` varies who they are.
+  [[nodiscard]] int turn_of(ReplicaId replica, std::uint64_t shift) const;
   /// A random time below `most`, which is positive.
   [[nodiscard]] Duration jitter(Duration most) const { return Duration(runtime.random() % most.count()); }
 };

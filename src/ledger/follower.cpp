@@ -19,8 +19,6 @@ constexpr Duration slowest_entry = 50ms;
 /// Up to this many entries cross any link in a moment, so it does no harm to get them twice.
 constexpr Slot few_entries = 8;
 
-}  // namespace
-
 peer::LedgerMessage batch_of(std::vector<Entry> entries) {
   peer::LedgerMessage message;
   peer::LedgerMessage::Entries& batch = *message.mutable_entries();
@@ -31,6 +29,8 @@ peer::LedgerMessage batch_of(std::vector<Entry> entries) {
   }
   return message;
 }
+
+}  // namespace
 
 void Follower::hear(ReplicaId from, Slot position) {
   if (position > context_.log.position()) {

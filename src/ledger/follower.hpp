@@ -7,9 +7,6 @@
 
 namespace tieline::ledger {
 
-/// The message that hands out these entries, of which there is at least one.
-peer::LedgerMessage batch_of(std::vector<Entry> entries);
-
 /// Gets the entries that this replica lacks, in batches, from one replica at a time, and serves those that others lack.
 class Follower {
  public:

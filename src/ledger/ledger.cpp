@@ -3,7 +3,6 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
-#include <bit>
 #include <ranges>
 #include <set>
 #include <utility>
@@ -14,7 +13,9 @@
 #include "ledger/follower.hpp"
 #include "ledger/forks.hpp"
 #include "ledger/incumbents.hpp"
+#include "ledger/offers.hpp"
 #include "ledger/proposer.hpp"
+#include "ledger/relay.hpp"
 #include "ledger/survey.hpp"
 #include "ledger/tally.hpp"
 #include "ledger/version_gate.hpp"
@@ -43,7 +44,7 @@ class Replica final : public Ledger {
         follower_(context_),
         forks_(context_, provenance, [this] { histories_compared(); }),
         proposer_(context_, survey_, follower_, declarations_, gate_,
-                  [this](peer::Record record) { announce(std::move(record)); }) {
+                  [this](peer::Record record, const auto& holders) { announce(std::move(record), holders); }) {
     runtime.after(context_.jitter(tick_interval), [this] { tick(); });
     if (context_.standing() == Standing::superseded) {
       context_.log.sync();
@@ -72,7 +73,11 @@ class Replica final : public Ledger {
         answer_fetch(from, message);
         break;
       case peer::LedgerMessage::kEntries:
-        learn_batch(from, message);
+        if (!message.entries().records().empty()) {
+          learn_batch(from, message);
+        } else if (!forks_.differs(from) && take_decision(message)) {
+          return;
+        }
         break;
       case peer::LedgerMessage::kChallenge:
       case peer::LedgerMessage::kChallengeMet:
@@ -209,6 +214,12 @@ class Replica final : public Ledger {
   void take_part(ReplicaId from, const peer::LedgerMessage& message) {
     if (message.has_absence()) {
       declarations_.hear(from, message.absence());
+    } else if (message.has_models()) {
+      for (const peer::ModelRegistered& model : message.models().each()) {
+        peer::Record record;
+        *record.mutable_model_registered() = model;
+        proposer_.propose(std::move(record), Instant::max());
+      }
     } else if (message.has_prepare() || message.has_accept()) {
       answer_request(from, message);
     } else {
@@ -216,7 +227,9 @@ class Replica final : public Ledger {
       if (message.has_accepted() && message.accepted().slot() == context_.log.open_slot()) {
         vote_heard_at_ = context_.runtime.now();
       }
-      if (message.has_accepted() && tally_.count(from, message.accepted()) && context_.log.has_room()) {
+      if (message.has_accepted() && context_.crowd() > 1) {
+        relay_.gather(from, message.accepted());
+      } else if (message.has_accepted() && tally_.count(from, message.accepted()) && context_.log.has_room()) {
         learn_from_votes();
       }
     }
@@ -244,18 +257,30 @@ class Replica final : public Ledger {
       answer_prepare(context_, from, message.prepare());
     } else {
       proposer_.notice(message.accept().ballot());
-      answer_accept(context_, from, message.accept());
+      answer_accept(context_, relay_.pass_on(from, message), message.accept());
       accepted_at_ = context_.runtime.now();
+      offers_.offered(message.accept());
+      learn_if_matched();
     }
   }
 
   /// A quorum has the record on disk, so it is final before any replica writes it down as decided.
-  void announce(peer::Record record) {
+  void announce(peer::Record record, const std::vector<ReplicaId>& holders) {
     if (record.has_refusals()) {
       context_.count("ledger_refusals_shared_a_ballot");
+    } else if (record.has_registrations()) {
+      context_.count("ledger_models_shared_a_ballot");
     }
     const std::vector<Entry> entries = context_.log.append_chosen(std::move(record));
-    context_.send(context_.others(), batch_of(entries));
+    peer::LedgerMessage decision;
+    decision.mutable_entries()->set_first_slot(entries.front().slot);
+    decision.mutable_entries()->set_last_chain(entries.back().chain.bytes());
+    if (context_.crowd() > 1) {
+      for (const ReplicaId holder : holders) {
+        *decision.mutable_entries()->add_holders() = encode_boot(holder, {});
+      }
+    }
+    context_.send(context_.others(), std::move(decision));
     accepted_at_.reset();
     for (const Entry& entry : entries) {
       report(entry);
@@ -268,10 +293,50 @@ class Replica final : public Ledger {
     if (accepted_at_) {
       context_.observe_round_trip(2 * (context_.runtime.now() - *std::exchange(accepted_at_, std::nullopt)));
     }
-    for (const Entry& entry : context_.log.append_chosen(context_.log.votes().accepted().record())) {
+    learn_chosen(context_.log.votes().accepted().record());
+  }
+
+  void learn_chosen(peer::Record record) {
+    for (const Entry& entry : context_.log.append_chosen(std::move(record))) {
       report(entry);
     }
     learned();
+  }
+
+  /// False if the record is to be fetched from the sender. In a crowd it is likely still on its way down the tree.
+  bool take_decision(const peer::LedgerMessage& message) {
+    if (message.entries().first_slot() != context_.log.open_slot()) {
+      return false;
+    }
+    offers_.decided(message.entries().last_chain());
+    if (learn_if_matched()) {
+      return true;
+    }
+    context_.count("ledger_decision_before_its_record");
+    const std::vector<ReplicaId> holders = context_.members_among(message.entries().holders());
+    if (holders.empty()) {
+      return false;
+    }
+    context_.runtime.after(2 * context_.round_trip, [this, holder = holders[context_.runtime.random() % holders.size()],
+                                                     last = message.position()] { follow(holder, last); });
+    return true;
+  }
+
+  bool learn_if_matched() {
+    std::optional<peer::Record> record = context_.log.has_room() ? offers_.match() : std::nullopt;
+    if (!record) {
+      return false;
+    }
+    observe_pace();
+    learn_chosen(std::move(*record));
+    return true;
+  }
+
+  /// Replicas that never propose learn the pace of the network from how long a decision takes.
+  void observe_pace() {
+    if (accepted_at_) {
+      context_.observe_round_trip(context_.runtime.now() - *std::exchange(accepted_at_, std::nullopt));
+    }
   }
 
   void learn_batch(ReplicaId from, const peer::LedgerMessage& message) {
@@ -296,10 +361,7 @@ class Replica final : public Ledger {
     if (!same) {
       return;
     }
-    if (accepted_at_) {
-      // Replicas that never propose learn the pace of the network this way.
-      context_.observe_round_trip(context_.runtime.now() - *std::exchange(accepted_at_, std::nullopt));
-    }
+    observe_pace();
     for (const peer::Record& record : fresh) {
       report(context_.log.append(record));
     }
@@ -309,6 +371,7 @@ class Replica final : public Ledger {
   void report(const Entry& entry) {
     stops_for_protocol();
     watch_seat();
+    offers_.slot_filled();
     proposer_.slot_filled(entry);
     events_.decided(entry);
   }
@@ -327,6 +390,7 @@ class Replica final : public Ledger {
   }
 
   void learned() {
+    declarations_.forget_outdated();
     if (early_request_ && early_request_->message.position() <= position()) {
       const Request request = *std::exchange(early_request_, std::nullopt);
       context_.count("ledger_request_overtook_entry");
@@ -358,20 +422,14 @@ class Replica final : public Ledger {
     }
   }
 
-  // A decision that is merely slow must not make proposers of all who wait for it. In a crowd a few have the first
-  // turn, and twice as many each next one.
+  // A decision that is merely slow must not make proposers of all who wait for it.
   [[nodiscard]] bool slot_is_stalled() const {
-    constexpr std::size_t first_finishers = 4;
     if (!accepted_at_ || !context_.log.votes().has_accepted()) {
       return false;
     }
-    const std::vector<ReplicaId>& all = context_.everyone;
-    const std::size_t place = (std::ranges::find(all, context_.self) - all.begin() + position()) % all.size();
-    // Far apart in the list, so that they do not fail together.
-    const std::size_t turn = place % (all.size() / first_finishers + 1);
-    const Duration wait = context_.crowd() == 1
-                              ? tick_interval
-                              : (1 + static_cast<int>(std::bit_width(turn))) * (tick_interval + context_.round_trip);
+    const Duration wait = context_.crowd() == 1 ? tick_interval
+                                                : (1 + context_.turn_of(context_.self, position())) *
+                                                      (tick_interval + context_.round_trip);
     return context_.runtime.now() - std::max(*accepted_at_, vote_heard_at_) >= wait;
   }
 
@@ -396,6 +454,8 @@ class Replica final : public Ledger {
   Forks forks_;
   Proposer proposer_;
   Tally tally_{context_};
+  Relay relay_{context_};
+  Offers offers_{context_};
   bool enrolled_ = false;
   bool was_seated_ = false;
   Lineage lineage_;

@@ -33,6 +33,21 @@ Digest extend_chain(const Digest& before, const peer::Record& record) {
   return Digest::of(before.bytes() + record.SerializeAsString());
 }
 
+std::vector<peer::Record> records_of(peer::Record proposed) {
+  std::vector<peer::Record> records;
+  for (const peer::Incomplete& refusal : proposed.refusals().each()) {
+    *records.emplace_back().mutable_incomplete() = refusal;
+  }
+  for (const peer::ModelRegistered& model : proposed.registrations().each()) {
+    *records.emplace_back().mutable_model_registered() = model;
+  }
+  if (records.empty()) {
+    records.push_back(std::move(proposed));
+  }
+  std::for_each(records.begin(), std::prev(records.end()), [](peer::Record& record) { record.set_continues(true); });
+  return records;
+}
+
 Log::Log(Runtime& runtime, Disk& disk, ProtocolRange supported, Task synced)
     : runtime_(runtime), disk_(disk), synced_(std::move(synced)) {
   require_readable(disk_.get(activated_key), supported);
@@ -248,14 +263,8 @@ Entry Log::append(peer::Record record) {
 }
 
 std::vector<Entry> Log::append_chosen(peer::Record chosen) {
-  if (!chosen.has_refusals()) {
-    return {append(std::move(chosen))};
-  }
   std::vector<Entry> appended;
-  for (const peer::Incomplete& refusal : chosen.refusals().each()) {
-    peer::Record record;
-    *record.mutable_incomplete() = refusal;
-    record.set_continues(std::ssize(appended) + 1 < chosen.refusals().each_size());
+  for (peer::Record& record : records_of(std::move(chosen))) {
     appended.push_back(append(std::move(record)));
   }
   return appended;

@@ -15,6 +15,8 @@ namespace tieline::ledger {
 
 /// The chain after `record`, given the chain before it.
 Digest extend_chain(const Digest& before, const peer::Record& record);
+/// One for each slot that a proposal fills once it is decided.
+std::vector<peer::Record> records_of(peer::Record proposed);
 
 /// All that a replica keeps: the decided entries, who may vote, and its own votes in the open slot.
 ///
@@ -68,7 +70,7 @@ class Log {
   [[nodiscard]] bool has_room() const;
   /// Fills the open slot, and forgets the votes in it.
   Entry append(peer::Record record);
-  /// Likewise with a proposal that is decided. Several refusals fill the following slots too.
+  /// Likewise with a proposal that is decided. Several refusals or models fill the following slots too.
   std::vector<Entry> append_chosen(peer::Record chosen);
   void note_own_seat(Slot slot) { own_seat_slot_ = slot; }
 

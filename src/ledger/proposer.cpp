@@ -12,7 +12,7 @@ using namespace std::chrono_literals;
 constexpr Duration expectation = 5s;
 /// Lets answers that are under way arrive, so that one record seats more boots and no cold ballot begins needlessly.
 constexpr Duration gathering = 20ms;
-constexpr Duration crowded_turns = 500ms;
+constexpr Duration turn_per_rival = 8ms;
 constexpr int max_backoff_doublings = 10;
 constexpr Duration max_backoff = 2s;
 /// Enough for both phases of the farthest proposer. One that cannot succeed gets at most half of the time.
@@ -21,7 +21,7 @@ constexpr Duration right_of_way = 1s;
 }  // namespace
 
 Proposer::Proposer(Context& context, Survey& survey, const Follower& follower, const Declarations& declarations,
-                   const VersionGate& gate, std::function<void(peer::Record)> chosen)
+                   const VersionGate& gate, Chosen chosen)
     : context_(context),
       survey_(survey),
       follower_(follower),
@@ -45,6 +45,12 @@ void Proposer::propose(peer::Record record, Instant until) {
     expecting_until_ = {};
   }
   backlog_.add(std::move(record), until);
+  handed_over_at_.reset();
+  wake();
+}
+
+void Proposer::declared() {
+  handed_over_at_.reset();
   wake();
 }
 
@@ -74,6 +80,10 @@ void Proposer::notice(const peer::Ballot& ballot) {
     return;
   }
   highest = ballot;
+  if (const ReplicaId rival = replica_of(ballot.proposer());
+      context_.membership.has(rival) && std::exchange(last_proposer_, rival) != rival) {
+    handed_over_at_.reset();
+  }
   // A cold ballot may have reached only a few acceptors, so an ordinary attempt carries on beside it.
   if (slot_.attempt && slot_.attempt->ballot().cold() == ballot.cold() && !std::exchange(slot_.outranked, true)) {
     context_.count("ledger_ballot_outranked");
@@ -104,7 +114,6 @@ void Proposer::slot_filled(const Entry& entry) {
   const bool won = slot_.attempt && slot_.attempt->phase() == BallotAttempt::Phase::chosen;
   const bool contested = slot_.ordinary.rivals > 1 || slot_.outranked;
   slot_ = {};
-  spread_turns(contested);
   slot_.preparing_ahead = context_.runtime.now() < expecting_until_;
   if (!won && has_wish()) {
     // All who waited for the slot hear of it at once.
@@ -113,15 +122,35 @@ void Proposer::slot_filled(const Entry& entry) {
   wake();
 }
 
-// In a crowd hundreds may wait, each with a model to register, and every ballot costs a message to all. Their number
-// shows only in how often they collide, so the span over which they draw their turns follows that.
-void Proposer::spread_turns(bool contested) {
-  if (context_.crowd() > 1) {
-    const auto most = static_cast<double>(context_.everyone.size());
-    turns_ = std::clamp(turns_ * (contested ? 4 : 0.7), 1.0, most);
-    const auto span = std::chrono::round<Duration>(turns_ * context_.round_trip);
-    slot_.patient_turn = has_wish() ? context_.runtime.now() + context_.jitter(span) : Instant::min();
+// Every ballot costs a message to all. If the collector fails, the first to lose patience becomes the next.
+bool Proposer::hands_over() {
+  constexpr int round_trips_for_two_slots = 8;
+  const peer::Record* next = backlog_.next();
+  if (context_.crowd() == 1 || last_proposer_ == context_.self || !context_.seated() || slot_.finishing ||
+      slot_.preparing_ahead || (next != nullptr && !next->has_model_registered())) {
+    return false;
   }
+  if (!handed_over_at_) {
+    handed_over_at_ = context_.runtime.now();
+    context_.count("ledger_wish_handed_over");
+    peer::LedgerMessage message;
+    if (const peer::Absence* own = declarations_.own()) {
+      *message.mutable_absence() = *own;
+      context_.send(last_proposer_, message);
+    }
+    if (next != nullptr) {
+      *message.mutable_models() = backlog_.models();
+      context_.send(last_proposer_, message);
+    }
+  }
+  const int round_trips = (context_.link.connected(last_proposer_) ? round_trips_for_two_slots : 0) +
+                          context_.turn_of(context_.self, raw(last_proposer_.center));
+  const Instant own_turn = *handed_over_at_ + round_trips * std::max(context_.round_trip, gathering);
+  if (context_.runtime.now() >= own_turn) {
+    return false;
+  }
+  wake_at(own_turn);
+  return true;
 }
 
 void Proposer::hold_back(Kind kind, Duration delay) {
@@ -142,7 +171,8 @@ void Proposer::wake_at(Instant when) {
 }
 
 bool Proposer::has_wish() {
-  return !context_.seated() || slot_.finishing || declarations_.own() != nullptr || backlog_.next() != nullptr;
+  return !context_.seated() || slot_.finishing || declarations_.own() != nullptr || backlog_.next() != nullptr ||
+         (context_.crowd() > 1 && last_proposer_ == context_.self && declarations_.any_waits());
 }
 
 bool Proposer::has_urgent_wish() {
@@ -156,8 +186,7 @@ Instant Proposer::next_turn(Kind kind) {
     return current.not_before;
   }
   if (!has_urgent_wish()) {
-    const bool is_awaited = slot_.preparing_ahead || slot_.finishing;
-    return std::max({current.not_before, giving_way_until_, is_awaited ? Instant::min() : slot_.patient_turn});
+    return std::max(current.not_before, giving_way_until_);
   }
   // Only once in a slot, or a proposer that reaches no quorum would keep all others from theirs.
   const bool passes = current.rivals > 0 && !is_urgent(current.highest) && !slot_.hurried;
@@ -168,7 +197,7 @@ std::optional<peer::Record> Proposer::wish() {
   if (!context_.seated()) {
     return gate_.joining();
   }
-  if (declarations_.own() != nullptr) {
+  if (declarations_.own() != nullptr || (context_.crowd() > 1 && !has_urgent_wish() && declarations_.any_waits())) {
     peer::Record record;
     *record.mutable_absences() = declarations_.waiting();
     return record;
@@ -185,6 +214,9 @@ std::optional<Proposer::Kind> Proposer::possible_kind() const {
     return std::nullopt;  // An old list of seats would hide the running quorum.
   }
   if (context_.log.protocol() > 0 && context_.log.protocol() < context_.supported.oldest && !gate_.joining()) {
+    return std::nullopt;
+  }
+  if (!context_.seated() && !survey_.is_asking_all()) {
     return std::nullopt;
   }
   const bool running = context_.seated() || survey_.finds_running_quorum();
@@ -205,7 +237,7 @@ void Proposer::step() {
     attempt->tally();  // The grace may have ended since the last vote.
   }
   if (attempt != nullptr && attempt->phase() == BallotAttempt::Phase::chosen) {
-    chosen_(*attempt->record());
+    chosen_(*attempt->record(), attempt->holders());
     return;
   }
   slot_.preparing_ahead = slot_.preparing_ahead && context_.runtime.now() < expecting_until_;
@@ -223,9 +255,12 @@ void Proposer::step() {
     drive(*attempt);
     return;
   }
+  if (hands_over()) {
+    return;
+  }
   if (!context_.seated() && !std::exchange(slot_.gathered, true)) {
     // All find the quorum at once, and every ballot costs each of them a sync.
-    const Duration turn = context_.crowd() > 1 ? context_.jitter(context_.crowd() * crowded_turns) : Duration();
+    const Duration turn = context_.crowd() > 1 ? context_.jitter((1 + survey_.rivals()) * turn_per_rival) : Duration();
     hold_back(Kind::ordinary, gathering + turn);
     hold_back(Kind::cold, gathering + turn);
   }
@@ -254,6 +289,7 @@ void Proposer::begin(Kind kind) {
   context_.count(kind == Kind::cold ? "ledger_cold_ballot" : "ledger_ballot");
   slot_.attempt = std::make_unique<BallotAttempt>(context_, survey_, ballot);
   slot_.outranked = false;
+  last_proposer_ = context_.self;
   if (kind == Kind::cold) {
     hold_back(kind, gathering + 4 * context_.round_trip);  // It gets this long even if it is soon outdated.
   }

@@ -17,14 +17,18 @@ namespace tieline::ledger {
 /// Decides what this replica proposes, when, and with which kind of ballot. Safety rests on BallotAttempt, not on this.
 class Proposer {
  public:
-  /// `chosen` must fill the open slot with the record.
+  /// It must fill the open slot with the record, which the holders have accepted.
+  using Chosen = std::function<void(peer::Record, const std::vector<ReplicaId>& holders)>;
+
   Proposer(Context& context, Survey& survey, const Follower& follower, const Declarations& declarations,
-           const VersionGate& gate, std::function<void(peer::Record)> chosen);
+           const VersionGate& gate, Chosen chosen);
 
   void prepare();
   void propose(peer::Record record, Instant until);
   /// Sees through the record that this replica has accepted, since its proposer seems to be gone.
   void finish_slot();
+  /// This replica has made a new declaration.
+  void declared();
 
   void receive_vote(ReplicaId from, const peer::LedgerMessage& message);
   /// A ballot is under way in the open slot.
@@ -51,7 +55,6 @@ class Proposer {
     bool outranked = false;
     Contest ordinary;
     Contest cold;
-    Instant patient_turn = Instant::min();  ///< For records that can wait.
     bool gathered = false;
     bool hurried = false;  ///< This replica has begun an urgent ballot.
     bool finishing = false;
@@ -71,7 +74,8 @@ class Proposer {
   void drive(BallotAttempt& attempt);
   [[nodiscard]] bool is_worth_continuing(const BallotAttempt& attempt, Kind kind) const;
   Contest& contest(Kind kind) { return kind == Kind::cold ? slot_.cold : slot_.ordinary; }
-  void spread_turns(bool contested);
+  /// True while this replica leaves its wishes to the last proposer.
+  bool hands_over();
   void hold_back(Kind kind, Duration delay);
 
   Context& context_;
@@ -79,12 +83,14 @@ class Proposer {
   const Follower& follower_;
   const Declarations& declarations_;
   const VersionGate& gate_;
-  std::function<void(peer::Record)> chosen_;
+  Chosen chosen_;
   Backlog backlog_;
   OpenSlot slot_;
   Instant expecting_until_;
   Instant giving_way_until_ = Instant::min();
-  double turns_ = 1;  ///< The round trips over which those who wait for a slot spread their ballots.
+  /// In a crowd it collects the declarations and models, of which hundreds may wait at once.
+  ReplicaId last_proposer_ = context_.self;
+  std::optional<Instant> handed_over_at_;
   Slot last_urgent_slot_ = 0;
   std::optional<Instant> alarm_;
 };

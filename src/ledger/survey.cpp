@@ -12,6 +12,9 @@ constexpr Duration first_interval = 100ms;
 constexpr Duration last_interval = 500ms;
 constexpr Duration answer_lifetime = 1s;
 constexpr Duration presumed_gone = 2s;
+constexpr Duration asking_turn = 250ms;
+/// The one that asks all may lack a quorum that this replica would find. And an operator must be told who is absent.
+constexpr Duration longest_deference = 4s;
 
 }  // namespace
 
@@ -32,16 +35,54 @@ void Survey::set_polling(bool polling) {
   }
   ++polls_begun_;
   for (auto& [replica, peer] : peers_) {
-    peer = {.boot = peer.boot, .position = peer.position, .heard_at = peer.heard_at, .protocols = peer.protocols};
+    peer = {.boot = peer.boot,
+            .position = peer.position,
+            .heard_at = peer.heard_at,
+            .protocols = peer.protocols,
+            .asked_all_at = peer.asked_all_at};
   }
   if (polling) {
-    poll(context_.crowd() * first_interval);
+    polling_since_ = context_.runtime.now();
+    begin_polls();
   }
 }
 
+void Survey::begin_polls() {
+  ++polls_begun_;
+  poll(context_.crowd() * first_interval);
+}
+
+bool Survey::is_rival(ReplicaId replica) const {
+  return replica != context_.self &&
+         peers_.at(replica).asked_all_at > context_.runtime.now() - context_.crowd() * presumed_gone &&
+         awaits_seat(replica) && context_.link.connected(replica);
+}
+
+int Survey::rivals() const {
+  return static_cast<int>(std::ranges::count_if(context_.everyone, [this](ReplicaId each) { return is_rival(each); }));
+}
+
+bool Survey::should_ask_all() const {
+  const Duration waited = context_.runtime.now() - polling_since_;
+  if (context_.crowd() == 1 || context_.seated() || waited >= context_.crowd() * longest_deference) {
+    return true;
+  }
+  const auto order = [this](ReplicaId replica) { return std::pair(context_.turn_of(replica, 0), replica); };
+  // One that is behind gets no entries from this replica until this has heard a quorum.
+  const bool defers = std::ranges::any_of(context_.everyone, [&](ReplicaId each) {
+    return is_rival(each) && peers_.at(each).position >= context_.log.position() && order(each) < order(context_.self);
+  });
+  return !defers && (met_seated_boot_ || waited >= context_.turn_of(context_.self, 0) * context_.crowd() * asking_turn);
+}
+
 void Survey::poll(Duration interval) {
+  asking_all_ = should_ask_all();
   std::vector<ReplicaId> due;
   for (auto& [replica, peer] : peers_) {
+    if (!asking_all_ && replica.center != context_.self.center && context_.turn_of(replica, 0) > 0) {
+      peer.asked = false;
+      continue;
+    }
     peer.asked = peer.asked || !peer.answered_at ||
                  context_.runtime.now() - *peer.answered_at >= context_.crowd() * answer_lifetime;
     if (peer.asked) {
@@ -64,6 +105,7 @@ void Survey::poll(Duration interval) {
 peer::LedgerMessage Survey::hello(bool asks, bool answers) const {
   peer::LedgerMessage message;
   message.mutable_hello()->set_asks(asks);
+  message.mutable_hello()->set_asks_all(asks && asking_all_);
   message.mutable_hello()->set_answers(answers);
   message.mutable_hello()->set_overridden(context_.overridden());
   message.mutable_hello()->set_inherits_seat(context_.inherits_seat());
@@ -78,19 +120,25 @@ void Survey::hear(ReplicaId from, const peer::LedgerMessage& message) {
   peer.position = std::max(peer.position, message.position());
   peer.heard_at = context_.runtime.now();
   peer.protocols = {message.protocol(), message.newest_protocol()};
+  if (message.hello().asks_all()) {
+    peer.asked_all_at = peer.heard_at;
+  }
   if (polling_ && message.hello().answers()) {
     peer.answered_at = peer.heard_at;
     peer.overridden = message.hello().overridden();
     peer.inherits_seat = message.hello().inherits_seat() && message.position() >= context_.log.amended_slot();
     peer.asked = false;
     peer.unanswered = {};
+    if (peer.boot == context_.log.seat(from).boot && !std::exchange(met_seated_boot_, true) && !asking_all_) {
+      begin_polls();
+    }
     changed_();
   }
   // A replica that cannot write cannot vote, so it keeps silent, lest a cold ballot begin that it cannot finish.
   // So does a superseded one, which answers only those who have yet to learn of the amendment.
   const bool retired = !context_.votes() && message.position() >= context_.log.amended_slot();
   if (message.hello().asks() && !context_.log.disk_refuses() && !retired) {
-    const bool asks_back = polling_ && !peer.answered_at && !message.hello().answers();
+    const bool asks_back = polling_ && asking_all_ && !peer.answered_at && !message.hello().answers();
     context_.send(from, hello(asks_back, true));
   }
 }

@@ -10,6 +10,8 @@
 namespace tieline::ledger {
 
 /// Who is running, under which boot ID. It polls only while this replica is joining or needs a cold ballot.
+///
+/// One proposer seats all who answer it. So when a crowd starts, most ask only a few, and leave the rest to that one.
 class Survey {
  public:
   /// Calls `changed` when the answers below may have changed.
@@ -19,6 +21,12 @@ class Survey {
   /// Takes note of any message, and answers a hello.
   void hear(ReplicaId from, const peer::LedgerMessage& message);
 
+  [[nodiscard]] bool is_asking_all() const { return asking_all_; }
+  /// How many that wait for a seat are.
+  [[nodiscard]] int rivals() const;
+  [[nodiscard]] bool is_heard_since(ReplicaId replica, Instant when) const {
+    return last_boot(replica) != BootId{} && peers_.at(replica).heard_at >= when;
+  }
   [[nodiscard]] bool finds_running_quorum() const;
   [[nodiscard]] bool finds_cold_quorum() const;
   [[nodiscard]] bool is_silent(ReplicaId replica) const;
@@ -38,6 +46,7 @@ class Survey {
     Slot position = 0;
     Instant heard_at;
     ProtocolRange protocols;
+    Instant asked_all_at = Instant::min();
     std::optional<Instant> answered_at;  ///< By this boot, in this poll.
     bool overridden = false;
     bool inherits_seat = false;
@@ -47,6 +56,9 @@ class Survey {
   };
 
   [[nodiscard]] bool present(const Peer& peer) const;
+  [[nodiscard]] bool is_rival(ReplicaId replica) const;
+  [[nodiscard]] bool should_ask_all() const;
+  void begin_polls();
   void poll(Duration interval);
   [[nodiscard]] peer::LedgerMessage hello(bool asks, bool answers) const;
 
@@ -55,6 +67,9 @@ class Survey {
   Task changed_;
   std::map<ReplicaId, Peer> peers_;
   bool polling_ = false;
+  bool asking_all_ = false;
+  bool met_seated_boot_ = false;
+  Instant polling_since_;
   std::uint64_t polls_begun_ = 0;
 };
 

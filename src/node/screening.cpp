@@ -25,6 +25,8 @@ class Screen {
       record(message.accept().record());
     } else if (message.promised().has_accepted()) {
       record(message.promised().accepted().record());
+    } else if (message.has_models()) {
+      registrations(message.models());
     } else if (message.has_entries()) {
       digest(message.entries().last_chain());
     }
@@ -124,6 +126,13 @@ class Screen {
     std::ranges::for_each(centers, [this](std::uint32_t center) { member(center); });
   }
 
+  static void registrations(const peer::Registrations& models) {
+    require(!models.each().empty(), "a proposal fills a slot");
+    for (const peer::ModelRegistered& registered : models.each()) {
+      digest(registered.model());
+    }
+  }
+
   /// It may be of a charter that this replica has yet to learn.
   static void record(const peer::Record& record) {
     require(record.kind_case() != peer::Record::KIND_NOT_SET, "a record is of a known kind");
@@ -140,6 +149,8 @@ class Screen {
       }
     } else if (record.has_incomplete()) {
       reason(record.incomplete().reason());
+    } else if (record.has_registrations()) {
+      registrations(record.registrations());
     } else if (record.has_refusals()) {
       require(!record.refusals().each().empty(), "a proposal fills a slot");
       for (const peer::Incomplete& refusal : record.refusals().each()) {

@@ -58,7 +58,7 @@ TEST_F(Backlogged, ManyRefusalsShareABallotAndAreHandedOutTogether) {
   cluster.world().run_for(2s);
   EXPECT_TRUE(cluster.ledger(replica(2, 0)).outcome(SnapshotId{1000}));
   cluster.network().tap([](ReplicaId, ReplicaId, const peer::LedgerMessage& message) {
-    EXPECT_FALSE(message.has_entries() && message.entries().records().rbegin()->continues());
+    EXPECT_FALSE(!message.entries().records().empty() && message.entries().records().rbegin()->continues());
   });
   cluster.machine(away).start();
   ASSERT_TRUE(cluster.settle(3s));

@@ -65,5 +65,50 @@ TEST_F(Crowd, AllRegisterTheirModelsAtOnceWithFewBallotsEach) {
   EXPECT_LT(votes, 4 * replicas * centers);
 }
 
+TEST_F(Crowd, FewTakeOverFromACollectorThatHangs) {
+  const ReplicaId collector = replica(7, 1);
+  ASSERT_TRUE(cluster.publish(collector, 1));
+  ASSERT_TRUE(cluster.settle(1s));
+  cluster.machine(collector).pause();
+  std::vector<ReplicaId> others = cluster.everyone();
+  std::erase(others, collector);
+  for (const ReplicaId id : others) {
+    cluster.ledger(id).declare({});
+  }
+  cluster.world().run_for(1s);
+  EXPECT_TRUE(std::ranges::all_of(others, [&](ReplicaId id) { return cluster.ledger(id).caught_up_once(id); }));
+  EXPECT_LT(counted("ledger_ballot"), replicas / 4);
+}
+
+TEST_F(Crowd, ASolutionPassesACollectorThatIsNeverDone) {
+  const auto declare_for = [&](Duration span) {
+    for (; span > 0ms; span -= 10ms) {
+      cluster.ledger(replica(3 + cluster.world().random().below(centers - 2), 0)).declare({});
+      cluster.world().run_for(10ms);
+    }
+  };
+  for (std::uint32_t snapshot = 1; snapshot <= 6; ++snapshot) {
+    declare_for(500ms + snapshot * 10ms);
+    cluster.ledger(replica(1, snapshot % 3)).propose(published(snapshot));
+    declare_for(400ms);
+    EXPECT_TRUE(cluster.ledger(replica(2, 0)).outcome(SnapshotId{snapshot})) << snapshot;
+  }
+}
+
+TEST_F(Crowd, ARecordIsDecidedThoughNoReplicaHearsItsSiblings) {
+  cluster.network().drop_if(
+      [](ReplicaId from, ReplicaId to, const auto&) { return from != to && from.center == to.center; });
+  EXPECT_TRUE(cluster.publish(replica(1, 0), 1, 1s));
+}
+
+TEST_F(Crowd, ARecordThatARelayLosesIsFetchedFromOthersThanItsProposer) {
+  const ReplicaId proposer = replica(1, 0);
+  cluster.network().drop_if([&](ReplicaId from, ReplicaId to, const peer::LedgerMessage& message) {
+    return (message.has_accept() && raw(to.center) > 30) || (from == proposer && message.entries().records_size() > 0);
+  });
+  ASSERT_TRUE(cluster.publish(proposer, 1));
+  EXPECT_TRUE(cluster.settle(200ms));
+}
+
 }  // namespace
 }  // namespace tieline::ledger

@@ -183,6 +183,20 @@ TEST(Faults, ARecordThatOnlyItsDeadProposerKnewIsFinishedByTheAcceptors) {
   EXPECT_TRUE(cluster.settle(3s));
 }
 
+TEST(Faults, ADecisionIsNotTakenForAProposalThatLost) {
+  Running cluster({5});
+  const ReplicaId misled = replica(1, 4);
+  const ReplicaId loser = replica(1, 0);
+  cluster.network().drop_if([&](ReplicaId from, ReplicaId to, const Message& message) {
+    return (message.has_accept() && (from == loser) != (to == misled)) || (from == misled && message.has_promised());
+  });
+  ASSERT_FALSE(cluster.publish(loser, 1, 50ms));
+  cluster.machine(loser).crash();
+  ASSERT_TRUE(cluster.publish(replica(1, 1), 2, 500ms));
+  ASSERT_TRUE(cluster.settle(10ms));
+  EXPECT_FALSE(cluster.ledger(misled).outcome(SnapshotId{1}));
+}
+
 TEST(Faults, AFullDiskCastsNoVoteButKeepsLearning) {
   Running cluster({3});
   cluster.machine(replica(1, 2)).disk().set_full(true);

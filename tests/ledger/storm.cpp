@@ -6,6 +6,7 @@
 #include <array>
 
 #include "ledger/cluster.hpp"
+#include "ledger/quorum.hpp"
 
 namespace tieline::ledger {
 namespace {
@@ -23,8 +24,9 @@ std::vector<std::uint32_t> draw_shape(std::uint64_t seed) {
 
 class Storm {
  public:
-  Storm(std::uint64_t seed, Planted planted, Members members, Programs programs)
-      : cluster_(seed, draw_shape(seed)),
+  Storm(std::uint64_t seed, const std::vector<std::uint32_t>& shape, Planted planted, Members members,
+        Programs programs)
+      : cluster_(seed, shape),
         world_(cluster_.world()),
         random_(world_.random()),
         planted_(planted),
@@ -73,6 +75,8 @@ class Storm {
   };
 
   static constexpr std::size_t steps = 150;
+
+  [[nodiscard]] int crowd() const { return crowd_of(cluster_.everyone().size()); }
 
   void draw_conditions() {
     simulation::Conditions& conditions = world_.conditions();
@@ -138,7 +142,9 @@ class Storm {
     }
     newest_snapshot_ += random_.below(2);
     const std::uint64_t snapshot = newest_snapshot_ - random_.below(3);
-    const std::array records{published(snapshot, std::to_string(wishes_.size())), incomplete(snapshot),
+    // Long enough for a crowd to send it down a tree.
+    const std::string padding(crowd() > 1 ? 20'000 : 0, ' ');
+    const std::array records{published(snapshot, std::to_string(wishes_.size()) + padding), incomplete(snapshot),
                              published(snapshot), model_registered(1, std::to_string(random_.below(4)))};
     wishes_.push_back({id, machine.life(), random_.pick(records)});
     cluster_.ledger(id).propose(wishes_.back().record);
@@ -329,6 +335,17 @@ class Storm {
     return ledger.outcome(SnapshotId{snapshot}) || (latest && latest->record.published().snapshot() > snapshot);
   }
 
+  /// An amendment that only a crashed run has learnt must be decided again, under the charter before it.
+  const Membership& newest_known_charter() {
+    std::uint64_t revision = 0;
+    for (const ReplicaId id : cluster_.everyone()) {
+      if (!gone_.contains(id)) {
+        revision = std::max(revision, cluster_.ledger(id).amendment().value_or(peer::Amendment()).revision());
+      }
+    }
+    return cluster_.adopted().at(revision);
+  }
+
   /// With machines gone from over half the centers, a cold start can show nothing, and waits for their replacements.
   void replace_lost_machines_if_needed() {
     const auto whole = [this](const Center& center) {
@@ -346,11 +363,12 @@ class Storm {
       world_.run_for(Cluster::grace + 10s);
     }
     bool waiting = false;
-    for (const ReplicaId id : cluster_.membership().replicas()) {
+    const Membership& charter = newest_known_charter();
+    for (const ReplicaId id : charter.replicas()) {
       if (!gone_.contains(id) && !cluster_.ledger(id).enrolled()) {
         waiting = true;
         const std::vector<ReplicaId> absent = cluster_.ledger(id).absent();
-        if (enough(cluster_.membership()) || absent.empty() ||
+        if (enough(charter) || absent.empty() ||
             !std::ranges::all_of(absent, [this](ReplicaId other) { return gone_.contains(other); })) {
           cluster_.fail("a replica waits without need, or names the wrong ones");
         }
@@ -414,7 +432,13 @@ class Storm {
 }  // namespace
 
 StormResult run_storm(std::uint64_t seed, Planted planted, Members members, Programs programs) {
-  return Storm(seed, planted, members, programs).run();
+  return Storm(seed, draw_shape(seed), planted, members, programs).run();
+}
+
+StormResult run_crowded_storm(std::uint64_t seed) {
+  std::vector<std::uint32_t> shape(18, 3);
+  shape.insert(shape.end(), {5, 1, 5, 1});
+  return Storm(seed, shape, Planted::nothing, Members::fixed, Programs::same).run();
 }
 
 }  // namespace tieline::ledger

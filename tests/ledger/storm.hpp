@@ -28,5 +28,7 @@ struct StormResult {
 /// are a minority, at every size that the center has had. Any replica may be silent for longer than the grace.
 StormResult run_storm(std::uint64_t seed, Planted planted = Planted::nothing, Members members = Members::fixed,
                       Programs programs = Programs::same);
+/// The same among just enough replicas for a crowd, whose messages take other ways.
+StormResult run_crowded_storm(std::uint64_t seed);
 
 }  // namespace tieline::ledger

@@ -5,6 +5,7 @@
 #include <spdlog/spdlog.h>
 
 #include <cstdlib>
+#include <functional>
 
 namespace tieline::ledger {
 namespace {
@@ -14,11 +15,11 @@ std::uint64_t from_environment(const char* name, std::uint64_t otherwise) {
   return text != nullptr ? std::stoull(text) : otherwise;
 }
 
-simulation::Counters run_seeds(std::uint64_t seeds, Members members, Programs programs = Programs::same) {
+simulation::Counters run_seeds(std::uint64_t seeds, const std::function<StormResult(std::uint64_t)>& storm) {
   const std::uint64_t first = from_environment("TIELINE_FIRST_SEED", 0);
   simulation::Counters totals;
   for (std::uint64_t seed = first; seed < first + seeds; ++seed) {
-    const StormResult result = run_storm(seed, Planted::nothing, members, programs);
+    const StormResult result = storm(seed);
     EXPECT_EQ(result.violation, "") << "replay with TIELINE_FIRST_SEED=" << seed << " TIELINE_SEEDS=1";
     for (const auto& [what, count] : result.counters) {
       totals[what] += count;
@@ -28,6 +29,10 @@ simulation::Counters run_seeds(std::uint64_t seeds, Members members, Programs pr
     fmt::print("{:>12} {}\n", count, what);
   }
   return totals;
+}
+
+simulation::Counters run_seeds(std::uint64_t seeds, Members members, Programs programs = Programs::same) {
+  return run_seeds(seeds, [=](std::uint64_t seed) { return run_storm(seed, Planted::nothing, members, programs); });
 }
 
 TEST(Storm, KeepsEveryPromise) {
@@ -83,6 +88,18 @@ TEST(Storm, SurvivesUpgradesAndRollbacks) {
          {"protocol activated", "program too old", "program too new", "disk refused for its protocol"}) {
       EXPECT_TRUE(seeds < 500 || totals[path] > 0) << path << " never ran";
     }
+  }
+}
+
+TEST(Storm, KeepsEveryPromiseInACrowd) {
+  const std::uint64_t seeds = from_environment("TIELINE_CROWD_SEEDS", 40);
+  simulation::Counters totals = run_seeds(seeds, run_crowded_storm);
+  EXPECT_EQ(totals["ledger_message_refused"], 0);
+  for (const char* path :
+       {"ledger_proposal_sent_down_a_tree", "ledger_votes_gathered", "ledger_decision_before_its_record",
+        "ledger_wish_handed_over", "ledger_models_shared_a_ballot", "ledger_record_recovered",
+        "ledger_record_recovered_cold"}) {
+    EXPECT_TRUE(seeds < 40 || totals[path] > 0) << path << " never ran";
   }
 }
 

@@ -8,6 +8,7 @@
 #include <ranges>
 
 #include "ledger/cluster.hpp"
+#include "ledger/quorum.hpp"
 
 namespace tieline::ledger {
 namespace {
@@ -133,15 +134,26 @@ class Traffic : public testing::Test {
 };
 
 TEST_F(Traffic, GrowsWithTheReplicasAndNotWithTheirPairs) {
-  start();
-  declare_everywhere();
-  register_models();
-  publish("a solution", 1);
-  measure("one restart", [this] { cluster.machine(replica(5, 2)).restart(); }, [] { return true; });
+  const std::vector<Cost> of_all{start(), declare_everywhere(), register_models()};
+  std::vector<Cost> solutions{publish("a solution", 1)};
+  const Cost restart =
+      measure("one restart", [this] { cluster.machine(replica(5, 2)).restart(); }, [] { return true; });
   for (std::uint32_t center = 3; center <= centers(); ++center) {
     cluster.machine(replica(center, cluster.world().random().below(3))).pause();
   }
-  publish("with a third paused", 2);
+  solutions.push_back(publish("with a third paused", 2));
+  if (crowd_of(replicas) == 1) {
+    GTEST_SKIP() << "a small federation spends messages to save a hop";
+  }
+  for (const Cost& cost : of_all) {
+    EXPECT_LT(cost.messages, 100 * replicas);
+    EXPECT_LT(cost.time, 5s);
+  }
+  EXPECT_LT(restart.messages, 12 * replicas);
+  for (const Cost& cost : solutions) {
+    EXPECT_LT(cost.messages, 6 * replicas);
+    EXPECT_LT(cost.busiest_bytes, solution(1).ByteSizeLong() * centers() / 4);
+  }
 }
 
 }  // namespace

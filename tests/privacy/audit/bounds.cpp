@@ -140,6 +140,10 @@ std::map<std::string, std::size_t> list_bounds(const PublicSizes& sizes) {
       {"Amendment.approvers", centers},
       {"Entries.records", entries_at_once},
       {"Refusals.each", refusals_at_once},
+      {"Registrations.each", refusals_at_once},
+      {"Route.onward", centers},
+      {"Entries.holders", centers},
+      {"Vote.voters", replicas},
   };
 }
 
