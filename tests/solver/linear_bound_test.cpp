@@ -19,7 +19,7 @@ namespace {
 using ::testing::DoubleNear;
 using ::testing::Pointwise;
 
-enum class Limit : std::uint8_t { none, flow, low_voltage, high_voltage, reactive, headroom };
+enum class Limit : std::uint8_t { none, flow, low_voltage, high_voltage, reactive, headroom, feeder };
 
 /// Puts some limits of one kind just beyond the base solution.
 void tighten(grid::Grid& grid, const AreaReport& base, Limit limit, std::mt19937& random) {
@@ -47,6 +47,15 @@ void tighten(grid::Grid& grid, const AreaReport& base, Limit limit, std::mt19937
     if (is_picked(Limit::headroom)) {
       unit.pmin_mw = std::min(unit.pg_mw, row.power_mva.real()) - margin(1e-3, 0.3);
     }
+  }
+}
+
+/// A load of kilowatts hangs on every tenth bus, and its line is as weak as that allows.
+void add_feeders(grid::Grid& grid) {
+  for (int bus = 0, count = static_cast<int>(grid.buses.size()); bus < count; bus += 10) {
+    enlarge(grid, bus, 1);
+    grid.buses.back().pd_mw = 0.03;
+    grid.branches.back().circuit.x_pu = 1000;
   }
 }
 
@@ -110,8 +119,10 @@ double expect_solved(const LaneArea& area, const std::vector<double>& boundary, 
   Interior interior(problem);
   interior.evaluate();
   double mismatch_pu = 0;
-  for (const Pair& residual : std::span(interior.residuals()).first(base.network.bus_count())) {
-    mismatch_pu = std::max(mismatch_pu, std::hypot(residual.p, residual.q));
+  for (Node bus = 0; bus < base.network.bus_count(); ++bus) {
+    const Pair residual = interior.residuals()[bus];
+    mismatch_pu =
+        std::max(mismatch_pu, std::hypot(residual.p, residual.q) / area.tables.impedance.tolerated_share(bus));
   }
   EXPECT_LT(mismatch_pu, interior_tolerance_pu);
   EXPECT_EQ(find_violations(base.network, interior.state(), interior.voltages(), base.thresholds).violations_size(), 0);
@@ -188,6 +199,9 @@ TEST_P(LinearBounds, WhatIsProvedHoldsInTheTrueEquations) {
     std::mt19937 random(seed);
     grid::Grid grid = random_grid(20 + 3 * seed, seed);
     cut_at_random(grid, 2 + seed % 4, seed);
+    if (limit == Limit::feeder) {
+      add_feeders(grid);
+    }
     grid = has_controls ? with_random_controls(grid, seed).grid : grid;
     if (const auto loose = Federation(grid, {}).solve(); loose->base().refusal() == peer::REASON_NONE) {
       tighten(grid, loose->report(), limit, random);
@@ -214,6 +228,27 @@ TEST_P(LinearBounds, WhatIsProvedHoldsInTheTrueEquations) {
   EXPECT_GT(worst_pu, interior_tolerance_pu / 2) << "the bound is not far too cautious";
 }
 
+TEST(LinearBound, AWeakFeederDoesNotKeepItsAreaFromProving) {
+  grid::Grid grid = random_grid(80, 3);
+  cut_at_random(grid, 4, 3);
+  add_feeders(grid);
+  const Federation federation(grid, single_and_busbar_outages(grid));
+  const auto run = federation.solve_base();
+  int proving_areas = 0;
+  for (const auto& [id, center] : run->centers()) {
+    const LaneArea& area = *dynamic_cast<const SettledArea&>(*center.bases.at(0)).find(0)->base->lanes();
+    int proofs = 0;
+    const Tap tap = [&, asked = id](CenterId to, const peer::Question& question, const peer::Answer&) {
+      if (to == asked && question.has_batch() && !question.batch().has_after()) {
+        proofs += answer_batch(area, question.batch(), AnswerId{1}).detail->bare_states_size();
+      }
+    };
+    std::ignore = Federation(grid, single_and_busbar_outages(grid), {.tap = &tap}).solve();
+    proving_areas += area.tables.impedance.is_high() && proofs > 0 ? 1 : 0;
+  }
+  EXPECT_GT(proving_areas, 1);
+}
+
 TEST(LinearBound, AnAnswersLastBitsDoNotShowWhetherItWasProved) {
   grid::Grid grid = random_grid(80, 3);
   cut_at_random(grid, 4, 3);
@@ -231,7 +266,8 @@ TEST(LinearBound, AnAnswersLastBitsDoNotShowWhetherItWasProved) {
 
 INSTANTIATE_TEST_SUITE_P(Close, LinearBounds,
                          ::testing::Combine(::testing::Values(Limit::none, Limit::flow, Limit::low_voltage,
-                                                              Limit::high_voltage, Limit::reactive, Limit::headroom),
+                                                              Limit::high_voltage, Limit::reactive, Limit::headroom,
+                                                              Limit::feeder),
                                             ::testing::Bool()));
 
 }  // namespace

@@ -57,6 +57,12 @@ double InteriorImpedance::narrowed(double tolerance_pu) const {
   return std::min(tolerance_pu, std::max(allowed_move_pu / largest_pu_, least_tolerance_pu));
 }
 
+bool InteriorImpedance::is_high_through(const Line& line) const {
+  const double impedance_pu =
+      std::min(by_node_pu_[line.from], by_node_pu_[line.to]) + 1 / std::sqrt(std::norm(line.y_ft));
+  return line.from != line.to && interior_tolerance_pu * impedance_pu > allowed_move_pu;
+}
+
 double InteriorImpedance::tolerated_share(Node bus) const {
   return allowed_move_pu / std::max(allowed_move_pu, interior_tolerance_pu * by_node_pu_[bus]);
 }

@@ -18,6 +18,8 @@ class InteriorImpedance {
   [[nodiscard]] bool is_high() const { return narrowed(interior_tolerance_pu) < interior_tolerance_pu; }
   /// The part of the interior's tolerance, at most all, that moves this bus no further than that.
   [[nodiscard]] double tolerated_share(Node bus) const;
+  /// Whether a bus that hangs on this live line alone would be behind such an impedance.
+  [[nodiscard]] bool is_high_through(const Line& line) const;
 
  private:
   std::vector<double> by_node_pu_;

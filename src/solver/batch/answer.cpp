@@ -41,7 +41,7 @@ class BatchAnswerer {
         places_(first_numbers(count_)),
         packed_{question.boundaries(), {question.sizes().begin(), question.sizes().end()}},
         boundaries_(grid_.unpack_each(packed_.bytes, packed_.sizes)),
-        is_plain_(count_, !area.live_ties.empty() && !area.tables.impedance.is_high()),
+        is_plain_(count_, !area.live_ties.empty()),
         opened_(count_),
         is_loose_(count_),
         has_failed_(count_),

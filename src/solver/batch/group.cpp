@@ -10,7 +10,7 @@
 #include "solver/batch/border.hpp"
 #include "solver/batch/kept_voltages.hpp"
 #include "solver/batch/overlay.hpp"
-#include "solver/batch/remaining_error.hpp"
+
 #include "solver/results/constants.hpp"
 
 namespace tieline::solver {
@@ -117,11 +117,15 @@ class Group {
     if (!tables_.impedance.is_high() || residual < tables_.impedance.narrowed(interior_tolerance_pu) / 5) {
       return false;
     }
-    return area_.live_ties.empty() || !(step_lengths_[lane] < batch::last_step_pu);
+    const bool is_as_in_base = cases_[lane]->cut_lines.empty() && !area_.weak_lines.lead_to_plant();
+    const bool is_calm =
+        weak_residuals_[lane] < interior_tolerance_pu / 5 && (is_as_in_base || weak_steps_[lane] < batch::last_step_pu);
+    return area_.live_ties.empty() || !(is_calm || step_lengths_[lane] < batch::last_step_pu);
   }
 
   void measure_steps() {
-    step_lengths_ = largest_steps(tables_, linear_);
+    weak_steps_ = area_.weak_lines.steps(linear_);
+    step_lengths_ = kernels_.largest_steps(tables_, linear_);
     for (int lane = 0; lane < count(); ++lane) {
       // A dark bus drifts.
       if (!cases_[lane]->dark.empty() && step_lengths_[lane] >= batch::last_step_pu && !moves_live_bus(lane)) {
@@ -186,6 +190,7 @@ class Group {
     if (notes_curvature) {
       note_curvature(tables_, cases_, moving_, inside, voltages_, linear_);
     }
+    weak_residuals_ = area_.weak_lines.residuals(linear_);
     forward_is_due_ = is_settled(inside);
     if (!forward_is_due_) {
       // A held area's X-nodes matter only to a result.
@@ -375,7 +380,9 @@ class Group {
   std::optional<History> history_;
   std::vector<Excess> found_;
   PerLane<float> moving_{};        ///< 1 or 0.
-  PerLane<float> step_lengths_{};  ///< Measured only in an area with a high impedance.
+  PerLane<float> step_lengths_{};  ///< Measured only in an area with a high impedance, as are the next two.
+  PerLane<float> weak_steps_{};
+  PerLane<float> weak_residuals_{};
   PerLane<double> best_{};
   PerLane<int> best_at_{};
   PerLane<int> passes_{};

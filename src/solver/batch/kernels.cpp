@@ -114,6 +114,15 @@ struct Loops {
     }
   }
 
+  static PerLane<float> largest_steps(const Tables& tables, const LinearLanes& linear) {
+    Single most = Single::all(0);
+    for (int bus = 0; bus < tables.bus_count; ++bus) {
+      const Step step = Step::load(linear.steps.data(), bus);
+      most = most.max(step.x.abs().max(step.y.abs()));
+    }
+    return lanes_of(most);
+  }
+
   static PerLane<float> overreach(const Tables& tables, const EquationLanes& equations, const LinearLanes& linear) {
     Single worst = Single::all(0);
     for (int plant = 0; plant < std::ssize(tables.regulators); ++plant) {
@@ -187,6 +196,7 @@ struct Loops {
             Solves<Width>::spread,
             Solves<Width>::backward,
             predict,
+            largest_steps,
             overreach,
             accelerate,
             superpose};

@@ -184,6 +184,8 @@ struct Kernels {
   void (*backward)(const Tables&, int first, int end, LinearLanes&);
   /// Fills `outputs` from the trunk's steps, counting from `from` if it is given.
   void (*predict)(const Tables&, const Voltages* from, LinearLanes&);
+  /// Of any bus, in each lane.
+  PerLane<float> (*largest_steps)(const Tables&, const LinearLanes&);
   /// How far each lane's `outputs` pass a bound.
   PerLane<float> (*overreach)(const Tables&, const EquationLanes&, const LinearLanes&);
   /// Anderson's method of depth one: replaces `steps` with the best mix of it and the step before, and renews the

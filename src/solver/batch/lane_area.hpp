@@ -11,6 +11,7 @@
 #include "solver/batch/prediction.hpp"
 #include "solver/batch/questions.hpp"
 #include "solver/batch/tables.hpp"
+#include "solver/batch/weak_lines.hpp"
 
 namespace tieline::solver {
 
@@ -33,6 +34,7 @@ class LaneArea {
   const std::shared_ptr<const Settled> settled;
   const std::shared_ptr<const BaseSolution> base;
   const Tables tables;
+  const WeakLines weak_lines{tables};
   const std::vector<int> live_ties;   ///< A boundary has these half ties' X-nodes, in this order.
   std::vector<double> base_flows_pu;  ///< P and Q into each, at its X-node.
   const Prediction prediction;

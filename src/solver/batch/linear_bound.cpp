@@ -117,7 +117,8 @@ void LinearBound::measure_base_solution() {
       const bool held = is_held(base.state, bus);
       side[bus] = {mismatches[bus].real(),
                    held ? base.state.vm[bus] - base.network.buses[bus].plant.set_point : mismatches[bus].imag()};
-      base_mismatch_pu_ = std::max({base_mismatch_pu_, std::abs(side[bus].p), held ? 0 : std::abs(side[bus].q)});
+      const double mismatch_pu = std::max(std::abs(side[bus].p), held ? 0 : std::abs(side[bus].q));
+      base_mismatch_pu_ = std::max(base_mismatch_pu_, mismatch_pu / area_.tables.impedance.tolerated_share(bus));
     }
   }
   for (int index = 0; index < std::ssize(base.network.groups); ++index) {

@@ -74,7 +74,11 @@ class Builder {
       keep_between(bus, base_.state.vm[bus] - batch::felt_pu, base_.state.vm[bus] + batch::felt_pu);
     }
     add_buses();
-    const double allowed_pu = bound::bent_slack_pu / std::max(1.0F, std::ranges::max(gains_));
+    double strictness = std::max(1.0F, std::ranges::max(gains_));
+    for (const Unit& unit : base_.network.units) {
+      strictness = std::max(strictness, unit.running && unit.weight > 0 ? strictness_at(unit.bus) : 1);
+    }
+    const double allowed_pu = bound::bent_slack_pu / strictness;
     form_.slack = {-straight_range(base_, -1, allowed_pu), straight_range(base_, 1, allowed_pu)};
   }
 
@@ -82,6 +86,11 @@ class Builder {
   [[nodiscard]] int position_of(Node node) const { return tables_.solves.position_of[node]; }
   [[nodiscard]] float inverse_vm(Node node) const { return static_cast<float>(1 / base_.state.vm[node]); }
   [[nodiscard]] double gain_of(Node node) const { return node < tables_.bus_count ? gains_[position_of(node)] : 0; }
+
+  /// How many times a mismatch counts at a node, for the impedance that it is behind.
+  [[nodiscard]] double strictness_at(Node node) const {
+    return node < tables_.bus_count ? 1 / tables_.impedance.tolerated_share(node) : 1;
+  }
 
   /// For a term that puts at most `largest` into one bus's mismatch, and `pending` into a tie flow.
   static double weight_for(double largest, double pending) {
@@ -117,7 +126,8 @@ class Builder {
     injections_[line.to] += at_to;
     const double mutual = base_.state.vm[line.from] * base_.state.vm[line.to] *
                           std::sqrt(std::max(std::norm(line.y_ft), std::norm(line.y_tf)));
-    const double weight = std::max(weight_for(mutual / 2, mutual / 2 * (gain_of(line.from) + gain_of(line.to))),
+    const double weight = std::max(weight_for(mutual / 2 * std::max(strictness_at(line.from), strictness_at(line.to)),
+                                              mutual / 2 * (gain_of(line.from) + gain_of(line.to))),
                                    1 / (bound::most_across * bound::most_across));
     form_.weights.lines.push_back({position_of(line.from), position_of(line.to), inverse_vm(line.from),
                                    inverse_vm(line.to), static_cast<float>(weight)});
@@ -167,7 +177,7 @@ class Builder {
   void add_plant(int plant) {
     const Tables::Regulator& regulator = tables_.regulators[plant];
     const bool is_holding = regulator.mode == Mode::holding;
-    const double past_pu = is_holding ? bound::past_limit_pu : bound::past_set_point_pu;
+    const double past_pu = is_holding ? bound::past_limit_pu / strictness_at(regulator.bus) : bound::past_set_point_pu;
     const Bounds output{tables_.lowest[plant] - past_pu, tables_.highest[plant] + past_pu};
     if (const int group = base_.network.buses[regulator.bus].plant.group; group >= 0) {
       is_holding ? add_holding_group(regulator, group) : add_limited_group(regulator, group, output);
@@ -221,7 +231,7 @@ class Builder {
       const double stiffness_pu = std::clamp(own_pu, 1.0, stiffest_member_pu);
       if (const double part = shares[place].by_push; part > 0) {
         terms_[bus] += stiffness_pu;
-        largest = std::max(largest, part * part / stiffness_pu);
+        largest = std::max(largest, part * part / stiffness_pu * strictness_at(bus));
         pending += gain_of(bus) * part * part / stiffness_pu;
       }
       admittances_pu += own_pu;
@@ -251,7 +261,7 @@ class Builder {
       const Node bus = group.members[member].bus;
       const double vm = base_.state.vm[bus];
       const double second_order = bound::higher_orders * 2 * std::abs(by_square) * std::pow(vm * bound::most_rise, 2);
-      const double end = (room + past_pu - second_order) / by_push;
+      const double end = (room + past_pu / strictness_at(bus) - second_order) / by_push;
       const Bounds side{by_push > 0 ? -unbounded : end, by_push > 0 ? end : unbounded, rounding};
       if (by_square != 0) {
         add_close(std::array{push, Tables::Sensitivity{0, static_cast<float>(2 * vm * by_square / by_push),
@@ -277,7 +287,7 @@ class Builder {
       // Where a voltage is held, a = 0.
       if (base_.network.energised[bus] != 0 && !is_held(base_.state, bus)) {
         add_bus(bus, shares[bus]);
-        largest_share = std::max(largest_share, shares[bus]);
+        largest_share = std::max(largest_share, shares[bus] * strictness_at(bus));
         pending_shares += gain_of(bus) * shares[bus];
       }
     }
@@ -296,7 +306,8 @@ class Builder {
     const double term = 2 * size_of(injections_[bus] + vm * vm * std::conj(given.shunt)) +
                         2.5 * vm * size_of(given.current) + share + terms_[bus];
     const double rise = margin < bound::least_rise ? bound::most_rise : margin;
-    const double weight = std::max(weight_for(term, term * gain_of(bus) + pendings_[bus]), 1 / (rise * rise));
+    const double weight =
+        std::max(weight_for(term * strictness_at(bus), term * gain_of(bus) + pendings_[bus]), 1 / (rise * rise));
     form_.weights.by_magnitude[position_of(bus)] = static_cast<float>(weight / (vm * vm));
   }
 

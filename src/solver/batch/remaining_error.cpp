@@ -35,24 +35,13 @@ void respond(const LinearModel& model, std::span<LaneCase* const> cases, View<do
   }
   model.add_step(sides, linear);
   kernels_for(linear.width).backward(tables, 0, tables.bus_count, linear);
-  raise_each(errors, largest_steps(tables, linear).data());
+  raise_each(errors, kernels_for(linear.width).largest_steps(tables, linear).data());
   for (int row = 0; row < own.rows; ++row) {
     std::copy_n(&linear.steps(model.position_of(row), row % 2, 0), own.columns, own[row]);
   }
 }
 
 }  // namespace
-
-PerLane<float> largest_steps(const Tables& tables, const LinearLanes& linear) {
-  PerLane<float> most{};
-  for (const float* steps = linear.steps.row(0); steps != linear.steps.row(tables.bus_count); steps += fewest_lanes) {
-    float* part = &most[(steps - linear.steps.row(0)) & (linear.width - 1)];
-    for (int lane = 0; lane < fewest_lanes; ++lane) {
-      part[lane] = std::max(part[lane], std::abs(steps[lane]));
-    }
-  }
-  return most;
-}
 
 std::vector<double> boundary_errors(const Owner& owner, Matrix mismatches) {
   owner.solve_reduced(mismatches);

@@ -11,9 +11,6 @@
 
 namespace tieline::solver {
 
-/// By lane: the most that its step moves a bus.
-PerLane<float> largest_steps(const Tables& tables, const LinearLanes& linear);
-
 /// The most that the step moves an X-node, by the base equivalents alone, or any bus through the slack.
 std::vector<double> boundary_errors(const Owner& owner, Matrix mismatches);
 
