@@ -90,9 +90,8 @@ class DraftPowers {
     return power;
   }
 
-  /// Of a magnitude to that in the base solution.
-  HWY_INLINE static Real ratio_of(std::ptrdiff_t /*index*/, const Phasor& draft) {
-    return (growth_of(draft) + 1).sqrt();
+  HWY_INLINE static Phasor drawn_by(const Tables::CurrentLoad& load, const Phasor& draft) {
+    return Phasor::all(load.at_base) * (growth_of(draft) + 1).sqrt();
   }
 
   HWY_INLINE static Real above_set_point(const Tables::Regulator& regulator, const Phasor& draft) {

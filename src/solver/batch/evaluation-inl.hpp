@@ -99,7 +99,7 @@ class Evaluation {
     if (currents_ == nullptr) [[likely]] {
       return power;
     }
-    return power + Phasor::all(std::complex<Value>(currents_[index])) * powers_.ratio_of(index, voltage);
+    return power + Powers::drawn_by(currents_[index], voltage);
   }
 
   template <bool Stations>
@@ -193,7 +193,7 @@ class Evaluation {
   float* sides_;
   double* regulators_;
   double* drawn_;
-  const Complex* currents_;
+  const Tables::CurrentLoad* currents_;
   Real slacks_;
   Worst worst_;
 };

@@ -88,9 +88,8 @@ class ExactPowers {
     return power;
   }
 
-  /// Of the magnitude at an equation to that in the base solution.
-  [[nodiscard]] HWY_INLINE Real ratio_of(std::ptrdiff_t index, const Phasor& voltage) const {
-    return (voltage.norm() * (1 / std::norm(tables_.voltages[tables_.evaluation.equations[index].position]))).sqrt();
+  HWY_INLINE static Phasor drawn_by(const Tables::CurrentLoad& load, const Phasor& voltage) {
+    return Phasor::all(load.at_one_pu) * voltage.norm().sqrt();
   }
 
   HWY_INLINE static Real above_set_point(const Tables::Regulator& regulator, const Phasor& voltage) {

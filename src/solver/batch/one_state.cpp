@@ -2,6 +2,7 @@
 
 #include <cmath>
 
+#include "solver/algebra/p_matrix.hpp"
 #include "solver/area/plant_response.hpp"
 #include "solver/batch/owner.hpp"
 
@@ -62,6 +63,19 @@ class OwnPorts {
 
   [[nodiscard]] int count() const { return static_cast<int>(responses_.size()); }
   [[nodiscard]] int fixed_count() const { return fixed_count_; }
+
+  /// Their places among the plants that switch. A group that has lost its path moves other buses far more than its own.
+  [[nodiscard]] std::vector<int> switching_groups() const {
+    const Tables& tables = model_.tables();
+    std::vector<int> places;
+    for (int place = 0; const int plant : std::span(plants_).last(count() - fixed_count_)) {
+      if (tables.base.network.buses[tables.regulators[plant].bus].plant.group >= 0) {
+        places.push_back(place);
+      }
+      ++place;
+    }
+    return places;
+  }
 
   /// A column for each response.
   void write_outputs(std::span<const float* const> responses, View<double> outputs) const {
@@ -168,7 +182,7 @@ bool limits_allow_one_state(const Owner& owner, const LinearModel& model, const 
   if (others.count() > 0) {
     couple(owner, model, own, others, form);
   }
-  return is_positive_definite(schur_complement(form, own.fixed_count()));
+  return is_p_matrix(schur_complement(form, own.fixed_count()), own.switching_groups());
 }
 
 }  // namespace tieline::solver

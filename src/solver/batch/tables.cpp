@@ -156,7 +156,7 @@ void Tables::add_buses() {
           bus.shunt, bus.load - (bus.plant.regulates ? bus.plant.scheduled.real() : bus.plant.scheduled)};
       if (bus.current != 0.0) {
         currents.resize(node_count);
-        currents[evaluation.equation_of[node]] = bus.current * base.state.vm[node];
+        currents[evaluation.equation_of[node]] = {bus.current, std::complex<float>(bus.current * base.state.vm[node])};
       }
     }
   }

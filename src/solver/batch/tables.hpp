@@ -36,6 +36,11 @@ struct Tables {
     Complex load;        ///< Less scheduled generation, of which a regulating plant has only P.
   };
 
+  struct CurrentLoad {
+    Complex at_one_pu;
+    std::complex<float> at_base;
+  };
+
   /// For these two, see draft-inl.hpp.
   struct DraftEquation {
     std::complex<float> base_power;    ///< S0.
@@ -133,8 +138,8 @@ struct Tables {
   std::vector<double> lowest_vm;   ///< By bus. Below it, the root could be the low one.
   std::vector<int> weak_arrivals;  ///< The buses that are near their noses.
   std::vector<Equation> equations;
-  std::vector<Complex> currents;  ///< By equation: Bus::current times the base voltage. Empty if no bus has any.
-  std::vector<Complex> mutuals;   ///< Beside the entries of the order's `neighbours`.
+  std::vector<CurrentLoad> currents;      ///< By equation. Empty if no bus has any.
+  std::vector<Complex> mutuals;           ///< Beside the entries of the order's `neighbours`.
   std::vector<float> inverse_magnitudes;  ///< By arrival.
   std::vector<DraftEquation> draft_equations;
   std::vector<DraftMutual> draft_mutuals;
