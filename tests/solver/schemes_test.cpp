@@ -78,8 +78,8 @@ struct Case {
     }
   }
 
-  [[nodiscard]] std::unique_ptr<Solve> solve(bool settles) const {
-    return Federation(grid, outages, {.physics = {.settles = settles}, .replicas = 2}).solve();
+  [[nodiscard]] std::unique_ptr<Solve> solve(bool settles, bool lanes = true) const {
+    return Federation(grid, outages, {.physics = {.settles = settles}, .replicas = 2, .lanes = lanes}).solve();
   }
 
   void expect_state(const AreaReport& found, std::string_view readings) const {
@@ -109,6 +109,7 @@ const std::vector<Remedy>& remedies() {
       {"Lane", "S,switch,Coupler,status,1,", "switch,Coupler,status,1"},
       {"Track", "S,switch,Standby,status,1,", "switch,Standby,status,1"},
       {"Track", "S,branch,Bypass,status,1,", "branch,Bypass,status,1"},
+      {"Lane", "S,branch,Bypass,status,1,", "branch,Bypass,status,1"},
       {"Lane", "S,branch,Road,status,0,", "branch,Road,status,0"},
       {"Lane", "S,branch,Track,status,0,", "branch,Track,status,0", 25},
       {"Lane", "S,load,Works,status,0,", "load,Works,status,0", 120},
@@ -121,11 +122,13 @@ const std::vector<Remedy>& remedies() {
 }
 
 TEST(Schemes, OneThatAnOutageListsIsPartOfItsInstantState) {
-  for (const bool is_cut : {false, true}) {
+  for (const auto& [is_cut, lanes] : {std::pair(false, true), {true, true}, {true, false}}) {
     for (const auto& [lost, actions, readings, lost_load_mw] : remedies()) {
       SCOPED_TRACE(actions);
       const Case given("S,,,,,", actions, "o,branch," + lost + "\no,scheme,S\nplain,branch," + lost, is_cut);
-      const auto run = given.solve(false);
+      const auto run = given.solve(false, lanes);
+      const bool is_hard = lost == "Track" || readings.starts_with("switch") || readings.starts_with("gen,Wheel,status");
+      EXPECT_EQ(run->hard_outages.contains("o"), is_hard || !lanes);
       ASSERT_EQ(run->outage("o").no_solution(), peer::REASON_NONE);
       EXPECT_TRUE(run->outage("o").connected());
       EXPECT_EQ(run->outage("o").islanding(), readings == "branch,Track,status,0");

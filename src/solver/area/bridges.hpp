@@ -18,6 +18,7 @@ struct OwnersChange {
   std::vector<TieId> dark_ties;  ///< Any area's, whose X-nodes go dark.
   bool darkens_others = false;   ///< Some buses of another area go dark with them.
   bool needs_survey = false;     ///< No area can vouch that what stays is the main part, so loads must be compared.
+  std::vector<int> closed_lines;  ///< By its moves.
 };
 
 /// An area's load and running units, by which it judges what an outage leaves of it.

@@ -55,31 +55,6 @@ void limit_reactive(Unit& unit, double q_min, double q_max, Physics physics) {
   }
 }
 
-Unit unit_of(const grid::Generator& generator, grid::BusType type, double base_mva, Physics physics) {
-  Unit unit{.bus = generator.bus,
-            .element = generator.element,
-            .running = generator.in_service,
-            .may_regulate = generator.regulates && (type == grid::BusType::pv || type == grid::BusType::reference),
-            .is_compensator = generator.control.compensator,
-            .scheduled = Complex(generator.pg_mw, generator.qg_mvar) / base_mva,
-            .set_point = generator.vg_pu,
-            .p_max = generator.pmax_mw / base_mva};
-  limit_reactive(unit, generator.qmin_mvar / base_mva, generator.qmax_mvar / base_mva, physics);
-  // Many cases leave the reference unit's PG at 0, for the power flow to find.
-  const bool shares = generator.pg_mw > 0 || (type == grid::BusType::reference && physics.rules != Rules::before_0_4);
-  if (physics.slack == SlackRule::shared && shares && generator.pmax_mw > 0) {
-    unit.weight = std::isinf(unit.p_max) ? unlimited_unit_mw / base_mva : unit.p_max;
-    if (physics.rules == Rules::current) {
-      unit.weight = std::min(unit.weight, greatest_weight_pu);
-    }
-    unit.room_up = std::max(generator.pmax_mw - generator.pg_mw, 0.0) / base_mva;
-    unit.room_down = std::max(generator.pg_mw - generator.pmin_mw, 0.0) / base_mva;
-  }
-  // The least weight keeps a case with no scheduled power solvable.
-  unit.spread = std::max(unit.scheduled.real(), 1e-3);
-  return unit;
-}
-
 void add_dc_terminals(const grid::Grid& grid, Physics physics, Network& network) {
   std::map<std::int32_t, int> first_ends;
   for (const grid::DcTerminal& terminal : grid.dc_terminals) {
@@ -194,6 +169,31 @@ grid::Circuit rebased(grid::Circuit circuit, double from_mva, double to_mva) {
     *shunt /= ratio;
   }
   return circuit;
+}
+
+Unit unit_of(const grid::Generator& generator, grid::BusType type, double base_mva, Physics physics) {
+  Unit unit{.bus = generator.bus,
+            .element = generator.element,
+            .running = generator.in_service,
+            .may_regulate = generator.regulates && (type == grid::BusType::pv || type == grid::BusType::reference),
+            .is_compensator = generator.control.compensator,
+            .scheduled = Complex(generator.pg_mw, generator.qg_mvar) / base_mva,
+            .set_point = generator.vg_pu,
+            .p_max = generator.pmax_mw / base_mva};
+  limit_reactive(unit, generator.qmin_mvar / base_mva, generator.qmax_mvar / base_mva, physics);
+  // Many cases leave the reference unit's PG at 0, for the power flow to find.
+  const bool shares = generator.pg_mw > 0 || (type == grid::BusType::reference && physics.rules != Rules::before_0_4);
+  if (physics.slack == SlackRule::shared && shares && generator.pmax_mw > 0) {
+    unit.weight = std::isinf(unit.p_max) ? unlimited_unit_mw / base_mva : unit.p_max;
+    if (physics.rules == Rules::current) {
+      unit.weight = std::min(unit.weight, greatest_weight_pu);
+    }
+    unit.room_up = std::max(generator.pmax_mw - generator.pg_mw, 0.0) / base_mva;
+    unit.room_down = std::max(generator.pg_mw - generator.pmin_mw, 0.0) / base_mva;
+  }
+  // The least weight keeps a case with no scheduled power solvable.
+  unit.spread = std::max(unit.scheduled.real(), 1e-3);
+  return unit;
 }
 
 Line line_with(const grid::Grid& grid, const Network& network, int line, const grid::Circuit& stated) {

@@ -147,6 +147,7 @@ struct Change {
 /// Every bus that is not of the isolated type is energised, until a scope says which are in the island.
 Network build_network(const grid::Grid& grid, Physics physics);
 
+Unit unit_of(const grid::Generator& generator, grid::BusType type, double base_mva, Physics physics);
 /// One of the network's lines, if it had that circuit.
 Line line_with(const grid::Grid& grid, const Network& network, int line, const grid::Circuit& stated);
 

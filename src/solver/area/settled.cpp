@@ -309,14 +309,9 @@ center::Detail Settled::conclude(const Interior& reached, const Change& change, 
   }
   set_dark_buses(findings, base_->network, dark);
   if (is_solution && base_->devices) {
-    base_->devices->read(
-        {[&](Node node) { return interior.voltages()[node]; }, [&](Node bus) { return network.energised[bus] != 0; },
-         [&](int line) { return network.lines[line]; }},
-        change.moves, findings);
-    if (const double shed_mw = base_->devices->shed_mw(network, change.moves); shed_mw > 0) {
-      findings.set_lost_load_mw(findings.lost_load_mw() + shed_mw);
-      findings.set_lost_generation_mw(findings.lost_generation_mw());
-    }
+    const auto is_lit = [&](Node bus) { return network.energised[bus] != 0; };
+    base_->devices->read({[&](Node node) { return interior.voltages()[node]; }, is_lit, [&](int line) { return network.lines[line]; }}, change.moves, findings);
+    base_->devices->add_shed_load(is_lit, change.moves, findings);
   }
   save_moves(change.moves, *findings.mutable_moves());
   answer.set_islanding(findings.dark_buses() > 0);

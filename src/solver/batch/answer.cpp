@@ -164,12 +164,17 @@ class BatchAnswerer {
     std::vector<LaneCase> cases;
     cases.reserve(places.size());
     for (const int place : places) {
-      Moves moves = moves_.contains(place) ? moves_.at(place) : Moves();
-      const std::optional<Change> found = fires_scheme(moves) || opened_[place].size() > batch::most_elements
-                                              ? std::nullopt
-                                              : area_.pieces.without(opened_[place]);
+      std::optional<Change> found =
+          opened_[place].size() > batch::most_elements ? std::nullopt : area_.pieces.without(opened_[place]);
+      if (found && moves_.contains(place)) {
+        found->moves = moves_.at(place);
+        const std::optional<MoveEffects> effects = area_.base->devices->effects_of(area_.base->network, *found);
+        // The owner has judged what survives without a line that closes here.
+        if (!effects || !effects->closed_lines.empty()) {
+          found.reset();
+        }
+      }
       Change change = found.value_or(Change{});
-      change.moves = found ? std::move(moves) : Moves();
       std::vector<int> dead_ties(change.lines.size());
       std::ranges::transform(change.lines, dead_ties.begin(),
                              [&](int line) { return line - area_.base->network.branch_count; });

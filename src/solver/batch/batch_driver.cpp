@@ -116,6 +116,7 @@ class BatchDriver : public SolveDriver, public std::enable_shared_from_this<Batc
     std::vector<int> lines;
     for (const auto& [outage, found] : admitted) {
       lines.insert(lines.end(), found.change.lines.begin(), found.change.lines.end());
+      lines.insert(lines.end(), found.closed_lines.begin(), found.closed_lines.end());
     }
     if (!admitted.empty()) {
       std::vector<int> watched = area_.ends_of(lines);

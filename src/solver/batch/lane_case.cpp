@@ -50,30 +50,33 @@ void alter_plants(const LaneArea& area, LaneCase& outage) {
   }
 }
 
-void take_steps(const LaneArea& area, LaneCase& outage) {
+void take_moves(const LaneArea& area, LaneCase& outage) {
   const Network& network = area.base->network;
-  SteppedAdmittances stepped = area.base->devices->admittances_after(network, outage.change.moves);
-  std::erase_if(stepped.lines, [&](const auto& each) { return std::ranges::count(outage.cut_lines, each.first) > 0; });
-  for (const auto& [index, now] : stepped.lines) {
-    const Line& before = network.lines[index];
-    outage.step_differences.push_back({now.from, now.to, before.y_ff - now.y_ff, before.y_ft - now.y_ft,
-                                       before.y_tf - now.y_tf, before.y_tt - now.y_tt});
-  }
-  for (const auto& [bus, gain] : stepped.shunts) {
-    outage.step_differences.push_back({.from = bus, .to = bus, .y_ff = -gain});
-  }
-  for (Line& difference : outage.step_differences) {
-    difference.live = true;
-    const auto [at_from, at_to] = line_flows(difference, area.tables.terminal(difference.from).voltage,
-                                             area.tables.terminal(difference.to).voltage);
-    for (const auto& [node, power] : {std::pair(difference.from, at_from), std::pair(difference.to, at_to)}) {
-      if (node < network.bus_count()) {
-        outage.step_sides.add({area.position_of(node), 0, 0, static_cast<float>(power.real())});
-        outage.step_sides.add({area.position_of(node), 1, 0, static_cast<float>(power.imag())});
-      }
+  outage.moved = area.base->devices->effects_of(network, outage.change).value();
+  const auto inject = [&](Node node, Complex power) {
+    if (node < network.bus_count()) {
+      outage.step_sides.add({area.position_of(node), 0, 0, static_cast<float>(power.real())});
+      outage.step_sides.add({area.position_of(node), 1, 0, static_cast<float>(power.imag())});
     }
+  };
+  const auto take_end = [&](Node near, Node far, Complex y_near, Complex y_far, bool closes) {
+    const EndFlow flow = end_flow(y_near, y_far, area.tables.terminal(near), area.tables.terminal(far));
+    closes ? outage.correction.cut(area.position_of(near), area.position_of(far), flow) : inject(near, flow.power);
+  };
+  for (const auto& [index, now] : outage.moved.lines) {
+    const Line before = network.lines[index].live ? network.lines[index] : Line();
+    const Line less{now.from, now.to, before.y_ff - now.y_ff, before.y_ft - now.y_ft, before.y_tf - now.y_tf, before.y_tt - now.y_tt};
+    outage.step_differences.push_back(less);
+    take_end(less.from, less.to, less.y_ff, less.y_ft, !before.live);
+    take_end(less.to, less.from, less.y_tt, less.y_tf, !before.live);
   }
-  outage.stepped_lines = std::move(stepped.lines);
+  for (const auto& [bus, gain] : outage.moved.buses) {
+    outage.step_differences.push_back({.from = bus, .to = bus, .y_ff = -gain.shunt});
+    take_end(bus, bus, -gain.shunt, 0, false);
+  }
+  for (const auto& [bus, power] : outage.added_demands(network, area.base->state.slack)) {
+    inject(bus, -power);
+  }
 }
 
 }  // namespace
@@ -95,7 +98,7 @@ LaneCase::LaneCase(const LaneArea& area, const LinearModel& model, OutageKey out
   alter_plants(area, *this);
   alter_groups(area, model, *this);
   if (!change.moves.empty()) {
-    take_steps(area, *this);
+    take_moves(area, *this);
   }
 }
 
@@ -106,6 +109,19 @@ bool LaneCase::darkens_all(const LaneArea& area) const {
 
 bool LaneCase::is_far_reaching() const {
   return std::ranges::any_of(flow_changes_pu, [](double change) { return std::abs(change) > batch::far_reaching_pu; });
+}
+
+std::vector<std::pair<Node, Complex>> LaneCase::added_demands(const Network& base, double slack) const {
+  std::vector<std::pair<Node, Complex>> demands;
+  demands.reserve(moved.buses.size() + moved.units.size());
+  for (const auto& [bus, gain] : moved.buses) {
+    demands.emplace_back(bus, gain.load);
+  }
+  for (const auto& [index, now] : moved.units) {
+    const Unit& before = base.units[index];
+    demands.emplace_back(now.bus, before.scheduled.real() + before.move(slack) - now.scheduled.real() - now.move(slack));
+  }
+  return demands;
 }
 
 void LaneCase::return_to_base() {
@@ -124,7 +140,7 @@ void LaneCase::note(const LaneArea& area, const Excess& excess) {
     residual_pu.reset();
   }
   if (is_dark(area.position_of(bus)) ||
-      (is_flow && (std::ranges::count(cut_lines, line) > 0 || stepped_lines.contains(line)))) {
+      (is_flow && (std::ranges::count(cut_lines, line) > 0 || moved.lines.contains(line)))) {
     return;
   }
   const double ratio = value / base.state.vm[bus];
@@ -143,12 +159,12 @@ void LaneCase::read_devices(const LaneArea& area, const std::function<Complex(No
   const BaseSolution& base = *area.base;
   const auto is_lit = [&](Node node) { return !is_dark(area.position_of(node)); };
   const auto line_at = [&](int index) {
-    const auto stepped = stepped_lines.find(index);
-    Line line = stepped == stepped_lines.end() ? base.network.lines[index] : stepped->second;
+    const auto stepped = moved.lines.find(index);
+    Line line = stepped == moved.lines.end() ? base.network.lines[index] : stepped->second;
     line.live = line.live && is_lit(line.from) && std::ranges::count(cut_lines, index) == 0;
     return line;
   };
-  for (const auto& [index, line] : stepped_lines) {
+  for (const auto& [index, line] : moved.lines) {
     add_violations_of(base.network, index, line_at(index), voltage(line.from), voltage(line.to), base.thresholds,
                       violations);
   }
@@ -194,7 +210,10 @@ void LaneCase::record(const LaneArea& area, const BoundaryGrid& grid, std::strin
 
   center::OutageFindings findings = violations;
   set_dark_buses(findings, area.base->network, change.dark);
-  save_moves(change.moves, *findings.mutable_moves());
+  if (!change.moves.empty()) {
+    area.base->devices->add_shed_load([&](Node bus) { return area.base->network.energised[bus] != 0 && !is_dark(area.position_of(bus)); }, change.moves, findings);
+    save_moves(change.moves, *findings.mutable_moves());
+  }
   add_findings(detail, key, std::move(findings));
 }
 

@@ -13,6 +13,7 @@
 #include "solver/batch/lane_area.hpp"
 #include "solver/batch/weakness.hpp"
 #include "solver/codec/boundary_code.hpp"
+#include "solver/controls/devices.hpp"
 
 namespace tieline::solver {
 
@@ -29,6 +30,8 @@ struct LaneCase {
 
   /// For an owner: it has moved a tie flow so far that it may need another exchange.
   [[nodiscard]] bool is_far_reaching() const;
+  /// What its moves add to the load of some buses, or take from their generation.
+  [[nodiscard]] std::vector<std::pair<Node, Complex>> added_demands(const Network& base, double slack) const;
   /// For an owner that has not kept where its last solve ended.
   void return_to_base();
   /// Lists a violation, unless it is on a dark bus or a lost line. A voltage that has moved too far fails the case.
@@ -45,11 +48,11 @@ struct LaneCase {
   std::vector<int> cut_lines;  ///< Live in the base case, and now open or dark at an end.
   std::vector<int> dark;       ///< Positions, in order.
   Correction correction;
-  /// As a line that is cut: what the base case has more than this one, where devices have stepped. A shunt is a line
-  /// from a bus to itself. They are too slight to need a correction.
+  MoveEffects moved;
+  /// As lines that are cut: the admittances that the base case has more than this one. A shunt is a line from a bus to
+  /// itself. Only a line that closes needs a correction.
   std::vector<Line> step_differences;
-  std::map<int, Line> stepped_lines;
-  Curvature step_sides;              ///< What those differences add to the first step.
+  Curvature step_sides;              ///< What the moves add to the first step.
   std::vector<VoltageGroup> groups;  ///< What is left of those that it changes.
   bool regroups = false;             ///< It takes a running unit out of its group, which only the general path can do.
   int least_passes = 1;              ///< How many evaluations within the tolerance end its solve, unless it is weak.

@@ -37,6 +37,9 @@ std::vector<Patch> patches_of(const LaneArea& area, std::span<LaneCase* const> c
     for (const int unit : cases[lane]->change.units) {
       at(network.units[unit].bus);
     }
+    for (const auto& [index, unit] : cases[lane]->moved.units) {
+      at(unit.bus);
+    }
     for (const int position : cases[lane]->dark) {
       at(area.tables.solves.node_at[position]).dark[lane] = 1;
     }
@@ -86,10 +89,12 @@ void take_out_units(const LaneArea& area, std::span<LaneCase* const> cases, Equa
     patch.lost_p = patch.lost_q = {};
   }
   for (int lane = 0; lane < std::ssize(cases); ++lane) {
+    auto demands = cases[lane]->added_demands(network, equations.slacks[lane]);
     for (const int unit : cases[lane]->change.units) {
-      const int equation = area.tables.evaluation.equation_of[network.units[unit].bus];
-      Patch& patch = *std::ranges::lower_bound(equations.patches, equation, {}, &Patch::equation);
-      const Complex lost = output_of(network, unit, equations.slacks[lane]);
+      demands.emplace_back(network.units[unit].bus, output_of(network, unit, equations.slacks[lane]));
+    }
+    for (const auto& [bus, lost] : demands) {
+      Patch& patch = *std::ranges::lower_bound(equations.patches, area.tables.evaluation.equation_of[bus], {}, &Patch::equation);
       patch.lost_p[lane] += lost.real();
       patch.lost_q[lane] += lost.imag();
     }

@@ -8,7 +8,16 @@
 
 namespace tieline::solver {
 
+namespace {
+
 using grid::Table;
+
+/// The correction for a line that closes is taken at the base voltages, across which a stiffer one carries too much.
+constexpr double stiffest_closing_pu = 300;
+/// What rounding leaves of a load that is only moved.
+constexpr double least_shed_mw = 1e-9;
+
+}  // namespace
 
 Devices::Devices(grid::Grid grid, peer::Scope scope, Physics physics)
     : grid_(std::move(grid)), scope_(std::move(scope)), physics_(physics), movables_(grid_) {}
@@ -65,28 +74,63 @@ Network Devices::network_after(const Network& base, std::span<const grid::Move> 
   return network;
 }
 
-SteppedAdmittances Devices::admittances_after(const Network& base, std::span<const grid::Move> moves) const {
-  const grid::Alteration altered = movables_.altered_by(moves);
-  SteppedAdmittances stepped;
+std::optional<MoveEffects> Devices::effects_of(const Network& base, const Change& change) const {
+  const auto is_lit = [&](Node bus) { return base.energised[bus] != 0 && !std::ranges::binary_search(change.dark, bus); };
+  grid::Alteration altered = movables_.altered_by(change.moves);
+  std::erase_if(altered.circuits, [&](const auto& each) {
+    const Line& line = base.lines[each.first];
+    return std::ranges::count(change.lines, each.first) > 0 || (!is_lit(line.from) && !is_lit(line.to)) ||
+           (!line.live && !each.second.in_service);
+  });
+  std::erase_if(altered.generators, [&](const auto& each) {
+    const Unit& unit = base.units[each.first];
+    return std::ranges::count(change.units, each.first) > 0 || !is_lit(unit.bus) || (!unit.running && !each.second.in_service);
+  });
+  std::erase_if(altered.buses, [&](const auto& each) { return !is_lit(each.first); });
+
+  MoveEffects effects;
   for (const auto& [index, circuit] : altered.circuits) {
-    Line& line = stepped.lines[index] = line_with(grid_, base, index, circuit);
+    const Line& before = base.lines[index];
+    Line& line = effects.lines[index] = line_with(grid_, base, index, circuit);
     // The open far half of a tie stands in its y_tt.
-    line.y_tt += base.lines[index].y_tt - line_with(grid_, base, index, circuit_at(grid_, index)).y_tt;
-    line.live = base.lines[index].live;
+    line.y_tt += before.y_tt - line_with(grid_, base, index, circuit_at(grid_, index)).y_tt;
+    if (!line.live || !is_lit(line.from) || !is_lit(line.to) || (!before.live && std::abs(line.y_ft) > stiffest_closing_pu)) {
+      return std::nullopt;
+    }
+    effects.closed_lines.insert(effects.closed_lines.end(), before.live ? 0 : 1, index);
+  }
+  for (const auto& [index, generator] : altered.generators) {
+    if (generator.in_service != base.units[index].running || generator.qg_mvar != grid_.generators[index].qg_mvar) {
+      return std::nullopt;
+    }
+    const Unit anew = unit_of(generator, grid_.buses[generator.bus].type, base.base_mva, physics_);
+    // Under the other rule, the scope has said which unit takes the slack.
+    (effects.units[index] = physics_.slack == SlackRule::shared ? anew : base.units[index]).scheduled = anew.scheduled;
   }
   for (const auto& [index, bus] : altered.buses) {
     const grid::Bus& before = grid_.buses[index];
-    stepped.shunts[index] = Complex(bus.gs_mw - before.gs_mw, bus.bs_mvar - before.bs_mvar) / base.base_mva;
+    if (bus.current_load_mva != before.current_load_mva) {
+      return std::nullopt;
+    }
+    effects.buses[index] = {Complex(bus.gs_mw - before.gs_mw, bus.bs_mvar - before.bs_mvar) / base.base_mva,
+                            Complex(bus.pd_mw - before.pd_mw, bus.qd_mvar - before.qd_mvar) / base.base_mva};
   }
-  return stepped;
+  return effects;
 }
 
-double Devices::shed_mw(const Network& after, std::span<const grid::Move> moves) const {
+double Devices::shed_mw(const std::function<bool(Node)>& is_lit, std::span<const grid::Move> moves) const {
   double sum_mw = 0;
   for (const auto& [bus, mw] : movables_.altered_by(moves).shed_mw) {
-    sum_mw += after.energised[bus] != 0 ? mw : 0;
+    sum_mw += is_lit(bus) ? mw : 0;
   }
-  return std::max(sum_mw, 0.0);
+  return sum_mw > least_shed_mw ? sum_mw : 0;
+}
+
+void Devices::add_shed_load(const std::function<bool(Node)>& is_lit, std::span<const grid::Move> moves, center::OutageFindings& findings) const {
+  if (const double sum_mw = fires_scheme(moves) ? shed_mw(is_lit, moves) : 0; sum_mw > 0) {
+    findings.set_lost_load_mw(findings.lost_load_mw() + sum_mw);
+    findings.set_lost_generation_mw(findings.lost_generation_mw());
+  }
 }
 
 bool Devices::is_live(const Watch& watch, const StateProbe& state, std::span<const grid::Move> moves) const {

@@ -14,10 +14,17 @@
 
 namespace tieline::solver {
 
-/// What moves without a scheme amount to.
-struct SteppedAdmittances {
-  std::map<int, Line> lines;       ///< As they are now.
-  std::map<Node, Complex> shunts;  ///< What they have gained.
+/// Moves, as the batch solver takes them.
+struct MoveEffects {
+  struct Gain {
+    Complex shunt;
+    Complex load;
+  };
+
+  std::map<int, Line> lines;  ///< As they are now, like the next. All are live.
+  std::map<int, Unit> units;
+  std::map<Node, Gain> buses;
+  std::vector<int> closed_lines;  ///< Among those.
 };
 
 /// A solved state, of which only a few places are read.
@@ -40,9 +47,12 @@ class Devices {
   [[nodiscard]] const Watch* watch_of(grid::TableRow device) const;
 
   [[nodiscard]] Network network_after(const Network& base, std::span<const grid::Move> moves) const;
-  [[nodiscard]] SteppedAdmittances admittances_after(const Network& base, std::span<const grid::Move> moves) const;
-  /// At the buses that are energised in `after`, and never negative.
-  [[nodiscard]] double shed_mw(const Network& after, std::span<const grid::Move> moves) const;
+  /// Of the moves of `change`, on what it leaves. Nothing if they need the general path.
+  [[nodiscard]] std::optional<MoveEffects> effects_of(const Network& base, const Change& change) const;
+  /// At the buses that are lit, and never negative.
+  [[nodiscard]] double shed_mw(const std::function<bool(Node)>& is_lit, std::span<const grid::Move> moves) const;
+  /// For findings that have their dark buses.
+  void add_shed_load(const std::function<bool(Node)>& is_lit, std::span<const grid::Move> moves, center::OutageFindings& findings) const;
 
   /// `findings` has what is past the thresholds. This leaves the true violations, and adds a reading for each live
   /// device that is outside its band.

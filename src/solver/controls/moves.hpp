@@ -14,7 +14,6 @@ using Moves = std::vector<grid::Move>;
 /// What this area's devices have done in the round of that key. It is empty for an outage's own key.
 using FindMoves = std::function<Moves(OutageKey)>;
 
-/// Otherwise they change only admittances.
 inline bool fires_scheme(std::span<const grid::Move> moves) {
   return std::ranges::any_of(moves, [](const grid::Move& move) { return move.device.table == grid::Table::scheme; });
 }

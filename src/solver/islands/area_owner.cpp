@@ -6,6 +6,7 @@
 #include "solver/continuation/constants.hpp"
 #include "solver/islands/outage_driver.hpp"
 #include "solver/results/results.hpp"
+#include "solver/controls/devices.hpp"
 
 namespace tieline::solver {
 namespace {
@@ -64,6 +65,21 @@ class WholeBatch final : public SolveDriver {
     return step;
   }
 };
+
+/// Nothing if that takes the general path.
+std::optional<OwnersChange> with_moves(const BaseSolution& base, std::optional<OwnersChange> found, Moves moves) {
+  if (!found || moves.empty()) {
+    return found;
+  }
+  found->change.moves = std::move(moves);
+  std::optional<MoveEffects> effects = base.devices->effects_of(base.network, found->change);
+  // A line that closes may feed what would go dark.
+  if (!effects || (!effects->closed_lines.empty() && !(found->change.dark.empty() && found->dark_ties.empty()))) {
+    return std::nullopt;
+  }
+  found->closed_lines = std::move(effects->closed_lines);
+  return found;
+}
 
 struct GroupSize {
   std::size_t fill = 0;    ///< So many go into one group before another is formed.
@@ -158,8 +174,7 @@ std::optional<int> AreaOwner::place_in(std::uint32_t number, int outage) const {
     const grid::HalfTie& tie = model.grid.ties[position];
     return map_->island_of(tie.id) == number && area.island_at(tie.bus) != island;
   });
-  const bool has_scheme = !model.outages[outage].further.empty() && !area.controls()->schemes_of(outage).empty();
-  return island == nullptr || lacks_tie || has_scheme ? std::nullopt
+  return island == nullptr || lacks_tie ? std::nullopt
                                                       : island->model.in_island(&grid::Selection::outages, outage);
 }
 
@@ -168,9 +183,10 @@ std::shared_ptr<const OutageOwner> AreaOwner::lanes_of(const SettledArea::OwnIsl
   const auto view = map_->view_of(island.number);
   const auto bridges = std::make_shared<const Bridges>(view->area, view->equivalents);
   GeneralPath general{
-      [bridges, &island](int outage) {
+      [bridges, &island, controls = map_->area().controls()](int outage) {
         std::optional<OwnersChange> found = bridges->local_change(outage);
-        return found && add_dc_partners(island.network(), found->change) ? std::move(found) : std::nullopt;
+        Moves schemes = controls != nullptr ? controls->schemes_of(island.model.in_area(&grid::Selection::outages, outage)) : Moves();
+        return found && add_dc_partners(island.network(), found->change) ? with_moves(*island.base->area()->base(), std::move(found), std::move(schemes)) : std::nullopt;
       },
       [map = map_, view](Channel& channel, int outage) {
         return tie_of_main_part(channel, view, outage, map->area().precedence());
@@ -216,7 +232,7 @@ std::shared_ptr<SolveDriver> AreaOwner::conduct(const std::vector<OutageRound>& 
   std::map<std::uint32_t, std::map<int, OutageRound>> shares;
   for (const OutageRound& round : rounds) {
     const std::set<std::uint32_t> islands = map_->reach_of(round.outage).islands;
-    const bool may_fit = islands.size() == 1 && !fires_scheme(moves_in(round.key));
+    const bool may_fit = islands.size() == 1;
     if (const auto place = may_fit ? place_in(*islands.begin(), round.outage) : std::nullopt) {
       shares[*islands.begin()][*place] = round;
     } else {
@@ -232,12 +248,8 @@ std::shared_ptr<SolveDriver> AreaOwner::conduct(const std::vector<OutageRound>& 
       batch.keys[place] = round.key;
     }
     batch.general = {
-        [instant = general_paths_.at(number).local_change, keys = batch.keys, moves_in](int place) {
-          std::optional<OwnersChange> found = instant(place);
-          if (found) {
-            found->change.moves = moves_in(keys.at(place));
-          }
-          return found;
+        [instant = general_paths_.at(number).local_change, keys = batch.keys, moves_in, base = map_->area().find(number)->base->area()->base()](int place) {
+          return with_moves(*base, instant(place), moves_in(keys.at(place)));
         },
         general_paths_.at(number).tie_of_main_part,
         [map = map_, own = std::move(share)](int place) { return std::make_shared<OutageDriver>(map, own.at(place)); }};
