@@ -127,7 +127,8 @@ TEST(Schemes, OneThatAnOutageListsIsPartOfItsInstantState) {
       SCOPED_TRACE(actions);
       const Case given("S,,,,,", actions, "o,branch," + lost + "\no,scheme,S\nplain,branch," + lost, is_cut);
       const auto run = given.solve(false, lanes);
-      const bool is_hard = lost == "Track" || readings.starts_with("switch") || readings.starts_with("gen,Wheel,status");
+      const bool is_hard =
+          lost == "Track" || readings.starts_with("switch") || readings.starts_with("gen,Wheel,status");
       EXPECT_EQ(run->hard_outages.contains("o"), is_hard || !lanes);
       ASSERT_EQ(run->outage("o").no_solution(), peer::REASON_NONE);
       EXPECT_TRUE(run->outage("o").connected());

@@ -15,9 +15,9 @@ namespace tieline::solver {
 
 struct OwnersChange {
   Change change;
-  std::vector<TieId> dark_ties;  ///< Any area's, whose X-nodes go dark.
-  bool darkens_others = false;   ///< Some buses of another area go dark with them.
-  bool needs_survey = false;     ///< No area can vouch that what stays is the main part, so loads must be compared.
+  std::vector<TieId> dark_ties;   ///< Any area's, whose X-nodes go dark.
+  bool darkens_others = false;    ///< Some buses of another area go dark with them.
+  bool needs_survey = false;      ///< No area can vouch that what stays is the main part, so loads must be compared.
   std::vector<int> closed_lines;  ///< By its moves.
 };
 

@@ -310,7 +310,9 @@ center::Detail Settled::conclude(const Interior& reached, const Change& change, 
   set_dark_buses(findings, base_->network, dark);
   if (is_solution && base_->devices) {
     const auto is_lit = [&](Node bus) { return network.energised[bus] != 0; };
-    base_->devices->read({[&](Node node) { return interior.voltages()[node]; }, is_lit, [&](int line) { return network.lines[line]; }}, change.moves, findings);
+    base_->devices->read(
+        {[&](Node node) { return interior.voltages()[node]; }, is_lit, [&](int line) { return network.lines[line]; }},
+        change.moves, findings);
     base_->devices->add_shed_load(is_lit, change.moves, findings);
   }
   save_moves(change.moves, *findings.mutable_moves());

@@ -65,7 +65,12 @@ void take_moves(const LaneArea& area, LaneCase& outage) {
   };
   for (const auto& [index, now] : outage.moved.lines) {
     const Line before = network.lines[index].live ? network.lines[index] : Line();
-    const Line less{now.from, now.to, before.y_ff - now.y_ff, before.y_ft - now.y_ft, before.y_tf - now.y_tf, before.y_tt - now.y_tt};
+    const Line less{now.from,
+                    now.to,
+                    before.y_ff - now.y_ff,
+                    before.y_ft - now.y_ft,
+                    before.y_tf - now.y_tf,
+                    before.y_tt - now.y_tt};
     outage.step_differences.push_back(less);
     take_end(less.from, less.to, less.y_ff, less.y_ft, !before.live);
     take_end(less.to, less.from, less.y_tt, less.y_tf, !before.live);
@@ -119,7 +124,8 @@ std::vector<std::pair<Node, Complex>> LaneCase::added_demands(const Network& bas
   }
   for (const auto& [index, now] : moved.units) {
     const Unit& before = base.units[index];
-    demands.emplace_back(now.bus, before.scheduled.real() + before.move(slack) - now.scheduled.real() - now.move(slack));
+    demands.emplace_back(now.bus,
+                         before.scheduled.real() + before.move(slack) - now.scheduled.real() - now.move(slack));
   }
   return demands;
 }
@@ -211,7 +217,9 @@ void LaneCase::record(const LaneArea& area, const BoundaryGrid& grid, std::strin
   center::OutageFindings findings = violations;
   set_dark_buses(findings, area.base->network, change.dark);
   if (!change.moves.empty()) {
-    area.base->devices->add_shed_load([&](Node bus) { return area.base->network.energised[bus] != 0 && !is_dark(area.position_of(bus)); }, change.moves, findings);
+    area.base->devices->add_shed_load(
+        [&](Node bus) { return area.base->network.energised[bus] != 0 && !is_dark(area.position_of(bus)); },
+        change.moves, findings);
     save_moves(change.moves, *findings.mutable_moves());
   }
   add_findings(detail, key, std::move(findings));

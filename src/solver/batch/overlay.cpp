@@ -94,7 +94,8 @@ void take_out_units(const LaneArea& area, std::span<LaneCase* const> cases, Equa
       demands.emplace_back(network.units[unit].bus, output_of(network, unit, equations.slacks[lane]));
     }
     for (const auto& [bus, lost] : demands) {
-      Patch& patch = *std::ranges::lower_bound(equations.patches, area.tables.evaluation.equation_of[bus], {}, &Patch::equation);
+      Patch& patch =
+          *std::ranges::lower_bound(equations.patches, area.tables.evaluation.equation_of[bus], {}, &Patch::equation);
       patch.lost_p[lane] += lost.real();
       patch.lost_q[lane] += lost.imag();
     }

@@ -16,10 +16,17 @@ void close_gradually(const Network& base, double extent, Problem& problem) {
           std::remainder(start.va[line.from] - start.va[line.to] - line.shift_rad, 2 * std::numbers::pi)};
     }
   }
-  if (log_ratios.empty()) {
+  std::map<int, Line> ties_before;
+  for (int index = base.branch_count; index < std::ssize(base.lines); ++index) {
+    const Line& before = base.lines[index];
+    if (const Line& line = problem.network->lines[index]; line.live && line.y_ft != before.y_ft) {
+      ties_before[index] = before;
+    }
+  }
+  if (log_ratios.empty() && ties_before.empty()) {
     return;
   }
-  problem.ramped = [closed = problem.network, log_ratios, extent](double parameter) {
+  problem.ramped = [closed = problem.network, log_ratios, ties_before, extent](double parameter) {
     Network network = *closed;
     for (const auto& [index, whole] : log_ratios) {
       const Complex left = (1 - parameter * extent) * whole;
@@ -30,6 +37,12 @@ void close_gradually(const Network& base, double extent, Problem& problem) {
       line.y_tf /= ratio;
       line.tap *= static_cast<float>(std::abs(ratio));
       line.shift_rad += static_cast<float>(left.imag());
+    }
+    for (const auto& [index, before] : ties_before) {
+      Line& line = network.lines[index];
+      for (Complex Line::* entry : {&Line::y_ff, &Line::y_ft, &Line::y_tf, &Line::y_tt}) {
+        line.*entry += (1 - parameter * extent) * (before.*entry - line.*entry);
+      }
     }
     return network;
   };

@@ -75,7 +75,9 @@ Network Devices::network_after(const Network& base, std::span<const grid::Move> 
 }
 
 std::optional<MoveEffects> Devices::effects_of(const Network& base, const Change& change) const {
-  const auto is_lit = [&](Node bus) { return base.energised[bus] != 0 && !std::ranges::binary_search(change.dark, bus); };
+  const auto is_lit = [&](Node bus) {
+    return base.energised[bus] != 0 && !std::ranges::binary_search(change.dark, bus);
+  };
   grid::Alteration altered = movables_.altered_by(change.moves);
   std::erase_if(altered.circuits, [&](const auto& each) {
     const Line& line = base.lines[each.first];
@@ -84,7 +86,8 @@ std::optional<MoveEffects> Devices::effects_of(const Network& base, const Change
   });
   std::erase_if(altered.generators, [&](const auto& each) {
     const Unit& unit = base.units[each.first];
-    return std::ranges::count(change.units, each.first) > 0 || !is_lit(unit.bus) || (!unit.running && !each.second.in_service);
+    return std::ranges::count(change.units, each.first) > 0 || !is_lit(unit.bus) ||
+           (!unit.running && !each.second.in_service);
   });
   std::erase_if(altered.buses, [&](const auto& each) { return !is_lit(each.first); });
 
@@ -94,7 +97,8 @@ std::optional<MoveEffects> Devices::effects_of(const Network& base, const Change
     Line& line = effects.lines[index] = line_with(grid_, base, index, circuit);
     // The open far half of a tie stands in its y_tt.
     line.y_tt += before.y_tt - line_with(grid_, base, index, circuit_at(grid_, index)).y_tt;
-    if (!line.live || !is_lit(line.from) || !is_lit(line.to) || (!before.live && std::abs(line.y_ft) > stiffest_closing_pu)) {
+    if (!line.live || !is_lit(line.from) || !is_lit(line.to) ||
+        (!before.live && std::abs(line.y_ft) > stiffest_closing_pu)) {
       return std::nullopt;
     }
     effects.closed_lines.insert(effects.closed_lines.end(), before.live ? 0 : 1, index);
@@ -126,7 +130,8 @@ double Devices::shed_mw(const std::function<bool(Node)>& is_lit, std::span<const
   return sum_mw > least_shed_mw ? sum_mw : 0;
 }
 
-void Devices::add_shed_load(const std::function<bool(Node)>& is_lit, std::span<const grid::Move> moves, center::OutageFindings& findings) const {
+void Devices::add_shed_load(const std::function<bool(Node)>& is_lit, std::span<const grid::Move> moves,
+                            center::OutageFindings& findings) const {
   if (const double sum_mw = fires_scheme(moves) ? shed_mw(is_lit, moves) : 0; sum_mw > 0) {
     findings.set_lost_load_mw(findings.lost_load_mw() + sum_mw);
     findings.set_lost_generation_mw(findings.lost_generation_mw());

@@ -52,7 +52,8 @@ class Devices {
   /// At the buses that are lit, and never negative.
   [[nodiscard]] double shed_mw(const std::function<bool(Node)>& is_lit, std::span<const grid::Move> moves) const;
   /// For findings that have their dark buses.
-  void add_shed_load(const std::function<bool(Node)>& is_lit, std::span<const grid::Move> moves, center::OutageFindings& findings) const;
+  void add_shed_load(const std::function<bool(Node)>& is_lit, std::span<const grid::Move> moves,
+                     center::OutageFindings& findings) const;
 
   /// `findings` has what is past the thresholds. This leaves the true violations, and adds a reading for each live
   /// device that is outside its band.

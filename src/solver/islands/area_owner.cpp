@@ -4,9 +4,9 @@
 
 #include "solver/area/bridges.hpp"
 #include "solver/continuation/constants.hpp"
+#include "solver/controls/devices.hpp"
 #include "solver/islands/outage_driver.hpp"
 #include "solver/results/results.hpp"
-#include "solver/controls/devices.hpp"
 
 namespace tieline::solver {
 namespace {
@@ -70,6 +70,9 @@ class WholeBatch final : public SolveDriver {
 std::optional<OwnersChange> with_moves(const BaseSolution& base, std::optional<OwnersChange> found, Moves moves) {
   if (!found || moves.empty()) {
     return found;
+  }
+  if (found->needs_survey && fires_scheme(moves)) {
+    return std::nullopt;  // The survey weighs the loads without it.
   }
   found->change.moves = std::move(moves);
   std::optional<MoveEffects> effects = base.devices->effects_of(base.network, found->change);
@@ -174,8 +177,7 @@ std::optional<int> AreaOwner::place_in(std::uint32_t number, int outage) const {
     const grid::HalfTie& tie = model.grid.ties[position];
     return map_->island_of(tie.id) == number && area.island_at(tie.bus) != island;
   });
-  return island == nullptr || lacks_tie ? std::nullopt
-                                                      : island->model.in_island(&grid::Selection::outages, outage);
+  return island == nullptr || lacks_tie ? std::nullopt : island->model.in_island(&grid::Selection::outages, outage);
 }
 
 std::shared_ptr<const OutageOwner> AreaOwner::lanes_of(const SettledArea::OwnIsland& island,
@@ -185,8 +187,12 @@ std::shared_ptr<const OutageOwner> AreaOwner::lanes_of(const SettledArea::OwnIsl
   GeneralPath general{
       [bridges, &island, controls = map_->area().controls()](int outage) {
         std::optional<OwnersChange> found = bridges->local_change(outage);
-        Moves schemes = controls != nullptr ? controls->schemes_of(island.model.in_area(&grid::Selection::outages, outage)) : Moves();
-        return found && add_dc_partners(island.network(), found->change) ? with_moves(*island.base->area()->base(), std::move(found), std::move(schemes)) : std::nullopt;
+        Moves schemes = controls != nullptr
+                            ? controls->schemes_of(island.model.in_area(&grid::Selection::outages, outage))
+                            : Moves();
+        return found && add_dc_partners(island.network(), found->change)
+                   ? with_moves(*island.base->area()->base(), std::move(found), std::move(schemes))
+                   : std::nullopt;
       },
       [map = map_, view](Channel& channel, int outage) {
         return tie_of_main_part(channel, view, outage, map->area().precedence());
@@ -248,7 +254,8 @@ std::shared_ptr<SolveDriver> AreaOwner::conduct(const std::vector<OutageRound>& 
       batch.keys[place] = round.key;
     }
     batch.general = {
-        [instant = general_paths_.at(number).local_change, keys = batch.keys, moves_in, base = map_->area().find(number)->base->area()->base()](int place) {
+        [instant = general_paths_.at(number).local_change, keys = batch.keys, moves_in,
+         base = map_->area().find(number)->base->area()->base()](int place) {
           return with_moves(*base, instant(place), moves_in(keys.at(place)));
         },
         general_paths_.at(number).tie_of_main_part,

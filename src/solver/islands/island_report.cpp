@@ -87,7 +87,8 @@ void IslandReport::add_outage(const peer::OutageResult& outage, const Settled* a
            after_outage_, report, stand_ins);
   if (!findings.moves().empty()) {
     report.moves = load_moves(findings.moves());
-    report.lost_load_mw += interior.ramp() * area->base()->devices->shed_mw([&](Node bus) { return network.energised[bus] != 0; }, report.moves);
+    report.lost_load_mw += interior.ramp() * area->base()->devices->shed_mw(
+                                                 [&](Node bus) { return network.energised[bus] != 0; }, report.moves);
   }
   add_violations(findings, report);
   add_losses(findings, report);
