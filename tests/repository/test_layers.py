@@ -33,6 +33,19 @@ def test_folders_include_only_what_their_row_allows():
     assert stray == []
 
 
+def test_the_solvers_parts_include_nothing_that_their_row_forbids():
+    rows = re.findall(r"^\| `solver/(\w+)` \|[^|]*\|([^|\n]*)\|$", (ROOT / "docs/architecture.md").read_text(), re.M)
+    assert sorted(dict(rows)) == sorted(path.name for path in (ROOT / "src/solver").iterdir() if path.is_dir())
+    stray = [
+        (str(path.relative_to(ROOT)), used)
+        for part, forbidden in rows
+        for path in sources(f"solver/{part}")
+        for used in re.findall(r'^#include "solver/(\w+)/', path.read_text(), re.M)
+        if f"`{used}`" in forbidden
+    ]
+    assert stray == []
+
+
 def test_protocol_and_solver_code_has_no_io_clock_or_thread():
     world = re.compile(
         r"#include <(fstream|filesystem|thread|unistd\.h|sys/|boost/asio|openssl/ssl)|_clock::now\(|getenv"
