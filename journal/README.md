@@ -71,6 +71,7 @@ the day of the decision; [docs/](../docs) has the current ones. Designs that los
 |---|---|
 | [Ballots without a leader](ledger-ballots-without-a-leader.md) | What keeps 42 proposers out of each other's way? |
 | [The version gate](the-version-gate.md) | How does a protocol version take effect with nobody stopping, and what may a program do that lacks it? |
+| [Thinning the ledger](thinning-the-ledger.md) | What went from all to all among 300 centers, and what does it cost to stop that? |
 | [Changing the members](changing-the-members.md) | How does a running federation admit, lose or grow a center? |
 | [No wait ends in a guess](no-wait-ends-in-a-guess.md) | When may a start go on without a replica, and what did safety cost? |
 | [Catching up inside a center](catching-up-inside-a-center.md) | How does a replica return on an old, empty or damaged disk? |

@@ -14,6 +14,7 @@ constexpr Duration answer_lifetime = 1s;
 constexpr Duration presumed_gone = 2s;
 constexpr Duration asking_turn = 250ms;
 /// The one that asks all may lack a quorum that this replica would find. And an operator must be told who is absent.
+/// It counts from the last new connection, since handshakes may take longer, and asking all would slow them.
 constexpr Duration longest_deference = 4s;
 
 }  // namespace
@@ -42,7 +43,7 @@ void Survey::set_polling(bool polling) {
             .asked_all_at = peer.asked_all_at};
   }
   if (polling) {
-    polling_since_ = context_.runtime.now();
+    polling_since_ = progressed_at_ = context_.runtime.now();
     begin_polls();
   }
 }
@@ -64,7 +65,8 @@ int Survey::rivals() const {
 
 bool Survey::should_ask_all() const {
   const Duration waited = context_.runtime.now() - polling_since_;
-  if (context_.crowd() == 1 || context_.seated() || waited >= context_.crowd() * longest_deference) {
+  if (context_.crowd() == 1 || context_.seated() ||
+      context_.runtime.now() - progressed_at_ >= context_.crowd() * longest_deference) {
     return true;
   }
   const auto order = [this](ReplicaId replica) { return std::pair(context_.turn_of(replica, 0), replica); };
@@ -72,10 +74,18 @@ bool Survey::should_ask_all() const {
   const bool defers = std::ranges::any_of(context_.everyone, [&](ReplicaId each) {
     return is_rival(each) && peers_.at(each).position >= context_.log.position() && order(each) < order(context_.self);
   });
-  return !defers && (met_seated_boot_ || waited >= context_.turn_of(context_.self, 0) * context_.crowd() * asking_turn);
+  const bool any_is_seated = std::ranges::any_of(peers_, [this](const auto& each) {
+    return present(each.second) && each.second.boot == context_.log.seat(each.first).boot;
+  });
+  return !defers && (any_is_seated || waited >= context_.turn_of(context_.self, 0) * context_.crowd() * asking_turn);
 }
 
 void Survey::poll(Duration interval) {
+  const auto is_connected = [this](ReplicaId replica) { return context_.link.connected(replica); };
+  if (const auto connected = std::ranges::count_if(context_.everyone, is_connected); connected > most_connected_) {
+    most_connected_ = connected;
+    progressed_at_ = context_.runtime.now();
+  }
   asking_all_ = should_ask_all();
   std::vector<ReplicaId> due;
   for (auto& [replica, peer] : peers_) {

@@ -70,6 +70,8 @@ class Survey {
   bool asking_all_ = false;
   bool met_seated_boot_ = false;
   Instant polling_since_;
+  std::ptrdiff_t most_connected_ = 0;
+  Instant progressed_at_;  ///< When that last rose, or polling began.
   std::uint64_t polls_begun_ = 0;
 };
 

@@ -65,6 +65,33 @@ TEST_F(Crowd, AllRegisterTheirModelsAtOnceWithFewBallotsEach) {
   EXPECT_LT(votes, 4 * replicas * centers);
 }
 
+TEST_F(Crowd, OneAsksAllHoweverLongTheOthersTakeToCome) {
+  cluster.crash_all();
+  std::set<ReplicaId> asking;
+  cluster.network().tap([&](ReplicaId from, ReplicaId, const peer::LedgerMessage& message) {
+    if (message.hello().asks_all() && !cluster.ledger(replica(1, 0)).enrolled()) {
+      asking.insert(from);
+    }
+  });
+  for (const ReplicaId id : cluster.everyone()) {
+    cluster.machine(id).start();
+    cluster.world().run_for(500ms);
+  }
+  EXPECT_TRUE(cluster.settle(2s));
+  EXPECT_LT(asking.size(), replicas / 2);
+}
+
+TEST_F(Crowd, AllNameTheAbsentOnceNoMoreCome) {
+  cluster.crash_all();
+  for (std::uint32_t center = 1; center <= centers; ++center) {
+    cluster.machine(replica(center, 0)).start();
+  }
+  cluster.world().run_for(Cluster::grace);
+  for (std::uint32_t center = 1; center <= centers; ++center) {
+    EXPECT_EQ(cluster.ledger(replica(center, 0)).absent().size(), 2 * centers);
+  }
+}
+
 TEST_F(Crowd, FewTakeOverFromACollectorThatHangs) {
   const ReplicaId collector = replica(7, 1);
   ASSERT_TRUE(cluster.publish(collector, 1));
