@@ -38,9 +38,10 @@ def _typed(cell: str) -> float | str:
         return cell
 
 
-def _operated(action: Row, present: float) -> float:
+def _operated(action: Row, present: float, least: float, most: float) -> float:
     value: float = action["value"]
-    return {"add": present + value, "scale": present * value}.get(action.get("operation", ""), value)
+    wanted = {"add": present + value, "scale": present * value}.get(action.get("operation", ""))
+    return value if wanted is None else min(max(wanted, min(least, present)), max(most, present))
 
 
 @dataclass(frozen=True)
@@ -77,10 +78,18 @@ class NamedCase:
                 table, number, field = action["table"], int(action["element"]), action["field"]
                 if table == "load":
                     load = rows[table, number]
-                    rows[table, number] = load | {FIELDS[field]: _operated(action, load.get(FIELDS[field], 0))}
+                    least = 0 if action.get("operation") == "add" else -np.inf
+                    rows[table, number] = load | {
+                        FIELDS[field]: _operated(action, load.get(FIELDS[field], 0), least, np.inf)
+                    }
                 else:
                     column = getattr(case, table)[field]
-                    column[number - 1] = _operated(action, column[number - 1])
+                    limits = (
+                        (case.gen["pmin"][number - 1], case.gen["pmax"][number - 1])
+                        if field == "pg"
+                        else (-np.inf, np.inf)
+                    )
+                    column[number - 1] = _operated(action, column[number - 1], *limits)
         case.bus.update({name: np.zeros(len(case.bus["pd"])) for name in ("p_current", "q_current")})
         at = {number: position for position, number in enumerate(case.bus["number"].tolist())}
         for device, row in rows.items():

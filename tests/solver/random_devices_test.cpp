@@ -112,7 +112,9 @@ double distance_pu(const AreaReport& one, const AreaReport& other) {
 TEST(RandomDevices, TheCutMakesNoDifference) {
   int compared = 0;
   std::vector<std::string> differing;
-  for (int seed = first_seed_with_features; seed < first_seed_with_features + 20; ++seed) {
+  // In one of these a scheme sheds so much that another island becomes the center's largest.
+  constexpr int first_seed = first_seed_with_features + 80;
+  for (int seed = first_seed; seed < first_seed + 20; ++seed) {
     SCOPED_TRACE(seed);
     RandomStudy study = random_study(seed);
     const RandomDevices devices(study, seed);

@@ -4,6 +4,7 @@
 
 #include "base/check.hpp"
 #include "grid/formats/named_text.hpp"
+#include "grid/model/equipment.hpp"
 #include "grid/model/outages.hpp"
 #include "solver_support/federation.hpp"
 
@@ -116,6 +117,9 @@ const std::vector<Remedy>& remedies() {
       {"Lane", "S,load,Works,p,0.5,scale\nS,load,Works,q,-10,add", "load,Works,p,60\nload,Works,q,20", 60},
       {"Lane", "S,load,Works,p,-20,add\nS,load,Homes,p,20,add", "load,Works,p,100\nload,Homes,p,80"},
       {"Road", "S,gen,Wheel,pg,50,add", "gen,Wheel,pg,90"},
+      {"Road", "S,gen,Wheel,pg,200,add", "gen,Wheel,pg,120"},
+      {"Road", "S,gen,Wheel,pg,-80,add", "gen,Wheel,pg,0"},
+      {"Lane", "S,load,Barn,p,-80,add", "load,Barn,p,0", 25},
       {"Road", "S,gen,Wheel,status,0,\nS,gen,Diesel,status,1,", "gen,Wheel,status,0\ngen,Diesel,status,1"},
       {"Lane", "S,shunt,Bank,status,1,\nS,tap,Changer,position,1,", "shunt,Bank,status,1\ntap,Changer,position,1"}};
   return all;
@@ -175,6 +179,35 @@ TEST(Schemes, OneTriggersTheNext) {
   EXPECT_EQ(run->settled("o").rounds(), 2);
   given.expect_state(run->report(run->settled("o")),
                      "branch,Ridge 1,status,0\nbranch,Track,status,0\nswitch,Standby,status,1");
+}
+
+TEST(Schemes, OneThatOnlyTheLastRoundTriggersIsHunting) {
+  const auto settled_with = [](double trigger_pu) {
+    Case given("S,,,,,\nLate,Pass,,," + std::to_string(trigger_pu) + ",",
+               "S,load,Works,q,80,add\nLate,gen,Dam,pg,10,add", "o,branch,Road\no,scheme,S");
+    const auto equipment = std::make_shared<grid::Equipment>(*given.grid.equipment);
+    grid::TapChanger& tap = equipment->taps.front();
+    tap.regulates = true;
+    tap.regulated_bus = given.grid.branches[tap.branch].to;
+    tap.low = tap.high = 1;
+    equipment->tap_steps.clear();
+    for (int position = 0; position < 40; ++position) {
+      equipment->tap_steps.push_back(
+          {.tap = 0, .position = position, .ratio = 1 - 0.003 * position, .x_factor = 1 + 0.02 * position});
+    }
+    given.grid.equipment = equipment;
+    const auto run = given.solve(true);
+    const peer::OutageResult& result = run->settled("o");
+    EXPECT_EQ(result.rounds(), 30);
+    const auto& center = run->centers().begin()->second;
+    return report_outage(*center.solver, center.snapshot, center.record.results, result,
+                         center.states_after(OutageKey{result.key()}));
+  };
+  const AreaReport untriggered = settled_with(0.5);
+  EXPECT_TRUE(untriggered.moved.empty());
+  const AreaReport late = settled_with(untriggered.buses[1].vm_pu + 2e-5);
+  ASSERT_EQ(late.moved.size(), 1);
+  EXPECT_TRUE(late.moved.front().is_hunting);
 }
 
 TEST(Schemes, ARoundWithNoSolutionGivesTheSettledStageItsOwnVerdict) {

@@ -226,6 +226,9 @@ TEST(Settling, EveryOutageEndsWhereCentralRoundsEnd) {
       if (run->outage(outage.id).islanding() || run->outage(outage.id).no_solution() != peer::REASON_NONE) {
         continue;
       }
+      if (run->settled(outage.id).rounds() > 0) {
+        EXPECT_TRUE(moved_by(*run, run->outage(outage.id)).positions.empty());
+      }
       const CentralRounds::Result expected = central.settle(outage);
       if (expected.is_close_call) {
         continue;

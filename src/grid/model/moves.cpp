@@ -20,6 +20,32 @@ std::vector<const Row*> sorted_by(const std::vector<Row>& rows, std::int32_t Row
   return sorted;
 }
 
+/// A change that is relative to the snapshot's output goes no further past a limit.
+void work(const ResolvedAction& action, Generator& unit) {
+  if (action.field == Field::gen_status) {
+    unit.in_service = action.value > 0;
+  } else if (action.field != Field::gen_pg) {
+    unit.qg_mvar = action.applied_to(unit.qg_mvar);
+  } else if (action.operation == Operation::set) {
+    unit.pg_mw = action.value;
+  } else {
+    unit.pg_mw = std::clamp(action.applied_to(unit.pg_mw), std::min(unit.pmin_mw, unit.pg_mw),
+                            std::max(unit.pmax_mw, unit.pg_mw));
+  }
+}
+
+/// No more is shed than there is.
+void work(const ResolvedAction& action, Load& load) {
+  double& power = action.field == Field::load_p ? load.p_mw : load.q_mvar;
+  if (action.field == Field::load_status) {
+    load.in_service = action.value > 0;
+  } else if (action.operation == Operation::add) {
+    power = std::max(action.applied_to(power), std::min(power, 0.0));
+  } else {
+    power = action.applied_to(power);
+  }
+}
+
 }  // namespace
 
 void Alteration::apply_to(Grid& grid) const {
@@ -78,20 +104,16 @@ class Movables::Editor {
     if (place == no_row) {
       return;
     }
-    const auto work = [&](double& power) { power = action.applied_to(power); };
-    const auto work_injection = [&](bool& in_service, double& power) {
-      info(action.field).range == Range::status ? void(in_service = action.value > 0) : work(power);
-    };
     if (table == Table::tap || table == Table::shunt) {
       (table == Table::tap ? taps_ : shunts_).insert(action.row);
     } else if (table == Table::branch || table == Table::switchgear) {
       circuit(place).in_service = action.value > 0;
     } else if (table == Table::gen) {
       Generator& unit = altered.generators.try_emplace(place, all_.grid_.generators[place]).first->second;
-      work_injection(unit.in_service, action.field == Field::gen_pg ? unit.pg_mw : unit.qg_mvar);
+      work(action, unit);
     } else {
       Load& load = loads_.try_emplace(action.row, equipment_.loads[action.row]).first->second;
-      work_injection(load.in_service, action.field == Field::load_p ? load.p_mw : load.q_mvar);
+      work(action, load);
     }
   }
 

@@ -62,7 +62,14 @@ Network Devices::network_after(const Network& base, std::span<const grid::Move> 
     grid.generators[unit].in_service = grid_.generators[unit].in_service;
   }
   Network network = build_network(grid, physics_);
-  confine(network, scope_, grid, physics_);
+  peer::Scope scope = scope_;
+  // Pieces without ties are named in the order of their loads, which a scheme may change.
+  if (scope.has_whole_island() && std::cmp_greater_equal(scope.whole_island(), network.tie_count())) {
+    network.energised = base.energised;
+    apply(network, {});
+    scope.set_whole_island(network.tie_count());
+  }
+  confine(network, scope, grid, physics_);
   require(network.energised == base.energised, "moves start from the base solution's island");
   for (const auto& [line, circuit] : altered.circuits) {
     network.lines[line].live = circuit.in_service;

@@ -53,6 +53,10 @@ Moves AreaControls::moves_in(OutageKey round) const {
 
 bool AreaControls::begin(const peer::Round& round) const {
   const std::scoped_lock lock(mutex_);
+  if (const OutageKey key{round.key()}; round.earlier_key() == 0) {
+    rounds_.try_emplace(key, Settling{key}).first->second.progress.rounds = static_cast<int>(round.number());
+    return true;
+  }
   const auto earlier = checked_.find({AnswerId{round.earlier_answer()}, OutageKey{round.earlier_key()}});
   if (earlier == checked_.end()) {
     return false;
@@ -122,7 +126,7 @@ bool AreaControls::can_solve(std::span<const Excursion> excursions, std::span<co
   });
 }
 
-std::vector<peer::Stepping> AreaControls::check(center::Detail& detail, AnswerId id, Occasion occasion) const {
+std::vector<peer::Stepping> AreaControls::check(center::Detail& detail, AnswerId id, Role role) const {
   std::map<OutageKey, Findings> by_key;
   for (center::OutageFindings& findings : *detail.mutable_findings()) {
     if (!findings.readings().empty() || !findings.moves().empty()) {
@@ -132,10 +136,12 @@ std::vector<peer::Stepping> AreaControls::check(center::Detail& detail, AnswerId
   std::vector<peer::Stepping> steppings;
   for (const auto& [key, findings] : by_key) {
     Settling settling{key};
+    bool is_round = false;
     {
       const std::scoped_lock lock(mutex_);
       if (const auto known = rounds_.find(key); known != rounds_.end()) {
         settling = known->second;
+        is_round = true;
       }
     }
     Progress& progress = settling.progress;
@@ -146,12 +152,12 @@ std::vector<peer::Stepping> AreaControls::check(center::Detail& detail, AnswerId
       peer::Stepping& stepping = steppings.emplace_back();
       stepping.set_key(raw(key));
       stepping.set_unsolvable(!can_solve(excursions, moved));
-      if (!occasion.is_owner && fires_scheme(progress.moves)) {
+      if (role == Role::answerer && fires_scheme(progress.moves)) {
         add_outlines(progress.moves, stepping);
       }
     }
-    // Should this state be the last, whatever still wants to move is hunting.
-    std::set<grid::TableRow> hunting(moved.begin(), occasion.may_be_last ? moved.end() : moved.begin());
+    // Should this round be the last, whatever still wants to move is hunting.
+    std::set<grid::TableRow> hunting(moved.begin(), is_round ? moved.end() : moved.begin());
     for (const auto& [quantity, devices] : progress.hunting) {
       hunting.insert(devices.begin(), devices.end());
     }
@@ -182,7 +188,7 @@ Reply AreaControls::answer(const peer::Question& question, AnswerId id, const An
   if (unknown.empty() || !question.settling().history().empty()) {
     reply = solve(question, id);
     if (reply.detail) {
-      const std::vector<peer::Stepping> steppings = check(*reply.detail, id, {.may_be_last = question.has_settling()});
+      const std::vector<peer::Stepping> steppings = check(*reply.detail, id, Role::answerer);
       reply.answer.mutable_stepping()->Assign(steppings.begin(), steppings.end());
     }
     const std::scoped_lock lock(mutex_);

@@ -23,10 +23,7 @@ class AreaControls {
  public:
   using Answerer = std::function<Reply(const peer::Question&, AnswerId)>;
 
-  struct Occasion {
-    bool is_owner = false;
-    bool may_be_last = false;  ///< The states may be those of rounds.
-  };
+  enum class Role : std::uint8_t { owner, answerer };
 
   /// `area` owns this, and its grid has a placement.
   explicit AreaControls(const SettledArea& area);
@@ -45,7 +42,7 @@ class AreaControls {
   void begin_unmoved(OutageKey round, int outage) const;
   /// Runs the outer loops on the states of `detail`, and takes their readings out of it. Gives the outages in which a
   /// device has moved.
-  std::vector<peer::Stepping> check(center::Detail& detail, AnswerId id, Occasion occasion) const;
+  std::vector<peer::Stepping> check(center::Detail& detail, AnswerId id, Role role) const;
   /// Does all that around `solve`.
   [[nodiscard]] Reply answer(const peer::Question& question, AnswerId id, const Answerer& solve) const;
 

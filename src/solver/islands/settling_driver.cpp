@@ -120,8 +120,7 @@ class SettlingDriver final : public SolveDriver {
                   : members_.push_back(std::move(task));
     }
     if (own.detail && owner_.controls) {
-      for (peer::Stepping& stepping :
-           owner_.controls->check(*own.detail, own_id_, {.is_owner = true, .may_be_last = member > 0})) {
+      for (peer::Stepping& stepping : owner_.controls->check(*own.detail, own_id_, AreaControls::Role::owner)) {
         steppings_[{own_id_, OutageKey{stepping.key()}}] = stepping;
       }
     }
@@ -179,7 +178,7 @@ class SettlingDriver final : public SolveDriver {
     for (const int answer : answers) {
       const CenterId center{used[answer].center()};
       const AnswerId id{used[answer].answer()};
-      // Only an area that has moved before is told the number of the round, and takes a step back after the last.
+      // An area that has moved before may take a step back after the last round.
       const bool may_move = round.number < most_rounds + (round.stepped.contains(center) ? 1 : 0);
       if (const auto said = steppings_.find({id, round.key}); said != steppings_.end() && may_move) {
         // Its answers about two islands have each moved devices, and neither knows of the other's.
@@ -206,8 +205,10 @@ class SettlingDriver final : public SolveDriver {
     peer::Round round;
     round.set_key(raw(settling.round.key));
     round.set_number(settling.round.number);
-    round.set_earlier_key(raw(settling.earlier_key));
-    round.set_earlier_answer(raw(settling.earlier_answers.at(center)));
+    if (settling.round.stepped.contains(center)) {
+      round.set_earlier_key(raw(settling.earlier_key));
+      round.set_earlier_answer(raw(settling.earlier_answers.at(center)));
+    }
     return round;
   }
 
@@ -244,7 +245,7 @@ class SettlingDriver final : public SolveDriver {
         question.mutable_settling();
       }
       for (const auto& [key, settling] : under_way_) {
-        if (settling.round.stepped.contains(center)) {
+        if (settling.round.stepped.contains(center) || settling.round.number >= most_rounds) {
           *question.mutable_settling()->add_rounds() = named(settling, center);
         }
       }
