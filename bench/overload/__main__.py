@@ -24,8 +24,7 @@ SETTLING_S = 0.3
 
 
 def means(text: str) -> Means:
-    cores, mbit_s = map(float, text.split(":"))
-    return Means(cores, mbit_s)
+    return Means(*map(float, text.split(":")))
 
 
 def options() -> argparse.ArgumentParser:
@@ -37,7 +36,7 @@ def options() -> argparse.ArgumentParser:
         "--steps",
         type=lambda text: [means(each) for each in text.split(",")],
         default=HALVINGS,
-        help="CORES:MBIT_S for one snapshot after another (%(default)s)",
+        help="CORES:MBIT_S[:LOSS] for one snapshot after another; LOSS is a share, at one center (%(default)s)",
     )
     parser.add_argument("--gently", action="store_true", help="start the centers and load their models one by one")
     return parser

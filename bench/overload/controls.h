@@ -24,6 +24,7 @@ struct Controls {
   int64_t wall_minus_monotonic_ns;
   int64_t round_trip_ns;
   double link_bytes_per_s;
+  double loss;  // The share of the first center's packets, each way.
   _Atomic int64_t latest;
   struct Pace paces[];
 };

@@ -8,7 +8,7 @@ import time
 from datetime import UTC, datetime
 from pathlib import Path
 
-HEAD, PACE = struct.Struct("qqdq"), struct.Struct("qqd")
+HEAD, PACE = struct.Struct("qqddq"), struct.Struct("qqd")
 MOST_PACES = 256
 NOTICE_S = 0.2
 
@@ -22,7 +22,7 @@ class Controls:
         now_ns = time.monotonic_ns()
         self._wall_minus_monotonic_ns, self._round_trip_ns = time.time_ns() - now_ns, round(round_trip_s * 1e9)
         self._paces = [(now_ns, now_ns, slowdown)]
-        self._write(mbit_s)
+        self._write(mbit_s, 0)
 
     @property
     def slowdown(self) -> float:
@@ -32,18 +32,18 @@ class Controls:
         since_ns, slowed_ns, slowdown = self._paces[-1]
         return slowed_ns + int((real_ns - since_ns) / slowdown)
 
-    def _write(self, mbit_s: float) -> None:
+    def _write(self, mbit_s: float, loss: float) -> None:
         """Not with `pack_into`, which clears the bytes first."""
         latest = len(self._paces) - 1
         at = HEAD.size + latest * PACE.size
         self._shared[at : at + PACE.size] = PACE.pack(*self._paces[latest])
-        head = HEAD.pack(self._wall_minus_monotonic_ns, self._round_trip_ns, mbit_s * 1e6 / 8, latest)
+        head = HEAD.pack(self._wall_minus_monotonic_ns, self._round_trip_ns, mbit_s * 1e6 / 8, loss, latest)
         self._shared[: HEAD.size] = head
 
-    def change(self, slowdown: float, mbit_s: float) -> None:
+    def change(self, slowdown: float, mbit_s: float, loss: float) -> None:
         from_ns = time.monotonic_ns() + int(NOTICE_S * 1e9)
         self._paces.append((from_ns, self._slowed_ns(from_ns), slowdown))
-        self._write(mbit_s)
+        self._write(mbit_s, loss)
         time.sleep(NOTICE_S)
 
     def now_s(self) -> float:

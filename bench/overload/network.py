@@ -64,6 +64,7 @@ class Network:
         subprocess.run([*self.entering(host), "ip", "-batch", "-"], input="\n".join(lines), text=True, check=True)
 
     def slow_retransmissions(self, slowdown: float) -> None:
-        least_ms = round(LEAST_RETRANSMISSION_MS * slowdown)
+        """A route's setting overrides a socket's, so there is none at full speed."""
+        least = f"rto_min {round(LEAST_RETRANSMISSION_MS * slowdown)}ms" if slowdown > 1 else ""
         for host in self.hosts:
-            self._ip(host, f"route replace {SUBNET}.0.0/16 dev wan{host} src {address(host)} rto_min {least_ms}ms")
+            self._ip(host, f"route replace {SUBNET}.0.0/16 dev wan{host} src {address(host)} {least}")

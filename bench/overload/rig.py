@@ -30,6 +30,8 @@ class Means:
 
     cores: float
     mbit_s: float
+    loss: float = 0
+    """The share of the first center's packets that are lost, each way."""
 
 
 class Rig(RemoteFederation):
@@ -59,7 +61,7 @@ class Rig(RemoteFederation):
         return slowdown
 
     def provide(self, means: Means) -> None:
-        self.controls.change(self._slowdown(means), means.mbit_s)
+        self.controls.change(self._slowdown(means), means.mbit_s, means.loss)
         self.network.slow_retransmissions(self.controls.slowdown)
 
     def _start(self, host: int, replica: Replica) -> None:

@@ -8,7 +8,8 @@
 
 #include "controls.h"
 
-enum { most_hosts = 1024, client = 1, longest_packet = 1 << 16, packets_per_turn = 64, destination_at = 18 };
+enum { most_hosts = 1024, client = 1, first_center = 2 };
+enum { longest_packet = 1 << 16, packets_per_turn = 64, destination_at = 18 };
 static const int64_t buffer_ns = NS_PER_S / 10;
 static const int64_t longest_lag_ns = NS_PER_S / 2;
 
@@ -63,7 +64,11 @@ static int take_from(int from) {
     if (bytes[0] >> 4 != 4 || to < client || to > host_count) {
       continue;
     }
-    from == client || to == client ? deliver(to, bytes, size) : carry(&hosts[from], to, bytes, size);
+    if (from == client || to == client) {
+      deliver(to, bytes, size);
+    } else if ((from != first_center && to != first_center) || drand48() >= controls->loss) {
+      carry(&hosts[from], to, bytes, size);
+    }
   }
   return size <= 0;
 }
