@@ -184,6 +184,13 @@ simulation::Counters run_with_relays(std::uint64_t seed) {
   return counters;
 }
 
+/// Enough centers for calls to be gathered widely. Some have one replica, and one has five.
+template <simulation::Counters (*run)(Federation&, Siblings)>
+simulation::Counters run_among_many(std::uint64_t seed) {
+  Federation federation(seed, {.centers = 20, .buses = 300, .outages = 60, .ties_per_center = 2, .sizes = {1, 1, 1, 1, 5}});
+  return run(federation, seed % 2 == 0 ? Siblings::near : Siblings::far);
+}
+
 /// In each snapshot, at any moment, every center loses the disk of one replica: a different one each time.
 template <Siblings siblings>
 simulation::Counters run_lost_disks(std::uint64_t seed) {
@@ -238,6 +245,14 @@ TEST(RandomFaults, AmongRelaysBreakNoPromise) {
 
 TEST(RandomFaults, InMinoritiesAmongRelaysRefuseNoSnapshot) {
   for_each_seed(run_with_relays<run_minorities_in>, {"hedge_for_silence"}, 1, 2);
+}
+
+TEST(RandomFaults, AmongManyCentersBreakNoPromise) {
+  for_each_seed(run_among_many<run_anything_in>, {"published", "request_resent"}, 1, 4);
+}
+
+TEST(RandomFaults, InMinoritiesOfManyCentersRefuseNoSnapshot) {
+  for_each_seed(run_among_many<run_minorities_in>, {"hedge_for_silence"}, 1, 4);
 }
 
 /// In parts, which ctest runs side by side.
