@@ -26,10 +26,10 @@ std::string kind_of(const google::protobuf::Message& message, int levels = 3) {
   if (field == nullptr || levels == 0) {
     return "";
   }
-  const std::string rest = field->message_type() == nullptr
-                               ? ""
-                               : kind_of(message.GetReflection()->GetMessage(message, field),
-                                         levels - (field->name() == "common" ? 0 : 1));
+  const std::string rest =
+      field->message_type() == nullptr
+          ? ""
+          : kind_of(message.GetReflection()->GetMessage(message, field), levels - (field->name() == "common" ? 0 : 1));
   return field->name() == "common" ? rest : field->name() + (rest.empty() ? "" : "." + rest);
 }
 

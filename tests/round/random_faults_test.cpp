@@ -187,7 +187,8 @@ simulation::Counters run_with_relays(std::uint64_t seed) {
 /// Enough centers for calls to be gathered widely. Some have one replica, and one has five.
 template <simulation::Counters (*run)(Federation&, Siblings)>
 simulation::Counters run_among_many(std::uint64_t seed) {
-  Federation federation(seed, {.centers = 20, .buses = 300, .outages = 60, .ties_per_center = 2, .sizes = {1, 1, 1, 1, 5}});
+  Federation federation(seed,
+                        {.centers = 20, .buses = 300, .outages = 60, .ties_per_center = 2, .sizes = {1, 1, 1, 1, 5}});
   return run(federation, seed % 2 == 0 ? Siblings::near : Siblings::far);
 }
 

@@ -3,8 +3,8 @@
 #include <fcntl.h>
 #include <netinet/tcp.h>
 
+#include <array>
 #include <boost/asio/post.hpp>
-#include <boost/asio/write.hpp>
 #include <boost/endian/buffers.hpp>
 #include <cstring>
 #include <string_view>
@@ -25,7 +25,8 @@ constexpr std::size_t longest_frame_bytes = 4 * piece_bytes;
 /// Room for the longest message that a snapshot waits for. It takes no memory until it is used.
 constexpr int first_window_bytes = 1 << 20;
 /// TCP doubles its pauses while a cut lasts, and would stay silent long after it has healed. Dialling again is sooner.
-constexpr int unacknowledged_limit_ms = 5000;
+/// So a connection ends once this many of the kernel's probes, a second apart, would have gone unanswered.
+constexpr int lost_keepalives = 4;
 /// TCP_RTO_MAX_MS, which caps those pauses. Linux before 6.15 refuses it, and pauses for up to 2 s within that limit.
 constexpr int longest_pause_option = 44;
 constexpr int longest_pause_ms = 1000;
@@ -81,11 +82,18 @@ void Connection::set_pace(double bytes_per_s) {
 }
 
 // Linux applies the limit to a closed window too, although that is acknowledged. The ticks bound such a wait.
-void Connection::spare_stalled_peer() {
-  const bool stalled = tcp_state().receiver_full;
-  if (std::exchange(peer_stalled_, stalled) != stalled) {
-    set_tcp_option(TCP_USER_TIMEOUT, stalled ? 0 : unacknowledged_limit_ms);
+bool Connection::spare_stalled_peer() {
+  const TcpState state = tcp_state();
+  if (std::exchange(peer_stalled_, state.receiver_full) != state.receiver_full) {
+    set_tcp_option(TCP_USER_TIMEOUT, peer_stalled_ ? 0 : unacknowledged_limit_ms_);
   }
+  return state.unsent_bytes + state.flying_bytes + state.lost_bytes == 0;
+}
+
+void Connection::set_keepalive(std::chrono::seconds idle) {
+  unacknowledged_limit_ms_ = 1000 * (static_cast<int>(idle.count()) + lost_keepalives);
+  set_tcp_option(TCP_KEEPIDLE, static_cast<int>(idle.count()));
+  set_tcp_option(TCP_USER_TIMEOUT, unacknowledged_limit_ms_);
 }
 
 void Connection::handshake(asio::ssl::stream_base::handshake_type side, Done done) {
@@ -101,31 +109,43 @@ void Connection::handshake(asio::ssl::stream_base::handshake_type side, Done don
   for (const int mark : {first_window_bytes, 1}) {
     setsockopt(socket().native_handle(), SOL_SOCKET, SO_RCVLOWAT, &mark, sizeof mark);
   }
-  set_tcp_option(TCP_USER_TIMEOUT, unacknowledged_limit_ms);
+  set_keepalive(std::chrono::seconds(1));
   set_tcp_option(longest_pause_option, longest_pause_ms);
   if (side == asio::ssl::stream_base::client) {
     // The end that dials must notice too, even if it has nothing to say.
     error_code closed;
     std::ignore = socket().set_option(asio::socket_base::keep_alive(true), closed);
-    set_tcp_option(TCP_KEEPIDLE, 1);
     set_tcp_option(TCP_KEEPINTVL, 1);
   }
   error_code gone;
-  std::ignore = socket().non_blocking(true, gone);  // For `has_frame`.
   peer_address_ = socket().remote_endpoint(gone).address().to_string();
-  stream_.async_handshake(side, [self = shared_from_this(), done = std::move(done)](error_code failed) {
-    if (failed) {
-      self->fail(failed);
-    } else if (const X509* certificate = SSL_get0_peer_certificate(self->stream_.native_handle())) {
-      self->peer_certificate_ = to_pem(*certificate);
-    }
-    done(!failed);
-  });
+  stream_.begin(side);
+  go_on_shaking_hands(std::move(done));
+}
+
+void Connection::go_on_shaking_hands(Done done) {
+  const TlsStream::Progress progress = stream_.handshake();
+  if (progress.awaits) {
+    socket().async_wait(*progress.awaits, [self = shared_from_this(), done = std::move(done)](error_code) mutable {
+      self->go_on_shaking_hands(std::move(done));
+    });
+    return;
+  }
+  if (progress.failed) {
+    fail(progress.failed);
+  } else if (const X509* certificate = SSL_get0_peer_certificate(&stream_.session())) {
+    peer_certificate_ = to_pem(*certificate);
+  }
+  finish(std::move(done), !progress.failed);
+}
+
+void Connection::finish(Done done, bool ok) {
+  asio::post(socket().get_executor(), [self = shared_from_this(), done = std::move(done), ok] { done(ok); });
 }
 
 void Connection::fail(const error_code& error) {
   if (!std::exchange(has_failed_, true)) {
-    failure_ = tls_failure(*stream_.native_handle(), error);
+    failure_ = tls_failure(stream_.session(), error);
   }
   close();
 }
@@ -143,18 +163,27 @@ std::size_t Connection::first_frame_bytes() const {
   return length.value();
 }
 
+// Bytes that end with a frame are most likely all that has come, and the wait for more would show if they are not.
 bool Connection::has_frame() {
+  return (!unread_.empty() || stream_.has_read_ahead()) && read_until_frame();
+}
+
+bool Connection::read_until_frame() {
+  read_awaits_ = Socket::wait_read;
   while (first_frame_bytes() <= longest_frame_bytes && unread_.size() < sizeof(Length) + first_frame_bytes()) {
     unread_.reserve(sizeof(Length) + first_frame_bytes());
-    error_code failed;
-    const std::size_t bytes = stream_.read_some(asio::buffer(record_), failed);
-    if (failed) {
-      if (failed != asio::error::would_block) {
-        fail(failed);
-      }
+    std::array<char, record_bytes> record;
+    const TlsStream::Progress progress = stream_.read(record);
+    if (progress.failed) {
+      fail(progress.failed);
       return false;
     }
-    keep_record(bytes);
+    if (progress.awaits) {
+      read_awaits_ = *progress.awaits;
+      return false;
+    }
+    quiet_ticks_ = 0;
+    unread_.append(record.data(), progress.bytes);
   }
   return true;
 }
@@ -170,11 +199,6 @@ std::optional<wire::Frame> Connection::take_frame() {
   return frame;
 }
 
-void Connection::keep_record(std::size_t bytes) {
-  quiet_ticks_ = 0;
-  unread_.append(record_.data(), bytes);
-}
-
 void Connection::read(Read done) {
   if (!has_frame()) {
     read_more(std::move(done));
@@ -185,35 +209,41 @@ void Connection::read(Read done) {
 }
 
 void Connection::read_more(Read done) {
-  stream_.async_read_some(asio::buffer(record_), [self = shared_from_this(), done = std::move(done)](
-                                                     error_code failed, std::size_t bytes) mutable {
+  socket().async_wait(read_awaits_, [self = shared_from_this(), done = std::move(done)](error_code failed) mutable {
     if (failed) {
       self->fail(failed);
       done(std::nullopt);
-      return;
+    } else if (self->read_until_frame()) {
+      done(self->take_frame());
+    } else {
+      self->read_more(std::move(done));
     }
-    self->keep_record(bytes);
-    self->read(std::move(done));
   });
 }
 
 // Each TLS record is a write of its own. The cork makes one packet train of a frame's records, and so one wake-up.
 void Connection::write(const wire::Frame& frame, Done done) {
-  auto bytes = std::make_unique<const std::string>(encode(frame));
-  const asio::const_buffer buffer = asio::buffer(*bytes);
-  if (bytes->size() > record_bytes) {
+  std::string bytes = encode(frame);
+  if (bytes.size() > record_bytes) {
     set_tcp_option(TCP_CORK, 1);
   }
-  asio::async_write(
-      stream_, buffer,
-      [self = shared_from_this(), bytes = std::move(bytes), done = std::move(done)](error_code failed, std::size_t) {
-        if (failed) {
-          self->close();
-        } else if (bytes->size() > record_bytes) {
-          self->set_tcp_option(TCP_CORK, 0);
-        }
-        done(!failed);
-      });
+  write_bytes(std::move(bytes), std::move(done));
+}
+
+void Connection::write_bytes(std::string bytes, Done done) {
+  const TlsStream::Progress progress = stream_.write(bytes);
+  if (progress.awaits) {
+    socket().async_wait(*progress.awaits,
+                        [self = shared_from_this(), bytes = std::move(bytes), done = std::move(done)](
+                            error_code) mutable { self->write_bytes(std::move(bytes), std::move(done)); });
+    return;
+  }
+  if (progress.failed) {
+    close();
+  } else if (bytes.size() > record_bytes) {
+    set_tcp_option(TCP_CORK, 0);
+  }
+  finish(std::move(done), !progress.failed);
 }
 
 }  // namespace tieline::node

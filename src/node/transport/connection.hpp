@@ -2,10 +2,10 @@
 
 #include <utility>  // Boost 1.74 uses std::exchange without including it.
 
-#include <array>
 #include <boost/asio/io_context.hpp>
 #include <boost/asio/ip/tcp.hpp>
 #include <boost/asio/ssl.hpp>
+#include <chrono>
 #include <cstdint>
 #include <functional>
 #include <memory>
@@ -14,6 +14,7 @@
 
 #include "node/settings/config.hpp"
 #include "node/transport/tcp_state.hpp"
+#include "node/transport/tls_stream.hpp"
 #include "proto/frame.pb.h"
 
 namespace tieline::node {
@@ -36,13 +37,13 @@ wire::Frame greeting(wire::Service service, ledger::ProtocolRange protocols = le
 /// every operation fails. One read and one write may be under way at a time.
 class Connection : public std::enable_shared_from_this<Connection> {
  public:
-  using Socket = boost::asio::basic_stream_socket<Tcp, boost::asio::io_context::executor_type>;
+  using Socket = TlsStream::Socket;
   using Done = std::function<void(bool ok)>;
   using Read = std::function<void(std::optional<wire::Frame>)>;
 
   Connection(boost::asio::io_context& loop, boost::asio::ssl::context& tls) : stream_(loop, tls) {}
 
-  [[nodiscard]] Socket& socket() { return stream_.next_layer(); }
+  [[nodiscard]] Socket& socket() { return stream_.socket(); }
   /// Once the socket is connected.
   void handshake(boost::asio::ssl::stream_base::handshake_type side, Done done);
   /// What the other end showed in the handshake.
@@ -65,20 +66,27 @@ class Connection : public std::enable_shared_from_this<Connection> {
   void set_pace(double bytes_per_s);
   void lift_pace() { set_pace(1e15); }
 
-  /// Keeps the connection to a peer that is there but does not read. To be called about every second.
-  void spare_stalled_peer();
+  /// Keeps the connection to a peer that is there but does not read. To be called about every second, until it says
+  /// that all that was written has arrived.
+  bool spare_stalled_peer();
+  /// The kernel probes an idle connection after so long, at the end that dials.
+  void set_keepalive(std::chrono::seconds idle);
   /// Counts a tick of its owner's clock, and gives the number since anything last arrived.
   int tick() { return ++quiet_ticks_; }
 
  private:
   [[nodiscard]] std::size_t first_frame_bytes() const;
-  void keep_record(std::size_t bytes);
+  void go_on_shaking_hands(Done done);
+  bool read_until_frame();
   void read_more(Read done);
+  void write_bytes(std::string bytes, Done done);
+  void finish(Done done, bool ok);
   void fail(const boost::system::error_code& error);
   void set_tcp_option(int option, int value);
 
-  boost::asio::ssl::stream<Socket> stream_;
-  std::array<char, record_bytes> record_{};
+  TlsStream stream_;
+  Socket::wait_type read_awaits_ = Socket::wait_read;
+  int unacknowledged_limit_ms_ = 0;
   std::string unread_;
   std::string peer_certificate_;
   std::string peer_address_;

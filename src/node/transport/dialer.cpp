@@ -81,8 +81,11 @@ bool Dialer::has_no_need_to_knock() const {
 }
 
 void Dialer::dial() {
-  if (has_no_need_to_knock()) {
-    dial_after(asks_for_welcome() ? knock_gap * admission_.crowd() : redial_gap);
+  const Duration gap = asks_for_welcome() ? knock_gap * admission_.crowd() : redial_gap;
+  if (only_knocks_ && channel_.connected()) {
+    channel_.when_closed([this, gap] { dial_after(gap / 2); });
+  } else if (has_no_need_to_knock()) {
+    dial_after(gap);
   } else {
     lookup_.refresh([this] { in_turn(gates_.tcp, [this] { connect(); }); });
   }

@@ -4,6 +4,8 @@
 
 #include <utility>
 
+#include "ledger/quorum.hpp"
+
 namespace tieline::node {
 namespace {
 
@@ -110,9 +112,10 @@ void Notices::announce_certificates() {
 }
 
 void Notices::tick() {
+  const std::uint64_t round = ticks_per_round * ledger::crowd_of(channels_.size());
   std::uint64_t turn = ticks_++;
   for (auto& [peer, channel] : channels_) {
-    if (++turn % ticks_per_round == 0 || peer.center == self_.center) {
+    if (++turn % round == 0 || peer.center == self_.center) {
       channel.notify(clock_question());
     }
   }

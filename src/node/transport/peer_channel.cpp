@@ -30,6 +30,8 @@ void PeerChannel::open(std::shared_ptr<Connection> connection, Task ended) {
   drop_stale();
   session_ = std::make_shared<Session>(Session{.connection = std::move(connection), .ended = std::move(ended)});
   session_->far = tcp_state().least_round_trip >= far_round_trip;
+  session_->connection->set_keepalive(std::chrono::seconds(crowd_));
+  plan_ping();
   connected_ = true;
   refused_ = false;
   events_.changed(true);
@@ -44,6 +46,9 @@ void PeerChannel::close() {
     drop_stale();
     connected_ = false;
     events_.changed(false);
+    if (closed_) {
+      std::exchange(closed_, nullptr)();
+    }
   }
 }
 
@@ -97,12 +102,16 @@ TcpState PeerChannel::tcp_state() const {
 }
 
 bool PeerChannel::ping_due() const {
-  return session_ && !session_->writing &&
-         std::chrono::steady_clock::now() >= session_->pinged_at + session_->route.ping_gap();
+  return std::chrono::steady_clock::now() >= next_ping_at_ && session_ && !session_->writing;
+}
+
+void PeerChannel::plan_ping() {
+  next_ping_at_ = session_->pinged_at + session_->route.ping_gap(crowd_);
 }
 
 void PeerChannel::ping() {
   session_->pinged_at = std::chrono::steady_clock::now();
+  plan_ping();
   wire::Frame frame;
   frame.set_ping_us((session_->pinged_at - session_->began_at) / microseconds(1));
   transmit(frame);
@@ -121,6 +130,7 @@ void PeerChannel::take_echo(Duration echo) {
   const Instant now = std::chrono::steady_clock::now();
   const TcpState kernels = session_->connection->tcp_state();
   session_->route.note_echo(now, now - kernels.since_arrival - session_->began_at - echo, kernels.least_round_trip);
+  plan_ping();
   const Duration round_trip = session_->route.round_trip(kernels.least_round_trip);
   if (const bool far = round_trip >= far_round_trip; std::exchange(session_->far, far) != far) {
     session_->connection->lift_pace();
@@ -129,13 +139,12 @@ void PeerChannel::take_echo(Duration echo) {
 }
 
 void PeerChannel::spare_stalled_peer() {
-  if (session_) {
-    session_->connection->spare_stalled_peer();
-  }
+  may_be_sending_ = may_be_sending_ && session_ && !session_->connection->spare_stalled_peer();
 }
 
 void PeerChannel::tick() {
-  if (!session_) {
+  ticks_ = (ticks_ + 1) % crowd_;
+  if (ticks_ != 0 || !session_) {
     return;
   }
   if (session_->connection->tick() >= most_quiet_ticks) {
@@ -151,7 +160,7 @@ void PeerChannel::write(const wire::Frame& frame) {
 }
 
 void PeerChannel::transmit(const wire::Frame& frame) {
-  session_->writing = session_->wrote_since_tick = true;
+  may_be_sending_ = session_->writing = session_->wrote_since_tick = true;
   session_->connection->write(frame, [this, session = session_](bool ok) {
     session->writing = !ok;  // After a failure the read fails too, and ends the session.
     flush();

@@ -31,7 +31,8 @@ class PeerChannel {
     std::function<void(PeerChannel&)> waiting;
   };
 
-  explicit PeerChannel(Events events) : events_(std::move(events)) {}
+  /// Its upkeep is `crowd` times rarer, so that a replica's does not grow with the number of its peers.
+  PeerChannel(Events events, int crowd) : crowd_(crowd), events_(std::move(events)) {}
   PeerChannel(const PeerChannel&) = delete;
   PeerChannel& operator=(const PeerChannel&) = delete;
   ~PeerChannel();
@@ -39,6 +40,8 @@ class PeerChannel {
   /// Replaces any earlier connection. `ended` is called once this one has ended.
   void open(std::shared_ptr<Connection> connection, Task ended);
   void close();
+  /// Called once, when the open connection closes.
+  void when_closed(Task closed) { closed_ = std::move(closed); }
   /// Of the open connection.
   [[nodiscard]] const std::string& peer_certificate() const { return session_->connection->peer_certificate(); }
   [[nodiscard]] bool connected() const { return connected_; }
@@ -63,6 +66,8 @@ class PeerChannel {
 
   [[nodiscard]] bool ping_due() const;
   void ping();
+  /// False if all that it has written is known to have arrived.
+  [[nodiscard]] bool may_be_sending() const { return may_be_sending_; }
 
   /// A paused or vanished peer's socket stays open. Empty frames show a peer that this end lives, and their absence
   /// ends the connection.
@@ -92,7 +97,13 @@ class PeerChannel {
   void write(const wire::Frame& frame);
   void transmit(const wire::Frame& frame);
   void drop_stale();
+  void plan_ping();
 
+  int crowd_;
+  int ticks_ = 0;
+  bool may_be_sending_ = false;
+  Instant next_ping_at_;
+  Task closed_;
   Events events_;
   Outbox outbox_;
   std::shared_ptr<Session> session_;

@@ -11,13 +11,15 @@ constexpr int pings_per_tick = 8;
 
 }  // namespace
 
-Pinger::Pinger(boost::asio::io_context& loop, std::vector<PeerChannel*> channels)
-    : timer_(loop), channels_(std::move(channels)) {
+Pinger::Pinger(boost::asio::io_context& loop, std::vector<PeerChannel*> channels, int crowd)
+    : crowd_(crowd), timer_(loop), channels_(std::move(channels)) {
   tick();
 }
 
 void Pinger::tick() {
-  const auto under_way = [](const PeerChannel* channel) { return channel->tcp_state().flying_bytes > 0; };
+  const auto under_way = [](const PeerChannel* channel) {
+    return channel->may_be_sending() && channel->tcp_state().flying_bytes > 0;
+  };
   if (std::ranges::any_of(channels_, &PeerChannel::ping_due) && std::ranges::none_of(channels_, under_way)) {
     auto next = channels_.begin();
     for (int pings = 0; next != channels_.end() && pings < pings_per_tick; ++next) {
@@ -28,7 +30,7 @@ void Pinger::tick() {
     }
     std::ranges::rotate(channels_, next);
   }
-  timer_.expires_after(tick_period);
+  timer_.expires_after(tick_period * crowd_);
   timer_.async_wait([this](boost::system::error_code cancelled) {
     if (!cancelled) {
       tick();

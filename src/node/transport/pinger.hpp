@@ -14,11 +14,12 @@ namespace tieline::node {
 class Pinger {
  public:
   /// The channels must last as long as the loop runs.
-  Pinger(boost::asio::io_context& loop, std::vector<PeerChannel*> channels);
+  Pinger(boost::asio::io_context& loop, std::vector<PeerChannel*> channels, int crowd);
 
  private:
   void tick();
 
+  int crowd_;
   boost::asio::steady_timer timer_;
   std::vector<PeerChannel*> channels_;  ///< In the order of their turns.
 };

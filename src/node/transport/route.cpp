@@ -17,8 +17,8 @@ bool is_much_longer(Duration took, Duration known) {
 
 }  // namespace
 
-Duration Route::ping_gap() const {
-  return doubt_ ? gap_in_doubt : usual_gap;
+Duration Route::ping_gap(int crowd) const {
+  return doubt_ ? gap_in_doubt : usual_gap * crowd * crowd;
 }
 
 void Route::note_echo(Instant now, Duration took, Duration kernels_least) {

@@ -14,8 +14,8 @@ namespace tieline::node {
 class Route {
  public:
   [[nodiscard]] Duration round_trip(Duration kernels_least) const { return std::max(kernels_least, echoed_); }
-  /// How long to wait between two pings.
-  [[nodiscard]] Duration ping_gap() const;
+  /// How long to wait between two pings. With more peers there are more routes to show a change at this end.
+  [[nodiscard]] Duration ping_gap(int crowd = 1) const;
   void note_echo(Instant now, Duration took, Duration kernels_least);
 
  private:

@@ -9,6 +9,7 @@
 #include <map>
 #include <mutex>
 #include <optional>
+#include <set>
 
 #include "base/check.hpp"
 #include "node/transport/dialer.hpp"
@@ -45,7 +46,7 @@ class ServiceLink final : public Link<Envelope> {
       : wiring_(wiring), self_(wiring_.config.self), receive_(std::move(receive)) {
     for (const ReplicaId peer : replicas) {
       if (peer != self_) {
-        channels_.try_emplace(peer, events(peer));
+        channels_.try_emplace(peer, events(peer), peer.center == self_.center ? 1 : wiring_.admission.crowd());
       }
     }
   }
@@ -91,10 +92,12 @@ class ServiceLink final : public Link<Envelope> {
   }
 
   [[nodiscard]] Duration backlog() const override { return wiring_.uplink.backlog(); }
-  [[nodiscard]] bool reaches_far() const override { return any_far_; }
+  [[nodiscard]] bool reaches_far() const override { return !far_.empty(); }
   [[nodiscard]] Welcome welcome() const override { return wiring_.admission.welcome(); }
 
   [[nodiscard]] std::map<ReplicaId, PeerChannel>& channels() { return channels_; }
+  /// Those that have connected since the last call.
+  std::set<ReplicaId> take_newcomers() { return std::exchange(newcomers_, {}); }
 
  private:
   struct Outgoing {
@@ -141,13 +144,21 @@ class ServiceLink final : public Link<Envelope> {
   }
 
   // The protocol asks on every tick, about every replica.
-  void summarise() {
-    all_connected_ = std::ranges::all_of(channels_, [](const auto& each) { return each.second.connected(); });
-    any_far_ = std::ranges::any_of(channels_, [](const auto& each) { return each.second.far(); });
+  void summarise(ReplicaId changed) {
+    all_connected_ = connections_ == channels_.size();
+    if (channels_.at(changed).far()) {
+      far_.insert(changed);
+    } else {
+      far_.erase(changed);
+    }
   }
 
   void note_change(ReplicaId peer, bool connected) {
-    summarise();
+    if (connected) {
+      newcomers_.insert(peer);
+    }
+    connections_ = connected ? connections_ + 1 : connections_ - 1;
+    summarise(peer);
     if constexpr (std::is_same_v<Envelope, wire::PeerEnvelope>) {
       wiring_.metrics.connected_peers.Increment(connected ? 1 : -1);
       spdlog::info("event={} peer={}", connected ? "connected" : "disconnected",
@@ -162,7 +173,7 @@ class ServiceLink final : public Link<Envelope> {
   }
 
   void note_move(ReplicaId peer, bool far, Duration round_trip) {
-    summarise();
+    summarise(peer);
     if constexpr (std::is_same_v<Envelope, wire::PeerEnvelope>) {
       spdlog::info("event=route_is_{} peer={} round_trip_ms={}", far ? "far" : "near",
                    wiring_.config.federation.name_of(peer), round_trip / std::chrono::milliseconds(1));
@@ -195,7 +206,9 @@ class ServiceLink final : public Link<Envelope> {
   Receive receive_;
   std::map<ReplicaId, PeerChannel> channels_;
   std::atomic<bool> all_connected_ = false;
-  bool any_far_ = false;
+  std::size_t connections_ = 0;
+  std::set<ReplicaId> far_;
+  std::set<ReplicaId> newcomers_;
   std::mutex mutex_;
   std::vector<Outgoing> outgoing_;
 };
@@ -241,7 +254,7 @@ class TlsTransport final : public Transport {
       }
     }
     if (is_remote(config)) {
-      pinger_.emplace(delivery.loop, std::move(all));
+      pinger_.emplace(delivery.loop, std::move(all), admission_.crowd());
     }
     tick();
     watch_for_stalls();
@@ -277,9 +290,15 @@ class TlsTransport final : public Transport {
     }
   }
 
+  std::set<ReplicaId> newcomers() {
+    std::set<ReplicaId> all = peers_.take_newcomers();
+    all.merge(siblings_.take_newcomers());
+    return all;
+  }
+
   void tick() {
     listener_.tick();
-    for (const auto& [peer, channel] : peers_.channels()) {
+    for (const ReplicaId peer : newcomers()) {
       close_if_retired(peer);  // One may have been retired between its handshake and its first frame.
     }
     certificates_.save();
