@@ -8,8 +8,8 @@
 namespace tieline {
 
 const Center* Membership::find(CenterId id) const {
-  const auto found = std::ranges::find(centers, id, &Center::id);
-  return found == centers.end() ? nullptr : &*found;
+  const auto found = std::ranges::lower_bound(centers, id, {}, &Center::id);
+  return found == centers.end() || found->id != id ? nullptr : &*found;
 }
 
 bool Membership::has(ReplicaId replica) const {

@@ -12,6 +12,11 @@ constexpr double credit_per_call = 0.05;
 constexpr double most_credit = 8;
 constexpr int samples_before_hedging = 4;
 constexpr Duration ask_again_after = 400ms;
+constexpr Duration longest_hold = 250ms;
+constexpr Duration review_gap_per_call = 500us;
+constexpr Duration longest_review_gap = 250ms;
+/// Even a call among many is probed so often, which lets word of progress go round.
+constexpr int least_probes_in_a_deadline = 15;
 
 bool answers(const center::Request& request, const center::Response& response) {
   return static_cast<int>(request.kind_case()) == static_cast<int>(response.kind_case()) &&
@@ -20,13 +25,72 @@ bool answers(const center::Request& request, const center::Response& response) {
 
 }  // namespace
 
-void Calls::start(const Scope& scope, const peer::Stamp& stamp, Call call) {
-  const std::uint64_t nonce = context_.runtime.random();
-  call.request.mutable_common()->set_nonce(nonce);
+Calls::Running Calls::prepare(const Scope& scope, const peer::Stamp& stamp, Call call) {
+  call.request.mutable_common()->set_nonce(context_.runtime.random());
   *call.request.mutable_common()->mutable_stamp() = stamp;
   hedge_credit_ = std::min(hedge_credit_ + credit_per_call, most_credit);
+  return {std::move(call), scope.alive()};
+}
+
+void Calls::launch(Running call) {
+  call.started_at = context_.runtime.now();
   const ReplicaId to = first_choice(call);
-  send(running_[nonce] = {std::move(call), scope.alive(), context_.runtime.now(), {}}, to);
+  const std::uint64_t nonce = call.request.common().nonce();
+  send(running_.insert_or_assign(nonce, std::move(call)).first->second, to);
+}
+
+void Calls::start(const Scope& scope, const peer::Stamp& stamp, Call call) {
+  launch(prepare(scope, stamp, std::move(call)));
+}
+
+Duration Calls::usual_latency(const Call& call) const {
+  const auto found = latencies_.find({call.center, call.call_kind});
+  return found == latencies_.end() ? Duration() : found->second.mean;
+}
+
+ReplicaId Calls::partner_in(CenterId center) const {
+  return {center, (context_.self.index + raw(context_.self.center)) % context_.membership.at(center).replicas};
+}
+
+// A center that takes at most half as long as the slowest can be asked that much later at no cost. One asker's
+// questions go to one of its replicas, so that they can share a frame.
+void Calls::gather(const Scope& scope, const peer::Stamp& stamp, std::vector<Call> calls) {
+  const auto open = std::make_shared<int>(static_cast<int>(calls.size()));
+  std::erase_if(exchanges_, [](const auto& exchange) { return exchange.expired(); });
+  Duration slack{};
+  if (*open > few_centers && calls.front().call_kind != CallKind::waiting) {
+    exchanges_.push_back(open);
+    for (const Call& call : calls) {
+      slack = std::max(slack, usual_latency(call) / 2);
+    }
+  }
+  for (Call& call : calls) {
+    const Duration usual = usual_latency(call);
+    const bool is_quick = usual > Duration() && usual <= slack;
+    if (const ReplicaId partner = partner_in(call.center); is_quick && !call.preferred && !liveness_.lagging(partner)) {
+      call.preferred = partner.index;
+    }
+    Running running = prepare(scope, stamp, std::move(call));
+    running.open = open;
+    if (!is_quick || exchanges_.size() == 1) {
+      launch(std::move(running));
+      continue;
+    }
+    if (held_.empty()) {
+      scope_.after(std::min(slack, longest_hold), [this] { release_held(); });
+    }
+    held_.push_back(std::move(running));
+  }
+}
+
+// What one task sends to one replica shares a frame.
+void Calls::release_held() {
+  for (Running& call : std::exchange(held_, {})) {
+    if (*call.alive) {
+      launch(std::move(call));
+    }
+  }
+  outbox_.count("held_questions_sent");
 }
 
 ReplicaId Calls::first_choice(const Call& call) {
@@ -129,6 +193,9 @@ void Calls::receive(ReplicaId from, center::Response response) {
     latencies_[{call.center, call.call_kind}].add(context_.runtime.now() - leg->sent_at);
     std::for_each(call.legs.begin(), leg, [this](const Leg& loser) { liveness_.mark_lagging(loser.to); });
   }
+  if (call.open) {
+    --*call.open;
+  }
   running_.extract(found).mapped().done(*result);
 }
 
@@ -169,7 +236,8 @@ bool Calls::hopeless(const Running& call) const {
 }
 
 bool Calls::late(const Running& call) {
-  if (call.call_kind == CallKind::waiting || call.legs.size() > 1 || call.legs.front().leaving || hedge_credit_ < 1) {
+  if (call.call_kind == CallKind::waiting || call.legs.size() > 1 || call.legs.front().leaving || hedge_credit_ < 1 ||
+      call.is_among_many()) {
     return false;
   }
   // A batch is dear, so it is doubled only when there is nothing else to do.
@@ -214,12 +282,21 @@ void Calls::review(std::uint64_t nonce) {
 }
 
 // Probes thin out as a wait grows and as the center's answers slow down, so a saturated machine sees few of them.
-bool Calls::probe_due(const Running& call, const Leg& leg) {
+bool Calls::probe_due(const Running& call, const Leg& leg, bool closely) {
   const Instant now = context_.runtime.now();
+  if (!closely && now - leg.checked_at < context_.deadline / least_probes_in_a_deadline) {
+    return false;
+  }
   const Duration least =
       std::max(liveness_.patience(call.center) / 2, latencies_[{call.center, CallKind::question}].mean);
   const Duration age = now - leg.sent_at;
-  const Duration period = std::max(least, liveness_.probe_period(age));
+  Duration period = std::max(least, liveness_.probe_period(age));
+  // All centers wait for the same few. And where there is no sibling to turn to, a probe finds only a lost request.
+  if (context_.has_many_centers() &&
+      (call.call_kind == CallKind::waiting || context_.membership.at(call.center).replicas == 1)) {
+    const Duration thinned = period * std::ssize(context_.membership.centers) / few_centers;
+    period = std::max(period, std::min(thinned, context_.deadline / least_probes_in_a_deadline));
+  }
   // A replica that replies to other things is alive, but may still have lost this request.
   const bool quiet = liveness_.heard_at(leg.to) < now - period;
   return now - leg.checked_at > (quiet ? period : std::max(3 * least, period * 3 / 2));
@@ -227,9 +304,14 @@ bool Calls::probe_due(const Running& call, const Leg& leg) {
 
 void Calls::send_probes() {
   std::map<ReplicaId, std::vector<std::uint64_t>> due;
+  // One call among many stands for all, or a replica that is cut off would be slow to find that out.
+  bool has_sample = false;
   for (const auto& [nonce, call] : running_) {
+    const bool closely =
+        !call.is_among_many() || (call.center != context_.self.center && !std::exchange(has_sample, true));
     for (const Leg& leg : call.legs) {
-      if (leg.decline_reason == peer::DECLINE_REASON_NONE && liveness_.trusted(leg.to) && probe_due(call, leg)) {
+      if (leg.decline_reason == peer::DECLINE_REASON_NONE && probe_due(call, leg, closely) &&
+          liveness_.trusted(leg.to)) {
         due[leg.to];
       }
     }
@@ -250,7 +332,14 @@ void Calls::send_probes() {
   }
 }
 
+// Thousands of calls are looked over less often, so that this takes the same small share of the time.
+bool Calls::review_due() const {
+  const Duration gap = std::min(std::ssize(running_) * review_gap_per_call, longest_review_gap);
+  return !context_.has_many_centers() || context_.runtime.now() - gap >= reviewed_at_;
+}
+
 void Calls::tick() {
+  reviewed_at_ = context_.runtime.now();
   std::erase_if(running_, [](const auto& entry) { return !*entry.second.alive; });
   std::vector<std::uint64_t> nonces;
   nonces.reserve(running_.size());

@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <functional>
 #include <map>
+#include <memory>
 #include <optional>
 #include <set>
 #include <utility>
@@ -44,8 +45,13 @@ class Calls {
 
   /// The call ends with `scope`.
   void start(const Scope& scope, const peer::Stamp& stamp, Call call);
+  /// Calls whose responses are all needed. Only the last few that are still open hold anything up, so only those are
+  /// probed closely and hedged. Questions for centers that answer long before the slowest wait for others, and leave
+  /// together.
+  void gather(const Scope& scope, const peer::Stamp& stamp, std::vector<Call> calls);
   void receive(ReplicaId from, center::Response response);
   void probe_replied(ReplicaId from, const peer::Probe& reply);
+  [[nodiscard]] bool review_due() const;
   void tick();
   /// The centers whose response to a call with this stamp is still to come.
   [[nodiscard]] std::set<CenterId> awaited(const peer::Stamp& stamp) const;
@@ -65,13 +71,21 @@ class Calls {
     Instant started_at;
     std::vector<Leg> legs;
     std::optional<Instant> first_declined_at;
+    std::shared_ptr<int> open;  ///< How many calls of its gather are, if it is of one.
+
+    [[nodiscard]] bool is_among_many() const { return open && *open > few_centers; }
   };
 
+  Running prepare(const Scope& scope, const peer::Stamp& stamp, Call call);
+  void launch(Running call);
+  void release_held();
+  [[nodiscard]] Duration usual_latency(const Call& call) const;
+  [[nodiscard]] ReplicaId partner_in(CenterId center) const;
   [[nodiscard]] ReplicaId first_choice(const Call& call);
   [[nodiscard]] std::optional<ReplicaId> next_choice(const Running& call);
   [[nodiscard]] bool hopeless(const Running& call) const;
   [[nodiscard]] bool late(const Running& call);
-  [[nodiscard]] bool probe_due(const Running& call, const Leg& leg);
+  [[nodiscard]] bool probe_due(const Running& call, const Leg& leg, bool closely);
   [[nodiscard]] Duration pause_after_busy(const Running& call) const;
   void transmit(const Running& call, Leg& leg);
   void send(Running& call, ReplicaId to);
@@ -86,6 +100,10 @@ class Calls {
   boost::container::flat_map<std::pair<CenterId, CallKind>, LatencyEstimate> latencies_;
   LatencyEstimate any_question_;
   double hedge_credit_ = 0;
+  Instant reviewed_at_ = Instant::min();
+  std::vector<Running> held_;
+  std::vector<std::weak_ptr<int>> exchanges_;  ///< The gathers of questions from many centers.
+  Scope scope_{context_.runtime};
 };
 
 }  // namespace tieline::messaging

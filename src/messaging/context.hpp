@@ -10,6 +10,9 @@
 
 namespace tieline::messaging {
 
+/// Up to so many centers, a replica can afford to follow each of them closely.
+inline constexpr int few_centers = 16;
+
 /// What messaging knows of its replica.
 struct Context {
   ReplicaId self;
@@ -24,6 +27,7 @@ struct Context {
   /// Hears of events that operators count. It may be empty.
   std::function<void(std::string_view what)> counted;
 
+  [[nodiscard]] bool has_many_centers() const { return std::ssize(membership.centers) > few_centers; }
   [[nodiscard]] const Center& center() const { return membership.at(self.center); }
 };
 

@@ -81,8 +81,13 @@ Duration Liveness::probe_period(Duration age) const {
   return std::min(age / 3, context_.deadline / 30);
 }
 
+bool Liveness::mark_silent(ReplicaId replica) {
+  in_doubt_.insert(replica);
+  return silent_.insert(replica).second;
+}
+
 bool Liveness::trusted(ReplicaId replica) const {
-  return !peers_.at(replica).silent && outbox_.connected(replica);
+  return !silent(replica) && outbox_.connected(replica);
 }
 
 bool Liveness::fit(ReplicaId replica) const {
@@ -92,7 +97,7 @@ bool Liveness::fit(ReplicaId replica) const {
 bool Liveness::gone(ReplicaId replica) const {
   const Peer& peer = peers_.at(replica);
   return !outbox_.connected(replica) ||
-         (peer.silent && peer.waiting_since &&
+         (silent(replica) && peer.waiting_since &&
           context_.runtime.now() - *peer.waiting_since > gone_after_patiences * patience(replica.center));
 }
 
@@ -101,7 +106,7 @@ bool Liveness::gone(ReplicaId replica) const {
 bool Liveness::worth_awaiting(ReplicaId replica) const {
   const Peer& peer = peers_.at(replica);
   const Duration limit = std::min(8 * (least_patience() - scheduling_allowance), most_patience / 2);
-  return peer.silent && peer.waiting_since && outbox_.connected(replica) &&
+  return silent(replica) && peer.waiting_since && outbox_.connected(replica) &&
          context_.runtime.now() - *peer.waiting_since < limit;
 }
 
@@ -160,6 +165,7 @@ void Liveness::send_probe(ReplicaId replica, std::span<const std::uint64_t> nonc
     return;
   }
   Peer& peer = peers_.at(replica);
+  in_doubt_.insert(replica);
   peer.probed_at = context_.runtime.now();
   if (!peer.waiting_since && replica != context_.self) {
     peer.waiting_since = peer.probed_at;
@@ -241,10 +247,10 @@ void Liveness::heard(ReplicaId replica) {
     look_for_strain(replica, peer.heard_at - *peer.waiting_since);
   }
   const Instant answerable = peer.heard_at - round_trips_.at(replica.center).least;
-  std::erase_if(peer.following, [&](Instant sent_at) { return sent_at <= answerable || peer.silent; });
+  std::erase_if(peer.following, [&](Instant sent_at) { return sent_at <= answerable || silent(replica); });
   peer.waiting_since = peer.following.empty() ? std::nullopt : std::optional(peer.following.front());
   peer.reported = false;
-  if (std::exchange(peer.silent, false)) {
+  if (silent_.erase(replica) > 0) {
     peer.revived_at = peer.heard_at;
     take_stock();
   }
@@ -272,14 +278,14 @@ bool Liveness::reported_silent(ReplicaId replica) {
     return false;
   }
   peer.reported = true;
-  if (!std::exchange(peer.silent, true)) {
+  if (mark_silent(replica)) {
     probe(replica, {});
   }
   return true;
 }
 
 bool Liveness::starting(ReplicaId replica) {
-  if (std::exchange(peers_.at(replica).silent, true)) {
+  if (!mark_silent(replica)) {
     return false;
   }
   outbox_.count("starting_replica");
@@ -305,7 +311,8 @@ void Liveness::announce_stepping_aside() {
 // Bad news is believed. Good news counts only once a probe has shown that both directions work.
 void Liveness::changed(ReplicaId replica, bool isolated) {
   peers_.at(replica).isolated |= isolated;
-  if (peers_.at(replica).silent) {
+  in_doubt_.insert(replica);
+  if (silent(replica)) {
     probe(replica, {});
   }
 }
@@ -330,13 +337,13 @@ void Liveness::take_stock() {
       lost_.erase(center.id);
     }
   }
-  std::vector<std::uint32_t> silent;
+  std::vector<std::uint32_t> reported;
   for (const ReplicaId sibling : outbox_.siblings()) {
-    if (peers_.at(sibling).silent && reachable(context_.membership.at(sibling.center))) {
-      silent.push_back(sibling.index);
+    if (silent(sibling) && reachable(context_.membership.at(sibling.center))) {
+      reported.push_back(sibling.index);
     }
   }
-  outbox_.report_silent(std::move(silent), allowances_between_reports * strain_.allowance());
+  outbox_.report_silent(std::move(reported), allowances_between_reports * strain_.allowance());
 }
 
 // A probe that sat out a pause, ours or theirs, says nothing about the link, and would make us slow to notice the next
@@ -346,7 +353,7 @@ bool Liveness::measures_the_link(ReplicaId replica, Instant sent_at) const {
   if (replica == context_.self || sent_at < peer.revived_at || (woke_at_ && sent_at < *woke_at_)) {
     return false;
   }
-  const bool in_time = !peer.silent && context_.runtime.now() - sent_at <= patience(replica.center);
+  const bool in_time = !silent(replica) && context_.runtime.now() - sent_at <= patience(replica.center);
   return in_time || std::ranges::all_of(context_.membership.replicas_of(replica.center), [&](ReplicaId each) {
            const bool awaited = peers_.at(each).waiting_since || !outbox_.connected(each);
            return each == context_.self || (awaited && heard_at(each) <= sent_at);
@@ -375,6 +382,7 @@ Instant Liveness::replied(ReplicaId replica, const peer::Probe& reply) {
   }
   heard(replica);
   peers_.at(replica).isolated = reply.isolated();
+  in_doubt_.insert(replica);
   for (const std::uint32_t center : reply.centers()) {
     if (const auto found = lost_.find(CenterId{center});
         found != lost_.end() && !std::exchange(found->second.vouched, true)) {
@@ -425,7 +433,8 @@ void Liveness::tick(Duration stalled, bool interrupted) {
   if (stalled > long_pause) {
     woke_at_ = context_.runtime.now();
   }
-  for (auto& [replica, peer] : peers_) {
+  for (const ReplicaId replica : in_doubt_) {
+    Peer& peer = peers_.at(replica);
     if (stalled > Duration::zero()) {
       peer.following.clear();
     }
@@ -434,6 +443,10 @@ void Liveness::tick(Duration stalled, bool interrupted) {
     }
     review(replica, peer);
   }
+  std::erase_if(in_doubt_, [this](ReplicaId replica) {
+    const Peer& peer = peers_.at(replica);
+    return !peer.waiting_since && !peer.isolated && !silent(replica);
+  });
   take_stock();
   // Only a sibling can tell whether a center is away, or this replica's links to it.
   if (std::ranges::any_of(lost_ | std::views::values, [this](const Loss& loss) {
@@ -455,7 +468,7 @@ void Liveness::rest() {
 }
 
 void Liveness::review(ReplicaId replica, Peer& peer) {
-  if (!peer.waiting_since && !peer.silent) {
+  if (!peer.waiting_since && !silent(replica)) {
     if (peer.isolated && context_.runtime.now() - peer.probed_at > stretched(silent_probe_period)) {
       probe(replica, {});
     }
@@ -463,17 +476,17 @@ void Liveness::review(ReplicaId replica, Peer& peer) {
   }
   const Instant now = context_.runtime.now();
   const Duration limit = patience(replica.center);
-  if (!peer.silent && now - *peer.waiting_since > limit / 2) {
+  if (!silent(replica) && now - *peer.waiting_since > limit / 2) {
     // Should it turn out silent, we will already know which sibling can stand in.
     for (const ReplicaId sibling : context_.membership.replicas_of(replica.center)) {
       watch(sibling, now - *peer.waiting_since);
     }
   }
-  if (!peer.silent && now - *peer.waiting_since > limit) {
-    peer.silent = true;
+  if (!silent(replica) && now - *peer.waiting_since > limit) {
+    mark_silent(replica);
     outbox_.count("silent_replica");
   }
-  if (now - peer.probed_at > (peer.silent ? stretched(silent_probe_period) : limit / 2)) {
+  if (now - peer.probed_at > (silent(replica) ? stretched(silent_probe_period) : limit / 2)) {
     probe(replica, {});
   }
 }

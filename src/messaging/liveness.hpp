@@ -1,10 +1,12 @@
 #pragma once
 
 #include <boost/container/flat_map.hpp>
+#include <boost/container/flat_set.hpp>
 #include <chrono>
 #include <cstdint>
 #include <map>
 #include <optional>
+#include <set>
 #include <span>
 #include <vector>
 
@@ -105,7 +107,6 @@ class Liveness {
     std::optional<Instant> waiting_since;  ///< The first probe since the last reply.
     std::vector<Instant> following;        ///< When the probes of `follow_siblings` left that may be under way.
     Instant lagging_until = Instant::min();
-    bool silent = false;
     bool reported = false;  ///< As silent, by a sibling that hears a majority of its center.
     bool isolated = false;
     bool held_up = false;  ///< A sibling, by its own word.
@@ -117,6 +118,9 @@ class Liveness {
     bool vouched = false;  ///< A sibling still hears it.
   };
 
+  [[nodiscard]] bool silent(ReplicaId replica) const { return silent_.contains(replica); }
+  /// False if it was already.
+  bool mark_silent(ReplicaId replica);
   [[nodiscard]] Duration least_patience() const;
   [[nodiscard]] bool measures_the_link(ReplicaId replica, Instant sent_at) const;
   [[nodiscard]] bool lost(const Center& center) const;
@@ -137,8 +141,10 @@ class Liveness {
   Outbox& outbox_;
   Strain strain_;
   ProbeQueue queued_probes_;
-  /// Every tick reads them all, with a cold cache.
   boost::container::flat_map<ReplicaId, Peer> peers_;
+  /// All that are awaited, silent or isolated, and some that were. A tick visits no others.
+  std::set<ReplicaId> in_doubt_;
+  boost::container::flat_set<ReplicaId> silent_;
   boost::container::flat_map<CenterId, LatencyEstimate> round_trips_;
   std::pair<bool, bool> reach_;  ///< Whether some peer, and some sibling, was far when those were measured.
   double load_ = 0;              ///< Of this machine, smoothed, unless the peers are far.

@@ -137,7 +137,7 @@ void Messenger::tick() {
   if (handlers_.has_work()) {
     liveness.tick(delay > tick_slack ? delay : Duration{}, interrupted);
   }
-  review();
+  calls.review_due() || !handlers_.has_work() ? review() : handlers_.review();
   if (handlers_.has_work()) {
     schedule_tick();
   } else {

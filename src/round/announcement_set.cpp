@@ -9,6 +9,7 @@ using namespace std::chrono_literals;
 
 constexpr Duration urgent_period = 100ms;
 constexpr Duration least_period = 500ms;
+constexpr std::size_t asked_of_many = 8;
 
 }  // namespace
 
@@ -83,6 +84,11 @@ void AnnouncementSet::tick(bool urgent) {
     to.push_back({center, (site_.self.index + times_asked_) % site_.membership.at(center).replicas});
   }
   std::erase(to, site_.self);
+  // While many have yet to submit, all would ask them all.
+  if (!urgent && std::ssize(to) > messaging::few_centers) {
+    std::ranges::rotate(to, to.begin() + static_cast<std::ptrdiff_t>(site_.runtime.random() % to.size()));
+    to.resize(asked_of_many);
+  }
   if (urgent) {  // Others have heard from these centers, so this replica may be isolated.
     for (const ReplicaId replica : to) {
       site_.liveness.watch(replica, urgent_period);

@@ -15,7 +15,7 @@ int x_count_of(const peer::Equivalent& equivalent) {
 
 }  // namespace
 
-void Equivalents::gather(const std::function<void(All)>& done) {
+void Equivalents::gather(std::uint32_t fetchers, const std::function<void(All)>& done) {
   const SolveHost& host = solve_.host;
   const std::size_t wanted = host.membership.centers.size() - 1;
   if (wanted == 0) {
@@ -23,6 +23,7 @@ void Equivalents::gather(const std::function<void(All)>& done) {
     return;
   }
   const auto all = std::make_shared<All>();
+  std::vector<Calls::Call> calls;
   for (const Center& center : host.membership.centers) {
     if (center.id == host.self.center) {
       continue;
@@ -33,12 +34,13 @@ void Equivalents::gather(const std::function<void(All)>& done) {
         done(std::move(*all));
       }
     });
-    if (const std::uint32_t fetcher = fetcher_at(host.self.center, center.id); fetcher == host.self.index) {
-      fetch(center.id);
-    } else {
-      ask({host.self.center, fetcher}, center.id);
+    if (const std::uint32_t fetcher = fetcher_at(host.self.center, fetchers, center.id); fetcher != host.self.index) {
+      calls.push_back(call_to({host.self.center, fetcher}, center.id));
+    } else if (known_[center.id].claim()) {
+      calls.push_back(call_to_source(center.id));
     }
   }
+  solve_.gather(std::move(calls));
 }
 
 std::shared_ptr<const peer::Equivalent> Equivalents::earlier(CenterId author) const {
@@ -92,8 +94,8 @@ void Equivalents::take(CenterId author, std::shared_ptr<const peer::Equivalent> 
 
 void Equivalents::serve(const Duty& duty) {
   const CenterId author{duty->common().equivalent().center()};
-  if (author != solve_.host.self.center) {
-    fetch(author);
+  if (author != solve_.host.self.center && known_[author].claim()) {
+    solve_.call(call_to_source(author));
   }
   known_[author].when([this, duty](const auto& forms) {
     const peer::WantEquivalent& wanted = duty->common().equivalent();
@@ -105,23 +107,22 @@ void Equivalents::serve(const Duty& duty) {
   });
 }
 
-std::uint32_t Equivalents::fetcher_at(CenterId center, CenterId author) const {
-  const Membership& membership = solve_.host.membership;
-  const auto turn = std::ranges::count_if(membership.centers,
-                                          [&](const Center& each) { return each.id < author && each.id != center; });
-  return static_cast<std::uint32_t>(turn) % membership.at(center).replicas;
+std::uint32_t Equivalents::fetcher_at(CenterId center, std::uint32_t fetchers, CenterId author) const {
+  const std::vector<Center>& centers = solve_.host.membership.centers;
+  const auto place = std::ranges::lower_bound(centers, author, {}, &Center::id) - centers.begin();
+  return static_cast<std::uint32_t>(place - (center < author ? 1 : 0)) % fetchers;
 }
 
 // Centers ask different replicas of the author, which spreads the sending over their links.
-void Equivalents::fetch(CenterId author) {
-  if (known_[author].claim()) {
-    const CenterId self = solve_.host.self.center;
-    const CenterId source = source_of(author, self, *solve_.base, solve_.host.membership);
-    ask({source, source == author ? raw(self) : fetcher_at(source, author)}, author);
-  }
+Calls::Call Equivalents::call_to_source(CenterId author) {
+  const Membership& membership = solve_.host.membership;
+  const CenterId self = solve_.host.self.center;
+  const CenterId source = source_of(author, self, *solve_.base, membership);
+  return call_to({source, source == author ? raw(self) : fetcher_at(source, membership.at(source).replicas, author)},
+                 author);
 }
 
-void Equivalents::ask(ReplicaId holder, CenterId author) {
+Calls::Call Equivalents::call_to(ReplicaId holder, CenterId author) {
   Calls::Call call{.center = holder.center, .preferred = holder.index, .done = [this, author](const Result& result) {
                      take(author, result.keep(result->common().equivalent()));
                    }};
@@ -131,7 +132,7 @@ void Equivalents::ask(ReplicaId holder, CenterId author) {
   if (const auto last = earlier(author); last && is_far) {
     call.request.mutable_common()->mutable_equivalent()->set_known_jacobian(last->jacobian().id());
   }
-  solve_.call(std::move(call));
+  return call;
 }
 
 }  // namespace tieline::round

@@ -15,7 +15,8 @@ class Equivalents {
 
   explicit Equivalents(const Solve& solve) : solve_(solve), earlier_(solve.host.last_equivalents) {}
 
-  void gather(const std::function<void(All)>& done);
+  /// The first `fetchers` replicas of this center divide the others among them.
+  void gather(std::uint32_t fetchers, const std::function<void(All)>& done);
   void offer(peer::Equivalent own);
   /// A request for this center's, or for one that this replica passes on: to a sibling, or down a relay tree.
   void serve(const Duty& duty);
@@ -27,13 +28,13 @@ class Equivalents {
   };
 
   /// The replica of `center` that brings in the equivalent of `author`.
-  [[nodiscard]] std::uint32_t fetcher_at(CenterId center, CenterId author) const;
+  [[nodiscard]] std::uint32_t fetcher_at(CenterId center, std::uint32_t fetchers, CenterId author) const;
   /// Null unless it has a rounded Jacobian.
   [[nodiscard]] std::shared_ptr<const peer::Equivalent> earlier(CenterId author) const;
   void keep(CenterId author, Forms forms);
   void take(CenterId author, std::shared_ptr<const peer::Equivalent> given);
-  void fetch(CenterId author);
-  void ask(ReplicaId holder, CenterId author);
+  Calls::Call call_to_source(CenterId author);
+  Calls::Call call_to(ReplicaId holder, CenterId author);
 
   const Solve& solve_;
   All earlier_;

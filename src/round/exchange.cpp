@@ -69,13 +69,16 @@ class Driver : public std::enable_shared_from_this<Driver> {
     const bool are_short = std::ranges::all_of(advanced.step.questions | std::views::values, is_short);
     urgency_ = are_short ? std::min(exchange_.urgency, Urgency::long_chain) : urgency_at(exchanges_++);
     asked_ = advanced.step.questions.size();
+    std::vector<Calls::Call> calls;
+    calls.reserve(asked_);
     for (auto& [center, question] : advanced.step.questions) {
-      ask(center, share(std::move(question)));
+      calls.push_back(call_for(center, share(std::move(question))));
     }
+    host_.calls.gather(scope_, exchange_.stamp, std::move(calls));
     exchange_.stepped(advanced.step, exchange_.answerers);
   }
 
-  void ask(CenterId center, const std::shared_ptr<const peer::Question>& question) {
+  Calls::Call call_for(CenterId center, const std::shared_ptr<const peer::Question>& question) {
     const bool has_path = !question->has_batch();
     Calls::Call call{
         .center = center,
@@ -94,7 +97,7 @@ class Driver : public std::enable_shared_from_this<Driver> {
     *call.request.mutable_common()->mutable_question() = *question;
     call.request.mutable_common()->set_can_wait(urgency_ == Urgency::batch || exchange_.spare);
     details_.report_unused(center, *call.request.mutable_common());
-    host_.calls.start(scope_, exchange_.stamp, std::move(call));
+    return call;
   }
 
   void answered(std::shared_ptr<const peer::Question> question, const Result& result) {

@@ -27,6 +27,7 @@ void Sealer::request_manifests(Job& job, const peer::WantSeal& wanted) {
   job.manifests.clear();
   job.relayed = wanted.manifests().empty() && host.liveness.siblings_far();
   int position = 0;
+  std::vector<Calls::Call> calls;
   for (const Center& center : host.membership.centers) {
     Calls::Call call{.center = center.id,
                      .preferred = center.id == host.self.center ? host.self.index : solve_.lead_of(center.id),
@@ -39,8 +40,9 @@ void Sealer::request_manifests(Job& job, const peer::WantSeal& wanted) {
       manifest.set_digest(name.digest());
       call.preferred = name.holder();
     }
-    solve_.call(std::move(call));
+    calls.push_back(std::move(call));
   }
+  solve_.gather(std::move(calls));
 }
 
 void Sealer::take(Job& job, CenterId owner, std::shared_ptr<const peer::NamedManifest> manifest) {

@@ -42,6 +42,13 @@ struct Solve {
   /// For `Scope::compute`. The attempt is then left to this replica's siblings, or begun anew.
   [[nodiscard]] Scope::Refused refusing(std::string_view what) const { return host.refusing(what, lost); }
 
+  void gather(std::vector<Calls::Call> calls) const {
+    for (Calls::Call& call : calls) {
+      call.lost = lost;
+    }
+    host.calls.gather(scope, stamp(), std::move(calls));
+  }
+
   void call(Calls::Call call) const {
     call.lost = lost;
     host.calls.start(scope, stamp(), std::move(call));

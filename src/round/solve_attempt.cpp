@@ -1,5 +1,7 @@
 #include "round/solve_attempt.hpp"
 
+#include <algorithm>
+
 #include "round/base_summary.hpp"
 
 namespace tieline::round {
@@ -13,6 +15,7 @@ SolveAttempt::SolveAttempt(Site& site, Solve solve, const SolveAttempt* earlier)
   }
   settled_.when([this](const auto& settled) {
     solve_.area.open(solve_.scope.guard([this, settled](const auto& open) {
+      buses_ = std::ssize(open->solver->model().grid.buses);
       peer::Equivalent own = settled->equivalent();
       own.set_all_propose(open->solver->batch_count() >= solve_.host.center().replicas);
       equivalents_.offer(std::move(own));
@@ -21,15 +24,33 @@ SolveAttempt::SolveAttempt(Site& site, Solve solve, const SolveAttempt* earlier)
   if (!settled_.get()) {
     solve_.area.open(solve_.scope.guard([this](const auto& open) { settle(open->area_case); }));
   }
-  if (!owner_.get()) {
-    equivalents_.gather([this](Equivalents::All others) {
+  if (owner_.get()) {
+    return;
+  }
+  if (!solve_.host.has_many_centers()) {
+    gather_equivalents();
+    return;
+  }
+  // Hundreds of equivalents are too many to fetch only in case a sibling fails.
+  solve_.area.open(solve_.scope.guard([this](const auto& open) {
+    fetchers_ = static_cast<std::uint32_t>(std::clamp<std::size_t>(open->solver->batch_count(), 1, fetchers_));
+    solve_.host.self.index < fetchers_ ? gather_equivalents() : prefetch_whole_result();
+  }));
+}
+
+void SolveAttempt::gather_equivalents() {
+  if (others_.claim()) {
+    equivalents_.gather(fetchers_, [this](Equivalents::All others) {
       solve_.reached("equivalents");
-      // The link is idle for the moment.
-      if (solve_.lead_of(solve_.host.self.center) == solve_.host.self.index || solve_.host.liveness.siblings_far()) {
-        whole_.fetch([](const auto&) {});
-      }
+      prefetch_whole_result();  // The link is idle for the moment.
       others_.set(share(std::move(others)));
     });
+  }
+}
+
+void SolveAttempt::prefetch_whole_result() {
+  if (solve_.lead_of(solve_.host.self.center) == solve_.host.self.index || solve_.host.liveness.siblings_far()) {
+    whole_.fetch([](const auto&) {});
   }
 }
 
@@ -55,6 +76,7 @@ void SolveAttempt::settle(std::shared_ptr<const solver::AreaCase> area_case) {
 // The reduction takes more time and memory than all else that a replica without a batch does.
 void SolveAttempt::own_when_ready() {
   if (owner_.claim()) {
+    gather_equivalents();
     others_.when(
         [this](const auto& others) { settled_.when([this, others](const auto& settled) { own(settled, others); }); });
   }
@@ -100,9 +122,20 @@ void SolveAttempt::serve(const Duty& duty) {
   }
 }
 
+// It takes about as long to answer as to wake a thread and send the answer by itself.
+bool SolveAttempt::is_light(const peer::Question& question) const {
+  constexpr int outages_worth_a_path = 64;
+  constexpr int most_bus_outages = 1000 * outages_worth_a_path;
+  const int outages = question.has_batch() ? question.batch().keys_size()
+                                           : outages_worth_a_path * std::max(1, question.several().each_size());
+  return solve_.host.has_many_centers() && buses_ && *buses_ * outages <= most_bus_outages;
+}
+
 void SolveAttempt::serve_question(const Duty& duty) {
   solve_.reached("outages");
-  const auto answer = [this, duty](const auto&) { solve_.details.answer(solve_.scope, duty, settled_.get()); };
+  const auto answer = [this, duty](const auto&) {
+    solve_.details.answer(is_light(duty->common().question()) ? light_scope_ : solve_.scope, duty, settled_.get());
+  };
   if (duty->common().question().batch().assumed().empty()) {
     settled_.when(answer);
   } else {

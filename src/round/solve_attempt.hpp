@@ -5,6 +5,7 @@
 #include "round/batches.hpp"
 #include "round/copyist.hpp"
 #include "round/equivalents.hpp"
+#include "round/job_bundler.hpp"
 #include "round/lead.hpp"
 #include "round/sealer.hpp"
 
@@ -29,11 +30,18 @@ class SolveAttempt {
 
  private:
   void settle(std::shared_ptr<const solver::AreaCase> area_case);
+  void gather_equivalents();
+  void prefetch_whole_result();
+  [[nodiscard]] bool is_light(const peer::Question& question) const;
   void own_when_ready();
   void own(std::shared_ptr<const solver::AreaBase> settled, std::shared_ptr<const Equivalents::All> others);
   void serve_question(const Duty& duty);
 
   Solve solve_;
+  std::uint32_t fetchers_ = solve_.host.center().replicas;
+  std::optional<std::ptrdiff_t> buses_;
+  JobBundler light_jobs_{solve_.host.runtime};
+  Scope light_scope_{light_jobs_};
   Later<solver::AreaBase> settled_;
   Later<Equivalents::All> others_;
   Later<solver::OutageOwner> owner_;

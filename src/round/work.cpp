@@ -398,8 +398,12 @@ void Work::watch_combiner() {
   }
   const Instant now = site_.runtime.now();
   const Duration age = now - *begun_at_;
-  const auto ahead = std::count_if(context_.order.begin(), std::ranges::find(context_.order, site_.self),
-                                   [this](ReplicaId replica) { return can_combine(replica); });
+  // With more than this ahead, it neither watches nor combines yet.
+  const auto most_ahead = first_watchers + 1 + age / std::min(watcher_joins_after, site_.deadline / 4);
+  int ahead = 0;
+  for (auto next = context_.order.begin(); *next != site_.self && ahead < most_ahead; ++next) {
+    ahead += can_combine(*next) ? 1 : 0;
+  }
   // Those ahead may answer probes and still get nowhere, as when they cannot reach some center that we can.
   if (site_.outbox.stalled_since(*begun_at_) >= ahead * Duration(site_.settings.deadline) / 4) {
     combine();

@@ -87,6 +87,43 @@ TEST_F(ManyCenters, SendLittleButQuestionsAndAnswers) {
   federation.siblings().drop_if(count);
   publish_ms();
   fmt::print("{}\n", sent);
+  EXPECT_LT(sent["round.probe"], sent["round.request.question"] * 2 / 3);
+  EXPECT_EQ(sent["round.request.equivalent"], centers * (centers - 1));
+  EXPECT_LT(sent["intra_center.request.equivalent"], sent["round.request.equivalent"] / 2);
+}
+
+TEST(ManyCentersWithASlowOne, AskTheOthersSeveralQuestionsAtOnce) {
+  constexpr CenterId owner{1};
+  Federation federation(
+      1, {.centers = 20, .replicas = 1, .buses = 300, .outages = 60, .ties_per_center = 2, .deadline = 60s});
+  spread_out(federation);
+  grid::Model model = federation.inputs().models().at(owner);
+  for (int copy = 0; copy < 1500; ++copy) {
+    grid::Outage outage = model.outages.front();
+    outage.id = std::to_string(copy);
+    model.outages.push_back(std::move(outage));
+  }
+  federation.add_model(owner, model);
+  int questions = 0;
+  std::set<Duration> departures;
+  federation.peers().drop_if([&](ReplicaId from, ReplicaId to, const wire::PeerEnvelope& envelope) {
+    if (from.center == owner && to.center == CenterId{3} && envelope.round().request().question().has_batch()) {
+      ++questions;
+      departures.insert(federation.world().elapsed());
+    }
+    const bool is_slow = from.center == CenterId{2};
+    if (is_slow) {
+      federation.world().after(200ms, [=, &federation] { federation.peers().inject(from, to, envelope); });
+    }
+    return is_slow;
+  });
+  for (const int snapshot : {1, 2}) {
+    questions = 0;
+    departures.clear();
+    federation.submit_everywhere(snapshot);
+    ASSERT_TRUE(federation.outcome(snapshot).has_published());
+  }
+  EXPECT_GT(questions, 2 * departures.size());
 }
 
 TEST_F(ManyCenters, LoseLittleTimeToAKilledReplica) {
