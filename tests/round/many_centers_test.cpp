@@ -10,8 +10,6 @@
 namespace tieline::round::testing {
 namespace {
 
-using simulation::Machine;
-
 constexpr int centers = 36;
 constexpr Federation::Shape many{
     .centers = centers, .buses = 15 * centers, .outages = 3 * centers, .ties_per_center = 2, .deadline = 30s};
