@@ -59,6 +59,7 @@ the day of the decision; [docs/](../docs) has the current ones. Designs that los
 | [Between the base case and the outages](between-the-base-case-and-the-outages.md) | Who reduces the boundary system, on how many threads, and how do large equivalents travel? |
 | [What a failed replica cost](what-a-failed-replica-cost.md) | Why did one pause cost seconds on real machines, and not in the simulator? |
 | [Overload that fed itself](overload-that-fed-itself.md) | Why did a shortage of CPU stop the federation, and which changes ended that? |
+| [Messages among many centers](messages-among-many-centers.md) | What did 120 centers spend on messages and connections, and why do all replicas still connect? |
 | [Who is missing at the deadline](who-is-missing-at-the-deadline.md) | How does a refusal name exactly the centers at fault? |
 | [What a hard outage costs](what-a-hard-outage-costs.md) | Where did its seconds and megabytes go on large networks, and what is shared now? |
 | [Cheaper hard outages](cheaper-hard-outages.md) | How far is a hard outage from its roofline, and what halved its cost and its exchanges? |
