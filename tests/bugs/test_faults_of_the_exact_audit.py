@@ -23,6 +23,11 @@ def test_a_connected_state_is_the_curves_end(program):
 
 
 @open_bug("unbroken-curve-is-not-connected")
+def test_a_curve_is_followed_where_the_corrector_stalls(program):
+    """Lockstep stays 0.003 pu from the curve, however short its steps."""
+    audit(program, 710000953, "--only", "branch-44")
+
+
 def test_a_curve_is_linked_where_one_plant_hands_over_to_another(program):
     """Between the two no plant regulates, and the voltages fall by 0.01 pu in 0.0001 of the outage."""
     audit(program, 710000992, "--only", "generator-2")

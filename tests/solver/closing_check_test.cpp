@@ -136,7 +136,7 @@ TEST(ALink, DoesNotStandForALeapFromAVerticalStart) {
 }
 
 /// Never finds a state, so that no link is halved.
-Task<CheckedPoint> find_none(Coordinator& /*coordinator*/, CheckedPoint /*from*/, double /*until*/) {
+Task<CheckedPoint> find_none(Coordinator& /*coordinator*/, CheckedPoint /*from*/, CheckedPoint /*to*/) {
   co_return CheckedPoint{};
 }
 
@@ -298,6 +298,15 @@ TEST_F(ACollapse, NeedsBothSidesOfTheTurnCloseTogether) {
   const CheckedPoint twin = ramp_.solved(down.end.last, last->at.parameter + 1e-3);
   ASSERT_NE(twin->sign, last->sign);
   EXPECT_EQ(reason_at({ramp_.state_at(last->at.parameter + 1e-3), twin}), peer::REASON_UNDETERMINED);
+}
+
+// A switchback's second turn has the same two signs as its first.
+TEST_F(ACollapse, NeedsATurnAtWhichTheShareIsGreatest) {
+  ASSERT_FALSE(turn_.is_at_limit);
+  auto reversed = std::make_shared<Linearisation>(*turn_.last.point);
+  std::vector<double>& tangent = reversed->tangent.coordinates;
+  std::ranges::transform(tangent, tangent.begin(), std::negate{});
+  EXPECT_EQ(reason_at({{reversed, turn_.last.own}, turn_.beyond}), peer::REASON_UNDETERMINED);
 }
 
 TEST_F(ACollapse, NeedsATurnThatLiesOnTheCurve) {

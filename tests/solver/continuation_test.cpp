@@ -530,7 +530,7 @@ TEST(Paths, ALargeAreaKeepsThoseOfDozensOfOutages) {
       continued.emplace_back(center, question);
     }
   };
-  const auto run = Federation(grid, std::span(grid.outages).first(16), {.tap = &tap}).solve();
+  const auto run = Federation(grid, grid.outages, {.tap = &tap}).solve();
   ASSERT_GT(continued.size(), 30);
   const auto& [center, first] = continued.front();
   EXPECT_FALSE(run->centers().at(center).bases.front()->answer(first, AnswerId{1}).answer.path().lacks_path());

@@ -59,7 +59,7 @@ Task<bool> halve_failures(Coordinator& coordinator, CheckedPoint from, std::list
         stages.erase(stage, stages.end());
         break;
       }
-      jobs.emplace_back([&find, from, stage](Coordinator& each) { return find(each, from, stage->to->at.parameter); });
+      jobs.emplace_back([&find, from, stage](Coordinator& each) { return find(each, from, stage->to); });
       halved.push_back(stage);
     }
     from = stage->to;

@@ -14,8 +14,8 @@ double share_moving(double distance_pu, double speed);
 /// a state of its share.
 bool is_on_curve(const CheckedPoint& point);
 
-/// Seeks a state about halfway from one to the share `until`. It is not trusted.
-using StateFinder = std::function<Task<CheckedPoint>(Coordinator&, CheckedPoint from, double until)>;
+/// Seeks a state about halfway between two. It is not trusted.
+using StateFinder = std::function<Task<CheckedPoint>(Coordinator&, CheckedPoint from, CheckedPoint to)>;
 
 class Chain {
  public:

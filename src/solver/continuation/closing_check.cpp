@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "solver/continuation/method.hpp"
+#include "solver/continuation/tracer.hpp"
 #include "solver/continuation/upper_branch.hpp"
 
 namespace tieline::solver {
@@ -69,6 +70,10 @@ bool shows_turn(const CheckedPoint& last, const CurveEnd& end) {
     const double gap = share_moving(gap_pu, end.last->top_speed());
     const bool is_close = gap_pu < widest_turn_pu && end.last->at.parameter + gap < latest;
     if (end.beyond->sign == last->sign || !is_close || !(error < roughest_turn)) {
+      return false;
+    }
+    // The sign also changes where the share is least, as a curve that has turned back comes forward again.
+    if (!end.is_at_limit && heading_toward(*end.last.point, end.beyond->at) < 0) {
       return false;
     }
     error += end.is_at_limit ? 0 : gap;

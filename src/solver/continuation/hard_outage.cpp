@@ -138,8 +138,10 @@ class SearchOffCurve {
       }
     }
     if (is_astray || runs_upward || (is_in_doubt && !is_at_root())) {
-      const bool goes_on = (is_astray && (effort_ != Effort::sparing || !is_below)) || has_capacitor;
-      jobs.emplace_back([this, goes_on](Coordinator& each) { return start_anew(each, goes_on); });
+      jobs.emplace_back([this](Coordinator& each) { return relax(briefly(each), start_, outage_tolerance); });
+    }
+    if ((is_astray && (effort_ != Effort::sparing || !is_below)) || (has_capacitor && !is_at_root())) {
+      jobs.emplace_back([this](Coordinator& each) { return solve_as_central_solver(briefly(each), start_, outage_tolerance, rank_of); });
     }
     return jobs;
   }
@@ -225,15 +227,9 @@ class SearchOffCurve {
     co_return co_await switch_between_solves(coordinator, search);
   }
 
-  /// Lets the plants move toward their setpoints and then, if it `goes_on`, starts as a central solver would.
-  Task<Candidate> start_anew(Coordinator& coordinator, bool goes_on) const {
+  static Coordinator& briefly(Coordinator& coordinator) {
     coordinator.set_budget(coordinator.exchanges() + continuation::brief_search_exchanges);
-    const Candidate relaxed = co_await relax(coordinator, start_, outage_tolerance);
-    if (relaxed.is_sound() || !goes_on) {
-      co_return relaxed;
-    }
-    coordinator.set_budget(coordinator.exchanges() + continuation::brief_search_exchanges);
-    co_return co_await solve_as_central_solver(coordinator, start_, outage_tolerance, rank_of);
+    return coordinator;
   }
 
   CheckedPoint start_;

@@ -108,9 +108,9 @@ struct RegimePoint {
 };
 
 /// Switches the controls until none wants to. `turn` is set to the first regime that leads backward.
-std::optional<LinearStep> settled_step(const RegimePoint& from, Aim aim, const StepBounds& bounds, RegimePoint& turn) {
-  LinearStep step = longest_step(from.point, aim, bounds);
+std::optional<LinearStep> settled_step(RegimePoint from, Aim aim, const StepBounds& bounds, RegimePoint& turn) {
   std::vector<Regime> tried{{from.point->at.area.value().state().modes, from.slack}};
+  LinearStep step = longest_step(std::move(from.point), aim, bounds);
   Switching switching = Switching::together;
   // A step that had to be cut short says nothing of where the limits are.
   for (int round = 1; step.length == 1; ++round) {
@@ -144,18 +144,20 @@ std::optional<LinearStep> settled_step(const RegimePoint& from, Aim aim, const S
 
 }  // namespace
 
-std::optional<LinearStep> step_from(const CurvePoint& from, Aim aim, const StepBounds& bounds) {
+std::optional<LinearStep> step_from(CurvePoint from, Aim aim, const StepBounds& bounds) {
   if (!from->at.area) {
     return longest_step(from, aim, bounds);
   }
-  RegimePoint turn;
-  std::optional<LinearStep> step = settled_step({from, from->at.area->state().slack}, aim, bounds, turn);
-  // A limit has turned the curve, and no later one within the whole step turns it onward again. The step's end is then
-  // far down the lower branch, and a large area would pay dearly for halving its way back to the nose.
   StepBounds near = bounds;
   near.least_step = std::min(from->nearest_step, 0.0) - continuation::past_a_corner;
+  const double slack = from->at.area->state().slack;
+  RegimePoint turn;
+  std::optional<LinearStep> step = settled_step({std::move(from), slack}, aim, bounds, turn);
+  // A limit has turned the curve, and no later one within the whole step turns it onward again. The step's end is then
+  // far down the lower branch, and a large area would pay dearly for halving its way back to the nose.
   if (aim == Aim::onward && step && turn.point && step->point->sign != bounds.sign &&
-      step->parameter < near.least_step - continuation::past_a_corner && !has_cheap_factors(from->at.area->network())) {
+      step->parameter < near.least_step - continuation::past_a_corner &&
+      !has_cheap_factors(step->point->at.area->network())) {
     if (std::optional<LinearStep> shorter = settled_step(turn, aim, near, turn)) {
       return shorter;
     }

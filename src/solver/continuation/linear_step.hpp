@@ -30,7 +30,7 @@ struct LinearStep {
 };
 
 /// Nothing if the controls do not settle.
-std::optional<LinearStep> step_from(const CurvePoint& from, Aim aim, const StepBounds& bounds);
+std::optional<LinearStep> step_from(CurvePoint from, Aim aim, const StepBounds& bounds);
 
 /// In the regime in which it starts.
 std::vector<Breach> breaches_after(const LinearStep& step);

@@ -233,9 +233,6 @@ Task<bool> are_linked(Coordinator& coordinator, CheckedPoint from, CheckedPoint 
     co_return false;
   }
   Link link(*from.point, *to.point);
-  if (!link.is_straight_in_own_area()) {
-    co_return false;
-  }
   const Parties& parties = *coordinator.parties();
   const auto answers = co_await coordinator.ask_about_link(from, to, link.questions(parties, true));
   if (!answers) {

@@ -94,7 +94,7 @@ class Lockstep {
     // A step that ends far from the curve may have passed two folds.
     const double allowed_distance =
         std::max({continuation::lockstep_bend * longest_step() * moved, here()->distance, continuation::same_place});
-    if (is_cut_short && length < -continuation::longest_step_back) {
+    if (is_cut_short && length < -continuation::longest_step_back && passed_.size() > 1) {
       retrace();
     } else if (!next && is_at_zero_voltage()) {
       end_.has_no_voltage_left = true;

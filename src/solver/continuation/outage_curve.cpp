@@ -3,11 +3,14 @@
 #include <algorithm>
 #include <cmath>
 #include <numeric>
+#include <ranges>
 
 #include "solver/continuation/closing_check.hpp"
 #include "solver/continuation/method.hpp"
 #include "solver/continuation/plan.hpp"
+#include "solver/continuation/stride.hpp"
 #include "solver/continuation/tracer.hpp"
+#include "solver/continuation/turn.hpp"
 
 namespace tieline::solver {
 namespace {
@@ -26,9 +29,6 @@ constexpr int most_stalls = 2;
 /// Of the points that lockstep has passed, those that lie this far apart are offered.
 constexpr double waypoint_spacing_pu = 0.04;
 constexpr Tolerance waypoint_tolerance{1e-4, 1e-5};
-constexpr int most_steps_alone = 80;
-constexpr int most_tries_alone = 3;
-constexpr double clearance_of_fold_pu = 0.003;
 
 /// From the last point of `way` before that share, or from `from` if that is later.
 Task<CheckedPoint> state_on(Coordinator& coordinator, const Stretch& way, CheckedPoint from, double share) {
@@ -49,20 +49,23 @@ double halfway_on(const Stretch& way, double from, double until) {
       shares.push_back(share);
     }
   }
+  if (shares.size() == 1) {
+    // Beside a curve that is all but vertical, halving would not come near enough to the limit.
+    const auto [near, far] = std::minmax({from - shares[0], until - shares[0]}, [](double a, double b) { return std::abs(a) < std::abs(b); });
+    return shares[0] + std::copysign(std::sqrt(-near * far) / 2, far);
+  }
   const std::size_t middle = shares.size() / 2;
   return middle == 0 ? std::midpoint(from, until) : std::midpoint(shares[middle - 1], shares[middle]);
 }
 
-/// The true fold lies a little beside that of the equivalents, so each side moves away from it along its tangent.
-Position clear_of_fold(const Linearisation& side) {
-  Position position = side.after(
-      side.nearest_step - std::min(clearance_of_fold_pu / side.top_speed(), continuation::largest_turn_error), 1);
-  position.condition->settle(position);
-  if (!evaluate(position)) {
-    return side.at;
-  }
-  position.area->refactor();
-  return position;
+/// Halfway by length, which where the curve steepens is most of the way by share.
+Task<CheckedPoint> reach_halfway(Coordinator& coordinator, const CheckedPoint& from, const CheckedPoint& to) {
+  const double half_pu = distance_between(from->at, to->at) / 2;
+  const double middle = std::midpoint(from->at.parameter, to->at.parameter);
+  const bool steepens = to->top_speed() > 1.5 * from->top_speed();
+  const CurvePoint point = steepens ? stride(to.point, Aim::back, {to->sign, half_pu, to->at.parameter, middle - to->at.parameter}, Role::waypoint)
+                                    : stride(from.point, Aim::onward, {to->sign, continuation::longest_step, middle}, Role::waypoint);
+  return confirm(coordinator, point, to->sign, point ? std::midpoint(point->at.parameter, to->at.parameter) : 0, Role::waypoint);
 }
 
 /// Runs the jobs side by side, and gives their states up to the first that has none.
@@ -95,10 +98,10 @@ class OutageCurve {
     if (chain_.share() == 1 || !holds(chain_.end()) || !shows_turn(chain_.end(), end_)) {
       return chain_.share() == 1;
     }
-    // A nearer last state tells operators more, and a small network hardly feels the exchanges.
+    // A nearer and more exact last state tells operators more, and a small network hardly feels the exchanges.
     const bool is_small =
         lockstep_is_cheap_ && coordinator_.parties()->own_active_buses <= continuation::small_area_buses;
-    return !is_small || end_.share() - chain_.share() < 2 * continuation::last_state_clearance;
+    return !is_small || (end_.share() - chain_.share() < 2 * continuation::last_state_clearance && chain_.end()->length_of(0) < continuation::same_place);
   }
 
   void note_failure(double share) {
@@ -115,64 +118,75 @@ class OutageCurve {
     }
     const double from = chain_.share();
     const Plan plan = plan_curve(chain_.end().point, until, failure_ ? (until - from) / sections_before_a_failure : 1);
-    std::vector<Job<CheckedPoint>> jobs;
-    for (const CurvePoint& waypoint : plan.waypoints) {
-      const bool is_last = waypoint == plan.waypoints.back() && (plan.meets_turn || ends_at_turn);
-      jobs.emplace_back([waypoint, is_last](Coordinator& each) { return reach_waypoint(each, waypoint, is_last); });
-    }
-    const std::vector<CheckedPoint> states = co_await states_of(coordinator_, std::move(jobs));
-    const bool is_borne_out = states.size() == plan.waypoints.size();
-    const CheckedPoint last = states.empty() ? chain_.end() : states.back();
+    const std::vector<CheckedPoint> points = co_await check(plan, until, ends_at_turn || plan.turn.beyond);
+    const std::vector<CheckedPoint> states = fit_for_chain(points, plan.waypoints.size());
+    // It sets out from the state that the chain is to end with, so its turn is on the same curve.
+    TurnSearch turn(states.empty() ? nullptr : (states.size() > 1 ? states.rbegin()[1] : chain_.end()).point, states.empty() ? chain_.end() : states.back());
+    const auto rest = std::ranges::find(points, turn.end().last.point, &CheckedPoint::point);
+    turn.take_all({rest == points.end() ? points.begin() : rest + 1, points.end()});
+    const bool is_borne_out = points.size() >= plan.waypoints.size();
+    const bool seeks_turn = turn.end().beyond || (plan.turn.beyond && is_borne_out);
     std::vector<Job<bool>> tests{
-        [&](Coordinator& each) { return chain_.extend(each, states, reach_halfway, halvings_of_a_plan); }};
-    if (is_borne_out && (plan.meets_turn || ends_at_turn)) {
-      tests.emplace_back([&](Coordinator& each) { return seek_turn_alone(each, last); });
+        [&](Coordinator& each) { return chain_.extend(each, states, reach_halfway, halvings_of_a_plan + (lockstep_is_cheap_ ? 0 : 2)); }};
+    if (seeks_turn) {
+      tests.emplace_back([&](Coordinator& each) { return turn.close_in(each); });
     }
     const std::vector<bool> passed = co_await in_parallel(coordinator_, std::move(tests));
+    const bool has_turned = turn.end().beyond || first_beyond(points) != points.end();
     if (!passed.front()) {
       end_ = {};
       note_failure(chain_.share());
+    } else if (seeks_turn && passed.back()) {
+      end_ = turn.end();
+      ends_at_turn ? note_failure(chain_.share()) : failure_.reset();
     } else if (!is_borne_out) {
       end_ = {};
-      note_failure(plan.waypoints[states.size()]->at.parameter);
-    } else if (ends_at_turn || !passed.back() || plan.is_lost || (chain_.share() == from && !end_.has_turn())) {
+      note_failure(plan.waypoints[points.size()]->at.parameter);
+    } else if (ends_at_turn || plan.is_lost || chain_.share() == from ||
+               ((has_turned || seeks_turn) && ++setbacks_ > (has_turned && lockstep_is_cheap_ ? 0 : most_setbacks / 2))) {
       note_failure(chain_.share());
-    } else if (failure_ <= chain_.share()) {
+    } else {
       failure_.reset();
     }
     co_return true;
   }
 
-  /// The owner goes from limit to limit against the equivalents, and has both sides of the turn checked. False
-  /// unless that shows a turn, or that there is none.
-  Task<bool> seek_turn_alone(Coordinator& coordinator, CheckedPoint from) {
-    const double until = std::min(1.0, from->at.parameter + 2 * continuation::margin_accuracy);
-    const int sign = from->sign;
-    end_ = {};
-    for (int tries = 0; tries < most_tries_alone && !end_.has_turn(); ++tries) {
-      Coordinator alone = coordinator.alone(most_steps_alone);
-      const Stretch stretch = co_await follow_in_lockstep(alone, from, rough_tolerance, until);
-      if (!stretch.end.beyond) {
-        co_return stretch.has_arrived&& tries == 0;
-      }
-      std::vector<Job<CheckedPoint>> jobs;
-      for (const CheckedPoint& side : {stretch.end.last, stretch.end.beyond}) {
-        jobs.emplace_back([at = stretch.end.is_at_limit ? side->at : clear_of_fold(*side.point)](Coordinator& each) {
-          return each.check(at);
-        });
-      }
-      const std::vector<CheckedPoint> sides = co_await states_of(coordinator, std::move(jobs));
-      if (sides.size() < 2 || sides[0]->sign != sign || sides[1]->sign == sign) {
-        break;
-      }
-      // With more mismatch, the plants beside a tie may stand at other limits than they do on the curve.
-      const CurveEnd turn{sides[0], sides[1], stretch.end.is_at_limit};
-      if (sides[1].mismatch_pu() < continuation::held_mismatch_pu && turn.error() < continuation::largest_turn_error) {
-        end_ = turn;
-      }
-      from = sides[0];
+  /// The plan's waypoints and the sides of its turn, as far as the other areas bear them out.
+  Task<std::vector<CheckedPoint>> check(const Plan& plan, double until, bool ends_before_turn) {
+    std::vector<Job<CheckedPoint>> jobs;
+    const auto add = [&, sign = chain_.end()->sign](const CurvePoint& point, double latest, Role role) {
+      jobs.emplace_back([=](Coordinator& each) { return confirm(each, point, sign, latest, role); });
+    };
+    for (const CurvePoint& point : plan.waypoints) {
+      const bool is_last = point == plan.waypoints.back() && ends_before_turn;
+      add(point, std::midpoint(point->at.parameter, until), is_last ? Role::last_state : Role::waypoint);
     }
-    co_return end_.has_turn();
+    if (plan.turn.beyond) {
+      add(plan.turn.last.point, 1 - continuation::doubtful_share, Role::side_of_turn);
+      add(plan.turn.beyond.point, 1 - continuation::doubtful_share, Role::side_of_turn);
+    }
+    return states_of(coordinator_, std::move(jobs));
+  }
+
+  [[nodiscard]] std::vector<CheckedPoint>::const_iterator first_beyond(const std::vector<CheckedPoint>& points) const {
+    return std::ranges::find(points, -chain_.end()->sign, [](const CheckedPoint& each) { return each->sign; });
+  }
+
+  /// Of the first `most`. Corrections may have moved one behind the one before it, or up to the turn.
+  [[nodiscard]] std::vector<CheckedPoint> fit_for_chain(const std::vector<CheckedPoint>& points, std::size_t most) const {
+    const auto beyond = first_beyond(points);
+    double latest = 1;
+    if (beyond != points.begin() && beyond != points.end()) {
+      latest = bracket_between(*beyond[-1].point, *beyond->point).upper - continuation::last_state_clearance / 4;
+    }
+    std::vector<CheckedPoint> states;
+    for (const CheckedPoint& state : std::span(points.begin(), beyond) | std::views::take(most)) {
+      const double share = state->at.parameter;
+      if (share <= latest && share > (states.empty() ? chain_.end() : states.back())->at.parameter) {
+        states.push_back(state);
+      }
+    }
+    return states;
   }
 
   /// False if there is no way on.
@@ -188,8 +202,8 @@ class OutageCurve {
     if (way.end.has_turn() && (chain_.share() > goal || !holds(chain_.end()))) {
       chain_.cut_at(goal - continuation::same_place);
     }
-    const StateFinder find = [&way](Coordinator& each, const CheckedPoint& from, double until) {
-      return state_on(each, way, from, halfway_on(way, from->at.parameter, until));
+    const StateFinder find = [&way](Coordinator& each, const CheckedPoint& from, const CheckedPoint& to) {
+      return state_on(each, way, from, halfway_on(way, from->at.parameter, to->at.parameter));
     };
     std::vector<Job<CheckedPoint>> jobs;
     for (const double share : waypoints_on(way, goal)) {
@@ -205,6 +219,9 @@ class OutageCurve {
     if (!is_linked || has_stalled) {
       // The plants of a rough state may stand at the wrong limits, and then no step leads on from it.
       chain_.cut_at(way.passed.size() == 1 ? std::nextafter(chain_.share(), 0.0) : 1);
+      if (way.passed.size() > 1 && way.passed[1]->at.parameter < way.passed[0]->at.parameter && chain_.end().point == way.passed[0].point) {
+        chain_.cut_at(way.passed[1]->at.parameter);
+      }
       coordinator_.ask_for_whole_jacobians();
       scale_ *= finer_scale;
       note_failure(chain_.share());

@@ -2,38 +2,33 @@
 
 #include <algorithm>
 #include <cmath>
-#include <numeric>
 
-#include "solver/continuation/closing_check.hpp"
+#include "solver/continuation/constants.hpp"
 #include "solver/continuation/link.hpp"
-#include "solver/continuation/method.hpp"
+#include "solver/continuation/stride.hpp"
 #include "solver/continuation/tracer.hpp"
+#include "solver/continuation/turn.hpp"
 
 namespace tieline::solver {
 namespace {
 
 /// A step is aimed at the first part of the miss that a link allows, and taken again above the second.
-constexpr double aimed_bend = 0.6;
-constexpr double largest_bend = 0.9;
-constexpr double first_reach_pu = 0.06;
-/// A step that had to be cut to this part of its reach is creeping toward limits that do not settle.
-constexpr double least_part_of_reach = 0.125;
-/// A plan ends within this share of a nose that a tangent of this speed foretells.
-constexpr double near_nose_share = 0.024;
+constexpr double aimed_bend = 0.72;
+constexpr double largest_bend = 0.93;
+/// Where the X-nodes move too, the other areas add a bend that the owner cannot see: up to this part of its own, and by
+/// themselves all that a link allows at a move of the second. A link that fails costs three exchanges.
+constexpr double most_added_bend = 0.6;
+constexpr double bending_x_node_move_pu = 0.06;
+/// A goal that lies within the second is tried at once.
+constexpr double first_reach_pu = 0.035;
+constexpr double longest_first_reach_pu = 0.06;
+/// A plan looks for the turn within this share of a nose that a tangent of this speed foretells.
+constexpr double near_nose_share = 0.03;
 constexpr double steep_tangent = 0.5;
+/// Its last waypoint is aimed this far before a turn, and lies no nearer than the second.
+constexpr double aimed_clearance = 1.5 * continuation::last_state_clearance;
+constexpr double least_clearance = continuation::last_state_clearance / 2;
 constexpr int most_legs = 32;
-/// Short of its goal by less than this share, a plan has as good as reached it.
-constexpr double negligible_share = 0.005;
-/// A waypoint is given up after so many corrections in all, or that have not halved its distance from the curve.
-constexpr int most_corrections = 16;
-constexpr int most_idle_corrections = 4;
-
-Course course_to(const Linearisation& from, double until, double reach = continuation::longest_step) {
-  return {.sign = from.sign,
-          .until = until,
-          .longest_step = reach,
-          .refactor_distance = continuation::driver_refactor_distance};
-}
 
 /// Toward a nose, the tangent grows as one over the square root of the share that is left. Limits make a flat one grow
 /// too, so that gives none.
@@ -44,109 +39,76 @@ double nose_ahead(const CurvePoint& before, const CurvePoint& here) {
              : std::numeric_limits<double>::infinity();
 }
 
-/// Of the next step, after one that `moved` so far with that bend.
-double reach_after(double reach, double moved, double bend) {
+/// Of the next step, after one that `moved` so far with that bend, while the tangent grew by that factor.
+double reach_after(double reach, double moved, double bend, double growth) {
   const double fitting = moved * std::clamp(std::sqrt(aimed_bend / bend), 0.25, 2.0);
   if (!(bend < largest_bend)) {
-    return std::min(fitting, aimed_bend * moved);
+    return std::min(fitting, aimed_bend * std::min(moved, reach));
   }
-  return std::min(continuation::longest_step, bend < aimed_bend ? std::max(fitting, reach) : fitting);
+  const double onward =
+      (bend < aimed_bend ? std::max(fitting, reach) : fitting) / std::sqrt(std::clamp(growth, 1.0, 1.6));
+  return std::min(continuation::longest_step, onward);
 }
 
 }  // namespace
 
 Plan plan_curve(const CurvePoint& from, double until, double widest_share) {
   Plan plan;
-  double reach = first_reach_pu;
-  for (int legs = 0; legs < most_legs && reach > continuation::shortest_radius; ++legs) {
+  const bool is_near = from->length_of(until - from->at.parameter) < longest_first_reach_pu;
+  double reach = is_near ? longest_first_reach_pu : first_reach_pu;
+  double searched_until = 0;
+  const auto finds_turn = [&](TurnSearch search) {
+    const bool is_found = search.close_in_alone();
+    searched_until = search.end().share();
+    if (is_found) {
+      plan.turn = search.end();
+      until = std::min(until, searched_until - aimed_clearance);
+      std::erase_if(plan.waypoints,
+                    [&](const CurvePoint& each) { return each->at.parameter > searched_until - least_clearance; });
+    }
+    return is_found;
+  };
+  for (int legs = 0; legs < most_legs; ++legs) {
     const CurvePoint here = plan.waypoints.empty() ? from : plan.waypoints.back();
-    if (here->at.parameter >= until - (plan.meets_turn ? negligible_share : 0)) {
+    const double share = here->at.parameter;
+    if (share >= until || (plan.turn.beyond && share > plan.turn.share() - near_nose_share)) {
       return plan;
     }
-    if (x_node_distance(from->at.boundary, here->at.boundary) > continuation::longest_step) {
+    plan.is_lost = reach < continuation::shortest_radius;
+    if (plan.is_lost || x_node_distance(from->at.boundary, here->at.boundary) > continuation::longest_step) {
       break;
     }
-    const double nose = nose_ahead(plan.waypoints.size() > 1 ? plan.waypoints.rbegin()[1] : from, here);
-    if (nose < until && nose < here->at.parameter + near_nose_share) {
-      plan.meets_turn = true;
-      return plan;
-    }
-    const bool is_last_leg = until - here->at.parameter < 1.25 * widest_share;
-    const double goal = is_last_leg ? until : here->at.parameter + widest_share;
-    Course course = course_to(*here, nose < goal ? nose - near_nose_share / 2 : goal, reach);
-    course.ends_after_one_step = true;
-    const Leg leg = trace(here, course);
-    if (leg.end == Leg::nose) {
-      plan.meets_turn = true;
-      until = std::min(until, bracket_between(*leg.last, *leg.beyond).lower) - continuation::last_state_clearance;
-      std::erase_if(plan.waypoints,
-                    [&](const CurvePoint& each) { return each->at.parameter > until + negligible_share; });
+    const CurvePoint before = plan.waypoints.size() > 1 ? plan.waypoints.rbegin()[1] : from;
+    const double nose = plan.turn.beyond ? 2 : nose_ahead(before, here);
+    const bool is_near_nose = nose < std::min(until, share + near_nose_share);
+    if (is_near_nose && share >= searched_until && finds_turn({before, {here}})) {
       continue;
     }
-    const double moved = leg.end == Leg::arrived ? std::min(reach, distance_between(here->at, leg.last->at)) : 0;
-    if (leg.end != Leg::arrived || (leg.last->at.parameter < course.until && moved < least_part_of_reach * reach)) {
-      plan.is_lost = true;
-      break;
+    double goal = until - share < 1.25 * widest_share ? until : share + widest_share;
+    goal = nose < goal && !is_near_nose ? nose - aimed_clearance : goal;
+    const CurvePoint next = stride(here, Aim::onward, {here->sign, reach, goal}, Role::waypoint);
+    if (next && next->sign != here->sign && !plan.turn.beyond) {
+      TurnSearch search(nullptr, {here});
+      search.take_all({{next}});
+      if (finds_turn(search)) {
+        continue;
+      }
     }
-    const double bend = own_bend_between(*here, *leg.last);
-    reach = reach_after(reach, moved, bend);
+    if (!next || next->sign != here->sign || next->at.parameter <= share) {
+      reach = std::min(reach, here->length_of(goal - share)) / 4;
+      continue;
+    }
+    const double moved = distance_between(here->at, next->at);
+    const double outside = x_node_distance(here->at.boundary, next->at.boundary);
+    const double bend = own_bend_between(*here, *next) * (1 + std::min(most_added_bend, 2 * outside / std::max(moved, continuation::same_place))) +
+                        std::pow(outside / bending_x_node_move_pu, 2);
+    reach = reach_after(reach, moved, bend, next->top_speed() / here->top_speed());
     if (bend < largest_bend) {
-      plan.waypoints.push_back(leg.last);
+      plan.waypoints.push_back(next);
     }
   }
-  plan.meets_turn = false;
+  plan.turn = {};
   return plan;
-}
-
-// Limits and headroom in other areas bend the equations where no equivalent shows it, and Newton's method can leap back
-// and forth. So first the areas stop such leaps at the setpoint. If they go on, the step is bisected.
-Task<CheckedPoint> reach_waypoint(Coordinator& coordinator, CurvePoint waypoint, bool is_last) {
-  const Course course = course_to(*waypoint, waypoint->at.parameter);
-  const auto is_reached = [&](const CheckedPoint& point) {
-    return course.until == 1 ? outage_tolerance.is_met_at(point) : (is_last ? holds(point) : is_on_curve(point));
-  };
-  double nearest = continuation::longest_step;
-  CurvePoint before;
-  for (int corrections = 0, idle = 0, reversals = 0; corrections < most_corrections && idle < most_idle_corrections;
-       ++corrections) {
-    CheckedPoint here;
-    if (is_last) {
-      here = co_await coordinator.check_before_nose(waypoint);
-    } else {
-      here = co_await coordinator.check(waypoint->at);
-    }
-    if (!here || here->sign != course.sign || !(here->distance < continuation::longest_step)) {
-      break;
-    }
-    if (is_reached(here)) {
-      co_return here;
-    }
-    idle = here->distance < nearest / 2 ? 0 : idle + 1;
-    nearest = std::min(nearest, here->distance);
-    const double back = before ? reversal_at(*before, *here.point) : 0;
-    before = here.point;
-    reversals += back > 0.5 ? 1 : 0;
-    if (reversals > 0 || corrections >= continuation::free_switching_exchanges) {
-      coordinator.stop_at_set_points();
-    }
-    if (Position between = here->after(0, std::max(0.5 / back, 0.25));
-        back > 0.5 && reversals > 1 && evaluate(between)) {
-      waypoint = std::make_shared<const Linearisation>(std::move(between));
-    } else if (const Leg leg = trace(here.point, course); leg.end == Leg::arrived) {
-      waypoint = leg.last;
-    } else {
-      break;
-    }
-  }
-  co_return CheckedPoint{};
-}
-
-Task<CheckedPoint> reach_halfway(Coordinator& coordinator, CheckedPoint from, double until) {
-  const Leg leg = trace(from.point, course_to(*from.point, std::midpoint(from->at.parameter, until)));
-  if (leg.end != Leg::arrived) {
-    co_return CheckedPoint{};
-  }
-  co_return co_await reach_waypoint(coordinator, leg.last);
 }
 
 }  // namespace tieline::solver

@@ -3,8 +3,8 @@
 #include <cmath>
 #include <numeric>
 
+#include "solver/algebra/vectors.hpp"
 #include "solver/continuation/constants.hpp"
-#include "solver/continuation/linear_step.hpp"
 
 namespace tieline::solver {
 namespace {
@@ -12,6 +12,16 @@ namespace {
 int most_steps_from(const Position& start) {
   return start.area && !is_small(start.area->network()) ? continuation::most_steps_of_a_large_area
                                                         : continuation::most_steps;
+}
+
+/// How far the area is from where its factors were taken.
+double age_of_factors(const Position& position) {
+  const bool has_factors = position.area && position.area->tangent().factors;
+  return has_factors ? position.area->distance_from(*position.area->tangent().state) : 0;
+}
+
+bool has_fresh_factors(const Position& position) {
+  return !(position.area && position.area->tangent().ages) && age_of_factors(position) == 0;
 }
 
 class Tracer {
@@ -91,9 +101,6 @@ class Tracer {
     const double approach = std::lerp(from->at.parameter, nose, continuation::approach_share);
     bounds_.until = nose < course_.until ? approach : course_.until;
     note(step(from, Aim::onward));
-    if (course_.ends_after_one_step && !beyond_ && passed_.back()->nearest_parameter() > from->nearest_parameter()) {
-      course_.until = std::min(course_.until, passed_.back()->at.parameter);
-    }
     bounds_.until = course_.until;
   }
 
@@ -198,18 +205,12 @@ class Tracer {
   }
 
   CurvePoint take(LinearStep step, double distance_before) {
-    Position next = step.point->after(step.parameter, step.length);
-    if (std::abs(next.parameter - course_.until) < 1e-12) {
-      next.parameter = course_.until;
-    }
-    next.condition->settle(next);
-    if (!evaluate(next)) {
-      return nullptr;
-    }
     const double length = step.point->length_of(step.parameter);
     const bool had_fresh_factors = has_fresh_factors(step.point->at);
-    step.point.reset();  // Its factors can then be renewed in place.
-    CurvePoint reached = linearise(std::move(next), course_.refactor_distance);
+    CurvePoint reached = point_after(std::move(step), course_.until, course_.refactor_distance);
+    if (!reached) {
+      return nullptr;
+    }
     const double corrector = reached->length_of(0);
     const bool is_slow = corrector > continuation::least_contraction * length;
     // At the floor that rounding sets, even fresh factors no longer shrink the corrector.
@@ -221,23 +222,6 @@ class Tracer {
       reached = linearise(reached->at, 0);
     }
     return reached->distance < std::max(bounds_.distance, distance_before) ? reached : nullptr;
-  }
-
-  /// How far the area is from where its factors were taken.
-  static double age_of_factors(const Position& position) {
-    const bool has_factors = position.area && position.area->tangent().factors;
-    return has_factors ? position.area->distance_from(*position.area->tangent().state) : 0;
-  }
-
-  static bool has_fresh_factors(const Position& position) {
-    return age_of_factors(position) == 0 && !(position.area && position.area->tangent().ages);
-  }
-
-  static CurvePoint linearise(Position position, double oldest_factors) {
-    if (oldest_factors == 0 ? !has_fresh_factors(position) : age_of_factors(position) > oldest_factors) {
-      position.area->refactor_moved(oldest_factors);
-    }
-    return std::make_shared<const Linearisation>(std::move(position));
   }
 
   Course course_;
@@ -294,11 +278,20 @@ bool turns_back(const Linearisation& before, const Linearisation& beyond) {
   return std::transform_reduce(one.begin(), one.end(), beyond.tangent.coordinates.begin(), 0.0) < 0;
 }
 
-double reversal_at(const Linearisation& before, const Linearisation& here) {
+double heading_toward(const Linearisation& from, const Position& to) {
+  std::vector<double> way = to.coordinates();
+  std::ranges::transform(way, from.at.coordinates(), way.begin(), std::minus{});
+  const std::vector<double>& tangent = from.tangent.coordinates;
+  const double lengths = std::sqrt(dot(way, way) * dot(tangent, tangent));
+  return lengths == 0 ? 1 : dot(way, tangent) / lengths;
+}
+
+double reversal_at(const Linearisation& before, const Linearisation& here, double parameter_step) {
+  const std::vector<double> next = here.boundary_step(parameter_step);
   std::vector<double> last(here.at.boundary.size() - 2);
   std::transform(here.at.boundary.begin(), here.at.boundary.end() - 2, before.at.boundary.begin(), last.begin(),
                  std::minus{});
-  return -std::transform_reduce(last.begin(), last.end(), here.corrector.boundary.begin(), 0.0) /
+  return -std::transform_reduce(last.begin(), last.end(), next.begin(), 0.0) /
          std::transform_reduce(last.begin(), last.end(), last.begin(), 0.0);
 }
 
@@ -308,6 +301,23 @@ bool evaluate(Position& position) {
     position.area->evaluate();
   }
   return !position.area || position.area->is_sane();
+}
+
+CurvePoint linearise(Position position, double oldest_factors) {
+  if (oldest_factors == 0 ? !has_fresh_factors(position) : age_of_factors(position) > oldest_factors) {
+    position.area->refactor_moved(oldest_factors);
+  }
+  return std::make_shared<const Linearisation>(std::move(position));
+}
+
+CurvePoint point_after(LinearStep step, double until, double oldest_factors) {
+  Position next = step.point->after(step.parameter, step.length);
+  step.point.reset();  // Its factors can then be renewed in place.
+  if (std::abs(next.parameter - until) < 1e-12) {
+    next.parameter = until;
+  }
+  next.condition->settle(next);
+  return evaluate(next) ? linearise(std::move(next), oldest_factors) : nullptr;
 }
 
 Leg trace(const CurvePoint& from, const Course& course) {

@@ -6,7 +6,7 @@
 #include <limits>
 #include <optional>
 
-#include "solver/continuation/linearisation.hpp"
+#include "solver/continuation/linear_step.hpp"
 
 namespace tieline::solver {
 
@@ -29,6 +29,9 @@ Bracket bracket_between(const Linearisation& before, const Linearisation& beyond
 /// At a nose, a rise of the parameter moves the voltages one way before it and the other way beyond.
 bool turns_back(const Linearisation& before, const Linearisation& beyond);
 
+/// The cosine between the tangent at `from`, toward a higher parameter, and the way to `to`. It is 1 if there is none.
+double heading_toward(const Linearisation& from, const Position& to);
+
 struct Course {
   int sign = 1;      ///< Of the determinant, on the part of the curve that leads forward.
   double until = 1;  ///< The parameter to stop at.
@@ -37,7 +40,6 @@ struct Course {
   double radius = std::numeric_limits<double>::infinity();
   double refactor_distance = 0;
   bool passes_switchbacks = false;   ///< That can change the sign that leads forward, which a link must see.
-  bool ends_after_one_step = false;  ///< It then arrives at the share of that step, unless it has met a nose.
 };
 
 struct Leg {
@@ -55,8 +57,13 @@ struct Leg {
 
 Leg trace(const CurvePoint& from, const Course& course);
 
-/// The part of the X-nodes' step from `before` that the next one would take back.
-double reversal_at(const Linearisation& before, const Linearisation& here);
+/// With factors that were taken no further from there than `oldest_factors`.
+CurvePoint linearise(Position position, double oldest_factors);
+/// The same where a step ends, which may be just at `until`. Null if its voltages have lost all meaning.
+CurvePoint point_after(LinearStep step, double until, double oldest_factors);
+
+/// The part of the X-nodes' step from `before` that the next one would take back, with that step of the parameter.
+double reversal_at(const Linearisation& before, const Linearisation& here, double parameter_step = 0);
 
 /// Places the area at the position's boundary, and evaluates it. False if its voltages have lost all meaning.
 bool evaluate(Position& position);

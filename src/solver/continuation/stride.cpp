@@ -1,0 +1,132 @@
+#include "solver/continuation/stride.hpp"
+
+#include <algorithm>
+#include <cmath>
+
+#include "solver/continuation/area_path.hpp"
+#include "solver/continuation/closing_check.hpp"
+#include "solver/continuation/method.hpp"
+#include "solver/continuation/tracer.hpp"
+
+namespace tieline::solver {
+namespace {
+
+/// How far from the curve the side of a turn may lie. Its share may be out by `largest_turn_error`.
+constexpr double roughest_side_pu = 5e-4;
+/// In a weak network, a point in balance can still lie far from the curve.
+constexpr double roughest_waypoint_pu = 2e-5;
+/// Operators read a last state, so it is taken this near to the curve if it can be.
+constexpr double aimed_last_state_pu = 5e-5;
+constexpr double shortest_slide_pu = 0.002;
+/// A point is given up after so many exchanges in all, or that have not halved its distance from the curve.
+constexpr int most_checks = 16;
+constexpr int most_idle_checks = 4;
+
+/// `tightness` is the part of the allowed distance that it may use.
+bool is_near_enough_for_a_side(const Linearisation& point, double tightness = 1) {
+  return point.distance < tightness * roughest_side_pu &&
+         share_moving(point.distance, point.top_speed()) < tightness * continuation::largest_turn_error;
+}
+
+/// Unless its corrector is long and runs along the curve, as near a nose. Elsewhere a long one comes of equivalents
+/// that say little about where the curve runs.
+bool keeps_its_share(const Linearisation& point, int forward_sign, Role role) {
+  return role != Role::side_of_turn && point.sign == forward_sign &&
+         point.length_of(0) < std::max(shortest_slide_pu, 2 * point.distance);
+}
+
+/// `has_stalled` at the floor that rounding sets.
+bool fits_alone(const Linearisation& point, Role role, bool has_stalled) {
+  const Interior& area = point.at.area.value();
+  const double allowed_pu = point.at.parameter == 1 ? continuation::last_interior_step : roughest_waypoint_pu;
+  const bool is_near = role == Role::side_of_turn
+                           ? is_near_enough_for_a_side(point, 0.5)
+                           : area.is_balanced() && (point.length_of(0) < allowed_pu || has_stalled);
+  return is_near && area.breaches().empty();
+}
+
+bool fits(const CheckedPoint& point, Role role) {
+  if (role == Role::side_of_turn) {
+    // With more mismatch, the plants beside a tie may stand at other limits than they do on the curve.
+    return is_near_enough_for_a_side(*point.point) && point.mismatch_pu() < continuation::held_mismatch_pu &&
+           !point.own.wants_switching() &&
+           std::ranges::all_of(point.others(), [](const auto& area) { return is_solved(area->answer); });
+  }
+  if (point->at.parameter == 1) {
+    return outage_tolerance.is_met_at(point);
+  }
+  return role == Role::last_state ? holds(point) : is_on_curve(point);
+}
+
+}  // namespace
+
+CurvePoint stride(CurvePoint from, Aim aim, const StepBounds& bounds, Role role) {
+  for (int steps = 0; steps <= continuation::most_corrections && std::isfinite(from->distance); ++steps) {
+    const bool stays = aim == Aim::nearest && keeps_its_share(*from, bounds.sign, role);
+    const StepBounds fixed{bounds.sign, bounds.distance, from->at.parameter};
+    const double before = from->distance;
+    std::optional<LinearStep> step = step_from(std::move(from), stays ? Aim::onward : aim, stays ? fixed : bounds);
+    from = step ? point_after(std::move(*step), bounds.until, continuation::driver_refactor_distance) : nullptr;
+    if (!from || !(from->distance < std::max(bounds.distance, before))) {
+      break;
+    }
+    const bool is_slow = aim == Aim::nearest && from->distance > continuation::least_contraction * before;
+    if (fits_alone(*from, from->sign == bounds.sign ? role : Role::side_of_turn, is_slow)) {
+      return from;
+    }
+    // The rows that were kept can slow a short step, but not a long one.
+    if (is_slow && from->distance < roughest_side_pu && from->at.area->breaches().empty()) {
+      from = linearise(from->at, 0);
+    }
+    aim = Aim::nearest;
+  }
+  return nullptr;
+}
+
+// Limits and headroom in other areas bend the equations where no equivalent shows it, and Newton's method can leap back
+// and forth. So first the areas stop such leaps at the setpoint. If they go on, the step is bisected.
+Task<CheckedPoint> confirm(Coordinator& coordinator, CurvePoint point, int forward_sign, double until, Role role) {
+  const StepBounds bounds{forward_sign, continuation::longest_step, until};
+  double nearest = continuation::longest_step;
+  CurvePoint before;
+  CheckedPoint fitting;
+  for (int checks = 0, idle = 0, reversals = 0; point && checks < most_checks && idle < most_idle_checks; ++checks) {
+    CheckedPoint here;
+    if (role == Role::last_state) {
+      here = co_await coordinator.check_before_nose(point);
+    } else {
+      here = co_await coordinator.check(point->at);
+    }
+    if (!here || !(here->distance < continuation::longest_step)) {
+      break;
+    }
+    if (fits(here, here->sign == forward_sign ? role : Role::side_of_turn)) {
+      fitting = here;
+      if (role != Role::last_state || here->sign != forward_sign || here->length_of(0) < aimed_last_state_pu) {
+        break;
+      }
+    }
+    idle = here->distance < nearest / 2 ? 0 : idle + 1;
+    nearest = std::min(nearest, here->distance);
+    const double share_step = keeps_its_share(*here.point, forward_sign, role) ? 0 : std::min(here->nearest_step, until - here->at.parameter);
+    const double back =
+        before ? reversal_at(*before, *here.point, share_step) : 0;
+    before = here.point;
+    reversals += back > 0.5 ? 1 : 0;
+    if (reversals > 0 || checks >= continuation::free_switching_exchanges) {
+      coordinator.stop_at_set_points();
+    }
+    if (idle > 1) {
+      coordinator.ask_for_whole_jacobians();
+    }
+    if (back > 0.5 && reversals > 1) {
+      point = point_after({here.point, share_step, std::max(0.5 / back, 0.25)}, until,
+                          continuation::driver_refactor_distance);
+    } else {
+      point = stride(here.point, Aim::nearest, bounds, role);
+    }
+  }
+  co_return fitting;
+}
+
+}  // namespace tieline::solver

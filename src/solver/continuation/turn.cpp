@@ -1,0 +1,128 @@
+#include "solver/continuation/turn.hpp"
+
+#include <algorithm>
+#include <cmath>
+#include <numeric>
+
+#include "solver/continuation/constants.hpp"
+#include "solver/continuation/jobs.hpp"
+#include "solver/continuation/stride.hpp"
+#include "solver/continuation/tracer.hpp"
+
+namespace tieline::solver {
+namespace {
+
+/// The two sides end no further apart than this, and than this share moves the voltages.
+constexpr double widest_gap_pu = 0.009;
+constexpr double widest_gap_share = 0.002;
+/// Each is aimed this part of that from where the turn is expected.
+constexpr double aimed_part = 0.38;
+/// The furthest that it looks ahead in one step.
+constexpr double longest_look_pu = 0.05;
+constexpr double least_heading = 0.3;
+constexpr int most_rounds = 10;
+constexpr int most_parts = 4;
+
+}  // namespace
+
+bool TurnSearch::take(CheckedPoint point) {
+  // No link joins these points, so each must lie plainly ahead of the last, and not on another piece of the curve.
+  const Linearisation& last = *end_.last.point;
+  const bool is_beyond = point->sign != sign_;
+  if (!(heading_toward(last, point->at) > least_heading) || turns_back(last, *point.point) != is_beyond ||
+      !(distance_between(last.at, point->at) < 2 * continuation::longest_step) ||
+      (!is_beyond && point->nearest_parameter() < end_.share() - continuation::doubtful_share)) {
+    return false;
+  }
+  if (is_beyond) {
+    end_.beyond = std::move(point);
+  } else {
+    earlier_ = std::exchange(end_.last, std::move(point)).point;
+  }
+  return true;
+}
+
+void TurnSearch::take_all(const std::vector<CheckedPoint>& points) {
+  for (const CheckedPoint& point : points) {
+    if (point && take(point) && point->sign != sign_) {
+      break;
+    }
+  }
+}
+
+// Near the end of the outage, the gap must tell on which side of it the turn lies.
+double TurnSearch::width() const {
+  return std::min(widest_gap_pu, end_.last->top_speed() * std::min(widest_gap_share, (1 - end_.share()) / 2));
+}
+
+bool TurnSearch::is_found() const {
+  if (!end_.beyond || !(distance_between(end_.last->at, end_.beyond->at) < width())) {
+    return false;
+  }
+  const Position& beyond = end_.beyond->at;
+  return turns_back(*end_.last.point, *end_.beyond.point) &&
+         std::abs(beyond.parameter - end_.last->at.parameter) < continuation::last_state_clearance &&
+         beyond.area.value().slack_range().excess(beyond.boundary.rbegin()[1]) == 0;
+}
+
+std::vector<CurvePoint> TurnSearch::trials() {
+  const CurvePoint& last = end_.last.point;
+  const CurvePoint& other = end_.beyond ? end_.beyond.point : earlier_;
+  if (++rounds_ > most_rounds || !other || !(width() > continuation::same_place)) {
+    return {};
+  }
+  const double gap = distance_between(last->at, other->at);
+  const double ratio = last->top_speed() / other->top_speed();
+  if (end_.beyond ? gap < width() || (has_corner_ && !(gap < 0.9 * last_gap_)) : !(ratio > 1) || std::exchange(tried_from_, last) == last) {
+    return {};
+  }
+  const double turn = end_.beyond ? gap / (1 + ratio) : gap / (ratio - 1);
+  std::vector<double> lengths{turn - aimed_part * width(), turn + aimed_part * width()};
+  if (!end_.beyond && turn > 2 * width()) {
+    lengths = {std::min(longest_look_pu, lengths.back())};
+  } else if (end_.beyond && (gap > last_gap_ / 3 || has_corner_)) {
+    has_corner_ = true;
+    const int parts = std::min(most_parts, static_cast<int>(std::ceil(gap / (2 * aimed_part * width()))));
+    lengths.clear();
+    for (int part = 1; part < parts; ++part) {
+      lengths.push_back(gap * part / parts);
+    }
+  }
+  last_gap_ = end_.beyond ? gap : last_gap_;
+  std::vector<CurvePoint> points;
+  for (const double length : lengths) {
+    const bool goes_back = end_.beyond && length > gap / 2;
+    const StepBounds bounds{sign_, goes_back ? gap - length : length, 1 - continuation::doubtful_share};
+    if (bounds.distance > (0.5 - aimed_part) * width()) {
+      points.push_back(
+          stride(goes_back ? other : last, goes_back ? Aim::back : Aim::onward, bounds, Role::side_of_turn));
+    }
+  }
+  std::erase(points, nullptr);
+  return points.empty() ? trials() : points;
+}
+
+bool TurnSearch::close_in_alone() {
+  for (std::vector<CurvePoint> points = trials(); !points.empty(); points = trials()) {
+    std::vector<CheckedPoint> unchecked;
+    std::ranges::transform(points, std::back_inserter(unchecked),
+                           [](CurvePoint each) { return CheckedPoint{std::move(each)}; });
+    take_all(unchecked);
+  }
+  return is_found();
+}
+
+Task<bool> TurnSearch::close_in(Coordinator& coordinator) {
+  for (std::vector<CurvePoint> points = trials(); !points.empty(); points = trials()) {
+    std::vector<Job<CheckedPoint>> jobs;
+    for (const CurvePoint& point : points) {
+      jobs.emplace_back([&](Coordinator& each) {
+        return confirm(each, point, sign_, 1 - continuation::doubtful_share, Role::side_of_turn);
+      });
+    }
+    take_all(co_await in_parallel(coordinator, std::move(jobs)));
+  }
+  co_return is_found();
+}
+
+}  // namespace tieline::solver

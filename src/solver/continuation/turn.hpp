@@ -1,0 +1,42 @@
+#pragma once
+
+// Closes in on a turn of the curve from both sides. Along the curve's length s, d(share)/ds falls through zero at a
+// nose, and all but linearly. So the secant method finds it in a step or two, however many limits lie on the way.
+// Where a limit makes the turn, that slope jumps, and the bracket is cut in equal parts instead.
+
+#include "solver/continuation/lockstep.hpp"
+
+namespace tieline::solver {
+
+class TurnSearch {
+ public:
+  /// `earlier` may be null.
+  TurnSearch(CurvePoint earlier, CheckedPoint from) : sign_(from->sign), end_{std::move(from)}, earlier_(std::move(earlier)) {}
+
+  [[nodiscard]] const CurveEnd& end() const { return end_; }
+  /// Takes points on the curve, in their order along it, up to the first that is past the turn. Some may be null.
+  void take_all(const std::vector<CheckedPoint>& points);
+
+  /// Against the other areas' equivalents. Like the next, it says whether it has found a turn between two points that
+  /// lie close together. A switchback, and a turn where the headroom ends, are left to lockstep.
+  bool close_in_alone();
+  Task<bool> close_in(Coordinator& coordinator);
+
+ private:
+  [[nodiscard]] double width() const;
+  [[nodiscard]] bool is_found() const;
+  /// The points to try next, in their order along the curve. None if the search is over.
+  std::vector<CurvePoint> trials();
+  /// False if the point is of no use.
+  bool take(CheckedPoint point);
+
+  int sign_;
+  CurveEnd end_;
+  CurvePoint earlier_;  ///< Before `end_.last`.
+  CurvePoint tried_from_;
+  int rounds_ = 0;
+  bool has_corner_ = false;  ///< The secant has missed.
+  double last_gap_ = std::numeric_limits<double>::infinity();
+};
+
+}  // namespace tieline::solver
