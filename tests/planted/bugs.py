@@ -654,6 +654,13 @@ BUGS = (
         (gtest("solver", "solver", "ACollapse.NeedsBothSides*"),),
     ),
     Bug(
+        "turn-at-the-least-share",
+        "src/solver/continuation/closing_check.cpp",
+        "end.beyond->at) < 0",
+        "end.beyond->at) < -2",
+        (gtest("solver", "solver", "ACollapse.NeedsATurnAtWhich*"),),
+    ),
+    Bug(
         "turn-off-the-curve",
         "src/solver/continuation/closing_check.cpp",
         "|| !(error < roughest_turn)",

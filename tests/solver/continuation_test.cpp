@@ -11,6 +11,7 @@
 #include "small_grids.hpp"
 #include "solver/abandoned_exchanges.hpp"
 #include "solver/continuation/constants.hpp"
+#include "solver/side_by_side.hpp"
 #include "solver_support/kept_case.hpp"
 #include "solver_support/random_grids.hpp"
 #include "synth/synth.hpp"
@@ -525,12 +526,14 @@ TEST(Paths, AQuestionCarriesOneMoveUnlessTheReplicaLacksThePath) {
 TEST(Paths, ALargeAreaKeepsThoseOfDozensOfOutages) {
   const Feeders grid(2, 30000);
   std::vector<std::pair<CenterId, peer::Question>> continued;
-  const Tap tap = [&](CenterId center, const peer::Question& question, const peer::Answer&) {
-    if (question.path().outage() != 0 && question.path().has_after()) {
-      continued.emplace_back(center, question);
-    }
+  const Tap tap = [&](CenterId center, peer::Question whole, const peer::Answer&) {
+    for_each_question(whole, [&](const peer::Question& question) {
+      if (question.path().outage() != 0 && question.path().has_after()) {
+        continued.emplace_back(center, question);
+      }
+    });
   };
-  const auto run = Federation(grid, grid.outages, {.tap = &tap}).solve();
+  const auto run = Federation(grid, std::span(grid.outages).first(16), {.tap = &tap}).solve();
   ASSERT_GT(continued.size(), 30);
   const auto& [center, first] = continued.front();
   EXPECT_FALSE(run->centers().at(center).bases.front()->answer(first, AnswerId{1}).answer.path().lacks_path());

@@ -144,6 +144,23 @@ void operator-=(Pair& a, const Pair& b) {
   a.q -= b.q;
 }
 
+double size_of(const Block& a) {
+  return (std::abs(a.p_by_angle) + std::abs(a.p_by_magnitude) + std::abs(a.q_by_angle) + std::abs(a.q_by_magnitude)) /
+         2;
+}
+
+/// Or NaN, if there is one.
+float largest_change(std::span<const Block> before, const Block* after) {
+  double largest = 0;
+  for (const Block& a : before) {
+    const Block& b = *after++;
+    const double change = size_of({a.p_by_angle - b.p_by_angle, a.p_by_magnitude - b.p_by_magnitude,
+                                   a.q_by_angle - b.q_by_angle, a.q_by_magnitude - b.q_by_magnitude});
+    largest = std::max(largest, change) + 0 * change;
+  }
+  return static_cast<float>(largest);
+}
+
 /// Of the determinant.
 int sign_of(const Block& a) {
   return a.p_by_angle * a.q_by_magnitude < a.p_by_magnitude * a.q_by_angle ? -1 : 1;
@@ -313,20 +330,47 @@ BorderedLu::BorderedLu(std::shared_ptr<const Pattern> pattern, const RowFiller& 
   }
 }
 
-BorderedLu::BorderedLu(const BorderedLu& earlier, std::span<const Node> changed, const RowFiller& fill)
-    : pattern_(earlier.pattern_), sign_(earlier.sign_) {
+BorderedLu::BorderedLu(const BorderedLu& earlier, std::span<const Node> changed, const RowFiller& fill,
+                       const Allowance& allowance)
+    : pattern_(earlier.pattern_), errors_(earlier.errors_), border_mark_(earlier.border_mark_), sign_(earlier.sign_) {
   allocate();
-  factor_again(changed, fill, earlier.blocks_.get());
+  factor_again(changed, fill, allowance, earlier.blocks_.get());
 }
 
-BorderedLu::BorderedLu(BorderedLu&& earlier, std::span<const Node> changed, const RowFiller& fill)
+BorderedLu::BorderedLu(BorderedLu&& earlier, std::span<const Node> changed, const RowFiller& fill,
+                       const Allowance& allowance)
     : BorderedLu(std::move(earlier)) {
-  factor_again(changed, fill, nullptr);
+  factor_again(changed, fill, allowance, nullptr);
 }
 
-void BorderedLu::factor_again(std::span<const Node> changed, const RowFiller& fill, const Block* earlier) {
+bool BorderedLu::absorbs(int row, std::span<const float> changes, const Allowance& allowance) {
+  const Pattern::Row& slots = pattern_->rows()[row];
+  double error = errors_[row];
+  for (int slot = slots.lower; slot < slots.pivot; ++slot) {
+    if (const float change = changes[pattern_->columns()[slot]]; change != 0) {
+      error += change * size_of(blocks_[slot]);
+    }
+  }
+  errors_[row] = static_cast<float>(error);
+  // A pivot that nearly vanishes decides the sign.
+  constexpr double part_of_a_pivot = 0.003;
+  return error < allowance(pattern_->node_at(row)) &&
+         (row >= pattern_->interior_count() || error * size_of(blocks_[slots.pivot]) < part_of_a_pivot);
+}
+
+void BorderedLu::factor_again(std::span<const Node> changed, const RowFiller& fill, const Allowance& allowance,
+                              const Block* earlier) {
   const Pattern& pattern = *pattern_;
-  const std::vector<std::uint8_t> is_stale = rows_reached(pattern, changed);
+  constexpr std::uint8_t is_changed = 2;
+  std::vector<std::uint8_t> reached = rows_reached(pattern, changed);
+  for (const Node node : changed) {
+    reached[pattern.position_of(node)] = is_changed;
+  }
+  errors_.resize(pattern.node_count());
+  std::vector<float> changes(pattern.node_count());  // By position: the most in its part of U.
+  const auto is_stale = [&](int row) {
+    return reached[row] != 0 && (reached[row] == is_changed || !allowance || !absorbs(row, changes, allowance));
+  };
   const RowFiller refill = [&](int row, std::span<Block> blocks) {
     const Pattern::Row& slots = pattern.rows()[row];
     std::fill(blocks.begin() + slots.lower, blocks.begin() + slots.pivot, Block{});
@@ -334,26 +378,29 @@ void BorderedLu::factor_again(std::span<const Node> changed, const RowFiller& fi
     blocks[pattern.diagonal_slots()[row]] = {};
     fill(row, blocks);
   };
+  std::vector<Block> before;
+  bool has_new_border = false;
   for (const Pattern::Run& run : pattern.runs()) {
     stop_if_abandoned();
     for (const auto& [first, end] : std::span(run.slots).first(earlier != nullptr ? 2 : 0)) {
       std::copy(earlier + first, earlier + end, blocks_.get() + first);
     }
-    int panel_start = run.end;
     for (const int row : pattern.factoring_order().first(run.end).subspan(run.first)) {
-      if (is_stale[row] == 0 && row < panel_start) {
+      if (!is_stale(row)) {
         continue;
       }
-      sign_ *= row < pattern.interior_count() ? sign_of(blocks_[pattern.rows()[row].pivot]) : 1;
-      if (run.is_panel) {
-        panel_start = std::min(panel_start, row);
-      } else {
-        factor_row(row, refill);
-      }
+      errors_[row] = 0;
+      const Pattern::Row& slots = pattern.rows()[row];
+      const bool is_interior = row < pattern.interior_count();
+      sign_ *= is_interior ? sign_of(blocks_[slots.pivot]) : 1;
+      has_new_border = has_new_border || !is_interior;
+      before.assign(blocks_.get() + slots.upper, blocks_.get() + (is_interior ? slots.end : slots.upper));
+      factor_row(row, refill);
+      changes[row] = largest_change(before, blocks_.get() + slots.upper);
     }
-    if (panel_start < run.end) {
-      factor_panel(panel_start, run.end, refill);
-    }
+  }
+  if (has_new_border) {
+    border_mark_ = std::make_shared<char>();
   }
 }
 

@@ -139,16 +139,23 @@ class BorderedLu {
   /// Adds the matrix's row at a position to `blocks`, by slot. Several threads may call it, for different rows.
   using RowFiller = std::function<void(int position, std::span<Block> blocks)>;
 
+  /// By node: the error that its row may be left with, as an admittance.
+  using Allowance = std::function<double(Node)>;
+
   /// With no values.
   explicit BorderedLu(std::shared_ptr<const Pattern> pattern) : pattern_(std::move(pattern)) {}
   /// Each row is filled just before it is factored, while it is in the cache. A vanishing pivot is nudged, so the
   /// solution for a singular interior is huge, not undefined.
   BorderedLu(std::shared_ptr<const Pattern> pattern, const RowFiller& fill);
   /// For a matrix that differs from an `earlier` one in the rows of a few nodes. It fills and factors only those and
-  /// the rows that depend on them, and copies the others.
-  BorderedLu(const BorderedLu& earlier, std::span<const Node> changed, const RowFiller& fill);
+  /// the rows that depend on them, and copies the others. A change fades on its way up the tree, whose top is most of
+  /// the work, so a row is also kept while all that has reached it is within its `allowance`. Such a row is still a sum
+  /// of true ones, so a common turn of all voltages still changes no flow.
+  BorderedLu(const BorderedLu& earlier, std::span<const Node> changed, const RowFiller& fill,
+             const Allowance& allowance = {});
   /// The same in the earlier one's memory, since the copy would cost as much as the factoring.
-  BorderedLu(BorderedLu&& earlier, std::span<const Node> changed, const RowFiller& fill);
+  BorderedLu(BorderedLu&& earlier, std::span<const Node> changed, const RowFiller& fill,
+             const Allowance& allowance = {});
 
   [[nodiscard]] const Pattern& pattern() const { return *pattern_; }
 
@@ -159,6 +166,8 @@ class BorderedLu {
   }
   /// Of the determinant of A.
   [[nodiscard]] int sign() const { return sign_; }
+  /// Factors that have the same one have the same S.
+  [[nodiscard]] const std::shared_ptr<const void>& border_mark() const { return border_mark_; }
   /// Adds part of S to the top left of `sum`: two rows and two columns for each of `border`, which counts from the
   /// first border node.
   void add_schur_complement(std::span<const int> border, View<double> sum) const;
@@ -184,7 +193,10 @@ class BorderedLu {
   /// Its values are not set.
   void allocate();
   /// `earlier` has the blocks to copy, unless they are in place.
-  void factor_again(std::span<const Node> changed, const RowFiller& fill, const Block* earlier);
+  void factor_again(std::span<const Node> changed, const RowFiller& fill, const Allowance& allowance,
+                    const Block* earlier);
+  /// Adds to the row's error what the `changes` of earlier rows do to it, and says whether that is still allowed.
+  bool absorbs(int row, std::span<const float> changes, const Allowance& allowance);
   void factor_row(int row, const RowFiller& fill);
   void factor_panel(int first, int end, const RowFiller& fill);
   /// Takes out of `row` the rows that its multipliers between two slots stand for.
@@ -193,6 +205,8 @@ class BorderedLu {
 
   std::shared_ptr<const Pattern> pattern_;
   std::unique_ptr<Block[], Release> blocks_;
+  std::vector<float> errors_;  ///< By position, or empty: of the rows that were kept.
+  std::shared_ptr<const void> border_mark_ = std::make_shared<char>();
   int sign_ = 1;
 };
 

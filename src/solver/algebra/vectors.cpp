@@ -65,6 +65,22 @@ double largest_along(std::span<const double> a, double t, std::span<const double
   return std::isnan(sum) ? sum : hn::GetLane(hn::MaxOfLanes(Tag{}, largest));
 }
 
+std::pair<double, double> range_of_differences(std::span<const double> a, std::span<const double> b) {
+  Vector least = hn::Set(Tag{}, std::numeric_limits<double>::infinity());
+  Vector most = hn::Neg(least);
+  std::size_t first = 0;
+  for (; first + lanes <= a.size(); first += lanes) {
+    const Vector difference = hn::Sub(load(a, first), load(b, first));
+    least = hn::Min(least, difference);
+    most = hn::Max(most, difference);
+  }
+  std::pair range{hn::GetLane(hn::MinOfLanes(Tag{}, least)), hn::GetLane(hn::MaxOfLanes(Tag{}, most))};
+  for (; first < a.size(); ++first) {
+    range = {std::min(range.first, a[first] - b[first]), std::max(range.second, a[first] - b[first])};
+  }
+  return range;
+}
+
 std::pair<double, double> range_within(std::span<const double> a, std::span<const double> b, double bound) {
   Vector most = hn::Set(Tag{}, std::numeric_limits<double>::infinity());
   Vector least = hn::Neg(most);
@@ -88,7 +104,12 @@ namespace tieline::solver {
 HWY_EXPORT(from_polar);
 HWY_EXPORT(dot);
 HWY_EXPORT(largest_along);
+HWY_EXPORT(range_of_differences);
 HWY_EXPORT(range_within);
+
+std::pair<double, double> range_of_differences(std::span<const double> a, std::span<const double> b) {
+  return HWY_DYNAMIC_DISPATCH(range_of_differences)(a, b);
+}
 
 std::vector<std::complex<double>> from_polar(std::span<const double> magnitudes, std::span<const double> angles) {
   std::vector<std::complex<double>> results(angles.size());

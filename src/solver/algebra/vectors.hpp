@@ -16,6 +16,9 @@ double dot(std::span<const double> one, std::span<const double> other);
 /// The largest |a + t b|, or NaN if there is one.
 double largest_along(std::span<const double> a, double t, std::span<const double> b);
 
+/// The least and the most of a - b.
+std::pair<double, double> range_of_differences(std::span<const double> a, std::span<const double> b);
+
 /// The least and the most t for which no |a + t b| exceeds `bound`. Entries in which b is 0 do not count.
 std::pair<double, double> range_within(std::span<const double> a, std::span<const double> b, double bound);
 

@@ -20,6 +20,8 @@ class InteriorImpedance {
   [[nodiscard]] double tolerated_share(Node bus) const;
   /// Whether a bus that hangs on this live line alone would be behind such an impedance.
   [[nodiscard]] bool is_high_through(const Line& line) const;
+  /// Of the best path from this node.
+  [[nodiscard]] double at(Node node) const { return by_node_pu_[node]; }
 
  private:
   std::vector<double> by_node_pu_;

@@ -4,6 +4,7 @@
 #include <numeric>
 
 #include "base/malformed.hpp"
+#include "solver/algebra/vectors.hpp"
 #include "solver/area/circulation.hpp"
 #include "solver/area/drawn_start.hpp"
 #include "solver/continuation/constants.hpp"
@@ -31,13 +32,14 @@ double largest_of(std::span<const Item> items, ValueOf value_of) {
 
 /// In place if nothing else has the `earlier` factors, which must not be used again.
 std::shared_ptr<const BorderedLu> refactored(const Tangent& earlier, std::span<const Node> changed,
-                                             const BorderedLu::RowFiller& fill) {
+                                             const BorderedLu::RowFiller& fill,
+                                             const BorderedLu::Allowance& allowance) {
   // The end of a copy also orders this after what other threads have read of them.
   if (!earlier.is_base && std::shared_ptr(earlier.factors).use_count() == 2) {
-    return std::make_shared<BorderedLu>(std::move(*std::const_pointer_cast<BorderedLu>(earlier.factors)), changed,
-                                        fill);
+    return std::make_shared<BorderedLu>(std::move(*std::const_pointer_cast<BorderedLu>(earlier.factors)), changed, fill,
+                                        allowance);
   }
-  return std::make_shared<BorderedLu>(*earlier.factors, changed, fill);
+  return std::make_shared<BorderedLu>(*earlier.factors, changed, fill, allowance);
 }
 
 /// Unlike std::max, it keeps a NaN.
@@ -144,11 +146,28 @@ double Interior::stride_of(std::span<const Pair> step) const {
 }
 
 double Interior::distance_from(const State& earlier) const {
-  std::vector<Pair> change(state_.vm.size());
-  for (std::size_t node = 0; node < change.size(); ++node) {
-    change[node] = {state_.va[node] - earlier.va[node], state_.vm[node] - earlier.vm[node]};
+  const auto turn_of = [&](Node node) { return state_.va[node] - earlier.va[node]; };
+  return std::max(magnitude_weight * largest_along(state_.vm, -1, earlier.vm),
+                  largest_of(std::span(packed_->ends),
+                             [&](const PackedNetwork::Ends& line) { return turn_of(line.from) - turn_of(line.to); }));
+}
+
+// The spread of the angles bounds those across all lines, and takes no pass over them.
+bool Interior::is_within(double distance, const State& earlier) const {
+  const auto [least, most] = range_of_differences(state_.va, earlier.va);
+  return magnitude_weight * largest_along(state_.vm, -1, earlier.vm) <= distance &&
+         (most - least <= distance || distance_from(earlier) <= distance);
+}
+
+std::vector<Complex> Interior::network_powers() const {
+  if (groups_ || droops_) {
+    return packed_->node_powers(voltages_);
   }
-  return stride_of(change);
+  std::vector<Complex> powers = powers_;
+  for (std::size_t bus = 0; ramp_ != 1 && bus < problem_->relief.size(); ++bus) {
+    powers[bus] += (1 - ramp_) * problem_->relief[bus];
+  }
+  return powers;
 }
 
 void Interior::take(std::span<const Pair> step, double length) {
@@ -234,9 +253,14 @@ void Interior::find_residuals() {
       residual.q = powers_[bus].imag() + load - given_reactive(plant, state_.modes[bus]);
     }
   }
+  double largest = 0;
+  double sum = 0;
   for (const Pair& residual : std::span(residuals_).first(bus_count)) {
-    raise(residual_pu_, std::abs(residual.p) + std::abs(residual.q));
+    const double size = std::abs(residual.p) + std::abs(residual.q);
+    largest = std::max(largest, size);
+    sum += size;
   }
+  raise(residual_pu_, std::isnan(sum) ? sum : largest);
 }
 
 std::vector<double> Interior::tie_flows() const {
@@ -426,7 +450,13 @@ std::shared_ptr<const GroupTerms> Interior::group_terms() const {
 void Interior::renew_factors(const Tangent& earlier, std::vector<Node> changed) {
   std::shared_ptr<const GroupTerms> terms = group_terms();
   add_changed_rows(earlier.group_terms.get(), terms.get(), changed);
-  tangent_.factors = refactored(earlier, changed, jacobian_rows(true, terms));
+  // A bus's impedance is at most that of its best path, so such an error changes its steps by this part at most.
+  const BorderedLu::Allowance allowance = [this](Node node) {
+    return continuation::kept_row_error / std::max(continuation::least_path_impedance_pu, packed_->impedance.at(node));
+  };
+  const bool may_keep =
+      !has_cheap_factors(*network_) && !problem_->anchor && problem_->tolerance_pu >= interior_tolerance_pu / 10;
+  tangent_.factors = refactored(earlier, changed, jacobian_rows(true, terms), may_keep ? allowance : nullptr);
   tangent_.is_base = false;
   tangent_.group_terms = std::move(terms);
 }

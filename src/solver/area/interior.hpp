@@ -74,9 +74,12 @@ class Interior {
   [[nodiscard]] const SlackRange& slack_range() const { return slack_range_; }
   [[nodiscard]] std::vector<double> boundary() const;
   [[nodiscard]] double distance_from(const State& earlier) const;
+  [[nodiscard]] bool is_within(double distance, const State& earlier) const;
   void mark() { mark_ = std::make_shared<const State>(state_); }
   /// From the start, if there is no mark.
-  [[nodiscard]] double distance_from_mark() const { return distance_from(mark_ ? *mark_ : problem_->start); }
+  [[nodiscard]] bool is_near_mark(double distance) const {
+    return is_within(distance, mark_ ? *mark_ : problem_->start);
+  }
 
   /// Moves the boundary, and no bus.
   void place(std::span<const double> boundary);
@@ -91,6 +94,8 @@ class Interior {
   void evaluate();
 
   [[nodiscard]] std::span<const Complex> voltages() const { return voltages_; }
+  /// By node: S.
+  [[nodiscard]] std::vector<Complex> network_powers() const;
   /// By node: F.
   [[nodiscard]] const std::vector<Pair>& residuals() const { return residuals_; }
   /// P and Q into each live half at its X-node.

@@ -68,6 +68,20 @@ Rings rings_of(const Network& network, const State& state) {
   return rings;
 }
 
+// Unless an angle wraps, those round a ring add up to its shifts.
+bool has_circulating_ring(const Network& network, const PackedNetwork& packed, const State& state) {
+  double shifts_rad = 0;
+  for (const auto& [line, difference] : packed.asymmetries) {
+    shifts_rad += std::abs(network.lines[line].shift_rad);
+  }
+  const auto is_wide = [&](PackedNetwork::Ends line) {
+    return std::abs(state.va[line.from] - state.va[line.to]) > pi / 2;
+  };
+  return (shifts_rad > continuation::circulating_rad || !packed.shifting_lines.empty() ||
+          std::ranges::any_of(packed.ends, is_wide)) &&
+         rings_of(network, state).circulates();
+}
+
 std::vector<int> quarter_turns_of(const Network& network, const State& state, Rings& rings) {
   std::vector<int> turns;
   std::map<int, double> firsts_rad;

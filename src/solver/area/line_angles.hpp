@@ -34,6 +34,8 @@ class Rings {
 
 /// Of the live lines.
 Rings rings_of(const Network& network, const State& state);
+/// As `circulates` of those, but in most states one quick pass rules it out.
+bool has_circulating_ring(const Network& network, const PackedNetwork& packed, const State& state);
 
 /// By live half: how far its X-node leads the first of its piece along the area's lines, beyond what their two angles
 /// say. That comes from shifts, and from angles that are a turn apart. It is empty if all are 0.

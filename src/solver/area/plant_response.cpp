@@ -19,31 +19,32 @@ constexpr double largest_sum = 1e6;
 using Weights = std::vector<std::pair<Node, Pair>>;
 
 /// How a plant's output follows a step by node.
-Weights output_weights(const Interior& area, Node bus) {
+void add_output_weights(const Interior& area, Node bus, Weights& weights) {
   const std::vector<double>& vm = area.state().vm;
   if (const int group = area.network().buses[bus].plant.group; group >= 0) {
-    Weights weights;
     const auto add = [&](GroupTerm term) { weights.push_back({term.column, {0, term.value / area.measured_vm(bus)}}); };
     is_held(area.state(), bus) ? area.groups()->output_terms(group, add) : area.groups()->measured_terms(group, add);
-    return weights;
+    return;
   }
   if (!is_held(area.state(), bus)) {
-    return {{bus, {0, 1 / vm[bus]}}};
+    weights.push_back({bus, {0, 1 / vm[bus]}});
+    return;
   }
   const PackedNetwork& packed = area.packed();
   const Layout& layout = *area.problem().layout;
   const auto [first, end] = layout.end_ranges[layout.pattern->position_of(bus)];
-  Weights weights{{bus, {0, packed.current_at(bus).imag() / vm[bus] - 2 * packed.own[bus].imag()}}};
+  const std::size_t own = weights.size();
+  weights.push_back({bus, {0, packed.current_at(bus).imag() / vm[bus] - 2 * packed.own[bus].imag()}});
   for (const auto& [admittance, far, slot] : std::span(packed.couplings).first(end).subspan(first)) {
     const EndFlow flow =
         end_flow(0, admittance / vm[bus], {area.voltages()[bus], vm[bus]}, {area.voltages()[far], vm[far]});
-    weights.push_back({bus, {flow.by_near.q_by_angle, flow.by_near.q_by_magnitude}});
+    weights[own].second.p += flow.by_near.q_by_angle;
+    weights[own].second.q += flow.by_near.q_by_magnitude;
     weights.push_back({far, {flow.by_far.q_by_angle, flow.by_far.q_by_magnitude}});
   }
-  return weights;
 }
 
-double output_of(const Weights& weights, std::span<const Pair> step) {
+double output_of(std::span<const Weights::value_type> weights, std::span<const Pair> step) {
   double output = 0;
   for (const auto& [node, weight] : weights) {
     output += weight.p * step[node].p + weight.q * step[node].q;
@@ -67,22 +68,18 @@ struct PlantValues {
     }
   }
 
-  PlantValues(const Interior& area, std::span<const double> boundary_step) {
-    const std::vector<Pair> step = ReducedArea(area, area.state().slack).expand(boundary_step, true);
-    vm = area.regulated_after(step, boundary_step.back());
-    reactive = area.reactive_after(step, boundary_step.back());
-  }
+  PlantValues(const Interior& area, std::span<const Pair> step, double share_step)
+      : vm(area.regulated_after(step, share_step)), reactive(area.reactive_after(step, share_step)) {}
 
   /// In the limit states of `state`, as is the next.
   [[nodiscard]] double input(const State& state, Node bus) const { return (is_held(state, bus) ? vm : reactive)[bus]; }
-  double& output(const State& state, Node bus) { return (is_held(state, bus) ? reactive : vm)[bus]; }
+  [[nodiscard]] double output(const State& state, Node bus) const { return (is_held(state, bus) ? reactive : vm)[bus]; }
 
   std::vector<double> vm;
   std::vector<double> reactive;
 };
 
-/// What a unit of each plant's input does at one state, with the X-nodes held. Each takes a solve, when it is first
-/// wanted.
+/// What a unit of each plant's input does at one state, with the X-nodes held.
 class UnitInputs {
  public:
   struct Effect {
@@ -92,15 +89,19 @@ class UnitInputs {
 
   explicit UnitInputs(const Interior& area) : area_(area), rows_(2 * static_cast<int>(area.ties().size())) {}
 
-  const Effect& of(Node plant) {
-    const auto [found, is_new] = effects_.try_emplace(plant);
-    if (is_new) {
-      found->second = solve_for(plant);
+  /// Three take one pass over the factors.
+  void solve_for(std::span<const Node> plants) {
+    std::vector<Node> wanted;
+    std::ranges::copy_if(plants, std::back_inserter(wanted), [this](Node plant) { return !effects_.contains(plant); });
+    for (std::size_t first = 0; first < wanted.size(); first += sides_.size()) {
+      solve_together(std::span(wanted).subspan(first, std::min(sides_.size(), wanted.size() - first)));
     }
-    return found->second;
   }
 
+  [[nodiscard]] const Effect& of(Node plant) const { return effects_.at(plant); }
+
   HeldResponse response_of(std::span<const Node> plants) {
+    solve_for(plants);
     const int count = static_cast<int>(plants.size());
     HeldResponse response{Matrix(count, count), Matrix(count, 2 * rows_ + 1)};
     std::vector<std::size_t> places(count);
@@ -121,77 +122,104 @@ class UnitInputs {
     return std::ranges::lower_bound(regulators, plant, {}, &PackedNetwork::Regulator::bus) - regulators.begin();
   }
 
-  void prepare() {
-    std::vector<double> slack_step(rows_ + 2);
-    slack_step[rows_] = 1;
-    by_slack_ = ReducedArea(area_, area_.state().slack, {}).expand(slack_step, false);
-    for (const PackedNetwork::Regulator& regulator : area_.packed().regulators) {
-      outputs_by_slack_.push_back(output_of(weights_.emplace_back(output_weights(area_, regulator.bus)), by_slack_));
-    }
+  [[nodiscard]] std::span<const Weights::value_type> weights_at(std::size_t place) const {
+    return std::span(weights_).first(starts_[place + 1]).subspan(starts_[place]);
   }
 
-  Effect solve_for(Node plant) {
-    if (weights_.empty()) {
+  void prepare() {
+    for (const PackedNetwork::Regulator& regulator : area_.packed().regulators) {
+      add_output_weights(area_, regulator.bus, weights_);
+      starts_.push_back(weights_.size());
+    }
+    by_slack_.resize(area_.network().node_count());
+    for (const Unit& unit : area_.packed().sharing_units) {
+      by_slack_[unit.bus].p += area_.slack_range().slope(unit, area_.state().slack);
+    }
+    by_slack_ = area_.response(std::move(by_slack_));
+  }
+
+  void solve_together(std::span<const Node> plants) {
+    if (by_slack_.empty()) {
       prepare();
     }
     const BorderedLu& factors = *area_.tangent().factors;
-    const std::optional<Node> anchor = area_.problem().anchor;
-    Effect effect{.sums = std::vector<double>(2 * rows_ + 1)};
-    std::vector<Pair> side(area_.network().node_count());
-    side[plant].q = 1;
-    factors.forward(side);
-    copy_x_nodes(area_, side, -1, effect.sums.data());
-    std::fill(side.begin() + area_.network().bus_count(), side.end(), Pair{});
-    factors.backward(side);
-    const double slack = anchor ? -side[*anchor].p / by_slack_[*anchor].p : 0;
-    for (std::size_t other = 0; other < weights_.size(); ++other) {
-      effect.outputs.push_back(output_of(weights_[other], side) + slack * outputs_by_slack_[other]);
+    std::vector<Pair*> sides;
+    for (const Node plant : plants) {
+      std::vector<Pair>& side = sides_[sides.size()];
+      side.assign(by_slack_.size(), {});
+      side[plant].q = 1;
+      sides.push_back(side.data());
     }
+    factors.solve(Triangle::lower, sides);
+    for (std::size_t index = 0; index < plants.size(); ++index) {
+      std::vector<double>& sums = effects_[plants[index]].sums = std::vector<double>(2 * rows_ + 1);
+      copy_x_nodes(area_, sides_[index], -1, sums.data());
+      std::fill(sides_[index].begin() + area_.network().bus_count(), sides_[index].end(), Pair{});
+    }
+    factors.solve(Triangle::upper, sides);
+    for (std::size_t index = 0; index < plants.size(); ++index) {
+      complete(plants[index], sides_[index]);
+    }
+  }
 
+  /// `side` has the plant's step, and is used up.
+  void complete(Node plant, std::vector<Pair>& side) {
+    Effect& effect = effects_[plant];
+    const std::optional<Node> anchor = area_.problem().anchor;
+    const double slack = anchor ? -side[*anchor].p / by_slack_[*anchor].p : 0;
+    effect.outputs.resize(starts_.size() - 1);
+    for (std::size_t other = 0; other < effect.outputs.size(); ++other) {
+      effect.outputs[other] =
+          output_of(weights_at(other), side) + (anchor ? slack * output_of(weights_at(other), by_slack_) : 0);
+    }
     std::ranges::fill(side, Pair{});
-    for (const auto& [node, weight] : weights_[place_of(plant)]) {
+    for (const auto& [node, weight] : weights_at(place_of(plant))) {
       side[node] = {side[node].p + weight.p, side[node].q + weight.q};
     }
-    factors.border_sensitivities(side);
+    area_.tangent().factors->border_sensitivities(side);
     copy_x_nodes(area_, side, 1, effect.sums.data() + rows_);
-    effect.sums.back() = anchor ? 0 : outputs_by_slack_[place_of(plant)];
-    return effect;
+    effect.sums.back() = anchor ? 0 : output_of(weights_at(place_of(plant)), by_slack_);
   }
 
   const Interior& area_;
   int rows_;
   std::vector<Pair> by_slack_;
-  std::vector<Weights> weights_;  ///< By regulator, as is the next.
-  std::vector<double> outputs_by_slack_;
+  Weights weights_;
+  std::vector<std::size_t> starts_{0};  ///< By regulator: of its weights.
+  std::array<std::vector<Pair>, 3> sides_;
   std::map<Node, Effect> effects_;
 };
 
-/// Adds the plants that some order of the causes would take past a limit, on the way from `end` to `other`. The causes
-/// are the tangent, the input of each plant that has `switched`, and all the rest.
-void add_touched(const Interior& end, const Interior& other, std::span<const double> step,
+/// Adds the plants that some order of the causes would take past a limit, on the way from `end` to the other. The
+/// causes are the tangent, the input of each plant that has `switched`, and all the rest.
+void add_touched(const Interior& end, const PlantValues& here, const PlantValues& there, PlantValues predicted,
                  std::span<const Node> switched, UnitInputs& inputs, std::vector<Node>& plants) {
   const State& state = end.state();
-  PlantValues here(end);
-  PlantValues there(other);
-  PlantValues sum = here;
-  std::array extremes{here, here};
+  const auto& regulators = end.packed().regulators;
+  std::vector<std::array<double, 2>> sums(regulators.size());  // Of the falls, and of the rises.
   const auto add_cause = [&](const auto& change_at) {
-    for (std::size_t place = 0; const PackedNetwork::Regulator& regulator : end.packed().regulators) {
-      const double change = change_at(place++, regulator.bus);
-      extremes[change > 0 ? 1 : 0].output(state, regulator.bus) += change;
-      sum.output(state, regulator.bus) += change;
+    for (std::size_t place = 0; place < sums.size(); ++place) {
+      const double change = change_at(place, regulators[place].bus);
+      sums[place] = {sums[place][0] + std::min(change, 0.0), sums[place][1] + std::max(change, 0.0)};
     }
   };
-  PlantValues predicted(end, step);
   add_cause([&](std::size_t /*place*/, Node bus) { return predicted.output(state, bus) - here.output(state, bus); });
+  inputs.solve_for(switched);
   for (const Node plant : switched) {
     const double input = there.input(state, plant) - here.input(state, plant);
     const std::vector<double>& outputs = inputs.of(plant).outputs;
-    add_cause([&](std::size_t place, Node bus) { return input * outputs[place] * state.vm[bus]; });
+    add_cause([&](std::size_t place, Node bus) { return input * outputs[place] * end.measured_vm(bus); });
   }
-  add_cause([&](std::size_t /*place*/, Node bus) { return there.output(state, bus) - sum.output(state, bus); });
-  for (const PlantValues& values : extremes) {
-    for (const Breach& breach : end.breaches(state.modes, values.vm, values.reactive)) {
+  add_cause([&](std::size_t place, Node bus) {
+    return there.output(state, bus) - here.output(state, bus) - sums[place][0] - sums[place][1];
+  });
+  PlantValues extreme = std::move(predicted);
+  for (const int side : {0, 1}) {
+    for (std::size_t place = 0; place < sums.size(); ++place) {
+      const Node bus = regulators[place].bus;
+      (is_held(state, bus) ? extreme.reactive : extreme.vm)[bus] = here.output(state, bus) + sums[place][side];
+    }
+    for (const Breach& breach : end.breaches(state.modes, extreme.vm, extreme.reactive)) {
       plants.push_back(breach.bus);
     }
   }
@@ -199,8 +227,8 @@ void add_touched(const Interior& end, const Interior& other, std::span<const dou
 
 }  // namespace
 
-SwitchingPlants plants_switching(const Interior& from, const Interior& to, std::span<const double> step_from,
-                                 std::span<const double> step_to) {
+SwitchingPlants plants_switching(const Interior& from, const Interior& to, std::span<const Pair> step_from,
+                                 std::span<const Pair> step_to) {
   std::vector<Node> switched;
   for (const PackedNetwork::Regulator& regulator : from.packed().regulators) {
     if (from.state().modes[regulator.bus] != to.state().modes[regulator.bus]) {
@@ -209,8 +237,9 @@ SwitchingPlants plants_switching(const Interior& from, const Interior& to, std::
   }
   std::array inputs{UnitInputs(from), UnitInputs(to)};
   std::vector<Node> plants = switched;
-  add_touched(from, to, step_from, switched, inputs[0], plants);
-  add_touched(to, from, step_to, switched, inputs[1], plants);
+  const std::array ends{PlantValues(from), PlantValues(to)};
+  add_touched(from, ends[0], ends[1], {from, step_from, to.ramp() - from.ramp()}, switched, inputs[0], plants);
+  add_touched(to, ends[1], ends[0], {to, step_to, from.ramp() - to.ramp()}, switched, inputs[1], plants);
   std::erase_if(plants, [&](Node bus) {
     const Plant& plant = from.network().buses[bus].plant;
     return plant.q_min >= plant.q_max;

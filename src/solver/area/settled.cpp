@@ -169,8 +169,7 @@ Settled::Settled(std::shared_ptr<const AreaSolver> solver, std::shared_ptr<const
   }
   Matrix jacobian = boundary_jacobian(base->factors, ties, flows_by_slack(*base, ties));
   *equivalent_.mutable_jacobian() = rounded(pack(jacobian), static_cast<int>(ties.size()));
-  jacobian_ = std::make_shared<const KnownJacobian>(std::move(jacobian), equivalent_.jacobian(),
-                                                    std::shared_ptr<const BorderedLu>(base, &base->factors));
+  jacobian_ = std::make_shared<const KnownJacobian>(std::move(jacobian), equivalent_.jacobian(), base->factors);
   base->part.jacobian = unpack(equivalent_.jacobian(), static_cast<int>(ties.size()));
   base->kink = find_kink(base->network, base->state.slack, base->factors);
   equivalent_.mutable_kink()->Assign(base->kink.flows.begin(), base->kink.flows.end());

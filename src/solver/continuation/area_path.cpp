@@ -75,10 +75,12 @@ void set_slack_range(Interior& area, const peer::Move& move) {
 /// cost exchanges, so it is for areas whose factors are dear.
 void renew_factors(Interior& area, const peer::Move& move) {
   const Tangent& tangent = area.tangent();
-  if (has_cheap_factors(area.network()) || move.has_curve() || move.newton().droops() || !tangent.factors ||
-      !(area.distance_from(*tangent.state) < continuation::driver_refactor_distance)) {
-    area.refactor(!move.newton().undivided());
+  const bool may_keep = !has_cheap_factors(area.network()) && tangent.factors && !move.newton().droops();
+  if (may_keep && (!move.has_curve() || move.wants_updates()) &&
+      area.is_within(continuation::driver_refactor_distance, *tangent.state)) {
+    return;
   }
+  area.refactor(!move.newton().undivided());
 }
 
 /// Says in `answer` if the step is too long to trust.
@@ -278,7 +280,7 @@ void step_in_lockstep(Interior& area, const peer::Move& move, Answer& answer) {
   }
   if (!answer.failed()) {
     renew_factors(area, move);
-    answer.set_has_jumped(area.distance_from_mark() > 2 * continuation::longest_switchback);
+    answer.set_has_jumped(!area.is_near_mark(2 * continuation::longest_switchback));
   }
 }
 
@@ -301,11 +303,11 @@ void describe_state(const Interior& area, Answer& answer) {
     answer.set_has_switched(state.modes != area.problem().stated_modes);
     answer.set_has_opposed_plants(area.problem().has_opposed_plants);
   }
-  answer.set_implausible(lowest_pu < continuation::lowest_plausible_vm_pu ||
-                         highest_pu > continuation::highest_plausible_vm_pu ||
-                         has_line_past_right_angle(network, area.packed(), state) ||
-                         (area.ramp() == 1 && area.is_balanced() && rings_of(network, state).circulates()));
-  answer.set_has_shifted(area.distance_from_mark() > continuation::longest_switchback);
+  answer.set_implausible(
+      lowest_pu < continuation::lowest_plausible_vm_pu || highest_pu > continuation::highest_plausible_vm_pu ||
+      has_line_past_right_angle(network, area.packed(), state) ||
+      (area.ramp() == 1 && area.is_balanced() && has_circulating_ring(network, area.packed(), state)));
+  answer.set_has_shifted(!area.is_near_mark(continuation::longest_switchback));
   answer.set_is_balanced(area.is_balanced() && !area.droops());
   answer.set_wants_switching(area.droops() ? !area.droops()->is_at_rest() : !area.breaches().empty());
   answer.set_sag(answer.is_balanced() && !answer.wants_switching() ? sag_of(area) : 0);
@@ -315,7 +317,9 @@ void describe_state(const Interior& area, Answer& answer) {
     overdrawn_pu += unit.spread * std::abs(area.slack_range().excess(state.slack));
   }
   answer.set_overdrawn(overdrawn_pu > area.packed().impedance.narrowed(interior_tolerance_pu / 10));
-  *answer.mutable_slack_range() = told_slack_range(network);
+  if (!answer.has_slack_range()) {
+    *answer.mutable_slack_range() = told_slack_range(network);
+  }
 }
 
 bool is_solved(const Answer& answer) {
@@ -342,6 +346,9 @@ PathPoint PathPoint::after(const peer::Move& move, bool is_base_case) const {
   }
   if (!next.area.tangent().factors) {
     next.area.refactor();
+  }
+  if (answer.has_slack_range() && &next.area.network() == &area.network()) {
+    *next.answer.mutable_slack_range() = answer.slack_range();
   }
   describe_state(next.area, next.answer);
   next.answer.set_is_negative(next.area.sign() < 0);

@@ -102,6 +102,10 @@ inline constexpr double negligible_generation_pu = 1e-4;
 /// in an area that answers a base case.
 inline constexpr double driver_refactor_distance = 3e-3;
 inline constexpr double answerer_refactor_distance = 0.02;
+/// In an outage, a change is passed on up the tree of the factors until it alters no step by this part. An X-node's own
+/// surroundings count as the second.
+inline constexpr double kept_row_error = 0.01;
+inline constexpr double least_path_impedance_pu = 0.25;
 /// An answering area of a large island that moves less than this follows no curve.
 inline constexpr double short_move = 0.03;
 /// Kept factors must shrink the corrector to this part with each step.

@@ -153,7 +153,7 @@ bool Coordinator::has_budget() const {
 }
 
 bool Coordinator::is_searching() const {
-  return !is_alone_ && std::max(traffic_->questions, exchanges_) > continuation::ordinary_questions;
+  return std::max(traffic_->questions, exchanges_) > continuation::ordinary_questions;
 }
 
 void Coordinator::spend(Work work) {
@@ -187,13 +187,6 @@ void Coordinator::charge_question(const Position& position, const EquivalentList
 Coordinator Coordinator::on(Channel& channel) const {
   Coordinator other = *this;
   other.channel_ = &channel;
-  return other;
-}
-
-Coordinator Coordinator::alone(int steps) const {
-  Coordinator other = *this;
-  other.is_alone_ = true;
-  other.set_budget(exchanges_ + steps);
   return other;
 }
 
@@ -477,11 +470,6 @@ Task<PerCenter<peer::Answer>> Coordinator::exchange(const EquivalentList& areas,
 Task<CheckedPoint> Coordinator::ask(Position position, Request request, Answer own) {
   if (must_restart_at(position) || !(request.is_last || has_budget()) || own.failed()) {
     co_return failure_among(own, {}).value_or(CheckedPoint{});
-  }
-  if (is_alone_) {
-    ++exchanges_;
-    describe_state(position.area.value(), own);
-    co_return CheckedPoint{std::make_shared<const Linearisation>(std::move(position)), std::move(own)};
   }
   const Equivalents& before = equivalents_at(position);
   EquivalentList areas = before.areas();

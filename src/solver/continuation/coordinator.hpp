@@ -65,9 +65,6 @@ class Coordinator {
   /// Another of the same island and budget.
   [[nodiscard]] Coordinator on(Channel& channel) const;
 
-  /// One that takes so many steps in lockstep with no exchange, while the other areas stay as their equivalents are.
-  [[nodiscard]] Coordinator alone(int steps) const;
-
   [[nodiscard]] Channel& channel() const { return *channel_; }
   [[nodiscard]] const std::shared_ptr<const Parties>& parties() const { return parties_; }
   [[nodiscard]] int exchanges() const { return exchanges_; }
@@ -185,7 +182,6 @@ class Coordinator {
   std::optional<SlackRange> slack_range_;
   bool stops_at_set_points_ = false;
   bool wants_whole_jacobians_ = false;
-  bool is_alone_ = false;
   bool has_left_curve_ = false;
   bool concludes_on_the_way_ = true;
   int exchanges_ = 0;

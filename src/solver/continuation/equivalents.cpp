@@ -6,6 +6,7 @@
 
 #include "base/malformed.hpp"
 #include "base/spare_threads.hpp"
+#include "solver/algebra/vectors.hpp"
 #include "solver/area/jacobian.hpp"
 #include "solver/continuation/jacobian_update.hpp"
 
@@ -81,6 +82,11 @@ UpdatedReduction with_updates(std::shared_ptr<const Reduction> reduction, const 
   return {std::move(reduction), std::move(updates), by_slack, sides};
 }
 
+/// Rows that were factored again below the border change the slack's column a little.
+bool is_all_but(std::span<const double> one, std::span<const double> other) {
+  return largest_along(one, -1, other) <= 1e-4 * largest_along(one, 0, one);
+}
+
 /// Null if there is no X-node, or if some area has no Jacobian yet.
 std::shared_ptr<const Reduction> reduction_of(const Parties& parties, const EquivalentList& areas) {
   std::vector<const BoundaryPart*> parts;
@@ -146,14 +152,15 @@ void Equivalents::use(std::shared_ptr<const Reduction> reduction) {
 const GaugedLu& Equivalents::closed_with(const ReducedArea* own) const {
   const bool has_own = own != nullptr && !parties_->own_x_nodes.empty();
   const auto own_factors = has_own ? own->area().tangent().factors : nullptr;
+  const std::shared_ptr<const void> own_border = has_own ? own_factors->border_mark() : nullptr;
   std::vector<double> by_slack = has_own ? own->flows(ReducedArea::by_slack) : std::vector<double>();
-  if (!closed_ || closed_->own_factors.lock() != own_factors || closed_->own_by_slack != by_slack) {
+  if (!closed_ || closed_->own_border != own_border || !is_all_but(closed_->own_by_slack, by_slack)) {
     closed_.reset();
     BoundaryPart whole = reduction_->equivalent();
     if (has_own) {
       add_boundary_jacobian(*own_factors, own->area().ties(), by_slack, whole.jacobian.view());
     }
-    closed_.emplace(own_factors, std::move(by_slack), GaugedLu(whole));
+    closed_.emplace(own_border, std::move(by_slack), GaugedLu(whole));
   }
   return closed_->factors;
 }
@@ -221,11 +228,9 @@ std::vector<double> Equivalents::mismatches_pu(const Position& position) const {
   return mismatches;
 }
 
-void Equivalents::solve_sides(const Position& position, Matrix& sides) const {
-  const std::optional<Interior>& area = position.area;
-  const auto own = area ? std::optional<ReducedArea>(std::in_place, *area, area->state().slack) : std::nullopt;
-  with_updates(reduction_.value().without_updates(), areas_, sides);
-  closed_with(own ? &*own : nullptr).solve(sides);
+void Equivalents::solve_sides(const ReducedArea& own, Matrix& sides) const {
+  reduction_.value().reduce(sides);
+  closed_with(&own).solve(sides);
   reduction_->expand(sides);
 }
 
@@ -239,7 +244,7 @@ std::vector<double> Equivalents::response(const Position& position, const Reduce
     add_column(flows[party], -1, areas_[party]->part->x_nodes, 0, steps);
   }
   if (!flows.empty()) {
-    with_updates(reduction_->without_updates(), areas_, steps);
+    reduction_->reduce(steps);
   }
   add_column(own.flows(ReducedArea::by_share), -1, own_x_nodes(), 0, steps);
   closed_with(&own).solve(steps);

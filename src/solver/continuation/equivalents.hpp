@@ -78,7 +78,7 @@ class Equivalents final : public BoundaryCondition {
   /// All the other areas, as the driver's own X-nodes see them.
   [[nodiscard]] BoundaryPart surroundings() const { return reduction_.value().equivalent(); }
   /// As BoundaryLu::solve, at a position where every area has answered. The island has an X-node.
-  void solve_sides(const Position& position, Matrix& sides) const;
+  void solve_sides(const ReducedArea& own, Matrix& sides) const;
   /// The boundary's step for a unit of the share of `own`, where the parties' balanced flows grow by `flows` with that.
   /// It has no entries if they do not.
   [[nodiscard]] std::vector<double> response(const Position& position, const ReducedArea& own,
@@ -89,7 +89,7 @@ class Equivalents final : public BoundaryCondition {
  private:
   /// The factors of the system of the driver's own X-nodes, and what its own area's part in them came from.
   struct Closed {
-    std::weak_ptr<const BorderedLu> own_factors;
+    std::shared_ptr<const void> own_border;
     std::vector<double> own_by_slack;
     GaugedLu factors;
   };

@@ -14,10 +14,6 @@ using Answer = peer::PathAnswer;
 /// Where the voltages run away faster, no other limit states carry the curve on at the same voltages.
 constexpr double steepest_switchback_tangent = 1;
 
-/// With more, each search for the twin of a lower root takes as much as ten collapses. A few pockets would use up their
-/// owner's bound on work, and leave its other outages undetermined.
-constexpr int most_ties_to_seek_a_twin = 1000;
-
 bool is_steeper(const CurveEnd& end, double tangent) {
   return end.has_turn() && end.last->top_speed() > tangent;
 }
@@ -121,15 +117,11 @@ class SearchOffCurve {
     const bool is_below = is_at_root() && !starts_upper_;
     const bool is_in_doubt = is_astray || has_capacitor || is_flat || effort_ == Effort::exhaustive;
     std::vector<Job<Candidate>> jobs;
-    if (is_below && x_count > most_ties_to_seek_a_twin) {
+    if (is_below && x_count > continuation::small_network_ties) {
       return jobs;
     }
     if (is_in_doubt && !is_at_root()) {
       jobs.emplace_back([this](Coordinator& each) { return pass_switchbacks(each); });
-    }
-    if (is_below) {
-      jobs.emplace_back(
-          [this](Coordinator& each) { return solve_from_above(each, end_.last, start_, outage_tolerance); });
     }
     if (effort_ == Effort::exhaustive) {
       jobs.emplace_back([this](Coordinator& each) { return try_limit_states(each); });
@@ -141,7 +133,9 @@ class SearchOffCurve {
       jobs.emplace_back([this](Coordinator& each) { return relax(briefly(each), start_, outage_tolerance); });
     }
     if ((is_astray && (effort_ != Effort::sparing || !is_below)) || (has_capacitor && !is_at_root())) {
-      jobs.emplace_back([this](Coordinator& each) { return solve_as_central_solver(briefly(each), start_, outage_tolerance, rank_of); });
+      jobs.emplace_back([this](Coordinator& each) {
+        return solve_as_central_solver(briefly(each), start_, outage_tolerance, rank_of);
+      });
     }
     return jobs;
   }

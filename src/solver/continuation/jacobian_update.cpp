@@ -224,7 +224,7 @@ bool find_update(const ReducedArea& area, const KnownJacobian& known, UpdateHist
     return false;
   }
   const std::shared_ptr<const BorderedLu>& factors = area.area().tangent().factors;
-  if (history.searched.lock() == factors) {
+  if (history.searched == factors->border_mark()) {
     for (const std::vector<double>& direction : history.directions) {
       directions.add(direction);
     }
@@ -240,7 +240,7 @@ bool find_update(const ReducedArea& area, const KnownJacobian& known, UpdateHist
       }
     }
   }
-  history.searched = factors;
+  history.searched = factors->border_mark();
   history.directions = directions.found();
   directions.prune();
   directions.write(update);
@@ -286,7 +286,7 @@ std::shared_ptr<const KnownJacobian> tell_jacobian(const ReducedArea& area, std:
                                                    UpdateHistory& history, Precision precision,
                                                    peer::PathAnswer& answer) {
   const std::shared_ptr<const BorderedLu>& factors = area.area().tangent().factors;
-  if (known && known->factors.lock() == factors) {
+  if (known && known->border_mark == factors->border_mark()) {
     return known;
   }
   if (known && precision == Precision::rough && !area.area().ties().empty() && known->sent.remainders().empty() &&
@@ -302,7 +302,7 @@ std::shared_ptr<const KnownJacobian> tell_jacobian(const ReducedArea& area, std:
   }
   const peer::Jacobian packed = pack(jacobian);
   return std::make_shared<const KnownJacobian>(
-      std::move(jacobian), precision == Precision::exact ? packed : rounded(packed, x_count), factors);
+      std::move(jacobian), precision == Precision::exact ? packed : rounded(packed, x_count), *factors);
 }
 
 }  // namespace tieline::solver

@@ -16,8 +16,8 @@ namespace tieline::solver {
 /// A Jacobian that has been sent whole.
 class KnownJacobian {
  public:
-  KnownJacobian(Matrix exact, peer::Jacobian sent, std::weak_ptr<const BorderedLu> factors)
-      : exact(std::move(exact)), sent(std::move(sent)), factors(std::move(factors)) {}
+  KnownJacobian(Matrix exact, peer::Jacobian sent, const BorderedLu& factors)
+      : exact(std::move(exact)), sent(std::move(sent)), border_mark(factors.border_mark()) {}
 
   /// The factors behind Z, as if weak sources stood at the X-nodes.
   [[nodiscard]] const DenseLu& closed() const;
@@ -25,7 +25,7 @@ class KnownJacobian {
 
   const Matrix exact;
   const peer::Jacobian sent;
-  const std::weak_ptr<const BorderedLu> factors;  ///< Those that it came from.
+  const std::shared_ptr<const void> border_mark;  ///< Of the factors that it came from.
 
  private:
   mutable std::once_flag once_;
@@ -52,8 +52,8 @@ struct UpdateHistory {
   using Vectors = std::vector<std::vector<double>>;
 
   std::vector<std::shared_ptr<const std::vector<double>>> steps;  ///< Of the X-nodes, the last one first.
-  std::weak_ptr<const BorderedLu> searched;  ///< The factors whose large directions were last searched for.
-  Vectors directions;                        ///< Of the last update.
+  std::shared_ptr<const void> searched;  ///< Marks the Jacobian whose large directions were last searched for.
+  Vectors directions;                    ///< Of the last update.
 
   void note_step(std::span<const double> from, std::vector<double> to);
 };

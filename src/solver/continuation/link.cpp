@@ -74,12 +74,13 @@ class Way {
       between.emplace(*problem.layout, problem.ramped(std::midpoint(from.ramp(), to.ramp())));
     }
     const PackedNetwork& packed = between ? *between : from.packed();
-    const std::vector<Complex> first = from.packed().node_powers(from.voltages());
-    const std::vector<Complex> last = to.packed().node_powers(to.voltages());
+    const std::vector<Complex> first = from.network_powers();
+    const std::vector<Complex> last = to.network_powers();
     const std::vector<Complex> halfway = packed.node_powers(phasors(middle));
-    for (std::size_t node = 0; node < step.size(); ++node) {
+    remainder_ = std::move(step);
+    for (std::size_t node = 0; node < remainder_.size(); ++node) {
       const Complex remainder = 2.0 * (first[node] + last[node] - 2.0 * halfway[node]);
-      remainder_.push_back(from.network().energised[node] != 0 ? Pair{remainder.real(), remainder.imag()} : Pair{});
+      remainder_[node] = from.network().energised[node] != 0 ? Pair{remainder.real(), remainder.imag()} : Pair{};
     }
   }
 
@@ -102,16 +103,22 @@ class Way {
   std::vector<Pair> remainder_;
 };
 
-/// Of the area's buses, where its boundary misses by so much.
-double miss_of(const ReducedArea& bent, std::span<const double> boundary_miss) {
-  return length_of(bent.area(), bent.expand(boundary_miss, false));
+/// By node, from the boundary's. In most areas the share changes no equation, and then one pass gives both.
+std::pair<std::vector<Pair>, std::vector<Pair>> step_and_miss(const ReducedArea& bent, std::vector<double> step,
+                                                              std::span<const double> miss) {
+  const Interior& area = bent.area();
+  if (!area.problem().relief.empty() || area.problem().ramped) {
+    return {ReducedArea(area, area.state().slack).expand(step, true), bent.expand(miss, false)};
+  }
+  step.back() = 0;
+  return bent.expand(step, miss);
 }
 
-/// Gives both ends' responses of the plants that switch. Each step is the boundary's, toward the other end.
+/// Gives both ends' responses of the plants that switch. Each step is by node, along the tangent to the other end.
 std::array<peer::PlantResponse, 2> responses_of(const Interior& from, const Interior& to,
-                                                std::span<const double> step_from, std::span<const double> step_to) {
+                                                std::span<const Pair> step_from, std::span<const Pair> step_to) {
   // Plants with no impedance between them hand over all at once, and their limit states make no difference.
-  if (std::abs(step_from.back()) < same_state && from.distance_from(to.state()) < same_state) {
+  if (std::abs(to.ramp() - from.ramp()) < same_state && from.distance_from(to.state()) < same_state) {
     return {};
   }
   const SwitchingPlants switching = plants_switching(from, to, step_from, step_to);
@@ -130,7 +137,7 @@ struct End {
         bent(way.bent_at(point.at.area.value())),
         miss(equivalents_at(point.at).response(point.at, bent, {})) {}
 
-  [[nodiscard]] double own_miss() const { return miss_of(bent, point.at.own_part(miss)); }
+  [[nodiscard]] double own_miss() const { return length_of(bent.area(), bent.expand(point.at.own_part(miss), false)); }
 
   /// With the other areas' parts of r. Gives how far that moves the boundary's miss.
   double complete_miss(std::span<const std::vector<double>> remainders) {
@@ -201,7 +208,9 @@ class Link {
   [[nodiscard]] bool limits_allow_one_state(const Parties& parties, std::span<const peer::LinkAnswer> answers) const {
     const Position& from = ends_[0].point.at;
     const Position& to = ends_[1].point.at;
-    const auto own = responses_of(from.area.value(), to.area.value(), from.own_part(steps_[0]), to.own_part(steps_[1]));
+    const auto own =
+        responses_of(from.area.value(), to.area.value(), ends_[0].point.node_step(to.parameter - from.parameter, 1),
+                     ends_[1].point.node_step(from.parameter - to.parameter, 1));
     return std::ranges::all_of(std::array{0, 1}, [&](int end) {
       std::vector<AreaResponse> areas{{parties.own_x_nodes, &own[end]}};
       bool has_ties = !parties.own_x_nodes.empty();
@@ -210,8 +219,9 @@ class Link {
         has_ties = has_ties || !areas.back().x_nodes.empty();
       }
       const Position& at = ends_[end].point.at;
-      return solver::limits_allow_one_state(areas, has_ties ? parties.x_count : 0,
-                                            [&](Matrix& sides) { equivalents_at(at).solve_sides(at, sides); });
+      return solver::limits_allow_one_state(areas, has_ties ? parties.x_count : 0, [&](Matrix& sides) {
+        equivalents_at(at).solve_sides(ends_[end].bent, sides);
+      });
     });
   }
 
@@ -255,18 +265,23 @@ peer::LinkAnswer answer_link(const Interior& from, const Interior& to, const pee
   peer::LinkAnswer answer;
   const bool is_first = question.ends(0).has_step();
   const std::size_t rows = 2 * from.ties().size() + 2;
+  std::array<std::vector<Pair>, 2> steps;
   for (const int end : {0, 1}) {
-    const ReducedArea bent = way.bent_at(end == 0 ? from : to);
-    const double miss = miss_of(bent, restore(question.ends(end).miss(), rows));
-    answer.set_bends(answer.bends() || !(miss <= way.allowed_miss(question.distance())));
+    const Interior& area = end == 0 ? from : to;
+    const ReducedArea bent = way.bent_at(area);
+    const std::vector<double> boundary_miss = restore(question.ends(end).miss(), rows);
+    std::vector<Pair> miss;
     peer::LinkResponse& told = *answer.add_ends();
     if (is_first) {
       *told.mutable_remainder() = round_to(remainder_exponent, bent.flows(ReducedArea::by_share));
+      std::tie(steps[end], miss) = step_and_miss(bent, restore(question.ends(end).step(), rows), boundary_miss);
+    } else {
+      miss = bent.expand(boundary_miss, false);
     }
+    answer.set_bends(answer.bends() || !(length_of(area, miss) <= way.allowed_miss(question.distance())));
   }
   if (is_first) {
-    auto responses =
-        responses_of(from, to, restore(question.ends(0).step(), rows), restore(question.ends(1).step(), rows));
+    auto responses = responses_of(from, to, steps[0], steps[1]);
     for (const int end : {0, 1}) {
       *answer.mutable_ends(end)->mutable_plants() = std::move(responses[end]);
     }

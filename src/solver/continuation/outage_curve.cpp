@@ -51,7 +51,8 @@ double halfway_on(const Stretch& way, double from, double until) {
   }
   if (shares.size() == 1) {
     // Beside a curve that is all but vertical, halving would not come near enough to the limit.
-    const auto [near, far] = std::minmax({from - shares[0], until - shares[0]}, [](double a, double b) { return std::abs(a) < std::abs(b); });
+    const auto [near, far] = std::minmax({from - shares[0], until - shares[0]},
+                                         [](double a, double b) { return std::abs(a) < std::abs(b); });
     return shares[0] + std::copysign(std::sqrt(-near * far) / 2, far);
   }
   const std::size_t middle = shares.size() / 2;
@@ -63,9 +64,12 @@ Task<CheckedPoint> reach_halfway(Coordinator& coordinator, const CheckedPoint& f
   const double half_pu = distance_between(from->at, to->at) / 2;
   const double middle = std::midpoint(from->at.parameter, to->at.parameter);
   const bool steepens = to->top_speed() > 1.5 * from->top_speed();
-  const CurvePoint point = steepens ? stride(to.point, Aim::back, {to->sign, half_pu, to->at.parameter, middle - to->at.parameter}, Role::waypoint)
-                                    : stride(from.point, Aim::onward, {to->sign, continuation::longest_step, middle}, Role::waypoint);
-  return confirm(coordinator, point, to->sign, point ? std::midpoint(point->at.parameter, to->at.parameter) : 0, Role::waypoint);
+  const CurvePoint point =
+      steepens ? stride(to.point, Aim::back, {to->sign, half_pu, to->at.parameter, middle - to->at.parameter},
+                        Role::waypoint)
+               : stride(from.point, Aim::onward, {to->sign, continuation::longest_step, middle}, Role::waypoint);
+  return confirm(coordinator, point, to->sign, point ? std::midpoint(point->at.parameter, to->at.parameter) : 0,
+                 Role::waypoint);
 }
 
 /// Runs the jobs side by side, and gives their states up to the first that has none.
@@ -101,7 +105,8 @@ class OutageCurve {
     // A nearer and more exact last state tells operators more, and a small network hardly feels the exchanges.
     const bool is_small =
         lockstep_is_cheap_ && coordinator_.parties()->own_active_buses <= continuation::small_area_buses;
-    return !is_small || (end_.share() - chain_.share() < 2 * continuation::last_state_clearance && chain_.end()->length_of(0) < continuation::same_place);
+    return !is_small || (end_.share() - chain_.share() < 2 * continuation::last_state_clearance &&
+                         chain_.end()->length_of(0) < continuation::same_place);
   }
 
   void note_failure(double share) {
@@ -121,13 +126,15 @@ class OutageCurve {
     const std::vector<CheckedPoint> points = co_await check(plan, until, ends_at_turn || plan.turn.beyond);
     const std::vector<CheckedPoint> states = fit_for_chain(points, plan.waypoints.size());
     // It sets out from the state that the chain is to end with, so its turn is on the same curve.
-    TurnSearch turn(states.empty() ? nullptr : (states.size() > 1 ? states.rbegin()[1] : chain_.end()).point, states.empty() ? chain_.end() : states.back());
+    TurnSearch turn(states.empty() ? nullptr : (states.size() > 1 ? states.rbegin()[1] : chain_.end()).point,
+                    states.empty() ? chain_.end() : states.back());
     const auto rest = std::ranges::find(points, turn.end().last.point, &CheckedPoint::point);
     turn.take_all({rest == points.end() ? points.begin() : rest + 1, points.end()});
     const bool is_borne_out = points.size() >= plan.waypoints.size();
     const bool seeks_turn = turn.end().beyond || (plan.turn.beyond && is_borne_out);
-    std::vector<Job<bool>> tests{
-        [&](Coordinator& each) { return chain_.extend(each, states, reach_halfway, halvings_of_a_plan + (lockstep_is_cheap_ ? 0 : 2)); }};
+    std::vector<Job<bool>> tests{[&](Coordinator& each) {
+      return chain_.extend(each, states, reach_halfway, halvings_of_a_plan + (lockstep_is_cheap_ ? 0 : 2));
+    }};
     if (seeks_turn) {
       tests.emplace_back([&](Coordinator& each) { return turn.close_in(each); });
     }
@@ -143,7 +150,8 @@ class OutageCurve {
       end_ = {};
       note_failure(plan.waypoints[points.size()]->at.parameter);
     } else if (ends_at_turn || plan.is_lost || chain_.share() == from ||
-               ((has_turned || seeks_turn) && ++setbacks_ > (has_turned && lockstep_is_cheap_ ? 0 : most_setbacks / 2))) {
+               ((has_turned || seeks_turn) &&
+                ++setbacks_ > (has_turned && lockstep_is_cheap_ ? 0 : most_setbacks / 2))) {
       note_failure(chain_.share());
     } else {
       failure_.reset();
@@ -173,7 +181,8 @@ class OutageCurve {
   }
 
   /// Of the first `most`. Corrections may have moved one behind the one before it, or up to the turn.
-  [[nodiscard]] std::vector<CheckedPoint> fit_for_chain(const std::vector<CheckedPoint>& points, std::size_t most) const {
+  [[nodiscard]] std::vector<CheckedPoint> fit_for_chain(const std::vector<CheckedPoint>& points,
+                                                        std::size_t most) const {
     const auto beyond = first_beyond(points);
     double latest = 1;
     if (beyond != points.begin() && beyond != points.end()) {
@@ -219,7 +228,8 @@ class OutageCurve {
     if (!is_linked || has_stalled) {
       // The plants of a rough state may stand at the wrong limits, and then no step leads on from it.
       chain_.cut_at(way.passed.size() == 1 ? std::nextafter(chain_.share(), 0.0) : 1);
-      if (way.passed.size() > 1 && way.passed[1]->at.parameter < way.passed[0]->at.parameter && chain_.end().point == way.passed[0].point) {
+      if (way.passed.size() > 1 && way.passed[1]->at.parameter < way.passed[0]->at.parameter &&
+          chain_.end().point == way.passed[0].point) {
         chain_.cut_at(way.passed[1]->at.parameter);
       }
       coordinator_.ask_for_whole_jacobians();

@@ -5,7 +5,6 @@
 #include <functional>
 #include <memory>
 #include <mutex>
-#include <optional>
 #include <unordered_map>
 
 #include "solver/continuation/area_path.hpp"
@@ -15,9 +14,11 @@ namespace tieline::solver {
 /// The points that recent questions reached, so that a driver's next question costs one move.
 class PathCache {
  public:
-  /// The end of the question's path, evaluated and factored unless it has failed. Nothing if the question continues a
+  using Point = std::shared_ptr<const PathPoint>;
+
+  /// The end of the question's path, evaluated and factored unless it has failed. Null if the question continues a
   /// path that is not here.
-  std::optional<PathPoint> reach(const peer::PathQuestion& question, const std::function<PathPoint()>& start);
+  Point reach(const peer::PathQuestion& question, const std::function<PathPoint()>& start);
   /// Empty if that move is not here.
   peer::PathAnswer answer_at(std::uint64_t id);
 
@@ -32,16 +33,17 @@ class PathCache {
     void push(std::uint64_t id, std::size_t size, const std::function<void(std::uint64_t)>& evict);
   };
 
-  std::optional<PathPoint> find(std::uint64_t id);
-  void keep(std::uint64_t id, PathPoint point);
+  Point start_of(const peer::PathQuestion& question, const std::function<PathPoint()>& start);
+  Point find(std::uint64_t id);
+  void keep(std::uint64_t id, Point shared);
 
   std::mutex mutex_;
-  std::unordered_map<std::uint64_t, PathPoint> points_;
+  std::unordered_map<std::uint64_t, Point> points_;
   /// All owners' hard outages are under way at once, and each may go back a few points. A point that is missed costs an
   /// exchange and the whole path again, so a large area keeps as many as a small one.
   Queue states_{.fewest = 768, .most_bytes = 32 << 20};
-  /// They are most of a point, and making them again costs less than the move that needs them.
-  Queue factors_{.fewest = 6, .most_bytes = 24 << 20};
+  /// Factors and evaluations are most of a point, and can be made again. Those of one chain stay for its links.
+  Queue derived_{.fewest = 12, .most_bytes = 24 << 20};
 };
 
 }  // namespace tieline::solver

@@ -13,8 +13,9 @@ Reply PathServer::answer(const peer::PathQuestion& question, AnswerId id) const 
   Reply reply;
   if (question.has_slack_end()) {
     const auto start = [&] { return start_(question.scope(), question.start()); };
-    const PathPoint point = question.moves().empty() ? start() : cache_.reach(question, start).value();
-    *reply.answer.mutable_path()->mutable_slack_range() = told_slack_range(point.area.network(), question.slack_end());
+    const PathCache::Point point = cache_.reach(question, start);
+    require(point != nullptr, "a question about the slack's range has its whole path");
+    *reply.answer.mutable_path()->mutable_slack_range() = told_slack_range(point->area.network(), question.slack_end());
   } else if (question.scope().has_whole_island()) {
     reply = solve_alone(question);
   } else if (question.has_link()) {
@@ -28,12 +29,12 @@ Reply PathServer::answer(const peer::PathQuestion& question, AnswerId id) const 
   } else if (auto point = cache_.reach(question, [&] { return start_(question.scope(), question.start()); }); !point) {
     reply.answer.mutable_path()->set_lacks_path(true);
   } else {
-    peer::PathAnswer& answer = *reply.answer.mutable_path() = std::move(point->answer);
+    peer::PathAnswer& answer = *reply.answer.mutable_path() = point->answer;
     if (!answer.failed() && point->jacobian->sent.id() != question.known_jacobian()) {
       *answer.mutable_jacobian() = point->jacobian->sent;
     }
     if (question.tests_branch() && !answer.failed()) {
-      test_branch(point->area, question.outage() == 0, answer);
+      tell_branch(point->area, question.outage() == 0, answer);
     }
     if (question.concludes() && is_solved(answer)) {
       peer::PathQuestion whole = question;
@@ -50,14 +51,25 @@ Reply PathServer::answer(const peer::PathQuestion& question, AnswerId id) const 
   return reply;
 }
 
+void PathServer::tell_branch(const Interior& area, bool is_base_case, peer::PathAnswer& answer) const {
+  if (is_base_case || !area.tangent().is_base || area.ramp() != 0 || area.state().slack != area.problem().start.slack ||
+      area.slack_range().is_spent_at(area.state().slack) ||
+      !area.is_within(continuation::last_interior_step, area.problem().start)) {
+    test_branch(area, is_base_case, answer);
+    return;
+  }
+  std::call_once(base_blends_once_, [&] { test_branch(area, false, base_blends_); });
+  answer.MergeFrom(base_blends_);
+}
+
 peer::PathAnswer PathServer::answer_about_link(const peer::PathQuestion& question) const {
-  const auto end_of = [&](peer::PathQuestion path) -> std::optional<PathPoint> {
-    const auto start = [&] { return start_(question.scope(), path.start()); };
+  const auto end_of = [&](peer::PathQuestion path) {
     path.set_outage(question.outage());
-    return path.moves().empty() ? start() : cache_.reach(path, start);
+    *path.mutable_scope() = question.scope();
+    return cache_.reach(path, [&] { return start_(question.scope(), path.start()); });
   };
-  const std::optional<PathPoint> from = end_of(question.link().from());
-  const std::optional<PathPoint> to = end_of(question);
+  const PathCache::Point from = end_of(question.link().from());
+  const PathCache::Point to = end_of(question);
   peer::PathAnswer answer;
   if (!from || !to) {
     answer.set_lacks_path(true);

@@ -20,12 +20,15 @@ class PathServer {
   [[nodiscard]] Reply answer(const peer::PathQuestion& question, AnswerId id) const;
 
  private:
+  void tell_branch(const Interior& area, bool is_base_case, peer::PathAnswer& answer) const;
   [[nodiscard]] peer::PathAnswer answer_about_link(const peer::PathQuestion& question) const;
   [[nodiscard]] Reply solve_alone(const peer::PathQuestion& question) const;
 
   Start start_;
   Conclude conclude_;
   mutable PathCache cache_;
+  mutable std::once_flag base_blends_once_;
+  mutable peer::PathAnswer base_blends_;  ///< At the start of every outage that leaves this area alone.
 };
 
 }  // namespace tieline::solver

@@ -100,7 +100,8 @@ Plan plan_curve(const CurvePoint& from, double until, double widest_share) {
     }
     const double moved = distance_between(here->at, next->at);
     const double outside = x_node_distance(here->at.boundary, next->at.boundary);
-    const double bend = own_bend_between(*here, *next) * (1 + std::min(most_added_bend, 2 * outside / std::max(moved, continuation::same_place))) +
+    const double bend = own_bend_between(*here, *next) *
+                            (1 + std::min(most_added_bend, 2 * outside / std::max(moved, continuation::same_place))) +
                         std::pow(outside / bending_x_node_move_pu, 2);
     reach = reach_after(reach, moved, bend, next->top_speed() / here->top_speed());
     if (bend < largest_bend) {

@@ -32,7 +32,7 @@ std::optional<Interior> after_short_move(Interior area, std::span<const double> 
       last_stride = continuation::short_move;
     }
     if (const bool stalls = is_slow && !is_solved && breaches.empty();
-        stalls || area.distance_from(*area.tangent().state) > continuation::driver_refactor_distance) {
+        stalls || !area.is_within(continuation::driver_refactor_distance, *area.tangent().state)) {
       area.refactor_moved(stalls ? 0 : continuation::driver_refactor_distance);
       last_stride = continuation::short_move;
     }

@@ -108,9 +108,9 @@ Task<CheckedPoint> confirm(Coordinator& coordinator, CurvePoint point, int forwa
     }
     idle = here->distance < nearest / 2 ? 0 : idle + 1;
     nearest = std::min(nearest, here->distance);
-    const double share_step = keeps_its_share(*here.point, forward_sign, role) ? 0 : std::min(here->nearest_step, until - here->at.parameter);
-    const double back =
-        before ? reversal_at(*before, *here.point, share_step) : 0;
+    const double share_step =
+        keeps_its_share(*here.point, forward_sign, role) ? 0 : std::min(here->nearest_step, until - here->at.parameter);
+    const double back = before ? reversal_at(*before, *here.point, share_step) : 0;
     before = here.point;
     reversals += back > 0.5 ? 1 : 0;
     if (reversals > 0 || checks >= continuation::free_switching_exchanges) {

@@ -304,7 +304,9 @@ bool evaluate(Position& position) {
 }
 
 CurvePoint linearise(Position position, double oldest_factors) {
-  if (oldest_factors == 0 ? !has_fresh_factors(position) : age_of_factors(position) > oldest_factors) {
+  const std::optional<Interior>& area = position.area;
+  if (area && area->tangent().factors &&
+      !(oldest_factors == 0 ? has_fresh_factors(position) : area->is_within(oldest_factors, *area->tangent().state))) {
     position.area->refactor_moved(oldest_factors);
   }
   return std::make_shared<const Linearisation>(std::move(position));

@@ -39,7 +39,7 @@ struct Course {
   /// How far an X-node's magnitude may move before the leg must end.
   double radius = std::numeric_limits<double>::infinity();
   double refactor_distance = 0;
-  bool passes_switchbacks = false;   ///< That can change the sign that leads forward, which a link must see.
+  bool passes_switchbacks = false;  ///< That can change the sign that leads forward, which a link must see.
 };
 
 struct Leg {

@@ -73,7 +73,8 @@ std::vector<CurvePoint> TurnSearch::trials() {
   }
   const double gap = distance_between(last->at, other->at);
   const double ratio = last->top_speed() / other->top_speed();
-  if (end_.beyond ? gap < width() || (has_corner_ && !(gap < 0.9 * last_gap_)) : !(ratio > 1) || std::exchange(tried_from_, last) == last) {
+  if (end_.beyond ? gap < width() || (has_corner_ && !(gap < 0.9 * last_gap_))
+                  : !(ratio > 1) || std::exchange(tried_from_, last) == last) {
     return {};
   }
   const double turn = end_.beyond ? gap / (1 + ratio) : gap / (ratio - 1);

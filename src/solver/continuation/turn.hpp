@@ -11,7 +11,8 @@ namespace tieline::solver {
 class TurnSearch {
  public:
   /// `earlier` may be null.
-  TurnSearch(CurvePoint earlier, CheckedPoint from) : sign_(from->sign), end_{std::move(from)}, earlier_(std::move(earlier)) {}
+  TurnSearch(CurvePoint earlier, CheckedPoint from)
+      : sign_(from->sign), end_{std::move(from)}, earlier_(std::move(earlier)) {}
 
   [[nodiscard]] const CurveEnd& end() const { return end_; }
   /// Takes points on the curve, in their order along it, up to the first that is past the turn. Some may be null.

@@ -87,26 +87,42 @@ UpdatedReduction::UpdatedReduction(std::shared_ptr<const Reduction> reduction, s
     rank += update.flows.columns();
   }
   Matrix coupling(rank, rank);
-  Matrix weighed(rank, everywhere.columns());
-  reduce(std::move(updates), everywhere, coupling, weighed);
+  reduce(std::move(updates), coupling);
+  const Matrix by_slack_weighed = weighed(flows_.front().values);
   for (int index = 0; index < rank; ++index) {
     coupling[index][index] += 1;
-    coupling[index][0] += weighed[index][0];
+    coupling[index][0] += by_slack_weighed[index][0];
   }
-  const DenseLu factors(std::move(coupling));
-  factors.solve(by_kept_.view());
-  sign_ = reduction_->sign() * factors.sign();
+  coupling_ = DenseLu(std::move(coupling));
+  coupling_.solve(by_kept_.view());
+  sign_ = reduction_->sign() * coupling_.sign();
+  eliminate_weights(sides);
+}
 
-  Matrix weights = columns_of(weighed, side_columns);
-  factors.solve(weights.view());
+void UpdatedReduction::reduce(Matrix& sides) const {
+  reduction_->reduce(sides);
+  eliminate_weights(sides);
+}
+
+Matrix UpdatedReduction::weighed(const Matrix& sides) const {
+  Matrix sums(by_kept_.rows(), sides.columns());
+  for (const Flows& block : directions_) {
+    add_at(product_of(1, block.values.view(), gather(sides, block.rows).view()), block.weights,
+           run_from(0, sides.columns()), sums);
+  }
+  return sums;
+}
+
+void UpdatedReduction::eliminate_weights(Matrix& sides) const {
+  Matrix weights = weighed(sides);
+  coupling_.solve(weights.view());
   subtract_weighted_flows(weights, sides);
 }
 
 // An update passes only the fronts between its part and the root, and those that meet at one go on together.
-void UpdatedReduction::reduce(std::vector<Update> updates, const Matrix& everywhere, Matrix& coupling,
-                              Matrix& weighed) {
+void UpdatedReduction::reduce(std::vector<Update> updates, Matrix& coupling) {
   const std::span fronts = reduction_->fronts();
-  std::vector<int> turns(everywhere.rows(), static_cast<int>(fronts.size()));
+  std::vector<int> turns(flows_.front().rows.size(), static_cast<int>(fronts.size()));
   for (int turn = 0; turn < std::ssize(fronts); ++turn) {
     std::ranges::for_each(fronts[turn].inner_rows, [&](int row) { turns[row] = turn; });
   }
@@ -120,7 +136,7 @@ void UpdatedReduction::reduce(std::vector<Update> updates, const Matrix& everywh
     pass_on({std::move(update), run_from(std::exchange(first, first + rank), rank)});
   }
 
-  std::vector<int> places(everywhere.rows());
+  std::vector<int> places(turns.size());
   for (std::size_t turn = 0; turn < fronts.size(); ++turn) {
     if (waiting[turn].empty()) {
       continue;
@@ -147,8 +163,7 @@ void UpdatedReduction::reduce(std::vector<Update> updates, const Matrix& everywh
     };
     for_each_index(2, eliminate, inner >= least_shared_rows);
     add_at(product_of(1, inner_directions, inner_flows.view()), weights, weights, coupling);
-    add_at(product_of(1, inner_directions, gather(everywhere, front.inner_rows).view()), weights,
-           run_from(0, weighed.columns()), weighed);
+    directions_.push_back({front.inner_rows, weights, copy_of(inner_directions)});
     flows_.push_back({front.inner_rows, weights, std::move(inner_flows)});
     pass_on({std::move(rest), weights});
   }

@@ -19,8 +19,7 @@ struct Update {
 /// Its functions are those of a Reduction.
 class UpdatedReduction {
  public:
-  /// `by_slack` is one more update: a change of the slack's column. It reduces `sides` at once, so that a path, which
-  /// holds several of these, need not keep the directions.
+  /// `by_slack` is one more update: a change of the slack's column. It reduces `sides` in the same pass.
   UpdatedReduction(std::shared_ptr<const Reduction> reduction, std::vector<Update> updates, const Matrix& by_slack,
                    Matrix& sides);
 
@@ -30,6 +29,7 @@ class UpdatedReduction {
   [[nodiscard]] BoundaryPart equivalent() const;
   /// Takes from the kept rows of `sides` what the equivalent makes of the kept rows of `steps`.
   void subtract_flows(const Matrix& steps, Matrix& sides) const;
+  void reduce(Matrix& sides) const;
   void expand(Matrix& steps) const;
   [[nodiscard]] int sign() const { return sign_; }
 
@@ -41,8 +41,11 @@ class UpdatedReduction {
     Matrix values;
   };
 
-  /// Sums V^T U in `coupling` and V^T `everywhere` in `weighed`, over the eliminated rows.
-  void reduce(std::vector<Update> updates, const Matrix& everywhere, Matrix& coupling, Matrix& weighed);
+  /// Sums V^T U in `coupling`, over the eliminated rows.
+  void reduce(std::vector<Update> updates, Matrix& coupling);
+  /// V^T times `sides`, which the reduction without updates has reduced.
+  [[nodiscard]] Matrix weighed(const Matrix& sides) const;
+  void eliminate_weights(Matrix& sides) const;
   void subtract_weighted_flows(const Matrix& weights, Matrix& sides) const;
   [[nodiscard]] std::span<const int> flow_rows() const { return std::span(kept_rows_).first(kept_rows_.size() - 1); }
   [[nodiscard]] Matrix weights_of(const Matrix& kept_steps) const;
@@ -50,6 +53,8 @@ class UpdatedReduction {
   std::shared_ptr<const Reduction> reduction_;
   std::vector<int> kept_rows_;
   std::vector<Flows> flows_;
+  std::vector<Flows> directions_;  ///< The same for V^T.
+  DenseLu coupling_;
   Matrix kept_flows_;  ///< U's rows of the kept X-nodes.
   Matrix by_kept_;     ///< How the weights depend on the steps of the kept rows.
   int sign_ = 1;

@@ -89,16 +89,14 @@ bool is_hardly_felt(const BoundaryPart& before, const BoundaryPart& after) {
   return std::transform_reduce(change[0], change[size], change[0], 0.0) < 1;
 }
 
-/// Before any other area has been asked, they stand at the base solution, which has passed. If they hardly feel the
-/// outage, only the owner's buses can have changed their branch, and the others' equivalents serve at every weight.
-bool owner_shows_upper_start(const Parties& parties, const CheckedPoint& start) {
-  const auto is_asked = [](const auto& area) { return area->path != nullptr; };
-  if (start->at.parameter != 0 || !parties.own_base_part || parties.own_x_nodes.empty() ||
-      parties.own_base_part->x_nodes != parties.own_x_nodes || std::ranges::any_of(start.others(), is_asked)) {
-    return false;
+/// If the other areas hardly feel the outage, only the owner's buses can have changed their branch, and the others'
+/// equivalents serve at every weight. Nothing if they feel it.
+std::optional<bool> is_upper_for_owner(const Parties& parties, const CheckedPoint& point) {
+  if (!parties.own_base_part || parties.own_x_nodes.empty() || parties.own_base_part->x_nodes != parties.own_x_nodes) {
+    return std::nullopt;
   }
-  const Interior& own = start->at.area.value();
-  Matrix outside = equivalents_at(start->at).surroundings().jacobian;
+  const Interior& own = point->at.area.value();
+  Matrix outside = equivalents_at(point->at).surroundings().jacobian;
   Matrix before = closed(parties.own_base_part->jacobian, outside).jacobian;
   // The blends are by the logarithms of the magnitudes.
   const std::vector<double> boundary = own.boundary();
@@ -111,7 +109,7 @@ bool owner_shows_upper_start(const Parties& parties, const CheckedPoint& start) 
   const std::vector<Blend> blends = blends_of(own);
   const BoundaryPart after = closed(blends.back().jacobian, outside);
   if (!is_hardly_felt({after.x_nodes, std::move(before)}, after)) {
-    return false;
+    return std::nullopt;
   }
   Signs signs{};
   std::ranges::transform(blends, signs.begin(), [&](const Blend& blend) {
@@ -161,8 +159,13 @@ void test_branch(const Interior& area, bool is_base_case, Answer& answer) {
 }
 
 Task<bool> is_upper(Coordinator& coordinator, CheckedPoint point) {
-  if (owner_shows_upper_start(*coordinator.parties(), point)) {
-    co_return true;
+  // Before any other area has been asked, they stand at the base solution, which has passed.
+  const auto is_asked = [](const auto& area) { return area->path != nullptr; };
+  if (point->at.parameter == 0 && std::ranges::none_of(point.others(), is_asked)) {
+    const std::optional<bool> is_upper = is_upper_for_owner(*coordinator.parties(), point);
+    if (is_upper == true || (is_upper == false && coordinator.parties()->send_updates)) {
+      co_return *is_upper;
+    }
   }
   const CheckedPoint tested = co_await coordinator.test_branch(point);
   co_return tested&& has_one_sign(*coordinator.parties(), tested);
@@ -177,7 +180,8 @@ Task<Candidate> with_standing(Coordinator& coordinator, Candidate candidate, boo
   if (!is_known_upper) {
     const Parties& parties = *coordinator.parties();
     candidate.standing = Standing::lower_branch;
-    if (has_failed_before(parties, root->at)) {
+    // With many ties the whole test is dear, so the owner's word is enough to turn a root down.
+    if (has_failed_before(parties, root->at) || (parties.send_updates && is_upper_for_owner(parties, root) == false)) {
       co_return candidate;
     }
     const CheckedPoint tested = co_await coordinator.test_branch(root);
