@@ -9,8 +9,8 @@ from wide_area import WideArea
 
 from harness.checker import Assessment
 
-ROUND_TRIP_S = 0.25
-"""The search beyond the one nose of this case takes over 130 of them."""
+ROUND_TRIP_S = 0.4
+"""The search beyond the one nose of this case takes over 80 of them."""
 
 
 @in_namespaces

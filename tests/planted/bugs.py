@@ -558,8 +558,8 @@ BUGS = (
     Bug(
         "link-bends-at-a-neighbour",
         "src/solver/continuation/link.cpp",
-        "answer.set_bends(answer.bends() || !(miss <= way.allowed_miss(question.distance())));",
-        "answer.set_bends(miss < 0);",
+        "<= way.allowed_miss(question.distance())",
+        "<= 1e9",
         (gtest("solver", "solver", "ALink.Misses*"),),
     ),
     Bug(
@@ -579,8 +579,8 @@ BUGS = (
     Bug(
         "chain-takes-any-link",
         "src/solver/continuation/chain.cpp",
-        "is_linked = co_await are_linked(coordinator, from, stage.to);",
-        "co_await are_linked(coordinator, from, stage.to);",
+        "passed[0] && passed[1]",
+        "passed[1]",
         (gtest("solver", "solver", "AChain.EndsBefore*"),),
     ),
     Bug(

@@ -29,7 +29,11 @@ struct Stage {
 Task<bool> test_link(Coordinator& coordinator, CheckedPoint from, Stage& stage) {
   bool is_linked = is_on_curve(stage.to) && stage.to->at.parameter >= from->at.parameter;
   if (is_linked) {
-    is_linked = co_await are_linked(coordinator, from, stage.to);
+    std::vector<Job<bool>> tests{
+        [&](Coordinator& each) { return are_linked(each, from, stage.to); },
+        [&](Coordinator& each) { return is_near_curve_elsewhere(each, stage.to, largest_error_pu); }};
+    const std::vector<bool> passed = co_await in_parallel(coordinator, std::move(tests));
+    is_linked = passed[0] && passed[1];
   }
   stage.is_linked = is_linked;
   co_return is_linked;

@@ -238,6 +238,28 @@ bool is_straight(std::span<const peer::LinkAnswer> answers) {
 
 }  // namespace
 
+// A link from a state to itself has no bend of its own, so the areas judge just the step that they are given.
+Task<bool> is_near_curve_elsewhere(Coordinator& coordinator, CheckedPoint state, double allowed_pu) {
+  // An area that magnifies a smaller step of its X-nodes so far is all but singular, and fails any link.
+  constexpr double negligible_share = 0.02;
+  std::vector<double> step = state->corrector.boundary;
+  if (state.others().empty() || std::all_of(step.begin(), step.end() - 2, [=](double each) {
+        return std::abs(each) < negligible_share * allowed_pu;
+      })) {
+    co_return true;
+  }
+  std::ranges::transform(step, step.begin(), [=](double each) { return each * largest_miss_pu / allowed_pu; });
+  std::vector<peer::LinkQuestion> questions(state.others().size());
+  for (std::size_t party = 0; party < questions.size(); ++party) {
+    const Equivalent& area = *state.others()[party];
+    questions[party].set_distance(1);
+    *questions[party].add_ends()->mutable_miss() = round_to(step_exponent_for(area), part_of(step, area.part->x_nodes));
+    *questions[party].add_ends() = questions[party].ends(0);
+  }
+  const auto answers = co_await coordinator.ask_about_link(state, state, std::move(questions));
+  co_return answers&& is_straight(*answers);
+}
+
 Task<bool> are_linked(Coordinator& coordinator, CheckedPoint from, CheckedPoint to) {
   if (from->sign != to->sign) {
     co_return false;

@@ -15,6 +15,10 @@ namespace tieline::solver {
 /// It takes one exchange, and a second if the other areas' part of r moves the boundary. False if the budget ends.
 Task<bool> are_linked(Coordinator& coordinator, CheckedPoint from, CheckedPoint to);
 
+/// Whether the Newton step that would remove the ties' mismatches moves no bus of another area further than that. One
+/// near a nose of its own magnifies a step that its X-nodes hardly show. It takes an exchange unless the step is tiny.
+Task<bool> is_near_curve_elsewhere(Coordinator& coordinator, CheckedPoint state, double allowed_pu);
+
 /// An area's side of that. Both ends are evaluated, and have factors.
 peer::LinkAnswer answer_link(const Interior& from, const Interior& to, const peer::LinkQuestion& question);
 

@@ -17,6 +17,8 @@ constexpr double roughest_side_pu = 5e-4;
 constexpr double roughest_waypoint_pu = 2e-5;
 /// Operators read a last state, so it is taken this near to the curve if it can be.
 constexpr double aimed_last_state_pu = 5e-5;
+/// This leaves room for another area's buses, which may lie further off than the owner sees.
+constexpr double aimed_waypoint_pu = 8e-4;
 constexpr double shortest_slide_pu = 0.002;
 /// A point is given up after so many exchanges in all, or that have not halved its distance from the curve.
 constexpr int most_checks = 16;
@@ -102,7 +104,8 @@ Task<CheckedPoint> confirm(Coordinator& coordinator, CurvePoint point, int forwa
     }
     if (fits(here, here->sign == forward_sign ? role : Role::side_of_turn)) {
       fitting = here;
-      if (role != Role::last_state || here->sign != forward_sign || here->length_of(0) < aimed_last_state_pu) {
+      if (role == Role::side_of_turn || here->sign != forward_sign ||
+          here->length_of(0) < (role == Role::last_state ? aimed_last_state_pu : aimed_waypoint_pu)) {
         break;
       }
     }
