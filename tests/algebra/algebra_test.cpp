@@ -190,6 +190,43 @@ TEST(BoundaryLu, MatchesTheAssembledSystem) {
   EXPECT_EQ(steps[2 * parts[0].x_nodes[0]][0], 0);
 }
 
+// A ladder, in which a change at one end fades by a factor of 14 with each rung.
+TEST(BorderedLu, KeepsTheRowsAtWhichAChangeHasFaded) {
+  constexpr int count = 200;
+  std::vector<std::pair<Node, Node>> edges;
+  for (Node node = 1; node < count; ++node) {
+    edges.emplace_back(node - 1, node);
+  }
+  const auto pattern = std::make_shared<Pattern>(count, count - 1, edges);
+  double first_diagonal = 4;
+  int filled = 0;
+  const auto fill = [&](int position, std::span<Block> blocks) {
+    const Node node = pattern->node_at(position);
+    for (Node column = std::max(node - 1, 0); column < std::min(node + 2, count); ++column) {
+      const double entry = column != node ? -1 : (node == 0 ? first_diagonal : 4);
+      blocks[pattern->slot(node, column)] = {entry, 0, 0, entry};
+    }
+    ++filled;
+  };
+  const BorderedLu earlier(pattern, fill);
+  first_diagonal = 2;
+  filled = 0;
+  const BorderedLu kept(earlier, std::array{0}, fill, [](Node) { return 1e-6; });
+  EXPECT_LT(filled, 10);
+  EXPECT_EQ(kept.border_mark(), earlier.border_mark());
+  const BorderedLu exact(earlier, std::array{0}, fill);
+  EXPECT_NE(exact.border_mark(), earlier.border_mark());
+
+  const auto solved = [](const BorderedLu& factors) {
+    std::vector<Pair> side(count, {1, 1});
+    factors.forward(side);
+    factors.backward(side);
+    return side;
+  };
+  EXPECT_TRUE(
+      std::ranges::equal(solved(kept), solved(exact), [](Pair a, Pair b) { return std::abs(a.p - b.p) < 1e-5; }));
+}
+
 TEST(UpdatedReduction, SolvesTheUpdatedSystemAndGivesItsSign) {
   std::mt19937 random(5);
   constexpr int x_count = 9;
@@ -228,9 +265,13 @@ TEST(UpdatedReduction, SolvesTheUpdatedSystemAndGivesItsSign) {
     const UpdatedReduction updated(std::make_shared<Reduction>(pointers, x_count, std::vector{0, 1, 8}), updates,
                                    by_slack, steps);
     const GaugedLu kept(updated.equivalent());
-    kept.solve(steps);
-    updated.expand(steps);
-    expect_product(whole.jacobian, steps, sides);
+    Matrix later = sides;
+    updated.reduce(later);
+    for (Matrix* reduced : {&steps, &later}) {
+      kept.solve(*reduced);
+      updated.expand(*reduced);
+      expect_product(whole.jacobian, *reduced, sides);
+    }
     EXPECT_EQ(updated.sign() * kept.sign(), GaugedLu(whole).sign());
   }
 }
