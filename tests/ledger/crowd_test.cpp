@@ -78,7 +78,7 @@ TEST_F(Crowd, OneAsksAllHoweverLongTheOthersTakeToCome) {
     cluster.world().run_for(500ms);
   }
   EXPECT_TRUE(cluster.settle(2s));
-  EXPECT_LT(asking.size(), replicas / 2);
+  EXPECT_LT(asking.size(), 8);
 }
 
 TEST_F(Crowd, AllNameTheAbsentOnceNoMoreCome) {
