@@ -47,3 +47,7 @@ another ran out long before. So `up` still sent 280,000 messages of all kinds, a
 cold ballots in place of 51. The time, 47 to 59 s in single runs, is that of the handshakes.
 
 A restarted replica at first looked for a seated one only as an answer came. Its own list of seats is old at that moment, so in a rolling restart it waited for its turn, up to 3 s.
+
+The history checker, with 22 real centers on three cores of an overloaded machine, saw a refusal come 1 s too late while a third of the replicas were restarting. That led to a flaw
+which the simulator then showed plainly. A collector knows first that its slot is decided, so under a steady stream of declarations it took every next slot, and 17 of 18 refusals
+missed a limit of 0.6 s. It now leaves two round trips free after each, and a proposer's own records go before those that it has collected.

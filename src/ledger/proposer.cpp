@@ -118,6 +118,10 @@ void Proposer::slot_filled(const Entry& entry) {
   if (!won && has_wish()) {
     // All who waited for the slot hear of it at once.
     hold_back(Kind::ordinary, context_.jitter((contested ? 4 : 1) * context_.round_trip));
+  } else if (context_.crowd() > 1 && entry.record.has_absences() && backlog_.next() == nullptr &&
+             !slot_.preparing_ahead) {
+    // A collector hears of its slot's end first, and would take the next from all who have waited for it.
+    hold_back(Kind::ordinary, 2 * context_.round_trip);
   }
   wake();
 }
@@ -170,9 +174,13 @@ void Proposer::wake_at(Instant when) {
   });
 }
 
+bool Proposer::has_collected() const {
+  return context_.crowd() > 1 && last_proposer_ == context_.self && declarations_.any_waits();
+}
+
 bool Proposer::has_wish() {
   return !context_.seated() || slot_.finishing || declarations_.own() != nullptr || backlog_.next() != nullptr ||
-         (context_.crowd() > 1 && last_proposer_ == context_.self && declarations_.any_waits());
+         has_collected();
 }
 
 bool Proposer::has_urgent_wish() {
@@ -197,7 +205,7 @@ std::optional<peer::Record> Proposer::wish() {
   if (!context_.seated()) {
     return gate_.joining();
   }
-  if (declarations_.own() != nullptr || (context_.crowd() > 1 && !has_urgent_wish() && declarations_.any_waits())) {
+  if (declarations_.own() != nullptr || (backlog_.next() == nullptr && has_collected())) {
     peer::Record record;
     *record.mutable_absences() = declarations_.waiting();
     return record;

@@ -65,6 +65,7 @@ class Proposer {
 
   void wake_at(Instant when);
   void step();
+  [[nodiscard]] bool has_collected() const;
   [[nodiscard]] bool has_wish();
   [[nodiscard]] bool has_urgent_wish();
   [[nodiscard]] Instant next_turn(Kind kind);

@@ -107,17 +107,18 @@ TEST_F(Crowd, FewTakeOverFromACollectorThatHangs) {
   EXPECT_LT(counted("ledger_ballot"), replicas / 4);
 }
 
-TEST_F(Crowd, ASolutionPassesACollectorThatIsNeverDone) {
+TEST_F(Crowd, AnOutcomePassesACollectorThatIsNeverDone) {
   const auto declare_for = [&](Duration span) {
     for (; span > 0ms; span -= 10ms) {
       cluster.ledger(replica(3 + cluster.world().random().below(centers - 2), 0)).declare({});
       cluster.world().run_for(10ms);
     }
   };
-  for (std::uint32_t snapshot = 1; snapshot <= 6; ++snapshot) {
+  for (std::uint32_t snapshot = 1; snapshot <= 12; ++snapshot) {
     declare_for(500ms + snapshot * 10ms);
-    cluster.ledger(replica(1, snapshot % 3)).propose(published(snapshot));
-    declare_for(400ms);
+    const bool is_solved = snapshot % 4 == 0;
+    cluster.ledger(replica(1, snapshot % 3)).propose(is_solved ? published(snapshot) : incomplete(snapshot));
+    declare_for(is_solved ? 400ms : 600ms);
     EXPECT_TRUE(cluster.ledger(replica(2, 0)).outcome(SnapshotId{snapshot})) << snapshot;
   }
 }
