@@ -32,16 +32,9 @@ peer::RoundMessage AnnouncementSet::own_message() const {
   return message;
 }
 
-// Each foreign replica hears from a majority of this center, so no minority of failures delays it.
 void AnnouncementSet::announce(const peer::Announcement& own) {
   receive(site_.self.center, own);
-  const Center& home = site_.center();
-  std::vector<ReplicaId> to = site_.membership.replicas();
-  std::erase_if(to, [&](ReplicaId replica) {
-    return replica.center == home.id ? replica == site_.self
-                                     : (site_.self.index + replica.index) % home.replicas >= home.majority();
-  });
-  site_.outbox.send(to, own_message());
+  broadcast_.emplace(site_, own_message());
 }
 
 void AnnouncementSet::receive(CenterId center, const peer::Announcement& announcement) {
@@ -57,6 +50,7 @@ void AnnouncementSet::receive(CenterId center, const peer::Announcement& announc
 void AnnouncementSet::reset() {
   announcements_.clear();
   pin_.reset();
+  broadcast_.reset();
   began_at_ = site_.runtime.now();
   asked_at_ = began_at_ - site_.liveness.stretched(least_period);
 }
@@ -69,6 +63,9 @@ void AnnouncementSet::repeat_to(ReplicaId replica) {
 
 void AnnouncementSet::tick(bool urgent) {
   const Instant now = site_.runtime.now();
+  if (broadcast_) {
+    broadcast_->tick();
+  }
   if (pin_) {
     return;
   }

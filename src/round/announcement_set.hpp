@@ -3,6 +3,7 @@
 #include <optional>
 #include <vector>
 
+#include "messaging/center_broadcast.hpp"
 #include "round/site.hpp"
 
 namespace tieline::round {
@@ -32,6 +33,7 @@ class AnnouncementSet {
   SnapshotId snapshot_;
   Announcements announcements_;
   std::optional<peer::Stamp> pin_;
+  std::optional<messaging::CenterBroadcast> broadcast_;
   Instant began_at_;
   Instant asked_at_;
   std::optional<Instant> urgent_since_;

@@ -86,6 +86,7 @@ TEST_F(ManyCenters, SendLittleButQuestionsAndAnswers) {
   publish_ms();
   fmt::print("{}\n", sent);
   EXPECT_LT(sent["round.probe"], sent["round.request.question"] * 2 / 3);
+  EXPECT_EQ(sent["round.announcement"], many.replicas * centers * (centers - 1));
   EXPECT_EQ(sent["round.request.equivalent"], centers * (centers - 1));
   EXPECT_LT(sent["intra_center.request.equivalent"], sent["round.request.equivalent"] / 2);
 }

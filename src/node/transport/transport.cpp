@@ -109,7 +109,7 @@ class ServiceLink final : public Link<Envelope> {
 
   // What the tasks now waiting send to one peer shares a frame.
   void enqueue(std::vector<PeerChannel*> channels, const Envelope& envelope) {
-    auto bytes = std::make_shared<const std::string>(serialise(envelope, is_remote(wiring_.config)));
+    auto bytes = std::make_shared<const std::string>(serialise(envelope, is_remote_));
     const CancellationLevel cancellation = cancellation_of(envelope, bytes->size());
     const std::scoped_lock lock(mutex_);
     outgoing_.push_back({std::move(channels), std::move(bytes), cancellation, snapshot_served_by(envelope)});
@@ -202,6 +202,7 @@ class ServiceLink final : public Link<Envelope> {
   }
 
   Wiring wiring_;
+  bool is_remote_ = is_remote(wiring_.config);
   ReplicaId self_;
   Receive receive_;
   std::map<ReplicaId, PeerChannel> channels_;
