@@ -20,7 +20,7 @@ PATIENCE_S = 120
 
 Item = TypeVar("Item")
 Result = TypeVar("Result")
-_THREADS = ThreadPoolExecutor(256)
+_THREADS = ThreadPoolExecutor(1024)
 
 
 def at_once(items: Sequence[Item], action: Callable[[Item], Result]) -> list[Result]:
