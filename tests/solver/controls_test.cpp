@@ -66,6 +66,33 @@ TEST(Controls, OutagesOfALargerNetworkStayOnTheFastPath) {
   EXPECT_LT(found.hard, found.solved / 20);
 }
 
+// These plants are meshed, so the loss of a line leaves them with a weak hold on their buses.
+TEST(Controls, PlantsThatLoseTheirDirectPathsStayOnTheFastPath) {
+  const grid::Grid grid =
+      synth::make_study({.areas = 4, .buses = 3000, .ties = 40, .contingencies = 10, .seed = 5, .controls = true}).grid;
+  std::vector<grid::Outage> outages = grid::all_single_outages(grid);
+  const grid::Grid merged = grid::with_snapshot(grid, {});
+  std::erase_if(outages, [&](const grid::Outage& each) {
+    return each.branches.empty() || std::ranges::none_of(merged.generators, [&](const grid::Generator& unit) {
+             const grid::Branch& branch = merged.branches[each.branches[0]];
+             return std::minmax(branch.from, branch.to) == std::minmax(unit.bus, unit.control.regulated_bus);
+           });
+  });
+  const auto run = Federation(grid, outages).solve();
+  std::vector<grid::Outage> unconnected = outages;
+  std::erase_if(unconnected, [&](const grid::Outage& each) { return run->outage(each.id).connected(); });
+  EXPECT_THAT(unconnected, ::testing::Not(IsEmpty()));
+  const auto general = Federation(grid, unconnected, {.lanes = false}).solve();
+  for (const grid::Outage& outage : unconnected) {
+    EXPECT_EQ(general->outage(outage.id).no_solution(), peer::REASON_NONE) << outage.id;
+  }
+  const ControlAudit found = audit_controls(*run, merged, outages, {});
+  EXPECT_THAT(found.faults, IsEmpty());
+  EXPECT_THAT(found.missed, IsEmpty());
+  EXPECT_GT(found.solved, 30);
+  EXPECT_LE(found.hard, found.solved / 10) << found.solved;
+}
+
 /// Units 2 and 3 stand behind transformers at two sections of a busbar, which a distant source feeds.
 class Station : public ::testing::TestWithParam<bool> {
  protected:

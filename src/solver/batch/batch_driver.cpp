@@ -110,6 +110,16 @@ class BatchDriver : public SolveDriver, public std::enable_shared_from_this<Batc
     return positions;
   }
 
+  [[nodiscard]] bool weakens_x_nodes(OutageIteration& attempt) const {
+    return !owner_->others.empty() &&
+           attempt.own.correction.added_impedance_pu(own_x_nodes()) > batch::most_added_impedance_pu;
+  }
+
+  [[nodiscard]] bool has_one_state(OutageIteration& attempt) const {
+    const auto test = [&] { return limits_allow_one_state(*owner_, *model_, attempt); };
+    return test() || (attempt.own.correction.leap() && test());
+  }
+
   void admit(Admission admission, Step& step) {
     auto& [admitted, refused] = admission;
     std::ranges::transform(refused, std::back_inserter(step.hard_tasks), general_.conduct_alone);
@@ -140,14 +150,14 @@ class BatchDriver : public SolveDriver, public std::enable_shared_from_this<Batc
       attempt->own.correction.list_wanted(wanted);
     }
     const std::vector<const float*> found = model_->responses(wanted);
-    const std::vector<int> x_nodes = own_x_nodes();
+
     for (std::span<const float* const> responses = found; const auto& attempt : attempts_) {
       attempt->own.correction.take(responses);
       double& size = attempt->effort.second;
       const double strain = attempt->own.correction.strain() + batch::strain_by_power * size;
       size = std::isfinite(strain) ? strain : std::numeric_limits<double>::max();
-      attempt->failed = !owner_->others.empty() &&
-                        attempt->own.correction.added_impedance_pu(x_nodes) > batch::most_added_impedance_pu;
+      attempt->seems_to_weaken = weakens_x_nodes(*attempt);
+      attempt->failed = attempt->seems_to_weaken && area_.base->network.groups.empty();
     }
   }
 
@@ -273,7 +283,8 @@ class BatchDriver : public SolveDriver, public std::enable_shared_from_this<Batc
     read_proposals(*owner_, answers, attempts_);
     std::vector<std::uint32_t> finished;
     for (auto& attempt : attempts_) {
-      if (attempt->closed_within_pu && !limits_allow_one_state(*owner_, *model_, *attempt)) {
+      if (attempt->closed_within_pu &&
+          (!has_one_state(*attempt) || (attempt->seems_to_weaken && weakens_x_nodes(*attempt)))) {
         attempt->failed = true;
       } else if (attempt->closed_within_pu) {
         finished.push_back(step.finished.outages_size());
@@ -312,7 +323,7 @@ class BatchDriver : public SolveDriver, public std::enable_shared_from_this<Batc
     peer::OutageResult& result = *step.finished.add_outages() = std::move(attempt.result);
     result.set_key(raw(attempt.own.key));
     result.set_center(raw(area_.base->solver->center()));
-    result.set_connected(true);
+    result.set_connected(!attempt.own.correction.leaps());
     result.set_islanding(attempt.is_islanding);
     result.set_max_tie_mismatch_pu(static_cast<float>(attempt.closed_within_pu.value()));
     result.set_rotation_rad(area_.base->rotation_rad - attempt.own.reference_turn_rad);

@@ -103,12 +103,28 @@ void Correction::note_near_switch(int plant) {
 
 std::vector<int> Correction::lost_regulators() const {
   std::vector<int> plants;
+  if (leaps_) {
+    plants.push_back(stopped_);
+  }
   for (const Switch& change : switches_) {
     if (change.q_min >= change.q_max && tables_.regulators[change.plant].mode == Mode::holding) {
       plants.push_back(change.plant);
     }
   }
   return plants;
+}
+
+bool Correction::leap() {
+  if (leaps_ || std::ranges::count(ever_switched_, stopped_) != 1) {
+    return false;
+  }
+  std::erase(ever_switched_, stopped_);
+  return leaps_ = true;
+}
+
+bool Correction::is_past_fold() const {
+  return is_past_fold_ || began_past_fold_.value_or(false) ||
+         (leaps() && std::ranges::count(ever_switched_, stopped_) > 0);
 }
 
 bool Correction::loses_all_control() const {
@@ -242,6 +258,14 @@ void Correction::factor() {
   began_past_fold_ = began_past_fold_.value_or(is_past_fold_);
 }
 
+void Correction::factor_if_due() {
+  if (!factors_) {
+    std::span<const float* const> none;
+    take(none);
+    factor();
+  }
+}
+
 bool Correction::solve(Workspace& workspace) {
   if (!factors_) {
     factor();
@@ -275,7 +299,53 @@ bool Correction::solve(Workspace& workspace) {
   return is_exhausted_;
 }
 
+// It would make any amount to hold its bus, and throw every plant near it to a limit. So it switches first, and alone.
+bool Correction::stop_powerless_group(const Workspace& workspace) {
+  std::optional<Switch> stopped;
+  double furthest = 0;
+  for (const int plant : workspace.outside) {
+    const Tables::Regulator& regulator = tables_.regulators[plant];
+    const Plant& limits = base_.network.buses[regulator.bus].plant;
+    if (limits.group < 0 || limits.q_min >= limits.q_max || regulator.mode != Mode::holding ||
+        std::ranges::count(switches_, plant, &Switch::plant) > 0) {
+      continue;
+    }
+    Switch change = switch_of(plant, limits);
+    if (const Wish wish = wish_of(change, 0, workspace.outputs[plant]); wish.size > furthest && cuts_path_of(plant)) {
+      furthest = wish.size;
+      // Where more output lowers the voltage, the regulator runs away from the output that would hold it.
+      change.mode = (wish.mode == Mode::at_q_max) != is_past_fold_ ? Mode::at_q_max : Mode::at_q_min;
+      stopped = change;
+    }
+  }
+  if (!stopped) {
+    return false;
+  }
+  stopped_ = stopped->plant;
+  note_switch(*stopped);
+  if (is_past_fold_ && leap()) {
+    began_past_fold_.reset();
+  }
+  switches_.push_back(*stopped);
+  return true;
+}
+
+bool Correction::cuts_path_of(int plant) const {
+  const Node regulated = base_.network.regulated_by(tables_.regulators[plant].bus);
+  const auto& controllers = base_.solver->model().grid.controllers;
+  std::vector<Node> path = std::ranges::find(controllers, regulated, &grid::Controller::regulated)->path;
+  path.push_back(regulated);
+  std::ranges::transform(base_.network.groups[base_.network.buses[tables_.regulators[plant].bus].plant.group].members,
+                         std::back_inserter(path), &GroupMember::bus);
+  const auto is_on_path = [&](int position) { return std::ranges::count(path, tables_.solves.node_at[position]) > 0; };
+  return std::ranges::any_of(cuts_,
+                             [&](const Cut& cut) { return is_on_path(raw(cut.row) / 2) && is_on_path(cut.far); });
+}
+
 bool Correction::switch_modes(const Workspace& workspace) {
+  if (std::exchange(is_first_round_, false) && !cuts_.empty() && stop_powerless_group(workspace)) {
+    return true;
+  }
   const std::size_t known = switches_.size();
   const auto by_plant = [](int plant) { return [plant](const Switch& change) { return change.plant == plant; }; };
   for (const int plant : workspace.outside) {
@@ -352,10 +422,11 @@ double Correction::strain() {
   return most;
 }
 
-double Correction::added_impedance_pu(std::span<const int> positions) const {
+double Correction::added_impedance_pu(std::span<const int> positions) {
   if (cuts_.empty()) {
     return 0;
   }
+  factor_if_due();
   Matrix weights(static_cast<int>(responses_.size()), static_cast<int>(cuts_.size()));
   for (int cut = 0; cut < weights.columns(); ++cut) {
     weights[cut][cut] = 1;
@@ -384,11 +455,7 @@ void Correction::respond(const LinearLanes& linear, int lane, std::vector<Side>&
   if (empty()) {
     return;
   }
-  if (!factors_) {
-    std::span<const float* const> none;
-    take(none);
-    factor();
-  }
+  factor_if_due();
   Matrix wanted(static_cast<int>(responses_.size()), 1);
   double* side = wanted[0];
   for (const Cut& cut : cuts_) {

@@ -76,14 +76,18 @@ class Correction {
   [[nodiscard]] std::vector<int> ever_switched() const;
   /// Counts a regulator among those, unless it is dark or has no range.
   void note_near_switch(int plant);
-  /// Those that held one in the base case, and have no reactive range left.
+  /// Those that held one in the base case, and have no reactive range left or leap to a limit.
   [[nodiscard]] std::vector<int> lost_regulators() const;
   /// Some bus held its voltage in the base case, and none does now.
   [[nodiscard]] bool loses_all_control() const;
   /// The sum of Regulator::support over the plants that no longer hold their voltages.
   [[nodiscard]] double lost_support() const;
   /// Whether the first or the last step's Jacobian had a determinant of the other sign than the base case's.
-  [[nodiscard]] bool is_past_fold() const { return is_past_fold_ || began_past_fold_.value_or(false); }
+  [[nodiscard]] bool is_past_fold() const;
+  /// Counts a group that went to a limit on losing its path as fixed there. False unless there is one that has stayed.
+  bool leap();
+  /// No curve from the base case is then known to lead to the state.
+  [[nodiscard]] bool leaps() const { return leaps_; }
   /// So many plants have switched, past a fold or for so long, that it has given up and corrects no more.
   [[nodiscard]] bool is_exhausted() const { return is_exhausted_; }
   /// Writes this lane of `in_base_mode`, for the regulators that it answers for.
@@ -105,9 +109,9 @@ class Correction {
 
   /// Before any solve, and after `take`: how far the lost lines alone move the voltages at their ends, to first order.
   [[nodiscard]] double strain();
-  /// After `strain`: by how much more than in the base case a unit of power at a lost line's end moves any of these
-  /// watched positions. That bounds how much weaker the outage leaves them.
-  [[nodiscard]] double added_impedance_pu(std::span<const int> positions) const;
+  /// After `strain` or a solve: by how much more than in the base case a unit of power at a lost line's end moves any
+  /// of these watched positions. That bounds how much weaker the outage leaves them.
+  [[nodiscard]] double added_impedance_pu(std::span<const int> positions);
 
   /// After a solve: adds the w that corrects any further small step in `linear`, with the modes as they are.
   void respond(const LinearLanes& linear, int lane, std::vector<Side>& sides);
@@ -119,7 +123,10 @@ class Correction {
   static double target(const Switch& change);
   void note_switch(const Switch& change);
   void factor();
+  void factor_if_due();
   void add_weights(int lane, std::vector<Side>& sides) const;
+  bool stop_powerless_group(const Workspace& workspace);
+  [[nodiscard]] bool cuts_path_of(int plant) const;
   bool switch_modes(const Workspace& workspace);
 
   const BaseSolution& base_;
@@ -139,6 +146,9 @@ class Correction {
   bool is_past_fold_ = false;
   std::optional<bool> began_past_fold_;
   bool is_exhausted_ = false;
+  bool is_first_round_ = true;
+  int stopped_ = -1;  ///< That group's regulator.
+  bool leaps_ = false;
   int rounds_ = 0;
   double dense_work_ = 0;
 };

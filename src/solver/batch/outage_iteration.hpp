@@ -31,6 +31,8 @@ struct OutageIteration {
   AreaCorrections by_area;
   PerCenter<peer::PlantResponse> others_plants;  ///< The last that each has told.
   bool starts_from_memory = false;
+  /// In the base modes it leaves an X-node weak. A group that has lost its path does that only until it is at a limit.
+  bool seems_to_weaken = false;
   Trial last_trial;
   double gap_before_pu = 0;  ///< In the trial before that, if there was one.
   Looseness looseness;

@@ -45,6 +45,16 @@ bool is_rising(const Linearisation& point) {
   return highest > -lowest;
 }
 
+/// The outage would take a group across its whole range. If that is because the group has lost its hold on its bus, the
+/// curve is steep and can turn at a limit, though the network is far from any collapse.
+bool has_overwhelmed_group(const Linearisation& start) {
+  const Network& network = start.at.area.value().network();
+  return std::ranges::any_of(network.groups, [&](const VoltageGroup& group) {
+    const Plant& plant = network.buses[group.controller].plant;
+    return push_per_step * std::abs(start.tangent.nodes[group.controller].q) > plant.q_max - plant.q_min;
+  });
+}
+
 bool has_usual_voltages(const CheckedPoint& point) {
   const auto [lowest, highest] = voltage_range_of(point->at);
   return lowest > continuation::lowest_usual_vm_pu && highest < 1 + continuation::ordinary_deviation_pu &&
@@ -115,7 +125,8 @@ class SearchOffCurve {
     const bool is_flat = is_collapse_ && end_.last->top_speed() < continuation::steep_tangent;
     const bool runs_upward = is_collapse_ && is_rising(*end_.last.point);
     const bool is_below = is_at_root() && !starts_upper_;
-    const bool is_in_doubt = is_astray || has_capacitor || is_flat || effort_ == Effort::exhaustive;
+    const bool is_in_doubt =
+        is_astray || has_capacitor || is_flat || has_overwhelmed_group(*start_.point) || effort_ == Effort::exhaustive;
     std::vector<Job<Candidate>> jobs;
     if (is_below && x_count > continuation::small_network_ties) {
       return jobs;
