@@ -36,6 +36,7 @@ the day of the decision; [docs/](../docs) has the current ones. Designs that los
 | [Owner first, or lockstep](owner-first-or-lockstep.md) | Why does the owner solve its area before anyone is asked? |
 | [Fewer exchanges per outage](fewer-exchanges-per-outage.md) | What spares the other areas their sweeps? |
 | [A proof in place of a sweep](a-proof-in-place-of-a-sweep.md) | How crude may a bound be, and what costs more than the sweeps? |
+| [Impedance by bus](impedance-by-bus.md) | Why did one weak feeder slow its whole area? |
 | [What each outage costs each area](what-a-pair-costs.md) | What is left beside the sweeps, in time and in bytes? |
 | [Proposals for slow outages](proposals-for-slow-outages.md) | Why did hundreds of solvable outages leave the lanes, with a gap that never shrank? |
 | [The owner's iterations](the-owners-iterations.md) | What makes an owner's solve shorter, and why is it not a window? |

@@ -38,6 +38,22 @@ The node's step is scaled by 2⁻³⁰, so that no distance, stride or coordinat
 - **A group that has lost its path** moves other buses far more than its own. Its row of dQ/dV fails the test of the symmetric part, though the matrix is a P-matrix. The fast path now takes such rows out one by one.
 - **The trial's own controls.** Regulating star points behind a negative reactance sent 108 outages of `stitched-62k` to the general path, rightly: those groups work against their neighbours. Without them it is 2.
 
+## A group that is left powerless
+
+A meshed plant that loses the line to its bus may reach it only past other plants that hold their voltages. Its gain is then about zero, and of either sign. In synthetic studies of Tidewater size
+that was 4 to 6 outages of 3,000. They took up to 100 exchanges each, and made a snapshot four to six times as dear. One was `undetermined`. In smaller studies two were a `collapse`, since a steep turn got no search.
+
+| Change | Outages that still took the general path, seed 1 |
+|---|--:|
+| None | 6 |
+| The P-matrix test | 3 |
+| Such a group switches first and alone, and the X-nodes' weakness is judged in the final modes | 1 |
+| If the test still fails, or the gain is negative, it counts as fixed at its limit, and the state as not connected | 0 |
+
+The general path now also relaxes the plants at a turn if the outage takes a group across its range. That solved both false collapses.
+
+Calling the last row's states connected was tried and dropped: nothing shows it. The two paths still differ in that label for about 2% of such outages, in both directions, since the links have only the test of the symmetric part.
+
 ## Results
 
 | | Before, held | Now |
