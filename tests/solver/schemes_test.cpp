@@ -1,5 +1,6 @@
 // An outage with its schemes gives what a snapshot gives that states the same changes.
 
+#include <fmt/format.h>
 #include <gmock/gmock.h>
 
 #include "base/check.hpp"
@@ -129,7 +130,7 @@ TEST(Schemes, OneThatAnOutageListsIsPartOfItsInstantState) {
   for (const auto& [is_cut, lanes] : {std::pair(false, true), {true, true}, {true, false}}) {
     for (const auto& [lost, actions, readings, lost_load_mw] : remedies()) {
       SCOPED_TRACE(actions);
-      const Case given("S,,,,,", actions, "o,branch," + lost + "\no,scheme,S\nplain,branch," + lost, is_cut);
+      const Case given("S,,,,,", actions, fmt::format("o,branch,{0}\no,scheme,S\nplain,branch,{0}", lost), is_cut);
       const auto run = given.solve(false, lanes);
       const bool is_hard =
           lost == "Track" || readings.starts_with("switch") || readings.starts_with("gen,Wheel,status");
@@ -137,7 +138,7 @@ TEST(Schemes, OneThatAnOutageListsIsPartOfItsInstantState) {
       ASSERT_EQ(run->outage("o").no_solution(), peer::REASON_NONE);
       EXPECT_TRUE(run->outage("o").connected());
       EXPECT_EQ(run->outage("o").islanding(), readings == "branch,Track,status,0");
-      given.expect_state(run->report("o"), "branch," + lost + ",status,0\n" + readings);
+      given.expect_state(run->report("o"), fmt::format("branch,{},status,0\n{}", lost, readings));
       given.expect_state(run->report("plain"), "branch," + lost + ",status,0");
       EXPECT_NEAR(run->report("o").lost_load_mw, lost_load_mw, 1e-9);
     }
@@ -148,7 +149,7 @@ TEST(Schemes, ATriggerFiresOneInAnotherCenterThanTheOutages) {
   for (const bool is_cut : {false, true}) {
     for (const std::string trigger : {"S,Vale A,,,0.985,", "S,,Lane,MW,0,"}) {
       for (const auto& [lost, actions, readings, lost_load_mw] : remedies()) {
-        SCOPED_TRACE(trigger + " " + actions);
+        SCOPED_TRACE(fmt::format("{} {}", trigger, actions));
         const Case given(trigger, actions, "o,branch,Ridge 1\nslight,generator,Diesel", is_cut);
         const auto run = given.solve(true);
         ASSERT_EQ(run->settled("o").no_solution(), peer::REASON_NONE);

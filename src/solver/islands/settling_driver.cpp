@@ -14,6 +14,8 @@ namespace {
 constexpr int longest_wait = 2;
 /// Of one outage's rounds, when an area cannot tell any more what its devices have done.
 constexpr int most_restarts = 2;
+/// Of the questions kept for one center. An outage whose rounds need those that were dropped starts them again.
+constexpr std::size_t most_history_bytes = 2 << 20;
 
 /// Siblings that conduct one outage may see other devices move, so no two of their rounds have one key.
 OutageKey round_key(OutageKey earlier, AnswerId own_id) {
@@ -44,6 +46,11 @@ class QuestionLog {
         asked.set_answer(answer.id());
         *asked.mutable_question() = std::move(asked_.at(center));
         answers_[center] = answer;
+        std::size_t& bytes = history_bytes_[center] += asked.ByteSizeLong();
+        while (bytes > most_history_bytes && history.size() > 1) {
+          bytes -= history[0].ByteSizeLong();
+          history.erase(history.begin());
+        }
       }
     }
     has_repeated_ = true;
@@ -56,6 +63,7 @@ class QuestionLog {
   PerCenter<peer::Question> asked_;
   PerCenter<peer::Answer> answers_;
   PerCenter<peer::Settling> histories_;
+  PerCenter<std::size_t> history_bytes_;
   bool has_repeated_ = false;
 };
 
