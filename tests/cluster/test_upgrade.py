@@ -122,8 +122,10 @@ def test_a_program_that_is_too_old_stops_and_harms_nothing(federation, program, 
         result = program.run(*command, "--config", replica.settings)
         assert result.returncode != 0 and cause in result.stdout + result.stderr, command
     federation.restart([replica])
+    NEXT.succeed("backup", "--config", replica.settings, tmp_path / "later")
 
     federation.wipe(replica)
+    assert cause in program.run("restore", "--config", replica.settings, tmp_path / "later").stderr
     assert cause in refusal_of(program, replica)
     shutil.rmtree(data)
     program.succeed("restore", "--config", replica.settings, tmp_path / "before")
