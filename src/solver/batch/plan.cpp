@@ -138,9 +138,11 @@ std::vector<std::vector<int>> plan_batches(const grid::Model& model) {
   // exchanges. Other centers see the sizes, which therefore say nothing of the area unless its outages are large.
   constexpr std::ptrdiff_t first_size = 4 * most_lanes;
   constexpr std::ptrdiff_t later_size = 8 * most_lanes;
+  // The tail of a long list hardly reaches the other areas. There, larger batches fill their lanes and save messages.
+  constexpr std::ptrdiff_t tail_size = 16 * most_lanes;
   std::vector<std::vector<int>> batches;
   for (auto next = order.begin(); next != order.end();) {
-    const auto size = batches.empty() ? first_size : later_size;
+    const auto size = batches.empty() ? first_size : next - order.begin() < 2 * tail_size ? later_size : tail_size;
     const auto end = order.end() - next < size + size / 2 ? order.end() : next + size;
     add_batch(model, {std::exchange(next, end), end}, batches);
   }
