@@ -7,6 +7,7 @@
 #include "solver/algebra/bordered_lu.hpp"
 #include "solver/algebra/boundary_system.hpp"
 #include "solver/algebra/dense.hpp"
+#include "solver/algebra/quadratic_form.hpp"
 #include "solver/algebra/vectors.hpp"
 #include "solver/continuation/updated_reduction.hpp"
 
@@ -48,6 +49,43 @@ TEST(DenseLu, SolvesAtEverySizeOnEveryInstructionSet) {
     }
   }
   hwy::SetSupportedTargetsForTest(0);
+}
+
+TEST(AProduct, ReadsAndWritesPickedRowsWhereTheyStand) {
+  std::mt19937 random(2);
+  for (const int size : {1, 13, 210}) {
+    std::vector<int> order(3 * size);
+    std::iota(order.begin(), order.end(), 0);
+    std::ranges::shuffle(order, random);
+    const auto read = std::span(order).first(size);
+    const auto written = std::span(order).last(size);
+    const Matrix a = random_matrix(size, size, random);
+    Matrix whole = random_matrix(3 * size, size / 2 + 3, random);
+    scatter(Matrix(size, whole.columns()), written, whole);
+    const Matrix before = whole;
+    multiply_add(pick(whole.view(), written), 1, a.view(), pick<const double>(whole.view(), read));
+    expect_product(a, gather(before, read), gather(whole, written));
+    for (const int row : std::span(order).first(2 * size)) {
+      EXPECT_TRUE(std::equal(whole[row], whole[row + 1], before[row]));
+    }
+  }
+}
+
+// With every other entry at -c, the least eigenvalue of a unit diagonal is 1 - (size - 1) c.
+TEST(AQuadraticForm, IsPositiveUpToItsEdgeAtAnyScale) {
+  for (const int size : {2, 3, 20}) {
+    for (const double share : {0.1, 0.69, 0.999, 1.001}) {
+      Matrix form(size, size);
+      for (int row = 0; row < size; ++row) {
+        for (int column = 0; column < size; ++column) {
+          form[row][column] = std::ldexp(row == column ? 1 : -share / (size - 1), -row - column);
+        }
+      }
+      EXPECT_EQ(is_positive_definite(form), share < 1) << size << ", " << share;
+      form[0][0] = -1;
+      EXPECT_FALSE(is_positive_definite(form));
+    }
+  }
 }
 
 TEST(DenseLu, GivesTheSignOfTheDeterminant) {

@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include <set>
+
 #include "solver/small_grids.hpp"
 #include "solver_support/kept_case.hpp"
 #include "solver_support/random_grids.hpp"
@@ -38,24 +40,50 @@ TEST(FastPath, HandsOnTheSameWhateverIdleBusesThereAre) {
 
 // Each of the plants at buses 2 and 3 raises its voltage by making more. Across a capacitor of under 0.2 pu, the two
 // together can lower theirs. Neither is at a limit, but the outage takes both a good part of the way.
+SmallGrid with_coupled_plants(double x_pu) {
+  SmallGrid grid(5);
+  grid.unit(1, 50);
+  for (const int bus : {2, 3}) {
+    grid.unit(bus, 0).qmax_mvar = 1.2;
+    grid.line(1, bus);
+    grid.line(4, bus, 5);
+  }
+  grid.line(2, 3, -x_pu);
+  grid.load(4, 50, 30);
+  grid.line(1, 5, 0.01);
+  grid.line(5, 4, 0.1);
+  grid.line(5, 4, 0.1);
+  return grid;
+}
+
 TEST(FastPath, JudgesThePlantsOfAllAreasTogether) {
   for (const double x_pu : {0.17, 0.25}) {
-    SmallGrid grid(5);
-    grid.unit(1, 50);
-    for (const int bus : {2, 3}) {
-      grid.unit(bus, 0).qmax_mvar = 1.2;
-      grid.line(1, bus);
-      grid.line(4, bus, 5);
-    }
-    grid.line(2, 3, -x_pu);
-    grid.load(4, 50, 30);
-    grid.line(1, 5, 0.01);
-    grid.line(5, 4, 0.1);
-    grid.line(5, 4, 0.1);
-    for_every_cut(grid, [&](const SmallGrid& cut) {
+    for_every_cut(with_coupled_plants(x_pu), [&](const SmallGrid& cut) {
       EXPECT_EQ(Federation(cut, std::vector{branch_outage(8)}).solve()->hard_outages.contains("branch-8"), x_pu < 0.2)
           << x_pu;
     });
+  }
+}
+
+// A batch tests the plants of its outages in common passes, and an area tells the same plants' response only once.
+TEST(FastPath, JudgesThePlantsOfEachOutageAsIfItWereAlone) {
+  SmallGrid grid = with_coupled_plants(0.17);
+  grid.set_areas({1, 2, 3, 1, 1});
+  std::vector<grid::Outage> outages;
+  std::set<std::string> hard;
+  for (int branch = 1; branch <= std::ssize(grid.branches); ++branch) {
+    const bool is_hard = !Federation(grid, std::vector{branch_outage(branch)}).solve()->hard_outages.empty();
+    for (int copy = 0; copy < 10; ++copy) {
+      outages.emplace_back(branch_outage(branch)).id += "-" + std::to_string(copy);
+      if (is_hard) {
+        hard.insert(outages.back().id);
+      }
+    }
+  }
+  ASSERT_THAT(hard.size(), ::testing::AllOf(::testing::Gt(0), ::testing::Lt(outages.size())));
+  const auto together = Federation(grid, outages).solve();
+  for (const grid::Outage& outage : outages) {
+    EXPECT_EQ(together->hard_outages.contains(outage.id), hard.contains(outage.id)) << outage.id;
   }
 }
 

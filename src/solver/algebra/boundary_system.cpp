@@ -7,7 +7,9 @@
 
 #include "base/malformed.hpp"
 #include "base/spare_threads.hpp"
+#include "solver/algebra/column_runs.hpp"
 #include "solver/algebra/elimination_tree.hpp"
+#include "solver/algebra/wide_loops.hpp"
 
 namespace tieline::solver {
 namespace {
@@ -56,16 +58,19 @@ std::vector<int> places_of(std::span<const int> x_nodes, int x_count) {
   return places;
 }
 
-std::vector<int> nonzero_columns(const Matrix& matrix) {
+/// The columns in which any of those rows has an entry.
+ColumnRuns nonzero_columns(const Matrix& matrix, std::span<const int> rows) {
   std::vector<double> sizes(matrix.columns());
-  for (int row = 0; row < matrix.rows(); ++row) {
-    std::transform(sizes.begin(), sizes.end(), matrix[row], sizes.begin(),
-                   [](double size, double entry) { return size + std::abs(entry); });
-  }
-  std::vector<int> columns;
+  run_wide([&] {
+    for (const int row : rows) {
+      std::transform(sizes.begin(), sizes.end(), matrix[row], sizes.begin(),
+                     [](double size, double entry) { return size + std::abs(entry); });
+    }
+  });
+  ColumnRuns columns;
   for (int column = 0; column < matrix.columns(); ++column) {
     if (sizes[column] != 0) {
-      columns.push_back(column);
+      columns.add(column, 1);
     }
   }
   return columns;
@@ -203,37 +208,31 @@ BoundaryPart Reduction::merge(const Plan& plan, std::size_t merger) {
 void Reduction::reduce(Matrix& sides) const {
   for (const Front& front : fronts_) {
     // Most sides lie in a few areas, and so pass few of the fronts.
-    Matrix inner = gather(sides, front.inner_rows);
-    const std::vector<int> passing = nonzero_columns(inner);
-    if (passing.empty()) {
+    const ColumnRuns passing = nonzero_columns(sides, front.inner_rows);
+    if (passing.count() == 0) {
       continue;
     }
-    if (std::ssize(passing) < sides.columns()) {
-      inner = columns_of(inner, passing);
-    }
+    const auto zip = [&](std::span<const int> rows, Matrix& part, auto visit) {
+      run_wide([&] {
+        for (int row = 0; row < part.rows(); ++row) {
+          passing.zip(sides[rows[row]], part[row], visit);
+        }
+      });
+    };
+    Matrix inner(static_cast<int>(front.inner_rows.size()), passing.count());
+    zip(front.inner_rows, inner, [](double side, double& copy) { copy = side; });
     front.inner.solve(inner.view());
     Matrix outer(front.outer_by_inner.rows(), inner.columns());
     multiply_add(outer.view(), 1, front.outer_by_inner.view(), inner.view());
-    for (int row = 0; row < inner.rows(); ++row) {
-      double* target = sides[front.inner_rows[row]];
-      for (int place = 0; place < inner.columns(); ++place) {
-        target[passing[place]] = inner[row][place];
-      }
-    }
-    for (int row = 0; row < outer.rows(); ++row) {
-      double* target = sides[front.outer_rows[row]];
-      for (int place = 0; place < outer.columns(); ++place) {
-        target[passing[place]] -= outer[row][place];
-      }
-    }
+    zip(front.inner_rows, inner, [](double& side, double solved) { side = solved; });
+    zip(front.outer_rows, outer, [](double& side, double passed) { side -= passed; });
   }
 }
 
 void Reduction::expand(Matrix& steps) const {
   std::for_each(fronts_.rbegin(), fronts_.rend(), [&steps](const Front& front) {
-    Matrix inner = gather(steps, front.inner_rows);
-    multiply_add(inner.view(), -1, front.response.view(), gather(steps, front.outer_rows).view());
-    scatter(inner, front.inner_rows, steps);
+    multiply_add(pick(steps.view(), front.inner_rows), -1, front.response.view(),
+                 pick<const double>(steps.view(), front.outer_rows));
   });
 }
 

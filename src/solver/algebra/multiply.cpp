@@ -30,7 +30,8 @@ constexpr int shallow_depth = 16;
 /// c += scale * a * strip, for a tile of c that is `Rows` high and at most `Vectors` wide. Meanwhile it fetches the
 /// eight rows from `next` on, if that is given: they are too short for the processor to see them coming.
 template <int Rows, int Vectors>
-HWY_INLINE void add_tile(View<double> c, double scale, View<const double> a, const double* strip, const double* next) {
+HWY_INLINE void add_tile(PickedRows<double> c, double scale, View<const double> a, const double* strip,
+                         const double* next) {
   hn::Vec<Tag> sums[Rows * Vectors];
 #pragma GCC unroll 32
   for (auto& sum : sums) {
@@ -63,7 +64,7 @@ HWY_INLINE void add_tile(View<double> c, double scale, View<const double> a, con
 
 /// For a b that is at most `Vectors` wide and `Depth` deep. Its copy is whole vectors, side by side.
 template <int Vectors, int Depth>
-void add_strip(View<double> c, double scale, View<const double> a, View<const double> b) {
+void add_strip(PickedRows<double> c, double scale, View<const double> a, PickedRows<const double> b) {
   if constexpr (Vectors > 1) {
     if (b.columns <= (Vectors - 1) * lanes) {
       add_strip<Vectors - 1, Depth>(c, scale, a, b);
@@ -95,7 +96,7 @@ void add_strip(View<double> c, double scale, View<const double> a, View<const do
 }
 
 template <int Vectors, int Depth>
-void add_strips(View<double> c, double scale, View<const double> a, View<const double> b) {
+void add_strips(PickedRows<double> c, double scale, View<const double> a, PickedRows<const double> b) {
   for (int k = 0; k < a.columns; k += Depth) {
     const int depth = std::min(Depth, a.columns - k);
     for (int column = 0; column < c.columns; column += Vectors * lanes) {
@@ -106,7 +107,7 @@ void add_strips(View<double> c, double scale, View<const double> a, View<const d
   }
 }
 
-void multiply_add(View<double> c, double scale, View<const double> a, View<const double> b) {
+void multiply_add(PickedRows<double> c, double scale, View<const double> a, PickedRows<const double> b) {
   if (c.columns <= narrow_vectors * lanes) {
     add_strips<narrow_vectors, narrow_depth>(c, scale, a, b);
   } else if (c.rows <= 2 * tile_rows) {
@@ -155,7 +156,7 @@ void substitute(Triangle triangle, View<const double> factors, View<double> side
   HWY_DYNAMIC_DISPATCH(substitute)(triangle, factors, sides);
 }
 
-void multiply_add(View<double> c, double scale, View<const double> a, View<const double> b) {
+void multiply_add(PickedRows<double> c, double scale, View<const double> a, PickedRows<const double> b) {
   // A block of rows stays in the second-level cache while the strips pass.
   constexpr int block_rows = 192;
   constexpr double least_shared_products = 2e6;

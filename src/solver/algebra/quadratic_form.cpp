@@ -39,10 +39,21 @@ Eigen::MatrixXd products_of(const Matrix& rows) {
   return copy_of(products);
 }
 
+/// Scaled to a unit diagonal, the rest has a Frobenius norm under 1. No eigenvalue is further than that from 1.
+bool is_nearly_diagonal(const Eigen::MatrixXd& form) {
+  const Eigen::VectorXd scales = form.diagonal().cwiseInverse();
+  return (form.diagonal().array() > 0).all() &&
+         (scales.asDiagonal() * form.cwiseAbs2() * scales.asDiagonal()).sum() < static_cast<double>(form.rows()) + 0.99;
+}
+
 }  // namespace
 
 bool is_positive_definite(const Matrix& matrix) {
-  return is_finite(matrix) && Eigen::LLT<Eigen::MatrixXd>(symmetric_part(matrix)).info() == Eigen::Success;
+  if (!is_finite(matrix)) {
+    return false;
+  }
+  const Eigen::MatrixXd form = symmetric_part(matrix);
+  return is_nearly_diagonal(form) || Eigen::LLT<Eigen::MatrixXd>(form).info() == Eigen::Success;
 }
 
 NormalForm normal_form(const Matrix& matrix, const Matrix& sums) {

@@ -297,8 +297,7 @@ ToldPlants::ToldPlants(std::span<const AreaResponse> areas) {
   }
 }
 
-Matrix ToldPlants::sides(int row_count) const {
-  Matrix sides(row_count, count());
+void ToldPlants::write_sides(View<double> sides) const {
   for (int column = 0; const auto& [rows, sums] : areas_) {
     for (int index = 0; index < sums.rows(); ++index, ++column) {
       for (int place = 0; place < std::ssize(rows); ++place) {
@@ -306,7 +305,6 @@ Matrix ToldPlants::sides(int row_count) const {
       }
     }
   }
-  return sides;
 }
 
 void ToldPlants::add_outputs(const Matrix& steps, View<double> outputs) const {
@@ -315,8 +313,8 @@ void ToldPlants::add_outputs(const Matrix& steps, View<double> outputs) const {
     const int mixtures = area.sums.rows();
     std::vector<int> rows = area.rows;
     rows.push_back(steps.rows() - 1);
-    multiply_add(outputs.part(first, 0, mixtures, outputs.columns), 1,
-                 area.sums.view().part(0, size, mixtures, size + 1), gather(steps, rows).view());
+    multiply_add({outputs.part(first, 0, mixtures, outputs.columns)}, 1,
+                 area.sums.view().part(0, size, mixtures, size + 1), pick(steps.view(), rows));
     first += mixtures;
   }
 }
@@ -333,7 +331,8 @@ bool limits_allow_one_state(std::span<const AreaResponse> areas, int x_count,
   Matrix form(plants.count(), plants.count());
   plants.add_own_outputs(form.view());
   if (plants.count() > 0 && x_count > 0) {
-    Matrix steps = plants.sides(2 * x_count + 1);
+    Matrix steps(2 * x_count + 1, plants.count());
+    plants.write_sides(steps.view());
     solve(steps);
     plants.add_outputs(steps, form.view());
   }

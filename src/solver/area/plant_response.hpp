@@ -69,8 +69,8 @@ class ToldPlants {
 
   [[nodiscard]] bool is_singular() const { return is_singular_; }
   [[nodiscard]] int count() const { return static_cast<int>(signs_.size()); }
-  /// Of a boundary system with that many rows: a column for each mixture.
-  [[nodiscard]] Matrix sides(int row_count) const;
+  /// Of a boundary system: a column for each mixture.
+  void write_sides(View<double> sides) const;
   /// A row for each mixture: what the columns of the boundary's `steps` add to its output.
   void add_outputs(const Matrix& steps, View<double> outputs) const;
   /// What each adds to its own, while the X-nodes stand still.

@@ -115,11 +115,6 @@ class BatchDriver : public SolveDriver, public std::enable_shared_from_this<Batc
            attempt.own.correction.added_impedance_pu(own_x_nodes()) > batch::most_added_impedance_pu;
   }
 
-  [[nodiscard]] bool has_one_state(OutageIteration& attempt) const {
-    const auto test = [&] { return limits_allow_one_state(*owner_, *model_, attempt); };
-    return test() || (attempt.own.correction.leap() && test());
-  }
-
   void admit(Admission admission, Step& step) {
     auto& [admitted, refused] = admission;
     std::ranges::transform(refused, std::back_inserter(step.hard_tasks), general_.conduct_alone);
@@ -219,7 +214,7 @@ class BatchDriver : public SolveDriver, public std::enable_shared_from_this<Batc
     solve_in_lanes(area_, *model_, owner_->own_grid, sorted);
     const Matrix own = from_columns(static_cast<int>(own_rows.size()), count, cases, &LaneCase::boundary);
 
-    add_kink(whole, owner_->reduced_kink, area_.base->state.slack, own[own.rows() - 1]);
+    add_kink({whole.view()}, owner_->reduced_kink, area_.base->state.slack, own[own.rows() - 1]);
     scatter(own, own_rows, whole);
     owner_->reduction->expand(whole);
     for (const auto& attempt : attempts) {
@@ -281,12 +276,15 @@ class BatchDriver : public SolveDriver, public std::enable_shared_from_this<Batc
     }
     flow_digests_ = judge_answers(*owner_, *model_, answers, exchanges_, attempts_, questions_.boundaries());
     read_proposals(*owner_, answers, attempts_);
+    fail_where_limits_allow_several_states(*owner_, *model_, attempts_);
     std::vector<std::uint32_t> finished;
     for (auto& attempt : attempts_) {
-      if (attempt->closed_within_pu &&
-          (!has_one_state(*attempt) || (attempt->seems_to_weaken && weakens_x_nodes(*attempt)))) {
-        attempt->failed = true;
-      } else if (attempt->closed_within_pu) {
+      attempt->failed =
+          attempt->failed || (attempt->closed_within_pu && attempt->seems_to_weaken && weakens_x_nodes(*attempt));
+      if (attempt->failed) {
+        continue;
+      }
+      if (attempt->closed_within_pu) {
         finished.push_back(step.finished.outages_size());
         finish(*attempt, step);
         // From a good start, a loose outage could close before any exchange has shown that it is loose.

@@ -86,7 +86,7 @@ void Border::add_sides(const Matrix& flows, PerLane<double>& worst) {
   if (std::any_of(boundary_[0], boundary_[rows_ + 1], [](double change) { return change != 0; })) {
     multiply_add(sides.view(), -1, surroundings_->jacobian.view(), boundary_.view());
   }
-  add_kink(sides, surroundings_->kink_sides, area_.base->state.slack, boundary_[rows_]);
+  add_kink({sides.view()}, surroundings_->kink_sides, area_.base->state.slack, boundary_[rows_]);
   for (const auto& [row, lane] : dead_) {
     sides[row][lane] = flows[row][lane];
   }

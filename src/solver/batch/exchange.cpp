@@ -32,13 +32,6 @@ void clear_dark_rows(const OutageIteration& attempt, std::span<double> rows) {
   }
 }
 
-/// Adds J_a z to the party's rows of `flows`.
-void add_prediction(const Owner::Party& party, const Matrix& boundaries, Matrix& flows) {
-  Matrix own = gather(flows, flow_rows(party.rows));
-  party.prediction.add_to(own, gather(boundaries, party.rows));
-  scatter(own, flow_rows(party.rows), flows);
-}
-
 /// Gives the digest of what it has read.
 std::uint64_t read_flows(const Owner& owner, const Owner::Party& party, const peer::BatchAnswer& answer,
                          Attempts attempts, const Matrix& boundaries) {
@@ -62,7 +55,7 @@ std::uint64_t read_flows(const Owner& owner, const Owner::Party& party, const pe
   require(reader.at_end(), "an answer covers its question");
   if (answer.without_prediction()) {
     Matrix predicted(owner.row_count(), static_cast<int>(attempts.size()));
-    add_prediction(party, boundaries, predicted);
+    party.prediction.add_to(predicted, boundaries, party.rows);
     zip_columns(predicted.view(), attempts, &OutageIteration::answered,
                 [](double flow, double& answered) { answered -= flow; });
   }
@@ -154,7 +147,7 @@ Matrix mismatches_of(const Owner& owner, std::span<OutageIteration* const> attem
   zip_columns(mismatches.view(), attempts, &OutageIteration::answered,
               [](double& sum, double answered) { sum += answered; });
   for (const Owner::Party& party : owner.others) {
-    add_prediction(party, boundaries, mismatches);
+    party.prediction.add_to(mismatches, boundaries, party.rows);
   }
   for (int index = 0; index < mismatches.columns(); ++index) {
     for (const int x_node : attempts[index]->dark_x_nodes) {

@@ -8,6 +8,7 @@
 #include "solver/area/bridges.hpp"
 #include "solver/batch/linear_bound.hpp"
 #include "solver/batch/linear_model.hpp"
+#include "solver/batch/plant_response_cache.hpp"
 #include "solver/batch/prediction.hpp"
 #include "solver/batch/questions.hpp"
 #include "solver/batch/tables.hpp"
@@ -41,6 +42,7 @@ class LaneArea {
   const std::vector<float> tie_gains;  ///< See Kernels::tie_gains.
   const LinearModel held;              ///< For other centers' outages, as is the next.
   const TiedPieces pieces;
+  mutable PlantResponseCache plant_responses;
   mutable AnsweredQuestions answered;
 
  private:

@@ -1,7 +1,11 @@
 #include "solver/batch/one_state.hpp"
 
 #include <cmath>
+#include <map>
+#include <string>
+#include <utility>
 
+#include "solver/algebra/column_runs.hpp"
 #include "solver/algebra/p_matrix.hpp"
 #include "solver/area/plant_response.hpp"
 #include "solver/batch/owner.hpp"
@@ -16,6 +20,8 @@ constexpr int sum_bits = 4;
 constexpr double many_rows = 64;
 /// A loose outage may magnify them this much more.
 constexpr double loose_weight = 8;
+/// Enough for the products to run at full speed, while their rows stay in the cache.
+constexpr int columns_in_a_pass = 96;
 
 std::vector<const float*> responses_of(const LinearModel& model, std::span<const int> plants) {
   std::vector<Row> rows(plants.size());
@@ -42,7 +48,7 @@ Matrix schur_complement(const Matrix& whole, int count) {
   for (int row = 0; row < size; ++row) {
     std::copy_n(whole[count + row] + count, size, rest[row]);
   }
-  if (count > 0) {
+  if (count > 0 && size > 0) {
     DenseLu(std::move(first)).solve(response.view());
     multiply_add(rest.view(), -1, whole.view().part(count, 0, size, count), response.view());
   }
@@ -96,12 +102,14 @@ class OwnPorts {
     }
   }
 
-  /// Of the owner's X-nodes and the slack, which stand at `rows`.
-  void write_steps(std::span<const int> rows, View<double> steps) const {
-    for (int row = 0; row < std::ssize(rows); ++row) {
+  /// Of the owner's X-nodes and the slack, which have so many rows.
+  [[nodiscard]] Matrix boundary_steps(int rows) const {
+    Matrix steps(rows, count());
+    for (int row = 0; row < rows; ++row) {
       const int place = model_.place_of(model_.position_of(row)) + row % 2;
-      std::ranges::transform(responses_, steps[rows[row]], [place](const float* response) { return response[place]; });
+      std::ranges::transform(responses_, steps[row], [place](const float* response) { return response[place]; });
     }
+    return steps;
   }
 
  private:
@@ -112,33 +120,129 @@ class OwnPorts {
   int fixed_count_ = 0;
 };
 
-/// Fills in all of `form` but the owner's own block, which is the first.
-void couple(const Owner& owner, const LinearModel& model, const OwnPorts& own, const ToldPlants& others, Matrix& form) {
-  Matrix driven = others.sides(owner.row_count());
-  owner.reduction->reduce(driven);
-  owner.solve_reduced(driven);
-  others.add_outputs(driven, form.view().part(own.count(), own.count(), others.count(), others.count()));
-  others.add_own_outputs(form.view().part(own.count(), own.count(), others.count(), others.count()));
-  if (own.count() == 0) {
-    return;
+/// Tests several outages with one pass over the owner's reduction. An area often tells the same of its plants in many
+/// of them, and that is solved for once.
+class JointTest {
+ public:
+  JointTest(const Owner& owner, const LinearModel& model) : owner_(owner), model_(model) {}
+
+  [[nodiscard]] bool is_full() const { return columns_ >= columns_in_a_pass; }
+
+  void add(OutageIteration& attempt) {
+    if (attempt.others_plants.empty() && attempt.own.correction.ever_switched().empty()) {
+      return;
+    }
+    Outage& outage = outages_.emplace_back(&attempt, OwnPorts(model_, attempt.own.correction));
+    for (const auto& [center, response] : attempt.others_plants) {
+      outage.others.push_back(&told_by(center, response));
+    }
   }
-  Matrix by_boundary(own.count(), static_cast<int>(owner.own_rows.size()));
-  own.write_outputs(model.boundary_responses(), by_boundary.view());
-  multiply_add(form.view().part(0, own.count(), own.count(), others.count()), 1, by_boundary.view(),
-               gather(driven, owner.own_rows).view());
-  Matrix steps(owner.row_count(), own.count());
-  own.write_steps(owner.own_rows, steps.view());
-  owner.reduction->expand(steps);
-  others.add_outputs(steps, form.view().part(own.count(), 0, others.count(), own.count()));
+
+  void list_ambiguous(std::vector<OutageIteration*>& ambiguous) {
+    const Matrix steps = columns_ > 0 ? boundary_steps() : Matrix();
+    for (const Outage& outage : outages_) {
+      if (std::ranges::any_of(outage.others, [](const Told* told) { return told->plants.is_singular(); }) ||
+          !is_p_matrix(schur_complement(form_of(outage, steps), outage.own.fixed_count()),
+                       outage.own.switching_groups())) {
+        ambiguous.push_back(outage.attempt);
+      }
+    }
+  }
+
+ private:
+  struct Told {
+    ToldPlants plants;
+    int first_column = 0;
+    Matrix by_own_rows;  ///< How their outputs follow the owner's X-nodes and the slack.
+  };
+
+  struct Outage {
+    OutageIteration* attempt = nullptr;
+    OwnPorts own;
+    std::vector<const Told*> others;
+  };
+
+  const Told& told_by(CenterId center, const peer::PlantResponse& response) {
+    std::pair key(center, response.SerializeAsString());
+    auto found = told_.find(key);
+    if (found == told_.end()) {
+      const std::array area{AreaResponse{owner_.interconnection->parts.at(center).x_nodes, &response}};
+      found = told_.emplace(std::move(key), Told{ToldPlants(area), columns_}).first;
+      Told& told = found->second;
+      columns_ += told.plants.count();
+      told.by_own_rows = Matrix(told.plants.count(), static_cast<int>(owner_.own_rows.size()));
+      told.plants.add_outputs(owner_.steps_by_own_rows(), told.by_own_rows.view());
+    }
+    return found->second;
+  }
+
+  /// What their inputs do to the whole boundary. One area's columns stand together, since they pass the same fronts.
+  Matrix boundary_steps() {
+    Matrix steps(owner_.row_count(), columns_);
+    for (int next = 0; auto& [key, told] : told_) {
+      told.first_column = std::exchange(next, next + told.plants.count());
+      told.plants.write_sides(steps.view().part(0, told.first_column, steps.rows(), told.plants.count()));
+    }
+    owner_.reduction->reduce(steps);
+    owner_.solve_reduced(steps);
+    return steps;
+  }
+
+  /// The owner's rows and columns come first.
+  [[nodiscard]] Matrix form_of(const Outage& outage, const Matrix& all_steps) const {
+    ColumnRuns columns;
+    for (const Told* told : outage.others) {
+      columns.add(told->first_column, told->plants.count());
+    }
+    const int own = outage.own.count();
+    const int others = columns.count();
+    Matrix form(own + others, own + others);
+    outage.own.write_own_outputs(form.view());
+    if (others == 0) {
+      return form;
+    }
+    Matrix steps(all_steps.rows(), others);
+    for (int row = 0; row < steps.rows(); ++row) {
+      columns.zip(all_steps[row], steps[row], [](double step, double& copy) { copy = step; });
+    }
+    const Matrix own_steps = outage.own.boundary_steps(static_cast<int>(owner_.own_rows.size()));
+    for (int first = own; const Told* told : outage.others) {
+      const int count = told->plants.count();
+      multiply_add(form.view().part(first, 0, count, own), 1, told->by_own_rows.view(), own_steps.view());
+      told->plants.add_outputs(steps, form.view().part(first, own, count, others));
+      told->plants.add_own_outputs(form.view().part(first, first, count, count));
+      first += count;
+    }
+    if (own > 0) {
+      Matrix by_boundary(own, own_steps.rows());
+      outage.own.write_outputs(model_.boundary_responses(), by_boundary.view());
+      multiply_add({form.view().part(0, own, own, others)}, 1, by_boundary.view(),
+                   pick<const double>(steps.view(), owner_.own_rows));
+    }
+    return form;
+  }
+
+  const Owner& owner_;
+  const LinearModel& model_;
+  std::map<std::pair<CenterId, std::string>, Told> told_;
+  std::vector<Outage> outages_;
+  int columns_ = 0;
+};
+
+std::vector<OutageIteration*> ambiguous_among(const Owner& owner, const LinearModel& model,
+                                              std::span<OutageIteration* const> attempts) {
+  std::vector<OutageIteration*> ambiguous;
+  for (auto next = attempts.begin(); next != attempts.end();) {
+    JointTest test(owner, model);
+    for (; next != attempts.end() && !test.is_full(); ++next) {
+      test.add(**next);
+    }
+    test.list_ambiguous(ambiguous);
+  }
+  return ambiguous;
 }
 
-}  // namespace
-
-peer::PlantResponse held_plant_response(const LaneArea& area, std::span<const int> plants, double tie_weight,
-                                        bool is_loose) {
-  if (plants.empty()) {
-    return {};
-  }
+peer::PlantResponse response_of(const LaneArea& area, std::span<const int> plants, double flow_weight) {
   const Tables& tables = area.tables;
   const int count = static_cast<int>(plants.size());
   const int rows = 2 * static_cast<int>(area.live_ties.size());
@@ -160,29 +264,39 @@ peer::PlantResponse held_plant_response(const LaneArea& area, std::span<const in
       response.sums[index][row + 1] = flow.q_by_angle * step[0] + flow.q_by_magnitude * step[1];
     }
   }
-  const double weight = tie_weight * (is_loose ? loose_weight : 1) * std::max(1.0, many_rows / (rows + 1));
+  const double weight = flow_weight * std::max(1.0, many_rows / (rows + 1));
   return told(response, {sum_bits + std::ilogb(weight), negligible_sum / std::sqrt(weight)});
 }
 
-bool limits_allow_one_state(const Owner& owner, const LinearModel& model, const OutageIteration& attempt) {
-  std::vector<AreaResponse> areas;
-  for (const auto& [center, response] : attempt.others_plants) {
-    areas.push_back({owner.interconnection->parts.at(center).x_nodes, &response});
+}  // namespace
+
+peer::PlantResponse held_plant_response(const LaneArea& area, std::span<const int> plants, double tie_weight,
+                                        bool is_loose) {
+  if (plants.empty()) {
+    return {};
   }
-  const ToldPlants others(areas);
-  if (others.is_singular()) {
-    return false;
+  const double weight = tie_weight * (is_loose ? loose_weight : 1);
+  return area.plant_responses.get(plants, weight, [&] { return response_of(area, plants, weight); });
+}
+
+void fail_where_limits_allow_several_states(const Owner& owner, const LinearModel& model, Attempts attempts) {
+  std::vector<OutageIteration*> closed;
+  for (const auto& attempt : attempts) {
+    if (attempt->closed_within_pu) {
+      closed.push_back(attempt.get());
+    }
   }
-  if (others.count() == 0 && attempt.own.correction.ever_switched().empty()) {
-    return true;
+  std::vector<OutageIteration*> leapt;
+  for (OutageIteration* attempt : ambiguous_among(owner, model, closed)) {
+    if (attempt->own.correction.leap()) {
+      leapt.push_back(attempt);
+    } else {
+      attempt->failed = true;
+    }
   }
-  const OwnPorts own(model, attempt.own.correction);
-  Matrix form(own.count() + others.count(), own.count() + others.count());
-  own.write_own_outputs(form.view());
-  if (others.count() > 0) {
-    couple(owner, model, own, others, form);
+  for (OutageIteration* attempt : ambiguous_among(owner, model, leapt)) {
+    attempt->failed = true;
   }
-  return is_p_matrix(schur_complement(form, own.fixed_count()), own.switching_groups());
 }
 
 }  // namespace tieline::solver

@@ -11,7 +11,7 @@ namespace tieline::solver {
 peer::PlantResponse held_plant_response(const LaneArea& area, std::span<const int> plants, double tie_weight,
                                         bool is_loose);
 
-/// At the owner, whose `model` watches its X-nodes and the slack.
-bool limits_allow_one_state(const Owner& owner, const LinearModel& model, const OutageIteration& attempt);
+/// At the owner, for the attempts that have closed. `model` watches its X-nodes and the slack.
+void fail_where_limits_allow_several_states(const Owner& owner, const LinearModel& model, Attempts attempts);
 
 }  // namespace tieline::solver

@@ -158,6 +158,17 @@ void Owner::solve_reduced(Matrix& sides) const {
   reduction->expand(sides);
 }
 
+const Matrix& Owner::steps_by_own_rows() const {
+  std::call_once(steps_once_, [this] {
+    steps_by_own_rows_ = Matrix(row_count(), static_cast<int>(own_rows.size()));
+    for (int column = 0; const int row : own_rows) {
+      steps_by_own_rows_[row][column++] = 1;
+    }
+    reduction->expand(steps_by_own_rows_);
+  });
+  return steps_by_own_rows_;
+}
+
 std::shared_ptr<SolveDriver> Owner::conduct(std::size_t batch) const {
   return conduct_batch(shared_from_this(), batches_.at(batch));
 }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <memory>
+#include <mutex>
 #include <optional>
 #include <vector>
 
@@ -44,6 +45,8 @@ class Owner : public OutageOwner, public std::enable_shared_from_this<Owner> {
   [[nodiscard]] int row_count() const { return 2 * static_cast<int>(halves.size()) + 1; }
   /// As BoundaryLu::solve, for sides that the `reduction` has reduced.
   void solve_reduced(Matrix& sides) const;
+  /// How the whole boundary follows a unit step of each of `own_rows`. It is made when it is first needed.
+  [[nodiscard]] const Matrix& steps_by_own_rows() const;
 
   const std::shared_ptr<const LaneArea> area;
   const std::shared_ptr<const Interconnection> interconnection;
@@ -64,6 +67,8 @@ class Owner : public OutageOwner, public std::enable_shared_from_this<Owner> {
 
  private:
   std::vector<std::vector<int>> batches_;
+  mutable std::once_flag steps_once_;
+  mutable Matrix steps_by_own_rows_;
 };
 
 }  // namespace tieline::solver

@@ -22,15 +22,23 @@ Prediction::Prediction(const BoundaryPart& part, std::span<const float> kink, do
 }
 
 void Prediction::add_to(Matrix& flows, const Matrix& boundaries) const {
-  multiply_add(flows.view(), 1, jacobian_->view(), boundaries.view());
-  add_kink(flows, kink_, base_slack_, boundaries[boundaries.rows() - 1]);
+  add_to({flows.view()}, {boundaries.view()});
 }
 
-void add_kink(Matrix& flows, const Matrix& kink, double base_slack, const double* slack_changes) {
-  Matrix past(1, flows.columns());
+void Prediction::add_to(Matrix& flows, const Matrix& boundaries, std::span<const int> rows) const {
+  add_to(pick(flows.view(), rows.first(rows.size() - 1)), pick(boundaries.view(), rows));
+}
+
+void Prediction::add_to(PickedRows<double> flows, PickedRows<const double> boundaries) const {
+  multiply_add(flows, 1, jacobian_->view(), boundaries);
+  add_kink(flows, kink_, base_slack_, boundaries[boundaries.rows - 1]);
+}
+
+void add_kink(PickedRows<double> flows, const Matrix& kink, double base_slack, const double* slack_changes) {
+  Matrix past(1, flows.columns);
   std::transform(slack_changes, slack_changes + past.columns(), past[0],
                  [base_slack](double change) { return past_zero(base_slack + change, base_slack); });
-  multiply_add(flows.view().part(0, 0, kink.rows(), flows.columns()), 1, kink.view(), past.view());
+  multiply_add(flows.part(0, 0, kink.rows(), flows.columns), 1, kink.view(), {past.view()});
 }
 
 }  // namespace tieline::solver

@@ -52,7 +52,7 @@ void place_sources(const LaneArea& area, const Surroundings& surroundings, Matri
   area.prediction.add_to(assumed, boundaries);
   multiply_add(assumed.view(), 1, surroundings.jacobian.view(), boundaries.view());
   Matrix kink(assumed.rows(), assumed.columns());
-  add_kink(kink, surroundings.kink_sides, area.base->state.slack, boundaries[assumed.rows()]);
+  add_kink({kink.view()}, surroundings.kink_sides, area.base->state.slack, boundaries[assumed.rows()]);
   std::transform(assumed[0], assumed[assumed.rows()], kink[0], assumed[0], std::minus{});
   to_columns(assumed, cases, &LaneCase::surroundings_side);
 }
