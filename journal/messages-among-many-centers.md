@@ -24,12 +24,21 @@ A small replica had 56 MB, and most of that was the buffers of its 361 connectio
 | A gather probes only its stragglers | Probes between 36 simulated centers | 4,254 | 2,024 |
 | Those whom all wait for are probed less, and long lists of calls are reviewed less often | The same | 2,024 | 964 |
 | Only replicas with a batch fetch equivalents | Messages for them among those centers' siblings | 5,040 | 0 |
-| Questions for quick centers leave together | An owner with twelve batches: departures to one center | 12 | Under 6 |
+| Siblings divide the receivers of an announcement | Announcements between those centers | 7,560 | 3,780 |
+| Questions for quick centers leave together | An owner with a long list: departures to one center | 12 | Under 6 |
 
 Answering short questions in one job, and ticks that visit only the replicas in doubt, were not measured alone.
 
 All together, `members-120` took 17 to 26 s, 211 to 244 CPU-s, 17 GB and 408,000 messages, with 16,000 probes in place of 108,000 to 324,000. The protocol threads fell from
-303 to 89 CPU-s. That run also had a third of the hard outages, and the ledger's thinner traffic, so the gain is not this page's alone.
+303 to 89 CPU-s. That run also had a third of the hard outages, and the ledger's thinner traffic, so the gain is not this page's alone. It predates the divided announcements.
+The aim of a third of the CPU is missed: what is left is spread over the frames, and the workers take half.
+
+In the simulator, 100 centers of three now meet the bounds on each halving, again with the ledger's changes:
+
+| Of a core and 100 Mbit/s for each center | All | 1/2 | 1/4 | 1/8 |
+|---|--:|--:|--:|--:|
+| CPU | 2.4 s, 215,000 messages | 4.7 s, 193,000 | 8.6 s, 210,000 | 13.9 s, 242,000 |
+| Links | The same | 2.4 s, 177,000 | 3.4 s, 180,000 | 4.6 s, 185,000 |
 
 ## What failover costs
 
@@ -43,7 +52,8 @@ With 36 simulated centers, where a snapshot takes 2.5 s, this is the most that a
 | A cut between two replicas | 139 | 361 |
 | A replica that reaches only its siblings | 663 | 329 |
 
-That is one seed, and a snapshot without a fault varies by 200 ms. Up to 16 centers no rule of calls changed.
+That is one seed, and a snapshot without a fault varies by 200 ms. It took 2.5 s before, 2.7 s with the gathers, and as long with the divided announcements,
+so a small cost where CPU is plentiful is not ruled out. Up to 16 centers no rule of calls changed.
 
 ## Why every replica still connects to every other
 
@@ -68,4 +78,7 @@ They do not give the start. `up` still spends 340 CPU-s in libcrypto for 65,000 
 - A small member still hears from every owner, so its messages grow with the centers. Relaying through the centers that it hangs on would end that, but
   an answer's sender would no longer be proved by its connection.
 - Pings, the kernel's keepalives and probes are still three things. The kernel's tell a cut from a pause, which no heartbeat of ours can.
+- Lossy links. With 5% loss at one of 14 centers, `bench.overload`'s rig gave a median of 4.1 s against 3.2, and 8.3 at worst. Its cores were too busy to tune by.
+  Two suspects are untested: `Capacity` takes a twentieth of resent bytes for an overflow, and a lone lost frame waits for TCP's timer of 200 ms.
+- A batch still counts only once its hard outages have ended, so a replica that fails takes all of it along.
 - Work does not enter by the receiver's credit. No profile showed a queue that credit would shorten.
