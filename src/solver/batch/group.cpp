@@ -120,7 +120,8 @@ class Group {
     const bool is_as_in_base = cases_[lane]->cut_lines.empty() && !area_.weak_lines.lead_to_plant();
     const bool is_calm =
         weak_residuals_[lane] < interior_tolerance_pu / 5 && (is_as_in_base || weak_steps_[lane] < batch::last_step_pu);
-    return area_.live_ties.empty() || !(is_calm || step_lengths_[lane] < batch::last_step_pu);
+    const bool has_settled = is_calm || step_lengths_[lane] < batch::last_step_pu;
+    return area_.live_ties.empty() || !has_settled;
   }
 
   void measure_steps() {
