@@ -134,7 +134,8 @@ class Federation:
         """The same network with its outages in reverse, which is a new version. Later submissions name it."""
         folder = self.folder / "centers" / center
         header, *rows = (folder / "contingencies.csv").read_text().splitlines()
-        files = {"case": (folder / "model.m").read_text(), "contingencies": "\n".join([header, *rows[::-1], ""])}
+        (model,) = folder.glob("model.*")
+        files = {"case": model.read_text(), "contingencies": "\n".join([header, *rows[::-1], ""])}
         admin = replace(self.centers[center][0], token=(folder / "keys/admin.token").read_text().strip())
         path = f"/v1/models?rank={admin.get('/v1/models/ranks')['next_rank']}"
         version: str = admin.succeed("POST", path, json.dumps(files).encode()).json()["model_version"]

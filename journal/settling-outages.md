@@ -32,6 +32,21 @@ So it starts behind an ideal transformer that the parameter takes away.
 That gave the right states at once, but never `connected`, and a test of 44 such outages took 4 s. The test of a link evaluated both ends in the network of the first, where the switch carried
 those thousands again. It now uses each end's own.
 
+A tap on a tie moves with the parameter too. An X-node takes no relief, so its path did not start at a solution, and 15 of 1,177 settled states of random networks were `connected` only when uncut.
+
+## Cost
+
+CPU seconds for the second snapshot at Tidewater size, by `solve_study`. Each is the median of three runs on a busy machine, with their range.
+
+| `tieline synth` | Instant | With `--settle` |
+|---|---|---|
+| No devices | 2.3 (2.0 to 3.0) | The same exchanges and bytes |
+| `--steps`: 13,867 taps and 2,190 shunts | 2.1 (2.1 to 2.5) | 3.8 (3.4 to 4.2) |
+| `--steps --schemes --controls` | 4.1 (3.9 to 4.7) | 6.0 (6.0 to 7.6) |
+
+Listed schemes first took the general path, at 275 ms each, so 32 of them cost three times all the rest. Shed load, moved output and a closing line are now patches in a lane.
+About 2 s of the last row are three outages without a scheme that leave the fast path.
+
 ## Close calls
 
 A value within the solver's tolerance of a band's edge may step or not. With shunts whose bands are as narrow as the rule allows, the general path took four rounds for one outage of 250 where the fast path took five, and they ended
