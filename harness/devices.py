@@ -78,7 +78,7 @@ class NamedCase:
                 table, number, field = action["table"], int(action["element"]), action["field"]
                 if table == "load":
                     load = rows[table, number]
-                    least = 0 if action.get("operation") == "add" else -np.inf
+                    least = 0 if field == "p" and action.get("operation") == "add" else -np.inf
                     rows[table, number] = load | {
                         FIELDS[field]: _operated(action, load.get(FIELDS[field], 0), least, np.inf)
                     }

@@ -121,6 +121,7 @@ const std::vector<Remedy>& remedies() {
       {"Road", "S,gen,Wheel,pg,200,add", "gen,Wheel,pg,120"},
       {"Road", "S,gen,Wheel,pg,-80,add", "gen,Wheel,pg,0"},
       {"Lane", "S,load,Barn,p,-80,add", "load,Barn,p,0", 25},
+      {"Lane", "S,load,Barn,q,-20,add", "load,Barn,q,-12"},
       {"Road", "S,gen,Wheel,status,0,\nS,gen,Diesel,status,1,", "gen,Wheel,status,0\ngen,Diesel,status,1"},
       {"Lane", "S,shunt,Bank,status,1,\nS,tap,Changer,position,1,", "shunt,Bank,status,1\ntap,Changer,position,1"}};
   return all;

@@ -34,12 +34,12 @@ void work(const ResolvedAction& action, Generator& unit) {
   }
 }
 
-/// No more is shed than there is.
+/// No more active power is shed than there is. Reactive power has no such floor.
 void work(const ResolvedAction& action, Load& load) {
   double& power = action.field == Field::load_p ? load.p_mw : load.q_mvar;
   if (action.field == Field::load_status) {
     load.in_service = action.value > 0;
-  } else if (action.operation == Operation::add) {
+  } else if (action.field == Field::load_p && action.operation == Operation::add) {
     power = std::max(action.applied_to(power), std::min(power, 0.0));
   } else {
     power = action.applied_to(power);
