@@ -488,15 +488,15 @@ BUGS = (
     Bug(
         "fast-path-tests-no-plants",
         "src/solver/batch/batch_driver.cpp",
-        "!limits_allow_one_state(*owner_, *model_, *attempt)",
-        "false",
+        "fail_where_limits_allow_several_states(*owner_, *model_, attempts_);",
+        "",
         (gtest("solver", "solver", "FastPath.*WorkAgainstEachOther"),),
     ),
     Bug(
         "fast-path-tests-areas-alone",
         "src/solver/batch/one_state.cpp",
-        "(own.count() == 0)",
-        "(own.count() >= 0)",
+        "if (own > 0)",
+        "for (int row = own; row < own + others; ++row) { std::fill_n(form[row], own, 0); } if (own < 0)",
         (gtest("solver", "solver", "FastPath.*OfAllAreasTogether"),),
     ),
     Bug(
@@ -522,8 +522,8 @@ BUGS = (
     ),
     Bug(
         "fast-path-keeps-unregulated",
-        "src/solver/batch/batch_driver.cpp",
-        "owner_->interconnection->holds_voltage",
+        "src/solver/batch/admission.cpp",
+        "owner.interconnection->holds_voltage",
         "true",
         (gtest("solver", "solver", "FastPath.TakesNoOutage*"),),
     ),
