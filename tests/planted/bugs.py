@@ -357,7 +357,7 @@ BUGS = (
     Bug(
         "seal-survives-a-recovery",
         "src/round/sealer.cpp",
-        "sealed.set_after_slot(solve_.site.ledger.position());",
+        "sealed.set_after_slot(site_.ledger.position());",
         "sealed.set_after_slot(UINT64_MAX);",
         (simulator("round", "RoundRecovery.*"),),
     ),
