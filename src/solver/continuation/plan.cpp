@@ -50,66 +50,92 @@ double reach_after(double reach, double moved, double bend, double growth) {
   return std::min(continuation::longest_step, onward);
 }
 
-}  // namespace
+class Planner {
+ public:
+  Planner(CurvePoint from, double until, double widest_share)
+      : from_(std::move(from)), until_(until), widest_share_(widest_share) {
+    if (from_->length_of(until - from_->at.parameter) < longest_first_reach_pu) {
+      reach_ = longest_first_reach_pu;
+    }
+  }
 
-Plan plan_curve(const CurvePoint& from, double until, double widest_share) {
-  Plan plan;
-  const bool is_near = from->length_of(until - from->at.parameter) < longest_first_reach_pu;
-  double reach = is_near ? longest_first_reach_pu : first_reach_pu;
-  double searched_until = 0;
-  const auto finds_turn = [&](TurnSearch search) {
-    const bool is_found = search.close_in_alone();
-    searched_until = search.end().share();
-    if (is_found) {
-      plan.turn = search.end();
-      until = std::min(until, searched_until - aimed_clearance);
-      std::erase_if(plan.waypoints,
-                    [&](const CurvePoint& each) { return each->at.parameter > searched_until - least_clearance; });
+  Plan run() {
+    for (int legs = 0; legs < most_legs; ++legs) {
+      const CurvePoint here = plan_.waypoints.empty() ? from_ : plan_.waypoints.back();
+      const double share = here->at.parameter;
+      if (share >= until_ || (plan_.turn.beyond && share > plan_.turn.share() - near_nose_share)) {
+        return plan_;
+      }
+      plan_.is_lost = reach_ < continuation::shortest_radius;
+      if (plan_.is_lost || x_node_distance(from_->at.boundary, here->at.boundary) > continuation::longest_step) {
+        break;
+      }
+      advance(here);
     }
-    return is_found;
-  };
-  for (int legs = 0; legs < most_legs; ++legs) {
-    const CurvePoint here = plan.waypoints.empty() ? from : plan.waypoints.back();
+    plan_.turn = {};
+    return plan_;
+  }
+
+ private:
+  void advance(const CurvePoint& here) {
     const double share = here->at.parameter;
-    if (share >= until || (plan.turn.beyond && share > plan.turn.share() - near_nose_share)) {
-      return plan;
+    const CurvePoint before = plan_.waypoints.size() > 1 ? plan_.waypoints.rbegin()[1] : from_;
+    const double nose = plan_.turn.beyond ? std::numeric_limits<double>::infinity() : nose_ahead(before, here);
+    const bool is_near_nose = nose < std::min(until_, share + near_nose_share);
+    if (is_near_nose && share >= searched_until_ && finds_turn({before, {here}})) {
+      return;
     }
-    plan.is_lost = reach < continuation::shortest_radius;
-    if (plan.is_lost || x_node_distance(from->at.boundary, here->at.boundary) > continuation::longest_step) {
-      break;
-    }
-    const CurvePoint before = plan.waypoints.size() > 1 ? plan.waypoints.rbegin()[1] : from;
-    const double nose = plan.turn.beyond ? 2 : nose_ahead(before, here);
-    const bool is_near_nose = nose < std::min(until, share + near_nose_share);
-    if (is_near_nose && share >= searched_until && finds_turn({before, {here}})) {
-      continue;
-    }
-    double goal = until - share < 1.25 * widest_share ? until : share + widest_share;
-    goal = nose < goal && !is_near_nose ? nose - aimed_clearance : goal;
-    const CurvePoint next = stride(here, Aim::onward, {here->sign, reach, goal}, Role::waypoint);
-    if (next && next->sign != here->sign && !plan.turn.beyond) {
+    const double goal = until_ - share < 1.25 * widest_share_ ? until_ : share + widest_share_;
+    take_leg(here, nose < goal && !is_near_nose ? nose - aimed_clearance : goal);
+  }
+
+  void take_leg(const CurvePoint& here, double goal) {
+    const CurvePoint next = stride(here, Aim::onward, {here->sign, reach_, goal}, Role::waypoint);
+    if (next && next->sign != here->sign && !plan_.turn.beyond) {
       TurnSearch search(nullptr, {here});
       search.take_all({{next}});
       if (finds_turn(search)) {
-        continue;
+        return;
       }
     }
-    if (!next || next->sign != here->sign || next->at.parameter <= share) {
-      reach = std::min(reach, here->length_of(goal - share)) / 4;
-      continue;
+    if (!next || next->sign != here->sign || next->at.parameter <= here->at.parameter) {
+      reach_ = std::min(reach_, here->length_of(goal - here->at.parameter)) / 4;
+      return;
     }
     const double moved = distance_between(here->at, next->at);
     const double outside = x_node_distance(here->at.boundary, next->at.boundary);
-    const double bend = own_bend_between(*here, *next) *
-                            (1 + std::min(most_added_bend, 2 * outside / std::max(moved, continuation::same_place))) +
-                        std::pow(outside / bending_x_node_move_pu, 2);
-    reach = reach_after(reach, moved, bend, next->top_speed() / here->top_speed());
+    const double added = std::min(most_added_bend, 2 * outside / std::max(moved, continuation::same_place));
+    const double bend = own_bend_between(*here, *next) * (1 + added) + std::pow(outside / bending_x_node_move_pu, 2);
+    reach_ = reach_after(reach_, moved, bend, next->top_speed() / here->top_speed());
     if (bend < largest_bend) {
-      plan.waypoints.push_back(next);
+      plan_.waypoints.push_back(next);
     }
   }
-  plan.turn = {};
-  return plan;
+
+  bool finds_turn(TurnSearch search) {
+    const bool is_found = search.close_in_alone();
+    searched_until_ = search.end().share();
+    if (is_found) {
+      plan_.turn = search.end();
+      until_ = std::min(until_, searched_until_ - aimed_clearance);
+      std::erase_if(plan_.waypoints,
+                    [this](const CurvePoint& each) { return each->at.parameter > searched_until_ - least_clearance; });
+    }
+    return is_found;
+  }
+
+  CurvePoint from_;
+  double until_;
+  double widest_share_;
+  double reach_ = first_reach_pu;
+  double searched_until_ = 0;  ///< For a turn.
+  Plan plan_;
+};
+
+}  // namespace
+
+Plan plan_curve(const CurvePoint& from, double until, double widest_share) {
+  return Planner(from, until, widest_share).run();
 }
 
 }  // namespace tieline::solver

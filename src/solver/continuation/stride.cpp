@@ -60,6 +60,53 @@ bool fits(const CheckedPoint& point, Role role) {
   return role == Role::last_state ? holds(point) : is_on_curve(point);
 }
 
+/// Of a point that fits its role: how near it is still worth taking it.
+double aimed_error_pu(Role role) {
+  if (role == Role::side_of_turn) {
+    return std::numeric_limits<double>::infinity();
+  }
+  return role == Role::last_state ? aimed_last_state_pu : aimed_waypoint_pu;
+}
+
+/// Limits and headroom in other areas bend the equations where no equivalent shows it, and Newton's method can leap back
+/// and forth. So first the areas stop such leaps at the setpoint. If they go on, the step is bisected.
+class Corrections {
+ public:
+  Corrections(StepBounds bounds, Role role) : bounds_(bounds), role_(role) {}
+
+  /// The point to check next, or null to give up.
+  CurvePoint after(const CurvePoint& here, Coordinator& coordinator) {
+    idle_ = here->distance < nearest_ / 2 ? 0 : idle_ + 1;
+    nearest_ = std::min(nearest_, here->distance);
+    if (++checks_ == most_checks || idle_ == most_idle_checks) {
+      return nullptr;
+    }
+    const double share_step = keeps_its_share(*here, bounds_.sign, role_) ? 0 : std::min(here->nearest_step, bounds_.until - here->at.parameter);
+    const double back = before_ ? reversal_at(*before_, *here, share_step) : 0;
+    before_ = here;
+    reversals_ += back > 0.5 ? 1 : 0;
+    if (reversals_ > 0 || checks_ > continuation::free_switching_exchanges) {
+      coordinator.stop_at_set_points();
+    }
+    if (idle_ > 1) {
+      coordinator.ask_for_whole_jacobians();
+    }
+    if (back > 0.5 && reversals_ > 1) {
+      return point_after({here, share_step, std::max(0.5 / back, 0.25)}, bounds_.until, continuation::driver_refactor_distance);
+    }
+    return stride(here, Aim::nearest, bounds_, role_);
+  }
+
+ private:
+  StepBounds bounds_;
+  Role role_;
+  CurvePoint before_;
+  double nearest_ = continuation::longest_step;
+  int checks_ = 0;
+  int idle_ = 0;
+  int reversals_ = 0;
+};
+
 }  // namespace
 
 CurvePoint stride(CurvePoint from, Aim aim, const StepBounds& bounds, Role role) {
@@ -85,14 +132,10 @@ CurvePoint stride(CurvePoint from, Aim aim, const StepBounds& bounds, Role role)
   return nullptr;
 }
 
-// Limits and headroom in other areas bend the equations where no equivalent shows it, and Newton's method can leap back
-// and forth. So first the areas stop such leaps at the setpoint. If they go on, the step is bisected.
 Task<CheckedPoint> confirm(Coordinator& coordinator, CurvePoint point, int forward_sign, double until, Role role) {
-  const StepBounds bounds{forward_sign, continuation::longest_step, until};
-  double nearest = continuation::longest_step;
-  CurvePoint before;
+  Corrections corrections({forward_sign, continuation::longest_step, until}, role);
   CheckedPoint fitting;
-  for (int checks = 0, idle = 0, reversals = 0; point && checks < most_checks && idle < most_idle_checks; ++checks) {
+  while (point) {
     CheckedPoint here;
     if (role == Role::last_state) {
       here = co_await coordinator.check_before_nose(point);
@@ -102,32 +145,13 @@ Task<CheckedPoint> confirm(Coordinator& coordinator, CurvePoint point, int forwa
     if (!here || !(here->distance < continuation::longest_step)) {
       break;
     }
-    if (fits(here, here->sign == forward_sign ? role : Role::side_of_turn)) {
+    if (const Role taken = here->sign == forward_sign ? role : Role::side_of_turn; fits(here, taken)) {
       fitting = here;
-      if (role == Role::side_of_turn || here->sign != forward_sign ||
-          here->length_of(0) < (role == Role::last_state ? aimed_last_state_pu : aimed_waypoint_pu)) {
+      if (here->length_of(0) < aimed_error_pu(taken)) {
         break;
       }
     }
-    idle = here->distance < nearest / 2 ? 0 : idle + 1;
-    nearest = std::min(nearest, here->distance);
-    const double share_step =
-        keeps_its_share(*here.point, forward_sign, role) ? 0 : std::min(here->nearest_step, until - here->at.parameter);
-    const double back = before ? reversal_at(*before, *here.point, share_step) : 0;
-    before = here.point;
-    reversals += back > 0.5 ? 1 : 0;
-    if (reversals > 0 || checks >= continuation::free_switching_exchanges) {
-      coordinator.stop_at_set_points();
-    }
-    if (idle > 1) {
-      coordinator.ask_for_whole_jacobians();
-    }
-    if (back > 0.5 && reversals > 1) {
-      point = point_after({here.point, share_step, std::max(0.5 / back, 0.25)}, until,
-                          continuation::driver_refactor_distance);
-    } else {
-      point = stride(here.point, Aim::nearest, bounds, role);
-    }
+    point = corrections.after(here.point, coordinator);
   }
   co_return fitting;
 }

@@ -116,6 +116,7 @@ bool TurnSearch::close_in_alone() {
 Task<bool> TurnSearch::close_in(Coordinator& coordinator) {
   for (std::vector<CurvePoint> points = trials(); !points.empty(); points = trials()) {
     std::vector<Job<CheckedPoint>> jobs;
+    jobs.reserve(points.size());
     for (const CurvePoint& point : points) {
       jobs.emplace_back([&](Coordinator& each) {
         return confirm(each, point, sign_, 1 - continuation::doubtful_share, Role::side_of_turn);
