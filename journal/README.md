@@ -9,6 +9,7 @@ the day of the decision; [docs/](../docs) has the current ones. Designs that los
 | Entry | Question |
 |---|---|
 | [Area factors and equivalents](area-factors-and-equivalents.md) | Why a bordered block LU, and not KLU? |
+| [Turns by the curve's length](turns-by-the-curves-length.md) | How is a turn found in a few exchanges, and what do hard outages still cost? |
 | [One closing check for outages](one-closing-check.md) | What shows that a state is connected, or where a curve first turns, and what does that cost? |
 | [Five signs for the upper branch](five-signs-for-the-upper-branch.md) | How is a root shown to be upper, whatever the borders, and what does it lose? |
 | [A group is one plant](a-group-is-one-plant.md) | How does remote and shared regulation fit a solver of fixed pivots, without a second rule for limits? |

@@ -68,8 +68,8 @@ double aimed_error_pu(Role role) {
   return role == Role::last_state ? aimed_last_state_pu : aimed_waypoint_pu;
 }
 
-/// Limits and headroom in other areas bend the equations where no equivalent shows it, and Newton's method can leap back
-/// and forth. So first the areas stop such leaps at the setpoint. If they go on, the step is bisected.
+/// Limits and headroom in other areas bend the equations where no equivalent shows it, and Newton's method can leap
+/// back and forth. So first the areas stop such leaps at the setpoint. If they go on, the step is bisected.
 class Corrections {
  public:
   Corrections(StepBounds bounds, Role role) : bounds_(bounds), role_(role) {}
@@ -81,7 +81,9 @@ class Corrections {
     if (++checks_ == most_checks || idle_ == most_idle_checks) {
       return nullptr;
     }
-    const double share_step = keeps_its_share(*here, bounds_.sign, role_) ? 0 : std::min(here->nearest_step, bounds_.until - here->at.parameter);
+    const double share_step = keeps_its_share(*here, bounds_.sign, role_)
+                                  ? 0
+                                  : std::min(here->nearest_step, bounds_.until - here->at.parameter);
     const double back = before_ ? reversal_at(*before_, *here, share_step) : 0;
     before_ = here;
     reversals_ += back > 0.5 ? 1 : 0;
@@ -92,7 +94,8 @@ class Corrections {
       coordinator.ask_for_whole_jacobians();
     }
     if (back > 0.5 && reversals_ > 1) {
-      return point_after({here, share_step, std::max(0.5 / back, 0.25)}, bounds_.until, continuation::driver_refactor_distance);
+      return point_after({here, share_step, std::max(0.5 / back, 0.25)}, bounds_.until,
+                         continuation::driver_refactor_distance);
     }
     return stride(here, Aim::nearest, bounds_, role_);
   }
