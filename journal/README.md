@@ -36,6 +36,8 @@ the day of the decision; [docs/](../docs) has the current ones. Designs that los
 | [Drafts in single precision](drafts-in-single-precision.md) | How near are the lanes to their roofline, and why did cheaper evaluations gain only a tenth? |
 | [Owner first, or lockstep](owner-first-or-lockstep.md) | Why does the owner solve its area before anyone is asked? |
 | [Fewer exchanges per outage](fewer-exchanges-per-outage.md) | What spares the other areas their sweeps? |
+| [Members that go dark](members-that-go-dark.md) | Why did mild outages of small members take the general path? |
+| [Sharing the test of switching plants](sharing-the-plants-test.md) | What made that test cheaper, and how far is the fast path from its roofline? |
 | [A proof in place of a sweep](a-proof-in-place-of-a-sweep.md) | How crude may a bound be, and what costs more than the sweeps? |
 | [Impedance by bus](impedance-by-bus.md) | Why did one weak feeder slow its whole area? |
 | [What each outage costs each area](what-a-pair-costs.md) | What is left beside the sweeps, in time and in bytes? |
