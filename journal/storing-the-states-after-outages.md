@@ -28,7 +28,7 @@ of it before zstd, and 91 after:
 Keys became ranks among the solution's keys, and the rotations a packed column.
 
 **Result.** The same first snapshot leaves 155 MB. Both figures include 13 MB of rosters, which later snapshots share, so those take
-0.50 of what they did. The packing's own functions are under 1% of the snapshot's CPU time, and siblings exchange 110 MB less.
+0.50 of what they did. On a later commit a second snapshot left 138 MB, and one of `stitched-62k` 20 in place of 28. The packing's own functions are under 1% of the snapshot's CPU time, and siblings exchange 110 MB less.
 
 **Wrong guess.** I expected a low rank everywhere. It is 4 to 16 for a distant owner, whose boundaries shrink to a third. For a neighbour or
 for the area itself it is nearly full, and 96 pivots left 0.8 to 0.97. Those outages are sparse in another sense, each near a few ties.

@@ -24,6 +24,17 @@ Each library took about 4% itself, and gained mostly by keeping memory. So I kep
 
 The three were not measured apart: the allocator's column is the cache's gain, and the kernel's that of the other two. The price is a GB that stays mapped.
 
+**Wrong guess.** I took the short list for the long one. On the whole list the workers' `_int_malloc` is still 3.5%, three quarters of it at the
+largest center, in glibc's walk through the sizes of its free chunks. Two cures in `experiments/heap` ran once each, on `15a59e4f`:
+
+| Second snapshot of the whole list | Workers' `_int_malloc`, % | Sum of the peaks, GB |
+|---|--:|--:|
+| As kept, a few commits earlier | 3.5 | 14.4 |
+| The cache may hold a quarter of the blocks | 2.6 | 16.5 |
+| Sizes that are round with glibc's header | 2.6 | 15.6 |
+
+Neither was kept. The cure is an allocator with no such walk for large blocks, or fewer vectors of an area's length in hard outages.
+
 ## The other changes
 
 | Change | By itself |
@@ -32,3 +43,16 @@ The three were not measured apart: the allocator's column is the cache's gain, a
 | Further workers start while the machine has idle cores | A center may use 32 cores in place of 18. **Not measured**, since no core was ever idle |
 | The data folder's watch looks at two folders' times, and at all 21 files once a second | 41 lookups a second in place of 210 |
 | Answered questions are kept by answerer | A tick tests each replica once, in place of once for each question. Not measured apart |
+| `show` moves a JSON object's members when it grows, and formats only the rows that it prints | At the largest center `--area` fell from 0.58 to 0.34 s, and `--contingencies` from 0.45 to 0.25 |
+
+## What remains
+
+At `c28f2d9e` the solver's own functions are 65% of the samples on `faults-65k`. On `stitched-62k` three alternating runs took 12.5, 10.8 and 9.0 CPU-s
+a snapshot, and 0.6.0 took 10.7, 9.4 and 11.0. So the aim of 0.6 times that is **missed**.
+
+| Cost | Size | Next step |
+|---|---|---|
+| The protocol thread | 15% of `faults-65k`, and 25% of `stitched-62k`: 2.5 s for 26,000 packets. At 10 µs each, the floor is a tenth of that | Its profile is flat, so fewer messages and ticks |
+| Points of hard outages, which stay cached after those have ended | 4 of the 9 GB that are in use with all outages of `stitched-62k` | Drop them when their answers are reported unused |
+| Sealing a long list | 0.3 to 0.6 CPU-s at a lead, after the last outage. Idle threads share the packing | Pack each owner's states when its manifest comes |
+| Building a network for each trial read or start | About 1.5% with all outages of `stitched-62k` | Left as it is. A trial must take the very steps of a later read |

@@ -211,7 +211,7 @@ BUGS = (
     Bug(
         "damaged-key-taken-for-an-absent-row",
         "src/store/disk/database.cpp",
-        "verify_row(before_.get());",
+        "checked_value(before_.get());",
         "",
         (gtest("real disk", "store", "RealFaults.*"),),
     ),
