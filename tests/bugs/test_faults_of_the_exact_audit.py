@@ -22,6 +22,18 @@ def test_a_connected_state_is_the_curves_end(program):
     audit(program, 710013682, "--only", "branch-29")
 
 
+@open_bug("connected-within-a-limits-tolerance")
+def test_the_last_plants_limit_ends_the_curve_however_little_it_is_passed(program):
+    """Its output moves by 6e-5 pu over the whole outage, and reaches QMAX at 0.973."""
+    audit(program, 851001933, "--narrow-ranges", "--only", "branch-5")
+
+
+@open_bug("unbroken-curve-is-not-connected")
+def test_a_curve_is_followed_where_two_plants_reach_their_limits_together(program):
+    """The solver finds a turn at 0.877, and the oracle only a switch at 0.879."""
+    audit(program, 831001611, "--narrow-ranges", "--only", "branch-7")
+
+
 @open_bug("unbroken-curve-is-not-connected")
 def test_a_curve_is_followed_where_the_corrector_stalls(program):
     """Lockstep stays 0.003 pu from the curve, however short its steps."""

@@ -577,6 +577,20 @@ BUGS = (
         (gtest("solver", "solver", "AChain.TakesOnly*"),),
     ),
     Bug(
+        "chain-asks-no-neighbour",
+        "src/solver/continuation/chain.cpp",
+        "passed[0] && passed[1]",
+        "passed[0]",
+        (
+            Check(
+                "real processes",
+                ("tieline",),
+                (sys.executable, "-m", "pytest", "tests/bugs/test_margin_of_a_large_network_passes_a_turn.py"),
+                "BrokenPromise",
+            ),
+        ),
+    ),
+    Bug(
         "chain-takes-any-link",
         "src/solver/continuation/chain.cpp",
         "passed[0] && passed[1]",
