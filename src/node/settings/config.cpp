@@ -56,9 +56,10 @@ void check_certificate(const TomlTable& table, NodeConfig& config) {
   const WallTime now = std::chrono::system_clock::now();
   if (const WallTime end = *expiry(config.certificate_pem); end < now) {
     // No InputError, at which a service manager gives up: a clock that is wrong at boot is soon set.
-    throw std::runtime_error(fmt::format(
-        "{} expired on {:%F}, and this machine's clock says {:%F}; if that is right, `tieline renew` makes a new one",
-        table.path("certificate").string(), end, now));
+    throw std::runtime_error(
+        fmt::format("{}: 'certificate' expired on {:%F}, and this machine's clock says {:%F}; if that is right, "
+                    "`tieline renew` makes a new one",
+                    table.path("certificate").string(), end, now));
   }
 }
 
