@@ -49,7 +49,7 @@ def _watch(named: NamedCase, device: Device, row: Row, base: State, at: dict[flo
     branch = int(row.get("branch") or row.get("watched_branch") or 0) - 1
     unit, place = ("pu", at[bus]) if bus else ("MW" if kind == "tap" else row.get("unit", "MVA"), branch)
     value = Watch(device, unit, place, low, high).value(base)
-    clearance = WORSE_VOLTAGE_PU if bus else WORSE_SHARE_OF_RATING * abs(value)
+    clearance = WORSE_VOLTAGE_PU if bus else max(WORSE_SHARE_OF_RATING * abs(value), base.case.base_mva / 1000)
     if kind == "scheme":
         return Watch(
             device, unit, place, value - clearance if value < low else low, value + clearance if value > high else high

@@ -174,6 +174,16 @@ TEST(Schemes, ATriggerThatOutagesListIsArmedForThoseAlone) {
   given.expect_state(run->report(run->settled("armed")), "branch,Track,status,0\nswitch,Standby,status,1");
 }
 
+TEST(Schemes, ATriggerOnAnIdleLineNeedsMoreThanATrickle) {
+  for (const auto& [mw, rounds] : {std::pair("0.01", 0), {"1", 1}}) {
+    Case given("S,,,,,\nIdle,,Track,MW,,-5", fmt::format("S,load,Barn,p,{},\nIdle,load,Works,status,0,", mw), "o,branch,Lane\no,scheme,S");
+    const auto equipment = std::make_shared<grid::Equipment>(*given.grid.equipment);
+    equipment->loads.back().p_mw = equipment->loads.back().q_mvar = 0;
+    given.grid.equipment = equipment;
+    EXPECT_EQ(given.solve(true)->settled("o").rounds(), rounds);
+  }
+}
+
 TEST(Schemes, OneTriggersTheNext) {
   const Case given("First,Vale A,,,0.985,\nSecond,Farm,,,0.5,",
                    "First,branch,Track,status,0,\nSecond,switch,Standby,status,1,", "o,branch,Ridge 1");

@@ -69,7 +69,7 @@ class CentralRounds {
     const AreaReport base = federation_.solve_base()->report();
     for (Device& device : devices_) {
       const double value = device.value_in(base);
-      const double clearance = device.bus < 0 ? 0.02 * std::abs(value) : 0.005;
+      const double clearance = device.bus < 0 ? std::max(0.02 * std::abs(value), 0.1) : 0.005;
       device.low = std::min(device.low, value - clearance);
       device.high = std::max(device.high, value + clearance);
     }

@@ -16,6 +16,8 @@ using grid::Table;
 /// A band is widened until the base value lies this far inside it.
 constexpr double voltage_clearance_pu = 0.005;
 constexpr double flow_clearance_share = 0.02;
+/// A flow of 0 would otherwise leave its band by rounding alone.
+constexpr double least_flow_clearance_pu = 0.001;
 /// A line's two owners may give it unlike nominal voltages, such as 380 and 400 kV.
 constexpr double widest_line_ratio = 1.2;
 
@@ -124,7 +126,7 @@ class WatchFinder {
       watch.stated = {watch.stated.low / scale, watch.stated.high / scale};
     }
     watch.base_value = watch.value(network_, voltages_);
-    const double clearance = watch.gauge ? flow_clearance_share * std::abs(watch.base_value) : voltage_clearance_pu;
+    const double clearance = watch.gauge ? std::max(flow_clearance_share * std::abs(watch.base_value), least_flow_clearance_pu) : voltage_clearance_pu;
     watch.band = {std::min(watch.stated.low, watch.base_value - clearance),
                   std::max(watch.stated.high, watch.base_value + clearance)};
     // A relay keeps its setting, unless the base case is past it.
