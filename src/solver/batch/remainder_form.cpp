@@ -4,6 +4,7 @@
 #include <cmath>
 #include <limits>
 #include <numbers>
+#include <numeric>
 
 #include "solver/batch/constants.hpp"
 
@@ -57,7 +58,20 @@ class Builder {
         rises_(tables.bus_count, {-bound::most_rise, bound::most_rise}),
         spreads_(tables.node_count),
         terms_(tables.bus_count),
-        pendings_(tables.bus_count) {}
+        pendings_(tables.bus_count),
+        pools_(tables.node_count),
+        strictness_(tables.node_count, 1) {
+    std::iota(pools_.begin(), pools_.end(), 0);
+    for (Node bus = 0; bus < tables.bus_count; ++bus) {
+      strictness_[bus] = 1 / tables.impedance.tolerated_share(bus);
+    }
+    for (const VoltageGroup& group : base_.network.groups) {
+      for (const GroupMember& member : group.members) {
+        const Node pool = pools_[member.bus] = group.members.front().bus;
+        strictness_[pool] = std::max(strictness_[pool], strictness_[member.bus]);
+      }
+    }
+  }
 
   void build() {
     form_.weights.by_magnitude.resize(tables_.node_count);
@@ -89,7 +103,7 @@ class Builder {
 
   /// How many times a mismatch counts at a node, for the impedance that it is behind.
   [[nodiscard]] double strictness_at(Node node) const {
-    return node < tables_.bus_count ? 1 / tables_.impedance.tolerated_share(node) : 1;
+    return strictness_[pools_[node]];
   }
 
   /// For a term that puts at most `largest` into one bus's mismatch, and `pending` into a tie flow.
@@ -126,7 +140,8 @@ class Builder {
     injections_[line.to] += at_to;
     const double mutual = base_.state.vm[line.from] * base_.state.vm[line.to] *
                           std::sqrt(std::max(std::norm(line.y_ft), std::norm(line.y_tf)));
-    const double weight = std::max(weight_for(mutual / 2 * std::max(strictness_at(line.from), strictness_at(line.to)),
+    const double in_one_pool = pools_[line.from] == pools_[line.to] ? mutual : mutual / 2;
+    const double weight = std::max(weight_for(in_one_pool * std::max(strictness_at(line.from), strictness_at(line.to)),
                                               mutual / 2 * (gain_of(line.from) + gain_of(line.to))),
                                    1 / (bound::most_across * bound::most_across));
     form_.weights.lines.push_back({position_of(line.from), position_of(line.to), inverse_vm(line.from),
@@ -222,7 +237,7 @@ class Builder {
     const VoltageGroup& group = base_.network.groups[index];
     const std::span shares = tables_.groups.outputs.shares(index);
     add_compensators(index);
-    double largest = 0;
+    double sum = 0;
     double pending = 0;
     double admittances_pu = 0;
     for (std::size_t place = 0; place < shares.size(); ++place) {
@@ -231,12 +246,12 @@ class Builder {
       const double stiffness_pu = std::clamp(own_pu, 1.0, stiffest_member_pu);
       if (const double part = shares[place].by_push; part > 0) {
         terms_[bus] += stiffness_pu;
-        largest = std::max(largest, part * part / stiffness_pu * strictness_at(bus));
+        sum += part * part / stiffness_pu * strictness_at(bus);
         pending += gain_of(bus) * part * part / stiffness_pu;
       }
       admittances_pu += own_pu;
     }
-    const double weight = weight_for(largest, pending);
+    const double weight = weight_for(sum, pending);
     form_.weights.by_magnitude[regulator.position] = static_cast<float>(weight * push_per_step * push_per_step);
     if (group.slope != 0) {
       // The linear state holds V0 a, in place of V0 (exp(a) - 1).
@@ -281,13 +296,15 @@ class Builder {
     for (const Unit& unit : base_.network.units) {
       shares[unit.bus] += unit.running ? unit.weight : 0;
     }
+    std::vector<double> pooled_shares(tables_.bus_count);
     double largest_share = 0;
     double pending_shares = 0;
     for (Node bus = 0; bus < tables_.bus_count; ++bus) {
       // Where a voltage is held, a = 0.
       if (base_.network.energised[bus] != 0 && !is_held(base_.state, bus)) {
         add_bus(bus, shares[bus]);
-        largest_share = std::max(largest_share, shares[bus] * strictness_at(bus));
+        pooled_shares[pools_[bus]] += shares[bus];
+        largest_share = std::max(largest_share, pooled_shares[pools_[bus]] * strictness_at(bus));
         pending_shares += gain_of(bus) * shares[bus];
       }
     }
@@ -320,6 +337,10 @@ class Builder {
   std::vector<double> spreads_;      ///< By node: the square of the most that the form lets its lines' sum of b d be.
   std::vector<double> terms_;        ///< By bus: what the groups add to the factor of its a^2 in a mismatch.
   std::vector<double> pendings_;     ///< And in a tie flow, through another bus's equation.
+  /// By node: itself, or the first member of its group. A group makes what all its members draw, so the sum of their
+  /// remainders is bounded as one bus's is.
+  std::vector<Node> pools_;
+  std::vector<double> strictness_;  ///< By pool.
 };
 
 }  // namespace
