@@ -48,11 +48,11 @@ that was 4 to 6 outages of 3,000. They took up to 100 exchanges each, and made a
 | None | 6 |
 | The P-matrix test | 3 |
 | Such a group switches first and alone, and the X-nodes' weakness is judged in the final modes | 1 |
-| If the test still fails, or the gain is negative, it counts as fixed at its limit, and the state as not connected | 0 |
+| Withdrawn: if the test still fails, or the gain is negative, it counts as fixed at its limit, and the state as not connected | 0 |
 
 The general path now also relaxes the plants at a turn if the outage takes a group across its range. That solved both false collapses.
 
-Calling the last row's states connected was tried and dropped: nothing shows it. The two paths still differ in that label for about 2% of such outages, in both directions, since the links have only the test of the symmetric part.
+The last row was withdrawn because it followed no curve, so its state could be another legal one than the curve's. Those outages take the general path.
 
 ## Results
 

@@ -85,6 +85,7 @@ TEST(Controls, PlantsThatLoseTheirDirectPathsStayOnTheFastPath) {
   const auto general = Federation(grid, unconnected, {.lanes = false}).solve();
   for (const grid::Outage& outage : unconnected) {
     EXPECT_EQ(general->outage(outage.id).no_solution(), peer::REASON_NONE) << outage.id;
+    EXPECT_TRUE(run->hard_outages.contains(outage.id)) << outage.id;
   }
   const ControlAudit found = audit_controls(*run, merged, outages, {});
   EXPECT_THAT(found.faults, IsEmpty());

@@ -176,7 +176,8 @@ TEST(Schemes, ATriggerThatOutagesListIsArmedForThoseAlone) {
 
 TEST(Schemes, ATriggerOnAnIdleLineNeedsMoreThanATrickle) {
   for (const auto& [mw, rounds] : {std::pair("0.01", 0), {"1", 1}}) {
-    Case given("S,,,,,\nIdle,,Track,MW,,-5", fmt::format("S,load,Barn,p,{},\nIdle,load,Works,status,0,", mw), "o,branch,Lane\no,scheme,S");
+    Case given("S,,,,,\nIdle,,Track,MW,,-5", fmt::format("S,load,Barn,p,{},\nIdle,load,Works,status,0,", mw),
+               "o,branch,Lane\no,scheme,S");
     const auto equipment = std::make_shared<grid::Equipment>(*given.grid.equipment);
     equipment->loads.back().p_mw = equipment->loads.back().q_mvar = 0;
     given.grid.equipment = equipment;

@@ -321,7 +321,7 @@ class BatchDriver : public SolveDriver, public std::enable_shared_from_this<Batc
     peer::OutageResult& result = *step.finished.add_outages() = std::move(attempt.result);
     result.set_key(raw(attempt.own.key));
     result.set_center(raw(area_.base->solver->center()));
-    result.set_connected(!attempt.own.correction.leaps());
+    result.set_connected(true);
     result.set_islanding(attempt.is_islanding);
     result.set_max_tie_mismatch_pu(static_cast<float>(attempt.closed_within_pu.value()));
     result.set_rotation_rad(area_.base->rotation_rad - attempt.own.reference_turn_rad);

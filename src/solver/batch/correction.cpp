@@ -103,28 +103,12 @@ void Correction::note_near_switch(int plant) {
 
 std::vector<int> Correction::lost_regulators() const {
   std::vector<int> plants;
-  if (leaps_) {
-    plants.push_back(stopped_);
-  }
   for (const Switch& change : switches_) {
     if (change.q_min >= change.q_max && tables_.regulators[change.plant].mode == Mode::holding) {
       plants.push_back(change.plant);
     }
   }
   return plants;
-}
-
-bool Correction::leap() {
-  if (leaps_ || std::ranges::count(ever_switched_, stopped_) != 1) {
-    return false;
-  }
-  std::erase(ever_switched_, stopped_);
-  return leaps_ = true;
-}
-
-bool Correction::is_past_fold() const {
-  return is_past_fold_ || began_past_fold_.value_or(false) ||
-         (leaps() && std::ranges::count(ever_switched_, stopped_) > 0);
 }
 
 bool Correction::loses_all_control() const {
@@ -321,11 +305,7 @@ bool Correction::stop_powerless_group(const Workspace& workspace) {
   if (!stopped) {
     return false;
   }
-  stopped_ = stopped->plant;
   note_switch(*stopped);
-  if (is_past_fold_ && leap()) {
-    began_past_fold_.reset();
-  }
   switches_.push_back(*stopped);
   return true;
 }

@@ -76,18 +76,14 @@ class Correction {
   [[nodiscard]] std::vector<int> ever_switched() const;
   /// Counts a regulator among those, unless it is dark or has no range.
   void note_near_switch(int plant);
-  /// Those that held one in the base case, and have no reactive range left or leap to a limit.
+  /// Those that held one in the base case, and have no reactive range left.
   [[nodiscard]] std::vector<int> lost_regulators() const;
   /// Some bus held its voltage in the base case, and none does now.
   [[nodiscard]] bool loses_all_control() const;
   /// The sum of Regulator::support over the plants that no longer hold their voltages.
   [[nodiscard]] double lost_support() const;
   /// Whether the first or the last step's Jacobian had a determinant of the other sign than the base case's.
-  [[nodiscard]] bool is_past_fold() const;
-  /// Counts a group that went to a limit on losing its path as fixed there. False unless there is one that has stayed.
-  bool leap();
-  /// No curve from the base case is then known to lead to the state.
-  [[nodiscard]] bool leaps() const { return leaps_; }
+  [[nodiscard]] bool is_past_fold() const { return is_past_fold_ || began_past_fold_.value_or(false); }
   /// So many plants have switched, past a fold or for so long, that it has given up and corrects no more.
   [[nodiscard]] bool is_exhausted() const { return is_exhausted_; }
   /// Writes this lane of `in_base_mode`, for the regulators that it answers for.
@@ -147,8 +143,6 @@ class Correction {
   std::optional<bool> began_past_fold_;
   bool is_exhausted_ = false;
   bool is_first_round_ = true;
-  int stopped_ = -1;  ///< That group's regulator.
-  bool leaps_ = false;
   int rounds_ = 0;
   double dense_work_ = 0;
 };

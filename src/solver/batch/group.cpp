@@ -322,8 +322,7 @@ class Group {
       each.flow_sketch = sketch_of(each.flow_changes_pu);
       // With nothing left to hold a voltage, or past a fold, the root found could be the low one. The general path
       // decides.
-      const bool is_past_fold =
-          each.correction.is_past_fold() || each.weakness.is_repelled() || (each.correction.leaps() && !is_owner());
+      const bool is_past_fold = each.correction.is_past_fold() || each.weakness.is_repelled();
       if (is_past_fold || (each.correction.loses_all_control() && !each.darkens_all(area_)) || must_give_up(each) ||
           !encodable(each.flow_changes_pu) || may_have_left_curve(lane)) {
         each.residual_pu.reset();

@@ -286,15 +286,7 @@ void fail_where_limits_allow_several_states(const Owner& owner, const LinearMode
       closed.push_back(attempt.get());
     }
   }
-  std::vector<OutageIteration*> leapt;
   for (OutageIteration* attempt : ambiguous_among(owner, model, closed)) {
-    if (attempt->own.correction.leap()) {
-      leapt.push_back(attempt);
-    } else {
-      attempt->failed = true;
-    }
-  }
-  for (OutageIteration* attempt : ambiguous_among(owner, model, leapt)) {
     attempt->failed = true;
   }
 }

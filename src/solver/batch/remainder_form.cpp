@@ -102,9 +102,7 @@ class Builder {
   [[nodiscard]] double gain_of(Node node) const { return node < tables_.bus_count ? gains_[position_of(node)] : 0; }
 
   /// How many times a mismatch counts at a node, for the impedance that it is behind.
-  [[nodiscard]] double strictness_at(Node node) const {
-    return strictness_[pools_[node]];
-  }
+  [[nodiscard]] double strictness_at(Node node) const { return strictness_[pools_[node]]; }
 
   /// For a term that puts at most `largest` into one bus's mismatch, and `pending` into a tie flow.
   static double weight_for(double largest, double pending) {

@@ -126,7 +126,9 @@ class WatchFinder {
       watch.stated = {watch.stated.low / scale, watch.stated.high / scale};
     }
     watch.base_value = watch.value(network_, voltages_);
-    const double clearance = watch.gauge ? std::max(flow_clearance_share * std::abs(watch.base_value), least_flow_clearance_pu) : voltage_clearance_pu;
+    const double clearance = watch.gauge
+                                 ? std::max(flow_clearance_share * std::abs(watch.base_value), least_flow_clearance_pu)
+                                 : voltage_clearance_pu;
     watch.band = {std::min(watch.stated.low, watch.base_value - clearance),
                   std::max(watch.stated.high, watch.base_value + clearance)};
     // A relay keeps its setting, unless the base case is past it.
