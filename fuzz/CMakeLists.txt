@@ -13,8 +13,8 @@ add_executable(fuzz parsers.cpp ../src/base/check.cpp ../src/base/federation.cpp
                ../src/api/http.cpp ../src/api/json_writer.cpp)
 file(GLOB_RECURSE parsers CONFIGURE_DEPENDS ../src/grid/formats/*.cpp)
 target_sources(fuzz PRIVATE ${parsers} ../src/grid/diagnosis/review.cpp)
-foreach(name actions dc_lines fields islands moves names numbering outages revision schema snapshot topology
-             unit_limits validation)
+foreach(name actions dc_lines fields islands moves names numbering outages revision schema selection snapshot
+             topology unit_limits validation)
   target_sources(fuzz PRIVATE ../src/grid/model/${name}.cpp)
 endforeach()
 target_include_directories(fuzz PRIVATE ../src ../build)

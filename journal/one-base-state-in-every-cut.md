@@ -59,3 +59,15 @@ So `generator-13` of 823756 was `connected` past a turn, and `generator-14` of 8
 |---|---|---|
 | 740000662 with 8,000 idle buses | Not its search, as was thought. Its 8,000 currents were added to that of a link of 1e-7 pu, and their rounding never fell under the tolerance | Stiff links are added last |
 | A ring of resistive breakers | The two plants seem at rest, 1e-6 pu from one setpoint, while one creeps toward a limit. With both held the equations are singular | A pure resistance counts as opposing its plants. If no root follows their rest, they relax for 20 steps more. Of 18 such rings 6 were refused, and now none |
+
+## Where the sequence finds nothing
+
+Later sweeps found 805633084 (0.009 pu) and 805884159 (0.0017 pu). In both, switching circles and relaxing fails, in all cuts or in all but one, so the quick searches chose.
+A fourth step was built, which lets each plant that breaks a rule draw whether it switches, by its unit's number, for up to 160 exchanges. It runs only if another search has a root.
+
+That cures the first. In the second, 44 draws meet no legal state, and the draws were not tuned to it. In 12,000 fresh networks, each cut four ways, no two
+states differed, with or without the step. One of them, 61009740, is solved in two cuts and refused in the other two.
+
+It also gave the kept case 7793935 a state at 0.732 pu in place of the searches' 0.785. So it lost, and is in `experiments/base-states`.
+
+Refusing every snapshot with no canonical state would end the kind by construction. It was not taken, since it trades a legal answer for none.

@@ -1,8 +1,9 @@
 """No result depends on where the borders run, even where a plant behind a series capacitor has two legal states."""
 
+import subprocess
 from pathlib import Path
 
-from open_bugs import promised
+from open_bugs import open_bug, promised
 from steps import publish
 
 from harness.federation import split
@@ -22,3 +23,18 @@ def test_three_cuts_give_one_base_case(program, tmp_path):
     )
     gap_pu = max(abs(other[bus] - first[bus]) for other in others for bus in first)
     promised(gap_pu < 1e-4, gap_pu)
+
+
+def compare_cuts(program, seed):
+    options = ["--random", str(seed), "1", "--outages", "0", "--other-cuts", "4"]
+    command = [program.path.with_name("solve_study"), *options]
+    result = subprocess.run(command, capture_output=True, text=True, check=False)
+    assert result.returncode == ("FAULT" in result.stdout), result.stderr
+    promised("FAULT" not in result.stdout, result.stdout)
+
+
+@open_bug("borders-choose-where-no-state-is-canonical")
+def test_cuts_agree_where_the_canonical_sequence_finds_nothing(program):
+    compare_cuts(program, 805633084)
+    compare_cuts(program, 805884159)
+    compare_cuts(program, 61009740)
