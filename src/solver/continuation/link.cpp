@@ -8,6 +8,7 @@
 #include "solver/algebra/boundary_system.hpp"
 #include "solver/area/plant_response.hpp"
 #include "solver/codec/path_code.hpp"
+#include "solver/continuation/method.hpp"
 #include "solver/continuation/tracer.hpp"
 
 namespace tieline::solver {
@@ -240,14 +241,10 @@ bool is_straight(std::span<const peer::LinkAnswer> answers) {
 
 // A link from a state to itself has no bend of its own, so the areas judge just the step that they are given.
 Task<bool> is_near_curve_elsewhere(Coordinator& coordinator, CheckedPoint state, double allowed_pu) {
-  // An area that magnifies a smaller step of its X-nodes so far is all but singular, and fails any link.
-  constexpr double negligible_share = 0.02;
-  std::vector<double> step = state->corrector.boundary;
-  if (state.others().empty() || std::all_of(step.begin(), step.end() - 2, [=](double each) {
-        return std::abs(each) < negligible_share * allowed_pu;
-      })) {
+  if (state.others().empty() || outage_tolerance.is_met_at(state, state->at.parameter)) {
     co_return true;
   }
+  std::vector<double> step = state->corrector.boundary;
   std::ranges::transform(step, step.begin(), [=](double each) { return each * largest_miss_pu / allowed_pu; });
   std::vector<peer::LinkQuestion> questions(state.others().size());
   for (std::size_t party = 0; party < questions.size(); ++party) {
@@ -283,10 +280,18 @@ Task<bool> are_linked(Coordinator& coordinator, CheckedPoint from, CheckedPoint 
 
 peer::LinkAnswer answer_link(const Interior& from, const Interior& to, const peer::LinkQuestion& question) {
   require(question.ends_size() == 2, "a link has two ends");
-  const Way way(from, to);
   peer::LinkAnswer answer;
   const bool is_first = question.ends(0).has_step();
   const std::size_t rows = 2 * from.ties().size() + 2;
+  if (&from == &to && !is_first) {
+    const ReducedArea straight(to, to.state().slack, {});
+    answer.set_bends(
+        !(length_of(to, straight.expand(restore(question.ends(0).miss(), rows), false)) <= largest_miss_pu));
+    answer.add_ends();
+    answer.add_ends();
+    return answer;
+  }
+  const Way way(from, to);
   std::array<std::vector<Pair>, 2> steps;
   for (const int end : {0, 1}) {
     const Interior& area = end == 0 ? from : to;

@@ -16,7 +16,8 @@ namespace tieline::solver {
 Task<bool> are_linked(Coordinator& coordinator, CheckedPoint from, CheckedPoint to);
 
 /// Whether the Newton step that would remove the ties' mismatches moves no bus of another area further than that. One
-/// near a nose of its own magnifies a step that its X-nodes hardly show. It takes an exchange unless the step is tiny.
+/// near a nose of its own magnifies a step that its X-nodes hardly show. It takes an exchange unless the state is as
+/// exact as a result.
 Task<bool> is_near_curve_elsewhere(Coordinator& coordinator, CheckedPoint state, double allowed_pu);
 
 /// An area's side of that. Both ends are evaluated, and have factors.
