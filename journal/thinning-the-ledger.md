@@ -52,3 +52,4 @@ The history checker, with 22 real centers on three cores of an overloaded machin
 which the simulator then showed plainly. A collector knows first that its slot is decided, so under a steady stream of declarations it took every next slot, and 17 of 18 refusals
 missed a limit of 0.6 s. It now leaves two round trips free after each, and a proposer's own records go before those that it has collected. The table is from before that, which moved
 only the declarations much: among 300 centers all are decided after 1.7 s in place of 1.3.
+The same history run then kept every promise. The machine's load differed, so that does not show that this flaw alone had made the refusal late.
