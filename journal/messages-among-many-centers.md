@@ -33,6 +33,9 @@ All together, `members-120` took 17 to 26 s, 211 to 244 CPU-s, 17 GB and 408,000
 303 to 89 CPU-s. That run also had a third of the hard outages, and the ledger's thinner traffic, so the gain is not this page's alone. It predates the divided announcements.
 The aim of a third of the CPU is missed: what is left is spread over the frames, and the workers take half.
 
+`members-300`, with one replica each on the same cores and a deadline of 58 s, took 34 to 44 s, 425 to 466 CPU-s, 26 GB and 1.7 to 2.0 million messages in three
+snapshots. At least two were hurried by the deadline, and the answers were not checked. Idle, its 300 replicas used 0.9 cores over loopback.
+
 In the simulator, 100 centers of three now meet the bounds on each halving, again with the ledger's changes:
 
 | Of a core and 100 Mbit/s for each center | All | 1/2 | 1/4 | 1/8 |
