@@ -411,6 +411,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [sanitizers](sanitizers.md) | Runs under the sanitizers |
 | [seal-request-overtakes-a-manifest](seal-request-overtakes-a-manifest.md) | A seal's request overtook a manifest |
 | [second-reading-of-changed-tests](second-reading-of-changed-tests.md) | A second reading of the tests changed since 6a32d80 |
+| [second-reading-of-controls-and-speed](second-reading-of-controls-and-speed.md) | A second reading of the tests and bounds changed since 14755bd |
 | [self-restart-trips-over-the-running-rm](self-restart-trips-over-the-running-rm.md) | A replica restarted into the removal of its folder, and exited |
 | [series-compensated-line-taken-for-the-lower-branch](series-compensated-line-taken-for-the-lower-branch.md) | A series-compensated line was taken for the lower branch |
 | [short-lines-and-no-constant-power-load](short-lines-and-no-constant-power-load.md) | Short lines were wrong where all load is shunts |

@@ -3,6 +3,7 @@
 import subprocess
 from pathlib import Path
 
+import pytest
 from open_bugs import open_bug, promised
 from steps import publish
 
@@ -25,16 +26,11 @@ def test_three_cuts_give_one_base_case(program, tmp_path):
     promised(gap_pu < 1e-4, gap_pu)
 
 
-def compare_cuts(program, seed):
+@open_bug("borders-choose-where-no-state-is-canonical")
+@pytest.mark.parametrize("seed", [805633084, 805884159, 61009740])
+def test_cuts_agree_where_the_canonical_sequence_finds_nothing(program, seed):
     options = ["--random", str(seed), "1", "--outages", "0", "--other-cuts", "4"]
     command = [program.path.with_name("solve_study"), *options]
     result = subprocess.run(command, capture_output=True, text=True, check=False)
     assert result.returncode == ("FAULT" in result.stdout), result.stderr
     promised("FAULT" not in result.stdout, result.stdout)
-
-
-@open_bug("borders-choose-where-no-state-is-canonical")
-def test_cuts_agree_where_the_canonical_sequence_finds_nothing(program):
-    compare_cuts(program, 805633084)
-    compare_cuts(program, 805884159)
-    compare_cuts(program, 61009740)

@@ -8,6 +8,7 @@
 
 #include "base/check.hpp"
 #include "base/malformed.hpp"
+#include "proto/packed.pb.h"
 #include "proto/stored.pb.h"
 
 namespace tieline::round::testing {
@@ -423,6 +424,12 @@ void Federation::audit_area(ReplicaId id, const peer::Published& published, cons
     }
   }
   EXPECT_EQ(saved, solved) << "P2: an outage's state was not saved";
+  std::size_t stored = fetch<center::OutageStates>(id, seal.outage_states()).states_size();
+  const auto packed = fetch<center::PackedStates>(id, seal.outage_states());
+  for (const center::PackedStateGroup& group : packed.groups()) {
+    stored += group.rank_steps().count();
+  }
+  EXPECT_EQ(stored, saved.size()) << "P2: a state was saved under a key that the solution lacks";
   center::AreaResults results;
   solver::unpack(fetch_bytes(id, seal.results()), assessment, results);
   EXPECT_TRUE(results.islands_size() > 0 && results.islands(0).has_state());
