@@ -16,3 +16,6 @@ nothing, and if the solution turns up again its blobs are required as usual.
 `backup` still counts a lost solution as incomplete.
 
 **Test.** `tests/bugs/test_restored_center_waits_at_every_later_start.py`.
+
+**A race that was left.** The test failed once when the power cut came about 0.2 s after the restored replicas were ready. The loss was recorded only after
+two waits of 100 ms. Those now begin at 2 ms and grow. That narrows the window and does not close it: a cut inside it still costs a wait, and no data.

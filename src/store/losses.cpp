@@ -1,17 +1,24 @@
 #include "store/losses.hpp"
 
+#include <algorithm>
+
 namespace tieline::store {
 namespace {
 
 /// Leaves the protocol thread to other work for most of the time.
 constexpr Duration step_interval = std::chrono::milliseconds(10);
-constexpr Duration wait_interval = std::chrono::milliseconds(100);
+
+/// A power cut before a loss is recorded makes the next start wait for all replicas, so the first looks come soon.
+Duration pause_after(Duration waited) {
+  return std::clamp<Duration>(waited / 8, std::chrono::milliseconds(2), std::chrono::milliseconds(100));
+}
 
 }  // namespace
 
-void Losses::start(bool accepted) {
+void Losses::start(bool accepted, Duration waited) {
   if (!context_.witness.enrolled()) {
-    context_.runtime.after(wait_interval, [this, accepted] { start(accepted); });
+    context_.runtime.after(pause_after(waited),
+                           [this, accepted, waited] { start(accepted, waited + pause_after(waited)); });
     return;
   }
   accepted_ = accepted;
@@ -43,10 +50,12 @@ void Losses::look_after(std::uint64_t slot) {
   unaccounted(holdings).empty() ? move_past(holdings) : await_polls(holdings, Polls(followers_));
 }
 
-void Losses::await_polls(const Witness::Holdings& holdings, const Polls& polls) {
+void Losses::await_polls(const Witness::Holdings& holdings, const Polls& polls, Duration waited) {
   const std::vector<std::string> names = unaccounted(holdings);
   if (!names.empty() && !accepted_ && polls.finished() < followers_.size()) {
-    context_.runtime.after(wait_interval, [this, holdings, polls] { await_polls(holdings, polls); });
+    context_.runtime.after(pause_after(waited), [this, holdings, polls, waited] {
+      await_polls(holdings, polls, waited + pause_after(waited));
+    });
     return;
   }
   for (const std::string& name : names) {

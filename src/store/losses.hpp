@@ -22,12 +22,12 @@ class Losses {
       : context_(context), catalog_(catalog), followers_(followers), lost_(lost) {}
 
   /// Goes once through the ledger. If an operator has `accepted` the loss of what absent replicas hold, it asks nobody.
-  void start(bool accepted);
+  void start(bool accepted, Duration waited = {});
 
  private:
   [[nodiscard]] std::vector<std::string> unaccounted(const Witness::Holdings& holdings) const;
   void look_after(std::uint64_t slot);
-  void await_polls(const Witness::Holdings& holdings, const Polls& polls);
+  void await_polls(const Witness::Holdings& holdings, const Polls& polls, Duration waited = {});
   void move_past(const Witness::Holdings& holdings);
 
   const Context& context_;
