@@ -27,7 +27,7 @@ LONGEST_FIRST = (
     "test_amendments_under_load.py",
     "test_backup_and_verify.py",
     "test_after_a_cut.py",
-    "tests/bugs/",
+    *(f"tests/{subject}/" for subject in ("round", "ledger", "store", "node", "solver", "api", "cli")),
     "test_old_disks.py",
 )
 """Parts of tests' names, from `--durations`. These start first, so that none is left to run alone at the end."""

@@ -17,7 +17,7 @@ from history import machines
 from history.client import read_nodes
 from history.crowd import await_health
 from history.machines import Machine
-from tests.cluster.delay import Delay
+from tests.support.delay import Delay
 
 AREAS, REPLICAS = 6, 3
 BYTES_PER_S, BUFFER_S = 10e6 / 8, 0.05

@@ -14,7 +14,7 @@
 namespace tieline::node {
 namespace {
 
-/// A second gained nothing, and cost CPU time (journal/a-snapshots-critical-path.md).
+/// A second gained nothing, and cost CPU time (journal/decisions/snapshots/a-snapshots-critical-path.md).
 constexpr unsigned reserved_workers = 1;
 
 NodeConfig with_own_folder(NodeConfig config) {

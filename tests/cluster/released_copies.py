@@ -1,6 +1,6 @@
 """A backup and an archive that a released program made of its kept data. Run this to keep those of another release:
 
-PYTHONPATH=. python3 tests/cluster/released_copies.py RELEASED_PROGRAM NAME
+PYTHONPATH=.:tests/support python3 tests/cluster/released_copies.py RELEASED_PROGRAM NAME
 """
 
 from __future__ import annotations

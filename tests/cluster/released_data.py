@@ -1,6 +1,6 @@
 """Data that a released program stored, and the answers that it gave. Run this to keep those of another release:
 
-PYTHONPATH=. python3 tests/cluster/released_data.py RELEASED_PROGRAM NAME
+PYTHONPATH=.:tests/support python3 tests/cluster/released_data.py RELEASED_PROGRAM NAME
 """
 
 from __future__ import annotations

@@ -1,6 +1,6 @@
 """Outages that 0.3.0 stored in areas whose equations have twin roots. This keeps those of a case:
 
-PYTHONPATH=. python3 tests/cluster/test_released_twins.py RELEASED_PROGRAM CASE
+PYTHONPATH=.:tests/support python3 tests/cluster/test_released_twins.py RELEASED_PROGRAM CASE
 """
 
 import json

@@ -585,7 +585,7 @@ BUGS = (
             Check(
                 "real processes",
                 ("tieline",),
-                (sys.executable, "-m", "pytest", "tests/bugs/test_margin_of_a_large_network_passes_a_turn.py"),
+                (sys.executable, "-m", "pytest", "tests/solver/test_margin_of_a_large_network_passes_a_turn.py"),
                 "BrokenPromise",
             ),
         ),

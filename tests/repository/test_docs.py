@@ -3,8 +3,12 @@
 import re
 from pathlib import Path
 
+import pytest
+
+from journal.index import JOURNAL, KINDS, index
+
 ROOT = Path(__file__).parents[2]
-PAGES = [*sorted(ROOT.glob("*.md")), *sorted(ROOT.glob("docs/*.md")), *sorted(ROOT.glob("journal/*.md"))]
+PAGES = [*sorted(ROOT.glob("*.md")), *sorted(ROOT.glob("docs/**/*.md")), *sorted(ROOT.glob("journal/**/*.md"))]
 
 
 def prose(page):
@@ -32,7 +36,15 @@ def test_every_link_resolves():
     assert broken == []
 
 
-def test_the_index_lists_every_journal_entry():
-    index = ROOT / "journal/README.md"
-    listed = {file.name for file, _ in links(index)} | {index.name}
-    assert [entry.name for entry in ROOT.glob("journal/*.md") if entry.name not in listed] == []
+def test_every_journal_entry_is_filed_under_a_subject():
+    subjects = re.findall(r"^\| `([a-z-]+)` \|", (JOURNAL / "README.md").read_text(), re.M)
+    folders = {JOURNAL / kind / subject for kind in KINDS for subject in subjects}
+    entries = [page for page in JOURNAL.glob("**/*.md") if page.name != "README.md"]
+    assert [entry.name for entry in entries if entry.parent not in folders] == [], "see journal/README.md"
+
+
+@pytest.mark.parametrize("kind", KINDS)
+def test_the_index_lists_every_journal_entry(kind):
+    """In any order, since a merge keeps the new lines of both sides as they come."""
+    kept = (JOURNAL / kind / "README.md").read_text()
+    assert set(kept.splitlines()) == set(index(kind).splitlines()), "run journal/index.py"

@@ -1,4 +1,4 @@
-"""The README's known issues are exactly the bugs that have a test marked as open."""
+"""The known issues are exactly the bugs that have a test marked as open."""
 
 import re
 from pathlib import Path
@@ -13,10 +13,7 @@ def marked_as_open():
 
 
 def listed():
-    """A bug's name stands in backticks, or is the name of a test file that is linked."""
-    section = "".join(re.findall(r"^## Known issues\n(.*?)(?=^## |\Z)", (ROOT / "README.md").read_text(), re.M | re.S))
-    linked = {name.replace("_", "-") for name in re.findall(r"tests/bugs/test_(\w+)\.py", section)}
-    return set(re.findall(rf"`({NAME})`", section)) | linked
+    return set(re.findall(rf"`({NAME})`", (ROOT / "docs/known-issues.md").read_text()))
 
 
 def test_every_open_bug_is_a_known_issue():

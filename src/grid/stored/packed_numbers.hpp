@@ -1,7 +1,7 @@
 #pragma once
 
 // Columns of numbers for storage. Digests rest on the bytes, so these depend on the values alone, which no compression
-// library promises. See journal/what-is-kept-for-good.md.
+// library promises. See journal/decisions/results/what-is-kept-for-good.md.
 
 #include <cstdint>
 #include <span>

@@ -2,7 +2,8 @@
 
 // The solver takes and frees vectors of a few sizes again and again. The C library merges each with its cold
 // neighbours, sorts it into a list and splits it again, all under one lock. Here sizes are rounded up to classes, and
-// the last few MB that were freed wait in a stack for each class. See journal/what-the-cluster-adds.md.
+// the last few MB that were freed wait in a stack for each class. See
+// journal/decisions/runtime/what-the-cluster-adds.md.
 
 #include <cstddef>
 

@@ -2,7 +2,7 @@
 
 // A snapshot takes and frees millions of small blocks, many of them on another thread than took them. The C library
 // merges and splits them under one lock, among cold neighbours. Here blocks of one size share a slab, which comes from
-// block_cache.hpp and goes back once it is empty. See journal/what-a-node-adds-to-the-solver.md.
+// block_cache.hpp and goes back once it is empty. See journal/decisions/runtime/what-a-node-adds-to-the-solver.md.
 
 #include <cstddef>
 

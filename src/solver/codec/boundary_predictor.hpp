@@ -6,7 +6,8 @@
 //   e_j = x_j - round(sum of w_ji e_i, over the pivots i before j)
 //
 // The weights w are the pivoted Cholesky factor of a sample's products, rounded to binary fractions. Every sum is then
-// exact in doubles, so any processor decodes the same. See journal/storing-the-states-after-outages.md.
+// exact in doubles, so any processor decodes the same. See
+// journal/decisions/results/storing-the-states-after-outages.md.
 
 #include <optional>
 #include <string>

@@ -1,7 +1,7 @@
 #pragma once
 
 // The stored form of what is kept for good. Unpacking also reads the plain messages that versions up to 0.4.0 stored,
-// and throws std::runtime_error for anything else. See journal/what-is-kept-for-good.md.
+// and throws std::runtime_error for anything else. See journal/decisions/results/what-is-kept-for-good.md.
 
 #include <optional>
 #include <string>

@@ -1,0 +1,373 @@
+# Bugs
+
+`journal/index.py` writes this page. Do not edit it.
+
+## Backups
+
+- [`verify` failed a sound archive whose detail had expired during the run](backups/archive-fails-verify-when-detail-expires.md)
+- [`archive` replaced its ledger with a shorter one](backups/archive-ledger-goes-back.md)
+- [A sibling's archive counted as a replica's own copy](backups/archive-of-a-sibling-counts-as-a-copy.md)
+- [archive took solutions away from a replica that still ran 0.3.0](backups/archive-under-an-old-replica.md)
+- [A backup lacked a model that had just been confirmed](backups/backup-lacks-a-just-confirmed-model.md)
+- [A backup of a parted replica was called whole](backups/backup-of-a-parted-replica-is-called-whole.md)
+- [A backup of a read-only disk was called whole](backups/backup-of-a-replica-that-cannot-write.md)
+- [`backup` took a replica that gave no answer for a stopped one](backups/backup-takes-a-running-replica-for-stopped.md)
+- [Backups from before an amendment never started](backups/backups-before-an-amendment-never-start.md)
+- [A lost archive still counted as held](backups/lost-archive-still-counted-as-held.md)
+- [The model in force lived only in the archive](backups/model-in-force-only-in-the-archive.md)
+- [A monitor starved a backup](backups/monitor-starves-a-backup.md)
+- [A backup from before a sibling's move made that sibling wait again](backups/old-backup-revives-a-move.md)
+- [`restore` left missing blobs marked as held](backups/restore-marks-missing-blobs-as-held.md)
+- [A restored center confirmed other readings for a published ID](backups/restored-center-confirms-other-readings.md)
+- [After a restore, every start without a sibling waited](backups/restored-center-waits-at-every-later-start.md)
+- [Siblings that archived at the same moment shared one archive](backups/siblings-share-one-archive.md)
+- [A stale charter hides why a restore fails](backups/stale-charter-hides-why-a-restore-fails.md)
+- [A whole backup did not restore](backups/whole-backup-does-not-restore.md)
+
+## Base case
+
+- [Models whose angles had different references could be refused](base-case/areas-on-references-of-their-own-refused.md)
+- [A series capacitor across the border got a snapshot refused](base-case/capacitor-across-the-border-refused-again.md)
+- [`case145` with less than its load was refused](base-case/case145-at-light-load-refused.md)
+- [A state with power circulating round a ring was published](base-case/circulating-flow-published.md)
+- [A closed tie was published past a right angle](base-case/closed-tie-published-past-a-right-angle.md)
+- [One snapshot still chose between two sound roots](base-case/earlier-snapshot-still-chooses-the-root.md)
+- [A flat model with a vector group and a phase shifter was refused](base-case/flat-model-with-a-dy5-transformer-refused.md)
+- [A search that the clock had ended passed for a whole one](base-case/haste-publishes-a-solvable-island-as-unsolved.md)
+- [An idle bus hid the lower branch](base-case/idle-midpoint-hides-the-lower-branch.md)
+- [The search from the last solution could restart the fresh one](base-case/last-solution-restarts-the-fresh-search.md)
+- [One rule for accepting a root](base-case/low-root-published-and-kept.md)
+- [A low root with every plant at QMAX](base-case/low-root-with-every-plant-at-qmax.md)
+- [A lower root was published short of a right angle](base-case/lower-root-short-of-a-right-angle.md)
+- [A minor island on the lower branch](base-case/minor-island-published-on-the-lower-branch.md)
+- [A feeder near its nose hid another's lower root](base-case/near-nose-feeder-hides-a-lower-root.md)
+- [Making up a shunt's draw hid a lower root](base-case/negative-conductance-publishes-a-lower-root.md)
+- [Few units with little reactive range got solvable cases refused](base-case/one-regulating-unit-base-case-refused.md)
+- [A line opened by its reactance got every snapshot refused](base-case/open-line-with-charging-refuses-snapshot.md)
+- [Unequal halves of a tie got a snapshot refused](base-case/own-half-of-a-compensated-tie-refused.md)
+- [A low bus that a plant props up was taken for the lower branch](base-case/propped-up-low-bus-refused.md)
+- [The reason for a refusal depended on earlier snapshots](base-case/refusal-reason-depends-on-earlier-snapshots.md)
+- [A weak resistive branch beside a shifter got a snapshot refused](base-case/resistive-branch-beside-a-shifter-refuses-snapshot.md)
+- [A ring bus of resistive breakers is refused](base-case/ring-of-resistive-breakers-refused.md)
+- [A series-compensated line was taken for the lower branch](base-case/series-compensated-line-taken-for-the-lower-branch.md)
+- [A small island that lacked power was solved](base-case/shortfall-solved-in-a-small-island.md)
+- [A base case between two sound roots was refused](base-case/solvable-base-case-refused-between-two-roots.md)
+- [Sound snapshots refused for ever](base-case/sound-snapshots-refused-for-ever.md)
+- [Any negative reactance let an idle bus hide the lower branch](base-case/star-point-hides-the-lower-branch-again.md)
+- [The signs of the lower branch, checked under less load](base-case/tapped-series-compensated-line-refused.md)
+- [A minor island with no solution made the whole snapshot late](base-case/unsolvable-minor-island-refuses-the-snapshot.md)
+- [A weak feeder hid the lower branch of a whole grid](base-case/weak-feeder-hides-the-lower-branch.md)
+
+## Clients
+
+- [Leads on the clients](clients/client-leads.md)
+- [The console dropped the banner of a refusal](clients/console-drops-the-refusal-banner.md)
+- [The console kept another history's findings](clients/console-keeps-another-historys-findings.md)
+- [The console had no banner for a dark island](clients/console-no-banner-for-dark-island.md)
+- [The console withheld a solution for the one before](clients/console-withholds-a-solution-for-the-one-before.md)
+- [A DataFrame's end row was not judged as documented](clients/dataframe-end-row-not-as-documented.md)
+- [A DataFrame turned 1,104 into 1](clients/dataframe-reads-1104-as-1.md)
+- [A DataFrame with rows after its end was taken](clients/dataframe-rows-after-end.md)
+- [A DataFrame's text was not judged as a file's](clients/dataframe-skips-file-rules.md)
+- [A delayed registration puts an old model back](clients/delayed-registration-puts-an-old-model-back.md)
+- [A stream that broke before its first event lost outcomes](clients/event-stream-opens-without-an-id.md)
+- [The event stream went silent at a parted replica](clients/events-stall-at-parted-replica.md)
+- [Too many violations hid the whole area](clients/many-violations-hide-the-whole-area.md)
+- [The metrics misled after a start](clients/metrics-mislead-after-a-start.md)
+- [A scrape of /metrics crashed the replica](clients/metrics-scrape-crashes-replica.md)
+- [A scrape of /metrics tore a solution](clients/metrics-scrape-gives-torn-solution.md)
+- [One read exhausted the memory](clients/one-read-exhausts-memory.md)
+- [A parted replica refused its old solutions](clients/parted-replica-refuses-old-solutions.md)
+- [A paused replica put an old model back](clients/paused-replica-puts-an-old-model-back.md)
+- [The Python client failed at a structure with no fields](clients/python-client-fails-at-an-empty-struct.md)
+- [A case with an odd `bus` gave way to another in the same file](clients/python-client-registers-the-other-case.md)
+- [The Python client wrote out an unused full matrix](clients/python-client-spells-out-a-dense-matrix.md)
+- [The Python client wrote out every cell of a sparse matrix](clients/python-client-spells-out-unused-matrices.md)
+- [The Python client dropped a MAT file's fields](clients/python-mat-drops-fields.md)
+- [The Python client blamed the healthy centers](clients/python-wait-blames-the-healthy-centers.md)
+- [A replica that restarted itself left a client waiting for ever](clients/restart-strands-a-connection.md)
+- [A solution was shown, and healthy siblings denied it](clients/shown-solution-denied-by-healthy-siblings.md)
+- [Six tabs of the console froze](clients/six-console-tabs-freeze.md)
+- [A link with a token does nothing in a tab that is already open](clients/token-link-ignored-by-an-open-tab.md)
+- [A parted replica called a published snapshot pending](clients/wait-stays-pending-at-parted-replica.md)
+- [Waiting reads leaked at a stop](clients/waiting-reads-leak-at-a-stop.md)
+- [`watch` skipped outcomes after every center was restored](clients/watch-skips-outcomes-after-a-restore.md)
+- [A quiet `watch` still skips outcomes after every center is restored](clients/watch-still-skips-after-a-restore.md)
+
+## Commands
+
+- [A card carried no DC lines](commands/card-carries-no-dc-lines.md)
+- [`down` left running the replicas of a center whose folder is a link](commands/down-misses-a-linked-center.md)
+- [export gave the wrong exit codes](commands/export-exit-codes.md)
+- [export hid a solution's age, and an island with no solution](commands/export-hides-age-and-unsolved-island.md)
+- [An export with iron losses solved to other voltages](commands/export-with-iron-losses-solves-elsewhere.md)
+- [An export with a zero impedance could not be solved](commands/export-with-zero-impedance-unsolvable.md)
+- [Leads in the operator's commands](commands/leads-in-the-operators-commands.md)
+- [Files with another extension were skipped](commands/misnamed-study-files-skipped.md)
+- [The operator's folder never learned an adopted charter](commands/operators-folder-never-gets-the-charter.md)
+- [Three small faults of pack, split and backup](commands/pack-split-and-backup-leads.md)
+- [The commands blamed the healthy centers](commands/replay-blames-the-healthy-centers.md)
+- [A running replay kept a replaced model](commands/replay-keeps-the-old-model.md)
+- [replay lost its model at a parted replica](commands/replay-loses-its-model-at-a-parted-replica.md)
+- [replay passed over a model that was loaded again](commands/replay-passes-over-a-reloaded-model.md)
+- [replay solved a model that had been taken back](commands/replay-solves-a-withdrawn-model.md)
+- [After an upgrade and a restore, `up` passed over the lost newest model](commands/reread-model-passed-over-after-a-restore.md)
+- [A restart put a replaced model back](commands/restart-puts-a-replaced-model-back.md)
+- [A restore lost a rollback, and `up` did not make it again](commands/restore-loses-a-rollback.md)
+- [A rollback at an upgrade was passed over](commands/rollback-at-an-upgrade-is-passed-over.md)
+- [A rollback beside an earlier release's replicas was passed over](commands/rollback-beside-old-replicas-is-passed-over.md)
+- [A folder named `Snapshots` is passed over](commands/snapshots-folder-with-a-capital-passed-over.md)
+- [After a restore, `up` put an outdated model over the newest](commands/up-after-a-restore-puts-an-old-model-back.md)
+- [After a restore, `up` made a rollback again that had been undone](commands/up-after-a-restore-revives-an-undone-rollback.md)
+- [`up` passed over changed files](commands/up-passes-over-changed-files.md)
+- [`up` stopped a healthy replica over a model that was no longer used](commands/up-stops-a-replica-over-a-stale-model.md)
+- [`up` undoes a rollback that was made over HTTP](commands/up-undoes-a-rollback-over-http.md)
+- [An upgrade gave a center a second model](commands/upgrade-registers-a-second-model.md)
+
+## Controls
+
+- [Outages ignored a DC setpoint that only the snapshot gave](controls/converter-starts-to-hold-voltage.md)
+- [A unit with a huge PMAX lost its room to go down](controls/huge-pmax-loses-its-room-down.md)
+- [Iron losses stayed when a transformer opened](controls/iron-losses-stay-when-a-transformer-opens.md)
+- [A huge PMAX got the snapshot refused](controls/largest-number-as-pmax.md)
+- [A huge reactive limit gave a unit 0 MVAr](controls/largest-number-as-reactive-limit.md)
+- [The trip of a remote plant was called a collapse](controls/remote-plants-trip-called-a-collapse.md)
+- [A standby DC line with swapped limits was published out of balance](controls/standby-dc-line-with-swapped-limits.md)
+
+## Fast path
+
+- [A coupler on a feeder of kilowatts](fast-path/a-coupler-on-a-feeder.md): A state that was stored whole kept the error of a coupler's rounding
+- [A feeder with a coupler of no impedance on one of its own buses is inexact](fast-path/coupler-on-the-feeder-still-inexact.md)
+- [A coupler of no impedance widened the tolerance of a feeder](fast-path/coupler-widens-a-feeders-tolerance.md)
+- [A stray switch turned the narrow tolerances off](fast-path/debug-switch-turns-the-tolerances-off.md)
+- [Outages of many rows exhausted a replica's memory](fast-path/large-outages-exhaust-memory.md)
+- [Rings of cables sent nearly every outage down the general path](fast-path/meshed-feeders-all-take-the-general-path.md)
+- [Solved outages were four tolerances out at the far end of a long area](fast-path/outage-angles-out-by-four-tolerances.md)
+- [A bus that hangs on weak ties was solved 5e-4 pu from exact](fast-path/outage-inexact-behind-a-reserve-tie.md)
+- [Outages on a low-voltage feeder were 17 tolerances out](fast-path/outage-inexact-on-low-voltage-feeders.md)
+- [A solved outage was inexact where one unit had all the headroom](fast-path/outage-inexact-with-little-headroom.md)
+- [A board on its reserve cable was 50 tolerances out](fast-path/reserve-feed-escapes-the-narrow-tolerance.md)
+- [A feeder left on a neighbour's cable was solved 0.005 pu from exact](fast-path/reserve-tie-escapes-the-narrow-tolerance.md)
+- [Short lines were wrong where all load is shunts](fast-path/short-lines-and-no-constant-power-load.md)
+- [An answer was rebuilt from the wrong predecessor](fast-path/wrong-outage-after-a-kill-among-unlike-processors.md)
+
+## Files
+
+- [A branch into itself wrote past a heap block](files/branch-into-itself-corrupts-the-heap.md)
+- [A branch into itself killed every replica of a center](files/branch-into-itself-kills-a-center.md)
+- [A comma still split a number](files/comma-still-splits-a-number.md)
+- [A damaged MAT file took much memory](files/damaged-mat-file-takes-much-memory.md)
+- [Ditto marks swallowed rows](files/ditto-marks-swallow-rows.md)
+- [A file cut inside its last number was taken](files/file-cut-inside-its-last-number-is-taken.md)
+- [The first of two joined files was dropped](files/first-of-two-joined-files-dropped.md)
+- [A MAT file of version 7.3 with many names is refused](files/hdf5-mat-file-with-many-names-refused.md)
+- [A MAT file of version 7.3 with cells of structures was refused](files/mat-73-with-cells-of-structures-refused.md)
+- [The `order` of a solved case was taken for the case](files/mat-of-loose-tables-with-order-refused.md)
+- [A MAT file was refused for a sparse matrix beside the case](files/mat-refused-for-a-sparse-matrix-beside.md)
+- [A MATLAB `table` in a case was read as empty](files/mat-table-object-read-as-empty.md)
+- [A sound MAT file with a MATLAB string was refused as damaged](files/mat-with-strings-refused-as-damaged.md)
+- [A last table that had lost its name was dropped](files/mat-zeroed-last-table-dropped.md)
+- [Octave's blocks were misread](files/octave-blocks-misread.md)
+- [Rows above the header were dropped](files/rows-above-the-header-dropped.md)
+- [A table was passed over and never named](files/table-passed-over-and-never-named.md)
+- [1,104.00 MW was read as 1 MW](files/thousands-separator-read-as-comment.md)
+
+## Hard outages
+
+- [A collapse that no center names](hard-outages/collapse-that-no-center-names.md)
+- [A verdict depended on the other outages in the list](hard-outages/collapse-though-a-solution-lies-beyond.md)
+- [Nothing bounded the work of a snapshot's hard outages](hard-outages/collapses-flood-the-links-of-a-small-network.md)
+- [Most collapses of a large network were searched for a root beyond](hard-outages/every-collapse-seeks-a-root-beyond.md)
+- [Three mistakes in what a faint fall of voltage shows](hard-outages/faint-falls-of-voltage.md)
+- [A nose is probed before it counts](hard-outages/false-collapse-depends-on-earlier-snapshots.md)
+- [The loss of the last regulating unit, in long steps](hard-outages/last-regulating-unit-lost-in-large-areas.md)
+- [Losing the last regulating unit still left outages unsolved](hard-outages/last-regulating-unit-lost-still-unsolved.md)
+- [The loss of the last unit that holds a voltage](hard-outages/last-regulating-unit-lost.md)
+- [At light load, an outage that raises the voltages was called a collapse](hard-outages/light-load-outage-called-a-collapse.md)
+- [Lockstep at doubtful noses fills the cycle](hard-outages/lockstep-at-noses-fills-the-cycle.md)
+- [A lower root was published after a unit tripped](hard-outages/lower-branch-published-after-a-unit-trips.md)
+- [A margin of 0 for 0.41](hard-outages/margin-depends-on-the-last-snapshot.md)
+- [A large network's long steps can pass over a turn](hard-outages/margin-of-a-large-network-passes-a-turn.md)
+- [An update of a Jacobian gave the determinant the wrong sign](hard-outages/margin-out-without-a-series-capacitor.md)
+- [A feeder of little power got a margin past its nose](hard-outages/margin-too-high-on-a-low-power-feeder.md)
+- [A margin was cut to fit a last state far before the nose](hard-outages/margin-too-low-in-long-steps.md)
+- [Long steps passed the first nose in networks of plain lines](hard-outages/margin-wrong-without-series-capacitors.md)
+- [A false collapse where the search of limit states ended too soon](hard-outages/nose-at-a-flat-curve-is-a-switchback.md)
+- [A margin named the share at which a voltage reached 0.05 pu](hard-outages/nose-at-a-voltage-too-low-to-follow.md)
+- [The first long step crossed to another branch, and that passed for a nose](hard-outages/nose-rests-on-the-first-long-step.md)
+- [Wide groups lose collapses, and double the memory](hard-outages/side-searches-spend-the-snapshots-budget.md)
+- [A solvable outage was left undetermined among others](hard-outages/solvable-outage-left-undetermined.md)
+- [A solvable outage left undetermined by the cut](hard-outages/solvable-outage-undetermined-by-the-cut.md)
+- [In a large area, limits that switched together passed for a nose](hard-outages/switchback-in-a-large-area-is-a-collapse.md): In a large network, a switchback can still pass for a nose
+- [Easy outages are undetermined beside a feeder of a few kilowatts](hard-outages/tiny-feeder-leaves-easy-outages-undetermined.md)
+- [A doubtful margin stood though lockstep had not reached it](hard-outages/undecided-lockstep-leaves-a-wrong-margin.md)
+- [Wrong verdicts on random networks](hard-outages/wrong-verdicts-on-random-networks.md)
+
+## Ledger
+
+- [A replica that lost its database at an amendment took itself for replaced](ledger/amendment-beside-damage-ends-the-replica.md)
+- [An amendment stopped a center whose dead replica had excused both siblings](ledger/amendment-stops-a-center-whose-survivors-were-both-excused.md)
+- [An amendment stopped a center whose dead replica had excused a sibling](ledger/amendment-stops-a-center-with-one-dead-replica.md)
+- [An amendment stopped a federation in which most centers lacked a replica](ledger/amendment-with-a-dead-replica-in-most-centers.md)
+- [An approval said "drops" for an amendment that brought an authority back](ledger/approval-says-drop-while-it-adds.md)
+- [An amendment made a confirmed submission invalid](ledger/confirmed-submission-refused-after-amendment.md)
+- [A replaced machine that systemd starts again ousts its successor](ledger/crashed-old-machine-ousts-its-successor.md)
+- [A tenure that a start could not learn was never ended](ledger/forgotten-tenure-makes-a-move-again.md)
+- [Founders with different charters looked healthy](ledger/founders-with-other-settings-look-healthy.md)
+- [Replicas that could not store an amendment got every snapshot refused](ledger/full-minority-stalls-all-after-an-amendment.md)
+- [A replaced machine with a full disk never exits](ledger/full-old-machine-never-exits.md)
+- [A growth waited for one dead replica](ledger/growth-waits-for-one-dead-replica.md)
+- [Leads on starts and health that were ruled out](ledger/leads-on-starts-and-health.md)
+- [A center that had left went on serving](ledger/leaver-goes-on-serving.md)
+- [A center that was down when it left went on serving](ledger/leaver-that-was-down-goes-on-serving.md)
+- [Fetches of the ledger flooded a slow link](ledger/ledger-fetches-flood-a-slow-link.md)
+- [Commands on a replica's machine went to old addresses](ledger/machines-never-learn-of-a-moved-replica.md)
+- [A new disk behind a symbolic link counted as a move](ledger/new-disk-behind-a-link-counts-as-a-move.md)
+- [A folder from before a center grew made `latest` go back](ledger/old-charter-file-makes-latest-go-back.md)
+- [An amendment put senseless limits of a pending snapshot in use](ledger/pending-snapshot-solved-with-swapped-limits.md)
+- [A repeat was refused under new settings](ledger/repeat-refused-under-new-settings.md)
+- [A replaced machine came back, and voted beside its replacement](ledger/replaced-machine-returns.md)
+- [A machine that was replaced while cut off gives an old `latest`](ledger/replaced-machine-serves-an-old-latest.md)
+- [A solution that was sealed again was dropped as a duplicate](ledger/resealed-solution-dropped-as-duplicate.md)
+- [A start waits for dead machines](ledger/start-waits-for-dead-machines.md)
+- [A stray disk wrote a foreign charter over federation.toml](ledger/stray-disk-overwrites-the-charter.md)
+- [A charter that met a full disk was never saved again](ledger/unsaved-charter-is-never-retried.md)
+- [A replaced machine that restarted itself ousted its successor](ledger/wiped-old-machine-ousts-its-successor.md)
+- [A machine that hung through an amendment ousted its successor](ledger/woken-old-machine-ousts-its-successor.md)
+
+## Network
+
+- [A busy replica fell behind its sockets](network/busy-replica-falls-behind-its-sockets.md): A busy replica read too few frames, and its center seemed to have no majority
+- [A connection stuck when its route became near](network/connection-stuck-when-the-route-becomes-near.md)
+- [A cut to some peers collapsed the pace to all others](network/cut-collapses-the-pace.md)
+- [Packets that the machine's own queue dropped stayed in flight for ever](network/dropped-packets-stay-in-flight.md)
+- [One malformed message stopped every replica that got it](network/malformed-message-stops-replicas.md)
+- [One cut link stalled every exchange](network/one-cut-link-stalls-every-exchange.md)
+- [Sound peers were called malformed](network/sound-peers-called-malformed.md)
+- [A live peer that stalled for 5 s was dropped](network/stalled-peer-is-dropped.md)
+- [The stated size of a rounded list took all memory](network/stated-size-of-a-list-takes-all-memory.md)
+
+## Results
+
+- [A huge reference angle made outages unreadable](results/huge-angle-makes-outages-unreadable.md)
+- [Idle equipment, negative load, and powers that are not known](results/idle-equipment-and-negative-load.md): Dead equipment raised an alarm, and a lost infeed was lost load
+- [A collapse's last state was 404 in another island](results/last-state-404-in-another-island.md)
+- [A last state showed reserve that a plant lacked](results/last-state-misreports-reactive-output.md)
+- [A collapse's last state was out of balance at the ties](results/last-state-out-of-balance-at-the-ties.md)
+- [A last state had no share at its dark owner](results/last-state-share-null-at-a-dark-owner.md)
+- [A collapse listed part of its dark load](results/losses-listed-under-a-collapse.md)
+- [Embedded generation cancels lost load](results/lost-load-cancelled-by-embedded-generation.md)
+- [A solution read differently once a center joined](results/old-solution-changes-when-a-center-joins.md)
+- [A solved outage of a weak area with no tie cannot be read](results/outage-of-a-weak-area-cannot-be-read.md)
+- [Outages could not be read beside a dummy branch](results/outage-unreadable-beside-a-dummy-branch.md)
+- [An outage's view lost the buses that gave way](results/outage-view-loses-gave-way.md)
+- [Solutions were not in full precision](results/solutions-lost-digits.md)
+- [After an upgrade, an outage read back on a twin root](results/upgrade-reads-an-old-outage-on-a-twin-root.md)
+- [Losses left out what is lost at units](results/what-is-lost-at-units.md)
+
+## Runtime
+
+- [An absent sibling seconds a fast clock](runtime/absent-sibling-seconds-a-fast-clock.md)
+- [A replica that was told to stop restarted itself](runtime/damage-undoes-a-stop.md)
+- [One slow clock refused a snapshot](runtime/one-slow-clock-refuses-a-snapshot.md)
+- [A SIGTERM was lost at an amendment](runtime/sigterm-lost-at-an-amendment.md)
+
+## Security
+
+- [An amendment switched all of a center's tokens at once](security/amendment-switches-all-tokens-at-once.md)
+- [Browsers trust a retired key](security/browsers-trust-a-retired-key.md)
+- [A replica with a damaged center key was healthy](security/damaged-center-key-goes-unnoticed.md)
+- [A center that missed the new authorities of all others could not rejoin by itself](security/down-center-locked-out-by-new-authorities.md)
+- [A replica that missed a change of authority could never return](security/down-replica-locked-out-by-new-authority.md)
+- [Backups from before a change of authority did not bring the federation back](security/going-back-past-a-new-authority.md)
+- [No certificate can be issued while a new authority awaits adoption](security/no-certificate-during-a-change-of-authority.md)
+- [Old tokens worked until a restart](security/old-tokens-work-until-a-restart.md)
+- [A renewal shuts out a replica that is still running](security/renewal-shuts-out-a-running-replica.md)
+- [The commands sent the new token to a retired key](security/retired-key-gets-the-new-token.md)
+- [A replica that had missed a retirement let the old key in](security/retired-key-let-in-by-a-returning-replica.md)
+- [A returning replica took a retired key until it heard better](security/retired-key-taken-until-the-news-arrives.md)
+- [A retirement that never reaches a replica](security/retirement-never-reaches-a-replica.md)
+- [A replica that missed every change of authority takes no sibling](security/returning-replica-never-vouched-for.md)
+- [The slack's range gave away a unit](security/slack-range-gives-away-a-unit.md)
+- [status hid a sibling's warnings](security/status-hides-misplaced-keys.md)
+- [Some fields that only steer a solve still cross](security/steering-fields-cross-in-every-snapshot.md)
+- [A survey gives away an exact PMAX](security/survey-gives-away-an-exact-pmax.md)
+- [Dropped tokens went on working behind a symbolic link](security/tokens-behind-a-link-are-not-followed.md)
+
+## Snapshots
+
+- [Work for refused snapshots locked out submissions](snapshots/abandoned-work-locks-out-submissions.md)
+- [A backlog of refusals came late](snapshots/backlog-of-refusals-is-late.md)
+- [Batches waited behind hard outages](snapshots/batches-that-waited-behind-hard-outages.md): Large snapshots were late, though their hard outages were cut short
+- [The fixes made `continent-250k` miss its deadline](snapshots/continent-is-late-after-the-fixes.md)
+- [A cut-off center showed an overdue snapshot as pending](snapshots/cut-off-center-stays-pending.md)
+- [Readings that are only somewhat too heavy are refused as `late`](snapshots/heavy-readings-end-as-late.md)
+- [Readings with no solution were refused as `late`](snapshots/impossible-readings-end-as-late.md)
+- [An incomplete snapshot was pending again after a restart](snapshots/incomplete-is-pending-again-after-a-restart.md)
+- [A refusal after a blackout blamed the submissions, and named nobody](snapshots/late-refusal-forgets-its-stage.md)
+- [Three leads on rounds and links that were ruled out](snapshots/leads-on-rounds-and-links.md)
+- [A snapshot that was refused alone is pending again](snapshots/lone-refusal-is-pending-again.md)
+- [One outage's search could cost the whole snapshot](snapshots/long-searches-make-far-snapshots-late.md)
+- [A low ID stayed pending past its deadline](snapshots/low-id-stays-pending-past-the-deadline.md)
+- [A new disk that was restarted while it waited extended a deadline](snapshots/new-disk-restarted-twice-extends-the-deadline.md)
+- [With no replica fit to combine, one was read from past the end of the list](snapshots/no-replica-fit-to-combine.md)
+- [One replica with a fast clock refused a snapshot for its center](snapshots/one-overdue-replica-refuses-for-its-center.md)
+- [A new disk took a paused replica's late deadline](snapshots/paused-replica-and-a-new-disk-extend-the-deadline.md)
+- [A paused replica gave a snapshot a new deadline](snapshots/paused-replica-extends-the-deadline.md)
+- [A center that was cut off got the healthy ones named](snapshots/refusal-names-healthy-centers.md)
+- [A refusal named nobody after restarts](snapshots/refusal-names-nobody-after-restarts.md)
+- [Old refusals starved new snapshots](snapshots/refusals-starve-new-snapshots.md)
+- [A restarted center is blamed by centers that wake](snapshots/restarted-center-blamed-by-woken-ones.md)
+- [A seal's request overtook a manifest](snapshots/seal-request-overtakes-a-manifest.md)
+- [Submissions waited behind a snapshot that was too much work](snapshots/submissions-wait-behind-too-much-work.md)
+- [Where to look missed a mistake in a model](snapshots/where-to-look-misses-a-mistake-in-the-model.md)
+
+## Storage
+
+- [A blob took the rows' reserve](storage/a-blob-takes-the-reserve.md)
+- [A start crawled beside a hanging disk](storage/catch-up-crawls-beside-a-hanging-disk.md)
+- [A start went round in circles beside a disk that had just begun to hang](storage/catch-up-loops-beside-a-disk-that-begins-to-hang.md)
+- [Catching up never ended on a slow link](storage/catch-up-never-ends-on-a-slow-link.md)
+- [A 409 became a 410](storage/conflict-becomes-a-tie.md)
+- [A 409 becomes a 410 when its rival is lost](storage/conflict-with-a-lost-rival-becomes-a-tie.md)
+- [A damaged header took two gigabytes](storage/damaged-blob-header-takes-two-gigabytes.md)
+- [A damaged row stopped a running replica](storage/damaged-row-stops-a-running-replica.md)
+- [An emptied replica copied the ledger of a stray](storage/emptied-replica-copies-a-strays-ledger.md)
+- [A flipped bit in the log left a mixture of pages](storage/flipped-log-bit-after-a-checkpoint-gives-404.md)
+- [A replica whose folder was emptied under it stayed healthy, and empty](storage/folder-emptied-under-a-running-replica.md)
+- [Full disks took `latest` away](storage/full-disks-take-latest-away.md)
+- [Disks that filled a snapshot apart never became healthy again](storage/full-disks-that-differ-never-restart.md)
+- [A full replica fetched the same blobs again and again](storage/full-replica-fetches-blobs-again.md)
+- [A replica said that it was healthy after it had found its folder emptied](storage/healthy-after-announcing-a-restart.md)
+- [A replica whose disk hung never answered a read](storage/hung-disk-stays-healthy-and-never-answers.md)
+- [The disk ran out of inodes unseen](storage/inodes-run-out-unseen.md)
+- [A large database voted before it was checked](storage/large-database-votes-unchecked.md)
+- [Disks that stayed full got snapshots refused](storage/long-full-minority-refuses-snapshots.md)
+- [A replica ran on another center's data folder](storage/neighbours-disk-is-taken-for-own.md)
+- [A new federation adopted the history of one leftover disk](storage/new-federation-adopts-a-leftover-disk.md)
+- [No warning of a filling disk](storage/no-warning-of-a-filling-disk.md)
+- [A submission that was told "not saved" was published](storage/not-saved-submission-is-published.md)
+- [A passed-over disk wedged its siblings, and made them abort](storage/passed-over-disk-wedges-and-aborts-siblings.md)
+- [A passed-over disk displaced a submission that was published later](storage/passed-over-disk-with-the-same-ledger.md)
+- [One failed read at a start erased the store](storage/read-error-at-a-start-erases-the-store.md)
+- [A second of read errors set every blob aside](storage/read-error-sets-every-blob-aside.md)
+- [A model that got 507 kept full replicas from starting](storage/refused-model-keeps-full-replicas-from-starting.md)
+- [Retention could not free a full disk](storage/retention-cannot-free-a-full-disk.md)
+- [Two retention limits erased solutions that fitted both](storage/retention-erases-solutions-that-fit.md)
+- [A reused roster gave a false 410](storage/reused-roster-gives-false-410.md)
+- [Two rival submissions both failed](storage/rival-submissions-both-fail.md)
+- [Rival submissions got 507 beside one full disk](storage/rivals-blame-one-full-disk.md)
+- [A replica restarted into the removal of its folder, and exited](storage/self-restart-trips-over-the-running-rm.md)
+- [Two wrong limits that never met erased a solution](storage/stale-opinion-erases-solutions.md)
+- [A stalled removal left a healthy replica without blobs](storage/stalled-removal-leaves-a-healthy-replica-without-blobs.md)
+- [A stray disk erased its siblings' solutions](storage/stray-disk-poisons-its-siblings.md)
+- [Suspected losses in the store](storage/suspected-losses-in-the-store.md)
+- [A rival that was told "tied" was confirmed afterwards](storage/tied-rival-is-confirmed-afterwards.md)
+- [`verify` passed a lost blob](storage/verify-passes-a-lost-blob.md)
+- [A sound replica restarted itself on an overlay](storage/watch-trips-on-an-overlay.md)
+
+## Testing
+
+- [The changelog lacked two new refusals](testing/changelog-lacks-two-new-refusals.md)
+- [The tests filled the disk](testing/tests-fill-the-disk.md)
+- [Tests that failed by chance](testing/tests-that-failed-by-chance.md)

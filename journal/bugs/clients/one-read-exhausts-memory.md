@@ -1,0 +1,15 @@
+# One read exhausted the memory
+
+`one-read-exhausts-memory`. A model tester of load and stress found it.
+
+**How it showed.** With ratings in per unit, a solution had millions of violations, and one read took a replica to 6 GB.
+
+**Cause.** All were expanded and written into one string, whichever lists were asked for.
+
+**Fix.** One answer lists at most a million, and past that is refused with 413 and the likely cause. They are then not
+expanded, so the other lists and each outage's view still work. Streaming would have needed no limit, but a client can
+do little with 2 GB of JSON.
+
+**Cost.** A solution past the limit used to be readable on a large machine.
+
+**Test.** `tests/api/test_one_read_exhausts_memory.py`.

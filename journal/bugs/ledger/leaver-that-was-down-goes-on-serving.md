@@ -1,0 +1,28 @@
+# A center that was down when it left went on serving
+
+Bug `leaver-that-was-down-goes-on-serving`, the rest of [a bug](leaver-goes-on-serving.md) that a model tester of the operator's
+tools found.
+
+**How it showed.** Two centers let a third go while it was down. When it started again it gave its last solution as
+`latest`, for good.
+
+**Cause.** The new charter lacks its authority, so its handshakes failed, and nobody dialled it. To itself it looked cut
+off, and a center that is cut off must serve: nothing is published without it.
+
+**Fix.** A certificate that claims a former center now passes TLS, and gets one answer: its center has left. The caller has
+authenticated the member, and the member need not authenticate the caller, since it admits nobody that way. Only the
+lower of two replicas used to dial, so one without a quorum now knocks at the lower ones too. A replica that has been told stops serving,
+and keeps a mark in its data folder. A quorum of connections removes the mark, so one stray disk's word stops nobody.
+After a start, `latest` waits until every other center's replicas have been tried.
+
+TLS's own alert for an unknown authority would have needed no new message. But a peer that is behind a change of
+authorities sends the same.
+
+**Cost.** A replica that starts without a quorum gives 503 for `latest` for about 0.5 s if the others are down, and up to 3 s
+if they are out of reach. Without a quorum it makes one more handshake a second with each lower replica that runs. A stranger
+who claims a former center's name has one frame parsed, and learns that this center has left.
+
+**Left.** A leaver that reaches no member, or none whose address and authority it knows, cannot be told from a center that
+is cut off.
+
+**Test.** `tests/ledger/test_leaver_that_was_down_goes_on_serving.py`, which also restarts it with all members down.

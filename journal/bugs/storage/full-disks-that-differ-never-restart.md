@@ -1,0 +1,21 @@
+# Disks that filled a snapshot apart never became healthy again
+
+`full-disks-that-differ-never-restart`, found by a model tester of the store's fixes.
+
+A center's disks filled one after another. The operator set a retention limit and restarted each replica, as the guide
+says. Two never became healthy, so nothing was erased and `latest` was 503 at all three.
+
+The last disk with room had taken the submission of a snapshot that was then refused. A start copies every blob that
+fewer than a majority hold, could not store that one, and began again for ever. The test of the
+[earlier fix](retention-cannot-free-a-full-disk.md) filled all disks at one instant, which leaves no such blob.
+
+A start now goes without a blob if its own disk refuses it, the snapshot has been refused, and no submission of it is
+confirmed. It copies it later, when there is room. With room, a start copies all that it did before.
+
+The cost: such a submission could still be confirmed by a writer that had its votes before this replica lost its disk.
+It would then have one copy too few until there is room. Its snapshot is refused, so no solution rests on it.
+
+What remains: a full replica still waits for room if it lacks a confirmed blob that fewer than a majority of its
+siblings have at hand, as when one of them is down. Its health does not name the disk.
+
+Test: `tests/store/test_full_disks_that_differ_never_restart.py`.

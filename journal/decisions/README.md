@@ -1,0 +1,169 @@
+# Decisions
+
+`journal/index.py` writes this page. Do not edit it.
+
+## Backups
+
+- [Checking and copying stored data](backups/checking-and-copying-stored-data.md): What can `verify` catch, and is a live backup safe?
+
+## Base case
+
+- [Area factors and equivalents: a bordered block LU, not KLU](base-case/area-factors-and-equivalents.md): Why a bordered block LU, and not KLU?
+- [How a base case is solved](base-case/base-case-ladder.md): What is tried, and in what order, before a snapshot is refused?
+- [The boundary system: merge neighbouring areas, do not factor it whole](base-case/boundary-system.md): Why merge neighbouring areas, and not factor it whole?
+- [Getting out of cycles of reactive limits](base-case/cycles-of-reactive-limits.md): How is a cycle seen and left when no one sees all plants?
+- [Every island](base-case/every-island.md): How are many islands, and DC lines between them, solved by a solver of one?
+- [Five signs for the upper branch](base-case/five-signs-for-the-upper-branch.md): How is a root shown to be upper, whatever the borders, and what does it lose?
+- [Near equals are decided by a public order](base-case/near-equals-by-a-public-order.md): How are equal units and loads told apart without telling them?
+- [One base state in every cut](base-case/one-base-state-in-every-cut.md): Which of several legal base states is published, and how do the borders stay out of it?
+- [Pivoting from drawn limit states](base-case/pivoting-from-drawn-limit-states.md): Why did random switches refuse 97 base cases in a million, and what replaced them?
+- [Plants that switch, across borders](base-case/plants-that-switch.md): How is dQ/dV of all areas' plants tested, if no area may list them?
+- [Relaxing a base case](base-case/relaxing-a-base-case.md): Why was one solvable base case in 30 refused, and why did a closing breaker cost up to 70 exchanges?
+- [The per-unit base](base-case/the-per-unit-base.md): What should tolerances be a share of, if not the file's base?
+- [Thousands of ties](base-case/thousands-of-ties.md): Why did a large case cut at random take so long?
+- [Which part survives](base-case/which-part-survives.md): How is the main part found without telling loads, whatever the borders?
+
+## Clients
+
+- [Proxies, name servers and file limits around the HTTP service](clients/clients-in-a-real-control-center.md): What do proxies, slow name servers and a low limit on files ask of the HTTP service?
+- [Readers and writers at one port](clients/readers-and-writers-at-one-port.md): How is a submission kept ahead of 512 readers?
+- [Rendering large answers](clients/rendering-large-answers.md): How are megabytes of JSON served in milliseconds?
+
+## Commands
+
+- [Following the operator's guide](commands/following-the-operators-guide.md): What broke under systemd, in a renewal, or at ten times the size?
+- [Starting hundreds of replicas](commands/starting-hundreds-of-replicas.md): What grew with the square of the replicas?
+- [Which model a replay uses](commands/which-model-a-replay-uses.md): What if a center's files are changed, and then put back?
+
+## Controls
+
+- [A group is one plant](controls/a-group-is-one-plant.md): How does remote and shared regulation fit a solver of fixed pivots, without a second rule for limits?
+- [Settling outages, and schemes](controls/settling-outages.md): How do taps step across borders when no position may cross?
+
+## Fast path
+
+- [A proof in place of a sweep](fast-path/a-proof-in-place-of-a-sweep.md): How crude may a bound be, and what costs more than the sweeps?
+- [Drafts in single precision](fast-path/drafts-in-single-precision.md): How near are the lanes to their roofline, and why did cheaper evaluations gain only a tenth?
+- [Fewer sweeps for each outage](fast-path/fewer-exchanges-per-outage.md): What spares the other areas their sweeps?
+- [Impedance by bus](fast-path/impedance-by-bus.md): Why did one weak feeder slow its whole area?
+- [The lanes as long loops](fast-path/long-loops-for-the-lanes.md): Why did a schedule of long loops then beat that walk?
+- [Members that go dark](fast-path/members-that-go-dark.md): Why did mild outages of small members take the general path?
+- [Outages and reactive limits as corrections to one factorisation](fast-path/outages-as-corrections.md): How do 3,000 outages share one factorisation?
+- [Owner first, or every area in lockstep](fast-path/owner-first-or-lockstep.md): Why does the owner solve its area before anyone is asked?
+- [Proposals for slow outages](fast-path/proposals-for-slow-outages.md): Why did hundreds of solvable outages leave the lanes, with a gap that never shrank?
+- [Sharing the test of switching plants](fast-path/sharing-the-plants-test.md): What made that test cheaper, and how far is the fast path from its roofline?
+- [Small residuals near collapse](fast-path/small-residuals-near-collapse.md): When does a residual within the tolerance hide an error of voltage?
+- [The lane kernel: one walk of the elimination tree](fast-path/the-lane-kernel.md): Why one walk of the elimination tree, and not five loops?
+- [The owner's iterations](fast-path/the-owners-iterations.md): What makes an owner's solve shorter, and why is it not a window?
+- [Weak spots without contagion](fast-path/weak-spots-without-contagion.md): How does one village stop slowing 3,000 outages, and when should the lanes give up?
+- [What each outage costs each area](fast-path/what-a-pair-costs.md): What is left beside the sweeps, in time and in bytes?
+
+## Files
+
+- [Files that people have, and files that were cut off](files/files-that-people-have.md): What do real exports contain, and how does a cut file show?
+- [Importing operators' files](files/importing-operators-files.md): Which readers, and what do they misread?
+- [Named models](files/named-models.md): How do names, switches and limits in amperes reach a solver of buses, and at what cost?
+- [Reading users' files without guessing](files/reading-files-without-guessing.md): Which spellings are accepted, and which are refused?
+- [Giving a synthetic network a solved state without a solver](files/synthetic-operating-point.md): How does a drawn network get a solved state without a solver?
+- [Where `split --areas` cuts a network](files/where-to-cut-a-network.md): Which branches make bad ties?
+
+## Hard outages
+
+- [A fallback with a memory](hard-outages/a-fallback-with-a-memory.md): How do 16 attempts find the legal states that the lottery and the relaxation found?
+- [A lottery of descents](hard-outages/a-lottery-of-descents.md): How can the ladder try thirty times as much in no more exchanges?
+- [A window for hard outages](hard-outages/a-window-for-hard-outages.md): Why did 360 hard outages send a gigabyte, and drop connections?
+- [What must be tried before `no_solution`](hard-outages/before-giving-up.md): What must be tried before `no_solution`, and which areas need take part?
+- [Cheaper hard outages](hard-outages/cheaper-hard-outages.md): How far is a hard outage from its roofline, and what halved its cost and its exchanges?
+- [Closing a loose outage](hard-outages/closing-a-loose-outage.md): What keeps a weak outage from getting closer, and what shows a root past a fold?
+- [Flat noses and stalls in long steps](hard-outages/flat-noses-in-long-steps.md): How does a large network tell a switchback from a collapse, and why did its continuation stall?
+- [One closing check for outages](hard-outages/one-closing-check.md): What shows that a state is connected, or where a curve first turns, and what does that cost?
+- [One continuation in place of the ladder](hard-outages/one-continuation-for-the-ladder.md): How is a collapse shown in two exchanges, and not in hundreds? It replaces the ladder, descents, relaxation and lottery below.
+- [Proving cheaply that an outage has no solution](hard-outages/outages-with-no-solution.md): How is `no_solution` shown cheaply, and not falsely?
+- [Relaxing the limits](hard-outages/relaxing-the-limits.md): What closed the false `no_solution` of tangled limits, and how is a lower branch recognised?
+- [Small networks in lockstep, from limit to limit](hard-outages/small-networks-in-lockstep.md): How is a leap to another legal state ruled out?
+- [The last state that held](hard-outages/the-last-state-that-held.md): Why did it lie past the nose, what does correcting it cost, and how do several islands come to one share?
+- [Turns by the curve's length, and what hard outages still cost](hard-outages/turns-by-the-curves-length.md): How is a turn found in a few exchanges, and what do hard outages still cost?
+- [What a hard outage costs](hard-outages/what-a-hard-outage-costs.md): Where did its seconds and megabytes go on large networks, and what is shared now?
+
+## Ledger
+
+- [Changing the members of a running federation](ledger/changing-the-members.md): How does a running federation admit, lose or grow a center?
+- [Ballots without a leader](ledger/ledger-ballots-without-a-leader.md): What keeps 42 proposers out of each other's way?
+- [No wait ends in a guess](ledger/no-wait-ends-in-a-guess.md): When may a start go on without a replica, and what did safety cost?
+- [Reads that never go backwards](ledger/reads-that-never-go-backwards.md): How does `latest` rise, whichever replica is asked?
+- [The version gate](ledger/the-version-gate.md): How does a protocol version take effect with nobody stopping, and what may a program do that lacks it?
+- [Thinning the ledger's traffic](ledger/thinning-the-ledger.md): What went from all to all among 300 centers, and what does it cost to stop that?
+
+## Network
+
+- [After a cut](network/after-a-cut.md): Why was a replica silent for seconds on a network that had healed?
+- [Bytes and queues on a wide-area link](network/bytes-and-queues-on-a-wide-area-link.md): Where does the time go when links are slow?
+- [Messages among many centers](network/messages-among-many-centers.md): What did 120 centers spend on messages and connections, and why do all replicas still connect?
+- [One pace for all connections](network/one-pace-for-all-connections.md): Why did 189 kB take 363 ms on an idle link?
+- [The transport between replicas](network/transport-between-replicas.md): What carries the messages, and at what cost?
+
+## Results
+
+- [Keeping the data of a released version](results/data-of-a-released-version.md): What shows that old solutions still read the same?
+- [Reading back the state that was checked](results/reading-an-outage-back.md): How does a read find the very state that was checked?
+- [Reading without a replay](results/reading-without-a-replay.md): What replaced the replay and the six fallbacks of a read?
+- [Storing the states after outages](results/storing-the-states-after-outages.md): How is a long list's detail halved without losing a bit?
+- [What is kept for good](results/what-is-kept-for-good.md): Which bytes of a snapshot must stay, and to how many bits?
+
+## Runtime
+
+- [An agreed clock](runtime/an-agreed-clock.md): What does a replica with a wrong clock take for the time?
+- [Bytes and memory by design](runtime/bytes-and-memory-by-design.md): How does an outage stay within 5 MB, and why did a federation keep growing?
+- [The heap and the workers' priority](runtime/heap-and-worker-priority.md): Which allocator, and who yields to whom?
+- [What a node adds to the solver](runtime/what-a-node-adds-to-the-solver.md): Where does a federation spend the CPU time that the solver does not?
+- [What the cluster adds](runtime/what-the-cluster-adds.md): What do the heap, idle cores and polling cost on a real list, and which allocator is best?
+
+## Security
+
+- [Auditing what crosses between centers](security/auditing-what-crosses.md): How would a leak between centers be noticed?
+- [Retiring a key](security/retiring-a-key.md): How does an old key stop working, with no pause and no list to hand out?
+
+## Snapshots
+
+- [A snapshot's critical path](snapshots/a-snapshots-critical-path.md): What is the floor across a wide area, and which queues stood in its way?
+- [Between the base case and the outages](snapshots/between-the-base-case-and-the-outages.md): Who reduces the boundary system, on how many threads, and how do large equivalents travel?
+- [Fifty and a hundred centers](snapshots/fifty-and-a-hundred-centers.md): What sets the time with many centers on small machines?
+- [Keeping bulk off the critical path](snapshots/keeping-bulk-off-the-critical-path.md): Which bytes and hops need nobody wait for?
+- [One kind of call for everything in a snapshot](snapshots/one-kind-of-call-for-a-snapshot.md): How does everything that must arrive survive a failed replica?
+- [Overload that fed itself](snapshots/overload-that-fed-itself.md): Why did a shortage of CPU stop the federation, and which changes ended that?
+- [Replicas that are up but cannot work](snapshots/replicas-that-answer-but-cannot-work.md): What does a starting or half cut-off replica cost?
+- [What a failed replica cost](snapshots/what-a-failed-replica-cost.md): Why did one pause cost seconds on real machines, and not in the simulator?
+- [Where a refusal points](snapshots/where-a-refusal-points.md): How does a center find its one mistyped reading, with nothing crossing?
+- [Who is missing at the deadline](snapshots/who-is-missing-at-the-deadline.md): How does a refusal name exactly the centers at fault?
+
+## Storage
+
+- [A disk that fills](storage/a-disk-that-fills.md): How many days are left, and where do old solutions go?
+- [Agreeing on removal](storage/agreeing-on-removal.md): What keeps one mistyped limit from erasing a center's history?
+- [An ID that nobody confirms](storage/an-id-that-nobody-confirms.md): How does a tie of rival submissions end?
+- [Catching up inside a center](storage/catching-up-inside-a-center.md): How does a replica return on an old, empty or damaged disk?
+- [Large rows beside the index](storage/large-rows.md): Why did a lookup in the ledger read eight records, and how is that cured without rewriting a store?
+- [Lost solutions, and drawn addresses](storage/lost-solutions-and-drawn-addresses.md): How does a center tell of what it has lost, and which addresses name a host?
+- [Starting after a year](storage/starting-after-a-year.md): Must a start read every row first?
+- [Syncing blobs and rows](storage/syncing-blobs-and-rows.md): Which layout on disk waits for the fewest syncs?
+- [Writing files durably](storage/writing-files-durably.md): Why did a backup to a full share pass, and what does a sync of every file cost?
+
+## Testing
+
+- [A continuation as the oracle](testing/a-continuation-as-the-oracle.md): Which root is the connected one, and where does a curve end?
+- [An oracle from limit to limit](testing/an-oracle-from-limit-to-limit.md): How are verdicts judged with none of the solver's rules, and what did the closing run find?
+- [Comparing with other solvers](testing/comparing-with-other-solvers.md): When two solvers differ, which is right?
+- [Folders and names](testing/folders-and-names.md): What was moved and renamed, what do the old words mean, and why are headers not precompiled?
+- [Gaps in the checks, and which are closed](testing/gaps-in-the-checks.md)
+- [Ledger bugs that the checks found](testing/ledger-bugs-the-checks-found.md): What did Spin and the simulator find?
+- [An operator's mishaps in the history checker](testing/mishaps-in-the-history-checker.md)
+- [Old disks in the history checker](testing/old-disks-in-the-history-checker.md): Why did 131 random faults miss a fork, and what catches it now?
+- [One simulator for the whole system](testing/one-simulator-for-the-whole-system.md): What did all faults at once find, and what do they miss?
+- [Planted bugs](testing/planted-bugs.md): Do the checks notice a bug?
+- [Runs under the sanitizers](testing/sanitizers.md)
+- [A second reading of the tests changed since 6a32d80](testing/second-reading-of-changed-tests.md)
+- [A second reading of changed tests and new bounds](testing/second-reading-of-controls-and-speed.md): A second reading of the tests and bounds changed since 14755bd
+- [Running the Python tests side by side, and keeping open bugs in them](testing/tests-side-by-side.md)
+- [Tests that were changed](testing/tests-that-were-changed.md): Was the old test wrong, and is the new one as strict?
+- [What the fixes cost](testing/what-the-fixes-cost.md)
+- [What the history checker found](testing/what-the-history-checker-found.md): What did faults on real processes find?

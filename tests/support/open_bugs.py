@@ -1,0 +1,29 @@
+"""Marks the test of a bug that is still open. A cure removes the mark, and the line in docs/known-issues.md."""
+
+import time
+
+import pytest
+
+
+class BrokenPromise(Exception):
+    """The bug has shown. Any other exception, a failed `assert` too, means that the test could not set its scene."""
+
+
+def open_bug(name, *, is_race=False):
+    """A test that passes fails the run, so that a cure shows, unless it is a race that the bug may lose."""
+    return pytest.mark.xfail(reason=f"open bug: {name}", raises=BrokenPromise, strict=not is_race)
+
+
+def promised(holds, complaint):
+    if not holds:
+        raise BrokenPromise(complaint)
+
+
+def within(limit_s, holds):
+    """Whether it comes to hold in that time."""
+    give_up_s = time.monotonic() + limit_s
+    while not holds():
+        if time.monotonic() > give_up_s:
+            return False
+        time.sleep(0.05)
+    return True
