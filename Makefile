@@ -79,11 +79,12 @@ planted-bugs:
 	@scripts/install-packages build test
 	$(PYTHON) tests/planted/plant.py --jobs $(JOBS) $(BUGS)
 
-sanitize: importer build/matpower
+sanitize: importer build/bin/promtool build/matpower
 	@scripts/install-packages build test
 	@$(call configure,ON) -B $(SANITIZED) -DCMAKE_CXX_FLAGS='-fsanitize=$(SANITIZERS) -D_GLIBCXX_ASSERTIONS'
 	cmake --build $(SANITIZED) --parallel $(JOBS)
 	ln -sfn ../build/lib $(SANITIZED)/lib
+	ln -sfr build/bin/promtool $(SANITIZED)/bin
 	scripts/sanitize $(SANITIZED) $(JOBS)
 
 # The fuzzer takes the generated headers from the build.

@@ -20,9 +20,9 @@ CORES_PER_WORKER = 2
 LONGEST_FIRST = (
     "test_history.py",
     "test_mishaps.py",
-    "test_catch_up_never_ends_on_a_slow_link.py",
-    "test_ledger_fetches_flood_a_slow_link.py",
-    "test_refusals_starve_new_snapshots.py",
+    "test_two_replicas_catch_up_from_a_sibling_on_a_slow_link",
+    "test_an_empty_replica_receives_little_more_on_a_slow_link",
+    "test_new_snapshots_publish_once_a_center_is_back",
     "test_the_history_checker_passes_through_every_change",
     "test_amendments_under_load.py",
     "test_backup_and_verify.py",

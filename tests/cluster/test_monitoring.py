@@ -59,7 +59,10 @@ def test_the_alerts_use_metrics_that_replicas_serve(federation):
 @pytest.fixture
 def promtool(program):
     found = shutil.which("promtool", path=program.path.parent) or shutil.which("promtool")
-    return found or pytest.skip("`make test` unpacks promtool where there is apt-get")
+    if not found and not shutil.which("apt-get"):
+        pytest.skip("promtool comes from a Debian package")
+    assert found, "`make test` unpacks promtool"
+    return found
 
 
 def test_the_alerts_fire_when_they_should(promtool):

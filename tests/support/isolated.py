@@ -17,10 +17,20 @@ from history.machines import ISOLATE, Machine
 
 Scene = Callable[[list[Machine]], None]
 
+# A limit of zero on namespaces shows as "no space left".
+KERNELS_REFUSALS = ("not permitted", "permission denied", "no space left", "unknown filesystem type")
+
+
+def skip_if_forbidden(probe: list[str | Path], need: str) -> None:
+    """Only the kernel's refusal excuses a test. Any other failure to set it up fails it."""
+    tried = subprocess.run(probe, capture_output=True, text=True, check=False, env=os.environ | {"LC_ALL": "C"})
+    if tried.returncode and any(refusal in tried.stderr.lower() for refusal in KERNELS_REFUSALS):
+        pytest.skip(need)
+    assert tried.returncode == 0, tried.stderr
+
 
 def run(*command: str | Path, folder: Path) -> None:
-    if subprocess.run([*ISOLATE, "true"], capture_output=True, check=False).returncode:
-        pytest.skip("it needs root or user namespaces")
+    skip_if_forbidden([*ISOLATE, "true"], "it needs root or user namespaces")
     environment = os.environ | {"PYTHONPATH": os.pathsep.join(map(os.path.abspath, sys.path))}
     subprocess.run([*ISOLATE, *command], cwd=folder, env=environment, check=True)
 

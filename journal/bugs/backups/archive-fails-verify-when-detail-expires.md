@@ -10,4 +10,4 @@ Bug `archive-fails-verify-when-detail-expires`, found by a model tester of the o
 
 **Cost.** One read of a local row for each blob that an earlier run has moved, and at times a second copy of the rows. A run that is killed before that leaves the false alarm until the next.
 
-**Test.** `tests/cli/test_archive_fails_verify_when_detail_expires.py`, which failed without the fix.
+**Test.** `tests/cli/test_backups_and_archives.py`, which failed without the fix.

@@ -14,4 +14,4 @@ served, but is neither counted as held nor vouched for. An empty disk makes its 
 
 **Cost.** One more small read for each blob from the archive. A damaged `archive-of` now raises the alert, as does a copy of a sibling's archive; `archive` refused both before.
 
-**Test.** `tests/cli/test_archive_of_a_sibling_counts_as_a_copy.py`, all three cases of which failed, and `RealFaults.ABlobInTheArchiveOfAnotherIsReadButIsNoCopy`.
+**Test.** `tests/cli/test_backups_and_archives.py`, all three cases of which failed, and `RealFaults.ABlobInTheArchiveOfAnotherIsReadButIsNoCopy`.

@@ -13,4 +13,4 @@ has every confirmed model and submission. The copy then waits for their blobs, a
 
 **Cost.** One poll and one sync for each backup. A replica whose disk refuses rows that it has in memory now needs `--allow-behind`, even if its ledger is whole.
 
-**Test.** `tests/cli/test_backup_lacks_a_just_confirmed_model.py`, which failed without the fix.
+**Test.** `tests/cli/test_backups_and_archives.py`, which failed without the fix.

@@ -12,4 +12,4 @@ host in the charter.
 The cost: a replica that is paused, or whose certificate has expired, is backed up only with `--allow-behind`. The
 probe holds the lock, shared, for an instant. A replica that starts in that instant exits with 1, and systemd retries.
 
-Tests: `tests/cli/test_backup_takes_a_running_replica_for_stopped.py`.
+Tests: `tests/cli/test_backups_and_archives.py`.

@@ -14,4 +14,4 @@ charter may also name a dropped authority, or a machine that was replaced.
 
 **Cost.** One small file in a backup. Earlier backups lack it; `federate` makes revision 0 again from the founders' cards.
 
-**Test.** `tests/cli/test_backups_before_an_amendment_never_start.py`.
+**Test.** `tests/cli/test_backups_and_archives.py`.

@@ -13,4 +13,4 @@
 
 **Cost.** None. Calls share the polls, of which one at a time is under way to each sibling.
 
-**Test.** `tests/cli/test_monitor_starves_a_backup.py`, which failed without the fix.
+**Test.** `tests/cli/test_backups_and_archives.py`, which failed without the fix.

@@ -25,5 +25,5 @@ sibling was cut off in that time and replaced, the replacement did not wait. A p
 **Cost.** Each replica stores 8 bytes for every move. Pages list hosts only for a starting replica, which made up for the longer
 entries: with them `Vault.AnIdleCenterSendsLittleAndWritesNothing` failed.
 
-**Tests.** `tests/store/test_old_backup_revives_a_move.py`; `Witnessed.ASiblingsDiskFromBeforeAMove*`, `.AMoveStaysSettled*` and
+**Tests.** `tests/store/test_moved_replicas.py`; `Witnessed.ASiblingsDiskFromBeforeAMove*`, `.AMoveStaysSettled*` and
 `.ASiblingThatLostItsDiskLearnsWhereThoseRunThatItPolls`.

@@ -15,7 +15,7 @@ nothing, and if the solution turns up again its blobs are required as usual.
 **Cost.** Each start reads the ledger once in the background, 128 entries every 10 ms. Records have two new optional fields.
 `backup` still counts a lost solution as incomplete.
 
-**Test.** `tests/store/test_restored_center_waits_at_every_later_start.py`.
+**Test.** `tests/store/test_moved_replicas.py`.
 
 **A race that was left.** The test failed once when the power cut came about 0.2 s after the restored replicas were ready. The loss was recorded only after
 two waits of 100 ms. Those now begin at 2 ms and grow. That narrows the window and does not close it: a cut inside it still costs a wait, and no data.

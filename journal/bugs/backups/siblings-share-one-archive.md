@@ -13,4 +13,4 @@ locks the data folder's directory, which needs no room. `backup` and `restore` i
 
 **Cost.** None.
 
-**Test.** `tests/cli/test_siblings_share_one_archive.py`, which stops one run before its lock. Both cases failed.
+**Test.** `tests/cli/test_backups_and_archives.py`, which stops one run before its lock. Both cases failed.

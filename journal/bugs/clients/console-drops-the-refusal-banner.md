@@ -23,5 +23,5 @@ now drawn, as `unsolved`.
 
 **Cost.** The first status after a start reads back to the latest solution or the standing refusal. The status has one more field.
 
-**Tests.** `tests/api/test_console_drops_the_refusal_banner.py`, and `DeskTest.TheOverviewLooksBackPastAnyNumberOfRestarts`, which
+**Tests.** `tests/api/test_console_across_outcomes.py`, and `DeskTest.TheOverviewLooksBackPastAnyNumberOfRestarts`, which
 fails if only 256 records are read, and `DeskTest.ARefusalAtTheDeadlineOutlastsTheSolutionBeforeItUnlessItsIdIsFarAhead`.

@@ -12,4 +12,4 @@ the violations of the old solution 1. Lower IDs were ignored.
 **Cost.** Searches and an open dialog are lost then. A tab that sleeps until the new history has passed its ID counts that one solution's
 new violations against the old history.
 
-**Test.** `tests/api/test_console_keeps_another_historys_findings.py`. All three cases failed without the fix.
+**Test.** `tests/api/test_console_across_outcomes.py`. All three cases failed without the fix.

@@ -10,4 +10,4 @@
 
 **Cost.** None. The latest solution still waits for that answer, for 15 s at most.
 
-**Test.** `tests/api/test_console_withholds_a_solution_for_the_one_before.py`, which failed without the fix.
+**Test.** `tests/api/test_console_across_outcomes.py`, which failed without the fix.

@@ -39,5 +39,5 @@ version in each submission notices only a remark.
 **Cost.** One more call for each registration. Against replicas that still run 0.4.0, the clients get 404 for it and send no rank. Ranks of
 calls that were given up are ordered by the agreed clock, so two replicas' clocks must differ by less than the time from one call's start to the next one's.
 
-**Tests.** In `tests/api/test_delayed_registration_puts_an_old_model_back.py`, each test failed without its step. So did
+**Tests.** In `tests/api/test_late_registrations.py`, each test failed without its step. So did
 `DeskTest.ARegistrationWithoutARank*` and `*PausedAtAnyStep*`, which pauses a registration at 40 moments. `DeskTest.ARegistrationWithARankPassesNoLaterOneEvenWhileTheClockIsBehind` has the equal ranks.

@@ -14,5 +14,5 @@ solution, marked.
 **Cost.** One round trip among siblings for each stream every 5 s, and one more for a status.
 
 **Test.** `DeskTest.AReplicaThatIsCutOffDoesNotSayThatNothingHasHappened`,
-`tests/api/test_events_stall_at_parted_replica.py`, and
+`tests/api/test_parted_replicas.py`, and
 `test_a_replica_without_its_siblings_shows_its_solution_as_unsure`.

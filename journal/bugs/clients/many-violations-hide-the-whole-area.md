@@ -11,4 +11,4 @@ the base case's violations.
 **Fix.** `lists=base_violations` gives those alone. The three fall back on it, and say so. `export` then exits with 1,
 since a program must not take its table for whole; the tester's script wants 0, and so still fails on that.
 
-**Test.** `tests/api/test_one_read_exhausts_memory.py`.
+**Test.** `tests/api/test_large_reads.py`.

@@ -11,4 +11,4 @@ and every old solution, which silenced `TielineNothingPublished`.
 
 **Cost.** An outcome during a start is counted only by the siblings.
 
-**Test.** `tests/node/test_metrics_mislead_after_a_start.py`.
+**Test.** `tests/node/test_stops_and_restarts.py`.

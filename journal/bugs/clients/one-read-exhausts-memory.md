@@ -12,4 +12,4 @@ do little with 2 GB of JSON.
 
 **Cost.** A solution past the limit used to be readable on a large machine.
 
-**Test.** `tests/api/test_one_read_exhausts_memory.py`.
+**Test.** `tests/api/test_large_reads.py`.

@@ -21,5 +21,5 @@ sending it, for a client that does not send B again. A rank is now also at least
 [delayed-registration-puts-an-old-model-back](delayed-registration-puts-an-old-model-back.md).
 The tie needs two replicas' clocks to differ by less than the time from one draw to the next.
 
-**Tests.** `tests/api/test_paused_replica_puts_an_old_model_back.py`, and `DeskTest.ARegistrationWhoseClientLeavesAtAnyStepDoesNotBecomeTheNewest` and
+**Tests.** `tests/api/test_late_registrations.py`, and `DeskTest.ARegistrationWhoseClientLeavesAtAnyStepDoesNotBecomeTheNewest` and
 `DeskTest.ARegistrationThatIsPausedOnceItHasItsRankDoesNotPassALaterOne`.

@@ -8,4 +8,4 @@ was accepted in between stayed open in a program that knew nothing of it.
 
 **Fix.** The restarting thread takes a table of descriptors of its own, in the same call. Later ones are in the other table, which ends with its threads. It costs nothing.
 
-**Test.** `tests/node/test_restart_strands_a_connection.py`, which holds the process in that moment.
+**Test.** `tests/node/test_stops_and_restarts.py`, which holds the process in that moment.

@@ -17,4 +17,4 @@ caught up.
 is synced once for each solution, read or not.
 
 **Test.** `DeskTest.ASolutionThatTheSiblingsWouldDenyIsNotShown`, and
-`tests/api/test_shown_solution_denied_by_healthy_siblings.py`.
+`tests/api/test_parted_replicas.py`.

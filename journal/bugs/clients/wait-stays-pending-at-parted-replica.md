@@ -13,4 +13,4 @@ sibling.
 **Cost.** A round trip among siblings for each answer of `pending`. An outcome is given without it.
 
 **Test.** `DeskTest.AReplicaThatIsCutOffDoesNotSayThatNothingHasHappened`, and
-`tests/api/test_wait_stays_pending_at_parted_replica.py`.
+`tests/api/test_parted_replicas.py`.

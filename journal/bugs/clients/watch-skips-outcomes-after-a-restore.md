@@ -20,4 +20,4 @@ yet, or is given a stored ID, has nothing to compare. Nor is it noticed if the n
 
 **Cost.** One more event on each resumed stream.
 
-**Test.** `tests/api/test_watch_skips_outcomes_after_a_restore.py`. Both cases in which every center goes back failed without the fix.
+**Test.** `tests/api/test_events_after_a_restore.py`. Both cases in which every center goes back failed without the fix.

@@ -12,4 +12,4 @@ A bare number is refused, since taking it would keep the fault for exactly the p
 
 **Left as it was.** An ID beyond the ledger gets 503, not 409: a replica that lags looks the same. Only a new record would tell them apart, and a reader should not cause a write.
 
-**Tests.** `tests/api/test_watch_still_skips_after_a_restore.py`, and `ServerTest.AStreamResumesOnlyFromAnIdOfItsOwnHistory`.
+**Tests.** `tests/api/test_events_after_a_restore.py`, and `ServerTest.AStreamResumesOnlyFromAnIdOfItsOwnHistory`.

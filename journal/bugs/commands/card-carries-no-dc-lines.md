@@ -11,4 +11,4 @@ reading. A card says that it lists them, so one of 0.4.0 is not taken to have no
 
 **Cost.** An earlier program refuses a new card. Whoever sees a card learns of the center's DC lines to others, as of its ties.
 
-**Test.** `tests/cli/test_card_carries_no_dc_lines.py`.
+**Test.** `tests/cli/test_operators_commands.py`.

@@ -8,4 +8,4 @@ Bug `down-misses-a-linked-center`, found by a model tester of the operator's too
 
 **Fix.** Each center's folder is resolved too. It costs nothing.
 
-**Test.** `tests/cli/test_down_misses_a_linked_center.py`, which failed without the fix.
+**Test.** `tests/cli/test_up_and_down.py`, which failed without the fix.

@@ -1,7 +1,7 @@
 # Leads in the operator's commands
 
 A model tester of the operator's tools saw the first three once, and read the others in the code. The tests are in
-`tests/cli/test_leads_in_the_operators_commands.py`, but for the lock's, which is in `tests/store/file_disk_test.cpp`.
+`tests/cli/test_operators_commands.py`, but for the lock's, which is in `tests/store/file_disk_test.cpp`.
 
 | How it showed | Cause | Fix |
 |---|---|---|

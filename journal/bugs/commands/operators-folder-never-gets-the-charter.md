@@ -15,6 +15,6 @@ overwrite that one.
 
 **Cost.** Those commands wait up to 3 s for a silent replica. If none answers they go by the file, as they must at the founding.
 
-**Tests.** `tests/node/test_operators_folder_never_gets_the_charter.py`. `test_the_guide_on_separate_machines.py` beside it follows the
+**Tests.** `tests/node/test_authorities.py`. `test_operators_commands.py` beside it follows the
 guide with a folder for each machine, through two changes of authority, a retirement, a move and a growth, and over HTTPS with
 one machine off.

@@ -12,4 +12,4 @@ that say whose view it is, as the console does. After a heartbeat with no news, 
 
 **Cost.** While the ledger has no quorum, `status ID` and each refusal in `replay` take 2 s more. An idle `watch` reconnects every 5 s.
 
-**Test.** `tests/cli/test_replay_blames_the_healthy_centers.py`.
+**Test.** `tests/cli/test_replay.py`.

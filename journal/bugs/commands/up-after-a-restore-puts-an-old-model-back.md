@@ -16,4 +16,4 @@ rank made `up` fail where B's outage list is the beginning of C's, and so looks 
 
 **Cost.** `up` reads the folder's model at every call.
 
-**Test.** `tests/cli/test_up_after_a_restore_puts_an_old_model_back.py`. The two cases in which the newest goes first failed without the fix.
+**Test.** `tests/cli/test_up_and_down.py`. The two cases in which the newest goes first failed without the fix.

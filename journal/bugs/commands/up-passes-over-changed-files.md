@@ -16,4 +16,4 @@ that it keeps a model if the files give that very one, so the line now means som
 
 **Cost.** `up` reads changed files itself, before the center does.
 
-**Tests.** `tests/cli/test_up_passes_over_changed_files.py`. All failed without the fix.
+**Tests.** `tests/cli/test_up_and_down.py`. All failed without the fix.

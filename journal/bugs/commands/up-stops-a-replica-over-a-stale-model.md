@@ -6,4 +6,4 @@ operator's folder and adopted reactive limits. From then on `up` on its machines
 **Cause and fix.** As for [the second model after an upgrade](upgrade-registers-a-second-model.md): `up` registered the files at
 every start, and now does so only when they have changed. Files that have been edited and are refused still fail the command.
 
-**Test.** `tests/cli/test_up_stops_a_replica_over_a_stale_model.py`.
+**Test.** `tests/cli/test_up_and_down.py`.

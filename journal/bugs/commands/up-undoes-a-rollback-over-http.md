@@ -17,4 +17,4 @@ all models, once a program had repeated the newest. A note by the Python client 
 
 **Cost.** `up` makes one more call for each center, and reads changed files itself more often.
 
-**Tests.** `tests/cli/test_up_undoes_a_rollback_over_http.py`. The first failed without the fix. The second guards the operator's rollback.
+**Tests.** `tests/cli/test_up_and_down.py`. The first failed without the fix. The second guards the operator's rollback.

@@ -18,4 +18,4 @@ the `nodes.json` of an earlier `up`. The changelog now says that every model tha
 **Cost.** One `/v1/status` for each center at an `up`, which no longer sends the model. A file that is changed during the very
 upgrade, and given an old date, needs `submit --model`.
 
-**Test.** `tests/cli/test_upgrade_registers_a_second_model.py`.
+**Test.** `tests/cli/test_up_and_down.py`.

@@ -25,5 +25,5 @@ names was refused: [hdf5-mat-file-with-many-names-refused](hdf5-mat-file-with-ma
 
 **Cost.** Each variable is inflated once more: 1.6 s in place of 1.35 for 70,000 buses.
 
-**Tests.** `tests/grid/test_damaged_mat_file_takes_much_memory.py`. `CompressedMatFile.NeverGivesAnotherGridIfDamaged` is only a guard: I had
+**Tests.** `tests/grid/test_model_files.py`. `CompressedMatFile.NeverGivesAnotherGridIfDamaged` is only a guard: I had
 guessed that a flipped bit could pass as another number, but it passes with the walk's checksum switched off.

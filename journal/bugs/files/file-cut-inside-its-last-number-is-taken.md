@@ -24,5 +24,5 @@ one, and a later list or model is compared with the one in force. For studies an
 
 **Cost.** A typed study's snapshot that ends in a load needs its line end.
 
-**Tests.** `tests/grid/test_file_cut_inside_its_last_number_is_taken.py`, `Outages.ALastCellThatCouldBeTheBeginningOfAnotherNeedsALineEnd`,
+**Tests.** `tests/grid/test_model_files.py`, `Outages.ALastCellThatCouldBeTheBeginningOfAnotherNeedsALineEnd`,
 `Snapshot.AStudysLastNumberNeedsALineEndIfItCouldGoOn`.

@@ -19,5 +19,5 @@ to be tried on damaged files anew.
 
 **Cost.** On a busy machine 10,000 names took 2.5 s, and 30,000 took 8 s and 450 MB, since matio holds every cell open.
 
-**Test.** `tests/grid/test_hdf5_mat_file_with_many_names_refused.py`, which was refused after 60 s without the fix. Files with nested cells and arrays of structures
+**Test.** `tests/grid/test_model_files.py`, which was refused after 60 s without the fix. Files with nested cells and arrays of structures
 gave the same output before and after.

@@ -8,6 +8,6 @@
 
 **Fix.** The walk that checks the file's sizes and checksums also counts its variables, without a last one that has no name. matio reads only those. Damage inside the last one is still refused, by the walk.
 
-**Test.** `tests/grid/test_mat_with_strings_refused_as_damaged.py`, with 60 such variables. Without the fix one was refused and the rest got the remark. The tester's two files are now read.
+**Test.** `tests/grid/test_model_files.py`, with 60 such variables. Without the fix one was refused and the rest got the remark. The tester's two files are now read.
 
 A file of version 7.3 with a function handle is still refused, with the advice to save it as `-v7`.

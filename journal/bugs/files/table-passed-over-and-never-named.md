@@ -18,4 +18,4 @@
 
 **Cost.** A workspace that was saved whole gets a note of its other tables. They are not refused, since `load` or `bus` beside a case is mostly a copy or a profile.
 
-**Tests.** `tests/grid/test_table_passed_over_and_never_named.py` and `Revision.ACaseCutBeforeAnOptionalTableShows`.
+**Tests.** `tests/grid/test_model_files.py` and `Revision.ACaseCutBeforeAnOptionalTableShows`.

@@ -36,5 +36,5 @@ needs about 12 cores. If many replicas share one machine, each has a bound of it
 
 ## Tests
 
-`tests/round/test_collapses_flood_the_links_of_a_small_network.py`, `HardOutages.ThatTheSnapshotsBoundCutsShortAreUndetermined` and
+`tests/round/test_distant_searches.py`, `HardOutages.ThatTheSnapshotsBoundCutsShortAreUndetermined` and
 `Budget.ACoordinatorStopsAtTheSnapshotsBytesAndStillConcludes`.

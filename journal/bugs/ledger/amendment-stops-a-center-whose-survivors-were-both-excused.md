@@ -15,4 +15,4 @@ excused. That holds in a growth too: only old replicas carry on, and a majority 
 
 **Cost.** One field in the peer protocol. A real restart of either survivor still waits for the dead replica.
 
-**Test.** `tests/ledger/test_amendment_stops_a_center_whose_survivors_were_both_excused.py`.
+**Test.** `tests/ledger/test_amendments.py`.

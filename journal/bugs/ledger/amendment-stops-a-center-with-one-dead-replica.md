@@ -16,4 +16,4 @@ them. So a real restart of the unexcused survivor still waits for the dead repli
 
 **Cost.** One sync at an amendment.
 
-**Test.** `tests/ledger/test_amendment_stops_a_center_with_one_dead_replica.py`.
+**Test.** `tests/ledger/test_amendments.py`.

@@ -21,4 +21,4 @@ enrolment for proof that the ledger is recent.
 A replica that restarts just at the adoption inherits nothing, so that can still lead to a cold start.
 
 **Tests.** `Amendment.NeedsNoMoreThanAMajorityOfEachCenter`, `Amendment.AReplicaThatRestartsAfterItInheritsNoSeat`,
-`Storm.SurvivesChangesOfMembers`, and `tests/ledger/test_amendment_with_a_dead_replica_in_most_centers.py`.
+`Storm.SurvivesChangesOfMembers`, and `tests/ledger/test_amendments.py`.

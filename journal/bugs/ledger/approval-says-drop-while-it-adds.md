@@ -11,4 +11,4 @@ too, since it decides whose certificates retire whose.
 
 **Cost.** A center cannot take back its newest authority. It adds another.
 
-**Test.** `tests/ledger/test_approval_says_drop_while_it_adds.py`.
+**Test.** `tests/ledger/test_amendments.py`.

@@ -12,4 +12,4 @@
 **Left.** A repeat still got 400 if the senseless value was in an older model, or in that snapshot itself.
 That has [its own fix](repeat-refused-under-new-settings.md).
 
-**Test.** `tests/ledger/test_confirmed_submission_refused_after_amendment.py`.
+**Test.** `tests/ledger/test_amendments.py`.

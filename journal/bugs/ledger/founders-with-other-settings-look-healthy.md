@@ -17,4 +17,4 @@ same peer. It would also not say what differs.
 
 **Cost.** About 130 bytes in a greeting. Settings can no longer be changed by editing the file and restarting in turn, which the guide forbade.
 
-**Test.** `tests/ledger/test_founders_with_other_settings_look_healthy.py`.
+**Test.** `tests/ledger/test_amendments.py`.

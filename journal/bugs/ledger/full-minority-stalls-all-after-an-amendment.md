@@ -9,4 +9,4 @@ and answerer, and dropped each request for its old settings. Callers turned to a
 
 **Fix.** From the adoption on, it answers every message of a round as a starting replica does: that it takes no part.
 
-**Test.** `tests/ledger/test_full_minority_stalls_all_after_an_amendment.py`.
+**Test.** `tests/ledger/test_amendments.py`.

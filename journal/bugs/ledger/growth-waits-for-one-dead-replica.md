@@ -11,4 +11,4 @@ are no majority of five, and the amendment had made them forget that they were h
 **Rejected.** Leaving the new replicas out of the count. The ledger does not hold the founding charter, so a new replica looks like
 one that has been away since 0.3.0. If both survivors are restarted in the seconds of the adoption, they therefore still wait.
 
-**Test.** `tests/ledger/test_growth_waits_for_one_dead_replica.py`.
+**Test.** `tests/ledger/test_amendments.py`.

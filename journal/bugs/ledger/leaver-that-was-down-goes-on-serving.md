@@ -25,4 +25,4 @@ who claims a former center's name has one frame parsed, and learns that this cen
 **Left.** A leaver that reaches no member, or none whose address and authority it knows, cannot be told from a center that
 is cut off.
 
-**Test.** `tests/ledger/test_leaver_that_was_down_goes_on_serving.py`, which also restarts it with all members down.
+**Test.** `tests/ledger/test_amendments.py`, which also restarts it with all members down.

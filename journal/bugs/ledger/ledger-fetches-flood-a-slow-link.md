@@ -24,12 +24,12 @@ now begin with 16 entries and grow fourfold only while the asker is soon back, a
 **Cost.** After several fetches in a row have been lost, a replica that is far behind waits up to 13 s for the next.
 
 **Tests.** `Backlogged.AnEmptyDiskOnASlowLinkGetsMostEntriesOnlyOnce`, in which 1,500 entries came as 82,432 before, and
-the test in `tests/ledger/test_ledger_fetches_flood_a_slow_link.py`.
+the test in `tests/ledger/test_catching_up.py`.
 `SlowLink.AnEmptyDiskGetsEachPageOfTheLogOnce` is for the pages.
 
 ## The rest of it
 
-The test in `tests/ledger/test_ledger_fetches_flood_a_slow_link.py` still failed now and then: on 0.27 Mbit/s the replica needed 332 kB, and had received 1,003. The
+The test in `tests/ledger/test_catching_up.py` still failed now and then: on 0.27 Mbit/s the replica needed 332 kB, and had received 1,003. The
 ledger was the suspect, and was innocent. Of 150 such starts, with each connection's bytes on record, all had the ledger after
 11 to 15 s, and most were healthy after 500 to 700 kB. About one in twenty was not, for one of two causes.
 

@@ -11,4 +11,4 @@ where `place` writes them. Otherwise HTTP is at the port after the charter's, as
 
 **Cost.** None. A moved replica with another `http` than that still needs its settings copied.
 
-**Test.** `test_every_folder_finds_the_replicas_after_a_move_and_a_growth` in `tests/cli/test_the_guide_on_separate_machines.py`.
+**Test.** `test_every_folder_finds_the_replicas_after_a_move_and_a_growth` in `tests/cli/test_operators_commands.py`.

@@ -12,4 +12,4 @@ settings' folder are still followed, so it does not matter how `--config` is spe
 
 **Cost.** To replace the link in the setting by its target is now a move, as any other change of `data_dir` is.
 
-**Test.** `tests/store/test_new_disk_behind_a_link_counts_as_a_move.py`.
+**Test.** `tests/store/test_moved_replicas.py`.

@@ -11,4 +11,4 @@ turned the limits on while it was pending, and it was published with that bus 1 
 in one bit if it is senseless. The base case is then refused as `diverged`, with that center as the suspect. This holds
 for any model that the snapshot names, too.
 
-**Test.** `tests/ledger/test_pending_snapshot_solved_with_swapped_limits.py`.
+**Test.** `tests/ledger/test_amendments.py`.

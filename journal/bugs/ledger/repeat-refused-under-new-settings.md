@@ -14,4 +14,4 @@ a majority has answered.
 **Cost.** A faulty file is read twice, and its refusal waits up to 2 s for a silent sibling. Senseless limits for an ID
 that is already decided get the answer of sound ones.
 
-**Test.** `tests/ledger/test_repeat_refused_under_new_settings.py`, for a decided, a pending and a new ID.
+**Test.** `tests/ledger/test_amendments.py`, for a decided, a pending and a new ID.

@@ -46,5 +46,5 @@ was changed, or the folder was restored from a copy. Each message has 9 more byt
 
 **What it cannot see.** An image of a whole machine that runs beside its original, with the same cards' addresses.
 
-Tests: `tests/store/test_replaced_machine_serves_an_old_latest.py`; `Witnessed.AReplicaThatHasMoved*`,
+Tests: `tests/store/test_moved_replicas.py`; `Witnessed.AReplicaThatHasMoved*`,
 `.ASiblingThatLostItsDisk*` and `.TheSiblingsOfAReplicaThatHasMoved*`; `SeededFaults.ReplicasWhoseMachinesAreReplaced`.

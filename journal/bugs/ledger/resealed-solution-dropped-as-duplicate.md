@@ -13,5 +13,5 @@ waits](../snapshots/refusals-starve-new-snapshots.md) behind models and refusals
 
 **Cost.** None.
 
-**Tests.** `Backlogged.ASolutionThatWasSealedAgainTakesThePlaceOfTheWaitingOne`. The test in `tests/ledger/test_resealed_solution_dropped_as_duplicate.py` now mostly
+**Tests.** `Backlogged.ASolutionThatWasSealedAgainTakesThePlaceOfTheWaitingOne`. The test in `tests/ledger/test_catching_up.py` now mostly
 ends before the seal is voided.

@@ -14,5 +14,5 @@ last boot that was seated, not the first, so that it does not grow with every re
 
 **Cost.** A lock and a small copy for each entry of the ledger.
 
-**Test.** `tests/store/test_wiped_old_machine_ousts_its_successor.py`, which failed without the fix. Its first version linked the old machine to one sibling only, and they never connected.
+**Test.** `tests/store/test_moved_replicas.py`, which failed without the fix. Its first version linked the old machine to one sibling only, and they never connected.
 The tester's script holds. The restart for damage shares the code, and has no such test.

@@ -12,4 +12,4 @@ only whole envelopes from the short lanes, and none behind a begun one.
 
 **Cost.** None.
 
-**Tests.** `Framing.ShortEnvelopesThatSmallFramesBeganAreFinishedByLargeOnes`, and the race in `tests/node/test_connection_stuck_when_the_route_becomes_near.py`.
+**Tests.** `Framing.ShortEnvelopesThatSmallFramesBeganAreFinishedByLargeOnes`, and the race in `tests/node/test_links.py`.

@@ -14,4 +14,4 @@ by selective acknowledgements, and a cut by silence.
 
 **Cost.** An overflow that loses a whole window and its probe does not lower the estimate. TCP's own window still shrinks.
 
-**Test.** `tests/node/test_cut_collapses_the_pace.py`.
+**Test.** `tests/node/test_links.py`.

@@ -17,4 +17,4 @@ also looked as if it were still leaving, so the store never repeated one that wa
 
 **Also.** A connection that became near while it waited for the uplink kept its last pace. It no longer gets one.
 
-**Test.** `tests/node/test_dropped_packets_stay_in_flight.py`.
+**Test.** `tests/node/test_links.py`.

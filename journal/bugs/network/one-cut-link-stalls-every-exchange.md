@@ -16,4 +16,4 @@ stranded after all faults had ended, and nothing was published again.
 
 **Cost.** None seen.
 
-**Tests.** `CommonSecondSite.CostsLittleWhenItLosesOneCentersMainSite`, and the race in `tests/node/test_one_cut_link_stalls_every_exchange.py`.
+**Tests.** `CommonSecondSite.CostsLittleWhenItLosesOneCentersMainSite`, and the race in `tests/node/test_links.py`.

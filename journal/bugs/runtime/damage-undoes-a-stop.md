@@ -9,4 +9,4 @@ Bug `damage-undoes-a-stop`, a lead of a model tester of the core, which a model 
 **Fix.** That a signal has come is kept for the life of the process. The restart looks before and after its pause, and exits with
 code 0 instead. The next start sets a damaged database aside. It costs nothing.
 
-**Test.** `tests/node/test_damage_undoes_a_stop.py`, in which a preloaded library raises the signal in the read that fails.
+**Test.** `tests/node/test_stops_and_restarts.py`, in which a preloaded library raises the signal in the read that fails.

@@ -20,4 +20,4 @@ snapshot out.
 deadline, which begins with the first inquiry at the latest.
 
 **Tests.** `Deadline.IsNotCutShortAtAReplicaWhoseSlowClockIsCorrected`,
-`Deadline.IsNotCutShortByReplicasThatStartWithAFastClock`, and the race in `tests/round/test_one_slow_clock_refuses_a_snapshot.py`.
+`Deadline.IsNotCutShortByReplicasThatStartWithAFastClock`, and the race in `tests/round/test_deadlines.py`.

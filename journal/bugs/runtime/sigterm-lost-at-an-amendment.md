@@ -10,4 +10,4 @@ Bug `sigterm-lost-at-an-amendment`, found by a model tester of the core.
 
 **Cost.** None.
 
-**Test.** `tests/node/test_sigterm_lost_at_an_amendment.py` raises the signal inside the rename.
+**Test.** `tests/node/test_stops_and_restarts.py` raises the signal inside the rename.

@@ -10,4 +10,4 @@ would likewise have ended every replica together.
 
 **Cost.** The default number of threads, which depends on how many replicas share the host, is worked out only at a restart.
 
-**Test.** `tests/ledger/test_amendment_switches_all_tokens_at_once.py`.
+**Test.** `tests/ledger/test_amendments.py`.

@@ -16,4 +16,4 @@ Newcomers in that charter are still refused until then. A cross-signature was th
 
 **Left.** A center none of whose disks has its own approval still needs the adopted charter copied to it.
 
-**Tests.** `tests/node/test_down_center_locked_out_by_new_authorities.py`, which also shows that the copy works.
+**Tests.** `tests/node/test_authorities.py`, which also shows that the copy works.

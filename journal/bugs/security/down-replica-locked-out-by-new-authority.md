@@ -16,4 +16,4 @@ folder for another federation's. The card now keeps what the charter says beside
 
 **Cost.** None.
 
-**Test.** `tests/node/test_down_replica_locked_out_by_new_authority.py`.
+**Test.** `tests/node/test_authorities.py`.

@@ -13,4 +13,4 @@ the same operator's word. It still answers 503, and `approve` repeats until the 
 
 **Cost.** An approval that got 503 may have made a replica trust an authority, as it may have been recorded.
 
-**Test.** `tests/node/test_going_back_past_a_new_authority.py`.
+**Test.** `tests/node/test_authorities.py`.

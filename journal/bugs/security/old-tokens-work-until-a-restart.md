@@ -20,4 +20,4 @@ nobody chose. Ending only the admin token at once: a program may submit with it.
 
 **Cost.** One thread, and twelve small reads a second. A plain `renew --tokens` still leaves the old tokens good, until the second step.
 
-**Test.** `tests/node/test_old_tokens_work_until_a_restart.py`.
+**Test.** `tests/node/test_keys_and_tokens.py`.

@@ -14,4 +14,4 @@ a knock, and the next comes 200 ms later. A start can be over before that.
 
 **Cost.** The old key of a silent machine lasts 10 s longer after a renewal. `retire` is as quick as before.
 
-**Test.** `tests/node/test_renewal_shuts_out_a_running_replica.py`, which failed without the fix.
+**Test.** `tests/node/test_keys_and_tokens.py`, which failed without the fix.

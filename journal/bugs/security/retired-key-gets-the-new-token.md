@@ -20,4 +20,4 @@ request. They know `keys/retirements.pem`, which `retire`, `place` and `renew --
 
 **Cost.** One more file to hand out with the tokens, and no resumed TLS sessions. Browsers and other clients are as before.
 
-**Test.** `tests/node/test_retired_key_gets_the_new_token.py`, for both clients, with the keys that must still be trusted.
+**Test.** `tests/node/test_keys_and_tokens.py`, for both clients, with the keys that must still be trusted.

@@ -13,6 +13,6 @@ learns more. They go 16 at a time, each lot after the answer to the last, since 
 **Cost.** At a connection, two more certificates to a peer, and all of them to a sibling. A replica that reaches the old key
 before anyone who knows still takes it for that moment.
 
-**Test.** `tests/node/test_retired_key_let_in_by_a_returning_replica.py`.
+**Test.** `tests/node/test_keys_and_tokens.py`.
 
 That moment was [closed later](retired-key-taken-until-the-news-arrives.md).

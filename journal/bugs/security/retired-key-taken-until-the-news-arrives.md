@@ -18,4 +18,4 @@ what it would see beside its true sibling. Refusing that would stop every center
 
 **Cost.** A start connects to its first sibling up to 0.4 s later. About 2 kB more in each greeting.
 
-**Test.** `tests/node/test_retired_key_taken_until_the_news_arrives.py`.
+**Test.** `tests/node/test_keys_and_tokens.py`.

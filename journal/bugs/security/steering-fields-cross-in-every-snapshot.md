@@ -17,4 +17,4 @@ All of these fields stand in `docs/privacy.md`, but are neither an equivalent no
 The last three could be asked for at the first hard outage, but nearly every snapshot has one, and they do not change from one snapshot to the next.
 One method for all networks would need none of them. It would be the small networks' lockstep, which the large studies cannot afford within the deadline.
 
-The tests are in `tests/privacy/test_steering_fields_cross_in_every_snapshot.py`. The one on `no_load_angles` failed, as expected, until the cure.
+The tests are in `tests/privacy/test_single_fields.py`. The one on `no_load_angles` failed, as expected, until the cure.

@@ -15,4 +15,4 @@
 | Compare digests | Both sides need the key, and there are few enough likely sizes to try them all. |
 | A private comparison, such as one on encrypted bits | It would cure the bug. But it is a new cryptographic protocol between peers, must add loads over several centers first, and must give the same answer when another replica takes over. That was judged unsafe to bring in without a review. |
 
-**Test.** `tests/privacy/test_survey_gives_away_an_exact_pmax.py`, expected to fail.
+**Test.** `tests/privacy/test_single_fields.py`, expected to fail.

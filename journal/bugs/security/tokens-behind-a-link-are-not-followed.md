@@ -10,4 +10,4 @@ Bug `tokens-behind-a-link-are-not-followed`. A model tester of the operator's to
 My first fix looked for `outgoing.token` beside a token's link, where it had been beside its target. A model tester of the clients saw the old
 token end at once. The link is now resolved at each reading.
 
-**Tests.** The two on links in `tests/node/test_old_tokens_work_until_a_restart.py`.
+**Tests.** The two on links in `tests/node/test_keys_and_tokens.py`.

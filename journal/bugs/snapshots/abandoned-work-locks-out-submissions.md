@@ -18,4 +18,4 @@ Ordering a model belongs to no snapshot, and is not stopped.
 
 **Cost.** A load of one flag for each run or index.
 
-**Tests.** `Scope.ItsEndStopsAComputationThatHasBegunAndFreesTheThread`, and the test in `tests/round/test_abandoned_work_locks_out_submissions.py`.
+**Tests.** `Scope.ItsEndStopsAComputationThatHasBegunAndFreesTheThread`, and the test in `tests/round/test_overload.py`.

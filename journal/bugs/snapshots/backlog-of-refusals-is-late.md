@@ -14,4 +14,4 @@ that is decided. So the records are marked, and a fetch gives the run whole. Vie
 **Cost.** A record has one more flag, which earlier versions would not heed. Thousands of refusals still take a few seconds for each 512.
 
 **Tests.** `Backlogged.ManyRefusalsShareABallotAndAreHandedOutTogether`, `Deadline.IsKeptForHundredsOfSnapshotsAtOnce`,
-`Storm.KeepsEveryPromise`, which must run that path, and the test in `tests/round/test_backlog_of_refusals_is_late.py`.
+`Storm.KeepsEveryPromise`, which must run that path, and the test in `tests/round/test_overload.py`.

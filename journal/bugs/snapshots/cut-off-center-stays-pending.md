@@ -31,5 +31,5 @@ mark reaches the ledger, and so excuses the one that has it. Nothing is gained.
 So the second case can be bought, by refusing every snapshot that is under way when a center recovers without a replica. That gives up assessments to
 replace a 503, which says that the outcome cannot be known, with a word that changes nothing for the operator.
 
-**Tests.** `Refusal.CenterThatSealedStaysPendingWhileCutOff`, `tests/round/test_cut_off_center_stays_pending.py`, and for what is
+**Tests.** `Refusal.CenterThatSealedStaysPendingWhileCutOff`, `tests/round/test_refusals.py`, and for what is
 open `tests/round/test_cut_off_center_cannot_refuse.py`.

@@ -33,4 +33,4 @@ Readings that are only somewhat too heavy still get the whole search, of 100 to 
 
 ## Tests
 
-`tests/round/test_impossible_readings_end_as_late.py`, and `Haste.*` in `tests/solver/base_case_test.cpp`.
+`tests/round/test_distant_searches.py`, and `Haste.*` in `tests/solver/base_case_test.cpp`.

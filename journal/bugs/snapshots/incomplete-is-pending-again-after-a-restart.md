@@ -17,4 +17,4 @@ That is [open](lone-refusal-is-pending-again.md).
 
 **Cost.** One row is read for each round, and for each question about an unknown snapshot.
 
-**Test.** `tests/round/test_incomplete_is_pending_again_after_a_restart.py`. Both cases failed without the fix.
+**Test.** `tests/round/test_refusals.py`. Both cases failed without the fix.

@@ -15,4 +15,4 @@ did run, it lists those whose announcement reached nobody.
 
 **Cost.** Two fields in a testimony. How far the work had come before the blackout is still not known.
 
-**Tests.** `Deadline.NamesAllThatABlackoutKeptFromIt`, and `tests/round/test_late_refusal_forgets_its_stage.py`.
+**Tests.** `Deadline.NamesAllThatABlackoutKeptFromIt`, and `tests/round/test_overload.py`.

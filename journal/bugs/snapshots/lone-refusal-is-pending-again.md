@@ -21,5 +21,5 @@ siblings, with no sync, for each `pending` and for a status that lists one. Answ
 **Not covered.** A refusal that the ledger has decided reaches the replicas one by one, so a sibling that lags can say `pending` until it has the record. The read position
 could cover it, but a center whose only holder of that record then dies during a cut would lose `latest` too.
 
-**Tests.** `tests/round/test_lone_refusal_is_pending_again.py`, and three of `DeskTest` that failed without the fix. The one of the crash first passed without it: the other
+**Tests.** `tests/round/test_refusals.py`, and three of `DeskTest` that failed without the fix. The one of the crash first passed without it: the other
 centers had heard of the snapshot, and their refusal hid the center's own. The history checker's rule `pending` has it too.

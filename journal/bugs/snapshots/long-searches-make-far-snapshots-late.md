@@ -32,4 +32,4 @@ A snapshot whose last hard outage would have ended in the last tenth of the dead
 
 ## Tests
 
-`tests/round/test_long_searches_make_far_snapshots_late.py` and `HardOutages.ThatHasteCutsShortAreUndetermined`.
+`tests/round/test_distant_searches.py` and `HardOutages.ThatHasteCutsShortAreUndetermined`.

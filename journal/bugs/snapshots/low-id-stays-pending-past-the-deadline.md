@@ -18,4 +18,4 @@ propose at once.
 
 **Cost.** If the first in order all stay silent, several may inquire at once.
 
-**Tests.** `Deadline.AnIdBelowTheLatestThatOneCenterSubmitsIsSupersededInTime`, and the test in `tests/round/test_low_id_stays_pending_past_the_deadline.py`.
+**Tests.** `Deadline.AnIdBelowTheLatestThatOneCenterSubmitsIsSupersededInTime`, and the test in `tests/round/test_deadlines.py`.

@@ -10,4 +10,4 @@ The record now says so itself (`age_may_grow`), until the replica has caught up.
 the cursor in the sibling's log has moved on.
 
 It costs one more row written at a start for each undecided snapshot. Tests: `Deadline.NorIfThatIsRestartedBeforeItHasCaughtUp`,
-and `tests/round/test_new_disk_restarted_twice_extends_the_deadline.py`.
+and `tests/round/test_deadlines.py`.

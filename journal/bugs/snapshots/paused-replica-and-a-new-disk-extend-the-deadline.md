@@ -21,5 +21,5 @@ fast clock, where it used to depend on who answered first. The two can have that
 **What remains**, by reading, not shown. The late age stays if the emptied replica is restarted between its two siblings'
 answers, or if the sleeper's excuse has been withdrawn before the disk is lost and the third replica stays away.
 
-**Tests.** `Deadline.IsNotExtendedByAnEmptyDiskThatFirstAsksTheReplicaThatSlept`, and the race in `tests/round/test_paused_replica_and_a_new_disk_extend_the_deadline.py`. A draft of
+**Tests.** `Deadline.IsNotExtendedByAnEmptyDiskThatFirstAsksTheReplicaThatSlept`, and the race in `tests/round/test_deadlines.py`. A draft of
 that test kept the third replica away for 5 s, and passed on the faulty program, since even the new deadline ran out.

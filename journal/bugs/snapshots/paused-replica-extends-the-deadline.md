@@ -17,4 +17,4 @@ deadlines of a whole center.
 
 **Cost.** A seal must reach a majority before their deadlines, and not only leave the lead before its own.
 
-**Tests.** `Deadline.IsNotExtendedByAReplicaThatSleptThroughTheSubmission`, and the race in `tests/round/test_paused_replica_extends_the_deadline.py`.
+**Tests.** `Deadline.IsNotExtendedByAReplicaThatSleptThroughTheSubmission`, and the race in `tests/round/test_deadlines.py`.

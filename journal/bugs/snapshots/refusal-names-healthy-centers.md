@@ -22,4 +22,4 @@ was out of the other's reach, and every center reads the same record. Naming one
 whom it missed.
 
 **Tests.** `Deadline.NamesTheCenterThatWasCutOffWithAnEarlySubmission`, `Deadline.DoesNotNameTheHalfThatStayedTogether`,
-`Deadline.NamesTheCentersThatWerePausedBesideAnEarlySubmission` for the other side, and the test in `tests/round/test_refusal_names_healthy_centers.py`.
+`Deadline.NamesTheCentersThatWerePausedBesideAnEarlySubmission` for the other side, and the test in `tests/round/test_refusals.py`.

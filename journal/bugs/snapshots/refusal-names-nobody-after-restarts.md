@@ -19,4 +19,4 @@ submitted.
 
 **Cost.** After a blackout across the deadline, a center that comes back seconds later than a quorum is named.
 
-**Tests.** `Deadline.NamesAnAbsentCenterThoughAllOthersHaveStartedSince`, and the test in `tests/round/test_refusal_names_nobody_after_restarts.py`.
+**Tests.** `Deadline.NamesAnAbsentCenterThoughAllOthersHaveStartedSince`, and the test in `tests/round/test_refusals.py`.

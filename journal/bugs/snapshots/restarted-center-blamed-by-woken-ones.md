@@ -13,7 +13,7 @@ again and again. And it leaves the second.
 
 **Fix.** An inquiry waits for every center only while it has no witness, for 3 s from the deadline or from a pause of over 2 s. After such a pause a replica is no witness for 3 s.
 
-**Tests.** `tests/round/test_restarted_center_blamed_by_woken_ones.py`, and `Deadline.DoesNotNameACenterThatRestartedBesidePausedOnes`, which failed without the fix in 4 of 4 orders
+**Tests.** `tests/round/test_refusals.py`, and `Deadline.DoesNotNameACenterThatRestartedBesidePausedOnes`, which failed without the fix in 4 of 4 orders
 for the second way and 1 of 4 for the first.
 
 **A like fault.** A `superseded` snapshot listed the centers whose announcements had not come in the moment that its refusal took, and `status` said to call them. Their time had not run out, so it lists none.

@@ -13,4 +13,4 @@ submission had no answer until the deadline.
 **Cost.** One thread. Readying a model that is itself too much work takes that worker too, if all others are busy. A new model
 is still read at the urgency of a read, so loading one can wait for such a snapshot's deadline.
 
-**Tests.** `ThreadedRuntime.IntakeWaitsForNoOtherWork`, and the test in `tests/round/test_submissions_wait_behind_too_much_work.py`.
+**Tests.** `ThreadedRuntime.IntakeWaitsForNoOtherWork`, and the test in `tests/round/test_overload.py`.

@@ -23,5 +23,5 @@ explains half as much is still named alone.
 **Cost.** Two sparse factorisations, once for such a refusal.
 
 **Tests.** `Departures.AMistakeInANewModelIsFound`, `Departures.AMistakeInAFirstModelIsFoundWithNothingToCompareItWith`, and the test in
-`tests/round/test_where_to_look_misses_a_mistake_in_the_model.py`. `Departures.ElementsAreMatchedByNumberAcrossModels` reversed the buses under the branches and ties, which
+`tests/round/test_refusals.py`. `Departures.ElementsAreMatchedByNumberAcrossModels` reversed the buses under the branches and ties, which
 rewired the network. They and the units now follow their buses.

@@ -18,4 +18,4 @@ low enough for every link would make a lost reply cost minutes on a fast one.
 **Cost.** If a sibling dies while a blob is crossing, its copy waits 10 s before the other is asked. Readers still ask
 both. On a slow link a large write may take over 10 s to fail.
 
-**Tests.** `SlowLink.*`, for which the simulated network got a rate, and the test in `tests/ledger/test_catch_up_never_ends_on_a_slow_link.py`.
+**Tests.** `SlowLink.*`, for which the simulated network got a rate, and the test in `tests/ledger/test_catching_up.py`.

@@ -25,4 +25,4 @@ That is [open](conflict-with-a-lost-rival-becomes-a-tie.md).
 **Cost.** Such a client waits until the logs are read, at most 3 s, or for one more write.
 
 **Tests.** `Rivals.AThirdContentIsNotToldOfAConflictThatBecomesATie`. The seeded faults now check this rule too.
-`tests/store/test_conflict_becomes_a_tie.py` has the second way, and failed without the fix.
+`tests/store/test_rival_submissions.py` has the second way, and failed without the fix.

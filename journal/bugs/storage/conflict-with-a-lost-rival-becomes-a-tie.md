@@ -13,4 +13,4 @@ and that ask the same of a client.
 **Fix.** Both are 409, and the store has one word for them. That removed `confirm_rival`, the count of distinct rivals, and the records that votes against carried for it. A third content
 beside two unconfirmed rivals now gets its answer at once, where it got 503 until they had tied.
 
-**Tests.** `tests/store/test_conflict_with_a_lost_rival_becomes_a_tie.py`, and its twin `Rivals.AConflictStaysWhenAnOldDisk*`. The seeded store test now demands of a tie too that its content is never saved.
+**Tests.** `tests/store/test_rival_submissions.py`, and its twin `Rivals.AConflictStaysWhenAnOldDisk*`. The seeded store test now demands of a tie too that its content is never saved.

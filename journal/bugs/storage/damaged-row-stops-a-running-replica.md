@@ -12,5 +12,5 @@ A failed read goes the same way. If the start cannot read either, it [tries agai
 
 **Cost.** A run lasts at least 2 s, so that a fault which returns at once takes no core.
 
-**Test.** `tests/store/test_damaged_row_stops_a_running_replica.py`. Its first version damaged the files once, and the replica at times
+**Test.** `tests/store/test_lost_folders.py`. Its first version damaged the files once, and the replica at times
 wrote all the pages that it needed anew before it read one.

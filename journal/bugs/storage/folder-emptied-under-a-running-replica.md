@@ -20,4 +20,4 @@ has counted, which are missed only when they are read or checked. So the guide s
 **Cost.** One thread, and 190 calls of `stat` a second. A replica whose whole folder is renamed under it, settings too, now exits. It
 stayed up and could store nothing.
 
-**Test.** `tests/store/test_folder_emptied_under_a_running_replica.py`, all four cases of which failed.
+**Test.** `tests/store/test_lost_folders.py`, all four cases of which failed.

@@ -18,4 +18,4 @@ It would then have one copy too few until there is room. Its snapshot is refused
 What remains: a full replica still waits for room if it lacks a confirmed blob that fewer than a majority of its
 siblings have at hand, as when one of them is down. Its health does not name the disk.
 
-Test: `tests/store/test_full_disks_that_differ_never_restart.py`.
+Test: `tests/store/test_full_disks.py`.

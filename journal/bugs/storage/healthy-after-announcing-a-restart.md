@@ -11,4 +11,4 @@ for the rest of its first 2 s. An operator who goes by health could have gone on
 
 **Cost.** The replica refuses connections during that pause.
 
-**Test.** `tests/store/test_healthy_after_announcing_a_restart.py`, which failed without the fix. To ask for health would race with the restart, so a preloaded library tells which comes first.
+**Test.** `tests/store/test_lost_folders.py`, which failed without the fix. To ask for health would race with the restart, so a preloaded library tells which comes first.

@@ -9,4 +9,4 @@
 **Fix.** The forecast follows whichever runs out first, and `status` warns of the last 5% of the inodes. If the link
 finds no room, it is made after the first batch of blobs has moved.
 
-**Test.** `Forecast.ItFollowsTheInodesWhereTheyRunOutFirst`, and `tests/store/test_inodes_run_out_unseen.py`.
+**Test.** `Forecast.ItFollowsTheInodesWhereTheyRunOutFirst`, and `tests/store/test_full_disks.py`.

@@ -15,4 +15,4 @@ on rounds.
 
 **Cost.** Its siblings do its share of the work.
 
-**Tests.** `LongFullDisk.HoldsUpNoSnapshotThatItWouldCombine`, and the test in `tests/store/test_long_full_minority_refuses_snapshots.py`.
+**Tests.** `LongFullDisk.HoldsUpNoSnapshotThatItWouldCombine`, and the test in `tests/store/test_full_disks.py`.

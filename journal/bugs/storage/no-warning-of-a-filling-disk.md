@@ -8,5 +8,5 @@
 
 **Fix.** It warns whenever the figure is under 14 days. A burst now warns too, of what would happen if it went on.
 
-**Test.** `tests/store/test_no_warning_of_a_filling_disk.py`. `Forecast.ABurstWarnsOnlyOnceItHasLasted` demanded the
+**Test.** `tests/store/test_full_disks.py`. `Forecast.ABurstWarnsOnlyOnceItHasLasted` demanded the
 silence; `Forecast.ADiskWithDaysLeftWarnsFromTheSecondSnapshot` replaces it.

@@ -10,4 +10,4 @@ is wider: a replica without room may go without any content that is not confirme
 new vote needs the blob. A write that had finished its votes is confirmed at its writer, where the second poll finds it.
 
 No cost is known. Tests: `Witnessed.AFullReplicaStartsWithoutAModelThatWasNotConfirmed`, and
-`tests/store/test_refused_model_keeps_full_replicas_from_starting.py`.
+`tests/store/test_full_disks.py`.

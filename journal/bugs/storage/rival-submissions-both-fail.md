@@ -26,5 +26,5 @@ sibling has seen fails among five, and whenever a takeover comes first.
 split costs what it did. Rivals still tie if the snapshot ends first, or if the voters on both sides restart or lose a writer.
 
 **Tests.** `Rivals.OneIsTaken*`, `RivalsAmongFive.*`, `Rivals.AVoteThatAnAbsentWriterMayCountNeverChanges` and
-`tests/store/test_rival_submissions_both_fail.py`. 24,000 fresh runs of the store's simulator, which always draws rivals, kept every
+`tests/store/test_rival_submissions.py`. 24,000 fresh runs of the store's simulator, which always draws rivals, kept every
 promise. Three tests of ties now build theirs in one of the ways that are left.

@@ -14,4 +14,4 @@ writer's own still may.
 **Cost.** Where faults pin the votes on both sides, the client waits 5 s for its 503. It had a 507 or 503 at once.
 
 **Tests.** `Rivals.OneIsTakenWhileTheThirdReplicasDiskIsFull`, `.OneIsTakenWhileTheThirdReplicaHasNoRoomForBlobs` and
-`tests/store/test_rivals_blame_one_full_disk.py`, which gave 200 and 507.
+`tests/store/test_rival_submissions.py`, which gave 200 and 507.

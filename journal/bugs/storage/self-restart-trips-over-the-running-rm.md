@@ -25,4 +25,4 @@ An operator may rely on its health, though, so that is [open](stalled-removal-le
 **Cost.** A start on a half-removed folder, or one whose rows alone were deleted, takes a second longer. A replica whose disk stays unreadable keeps restarting in one process, where it
 exited with code 1, so systemd shows it as running. A `data_dir` in which nothing can be made for want of a name, as under `/proc`, gives code 1 and not 2.
 
-**Test.** `tests/store/test_self_restart_trips_over_the_running_rm.py`, all four cases of which failed. The order of the watch has no test of its own.
+**Test.** `tests/store/test_lost_folders.py`, all four cases of which failed. The order of the watch has no test of its own.

@@ -25,4 +25,4 @@ folder is listed again a second later, for file systems with coarse times. The t
 **A start's time.** Taking stock looked for 131,072 blobs at a time, and each look listed and sorted its whole folder. A look now ends only where a folder does. With one folder as
 five years would fill it, 1.3 million files, the look takes 2.3 s, or an extrapolated 37 s for all 16. A model tester had extrapolated six minutes.
 
-**Tests.** `tests/store/test_stalled_removal_leaves_a_healthy_replica_without_blobs.py` and `tests/store/blob_watch_test.cpp`.
+**Tests.** `tests/store/test_lost_folders.py` and `tests/store/blob_watch_test.cpp`.

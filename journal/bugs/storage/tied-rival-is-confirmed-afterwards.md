@@ -27,4 +27,4 @@ the confirmation alone, and failed at once: nobody confirms a content once its I
 **Cost.** The loser of a race waits for the winner's confirmation, a few milliseconds. Three different contents get 503
 until the snapshot ends, where each got 409. A write that a recovery has overtaken is now repeated, and no longer gets 503.
 
-Tests: `Rivals.*`, and `tests/store/test_tied_rival_is_confirmed_afterwards.py`.
+Tests: `Rivals.*`, and `tests/store/test_rival_submissions.py`.

@@ -10,4 +10,4 @@ Bug `watch-trips-on-an-overlay`, found by a model tester of the store's fixes. I
 
 **Cost.** 19 descriptors.
 
-**Test.** `tests/store/test_watch_trips_on_an_overlay.py`, which failed without the fix. It is skipped where no overlay can be mounted. The tester's script holds.
+**Test.** `tests/store/test_lost_folders.py`, which failed without the fix. It is skipped where no overlay can be mounted. The tester's script holds.

@@ -26,5 +26,5 @@ count. It still cannot be right for every outage. Among 300 random networks with
 the whole case would, and the audit accepts either of two near equals.
 
 **Tests.** `MainPart.*`, `Survey.GivesNoBoundsCloserThanOneIn128`, and the recording in
-`test_survey_gives_away_an_exact_pmax.py`. One test demanded that loads a watt apart be told apart under every cut. That is
+`test_single_fields.py`. One test demanded that loads a watt apart be told apart under every cut. That is
 now demanded inside a center, and of loads 2% apart under every cut.

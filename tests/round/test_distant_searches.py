@@ -1,0 +1,65 @@
+"""Searches of many exchanges, between centers that are far apart."""
+
+import shutil
+
+from deployment import Deployment, synth
+from namespaces import in_namespaces
+from open_bugs import promised
+from steps import publish, with_load_in_kilowatts
+from verdicts import PUBLIC_CASES
+from wide_area import WideArea
+
+from harness.checker import Assessment
+
+COLLAPSES = 205, 213, 224, 257, 309
+MOST_BYTES = 5e6
+
+
+def test_a_collapse_behind_series_capacitors_sends_a_few_megabytes_at_most(program, tmp_path):
+    """Exchanges must not saturate the links: an outage of 300 buses sends less than a dense equivalent of 900 would."""
+    shutil.copy(PUBLIC_CASES / "case300.m", tmp_path / "case.m")
+    rows = "".join(f"branch-{row},branch,{row}\n" for row in COLLAPSES)
+    (tmp_path / "contingencies.csv").write_text(f"id,kind,element\n{rows}")
+    options = "--areas", 5, "--replicas", 1, "--deadline", 300
+    with Deployment(program, tmp_path, tmp_path, *options).running() as federation:
+        publish(federation, 1)
+        each = sum(replica.sent_bytes() for replica in federation.replicas) / len(COLLAPSES)
+        promised(each <= MOST_BYTES, f"{each / 1e6:.1f} MB for each outage")
+
+
+@in_namespaces
+def test_a_load_in_kilowatts_is_traced_to_its_center_within_the_deadline(program, tmp_path):
+    # The whole search for a solution takes over 150 of them.
+    """Readings with no solution are refused as `diverged`, and their center is the suspect, however far away it is."""
+    round_trip_s = 0.25
+    study = synth(program, tmp_path, "--areas 3 --buses 150 --ties 12 --contingencies 10")
+    federation = WideArea(program, study, tmp_path, "--replicas", 1)
+    federation.set_apart(round_trip_s)
+    with federation.running():
+        federation.must_publish(1)
+        mistyped, _ = with_load_in_kilowatts(federation.readings("area-2"))
+        (federation.center_folder("area-2") / "snapshots/1.csv").write_bytes(mistyped)
+        outcome = federation.decide(2)
+        promised((outcome["reason"], outcome["suspect_areas"]) == ("diverged", ["area-2"]), outcome)
+
+
+@in_namespaces
+def test_a_snapshot_is_published_with_the_verdicts_that_there_was_time_for(program, tmp_path):
+    # The search beyond the one nose of this case takes over 80 of them.
+    """A search that takes more round trips than the deadline allows costs its own outage, and not the snapshot."""
+    round_trip_s = 0.4
+    shutil.copy(PUBLIC_CASES / "case39.m", tmp_path / "case.m")
+    federation = WideArea(program, tmp_path, tmp_path, "--areas", 3, "--replicas", 1, "--contingencies", "all")
+
+    def reasons(snapshot):
+        outcome = federation.decide(snapshot)
+        promised(outcome["state"] == "published", outcome)
+        return {name: entry["reason"] for name, entry in Assessment(federation.replicas, snapshot).outages.items()}
+
+    with federation.running():
+        near = reasons(1)
+        federation.set_apart(round_trip_s)
+        far = reasons(2)
+    changed = [(near[name], far[name]) for name in near if far[name] != near[name]]
+    promised(("collapse", "undetermined") in changed and len(changed) < len(near) / 8, changed)
+    promised(all(reason == "undetermined" for _, reason in changed), changed)
