@@ -585,7 +585,14 @@ BUGS = (
             Check(
                 "real processes",
                 ("tieline",),
-                (sys.executable, "-m", "pytest", "tests/solver/test_margin_of_a_large_network_passes_a_turn.py"),
+                (
+                    sys.executable,
+                    "-m",
+                    "pytest",
+                    "tests/solver/test_margins.py",
+                    "-k",
+                    "first_nose and not plain or 8000_buses",
+                ),
                 "BrokenPromise",
             ),
         ),

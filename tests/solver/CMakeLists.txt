@@ -1,1 +1,2 @@
-tieline_tests(solver tieline_solver_support tieline_synth)
+find_package(tomlplusplus REQUIRED)
+tieline_tests(solver tieline_solver_support tieline_synth tomlplusplus::tomlplusplus)

@@ -24,5 +24,5 @@ in a central trial, and was left out: they cause none, and they set the voltages
 
 **Cost.** None.
 
-**Tests.** `NetworkOfAnySize.TakesNoLoadsOfConstantAdmittanceForTheLowerBranch` and `tests/solver/test_case145_at_light_load_refused.py`.
+**Tests.** `NetworkOfAnySize.TakesNoLoadsOfConstantAdmittanceForTheLowerBranch` and `tests/solver/test_base_cases.py`.
 `NetworkOfAnySize.LeavesALowerRootBesideALoadOfConstantAdmittance` guards the other side, and passed before too.

@@ -11,4 +11,4 @@ branch had caused it, and it was never released.
 **Fix.** A half may have 45 degrees. Where the owners declare very unequal halves that is too strict, and such a root
 then needed a curve that led to it. [That](own-half-of-a-compensated-tie-refused.md) has been mended since.
 
-**Test.** `tests/solver/test_closed_tie_published_past_a_right_angle.py`.
+**Test.** `tests/solver/regressions/tie-joins-two-islands`.

@@ -11,4 +11,4 @@ capacitors.
 **Fix.** The exemption holds only in an area that has one, and in the oracle only in a network that has one. There the
 old mistake [was made again](star-point-hides-the-lower-branch-again.md), and the exemption has gone.
 
-**Test.** `tests/solver/test_idle_midpoint_hides_the_lower_branch.py`.
+**Test.** `tests/solver/regressions/line-with-an-idle-midpoint`.

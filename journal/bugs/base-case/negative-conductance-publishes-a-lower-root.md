@@ -13,4 +13,4 @@ So that power was more load, or more export, which raises the voltages of a lowe
 
 **Cost.** With the shared slack, `case145` is published down to 75% of its load, and not 70%. The oracle again takes its outage `generator-31` for a lower root.
 
-**Test.** `tests/solver/test_negative_conductance_publishes_a_lower_root.py`. Both cases failed without the fix.
+**Test.** `tests/solver/regressions/negative-conductance`, `conductance-at-a-remote-plant`. Both cases failed without the fix.

@@ -32,4 +32,4 @@ a sound root beyond. So outside a small network the trials also follow any outag
 
 **Cost.** Up to 40 exchanges for up to 36 trials side by side, only where no sound root was found. A peer learns how many plants an area has, up to twelve, on that path.
 
-**Tests.** `NarrowRanges.*` in `tests/solver/voltage_control_test.cpp`, and `tests/solver/test_one_regulating_unit_base_case_refused.py`.
+**Tests.** `NarrowRanges.*` in `tests/solver/voltage_control_test.cpp`, and `tests/solver/regressions/one-regulating-unit`.

@@ -8,4 +8,4 @@
 
 **Fix.** Such a half is now only a sign of the lower branch. [Less load decides](tapped-series-compensated-line-refused.md). Such a network pays those exchanges in every base case.
 
-**Test.** `tests/solver/test_own_half_of_a_compensated_tie_refused.py`.
+**Test.** `tests/solver/test_base_cases.py`.

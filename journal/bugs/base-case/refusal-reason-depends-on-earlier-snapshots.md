@@ -14,4 +14,4 @@ A `shortfall` whenever the load exceeds the units' PMAX would also be the same e
 
 **Cost.** Those few refusals now always say `diverged`.
 
-**Test.** `tests/solver/test_refusal_reason_depends_on_earlier_snapshots.py`, which failed without the fix. A first try with a flat model did not.
+**Test.** `tests/solver/test_base_cases.py`, which failed without the fix. A first try with a flat model did not.

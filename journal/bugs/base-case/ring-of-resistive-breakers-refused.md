@@ -11,4 +11,4 @@ A small network has the fallback that switches limits between solves, which ofte
 **Considered, and not built.** A reactance added to such a breaker would publish flows that do not meet the model's equations. The fallback for large networks too would not cure the tester's
 case118, which has it already, and would make more refusals of unsolvable snapshots `late`.
 
-**Test.** `tests/solver/test_ring_of_resistive_breakers_refused.py`, with two controls.
+**Test.** `tests/solver/test_base_cases.py`, with two controls.

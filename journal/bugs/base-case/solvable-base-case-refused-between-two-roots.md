@@ -13,4 +13,4 @@ solves. If that gives no sound root, it lowers them as far.
 
 **Cost.** Up to 40 exchanges more, only where no sound root was found and no plant holds a voltage. `NewtonStep.lift` may be negative.
 
-**Test.** `tests/solver/test_solvable_base_case_refused_between_two_roots.py`, which failed before.
+**Test.** `tests/solver/regressions/base-case-between-two-roots`, which failed before.

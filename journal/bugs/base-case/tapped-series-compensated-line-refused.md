@@ -25,4 +25,4 @@ rises with the setpoints there. So a bus that sinks below 0.8 pu as the load goe
 **Cost.** About seven exchanges for each halving, at roots with a sign. A root with a bus that falls from below 0.8 pu is not followed, which
 spares the twinless outages of the large studies. A bus beside a capacitor that stands so low is still misjudged.
 
-**Tests.** `NetworkOfAnySize.TakesNoTappedSeriesCompensatedLineForTheLowerBranch`, on every cut, and `tests/solver/test_tapped_series_compensated_line_refused.py`.
+**Tests.** `NetworkOfAnySize.TakesNoTappedSeriesCompensatedLineForTheLowerBranch`, on every cut, and `tests/solver/regressions/tapped-series-compensated-line`.

@@ -17,5 +17,5 @@ keep their versions.
 Refusing such files was the cheap cure, and would have refused most pandapower exports. The cost of this one is that
 such a model gets a new version when it is next loaded.
 
-**Test.** `tests/solver/test_iron_losses_stay_when_a_transformer_opens.py`, as a branch, as a tie and open at one end,
+**Test.** `tests/solver/test_accuracy.py`, as a branch, as a tie and open at one end,
 against the losses by hand. `CaseFields.IronLossesBelongToTheirBranch` replaces a test that demanded the bus shunts.

@@ -11,4 +11,4 @@ that state was stored whole, and read back as inexact as it was.
 | Refine a whole state as it is read | Passes the test in a prototype. But the violations are those of the inexact state, and old solutions would change |
 | Refine before judging and saving | Chosen. Up to two steps, and only where ten times the residual could move a bus by 5e-5 pu, so other networks pay nothing |
 
-**Test.** `test_coupler_on_the_feeder_still_inexact.py`, over 56 loadings.
+**Test.** `test_accuracy.py`, over 56 loadings.

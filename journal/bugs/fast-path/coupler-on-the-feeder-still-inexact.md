@@ -10,4 +10,4 @@ A solve that stops far from that read is stored whole, and is then returned as i
 
 **No cure was tried,** for lack of time.
 
-**Test.** `tests/solver/test_coupler_on_the_feeder_still_inexact.py`, expected to fail. Over 56 loadings, 80 voltages are out.
+**Test.** `tests/solver/test_accuracy.py`, expected to fail. Over 56 loadings, 80 voltages are out.

@@ -13,5 +13,5 @@ takes one such line and two best paths, so it is at most three times that figure
 
 **Cost.** An area with any line of over 5 pu, even beside a strong one, now has the narrow tolerances and no linear bound.
 
-**Tests.** `tests/solver/test_reserve_feed_escapes_the_narrow_tolerance.py`, which failed before, and
+**Tests.** `tests/solver/regressions/reserve-cable`, which failed before, and
 `HighImpedance.ABoardThatIsLeftOnItsReserveCableIsExact`.

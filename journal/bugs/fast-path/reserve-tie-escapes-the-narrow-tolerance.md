@@ -17,5 +17,5 @@ general path, whose test is on Newton's step and whose flows are fine. That boun
 I first thought of testing the tie's own impedance, which misses a cable behind a short tie, and of the area's
 `is_high`, which holds in nearly every real area.
 
-**Test.** `tests/solver/test_reserve_tie_escapes_the_narrow_tolerance.py`, with the cable as the tie and behind a short
+**Test.** `tests/solver/regressions/reserve-cable-as-a-tie`, `reserve-cable-behind-a-tie`, with the cable as the tie and behind a short
 tie.

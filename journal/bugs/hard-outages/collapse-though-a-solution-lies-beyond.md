@@ -26,4 +26,4 @@ Every collapse of a small network now takes the search's 64 exchanges or fewer, 
 
 ## Tests
 
-`tests/solver/test_collapse_though_a_solution_lies_beyond.py`. The kept case has lost its `may_collapse` line, so `Kept/RareNetwork` demands the solution too.
+`tests/solver/test_verdicts_of_hard_outages.py`. The kept case has lost its `may_collapse` line, so `Kept/RareNetwork` demands the solution too.

@@ -16,4 +16,4 @@ which made any fall at a plant at its limit a sign of the lower branch.
 By reading, not by test: a grid with no unit but the small one takes no strict test, and the buses that fall with a capacitor's end are followed only within its area.
 Any fall at any bus also cured the third bug, but was not kept, since it moved a kept case to a twin at 1.85 pu when it was last tried.
 
-**Tests.** `tests/solver/test_faint_falls_of_voltage.py` has one for each, and each failed without the fix. The overload did so only without idle buses.
+**Tests.** `tests/solver/regressions/overloaded-network`, `units-beside-capacitors`, `units-of-fixed-output` has one for each, and each failed without the fix. The overload did so only without idle buses.

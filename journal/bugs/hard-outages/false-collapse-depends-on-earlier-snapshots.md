@@ -44,5 +44,5 @@ These are single runs of `solve_study` on a busy machine. In 48 random networks 
 
 ## Tests
 
-`tests/solver/test_false_collapse_depends_on_earlier_snapshots.py`, `HardOutages.AreNoCollapseAtANoseWithAStateJustBeyondIt` and
+`tests/solver/test_verdicts_of_hard_outages.py`, `HardOutages.AreNoCollapseAtANoseWithAStateJustBeyondIt` and
 `HardOutages.InLongStepsAreNoCollapseAtTheWholeOutage`.

@@ -14,4 +14,4 @@ switching did not cure it, and lost the seven buses again. So did starting from 
 
 **Fix.** [Each plant is tried](../base-case/one-regulating-unit-base-case-refused.md) as the one that holds its voltage.
 
-**Tests.** `tests/solver/test_last_regulating_unit_lost_still_unsolved.py`, and `NarrowRanges.LetAnotherUnitTakeOverFromOneThatTrips`.
+**Tests.** `tests/solver/regressions/last-regulator-root-at-limits`, `last-regulator-curve-turns`, `last-regulator-hands-over`, and `NarrowRanges.LetAnotherUnitTakeOverFromOneThatTrips`.

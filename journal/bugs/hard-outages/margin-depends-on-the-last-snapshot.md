@@ -12,4 +12,4 @@ first attempt at a cure, probing more kinds of nose, changed nothing for that re
 That test now applies only after a jump, and a [probe](false-collapse-depends-on-earlier-snapshots.md) starts from the base solution if the last
 point lies behind it. It finds a state at 0.05, and the curve goes on to 0.406. That takes 40 exchanges in place of 9.
 
-Test: `tests/solver/test_margin_depends_on_the_last_snapshot.py`.
+Test: `tests/solver/test_margins.py`.

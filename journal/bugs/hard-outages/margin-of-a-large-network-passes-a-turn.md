@@ -29,4 +29,4 @@ Those noses are steep and uncontested, and pass their waypoints.
 
 [Lockstep that decides nothing](undecided-lockstep-leaves-a-wrong-margin.md) no longer leaves such a margin standing.
 
-Test: `tests/solver/test_margin_of_a_large_network_passes_a_turn.py`.
+Test: `tests/solver/test_margins.py`.

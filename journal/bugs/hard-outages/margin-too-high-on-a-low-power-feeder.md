@@ -25,4 +25,4 @@ in 993 collapses and took 3 to 9% more exchanges, so they were left out. The tes
 
 **Cost.** The large studies take the same exchanges.
 
-**Test.** `tests/solver/test_margin_too_high_on_a_low_power_feeder.py`.
+**Test.** `tests/solver/regressions/low-power-feeder`.

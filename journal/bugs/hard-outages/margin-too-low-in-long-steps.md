@@ -28,4 +28,4 @@ Left over, also with lockstep off: in 2 of 421 random collapses the bracket was 
 
 **Cost.** About one collapse in a hundred more takes lockstep's exchanges.
 
-**Test.** `tests/solver/test_margin_too_low_in_long_steps.py` and `tests/solver/last_state_test.cpp`.
+**Test.** `tests/solver/test_margins.py` and `tests/solver/last_state_test.cpp`.

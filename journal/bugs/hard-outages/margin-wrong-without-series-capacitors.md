@@ -39,4 +39,4 @@ Networks of over 8,000 buses are as they were, and [can still pass a turn](margi
 
 ## Test
 
-`tests/solver/test_margin_wrong_without_series_capacitors.py`.
+`tests/solver/test_margins.py`.

@@ -6,4 +6,4 @@ In the random network 81001530, `generator-77` was solved alone and `undetermine
 Long steps stall there, and lockstep was [denied to a batch with over four hard outages](collapse-though-a-solution-lies-beyond.md).
 Now every outage of a modest network gets it, if long steps find no root. These are solved in 30 to 70 exchanges.
 
-Test: `tests/solver/test_solvable_outage_left_undetermined.py`.
+Test: `tests/solver/test_verdicts_of_hard_outages.py`.

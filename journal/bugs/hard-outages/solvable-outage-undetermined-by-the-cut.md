@@ -11,4 +11,4 @@ Why it stalls was not traced.
 The [search for a sound root](last-regulating-unit-lost.md) now follows any curve that has shown nothing, with a budget of its own. This outage
 is solved in 47 exchanges. One with no solution may take 80 more before it is given up.
 
-Test: `tests/solver/test_solvable_outage_undetermined_by_the_cut.py`.
+Test: `tests/solver/test_verdicts_of_hard_outages.py`.

@@ -31,4 +31,4 @@ No exchange. The collapses of `strained-62k` take 6.4 CPU-s for 5.3, and those o
 
 ## Tests
 
-`tests/solver/test_switchback_in_a_large_area_is_a_collapse.py` and `HardOutages.OfALargeNetworkPassASteepSwitchbackLimitByLimit`.
+`tests/solver/test_margins.py` and `HardOutages.OfALargeNetworkPassASteepSwitchbackLimitByLimit`.

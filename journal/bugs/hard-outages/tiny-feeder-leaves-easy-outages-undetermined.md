@@ -9,4 +9,4 @@ At 200 W, the tester saw the loss of a line of the main grid end so too.
 
 **No cure was tried,** for lack of time.
 
-**Test.** `tests/solver/test_tiny_feeder_leaves_easy_outages_undetermined.py`, expected to fail: 38 of 70 outages are unsolved. In its control, a small area, all are solved.
+**Test.** `tests/solver/test_accuracy.py`, expected to fail: 38 of 70 outages are unsolved. In its control, a small area, all are solved.

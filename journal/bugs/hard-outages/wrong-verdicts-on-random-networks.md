@@ -98,4 +98,4 @@ The one that is published, from 0.941 to 1.029 pu, has the plant regulating and 
 The test no longer demands that 63404630 be solved. With its loads times 1.0001, an independent Newton solver finds a sound state with one plant regulating.
 At 0.9999, 0.999 and 0.99 its limits do not settle. At 1 its answer could not be refined in the same limit states, and the oracle takes it for a lower root.
 
-These stay in `tests/solver/test_wrong_verdicts_on_random_networks.py`, marked as expected to fail.
+These stay in `tests/solver/test_verdicts_of_hard_outages.py`, marked as expected to fail.

@@ -14,4 +14,4 @@ its angle until it is loaded again.
 
 **Cost.** Such a model gets a new version when it is next loaded.
 
-**Test.** `tests/solver/test_huge_angle_makes_outages_unreadable.py`.
+**Test.** `tests/solver/test_accuracy.py`.

@@ -10,5 +10,5 @@ least squares with equal weights. A residual of 1e-5 pu moves such a bus by 1 pu
 Each residual is now weighed by what its bus tolerates, from its impedance to the boundary. Within 5 pu of that nothing changes. It costs one
 number for each node of a packed network, and no stored format changes.
 
-Test: `tests/solver/test_outage_unreadable_beside_a_dummy_branch.py`. `HighImpedance.AnIdleBusOnADummyBranchIsReadAtItsNeighboursVoltage` checks
+Test: `tests/solver/test_accuracy.py`. `HighImpedance.AnIdleBusOnADummyBranchIsReadAtItsNeighboursVoltage` checks
 the voltages that are read, but passed before the fix too.

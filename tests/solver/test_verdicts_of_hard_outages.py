@@ -1,0 +1,163 @@
+"""An outage's verdict is right, whatever the cut, the list and the snapshots before."""
+
+import lzma
+import shutil
+import subprocess
+import tarfile
+from dataclasses import replace
+from pathlib import Path
+
+import numpy as np
+import pytest
+from deployment import Deployment
+from open_bugs import promised
+from steps import publish
+from verdicts import NETWORKS, OUTAGE, check_repeatedly, claims_nothing, collapses_at, is_solved_at, public_case, scaled
+
+from harness.checker import Assessment
+from harness.replica import Refused
+
+KEPT_CASE = Path(__file__).parents[1] / "solver/cases/base-solution-past-a-fold/5016510.m"
+LOST_UNIT = "generator-10"
+ALL_OUTAGES = [f"branch-{row}" for row in range(1, 22)] + [f"generator-{row}" for row in range(1, 14)]
+
+
+def verdict(program, folder, outages):
+    folder.mkdir()
+    shutil.copy(KEPT_CASE, folder / "case.m")
+    rows = "".join(f"{name},{name.replace('-', ',')}\n" for name in outages)
+    (folder / "contingencies.csv").write_text(f"id,kind,element\n{rows}")
+    with Deployment(program, folder, folder, "--replicas", 1, "--slack", "reference").running() as federation:
+        return publish(federation, 1).outages[LOST_UNIT]["reason"]
+
+
+def test_an_outage_that_is_solved_alone_is_no_collapse_among_others(program, tmp_path):
+    """Where the curve leaves the upper branch and an ordinary legal state exists, that state is the answer."""
+    alone, among = verdict(program, tmp_path / "alone", [LOST_UNIT]), verdict(program, tmp_path / "among", ALL_OUTAGES)
+    promised("collapse" not in (alone, among), f"{alone or 'solved'} alone, and {among or 'solved'} among others")
+
+
+STRAINED_SPAN_PU = (0.905, 1.094)
+"""By plain Newton, and by the central continuation."""
+
+
+def with_little_reactive_reserve():
+    case = scaled(scaled(public_case("case3120sp", "case3120sp-strained"), "bus", qd=1.135), "gen", pmax=2)
+    return replace(case, gen=case.gen | {"qmax": np.maximum(case.gen["qmax"] / 1.462135375, case.gen["qmin"])})
+
+
+def is_right(assessment):
+    return claims_nothing(assessment, OUTAGE) or is_solved_at(assessment, OUTAGE, STRAINED_SPAN_PU)
+
+
+def test_the_loss_of_a_line_is_no_collapse_from_the_first_snapshot_on(program, tmp_path):
+    """An outage that has a solution is no `collapse`, whichever snapshots came before."""
+    check_repeatedly(program, with_little_reactive_reserve(), [("branch", 54)], tmp_path, is_right)
+
+
+def test_the_loss_of_a_unit_behind_series_capacitors_is_solved(program, tmp_path):
+    """An outage that the central continuation solves is solved.
+
+    The network is that of `solve_study --random 81001530 1 --more-buses 250 --write`.
+    """
+    (tmp_path / "case.m").write_bytes(lzma.decompress((NETWORKS / "81001530.m.xz").read_bytes()))
+    rows = "".join(f"generator-{row},generator,{row}\n" for row in range(1, 144))
+    (tmp_path / "contingencies.csv").write_text(f"id,kind,element\n{rows}")
+    options = "--replicas", 1, "--slack", "reference", "--deadline", 300
+    with Deployment(program, tmp_path, tmp_path, *options).running() as federation:
+        outage = publish(federation, 1).outages["generator-77"]
+        promised(outage["status"] == "solved", outage)
+
+
+SPAN_PU = (0.946, 1.106)
+"""By plain Newton, and by Tieline where no series capacitor is a tie."""
+
+
+def test_the_loss_of_a_line_is_solved_with_series_capacitors_as_ties(program, tmp_path):
+    """No result depends on where the borders are."""
+    case = public_case("case3120sp", "case3120sp-capacitors")
+    check_repeatedly(program, case, [("branch", 197)], tmp_path, lambda each: is_solved_at(each, OUTAGE, SPAN_PU))
+
+
+# Verdicts, margins and roots are those of the central continuation.
+#
+# networks/random.tar.xz has what `solve_study --random SEED 1 --write` gives, from 84000000 on with `--more-buses 250`.
+
+# Plain Newton ends 0.05 pu higher in the first, where no plant holds a voltage and less load lowers them all.
+OUTAGE_SPANS_PU = {80685945: {"generator-1": (0.941, 1.029)}, 84000248: {"busbar-325": (0.995, 1.086)}}
+MARGINS = {84000273: {"branch-79": 0.713, "branch-82": 0.795, "busbar-163": 0.599}}
+
+
+def faults(program, seed, study):
+    case = (study / "case.m").read_text()
+    options = ["--slack", "reference" if "% slack: reference" in case else "shared"]
+    options += ["--no-q-limits"] * ("% q_limits: 0" in case)
+    with Deployment(program, study, study, "--replicas", 1, "--deadline", 300, *options).running() as federation:
+        outcome = federation.decide(1)
+        if outcome["reason"] == "diverged":
+            yield "a solvable base case is refused"
+            return
+        assessment = Assessment(federation.replicas, 1)
+        for is_right, answers in ((is_solved_at, OUTAGE_SPANS_PU), (collapses_at, MARGINS)):
+            for outage, answer in answers.get(seed, {}).items():
+                if not claims_nothing(assessment, outage) and not is_right(assessment, outage, answer):
+                    yield f"{outage} should give {answer}, not {assessment.outages[outage]}"
+
+
+@pytest.mark.parametrize("seed", [*OUTAGE_SPANS_PU, *MARGINS])
+def test_no_verdict_is_wrong(program, tmp_path, seed):
+    with tarfile.open(NETWORKS / "random.tar.xz") as archive:
+        archive.extractall(tmp_path)
+    found = list(faults(program, seed, tmp_path / str(seed)))
+    promised(not found, found)
+
+
+def test_a_loop_whose_reactances_cancel_is_refused_by_name(program, tmp_path):
+    with tarfile.open(NETWORKS / "random.tar.xz") as archive:
+        archive.extractall(tmp_path)
+    with pytest.raises(Refused, match=r"the reactances of branches 5, 6, 7, .* cancel round a loop"):
+        list(faults(program, 65100904, tmp_path / "65100904"))
+
+
+def is_published_at(program, folder, kept_case, outage, span_pu, judge=is_solved_at):
+    """`outage` has the rows of the branches that are lost."""
+    shutil.copy(Path(__file__).parents[1] / "solver/cases" / kept_case, folder / "case.m")
+    (folder / "contingencies.csv").write_text("id,kind,element\n" + "".join(f"lost,branch,{row}\n" for row in outage))
+    with Deployment(program, folder, folder, "--replicas", 1, "--no-q-limits").running() as federation:
+        return judge(publish(federation, 1), "lost", span_pu)
+
+
+def test_no_outage_is_solved_below_a_twin_that_is_implausible(program, tmp_path):
+    """A bus at 0.598 pu falls by 1.9 times a rise of the setpoints. Its twin on the upper branch is at 1.83 pu."""
+
+    def is_twin_or_undetermined(assessment, outage, highest_pu):
+        if claims_nothing(assessment, outage):
+            return True
+        voltages = [bus["vm_pu"] or 0 for area in assessment.areas_after(outage) for bus in area["buses"]]
+        return abs(max(voltages) - highest_pu) < 0.01
+
+    kept_case = "shortfall-only-at-another-root/311718.m"
+    assert is_published_at(program, tmp_path, kept_case, [19], 1.83, is_twin_or_undetermined)
+
+
+def test_an_upper_root_is_published_though_a_bus_falls_beside_a_capacitor(program, tmp_path):
+    """A bus at 1.03 pu falls as the setpoints rise, yet the root unloads to flat voltages with no nose."""
+    kept_case = "base-case-at-an-overvoltage/170098126.m"
+    assert is_published_at(program, tmp_path, kept_case, [9, 11, 14, 17], (1.011, 1.039))
+
+
+@pytest.mark.parametrize(
+    "options",
+    [
+        pytest.param("2393 1 --narrow-ranges --idle-buses 120", id="a root beyond a nose is missed"),
+        pytest.param("320007158 1 --only branch-8", id="an outage ends in another legal state"),
+        pytest.param("421041995 1 --only branch-10", id="an outage ends far from its connected state"),
+        pytest.param("411006210 1 --only branch-32", id="an outage ends in a state that is not ordinary"),
+        pytest.param("421179051 1 --only generator-14", id="a collapse is called a shortfall"),
+    ],
+)
+def test_the_audit_finds_no_fault(program, options):
+    command = [program.path.with_name("solve_study"), "--random", *options.split()]
+    audit = subprocess.run(command, capture_output=True, text=True, check=False)
+    assert "solved by both" in audit.stdout, audit.stderr
+    promised("FAULT" not in audit.stdout, audit.stdout)
