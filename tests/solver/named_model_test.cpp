@@ -1,11 +1,13 @@
 // Switches and limits at the ends of lines, from a named model to the reported violations.
 
+#include <fmt/format.h>
 #include <gmock/gmock.h>
 
 #include <cmath>
 #include <numbers>
 #include <random>
 
+#include "grid/formats/named_text.hpp"
 #include "grid/model/schema.hpp"
 #include "solver_support/federation.hpp"
 #include "solver_support/random_controls.hpp"
@@ -82,6 +84,38 @@ TEST(Switches, AnOutageThatOpensOneGivesWhatASnapshotThatOpensItGives) {
   for (const grid::Outage& outage : outages) {
     const grid::Snapshot opening{{{grid::Field::switch_status, outage.further[0].position, 0}}};
     expect_same_voltages(without_outages.solve(opening)->report(), run->report(outage.id), 1e-4);
+  }
+}
+
+/// A town at the end of two feeders, each of which passes through that many closed switches.
+grid::Grid feeders_through(int switches, double load_mw) {
+  std::string buses = "[bus]\nname,base_kv,reference\nHill,400,1\nTown,400,\n";
+  std::string links = "[switch]\nfrom_bus,to_bus\n";
+  for (const char feeder : {'N', 'S'}) {
+    for (int node = 0; node < switches; ++node) {
+      buses += fmt::format("{}{},400,\n", feeder, node);
+      links += fmt::format("{}{},{}\n", feeder, node, node + 1 < switches ? feeder + std::to_string(node + 1) : "Town");
+    }
+  }
+  return grid::read_named_text(
+      fmt::format("tieline model,1\nbase_mva,100\n{0}{1}[branch]\nfrom_bus,to_bus,x_pu\nHill,N0,0.03\nHill,S0,0.03\n"
+                  "[gen]\nbus,pg_mw,pmax_mw\nHill,{2},9000\n[load]\nbus,p_mw,q_mvar\nTown,{2},400\n[end]\n",
+                  buses, links, load_mw),
+      "case.csv", {});
+}
+
+TEST(Switches, ListingThemAsOutagesChangesNoOtherState) {
+  for (const auto& [switches, load_mw] : {std::pair(6, 1150.0), {30, 900}}) {
+    const grid::Grid grid = feeders_through(switches, load_mw);
+    std::vector<grid::Outage> outages = {{.id = "North", .branches = {0}}};
+    const auto plain = Federation(grid, outages).solve();
+    for (int each = 0; each < 2 * switches; ++each) {
+      outages.push_back({.id = std::to_string(each), .further = {{grid::Table::switchgear, each}}});
+    }
+    outages.push_back({.id = "Town", .further = {{grid::Table::load, 0}}});
+    const auto listed = Federation(grid, outages).solve();
+    expect_same_voltages(plain->report(), listed->report(), 1e-4);
+    expect_same_voltages(plain->report("North"), listed->report("North"), 1e-4);
   }
 }
 

@@ -14,9 +14,6 @@
 namespace tieline::grid {
 namespace {
 
-/// On 100 MVA. With less, many openings of a coupler leave the batch solver's path.
-constexpr double retained_switch_pu = 1e-5;
-
 /// Of a node, to stand for its bus.
 int merit_of(const Grid& grid, BusIndex node) {
   return grid.buses[node].hidden ? 0 : grid.equipment->nodes[node].busbar ? 2 : 1;
@@ -159,12 +156,10 @@ class Merger {
     return static_cast<BusIndex>(grid_.buses.size() - 1);
   }
 
+  /// It has no impedance, or the list of outages would change the base case and every other outage's state.
   void add_switch(BusIndex from, BusIndex to, bool closed) {
     grid_.branches.push_back(
-        {static_cast<std::int32_t>(++last_branch_number_),
-         from,
-         to,
-         {.x_pu = retained_switch_pu * grid_.base_mva / 100, .in_service = closed, .is_switch = true}});
+        {static_cast<std::int32_t>(++last_branch_number_), from, to, {.in_service = closed, .is_switch = true}});
   }
 
   /// Of a load or a shunt.
