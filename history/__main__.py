@@ -1,4 +1,4 @@
-"""python3 -m history: see docs/guarantees.md."""
+"""python3 -m history: see history/README.md."""
 
 from __future__ import annotations
 

@@ -214,6 +214,6 @@ class Record:
 @dataclass(frozen=True)
 class Violation:
     rule: str
-    """A row of the table in docs/guarantees.md."""
+    """A row of the table in history/README.md."""
     at_s: float
     evidence: str

@@ -1,7 +1,7 @@
 /*
  * The ledger's safety, with joining, amnesia and cold start together: no slot is ever decided as two records, and
  * once a ballot has decided one, no higher ballot offers another.
- * docs/ledger.md gives the rules. -DWITHOUT_<RULE> removes one; spec/CMakeLists.txt lists the bounds that are run.
+ * docs/internals/replication.md gives the rules. -DWITHOUT_<RULE> removes one; spec/CMakeLists.txt lists the bounds that are run.
  *
  * The model allows more than the code does, so that it is smaller:
  *  - A ballot has no owner and never gives up. It may begin in any slot that has ever been open, and its requests may

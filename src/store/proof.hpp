@@ -14,7 +14,7 @@ namespace tieline::store {
 ///
 /// It assumes only that the replicas which have lost their disks, and not caught up, are a minority. So a group has a
 /// member that has forgotten nothing if it is a majority, or if one of it is healthy, or was so earlier in its process.
-/// docs/storage.md has the argument.
+/// docs/internals/replication.md has the argument.
 class Proof {
  public:
   struct Polled {

@@ -14,7 +14,7 @@ namespace tieline::store {
 using Indices = std::set<std::uint32_t>;
 
 /// The ledger, as it bears witness for one center's storage. It knows which replicas may lack a confirmed write, and
-/// which solutions the center must hold. docs/storage.md has the argument.
+/// which solutions the center must hold. docs/internals/replication.md has the argument.
 class Witness {
  public:
   struct Declaration {

@@ -85,7 +85,7 @@ def test_a_doctored_record_is_rejected(found_after, found_before, rule, forge):
 
 
 def test_the_docs_list_exactly_these_rules():
-    table = (ROOT / "docs/guarantees.md").read_text().split("| Rule |")[1].split("\n\n")[0]
+    table = (ROOT / "history/README.md").read_text().split("| Rule |")[1].split("\n\n")[0]
     assert {row.split("`")[1] for row in table.splitlines()[2:]} == {rule for rule, _ in EVERY_FORGERY}
 
 

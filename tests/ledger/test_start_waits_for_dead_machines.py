@@ -1,6 +1,7 @@
 """A minority of each center may be lost.
 
-No cure is known that keeps P6: docs/ledger.md, "Cold start", shows that these disks could also have gone back.
+No cure is known that keeps P6: docs/internals/replication.md, "Cold start", shows that these disks could also have
+gone back.
 """
 
 from deployment import Deployment

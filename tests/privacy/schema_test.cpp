@@ -1,4 +1,4 @@
-// What the schema allows to cross, against what docs/privacy.md says.
+// What the schema allows to cross, against what proto/README.md says.
 
 #include <gmock/gmock.h>
 #include <google/protobuf/descriptor.pb.h>
@@ -52,7 +52,7 @@ std::multiset<std::string> documented_fields() {
   const std::regex row(R"(\| `([A-Z]\w*)` \|([^|]*)\|.*)");
   const std::regex quoted(R"(`(\w+)`)");
   std::multiset<std::string> names;
-  std::istringstream page(read_file(TIELINE_SOURCE_DIR "/docs/privacy.md"));
+  std::istringstream page(read_file(TIELINE_SOURCE_DIR "/proto/README.md"));
   for (std::string line; std::getline(page, line);) {
     if (std::smatch cells; std::regex_match(line, cells, row)) {
       for (std::sregex_iterator field(cells[2].first, cells[2].second, quoted), end; field != end; ++field) {
@@ -66,9 +66,9 @@ std::multiset<std::string> documented_fields() {
 TEST(Schema, EveryFieldIsListedOnceInTheDocs) {
   std::multiset<std::string> listed = documented_fields();
   for (const Field* field : peer_fields()) {
-    EXPECT_EQ(listed.erase(name_of(*field)), 1) << "list " << name_of(*field) << " once in docs/privacy.md";
+    EXPECT_EQ(listed.erase(name_of(*field)), 1) << "list " << name_of(*field) << " once in proto/README.md";
   }
-  EXPECT_THAT(listed, ::testing::IsEmpty()) << "docs/privacy.md lists fields that are not in the schema";
+  EXPECT_THAT(listed, ::testing::IsEmpty()) << "proto/README.md lists fields that are not in the schema";
 }
 
 TEST(Schema, HasNoTextAndNoMessageFromAnotherPackage) {

@@ -8,7 +8,9 @@ import pytest
 from journal.index import JOURNAL, KINDS, index
 
 ROOT = Path(__file__).parents[2]
-PAGES = [*sorted(ROOT.glob("*.md")), *sorted(ROOT.glob("docs/**/*.md")), *sorted(ROOT.glob("journal/**/*.md"))]
+MANUAL = [ROOT / "README.md", *sorted(ROOT.glob("docs/**/*.md"))]
+OTHER_FOLDERS = "bench", "experiments", "history", "journal", "proto", "tests"
+PAGES = [*MANUAL, ROOT / "CHANGELOG.md", *(page for each in OTHER_FOLDERS for page in ROOT.glob(f"{each}/**/*.md"))]
 
 
 def prose(page):
@@ -34,6 +36,17 @@ def test_every_link_resolves():
         if not file.exists() or (anchor and anchor not in anchors(file))
     ]
     assert broken == []
+
+
+def test_the_files_and_functions_that_the_manual_names_exist():
+    mention = r"(?:`([\w:]+)`\s+in\s+)?`((?:src|tests|proto|python|spec)/[\w./-]+)`"
+    gone = [
+        (page.name, name, path)
+        for page in MANUAL
+        for name, path in re.findall(mention, prose(page))
+        if not (ROOT / path).exists() or (name and name not in (ROOT / path).read_text())
+    ]
+    assert gone == []
 
 
 def test_every_journal_entry_is_filed_under_a_subject():

@@ -1,4 +1,4 @@
-"""The folders of src depend on each other only as docs/architecture.md says."""
+"""The folders of src depend on each other only as docs/internals/architecture.md says."""
 
 import re
 from pathlib import Path
@@ -9,7 +9,7 @@ WITHOUT_IO = ("solver", "ledger", "round")
 
 
 def allowed():
-    rows = re.findall(r"^\| `(\w+)` \|[^|]*\|([^|\n]*)\|$", (ROOT / "docs/architecture.md").read_text(), re.M)
+    rows = re.findall(r"^\| `(\w+)` \|[^|]*\|([^|\n]*)\|$", (ROOT / "docs/internals/architecture.md").read_text(), re.M)
     return {folder: set(re.findall(r"`(\w+)`", uses)) for folder, uses in rows if folder in FOLDERS}
 
 
@@ -34,7 +34,9 @@ def test_folders_include_only_what_their_row_allows():
 
 
 def test_the_solvers_parts_include_nothing_that_their_row_forbids():
-    rows = re.findall(r"^\| `solver/(\w+)` \|[^|]*\|([^|\n]*)\|$", (ROOT / "docs/architecture.md").read_text(), re.M)
+    rows = re.findall(
+        r"^\| `solver/(\w+)` \|[^|]*\|([^|\n]*)\|$", (ROOT / "docs/internals/architecture.md").read_text(), re.M
+    )
     assert sorted(dict(rows)) == sorted(path.name for path in (ROOT / "src/solver").iterdir() if path.is_dir())
     stray = [
         (str(path.relative_to(ROOT)), used)

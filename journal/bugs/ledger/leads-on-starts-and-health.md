@@ -12,7 +12,7 @@ Seconds until health was 200, on 200 buses with one replica of one center away. 
 | 3 | 2.1 | 10.5 |
 | 4 | 2.1 to 2.2 | 2.3 to 2.4 |
 
-That is the [ledger's rule](../../../docs/ledger.md#cold-start): with no running quorum, and over a quarter of the centers lacking a replica, it waits for
+That is the [ledger's rule](../../../docs/internals/replication.md#cold-start): with no running quorum, and over a quarter of the centers lacking a replica, it waits for
 `grace_s`. Of two centers both are needed for a quorum, so there one restart beside an absent sibling is a cold start. Meanwhile the other centers
 truly "cannot say". The grace is the margin against a center that has lost most of its disks, which matters most where one center is half. So it
 stays. `storage.md` gave its 2 s without saying that they need the ledger, and now says so.

@@ -5,7 +5,7 @@ A lead from the model testers' reading of the code, confirmed by the tests below
 **Cause.** `check` aborted alike on the program's own logic and on what a peer had sent. `at` and `value` threw on threads
 where nothing caught, and some fields were used as indices unchecked.
 
-**Fix.** [Two seams](../../../docs/architecture.md#malformed-input). The state machines change as they read, so a message is
+**Fix.** [Two seams](../../../docs/internals/architecture.md#malformed-input). The state machines change as they read, so a message is
 screened before they see it. The solver changes nothing lasting, so it may throw: `Scope::compute` catches that, also from
 borrowed threads, and each caller must say what follows. The simulators fail if a sound message is refused.
 

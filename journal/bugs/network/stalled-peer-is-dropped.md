@@ -12,7 +12,7 @@ window, although the peer's machine acknowledges every probe.
 opened. The 20 s without a frame still end a connection to a paused peer.
 
 **What remains.** Whether this was why a hundred centers lost their connections is not known. On one machine
-[100 centers publish](../../../docs/wide-area.md#what-limits-it), also through a pause of 8 s, and `TCPAbortOnTimeout` stayed at 0.
+[100 centers publish](../../decisions/testing/earlier-speed-across-a-wide-area.md#what-limits-it), also through a pause of 8 s, and `TCPAbortOnTimeout` stayed at 0.
 But loopback drops no packets, and messages that small hardly close a window. On the separate machines TCP timed out
 12,000 times, which means loss, and under loss the limit of 5 s still applies. With 300 replicas the load passed 140, and
 `up` gave up after 200 s: 413,000 connections had been opened and 54,000 reset, none for a timeout of TCP. Why was not traced.

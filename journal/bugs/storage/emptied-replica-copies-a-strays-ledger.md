@@ -7,7 +7,7 @@ It took entries on the word of any one replica, and a stray served them even aft
 
 Asking for two sources would not do: after a power cut, one replica may be the only one to know the last entry. So the
 source must show that it is no stray, which it can, since the longer log is the one that can compare.
-[docs/ledger.md](../../../docs/ledger.md#a-different-history) has the rule, and [the main entry](stray-disk-poisons-its-siblings.md) the rest.
+[docs/ledger.md](../../../docs/internals/replication.md#a-different-history) has the rule, and [the main entry](stray-disk-poisons-its-siblings.md) the rest.
 
 The cost: after a start of the whole federation, entries flow once a quorum has answered. If the other centers are out
 of reach, a sibling gets them after 2 s. A passed-over process that has run all along, and has not yet met the others,

@@ -35,7 +35,7 @@ computed several for every seventh question, with exact solves, before building 
 | **One sum over all lines** | 0.28 | 0.33 | 0.36 | 0.60 |
 
 The last is six times too high at the median, and that hardly matters: the sizes of questions spread over many decades, so
-a factor of six is a thin slice of them. So there is [one form](../../../docs/linear-bound.md), and it clears nearly all limits as well. Of
+a factor of six is a thin slice of them. So there is [one form](../../../docs/internals/linear-bound.md), and it clears nearly all limits as well. Of
 `stitched-62k`'s 62,000 buses, with their lines and plants, 3,000 limits are close and 100 can be reached at all.
 
 The form's matrix comes from a transposed solve and not from a dense product of the responses, whose cost grows with the

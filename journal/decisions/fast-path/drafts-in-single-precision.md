@@ -55,7 +55,7 @@ Both programs shared one core of a very busy machine, and the figures are sample
 | Drafts: 19 million drafts and 17 million exact evaluations in place of 34 million | 12 to 16% of the evaluations |
 | Prefetching the next stage, writing each side over its step, and the rest as a float | About 5% of an exact evaluation |
 | A held area's solves leave out the X-nodes where nobody reads them; each bus has its own gain in the bound on the ties | 4 to 6% of the solves |
-| No draft for a case that [the bound](../../../docs/linear-bound.md) finds slight | 8% of a long list's evaluations. There, 45% of the other areas' groups pass at once |
+| No draft for a case that [the bound](../../../docs/internals/linear-bound.md) finds slight | 8% of a long list's evaluations. There, 45% of the other areas' groups pass at once |
 
 ## Wrong guesses
 

@@ -33,7 +33,7 @@ The owner's `expand` is one more product for each pair.
 | Step | By itself |
 |---|---|
 | The same Exp-Golomb code, for 8 outages side by side in lanes, straight from the owner's matrix | Packing takes 2.0 ns a value, from 6.0. Stored bytes are the same. Alone, packing and unpacking take 1.2 and 1.7 ns with AVX-512, and 1.8 and 2.8 with AVX2 |
-| [Faint questions](../../../docs/linear-bound.md#faint-questions), whose correction is proved to round to zero | No product for 61% of the long list's pairs, 40% of `continent-250k`'s and 13% of the short list's. The answers are the same to the bit |
+| [Faint questions](../../../docs/internals/linear-bound.md#faint-questions), whose correction is proved to round to zero | No product for 61% of the long list's pairs, 40% of `continent-250k`'s and 13% of the short list's. The answers are the same to the bit |
 | One string for a question's boundaries, and one message for its proved states | Eight allocations fewer for a pair, and no copy of the exponents. Timed only with the two above: 1.32 s to 0.69 at the areas |
 | A plant at a limit may pass its setpoint by what a sweep leaves unswitched | Swept pairs of the long list fell from 55,600 to 38,600, but the groups' work by only a tenth |
 | Later questions as changes from the one before | Short list 13.95 MB to 10.55; long list 32.9 to 30.2 |

@@ -6,7 +6,7 @@
 
 Nobody had run 52 or 100 centers on separate machines. On paper the limits were the combiner's Jacobians, the equivalents that
 go whole to everyone, and each owner's reduction of them. I expected to build low-rank blocks and a tree of centers. The studies
-are `east`, `hundred` and `giant` of [the benchmark](../../../docs/benchmark.md), and `continent-250k`.
+are `east`, `hundred` and `giant` of [the benchmark](../../../bench/README.md), and `continent-250k`.
 
 ## What the machines showed
 
@@ -73,7 +73,7 @@ Minimum fill saves 3 or 4% of the solves on public networks, for an ordering of 
 
 ## A second run of `hundred`
 
-Commit `5368c7b`, on other machines of the same kind, [refused both snapshots](../../../docs/wide-area.md#what-limits-it) at a deadline of 120 s. So the
+Commit `5368c7b`, on other machines of the same kind, [refused both snapshots](../testing/earlier-speed-across-a-wide-area.md#what-limits-it) at a deadline of 120 s. So the
 24.6 s above was one snapshot's luck, or something has got worse since; the two commits were not run alternately. Each snapshot's outages
 ended at 90 to 99 s, and centers that had sealed by about 100 s got no decision in the 20 s left. The median machine counted 12,000 TCP timeouts
 and 304 connections aborted on a timeout. That points to our own limit of 5 s on unacknowledged data (`unacknowledged_limit_ms`) as what

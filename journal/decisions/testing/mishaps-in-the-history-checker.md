@@ -1,7 +1,7 @@
 # An operator's mishaps in the history checker
 
 The fault tests had missed every loss through a wrong disk, a failed read, a backup or an archive. Six new faults draw those on
-real processes ([the list](../../../docs/guarantees.md#mishaps)). They are not among the defaults, so no existing run changes.
+real processes ([the list](../../../history/README.md#mishaps)). They are not among the defaults, so no existing run changes.
 
 A passed-over disk needs a fork, and a real fork loses what the clients were told. So the other history is run on copies of all
 disks, at ports that no client knows, with a retention limit that erases everything.

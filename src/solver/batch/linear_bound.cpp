@@ -74,7 +74,7 @@ LinearBound::LinearBound(const LaneArea& area)
   bound_slip();
 }
 
-// docs/linear-bound.md derives each term.
+// docs/internals/linear-bound.md derives each term.
 void LinearBound::bound_slip() {
   const Matrix& rounded = area_.base->part.jacobian;
   const int rows = rounded.rows();

@@ -1,7 +1,7 @@
 #pragma once
 
-// When does an area's linear response to its X-nodes and slack solve its true equations? docs/linear-bound.md derives
-// what follows.
+// When does an area's linear response to its X-nodes and slack solve its true equations? docs/internals/linear-bound.md
+// derives what follows.
 //
 // Let each bus stand at V0 exp(a + j t), where a and t are that response. Across a line, d = a_to - a_from + j (t_from
 // - t_to). With b a line's mutual term, S a bus's injection and u its units' weights in the slack s, a bus is left with

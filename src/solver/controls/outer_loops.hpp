@@ -1,6 +1,6 @@
 #pragma once
 
-// The rules by which an area's devices move between one solve of an outage and the next. docs/settling.md states them.
+// The rules by which an area's devices move between one solve of an outage and the next. docs/controls.md states them.
 
 #include <map>
 #include <set>

@@ -1,23 +1,27 @@
-# Across a wide-area network
+# Earlier speed across a wide area
+
+> How fast was version 0.4.0 on separate machines, with and without faults, and what limited it?
+
+The manual held these figures until it was cut to those of the present version. "Today" and "this version" mean the commits that are named.
 
 With 40 ms between centers, and 4 cores and 100 Mbit/s at each, 14 centers publish 62,000 buses of public networks and
 3,000 outages in about 1.5 s on an ordinary day, and in 2.3 s when dozens of outages end in collapse. 40 or 52 centers take
-8 to 27 s. 100 centers published nothing within 120 s. [performance.md](performance.md#on-separate-machines) has more studies.
+8 to 27 s. 100 centers published nothing within 120 s. [performance.md](earlier-speed-on-one-machine.md#on-separate-machines) has more studies.
 
 ## Method
 
-[`bench.wide`](benchmark.md#on-other-machines) drove commit `5368c7b` over HTTPS, from machines outside the limited links, with new
+[`bench.wide`](../../../bench/README.md#on-other-machines) drove commit `5368c7b` over HTTPS, from machines outside the limited links, with new
 data in every snapshot. Each center's three replicas shared one virtual machine of 4 AMD EPYC cores, and other federations
 sometimes idled on it. Such machines' speeds can differ by a factor of two. Their traffic went through tunnels that used the same
 cores, with packets of up to 60,000 bytes. Delay, loss and caps on sending were imposed, and `tcp_slow_start_after_idle` was 0.
 The deadline was 120 s for the long list, the slow links and 40 centers or more, and otherwise 30 s.
 
 Each row is one run. In each that published, the last snapshot's base case and a sample of its outages passed
-[the check](benchmark.md#the-check). The sample was 12 in the runs of 100 snapshots, 2 with 40 centers or more, and otherwise 6.
+[the check](../../../bench/README.md#the-check). The sample was 12 in the runs of 100 snapshots, 2 with 40 centers or more, and otherwise 6.
 
 The long list has the 3,000 outages of `stitched-62k`, and others drawn evenly: 21,000 of one element, and 2,000 each of a busbar,
 of parallel circuits, and of two branches at one bus. The slow links have a round trip of 100 ms, 10 Mbit/s and 0.5% loss.
-[benchmark.md](benchmark.md) describes `east` and `hundred`.
+[benchmark.md](../../../bench/README.md) describes `east` and `hundred`.
 
 ## Publish latency
 
@@ -37,7 +41,7 @@ the bad day and the slow links narrowly. Only `hundred` had a snapshot refused.
 
 Commit `5b27991` had a p99 of 2.32 and 6.33 s in the first two rows, on other machines of this kind. With 8 cores at every center, its
 first snapshot of `continent-250k` took 21.9 s. That one now needs a deadline above the default of 30 s; why was not traced.
-On 4 cores, [an earlier commit](../journal/decisions/snapshots/fifty-and-a-hundred-centers.md) took 16 s for a later snapshot.
+On 4 cores, [an earlier commit](../snapshots/fifty-and-a-hundred-centers.md) took 16 s for a later snapshot.
 
 A replica paces what it sends to peers that are 5 ms away or more, by each route's round trip. It pings every peer every
 3 s, or more rarely from 64 replicas on, at a moment when it has nothing under way, and believes a longer route once five echoes over 2 s agree. It logs
@@ -64,7 +68,7 @@ and predate the present method for hard outages. The study is
 
 On `stitched-62k`, with each replica on its own machine of 4 cores, 40 ms and 33 Mbit/s apart, one replica was killed or paused
 between 0.2 and 1.4 s into a snapshot: the combiner, one of the busiest center, or another. This is one run, too short for a p99.
-It had no [standby](protocol.md#calls), and only the answers with no fault were checked.
+It had no [standby](../../../docs/internals/protocol.md#calls), and only the answers with no fault were checked.
 
 | | Snapshots | Median, s | Worst, s |
 |---|--:|--:|--:|
@@ -72,7 +76,7 @@ It had no [standby](protocol.md#calls), and only the answers with no fault were 
 | One victim | 16 | 2.59 | **3.85** |
 
 A fault should add at most 0.5 s to the slowest snapshot. That held for all but the worst, where the replica with the busiest center's
-first batch paused late, and a sibling began that batch again. [The journal](../journal/decisions/snapshots/what-a-failed-replica-cost.md#keeping-what-the-replica-had-done)
+first batch paused late, and a sibling began that batch again. [The journal](../snapshots/what-a-failed-replica-cost.md#keeping-what-the-replica-had-done)
 has the other designs. Watching for faults costs about 230 probes per replica and snapshot, of under 100 bytes each. On these full
 links it led to about 20 needless second requests in a snapshot.
 
@@ -91,7 +95,7 @@ The rest is from the synthetic study, and predates the standby and the restoring
 
 The bold figure misses its aim. Two combiners in a row were of one center, and the second was killed before the first
 had returned, so that center had no majority for 1.8 s. The other 32 snapshots took at most 1.82 s. A pause costs more
-than a crash, since it must be waited out, and most when it takes [details](protocol.md#answers-and-seals) with it.
+than a crash, since it must be waited out, and most when it takes [details](../../../docs/internals/protocol.md#answers-and-seals) with it.
 
 Three federations, together, published 1,011 snapshots in all while 2,352 replicas were killed or paused for 2.5 s at
 random: one in every center, every 8.5 s. None was refused. Their medians were about 1.3 s, their p99 up to 2.71 s, and
@@ -103,7 +107,7 @@ and 55 were `superseded`. The longest gap was 1.1 s, and memory stayed as it was
 ## Where the time goes
 
 A snapshot needs 4 round trips in a row, plus one for each exchange of the base case and of the slowest outage;
-[protocol.md](protocol.md#wide-area-hops-in-a-row) lists them. Most outages take one or two exchanges, and one near collapse far more.
+[that entry](../snapshots/a-snapshots-critical-path.md) lists them. Most outages take one or two exchanges, and one near collapse far more.
 These are means, at the center where each phase ends latest.
 
 | Phase ends at, s | Ordinary day | Bad day | Long list | Slow links | `continent-250k` | `east` |
@@ -124,7 +128,7 @@ These are means, at the center where each phase ends latest.
 | Peak memory of a replica, MB | 188 | 409 | 594 | 1,530 | 997 |
 
 Three machines of 4 cores and 2 GB are enough for a center of the 14. With 3,000 outages, 10 Mbit/s serves their bad day on a
-cycle of 30 s. For disk space, see the [retention settings](operations.md#settings).
+cycle of 30 s. For disk space, see the [retention settings](../../../docs/operations.md#settings).
 
 ## What limits it
 
@@ -134,8 +138,8 @@ cycle of 30 s. For disk space, see the [retention settings](operations.md#settin
 | `east` | The outages take three fifths of the time, and the busiest center's work fills 4 cores for 6 s. Why one snapshot's outages took 20 s was not traced. |
 | `hundred` | Probably messages. Of each of two snapshots the equivalents were reduced within 16 s, and the outages ended at 90 to 99 s. The tunnels and the kernel took much of the CPU, TCP timed out 12,000 times at the median machine, and each replica lost 37 to 348 connections. |
 
-An earlier commit [published `hundred`](../journal/decisions/snapshots/fifty-and-a-hundred-centers.md) in 101 s and then 25 s. Whether the code or the
+An earlier commit [published `hundred`](../snapshots/fifty-and-a-hundred-centers.md) in 101 s and then 25 s. Whether the code or the
 machines made the difference is not known. Do not count on 100 centers.
 
 The present version has been tried with over 100 centers only on one shared machine, over loopback. There 120 centers of three replicas
-[published](../journal/decisions/network/messages-among-many-centers.md) 12,000 outages in 17 to 26 s, on 15 busy cores.
+[published](../network/messages-among-many-centers.md) 12,000 outages in 17 to 26 s, on 15 busy cores.
