@@ -9,9 +9,9 @@
 ## Base case
 
 - [Area factors and equivalents: a bordered block LU, not KLU](base-case/area-factors-and-equivalents.md): Why a bordered block LU, and not KLU?
-- [How a base case is solved](base-case/base-case-ladder.md): What is tried, and in what order, before a snapshot is refused?
+- [How a base case is solved](base-case/base-case-ladder.md): What is tried, and in what order, before a snapshot is refused? *Superseded.*
 - [The boundary system: merge neighbouring areas, do not factor it whole](base-case/boundary-system.md): Why merge neighbouring areas, and not factor it whole?
-- [Getting out of cycles of reactive limits](base-case/cycles-of-reactive-limits.md): How is a cycle seen and left when no one sees all plants?
+- [Getting out of cycles of reactive limits](base-case/cycles-of-reactive-limits.md): How is a cycle seen and left when no one sees all plants? *Partly superseded.*
 - [Every island](base-case/every-island.md): How are many islands, and DC lines between them, solved by a solver of one?
 - [Five signs for the upper branch](base-case/five-signs-for-the-upper-branch.md): How is a root shown to be upper, whatever the borders, and what does it lose?
 - [Near equals are decided by a public order](base-case/near-equals-by-a-public-order.md): How are equal units and loads told apart without telling them?
@@ -33,7 +33,7 @@
 
 - [Following the operator's guide](commands/following-the-operators-guide.md): What broke under systemd, in a renewal, or at ten times the size?
 - [Starting hundreds of replicas](commands/starting-hundreds-of-replicas.md): What grew with the square of the replicas?
-- [Which model a replay uses](commands/which-model-a-replay-uses.md): What if a center's files are changed, and then put back?
+- [Which model a replay uses](commands/which-model-a-replay-uses.md): What if a center's files are changed, and then put back? *Superseded.*
 
 ## Controls
 
@@ -53,7 +53,7 @@
 - [Proposals for slow outages](fast-path/proposals-for-slow-outages.md): Why did hundreds of solvable outages leave the lanes, with a gap that never shrank?
 - [Sharing the test of switching plants](fast-path/sharing-the-plants-test.md): What made that test cheaper, and how far is the fast path from its roofline?
 - [Small residuals near collapse](fast-path/small-residuals-near-collapse.md): When does a residual within the tolerance hide an error of voltage?
-- [The lane kernel: one walk of the elimination tree](fast-path/the-lane-kernel.md): Why one walk of the elimination tree, and not five loops?
+- [The lane kernel: one walk of the elimination tree](fast-path/the-lane-kernel.md): Why one walk of the elimination tree, and not five loops? *Superseded.*
 - [The owner's iterations](fast-path/the-owners-iterations.md): What makes an owner's solve shorter, and why is it not a window?
 - [Weak spots without contagion](fast-path/weak-spots-without-contagion.md): How does one village stop slowing 3,000 outages, and when should the lanes give up?
 - [What each outage costs each area](fast-path/what-a-pair-costs.md): What is left beside the sweeps, in time and in bytes?
@@ -69,19 +69,19 @@
 
 ## Hard outages
 
-- [A fallback with a memory](hard-outages/a-fallback-with-a-memory.md): How do 16 attempts find the legal states that the lottery and the relaxation found?
-- [A lottery of descents](hard-outages/a-lottery-of-descents.md): How can the ladder try thirty times as much in no more exchanges?
+- [A fallback with a memory](hard-outages/a-fallback-with-a-memory.md): How do 16 attempts find the legal states that the lottery and the relaxation found? *Partly superseded.*
+- [A lottery of descents](hard-outages/a-lottery-of-descents.md): How can the ladder try thirty times as much in no more exchanges? *Superseded.*
 - [A window for hard outages](hard-outages/a-window-for-hard-outages.md): Why did 360 hard outages send a gigabyte, and drop connections?
-- [What must be tried before `no_solution`](hard-outages/before-giving-up.md): What must be tried before `no_solution`, and which areas need take part?
+- [What must be tried before `no_solution`](hard-outages/before-giving-up.md): What must be tried before `no_solution`, and which areas need take part? *Superseded.*
 - [Cheaper hard outages](hard-outages/cheaper-hard-outages.md): How far is a hard outage from its roofline, and what halved its cost and its exchanges?
 - [Closing a loose outage](hard-outages/closing-a-loose-outage.md): What keeps a weak outage from getting closer, and what shows a root past a fold?
-- [Flat noses and stalls in long steps](hard-outages/flat-noses-in-long-steps.md): How does a large network tell a switchback from a collapse, and why did its continuation stall?
+- [Flat noses and stalls in long steps](hard-outages/flat-noses-in-long-steps.md): How does a large network tell a switchback from a collapse, and why did its continuation stall? *Partly superseded.*
 - [One closing check for outages](hard-outages/one-closing-check.md): What shows that a state is connected, or where a curve first turns, and what does that cost?
-- [One continuation in place of the ladder](hard-outages/one-continuation-for-the-ladder.md): How is a collapse shown in two exchanges, and not in hundreds? It replaces the ladder, descents, relaxation and lottery below.
-- [Proving cheaply that an outage has no solution](hard-outages/outages-with-no-solution.md): How is `no_solution` shown cheaply, and not falsely?
-- [Relaxing the limits](hard-outages/relaxing-the-limits.md): What closed the false `no_solution` of tangled limits, and how is a lower branch recognised?
-- [Small networks in lockstep, from limit to limit](hard-outages/small-networks-in-lockstep.md): How is a leap to another legal state ruled out?
-- [The last state that held](hard-outages/the-last-state-that-held.md): Why did it lie past the nose, what does correcting it cost, and how do several islands come to one share?
+- [One continuation in place of the ladder](hard-outages/one-continuation-for-the-ladder.md): How is a collapse shown in two exchanges, and not in hundreds? It replaces the ladder, descents, relaxation and lottery below. *Partly superseded.*
+- [Proving cheaply that an outage has no solution](hard-outages/outages-with-no-solution.md): How is `no_solution` shown cheaply, and not falsely? *Superseded.*
+- [Relaxing the limits](hard-outages/relaxing-the-limits.md): What closed the false `no_solution` of tangled limits, and how is a lower branch recognised? *Superseded.*
+- [Small networks in lockstep, from limit to limit](hard-outages/small-networks-in-lockstep.md): How is a leap to another legal state ruled out? *Partly superseded.*
+- [The last state that held](hard-outages/the-last-state-that-held.md): Why did it lie past the nose, what does correcting it cost, and how do several islands come to one share? *Partly superseded.*
 - [Turns by the curve's length, and what hard outages still cost](hard-outages/turns-by-the-curves-length.md): How is a turn found in a few exchanges, and what do hard outages still cost?
 - [What a hard outage costs](hard-outages/what-a-hard-outage-costs.md): Where did its seconds and megabytes go on large networks, and what is shared now?
 
@@ -105,16 +105,16 @@
 ## Results
 
 - [Keeping the data of a released version](results/data-of-a-released-version.md): What shows that old solutions still read the same?
-- [Reading back the state that was checked](results/reading-an-outage-back.md): How does a read find the very state that was checked?
+- [Reading back the state that was checked](results/reading-an-outage-back.md): How does a read find the very state that was checked? *Superseded.*
 - [Reading without a replay](results/reading-without-a-replay.md): What replaced the replay and the six fallbacks of a read?
 - [Storing the states after outages](results/storing-the-states-after-outages.md): How is a long list's detail halved without losing a bit?
-- [What is kept for good](results/what-is-kept-for-good.md): Which bytes of a snapshot must stay, and to how many bits?
+- [What is kept for good](results/what-is-kept-for-good.md): Which bytes of a snapshot must stay, and to how many bits? *Partly superseded.*
 
 ## Runtime
 
 - [An agreed clock](runtime/an-agreed-clock.md): What does a replica with a wrong clock take for the time?
 - [Bytes and memory by design](runtime/bytes-and-memory-by-design.md): How does an outage stay within 5 MB, and why did a federation keep growing?
-- [The heap and the workers' priority](runtime/heap-and-worker-priority.md): Which allocator, and who yields to whom?
+- [The heap and the workers' priority](runtime/heap-and-worker-priority.md): Which allocator, and who yields to whom? *Partly superseded.*
 - [What a node adds to the solver](runtime/what-a-node-adds-to-the-solver.md): Where does a federation spend the CPU time that the solver does not?
 - [What the cluster adds](runtime/what-the-cluster-adds.md): What do the heap, idle cores and polling cost on a real list, and which allocator is best?
 
@@ -141,16 +141,16 @@
 - [A disk that fills](storage/a-disk-that-fills.md): How many days are left, and where do old solutions go?
 - [Agreeing on removal](storage/agreeing-on-removal.md): What keeps one mistyped limit from erasing a center's history?
 - [An ID that nobody confirms](storage/an-id-that-nobody-confirms.md): How does a tie of rival submissions end?
-- [Catching up inside a center](storage/catching-up-inside-a-center.md): How does a replica return on an old, empty or damaged disk?
+- [Catching up inside a center](storage/catching-up-inside-a-center.md): How does a replica return on an old, empty or damaged disk? *Partly superseded.*
 - [Large rows beside the index](storage/large-rows.md): Why did a lookup in the ledger read eight records, and how is that cured without rewriting a store?
 - [Lost solutions, and drawn addresses](storage/lost-solutions-and-drawn-addresses.md): How does a center tell of what it has lost, and which addresses name a host?
-- [Starting after a year](storage/starting-after-a-year.md): Must a start read every row first?
+- [Starting after a year](storage/starting-after-a-year.md): Must a start read every row first? *Superseded.*
 - [Syncing blobs and rows](storage/syncing-blobs-and-rows.md): Which layout on disk waits for the fewest syncs?
 - [Writing files durably](storage/writing-files-durably.md): Why did a backup to a full share pass, and what does a sync of every file cost?
 
 ## Testing
 
-- [A continuation as the oracle](testing/a-continuation-as-the-oracle.md): Which root is the connected one, and where does a curve end?
+- [A continuation as the oracle](testing/a-continuation-as-the-oracle.md): Which root is the connected one, and where does a curve end? *Superseded.*
 - [An oracle from limit to limit](testing/an-oracle-from-limit-to-limit.md): How are verdicts judged with none of the solver's rules, and what did the closing run find?
 - [Comparing with other solvers](testing/comparing-with-other-solvers.md): When two solvers differ, which is right?
 - [Earlier speed across a wide area](testing/earlier-speed-across-a-wide-area.md): How fast was version 0.4.0 on separate machines, with and without faults, and what limited it?

@@ -2,6 +2,8 @@
 
 > What is tried, and in what order, before a snapshot is refused?
 
+**Superseded** by [One continuation in place of the ladder](../hard-outages/one-continuation-for-the-ladder.md).
+
 The base case is on the critical path of every snapshot, and a false refusal costs the whole assessment. Times are
 thread CPU time along the critical path from `solve_study`, on a 32-core machine that was busy (load 20 to 130), so
 they are high and vary by a third. Exchange counts are exact.

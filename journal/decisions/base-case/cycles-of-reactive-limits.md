@@ -2,6 +2,9 @@
 
 > How is a cycle seen and left when no one sees all plants?
 
+**Partly superseded** by [One continuation in place of the ladder](../hard-outages/one-continuation-for-the-ladder.md).
+The ladder that it adds to is gone.
+
 Switching every bus that breaks the limit rules can go round in a circle. A central solver sees that at once. Here no
 one sees all the modes. The measure is the audit of seeded random networks of 4 to 40 buses, cut 1 to 7 ways, with every
 single outage and some busbar faults. They are unkind on purpose: one branch in 25 is a series capacitor and one in 25

@@ -2,6 +2,8 @@
 
 > What if a center's files are changed, and then put back?
 
+**Superseded** by [replay solved a model that had been taken back](../../bugs/commands/replay-solves-a-withdrawn-model.md).
+
 `replay` named each center's newest model. Cutting one center's outage list on case118, running `up`, putting the list
 back and running `up` again left it solving 189 outages of 240, with no word. The same content gives the same version,
 so the list that was put back was the older model, and nothing could make it the newest again.

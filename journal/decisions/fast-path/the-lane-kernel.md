@@ -2,6 +2,8 @@
 
 > Why one walk of the elimination tree, and not five loops?
 
+**Superseded** by [The lanes as long loops](long-loops-for-the-lanes.md).
+
 The walk has since been replaced by [long loops](long-loops-for-the-lanes.md), which also showed that the conclusion below,
 about memory traffic, was wrong.
 

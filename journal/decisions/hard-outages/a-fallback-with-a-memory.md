@@ -2,6 +2,9 @@
 
 > How do 16 attempts find the legal states that the lottery and the relaxation found?
 
+**Partly superseded** by [Pivoting from drawn limit states](../base-case/pivoting-from-drawn-limit-states.md).
+Pivoting replaced the random switches.
+
 ## The problem
 
 The first fallback was 16 random walks among limit states. It refused five base cases that a plain central solver

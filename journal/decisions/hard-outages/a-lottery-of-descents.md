@@ -2,6 +2,8 @@
 
 > How can the ladder try thirty times as much in no more exchanges?
 
+**Superseded** by [One continuation in place of the ladder](one-continuation-for-the-ladder.md).
+
 [Three passes](relaxing-the-limits.md) had left a false `no_solution` in about one of four million random cases. Each had
 cured its own seeds, and fresh ones came at much the same rate. The earlier ladder is commit 86d7e85, and all figures are
 from `solve_study`.

@@ -2,6 +2,8 @@
 
 > What must be tried before `no_solution`, and which areas need take part?
 
+**Superseded** by [One continuation in place of the ladder](one-continuation-for-the-ladder.md).
+
 Two faults had one cause. The ladder skipped its dear rungs on a guess, so fresh random networks kept showing a false
 `no_solution`. And where it did not skip them, it ran them with all 14 areas in every step, so one outage near collapse
 took 72 exchanges in a row and set the 99th percentile. The earlier ladder is commit 37a03e7. All figures are from

@@ -2,6 +2,9 @@
 
 > How does a large network tell a switchback from a collapse, and why did its continuation stall?
 
+**Partly superseded** by [One closing check for outages](one-closing-check.md).
+Noses are no longer judged by their flatness.
+
 ## The problem
 
 Random networks of about 300 buses get the large networks' method, and it was far less sure on them than lockstep is on small

@@ -2,6 +2,9 @@
 
 > How is a collapse shown in two exchanges, and not in hundreds? It replaces the ladder, descents, relaxation and lottery below.
 
+**Partly superseded** by [One closing check for outages](one-closing-check.md).
+Continuation remains, but no longer gives the verdicts.
+
 ## The problem
 
 Version 0.3.0 solved a hard outage by a ladder: Newton's method, then a ramp, descents, relaxed limits and a lottery of

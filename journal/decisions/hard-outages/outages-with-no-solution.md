@@ -2,6 +2,8 @@
 
 > How is `no_solution` shown cheaply, and not falsely?
 
+**Superseded** by [One continuation in place of the ladder](one-continuation-for-the-ladder.md).
+
 A central solver fails in a few factorisations. Here a lockstep exchange of `stitched-62k` costs about 1.3 MB and a
 factorisation in every area, and a failure takes dozens. But a false `no_solution` is a wrong answer. Times are CPU time
 on the critical path from `solve_study`, on a busy machine.

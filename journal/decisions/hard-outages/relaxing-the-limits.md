@@ -2,6 +2,9 @@
 
 > What closed the false `no_solution` of tangled limits, and how is a lower branch recognised?
 
+**Superseded** by [One continuation in place of the ladder](one-continuation-for-the-ladder.md).
+The relaxation later [came back](../base-case/relaxing-a-base-case.md).
+
 [Two passes](before-giving-up.md) had cured traced seeds one by one, and the rate of false `no_solution` on fresh random
 networks had not fallen. This pass looked for a design that closes the kind. The earlier ladder is commit 255b164, and
 all figures are from `solve_study`.

@@ -2,6 +2,9 @@
 
 > How is a leap to another legal state ruled out?
 
+**Partly superseded** by [One closing check for outages](one-closing-check.md).
+Lockstep remains, but a network's size no longer chooses it.
+
 ## The problem
 
 The continuation across centers takes long steps, and switches many plants inside each. A million small random networks

@@ -2,6 +2,9 @@
 
 > Why did it lie past the nose, what does correcting it cost, and how do several islands come to one share?
 
+**Partly superseded** by [One closing check for outages](one-closing-check.md).
+The search for a last state is gone.
+
 ## The problem
 
 For a collapse, every center stores a state before the nose, with its share of the outage. The audit found some "near no

@@ -2,6 +2,8 @@
 
 > How does a read find the very state that was checked?
 
+**Superseded** by [Reading without a replay](reading-without-a-replay.md).
+
 An outage is stored as an area's X-node voltages and limit states, because whole states would be 16 bytes for every bus
 and outage. A read solves the area again, held at its X-nodes. The solve never held the owner's area that way, and near
 a series resonance the two problems differ. In 12,000 random networks, five had reads with flows up to 1e-3 pu out. In

@@ -2,6 +2,9 @@
 
 > Which bytes of a snapshot must stay, and to how many bits?
 
+**Partly superseded** by [Solutions were not in full precision](../../bugs/results/solutions-lost-digits.md).
+Stored numbers are no longer rounded.
+
 **Problem.** With the default retention only the outages' detail expires. The rest had never been measured apart. At
 `7ef46f0` (0.3.0) the 42 replicas of `stitched-62k` kept 9.66 MB of each snapshot, which is 10 TB a year. The aim was
 half of that, and at best a fifth. `python3 -m bench.kept` measures it, here over 12 snapshots.

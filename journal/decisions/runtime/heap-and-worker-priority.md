@@ -2,6 +2,9 @@
 
 > Which allocator, and who yields to whom?
 
+**Partly superseded** by [What the cluster adds](what-the-cluster-adds.md).
+That entry has the later choices for the heap.
+
 **Problem.** With default settings, 42 replicas on `stitched-62k` held 4.5 GB against a goal of 3, and took 340,000
 page faults per snapshot. Only 1.2 GB of that is alive between snapshots.
 

@@ -2,6 +2,9 @@
 
 > How does a replica return on an old, empty or damaged disk?
 
+**Partly superseded** by [No wait ends in a guess](../ledger/no-wait-ends-in-a-guess.md).
+A start no longer goes on without a silent replica after a grace.
+
 **Problem.** A replica may start with an old, empty or damaged disk and cannot tell. It must not vote against what it
 once acknowledged, and a write held by two of three must survive one loss now and another later. History is unbounded,
 and a normal restart should not read it from the siblings.

@@ -2,6 +2,9 @@
 
 > Must a start read every row first?
 
+**Superseded** by [A large database voted before it was checked](../../bugs/storage/large-database-votes-unchecked.md).
+Every start checks the whole database first again.
+
 A start checked the whole database before the replica listened. The only figure was 0.28 s at 40,000 snapshots, but that
 run had no ledger, whose record takes a page of its own, and read from the page cache. After a power cut nothing is cached.
 

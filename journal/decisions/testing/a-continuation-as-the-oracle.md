@@ -2,6 +2,8 @@
 
 > Which root is the connected one, and where does a curve end?
 
+**Superseded** by [An oracle from limit to limit](an-oracle-from-limit-to-limit.md).
+
 ## The problem
 
 The oracle of 0.3.0 was plain Newton from the base state. It could say that a root exists, but not which root is
