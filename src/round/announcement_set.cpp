@@ -13,12 +13,17 @@ constexpr std::size_t asked_of_many = 8;
 
 }  // namespace
 
-AnnouncementSet::AnnouncementSet(Site& site, SnapshotId snapshot)
-    : site_(site), snapshot_(snapshot), began_at_(site.runtime.now()), asked_at_(began_at_) {}
+AnnouncementSet::AnnouncementSet(messaging::Messenger& messenger, const std::string& agreed_settings,
+                                 SnapshotId snapshot)
+    : messenger_(messenger),
+      agreed_settings_(agreed_settings),
+      snapshot_(snapshot),
+      began_at_(messenger.runtime.now()),
+      asked_at_(began_at_) {}
 
 std::vector<CenterId> AnnouncementSet::unannounced() const {
   std::vector<CenterId> missing;
-  for (const Center& center : site_.membership.centers) {
+  for (const Center& center : messenger_.membership.centers) {
     if (!announcements_.contains(center.id)) {
       missing.push_back(center.id);
     }
@@ -27,22 +32,24 @@ std::vector<CenterId> AnnouncementSet::unannounced() const {
 }
 
 peer::RoundMessage AnnouncementSet::own_message() const {
-  peer::RoundMessage message = about(snapshot_);
-  *message.mutable_announcement() = announcements_.at(site_.self.center);
+  peer::RoundMessage message = messaging::about(snapshot_);
+  *message.mutable_announcement() = announcements_.at(messenger_.self.center);
   return message;
 }
 
-void AnnouncementSet::announce(const peer::Announcement& own) {
-  receive(site_.self.center, own);
-  broadcast_.emplace(site_, own_message());
+void AnnouncementSet::announce(peer::Announcement own) {
+  own.set_settings(agreed_settings_);
+  receive(messenger_.self.center, own);
+  broadcast_.emplace(messenger_, own_message());
 }
 
 void AnnouncementSet::receive(CenterId center, const peer::Announcement& announcement) {
-  if (announcement.settings() != site_.agreed_settings) {
-    site_.outbox.count("dropped_for_settings");
+  if (announcement.settings() != agreed_settings_) {
+    messenger_.outbox.count("dropped_for_settings");
     return;
   }
-  if (announcements_.emplace(center, announcement).second && announcements_.size() == site_.membership.centers.size()) {
+  if (announcements_.emplace(center, announcement).second &&
+      announcements_.size() == messenger_.membership.centers.size()) {
     pin_ = pin_stamp(snapshot_, announcements_);
   }
 }
@@ -51,18 +58,18 @@ void AnnouncementSet::reset() {
   announcements_.clear();
   pin_.reset();
   broadcast_.reset();
-  began_at_ = site_.runtime.now();
-  asked_at_ = began_at_ - site_.liveness.stretched(least_period);
+  began_at_ = messenger_.runtime.now();
+  asked_at_ = began_at_ - messenger_.liveness.stretched(least_period);
 }
 
 void AnnouncementSet::repeat_to(ReplicaId replica) {
-  if (announcements_.contains(site_.self.center)) {
-    site_.outbox.send(replica, own_message());
+  if (announcements_.contains(messenger_.self.center)) {
+    messenger_.outbox.send(replica, own_message());
   }
 }
 
 void AnnouncementSet::tick(bool urgent) {
-  const Instant now = site_.runtime.now();
+  const Instant now = messenger_.runtime.now();
   if (broadcast_) {
     broadcast_->tick();
   }
@@ -70,7 +77,7 @@ void AnnouncementSet::tick(bool urgent) {
     return;
   }
   urgent_since_ = urgent ? std::optional(urgent_since_.value_or(now)) : std::nullopt;
-  const Duration least = site_.liveness.stretched(urgent ? urgent_period : least_period);
+  const Duration least = messenger_.liveness.stretched(urgent ? urgent_period : least_period);
   if (now - asked_at_ < std::max(least, (now - urgent_since_.value_or(began_at_)) / 8)) {
     return;
   }
@@ -78,22 +85,22 @@ void AnnouncementSet::tick(bool urgent) {
   ++times_asked_;
   std::vector<ReplicaId> to;
   for (const CenterId center : unannounced()) {
-    to.push_back({center, (site_.self.index + times_asked_) % site_.membership.at(center).replicas});
+    to.push_back({center, (messenger_.self.index + times_asked_) % messenger_.membership.at(center).replicas});
   }
-  std::erase(to, site_.self);
+  std::erase(to, messenger_.self);
   // While many have yet to submit, all would ask them all.
   if (!urgent && std::ssize(to) > messaging::few_centers) {
-    std::ranges::rotate(to, to.begin() + static_cast<std::ptrdiff_t>(site_.runtime.random() % to.size()));
+    std::ranges::rotate(to, to.begin() + static_cast<std::ptrdiff_t>(messenger_.runtime.random() % to.size()));
     to.resize(asked_of_many);
   }
   if (urgent) {  // Others have heard from these centers, so this replica may be isolated.
     for (const ReplicaId replica : to) {
-      site_.liveness.watch(replica, urgent_period);
+      messenger_.liveness.watch(replica, urgent_period);
     }
   }
-  peer::RoundMessage message = about(snapshot_);
+  peer::RoundMessage message = messaging::about(snapshot_);
   message.mutable_want_announcement();
-  site_.outbox.send(to, std::move(message));
+  messenger_.outbox.send(to, std::move(message));
 }
 
 }  // namespace tieline::round

@@ -4,21 +4,22 @@
 #include <vector>
 
 #include "messaging/center_broadcast.hpp"
-#include "round/site.hpp"
+#include "round/pin.hpp"
 
 namespace tieline::round {
 
 /// Who has announced one snapshot. A center speaks only for itself.
 class AnnouncementSet {
  public:
-  AnnouncementSet(Site& site, SnapshotId snapshot);
+  /// An announcement counts only under `agreed_settings`, which must outlive the set.
+  AnnouncementSet(messaging::Messenger& messenger, const std::string& agreed_settings, SnapshotId snapshot);
 
   [[nodiscard]] const Announcements& announcements() const { return announcements_; }
   [[nodiscard]] std::vector<CenterId> unannounced() const;
   /// Known once every center has announced.
   [[nodiscard]] const std::optional<peer::Stamp>& pin() const { return pin_; }
 
-  void announce(const peer::Announcement& own);
+  void announce(peer::Announcement own);
   void receive(CenterId center, const peer::Announcement& announcement);
   /// Forgets all, and asks again at the next tick.
   void reset();
@@ -29,7 +30,8 @@ class AnnouncementSet {
  private:
   [[nodiscard]] peer::RoundMessage own_message() const;
 
-  Site& site_;
+  messaging::Messenger& messenger_;
+  const std::string& agreed_settings_;
   SnapshotId snapshot_;
   Announcements announcements_;
   std::optional<peer::Stamp> pin_;

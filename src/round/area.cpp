@@ -18,7 +18,7 @@ void Area::confirm(const Digest& submission) {
 }
 
 void Area::read() {
-  site_.store.fetch(digest_, scope_.guard([this](const store::ReplicatedStore::Fetched& fetched) {
+  store_.fetch(digest_, scope_.guard([this](const store::ReplicatedStore::Fetched& fetched) {
     if (!fetched.blob) {
       scope_.after(retry_after, [this] { read(); });
       return;
@@ -32,7 +32,7 @@ void Area::read() {
           return share(std::move(submission));
         },
         [this](auto submission) { submission_.set(std::move(submission)); },
-        site_.refusing("a stored submission", [] {}));
+        host_.refusing("a stored submission", [] {}));
   }));
 }
 
@@ -43,7 +43,6 @@ void Area::announcement(std::function<void(peer::Announcement)> waiter) {
     announcement.set_submission(digest_.bytes());
     announcement.set_measured_at_us(submission->measured_at_us());
     announcement.set_partial(submission->partial());
-    announcement.set_settings(site_.agreed_settings);
     waiter(std::move(announcement));
   });
 }
@@ -56,20 +55,20 @@ void Area::open(Later<Open>::Waiter waiter) {
 }
 
 void Area::load() {
-  site_.model_cache.load(
-      Digest::from_bytes(submission_.get()->model()).value(),
-      scope_.guard([this](std::shared_ptr<const solver::AreaSolver> solver) {
-        if (!solver) {
-          scope_.after(retry_after, [this] { load(); });
-          return;
-        }
-        scope_.compute(
-            Urgency::critical,
-            [solver = std::move(solver), submission = submission_.get()] {
-              return share(Open{solver, solver->open(grid::decode_snapshot(submission->readings()))});
-            },
-            [this](auto open) { open_.set(std::move(open)); }, site_.refusing("a stored submission", [] {}));
-      }));
+  model_cache_.load(Digest::from_bytes(submission_.get()->model()).value(),
+                    scope_.guard([this](std::shared_ptr<const solver::AreaSolver> solver) {
+                      if (!solver) {
+                        scope_.after(retry_after, [this] { load(); });
+                        return;
+                      }
+                      scope_.compute(
+                          Urgency::critical,
+                          [solver = std::move(solver), submission = submission_.get()] {
+                            return share(Open{solver, solver->open(grid::decode_snapshot(submission->readings()))});
+                          },
+                          [this](auto open) { open_.set(std::move(open)); },
+                          host_.refusing("a stored submission", [] {}));
+                    }));
 }
 
 }  // namespace tieline::round

@@ -4,7 +4,8 @@
 #include <optional>
 
 #include "proto/stored.pb.h"
-#include "round/site.hpp"
+#include "round/model_cache.hpp"
+#include "round/solve_host.hpp"
 
 namespace tieline::round {
 
@@ -16,15 +17,16 @@ class Area {
     std::shared_ptr<const solver::AreaCase> area_case;
   };
 
-  explicit Area(Site& site) : site_(site), scope_(site.runtime) {}
+  Area(SolveHost& host, store::ReplicatedStore& store, ModelCache& model_cache)
+      : host_(host), store_(store), model_cache_(model_cache), scope_(host.runtime) {}
   Area(const Area&) = delete;
   Area& operator=(const Area&) = delete;
-  ~Area() { site_.discard(submission_.release(), open_.release()); }
+  ~Area() { host_.discard(submission_.release(), open_.release()); }
 
   /// Only the first call counts.
   void confirm(const Digest& submission);
   [[nodiscard]] const Digest& submission() const { return digest_; }
-  /// `waiter` is called once the submission is confirmed and read.
+  /// `waiter` is called once the submission is confirmed and read. The announcement still lacks its settings.
   void announcement(std::function<void(peer::Announcement)> waiter);
   /// Opens the case, if that has not been done.
   void open(Later<Open>::Waiter waiter);
@@ -33,7 +35,9 @@ class Area {
   void read();
   void load();
 
-  Site& site_;
+  SolveHost& host_;
+  store::ReplicatedStore& store_;
+  ModelCache& model_cache_;
   Digest digest_;
   Later<center::Submission> submission_;
   Later<Open> open_;

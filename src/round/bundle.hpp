@@ -3,6 +3,7 @@
 #include <functional>
 #include <memory>
 
+#include "round/site.hpp"
 #include "round/solve.hpp"
 
 namespace tieline::round {

@@ -24,9 +24,12 @@ peer::SealedArea inputs_of(CenterId center, const peer::Announcement& announceme
 
 }  // namespace
 
-Combiner::Combiner(Site& site, const AnnouncementSet& announcements, Details& details, std::uint32_t rank,
-                   Instant deadline, solver::SharedCancellation cancellation, Solved solved)
-    : site_(site),
+Combiner::Combiner(SolveHost& host, const Settings& settings, ledger::Ledger& ledger,
+                   const AnnouncementSet& announcements, Details& details, std::uint32_t rank, Instant deadline,
+                   solver::SharedCancellation cancellation, Solved solved)
+    : host_(host),
+      settings_(settings),
+      ledger_(ledger),
       announcements_(announcements),
       details_(details),
       rank_(rank),
@@ -35,13 +38,13 @@ Combiner::Combiner(Site& site, const AnnouncementSet& announcements, Details& de
       solved_(std::move(solved)) {}
 
 void Combiner::next_stage() {
-  scope_ = std::make_unique<Scope>(site_.runtime);
+  scope_ = std::make_unique<Scope>(host_.runtime);
   awaiting_outlines_ = false;
 }
 
 void Combiner::solve_base(solver::PerCenter<Offer> offers) {
   next_stage();
-  if (const auto apart = measured_apart(announcements_.announcements(), site_.settings.cycle); !apart.empty()) {
+  if (const auto apart = measured_apart(announcements_.announcements(), settings_.cycle); !apart.empty()) {
     peer::Incomplete incomplete;
     incomplete.set_reason(peer::REASON_MEASUREMENTS_APART);
     refuse(std::move(incomplete), apart);
@@ -49,7 +52,7 @@ void Combiner::solve_base(solver::PerCenter<Offer> offers) {
   }
   offers_ = std::move(offers);
   awaiting_outlines_ = true;
-  for (const Center& center : site_.membership.centers) {
+  for (const Center& center : host_.membership.centers) {
     if (!offers_.contains(center.id)) {
       Calls::Call call{.center = center.id,
                        .done =
@@ -59,17 +62,17 @@ void Combiner::solve_base(solver::PerCenter<Offer> offers) {
                            },
                        .lost = [this] { start_over(); }};
       call.request.mutable_common()->mutable_outline();
-      site_.calls.start(*scope_, *announcements_.pin(), std::move(call));
+      host_.calls.start(*scope_, *announcements_.pin(), std::move(call));
     }
   }
-  if (offers_.size() == site_.membership.centers.size()) {
+  if (offers_.size() == host_.membership.centers.size()) {
     conduct();
   }
 }
 
 void Combiner::offer(CenterId center, Offer offer) {
   offers_.emplace(center, std::move(offer));
-  if (awaiting_outlines_ && offers_.size() == site_.membership.centers.size()) {
+  if (awaiting_outlines_ && offers_.size() == host_.membership.centers.size()) {
     conduct();
   }
 }
@@ -82,7 +85,7 @@ void Combiner::conduct() {
                         [this](solver::Step& step, const Delegates& answerers) {
                           if (step.base && standby_) {
                             scope_->after(
-                                site_.liveness.patience(site_.self.center) / 2,
+                                host_.liveness.patience(host_.self.center) / 2,
                                 [this, base = std::move(*step.base), answerers] { conclude(base, answerers); });
                           } else if (step.base) {
                             conclude(std::move(*step.base), answerers);
@@ -93,14 +96,14 @@ void Combiner::conduct() {
     std::uint32_t replica = offered.replica + (standby_ ? 1 : 0);
     // An answer's detail can be restored only if its asker outlasts its answerer. A far sibling answers as soon as the
     // other centers do.
-    if (site_.liveness.siblings_far() && site_.self == ReplicaId{center, replica % site_.center().replicas}) {
+    if (host_.liveness.siblings_far() && host_.self == ReplicaId{center, replica % host_.center().replicas}) {
       ++replica;
     }
     exchange.answerers[center] = replica;
   }
   scope_->compute(
       Urgency::critical,
-      [offers = offers_, settings = site_.settings, cancellation = cancellation_] {
+      [offers = offers_, settings = settings_, cancellation = cancellation_] {
         solver::PerCenter<peer::Outline> outlines;
         for (const auto& [center, offered] : offers) {
           outlines[center] = *offered.outline;
@@ -109,9 +112,9 @@ void Combiner::conduct() {
       },
       [this, exchange = std::move(exchange)](auto driver) mutable {
         exchange.driver = std::move(driver);
-        run(site_, *scope_, details_, std::move(exchange));
+        run(host_, *scope_, details_, std::move(exchange));
       },
-      site_.refusing("an outline", [this] { start_over(); }));
+      host_.refusing("an outline", [this] { start_over(); }));
 }
 
 void Combiner::conclude(peer::BaseResult result, const Delegates& answerers) {
@@ -141,7 +144,7 @@ void Combiner::conclude(peer::BaseResult result, const Delegates& answerers) {
   *base.mutable_stamp() = *announcements_.pin();
   base.mutable_stamp()->set_attempt(next_attempt(followed_, rank_));
   base.mutable_stamp()->set_base(digest_of(result));
-  base.set_author(raw(site_.self.center));
+  base.set_author(raw(host_.self.center));
   for (const auto& [center, replica] : answerers) {
     (*base.mutable_leads())[raw(center)] = replica;
   }
@@ -152,11 +155,11 @@ void Combiner::follow(const peer::Base& base) {
   next_stage();
   followed_ = base.stamp();
   seals_.clear();
-  for (const Center& center : site_.membership.centers) {
+  for (const Center& center : host_.membership.centers) {
     request_seal(center.id, base.leads().at(raw(center.id)), {});
   }
-  if (!site_.liveness.isolated()) {
-    site_.ledger.prepare();
+  if (!host_.liveness.isolated()) {
+    ledger_.prepare();
   }
 }
 
@@ -166,13 +169,13 @@ void Combiner::request_seal(CenterId center, std::uint32_t replica, const peer::
                    .done =
                        [this](const Result& result) {
                          seals_.emplace(result.from().center, result);
-                         if (seals_.size() == site_.membership.centers.size()) {
+                         if (seals_.size() == host_.membership.centers.size()) {
                            compare_seals();
                          }
                        },
                    .lost = [this] { start_over(); }};
   *call.request.mutable_common()->mutable_seal() = wanted;
-  site_.calls.start(*scope_, followed_, std::move(call));
+  host_.calls.start(*scope_, followed_, std::move(call));
 }
 
 // A center that had two leads may have given out two manifests. The one that it sealed itself counts, and those who
@@ -191,11 +194,11 @@ void Combiner::compare_seals() {
                            &peer::ManifestName::digest)) {
       return false;
     }
-    site_.outbox.count("sealed_again");
+    host_.outbox.count("sealed_again");
     request_seal(entry.first, seal.from().index, wanted);
     return true;
   });
-  if (seals_.size() == site_.membership.centers.size()) {
+  if (seals_.size() == host_.membership.centers.size()) {
     publish();
   }
 }
@@ -206,12 +209,12 @@ void Combiner::publish() {
   published.set_snapshot(followed_.snapshot());
   published.set_pin(followed_.pin());
   published.set_assessment(seals_.begin()->second->common().sealed().assessment());
-  published.set_combiner_center(raw(site_.self.center));
-  published.set_combiner_replica(site_.self.index);
+  published.set_combiner_center(raw(host_.self.center));
+  published.set_combiner_replica(host_.self.index);
   for (const auto& [center, announcement] : announcements_.announcements()) {
     const peer::Sealed& sealed = seals_.at(center)->common().sealed();
     if (sealed.assessment() != published.assessment()) {
-      site_.outbox.count("assessments_differ");
+      host_.outbox.count("assessments_differ");
       start_over();
       return;
     }
@@ -224,13 +227,13 @@ void Combiner::publish() {
 
 // A ballot that reaches no quorum still outranks those of a combiner that could finish.
 void Combiner::propose(const peer::Record& record) {
-  if (site_.liveness.isolated()) {
+  if (host_.liveness.isolated()) {
     scope_->after(pause_while_isolated, [this, record] { propose(record); });
   } else if (record.has_published()) {
-    site_.ledger.propose(record, deadline_);
+    ledger_.propose(record, deadline_);
     watch_seals();
   } else {
-    site_.ledger.propose(record);
+    ledger_.propose(record);
   }
 }
 
@@ -238,14 +241,14 @@ void Combiner::propose(const peer::Record& record) {
 void Combiner::watch_seals() {
   std::erase_if(seals_, [this](const auto& entry) {
     const auto& [center, seal] = entry;
-    if (seal->common().sealed().after_slot() >= site_.ledger.recovered_slot(center)) {
+    if (seal->common().sealed().after_slot() >= ledger_.recovered_slot(center)) {
       return false;
     }
-    site_.outbox.count("seal_voided");
+    host_.outbox.count("seal_voided");
     request_seal(center, seal.from().index, {});
     return true;
   });
-  if (seals_.size() == site_.membership.centers.size()) {
+  if (seals_.size() == host_.membership.centers.size()) {
     scope_->after(pause_while_isolated, [this] { watch_seals(); });
   }
 }
@@ -259,7 +262,7 @@ void Combiner::refuse(peer::Incomplete incomplete, const std::set<CenterId>& sus
       incomplete.add_suspect_centers(raw(center));
     }
   }
-  if (const auto latest = site_.ledger.latest_published()) {
+  if (const auto latest = ledger_.latest_published()) {
     incomplete.set_last_published(latest->record.published().snapshot());
   }
   *record.mutable_incomplete() = std::move(incomplete);
@@ -268,7 +271,7 @@ void Combiner::refuse(peer::Incomplete incomplete, const std::set<CenterId>& sus
 
 // Nothing ever stands in for an answer that is gone: the snapshot is solved again, until its deadline.
 void Combiner::start_over() {
-  site_.outbox.count("fresh_attempt");
+  host_.outbox.count("fresh_attempt");
   next_stage();
   scope_->after(generation(followed_) * pause_per_generation, [this] { solve_base({}); });
 }

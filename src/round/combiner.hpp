@@ -4,6 +4,7 @@
 #include <memory>
 #include <set>
 
+#include "ledger/ledger.hpp"
 #include "round/announcement_set.hpp"
 #include "round/exchange.hpp"
 
@@ -22,8 +23,9 @@ class Combiner {
   using Solved = std::function<void(peer::Base, peer::BaseResult whole)>;
 
   /// `announcements` has its pin. `solved` must lead to `follow`, unless a better base is known.
-  Combiner(Site& site, const AnnouncementSet& announcements, Details& details, std::uint32_t rank, Instant deadline,
-           solver::SharedCancellation cancellation, Solved solved);
+  Combiner(SolveHost& host, const Settings& settings, ledger::Ledger& ledger, const AnnouncementSet& announcements,
+           Details& details, std::uint32_t rank, Instant deadline, solver::SharedCancellation cancellation,
+           Solved solved);
 
   /// It is next in order, and solves the base case beside the first, with other replicas. Its result waits a moment, so
   /// that it is used only if the first's is late.
@@ -50,7 +52,9 @@ class Combiner {
   void refuse(peer::Incomplete incomplete, const std::set<CenterId>& suspects);
   void start_over();
 
-  Site& site_;
+  SolveHost& host_;
+  const Settings& settings_;
+  ledger::Ledger& ledger_;
   const AnnouncementSet& announcements_;
   Details& details_;
   std::uint32_t rank_;

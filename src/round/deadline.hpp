@@ -7,6 +7,7 @@
 
 #include "round/announcement_set.hpp"
 #include "round/blame.hpp"
+#include "round/site.hpp"
 
 namespace tieline::round {
 

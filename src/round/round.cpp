@@ -47,6 +47,13 @@ class ReplicaRounds final : public Rounds {
   ReplicaRounds& operator=(const ReplicaRounds&) = delete;
   ~ReplicaRounds() override { site_.closing = true; }
 
+  [[nodiscard]] SolveHost& host() override { return site_; }
+  void attach(OtherJobs jobs) override { other_jobs_ = std::move(jobs); }
+
+  [[nodiscard]] bool is_solving() const override {
+    return std::ranges::any_of(rounds_, [](const auto& each) { return each.second.needs_threads(); });
+  }
+
   void start() override {
     started_ = true;
     adopt_protocol();
@@ -153,14 +160,16 @@ class ReplicaRounds final : public Rounds {
   Site::Handlers handlers() {
     return {
         .takes_part = [this] { return started_ && !site_.ledger.superseded(); },
-        .is_open = [this](SnapshotId snapshot) { return open_for_others(snapshot) != nullptr; },
+        .is_open = [this](SnapshotId snapshot) { return raw(snapshot) == 0 || open_for_others(snapshot) != nullptr; },
         .serve =
             [this](const Asked& asked) {
-              rounds_.at(SnapshotId{asked->message.common().stamp().snapshot()}).serve(asked);
+              const SnapshotId snapshot{asked->message.common().stamp().snapshot()};
+              raw(snapshot) == 0 ? other_jobs_.serve(asked) : rounds_.at(snapshot).serve(asked);
             },
         .from_peer = [this](ReplicaId from, peer::RoundMessage message) { take(from, std::move(message)); },
         .from_sibling = [this](ReplicaId from, center::IntraCenterMessage message) { take(from, std::move(message)); },
-        .has_work = [this] { return !rounds_.empty(); },
+        .has_work =
+            [this] { return !rounds_.empty() || other_jobs_.has_work() || site_.runtime.now() < site_.awake_until; },
         .review = [this] { review(); }};
   }
 
@@ -255,15 +264,17 @@ class ReplicaRounds final : public Rounds {
                   .may_inquire = near_an_end,
                   .next_deadline = snapshot < next_id ? std::optional(next_deadline) : std::nullopt});
       any_ended = any_ended || round.over();
-      inquiries += round.over() && !round.refusal_proposed() ? 1 : 0;
+      inquiries += round.state() == SnapshotRound::State::refusing ? 1 : 0;
     }
     if (any_ended) {
       catch_up(overdue_catch_up_period);
     }
     choose();
+    other_jobs_.review();
   }
 
   Site site_;
+  OtherJobs other_jobs_;
   bool started_ = false;
   std::vector<Task> before_start_;
   std::map<SnapshotId, SnapshotRound> rounds_;

@@ -11,12 +11,15 @@
 #include "base/federation.hpp"
 #include "base/ports.hpp"
 #include "ledger/ledger.hpp"
+#include "messaging/stamped.hpp"
 #include "proto/intra_center.pb.h"
 #include "proto/round.pb.h"
 #include "round/model_cache.hpp"
 #include "store/replicated_store.hpp"
 
 namespace tieline::round {
+
+struct SolveHost;
 
 /// What a replica knows of a snapshot that the ledger has not decided.
 struct Pending {
@@ -65,9 +68,21 @@ class Rounds {
     std::function<void(std::string_view what)> counted;
   };
 
+  /// Work that shares the host, and whose stamps name no snapshot. The three are as in Messenger::Handlers.
+  struct OtherJobs {
+    std::function<void(const messaging::Asked&)> serve = [](const messaging::Asked&) {};
+    std::function<bool()> has_work = [] { return false; };
+    Task review = [] {};
+  };
+
   static std::unique_ptr<Rounds> create(Context context, Events events);
 
   virtual ~Rounds() = default;
+
+  [[nodiscard]] virtual SolveHost& host() = 0;
+  virtual void attach(OtherJobs jobs) = 0;
+  /// Some snapshot needs this replica's threads, or is about to. One that waits for a center does not.
+  [[nodiscard]] virtual bool is_solving() const = 0;
 
   /// Called once the ledger is enrolled and the store is healthy. Until then this replica takes no part, but it
   /// remembers what the store tells it.

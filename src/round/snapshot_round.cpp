@@ -10,7 +10,7 @@ SnapshotRound::SnapshotRound(Site& site, SnapshotId snapshot, Task pinned)
       began_at_(site.runtime.now()),
       timeline_{.snapshot = snapshot},
       order_(rendezvous_order(snapshot, site.membership)),
-      announcements_(site, snapshot),
+      announcements_(site, site.agreed_settings, snapshot),
       deadline_(site, snapshot, announcements_, order_) {
   create_work();
 }
@@ -24,9 +24,23 @@ void SnapshotRound::create_work() {
                                                .reached = [this](std::string_view phase) { reached(phase); }});
   work_->area().announcement([this](const peer::Announcement& own) {
     reached("announced");
+    const State before = state();
     announcements_.announce(own);
-    announced();
+    announced(before);
   });
+}
+
+SnapshotRound::State SnapshotRound::state() const {
+  if (deadline_.over()) {
+    return deadline_.proposed() ? State::refusal_proposed : State::refusing;
+  }
+  return announcements_.pin() ? State::solvable : State::gathering;
+}
+
+bool SnapshotRound::needs_threads() const {
+  // Centers submit at about the same time, and each opens its area at once.
+  constexpr Duration usual_spread_of_submissions = std::chrono::milliseconds(500);
+  return solvable() || (state() == State::gathering && site_.runtime.now() - began_at_ < usual_spread_of_submissions);
 }
 
 void SnapshotRound::restart() {
@@ -36,7 +50,6 @@ void SnapshotRound::restart() {
   site_.outbox.count("restarted_for_protocol");
   work_.reset();
   announcements_.reset();
-  is_pinned_ = false;
   deadline_.entered(peer::STAGE_SUBMISSIONS);
   create_work();
   if (submission_) {
@@ -72,8 +85,8 @@ void SnapshotRound::begin() {
   work_->begin();
 }
 
-void SnapshotRound::announced() {
-  if (solvable() && !std::exchange(is_pinned_, true)) {
+void SnapshotRound::announced(State before) {
+  if (before == State::gathering && state() == State::solvable) {
     reached("pinned");
     deadline_.entered(peer::STAGE_BASE_CASE);
     work_->pinned();
@@ -96,26 +109,43 @@ void SnapshotRound::receive(ReplicaId from, peer::RoundMessage message) {
     deadline_.testify_to(from);  // Or the sender would wait for this replica to combine.
   } else if (message.has_timeout_report()) {
     deadline_.receive(from, message.timeout_report());
-  } else if (over()) {
-    return;
-  } else if (message.has_announcement() && from.center == site_.self.center) {
-    // A sibling's word that the submission is confirmed is as good as the store's.
-    if (const auto submission = Digest::from_bytes(message.announcement().submission())) {
-      confirmed(*submission);
-    }
-  } else if (message.has_announcement()) {
-    announcements_.receive(from.center, message.announcement());
-    announced();
-  } else if (message.has_want_announcement()) {
-    announcements_.repeat_to(from);
-  } else if (message.has_opened()) {
-    work_->receive(from, std::move(*message.mutable_opened()));
-  } else if (message.has_combine()) {
-    work_->combine();
-  } else if (message.has_base()) {
-    work_->receive(from, std::move(*message.mutable_base()));
-  } else if (message.has_best_base()) {
-    work_->receive(from, message.best_base());
+  } else if (!over()) {
+    work_on(from, std::move(message));
+  }
+}
+
+void SnapshotRound::work_on(ReplicaId from, peer::RoundMessage message) {
+  switch (message.kind_case()) {
+    case peer::RoundMessage::kAnnouncement:
+      take_announcement(from.center, message.announcement());
+      break;
+    case peer::RoundMessage::kWantAnnouncement:
+      announcements_.repeat_to(from);
+      break;
+    case peer::RoundMessage::kOpened:
+      work_->receive(from, std::move(*message.mutable_opened()));
+      break;
+    case peer::RoundMessage::kCombine:
+      work_->combine();
+      break;
+    case peer::RoundMessage::kBase:
+      work_->receive(from, std::move(*message.mutable_base()));
+      break;
+    case peer::RoundMessage::kBestBase:
+      work_->receive(from, message.best_base());
+      break;
+    default:
+      break;
+  }
+}
+
+void SnapshotRound::take_announcement(CenterId from, const peer::Announcement& announcement) {
+  if (from != site_.self.center) {
+    const State before = state();
+    announcements_.receive(from, announcement);
+    announced(before);
+  } else if (const auto submission = Digest::from_bytes(announcement.submission())) {
+    confirmed(*submission);  // A sibling's word that the submission is confirmed is as good as the store's.
   }
 }
 

@@ -10,14 +10,22 @@ namespace tieline::round {
 /// One undecided snapshot at one replica. It works on it until the deadline, and then sees to its refusal.
 class SnapshotRound {
  public:
+  enum class State : std::uint8_t {
+    gathering,  ///< Some center has yet to announce. A restart comes back to this.
+    solvable,   ///< The inputs are pinned. Work::State goes on from here.
+    refusing,   ///< It is overdue or superseded, and this replica works on it no more.
+    refusal_proposed,
+  };
+
   /// `pinned` is called when every center has announced.
   SnapshotRound(Site& site, SnapshotId snapshot, Task pinned);
   SnapshotRound(const SnapshotRound&) = delete;
   SnapshotRound& operator=(const SnapshotRound&) = delete;
 
-  [[nodiscard]] bool over() const { return deadline_.over(); }
-  [[nodiscard]] bool refusal_proposed() const { return deadline_.proposed(); }
-  [[nodiscard]] bool solvable() const { return !over() && announcements_.pin(); }
+  [[nodiscard]] State state() const;
+  [[nodiscard]] bool over() const { return state() >= State::refusing; }
+  [[nodiscard]] bool solvable() const { return state() == State::solvable; }
+  [[nodiscard]] bool needs_threads() const;
   [[nodiscard]] bool under_way() const { return work_ && work_->under_way(); }
   [[nodiscard]] Instant deadline() const { return deadline_.at(); }
   [[nodiscard]] Pending pending() const { return deadline_.pending(); }
@@ -40,12 +48,14 @@ class SnapshotRound {
 
  private:
   void create_work();
-  void announced();
+  void take_announcement(CenterId from, const peer::Announcement& announcement);
+  /// After an announcement that came in the state `before`.
+  void announced(State before);
+  void work_on(ReplicaId from, peer::RoundMessage message);
   void reached(std::string_view phase);
 
   Site& site_;
   Task pinned_;
-  bool is_pinned_ = false;
   std::optional<Digest> submission_;
   Instant began_at_;
   Timeline timeline_;

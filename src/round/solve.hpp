@@ -16,6 +16,7 @@ struct Solve {
   Area& area;
   Details& details;
   const Scope& scope;
+  const Announcements& announcements;
   std::shared_ptr<const peer::Base> base;
   Later<peer::BaseResult>& whole;
   Instant deadline;

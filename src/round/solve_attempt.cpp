@@ -43,8 +43,16 @@ void SolveAttempt::gather_equivalents() {
     equivalents_.gather(fetchers_, [this](Equivalents::All others) {
       solve_.reached("equivalents");
       prefetch_whole_result();  // The link is idle for the moment.
+      remember(others);
       others_.set(share(std::move(others)));
     });
+  }
+}
+
+void SolveAttempt::remember(const Equivalents::All& others) {
+  LastSolve& last = solve_.host.last_solve = {.base = solve_.base, .equivalents = others};
+  for (const auto& [center, announcement] : solve_.announcements) {
+    last.measured_at_us[center] = announcement.measured_at_us();
   }
 }
 

@@ -31,6 +31,7 @@ class SolveAttempt {
  private:
   void settle(std::shared_ptr<const solver::AreaCase> area_case);
   void gather_equivalents();
+  void remember(const Equivalents::All& others);
   void prefetch_whole_result();
   [[nodiscard]] bool is_light(const peer::Question& question) const;
   void own_when_ready();

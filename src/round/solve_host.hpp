@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <memory>
 #include <optional>
 #include <string>
@@ -15,6 +16,13 @@ namespace tieline::round {
 using messaging::about;
 using messaging::CallKind;
 using messaging::Calls;
+
+/// What a replica keeps of the last snapshot whose outages it worked on, so that a study can do without a center.
+struct LastSolve {
+  std::shared_ptr<const peer::Base> base;
+  solver::PerCenter<std::shared_ptr<const peer::Equivalent>> equivalents;  ///< Of the other centers.
+  solver::PerCenter<std::int64_t> measured_at_us;
+};
 
 /// What solving needs of a replica: its threads and the other replicas. It has neither the ledger nor the store, so
 /// a role that is given only this knows nothing of publication.
@@ -40,8 +48,16 @@ struct SolveHost : messaging::Messenger {
     };
   }
 
+  /// Calls are retried only while there are ticks. This is for those that belong to no snapshot or study.
+  void stay_awake_for(Duration span) {
+    awake_until = std::max(awake_until, runtime.now() + span);
+    wake();
+  }
+
   /// The newest of each center, this one too. The next are sent as changes from them.
   solver::PerCenter<std::shared_ptr<const peer::Equivalent>> last_equivalents;
+  LastSolve last_solve;
+  Instant awake_until = Instant::min();
   bool closing = false;
 };
 

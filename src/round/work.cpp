@@ -29,7 +29,7 @@ constexpr Duration newcomer_for = 2s;
 Work::Work(Context context)
     : context_(std::move(context)),
       site_(context_.site),
-      area_(site_),
+      area_(site_, site_.store, site_.model_cache),
       details_(site_),
       cancellation_timer_(site_),
       arrival_(site_.runtime.now() - site_.started_at < newcomer_for ? Arrival::just_started : Arrival::in_time),
@@ -103,8 +103,8 @@ void Work::combine() {
 
 void Work::start_combiner(bool as_standby) {
   note_under_way();
-  combiner_ = std::make_unique<Combiner>(site_, context_.announcements, details_, rank(), context_.deadline.at(),
-                                         cancellation_timer_.cancellation(),
+  combiner_ = std::make_unique<Combiner>(site_, site_.settings, site_.ledger, context_.announcements, details_, rank(),
+                                         context_.deadline.at(), cancellation_timer_.cancellation(),
                                          [this](auto base, auto whole) { spread(std::move(base), std::move(whole)); });
   combiner_->set_standby(as_standby);
   if (base_) {
@@ -259,6 +259,7 @@ void Work::adopt(std::shared_ptr<const peer::Base> base) {
             .area = area_,
             .details = details_,
             .scope = *attempt_scope_,
+            .announcements = context_.announcements.announcements(),
             .base = base_,
             .whole = whole_results_[base_->stamp().base()],
             .deadline = context_.deadline.at(),

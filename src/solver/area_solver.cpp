@@ -34,6 +34,24 @@ ModelSolver::ModelSolver(const ModelSolver& like, grid::Grid grid)
       batches_(like.batches_),
       outage_memory_(model_.outages.size()) {}
 
+ModelSolver::ModelSolver(const ModelSolver& original, const ChosenOutages& chosen)
+    : center_(original.center_),
+      model_(original.model_),
+      keys_(original.keys_),
+      physics_(original.physics_),
+      layout_(original.layout_),
+      schedule_(original.schedule_),
+      batches_(original.batches_),
+      outage_memory_(model_.outages.size()),
+      seed_(original.seed()) {
+  if (chosen) {
+    for (std::vector<int>& batch : batches_) {
+      std::erase_if(batch, [&](int outage) { return !chosen->contains(keys_[outage]); });
+    }
+    std::erase(batches_, std::vector<int>());
+  }
+}
+
 std::shared_ptr<const AreaCase> ModelSolver::open(const grid::Snapshot& snapshot) const {
   return open_area(shared_from_this(), grid::with_snapshot(model_.grid, snapshot));
 }

@@ -2,6 +2,7 @@
 
 #include <memory>
 #include <mutex>
+#include <set>
 #include <vector>
 
 #include "grid/model/selection.hpp"
@@ -14,6 +15,9 @@
 
 namespace tieline::solver {
 
+/// Nothing for all.
+using ChosenOutages = std::optional<std::set<OutageKey>>;
+
 /// The solver of a model of buses and branches.
 class ModelSolver final : public AreaSolver, public std::enable_shared_from_this<ModelSolver> {
  public:
@@ -22,6 +26,8 @@ class ModelSolver final : public AreaSolver, public std::enable_shared_from_this
   ModelSolver(CenterId center, grid::Model model, std::vector<OutageKey> keys, Physics physics);
   /// With the outages and batches of `like`, on another way of joining the same nodes.
   ModelSolver(const ModelSolver& like, grid::Grid grid);
+  /// See `fork`.
+  ModelSolver(const ModelSolver& original, const ChosenOutages& chosen);
 
   [[nodiscard]] CenterId center() const override { return center_; }
   [[nodiscard]] Physics physics() const override { return physics_; }

@@ -29,6 +29,19 @@ SwitchedSolver::SwitchedSolver(CenterId center, grid::Model model, std::vector<O
       std::move(keys), physics);
 }
 
+SwitchedSolver::SwitchedSolver(const SwitchedSolver& original, const ChosenOutages& chosen) : model_(original.model_) {
+  const auto forked = [&](const Prepared& each) {
+    return Prepared{each.topology, std::make_shared<const ModelSolver>(*each.solver, chosen)};
+  };
+  own_ = forked(original.own_);
+  {
+    const std::scoped_lock lock(original.mutex_);
+    recent_ = original.recent_;
+  }
+  recent_.resize(std::min<std::size_t>(recent_.size(), 1));
+  std::ranges::transform(recent_, recent_.begin(), forked);
+}
+
 std::shared_ptr<const AreaCase> SwitchedSolver::open(const grid::Snapshot& snapshot) const {
   AreaAtSnapshot area = at(snapshot);
   return open_area(area.solver, std::move(area.grid));
@@ -72,6 +85,13 @@ AreaAtSnapshot at_snapshot(const AreaSolver& solver, const grid::Snapshot& snaps
   }
   return {dynamic_cast<const ModelSolver&>(solver).shared_from_this(),
           grid::with_snapshot(solver.model().grid, snapshot)};
+}
+
+std::shared_ptr<const AreaSolver> fork(const AreaSolver& solver, const ChosenOutages& chosen) {
+  if (const auto* switched = dynamic_cast<const SwitchedSolver*>(&solver)) {
+    return std::make_shared<const SwitchedSolver>(*switched, chosen);
+  }
+  return std::make_shared<const ModelSolver>(dynamic_cast<const ModelSolver&>(solver), chosen);
 }
 
 }  // namespace tieline::solver

@@ -156,6 +156,10 @@ class StoreOfThree final : public ReplicatedStore {
     majority_.write_content(name_of(snapshot), std::move(submission), std::move(done));
   }
 
+  [[nodiscard]] std::optional<Digest> submission_of(SnapshotId snapshot) const override {
+    return Digest::from_bytes(catalog_.get(name_of(snapshot)).content().confirmed());
+  }
+
   [[nodiscard]] Duration age_of(SnapshotId snapshot) const override {
     return catalog_.age_of(catalog_.get(name_of(snapshot)));
   }

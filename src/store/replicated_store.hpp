@@ -138,6 +138,8 @@ class ReplicatedStore {
   }
 
   virtual void submit(SnapshotId snapshot, Blob submission, Done done) = 0;
+  /// The one that this replica knows to be confirmed.
+  [[nodiscard]] virtual std::optional<Digest> submission_of(SnapshotId snapshot) const = 0;
   /// How long this center has had a submission of an undecided snapshot, by the wall clock.
   [[nodiscard]] virtual Duration age_of(SnapshotId snapshot) const = 0;
   /// Syncs the bundle and the mark `sealed`. A conflict means that the ID is marked `refused`. An attempt that the

@@ -364,8 +364,8 @@ BUGS = (
     Bug(
         "published-after-the-deadline",
         "src/round/combiner.cpp",
-        "site_.ledger.propose(record, deadline_);",
-        "site_.ledger.propose(record);",
+        "ledger_.propose(record, deadline_);",
+        "ledger_.propose(record);",
         (simulator("round", "RoundRecovery.*"),),
     ),
     Bug(
