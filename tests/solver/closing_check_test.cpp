@@ -55,6 +55,24 @@ TEST(ALink, MissesByHalfItsLengthAtMost) {
   }
 }
 
+// The line's charging is all that is lost, and takes the only plant past QMAX by less than any tolerance. A capacitor
+// makes the load's reactive power, so with no voltage held the curve turns back there.
+TEST(ASlightOutage, IsNotConnectedIfItTakesTheLastPlantPastItsLimit) {
+  for (const double charging_pu : {4e-7, 4e-6}) {
+    for (const auto& areas : cuts) {
+      SmallGrid grid = feeder(10, areas);
+      grid.load(3, 10, 50);
+      grid.buses[2].bs_mvar = 50;
+      grid.line(2, 3, 1e9).b_pu = charging_pu;
+      const double made_mvar = Federation(grid, {}).solve()->report().generators[0].power_mva.imag();
+      grid.generators[0].qmax_mvar = made_mvar + 100 * charging_pu / 2;
+      const std::vector<grid::Outage> outages{{.id = "slight", .branches = {2}}};
+      const auto run = Federation(grid, outages).solve();
+      EXPECT_FALSE(run->outage("slight").connected()) << charging_pu;
+    }
+  }
+}
+
 // The second unit's line is past the angle at which it delivers most. So the curve turns where the first reaches PMAX.
 TEST(ALink, HasOneSignAtBothEnds) {
   SmallGrid grid(2);

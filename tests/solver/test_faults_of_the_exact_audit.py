@@ -22,7 +22,6 @@ def test_a_connected_state_is_the_curves_end(program):
     audit(program, 710013682, "--only", "branch-29")
 
 
-@open_bug("connected-within-a-limits-tolerance")
 def test_the_last_plants_limit_ends_the_curve_however_little_it_is_passed(program):
     """Its output moves by 6e-5 pu over the whole outage, and reaches QMAX at 0.973."""
     audit(program, 851001933, "--narrow-ranges", "--only", "branch-5")

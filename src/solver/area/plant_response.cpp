@@ -15,6 +15,8 @@ namespace {
 
 /// Past this, the plants are singular with the X-nodes held.
 constexpr double largest_sum = 1e6;
+/// A plant whose output changes by less has not moved.
+constexpr double rounding_pu = 1e-10;
 
 using Weights = std::vector<std::pair<Node, Pair>>;
 
@@ -192,7 +194,7 @@ class UnitInputs {
 
 /// Adds the plants that some order of the causes would take past a limit, on the way from `end` to the other. The
 /// causes are the tangent, the input of each plant that has `switched`, and all the rest.
-void add_touched(const Interior& end, const PlantValues& here, const PlantValues& there, PlantValues predicted,
+void add_touched(const Interior& end, const PlantValues& here, const PlantValues& there, const PlantValues& predicted,
                  std::span<const Node> switched, UnitInputs& inputs, std::vector<Node>& plants) {
   const State& state = end.state();
   const auto& regulators = end.packed().regulators;
@@ -213,14 +215,17 @@ void add_touched(const Interior& end, const PlantValues& here, const PlantValues
   add_cause([&](std::size_t place, Node bus) {
     return there.output(state, bus) - here.output(state, bus) - sums[place][0] - sums[place][1];
   });
-  PlantValues extreme = std::move(predicted);
-  for (const int side : {0, 1}) {
-    for (std::size_t place = 0; place < sums.size(); ++place) {
-      const Node bus = regulators[place].bus;
-      (is_held(state, bus) ? extreme.reactive : extreme.vm)[bus] = here.output(state, bus) + sums[place][side];
-    }
-    for (const Breach& breach : end.breaches(state.modes, extreme.vm, extreme.reactive)) {
-      plants.push_back(breach.bus);
+  // A slight outage may turn its curve well within the tolerances, so here they count against the plant.
+  for (std::size_t place = 0; place < sums.size(); ++place) {
+    const auto& [bus, end_coupling, load, plant] = regulators[place];
+    const Mode mode = state.modes[bus];
+    for (const double change : sums[place]) {
+      const double extreme = here.output(state, bus) + change;
+      const double doubt_pu = std::min(interior_tolerance_pu, std::abs(change));
+      if (mode != Mode::scheduled && std::abs(change) > rounding_pu &&
+          wish_of(mode, extreme - plant.set_point, extreme, plant.q_min, plant.q_max).size > -doubt_pu) {
+        plants.push_back(bus);
+      }
     }
   }
 }

@@ -71,6 +71,18 @@ std::vector<double> flows_by_slack(const BaseSolution& base, std::span<const int
   return flows;
 }
 
+/// The last plant may pass its limit by the tolerance unseen, though the curve ends there. With this much room in the
+/// base case, that can happen only in the last half percent of an outage.
+bool holds_voltage_firmly(const BaseSolution& base, const PackedNetwork& packed, std::span<const Complex> voltages) {
+  const double least_room_pu = 200 * packed.impedance.narrowed(interior_tolerance_pu);
+  std::vector<Complex> powers = packed.node_powers(voltages);
+  GroupOutputs(base.network, base.state.vm, powers).move_to_controllers(powers);
+  return std::ranges::any_of(packed.regulators, [&](const PackedNetwork::Regulator& each) {
+    const double made = powers[each.bus].imag() + each.load;
+    return is_held(base.state, each.bus) && std::min(each.plant.q_max - made, made - each.plant.q_min) > least_room_pu;
+  });
+}
+
 /// At a bus that is left with no admittance, and its plant at a limit, any voltage holds and the equations are
 /// singular. The curve runs to the setpoint before the share can move, so it starts there.
 void release_lone_plants(Problem& problem) {
@@ -184,8 +196,7 @@ Settled::Settled(std::shared_ptr<const AreaSolver> solver, std::shared_ptr<const
 void Settled::describe(std::span<const Complex> voltages) {
   const Network& network = base_->network;
   *equivalent_.mutable_outline() = Pieces(network).outline(model_grid(), false);
-  equivalent_.set_holds_voltage(std::ranges::any_of(
-      packed_->regulators, [this](const PackedNetwork::Regulator& each) { return is_held(base_->state, each.bus); }));
+  equivalent_.set_holds_voltage(holds_voltage_firmly(*base_, *packed_, voltages));
   *equivalent_.mutable_slack_range() = told_slack_range(network);
   for (const int tie : live_ties(network)) {
     const Line& line = network.lines[network.branch_count + tie];
