@@ -4,7 +4,7 @@ import subprocess
 from pathlib import Path
 
 import pytest
-from open_bugs import open_bug, promised
+from open_bugs import promised
 from steps import publish
 
 from harness.federation import split
@@ -26,9 +26,8 @@ def test_three_cuts_give_one_base_case(program, tmp_path):
     promised(gap_pu < 1e-4, gap_pu)
 
 
-@open_bug("borders-choose-where-no-state-is-canonical")
 @pytest.mark.parametrize("seed", [805633084, 805884159, 61009740])
-def test_cuts_agree_where_the_canonical_sequence_finds_nothing(program, seed):
+def test_cuts_agree_where_neither_switching_nor_relaxing_finds_a_state(program, seed):
     options = ["--random", str(seed), "1", "--outages", "0", "--other-cuts", "4"]
     command = [program.path.with_name("solve_study"), *options]
     result = subprocess.run(command, capture_output=True, text=True, check=False)

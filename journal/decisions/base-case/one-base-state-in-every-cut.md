@@ -73,3 +73,23 @@ states differed, with or without the step. One of them, 61009740, is solved in t
 It also gave the kept case 7793935 a state at 0.732 pu in place of the searches' 0.785. So it lost, and is in `experiments/base-states`.
 
 Refusing every snapshot with no canonical state would end the kind by construction. It was not taken, since it trades a legal answer for none.
+
+### Pivoting in place of switching
+
+The three seeds had three causes, and the guess that they shared one was wrong.
+
+| Seed | Cause | Cure |
+|---|---|---|
+| 805633084 | The sequence found nothing | A fourth step pivots from 32 drawn limit states side by side, and then from 32 more. It starts at a solved power flow, and a plant's draw follows from its own data, so each cut follows the same curves. 27 of the 32 end in a root, in every cut |
+| 805884159 | One cut took a relaxation step for solved, since its X-nodes showed 1.4e-4 pu of a step of 8e-3 pu | The step must also have shrunk to a twentieth |
+| 61009740 | No choice at all, but a wrong answer: the curve from the model's voltages ended at 0.117 pu, below two noses that hide each other from the five signs | Only the curve from no load vouches for an implausible base state |
+
+What failed on the way:
+
+- Pivoting from the power flow in the model's limit states found nothing in 62005156, where two plants with no impedance between them both hold their voltages. That with the first droops is a milder start.
+- Pivoting alone found nothing in 62004156, whose level swings between states with no voltage held. The trials of plants find its state.
+- Those trials before the pivoting made 805884159 differ again, since their steps are not solved. They come last.
+
+In 10,324 fresh networks, each cut four ways, no two states differed, and the other searches never had a root where the sequence had none.
+One kept case still has such a root. So the kind is not ended by construction, but no case of it is known.
+A refusal is still `diverged` in one cut and a `shortfall` in another, in about one network of 4,000. Those that were looked at both lack headroom and collapse.

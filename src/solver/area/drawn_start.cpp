@@ -1,33 +1,53 @@
 #include "solver/area/drawn_start.hpp"
 
+#include <bit>
 #include <cmath>
+#include <map>
 #include <random>
 
 #include "solver/continuation/constants.hpp"
 
 namespace tieline::solver {
+namespace {
+
+/// The standard fixes an engine's output, but not that of the distributions.
+double between(std::minstd_rand& engine, double low, double high) {
+  return std::lerp(low, high, static_cast<double>(engine()) / std::minstd_rand::modulus);
+}
+
+/// Centers may give their units the same numbers, so two values count as well that do not depend on the MVA base.
+std::minstd_rand engine_for(std::uint64_t draw, const Unit& unit) {
+  const auto bits_of = [](double value) { return std::bit_cast<std::uint32_t>(static_cast<float>(value)); };
+  std::seed_seq seed{static_cast<std::uint32_t>(draw), static_cast<std::uint32_t>(unit.element),
+                     bits_of(unit.set_point), bits_of(std::atan2(unit.scheduled.real(), unit.q_max))};
+  return std::minstd_rand(seed);
+}
+
+}  // namespace
 
 void relieve_in_drawn_states(Problem& problem, std::uint64_t draw) {
-  // The standard fixes the engine's output, but not that of the distributions.
-  std::mt19937_64 engine(draw);
-  const auto between = [&](double low, double high) {
-    return std::lerp(low, high, std::ldexp(static_cast<double>(engine() >> 11), -53));
-  };
   const Network& network = *problem.network;
   State& start = problem.start;
-  const double at_limits = between(continuation::least_share_at_limits, 1);
+  std::minstd_rand common = engine_for(draw, {});
+  const double at_limits = between(common, continuation::least_share_at_limits, 1);
+  std::map<Node, std::minstd_rand> engines;
+  for (const Unit& unit : network.units) {
+    if (unit.running) {
+      engines.try_emplace(unit.controller.value_or(unit.bus), engine_for(draw, unit));
+    }
+  }
   std::vector<double> reactive(network.bus_count());
-  for (Node bus = 0; bus < network.bus_count(); ++bus) {
+  for (auto& [bus, engine] : engines) {
     const Plant& plant = network.buses[bus].plant;
-    const Mode limit = between(0, 1) < 0.5 ? Mode::at_q_max : Mode::at_q_min;
-    start.modes[bus] = between(0, 1) < at_limits ? limit : Mode::holding;
-    reactive[bus] = std::isinf(plant.q_max - plant.q_min) ? 0 : between(plant.q_min, plant.q_max);
+    const Mode limit = between(engine, 0, 1) < 0.5 ? Mode::at_q_max : Mode::at_q_min;
+    start.modes[bus] = between(engine, 0, 1) < at_limits ? limit : Mode::holding;
+    reactive[bus] = std::isinf(plant.q_max - plant.q_min) ? 0 : between(engine, plant.q_min, plant.q_max);
   }
   fit_modes(network, start.modes);
   relieve(problem, reactive);
-  for (Node bus = 0; bus < network.bus_count(); ++bus) {
+  for (auto& [bus, engine] : engines) {
     if (const Mode mode = start.modes[bus]; mode == Mode::at_q_max || mode == Mode::at_q_min) {
-      const double clearance = between(0, continuation::widest_clearance_pu);
+      const double clearance = between(engine, 0, continuation::widest_clearance_pu);
       problem.set_point_relief[bus] =
           start.vm[bus] - network.buses[bus].plant.set_point + (mode == Mode::at_q_max ? clearance : -clearance);
     }

@@ -16,15 +16,6 @@ using Start = peer::PathStart;
 
 constexpr Tolerance base_tolerance{continuation::base_tie_tolerance_pu, continuation::last_boundary_step};
 
-/// The driver sees only the X-nodes, and the lower of two roots may show at none of them.
-float sag_of(const CheckedPoint& root) {
-  float sag = root.own.sag();
-  for (const auto& area : root.others()) {
-    sag = std::max(sag, area->answer.sag());
-  }
-  return sag;
-}
-
 double rank_as_base_case(const Candidate& candidate) {
   const float sag = sag_of(candidate.point);
   const double rank = rank_of(candidate);
@@ -267,7 +258,8 @@ class BaseCase {
     co_return true;
   }
 
-  /// Only a curve vouches for a root at implausible voltages.
+  /// Only the curve from no load vouches for a root at implausible voltages. One from given voltages can end below two
+  /// noses, which hide each other from the test of the branch.
   void consider(Candidate candidate, Standing least = Standing::unregulated) {
     if (candidate.standing == Standing::lower_branch) {
       lower_ = candidate.point;
@@ -317,7 +309,7 @@ class BaseCase {
     origin_ = start;
     const Candidate candidate = co_await follow_from(origin_);
     folded_ = candidate.folded;
-    consider(candidate, Standing::implausible);
+    consider(candidate);
     if (!is_done()) {
       consider(co_await relaxed(origin_));
     }

@@ -4,6 +4,7 @@
 #include <cmath>
 
 #include "solver/continuation/constants.hpp"
+#include "solver/continuation/pivoting.hpp"
 #include "solver/continuation/relaxation.hpp"
 #include "solver/continuation/upper_branch.hpp"
 
@@ -17,10 +18,17 @@ constexpr int most_rounds = 5;
 /// Plants that are joined by a small resistance seem at rest while one still creeps toward a limit. Within so many more
 /// steps their gains have doubled to the highest, and it is there.
 constexpr int creeping_steps = 20;
+constexpr int draws_at_once = 32;
+constexpr int most_draws = 64;
+constexpr int pivoting_exchanges = 4 * continuation::most_pivoting_steps;
 constexpr int most_shortenings = 5;
 constexpr int most_exchanges = 2 * relaxation::most_exchanges;
 /// After a whole Newton step that is shorter than this, the rest of the error is too small to move a plant.
 constexpr double last_step_pu = 1e-3;
+/// The X-nodes may show little of a long step inside an area. But unless Newton's method converges there too, their
+/// steps do not shrink by this much.
+constexpr double contraction = 0.05;
+constexpr double rounding_pu = 1e-7;
 
 peer::NewtonStep drooping(double length, bool keeps_droops) {
   peer::NewtonStep step;
@@ -63,6 +71,25 @@ class Sequence {
     co_return root;
   }
 
+  /// The first power flow that exists: with the first droops, in the model's limit states, or with every voltage held.
+  Task<CheckedPoint> first_power_flow(CheckedPoint start) {
+    peer::NewtonStep releasing;
+    releasing.set_releases(true);
+    const std::array steps{resetting(true), resetting(false), releasing};
+    CheckedPoint here;
+    for (const auto* step = steps.begin(); !here && step != steps.end(); ++step) {
+      here = co_await approach(co_await take(start, *step), step->droops());
+      peer::NewtonStep last = step->droops() ? drooping(1, true) : peer::NewtonStep();
+      last.set_length(1);
+      here = co_await take(co_await take(here, last), last);
+    }
+    co_return co_await take(here, {});
+  }
+
+  Task<Candidate> by_pivoting(CheckedPoint solved, int draw) {
+    co_return co_await switch_from(co_await pivot_from_drawn_states(coordinator_, solved, draw));
+  }
+
  private:
   Task<CheckedPoint> come_to_rest(CheckedPoint here, int least_steps) {
     for (int steps = 1;; ++steps) {
@@ -79,6 +106,7 @@ class Sequence {
     if (!from) {
       co_return from;
     }
+    step_taken_ = step.length() * from->length_of(0);
     co_return co_await coordinator_.step_in_lockstep(from.point, 1, std::move(step));
   }
 
@@ -109,7 +137,8 @@ class Sequence {
     double allowed = 1;
     for (int steps = 0; here && std::isfinite(here->distance) && steps <= relaxation::most_long_steps; ++steps) {
       const double corrector = here->length_of(0);
-      if (is_in_balance(here) || (here.all(&Answer::is_near) && corrector < last_step_pu)) {
+      const double short_pu = std::clamp(contraction * step_taken_, rounding_pu, last_step_pu);
+      if (is_in_balance(here) || (here.all(&Answer::is_near) && corrector < short_pu)) {
         co_return here;
       }
       step.set_length(allowed * std::min(1.0, relaxation::longest_step / corrector));
@@ -152,9 +181,44 @@ class Sequence {
 
   Coordinator& coordinator_;
   Tolerance tolerance_;
+  double step_taken_ = 0;  ///< The last one's length.
 };
 
+bool is_answer(const Candidate& root) {
+  return root.is_sound() && root.reason == peer::REASON_NONE;
+}
+
+Task<Candidate> pivot(Coordinator& coordinator, CheckedPoint solved, Tolerance tolerance, int draw) {
+  Sequence sequence(coordinator, tolerance);
+  co_return co_await sequence.by_pivoting(std::move(solved), draw);
+}
+
+/// Each draw runs to its end, since the borders decide how many exchanges it takes. The root that sags least counts,
+/// and of equals that of the first draw.
+Task<Candidate> drawn_state(Coordinator& coordinator, CheckedPoint solved, Tolerance tolerance) {
+  std::vector<Candidate> roots;
+  for (int draw = 1; solved && roots.empty() && draw <= most_draws;) {
+    coordinator.set_budget(coordinator.exchanges() + pivoting_exchanges);
+    std::vector<Job<Candidate>> jobs;
+    for (; std::ssize(jobs) < draws_at_once; ++draw) {
+      jobs.emplace_back([&, draw](Coordinator& each) { return pivot(each, solved, tolerance, draw); });
+    }
+    roots = co_await in_parallel(coordinator, std::move(jobs));
+    std::erase_if(roots, std::not_fn(is_answer));
+  }
+  co_return roots.empty() ? Candidate{}
+                          : std::ranges::min(roots, {}, [](const Candidate& root) { return sag_of(root.point); });
+}
+
 }  // namespace
+
+float sag_of(const CheckedPoint& root) {
+  float sag = root.own.sag();
+  for (const auto& area : root.others()) {
+    sag = std::max(sag, area->answer.sag());
+  }
+  return sag;
+}
 
 bool is_surely_canonical(const CheckedPoint& root) {
   std::uint32_t holding = 0;
@@ -169,12 +233,21 @@ Task<Candidate> canonical_state(Coordinator& coordinator, CheckedPoint start, To
   coordinator.set_budget(coordinator.exchanges() + most_exchanges);
   Sequence sequence(coordinator, tolerance);
   Candidate root = co_await sequence.by_switching(start);
-  if (root.is_sound() && root.reason == peer::REASON_NONE) {
+  if (is_answer(root)) {
     co_return root;
   }
   root = co_await sequence.by_relaxing(start);
   if (root.is_root() && !root.point.any(&Answer::holds_voltage)) {
     root = co_await regain_voltage_control(coordinator, root.point, tolerance);
+  }
+  if (root.is_sound()) {
+    co_return root;
+  }
+  coordinator.set_budget(coordinator.exchanges() + most_exchanges);
+  const CheckedPoint solved = co_await sequence.first_power_flow(start);
+  root = co_await drawn_state(coordinator, solved, tolerance);
+  if (!root.is_sound()) {
+    root = co_await regain_voltage_control(coordinator, solved, tolerance);
   }
   co_return root;
 }

@@ -9,10 +9,14 @@
 // 2. If a few such rounds reach no legal state, they relax from the outputs that the model gives: see
 // controls/droop.hpp.
 // 3. If that ends with no voltage held, between two ordinary states, the trials of plants give the higher.
+// 4. With no sound root yet, they pivot from drawn limit states, and last come the trials from the first power flow.
 
 #include "solver/continuation/continuation.hpp"
 
 namespace tieline::solver {
+
+/// The deepest of any area. The driver sees only the X-nodes, and the lower of two roots may show at none of them.
+float sag_of(const CheckedPoint& root);
 
 /// A sound root is that state if it has the model's limit states, or if the limits allow no other. They can where
 /// plants are opposed, and where so few hold a voltage that the level can pass from them to others. The borders may

@@ -480,8 +480,6 @@ Task<CheckedPoint> Coordinator::ask(Position position, Request request, Answer o
     }
     if (moved[party] && request.move) {
       peer::Move move = placed(*request.move, position.boundary, parties_->others[party].x_nodes);
-      // With one seed, the first plants of all areas would draw the same.
-      move.set_draw(move.draw() == 0 ? 0 : move.draw() + ((party + 1) << 32));
       moved[party]->path = extended(*moved[party], parties_->others[party], std::move(move));
     }
   }
