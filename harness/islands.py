@@ -29,7 +29,7 @@ def parts(case: Case) -> Indices:
 def _powered_parts(case: Case, part: Indices) -> Indices:
     """Those with a running unit, by load, then by the first reference bus, then by the largest unit and its row."""
     bus, gen, at = case.bus, case.gen, case.positions(case.gen["bus"])
-    units = np.flatnonzero((gen["status"] > 0) & (bus["type"][at] != ISOLATED))
+    units = np.flatnonzero((gen["status"] > 0) & (gen.get("compensator", 0) == 0) & (bus["type"][at] != ISOLATED))
     load_w = np.bincount(part, np.round(1e6 * np.abs(bus["pd"])))
     np.add.at(load_w, part[at[units]], np.round(1e6 * np.maximum(-gen["pg"][units], 0)))
     references = np.flatnonzero(bus["type"] == REFERENCE)

@@ -219,6 +219,19 @@ TEST_P(Station, ACompensatorFollowsItsSlopeAndEndsAsAShunt) {
   EXPECT_NEAR(mvar(2, "weaker"), 10 * std::pow(vm(west_unit, "weaker"), 2), 1e-4);
 }
 
+TEST_P(Station, ACompensatorKeepsNoIslandAlive) {
+  const std::string most_load = "load,Town,p,150\ngen,G3,status,0\n";
+  solve("-30,30,1.02,,,,1,", "0,0,1,,,,,0", "apart,branch,West line\napart,branch,East line\n", most_load);
+  ASSERT_EQ(run_->outage("apart").no_solution(), peer::REASON_NONE);
+  EXPECT_TRUE(run_->outage("apart").islanding());
+  EXPECT_NEAR(vm(source, "apart"), 1, 1e-6);
+  EXPECT_EQ(vm(west, "apart"), 0);
+  solve("-30,30,1.02,,,,1,", "0,0,1,,,,,0", "", most_load + "branch,West line,status,0\nbranch,East line,status,0\n");
+  ASSERT_EQ(run_->base().refusal(), peer::REASON_NONE);
+  EXPECT_NEAR(vm(source), 1, 1e-6);
+  EXPECT_EQ(vm(west), 0);
+}
+
 TEST_P(Station, UnitsThatSwitchesJoinAreOnePlantWhateverTheOutagesOpen) {
   const grid::Grid grid = grid::read_named_text(R"(tieline model,1
 base_mva,100

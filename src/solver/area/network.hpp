@@ -76,7 +76,8 @@ struct Unit {
   double p_max = 0;
   double spread = 0;  ///< Its weight in the excess: slack that is spread whatever the limits.
 
-  [[nodiscard]] bool generates() const { return running && !is_converter; }
+  /// Converters and static compensators need a voltage to work from, and so keep no island alive.
+  [[nodiscard]] bool generates() const { return running && !is_converter && !is_compensator; }
   /// How far the unit moves from its schedule at a value of the slack scalar.
   [[nodiscard]] double move(double slack) const { return std::clamp(weight * slack, -room_down, room_up); }
   /// Its derivative. At a slack of zero, headroom in either direction counts, so that Newton's method falls short of

@@ -139,7 +139,7 @@ void IslandReport::describe(const Network& network, const State& state, double r
   const std::vector<Complex> outputs = unit_powers(network, state, voltages, stand_ins);
   const int generator_count = static_cast<int>(grid_.generators.size());
   for (int index = 0; index < std::ssize(outputs); ++index) {
-    if (const Unit& unit = network.units[index]; unit.generates()) {
+    if (const Unit& unit = network.units[index]; unit.running && !unit.is_converter) {
       report.generators[model.in_area(&Selection::generators, index)].power_mva = outputs[index] * network.base_mva;
       report.slack_mw += unit.move(state.slack) * network.base_mva;
     } else if (unit.running) {
