@@ -76,3 +76,28 @@ groups:
         for: 2m
         labels: {severity: warning}
         annotations: {summary: "The clock of {{ $labels.instance }} is {{ $value }} s from the other replicas'."}
+  # For the control room. Every replica has the same figures, so each rule takes one of them.
+  - name: tieline-grid
+    rules:
+      - alert: TielineViolationNow
+        expr: max(sum by (instance) (tieline_violations{case="base_case",alarm=~"new|standing"})) > 0
+        labels: {severity: critical}
+        annotations: {summary: "{{ $value }} limits are passed here in the base case. `tieline alarms` lists them."}
+      - alert: TielineNewlyViolatedElements
+        expr: max(max_over_time(tieline_newly_violated_elements[2m])) > 0
+        labels: {severity: warning}
+        annotations: {summary: "{{ $value }} elements here have a violation, and had none. `tieline alarms` lists them."}
+      - alert: TielineHeavyOverloadAfterAnOutage
+        expr: max(tieline_worst_loading_ratio{case="after_outages"}) > 1.2
+        for: 1m
+        labels: {severity: critical}
+        annotations: {summary: "One outage would load a branch here to {{ $value | humanizePercentage }}."}
+      - alert: TielineOwnOutageWithoutSolution
+        expr: max(tieline_own_outages_without_solution) > 0
+        for: 1m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $value }} of this center's outages have no solution. `tieline show` lists them."}
+      - alert: TielineSmallMargin
+        expr: min(tieline_own_smallest_margin_ratio) < 0.8
+        labels: {severity: critical}
+        annotations: {summary: "Voltages collapse at {{ $value | humanizePercentage }} of one outage."}

@@ -2,7 +2,7 @@
 
 from __future__ import annotations
 
-from dataclasses import dataclass
+from dataclasses import dataclass, fields
 from datetime import datetime
 from typing import Any, Literal
 
@@ -29,6 +29,7 @@ COLUMNS = {
     "moves": "contingency center kind element position base_position hunting name label",
     "gave_way": "contingency center margin bus vm_pu base_vm_pu name label",
 }
+COLUMNS["alarms"] = f"{COLUMNS['violations']} alarm why"
 
 
 _NAMES = {"name", "label", "voltage_level", "substation", "from_name", "to_name", "limit_name"}
@@ -44,6 +45,37 @@ def table(kind: str, rows: list[Any]) -> pd.DataFrame:
 def own_keys(area: Any) -> dict[str, str]:
     """The keys of this center's outages, by name."""
     return {outage["id"]: outage["key"] for outage in area["contingencies"]}
+
+
+@dataclass(frozen=True)
+class AlarmCounts:
+    new: int
+    standing: int
+    cleared: int
+    unknown: int
+    """No longer listed, but not shown to be gone."""
+    worst_loading_percent: float | None
+
+
+@dataclass(frozen=True)
+class AlarmSummary:
+    """One center's violations against those of the solution `compared_with`. Without one, all are new."""
+
+    compared_with: int | None
+    base_case: AlarmCounts
+    after_outages: AlarmCounts
+    new_elements: int
+    no_solution: int
+    """Of its own outages."""
+    smallest_margin: float | None
+
+    @classmethod
+    def of(cls, answer: Any) -> AlarmSummary:
+        parts = {
+            part: AlarmCounts(*(answer[part][each.name] for each in fields(AlarmCounts)))
+            for part in ("base_case", "after_outages")
+        }
+        return cls(*((answer | parts)[each.name] for each in fields(cls)))
 
 
 @dataclass(frozen=True)
@@ -68,6 +100,8 @@ class Outcome:
     overdue: bool = False
     """Past its deadline with no word from the ledger. `missing_areas` are then only those that this center lacks, and
     it may itself be the one cut off."""
+    alarms: AlarmSummary | None = None
+    """On a solution's event, if `Client.events` was asked for them."""
 
     @property
     def published(self) -> bool:
@@ -91,6 +125,7 @@ class Outcome:
             unfinished_areas=tuple(unfinished.get("areas", ())),
             disputed_dc_lines=tuple(answer["disputed_dc_lines"]),
             overdue=answer["overdue"],
+            alarms=AlarmSummary.of(answer["alarms"]) if answer.get("alarms") else None,
         )
 
 
@@ -157,14 +192,16 @@ def _state_tables(answer: Any) -> dict[str, pd.DataFrame]:
     return {kind: _with_numbers(state.set_index(state.columns[0])) for kind, state in tables.items()}
 
 
+def with_outage_names(frame: pd.DataFrame, area: Any) -> pd.DataFrame:
+    names = {key: name for name, key in own_keys(area).items()}
+    named = frame.rename(columns={"name": "element_name"})
+    named.insert(1, "name", frame["contingency"].map(names.get))
+    return named
+
+
 def _outage_tables(answer: Any, *kinds: str) -> dict[str, pd.DataFrame]:
-    names = {key: name for name, key in own_keys(answer).items()}
     lists = answer | {"gave_way": [outage | bus for outage in answer["no_solution"] for bus in outage["gave_way"]]}
-    tables = {kind: table(kind, lists[kind]) for kind in kinds}
-    for frame in tables.values():
-        frame.rename(columns={"name": "element_name"}, inplace=True)
-        frame.insert(1, "name", frame["contingency"].map(names.get))
-    return tables
+    return {kind: with_outage_names(table(kind, lists[kind]), answer) for kind in kinds}
 
 
 @dataclass(frozen=True, eq=False)

@@ -14,6 +14,7 @@ from typing import Any, Literal, Self
 import pandas as pd
 
 from tieline import mat_file
+from tieline.alarms import Alarms, solution_table, trend_table
 from tieline.answers import Area, LastState, Outcome, Registration, Solution, own_keys, table
 from tieline.frames import snapshot_text
 from tieline.replicas import Refused, Replicas, is_loopback
@@ -23,6 +24,7 @@ SolutionId = int | Literal["latest"]
 
 MODEL_SILENCE_S = 60
 RANKS_SILENCE_S = 15
+LONGEST_PAGE = 1000
 
 
 def _case_text(file: Path) -> str:
@@ -178,10 +180,10 @@ class Client:
             if time.monotonic() >= deadline:
                 raise TimeoutError(f"snapshot {snapshot} has no outcome after {timeout_s} s: {cause}")
 
-    def events(self, after: str | Literal[0] | None = None) -> Iterator[Outcome]:
+    def events(self, after: str | Literal[0] | None = None, *, alarms: bool = False) -> Iterator[Outcome]:
         """Every outcome from this call on, or after the event `after`; 0 gives all. None is skipped or repeated."""
         start = self.status()["event_id"] if after is None else str(after)
-        return (Outcome.of(data, event_id) for event_id, data in self._replicas.events(start))
+        return (Outcome.of(data, event_id) for event_id, data in self._replicas.events(start, alarms))
 
     def solution(self, snapshot: SolutionId = "latest") -> Solution:
         return Solution.of(self._replicas.get(f"/v1/solutions/{snapshot}"))
@@ -203,6 +205,42 @@ class Client:
     def last_state(self, snapshot: SolutionId, contingency: str, *, settled: bool = False) -> LastState:
         """The last state that held on the way to a collapse, named as for `area`. Any other outage is refused."""
         return LastState.of(self._area(snapshot, contingency, last_state="true", **_stage(settled)))
+
+    def alarms(self, snapshot: SolutionId = "latest", *, since: int | None = None, settled: bool = False) -> Alarms:
+        """This center's violations against the solution before, or against the solution `since`."""
+        answer = self._replicas.get(f"/v1/solutions/{snapshot}/alarms", since=since, **_stage(settled))
+        return Alarms.of(answer, self._area(answer["snapshot"], None, lists="contingencies"))
+
+    def solutions(
+        self, count: int = 100, *, before: int | None = None, until: datetime | None = None, alarms: bool = False
+    ) -> pd.DataFrame:
+        """The last `count` with a lower ID than `before`, and measured by `until`. The newest comes first."""
+        rows = self._pages("/v1/solutions", "solutions", count, before, until, alarms="true" if alarms else None)
+        return solution_table(rows, alarms)
+
+    def trend(
+        self,
+        *,
+        branch: int | str | None = None,
+        bus: int | str | None = None,
+        count: int = 100,
+        before: int | None = None,
+        until: datetime | None = None,
+    ) -> pd.DataFrame:
+        """A branch's loading in percent, or a bus's voltage in pu, in the solutions that `solutions` would list."""
+        return trend_table(self._pages("/v1/trend", "points", count, before, until, branch=branch, bus=bus))
+
+    def _pages(
+        self, path: str, name: str, count: int, before: int | None, until: datetime | None, **more: str | int | None
+    ) -> list[Any]:
+        rows: list[Any] = []
+        while len(rows) < count:
+            limit, end = min(count - len(rows), LONGEST_PAGE), until.isoformat() if until else None
+            page = self._replicas.get(path, limit=limit, before=before, until=end, **more)
+            rows += page[name]
+            if (before := page["next"]) is None:
+                break
+        return rows
 
     def _area(self, snapshot: SolutionId, contingency: str | None, **more: str) -> Any:
         if contingency is not None:

@@ -27,5 +27,5 @@ file(CONFIGURE OUTPUT assets.inc CONTENT "@assets@" @ONLY)
 tieline_library(api tieline_node)
 target_include_directories(tieline_api PRIVATE ${CMAKE_CURRENT_BINARY_DIR})
 target_compile_definitions(tieline_api PRIVATE TIELINE_VERSION="${PROJECT_VERSION}")
-target_link_libraries(tieline_api PRIVATE absl::strings absl::time Boost::headers CURL::libcurl
+target_link_libraries(tieline_api PRIVATE absl::flat_hash_set absl::strings absl::time Boost::headers CURL::libcurl
                                           nlohmann_json::nlohmann_json OpenSSL::SSL)

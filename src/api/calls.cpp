@@ -5,6 +5,7 @@
 
 #include <nlohmann/json.hpp>
 
+#include "api/alarms/render_alarms.hpp"
 #include "api/event_id.hpp"
 #include "api/json_writer.hpp"
 #include "api/render_area.hpp"
@@ -25,16 +26,6 @@ constexpr Duration heartbeat_period = std::chrono::seconds(5);
 constexpr Duration catching_up_wait = std::chrono::seconds(2);
 /// Reads under way beyond one for each thread, since some wait for the disk or a sibling.
 constexpr std::size_t spare_reads = 2;
-
-/// Answers a refusal, and hands a value to `next`.
-template <typename Value, typename Next>
-node::Answered<Value> or_refuse(const Respond& respond, Next next) {
-  return node::then<Value>([respond](const node::Refusal& refusal) { respond(failure(refusal)); }, std::move(next));
-}
-
-Text share(std::string text) {
-  return std::make_shared<const std::string>(std::move(text));
-}
 
 node::Refusal too_many_violations(std::size_t count) {
   return {node::Obstacle::too_large,
@@ -96,6 +87,30 @@ std::optional<peer::Amendment> lawful_amendment(const node::FederationConfig& pr
   } catch (const InputError&) {
     return std::nullopt;
   }
+}
+
+/// With `summaries`, it ends before the first solution that they do not reach. It moves `last` to the last event's
+/// slot.
+std::string render_events(const std::vector<node::SnapshotState>& states,
+                          const std::vector<std::shared_ptr<const AlarmSummary>>* summaries,
+                          const Membership& membership, ledger::Slot& last) {
+  std::string events;
+  std::size_t solved = 0;
+  for (const node::SnapshotState& state : states) {
+    std::string data = render_state(state, membership);
+    if (summaries != nullptr) {
+      const bool is_solved = state.stage == node::SnapshotState::Stage::published;
+      if (is_solved && solved == summaries->size()) {
+        break;
+      }
+      JsonWriter json;
+      write_summary(json, is_solved ? (*summaries)[solved++].get() : nullptr, membership);
+      data.insert(data.size() - 1, ',' + json.take());
+    }
+    events += fmt::format("id: {}\ndata: {}\n\n", event_id(*state.slot, state.chain), data);
+    last = *state.slot;
+  }
+  return events;
 }
 
 }  // namespace
@@ -178,8 +193,11 @@ void Calls::metrics(Request& /*request*/, const Respond& respond) {
         [self, respond, healthy = !unready_reason](const node::Answer<node::SolutionRead>& answer) {
           const auto* read = std::get_if<node::SolutionRead>(&answer);
           const std::string verdicts = read != nullptr ? render_verdict_metrics(read->solution->assessment) : "";
-          respond({.content_type = "text/plain; version=0.0.4; charset=utf-8",
-                   .start = self->metrics_(healthy) + verdicts});
+          const auto send = [=](const std::string& alarms) {
+            respond({.content_type = "text/plain; version=0.0.4; charset=utf-8",
+                     .start = self->metrics_(healthy) + verdicts + alarms});
+          };
+          read != nullptr ? self->alarm_metrics(*read->solution, send) : send("");
         });
   });
 }
@@ -300,7 +318,6 @@ void Calls::snapshot(Request& request, const Respond& respond) {
                     }));
 }
 
-template <typename Render>
 void Calls::read(const Request& request, const Respond& respond, Render render) {
   const bool allow_stale = request.query.flag("allow_stale").value_or(false);
   auto answer = [self = shared_from_this(), respond, render = std::move(render)](const node::SolutionRead& read) {
@@ -406,6 +423,7 @@ void Calls::area_case(Request& request, const Respond& respond) {
 void Calls::events(Request& request, const Respond& respond) {
   const ledger::Slot last = request.last_event_id ? slot_of_event(*request.last_event_id) : service_.position();
   const auto open = [=, self = shared_from_this(), given = request.last_event_id,
+                     with_alarms = request.query.flag("alarms").value_or(false),
                      wanted = request.wanted](const auto& /*outcomes*/) {
     // It may be of another history, or ahead in this one, and nothing tells which until the ledger has grown.
     if (const ledger::Slot position = self->service_.position(); last > position) {
@@ -423,7 +441,7 @@ void Calls::events(Request& request, const Respond& respond) {
       return;
     }
     // An id with no data fires no event, but a standard client resumes from it if the stream breaks before the first.
-    respond(self->event_piece(given ? "" : fmt::format("id: {}\n\n", id), last, wanted));
+    respond(self->event_piece(given ? "" : fmt::format("id: {}\n\n", id), last, with_alarms, wanted));
   };
   service_.check_health([=, self = shared_from_this()](const auto& unready_reason) {
     if (unready_reason) {
@@ -436,15 +454,21 @@ void Calls::events(Request& request, const Respond& respond) {
   });
 }
 
-Response Calls::event_piece(std::string text, ledger::Slot last, const node::Wanted& wanted) {
-  auto more = [self = shared_from_this(), last, wanted](const Respond& respond) {
-    auto answer = [self, last, wanted, respond](const std::vector<node::SnapshotState>& states) {
-      std::string events;
+Response Calls::event_piece(std::string text, ledger::Slot last, bool with_alarms, const node::Wanted& wanted) {
+  auto more = [self = shared_from_this(), last, with_alarms, wanted](const Respond& respond) {
+    auto answer = [=](const std::vector<node::SnapshotState>& states) {
+      std::vector<SnapshotId> solved;
       for (const node::SnapshotState& state : states) {
-        events += fmt::format("id: {}\ndata: {}\n\n", event_id(*state.slot, state.chain),
-                              render_state(state, self->identity_.membership));
+        if (with_alarms && state.stage == node::SnapshotState::Stage::published) {
+          solved.push_back(state.snapshot);
+        }
       }
-      respond(self->event_piece(std::move(events), states.empty() ? last : *states.back().slot, wanted));
+      self->summaries(std::move(solved), heartbeat_period, [=](const auto& summaries) {
+        ledger::Slot sent = last;
+        std::string events =
+            render_events(states, with_alarms ? &summaries : nullptr, self->identity_.membership, sent);
+        respond(self->event_piece(std::move(events), sent, with_alarms, wanted));
+      });
     };
     self->post_read(wanted, [=] {
       self->service_.outcomes(last, heartbeat_period, or_refuse<std::vector<node::SnapshotState>>(respond, answer));

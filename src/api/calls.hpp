@@ -4,6 +4,7 @@
 #include <memory>
 #include <string>
 
+#include "api/alarms/history.hpp"
 #include "api/http.hpp"
 #include "api/read_queue.hpp"
 #include "api/render_status.hpp"
@@ -11,6 +12,16 @@
 #include "node/service/answers.hpp"
 
 namespace tieline::api {
+
+/// Answers a refusal, and hands a value to `next`.
+template <typename Value, typename Next>
+node::Answered<Value> or_refuse(const Respond& respond, Next next) {
+  return node::then<Value>([respond](const node::Refusal& refusal) { respond(failure(refusal)); }, std::move(next));
+}
+
+inline Text share(std::string text) {
+  return std::make_shared<const std::string>(std::move(text));
+}
 
 /// Turns each HTTP call into a call of the client service, and its answer into JSON. A call throws InputError for a bad
 /// parameter, before it has done anything.
@@ -41,6 +52,9 @@ class Calls : public std::enable_shared_from_this<Calls> {
   void contingencies(Request& request, const Respond& respond);
   void area(Request& request, const Respond& respond);
   void area_case(Request& request, const Respond& respond);
+  void alarms(Request& request, const Respond& respond);
+  void list_solutions(Request& request, const Respond& respond);
+  void trend(Request& request, const Respond& respond);
   void events(Request& request, const Respond& respond);
   void metrics(Request& request, const Respond& respond);
 
@@ -49,12 +63,19 @@ class Calls : public std::enable_shared_from_this<Calls> {
   void post_read(node::Wanted wanted, Task task);
 
  private:
+  using Render = std::function<void(const std::shared_ptr<const node::Solution>&, node::Answered<Text>)>;
+
   /// `render(solution, done)` gives the members that follow the age in the answer, up to its closing brace.
-  template <typename Render>
   void read(const Request& request, const Respond& respond, Render render);
   /// Calls `compute` when the reads before it have left room on the compute threads, unless the client has gone.
   void in_turn(node::Wanted wanted, node::Answered<Text> done, std::function<void(node::Answered<Text>)> compute);
-  Response event_piece(std::string text, ledger::Slot last, const node::Wanted& wanted);
+  Response event_piece(std::string text, ledger::Slot last, bool with_alarms, const node::Wanted& wanted);
+  /// Of the first `snapshots`: as many as a short time allows, and one at least. One that cannot be read within
+  /// `patience` is null.
+  void summaries(std::vector<SnapshotId> snapshots, Duration patience,
+                 std::function<void(std::vector<std::shared_ptr<const AlarmSummary>>)> done);
+  /// If those of `newest` take long, it gives the last that were made.
+  void alarm_metrics(const node::Solution& newest, std::function<void(std::string)> done);
 
   node::ClientService& service_;
   Runtime& runtime_;
@@ -72,6 +93,7 @@ class Calls : public std::enable_shared_from_this<Calls> {
   std::weak_ptr<ReadQueue> computed_reads_;
   node::AnswerCache<Digest, std::string> solutions_;
   node::AnswerCache<Digest, std::string> areas_;
+  std::shared_ptr<History> history_ = std::make_shared<History>(service_, runtime_);
 };
 
 }  // namespace tieline::api

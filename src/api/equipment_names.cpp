@@ -126,6 +126,23 @@ void EquipmentNames::write_limit(const solver::PassedLimit& limit, std::int32_t 
   write_text("limit_label", grid::label_at(model_, Table::limit, position));
 }
 
+void EquipmentNames::write_violation(const solver::ViolationReport& violation) {
+  const bool is_flow = violation.kind == center::VIOLATION_KIND_FLOW;
+  json_.field("kind", is_flow ? "flow" : "voltage").field("element", violation.element);
+  const std::int32_t position = position_of(is_flow ? Table::branch : Table::bus, violation.element).value();
+  is_flow ? write_branch(position) : write_node(position);
+  json_.field("value", violation.value)
+      .field("base_value", violation.base_value)
+      .field("limit", violation.limit)
+      .field("unit", !is_flow           ? "pu"
+                     : violation.passed ? unit_name(violation.passed->unit)
+                                        : "MVA")
+      .field("standing", violation.standing);
+  if (violation.passed) {
+    write_limit(*violation.passed, position);
+  }
+}
+
 std::string_view unit_name(grid::FlowUnit unit) {
   return unit == grid::FlowUnit::ampere ? "A" : unit == grid::FlowUnit::mw ? "MW" : "MVA";
 }

@@ -37,9 +37,11 @@ class EquipmentNames {
   void write_node(grid::BusIndex node);
   /// With its ends, which are null at a neighbour.
   void write_branch(std::int32_t position);
-  void write_limit(const solver::PassedLimit& limit, std::int32_t branch);
+  /// All but its outage.
+  void write_violation(const solver::ViolationReport& violation);
 
  private:
+  void write_limit(const solver::PassedLimit& limit, std::int32_t branch);
   void write_text(std::string_view field, std::string_view text);
   [[nodiscard]] bool is_reversed(std::int32_t branch) const;
 

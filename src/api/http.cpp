@@ -79,12 +79,15 @@ Response failure(const node::Refusal& refusal) {
 Query::Query(std::string_view text, const std::vector<std::string_view>& known) {
   for (const absl::string_view item :
        absl::StrSplit(absl::string_view(text.data(), text.size()), '&', absl::SkipEmpty())) {
-    const std::pair<std::string, std::string> pair = absl::StrSplit(item, absl::MaxSplits('=', 1));
+    std::pair<std::string, std::string> pair = absl::StrSplit(item, absl::MaxSplits('=', 1));
     const std::string name = unescape(pair.first);
     if (std::ranges::find(known, name) == known.end()) {
       throw InputError(known.empty()
                            ? fmt::format("unknown parameter \"{}\"; this call takes none", name)
                            : fmt::format("unknown parameter \"{}\"; this call takes {}", name, fmt::join(known, ", ")));
+    }
+    if (name == "branch" || name == "bus") {  // Clients write the spaces of a name so.
+      std::ranges::replace(pair.second, '+', ' ');
     }
     if (!values_.emplace(name, unescape(pair.second)).second) {
       throw InputError(fmt::format("{} is given twice", name));

@@ -171,26 +171,11 @@ class AreaWriter {
     });
   }
 
-  void write_violation(const solver::ViolationReport& violation) {
-    const bool is_flow = violation.kind == center::VIOLATION_KIND_FLOW;
-    write_outage(violation.outage);
-    json_.field("kind", is_flow ? "flow" : "voltage").field("element", violation.element);
-    const std::int32_t position = names_.position_of(is_flow ? Table::branch : Table::bus, violation.element).value();
-    is_flow ? names_.write_branch(position) : names_.write_node(position);
-    json_.field("value", violation.value)
-        .field("base_value", violation.base_value)
-        .field("limit", violation.limit)
-        .field("unit", !is_flow           ? "pu"
-                       : violation.passed ? unit_name(violation.passed->unit)
-                                          : "MVA")
-        .field("standing", violation.standing);
-    if (violation.passed) {
-      names_.write_limit(*violation.passed, position);
-    }
-  }
-
   void write_findings() {
-    const auto write = [&](const solver::ViolationReport* violation) { write_violation(*violation); };
+    const auto write = [&](const solver::ViolationReport* violation) {
+      write_outage(violation->outage);
+      names_.write_violation(*violation);
+    };
     const std::vector<const solver::ViolationReport*> violations = names_.one_for_each_bus(report_.violations);
     list("violations", violations, write);
     if (choice_.lists) {  // It repeats a part of the other, so it must be asked for.

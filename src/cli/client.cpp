@@ -227,4 +227,10 @@ Response Client::follow(std::string_view path, std::optional<std::string> last_e
   return response;
 }
 
+std::string escape(const std::string& text) {
+  const std::unique_ptr<char, decltype(&curl_free)> escaped(curl_easy_escape(nullptr, text.c_str(), 0), curl_free);
+  check(escaped != nullptr, "there is memory for a parameter");
+  return escaped.get();
+}
+
 }  // namespace tieline::cli

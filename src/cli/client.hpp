@@ -32,6 +32,9 @@ struct Response {
   [[nodiscard]] std::string message() const;
 };
 
+/// For a parameter of a URL.
+std::string escape(const std::string& text);
+
 /// HTTP calls to one replica, over a connection that stays open. One thread at a time.
 class Client {
  public:

@@ -42,6 +42,8 @@ void add_submit(CLI::App& app);
 void add_status(CLI::App& app);
 void add_show(CLI::App& app);
 void add_watch(CLI::App& app);
+void add_alarms(CLI::App& app);
+void add_history(CLI::App& app);
 void add_recover(CLI::App& app);
 void add_export(CLI::App& app);
 void add_verify(CLI::App& app);

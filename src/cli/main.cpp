@@ -45,6 +45,8 @@ void add_commands(CLI::App& app) {
   add_status(app);
   add_show(app);
   add_watch(app);
+  add_alarms(app);
+  add_history(app);
   add_export(app);
   add_recover(app);
 

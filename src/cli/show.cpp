@@ -6,6 +6,7 @@
 
 #include "base/check.hpp"
 #include "cli/commands.hpp"
+#include "cli/findings_text.hpp"
 #include "cli/options.hpp"
 #include "cli/outage_names.hpp"
 #include "cli/replica_discovery.hpp"
@@ -29,10 +30,6 @@ struct ShowOptions {
   bool json = false;
 };
 
-std::string fixed(const Json& number, int decimals) {
-  return number.is_null() ? "-" : fmt::format("{:.{}f}", number.get<double>(), decimals);
-}
-
 /// The items of `list`, highest `weight` first.
 template <typename Weight>
 std::vector<const Json*> worst_first(const Json& list, const Weight& weight) {
@@ -44,42 +41,6 @@ std::vector<const Json*> worst_first(const Json& list, const Weight& weight) {
   std::vector<const Json*> items;
   std::ranges::transform(weighed, std::back_inserter(items), [](const auto& pair) { return pair.second; });
   return items;
-}
-
-std::string outage_text(const Json& key, const Json& center, const Names& names) {
-  if (key.is_null()) {
-    return "base case";
-  }
-  const auto own = names.find(key);
-  return own != names.end() ? printable(own->second) : fmt::format("{} of {}", text_of(key), text_of(center));
-}
-
-/// What people call a row's equipment: its label, or else its identifier. Empty if it has neither.
-std::string name_of(const Json& row) {
-  return printable(row.value("label", row.value("name", "")));
-}
-
-std::string with_name(const Json& row, const char* number) {
-  const std::string name = name_of(row);
-  return text_of(row.at(number)) + (name.empty() ? "" : " " + name);
-}
-
-/// Such as "12 to 14". A neighbour's end has no number here.
-std::string ends_of(const Json& row) {
-  const auto end = [&](const char* field) {
-    return row.value(field, Json()).is_null() ? "the border" : text_of(row.at(field));
-  };
-  return row.contains("from_bus") ? fmt::format("{} to {}", end("from_bus"), end("to_bus")) : "";
-}
-
-/// Such as "TATL at the to end: 60 s allowed". Empty unless it is of a limit at an end.
-std::string passed_limit_text(const Json& found) {
-  if (!found.contains("end")) {
-    return "";
-  }
-  const std::string name =
-      printable(found.value("limit_label", found.value("limit_name", "limit " + text_of(found.at("limit_element")))));
-  return fmt::format("{} at the {} end: {} s allowed", name, text_of(found.at("end")), fixed(found.at("allowed_s"), 0));
 }
 
 /// Such as "collapse, margin 0.62".
@@ -154,31 +115,7 @@ void print_violations(const Json& area, const Names& names, std::size_t rows) {
     const double excess = std::abs(found.at("value").get<double>() - found.at("limit").get<double>());
     return found.at("kind") == "flow" ? excess / found.at("limit").get<double>() / 0.02 : excess / 0.005;
   };
-  const Json& violations = area.at("violations");
-  const bool has_end_limits =
-      std::any_of(violations.begin(), violations.end(), [](const Json& found) { return found.contains("end"); });
-  Table::Row headings = {"element", ">value", ">limit", "unit", ">base case", "outage", "ends", "passes"};
-  headings.resize(headings.size() - (has_end_limits ? 0 : 1));
-  Table table(headings);
-  for (const Json* found : worst_first(violations, severity)) {
-    if (table.skips_row(rows)) {
-      continue;
-    }
-    const bool flow = found->at("kind") == "flow";
-    const int decimals = flow ? 1 : 4;
-    Table::Row row = {
-        (flow ? "branch " : "bus ") + with_name(*found, "element"),
-        fixed(found->at("value"), decimals),
-        fixed(found->at("limit"), decimals),
-        found->value("unit", flow ? "MVA" : "pu"),
-        fixed(found->at("base_value"), decimals),
-        found->at("standing") == true ? "standing" : outage_text(found->at("contingency"), found->at("center"), names),
-        ends_of(*found),
-        passed_limit_text(*found)};
-    row.resize(headings.size());
-    table.add(std::move(row));
-  }
-  table.print("Violations, worst first", rows);
+  violation_table(worst_first(area.at("violations"), severity), names, rows).print("Violations, worst first", rows);
 }
 
 void print_unsolved(const Json& area, const Names& names, std::size_t rows) {

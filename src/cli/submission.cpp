@@ -1,6 +1,5 @@
 #include "cli/submission.hpp"
 
-#include <curl/curl.h>
 #include <fmt/format.h>
 
 #include <algorithm>
@@ -10,17 +9,8 @@
 #include "cli/user_tables.hpp"
 
 namespace tieline::cli {
-namespace {
 
 using namespace std::chrono_literals;
-
-std::string escape(const std::string& text) {
-  const std::unique_ptr<char, decltype(&curl_free)> escaped(curl_easy_escape(nullptr, text.c_str(), 0), curl_free);
-  check(escaped != nullptr, "there is memory for a parameter");
-  return escaped.get();
-}
-
-}  // namespace
 
 Response submit(ReplicaClient& replica_client, const Submission& submission, const std::function<bool()>& keep_trying) {
   const std::string path =

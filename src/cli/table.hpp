@@ -22,6 +22,8 @@ class Table {
     skipped_ += is_full ? 1 : 0;
     return is_full;
   }
+  /// Counts rows that were never read.
+  void skip(std::size_t count) { skipped_ += count; }
   /// Prints the title with the number of rows, then up to `most_rows` of them; 0 means all.
   void print(std::string_view title, std::size_t most_rows) const;
 

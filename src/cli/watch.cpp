@@ -37,7 +37,7 @@ class Watcher {
   void run(ReplicaClient& replica_client) {
     const auto follow = [&](Client& client) {
       heartbeats_ = 0;
-      return client.follow("/v1/events", after_, [&](std::string_view line) { return take(line); });
+      return client.follow("/v1/events?alarms=true", after_, [&](std::string_view line) { return take(line); });
     };
     while (options_.count == 0 || printed_ < options_.count) {
       const Response response = replica_client.ask(follow);
@@ -73,7 +73,13 @@ class Watcher {
       return ++heartbeats_ < 2;  // The first opens the stream.
     } else if (line.starts_with("data: ")) {
       const Json state = Json::parse(line.substr(6), nullptr, false);
-      fmt::print("{}\n", options_.json || !state.is_object() ? printable(line.substr(6)) : state_line(state));
+      if (options_.json || !state.is_object()) {
+        fmt::print("{}\n", printable(line.substr(6)));
+      } else if (const Json alarms = state.value("alarms", Json()); alarms.is_null()) {
+        fmt::print("{}\n", state_line(state));
+      } else {
+        fmt::print("{}. At {}, {}\n", state_line(state), text_of(alarms.at("center")), alarms_line(alarms));
+      }
       after_ = coming_id_;
       return ++printed_ != options_.count;
     }
@@ -92,7 +98,7 @@ class Watcher {
 
 void add_watch(CLI::App& app) {
   auto options = std::make_shared<WatchOptions>();
-  CLI::App& command = *app.add_subcommand("watch", "Print each snapshot's outcome as it is decided");
+  CLI::App& command = *app.add_subcommand("watch", "Print each snapshot's outcome, and its alarms, as it is decided");
   options->where.declare(command);
   command.add_flag("--from-start", options->from_start, "Begin with the federation's first outcome");
   command.add_option("--count", options->count, "Stop after this many outcomes")->check(CLI::PositiveNumber);

@@ -104,6 +104,22 @@ std::string state_line(const Json& state) {
                      explain(state), places.empty() ? "" : "\nwhere to look: " + places);
 }
 
+std::string alarms_line(const Json& alarms) {
+  const auto counts = [&](const char* part) {
+    std::vector<std::string> words;
+    for (const char* state : {"new", "standing", "cleared", "unknown"}) {
+      if (const Json& count = alarms.at(part).at(state); count != 0) {
+        words.push_back(fmt::format("{} {}", text_of(count), state));
+      }
+    }
+    return words.empty() ? "none" : fmt::format("{}", fmt::join(words, ", "));
+  };
+  const Json& margin = alarms.at("smallest_margin");
+  return fmt::format("violations now: {}; after outages: {}; own outages without a solution: {}{}", counts("base_case"),
+                     counts("after_outages"), text_of(alarms.at("no_solution")),
+                     margin.is_null() ? "" : fmt::format("; smallest margin {:.2f}", margin.get<double>()));
+}
+
 std::string unsolved_line(const Json& area) {
   const std::size_t unsolved = area.at("unsolved_buses").size();
   return unsolved == 0

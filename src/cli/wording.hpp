@@ -25,6 +25,9 @@ std::string where_to_look(const Json& state);
 /// One line with the snapshot, its state and why. A second says where to look, if the answer does.
 std::string state_line(const Json& state);
 
+/// A solution's counts of alarms, on one line.
+std::string alarms_line(const Json& alarms);
+
 /// Whether one center has refused the snapshot at its deadline, with no word from the ledger. One that is cut off
 /// misses all the others.
 bool is_own_verdict(const Json& state);

@@ -36,6 +36,13 @@ class RecentModels final : public ModelCache {
       : center_(center), center_key_(std::move(center_key)), physics_(physics), store_(store), scope_(runtime) {}
 
   void load(const Digest& model, Loaded done) override {
+    std::erase(in_use_, model);
+    in_use_.push_front(model);
+    in_use_.resize(std::min(in_use_.size(), models_kept / 2));
+    load_to_read(model, std::move(done));
+  }
+
+  void load_to_read(const Digest& model, Loaded done) override {
     auto& waiting = loading_[model];
     waiting.push_back(std::move(done));
     if (waiting.size() > 1) {
@@ -70,7 +77,10 @@ class RecentModels final : public ModelCache {
   void finish(const Digest& model, const Solver& solver) {
     if (solver) {
       ready_.emplace_front(model, solver);
-      ready_.resize(std::min(ready_.size(), models_kept));
+    }
+    if (ready_.size() > models_kept) {
+      const auto is_spare = [&](const Ready& ready) { return std::ranges::count(in_use_, ready.first) == 0; };
+      ready_.erase(std::prev(std::find_if(ready_.rbegin(), ready_.rend(), is_spare).base()));
     }
     tell(model, solver);
   }
@@ -86,7 +96,8 @@ class RecentModels final : public ModelCache {
   std::string center_key_;
   Physics physics_;
   store::ReplicatedStore& store_;
-  std::list<Ready> ready_;  ///< Most recently used first.
+  std::list<Ready> ready_;    ///< Most recently used first.
+  std::list<Digest> in_use_;  ///< The last that were loaded to solve.
   std::map<Digest, std::vector<Loaded>> loading_;
   Scope scope_;
 };

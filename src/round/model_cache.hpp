@@ -37,6 +37,8 @@ class ModelCache {
   virtual ~ModelCache() = default;
   /// Gives null if no replica in reach has the model.
   virtual void load(const Digest& model, Loaded done) = 0;
+  /// The same for a stored solution. However many old models are read, none takes the place of one that is in use.
+  virtual void load_to_read(const Digest& model, Loaded done) = 0;
 };
 
 }  // namespace tieline::round

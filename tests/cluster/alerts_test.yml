@@ -89,3 +89,23 @@ tests:
             exp_annotations: {summary: "This center has lost its part of 7 solutions. `tieline status` says which."}
       - {alertname: TielineSolutionsLost, eval_time: 250m}
       - {alertname: TielineSolutionsLost, eval_time: 300m}
+  - name: the grid is secure for five minutes, and then it is not
+    interval: 30s
+    input_series:
+      - {series: 'tieline_violations{instance="a",case="base_case",alarm="standing"}', values: 0x10 2x10}
+      - {series: 'tieline_violations{instance="a",case="base_case",alarm="cleared"}', values: 3x21}
+      - {series: 'tieline_violations{instance="a",case="after_outages",alarm="standing"}', values: 40x21}
+      - {series: 'tieline_newly_violated_elements{instance="a"}', values: 0x13 1 0x6}
+      - {series: 'tieline_worst_loading_ratio{instance="a",case="after_outages"}', values: 1.1x10 1.5x10}
+      - {series: 'tieline_own_outages_without_solution{instance="a"}', values: 0x10 1x10}
+      - {series: 'tieline_own_smallest_margin_ratio{instance="a"}', values: 1x10 0.6x10}
+    promql_expr_test:
+      - {expr: ALERTS, eval_time: 5m, exp_samples: []}
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 8m
+        exp_samples:
+          - {labels: '{alertname="TielineViolationNow"}', value: 1}
+          - {labels: '{alertname="TielineNewlyViolatedElements"}', value: 1}
+          - {labels: '{alertname="TielineHeavyOverloadAfterAnOutage"}', value: 1}
+          - {labels: '{alertname="TielineOwnOutageWithoutSolution"}', value: 1}
+          - {labels: '{alertname="TielineSmallMargin"}', value: 1}

@@ -1,18 +1,26 @@
 // The banners that say when the page is not to be trusted as the present state of the grid.
 
-import { byId, fixed, html, words } from "./dom.js";
+import { byId, count, fixed, html, some, words } from "./dom.js";
+import { link } from "./links.js";
 import { explain, presentFailure } from "./snapshots.js";
 import { lostPower } from "./verdicts.js";
 
 /** A solution is normally replaced when it is one cycle old, plus the time that the next one takes. */
 export const staleAfterS = (status) => 1.5 * status.cycle_s;
 
+/** That get a banner each. */
+const mostIslands = 3;
+
 function* islandAlarms({ solution: { islands }, area }) {
-  const centers = (island) => island.centers.join(", ");
+  const centers = (island) => some(island.centers);
   if (islands.length > 1) {
-    yield ["caution", `SPLIT into ${islands.length} islands: ${islands.map(centers).join(" | ")}.`];
+    yield ["caution", `SPLIT into ${islands.length} islands: ${some(islands.map(centers), " | ")}.`];
   }
-  for (const island of islands.filter(({ status }) => status !== "solved")) {
+  const unsolved = islands.filter(({ status }) => status !== "solved");
+  if (unsolved.length > mostIslands) {
+    yield ["alarm", `NOT ASSESSED: ${unsolved.length} islands, of ${some(unsolved.map(centers), " | ")}.`];
+  }
+  for (const island of unsolved.length > mostIslands ? [] : unsolved) {
     const fate = island.status === "de_energised" ? "is de-energised" : `has no solution (${words(island.reason)})`;
     yield ["alarm", `NOT ASSESSED: an island of ${centers(island)} ${fate}.`];
   }
@@ -25,7 +33,10 @@ function* islandAlarms({ solution: { islands }, area }) {
   }
 }
 
-function* alarms({ status, latest, problem }, ageS) {
+/** What the map shows anyway must not push out a warning about this replica's disk or keys. */
+const ownFirst = (a, b) => a.includes("replicas in reach") - b.includes("replicas in reach");
+
+function* alarms({ status, latest, past, problem }, ageS) {
   if (problem) {
     yield ["alarm", `NOT UPDATING: ${problem}`];
   }
@@ -48,28 +59,36 @@ function* alarms({ status, latest, problem }, ageS) {
   if (latest?.possibly_stale) {
     yield ["alarm", "POSSIBLY STALE: this replica cannot reach its siblings, so a newer solution may exist."];
   }
-  if (latest) {
-    yield* islandAlarms(latest);
+  if (past) {
+    const now = latest?.area.alarms.base_case;
+    const present = now ? ` The latest is ${latest.solution.snapshot}; violations now: ${now.new + now.standing}.` : "";
+    yield ["held", `NOT LIVE: this page is held at solution ${past.solution.snapshot}.${present}`];
   }
-  if (latest?.area.unlisted) {
-    yield ["alarm", `VIOLATIONS AFTER OUTAGES ARE NOT LISTED: ${latest.area.unlisted}.`];
+  const shown = past ?? latest;
+  if (shown) {
+    yield* islandAlarms(shown);
   }
-  const partial = latest?.solution.areas.filter((area) => area.partial).map((area) => area.center) ?? [];
+  if (shown?.area.unlisted) {
+    yield ["alarm", `VIOLATIONS AFTER OUTAGES ARE NOT LISTED: there are ${count(shown.area.unlisted)}. `
+      + "Check the units of the ratings and voltage limits."];
+  }
+  const partial = shown?.solution.areas.filter((area) => area.partial).map((area) => area.center) ?? [];
   if (partial.length) {
-    yield ["caution", `Partial snapshot from ${partial.join(", ")}: some values are the model's, not measured.`];
+    yield ["caution", `Partial snapshot from ${some(partial)}: some values are the model's, not measured.`];
   }
   if (status.warnings.length) {
-    yield ["caution", `Warning: ${status.warnings.join("; ")}.`];
+    yield ["caution", `Warning: ${some(status.warnings.toSorted(ownFirst), "; ")}.`];
   }
 }
 
-let shown = "";
+let banners = "";
 
 export function showAlarms(view, ageS) {
   const all = [...alarms(view, ageS)];
-  if (JSON.stringify(all) !== shown) { // A screen reader speaks at every change.
-    shown = JSON.stringify(all);
-    byId("alarms").replaceChildren(...all.map(([level, text]) => html("p", { class: level }, `⚠ ${text}`)));
+  if (JSON.stringify(all) !== banners) { // A screen reader speaks at every change.
+    banners = JSON.stringify(all);
+    byId("alarms").replaceChildren(...all.map(([level, text]) => html("p", { class: level }, `⚠ ${text}`,
+      ...(level === "held" ? [" ", link("Back to live", { solution: "latest" })] : []))));
   }
   return all.some(([level]) => level === "alarm");
 }

@@ -42,3 +42,12 @@ export function age(seconds) {
 
 /** Equipment's number, with its label or else its identifier, if it has one. */
 export const withName = (number, row) => [number, row.label ?? row.name ?? []].flat().join(" ");
+
+export const clock = (time) => new Date(time).toISOString().slice(11, 19);
+export const dateAndClock = (time) => `${new Date(time).toISOString().slice(0, 10)} ${clock(time)}`;
+
+/** The first few of a list, which among hundreds of centers would fill the page. */
+export function some(texts, separator = ", ", most = 6) {
+  const rest = texts.length - most;
+  return rest > 1 ? `${texts.slice(0, most).join(separator)}${separator}and ${count(rest)} more` : texts.join(separator);
+}

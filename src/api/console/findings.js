@@ -16,6 +16,8 @@ const label = (row) =>
 const isOwn = (row) => names.has(row.contingency);
 const searchText = (row) => `${label(row)} ${row.contingency ?? ""} ${row.center ?? ""}`;
 const identity = (found) => `${found.contingency} ${found.kind} ${found.element} ${found.end} ${found.unit}`;
+const isPresent = (found) => found.alarm === "new" || found.alarm === "standing";
+const present = (violations) => violations.filter(isPresent);
 const asSettled = (row) => ({ ...row, isSettled: true });
 
 function outageCell(row, text = label(row)) {
@@ -32,10 +34,11 @@ const tables = {
     title: "Violations here", columns: [...violationColumns, outageColumn], sortBy: 0, pageSize: 14,
     text: (found) => `${elementName(found)} ${found.name ?? ""} ${placeOf(found)} ${found.kind} ${searchText(found)}`,
     views: {
-      All: (rows) => rows,
-      Now: (rows) => rows.filter((found) => found.contingency === null),
+      All: present,
+      Now: (rows) => present(rows).filter((found) => found.contingency === null),
       New: (rows) => rows.filter((found) => found.isNew),
-      "Per outage": worstOfEachOutage,
+      Gone: (rows) => rows.filter((found) => !isPresent(found)),
+      "Per outage": (rows) => worstOfEachOutage(present(rows)),
     },
     none: "None in the base case or after any solved outage.",
   }),
@@ -94,24 +97,24 @@ function tile(title, figure, level, note, onclick) {
     html("dt", {}, heading), html("dd", { class: "figure" }, count(figure)), html("dd", { class: "note" }, note));
 }
 
-function showTiles({ solution, area }, previous) {
-  const after = area.violations.filter((found) => found.contingency !== null);
-  const fresh = previous
-    ? `${count(after.filter((found) => found.isNew).length)} new since solution ${previous.snapshot}`
-    : "No earlier solution to compare with";
+function showTiles({ solution, area }) {
+  const { base_case: now, after_outages: after, compared_with: earlier } = area.alarms;
+  const fresh = earlier === null ? "No earlier solution to compare with"
+    : `${count(after.new)} new since solution ${earlier}, ${count(after.cleared)} cleared`
+      + (after.unknown ? `, ${count(after.unknown)} not known` : "");
   // In a solution of version 0.6.0 or earlier, the figure is net of negative load, and can be below zero.
   const shedding = area.losses.filter((loss) => loss.contingency !== null && loss.lost_load_mw !== 0);
   const worstMw = shedding.reduce((worst, loss) => Math.max(worst, Math.abs(loss.lost_load_mw)), 0);
   const counts = solution.contingencies;
   const margin = solution.smallest_margin === null ? "" : `; smallest margin ${percent(solution.smallest_margin)}`;
   redraw(byId("tiles"), [
-    tile("Violations now", area.violations.length - after.length, "alarm",
+    tile("Violations now", now.new + now.standing, "alarm",
       `${count(area.unrated_branches)} branches have no rating`, () => tables.violations.visit("Now")),
     tile("Load lost now, MW", Math.round(10 * area.lost_load_mw) / 10, "alarm",
       `Slack taken here: ${fixed(area.slack_mw, 1)} MW`),
     ...(area.lost_generation_mw
       ? [tile("Generation lost now, MW", Math.round(10 * area.lost_generation_mw) / 10, "alarm", "At dark buses")] : []),
-    tile("Violations after an outage", after.length, "caution", fresh, () => tables.violations.visit("All")),
+    tile("Violations after an outage", after.new + after.standing, "caution", fresh, () => tables.violations.visit("All")),
     tile("Outages without a solution", counts.no_solution, "alarm",
       `${count(area.no_solution.filter(isOwn).length)} here; ${count(counts.total)} listed in all centers${margin}`,
       () => tables.unsolved.visit()),
@@ -129,23 +132,23 @@ function showDevices(area) {
   byId("settling").hidden = !settledArea;
   if (settledArea) {
     tables.moves.show(settledArea.moves.map(asSettled));
-    tables.settled.show(settledArea.violations.filter((found) => found.contingency !== null).map(asSettled),
-      settledArea.unlisted);
+    tables.settled.show(present(settledArea.violations).filter((found) => found.contingency !== null).map(asSettled),
+      settledArea.unlisted ? "Too many to list." : undefined);
   }
 }
 
-/** `previous` is this center's part of the solution before, and `settled` that of the settled stage, or null. */
-export function showFindings(latest, previous, settled) {
-  reading = latest;
+/** `shown` is a solution's answer with its areas. */
+export function showFindings(shown) {
+  const { area, settled } = shown;
+  reading = shown;
   settledArea = settled;
-  const { area } = latest;
   names = new Map(area.contingencies.map((own) => [own.key, own.id]));
-  const known = previous && new Set(previous.violations.map(identity));
   for (const found of area.violations) {
-    found.isNew = known !== null && !known.has(identity(found));
+    found.isNew = area.alarms.compared_with !== null && found.alarm === "new";
   }
-  showTiles(latest, previous);
+  showTiles(shown);
   tables.violations.show(area.violations);
+  byId("violations").classList.toggle("partial", area.mayHaveMore);
   const unsolved = new Set(area.no_solution.map((row) => row.contingency));
   const unsettled = settled?.no_solution.filter((row) => !unsolved.has(row.contingency)).map(asSettled) ?? [];
   tables.unsolved.show([...area.no_solution, ...unsettled].map((row, rank) => ({ ...row, rank }))); // They come by margin.
@@ -154,6 +157,14 @@ export function showFindings(latest, previous, settled) {
   tables.unconnected.show(area.unconnected);
   byId("unconnected").hidden = area.unconnected.length === 0;
   tables.own.show(area.contingencies.map((own) => ({ contingency: own.key, center: area.center })));
+}
+
+/** By any center's key, or by this center's name for it. */
+export function openOutageNamed(text) {
+  const key = [...names].find(([, name]) => name === text)?.[0] ?? text.toLowerCase();
+  if (reading) {
+    openOutage(key, names.get(key) ?? key, reading);
+  }
 }
 
 // An empty table must not read as a secure grid.

@@ -1,18 +1,25 @@
 // Signs in, and keeps the page up to date.
 
 import { showAlarms, staleAfterS } from "./alarms.js";
-import { age, byId, html } from "./dom.js";
-import { showFindings } from "./findings.js";
+import { age, byId, clock, dateAndClock, html, some } from "./dom.js";
+import { openOutageNamed, showFindings } from "./findings.js";
+import { openHistory } from "./history.js";
 import { showMap } from "./map.js";
+import { readTheRest, withAreas } from "./reading.js";
 import { follow, get, Refusal, token } from "./replica.js";
 import { showSnapshots } from "./snapshots.js";
+import { extendTrend, openTrend } from "./trend.js";
 
 // Outcomes arrive as events. Polling is for who is in reach, and for a stream that has silently died.
 const pollMs = 3000;
-const areaLists = "ties,contingencies,no_solution,unconnected,losses,unsolved_buses,devices,moves";
 
-/** `latest` is the answer for the latest solution, with this center's `area` and the time `readAt`. */
-const view = { status: null, latest: null, problem: null };
+/**
+ * `latest` is the answer for the latest solution, with this center's `area` and the time `readAt`. `past` is that for a
+ * solution which the operator has opened in its place.
+ */
+const view = { status: null, latest: null, past: null, problem: null };
+/** The parameters of a link that is yet to be followed. */
+let asked = null;
 /** Since a solution was shown. It may be another federation's. */
 let hasNewToken = false;
 
@@ -20,7 +27,7 @@ function upgradeNote({ active, next, held_back_by: replicas }) {
   if (next === null) {
     return "";
   }
-  const state = replicas.length ? `is held back by ${replicas.join(", ")}` : "begins with the next solution";
+  const state = replicas.length ? `is held back by ${some(replicas)}` : "begins with the next solution";
   return `The federation uses protocol ${active}. Protocol ${next} ${state}.`;
 }
 
@@ -30,10 +37,15 @@ function tick() {
   const sinceMs = latest && Math.max(performance.now() - latest.readAt.steady, Date.now() - latest.readAt.wall);
   const ageS = latest && latest.age_s + sinceMs / 1000;
   const alarmed = showAlarms(view, ageS);
-  if (latest) {
+  document.body.classList.toggle("past", view.past !== null);
+  if (view.past) {
+    const { snapshot, measured_at: time } = view.past.solution;
+    byId("solution").replaceChildren("Held at solution ", html("strong", {}, `${snapshot}`),
+      `, measured ${dateAndClock(time)} UTC`);
+  } else if (latest) {
     byId("solution").replaceChildren("Solution ", html("strong", {}, `${latest.solution.snapshot}`), ", measured ",
       html("strong", { class: ageS > staleAfterS(status) ? "alarm-text" : "" }, age(ageS)), " ago ",
-      html("span", { class: "quiet" }, `at ${new Date(latest.solution.measured_at).toISOString().slice(11, 19)} UTC`));
+      html("span", { class: "quiet" }, `at ${clock(latest.solution.measured_at)} UTC`));
   }
   if (status) {
     byId("center").textContent = status.center;
@@ -55,29 +67,6 @@ async function getIfAny(path) {
   }
 }
 
-/** If there are too many violations to list, it has the base case's alone, and the replica's words as `unlisted`. */
-async function readArea(snapshot, stage = "") {
-  const path = `/v1/solutions/${snapshot}/area?allow_stale=true${stage}&lists=${areaLists}`;
-  try {
-    return await get(`${path},violations`);
-  } catch (error) {
-    if (error.status !== 413) {
-      throw error;
-    }
-    const area = await get(`${path},base_violations`);
-    return { ...area, violations: area.base_violations, unlisted: error.message };
-  }
-}
-
-/** It only marks what is new, so no failure to read it holds the latest solution back. */
-async function previousArea(snapshot) {
-  const before = view.status.recent.find((state) => state.state === "published" && state.snapshot < snapshot);
-  if (!before || before.snapshot === view.latest?.area.snapshot) {
-    return view.latest?.area.unlisted ? null : view.latest?.area ?? null;
-  }
-  return get(`/v1/solutions/${before.snapshot}/area?lists=violations&allow_stale=true`).catch(() => null);
-}
-
 /** After a restore, or with another federation at this address. Only a stale answer can go back in one history. */
 function isOfAnotherHistory(latest, shown) {
   if (latest?.solution.snapshot === shown.snapshot) {
@@ -97,21 +86,69 @@ async function readLatest() {
   }
   const { snapshot } = latest.solution;
   latest.readAt = { steady: performance.now(), wall: Date.now() };
-  if (snapshot === view.latest?.solution.snapshot) {
-    latest.area = view.latest.area;
-  } else {
-    const [area, previous, settled] = await Promise.all([readArea(snapshot), previousArea(snapshot),
-      latest.solution.settled ? readArea(snapshot, "&stage=settled") : null]);
-    latest.area = area;
-    showFindings(latest, previous, settled);
+  view.latest = snapshot === view.latest?.solution.snapshot ? { ...view.latest, ...latest } : await withAreas(latest);
+}
+
+let drawn = null;
+
+function draw() {
+  const shown = view.past ?? view.latest;
+  if (shown && shown.area !== drawn) {
+    drawn = shown.area;
+    showFindings(shown);
   }
-  view.latest = latest;
+  if (view.status) {
+    showMap(view);
+  }
+  tick();
+}
+
+let isCompleting = false;
+
+async function complete() {
+  const shown = view.past ?? view.latest;
+  if (shown && !isCompleting) {
+    isCompleting = true;
+    const hasMore = await readTheRest(shown).catch(() => false); // The next poll tries again.
+    isCompleting = false;
+    if (hasMore && shown.area === drawn) {
+      showFindings(shown);
+    }
+  }
+}
+
+async function openSolution(id) {
+  const answer = id === "latest" ? null : await get(`/v1/solutions/${encodeURIComponent(id)}?allow_stale=true`);
+  view.past = answer && await withAreas(answer);
+  document.querySelectorAll("dialog").forEach((dialog) => dialog.close());
+  draw();
+  complete();
+}
+
+/** Opens what the last link has asked for. */
+async function obeyLink() {
+  const { solution, outage, branch, bus } = asked ?? {};
+  asked = null;
+  try {
+    if (solution) {
+      await openSolution(solution);
+    }
+    if (outage) {
+      openOutageNamed(outage);
+    }
+    if (branch || bus) {
+      openTrend(branch ? "branch" : "bus", branch ?? bus, view.past);
+    }
+  } catch (error) {
+    openHistory(`Solution ${solution} cannot be shown: ${error.message}.`);
+  }
 }
 
 function askForToken(problem) {
   token.forget();
   hasNewToken = view.latest !== null;
-  document.querySelector("main").hidden = true;
+  document.querySelectorAll("main, nav").forEach((part) => (part.hidden = true));
+  document.querySelectorAll("dialog").forEach((dialog) => dialog.close());
   byId("sign-in").hidden = false;
   byId("sign-in-problem").textContent = problem;
   byId("token").focus();
@@ -144,12 +181,12 @@ async function read() {
     view.problem = error instanceof Refusal ? `${error.message}.`
       : "this replica does not answer. Open a sibling's console.";
   }
-  if (view.status) {
-    showMap(view);
-  }
   byId("sign-in").hidden = true;
-  document.querySelector("main").hidden = false;
-  tick();
+  document.querySelectorAll("main, nav").forEach((part) => (part.hidden = false));
+  draw();
+  extendTrend(view.latest);
+  obeyLink();
+  complete();
 }
 
 let reading = false;
@@ -186,10 +223,14 @@ byId("sign-in").addEventListener("submit", (event) => {
 
 /** A link may carry the token after its #, which browsers never send. */
 function followLink() {
-  const given = new URLSearchParams(location.hash.slice(1)).get("token") ?? token.get();
+  asked = Object.fromEntries(new URLSearchParams(location.hash.slice(1)));
+  const given = asked.token ?? token.get();
   history.replaceState(null, "", location.pathname);
   given ? signIn(given) : askForToken("");
 }
+
+byId("open-history").addEventListener("click", () => openHistory());
+byId("open-trend").addEventListener("click", () => openTrend("branch", "", view.past));
 
 followLink();
 addEventListener("hashchange", followLink);

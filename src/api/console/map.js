@@ -9,6 +9,10 @@ const canvas = byId("map").querySelector("svg");
 const margin = { x: 50, y: 26 };
 const box = { width: 82, height: 36 };
 const room = { width: 150, height: 105 }; // Enough for a flow's arrow and label between two boxes.
+/** That the map has room for. A larger federation is shown around one center. */
+const mostCenters = 20;
+const mostNeighbours = 12;
+let chosen = null;
 
 /** Percent of the base-case limit at the worse end, or -1 for an unrated or unsolved tie. */
 function loading(tie) {
@@ -36,6 +40,30 @@ const table = new Table(byId("ties"), {
   ],
   sortBy: 0, pageSize: 10, text: (tie) => `${tie.id} ${tie.from_center} ${tie.to_center} ${breakers(tie)}`,
   none: "None.",
+});
+
+function choose(center, view) {
+  chosen = center;
+  showMap(view);
+  table.find(center);
+}
+
+const roster = new Table(byId("centers"), {
+  title: "All centers, those in trouble first",
+  columns: [
+    {
+      title: "Center", value: (row) => row.center,
+      cell: ({ center, view }) => html("button", { class: "link", "data-focus": center, onclick() {
+        choose(center, view);
+        canvas.scrollIntoView({ block: "center" });
+      } }, center),
+    },
+    {
+      title: "Replicas", value: ({ health: [level] }) => ["alarm", "caution", ""].indexOf(level),
+      cell: ({ health: [level, text] }) => html("span", { class: `${level}-text` }, text),
+    },
+  ],
+  sortBy: 1, pageSize: 8, text: (row) => `${row.center} ${row.health[1]}`, none: "None.",
 });
 
 /** All ties between each two centers, with the net flow from `ends[0]` to `ends[1]`. */
@@ -115,7 +143,7 @@ function drawCenter(center, point, view) {
   const listTies = (event) => {
     if (event.type === "click" || event.key === "Enter" || event.key === " ") {
       event.preventDefault();
-      table.find(center.center);
+      choose(center.center, view);
       table.search.focus();
     }
   };
@@ -130,11 +158,27 @@ function drawCenter(center, point, view) {
   svg("text", { y: 9, class: "health" }, health));
 }
 
+/** The chosen center, and those of its neighbours whose ties to it are the most loaded. */
+function neighbourhood(status, ties) {
+  const middle = status.centers.find(({ center }) => center === chosen)?.center ?? status.center;
+  const own = ties.filter((tie) => tie.from_center === middle || tie.to_center === middle)
+    .sort((a, b) => loading(b) - loading(a));
+  const all = [...new Set([middle, ...own.flatMap((tie) => [tie.from_center, tie.to_center])])];
+  const names = all.slice(0, 1 + mostNeighbours);
+  byId("map-part").textContent = `Of ${count(status.centers.length)} centers, this shows ${middle} and `
+    + `${names.length < all.length ? `${names.length - 1} of its ${all.length - 1}` : "its"} neighbours.`;
+  return { centers: status.centers.filter(({ center }) => names.includes(center)), ties: own };
+}
+
 export function showMap(view) {
   const { status } = view;
-  const ties = view.latest?.solution.ties ?? [];
-  const names = status.centers.map((center) => center.center);
-  const corridors = corridorsOf(ties, names);
+  const ties = (view.past ?? view.latest)?.solution.ties ?? [];
+  const isLarge = status.centers.length > mostCenters;
+  const part = isLarge ? neighbourhood(status, ties) : { centers: status.centers, ties };
+  const names = part.centers.map((center) => center.center);
+  const corridors = corridorsOf(part.ties, names);
+  byId("centers").hidden = !isLarge;
+  roster.show(isLarge ? status.centers.map((center) => ({ ...center, view, health: healthOf(center, view) })) : []);
   const { width, height } = canvas.viewBox.baseVal;
   const frame = { width: width - 2 * margin.x, height: height - 2 * margin.y };
   const points = layOut(names.length, corridors.map((corridor) => corridor.ends), frame, room)
@@ -145,7 +189,7 @@ export function showMap(view) {
   redraw(canvas, [
     ...drawn.map(({ line }) => line),
     ...drawn.map(({ label }) => label),
-    ...status.centers.map((center, index) => drawCenter(center, points[index], view)),
+    ...part.centers.map((center, index) => drawCenter(center, points[index], view)),
   ]);
   table.show(ties, view.latest ? undefined : "No solution has been read yet.");
 }

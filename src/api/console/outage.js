@@ -7,7 +7,7 @@ import { Table } from "./table.js";
 import { lostPower, meaning, percent } from "./verdicts.js";
 import { violationColumns } from "./violations.js";
 
-const dialog = document.querySelector("dialog");
+const dialog = byId("outage");
 const sections = {
   gaveWay: byId("outage-gave-way"), violations: byId("outage-violations"), moves: byId("outage-moves"),
   ties: byId("outage-ties"),
@@ -96,7 +96,7 @@ export async function openOutage(key, label, reading) {
   try {
     const wanted = collapses ? "last_state=true&lists=ties" : "lists=ties,violations,losses,moves";
     const stage = isSettled ? "&stage=settled" : "";
-    const state = await get(`/v1/solutions/${snapshot}/area?contingency=${key}&${wanted}${stage}`);
+    const state = await get(`/v1/solutions/${snapshot}/area?contingency=${encodeURIComponent(key)}&${wanted}${stage}`);
     if (ticket === opened && collapses) {
       showTies(state, reading);
       say(`Below is the last state that held, with ${percent(state.share)} of the outage.`, sections.ties);

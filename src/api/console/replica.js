@@ -24,11 +24,38 @@ async function open(path, signal) {
   return response;
 }
 
+const idNames = ["snapshot", "compared_with", "next"];
+const idPattern = new RegExp(`"(${idNames.join("|")})":(\\d+)`, "g");
+
+/** A reviver would take several times as long as the parsing. */
+function reviveIds(value) {
+  for (const name of idNames.filter((each) => typeof value[each] === "string")) {
+    value[name] = BigInt(value[name]);
+  }
+  for (const part of Object.values(value)) {
+    if (part !== null && typeof part === "object") {
+      reviveIds(part);
+    }
+  }
+  return value;
+}
+
 /** Snapshot IDs come as BigInt, since a number is exact only up to 2^53. */
 export async function get(path) {
   const text = await (await open(path, AbortSignal.timeout(timeoutMs))).text();
-  return JSON.parse(text.replace(/"snapshot":(\d+)/g, '"snapshot":"$1"'),
-    (key, value) => (key === "snapshot" && value !== null ? BigInt(value) : value));
+  return reviveIds(JSON.parse(text.replace(idPattern, '"$1":"$2"')));
+}
+
+/** The pages of a list of solutions, until they have `count` rows. */
+export async function* pages(path, list, count, parameters) {
+  const query = new URLSearchParams({ ...parameters, allow_stale: true });
+  for (let left = count; left > 0;) {
+    query.set("limit", Math.min(left, 1000));
+    const page = await get(`${path}?${query}`);
+    yield page;
+    left = page.next === null ? 0 : left - page[list].length;
+    query.set("before", page.next);
+  }
 }
 
 const otherTabs = new BroadcastChannel("outcomes");

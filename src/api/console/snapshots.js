@@ -1,6 +1,7 @@
 // The recent snapshots, and where their time went.
 
-import { byId, fixed, html, words } from "./dom.js";
+import { byId, fixed, html, some, words } from "./dom.js";
+import { solutionLink } from "./links.js";
 import { Table } from "./table.js";
 
 const reasons = {
@@ -21,7 +22,7 @@ export function presentFailure({ status, latest }) {
 
 export function explain(state) {
   if (state.state === "incomplete" && state.overdue) {
-    const lacked = state.missing_areas.length ? `; it lacks ${state.missing_areas.join(", ")}` : "";
+    const lacked = state.missing_areas.length ? `; it lacks ${some(state.missing_areas)}` : "";
     return `${reasons[state.reason]}; so says this center alone, which may be the one cut off${lacked}`;
   }
   const parts = [];
@@ -30,16 +31,16 @@ export function explain(state) {
   }
   if (state.unfinished) {
     const { stage, areas } = state.unfinished;
-    parts.push(`unfinished: ${words(stage)}${areas.length ? ` at ${areas.join(", ")}` : ""}`);
+    parts.push(`unfinished: ${words(stage)}${areas.length ? ` at ${some(areas)}` : ""}`);
   }
   if (state.suspect_areas.length) {
-    parts.push(`suspect: the data of ${state.suspect_areas.join(", ")}`);
+    parts.push(`suspect: the data of ${some(state.suspect_areas)}`);
   }
   if (state.missing_areas.length) {
-    parts.push(`${state.state === "pending" ? "waiting for" : "missing"} ${state.missing_areas.join(", ")}`);
+    parts.push(`${state.state === "pending" ? "waiting for" : "missing"} ${some(state.missing_areas)}`);
   }
   if (state.disputed_ties.length) {
-    parts.push(`tie ${state.disputed_ties.join(", ")}`);
+    parts.push(`tie ${some(state.disputed_ties)}`);
   }
   if (state.disputed_dc_lines.length) {
     parts.push(`DC line ${state.disputed_dc_lines.join(", ")}`);
@@ -80,7 +81,8 @@ function outcome(state) {
 const table = new Table(byId("snapshots"), {
   title: "Recent snapshots",
   columns: [
-    { title: "ID", number: true, value: (state) => state.snapshot },
+    { title: "ID", number: true, value: (state) => state.snapshot,
+      cell: (state) => (state.state === "published" ? solutionLink(state.snapshot) : state.snapshot) },
     { title: "Outcome", value: (state) => state.state, cell: outcome },
     { title: "Combiner", value: ({ combiner }) => (combiner ? `${combiner.center}/${combiner.replica}` : "–") },
     { title: "Seconds", number: true, value: total,

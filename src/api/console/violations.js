@@ -1,6 +1,7 @@
 // How violations are ranked and shown.
 
 import { fixed, html, signed, withName } from "./dom.js";
+import { link } from "./links.js";
 
 const isFlow = (found) => found.kind === "flow";
 const amount = (found, value) => (isFlow(found) ? `${fixed(value, 1)} ${found.unit}` : `${fixed(value, 4)} pu`);
@@ -44,14 +45,24 @@ function excessText(found) {
     : `${signed(found.value - found.limit, 4)} pu`;
 }
 
+const doubts = {
+  no_solution: "the outage has no solution",
+  outage_removed: "the outage has left the list",
+  not_solved_here: "it is dark or unsolved",
+  in_base_case: "it is violated in the base case",
+  too_many: "too many to list",
+};
+
 export const violationColumns = [
   { title: "Past limit", number: true, value: severity, cell: (found) => html("strong", {}, excessText(found)) },
   {
     title: "Element",
     value: elementName,
     cell: (found) => [
-      elementName(found),
+      link(elementName(found), { [isFlow(found) ? "branch" : "bus"]: found.element }),
       ...(found.isNew ? [html("span", { class: "badge" }, "NEW")] : []),
+      ...(found.alarm === "cleared" ? [html("span", { class: "quiet" }, " (cleared)")] : []),
+      ...(found.why ? [html("span", { class: "caution-text" }, ` (not known: ${doubts[found.why]})`)] : []),
       ...(found.standing ? [html("span", { class: "quiet" }, " (standing)")] : []),
     ],
   },

@@ -138,7 +138,7 @@ void Archive::load_part(const SharedSolution& solution, const Answered<SharedPar
             done(Refusal{Obstacle::broken, fmt::format("the seal of {} is malformed", what.text)});
             return;
           }
-          context_.model_cache.load(*model, [=, this](std::shared_ptr<const solver::AreaSolver> solver) {
+          context_.model_cache.load_to_read(*model, [=, this](std::shared_ptr<const solver::AreaSolver> solver) {
             part->solver = std::move(solver);
             load_results(area, what, part, done);
           });

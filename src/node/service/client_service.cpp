@@ -15,6 +15,7 @@
 #include "node/service/read_watermark.hpp"
 #include "node/service/recent_outcomes.hpp"
 #include "node/service/registration.hpp"
+#include "node/service/solution_list.hpp"
 #include "node/service/unready_reason.hpp"
 
 namespace tieline::node {
@@ -259,6 +260,24 @@ class ReplicaService final : public ClientService {
     } else {
       watermark_.reach(then<ledger::Slot>(done, [this, snapshot, done](ledger::Slot) { read_known(snapshot, done); }));
     }
+  }
+
+  void list_solutions(SolutionRange range, Answered<std::vector<ListedSolution>> done) override {
+    if (!readable(done)) {
+      return;
+    }
+    const auto list = [this, range, done](ledger::Slot last) { node::list_solutions(context_, last, range, done); };
+    if (range.allow_stale) {
+      list(position());
+      return;
+    }
+    latest(false, [this, list, done](const Answer<SolutionRead>& answer) {
+      if (const auto* refusal = std::get_if<Refusal>(&answer)) {
+        refusal->obstacle == Obstacle::not_found || refusal->obstacle == Obstacle::expired ? list(0) : done(*refusal);
+      } else {
+        list(context_.ledger.outcome(SnapshotId{std::get<SolutionRead>(answer).solution->record.snapshot()})->slot);
+      }
+    });
   }
 
   void area(std::shared_ptr<const Solution> solution, std::optional<solver::OutageKey> outage,

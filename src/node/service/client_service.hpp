@@ -136,6 +136,22 @@ struct SolutionRead {
   bool possibly_stale = false;
 };
 
+struct SolutionRange {
+  std::optional<SnapshotId> before;
+  std::optional<WallTime> until;  ///< The newest measurement time that is wanted.
+  std::size_t limit = 1;
+  bool allow_stale = false;  ///< As far as this replica knows, without asking its siblings.
+};
+
+/// What the ledger says of a solution and of this center's part in it.
+struct ListedSolution {
+  SnapshotId snapshot{};
+  Digest digest;
+  WallTime measured_at;
+  std::string model_version;
+  bool partial = false;
+};
+
 /// Of all outages, in one answer. So many take 170 MB as text, and up to three times that while it is written.
 inline constexpr std::size_t most_listed_violations = 1'000'000;
 
@@ -260,6 +276,8 @@ class ClientService {
   virtual void newest_known(Answered<SolutionRead> done) = 0;
   /// One that no majority knows to have been shown needs `allow_stale`, and is then marked as possibly stale.
   virtual void solution(SnapshotId snapshot, bool allow_stale, Answered<SolutionRead> done) = 0;
+  /// Newest first, back to when this center joined. Some may have expired.
+  virtual void list_solutions(SolutionRange range, Answered<std::vector<ListedSolution>> done) = 0;
   /// This center's base case, or its state after any center's outage.
   virtual void area(std::shared_ptr<const Solution> solution, std::optional<solver::OutageKey> outage,
                     Answered<AreaRead> done) = 0;

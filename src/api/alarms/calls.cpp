@@ -1,0 +1,214 @@
+// The calls for alarms, past solutions and trends.
+
+#include "api/calls.hpp"
+
+#include <fmt/format.h>
+
+#include <cmath>
+
+#include "api/alarms/render_alarms.hpp"
+#include "api/names.hpp"
+
+namespace tieline::api {
+namespace {
+
+template <typename Value>
+using Shared = std::shared_ptr<const Value>;
+using Listed = std::vector<node::ListedSolution>;
+
+constexpr std::uint64_t usual_page = 100;
+constexpr std::uint64_t longest_page = 1000;
+/// A page that needs each solution read back ends after this, so that a view fills as it is read.
+constexpr Duration page_time = std::chrono::milliseconds(200);
+constexpr Duration longest_summary = std::chrono::seconds(10);
+/// A scrape must not wait for busy compute threads.
+constexpr Duration longest_scrape = std::chrono::milliseconds(500);
+
+/// It asks for one more than the page, which shows whether the list goes on.
+node::SolutionRange read_range(const Query& query) {
+  const std::uint64_t limit = query.count("limit").value_or(usual_page);
+  if (limit == 0 || limit > longest_page) {
+    throw InputError(fmt::format("limit must be from 1 to {}, not {}", longest_page, limit));
+  }
+  const std::optional<std::uint64_t> before = query.count("before");
+  return {.before = before ? std::optional(SnapshotId{*before}) : std::nullopt,
+          .until = query.time("until"),
+          .limit = limit + 1,
+          .allow_stale = query.flag("allow_stale").value_or(false)};
+}
+
+std::vector<SnapshotId> page_of(const Listed& listed, const node::SolutionRange& range) {
+  std::vector<SnapshotId> snapshots;
+  for (std::size_t at = 0; at < std::min(listed.size(), range.limit - 1); ++at) {
+    snapshots.push_back(listed[at].snapshot);
+  }
+  return snapshots;
+}
+
+/// The first `count` of `listed`, and where the next page begins.
+template <typename Fields>
+void write_page(JsonWriter& json, std::string_view name, const Listed& listed, std::size_t count,
+                const Fields& fields) {
+  json.objects(name, std::span(listed).first(count), [&](const node::ListedSolution& each) {
+    json.field("snapshot", raw(each.snapshot)).field("measured_at", format_time(each.measured_at));
+    fields(&each - listed.data());
+  });
+  json.field("next", count < listed.size() ? std::optional(raw(listed[count - 1].snapshot)) : std::nullopt);
+}
+
+/// Reads a value for each of the first snapshots, one at a time, until the page's time is up. One that cannot be read
+/// is null.
+template <typename Value>
+struct Gathering : std::enable_shared_from_this<Gathering<Value>> {
+  using Values = std::vector<Shared<Value>>;
+
+  void step() {
+    if (values.size() == snapshots.size() || (!values.empty() && runtime->now() >= until)) {
+      done(std::move(values));
+      return;
+    }
+    load(snapshots[values.size()], [self = this->shared_from_this()](const node::Answer<Shared<Value>>& answer) {
+      const auto* value = std::get_if<Shared<Value>>(&answer);
+      self->values.push_back(value != nullptr ? *value : nullptr);
+      self->runtime->after({}, [self] { self->step(); });
+    });
+  }
+
+  static void start(Runtime& runtime, std::vector<SnapshotId> snapshots, auto load, std::function<void(Values)> done) {
+    const auto self = std::make_shared<Gathering>();
+    self->runtime = &runtime;
+    self->until = runtime.now() + page_time;
+    self->snapshots = std::move(snapshots);
+    self->load = std::move(load);
+    self->done = std::move(done);
+    self->step();
+  }
+
+  Runtime* runtime = nullptr;
+  Instant until;
+  std::vector<SnapshotId> snapshots;
+  std::function<void(SnapshotId, node::Answered<Shared<Value>>)> load;
+  std::function<void(Values)> done;
+  Values values;
+};
+
+node::Answer<Text> render_trend(const Listed& listed, const std::vector<Shared<Profile>>& profiles, grid::Table table,
+                                const std::string& element, bool is_first_page) {
+  const bool is_branch = table == grid::Table::branch;
+  bool is_known = false;
+  bool is_lacked = false;
+  JsonWriter json;
+  json.object([&] {
+    json.field("unit", is_branch ? "percent" : "pu");
+    write_page(json, "points", listed, profiles.size(), [&](std::size_t at) {
+      const auto found = profiles[at] ? profiles[at]->find(table, element) : std::nullopt;
+      const Profile::Sample sample = found.value_or(Profile::Sample{.value = NAN, .after_outage = NAN});
+      is_known = is_known || found;
+      is_lacked = is_lacked || (profiles[at] && !found);
+      json.field("read", profiles[at] != nullptr)
+          .field("value", sample.value)
+          .field("after_outage", sample.after_outage)
+          .field("contingency",
+                 std::isnan(sample.after_outage) ? std::nullopt : std::optional(key_name(raw(sample.outage))));
+    });
+  });
+  if (is_first_page && is_lacked && !is_known) {
+    return node::Refusal{node::Obstacle::not_found,
+                         fmt::format("this center has no {} \"{}\"", is_branch ? "branch" : "bus", element)};
+  }
+  return share(json.take());
+}
+
+}  // namespace
+
+void Calls::alarms(Request& request, const Respond& respond) {
+  const AlarmChoice choice = read_alarm_choice(request.query);
+  const Stage stage = read_stage(request.query);
+  const std::optional<std::string> given = request.query.text("since");
+  const auto since = given ? std::optional(parse_snapshot_id(*given)) : std::nullopt;
+  read(request, respond, [=, self = shared_from_this(), wanted = request.wanted](const auto& solution, auto answer) {
+    self->in_turn(wanted, std::move(answer), [=](const node::Answered<Text>& done) {
+      auto render = [=](const Shared<Comparison>& comparison) {
+        auto work = [=] { return share(render_alarms(*comparison, choice, self->identity_.membership)); };
+        node::compute_answer(self->runtime_, Urgency::read, std::move(work), done);
+      };
+      self->history_->comparison(solution, since, stage, node::then<Shared<Comparison>>(done, std::move(render)));
+    });
+  });
+}
+
+void Calls::summaries(std::vector<SnapshotId> snapshots, Duration patience,
+                      std::function<void(std::vector<Shared<AlarmSummary>>)> done) {
+  const auto load = [self = shared_from_this(), patience](SnapshotId snapshot, const auto& loaded) {
+    using Answer = node::Answer<Shared<AlarmSummary>>;
+    self->history_->summary(
+        snapshot, node::or_nothing_after<Answer>(self->runtime_, patience,
+                                                 [loaded](const auto& answer) { loaded(answer.value_or(Answer())); }));
+  };
+  Gathering<AlarmSummary>::start(runtime_, std::move(snapshots), load, std::move(done));
+}
+
+void Calls::list_solutions(Request& request, const Respond& respond) {
+  const node::SolutionRange range = read_range(request.query);
+  const bool with_alarms = request.query.flag("alarms").value_or(false);
+  auto answer = [=, self = shared_from_this(), wanted = request.wanted](const Listed& listed) {
+    const auto render = [=](const std::vector<Shared<AlarmSummary>>& summaries) {
+      JsonWriter json;
+      json.object([&] {
+        write_page(json, "solutions", listed, summaries.size(), [&](std::size_t at) {
+          const node::ListedSolution& each = listed[at];
+          const std::chrono::duration<double> age = self->runtime_.wall_time() - each.measured_at;
+          json.field("age_s", std::max(0.0, age.count()))
+              .field("digest", each.digest.hex())
+              .field("model_version", each.model_version)
+              .field("partial", each.partial);
+          if (with_alarms) {
+            write_summary(json, summaries[at].get(), self->identity_.membership);
+          }
+        });
+      });
+      return share(json.take());
+    };
+    const std::vector<SnapshotId> page = page_of(listed, range);
+    const auto send = or_refuse<Text>(respond, [respond](Text text) { respond({.rest = std::move(text)}); });
+    if (!with_alarms) {
+      send(render(std::vector<Shared<AlarmSummary>>(page.size())));
+      return;
+    }
+    self->in_turn(wanted, send, [=](const node::Answered<Text>& done) {
+      self->summaries(page, longest_summary, [=](const auto& summaries) { done(render(summaries)); });
+    });
+  };
+  service_.list_solutions(range, or_refuse<Listed>(respond, std::move(answer)));
+}
+
+void Calls::trend(Request& request, const Respond& respond) {
+  const node::SolutionRange range = read_range(request.query);
+  const std::optional<std::string> branch = request.query.text("branch");
+  const std::optional<std::string> bus = request.query.text("bus");
+  if (branch.has_value() == bus.has_value()) {
+    throw InputError("a trend needs either branch or bus, by its number or name");
+  }
+  auto answer = [=, self = shared_from_this(), wanted = request.wanted](const Listed& listed) {
+    const auto send = or_refuse<Text>(respond, [respond](Text text) { respond({.rest = std::move(text)}); });
+    self->in_turn(wanted, send, [=](const node::Answered<Text>& done) {
+      Gathering<Profile>::start(self->runtime_, page_of(listed, range),
+                                std::bind_front(&History::profile, self->history_), [=](const auto& profiles) {
+                                  done(render_trend(listed, profiles, branch ? grid::Table::branch : grid::Table::bus,
+                                                    branch ? *branch : *bus, !range.before));
+                                });
+    });
+  };
+  service_.list_solutions(range, or_refuse<Listed>(respond, std::move(answer)));
+}
+
+void Calls::alarm_metrics(const node::Solution& newest, std::function<void(std::string)> done) {
+  const auto render = [history = history_, done = std::move(done)](const auto& /*answer*/) {
+    const Shared<AlarmSummary> summary = history->newest_summary();
+    done(summary ? render_alarm_metrics(*summary) : "");
+  };
+  history_->summary(SnapshotId{newest.record.snapshot()},
+                    node::or_nothing_after<node::Answer<Shared<AlarmSummary>>>(runtime_, longest_scrape, render));
+}
+
+}  // namespace tieline::api

@@ -1,0 +1,59 @@
+#pragma once
+
+// A solution's violations against an earlier one's. Both are stored, so every replica finds the same alarms, also after
+// a restart.
+
+#include <array>
+#include <cstdint>
+#include <memory>
+#include <optional>
+#include <string_view>
+#include <vector>
+
+#include "api/alarms/findings.hpp"
+
+namespace tieline::api {
+
+enum class AlarmState : std::uint8_t { raised, standing, cleared, unknown };
+inline constexpr std::array<std::string_view, 4> alarm_state_names = {"new", "standing", "cleared", "unknown"};
+
+/// Why a violation that is no longer listed has not been shown to be gone.
+enum class Doubt : std::uint8_t { no_solution, outage_removed, not_solved_here, in_base_case, too_many };
+inline constexpr std::array<std::string_view, 5> doubt_names = {"no_solution", "outage_removed", "not_solved_here",
+                                                                "in_base_case", "too_many"};
+
+struct Alarm {
+  const solver::ViolationReport* violation = nullptr;  ///< The earlier solution's, if it is cleared or unknown.
+  AlarmState state{};
+  std::optional<Doubt> doubt;
+
+  [[nodiscard]] bool is_present() const { return state <= AlarmState::standing; }
+};
+
+struct AlarmSummary {
+  struct Counts {
+    std::array<std::size_t, alarm_state_names.size()> by_state{};
+    std::optional<double> worst_loading;  ///< As a share of the limit. After outages, only violations are known.
+  };
+
+  SnapshotId snapshot{};
+  CenterId center{};
+  std::optional<SnapshotId> compared_with;
+  Counts base_case;
+  Counts after_outages;
+  std::size_t new_elements = 0;  ///< They have a violation, and had none.
+  std::size_t own_no_solution = 0;
+  std::optional<float> own_smallest_margin;
+};
+
+struct Comparison {
+  std::shared_ptr<const Findings> now;
+  std::shared_ptr<const Findings> before;
+  std::vector<Alarm> alarms;  ///< The present ones and then the others, each with the worst first.
+  AlarmSummary summary;
+};
+
+/// What cannot be compared is new, as everything is if `before` is null.
+Comparison compare(std::shared_ptr<const Findings> now, std::shared_ptr<const Findings> before);
+
+}  // namespace tieline::api

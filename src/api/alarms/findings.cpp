@@ -1,0 +1,37 @@
+#include "api/alarms/findings.hpp"
+
+#include <algorithm>
+#include <cmath>
+
+#include "api/equipment_names.hpp"
+
+namespace tieline::api {
+
+double severity(const solver::ViolationReport& violation) {
+  const double excess = std::abs(violation.value - violation.limit);
+  return violation.kind == center::VIOLATION_KIND_FLOW ? excess / violation.limit / 0.02 : excess / 0.005;
+}
+
+Findings::Findings(std::shared_ptr<const node::Solution> solution, node::AreaRead area, Stage stage)
+    : solution_(std::move(solution)), area_(std::move(area)), stage_(stage) {
+  area_.report = in_stage(area_.report, stage, solution_->assessment);
+  JsonWriter unused;
+  violations_ = EquipmentNames(*area_.solver, *area_.readings, unused).one_for_each_bus(report().violations);
+  std::ranges::stable_sort(violations_, std::greater(), [](const auto* violation) { return severity(*violation); });
+  by_key_.reserve(solution_->assessment.outages_size());
+  for (const peer::OutageResult& each : solution_->assessment.outages()) {
+    by_key_.emplace_back(solver::OutageKey{each.key()}, &each);
+  }
+  std::ranges::sort(by_key_);
+}
+
+const peer::OutageResult* Findings::outage(solver::OutageKey key) const {
+  const auto found = std::ranges::lower_bound(by_key_, key, {}, [](const auto& entry) { return entry.first; });
+  return found == by_key_.end() || found->first != key ? nullptr : found->second;
+}
+
+const peer::OutageResult& Findings::staged(const peer::OutageResult& outage) const {
+  return stage_ == Stage::settled && outage.has_settled() ? outage.settled() : outage;
+}
+
+}  // namespace tieline::api

@@ -1,0 +1,131 @@
+#include "api/alarms/history.hpp"
+
+namespace tieline::api {
+namespace {
+
+using node::then;
+
+/// A day's, with a snapshot every 30 s.
+constexpr std::size_t most_summaries = 2880;
+/// An hour and a half of an area of 5,000 buses.
+constexpr std::size_t most_profile_bytes = 64 << 20;
+/// Long enough for an operator to go from one element's trend to the next.
+constexpr Duration profile_lifetime = std::chrono::minutes(10);
+
+}  // namespace
+
+History::History(node::ClientService& service, Runtime& runtime)
+    : service_(service), runtime_(runtime), findings_(runtime, 3), recent_summaries_(runtime, 1) {}
+
+void History::findings(const Shared<node::Solution>& solution, Stage stage, node::Answered<Shared<Findings>> done) {
+  if (auto lack = lack_of(stage, *solution)) {
+    done(std::move(*lack));
+    return;
+  }
+  const auto load = [&](const node::Answered<Shared<Findings>>& loaded) {
+    auto index = [self = shared_from_this(), solution, stage, loaded](const node::AreaRead& area) {
+      node::compute_answer(
+          self->runtime_, Urgency::read, [=] { return std::make_shared<const Findings>(solution, area, stage); },
+          loaded);
+    };
+    service_.area(solution, std::nullopt, then<node::AreaRead>(loaded, std::move(index)));
+  };
+  findings_.get({solution->digest, stage}, load, std::move(done));
+}
+
+void History::findings_of(SnapshotId snapshot, Stage stage, const node::Answered<Shared<Findings>>& done) {
+  service_.solution(snapshot, true,
+                    then<node::SolutionRead>(done, [self = shared_from_this(), stage, done](const auto& read) {
+                      self->findings(read.solution, stage, done);
+                    }));
+}
+
+void History::findings_before(SnapshotId snapshot, Stage stage, const std::function<void(Shared<Findings>)>& done) {
+  const auto none = [done](const node::Refusal& /*why*/) { done(nullptr); };
+  auto read = [self = shared_from_this(), stage, none, done](const std::vector<node::ListedSolution>& listed) {
+    listed.empty() ? done(nullptr)
+                   : self->findings_of(listed.front().snapshot, stage, then<Shared<Findings>>(none, done));
+  };
+  service_.list_solutions({.before = snapshot, .allow_stale = true},
+                          then<std::vector<node::ListedSolution>>(none, std::move(read)));
+}
+
+void History::comparison(const Shared<node::Solution>& solution, std::optional<SnapshotId> since, Stage stage,
+                         const node::Answered<Shared<Comparison>>& done) {
+  auto with_earlier = [self = shared_from_this(), since, stage, done](const Shared<Findings>& now) {
+    const auto finish = [=](const Shared<Findings>& before) {
+      node::compute_answer(
+          self->runtime_, Urgency::read, [=] { return std::make_shared<const Comparison>(compare(now, before)); },
+          done);
+    };
+    since ? self->findings_of(*since, stage, then<Shared<Findings>>(done, finish))
+          : self->findings_before(SnapshotId{now->solution().record.snapshot()}, stage, finish);
+  };
+  findings(solution, stage, then<Shared<Findings>>(done, std::move(with_earlier)));
+}
+
+void History::summary(SnapshotId snapshot, const node::Answered<Shared<AlarmSummary>>& done) {
+  if (const auto kept = summaries_.find(snapshot); kept != summaries_.end()) {
+    done(kept->second);
+    return;
+  }
+  const auto load = [&, self = shared_from_this()](const node::Answered<Shared<AlarmSummary>>& loaded) {
+    const auto finish = [self, loaded](const Shared<Comparison>& comparison) {
+      const auto summary = std::make_shared<const AlarmSummary>(comparison->summary);
+      self->keep(summary);
+      loaded(summary);
+    };
+    service_.solution(snapshot, true, then<node::SolutionRead>(loaded, [self, loaded, finish](const auto& read) {
+                        self->comparison(read.solution, std::nullopt, Stage::instant,
+                                         then<Shared<Comparison>>(loaded, finish));
+                      }));
+  };
+  recent_summaries_.get(snapshot, load, done);
+}
+
+void History::profile(SnapshotId snapshot, const node::Answered<Shared<Profile>>& done) {
+  if (const auto kept = profiles_.find(snapshot); kept != profiles_.end()) {
+    done(kept->second);
+    return;
+  }
+  auto reduce = [self = shared_from_this(), snapshot, done](const Shared<Findings>& findings) {
+    node::compute_answer(
+        self->runtime_, Urgency::read, [findings] { return std::make_shared<const Profile>(*findings); },
+        then<Shared<Profile>>(done, [=](const Shared<Profile>& profile) {
+          self->keep(snapshot, profile);
+          done(profile);
+        }));
+  };
+  findings_of(snapshot, Stage::instant, then<Shared<Findings>>(done, std::move(reduce)));
+}
+
+void History::keep(const Shared<AlarmSummary>& summary) {
+  if (!newest_summary_ || summary->snapshot >= newest_summary_->snapshot) {
+    newest_summary_ = summary;
+  }
+  if (summary->compared_with) {
+    summaries_[summary->snapshot] = summary;
+  }
+  if (summaries_.size() > most_summaries) {
+    summaries_.erase(summaries_.begin());
+  }
+}
+
+void History::keep(SnapshotId snapshot, const Shared<Profile>& profile) {
+  const auto forget = [self = shared_from_this()](SnapshotId old) {
+    if (const auto entry = self->profiles_.extract(old)) {
+      self->profile_bytes_ -= entry.mapped()->bytes();
+    }
+  };
+  if (profiles_.emplace(snapshot, profile).second) {
+    profile_bytes_ += profile->bytes();
+    runtime_.after(profile_lifetime, [forget, snapshot] { forget(snapshot); });
+  }
+  // The oldest solution goes, not the least recently used: a trend that is longer than the room would evict all of
+  // itself.
+  while (profile_bytes_ > most_profile_bytes) {
+    forget(profiles_.begin()->first);
+  }
+}
+
+}  // namespace tieline::api

@@ -1,0 +1,117 @@
+#include "api/alarms/render_alarms.hpp"
+
+#include <absl/strings/str_split.h>
+#include <fmt/format.h>
+#include <prometheus/gauge.h>
+#include <prometheus/registry.h>
+#include <prometheus/text_serializer.h>
+
+#include <algorithm>
+
+#include "api/equipment_names.hpp"
+#include "api/names.hpp"
+#include "base/check.hpp"
+
+namespace tieline::api {
+namespace {
+
+void write_counts(JsonWriter& json, std::string_view name, const AlarmSummary::Counts& counts) {
+  json.key(name).object([&] {
+    for (std::size_t state = 0; state < alarm_state_names.size(); ++state) {
+      json.field(alarm_state_names[state], counts.by_state[state]);
+    }
+    json.field("worst_loading_percent", 100 * counts.worst_loading.value_or(NAN));
+  });
+}
+
+}  // namespace
+
+AlarmChoice read_alarm_choice(const Query& query) {
+  AlarmChoice choice{.limit = query.count("limit").value_or(UINT64_MAX)};
+  const std::optional<std::string> states = query.text("alarm");
+  if (!states) {
+    choice.states.set();
+    return choice;
+  }
+  for (const std::string& name : std::vector<std::string>(absl::StrSplit(*states, ','))) {
+    const auto* state = std::ranges::find(alarm_state_names, name);
+    if (state == alarm_state_names.end()) {
+      throw InputError(fmt::format("alarm must be some of {}, not \"{}\"", fmt::join(alarm_state_names, ", "), name));
+    }
+    choice.states.set(state - alarm_state_names.begin());
+  }
+  return choice;
+}
+
+void write_summary(JsonWriter& json, const AlarmSummary* summary, const Membership& membership) {
+  if (summary == nullptr) {
+    json.field("alarms", std::nullopt);
+    return;
+  }
+  json.key("alarms").object([&] {
+    json.field("center", membership.name_of(summary->center))
+        .field("compared_with", summary->compared_with ? std::optional(raw(*summary->compared_with)) : std::nullopt);
+    write_counts(json, "base_case", summary->base_case);
+    write_counts(json, "after_outages", summary->after_outages);
+    json.field("new_elements", summary->new_elements)
+        .field("no_solution", summary->own_no_solution)
+        .field("smallest_margin", summary->own_smallest_margin);
+  });
+}
+
+std::string render_alarms(const Comparison& comparison, const AlarmChoice& choice, const Membership& membership) {
+  JsonWriter json;
+  const Findings& now = *comparison.now;
+  const Findings& before = comparison.before ? *comparison.before : now;
+  EquipmentNames present_names(*now.area().solver, *now.area().readings, json);
+  EquipmentNames earlier_names(*before.area().solver, *before.area().readings, json);
+  json.field("snapshot", raw(comparison.summary.snapshot)).field("unlisted", now.report().unlisted_violations);
+  write_summary(json, &comparison.summary, membership);
+  std::array<std::array<std::uint64_t, 2>, alarm_state_names.size()> written{};
+  json.key("violations").array(comparison.alarms, [&](const Alarm& alarm) {
+    const std::optional<solver::OutageKey> key = alarm.violation->outage;
+    if (!choice.states[raw(alarm.state)] || written[raw(alarm.state)][key ? 1 : 0]++ >= choice.limit) {
+      return;
+    }
+    json.object([&] {
+      const peer::OutageResult* outage = key ? (alarm.is_present() ? now : before).outage(*key) : nullptr;
+      json.field("alarm", alarm_state_names[raw(alarm.state)]);
+      if (alarm.doubt) {
+        json.field("why", doubt_names[raw(*alarm.doubt)]);
+      }
+      json.field("contingency", key ? std::optional(key_name(raw(*key))) : std::nullopt)
+          .field("center",
+                 outage != nullptr ? std::optional(membership.name_of(CenterId{outage->center()})) : std::nullopt);
+      (alarm.is_present() ? present_names : earlier_names).write_violation(*alarm.violation);
+    });
+  });
+  return json.take() + '}';
+}
+
+std::string render_alarm_metrics(const AlarmSummary& summary) {
+  prometheus::Registry registry;
+  const auto gauges = [&](const std::string& name, const std::string& help) -> auto& {
+    return prometheus::BuildGauge().Name("tieline_" + name).Help(help).Register(registry);
+  };
+  const auto gauge = [&](const std::string& name, const std::string& help, auto value) {
+    gauges(name, help).Add({}).Set(static_cast<double>(value));
+  };
+  gauge("alarms_snapshot", "The solution that this center's alarms are of.", raw(summary.snapshot));
+  auto& violations = gauges("violations", "This center's, against the solution before.");
+  auto& loading = gauges("worst_loading_ratio", "Of this center's branches. After outages it is 0 unless over 1.");
+  for (const auto& [name, counts] :
+       {std::pair("base_case", summary.base_case), {"after_outages", summary.after_outages}}) {
+    for (std::size_t state = 0; state < alarm_state_names.size(); ++state) {
+      violations.Add({{"case", name}, {"alarm", std::string(alarm_state_names[state])}})
+          .Set(static_cast<double>(counts.by_state[state]));
+    }
+    loading.Add({{"case", name}}).Set(counts.worst_loading.value_or(0));
+  }
+  gauge("newly_violated_elements", "They have a violation, and had none in the solution before.", summary.new_elements);
+  gauge("own_outages_without_solution", "Of this center's list.", summary.own_no_solution);
+  gauge("own_smallest_margin_ratio", "Of the collapses that are this center's, or in which its buses give way; else 1.",
+        summary.own_smallest_margin.value_or(1));
+  return prometheus::TextSerializer().Serialize(registry.Collect());
+}
+
+}  // namespace tieline::api

@@ -1,0 +1,35 @@
+// Reads what the page shows of one solution.
+
+import { get } from "./replica.js";
+
+const areaLists = "ties,contingencies,no_solution,unconnected,losses,unsolved_buses,devices,moves";
+/** Of each kind of alarm. The worst are shown at once, and the rest follow. */
+const firstRows = 1000;
+
+const alarmsPath = (snapshot, stage) => `/v1/solutions/${snapshot}/alarms?allow_stale=true&stage=${stage}`;
+
+async function readArea(snapshot, stage) {
+  const [area, { alarms, violations, unlisted }] = await Promise.all([
+    get(`/v1/solutions/${snapshot}/area?allow_stale=true&stage=${stage}&lists=${areaLists}`),
+    get(`${alarmsPath(snapshot, stage)}&limit=${firstRows}`),
+  ]);
+  return { ...area, alarms, violations, unlisted, mayHaveMore: violations.length >= firstRows };
+}
+
+/** Adds this center's `area` to a solution's answer, and `settled`: that of the settled stage, or null. */
+export async function withAreas(answer) {
+  const { snapshot, settled: hasSettled } = answer.solution;
+  const [area, settled] =
+    await Promise.all([readArea(snapshot, "instant"), hasSettled ? readArea(snapshot, "settled") : null]);
+  return { ...answer, area, settled };
+}
+
+/** Reads the violations that were left for later, and says whether there were any. */
+export async function readTheRest({ area, settled }) {
+  const partial = [area, settled].filter((each) => each?.mayHaveMore);
+  for (const each of partial) {
+    const { violations } = await get(alarmsPath(each.snapshot, each.stage));
+    Object.assign(each, { violations, mayHaveMore: false });
+  }
+  return partial.length > 0;
+}
