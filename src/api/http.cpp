@@ -128,17 +128,18 @@ std::optional<Duration> Query::seconds(const std::string& name, std::chrono::sec
 
 std::optional<WallTime> Query::time(const std::string& name) const {
   const std::optional<std::string> value = text(name);
-  if (!value) {
-    return std::nullopt;
-  }
+  return value ? std::optional(parse_time(*value, name)) : std::nullopt;
+}
+
+WallTime parse_time(const std::string& text, std::string_view what) {
   absl::Time time;
   // RFC 3339 allows a space for the T, and `date --rfc-3339` and Python's str() write one.
-  if (!absl::ParseTime(absl::RFC3339_full, *value, &time, nullptr) &&
-      !absl::ParseTime("%Y-%m-%d %H:%M:%E*S%Ez", *value, &time, nullptr)) {
-    reject(name, *value, "an RFC 3339 time with its zone, such as 2026-01-31T12:00:00Z");
+  if (!absl::ParseTime(absl::RFC3339_full, text, &time, nullptr) &&
+      !absl::ParseTime("%Y-%m-%d %H:%M:%E*S%Ez", text, &time, nullptr)) {
+    reject(what, text, "an RFC 3339 time with its zone, such as 2026-01-31T12:00:00Z");
   }
   if (time < absl::UnixEpoch()) {
-    reject(name, *value, "in 1970 or later");
+    reject(what, text, "in 1970 or later");
   }
   // Times are stored in microseconds. One past the clock's range becomes its last, which is in the future too.
   return std::chrono::floor<std::chrono::microseconds>(absl::ToChronoTime(time));

@@ -72,6 +72,7 @@ struct Request {
 /// Decimal digits only. Throws InputError, naming `what`.
 std::uint64_t parse_count(std::string_view text, std::string_view what);
 SnapshotId parse_snapshot_id(std::string_view text);
+WallTime parse_time(const std::string& text, std::string_view what);
 
 /// RFC 3339 in UTC, with as many decimals as it needs.
 std::string format_time(WallTime time);

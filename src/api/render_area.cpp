@@ -59,7 +59,7 @@ class AreaWriter {
         .field("slack_mw", report_.slack_mw)
         .field("unrated_branches", report_.unrated_branches);
     write_state();
-    write_names();
+    choice_.provenance == Provenance::published ? write_names() : write_studied_names();
     find_owners();
     // Limits are not judged part of the way into an outage, and an empty list would read as secure.
     if (!choice_.last_state) {
@@ -163,6 +163,22 @@ class AreaWriter {
       write_device(row.device, row);
       json_.field("hunting", row.is_hunting);
     });
+  }
+
+  /// A study may have only some of the list, and the rest must not read as secure.
+  void write_studied_names() {
+    std::unordered_map<solver::OutageKey, bool> has_state;
+    for (const peer::OutageResult& outage : assessment_.outages()) {
+      has_state[solver::OutageKey{outage.key()}] = outage.no_solution() == peer::REASON_NONE;
+    }
+    const std::span<const solver::OutageKey> keys = solver_.keys();
+    const auto is_studied = [&](std::size_t index) { return has_state.contains(keys[index]); };
+    list("contingencies", std::views::iota(std::size_t{0}, keys.size()) | std::views::filter(is_studied),
+         [&](std::size_t index) {
+           json_.field("id", solver_.model().outages[index].id)
+               .field("key", key_name(raw(keys[index])))
+               .field("status", status_name(has_state.at(keys[index]), choice_.provenance));
+         });
   }
 
   void write_names() {

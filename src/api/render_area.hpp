@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "api/http.hpp"
+#include "api/provenance.hpp"
 #include "api/stages.hpp"
 #include "node/service/client_service.hpp"
 
@@ -15,6 +16,7 @@ struct AreaChoice {
   bool last_state = false;                        ///< The outage is a collapse, and the last state that held is wanted.
   std::optional<std::vector<std::string>> lists;  ///< Absent for all of them.
   Stage stage = Stage::instant;
+  Provenance provenance = Provenance::published;
 
   [[nodiscard]] bool has(std::string_view list) const;
 };

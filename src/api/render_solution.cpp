@@ -21,7 +21,8 @@ bool solved(const peer::OutageResult& outage) {
 bool passes(const OutageFilter& filter, const peer::OutageResult& outage) {
   const auto fits = [](const auto& wanted, const auto& actual) { return !wanted || *wanted == actual; };
   const auto& ties = outage.overloaded_ties();
-  return fits(filter.solved, solved(outage)) && fits(filter.center, CenterId{outage.center()}) &&
+  return fits(filter.solved, solved(outage)) &&
+         (filter.centers.empty() || std::ranges::count(filter.centers, CenterId{outage.center()}) > 0) &&
          fits(filter.key, solver::OutageKey{outage.key()}) && fits(filter.islanding, outage.islanding()) &&
          fits(filter.overloading, !ties.empty()) && (solved(outage) || !(filter.islanding || filter.overloading)) &&
          fits(filter.connected, connected_of(outage)) &&
@@ -37,8 +38,8 @@ void write_area(JsonWriter& json, const peer::SealedArea& area, const Membership
       .field("partial", area.partial());
 }
 
-void write_tie(JsonWriter& json, const peer::TieFlow& tie, const node::Solution& solution,
-               const Membership& membership) {
+void write_tie(JsonWriter& json, const peer::TieFlow& tie, const node::Solution& solution, const Membership& membership,
+               Provenance provenance) {
   const peer::Published& record = solution.record;
   const bool is_unsolved = std::ranges::any_of(solution.assessment.islands(), [&](const peer::Island& island) {
     return !island.de_energised() && island.no_solution() != peer::REASON_NONE &&
@@ -47,7 +48,8 @@ void write_tie(JsonWriter& json, const peer::TieFlow& tie, const node::Solution&
   // An open tie may lead to a center that had no part in the solution, and whose name comes with a later charter.
   const auto name = [&](std::uint32_t center) {
     const bool took_part = std::ranges::count(record.areas(), center, &peer::SealedArea::center) > 0;
-    return took_part ? membership.name_of(CenterId{center}) : Membership().name_of(CenterId{center});
+    return took_part || provenance == Provenance::advisory ? membership.name_of(CenterId{center})
+                                                           : Membership().name_of(CenterId{center});
   };
   const auto limit = [](double mva) { return mva > 0 ? std::optional(mva) : std::nullopt; };
   const auto if_solved = [&](double power) { return is_unsolved ? std::nullopt : std::optional(power); };
@@ -67,25 +69,26 @@ void write_tie(JsonWriter& json, const peer::TieFlow& tie, const node::Solution&
       .field("unsolved", is_unsolved);
 }
 
-void write_island(JsonWriter& json, const peer::Island& island, const Membership& membership) {
+void write_island(JsonWriter& json, const peer::Island& island, const Membership& membership, Provenance provenance) {
   const std::optional<std::string_view> reason = reason_name(island.no_solution());
   json.key("centers").array(island.members(), [&](const peer::Island::Member& member) {
     json.value(membership.name_of(CenterId{member.center()}));
   });
-  json.field("status", island.de_energised() ? "de_energised"
-                       : reason              ? "no_solution"
-                                             : "solved")
+  json.field("status", island.de_energised() ? "de_energised" : status_name(!reason, provenance))
       .field("reason", reason)
       .key("ties")
       .array(island.ties(), [&](std::uint32_t tie) { json.value(tie); });
 }
 
-void write_counts(JsonWriter& json, const peer::Assessment& assessment) {
+void write_counts(JsonWriter& json, const peer::Assessment& assessment, Provenance provenance) {
   const auto count = [&](const OutageFilter& filter) {
     return std::ranges::count_if(assessment.outages(), [&](const auto& outage) { return passes(filter, outage); });
   };
-  json.field("total", assessment.outages_size())
-      .field("solved", count({.solved = true}))
+  json.field("total", assessment.outages_size());
+  if (provenance == Provenance::advisory) {
+    json.field("solved", 0);
+  }
+  json.field(status_name(true, provenance), count({.solved = true}))
       .field("no_solution", count({.solved = false}))
       .field("unconnected", unconnected_count(assessment))
       .field("islanding", count({.islanding = true}))
@@ -97,9 +100,9 @@ void write_counts(JsonWriter& json, const peer::Assessment& assessment) {
   }
 }
 
-void write_result(JsonWriter& json, const peer::OutageResult& outage) {
+void write_result(JsonWriter& json, const peer::OutageResult& outage, Provenance provenance) {
   const auto if_solved = [&](auto value) { return solved(outage) ? std::optional(value) : std::nullopt; };
-  json.field("status", solved(outage) ? "solved" : "no_solution")
+  json.field("status", status_name(solved(outage), provenance))
       .field("reason", reason_name(outage.no_solution()))
       .field("margin", margin_of(outage))
       .field("unstudied", unstudied_name(outage))
@@ -110,12 +113,13 @@ void write_result(JsonWriter& json, const peer::OutageResult& outage) {
       .array(outage.overloaded_ties(), [&](std::uint32_t tie) { json.value(tie); });
 }
 
-void write_outage(JsonWriter& json, const peer::OutageResult& outage, bool is_settled, const Membership& membership) {
+void write_outage(JsonWriter& json, const peer::OutageResult& outage, bool is_settled, const Membership& membership,
+                  Provenance provenance) {
   json.field("key", key_name(outage.key())).field("center", membership.name_of(CenterId{outage.center()}));
-  write_result(json, outage);
+  write_result(json, outage, provenance);
   if (is_settled && solved(outage)) {
     json.key("settled").object([&] {
-      write_result(json, settled_result(outage));
+      write_result(json, settled_result(outage), provenance);
       json.field("rounds", outage.settled().rounds());
     });
   }
@@ -123,7 +127,7 @@ void write_outage(JsonWriter& json, const peer::OutageResult& outage, bool is_se
 
 }  // namespace
 
-OutageFilter read_outage_filter(const Query& query, const Membership& membership) {
+OutageFilter read_outage_filter(const Query& query, const Membership& membership, Provenance provenance) {
   OutageFilter filter{.connected = query.flag("connected"),
                       .islanding = query.flag("islanding"),
                       .overloading = query.flag("overloading"),
@@ -133,10 +137,11 @@ OutageFilter read_outage_filter(const Query& query, const Membership& membership
                       .limit = query.count("limit"),
                       .stage = read_stage(query)};
   if (const std::optional<std::string> status = query.text("status")) {
-    if (*status != "solved" && *status != "no_solution") {
+    filter.estimated = *status == "estimated" && provenance == Provenance::advisory;
+    if (!filter.estimated && *status != "solved" && *status != "no_solution") {
       throw InputError(fmt::format("status must be solved or no_solution, not \"{}\"", *status));
     }
-    filter.solved = *status == "solved";
+    filter.solved = *status != "no_solution";
   }
   filter.reason = query.text("reason");
   const auto is_wanted = [&](peer::Reason reason) { return reason_name(reason) == filter.reason; };
@@ -151,48 +156,58 @@ OutageFilter read_outage_filter(const Query& query, const Membership& membership
   if (const std::optional<std::string> name = query.text("center")) {
     std::vector<Center> centers = membership.centers;
     centers.insert(centers.end(), membership.former.begin(), membership.former.end());
-    const auto center = std::ranges::find(centers, *name, &Center::name);
-    if (center == centers.end()) {
+    for (const Center& center : centers) {
+      if (center.name == *name) {
+        filter.centers.push_back(center.id);
+      }
+    }
+    if (filter.centers.empty()) {
       throw InputError(fmt::format("the federation has no center \"{}\"", *name));
     }
-    filter.center = center->id;
   }
   return filter;
 }
 
-std::string render_solution(const node::Solution& solution, const Membership& membership) {
+void write_assessment(JsonWriter& json, const node::Solution& solution, const Membership& membership,
+                      Provenance provenance) {
   const peer::Published& record = solution.record;
+  json.field("measured_at", format_time(node::oldest_measurement(record)))
+      .field("max_tie_mismatch_pu", solution.assessment.max_tie_mismatch_pu())
+      .field("smallest_margin", smallest_margin(solution.assessment));
+  if (provenance == Provenance::published) {
+    write_combiner(json, membership, node::combiner_of(record));
+  }
+  json.key("contingencies").object([&] { write_counts(json, solution.assessment, provenance); });
+  if (solution.assessment.is_settled()) {
+    json.key("settled").object([&] {
+      write_counts(json, settled_outages(solution.assessment), provenance);
+      json.field("moving", std::ranges::count_if(solution.assessment.outages(), &peer::OutageResult::has_settled));
+    });
+  }
+  json.objects("areas", record.areas(), [&](const auto& area) { write_area(json, area, membership); });
+  json.objects("islands", solution.assessment.islands(),
+               [&](const auto& island) { write_island(json, island, membership, provenance); });
+  json.objects("ties", solution.assessment.ties(),
+               [&](const auto& tie) { write_tie(json, tie, solution, membership, provenance); });
+}
+
+std::string render_solution(const node::Solution& solution, const Membership& membership) {
   JsonWriter json;
   json.key("solution").object([&] {
-    json.field("snapshot", record.snapshot())
-        .field("digest", solution.digest.hex())
-        .field("measured_at", format_time(node::oldest_measurement(record)))
-        .field("max_tie_mismatch_pu", solution.assessment.max_tie_mismatch_pu())
-        .field("smallest_margin", smallest_margin(solution.assessment));
-    write_combiner(json, membership, node::combiner_of(record));
-    json.key("contingencies").object([&] { write_counts(json, solution.assessment); });
-    if (solution.assessment.is_settled()) {
-      json.key("settled").object([&] {
-        write_counts(json, settled_outages(solution.assessment));
-        json.field("moving", std::ranges::count_if(solution.assessment.outages(), &peer::OutageResult::has_settled));
-      });
-    }
-    json.objects("areas", record.areas(), [&](const auto& area) { write_area(json, area, membership); });
-    json.objects("islands", solution.assessment.islands(),
-                 [&](const auto& island) { write_island(json, island, membership); });
-    json.objects("ties", solution.assessment.ties(),
-                 [&](const auto& tie) { write_tie(json, tie, solution, membership); });
+    json.field("snapshot", solution.record.snapshot()).field("digest", solution.digest.hex());
+    write_assessment(json, solution, membership, Provenance::published);
   });
   return json.take() + '}';
 }
 
 std::string render_contingencies(const node::Solution& solution, const OutageFilter& filter,
-                                 const Membership& membership) {
+                                 const Membership& membership, Provenance provenance) {
+  const bool has_status = filter.solved != true || filter.estimated == (provenance == Provenance::advisory);
   const bool is_instant = filter.stage == Stage::instant;
   const peer::Assessment settled = is_instant ? peer::Assessment() : settled_outages(solution.assessment);
   std::vector<const peer::OutageResult*> matching;
   for (const peer::OutageResult& outage : (is_instant ? solution.assessment : settled).outages()) {
-    if (passes(filter, outage)) {
+    if (has_status && passes(filter, outage)) {
       matching.push_back(&outage);
     }
   }
@@ -208,7 +223,7 @@ std::string render_contingencies(const node::Solution& solution, const OutageFil
     json.field("remark", fmt::format("solution {} has no tie {}", solution.record.snapshot(), *filter.tie));
   }
   json.objects("contingencies", page, [&](const auto* outage) {
-    write_outage(json, *outage, is_instant && solution.assessment.is_settled(), membership);
+    write_outage(json, *outage, is_instant && solution.assessment.is_settled(), membership, provenance);
     if (!is_instant) {
       json.field("rounds", outage->rounds());
     }

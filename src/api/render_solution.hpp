@@ -8,6 +8,8 @@
 #include <string>
 
 #include "api/http.hpp"
+#include "api/json_writer.hpp"
+#include "api/provenance.hpp"
 #include "api/stages.hpp"
 #include "node/service/client_service.hpp"
 
@@ -15,8 +17,9 @@ namespace tieline::api {
 
 struct OutageFilter {
   std::optional<bool> solved;
+  bool estimated = false;  ///< That was asked for, in place of `solved`.
   std::optional<std::string> reason;
-  std::optional<CenterId> center;
+  std::vector<CenterId> centers;  ///< Empty for all. A center that has returned had another ID before.
   std::optional<bool> connected;
   std::optional<bool> islanding;
   std::optional<bool> overloading;  ///< Whether it overloads any tie.
@@ -28,11 +31,16 @@ struct OutageFilter {
   Stage stage = Stage::instant;
 };
 
-/// Throws InputError.
-OutageFilter read_outage_filter(const Query& query, const Membership& membership);
+/// For results that may have that provenance. Throws InputError.
+OutageFilter read_outage_filter(const Query& query, const Membership& membership,
+                                Provenance provenance = Provenance::published);
+
+/// The members that a solution and a study have in common.
+void write_assessment(JsonWriter& json, const node::Solution& solution, const Membership& membership,
+                      Provenance provenance);
 
 std::string render_solution(const node::Solution& solution, const Membership& membership);
 std::string render_contingencies(const node::Solution& solution, const OutageFilter& filter,
-                                 const Membership& membership);
+                                 const Membership& membership, Provenance provenance = Provenance::published);
 
 }  // namespace tieline::api

@@ -16,6 +16,7 @@ using node::Role;
 constexpr std::size_t most_snapshot_bytes = 32 << 20;
 constexpr std::size_t most_charter_bytes = 4 << 20;  // A card takes 0.9 kB, and 1.5 kB while its authority changes.
 constexpr std::size_t most_certificate_bytes = 16 << 10;
+constexpr std::size_t most_setting_bytes = 1 << 10;
 constexpr std::size_t most_ranks_bytes = 1 << 20;
 constexpr std::size_t most_model_bytes = 128 << 20;
 
@@ -67,6 +68,8 @@ class Router final : public Service {
       : post_(context.post),
         queues_(context),
         calls_(std::make_shared<Calls>(context, queues_)),
+        study_calls_(context.studies != nullptr ? std::make_shared<StudyCalls>(context, queues_.computed_reads)
+                                                : nullptr),
         tokens_(context.tokens) {}
 
   std::variant<Admitted, Response> admit(const Head& head) override {
@@ -126,9 +129,16 @@ class Router final : public Service {
 
   void dispatch(const Route& route, std::shared_ptr<Request> request, Respond respond) {
     node::Wanted wanted = request->wanted;
-    Task task = [calls = calls_, call = route.call, request = std::move(request), respond = std::move(respond)] {
+    Task task = [calls = calls_, study_calls = study_calls_, call = route.call, request = std::move(request),
+                 respond = std::move(respond)] {
       try {
-        ((*calls).*call)(*request, respond);
+        if (const auto* general = std::get_if<Route::Call<Calls>>(&call)) {
+          std::invoke(*general, calls, *request, respond);
+        } else if (study_calls) {
+          std::invoke(std::get<Route::Call<StudyCalls>>(call), study_calls, *request, respond);
+        } else {
+          respond(failure({node::Obstacle::unavailable, "this server has no studies"}));
+        }
       } catch (const InputError& error) {
         respond(failure({node::Obstacle::bad_input, error.what()}));
       }
@@ -143,6 +153,7 @@ class Router final : public Service {
   std::function<void(Task)> post_;
   Calls::Queues queues_;
   std::shared_ptr<Calls> calls_;
+  std::shared_ptr<StudyCalls> study_calls_;
   std::shared_ptr<const node::Tokens> tokens_;
 };
 
@@ -198,6 +209,26 @@ const std::vector<Route>& routes() {
       {"GET", "/v1/trend", Role::read, {"allow_stale", "before", "branch", "bus", "limit", "until"}, 0, &Calls::trend},
       {"GET", "/v1/events", Role::read, {"alarms"}, 0, &Calls::events, CallKind::stream},
       {"GET", "/metrics", Role::read, {}, 0, &Calls::metrics, std::nullopt},
+      {"POST", "/v1/studies", Role::submit, {}, most_snapshot_bytes, &StudyCalls::start, CallKind::write},
+      {"GET", "/v1/studies", Role::read, {"advisory", "limit", "snapshot"}, 0, &StudyCalls::list},
+      {"GET", "/v1/studies/{id}", Role::read, {"wait"}, 0, &StudyCalls::state},
+      {"GET",
+       "/v1/studies/{id}/contingencies",
+       Role::read,
+       {"status", "reason", "order", "center", "connected", "islanding", "overloading", "stage", "tie", "key", "offset",
+        "limit"},
+       0,
+       &StudyCalls::contingencies},
+      {"GET",
+       "/v1/studies/{id}/area",
+       Role::read,
+       {"contingency", "last_state", "lists", "stage"},
+       0,
+       &StudyCalls::area},
+      {"GET", "/v1/studies/{id}/differences", Role::read, {"limit", "solution", "stage"}, 0, &StudyCalls::differences},
+      {"PUT", "/v1/forecast", Role::submit, {"for"}, most_snapshot_bytes, &StudyCalls::set_forecast, CallKind::write},
+      {"GET", "/v1/advisory", Role::read, {}, 0, &StudyCalls::advisories},
+      {"PUT", "/v1/advisory", Role::submit, {}, most_setting_bytes, &StudyCalls::set_advisories, CallKind::write},
   };
   return all;
 }

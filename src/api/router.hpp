@@ -9,17 +9,21 @@
 #include "api/calls.hpp"
 #include "api/http.hpp"
 #include "api/server.hpp"
+#include "api/studies/calls.hpp"
 
 namespace tieline::api {
 
 struct Route {
+  template <typename Owner>
+  using Call = void (Owner::*)(Request&, const Respond&);
+
   std::string_view method;
   std::string_view path;           ///< {id} stands for one segment.
   std::optional<node::Role> role;  ///< Absent if it needs no token.
   std::vector<std::string_view> parameters;
   std::size_t most_body_bytes = 0;
-  void (Calls::*call)(Request&, const Respond&) = nullptr;  ///< It runs on the protocol thread.
-  std::optional<CallKind> kind = CallKind::read;            ///< As in Service::Admitted.
+  std::variant<Call<Calls>, Call<StudyCalls>> call;  ///< It runs on the protocol thread.
+  std::optional<CallKind> kind = CallKind::read;     ///< As in Service::Admitted.
 };
 
 const std::vector<Route>& routes();

@@ -16,6 +16,10 @@
 #include "node/service/client_service.hpp"
 #include "node/settings/config.hpp"
 
+namespace tieline::node {
+class StudyService;
+}
+
 namespace tieline::api {
 
 /// A replica's HTTP service for its own center's staff and programs. It runs on a thread of its own.
@@ -39,6 +43,7 @@ class Server {
     std::function<std::vector<std::string>()> disputes = [] { return std::vector<std::string>(); };
     /// See Node::trust_if_pending.
     std::function<void(const peer::Amendment&)> trust_if_pending = [](const peer::Amendment&) {};
+    node::StudyService* studies = nullptr;  ///< Without it, the calls for studies answer 503.
   };
 
   /// Listens before it returns. Throws std::runtime_error if the address cannot be used.

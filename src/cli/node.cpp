@@ -1,4 +1,5 @@
 #include "node/node.hpp"
+#include "node/service/study_service.hpp"
 
 #include <spdlog/spdlog.h>
 #include <sys/auxv.h>
@@ -128,6 +129,7 @@ std::optional<Run> serve(Run run, const std::shared_ptr<const node::Tokens>& tok
     std::ranges::move(tokens->warnings(), std::back_inserter(found));
     return found;
   };
+  node::StudyService studies(node.replica(), *service);
   const auto server = api::Server::start({.config = node.config(),
                                           .tokens = tokens,
                                           .service = *service,
@@ -139,7 +141,8 @@ std::optional<Run> serve(Run run, const std::shared_ptr<const node::Tokens>& tok
                                           .machine_warnings = warnings,
                                           .disk = [&] { return node.disk_outlook(); },
                                           .disputes = [&] { return node.disputes(); },
-                                          .trust_if_pending = std::bind_front(&node::Node::trust_if_pending, &node)});
+                                          .trust_if_pending = std::bind_front(&node::Node::trust_if_pending, &node),
+                                          .studies = &studies});
   spdlog::info("event=started pid={} url={} threads={} revision={}", getpid(), node.config().url(),
                node.config().threads, node.config().federation.membership.revision);
   std::optional<std::string> objection;

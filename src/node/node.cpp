@@ -68,7 +68,9 @@ Node::Node(NodeConfig config, store::RowsFailed rows_failed)
                 .provenance = provenance_,
                 .host = host_of(config_),
                 .former_host = former_host_of(config_),
-                .protocols = config_.protocols},
+                .protocols = config_.protocols,
+                .study_limits = {.per_minute = config_.studies_per_minute,
+                                 .threads = static_cast<int>((config_.threads + 1) / 2)}},
                {runtime_, *disk_, transport_->peers(), transport_->siblings()}) {
   metrics_.certificate_expiry_s.Set(std::chrono::system_clock::to_time_t(*expiry(config_.certificate_pem)));
   metrics_.record_position(replica_.ledger());

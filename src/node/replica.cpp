@@ -43,7 +43,14 @@ Replica::Replica(Setup setup, Ports ports)
                                      .ledger = *ledger_,
                                      .store = *store_,
                                      .model_cache = *model_cache_},
-                                    round_events())) {}
+                                    round_events())),
+      studies_(study::Studies::create({.settings = setup_.settings,
+                                       .limits = setup_.study_limits,
+                                       .rounds = *rounds_,
+                                       .ledger = *ledger_,
+                                       .store = *store_,
+                                       .model_cache = *model_cache_,
+                                       .disk = ports.disk})) {}
 
 template <typename Envelope>
 bool Replica::refuses(ReplicaId from, const Envelope& envelope) const {
@@ -108,6 +115,7 @@ ledger::Ledger::Events Replica::ledger_events() {
                   store_->witnessed();
                 }
                 rounds_->decided(entry);
+                studies_->decided(entry);
                 tell(&Observer::decided, entry);
               },
           .counted = [this](std::string_view what) { tell(&Observer::counted, what); },

@@ -17,6 +17,7 @@
 #include "round/model_cache.hpp"
 #include "round/round.hpp"
 #include "store/replicated_store.hpp"
+#include "study/studies.hpp"
 
 namespace tieline::node {
 
@@ -36,6 +37,7 @@ class Replica {
     std::uint64_t host = 0;  ///< These two are as for ReplicatedStore::create.
     std::optional<std::uint64_t> former_host;
     ledger::ProtocolRange protocols = ledger::supported_protocols();
+    study::Limits study_limits;
   };
 
   struct Ports {
@@ -85,6 +87,7 @@ class Replica {
   [[nodiscard]] store::ReplicatedStore& store() const { return *store_; }
   [[nodiscard]] round::ModelCache& model_cache() const { return *model_cache_; }
   [[nodiscard]] round::Rounds& rounds() const { return *rounds_; }
+  [[nodiscard]] study::Studies& studies() const { return *studies_; }
 
  private:
   /// Carries one part's messages in their field of an envelope.
@@ -145,6 +148,7 @@ class Replica {
   std::unique_ptr<store::ReplicatedStore> store_;
   std::unique_ptr<round::ModelCache> model_cache_;
   std::unique_ptr<round::Rounds> rounds_;
+  std::unique_ptr<study::Studies> studies_;
 };
 
 }  // namespace tieline::node

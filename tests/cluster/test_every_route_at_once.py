@@ -13,6 +13,7 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
 from http.client import HTTPException
 
+import studying
 from steps import publish
 
 from harness.federation import split
@@ -21,7 +22,7 @@ from harness.replica import wait_until
 CALLERS = 8
 
 
-def calls_for(folder, snapshot, key):
+def calls_for(folder, snapshot, key, study):
     """Each is a method, a route of the OpenAPI document, what stands for its ID, a query and a body."""
     solution = "/v1/solutions/{id}"
     reads = ["/v1/health", "/v1/status", "/v1/charter", "/v1/models/ranks", "/v1/events", "/metrics"]
@@ -36,6 +37,14 @@ def calls_for(folder, snapshot, key):
         ("POST", "/v1/approvals", "", "dry_run=true", (folder.parents[1] / "federation.toml").read_bytes()),
         ("POST", "/v1/certificates", "", "", b"no certificate"),
         ("POST", "/v1/recovery", "", "", None),
+        ("POST", "/v1/studies", "", "", b'{"snapshot": 1, "outages": [], "deadline_s": 5}'),
+        ("GET", "/v1/studies", "", "", None),
+        *(
+            ("GET", "/v1/studies/{id}" + view, study, "", None)
+            for view in ("", "/area", "/contingencies", "/differences")
+        ),
+        ("PUT", "/v1/forecast", "", "for=2200-01-01T00:00:00Z", b"table,element,field,value\n"),
+        ("PUT", "/v1/advisory", "", "", b'{"every_cycle": false}'),
     ]
 
 
@@ -56,6 +65,7 @@ def test_no_replica_fails_under_every_route_at_once(program, study, tmp_path):
         for center in federation.centers:
             federation.load_another_model(center)  # Submissions now name their model, whatever else is registered.
         keys = [outage["key"] for outage in publish(federation, 1).outages.values() if outage["status"] == "solved"]
+        studied = studying.done(federation.replicas[0], snapshot=1)["study"]
         victim, newest, done = federation.replicas[1], 1, threading.Event()
         seen = [Counter() for _ in range(CALLERS)]
 
@@ -64,7 +74,7 @@ def test_no_replica_fails_under_every_route_at_once(program, study, tmp_path):
             while not done.is_set():
                 replica = dice.choice([victim, *federation.replicas[:4]])
                 folder = tmp_path / "centers" / replica.center
-                method, route, which, query, body = dice.choice(calls_for(folder, newest, dice.choice(keys)))
+                method, route, which, query, body = dice.choice(calls_for(folder, newest, dice.choice(keys), studied))
                 try:
                     path = f"{route.format(id=which)}?{query}"
                     seen[caller][route, status_of(replica, folder, method, path, body)] += 1

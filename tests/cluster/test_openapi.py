@@ -40,8 +40,16 @@ def test_every_answer_fits_the_document(program, study, tmp_path):
             responses = document["paths"][path][method]["responses"]
             response = responses["200"] if status == 200 else document["components"]["responses"]["Refusal"]
             schema = response["content"]["application/json"]["schema"] | {"components": document["components"]}
-            Draft202012Validator(schema).validate(answer.json())
+            members = answer.json()
+            for part in schema.pop("allOf", []):  # Each is closed, so it is given only its own members.
+                names = document["components"]["schemas"][part["$ref"].rsplit("/", 1)[1]]["properties"]
+                own = {name: value for name, value in members.items() if name in names}
+                Draft202012Validator(part | {"components": document["components"]}).validate(own)
+                schema["properties"] = schema.get("properties", {}) | dict.fromkeys(names, True)
+                schema["additionalProperties"] = False
+            Draft202012Validator(schema).validate(members)
             unchecked.discard((path, method))
+            return members
 
         check("put", "/v1/snapshots/{id}", 1, f"measured_at={now()}", files[replica.center])
         check("get", "/v1/snapshots/{id}", 1)
@@ -60,6 +68,17 @@ def test_every_answer_fits_the_document(program, study, tmp_path):
         check("get", "/v1/solutions/{id}/area", query=f"contingency={islanding['key']}")
         check("post", "/v1/approvals", body=(tmp_path / "federation.toml").read_bytes())
         check("get", "/v1/charter")
+        check(
+            "put", "/v1/forecast", query="for=2200-01-01T00:00:00Z", body=federation.snapshot_files(2)[replica.center]
+        )
+        for order in ({"snapshot": 1}, {"forecast_for": "2200-01-01T00:00:00Z"}, {"absent": ["area-3"]}):
+            started = check("post", "/v1/studies", body=json.dumps({"snapshot": 2} | order).encode())["study"]
+            check("get", "/v1/studies/{id}", started, "wait=60")
+            for view in ("area", "contingencies", "differences"):
+                check("get", f"/v1/studies/{{id}}/{view}", started, status=409 if "snapshot" in order else 200)
+        check("get", "/v1/studies")
+        check("put", "/v1/advisory", body=b'{"every_cycle": false}')
+        check("get", "/v1/advisory")
         check("post", "/v1/certificates", body=(folder / "keys/replica-1.pem").read_bytes())
         check("post", "/v1/models", body=json.dumps({"case": (folder / "model.m").read_text()}).encode())
         check("get", "/v1/models/ranks")

@@ -66,6 +66,60 @@ void TappedRun::publish() {
   expect(peer::REASON_NONE);
 }
 
+std::string TappedRun::other_readings(CenterId center) const {
+  return grid::write_snapshot(study_.readings(center, 1 + (snapshot_ + 1) % MarkedStudy::snapshots),
+                              study_.models().at(center).grid, grid::Coverage::study);
+}
+
+void TappedRun::expect_done(CenterId asker, center::StudyOrder order) {
+  study::Studies& studies = federation_.replica({asker, 0})->studies();
+  order.set_snapshot(snapshot_);
+  order.set_deadline_ms(60'000);
+  studies.start(std::move(order), [](auto) {});
+  federation_.world().run_until([&] { return studies.newest_first().front().outcome != nullptr; }, 61s);
+  EXPECT_TRUE(studies.newest_first().front().is_done());
+}
+
+void TappedRun::study_changes(bool all_outages) {
+  center::StudyOrder order;
+  order.set_changes(other_readings(odd_one));
+  order.set_all_outages(all_outages);
+  const peer::Assessment published =
+      federation_.assessment_at({odd_one, 0}, federation_.outcome(snapshot_).published());
+  for (const peer::OutageResult& outage : published.outages()) {
+    if (!all_outages && CenterId{outage.center()} == odd_one && order.outages_size() < 2) {
+      order.add_outages(outage.key());
+    }
+  }
+  expect_done(odd_one, std::move(order));
+}
+
+void TappedRun::look_ahead_and_advise() {
+  const WallTime time = federation_.machine({odd_one, 0}).wall_time() + 1h;
+  for (const auto& [center, model] : study_.models()) {
+    study::Studies& studies = federation_.replica({center, 0})->studies();
+    studies.set_forecast(time, other_readings(center), [](auto) {});
+    studies.set_advisories(true, [](auto) {});
+  }
+  federation_.world().run_for(1s);
+  center::StudyOrder order;
+  order.set_forecast_for_us(study::microseconds_of(time));
+  order.set_all_outages(true);
+  expect_done(odd_one, std::move(order));
+
+  // After its restart, the first center must fetch the last equivalent from another.
+  federation_.each_replica_of(CenterId{1}, &Machine::restart);
+  EXPECT_TRUE(federation_.await_ready(60s));
+  federation_.each_replica_of(odd_one, &Machine::crash);
+  ++snapshot_;
+  for (const auto& [center, model] : study_.models()) {
+    if (center != odd_one) {
+      submit(center, {}, {});
+    }
+  }
+  expect(peer::REASON_UNREACHABLE);
+}
+
 void TappedRun::reverse_loads() {
   submit_everywhere([](grid::Model& model, grid::Snapshot& readings) {
     model.outages.clear();

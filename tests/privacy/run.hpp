@@ -31,6 +31,10 @@ class TappedRun {
   void lose_and_dispute_dc_lines();
   /// Crashes, lost disks and a power cut, mid-solve and on a lossy network.
   void survive_faults();
+  /// One center studies the last snapshot with every reading changed. It names two of its outages, or asks for all.
+  void study_changes(bool all_outages);
+  /// Every center has a forecast, and then two get advisory studies while the third is down.
+  void look_ahead_and_advise();
 
  private:
   using Edit = std::function<void(grid::Model&, grid::Snapshot&)>;
@@ -39,6 +43,8 @@ class TappedRun {
   void submit_everywhere(const Edit& edit = {}, Duration measured_ago = {});
   void submit(CenterId center, const Edit& edit, Duration measured_ago);
   void expect(peer::Reason refusal);
+  [[nodiscard]] std::string other_readings(CenterId center) const;
+  void expect_done(CenterId asker, center::StudyOrder order);
 
   const MarkedStudy& study_;
   Audit audit_;

@@ -97,6 +97,34 @@ TEST(Traffic, HoldsNoMarkOfADeviceThatMoves) {
   }
 }
 
+TEST(Traffic, HoldsNoMarkOfAStudy) {
+  MarkedStudy study(buses);
+  study.add_dc_lines();
+  TappedRun run(study, 1);
+  run.publish();
+  run.study_changes(true);
+  run.look_ahead_and_advise();
+  EXPECT_THAT(run.audit().findings(), IsEmpty());
+  for (const char* field :
+       {"StudyRequest.question", "StudyRequest.outage_question", "StudyRequest.confirm", "StudyResponse.manifest",
+        "JoinedStudy.has_forecast", "JoinedStudy.collects", "LastEquivalent.equivalent", "StudyInputs.stand_ins"}) {
+    EXPECT_TRUE(run.audit().seen().contains(field)) << field << " never crossed";
+  }
+}
+
+TEST(Traffic, OfAStudyOfChosenOutagesHasNeitherTheAskersEquivalentNorItsVerdicts) {
+  const MarkedStudy study(buses);
+  TappedRun run(study, 1);
+  run.publish();
+  run.study_changes(false);
+  EXPECT_THAT(run.audit().findings(), IsEmpty());
+  const auto& seen = run.audit().seen();
+  EXPECT_TRUE(seen.contains("StudyRequest.outage_question"));
+  EXPECT_EQ(seen.at("StudyResponse.equivalent"), MarkedStudy::centers - 1);
+  EXPECT_EQ(seen.at("JoinedStudy.outline"), MarkedStudy::centers - 1);
+  EXPECT_FALSE(seen.contains("StudyResponse.manifest"));
+}
+
 TEST(Traffic, HoldsNoMarkOfADcLine) {
   MarkedStudy study(buses);
   study.add_dc_lines();
@@ -119,6 +147,7 @@ TEST(Traffic, IsTheSameWhateverTheBusNumbersAndRows) {
   TappedRun second(renumbered, 1);
   for (TappedRun* run : {&first, &second}) {
     run->publish();
+    run->study_changes(true);
     run->split_and_lose_reference();
     run->refuse();
   }

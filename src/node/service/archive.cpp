@@ -30,25 +30,6 @@ std::shared_ptr<const solver::AreaSolver> with_physics(std::shared_ptr<const sol
                                     {present->keys().begin(), present->keys().end()}, physics);
 }
 
-/// Before 0.5.0 only the areas that an outage reached kept its share.
-std::optional<double> share_of(const peer::OutageResult& outage, std::span<const center::OutageState> states) {
-  if (outage.has_last_share()) {
-    return outage.last_share();
-  }
-  const auto found = std::ranges::find_if(states, [](const auto& state) { return state.saved().has_share(); });
-  return found == states.end() ? std::nullopt : std::optional(found->saved().share());
-}
-
-std::string_view lack_of(const peer::OutageResult& outage, peer::Reason expected) {
-  if (expected == peer::REASON_COLLAPSE) {
-    return "is not a collapse, so it has no last state that held";
-  }
-  return outage.no_solution() == peer::REASON_COLLAPSE
-             ? "has no solution, so there is no state after it; last_state=true, or show --last-state, gives the last "
-               "that held"
-             : "has no solution, so there is no state after it";
-}
-
 }  // namespace
 
 Physics physics_of(const center::Seal& seal) {
@@ -166,7 +147,7 @@ void Archive::load_results(const peer::SealedArea& area, const Subject& what, st
         }));
 }
 
-void Archive::report_outage(const SharedPart& part, int position, bool is_settled, const Answered<AreaRead>& done) {
+void Archive::report_outage(const SharedPart& part, OutagePlace place, const Answered<AreaRead>& done) {
   const SnapshotId snapshot{part->solution->record.snapshot()};
   const auto load = [&](const Answered<SharedStates>& loaded) {
     fetch(part->seal.outage_states(), {snapshot, fmt::format("the detail of solution {}'s outages", raw(snapshot))},
@@ -177,19 +158,10 @@ void Archive::report_outage(const SharedPart& part, int position, bool is_settle
             compute_answer(context_.runtime, Urgency::read, std::move(index), loaded);
           }));
   };
-  auto report = [this, part, position, is_settled, done](SharedStates states) {
-    auto rebuild = [part, position, is_settled, states = std::move(states)]() -> Answer<AreaRead> {
-      const peer::OutageResult outage = is_settled ? part->solution->assessment.outages(position).settled()
-                                                   : states->with_rotation(part->solution->assessment, position);
-      const auto state = states->find(solver::OutageKey{outage.key()});
-      if (!state) {
-        throw std::runtime_error(fmt::format("this center's state after outage {:016x} is malformed", outage.key()));
-      }
-      return AreaRead{part->solver,
-                      std::make_shared<const solver::AreaReport>(
-                          solver::report_outage(*part->solver, part->readings, part->results, outage, *state)),
-                      {part, &part->readings},
-                      share_of(outage, *state)};
+  auto report = [this, part, place, done](SharedStates states) {
+    auto rebuild = [part, place, states = std::move(states)] {
+      return read_outage({part->solver, {part, &part->readings}, part->results}, part->solution->assessment, *states,
+                         place);
     };
     compute_answer(context_.runtime, Urgency::read, std::move(rebuild), done);
   };
@@ -199,38 +171,21 @@ void Archive::report_outage(const SharedPart& part, int position, bool is_settle
 void Archive::area(const std::shared_ptr<const Solution>& solution, std::optional<solver::OutageKey> outage,
                    peer::Reason expected, const Answered<AreaRead>& done) {
   const SnapshotId snapshot{solution->record.snapshot()};
-  std::optional<int> position;
-  bool is_settled = false;
+  std::optional<OutagePlace> place;
   if (outage) {
-    const auto& outages = solution->assessment.outages();
-    const auto found = std::ranges::find_if(outages, [key = raw(*outage)](const peer::OutageResult& each) {
-      return each.key() == key || (each.has_settled() && each.settled().key() == key);
-    });
-    if (found == outages.end()) {
-      done(Refusal{Obstacle::not_found,
-                   fmt::format("solution {} has no contingency with key {:016x}", raw(snapshot), raw(*outage))});
+    auto found = locate(*outage, expected, solution->assessment, fmt::format("solution {}", raw(snapshot)));
+    if (auto* refusal = std::get_if<Refusal>(&found)) {
+      done(std::move(*refusal));
       return;
     }
-    is_settled = found->key() != raw(*outage);
-    if (const peer::OutageResult& result = is_settled ? found->settled() : *found; result.no_solution() != expected) {
-      done(Refusal{Obstacle::conflict,
-                   fmt::format("contingency {:016x}{} {}", found->key(), is_settled ? ", once its devices move," : "",
-                               lack_of(result, expected))});
-      return;
-    }
-    position = static_cast<int>(found - outages.begin());
+    place = std::get<OutagePlace>(found);
   }
-  auto report = [this, position, is_settled, done](const SharedPart& part) {
-    if (position) {
-      report_outage(part, *position, is_settled, done);
+  auto report = [this, place, done](const SharedPart& part) {
+    if (place) {
+      report_outage(part, *place, done);
       return;
     }
-    auto rebuild = [part] {
-      return AreaRead{part->solver,
-                      std::make_shared<const solver::AreaReport>(
-                          solver::report_base(*part->solver, part->readings, part->results, most_listed_violations)),
-                      {part, &part->readings}};
-    };
+    auto rebuild = [part] { return read_base_case({part->solver, {part, &part->readings}, part->results}); };
     compute_answer(context_.runtime, Urgency::read, std::move(rebuild), done);
   };
   parts_.get(

@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "node/service/answers.hpp"
+#include "node/service/area_read.hpp"
 #include "node/service/client_service.hpp"
 #include "proto/stored.pb.h"
 #include "solver/results/results.hpp"
@@ -51,8 +52,7 @@ class Archive {
   void load_part(const SharedSolution& solution, const Answered<SharedPart>& done);
   void load_results(const peer::SealedArea& area, const Subject& what, std::shared_ptr<Part> part,
                     const Answered<SharedPart>& done);
-  /// `position` is the outage's in the assessment.
-  void report_outage(const SharedPart& part, int position, bool is_settled, const Answered<AreaRead>& done);
+  void report_outage(const SharedPart& part, OutagePlace place, const Answered<AreaRead>& done);
 
   const ClientService::Context& context_;
   AnswerCache<SnapshotId, Solution> solutions_;

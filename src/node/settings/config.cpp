@@ -133,7 +133,8 @@ DataConfig data_config(const fs::path& file, const TomlTable& table, std::option
 TomlTable read_replica_settings(const fs::path& file) {
   TomlTable settings = versioned(TomlTable::read(file));
   settings.allow_only({"format", "federation", "center", "replica", "address", "data_dir", "http", "certificate",
-                       "private_key", "center_key", "tokens", "threads", "grace_s", "retention", "newest_protocol"});
+                       "private_key", "center_key", "tokens", "threads", "grace_s", "retention", "newest_protocol",
+                       "studies_per_minute"});
   return settings;
 }
 
@@ -220,6 +221,9 @@ NodeConfig read_node_config(const fs::path& file, std::optional<FederationConfig
   }
   if (table.has("grace_s")) {
     config.grace = read_seconds(table, "grace_s");
+  }
+  if (table.has("studies_per_minute")) {
+    config.studies_per_minute = static_cast<int>(table.integer("studies_per_minute", 0, 10'000));
   }
   if (table.has("newest_protocol")) {
     const std::int64_t most =

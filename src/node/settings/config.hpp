@@ -49,6 +49,7 @@ struct NodeConfig : DataConfig {
   std::string authority_pem;                                 ///< Likewise.
   std::map<Role, std::string> tokens;                        ///< As they were at the start. See Tokens.
   std::map<Role, std::filesystem::path> token_files;
+  int studies_per_minute = 120;  ///< Of each other center.
   std::chrono::milliseconds grace = std::chrono::seconds(10);
   store::Retention retention;
   /// The program's, up to the setting `newest_protocol`.

@@ -94,19 +94,26 @@ void Audit::inspect(const wire::PeerEnvelope& envelope) {
   for (const peer::Repeat& repeat : request.repeats()) {
     inspect_question(repeat.question());
   }
-  if (request.has_question()) {
-    inspect_question(request.question());
-    questions_[request.nonce()] = request.question();
+  for (const peer::Question* question :
+       {&request.question(), &request.study().question(), &request.study().outage_question()}) {
+    if (question != &peer::Question::default_instance()) {
+      inspect_question(*question);
+      questions_[request.nonce()] = *question;
+    }
   }
-  const peer::Equivalent& equivalent = envelope.round().response().equivalent();
-  expect_coarse(equivalent.slack_range(), {}, "Equivalent.slack_range");
-  for (const peer::Equivalent& other : equivalent.other_islands()) {
-    expect_coarse(other.slack_range(), {}, "Equivalent.slack_range");
+  const peer::Response& response = envelope.round().response();
+  for (const peer::Equivalent* equivalent :
+       {&response.equivalent(), &response.study().equivalent(), &response.study().last_equivalent().equivalent()}) {
+    expect_coarse(equivalent->slack_range(), {}, "Equivalent.slack_range");
+    for (const peer::Equivalent& other : equivalent->other_islands()) {
+      expect_coarse(other.slack_range(), {}, "Equivalent.slack_range");
+    }
   }
-  if (const peer::Response& response = envelope.round().response(); response.has_answer()) {
+  if (response.has_answer() || response.study().has_answer()) {
+    const peer::Answer& answer = response.has_answer() ? response.answer() : response.study().answer();
     const auto question = questions_.find(response.nonce());
-    inspect_answer(question == questions_.end() ? peer::Question::default_instance() : question->second,
-                   response.answer(), response.answer().id());
+    inspect_answer(question == questions_.end() ? peer::Question::default_instance() : question->second, answer,
+                   answer.id());
   }
 }
 

@@ -1,0 +1,194 @@
+#include "api/studies/differences.hpp"
+
+#include <algorithm>
+#include <cmath>
+#include <map>
+#include <tuple>
+
+#include "api/alarms/comparison.hpp"
+#include "api/equipment_names.hpp"
+#include "api/names.hpp"
+
+namespace tieline::api {
+namespace {
+
+/// Two solves of the same inputs differ by less.
+constexpr double least_change_mva = 0.01;
+constexpr double least_change_pu = 1e-5;
+
+struct Flow {
+  std::int32_t position = 0;  ///< In Table::branch.
+  std::complex<double> power_mva;
+  solver::Loading loading;
+  bool unsolved = false;
+
+  [[nodiscard]] double p_mw() const { return unsolved ? NAN : power_mva.real(); }
+  [[nodiscard]] double loading_percent() const { return unsolved || loading.limit <= 0 ? NAN : 100 * loading.share; }
+};
+
+std::string_view model_of(const Findings& findings) {
+  const auto& areas = findings.solution().record.areas();
+  return std::ranges::find(areas, raw(findings.area().solver->center()), &peer::SealedArea::center)->model();
+}
+
+auto subject_of(const solver::ViolationReport& violation) {
+  const solver::PassedLimit limit = violation.passed.value_or(solver::PassedLimit());
+  return std::tuple(violation.outage, violation.kind, violation.element, limit.unit, limit.at_to_end);
+}
+
+class DifferenceWriter {
+ public:
+  DifferenceWriter(const Comparison& comparison, std::uint64_t limit, const Membership& membership)
+      : comparison_(comparison), limit_(limit), membership_(membership) {}
+
+  std::string write(Provenance provenance) {
+    json_.field("snapshot", study_.solution().record.snapshot())
+        .field("center", membership_.name_of(study_.area().solver->center()))
+        .field("compared_with", published_.solution().record.snapshot())
+        .field("same_model", has_same_model_)
+        .field("unlisted", study_.report().unlisted_violations);
+    write_violations();
+    write_outages(provenance);
+    if (has_same_model_) {
+      write_branches();
+      write_buses();
+    }
+    return json_.take() + '}';
+  }
+
+ private:
+  /// The positions of the greatest `changes` that are over `least`.
+  [[nodiscard]] std::vector<std::size_t> greatest(const std::vector<double>& changes, double least) const {
+    std::vector<std::size_t> positions;
+    for (std::size_t at = 0; at < changes.size(); ++at) {
+      if (changes[at] > least) {
+        positions.push_back(at);
+      }
+    }
+    std::ranges::stable_sort(positions, std::greater{}, [&](std::size_t at) { return changes[at]; });
+    positions.resize(std::min<std::uint64_t>(positions.size(), limit_));
+    return positions;
+  }
+
+  void write_violations() {
+    std::map<decltype(subject_of({})), double> published_values;
+    for (const solver::ViolationReport* violation : published_.violations()) {
+      published_values[subject_of(*violation)] = has_same_model_ ? violation->value : NAN;
+    }
+    std::array<std::uint64_t, alarm_state_names.size()> counts{};
+    std::uint64_t not_studied = 0;
+    json_.key("violations").array(comparison_.alarms, [&](const Alarm& alarm) {
+      const std::optional<solver::OutageKey> outage = alarm.violation->outage;
+      if (outage && study_.outage(*outage) == nullptr) {
+        ++not_studied;
+      } else if (counts.at(raw(alarm.state))++ < limit_) {
+        const auto published = published_values.find(subject_of(*alarm.violation));
+        json_.object([&] { write_violation(alarm, published == published_values.end() ? NAN : published->second); });
+      }
+    });
+    json_.key("violation_counts").object([&] {
+      for (std::size_t state = 0; state < counts.size(); ++state) {
+        json_.field(alarm_state_names.at(state), counts.at(state));
+      }
+      json_.field("not_studied", not_studied);
+    });
+  }
+
+  void write_violation(const Alarm& alarm, double published_value) {
+    const std::optional<solver::OutageKey> key = alarm.violation->outage;
+    const peer::OutageResult* outage = key ? study_.outage(*key) : nullptr;
+    json_.field("change", alarm_state_names.at(raw(alarm.state)))
+        .field("why", alarm.doubt ? std::optional(doubt_names.at(raw(*alarm.doubt))) : std::nullopt)
+        .field("contingency", key ? std::optional(key_name(raw(*key))) : std::nullopt)
+        .field("center",
+               outage != nullptr ? std::optional(membership_.name_of(CenterId{outage->center()})) : std::nullopt);
+    (alarm.is_present() ? names_ : published_names_).write_violation(*alarm.violation);
+    json_.field("published_value", published_value);
+  }
+
+  void write_outages(Provenance provenance) {
+    json_.key("outages").array(study_.solution().assessment.outages(), [&](const peer::OutageResult& outage) {
+      const peer::OutageResult* published = published_.outage(solver::OutageKey{outage.key()});
+      const peer::Reason now = study_.staged(outage).no_solution();
+      const peer::Reason before =
+          published == nullptr ? peer::REASON_NONE : published_.staged(*published).no_solution();
+      if (now != before) {
+        json_.object([&] {
+          json_.field("key", key_name(outage.key()))
+              .field("center", membership_.name_of(CenterId{outage.center()}))
+              .field("status", status_name(now == peer::REASON_NONE, provenance))
+              .field("reason", reason_name(now))
+              .field("published_reason", reason_name(before));
+        });
+      }
+    });
+  }
+
+  std::vector<Flow> flows_of(const solver::AreaReport& report) {
+    std::vector<Flow> flows;
+    for (const solver::BranchReport& branch : report.branches) {
+      if (const auto position = names_.position_of(grid::Table::branch, branch.element)) {
+        flows.push_back({*position, branch.from_mva, branch.loading, branch.unsolved});
+      }
+    }
+    for (const solver::TieReport& tie : report.ties) {
+      flows.push_back({names_.position_of(tie.id), tie.power_mva, tie.loading, tie.unsolved});
+    }
+    return flows;
+  }
+
+  void write_branches() {
+    const std::vector<Flow> now = flows_of(study_.report());
+    const std::vector<Flow> before = flows_of(published_.report());
+    std::vector<double> changes(now.size());
+    std::ranges::transform(now, before, changes.begin(),
+                           [](const Flow& a, const Flow& b) { return std::abs(a.power_mva - b.power_mva); });
+    json_.objects("branches", greatest(changes, least_change_mva), [&](std::size_t at) {
+      json_.field("element", grid::number_at(model_, grid::Table::branch, now[at].position));
+      names_.write_branch(now[at].position);
+      json_.field("p_mw", now[at].p_mw())
+          .field("published_p_mw", before[at].p_mw())
+          .field("loading_percent", now[at].loading_percent())
+          .field("published_loading_percent", before[at].loading_percent());
+    });
+  }
+
+  void write_buses() {
+    const std::vector<grid::BusIndex> nodes = names_.shown_nodes();
+    const auto vm_pu = [&](const Findings& findings, const EquipmentNames& names, std::size_t at) {
+      const solver::BusReport& bus = findings.report().buses[names.bus_of(nodes[at])];
+      return bus.energised ? std::optional(bus.vm_pu) : std::nullopt;
+    };
+    std::vector<double> changes(nodes.size());
+    for (std::size_t at = 0; at < nodes.size(); ++at) {
+      changes[at] =
+          std::abs(vm_pu(study_, names_, at).value_or(0) - vm_pu(published_, published_names_, at).value_or(0));
+    }
+    json_.objects("buses", greatest(changes, least_change_pu), [&](std::size_t at) {
+      json_.field("bus", model_.buses[nodes[at]].number);
+      names_.write_node(nodes[at]);
+      json_.field("vm_pu", vm_pu(study_, names_, at)).field("published_vm_pu", vm_pu(published_, published_names_, at));
+    });
+  }
+
+  const Comparison& comparison_;
+  std::uint64_t limit_;
+  const Membership& membership_;
+  const Findings& study_ = *comparison_.now;
+  const Findings& published_ = *comparison_.before;
+  const grid::Grid& model_ = study_.area().solver->model().grid;
+  bool has_same_model_ = model_of(study_) == model_of(published_);
+  JsonWriter json_;
+  EquipmentNames names_{*study_.area().solver, *study_.area().readings, json_};
+  EquipmentNames published_names_{*published_.area().solver, *published_.area().readings, json_};
+};
+
+}  // namespace
+
+std::string render_differences(std::shared_ptr<const Findings> study, std::shared_ptr<const Findings> published,
+                               Provenance provenance, std::uint64_t limit, const Membership& membership) {
+  const Comparison comparison = compare(std::move(study), std::move(published));
+  return DifferenceWriter(comparison, limit, membership).write(provenance);
+}
+
+}  // namespace tieline::api

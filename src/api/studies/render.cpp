@@ -1,0 +1,126 @@
+#include "api/studies/render.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "api/names.hpp"
+#include "api/render_solution.hpp"
+
+namespace tieline::api {
+namespace {
+
+double age_s(std::int64_t measured_at_us, WallTime now) {
+  return std::max(0.0, std::chrono::duration<double>(now - study::time_at(measured_at_us)).count());
+}
+
+std::vector<std::string> names_of(const auto& centers, const Membership& membership) {
+  std::vector<std::string> names;
+  names.reserve(centers.size());
+  for (const std::uint32_t center : centers) {
+    names.push_back(membership.name_of(CenterId{center}));
+  }
+  return names;
+}
+
+void write_centers(JsonWriter& json, std::string_view name, const auto& centers, const Membership& membership) {
+  json.key(name).array(names_of(centers, membership), [&](const std::string& center) { json.value(center); });
+}
+
+const center::StudyOutcome& outcome_of(const study::Study& study) {
+  return study.outcome ? *study.outcome : center::StudyOutcome::default_instance();
+}
+
+std::optional<std::string_view> failure_name(const center::StudyOutcome& outcome) {
+  switch (outcome.failure()) {
+    case peer::STUDY_FAILURE_NONE:
+      return std::nullopt;
+    case peer::STUDY_FAILURE_UNREACHABLE:
+      return "unreachable";
+    case peer::STUDY_FAILURE_NO_READINGS:
+      return "no_readings";
+    case peer::STUDY_FAILURE_RATE_LIMITED:
+      return "rate_limited";
+    case peer::STUDY_FAILURE_NO_EQUIVALENT:
+      return "no_equivalent";
+    case peer::STUDY_FAILURE_NO_BASE_CASE:
+      return reason_name(outcome.base_case_refusal());
+    case peer::STUDY_FAILURE_BAD_READINGS:
+      return "bad_readings";
+    default:
+      return "late";
+  }
+}
+
+}  // namespace
+
+std::string describe_lack(const study::Study& study, const Membership& membership) {
+  const center::StudyOutcome& outcome = outcome_of(study);
+  const std::string centers = fmt::format("{}", fmt::join(names_of(outcome.failed_at(), membership), ", "));
+  switch (outcome.failure()) {
+    case peer::STUDY_FAILURE_NONE:
+      return "it is still pending";
+    case peer::STUDY_FAILURE_UNREACHABLE:
+      return fmt::format("no replica of {} answers; an advisory study can do without a center that it names as absent",
+                         centers);
+    case peer::STUDY_FAILURE_NO_READINGS:
+      return fmt::format(
+          "{} has no readings for snapshot {}; an advisory study can do without a center that it names as absent",
+          centers, study.order->snapshot());
+    case peer::STUDY_FAILURE_RATE_LIMITED:
+      return fmt::format("{} takes part in no more of this center's studies in this minute", centers);
+    case peer::STUDY_FAILURE_NO_EQUIVALENT:
+      return fmt::format("no replica that takes part has solved a snapshot with {} since it started",
+                         centers.empty() ? "the absent centers" : centers);
+    case peer::STUDY_FAILURE_NO_BASE_CASE:
+      return fmt::format("its base case has no solution ({})", failure_name(outcome).value_or(""));
+    case peer::STUDY_FAILURE_BAD_READINGS:
+      return fmt::format("the forecast of {} does not fit its model and readings in this study", centers);
+    default:
+      return "it was not finished by its deadline; live snapshots and earlier studies go first";
+  }
+}
+
+void write_study_marks(JsonWriter& json, const study::Study& study, WallTime now, const Membership& membership) {
+  const peer::StudyInputs& inputs = outcome_of(study).inputs();
+  const auto oldest = std::ranges::min_element(inputs.areas(), {}, &peer::SealedArea::measured_at_us);
+  json.field("study", node::study_name(study.id()))
+      .field("age_s",
+             oldest == inputs.areas().end() ? std::nullopt : std::optional(age_s(oldest->measured_at_us(), now)))
+      .field("advisory", study.is_advisory());
+  write_centers(json, "absent", study.order->absent(), membership);
+  json.key("equivalent_age_s").object([&] {
+    for (const std::uint32_t center : study.order->absent()) {
+      const auto found = std::ranges::find(inputs.stand_ins(), center, &peer::StudyInputs::StandIn::center);
+      // A center's name has no character that needs escaping.
+      json.field(membership.name_of(CenterId{center}),
+                 found == inputs.stand_ins().end() ? std::nullopt : std::optional(age_s(found->measured_at_us(), now)));
+    }
+  });
+  const center::StudyOrder& order = *study.order;
+  json.field("forecast_for", order.has_forecast_for_us()
+                                 ? std::optional(format_time(study::time_at(order.forecast_for_us())))
+                                 : std::nullopt);
+  write_centers(json, "without_forecast", inputs.without_forecast(), membership);
+}
+
+void write_study(JsonWriter& json, const study::Study& study, const node::StudyResult* result, WallTime now,
+                 const Membership& membership) {
+  const center::StudyOrder& order = *study.order;
+  write_study_marks(json, study, now, membership);
+  json.field("state", !study.outcome ? "pending" : (study.has_failed() ? "failed" : "done"))
+      .field("snapshot", order.snapshot())
+      .field("asked_at", format_time(study::time_at(order.asked_at_us())))
+      .field("automatic", order.automatic())
+      .field("has_changes", !order.changes().empty())
+      .field("chosen_outages", order.all_outages() ? std::nullopt : std::optional(order.outages_size()))
+      .field("reason", failure_name(outcome_of(study)))
+      .field("message", study.has_failed() ? std::optional(describe_lack(study, membership)) : std::nullopt);
+  write_centers(json, "failed_at", outcome_of(study).failed_at(), membership);
+  if (result != nullptr) {
+    json.field("changes", order.changes());
+    write_assessment(json, result->solution, membership, provenance_of(study));
+  }
+}
+
+}  // namespace tieline::api

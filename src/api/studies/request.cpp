@@ -1,0 +1,122 @@
+#include "api/studies/request.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <charconv>
+#include <nlohmann/json.hpp>
+
+#include "api/http.hpp"
+
+namespace tieline::api {
+namespace {
+
+using Json = nlohmann::json;
+
+/// A member that is null counts as left out.
+Json read_object(const std::string& body, std::initializer_list<std::string_view> members) {
+  const std::string form = fmt::format("the body must be a JSON object with {}", fmt::join(members, ", "));
+  const auto shallow = [&](int depth, Json::parse_event_t /*event*/, Json& /*parsed*/) {
+    if (depth > 2) {
+      throw InputError(form);
+    }
+    return true;
+  };
+  Json json = Json::parse(body, shallow, false);
+  if (!json.is_object()) {
+    throw InputError(form);
+  }
+  Json given = Json::object();
+  for (const auto& [name, value] : json.items()) {
+    if (std::ranges::count(members, name) == 0) {
+      throw InputError(fmt::format("{}, but \"{}\" is unknown", form, name));
+    }
+    if (!value.is_null()) {
+      given[name] = std::move(value);
+    }
+  }
+  return given;
+}
+
+std::string text_in(const Json& json, const char* name, std::string_view expected) {
+  if (!json.at(name).is_string()) {
+    throw InputError(fmt::format("{} must be {}", name, expected));
+  }
+  return json.at(name);
+}
+
+std::vector<std::string> texts_in(const Json& json, const char* name, std::string_view expected) {
+  const Json& list = json.at(name);
+  if (!list.is_array() || !std::all_of(list.begin(), list.end(), std::mem_fn(&Json::is_string))) {
+    throw InputError(fmt::format("{} must be {}", name, expected));
+  }
+  return list;
+}
+
+CenterId absent_center(const std::string& name, const Membership& membership, CenterId own) {
+  const auto center = std::ranges::find(membership.centers, name, &Center::name);
+  if (center == membership.centers.end()) {
+    throw InputError(fmt::format("absent: the federation has no center \"{}\"", name));
+  }
+  if (center->id == own) {
+    throw InputError(fmt::format("absent: {} is this center, and a study cannot do without the one that asks", name));
+  }
+  return center->id;
+}
+
+std::chrono::milliseconds deadline_in(const Json& seconds) {
+  const std::chrono::duration<double> asked(seconds.is_number() ? seconds.get<double>() : 0);
+  if (asked < std::chrono::seconds(1) || asked > study::longest_deadline) {
+    throw InputError(
+        fmt::format("deadline_s must be from 1 to {} seconds", study::longest_deadline / std::chrono::seconds(1)));
+  }
+  return std::chrono::round<std::chrono::milliseconds>(asked);
+}
+
+}  // namespace
+
+node::StudyRequest read_study_request(const std::string& body, const Membership& membership, CenterId own) {
+  const Json json = read_object(body, {"snapshot", "changes", "outages", "absent", "forecast_for", "deadline_s"});
+  if (!json.contains("snapshot")) {
+    throw InputError("snapshot is required: the ID of the snapshot that the study starts from");
+  }
+  node::StudyRequest request{.snapshot = parse_snapshot_id(json["snapshot"].dump())};
+  if (json.contains("changes")) {
+    request.changes = text_in(json, "changes", "text: rows as in a snapshot's file, with the header");
+    // Unlike a file, a JSON text cannot have been cut off inside its last number.
+    request.changes += request.changes.empty() || request.changes.ends_with('\n') ? "" : "\n";
+  }
+  if (json.value("outages", Json("all")) != "all") {
+    request.outages = texts_in(json, "outages", "\"all\", or a list of this center's outage IDs as text");
+  }
+  if (json.contains("absent")) {
+    for (const std::string& name : texts_in(json, "absent", "a list of centers' names")) {
+      request.absent.push_back(absent_center(name, membership, own));
+    }
+  }
+  if (json.contains("forecast_for")) {
+    request.forecast_for = parse_time(text_in(json, "forecast_for", "an RFC 3339 time"), "forecast_for");
+  }
+  if (json.contains("deadline_s")) {
+    request.deadline = deadline_in(json["deadline_s"]);
+  }
+  return request;
+}
+
+bool read_advisory_setting(const std::string& body) {
+  const Json setting = read_object(body, {"every_cycle"}).value("every_cycle", Json());
+  if (!setting.is_boolean()) {
+    throw InputError("every_cycle must be true or false");
+  }
+  return setting;
+}
+
+study::StudyId parse_study_id(std::string_view text) {
+  std::uint64_t id = 0;
+  if (text.size() != 2 * sizeof id || std::from_chars(text.begin(), text.end(), id, 16).ptr != text.end()) {
+    throw InputError(fmt::format("a study's ID has 16 hexadecimal digits, not \"{}\"", text));
+  }
+  return study::StudyId{id};
+}
+
+}  // namespace tieline::api

@@ -1,0 +1,225 @@
+#include "node/service/study_service.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <set>
+#include <unordered_map>
+
+#include "node/replica.hpp"
+#include "node/service/area_read.hpp"
+#include "study/inputs.hpp"
+
+namespace tieline::node {
+namespace {
+
+std::set<solver::OutageKey> keys_of(const std::vector<std::string>& ids, const solver::AreaSolver& solver) {
+  std::unordered_map<std::string_view, solver::OutageKey> known;
+  for (auto key = solver.keys().begin(); const grid::Outage& outage : solver.model().outages) {
+    known.emplace(outage.id, *key++);
+  }
+  std::set<solver::OutageKey> keys;
+  for (const std::string& id : ids) {
+    const auto found = known.find(id);
+    if (found == known.end()) {
+      throw InputError(
+          fmt::format("outages: this center's list has no outage \"{}\"; a study can name only its own "
+                      "center's, or ask for \"all\"",
+                      id));
+    }
+    keys.insert(found->second);
+  }
+  return keys;
+}
+
+center::StudyOrder order_for(const StudyRequest& request, study::Inputs inputs) {
+  inputs.apply(request.changes, "changes");
+  center::StudyOrder order;
+  order.set_snapshot(raw(request.snapshot));
+  if (request.forecast_for) {
+    order.set_forecast_for_us(study::microseconds_of(*request.forecast_for));
+  }
+  order.set_changes(request.changes);
+  order.set_all_outages(!request.outages);
+  for (const solver::OutageKey key : keys_of(request.outages.value_or(std::vector<std::string>()), *inputs.solver)) {
+    order.add_outages(raw(key));
+  }
+  for (const CenterId center : std::set(request.absent.begin(), request.absent.end())) {
+    order.add_absent(raw(center));
+  }
+  order.set_deadline_ms(request.deadline.count());
+  return order;
+}
+
+std::function<void(study::Studies::Kept)> receipt(std::string_view what, Answered<std::monostate> done) {
+  return [what, done = std::move(done)](study::Studies::Kept kept) {
+    if (kept == study::Studies::Kept::yes) {
+      done(std::monostate());
+    } else if (kept == study::Studies::Kept::no_room) {
+      done(
+          Refusal{Obstacle::too_large, "this center holds too many forecasts; each is dropped an hour after its time"});
+    } else {
+      done(Refusal{Obstacle::unavailable,
+                   fmt::format("no majority of this center's replicas has taken {}; send it again", what)});
+    }
+  };
+}
+
+}  // namespace
+
+std::string study_name(study::StudyId id) {
+  return fmt::format("{:016x}", raw(id));
+}
+
+StudyService::StudyService(Replica& replica, const ClientService& service)
+    : replica_(replica), service_(service), results_(replica.runtime(), 2) {}
+
+void StudyService::inputs(SnapshotId snapshot, const Answered<SharedInputs>& done) {
+  if (!service_.healthy()) {
+    done(not_caught_up());
+    return;
+  }
+  const auto load = [this, snapshot, done](store::Saved synced) {
+    replica_.studies().inputs(snapshot, [snapshot, done, synced](SharedInputs inputs) {
+      if (inputs) {
+        done(std::move(inputs));
+      } else if (synced == store::Saved::yes) {
+        done(Refusal{Obstacle::not_found,
+                     fmt::format("this center has no readings for snapshot {}: none were confirmed, or they are gone",
+                                 raw(snapshot))});
+      } else {
+        done(Refusal{Obstacle::unavailable,
+                     fmt::format("this replica has no readings for snapshot {}, and no majority of its center answers",
+                                 raw(snapshot))});
+      }
+    });
+  };
+  // A sibling may have confirmed it a moment ago.
+  replica_.store().submission_of(snapshot) ? load(store::Saved::yes) : replica_.store().sync_with_siblings(load);
+}
+
+void StudyService::start(StudyRequest request, const Answered<study::Study>& done) {
+  const auto start = [this, done](center::StudyOrder order) {
+    replica_.studies().start(std::move(order), [this, done](std::optional<study::StudyId> id) {
+      id ? find(*id, {}, done)
+         : done(Refusal{Obstacle::unavailable, "too many of this center's studies are pending; wait for some to end"});
+    });
+  };
+  const SnapshotId snapshot = request.snapshot;
+  inputs(snapshot, then<SharedInputs>(done, [this, request = std::move(request), start, done](SharedInputs inputs) {
+           compute_answer(
+               replica_.runtime(), Urgency::read,
+               [request, inputs = std::move(inputs)] { return order_for(request, *inputs); },
+               then<center::StudyOrder>(done, start));
+         }));
+}
+
+void StudyService::find(study::StudyId id, Duration wait, const Answered<study::Study>& done) {
+  if (!service_.healthy()) {
+    done(not_caught_up());
+    return;
+  }
+  replica_.studies().find(id, wait, [id, done](study::Study study, bool all_answered) {
+    if (study.order) {
+      done(std::move(study));
+    } else if (all_answered) {
+      done(Refusal{Obstacle::not_found,
+                   fmt::format("this center has no study {}; only the latest are kept, and none outlasts a stop of all "
+                               "its replicas",
+                               study_name(id))});
+    } else {
+      done(Refusal{Obstacle::unavailable, fmt::format("no replica in reach has study {} now", study_name(id))});
+    }
+  });
+}
+
+Answer<std::vector<study::Study>> StudyService::newest_first() const {
+  if (!service_.healthy()) {
+    return not_caught_up();
+  }
+  return replica_.studies().newest_first();
+}
+
+void StudyService::result(const study::Study& study, Answered<SharedResult> done) {
+  const auto load = [&](const Answered<SharedResult>& loaded) {
+    const auto& areas = study.outcome->inputs().areas();
+    const auto own = std::ranges::find(areas, raw(replica_.setup().self.center), &peer::SealedArea::center);
+    const std::optional<Digest> model = own == areas.end() ? std::nullopt : Digest::from_bytes(own->model());
+    replica_.model_cache().load_to_read(model.value_or(Digest()), [this, study, loaded](auto solver) {
+      const auto decode = [study, solver = std::move(solver)]() -> Answer<SharedResult> {
+        if (!solver) {
+          return Refusal{Obstacle::unavailable, "no replica in reach has this study's model now"};
+        }
+        const auto result = std::make_shared<StudyResult>();
+        result->study = study;
+        result->solver = solver;
+        result->readings = grid::decode_snapshot(study.outcome->readings());
+        result->solution.record.set_snapshot(study.order->snapshot());
+        *result->solution.record.mutable_areas() = study.outcome->inputs().areas();
+        require(result->solution.assessment.ParseFromString(study.outcome->assessment()) &&
+                    result->results.ParseFromString(study.outcome->results()),
+                "a study's results can be read");
+        return result;
+      };
+      compute_answer(replica_.runtime(), Urgency::read, decode, loaded);
+    });
+  };
+  results_.get(study.id(), load, std::move(done));
+}
+
+void StudyService::area(SharedResult result, std::optional<solver::OutageKey> outage, peer::Reason expected,
+                        Answered<AreaRead> done) {
+  auto report = [result = std::move(result), outage, expected]() -> Answer<AreaRead> {
+    const AreaSource source{result->solver, {result, &result->readings}, result->results};
+    if (!outage) {
+      return read_base_case(source);
+    }
+    const peer::Assessment& assessment = result->solution.assessment;
+    const auto place = locate(*outage, expected, assessment, "study " + study_name(result->study.id()));
+    if (const auto* refusal = std::get_if<Refusal>(&place)) {
+      return *refusal;
+    }
+    const solver::StateIndex states({result->study.outcome, &result->study.outcome->states()}, assessment.outages());
+    return read_outage(source, assessment, states, std::get<OutagePlace>(place));
+  };
+  compute_answer(replica_.runtime(), Urgency::read, std::move(report), std::move(done));
+}
+
+void StudyService::set_forecast(WallTime time, std::string rows, const Answered<std::monostate>& done) {
+  const std::optional<ledger::Entry> latest = replica_.ledger().latest_published();
+  if (!service_.healthy()) {
+    done(not_caught_up());
+  } else if (time < replica_.runtime().wall_time()) {
+    done(Refusal{Obstacle::bad_input, "a forecast is for a time that is still to come", true});
+  } else if (!latest) {
+    done(Refusal{Obstacle::conflict, "a forecast is laid over a snapshot, and none has been published yet"});
+  } else {
+    const auto keep = [this, time, done](std::string checked) {
+      replica_.studies().set_forecast(time, std::move(checked), receipt("the forecast", done));
+    };
+    const auto check = [this, rows = std::move(rows), keep, done](const SharedInputs& inputs) {
+      const auto checked = [rows, inputs] {
+        study::Inputs(*inputs).apply(rows, "the forecast");
+        return rows;
+      };
+      compute_answer(replica_.runtime(), Urgency::read, checked, then<std::string>(done, keep));
+    };
+    inputs(SnapshotId{latest->record.published().snapshot()}, then<SharedInputs>(done, check));
+  }
+}
+
+void StudyService::advisories(const Answered<bool>& done) {
+  if (!service_.healthy()) {
+    done(not_caught_up());
+    return;
+  }
+  replica_.studies().advisories([done](std::optional<bool> wanted) {
+    wanted ? done(*wanted) : done(Refusal{Obstacle::unavailable, "no majority of this center's replicas answered"});
+  });
+}
+
+void StudyService::set_advisories(bool wanted, const Answered<std::monostate>& done) {
+  service_.healthy() ? replica_.studies().set_advisories(wanted, receipt("the setting", done)) : done(not_caught_up());
+}
+
+}  // namespace tieline::node

@@ -1,0 +1,70 @@
+#pragma once
+
+// What a center's clients can do with studies at one replica. Like ClientService, it is protocol code.
+
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "node/service/answers.hpp"
+#include "solver/results/results.hpp"
+#include "study/studies.hpp"
+
+namespace tieline::node {
+
+struct StudyRequest {
+  SnapshotId snapshot{};
+  std::optional<WallTime> forecast_for;
+  std::string changes;
+  std::optional<std::vector<std::string>> outages;  ///< This center's IDs. Without it, those of every center.
+  std::vector<CenterId> absent;
+  std::chrono::milliseconds deadline = study::usual_deadline;
+};
+
+/// A study that is done, in the form in which a published solution is read.
+struct StudyResult {
+  study::Study study;
+  Solution solution;  ///< Its record names only the snapshot and the inputs, and it has no digest.
+  std::shared_ptr<const solver::AreaSolver> solver;
+  grid::Snapshot readings;
+  center::AreaResults& results = *google::protobuf::Arena::CreateMessage<center::AreaResults>(&solution.arena);
+};
+
+class StudyService {
+ public:
+  using SharedResult = std::shared_ptr<const StudyResult>;
+
+  StudyService(Replica& replica, const ClientService& service);
+
+  /// Refuses what does not fit this center's model. What other centers make of it shows in the study's outcome.
+  void start(StudyRequest request, const Answered<study::Study>& done);
+  /// Holds the answer for up to `wait` while the study is pending.
+  void find(study::StudyId id, Duration wait, const Answered<study::Study>& done);
+  [[nodiscard]] Answer<std::vector<study::Study>> newest_first() const;
+
+  /// For a study that is done.
+  void result(const study::Study& study, Answered<SharedResult> done);
+  /// As ClientService::area and, if a collapse is `expected`, ClientService::last_state.
+  void area(SharedResult result, std::optional<solver::OutageKey> outage, peer::Reason expected,
+            Answered<AreaRead> done);
+
+  /// The rows are checked against the model of the latest solution.
+  void set_forecast(WallTime time, std::string rows, const Answered<std::monostate>& done);
+  void advisories(const Answered<bool>& done);
+  void set_advisories(bool wanted, const Answered<std::monostate>& done);
+
+ private:
+  using SharedInputs = std::shared_ptr<const study::Inputs>;
+
+  void inputs(SnapshotId snapshot, const Answered<SharedInputs>& done);
+
+  Replica& replica_;
+  const ClientService& service_;
+  AnswerCache<study::StudyId, StudyResult> results_;
+};
+
+/// As clients see it.
+std::string study_name(study::StudyId id);
+
+}  // namespace tieline::node

@@ -1,0 +1,1 @@
+tieline_library(study tieline_round)

@@ -1,0 +1,49 @@
+#pragma once
+
+#include <map>
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "round/round.hpp"
+#include "study/jobs.hpp"
+
+namespace tieline::study {
+
+/// The order of a cycle's advisory study.
+center::StudyOrder advisory_order(StudyId id, SnapshotId snapshot, std::span<const std::uint32_t> absent,
+                                  const Settings& settings);
+
+/// Whether the note under Notes::advisory_key asks for one in every cycle.
+inline bool asks_for_advisories(const Notes::Note& note) {
+  return note && !note->value().empty();
+}
+
+/// Starts an advisory study for each snapshot that lacks other centers, while this center wants that. All centers that
+/// want it come to the same order, and take turns, so that the first conducts it for the others too.
+class AdvisorySchedule {
+ public:
+  AdvisorySchedule(const Context& context, Notes& notes, Jobs& jobs) : context_(context), notes_(notes), jobs_(jobs) {}
+
+  [[nodiscard]] bool is_wanted() const { return asks_for_advisories(notes_.local(Notes::advisory_key)); }
+  /// A center that is known to be down need not be awaited until the deadline.
+  void review(const std::vector<round::Pending>& pending);
+  void decided(const peer::Record& record);
+
+ private:
+  enum class Occasion : std::uint8_t { known_down, refusal };
+
+  [[nodiscard]] Duration turn() const;
+  void plan(SnapshotId snapshot, std::vector<std::uint32_t> absent, Occasion occasion);
+  void start(const center::StudyOrder& order);
+
+  const Context& context_;
+  round::SolveHost& host_ = context_.host;
+  Notes& notes_;
+  Jobs& jobs_;
+  /// The undecided snapshots that this run has seen. One for which a study is planned has that plan's scope.
+  std::map<SnapshotId, std::optional<Scope>> watched_;
+  Scope scope_{host_.runtime};
+};
+
+}  // namespace tieline::study

@@ -1,0 +1,253 @@
+#include "study/conductor.hpp"
+
+#include <algorithm>
+
+#include "round/base_summary.hpp"
+#include "round/suspects.hpp"
+#include "study/stand_in.hpp"
+
+namespace tieline::study {
+namespace {
+
+/// Longer than a restart of a center's only replica takes.
+constexpr Duration unreachable_after = std::chrono::seconds(5);
+
+peer::Stamp fresh_stamp(Runtime& runtime) {
+  peer::Stamp stamp;
+  stamp.set_attempt(runtime.random() | 1);  // Calls between siblings have none.
+  return stamp;
+}
+
+}  // namespace
+
+center::StudyOutcome failed(peer::StudyFailure failure, const std::set<CenterId>& centers) {
+  center::StudyOutcome outcome;
+  outcome.set_failure(failure);
+  for (const CenterId center : centers) {
+    outcome.add_failed_at(raw(center));
+  }
+  return outcome;
+}
+
+Conductor::Conductor(const Context& context, Runtime& runtime, Order order, Instant deadline, Events events)
+    : context_(context),
+      order_(std::move(order)),
+      events_(std::move(events)),
+      lost_([this] {
+        if (end()) {
+          events_.lost();
+        }
+      }),
+      delegates_(host_, runtime, fresh_stamp(runtime), lost_) {
+  for (const Center& center : host_.membership.centers) {
+    if (center.id == host_.self.center || std::ranges::count(order_->absent(), raw(center.id)) == 0) {
+      heard_at_[center.id] = runtime.now();
+      invite(center, deadline);
+    }
+  }
+}
+
+// One center's studies go to the same replica of another, which can therefore count them.
+void Conductor::invite(const Center& center, Instant deadline) {
+  Calls::Call call{.center = center.id,
+                   .preferred = center.id == host_.self.center ? host_.self.index : raw(host_.self.center),
+                   .done = [this](const Result& result) { take(result); },
+                   .lost = [this, id = center.id] { finish(failed(peer::STUDY_FAILURE_NO_READINGS, {id})); }};
+  peer::JoinStudy& join = *call.request.mutable_common()->mutable_study()->mutable_join();
+  join.set_study(order_->id());
+  join.set_snapshot(order_->snapshot());
+  if (order_->has_forecast_for_us()) {
+    join.set_forecast_for_us(order_->forecast_for_us());
+  }
+  join.set_time_left_ms(std::chrono::ceil<std::chrono::milliseconds>(deadline - host_.runtime.now()).count());
+  join.set_settings(context_.settings_digest());
+  if (order_->automatic()) {
+    *join.mutable_shared_without() = order_->absent();
+  }
+  host_.calls.start(delegates_.scope(), stamp(), std::move(call));
+}
+
+void Conductor::take(const Result& joined) {
+  const peer::JoinedStudy& content = joined->common().study().joined();
+  const CenterId center = joined.from().center;
+  if (content.failure() == peer::STUDY_FAILURE_BUSY) {
+    lost_();
+  } else if (content.failure() != peer::STUDY_FAILURE_NONE) {
+    finish(failed(content.failure(), {center}));
+  } else {
+    delegates_.appoint(center, joined.from());
+    joined_[center] = joined.keep(content);
+  }
+  if (joined_.size() < heard_at_.size()) {
+    return;
+  }
+  for (const auto& [id, each] : joined_) {
+    outlines_[id] = each->outline();
+    (*inputs_.add_areas() = each->inputs()).set_center(raw(id));
+    if (order_->has_forecast_for_us() && !each->has_forecast()) {
+      inputs_.add_without_forecast(raw(id));
+    }
+  }
+  joined_.size() == host_.membership.centers.size() ? solve_base_case() : fetch_last_equivalents();
+}
+
+// All come from one replica, so that two absent neighbours agree on the ties between them.
+void Conductor::fetch_last_equivalents() {
+  const auto freshness = [this](const auto& each) {
+    return std::pair(each.second->last_solved(), each.first == host_.self.center);
+  };
+  const ReplicaId holder = delegates_.all().at(std::ranges::max_element(joined_, {}, freshness)->first);
+  solver::PerCenter<peer::StudyRequest> requests;
+  for (const Center& center : host_.membership.centers) {
+    if (!joined_.contains(center.id)) {
+      delegates_.appoint(center.id, holder);
+      requests[center.id].mutable_last_equivalent();
+    }
+  }
+  delegates_.gather(std::move(requests), [this](const Delegates::Responses& last) { stand_in(last); });
+}
+
+void Conductor::stand_in(const Delegates::Responses& last) {
+  std::set<CenterId> unknown;
+  for (const auto& [center, response] : last) {
+    if (!response->has_last_equivalent()) {
+      unknown.insert(center);
+    }
+    peer::StudyInputs::StandIn& named = *inputs_.add_stand_ins();
+    named.set_center(raw(center));
+    named.set_snapshot(response->last_equivalent().snapshot());
+    named.set_measured_at_us(response->last_equivalent().measured_at_us());
+  }
+  if (!unknown.empty()) {
+    finish(failed(peer::STUDY_FAILURE_NO_EQUIVALENT, unknown));
+    return;
+  }
+  const auto build = [last, present = outlines_, physics = context_.settings.physics] {
+    solver::PerCenter<peer::LastEquivalent> absent;
+    for (const auto& [center, response] : last) {
+      absent[center] = response->last_equivalent();
+    }
+    return stand_ins(absent, present, physics);
+  };
+  const auto install = [this](solver::PerCenter<StandIn> built) {
+    if (Participant* own = enter(State::standing_in)) {
+      for (auto& [center, each] : built) {
+        outlines_[center] = std::move(each.outline);
+        own->answer_for(center, std::move(each.area_case));
+        delegates_.appoint(center, host_.self);
+      }
+      solve_base_case();
+    }
+  };
+  delegates_.scope().compute(Urgency::long_chain, build, install, host_.refusing("an equivalent", [this] {
+    finish(failed(peer::STUDY_FAILURE_NO_EQUIVALENT));
+  }));
+}
+
+void Conductor::solve_base_case() {
+  const Participant* own = enter(State::base_case);
+  if (own == nullptr) {
+    return;
+  }
+  const auto stepped = [this](solver::Step& step, solver::AnswerId, const std::optional<std::string>&) {
+    if (step.base) {
+      step.base->refusal() == peer::REASON_NONE ? spread(*step.base) : refuse(*step.base);
+    }
+  };
+  delegates_.scope().compute(
+      Urgency::long_chain,
+      [outlines = outlines_, settings = context_.settings, cancellation = own->cancellation()] {
+        return solver::conduct_base(outlines, settings.physics, cancellation, settings.precedence);
+      },
+      [this, stepped](auto driver) { delegates_.drive(std::move(driver), true, stepped); },
+      host_.refusing("an outline", lost_));
+}
+
+void Conductor::refuse(const peer::BaseResult& result) {
+  std::set<CenterId> suspects;
+  for (const auto& [center, outline] : outlines_) {
+    suspects.merge(round::parties_to(result, center, outline));
+  }
+  for (const std::uint32_t center : result.suspect_centers()) {
+    suspects.insert(CenterId{center});
+  }
+  center::StudyOutcome outcome = failed(peer::STUDY_FAILURE_NO_BASE_CASE, suspects);
+  outcome.set_base_case_refusal(result.refusal());
+  *outcome.mutable_inputs() = inputs_;
+  finish(std::move(outcome));
+}
+
+void Conductor::spread(const peer::BaseResult& result) {
+  Participant* own = enter(State::outages);
+  if (own == nullptr) {
+    return;
+  }
+  own->collect(delegates_.scope().guard([this](center::StudyOutcome outcome) { finish(std::move(outcome)); }));
+  std::vector<const peer::Outline*> outlines;
+  outlines.reserve(outlines_.size());
+  for (const auto& [center, outline] : outlines_) {
+    outlines.push_back(&outline);
+  }
+  peer::StudyBase brief;
+  *brief.mutable_result() = round::summary(result, outlines).result();
+  brief.set_all_outages(order_->all_outages());
+  for (const auto& [center, joined] : joined_) {
+    (*brief.mutable_delegates())[raw(center)] = delegates_.all().at(center).index;
+  }
+  solver::PerCenter<peer::StudyRequest> requests;
+  for (const auto& [center, joined] : joined_) {
+    peer::StudyBase& base = *requests[center].mutable_base() = brief;
+    if (center == host_.self.center || (order_->automatic() && joined->collects())) {
+      *base.mutable_result() = result;
+      *base.mutable_inputs() = inputs_;
+    }
+  }
+  delegates_.gather(std::move(requests), [](const Delegates::Responses&) {});
+}
+
+Participant* Conductor::enter(State state) {
+  Participant* own = events_.participant(stamp());
+  if (state_ == State::ended || own == nullptr || own->has_ended()) {
+    lost_();
+    return nullptr;
+  }
+  state_ = state;
+  return own;
+}
+
+void Conductor::serve(const Duty& duty) {
+  state_ == State::ended ? respond(host_, duty) : awaiting_end_.push_back(duty);
+}
+
+void Conductor::tick() {
+  const Instant now = host_.runtime.now();
+  std::set<CenterId> unreachable;
+  for (auto& [center, heard_at] : heard_at_) {
+    if (std::ranges::any_of(host_.membership.replicas_of(center),
+                            [this](ReplicaId replica) { return host_.liveness.trusted(replica); })) {
+      heard_at = now;
+    } else if (now - heard_at > unreachable_after) {
+      unreachable.insert(center);
+    }
+  }
+  if (!unreachable.empty()) {
+    finish(failed(peer::STUDY_FAILURE_UNREACHABLE, unreachable));
+  } else if (state_ != State::joining) {
+    enter(state_);
+  }
+}
+
+void Conductor::finish(center::StudyOutcome outcome) {
+  if (end()) {
+    events_.finished(std::move(outcome));
+  }
+}
+
+bool Conductor::end() {
+  for (const Duty& duty : std::exchange(awaiting_end_, {})) {
+    respond(host_, duty);
+  }
+  return std::exchange(state_, State::ended) != State::ended;
+}
+
+}  // namespace tieline::study

@@ -1,0 +1,66 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <set>
+#include <vector>
+
+#include "study/participant.hpp"
+
+namespace tieline::study {
+
+center::StudyOutcome failed(peer::StudyFailure failure, const std::set<CenterId>& centers = {});
+
+/// One attempt at a study, at a replica of the center that asked for it. It finds a delegate in every center that is
+/// present, stands in for the others, solves the base case, and has the delegates go on from there.
+class Conductor {
+ public:
+  struct Events {
+    /// This replica's participant under that stamp, or null.
+    std::function<Participant*(const peer::Stamp&)> participant;
+    /// At most one of these two is called, once. After `lost`, another attempt may succeed.
+    std::function<void(center::StudyOutcome)> finished;
+    Task lost;
+  };
+
+  Conductor(const Context& context, Runtime& runtime, Order order, Instant deadline, Events events);
+  Conductor(const Conductor&) = delete;
+  Conductor& operator=(const Conductor&) = delete;
+
+  [[nodiscard]] const peer::Stamp& stamp() const { return delegates_.stamp(); }
+  [[nodiscard]] const Order& order() const { return order_; }
+  /// A delegate's request to hear of the end.
+  void serve(const Duty& duty);
+  void tick();
+  /// Releases the delegates, and calls no event. False if it had ended already.
+  bool end();
+
+ private:
+  enum class State : std::uint8_t { joining, standing_in, base_case, outages, ended };
+
+  void invite(const Center& center, Instant deadline);
+  void take(const Result& joined);
+  void fetch_last_equivalents();
+  void stand_in(const Delegates::Responses& last);
+  void solve_base_case();
+  void spread(const peer::BaseResult& result);
+  void refuse(const peer::BaseResult& result);
+  void finish(center::StudyOutcome outcome);
+  /// Null if the attempt has ended, or is lost with this replica's participant.
+  Participant* enter(State state);
+
+  const Context& context_;
+  round::SolveHost& host_ = context_.host;
+  Order order_;
+  Events events_;
+  State state_ = State::joining;
+  Task lost_;
+  solver::PerCenter<Instant> heard_at_;  ///< Of the centers that are present.
+  solver::PerCenter<std::shared_ptr<const peer::JoinedStudy>> joined_;
+  solver::PerCenter<peer::Outline> outlines_;
+  peer::StudyInputs inputs_;
+  std::vector<Duty> awaiting_end_;
+  Delegates delegates_;
+};
+
+}  // namespace tieline::study

@@ -1,0 +1,57 @@
+#include "study/context.hpp"
+
+namespace tieline::study {
+namespace {
+
+constexpr Duration siblings_awaited_for = std::chrono::seconds(5);
+
+}  // namespace
+
+void respond(round::SolveHost& host, const Duty& duty, peer::StudyResponse content) {
+  center::Response response;
+  *response.mutable_common()->mutable_study() = std::move(content);
+  host.outbox.respond(duty, std::move(response));
+}
+
+void respond(round::SolveHost& host, const Duty& duty, center::SiblingStudyResponse content) {
+  center::Response response;
+  *response.mutable_study() = std::move(content);
+  host.outbox.respond(duty, std::move(response));
+}
+
+void ask_siblings(round::SolveHost& host, const Scope& scope, const center::SiblingStudyRequest& request,
+                  std::function<void(std::vector<Result>)> done) {
+  struct Poll {
+    std::function<void(std::vector<Result>)> done;
+    std::size_t open = 0;
+    std::vector<Result> results;
+
+    void close() {
+      if (done) {
+        std::exchange(done, nullptr)(std::exchange(results, {}));
+      }
+    }
+  };
+  const auto poll = std::make_shared<Poll>(std::move(done), host.outbox.siblings().size());
+  for (const ReplicaId sibling : host.outbox.siblings()) {
+    // The call for a sibling that has failed is served by another replica, and does not count.
+    Calls::Call call{.center = sibling.center,
+                     .preferred = sibling.index,
+                     .done =
+                         [poll, sibling](const Result& result) {
+                           if (result.from() == sibling) {
+                             poll->results.push_back(result);
+                           }
+                           if (--poll->open == 0) {
+                             poll->close();
+                           }
+                         },
+                     .lost = [] {}};
+    *call.request.mutable_study() = request;
+    host.calls.start(scope, {}, std::move(call));
+  }
+  scope.after(poll->open == 0 ? Duration() : siblings_awaited_for, [poll] { poll->close(); });
+  host.stay_awake_for(siblings_awaited_for);
+}
+
+}  // namespace tieline::study

@@ -1,0 +1,37 @@
+#pragma once
+
+#include <functional>
+#include <string>
+#include <vector>
+
+#include "round/model_cache.hpp"
+#include "round/solve_host.hpp"
+#include "study/study.hpp"
+
+namespace tieline::study {
+
+using messaging::Asked;
+using messaging::Calls;
+using messaging::Duty;
+using messaging::Result;
+
+/// What studies use of their replica. They have no ledger, and only read the store, so they can publish nothing.
+struct Context {
+  round::SolveHost& host;
+  Settings settings;
+  /// As in an announcement. It changes with the active protocol version.
+  std::function<std::string()> settings_digest;
+  /// Gives this center's confirmed submission, or nothing if this replica knows of none or cannot get it.
+  std::function<void(SnapshotId, std::function<void(std::optional<Blob>)>)> fetch_submission;
+  round::ModelCache& model_cache;
+  std::function<void(const Study&)> finished;
+};
+
+void respond(round::SolveHost& host, const Duty& duty, peer::StudyResponse content = {});
+void respond(round::SolveHost& host, const Duty& duty, center::SiblingStudyResponse content);
+
+/// Puts `request` to every sibling, and gives the responses of those that answer in time.
+void ask_siblings(round::SolveHost& host, const Scope& scope, const center::SiblingStudyRequest& request,
+                  std::function<void(std::vector<Result>)> done);
+
+}  // namespace tieline::study

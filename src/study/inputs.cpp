@@ -1,0 +1,51 @@
+#include "study/inputs.hpp"
+
+#include <algorithm>
+
+#include "proto/stored.pb.h"
+
+namespace tieline::study {
+
+void Inputs::apply(std::string_view rows, std::string_view file_name) {
+  if (rows.empty()) {
+    return;
+  }
+  // A row is judged against the snapshot, as when it lowers a PMAX below that snapshot's PMIN.
+  const grid::Snapshot changes = grid::read_snapshot(
+      rows, file_name, grid::with_readings(solver->model().grid, readings), grid::Coverage::study, solver->physics());
+  const auto place = [](const grid::Reading& reading) { return std::pair(reading.field, reading.index); };
+  std::vector<grid::Reading> merged;
+  std::ranges::set_union(changes.readings, readings.readings, std::back_inserter(merged), {}, place, place);
+  readings.readings = std::move(merged);
+}
+
+void load_inputs(const Context& context, const Scope& scope, SnapshotId snapshot,
+                 const std::function<void(std::shared_ptr<const Inputs>)>& done) {
+  const auto add_model = [&context, &scope, done](Inputs inputs) {
+    const Digest model = Digest::from_bytes(inputs.names.model()).value_or(Digest());
+    context.model_cache.load_to_read(model, scope.guard([done, inputs = std::move(inputs)](auto solver) mutable {
+      inputs.solver = std::move(solver);
+      done(inputs.solver ? share(std::move(inputs)) : nullptr);
+    }));
+  };
+  context.fetch_submission(snapshot, scope.guard([&context, &scope, done, add_model](const std::optional<Blob>& blob) {
+    if (!blob) {
+      done(nullptr);
+      return;
+    }
+    const auto decode = [blob = *blob] {
+      center::Submission submission;
+      require(submission.ParseFromString(*blob.content), "a stored submission can be read");
+      Inputs inputs{.readings = grid::decode_snapshot(submission.readings())};
+      inputs.names.set_model(submission.model());
+      inputs.names.set_submission(blob.digest.bytes());
+      inputs.names.set_measured_at_us(submission.measured_at_us());
+      inputs.names.set_partial(submission.partial());
+      return inputs;
+    };
+    scope.compute(Urgency::read, decode, add_model,
+                  context.host.refusing("a stored submission", [done] { done(nullptr); }));
+  }));
+}
+
+}  // namespace tieline::study

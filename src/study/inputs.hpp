@@ -1,0 +1,25 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <string_view>
+
+#include "study/context.hpp"
+
+namespace tieline::study {
+
+/// This center's model and readings for a study.
+struct Inputs {
+  std::shared_ptr<const solver::AreaSolver> solver;
+  grid::Snapshot readings;
+  peer::SealedArea names;  ///< Of the stored submission, as a solution gives them.
+
+  /// Lays rows of a snapshot's file over the readings. Throws InputError, naming `file_name` and the line.
+  void apply(std::string_view rows, std::string_view file_name);
+};
+
+/// Gives null if this replica cannot get the snapshot's submission or its model.
+void load_inputs(const Context& context, const Scope& scope, SnapshotId snapshot,
+                 const std::function<void(std::shared_ptr<const Inputs>)>& done);
+
+}  // namespace tieline::study

@@ -1,0 +1,245 @@
+#include "study/jobs.hpp"
+
+#include <algorithm>
+#include <ranges>
+
+namespace tieline::study {
+namespace {
+
+using namespace std::chrono_literals;
+
+/// Of each kind, so that studies of all outages leave room for short ones.
+constexpr int most_conducted = 2;
+constexpr int most_kept = 500;
+constexpr std::size_t most_kept_bytes = std::size_t{128} << 20;
+constexpr Duration first_pause = 50ms;
+constexpr int most_doublings = 5;
+/// Gives the other center time for its next attempt.
+constexpr Duration pause_after_collecting = 2s;
+
+}  // namespace
+
+Jobs::Job* Jobs::job_of(StudyId id) {
+  const auto found = std::ranges::find(jobs_, id, [](const Job& job) { return job.study.id(); });
+  return found == jobs_.end() ? nullptr : &*found;
+}
+
+Jobs::Job& Jobs::adopt(const center::StudyOrder& order, std::uint32_t source) {
+  const StudyId id{order.id()};
+  if (Job* known = job_of(id)) {
+    return *known;
+  }
+  Job& job = jobs_.emplace_back(
+      Job{.study = {share(order)}, .deadline = runtime_.now() + bounded_deadline(order.deadline_ms())});
+  call_for_outcome(job, source);
+  return job;
+}
+
+void Jobs::call_for_outcome(Job& job, std::uint32_t source) {
+  const StudyId id = job.study.id();
+  job.call_scope = std::make_unique<Scope>(runtime_);
+  Calls::Call call{.center = host_.self.center,
+                   .preferred = source,
+                   .done = [this, id](const Result& result) { finish(id, result.keep(result->study().outcome())); },
+                   .lost = [] {}};
+  *call.request.mutable_study()->mutable_conduct() = *job.study.order;
+  host_.calls.start(*job.call_scope, {}, std::move(call));
+  host_.wake();
+}
+
+void Jobs::start(center::StudyOrder order, Task done) {
+  order.set_home(host_.self.index);
+  order.set_asked_at_us(microseconds_of(runtime_.wall_time()));
+  center::SiblingStudyRequest request;
+  *request.mutable_keep_order() = *adopt(order, order.home()).study.order;
+  ask_siblings(host_, scope_, request, [done = std::move(done)](const std::vector<Result>&) { done(); });
+}
+
+void Jobs::collect_from(Participant& participant, const peer::Stamp& stamp, center::StudyOrder order) {
+  const StudyId id{order.id()};
+  if (job_of(id) == nullptr) {
+    start(std::move(order), [] {});
+  }
+  Job& job = *job_of(id);
+  if (job.state == State::following || job.state == State::queued) {
+    job.state = State::collecting;
+  }
+  if (job.state != State::finished) {
+    job.collected_under = stamp;
+    participant.collect([this, id](center::StudyOutcome outcome) { finish(id, share(std::move(outcome))); });
+  }
+}
+
+void Jobs::find(StudyId id, std::function<void(Study, bool)> done) {
+  if (const Job* job = job_of(id)) {
+    done(job->study, true);
+    return;
+  }
+  center::SiblingStudyRequest request;
+  request.set_find_order(raw(id));
+  ask_siblings(host_, scope_, request, [this, id, done = std::move(done)](const std::vector<Result>& results) {
+    for (const Result& result : results) {
+      if (result->study().has_order()) {
+        adopt(result->study().order(), result->study().order().home());
+      }
+      if (result->study().has_outcome()) {
+        finish(id, result.keep(result->study().outcome()));
+      }
+    }
+    const Job* job = job_of(id);
+    done(job != nullptr ? job->study : Study(), results.size() == host_.outbox.siblings().size());
+  });
+}
+
+std::vector<Study> Jobs::newest_first() const {
+  const auto studies = jobs_ | std::views::reverse | std::views::transform(&Job::study);
+  return {studies.begin(), studies.end()};
+}
+
+std::ptrdiff_t Jobs::unfinished() const {
+  return std::ssize(jobs_) - std::ranges::count(jobs_, State::finished, &Job::state);
+}
+
+void Jobs::serve(const Duty& duty) {
+  const center::SiblingStudyRequest& request = duty->study();
+  if (request.has_conduct()) {
+    Job& job = adopt(request.conduct(), host_.self.index);
+    job.state == State::finished ? give_outcome(job, duty) : job.followers.push_back(duty);
+    if (job.state == State::following) {
+      job.state = State::queued;
+      conduct_queued();
+    }
+    return;
+  }
+  center::SiblingStudyResponse response;
+  if (request.has_keep_order()) {
+    adopt(request.keep_order(), request.keep_order().home());
+  } else if (const Job* job = job_of(StudyId{request.find_order()})) {
+    *response.mutable_order() = *job->study.order;
+    response.set_conducts((job->state == State::queued || job->state == State::conducting) &&
+                          !host_.liveness.isolated());
+    if (job->study.outcome) {
+      *response.mutable_outcome() = *job->study.outcome;
+    }
+  }
+  respond(host_, duty, std::move(response));
+}
+
+void Jobs::give_outcome(const Job& job, const Duty& duty) {
+  if (duty.from() != host_.self) {
+    center::SiblingStudyResponse response;
+    *response.mutable_outcome() = *job.study.outcome;
+    respond(host_, duty, std::move(response));
+  }
+}
+
+Conductor* Jobs::conductor_of(const peer::Stamp& stamp) const {
+  const auto found = std::ranges::find_if(
+      jobs_, [&](const Job& job) { return job.conductor && round::same(job.conductor->stamp(), stamp); });
+  return found == jobs_.end() ? nullptr : found->conductor.get();
+}
+
+void Jobs::conduct_queued() {
+  std::map<bool, int> conducted;
+  for (const Job& job : jobs_) {
+    conducted[job.study.order->all_outages()] += job.state == State::conducting ? 1 : 0;
+  }
+  for (Job& job : jobs_) {
+    // An advisory study is the control room's only assessment, and there is one in a cycle.
+    int& of_its_kind = conducted[job.study.order->all_outages()];
+    if (job.state == State::queued && runtime_.now() >= job.not_before && runtime_.now() < job.deadline &&
+        (of_its_kind < most_conducted || job.study.order->automatic())) {
+      ++of_its_kind;
+      conduct(job);
+    }
+  }
+}
+
+void Jobs::conduct(Job& job) {
+  host_.outbox.count(job.attempts == 0 ? "study_conducted" : "study_conducted_again");
+  job.state = State::conducting;
+  Conductor::Events events{.participant = participant_,
+                           .finished =
+                               [this, &job](center::StudyOutcome outcome) {
+                                 const Outcome shared = share(std::move(outcome));
+                                 shared->failure() == peer::STUDY_FAILURE_UNREACHABLE
+                                     ? fail_unless_a_sibling_conducts(job, shared)
+                                     : finish(job.study.id(), shared);
+                               },
+                           .lost = [this, &job] { queue_again(job, {}); }};
+  job.conductor = std::make_unique<Conductor>(context_, runtime_, job.study.order, job.deadline, std::move(events));
+}
+
+void Jobs::fail_unless_a_sibling_conducts(Job& job, Outcome failure) {
+  job.state = State::cut_off;
+  center::SiblingStudyRequest request;
+  request.set_find_order(job.study.order->id());
+  ask_siblings(host_, *job.call_scope, request, [this, &job, failure = std::move(failure)](const auto& results) {
+    const auto better = std::ranges::find_if(
+        results, [](const Result& result) { return result->study().conducts() || result->study().has_outcome(); });
+    if (better == results.end() || !host_.liveness.isolated()) {
+      finish(job.study.id(), failure);
+    } else {
+      job.state = State::following;
+      call_for_outcome(job, better->from().index);
+    }
+  });
+}
+
+// Conductors that found a delegate busy must not all come back at once.
+void Jobs::queue_again(Job& job, Duration least_pause) {
+  const Duration span = first_pause * (1 << std::min(job.attempts++, most_doublings));
+  job.state = State::queued;
+  job.not_before = runtime_.now() + least_pause + Duration(runtime_.random() % span.count());
+}
+
+void Jobs::finish(StudyId id, Outcome outcome) {
+  Job* job = job_of(id);
+  if (job == nullptr || std::exchange(job->state, State::finished) == State::finished) {
+    return;
+  }
+  job->study.outcome = std::move(outcome);
+  job->call_scope.reset();
+  if (job->conductor) {
+    job->conductor->end();
+  }
+  for (const Duty& duty : std::exchange(job->followers, {})) {
+    give_outcome(*job, duty);
+  }
+  scope_.after({}, [this, study = job->study] {
+    context_.finished(study);
+    tick();
+    forget_oldest();
+  });
+}
+
+void Jobs::forget_oldest() {
+  int count = 0;
+  std::size_t bytes = 0;
+  for (auto next = jobs_.end(); next != jobs_.begin();) {
+    if (const Outcome& outcome = (--next)->study.outcome) {
+      // The newest stays, however large.
+      const bool is_over = count++ >= most_kept || bytes > most_kept_bytes;
+      bytes += outcome->ByteSizeLong();
+      next = is_over ? jobs_.erase(next) : next;
+    }
+  }
+}
+
+void Jobs::tick() {
+  for (Job& job : jobs_) {
+    if (job.state != State::conducting) {
+      job.conductor.reset();
+    }
+    if (job.state != State::finished && runtime_.now() >= job.deadline) {
+      finish(job.study.id(), share(failed(peer::STUDY_FAILURE_LATE)));
+    } else if (job.state == State::conducting) {
+      job.conductor->tick();
+    } else if (job.state == State::collecting && participant_(job.collected_under) == nullptr) {
+      queue_again(job, pause_after_collecting);
+    }
+  }
+  conduct_queued();
+}
+
+}  // namespace tieline::study

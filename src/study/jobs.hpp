@@ -1,0 +1,80 @@
+#pragma once
+
+#include <functional>
+#include <list>
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "study/conductor.hpp"
+
+namespace tieline::study {
+
+/// This center's studies, as one replica knows them. Each replica that has an order calls the order's home for the
+/// outcome. So all get it, and if the home fails, those calls make the next sibling conduct the study.
+class Jobs {
+ public:
+  using FindParticipant = std::function<Participant*(const peer::Stamp&)>;
+
+  Jobs(const Context& context, Runtime& runtime, FindParticipant participant)
+      : context_(context), runtime_(runtime), participant_(std::move(participant)) {}
+
+  /// `done` is called once the siblings in reach have the order.
+  void start(center::StudyOrder order, Task done);
+  /// The same for another center's shared study, whose results `participant` gets. This replica conducts the study
+  /// only if that comes to nothing.
+  void collect_from(Participant& participant, const peer::Stamp& stamp, center::StudyOrder order);
+  /// Asks the siblings if need be. The order is null if none in reach has it.
+  void find(StudyId id, std::function<void(Study, bool all_answered)> done);
+  [[nodiscard]] std::vector<Study> newest_first() const;
+  [[nodiscard]] std::ptrdiff_t unfinished() const;
+
+  /// A sibling's request about an order.
+  void serve(const Duty& duty);
+  /// Null if this replica conducts no such attempt.
+  [[nodiscard]] Conductor* conductor_of(const peer::Stamp& stamp) const;
+  void tick();
+
+ private:
+  enum class State : std::uint8_t {
+    following,   ///< A sibling is to give the outcome.
+    collecting,  ///< Another center conducts it.
+    queued,      ///< This replica is to conduct it.
+    conducting,
+    cut_off,  ///< It has lost a center, and asks whether a sibling does better.
+    finished,
+  };
+
+  struct Job {
+    Study study;
+    Instant deadline;
+    State state = State::following;
+    Instant not_before = Instant::min();
+    int attempts = 0;
+    peer::Stamp collected_under;
+    std::vector<Duty> followers;
+    std::unique_ptr<Conductor> conductor;
+    std::unique_ptr<Scope> call_scope;
+  };
+
+  [[nodiscard]] Job* job_of(StudyId id);
+  /// Unless it is known. `source` is the replica to call for its outcome.
+  Job& adopt(const center::StudyOrder& order, std::uint32_t source);
+  void call_for_outcome(Job& job, std::uint32_t source);
+  void fail_unless_a_sibling_conducts(Job& job, Outcome failure);
+  void conduct_queued();
+  void conduct(Job& job);
+  void queue_again(Job& job, Duration least_pause);
+  void finish(StudyId id, Outcome outcome);
+  void give_outcome(const Job& job, const Duty& duty);
+  void forget_oldest();
+
+  const Context& context_;
+  round::SolveHost& host_ = context_.host;
+  Runtime& runtime_;
+  FindParticipant participant_;
+  std::list<Job> jobs_;  ///< Oldest first.
+  Scope scope_{runtime_};
+};
+
+}  // namespace tieline::study

@@ -1,0 +1,287 @@
+#include "study/participant.hpp"
+
+#include <algorithm>
+
+#include "base/check.hpp"
+#include "solver/switched_solver.hpp"
+
+namespace tieline::study {
+namespace {
+
+/// Drivers under way at once. Each has one question open at each center.
+constexpr int most_running = 6;
+
+void add_answers_of(CenterId center, const peer::Manifest& whole, peer::Manifest& part) {
+  for (const peer::UsedAnswer& used : whole.used()) {
+    if (CenterId{used.center()} == center) {
+      *part.add_used() = used;
+    }
+  }
+}
+
+solver::ChosenOutages chosen_in(const Order& order) {
+  if (!order || order->all_outages()) {
+    return std::nullopt;
+  }
+  std::set<solver::OutageKey> keys;
+  for (const std::uint64_t key : order->outages()) {
+    keys.insert(solver::OutageKey{key});
+  }
+  return keys;
+}
+
+}  // namespace
+
+void refuse_to_join(round::SolveHost& host, const Duty& join, peer::StudyFailure failure) {
+  peer::StudyResponse response;
+  response.mutable_joined()->set_failure(failure);
+  respond(host, join, std::move(response));
+}
+
+Participant::Participant(const Context& context, Runtime& runtime, Notes& forecasts, const Duty& join, Order order)
+    : context_(context),
+      runtime_(runtime),
+      conductor_(join.from()),
+      deadline_(runtime.now() + bounded_deadline(join->common().study().join().time_left_ms())),
+      order_(std::move(order)),
+      delegates_(host_, runtime, join->common().stamp(), lost_) {
+  await_end();
+  if (const peer::JoinStudy& asked = join->common().study().join(); asked.has_forecast_for_us()) {
+    forecasts.read(asked.forecast_for_us(),
+                   delegates_.scope().guard([this, join](const Notes::Note& note, bool) { open(join, note); }));
+  } else {
+    open(join, nullptr);
+  }
+}
+
+// A center that collects a shared study may still lack some manifests when the conductor has them all.
+void Participant::await_end() {
+  const Task release = [this] {
+    is_released_ = true;
+    if (!collected_ || state_ != State::outages) {
+      end();
+    }
+  };
+  Calls::Call call{.center = conductor_.center,
+                   .preferred = conductor_.index,
+                   .done = [release](const Result&) { release(); },
+                   .lost = release};
+  call.request.mutable_common()->mutable_study()->mutable_end();
+  host_.calls.start(delegates_.scope(), delegates_.stamp(), std::move(call));
+}
+
+void Participant::open(const Duty& join, const Notes::Note& forecast) {
+  const auto compute = [this, join, forecast](const std::shared_ptr<const Inputs>& stored) {
+    if (!stored) {
+      end();
+      return;
+    }
+    const auto prepare = [stored, forecast, order = order_] {
+      Inputs inputs = *stored;
+      try {
+        inputs.apply(forecast ? forecast->value() : "", "the forecast");
+        inputs.apply(order ? order->changes() : "", "changes");
+      } catch (const InputError&) {
+        return Opened();
+      }
+      inputs.solver = solver::fork(*inputs.solver, chosen_in(order));
+      auto area_case = inputs.solver->open(inputs.readings);
+      return Opened{share(std::move(inputs)), std::move(area_case)};
+    };
+    delegates_.scope().compute(
+        Urgency::long_chain, prepare,
+        [this, join, forecast](Opened opened) { joined(join, std::move(opened), forecast != nullptr); },
+        host_.refusing("a stored submission", lost_));
+  };
+  load_inputs(context_, delegates_.scope(), SnapshotId{join->common().study().join().snapshot()}, compute);
+}
+
+void Participant::joined(const Duty& join, Opened opened, bool has_forecast) {
+  if (has_ended()) {
+    return;
+  }
+  if (!opened.area_case) {
+    refuse_to_join(host_, join, peer::STUDY_FAILURE_BAD_READINGS);
+    end();
+    return;
+  }
+  state_ = State::base_case;
+  inputs_ = std::move(opened.inputs);
+  peer::StudyResponse response;
+  peer::JoinedStudy& content = *response.mutable_joined();
+  *content.mutable_outline() = opened.area_case->outline();
+  *content.mutable_inputs() = inputs_->names;
+  content.set_collects(collected_ != nullptr);
+  content.set_has_forecast(has_forecast);
+  content.set_last_solved(host_.last_solve.base ? host_.last_solve.base->stamp().snapshot() : 0);
+  answer_for(host_.self.center, std::move(opened.area_case));
+  joined_.set(share(std::move(response)));
+  serve(join);
+}
+
+void Participant::answer_for(CenterId area, std::shared_ptr<const solver::AreaCase> area_case) {
+  areas_.try_emplace(area, host_, runtime_, area, std::move(area_case), lost_);
+}
+
+void Participant::serve(const Duty& duty) {
+  const peer::StudyRequest& request = duty->common().study();
+  const auto area = areas_.find(CenterId{request.area()});
+  if (request.has_join() && !has_ended()) {
+    joined_.when([this, duty](const auto& response) { respond(host_, duty, *response); });
+  } else if (has_ended() || area == areas_.end()) {
+    host_.outbox.decline(duty.received(), peer::DECLINE_REASON_LOST);
+  } else if (request.has_base()) {
+    take_base(duty);
+  } else if (request.has_manifest()) {
+    serve_manifest(duty);
+  } else {
+    area->second.serve(duty);
+  }
+}
+
+void Participant::take_base(const Duty& duty) {
+  respond(host_, duty);
+  if (std::exchange(state_, State::outages) == State::outages) {
+    return;
+  }
+  const peer::StudyBase& base = duty->common().study().base();
+  base_ = share(base.result());
+  study_inputs_ = base.inputs();
+  for (auto& [center, area] : areas_) {
+    area.settle(base_);
+  }
+  if (!base.all_outages() && !order_) {
+    return;
+  }
+  solver::PerCenter<peer::StudyRequest> for_equivalents;
+  solver::PerCenter<peer::StudyRequest> for_manifests;
+  for (const Center& center : host_.membership.centers) {
+    const auto delegate = base.delegates().find(raw(center.id));
+    const bool is_present = delegate != base.delegates().end();
+    delegates_.appoint(center.id, is_present ? ReplicaId{center.id, delegate->second} : conductor_);
+    if (center.id != host_.self.center) {
+      for_equivalents[center.id].mutable_equivalent();
+    }
+    if (base.all_outages() ? is_present : center.id == host_.self.center) {
+      for_manifests[center.id].mutable_manifest();
+    }
+  }
+  if (inputs_->solver->batch_count() == 0) {
+    confirm();
+  } else {
+    delegates_.gather(std::move(for_equivalents), [this](const auto& equivalents) { own(equivalents); });
+  }
+  if (collected_) {
+    delegates_.gather(std::move(for_manifests), [this](auto manifests) { assess(std::move(manifests)); });
+  }
+}
+
+void Participant::own(const Delegates::Responses& equivalents) {
+  own_area().when_settled([this, equivalents](const auto& settled) {
+    delegates_.scope().compute(
+        Urgency::long_chain,
+        [settled, equivalents, cancellation = cancellation()] {
+          solver::PerCenter<peer::Equivalent> others;
+          for (const auto& [center, response] : equivalents) {
+            others[center] = response->equivalent();
+          }
+          return settled->own(others, cancellation);
+        },
+        [this](auto owner) {
+          owner_ = std::move(owner);
+          start_drivers();
+        },
+        host_.refusing("the equivalents", lost_));
+  });
+}
+
+// Batches go first, since only hard outages can be cut short at the deadline.
+void Participant::start_drivers() {
+  for (; running_ < most_running && next_batch_ < inputs_->solver->batch_count(); ++running_) {
+    delegates_.scope().compute(
+        Urgency::long_chain, [owner = owner_, batch = next_batch_++] { return owner->conduct(batch); },
+        [this](auto driver) { drive(std::move(driver)); }, host_.refusing("a batch", lost_));
+  }
+  for (; running_ < most_running && !waiting_.empty(); ++running_) {
+    drive(std::move(waiting_.front()));
+    waiting_.pop_front();
+  }
+  if (running_ == 0) {
+    confirm();
+  }
+}
+
+void Participant::drive(std::shared_ptr<solver::SolveDriver> driver) {
+  const auto stepped = [this](solver::Step& step, solver::AnswerId id, std::optional<std::string> detail) {
+    own_area().keep(id, std::move(detail));
+    solver::merge(finished_, step.finished);
+    std::ranges::move(step.hard_tasks, std::back_inserter(waiting_));
+    running_ -= step.questions.empty() ? 1 : 0;
+    start_drivers();
+  };
+  delegates_.drive(std::move(driver), false, stepped);
+}
+
+void Participant::confirm() {
+  solver::PerCenter<peer::StudyRequest> requests;
+  for (const peer::UsedAnswer& used : finished_.used()) {
+    if (used.has_flows()) {
+      *requests[CenterId{used.center()}].mutable_confirm()->add_used() = used;
+    }
+  }
+  delegates_.gather(std::move(requests), [this](const auto&) { manifest_.set(share(std::move(finished_))); });
+}
+
+void Participant::serve_manifest(const Duty& duty) {
+  manifest_.when([this, duty](const auto& whole) {
+    peer::StudyResponse response;
+    *response.mutable_manifest()->mutable_outages() = whole->outages();
+    add_answers_of(duty.from().center, *whole, *response.mutable_manifest());
+    respond(host_, duty, std::move(response));
+  });
+}
+
+void Participant::assess(Delegates::Responses responses) {
+  delegates_.scope().compute(
+      Urgency::long_chain,
+      [center = host_.self.center, inputs = inputs_, base = base_, responses = std::move(responses),
+       find = own_area().details()] {
+        std::vector<const peer::Manifest*> manifests;
+        manifests.reserve(responses.size());
+        for (const auto& [owner, response] : responses) {
+          manifests.push_back(&response->manifest());
+        }
+        solver::AreaRecord record = solver::collect(center, *base, manifests, find);
+        peer::Assessment assessment = solver::assess({}, *base, manifests);
+        assessment.set_is_settled(inputs->solver->physics().settles);
+        center::StudyOutcome outcome;
+        outcome.set_readings(grid::encode(inputs->readings));
+        outcome.set_assessment(assessment.SerializeAsString());
+        outcome.set_results(record.results.SerializeAsString());
+        outcome.set_states(std::move(record.states));
+        return outcome;
+      },
+      [this](center::StudyOutcome outcome) {
+        outcome.mutable_inputs()->Swap(&study_inputs_);
+        std::exchange(collected_, nullptr)(std::move(outcome));
+        if (is_released_) {
+          end();
+        }
+      },
+      host_.refusing("a manifest or a detail", lost_));
+}
+
+void Participant::tick() {
+  cancellation_timer_.tick(deadline_, std::nullopt);
+  if (runtime_.now() >= deadline_) {
+    end();
+  }
+}
+
+void Participant::end() {
+  if (std::exchange(state_, State::ended) != State::ended) {
+    host_.outbox.decline_all(delegates_.stamp(), peer::DECLINE_REASON_LOST);
+  }
+}
+
+}  // namespace tieline::study

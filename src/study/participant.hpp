@@ -1,0 +1,90 @@
+#pragma once
+
+#include <deque>
+#include <functional>
+#include <memory>
+
+#include "round/cancellation_timer.hpp"
+#include "study/delegates.hpp"
+#include "study/inputs.hpp"
+#include "study/notes.hpp"
+#include "study/studied_area.hpp"
+
+namespace tieline::study {
+
+void refuse_to_join(round::SolveHost& host, const Duty& join, peer::StudyFailure failure);
+
+/// A center's part in one attempt at a study, at the replica that is its delegate. It answers for its area, and
+/// solves its own outages if they are wanted. It holds everything in memory, and ends when the conductor says so or
+/// fails.
+class Participant {
+ public:
+  using Collected = std::function<void(center::StudyOutcome)>;
+
+  /// `order` is null unless this center asked for the study.
+  Participant(const Context& context, Runtime& runtime, Notes& forecasts, const Duty& join, Order order);
+  Participant(const Participant&) = delete;
+  Participant& operator=(const Participant&) = delete;
+  ~Participant() { host_.discard(std::move(inputs_), std::move(owner_), std::move(waiting_)); }
+
+  [[nodiscard]] bool has_ended() const { return state_ == State::ended; }
+  [[nodiscard]] solver::SharedCancellation cancellation() const { return cancellation_timer_.cancellation(); }
+  /// These two must come before the base does.
+  void collect(Collected collected) { collected_ = std::move(collected); }
+  void answer_for(CenterId area, std::shared_ptr<const solver::AreaCase> area_case);
+
+  void serve(const Duty& duty);
+  void tick();
+
+ private:
+  enum class State : std::uint8_t {
+    opening,    ///< It reads its inputs.
+    base_case,  ///< It has given its outline.
+    outages,    ///< It has the base.
+    ended,
+  };
+
+  struct Opened {
+    std::shared_ptr<const Inputs> inputs;
+    std::shared_ptr<const solver::AreaCase> area_case;  ///< Null if the readings do not fit the model.
+  };
+
+  void open(const Duty& join, const Notes::Note& forecast);
+  void joined(const Duty& join, Opened opened, bool has_forecast);
+  void await_end();
+  void take_base(const Duty& duty);
+  void own(const Delegates::Responses& equivalents);
+  void start_drivers();
+  void drive(std::shared_ptr<solver::SolveDriver> driver);
+  void confirm();
+  void serve_manifest(const Duty& duty);
+  void assess(Delegates::Responses responses);
+  void end();
+  [[nodiscard]] StudiedArea& own_area() { return areas_.at(host_.self.center); }
+
+  const Context& context_;
+  round::SolveHost& host_ = context_.host;
+  Runtime& runtime_;
+  ReplicaId conductor_;
+  Instant deadline_;
+  Order order_;
+  State state_ = State::opening;
+  bool is_released_ = false;  ///< The conductor needs it no more.
+  Collected collected_;
+  Task lost_ = [this] { end(); };
+  round::CancellationTimer cancellation_timer_{host_};
+  Later<peer::StudyResponse> joined_;
+  std::shared_ptr<const Inputs> inputs_;
+  solver::PerCenter<StudiedArea> areas_;
+  std::shared_ptr<const peer::BaseResult> base_;
+  peer::StudyInputs study_inputs_;
+  std::shared_ptr<const solver::OutageOwner> owner_;
+  std::size_t next_batch_ = 0;
+  std::deque<std::shared_ptr<solver::SolveDriver>> waiting_;  ///< Hard outages.
+  int running_ = 0;
+  peer::Manifest finished_;
+  Later<peer::Manifest> manifest_;  ///< Once every area has confirmed it.
+  Delegates delegates_;
+};
+
+}  // namespace tieline::study

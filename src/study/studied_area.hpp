@@ -1,0 +1,45 @@
+#pragma once
+
+#include <map>
+#include <memory>
+#include <string>
+
+#include "solver/results/results.hpp"
+#include "study/context.hpp"
+
+namespace tieline::study {
+
+/// Answers for one area in one attempt at a study: for this center's own, or for the stand-in of an absent one.
+class StudiedArea {
+ public:
+  /// `lost` is called if a request is malformed, or names an answer that was not given.
+  StudiedArea(round::SolveHost& host, Runtime& runtime, CenterId center,
+              std::shared_ptr<const solver::AreaCase> area_case, Task lost)
+      : host_(host), center_(center), case_(std::move(area_case)), lost_(std::move(lost)), scope_(runtime) {}
+  StudiedArea(const StudiedArea&) = delete;
+  StudiedArea& operator=(const StudiedArea&) = delete;
+  ~StudiedArea() { host_.discard(std::move(case_), settled_.release(), std::move(details_)); }
+
+  /// A question, or a request for the equivalent or for a confirmation.
+  void serve(const Duty& duty);
+  void settle(std::shared_ptr<const peer::BaseResult> base);
+  void when_settled(Later<solver::AreaBase>::Waiter waiter) { settled_.when(std::move(waiter)); }
+  void keep(solver::AnswerId answer, std::optional<std::string> detail);
+  /// The details so far, for any thread.
+  [[nodiscard]] solver::FindDetail details() const;
+
+ private:
+  template <typename Area>
+  void answer(const Duty& duty, const peer::Question& question, std::shared_ptr<const Area> area);
+  void confirm(const Duty& duty);
+
+  round::SolveHost& host_;
+  CenterId center_;
+  std::shared_ptr<const solver::AreaCase> case_;
+  Task lost_;
+  Later<solver::AreaBase> settled_;
+  std::map<solver::AnswerId, std::shared_ptr<const std::string>> details_;
+  Scope scope_;
+};
+
+}  // namespace tieline::study

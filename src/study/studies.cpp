@@ -1,0 +1,260 @@
+#include "study/studies.hpp"
+
+#include <map>
+
+#include "study/advisory_schedule.hpp"
+#include "study/rate_limit.hpp"
+#include "study/yielding_runtime.hpp"
+
+namespace tieline::study {
+namespace {
+
+constexpr int most_unfinished = 200;
+/// Each holds an area's factors. This center's own studies come on top.
+constexpr std::size_t most_participants = 8;
+constexpr std::size_t most_forecasts = 1000;
+constexpr std::size_t most_forecast_bytes = std::size_t{128} << 20;
+constexpr Duration forecasts_outlast_their_time_by = std::chrono::hours(1);
+constexpr Duration advisory_review_period = std::chrono::milliseconds(100);
+constexpr std::string_view advisory_row = "study/advisory";
+
+Studies::Kept kept_if(bool by_majority) {
+  return by_majority ? Studies::Kept::yes : Studies::Kept::no_majority;
+}
+
+class ReplicaStudies final : public Studies {
+ public:
+  explicit ReplicaStudies(const Setup& setup)
+      : rounds_(setup.rounds),
+        disk_(setup.disk),
+        context_(context_for(setup)),
+        runtime_(host_.runtime, setup.limits.threads, [this] { return rounds_.is_solving(); }),
+        rate_limit_(setup.limits.per_minute) {
+    if (center::StudyNote note; const std::optional<std::string> row = disk_.get(advisory_row)) {
+      if (note.ParseFromString(*row)) {
+        notes_.keep(share(std::move(note)));
+      }
+    }
+    rounds_.attach({.serve = [this](const Asked& asked) { serve(asked); },
+                    .has_work = [this] { return !participants_.empty() || jobs_.unfinished() > 0; },
+                    .review = [this] { review(); }});
+  }
+
+  ReplicaStudies(const ReplicaStudies&) = delete;
+  ReplicaStudies& operator=(const ReplicaStudies&) = delete;
+  ~ReplicaStudies() override { host_.closing = true; }
+
+  void decided(const ledger::Entry& entry) override { schedule_.decided(entry.record); }
+
+  void inputs(SnapshotId snapshot, std::function<void(std::shared_ptr<const Inputs>)> done) override {
+    load_inputs(context_, scope_, snapshot, done);
+  }
+
+  void start(center::StudyOrder order, std::function<void(std::optional<StudyId>)> done) override {
+    if (jobs_.unfinished() >= most_unfinished) {
+      done(std::nullopt);
+      return;
+    }
+    const StudyId id{runtime_.random()};
+    order.set_id(raw(id));
+    jobs_.start(std::move(order), [id, done = std::move(done)] { done(id); });
+  }
+
+  void find(StudyId id, Duration wait, std::function<void(Study, bool)> done) override {
+    jobs_.find(id, [this, id, wait, done = std::move(done)](const Study& study, bool all_answered) {
+      if (!study.order || study.outcome || wait <= Duration()) {
+        done(study, all_answered);
+        return;
+      }
+      const std::pair ticket(id, ++tickets_);
+      readers_.emplace(ticket, done);
+      scope_.after(wait, [this, ticket, study] {
+        if (const auto reader = readers_.extract(ticket)) {
+          reader.mapped()(study, true);
+        }
+      });
+    });
+  }
+
+  [[nodiscard]] std::vector<Study> newest_first() const override { return jobs_.newest_first(); }
+
+  void set_forecast(WallTime time, std::string rows, std::function<void(Kept)> done) override {
+    forget_past_forecasts();
+    std::size_t count = 1;
+    std::size_t bytes = rows.size();
+    for (const auto& [key, note] : notes_.all()) {
+      if (key != microseconds_of(time)) {
+        ++count;
+        bytes += note->value().size();
+      }
+    }
+    if (count > most_forecasts || bytes > most_forecast_bytes) {
+      done(Kept::no_room);
+    } else {
+      notes_.write(microseconds_of(time), std::move(rows), [done](bool by_majority) { done(kept_if(by_majority)); });
+    }
+  }
+
+  void advisories(std::function<void(std::optional<bool>)> done) override {
+    notes_.read(Notes::advisory_key, [done](const Notes::Note& note, bool by_majority) {
+      done(by_majority ? std::optional(asks_for_advisories(note)) : std::nullopt);
+    });
+  }
+
+  void set_advisories(bool wanted, std::function<void(Kept)> done) override {
+    notes_.write(Notes::advisory_key, wanted ? "wanted" : "", [done](bool by_majority) { done(kept_if(by_majority)); });
+  }
+
+ private:
+  Context context_for(const Setup& setup) {
+    const auto fetch = [&store = setup.store](SnapshotId snapshot, std::function<void(std::optional<Blob>)> done) {
+      if (const std::optional<Digest> digest = store.submission_of(snapshot)) {
+        store.fetch(*digest, [done = std::move(done)](const store::ReplicatedStore::Fetched& got) { done(got.blob); });
+      } else {
+        done(std::nullopt);
+      }
+    };
+    return {.host = host_,
+            .settings = setup.settings,
+            .settings_digest =
+                [this, &ledger = setup.ledger] {
+                  return round::settings_digest(host_.membership, context_.settings, ledger.protocol());
+                },
+            .fetch_submission = fetch,
+            .model_cache = setup.model_cache,
+            .finished = [this](const Study& study) { tell_readers(study); }};
+  }
+
+  void tell_readers(const Study& study) {
+    for (auto next = readers_.lower_bound({study.id(), 0});
+         next != readers_.end() && next->first.first == study.id();) {
+      readers_.extract(next++).mapped()(study, true);
+    }
+  }
+
+  void take_note(const center::StudyNote& note, const Disk::Synced& done) {
+    if (note.key() == Notes::advisory_key) {
+      disk_.commit({{std::string(advisory_row), note.SerializeAsString()}}, done);
+    } else {
+      done(true);
+      forget_past_forecasts();
+    }
+  }
+
+  void forget_past_forecasts() {
+    notes_.forget_between(Notes::advisory_key, microseconds_of(runtime_.wall_time() - forecasts_outlast_their_time_by));
+  }
+
+  Participant* participant_of(const peer::Stamp& stamp) {
+    const auto found = participants_.find(stamp.attempt());
+    return found == participants_.end() ? nullptr : &found->second;
+  }
+
+  // Its random attempt alone says what a request is about.
+  void serve(const Asked& asked) {
+    peer::Stamp stamp;
+    stamp.set_attempt(asked->message.common().stamp().attempt());
+    const std::optional<Duty> duty = Duty::against(stamp, asked);
+    if (!duty) {
+      host_.outbox.count("dropped_for_pin");
+    } else if ((*duty)->study().has_keep_note() || (*duty)->study().has_find_note()) {
+      notes_.serve(*duty);
+    } else if ((*duty)->has_study()) {
+      jobs_.serve(*duty);
+    } else if ((*duty)->common().has_study()) {
+      serve_attempt(*duty, stamp);
+    }
+  }
+
+  void serve_attempt(const Duty& duty, const peer::Stamp& stamp) {
+    const peer::StudyRequest& request = duty->common().study();
+    if (request.has_join()) {
+      join(duty, stamp);
+    } else if (request.has_last_equivalent()) {
+      serve_last_equivalent(duty);
+    } else if (Conductor* conductor = request.has_end() ? jobs_.conductor_of(stamp) : nullptr) {
+      conductor->serve(duty);
+    } else if (Participant* participant = request.has_end() ? nullptr : participant_of(stamp)) {
+      participant->serve(duty);
+    } else {
+      host_.outbox.decline(duty.received(), peer::DECLINE_REASON_LOST);
+    }
+  }
+
+  void join(const Duty& duty, const peer::Stamp& stamp) {
+    const peer::JoinStudy& asked = duty->common().study().join();
+    const Conductor* own = jobs_.conductor_of(stamp);
+    const bool has_room = duty.from().center != host_.self.center && participants_.size() < most_participants;
+    if (Participant* known = participant_of(stamp)) {
+      known->serve(duty);
+    } else if (asked.settings() != context_.settings_digest() || (own == nullptr && !has_room)) {
+      refuse_to_join(host_, duty, peer::STUDY_FAILURE_BUSY);
+    } else if (own == nullptr && !rate_limit_.admits(duty.from().center, StudyId{asked.study()}, runtime_.now())) {
+      host_.outbox.count("study_rate_limited");
+      refuse_to_join(host_, duty, peer::STUDY_FAILURE_RATE_LIMITED);
+    } else {
+      host_.outbox.count("study_joined");
+      Participant& participant =
+          participants_
+              .try_emplace(stamp.attempt(), context_, runtime_, notes_, duty, own != nullptr ? own->order() : nullptr)
+              .first->second;
+      if (own == nullptr && !asked.shared_without().empty() && schedule_.is_wanted()) {
+        jobs_.collect_from(participant, stamp,
+                           advisory_order(StudyId{asked.study()}, SnapshotId{asked.snapshot()},
+                                          {asked.shared_without().data(), std::size_t(asked.shared_without_size())},
+                                          context_.settings));
+      }
+      host_.wake();
+    }
+  }
+
+  void serve_last_equivalent(const Duty& duty) {
+    const round::LastSolve& last = host_.last_solve;
+    const CenterId area{duty->common().study().area()};
+    peer::StudyResponse response;
+    if (const auto found = last.equivalents.find(area); found != last.equivalents.end()) {
+      peer::LastEquivalent& content = *response.mutable_last_equivalent();
+      content.set_snapshot(last.base->stamp().snapshot());
+      content.set_measured_at_us(last.measured_at_us.at(area));
+      *content.mutable_equivalent() = *found->second;
+      *content.mutable_base() = last.base->result();
+    }
+    respond(host_, duty, std::move(response));
+  }
+
+  void review() {
+    for (auto& [attempt, participant] : participants_) {
+      participant.tick();
+    }
+    std::erase_if(participants_, [](const auto& each) { return each.second.has_ended(); });
+    jobs_.tick();
+    if (schedule_.is_wanted() && runtime_.now() >= next_advisory_review_at_) {
+      next_advisory_review_at_ = runtime_.now() + advisory_review_period;
+      schedule_.review(rounds_.all_pending());
+    }
+    runtime_.release();
+  }
+
+  round::Rounds& rounds_;
+  round::SolveHost& host_ = rounds_.host();
+  Disk& disk_;
+  Context context_;
+  YieldingRuntime runtime_;
+  RateLimit rate_limit_;
+  Notes notes_{host_, [this](const center::StudyNote& note, const Disk::Synced& done) { take_note(note, done); }};
+  Jobs jobs_{context_, runtime_, [this](const peer::Stamp& stamp) { return participant_of(stamp); }};
+  AdvisorySchedule schedule_{context_, notes_, jobs_};
+  std::map<std::uint64_t, Participant> participants_;  ///< By attempt.
+  std::map<std::pair<StudyId, std::uint64_t>, std::function<void(Study, bool)>> readers_;
+  std::uint64_t tickets_ = 0;
+  Instant next_advisory_review_at_ = Instant::min();
+  Scope scope_{host_.runtime};  ///< A client waits for what this computes, so it does not yield.
+};
+
+}  // namespace
+
+std::unique_ptr<Studies> Studies::create(const Setup& setup) {
+  return std::make_unique<ReplicaStudies>(setup);
+}
+
+}  // namespace tieline::study

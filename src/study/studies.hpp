@@ -1,0 +1,61 @@
+#pragma once
+
+// A study is a solve with no publication: a job with pinned inputs, the lowest priority and a deadline of its own.
+//
+//   Jobs              this center's studies, which its replicas share
+//   Conductor         one attempt at one of them: it finds the delegates and solves the base case
+//   Participant       a delegate's part in an attempt of any center
+//   AdvisorySchedule  orders a study for each cycle that lacks a center
+
+#include <functional>
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "round/round.hpp"
+#include "study/study.hpp"
+
+namespace tieline::study {
+
+struct Inputs;
+
+/// All that one replica does for studies. This is protocol code. Every `done` is called once, within a bounded time.
+class Studies {
+ public:
+  struct Setup {
+    Settings settings;
+    Limits limits;
+    round::Rounds& rounds;
+    const ledger::Ledger& ledger;
+    store::ReplicatedStore& store;
+    round::ModelCache& model_cache;
+    Disk& disk;
+  };
+
+  enum class Kept : std::uint8_t { yes, no_majority, no_room };
+
+  static std::unique_ptr<Studies> create(const Setup& setup);
+
+  virtual ~Studies() = default;
+
+  /// From Ledger::Events::decided.
+  virtual void decided(const ledger::Entry& entry) = 0;
+
+  /// Gives null if this replica cannot get them.
+  virtual void inputs(SnapshotId snapshot, std::function<void(std::shared_ptr<const Inputs>)> done) = 0;
+  /// Gives the order its ID, or nothing if too many studies wait.
+  virtual void start(center::StudyOrder order, std::function<void(std::optional<StudyId>)> done) = 0;
+  /// Holds the answer for up to `wait` while the study is pending. Its order is null if no replica in reach has it.
+  virtual void find(StudyId id, Duration wait, std::function<void(Study, bool all_answered)> done) = 0;
+  /// Those that this replica has heard of.
+  [[nodiscard]] virtual std::vector<Study> newest_first() const = 0;
+
+  /// `rows` are laid over the snapshot in any center's study for that time.
+  virtual void set_forecast(WallTime time, std::string rows, std::function<void(Kept)> done) = 0;
+  /// Whether there is an advisory study in every cycle that lacks a center. Nothing without a majority.
+  virtual void advisories(std::function<void(std::optional<bool>)> done) = 0;
+  virtual void set_advisories(bool wanted, std::function<void(Kept)> done) = 0;
+};
+
+}  // namespace tieline::study

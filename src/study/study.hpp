@@ -1,0 +1,51 @@
+#pragma once
+
+#include <algorithm>
+#include <chrono>
+#include <cstdint>
+#include <memory>
+
+#include "base/ports.hpp"
+#include "proto/study_orders.pb.h"
+
+namespace tieline::study {
+
+/// Drawn at random, and so unlike a snapshot's.
+enum class StudyId : std::uint64_t {};
+
+using Order = std::shared_ptr<const center::StudyOrder>;
+using Outcome = std::shared_ptr<const center::StudyOutcome>;
+
+struct Study {
+  Order order;
+  Outcome outcome;  ///< Null while it is pending.
+
+  [[nodiscard]] StudyId id() const { return StudyId{order->id()}; }
+  [[nodiscard]] bool is_advisory() const { return !order->absent().empty(); }
+  [[nodiscard]] bool is_done() const { return outcome && !has_failed(); }
+  [[nodiscard]] bool has_failed() const { return outcome && outcome->failure() != peer::STUDY_FAILURE_NONE; }
+};
+
+/// What one replica spends on studies.
+struct Limits {
+  int per_minute = 120;  ///< Of each other center.
+  int threads = 1;
+};
+
+inline constexpr std::chrono::milliseconds usual_deadline = std::chrono::minutes(5);
+/// No study holds another center's memory for longer.
+inline constexpr std::chrono::milliseconds longest_deadline = std::chrono::hours(1);
+
+inline Duration bounded_deadline(std::uint64_t deadline_ms) {
+  return std::chrono::milliseconds(std::min<std::uint64_t>(deadline_ms, longest_deadline.count()));
+}
+
+inline std::int64_t microseconds_of(WallTime time) {
+  return std::chrono::floor<std::chrono::microseconds>(time.time_since_epoch()).count();
+}
+
+inline WallTime time_at(std::int64_t microseconds) {
+  return WallTime(std::chrono::microseconds(microseconds));
+}
+
+}  // namespace tieline::study

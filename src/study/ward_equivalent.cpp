@@ -1,0 +1,243 @@
+#include "study/ward_equivalent.hpp"
+
+#include <algorithm>
+#include <complex>
+#include <limits>
+#include <map>
+#include <numbers>
+#include <span>
+#include <vector>
+
+#include "base/malformed.hpp"
+#include "solver/algebra/dense.hpp"
+#include "solver/area/jacobian.hpp"
+
+namespace tieline::study {
+namespace {
+
+using Complex = std::complex<double>;
+using grid::BusIndex;
+using solver::Matrix;
+
+constexpr double unlimited = std::numeric_limits<double>::infinity();
+constexpr double degrees = 180 / std::numbers::pi;
+/// A bus stands this far along its half tie. At the true end two parallel ties would meet, which no line can express.
+constexpr double share_of_the_half = 0.25;
+/// Of the lesser of its ends' couplings. The Jacobian is rounded about as coarsely.
+constexpr double least_share_of_a_line = 1e-4;
+/// Keeps together what the equivalent says is connected.
+constexpr double least_susceptance_pu = 1e-2;
+/// A unit shares the slack only if it generates.
+constexpr double least_output_of_a_unit = 0.01;
+
+Complex voltage_at(const grid::Grid& grid, BusIndex bus) {
+  return std::polar(grid.buses[bus].vm_pu, grid.buses[bus].va_deg / degrees);
+}
+
+BusIndex add_bus(grid::Grid& grid, double vm_pu, double va_deg, grid::BusType type = grid::BusType::pq) {
+  grid.buses.push_back({.number = std::ssize(grid.buses) + 1,
+                        .type = type,
+                        .vm_pu = vm_pu,
+                        .va_deg = va_deg,
+                        .vmax_pu = 2,
+                        .vmin_pu = 0});
+  return static_cast<BusIndex>(grid.buses.size() - 1);
+}
+
+grid::Generator& add_unit(grid::Grid& grid, BusIndex bus, bool regulates) {
+  return grid.generators.emplace_back(grid::Generator{.element = static_cast<std::int32_t>(grid.generators.size() + 1),
+                                                      .bus = bus,
+                                                      .qmax_mvar = unlimited,
+                                                      .qmin_mvar = -unlimited,
+                                                      .vg_pu = grid.buses[bus].vm_pu,
+                                                      .regulates = regulates});
+}
+
+/// It is idle at the stored voltages, where its flow grows by `stiffness` with the angle across it.
+void add_line(grid::Grid& grid, BusIndex from, BusIndex to, Complex stiffness) {
+  const Complex ratio = voltage_at(grid, from) / voltage_at(grid, to);
+  const Complex impedance = Complex(0, std::norm(voltage_at(grid, to))) / std::conj(stiffness);
+  grid.branches.push_back({.element = static_cast<std::int32_t>(grid.branches.size() + 1),
+                           .from = from,
+                           .to = to,
+                           .circuit = {.r_pu = impedance.real(),
+                                       .x_pu = impedance.imag(),
+                                       .tap = std::abs(ratio),
+                                       .shift_deg = std::arg(ratio) * degrees}});
+}
+
+class WardEquivalent {
+ public:
+  WardEquivalent(const peer::Equivalent& equivalent, grid::Grid& grid)
+      : equivalent_(equivalent),
+        grid_(grid),
+        ties_(equivalent.outline().halves_size()),
+        first_bus_(static_cast<BusIndex>(grid.buses.size())) {
+    require(equivalent.voltages_size() == 2 * ties_ && equivalent.flows_size() == 2 * ties_ &&
+                equivalent.admittances_pu_size() == ties_,
+            "an equivalent has a voltage, a flow and an admittance for every half");
+    jacobian_ = solver::unpack(equivalent.jacobian(), ties_);
+  }
+
+  void add(double rotation_rad, SlackRule slack) {
+    std::vector<double> reactances_pu;
+    std::map<std::uint32_t, std::vector<int>> pieces;
+    for (int tie = 0; tie < ties_; ++tie) {
+      reactances_pu.push_back(add_tie(tie, rotation_rad));
+      pieces[half(tie).piece()].push_back(tie);
+    }
+    move_behind(reactances_pu);
+    for (const auto& [name, ties] : pieces) {
+      if (half(ties.front()).reaches_unit()) {
+        add_condensers(ties);
+        slack == SlackRule::shared ? add_sharing_units(ties) : add_slack_unit(ties);
+      }
+      add_lines(ties);
+    }
+  }
+
+ private:
+  [[nodiscard]] const peer::Half& half(int tie) const { return equivalent_.outline().halves(tie); }
+  [[nodiscard]] double slack_share(int tie) const { return std::max(0.0, -jacobian_[2 * tie][2 * ties_]); }
+  [[nodiscard]] double coupling(int a, int b) const { return -(jacobian_[2 * a][2 * b] + jacobian_[2 * b][2 * a]) / 2; }
+
+  /// Gives its reactance.
+  double add_tie(int tie, double rotation_rad) {
+    const double x_pu =
+        share_of_the_half / std::max<double>(equivalent_.admittances_pu(tie), std::abs(jacobian_[2 * tie][2 * tie]));
+    const double x_node_vm = equivalent_.voltages(2 * tie + 1);
+    const Complex current = Complex(equivalent_.flows(2 * tie), -equivalent_.flows(2 * tie + 1)) / x_node_vm;
+    const Complex voltage = x_node_vm - Complex(0, x_pu) * current;
+    const Complex load_mva = voltage * std::conj(current) * grid_.base_mva;
+    const double va_deg = (equivalent_.voltages(2 * tie) + rotation_rad + std::arg(voltage)) * degrees;
+    require(std::isfinite(std::abs(load_mva) + va_deg), "an equivalent has numbers");
+    const BusIndex bus = add_bus(grid_, std::abs(voltage), va_deg);
+    grid_.buses[bus].pd_mw = load_mva.real();
+    grid_.buses[bus].qd_mvar = load_mva.imag();
+    grid_.ties.push_back({.id = TieId{half(tie).id()}, .bus = bus, .circuit = {.x_pu = x_pu}, .own_half = true});
+    return x_pu;
+  }
+
+  /// From the X-nodes to the buses: J becomes (I - J X)^-1 J.
+  void move_behind(std::span<const double> reactances_pu) {
+    Matrix series(2 * ties_, 2 * ties_);
+    for (int row = 0; row < series.rows(); ++row) {
+      for (int column = 0; column < series.columns(); ++column) {
+        const double vm_pu = equivalent_.voltages(column | 1);
+        const double compliance = reactances_pu[column / 2] / (column % 2 == 0 ? vm_pu * vm_pu : vm_pu);
+        series[row][column] = (row == column ? 1 : 0) - jacobian_[row][column] * compliance;
+      }
+    }
+    solver::DenseLu(std::move(series)).solve(jacobian_.view());
+    require(std::all_of(jacobian_[0], jacobian_[jacobian_.rows()], [](double entry) { return std::isfinite(entry); }),
+            "an equivalent has numbers");
+  }
+
+  void add_condensers(std::span<const int> ties) {
+    for (const int tie : ties) {
+      double stiffness = 0;
+      for (const int other : ties) {
+        stiffness += jacobian_[2 * tie + 1][2 * other + 1] * grid_.buses[first_bus_ + other].vm_pu;
+      }
+      if (equivalent_.holds_voltage() && stiffness > least_susceptance_pu) {
+        const grid::Bus bus = grid_.buses[first_bus_ + tie];
+        const BusIndex behind = add_bus(grid_, bus.vm_pu, bus.va_deg, grid::BusType::pv);
+        add_unit(grid_, behind, true);
+        add_line(grid_, behind, first_bus_ + tie, stiffness);
+      }
+    }
+  }
+
+  void mark_reference(const peer::Half& piece, BusIndex bus) {
+    if (piece.reaches_reference_unit()) {
+      grid_.buses[bus].type = grid::BusType::reference;
+      grid_.buses[bus].reference_rank = static_cast<std::int32_t>(piece.reference_unit_rank());
+    }
+  }
+
+  void add_sharing_units(std::span<const int> ties) {
+    const peer::SlackRange& range = equivalent_.slack_range();
+    const double most = std::clamp(range.most(), 0.0, 1 - least_output_of_a_unit);
+    const double least = std::min(range.least(), 0.0);
+    for (const int tie : ties) {
+      grid::Generator& unit = add_unit(grid_, first_bus_ + tie, false);
+      unit.pmax_mw = slack_share(tie) * grid_.base_mva;
+      unit.pg_mw = (1 - most) * unit.pmax_mw;
+      unit.pmin_mw = unit.pg_mw + least * unit.pmax_mw;
+      grid_.buses[unit.bus].pd_mw += unit.pg_mw + std::clamp(equivalent_.slack(), least, most) * unit.pmax_mw;
+    }
+    mark_reference(half(ties.front()), first_bus_ + ties.front());
+  }
+
+  /// One unit takes it all, so it stands at the hub of a star whose arms give each tie its share. The star couples the
+  /// ties too, which the lines between them must not do again.
+  void add_slack_unit(std::span<const int> ties) {
+    constexpr double least_share = 0.01;
+    std::vector<int> arms;
+    std::ranges::copy_if(ties, std::back_inserter(arms), [this](int tie) { return slack_share(tie) > least_share; });
+    BusIndex bus = first_bus_ + (arms.empty() ? ties.front() : arms.front());
+    if (arms.size() > 1) {
+      double shares = 0;
+      double strength = unlimited;
+      for (const int arm : arms) {
+        shares += slack_share(arm);
+        for (const int other : arms) {
+          if (other != arm) {
+            const double allowed = std::max(coupling(arm, other), least_susceptance_pu);
+            strength = std::min(strength, allowed / (slack_share(arm) * slack_share(other)));
+          }
+        }
+      }
+      bus = add_bus(grid_, grid_.buses[bus].vm_pu, grid_.buses[bus].va_deg);
+      for (const int arm : arms) {
+        add_line(grid_, bus, first_bus_ + arm, strength * shares * slack_share(arm));
+        for (const int other : arms) {
+          jacobian_[2 * arm][2 * other] += strength * slack_share(arm) * slack_share(other);
+        }
+      }
+    }
+    grid::Generator& unit = add_unit(grid_, bus, false);
+    unit.pmax_mw = grid_.base_mva;
+    grid_.buses[bus].pd_mw += arms.empty() ? 0 : equivalent_.slack() * grid_.base_mva;
+    mark_reference(half(ties.front()), bus);
+  }
+
+  void add_lines(std::span<const int> ties) {
+    for (std::size_t place = 1; place < ties.size(); ++place) {
+      const int tie = ties[place];
+      const auto earlier = ties.first(place);
+      const int closest = std::ranges::max(earlier, {}, [&](int other) { return coupling(tie, other); });
+      for (const int other : earlier) {
+        const double scale = std::min(jacobian_[2 * tie][2 * tie], jacobian_[2 * other][2 * other]);
+        if (other == closest || coupling(tie, other) > least_share_of_a_line * std::abs(scale)) {
+          const double by_p = std::max(coupling(tie, other), other == closest ? least_susceptance_pu : 0);
+          const double by_q = -(jacobian_[2 * tie + 1][2 * other] + jacobian_[2 * other + 1][2 * tie]) / 2;
+          add_line(grid_, first_bus_ + tie, first_bus_ + other, {by_p, std::clamp(by_q, -by_p, 0.0)});
+        }
+      }
+    }
+  }
+
+  const peer::Equivalent& equivalent_;
+  grid::Grid& grid_;
+  int ties_;
+  BusIndex first_bus_;
+  Matrix jacobian_;
+};
+
+}  // namespace
+
+void add_ward_equivalent(const peer::Equivalent& equivalent, double rotation_rad, SlackRule slack, grid::Grid& grid) {
+  WardEquivalent(equivalent, grid).add(rotation_rad, slack);
+}
+
+BusIndex add_infinite_bus(grid::Grid& grid) {
+  const BusIndex bus = add_bus(grid, 1, 0, grid::BusType::pv);
+  grid::Generator& unit = add_unit(grid, bus, true);
+  unit.pg_mw = grid.buses[bus].pd_mw = 1;
+  unit.pmax_mw = unlimited;
+  unit.pmin_mw = -unlimited;
+  return bus;
+}
+
+}  // namespace tieline::study

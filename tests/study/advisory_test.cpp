@@ -1,0 +1,135 @@
+// Advisory studies among simulated replicas.
+
+#include <algorithm>
+
+#include "study/studied_federation.hpp"
+
+namespace tieline::study::testing {
+namespace {
+
+using ::testing::ElementsAre;
+using ::testing::IsEmpty;
+
+void submit_without(StudiedFederation& federation, int snapshot, CenterId absent) {
+  for (const Center& center : federation.membership().centers) {
+    if (center.id != absent) {
+      federation.submit(snapshot, center.id);
+    }
+  }
+}
+
+void refuse_without(StudiedFederation& federation, int snapshot, CenterId absent) {
+  submit_without(federation, snapshot, absent);
+  EXPECT_THAT(federation.outcome(snapshot).incomplete().missing_centers(), ElementsAre(raw(absent)));
+  federation.world().run_for(5s);
+}
+
+/// The snapshots of those that are done, oldest first.
+std::vector<std::uint64_t> advised(StudiedFederation& federation, ReplicaId id) {
+  std::vector<std::uint64_t> snapshots;
+  for (const Study& study : federation.at(id).newest_first()) {
+    EXPECT_TRUE(study.is_advisory() && study.is_done());
+    snapshots.insert(snapshots.begin(), study.order->snapshot());
+  }
+  return snapshots;
+}
+
+TEST(Advisory, GivesTheLastSolutionBackFromItsOwnReadings) {
+  StudiedFederation federation(1, {.centers = 5, .buses = 500, .outages = 100});
+  const peer::Assessment truth = federation.published(1);
+  for (const std::vector<CenterId>& absent :
+       {std::vector{second}, {second, third}, {second, third, CenterId{4}, CenterId{5}}}) {
+    const auto is_absent = [&](std::uint32_t center) { return std::ranges::count(absent, CenterId{center}) > 0; };
+    const peer::Assessment estimate = assessment_of(federation.run(of_all_outages(1, absent)));
+    ASSERT_EQ(estimate.ties_size(), truth.ties_size());
+    for (int tie = 0; tie < truth.ties_size(); ++tie) {
+      if (!is_absent(truth.ties(tie).from_center())) {
+        EXPECT_NEAR(estimate.ties(tie).p_from_mw(), truth.ties(tie).p_from_mw(), 0.01);
+        EXPECT_NEAR(estimate.ties(tie).q_from_mvar(), truth.ties(tie).q_from_mvar(), 0.01);
+      }
+    }
+    EXPECT_EQ(estimate.outages_size(),
+              truth.outages_size() - std::ranges::count_if(truth.outages(), is_absent, &peer::OutageResult::center));
+    EXPECT_TRUE(std::ranges::none_of(estimate.outages(), is_absent, &peer::OutageResult::center));
+  }
+}
+
+TEST(Advisory, NeedsAnEquivalentFromSomeReplica) {
+  StudiedFederation federation;
+  for (const CenterId center : {first, second}) {
+    EXPECT_TRUE(federation.run(of_all_outages(1, {third})).is_done());
+    federation.each_replica_of(center, &Machine::restart);
+    ASSERT_TRUE(federation.await_ready(60s));
+  }
+  const Study study = federation.run(of_all_outages(1, {third}));
+  EXPECT_EQ(study.outcome->failure(), peer::STUDY_FAILURE_NO_EQUIVALENT);
+  EXPECT_THAT(study.outcome->failed_at(), ElementsAre(3));
+}
+
+TEST(Advisory, IsConductedOnceACycleForAllThatAskedAndNoOther) {
+  StudiedFederation federation(1, {.centers = 6, .buses = 300});
+  for (const std::uint32_t center : {2U, 4U, 5U, 6U}) {
+    ASSERT_EQ(federation.set_advisories({CenterId{center}, 1}, true), Studies::Kept::yes);
+  }
+  federation.publish(2);
+  federation.each_replica_of(third, &Machine::crash);
+  submit_without(federation, 3, third);
+  federation.world().run_for(3s);
+  EXPECT_THAT(advised(federation, {second, 0}), ElementsAre(3)) << "it need not wait for the deadline";
+  refuse_without(federation, 4, third);
+  for (const std::uint32_t center : {2U, 4U, 5U, 6U}) {
+    for (const ReplicaId id : federation.membership().replicas_of(CenterId{center})) {
+      ASSERT_THAT(advised(federation, id), ElementsAre(3, 4));
+      EXPECT_EQ(federation.at(id).newest_first().front().outcome->inputs().stand_ins(0).snapshot(), 2);
+    }
+  }
+  EXPECT_THAT(advised(federation, asker), IsEmpty());
+  EXPECT_EQ(federation.counted("study_conducted"), 2);
+}
+
+TEST(Advisory, FollowsARefusalForACenterThatRunsButSubmitsNothing) {
+  StudiedFederation federation;
+  federation.set_advisories(asker, true);
+  federation.set_advisories({third, 0}, true);
+  refuse_without(federation, 2, third);
+  EXPECT_THAT(advised(federation, asker), ElementsAre(2));
+  EXPECT_THAT(advised(federation, {third, 0}), IsEmpty());
+}
+
+TEST(Advisory, GoesOnWhenTheReplicaThatConductsItForAllFails) {
+  StudiedFederation federation(1, {.centers = 4, .buses = 200});
+  for (const std::uint32_t center : {1U, 2U, 4U}) {
+    federation.set_advisories({CenterId{center}, 0}, true);
+  }
+  federation.each_replica_of(third, &Machine::crash);
+  federation.on_first([](ReplicaId, ReplicaId, const auto& message) { return message.request().study().has_base(); },
+                      [&](ReplicaId from, ReplicaId, const auto&) { federation.machine(from).crash(); });
+  refuse_without(federation, 2, third);
+  EXPECT_FALSE(federation.machine(asker).up());
+  for (const std::uint32_t center : {1U, 2U, 4U}) {
+    EXPECT_THAT(advised(federation, {CenterId{center}, 1}), ElementsAre(2));
+  }
+}
+
+TEST(Advisory, StaysAskedForThroughRestartsUntilItIsTakenBack) {
+  StudiedFederation federation;
+  federation.set_advisories(asker, true);
+  federation.each_replica_of(first, &Machine::restart);
+  ASSERT_TRUE(federation.await_ready(60s));
+  refuse_without(federation, 2, third);
+  EXPECT_THAT(advised(federation, {first, 1}), ElementsAre(2));
+
+  federation.machine(asker).crash();
+  EXPECT_EQ(federation.set_advisories({first, 1}, false), Studies::Kept::yes);
+  federation.machine(asker).start();
+  ASSERT_TRUE(federation.await_ready(60s));
+  refuse_without(federation, 3, third);
+  EXPECT_THAT(advised(federation, {first, 1}), ElementsAre(2));
+
+  federation.machine({first, 1}).crash();
+  federation.machine({first, 2}).pause();
+  EXPECT_EQ(federation.set_advisories(asker, true), Studies::Kept::no_majority);
+}
+
+}  // namespace
+}  // namespace tieline::study::testing

@@ -1,0 +1,172 @@
+// Studies among simulated replicas: their latency, their priority, and faults.
+
+#include <algorithm>
+
+#include "study/studied_federation.hpp"
+
+namespace tieline::study::testing {
+namespace {
+
+using ::testing::ElementsAre;
+
+void expect_same(const peer::Assessment& actual, const peer::Assessment& expected) {
+  ASSERT_EQ(actual.ties_size(), expected.ties_size());
+  ASSERT_EQ(actual.outages_size(), expected.outages_size());
+  for (int tie = 0; tie < actual.ties_size(); ++tie) {
+    EXPECT_NEAR(actual.ties(tie).p_from_mw(), expected.ties(tie).p_from_mw(), 1e-3);
+  }
+  for (int outage = 0; outage < actual.outages_size(); ++outage) {
+    EXPECT_EQ(actual.outages(outage).key(), expected.outages(outage).key());
+    EXPECT_EQ(actual.outages(outage).no_solution(), expected.outages(outage).no_solution());
+    EXPECT_EQ(actual.outages(outage).islanding(), expected.outages(outage).islanding());
+  }
+}
+
+TEST(Study, OfOneOutageTakesFewRoundTrips) {
+  StudiedFederation federation(1, {.centers = 6, .buses = 600});
+  center::StudyOrder order = of_all_outages(1);
+  order.set_all_outages(false);
+  order.add_outages(federation.published(1).outages(0).key());
+  order.set_changes(grid::write_snapshot(federation.inputs().readings(first, 2),
+                                         federation.inputs().models().at(first).grid, grid::Coverage::study));
+  const Duration began = federation.world().elapsed();
+  EXPECT_EQ(assessment_of(federation.run(order)).outages_size(), 1);
+  EXPECT_LT(federation.world().elapsed() - began, 20 * 41ms);
+}
+
+TEST(Study, LeavesNothingBehindThatSendsMessages) {
+  StudiedFederation federation;
+  const ledger::Slot position = federation.replica(asker)->ledger().position();
+  expect_same(assessment_of(federation.run(of_all_outages(1))), federation.published(1));
+  federation.world().run_for(1s);
+  const std::uint64_t sent = federation.messages_sent();
+  federation.world().run_for(1min);
+  EXPECT_EQ(federation.messages_sent(), sent);
+  EXPECT_EQ(federation.replica(asker)->ledger().position(), position);
+}
+
+Duration slowest_snapshot(int studies) {
+  StudiedFederation federation;
+  federation.world().conditions().cores = 1;
+  federation.world().conditions().compute = {10ms, 11ms};
+  const std::vector<ReplicaId> replicas = federation.membership().replicas();
+  for (int each = 0; each < studies; ++each) {
+    federation.at(replicas[each % replicas.size()]).start(of_all_outages(1), [](auto) {});
+  }
+  Duration slowest{};
+  for (int snapshot = 2; snapshot <= 6; ++snapshot) {
+    federation.world().run_for(300ms);
+    const Duration began = federation.world().elapsed();
+    federation.submit_everywhere(snapshot);
+    EXPECT_TRUE(federation.outcome(snapshot).has_published());
+    slowest = std::max(slowest, federation.world().elapsed() - began);
+  }
+  const auto done = [&] { return std::ranges::count_if(federation.at(asker).newest_first(), &Study::is_done); };
+  if (studies > 0) {
+    const auto all = std::ssize(federation.at(asker).newest_first());
+    EXPECT_LT(done(), all) << "the studies ended before the snapshots did";
+    EXPECT_TRUE(federation.world().run_until([&] { return done() == all; }, usual_deadline));
+  }
+  return slowest;
+}
+
+TEST(Study, FiftyAtOnceGiveWayToLiveSnapshots) {
+  EXPECT_LT(slowest_snapshot(50) / 1ms, 1.1 * slowest_snapshot(0) / 1ms);
+}
+
+TEST(Study, BeginsAgainWhereverADelegateFails) {
+  using Kind = peer::StudyRequest;
+  for (const Kind::KindCase kind : {Kind::kJoin, Kind::kQuestion, Kind::kBase, Kind::kEquivalent, Kind::kOutageQuestion,
+                                    Kind::kConfirm, Kind::kManifest}) {
+    for (const auto fault : {&Machine::crash, &Machine::pause, &Machine::restart}) {
+      SCOPED_TRACE(kind);
+      StudiedFederation federation;
+      bool has_struck = false;
+      federation.on_first(
+          [kind](ReplicaId, ReplicaId to, const auto& message) {
+            return to.center == second && message.request().study().kind_case() == kind;
+          },
+          [&](ReplicaId, ReplicaId to, const auto&) {
+            has_struck = true;
+            (federation.machine(to).*fault)();
+          });
+      const Duration began = federation.world().elapsed();
+      expect_same(assessment_of(federation.run(of_all_outages(1))), federation.published(1));
+      EXPECT_TRUE(has_struck);
+      EXPECT_LT(federation.world().elapsed() - began, 5s);
+    }
+  }
+}
+
+TEST(Study, IsFinishedByASiblingOfTheReplicaThatWasAsked) {
+  for (const auto fault : {&Machine::crash, &Machine::pause}) {
+    StudiedFederation federation;
+    const peer::Assessment expected = federation.published(1);
+    const StudyId id = federation.start(asker, of_all_outages(1));
+    federation.world().run_for(150ms);
+    (federation.machine(asker).*fault)();
+    for (const std::uint32_t sibling : {1U, 2U}) {
+      expect_same(assessment_of(federation.ended({first, sibling}, id)), expected);
+    }
+    EXPECT_EQ(federation.counted("study_conducted"), 2);
+  }
+}
+
+TEST(Study, IsFinishedByASiblingOfAReplicaThatReachesNoOtherCenter) {
+  StudiedFederation federation;
+  std::vector<ReplicaId> others = federation.membership().replicas();
+  std::erase_if(others, [](ReplicaId id) { return id.center == first; });
+  federation.world().partition({&asker, 1}, others);
+  const peer::Assessment expected = federation.published(1);
+  federation.world().conditions().compute = {500ms, 501ms};  // So that the asker gives up first.
+  expect_same(assessment_of(federation.run(of_all_outages(1))), expected);
+}
+
+TEST(Study, NamesTheCenterThatItLacks) {
+  for (const auto fault : {&Machine::crash, &Machine::pause}) {
+    StudiedFederation federation;
+    federation.each_replica_of(third, fault);
+    const Study study = federation.run(of_all_outages(1));
+    EXPECT_EQ(study.outcome->failure(), peer::STUDY_FAILURE_UNREACHABLE);
+    EXPECT_THAT(study.outcome->failed_at(), ElementsAre(3));
+  }
+  StudiedFederation federation;
+  federation.submit(2, first);
+  federation.submit(2, third);
+  ASSERT_TRUE(federation.outcome(2).has_incomplete());
+  const Study study = federation.run(of_all_outages(2));
+  EXPECT_EQ(study.outcome->failure(), peer::STUDY_FAILURE_NO_READINGS);
+  EXPECT_THAT(study.outcome->failed_at(), ElementsAre(2));
+}
+
+TEST(Study, EndsAtItsDeadline) {
+  StudiedFederation federation;
+  center::StudyOrder order = of_all_outages(1);
+  order.set_deadline_ms(100);
+  EXPECT_EQ(federation.run(order).outcome->failure(), peer::STUDY_FAILURE_LATE);
+}
+
+TEST(Study, IsRightThroughLostMessagesAndRestarts) {
+  std::uint64_t begun_again = 0;
+  for (std::uint64_t seed = 1; seed <= 12; ++seed) {
+    SCOPED_TRACE(seed);
+    StudiedFederation federation(seed, {.settles = seed % 3 == 0});
+    const peer::Assessment expected = federation.published(1);
+    const StudyId id = federation.start({first, 1}, of_all_outages(1));
+    simulation::Conditions& conditions = federation.world().conditions();
+    conditions.loss = conditions.duplication = 0.05;
+    conditions.late = 0.01;
+    for (int fault = 0; fault < 4; ++fault) {
+      const std::uint64_t dice = federation.machine(asker).random();
+      federation.world().run_for(dice % 900 * 1ms);
+      federation.machine({CenterId(1 + dice % 3), static_cast<std::uint32_t>(1 + dice / 3 % 2)}).restart();
+    }
+    const Study study = federation.ended(asker, id);
+    expect_same(assessment_of(study), expected);
+    begun_again += federation.counted("study_conducted_again");
+  }
+  EXPECT_GT(begun_again, 0);
+}
+
+}  // namespace
+}  // namespace tieline::study::testing
