@@ -6,6 +6,7 @@
 #include <span>
 #include <vector>
 
+#include "base/spare_threads.hpp"
 #include "solver/task.hpp"
 
 namespace tieline::solver {
@@ -51,28 +52,36 @@ class DriverGroup final : public SolveDriver {
 using QuestionLabel = std::function<void(std::size_t job, CenterId, peer::Question&)>;
 
 /// Ends when all jobs have, or as soon as a result `is_enough`. The jobs that are cut short have no result. `label`
-/// sees each question with the position of its job.
+/// sees each question with the position of its job. Jobs that change nothing of each other's may `use_threads`.
 template <typename Value>
 Task<std::vector<std::optional<Value>>> side_by_side(Channel& channel,
                                                      std::vector<std::function<Task<Value>(Channel&)>> jobs,
                                                      std::function<bool(const Value&)> is_enough,
-                                                     QuestionLabel label = {}) {
+                                                     QuestionLabel label = {}, bool use_threads = false) {
   std::vector<Script<Value>> scripts(jobs.size());
   std::vector<std::optional<Value>> results(jobs.size());
   const PerCenter<peer::Answer> none;
   for (SharedExchange last, next;; last = std::exchange(next, {})) {
-    bool has_enough = false;
+    std::vector<std::size_t> open;
     for (std::size_t job = 0; job < jobs.size(); ++job) {
       if (!results[job]) {
-        const PerCenter<peer::Answer> answers = last.answers_for(job, channel.answers ? *channel.answers : none);
-        results[job] = scripts[job].advance(answers, [&] { return jobs[job](scripts[job].channel); });
-        for (auto& each : scripts[job].channel.questions) {
-          for_each_question(each.second,
-                            [&](peer::Question& question) { label ? label(job, each.first, question) : void(); });
-        }
-        next.add(job, std::exchange(scripts[job].channel.questions, {}));
-        has_enough = has_enough || (results[job] && is_enough && is_enough(*results[job]));
+        open.push_back(job);
       }
+    }
+    const auto advance = [&](int place) {
+      const std::size_t job = open[place];
+      const PerCenter<peer::Answer> answers = last.answers_for(job, channel.answers ? *channel.answers : none);
+      results[job] = scripts[job].advance(answers, [&] { return jobs[job](scripts[job].channel); });
+    };
+    for_each_index(static_cast<int>(open.size()), advance, use_threads);
+    bool has_enough = false;
+    for (const std::size_t job : open) {
+      for (auto& each : scripts[job].channel.questions) {
+        for_each_question(each.second,
+                          [&](peer::Question& question) { label ? label(job, each.first, question) : void(); });
+      }
+      next.add(job, std::exchange(scripts[job].channel.questions, {}));
+      has_enough = has_enough || (results[job] && is_enough && is_enough(*results[job]));
     }
     PerCenter<peer::Question> questions = next.take_questions();
     if (has_enough || questions.empty()) {

@@ -1,6 +1,7 @@
 // Each condition of the closing check, against a proposal that meets all the others. tests/planted takes them away.
 
 #include "solver/continuation/link.hpp"
+#include "solver/continuation/plan.hpp"
 #include "solver/continuation/tracer.hpp"
 #include "solver/load_ramp.hpp"
 #include "solver/small_grids.hpp"
@@ -151,6 +152,55 @@ TEST(ALink, CountsAPlantThatOnlySomeOrdersOfSwitchingReach) {
 TEST(ALink, DoesNotStandForALeapFromAVerticalStart) {
   const RandomStudy study = narrow_range_study(720'002'968);
   EXPECT_FALSE(Federation(study.grid, std::vector{unit_outage(2)}).solve()->outage("unit-2").connected());
+}
+
+bool spans(LoadRamp& ramp, std::vector<CurvePoint> waypoints, const CheckedPoint& to) {
+  const Waypoints way{std::move(waypoints), [](const auto&, const auto&) { return CurvePoint(); }};
+  return ramp.run([&](Coordinator& each) { return are_linked_through(each, ramp.start, way, to); });
+}
+
+bool spans_as_planned(LoadRamp& ramp, double share) {
+  const std::vector<CurvePoint> waypoints = plan_curve(ramp.start.point, share, share / 3).waypoints;
+  EXPECT_EQ(waypoints.back()->at.parameter, share);
+  return spans(ramp, waypoints, ramp.state_at(share));
+}
+
+TEST(ASpan, JoinsDistantStatesIfAllTheOwnersLinksHold) {
+  LoadRamp ramp(feeder(1000, {2, 1, 1}));
+  ASSERT_FALSE(links(ramp, ramp.start, ramp.state_at(0.4)));
+  EXPECT_TRUE(spans_as_planned(ramp, 0.4));
+  EXPECT_FALSE(spans(ramp, {plan_curve(ramp.start.point, 0.4, 1).waypoints.back()}, ramp.state_at(0.4)));
+}
+
+TEST(ASpan, TakesOnlyWaypointsOnTheCurve) {
+  LoadRamp ramp(feeder(1000, {2, 1, 1}));
+  const CurvePoint end = plan_curve(ramp.start.point, 0.1, 1).waypoints.back();
+  EXPECT_TRUE(spans(ramp, {point_after({ramp.start.point, 0.02}, 1, 0), end}, ramp.state_at(0.1)));
+  EXPECT_FALSE(spans(ramp, {point_after({ramp.start.point, 0.09}, 1, 0), end}, ramp.state_at(0.1)));
+}
+
+// The X-node lies beside the plant, and shows nothing of what happens behind it.
+TEST(ASpan, IsOneStraightLinkInEveryOtherArea) {
+  LoadRamp ramp(feeder(1000, {1, 2, 2}));
+  EXPECT_TRUE(spans_as_planned(ramp, 0.1));
+  EXPECT_FALSE(spans_as_planned(ramp, 0.3));
+}
+
+// Half of the long line is the other area's, whose equivalent leaves out its reactive losses.
+TEST(ASpan, NeedsEquivalentsThatHaveProvedRight) {
+  LoadRamp ramp(feeder(1000, {1, 1, 2}));
+  EXPECT_TRUE(spans_as_planned(ramp, 0.03));
+  EXPECT_FALSE(spans_as_planned(ramp, 0.11));
+}
+
+TEST(ASpan, PassesNoLimitsThatAllowSeveralStates) {
+  for (const auto& areas : cuts) {
+    LoadRamp ramp(switchback(areas), start_bus_3_at_q_max);
+    const CheckedPoint root = root_past_switchback(ramp);
+    Position expected = root->at;
+    expected.condition = ramp.start->at.condition;
+    EXPECT_FALSE(spans(ramp, {linearise(expected, 0)}, root));
+  }
 }
 
 /// Never finds a state, so that no link is halved.

@@ -5,17 +5,10 @@
 #include <list>
 
 #include "solver/continuation/area_path.hpp"
-#include "solver/continuation/link.hpp"
 
 namespace tieline::solver {
 namespace {
 
-/// The most that Newton's method would still move a voltage, and the share that would move one as far. The second
-/// decides where the curve is all but flat.
-constexpr double largest_error_pu = 2e-3;
-constexpr double largest_share_error = 0.01;
-/// The band of the limit rules leaves this much.
-constexpr double negligible_error_pu = 1e-5;
 /// The links after one that fails are of no use unless that is mended, so only a few are halved at a time.
 constexpr int most_halved_at_a_time = 4;
 
@@ -24,14 +17,18 @@ struct Stage {
   CheckedPoint to;
   int halvings = 0;
   std::optional<bool> is_linked;
+  Waypoints waypoints;  ///< Of a span.
 };
 
 Task<bool> test_link(Coordinator& coordinator, CheckedPoint from, Stage& stage) {
   bool is_linked = is_on_curve(stage.to) && stage.to->at.parameter >= from->at.parameter;
   if (is_linked) {
-    std::vector<Job<bool>> tests{
-        [&](Coordinator& each) { return are_linked(each, from, stage.to); },
-        [&](Coordinator& each) { return is_near_curve_elsewhere(each, stage.to, largest_error_pu); }};
+    std::vector<Job<bool>> tests{[&](Coordinator& each) {
+                                   return stage.waypoints.points.empty()
+                                              ? are_linked(each, from, stage.to)
+                                              : are_linked_through(each, from, stage.waypoints, stage.to);
+                                 },
+                                 [&](Coordinator& each) { return is_near_curve_elsewhere(each, stage.to); }};
     const std::vector<bool> passed = co_await in_parallel(coordinator, std::move(tests));
     is_linked = passed[0] && passed[1];
   }
@@ -59,7 +56,7 @@ Task<bool> halve_failures(Coordinator& coordinator, CheckedPoint from, std::list
   std::vector<std::list<Stage>::iterator> halved;
   for (auto stage = stages.begin(); stage != stages.end() && std::ssize(jobs) < most_halved_at_a_time; ++stage) {
     if (stage->is_linked == false) {
-      if (stage->halvings == most_halvings) {
+      if (stage->halvings == most_halvings || !stage->waypoints.points.empty()) {
         stages.erase(stage, stages.end());
         break;
       }
@@ -82,19 +79,14 @@ Task<bool> halve_failures(Coordinator& coordinator, CheckedPoint from, std::list
 
 }  // namespace
 
-double share_moving(double distance_pu, double speed) {
-  return distance_pu < negligible_error_pu ? 0 : distance_pu / speed;
-}
-
 bool is_on_curve(const CheckedPoint& point) {
   if (!point || !point.all(is_solved)) {
     return false;
   }
-  const double error_pu = point->length_of(0);
   const SlackRange& range = point->at.area.value().slack_range();
   const double slack = point->at.boundary.rbegin()[1];
   const bool has_sure_excess = std::abs(point->corrector.boundary.rbegin()[1]) < std::abs(range.excess(slack)) / 2;
-  return error_pu < largest_error_pu && share_moving(error_pu, point->top_speed()) < largest_share_error &&
+  return is_small_error(point->length_of(0), *point.point) &&
          (has_sure_excess || !point.any(&peer::PathAnswer::overdrawn));
 }
 
@@ -104,10 +96,10 @@ bool Chain::passes_headroom() const {
 }
 
 Task<bool> Chain::extend(Coordinator& coordinator, std::vector<CheckedPoint> states, StateFinder find,
-                         int most_halvings) {
+                         int most_halvings, Waypoints waypoints) {
   std::list<Stage> stages;
   for (const CheckedPoint& state : states) {
-    stages.push_back({state});
+    stages.push_back({.to = state, .waypoints = std::exchange(waypoints, {})});
   }
   while (!stages.empty()) {
     co_await test_links(coordinator, end(), stages);

@@ -4,11 +4,9 @@
 // offer states, and only link.hpp lets the chain grow.
 
 #include "solver/continuation/jobs.hpp"
+#include "solver/continuation/link.hpp"
 
 namespace tieline::solver {
-
-/// The share for which an error of voltage stands, on a curve of that speed. One may move no voltage at all.
-double share_moving(double distance_pu, double speed);
 
 /// Every area is in balance and obeys the limit rules, and the ties are so nearly in balance that the point stands for
 /// a state of its share.
@@ -28,8 +26,10 @@ class Chain {
   [[nodiscard]] bool passes_headroom() const;
 
   /// Grows through `states` in their order, as far as the links hold, and says whether all do. Those are tested side by
-  /// side. One that fails is halved at a state that `find` gives, up to `most_halvings` times.
-  Task<bool> extend(Coordinator& coordinator, std::vector<CheckedPoint> states, StateFinder find, int most_halvings);
+  /// side. One that fails is halved at a state that `find` gives, up to `most_halvings` times. With `waypoints`, a
+  /// span leads to the first state, and is not halved.
+  Task<bool> extend(Coordinator& coordinator, std::vector<CheckedPoint> states, StateFinder find, int most_halvings,
+                    Waypoints waypoints = {});
   /// Drops the states beyond that share, but never the start.
   void cut_at(double share);
 

@@ -148,16 +148,18 @@ bool Coordinator::has_budget() const {
       (outage_ != OutageKey{} && !traffic_->work.is_within(continuation::outage_work)) ||
       (snapshot_budget_ && !snapshot_budget_->allows(is_searching())) ||
       has_reached(cancellation_, is_searching() ? last_cancellation_in_a_search_ : last_cancellation_);
-  traffic_->was_cut_short = traffic_->was_cut_short || is_over_bound;
+  if (is_over_bound) {
+    traffic_->was_cut_short = true;
+  }
   return !is_over_bound;
 }
 
 bool Coordinator::is_searching() const {
-  return std::max(traffic_->questions, exchanges_) > continuation::ordinary_questions;
+  return std::max<int>(traffic_->questions, exchanges_) > continuation::ordinary_questions;
 }
 
 void Coordinator::spend(Work work) {
-  traffic_->work = traffic_->work + work;
+  traffic_->work.add(work);
   if (snapshot_budget_) {
     snapshot_budget_->spend(work, is_searching());
   }
@@ -166,14 +168,16 @@ void Coordinator::spend(Work work) {
 void Coordinator::charge_question(const Position& position, const EquivalentList& asked) {
   int areas = 1;
   int buses = position.area ? position.area->network().bus_count() : 0;
-  searched_->buses += parties_->own_active_buses;
+  std::int64_t bytes = 0;
   for (std::size_t party = 0; party < asked.size(); ++party) {
     if (const auto x_count = std::ssize(parties_->others[party].x_nodes); asked[party]) {
       ++areas;
       buses += parties_->own_active_buses;
-      searched_->buses += parties_->own_active_buses;
-      searched_->bytes += x_count * (continuation::x_node_bytes + x_count * continuation::x_node_pair_bytes);
+      bytes += x_count * (continuation::x_node_bytes + x_count * continuation::x_node_pair_bytes);
     }
+  }
+  if (searched_) {
+    *searched_ = {searched_->buses + std::int64_t{areas} * parties_->own_active_buses, searched_->bytes + bytes};
   }
   traffic_->questions += has_left_curve_ ? 1 : 0;
   // With updates the boundary system is not reduced again, and most areas keep their factors.
@@ -331,6 +335,7 @@ Task<CheckedPoint> Coordinator::lift_limits(const CurvePoint& from, std::size_t 
 
 Task<CheckedPoint> Coordinator::ask_in_lockstep(Position position, peer::Move move,
                                                 std::optional<std::size_t> only_party) {
+  equivalents_at(position).release_factors();
   Answer own;
   if (position.area && only_party.value_or(parties_->others.size()) == parties_->others.size()) {
     solver::step_in_lockstep(*position.area, placed(move, position.boundary, parties_->own_x_nodes), own);
@@ -498,10 +503,12 @@ Task<CheckedPoint> Coordinator::ask(Position position, Request request, Answer o
       parties_->x_count >= least_shared_x_nodes);
   if (const std::optional<CheckedPoint> failure = failure_among(own, areas)) {
     // With no new move, only a replica that has taken over can fail, on a path that its sibling had followed.
-    traffic_->was_cut_short = traffic_->was_cut_short || !request.move;
+    if (!request.move) {
+      traffic_->was_cut_short = true;
+    }
     co_return *failure;
   }
-  if (asks_any || request.relieves) {
+  if ((asks_any || request.relieves) && !before.is_assumed()) {
     auto after = std::make_shared<Equivalents>(parties_, std::move(areas), &before);
     if (request.relieves) {
       after->relieve(position.area ? position.area->tie_flows() : std::vector<double>());
@@ -513,9 +520,10 @@ Task<CheckedPoint> Coordinator::ask(Position position, Request request, Answer o
   }
   CheckedPoint point{std::make_shared<const Linearisation>(std::move(position)), std::move(own)};
   // An area that has not been asked has not said what it holds.
-  *has_lost_voltage_control_ |=
-      !point.any(&Answer::holds_voltage) &&
-      std::ranges::all_of(point.others(), [](const auto& area) { return area->path != nullptr; });
+  if (!point.any(&Answer::holds_voltage) &&
+      std::ranges::all_of(point.others(), [](const auto& area) { return area->path != nullptr; })) {
+    traffic_->has_lost_voltage_control = true;
+  }
   co_return point;
 }
 

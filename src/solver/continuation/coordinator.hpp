@@ -68,6 +68,8 @@ class Coordinator {
   [[nodiscard]] Channel& channel() const { return *channel_; }
   [[nodiscard]] const std::shared_ptr<const Parties>& parties() const { return parties_; }
   [[nodiscard]] int exchanges() const { return exchanges_; }
+  /// For its jobs. Those of a base case watch each other, and so do searches that have an extent.
+  [[nodiscard]] bool may_use_threads() const { return outage_ != OutageKey{} && parties_->is_large(); }
   /// The count of exchanges at which it stops.
   [[nodiscard]] int budget() const { return budget_; }
   void set_budget(int exchanges) {
@@ -94,7 +96,7 @@ class Coordinator {
   [[nodiscard]] bool was_cut_short() const { return traffic_->was_cut_short; }
 
   /// This coordinator, or one beside it, has met a point at which no plant holds a voltage.
-  [[nodiscard]] bool has_lost_voltage_control() const { return *has_lost_voltage_control_; }
+  [[nodiscard]] bool has_lost_voltage_control() const { return traffic_->has_lost_voltage_control; }
 
   /// From now on, the other areas' plants switch by one state in each exchange at most.
   void stop_at_set_points() { stops_at_set_points_ = true; }
@@ -152,9 +154,10 @@ class Coordinator {
 
   /// Of all coordinators that run beside each other. A question that is repeated for a replica does not count.
   struct Traffic {
-    Work work;
-    int questions = 0;  ///< Off the curve. Those to several areas at once count as one.
-    bool was_cut_short = false;
+    SharedWork work;
+    std::atomic<int> questions = 0;  ///< Off the curve. Those to several areas at once count as one.
+    std::atomic<bool> was_cut_short = false;
+    std::atomic<bool> has_lost_voltage_control = false;
   };
 
   Task<CheckedPoint> ask(Position position, Request request, peer::PathAnswer own);
@@ -187,9 +190,8 @@ class Coordinator {
   int exchanges_ = 0;
   int budget_ = 0;
   std::optional<Extent> extent_;
-  std::shared_ptr<Extent> searched_ = std::make_shared<Extent>();
+  std::shared_ptr<Extent> searched_;  ///< Null until there is an extent.
   std::shared_ptr<Traffic> traffic_ = std::make_shared<Traffic>();
-  std::shared_ptr<bool> has_lost_voltage_control_ = std::make_shared<bool>();
 };
 
 /// Which way the voltages run at a nose that lies ahead of `point`, for an area with these X-nodes.

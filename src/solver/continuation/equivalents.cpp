@@ -22,12 +22,13 @@ void add_column(const Values& values, double scale, std::span<const int> x_nodes
   }
 }
 
-/// To first order, at the area's part of another boundary.
-std::vector<double> flows_at(const Equivalent& area, std::vector<double> step) {
+/// To first order, at the area's part of another boundary, unless its X-nodes differ by `rounding_pu` at most.
+std::vector<double> flows_at(const Equivalent& area, std::vector<double> step, double rounding_pu) {
   const peer::PathAnswer& answer = area.answer;
   const int size = area.part->jacobian.rows();
   std::ranges::transform(step, area.boundary, step.begin(), std::minus{});
-  const bool has_moved = std::any_of(step.begin(), step.begin() + size, [](double each) { return each != 0; });
+  const bool has_moved =
+      std::any_of(step.begin(), step.begin() + size, [=](double each) { return std::abs(each) > rounding_pu; });
   std::vector<double> flows(size);
   for (int row = 0; row < size; ++row) {
     flows[row] =
@@ -109,7 +110,6 @@ Equivalents::Equivalents(std::shared_ptr<const Parties> parties, EquivalentList 
                        std::ranges::equal(areas_, earlier->areas_, {}, &Equivalent::part, &Equivalent::part);
   if (earlier != nullptr) {
     relief_ = earlier->relief_;
-    earlier->closed_.reset();
   }
   use(is_same ? earlier->reduction_->without_updates() : reduction_of(*parties_, areas_));
 }
@@ -118,6 +118,12 @@ Equivalents::Equivalents(std::shared_ptr<const Reduction> reduction, std::shared
                          EquivalentList areas)
     : parties_(std::move(parties)), areas_(std::move(areas)) {
   use(std::move(reduction));
+}
+
+std::shared_ptr<const Equivalents> Equivalents::assumed() const {
+  auto same = std::make_shared<Equivalents>(parties_, areas_, this);
+  same->none_.emplace();
+  return same;
 }
 
 void Equivalents::use(std::shared_ptr<const Reduction> reduction) {
@@ -132,10 +138,14 @@ void Equivalents::use(std::shared_ptr<const Reduction> reduction) {
     std::copy(area->boundary.end() - 2, area->boundary.end(), origin_.end() - 2);
   }
   sides_ = Matrix(2 * parties_->x_count + 1, 2);
+  // Each area's voltages are rounded in its own way, by too little to matter short of a result.
+  const double rounding_pu = parties_->send_updates && origin_.back() < 1 ? continuation::voltage_rounding_pu : 0;
   std::vector<std::vector<double>> flows(areas_.size());
   for_each_index(
       static_cast<int>(areas_.size()),
-      [&](int party) { flows[party] = flows_at(*areas_[party], part_of(origin_, areas_[party]->part->x_nodes)); },
+      [&](int party) {
+        flows[party] = flows_at(*areas_[party], part_of(origin_, areas_[party]->part->x_nodes), rounding_pu);
+      },
       parties_->x_count >= least_shared_x_nodes);
   for (std::size_t party = 0; party < areas_.size(); ++party) {
     const std::vector<int>& x_nodes = areas_[party]->part->x_nodes;
@@ -149,20 +159,31 @@ void Equivalents::use(std::shared_ptr<const Reduction> reduction) {
   reduction_ = with_updates(std::move(reduction), areas_, sides_);
 }
 
-const GaugedLu& Equivalents::closed_with(const ReducedArea* own) const {
+void Equivalents::release_factors() const {
+  const std::scoped_lock lock(mutex_);
+  closed_.clear();
+}
+
+std::shared_ptr<const GaugedLu> Equivalents::closed_with(const ReducedArea* own) const {
   const bool has_own = own != nullptr && !parties_->own_x_nodes.empty();
   const auto own_factors = has_own ? own->area().tangent().factors : nullptr;
-  const std::shared_ptr<const void> own_border = has_own ? own_factors->border_mark() : nullptr;
+  const std::shared_ptr<const void> own_border = has_own ? own_factors->border_mark() : parties_;
   std::vector<double> by_slack = has_own ? own->flows(ReducedArea::by_slack) : std::vector<double>();
-  if (!closed_ || closed_->own_border != own_border || !is_all_but(closed_->own_by_slack, by_slack)) {
-    closed_.reset();
-    BoundaryPart whole = reduction_->equivalent();
-    if (has_own) {
-      add_boundary_jacobian(*own_factors, own->area().ties(), by_slack, whole.jacobian.view());
+  std::unique_lock lock(mutex_);
+  std::erase_if(closed_, [](const Closed& each) { return each.own_border.expired(); });
+  for (const Closed& each : closed_) {
+    if (each.own_border.lock() == own_border && is_all_but(each.own_by_slack, by_slack)) {
+      return each.factors;
     }
-    closed_.emplace(own_border, std::move(by_slack), GaugedLu(whole));
   }
-  return closed_->factors;
+  lock.unlock();
+  BoundaryPart whole = reduction_->equivalent();
+  if (has_own) {
+    add_boundary_jacobian(*own_factors, own->area().ties(), by_slack, whole.jacobian.view());
+  }
+  auto factors = std::make_shared<const GaugedLu>(whole);
+  lock.lock();
+  return closed_.emplace_back(own_border, std::move(by_slack), std::move(factors)).factors;
 }
 
 // The other areas are linear, so the corrector leads to the same place from wherever their X-nodes stand. It is found
@@ -195,9 +216,9 @@ BoundaryStep Equivalents::solve(const Position& position, const ReducedArea* own
     add_column(own->flows(ReducedArea::residuals), -1, own_x_nodes(), 0, steps);
     add_column(own->flows(ReducedArea::by_share), -1, own_x_nodes(), 1, steps);
   }
-  const GaugedLu& closed = closed_with(own);
-  closed.solve(steps);
-  step.sign *= closed.sign();
+  const std::shared_ptr<const GaugedLu> closed = closed_with(own);
+  closed->solve(steps);
+  step.sign *= closed->sign();
   for (const int row : reduction_->kept_rows()) {
     steps[row][0] += moved[row][0];
   }
@@ -212,6 +233,9 @@ BoundaryStep Equivalents::solve(const Position& position, const ReducedArea* own
 }
 
 std::vector<double> Equivalents::mismatches_pu(const Position& position) const {
+  if (is_assumed()) {
+    return {};
+  }
   Matrix sums(2 * parties_->x_count, 1);
   for (const auto& area : areas_) {
     add_column(area->answer.flows(), 1, area->part->x_nodes, 0, sums);
@@ -230,7 +254,7 @@ std::vector<double> Equivalents::mismatches_pu(const Position& position) const {
 
 void Equivalents::solve_sides(const ReducedArea& own, Matrix& sides) const {
   reduction_.value().reduce(sides);
-  closed_with(&own).solve(sides);
+  closed_with(&own)->solve(sides);
   reduction_->expand(sides);
 }
 
@@ -247,7 +271,7 @@ std::vector<double> Equivalents::response(const Position& position, const Reduce
     reduction_->reduce(steps);
   }
   add_column(own.flows(ReducedArea::by_share), -1, own_x_nodes(), 0, steps);
-  closed_with(&own).solve(steps);
+  closed_with(&own)->solve(steps);
   reduction_->expand(steps);
   std::vector<double> boundary(steps[0], steps[steps.rows()]);
   boundary.push_back(1);

@@ -9,9 +9,11 @@
 
 #include <limits>
 #include <memory>
+#include <mutex>
 #include <optional>
 #include <vector>
 
+#include "solver/continuation/constants.hpp"
 #include "solver/continuation/linearisation.hpp"
 #include "solver/continuation/slack_ends.hpp"
 #include "solver/continuation/updated_reduction.hpp"
@@ -34,11 +36,17 @@ struct Parties {
   int x_count = 0;
   /// Those with a load or a unit. No area tells its size, so work is estimated as if each had as many as the owner.
   int own_active_buses = 0;
-  bool send_updates = false;     ///< A whole Jacobian would have all of a large island reduced again.
-  mutable SlackEnds slack_ends;  ///< One thread at a time runs a driver.
-  /// As its own area and the X-nodes show them. The X-nodes alone would not tell the roots of a small feeder apart.
+  bool send_updates = false;  ///< A whole Jacobian would have all of a large island reduced again.
+  mutable SlackEnds slack_ends;
+  /// Kept unless it is large, as its own area and the X-nodes show them. The X-nodes alone would not tell the roots of
+  /// a small feeder apart.
   mutable std::vector<std::vector<double>> lower_roots;
   std::shared_ptr<const BoundaryPart> own_base_part;  ///< In an outage: the owner's at the base solution.
+
+  /// Too large to go from limit to limit.
+  [[nodiscard]] bool is_large() const {
+    return x_count > continuation::small_network_ties || own_active_buses > continuation::modest_area_buses;
+  }
 };
 
 /// The moves that an area has made, from the last one back.
@@ -68,7 +76,11 @@ class Equivalents final : public BoundaryCondition {
   /// With the reduction of the areas' Jacobians at hand.
   Equivalents(std::shared_ptr<const Reduction> reduction, std::shared_ptr<const Parties> parties, EquivalentList areas);
 
-  [[nodiscard]] const EquivalentList& areas() const { return areas_; }
+  /// The same, taken for exact, so that a search can run with no exchange. They list no area to ask, and no mismatch.
+  [[nodiscard]] std::shared_ptr<const Equivalents> assumed() const;
+  [[nodiscard]] bool is_assumed() const { return none_.has_value(); }
+
+  [[nodiscard]] const EquivalentList& areas() const { return none_ ? *none_ : areas_; }
   [[nodiscard]] std::span<const int> own_x_nodes() const override { return parties_->own_x_nodes; }
   [[nodiscard]] BoundaryStep solve(const Position& position, const ReducedArea* own) const override;
   void settle(Position& position) const override { position.boundary.back() = position.parameter; }
@@ -85,25 +97,29 @@ class Equivalents final : public BoundaryCondition {
                                              std::span<const std::vector<double>> flows) const;
   /// From now on, injections at the X-nodes cancel their present mismatches at a share of 0.
   void relieve(std::span<const double> own_flows);
+  /// For a point that is kept, but from which no further step is likely.
+  void release_factors() const;
 
  private:
   /// The factors of the system of the driver's own X-nodes, and what its own area's part in them came from.
   struct Closed {
-    std::shared_ptr<const void> own_border;
+    std::weak_ptr<const void> own_border;
     std::vector<double> own_by_slack;
-    GaugedLu factors;
+    std::shared_ptr<const GaugedLu> factors;
   };
 
   void use(std::shared_ptr<const Reduction> reduction);
-  [[nodiscard]] const GaugedLu& closed_with(const ReducedArea* own) const;
+  [[nodiscard]] std::shared_ptr<const GaugedLu> closed_with(const ReducedArea* own) const;
 
   std::shared_ptr<const Parties> parties_;
   EquivalentList areas_;
+  std::optional<EquivalentList> none_;         ///< Set, and empty, if they are assumed.
   std::optional<UpdatedReduction> reduction_;  ///< Unset if the driver's own area is the whole island.
   std::vector<double> relief_;                 ///< By row, or empty.
   std::vector<double> origin_;                 ///< The boundary at which the areas answered.
   Matrix sides_;                               ///< Reduced: the corrector's at the origin, and the tangent's.
-  mutable std::optional<Closed> closed_;       ///< The last. One thread at a time runs a driver.
+  mutable std::mutex mutex_;
+  mutable std::vector<Closed> closed_;  ///< For the points that still exist.
 };
 
 inline const Equivalents& equivalents_at(const Position& position) {

@@ -1,7 +1,9 @@
 #include "solver/continuation/hard_outage.hpp"
 
 #include "solver/continuation/outage_curve.hpp"
+#include "solver/continuation/plan.hpp"
 #include "solver/continuation/relaxation.hpp"
+#include "solver/continuation/stride.hpp"
 #include "solver/continuation/switchback.hpp"
 #include "solver/continuation/switching.hpp"
 #include "solver/continuation/upper_branch.hpp"
@@ -27,8 +29,7 @@ enum class Effort : std::uint8_t {
 };
 
 Effort effort_for(const Parties& parties) {
-  if (parties.x_count > continuation::small_network_ties ||
-      parties.own_active_buses > continuation::modest_area_buses) {
+  if (parties.is_large()) {
     return Effort::sparing;
   }
   return parties.own_active_buses > continuation::small_area_buses ? Effort::thorough : Effort::exhaustive;
@@ -141,11 +142,13 @@ class SearchOffCurve {
       }
     }
     if (is_astray || runs_upward || (is_in_doubt && !is_at_root())) {
-      jobs.emplace_back([this](Coordinator& each) { return relax(briefly(each), start_, outage_tolerance); });
+      jobs.emplace_back([this](Coordinator& each) { return solve_from_start(each, relax); });
     }
     if ((is_astray && (effort_ != Effort::sparing || !is_below)) || (has_capacitor && !is_at_root())) {
       jobs.emplace_back([this](Coordinator& each) {
-        return solve_as_central_solver(briefly(each), start_, outage_tolerance, rank_of);
+        return solve_from_start(each, [](Coordinator& own, CheckedPoint start, Tolerance tolerance) {
+          return solve_as_central_solver(own, std::move(start), tolerance, rank_of);
+        });
       });
     }
     return jobs;
@@ -232,9 +235,29 @@ class SearchOffCurve {
     co_return co_await switch_between_solves(coordinator, search);
   }
 
-  static Coordinator& briefly(Coordinator& coordinator) {
+  /// Where a large network has hardly felt the whole curve, the owner searches alone, and has only a root checked.
+  Task<Candidate> solve_from_start(Coordinator& coordinator, decltype(&relax) solve) const {
     coordinator.set_budget(coordinator.exchanges() + continuation::brief_search_exchanges);
-    return coordinator;
+    if (effort_ != Effort::sparing || is_felt_elsewhere(start_->at, end_.last->at) ||
+        !end_.furthest().own.holds_voltage()) {
+      co_return co_await solve(coordinator, start_, outage_tolerance);
+    }
+    const auto with = [](Position position, std::shared_ptr<const BoundaryCondition> others) {
+      position.condition = std::move(others);
+      return std::make_shared<const Linearisation>(std::move(position));
+    };
+    const CheckedPoint alone{with(start_->at, equivalents_at(start_->at).assumed()), start_.own};
+    const Candidate found = co_await solve(coordinator, alone, outage_tolerance);
+    if (!found.point) {
+      co_return Candidate{};
+    }
+    coordinator.set_budget(coordinator.exchanges() + continuation::brief_search_exchanges);
+    const CurvePoint expected = with(found.point->at, start_->at.condition);
+    const CheckedPoint root = co_await confirm(coordinator, expected, expected->sign, 1, Role::waypoint);
+    if (!root || !outage_tolerance.is_met_at(root)) {
+      co_return co_await solve(coordinator, start_, outage_tolerance);
+    }
+    co_return co_await with_standing(coordinator, candidate_at_root(root));
   }
 
   CheckedPoint start_;
@@ -275,7 +298,12 @@ Task<Verdict> solve_outage(Channel& channel, const IslandProblem& problem, Outag
     other = co_await with_standing(coordinator, candidate_at_root(end.last));
   }
   if (!is_solution(own) && !is_solution(other)) {
-    const bool starts_upper = co_await check.starts_on_upper_branch(coordinator);
+    // From the lower branch, the voltages would rise toward the turn.
+    bool starts_upper = effort == Effort::sparing && shows_turn(chain.end(), end) &&
+                        is_steeper(end, continuation::steep_tangent) && !is_rising(*end.last.point);
+    if (!starts_upper) {
+      starts_upper = co_await check.starts_on_upper_branch(coordinator);
+    }
     SearchOffCurve search(chain, end, effort, starts_upper);
     const Candidate found = co_await search.run(coordinator);
     other = found.point ? found : other;

@@ -25,8 +25,8 @@ using Counts = std::vector<double>;
 constexpr int most_direction_count = 63;
 constexpr int most_flow_count = 8191;
 
-/// Behind a high impedance, an area that is less stiff than the first sends its Jacobian whole once that has changed by
-/// the second part.
+/// Behind a high impedance, an area that is less stiff than the first sends the directions of that X-node once its
+/// Jacobian has changed there by the second part.
 constexpr double feeder_stiffness_pu = continuation::weak_surroundings_pu / 2;
 constexpr double negligible_on_feeder = 0.01;
 
@@ -85,15 +85,20 @@ class Directions {
   [[nodiscard]] double largest_change() const { return std::abs(change_[stiffest_row()][stiffest_row()]); }
 
   /// Z takes the surroundings to be far stiffer than those of a feeder, where it would pass over every change.
-  [[nodiscard]] bool has_changed_on_feeder(const Interior& area) const {
+  void add_changed_feeders(const Interior& area) {
     const Network& network = area.network();
-    return std::ranges::any_of(std::views::iota(0, size_ / 2), [&](int x_node) {
-      const Line& tie = network.lines[network.branch_count + area.ties()[x_node]];
+    for (int row = 0; row < size_; ++row) {
+      const Line& tie = network.lines[network.branch_count + area.ties()[row / 2]];
       const bool is_weak = std::abs(tie.y_tt) * batch::firm_impedance_pu < 1 || area.packed().impedance.is_high();
-      const double stiffness_pu = own_block_of(known_.exact, 2 * x_node);
-      return is_weak && stiffness_pu < feeder_stiffness_pu &&
-             own_block_of(change_, 2 * x_node) > negligible_on_feeder * stiffness_pu;
-    });
+      const double stiffness_pu = own_block_of(known_.exact, row / 2 * 2);
+      if (is_weak && stiffness_pu < feeder_stiffness_pu &&
+          own_block_of(change_, row / 2 * 2) > negligible_on_feeder * stiffness_pu) {
+        std::vector<double> direction(size_);
+        direction[row] = 1;
+        add(direction);
+      }
+    }
+    has_feeder_ = count() > 0;
   }
 
   /// A plant that switches changes one direction by far more than the weak surroundings of a nose could hide. The
@@ -129,6 +134,9 @@ class Directions {
 
   /// Leaves out those along which the step has changed too little to matter.
   void prune() {
+    if (has_feeder_) {
+      return;
+    }
     const Vectors directions = found();
     Vectors steps = directions;
     if (!steps.empty()) {
@@ -210,6 +218,7 @@ class Directions {
   }
 
   int size_;
+  bool has_feeder_ = false;
   const KnownJacobian& known_;
   Matrix change_;            ///< E.
   Vectors found_;            ///< Orthonormal, after the common turn.
@@ -220,9 +229,10 @@ class Directions {
 bool find_update(const ReducedArea& area, const KnownJacobian& known, UpdateHistory& history,
                  peer::JacobianUpdate& update) {
   Directions directions(area, known);
-  if (directions.largest_change() > continuation::stiffest_update_pu || directions.has_changed_on_feeder(area.area())) {
+  if (directions.largest_change() > continuation::stiffest_update_pu) {
     return false;
   }
+  directions.add_changed_feeders(area.area());
   const std::shared_ptr<const BorderedLu>& factors = area.area().tangent().factors;
   if (history.searched == factors->border_mark()) {
     for (const std::vector<double>& direction : history.directions) {

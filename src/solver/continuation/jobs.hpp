@@ -14,11 +14,11 @@ namespace tieline::solver {
 template <typename Value>
 using Job = std::function<Task<Value>(Coordinator&)>;
 
-/// Raises `exchanges` to the job's count.
+/// Leaves the job's count in `exchanges`.
 template <typename Value>
 Task<Value> run_counted(const Job<Value>& job, Coordinator coordinator, int& exchanges) {
   Value value = co_await job(coordinator);
-  exchanges = std::max(exchanges, coordinator.exchanges());
+  exchanges = coordinator.exchanges();
   co_return value;
 }
 
@@ -26,14 +26,17 @@ Task<Value> run_counted(const Job<Value>& job, Coordinator coordinator, int& exc
 template <typename Value>
 Task<std::vector<Value>> in_parallel(Coordinator& coordinator, std::vector<Job<Value>> jobs,
                                      std::function<bool(const Value&)> is_enough = {}) {
-  int exchanges = coordinator.exchanges();
+  std::vector<int> exchanges(jobs.size() + 1, coordinator.exchanges());
   std::vector<std::function<Task<Value>(Channel&)>> scripts;
   scripts.reserve(jobs.size());
   for (const Job<Value>& job : jobs) {
-    scripts.emplace_back([&](Channel& channel) { return run_counted(job, coordinator.on(channel), exchanges); });
+    scripts.emplace_back([&, &count = exchanges[scripts.size()]](Channel& channel) {
+      return run_counted(job, coordinator.on(channel), count);
+    });
   }
-  auto results = co_await side_by_side<Value>(coordinator.channel(), std::move(scripts), std::move(is_enough));
-  coordinator.catch_up(exchanges);
+  auto results = co_await side_by_side<Value>(coordinator.channel(), std::move(scripts), std::move(is_enough), {},
+                                              coordinator.may_use_threads());
+  coordinator.catch_up(std::ranges::max(exchanges));
   std::vector<Value> values(results.size());
   std::transform(results.begin(), results.end(), values.begin(),
                  [](auto& result) { return std::move(result).value_or(Value{}); });

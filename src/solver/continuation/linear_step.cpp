@@ -171,6 +171,10 @@ std::vector<Breach> breaches_after(const LinearStep& step) {
   return area.breaches(area.state().modes, predicted.vm, predicted.reactive);
 }
 
+bool obeys_limits_once_corrected(const Linearisation& point) {
+  return breaches_after({CurvePoint(CurvePoint(), &point)}).empty();
+}
+
 double switch_at_limits(const LinearStep& step, std::vector<Mode>& modes) {
   constexpr double endless = std::numeric_limits<double>::infinity();
   const Interior& area = step.point->at.area.value();

@@ -35,6 +35,8 @@ std::optional<LinearStep> step_from(CurvePoint from, Aim aim, const StepBounds& 
 /// In the regime in which it starts.
 std::vector<Breach> breaches_after(const LinearStep& step);
 
+bool obeys_limits_once_corrected(const Linearisation& point);
+
 /// Switches in `modes` the plants that the step takes past a limit, and gives the parameter's step to the first of
 /// those. That is the step's own if there is none before its end, and no less than -1.
 double switch_at_limits(const LinearStep& step, std::vector<Mode>& modes);

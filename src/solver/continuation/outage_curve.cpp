@@ -60,14 +60,17 @@ double halfway_on(const Stretch& way, double from, double until) {
 }
 
 /// Halfway by length, which where the curve steepens is most of the way by share.
-Task<CheckedPoint> reach_halfway(Coordinator& coordinator, const CheckedPoint& from, const CheckedPoint& to) {
+CurvePoint halfway_between(const CurvePoint& from, const CurvePoint& to) {
   const double half_pu = distance_between(from->at, to->at) / 2;
   const double middle = std::midpoint(from->at.parameter, to->at.parameter);
   const bool steepens = to->top_speed() > 1.5 * from->top_speed();
-  const CurvePoint point =
-      steepens ? stride(to.point, Aim::back, {to->sign, half_pu, to->at.parameter, middle - to->at.parameter},
-                        Role::waypoint)
-               : stride(from.point, Aim::onward, {to->sign, continuation::longest_step, middle}, Role::waypoint);
+  return steepens
+             ? stride(to, Aim::back, {to->sign, half_pu, to->at.parameter, middle - to->at.parameter}, Role::planned)
+             : stride(from, Aim::onward, {to->sign, continuation::longest_step, middle}, Role::planned);
+}
+
+Task<CheckedPoint> reach_halfway(Coordinator& coordinator, const CheckedPoint& from, const CheckedPoint& to) {
+  const CurvePoint point = halfway_between(from.point, to.point);
   return confirm(coordinator, point, to->sign, point ? std::midpoint(point->at.parameter, to->at.parameter) : 0,
                  Role::waypoint);
 }
@@ -121,10 +124,32 @@ class OutageCurve {
       until = std::max(0.0, end_.share() - 1.5 * continuation::last_state_clearance);
       chain_.cut_at(until - continuation::last_state_clearance);
     }
+    const double widest_share = failure_ ? (until - chain_.share()) / sections_before_a_failure : 1;
+    const Plan plan = plan_curve(chain_.end().point, until, widest_share);
+    const auto felt = std::ranges::find_if(
+        plan.waypoints, [this](const CurvePoint& each) { return is_felt_elsewhere(chain_.end()->at, each->at); });
+    const std::ptrdiff_t unchecked = felt - plan.waypoints.begin() - 1;
+    // A span that fails costs the whole plan again.
+    const bool is_followed =
+        co_await follow_plan(plan, unchecked >= plan.waypoints.end() - felt ? unchecked : 0, until);
+    if (!is_followed) {
+      co_await follow_plan(plan, 0, until);
+    }
+    co_return true;
+  }
+
+  /// The first waypoints are left `unchecked` in a span. If that fails, nothing has changed, and this says so.
+  Task<bool> follow_plan(Plan plan, std::ptrdiff_t unchecked, double until) {
+    const bool ends_at_turn = end_.has_turn();
     const double from = chain_.share();
-    const Plan plan = plan_curve(chain_.end().point, until, failure_ ? (until - from) / sections_before_a_failure : 1);
+    const auto first = plan.waypoints.begin() + unchecked;
+    const Waypoints span{{plan.waypoints.begin(), first + (unchecked > 0 ? 1 : 0)}, halfway_between};
+    plan.waypoints.erase(plan.waypoints.begin(), first);
     const std::vector<CheckedPoint> points = co_await check(plan, until, ends_at_turn || plan.turn.beyond);
     const std::vector<CheckedPoint> states = fit_for_chain(points, plan.waypoints.size());
+    if (unchecked > 0 && states.empty()) {
+      co_return false;
+    }
     // It sets out from the state that the chain is to end with, so its turn is on the same curve.
     TurnSearch turn(states.empty() ? nullptr : (states.size() > 1 ? states.rbegin()[1] : chain_.end()).point,
                     states.empty() ? chain_.end() : states.back());
@@ -133,12 +158,15 @@ class OutageCurve {
     const bool is_borne_out = points.size() >= plan.waypoints.size();
     const bool seeks_turn = turn.end().beyond || (plan.turn.beyond && is_borne_out);
     std::vector<Job<bool>> tests{[&](Coordinator& each) {
-      return chain_.extend(each, states, reach_halfway, halvings_of_a_plan + (lockstep_is_cheap_ ? 0 : 2));
+      return chain_.extend(each, states, reach_halfway, halvings_of_a_plan + (lockstep_is_cheap_ ? 0 : 2), span);
     }};
     if (seeks_turn) {
       tests.emplace_back([&](Coordinator& each) { return turn.close_in(each); });
     }
     const std::vector<bool> passed = co_await in_parallel(coordinator_, std::move(tests));
+    if (unchecked > 0 && chain_.share() == from) {
+      co_return false;
+    }
     const bool has_turned = turn.end().beyond || first_beyond(points) != points.end();
     if (!passed.front()) {
       end_ = {};

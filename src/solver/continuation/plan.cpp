@@ -29,6 +29,8 @@ constexpr double steep_tangent = 0.5;
 constexpr double aimed_clearance = 1.5 * continuation::last_state_clearance;
 constexpr double least_clearance = continuation::last_state_clearance / 2;
 constexpr int most_legs = 32;
+/// While the owner's X-nodes move by less, the equivalents are good enough for a span nine times in ten.
+constexpr double unfelt_move_pu = 0.02;
 
 /// Toward a nose, the tangent grows as one over the square root of the share that is left. Limits make a flat one grow
 /// too, so that gives none.
@@ -90,7 +92,7 @@ class Planner {
   }
 
   void take_leg(const CurvePoint& here, double goal) {
-    const CurvePoint next = stride(here, Aim::onward, {here->sign, reach_, goal}, Role::waypoint);
+    const CurvePoint next = stride(here, Aim::onward, {here->sign, reach_, goal}, Role::planned);
     if (next && next->sign != here->sign && !plan_.turn.beyond) {
       TurnSearch search(nullptr, {here});
       search.take_all({{next}});
@@ -133,6 +135,18 @@ class Planner {
 };
 
 }  // namespace
+
+bool is_felt_elsewhere(const Position& from, const Position& to) {
+  const std::vector<double> start = from.own_part(from.boundary);
+  const std::vector<double> end = to.own_part(to.boundary);
+  std::vector<double> turns{0};
+  for (std::size_t row = 0; row + 2 < end.size(); row += 2) {
+    turns.push_back(end[row] - start[row] - end[0] + start[0]);
+  }
+  const auto [least, most] = std::ranges::minmax(turns);
+  return std::max(x_node_distance(from.boundary, to.boundary), continuation::angle_weight * (most - least)) >
+         unfelt_move_pu;
+}
 
 Plan plan_curve(const CurvePoint& from, double until, double widest_share) {
   return Planner(from, until, widest_share).run();

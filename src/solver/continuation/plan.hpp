@@ -18,4 +18,7 @@ struct Plan {
 /// No two waypoints lie over `widest_share` apart.
 Plan plan_curve(const CurvePoint& from, double until, double widest_share);
 
+/// Whether the other areas' equivalents are likely to mislead over that move.
+bool is_felt_elsewhere(const Position& from, const Position& to);
+
 }  // namespace tieline::solver

@@ -31,8 +31,9 @@ peer::SlackRange told_slack_range(const Network& network, std::optional<double> 
 
 void SlackEnds::note(const SlackRange& range, double slack) {
   const double end = slack > 0 ? range.most : range.least;
-  if (bool& is_wanted = slack > 0 ? wants_most_ : wants_least_; !is_wanted && end != 0 && slack / end > trusted_share) {
-    is_wanted = must_restart_ = true;
+  if (const std::atomic_ref is_wanted(slack > 0 ? wants_most_ : wants_least_);
+      !is_wanted && end != 0 && slack / end > trusted_share) {
+    is_wanted = std::atomic_ref(must_restart_) = true;
   }
 }
 

@@ -15,6 +15,8 @@ namespace {
 constexpr double roughest_side_pu = 5e-4;
 /// In a weak network, a point in balance can still lie far from the curve.
 constexpr double roughest_waypoint_pu = 2e-5;
+/// Of the error that a chain allows. The rest is left to the equivalents.
+constexpr double planned_part = 0.25;
 /// Operators read a last state, so it is taken this near to the curve if it can be.
 constexpr double aimed_last_state_pu = 5e-5;
 /// This leaves room for another area's buses, which may lie further off than the owner sees.
@@ -39,6 +41,9 @@ bool keeps_its_share(const Linearisation& point, int forward_sign, Role role) {
 
 /// `has_stalled` at the floor that rounding sets.
 bool fits_alone(const Linearisation& point, Role role, bool has_stalled) {
+  if (role == Role::planned) {
+    return is_small_error(point.length_of(0) / planned_part, point) && obeys_limits_once_corrected(point);
+  }
   const Interior& area = point.at.area.value();
   const double allowed_pu = point.at.parameter == 1 ? continuation::last_interior_step : roughest_waypoint_pu;
   const bool is_near = role == Role::side_of_turn
@@ -136,7 +141,11 @@ CurvePoint stride(CurvePoint from, Aim aim, const StepBounds& bounds, Role role)
 }
 
 Task<CheckedPoint> confirm(Coordinator& coordinator, CurvePoint point, int forward_sign, double until, Role role) {
-  Corrections corrections({forward_sign, continuation::longest_step, until}, role);
+  const StepBounds bounds{forward_sign, continuation::longest_step, until};
+  if (point && point->sign == forward_sign && !fits_alone(*point, role, false)) {
+    point = stride(point, Aim::nearest, bounds, role);
+  }
+  Corrections corrections(bounds, role);
   CheckedPoint fitting;
   while (point) {
     CheckedPoint here;

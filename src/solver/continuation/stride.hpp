@@ -10,6 +10,7 @@ namespace tieline::solver {
 
 /// What a point is wanted for, which says how closely it must lie on the curve.
 enum class Role : std::uint8_t {
+  planned,  ///< It need not be in balance until the other areas are to check it.
   waypoint,
   last_state,  ///< The areas conclude there, as they do at a root.
   side_of_turn

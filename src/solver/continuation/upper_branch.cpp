@@ -184,9 +184,13 @@ Task<Candidate> with_standing(Coordinator& coordinator, Candidate candidate, boo
     if (has_failed_before(parties, root->at) || (parties.send_updates && is_upper_for_owner(parties, root) == false)) {
       co_return candidate;
     }
+    if (equivalents_at(root->at).is_assumed()) {
+      candidate.standing = Standing::untested;
+      co_return candidate;
+    }
     const CheckedPoint tested = co_await coordinator.test_branch(root);
     if (!tested || !has_one_sign(parties, tested)) {
-      if (tested && root->at.area) {
+      if (tested && root->at.area && !parties.is_large()) {
         parties.lower_roots.push_back(place_of(root->at));
       }
       co_return candidate;

@@ -10,8 +10,17 @@ namespace tieline::solver {
 struct Work {
   std::int64_t cpu_us = 0;  ///< Of the driver and the areas together.
   std::int64_t bytes = 0;   ///< Of questions and answers.
+};
 
-  [[nodiscard]] Work operator+(Work more) const { return {cpu_us + more.cpu_us, bytes + more.bytes}; }
+/// A sum to which several threads add.
+struct SharedWork {
+  std::atomic<std::int64_t> cpu_us = 0;
+  std::atomic<std::int64_t> bytes = 0;
+
+  void add(Work work) {
+    cpu_us += work.cpu_us;
+    bytes += work.bytes;
+  }
   [[nodiscard]] bool is_within(Work most) const { return cpu_us <= most.cpu_us && bytes <= most.bytes; }
 };
 
@@ -36,21 +45,10 @@ class SnapshotBudget {
   }
 
  private:
-  struct Sum {
-    std::atomic<std::int64_t> cpu_us = 0;
-    std::atomic<std::int64_t> bytes = 0;
-
-    void add(Work work) {
-      cpu_us += work.cpu_us;
-      bytes += work.bytes;
-    }
-    [[nodiscard]] bool is_within(Work most) const { return Work{cpu_us, bytes}.is_within(most); }
-  };
-
   Work most_;
   Work most_for_searches_;
-  Sum all_;
-  Sum searches_;
+  SharedWork all_;
+  SharedWork searches_;
 };
 
 }  // namespace tieline::solver

@@ -33,7 +33,7 @@ class Reading {
     problem_.tolerance_pu = reading::exact_pu;
   }
 
-  [[nodiscard]] std::optional<Interior> solve() const {
+  [[nodiscard]] std::optional<Interior> solve(Trial trial = Trial::whole) const {
     if (stored_.is_whole) {
       return standing_at(stored_.state);
     }
@@ -52,9 +52,12 @@ class Reading {
       if (std::optional<Interior> closer = refined(interior)) {
         interior = std::move(*closer);
       }
-      if (std::ranges::all_of(gaps_of(interior), is_negligible) || settle(interior)) {
+      if (std::ranges::all_of(gaps_of(interior), is_negligible) || (trial == Trial::whole && settle(interior))) {
         return interior;
       }
+    }
+    if (trial == Trial::newton_only) {
+      return std::nullopt;
     }
     // Newton's method has met a resonance, where the outage's own Jacobian may throw even a first step anywhere.
     Interior intact(area_.pose({}, nullptr));
@@ -238,11 +241,11 @@ Interior rebuild(const Settled& area, const center::OutageState& saved, double r
   return std::move(*interior);
 }
 
-bool leads_back(const Settled& area, const StoredOutage& stored, const State& solution) {
+bool leads_back(const Settled& area, const StoredOutage& stored, const State& solution, Trial trial) {
   const BaseSolution& base = *area.base();
   const auto reference_angle_rad =
       !stored.scope && base.reference ? std::optional(solution.va[*base.reference]) : std::nullopt;
-  const std::optional<Interior> again = Reading(area, stored, reference_angle_rad).solve();
+  const std::optional<Interior> again = Reading(area, stored, reference_angle_rad).solve(trial);
   // A distance does not see the whole area turn, which would turn the reference bus.
   const auto is_turned = [&](const Interior& read) {
     const std::optional<Node> bus =
@@ -265,7 +268,8 @@ center::SavedState save_for_reading(const Settled& area, const Interior& solutio
   // The last state before a nose may be only near the curve, or past the last headroom, where a read cannot follow.
   const bool is_exact =
       solution.residual_pu() < interior_tolerance_pu && solution.slack_range().excess(solution.state().slack) == 0;
-  return (has_one_root && is_exact) || leads_back(area, load_outage(saved, base), solution.state())
+  return (has_one_root && is_exact) || leads_back(area, load_outage(saved, base), solution.state(),
+                                                  is_modest(base.network) ? Trial::whole : Trial::newton_only)
              ? std::move(*saved.mutable_saved())
              : save_outage(solution, change, base, true);
 }
