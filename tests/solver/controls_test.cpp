@@ -50,6 +50,35 @@ TEST(Controls, ASlopeIsSolvedAndReadBesideStiffLinks) {
   }
 }
 
+// In the tame ones a member of a group reaches its own limit, and the other one moves the regulated voltage the wrong
+// way. In the last, a group behind a series capacitor in another area leaves its limit only halfway along the curve.
+TEST(Controls, ACurveThatTurnsInsideAGroupIsNotConnected) {
+  for (const auto& [seed, id, is_tame] :
+       {std::tuple(95, "branch-61", true), {360, "branch-68", true}, {32, "branch-46", false}}) {
+    for (const bool lanes : {true, false}) {
+      RandomStudy study = controlled_study(seed, 1 + seed % 5, is_tame);
+      std::erase_if(study.outages, [id = id](const grid::Outage& each) { return each.id != id; });
+      study.conditions.lanes = lanes;
+      const auto run = Federation(study.grid, study.outages, study.conditions).solve();
+      EXPECT_EQ(run->outage(id).no_solution(), peer::REASON_NONE) << seed;
+      EXPECT_FALSE(run->outage(id).connected()) << seed << (lanes ? " in the lanes" : "");
+    }
+  }
+}
+
+// A series capacitor lies between buses that groups regulate, and their transformers hide it from the plants.
+TEST(Controls, TheBaseStateOfOpposedGroupsIsTheSameInEveryCut) {
+  for (const int seed : {74, 746, 811, 1169, 1311, 1447}) {
+    std::map<std::int64_t, double> uncut_pu;
+    for (int areas = 1; areas <= 4; ++areas) {
+      const RandomStudy study = controlled_study(seed, areas, false);
+      for (const BusReport& bus : Federation(study.grid, {}, study.conditions).solve()->report().buses) {
+        ASSERT_NEAR(bus.vm_pu, uncut_pu.try_emplace(bus.bus, bus.vm_pu).first->second, 1e-5) << seed << " in " << areas;
+      }
+    }
+  }
+}
+
 TEST(Controls, OutagesOfALargerNetworkStayOnTheFastPath) {
   const synth::Study study = synth::make_study({.areas = 4, .buses = 800, .ties = 16, .contingencies = 10, .seed = 1});
   const grid::Grid grid = with_random_controls(study.grid, 1).grid;

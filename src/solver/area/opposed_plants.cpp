@@ -18,6 +18,9 @@ std::vector<bool> plants_of(const Network& network) {
   for (const Unit& unit : network.units) {
     is_plant[unit.bus] = is_plant[unit.bus] || (unit.running && unit.q_min < unit.q_max);
   }
+  for (const VoltageGroup& group : network.groups) {
+    is_plant[group.regulated] = true;
+  }
   return is_plant;
 }
 

@@ -7,6 +7,8 @@
 // load. By Haynsworth's formula, that has as many negative eigenvalues as B has more than its block of those buses. The
 // X-nodes count as plants here, so that the island's dQ/dV is reduced from the sum of the areas'. If no area has
 // opposed plants, the island therefore has none, wherever its borders run. The converse need not hold.
+//
+// A bus that a group regulates counts too, since the group holds it as firmly as if its transformers had no reactance.
 
 #include "solver/area/equations.hpp"
 

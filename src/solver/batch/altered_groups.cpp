@@ -91,7 +91,58 @@ void correct_shares(const LaneArea& area, const LinearModel& model, const Voltag
   }
 }
 
+/// How a regulator's output follows each of those sides, once the lost lines are out.
+std::vector<double> outputs_after(std::span<const Correction::Cut> cuts, int plant,
+                                  std::span<const float* const> responses) {
+  const int size = static_cast<int>(cuts.size());
+  Matrix coupling(size, size);
+  Matrix weights(size, static_cast<int>(responses.size()));
+  for (int row = 0; row < size; ++row) {
+    for (int column = 0; column < size; ++column) {
+      coupling[row][column] = (row == column ? 1 : 0) - cuts[row].flow_of(cuts[column].response);
+    }
+    std::ranges::transform(responses, weights[row], [&](const float* each) { return cuts[row].flow_of(each); });
+  }
+  if (size > 0) {
+    DenseLu(std::move(coupling)).solve(weights.view());
+  }
+  std::vector<double> outputs;
+  for (int column = 0; column < weights.columns(); ++column) {
+    double& output = outputs.emplace_back(responses[column][plant]);
+    for (int row = 0; row < size; ++row) {
+      output += weights[row][column] * cuts[row].response[plant];
+    }
+  }
+  return outputs;
+}
+
 }  // namespace
+
+bool switches_opposed_members(const LaneArea& area, const LinearModel& model, const LaneCase& outage) {
+  const Tables& tables = area.tables;
+  const std::span cuts = outage.correction.cuts();
+  const auto is_opposed = [&](int plant) {
+    const Tables::Regulator& regulator = tables.regulators[plant];
+    const int group = area.base->network.buses[regulator.bus].plant.group;
+    if (group < 0 || area.base->network.groups[group].members.size() < 2) {
+      return false;
+    }
+    bool is_in_doubt = tables.groups.entries[group].has_distant_member;
+    std::vector<Row> rows;
+    for (const GroupMember& member : area.base->network.groups[group].members) {
+      if (const int position = area.position_of(member.bus); member.key > 0 && !outage.is_dark(position)) {
+        rows.push_back(row_at(position, 1));
+        is_in_doubt = is_in_doubt || std::ranges::count(cuts, rows.back(), &Correction::Cut::row) > 0;
+      }
+    }
+    // A group that holds its bus answers more power at a member by making less. Any other sees its voltage rise.
+    const double sign = regulator.mode == Mode::holding ? -1 : 1;
+    return is_in_doubt && rows.size() > 1 &&
+           std::ranges::any_of(outputs_after(cuts, plant, model.responses(rows)),
+                               [sign](double output) { return sign * output < 0; });
+  };
+  return !tables.groups.entries.empty() && std::ranges::any_of(outage.correction.ever_switched(), is_opposed);
+}
 
 void alter_groups(const LaneArea& area, const LinearModel& model, LaneCase& outage) {
   const Network& network = area.base->network;

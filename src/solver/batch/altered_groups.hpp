@@ -14,4 +14,8 @@ void alter_groups(const LaneArea& area, const LinearModel& model, LaneCase& outa
 /// Adds the positions that a model should watch for that. Without them the case only converges more slowly.
 void watch_groups(const LaneArea& area, const Change& change, std::vector<int>& positions);
 
+/// Whether a group has reached or left a limit although more output from one of its members lowers the regulated
+/// voltage. The curve turns back where only that member still moves, which a test of the group as one plant cannot see.
+bool switches_opposed_members(const LaneArea& area, const LinearModel& model, const LaneCase& outage);
+
 }  // namespace tieline::solver

@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "base/spare_threads.hpp"
+#include "solver/batch/altered_groups.hpp"
 #include "solver/batch/border.hpp"
 #include "solver/batch/kept_voltages.hpp"
 #include "solver/batch/overlay.hpp"
@@ -324,7 +325,8 @@ class Group {
       // decides.
       const bool is_past_fold = each.correction.is_past_fold() || each.weakness.is_repelled();
       if (is_past_fold || (each.correction.loses_all_control() && !each.darkens_all(area_)) || must_give_up(each) ||
-          !encodable(each.flow_changes_pu) || may_have_left_curve(lane)) {
+          !encodable(each.flow_changes_pu) || may_have_left_curve(lane) ||
+          (each.residual_pu && switches_opposed_members(area_, model_, each))) {
         each.residual_pu.reset();
       }
       note_near_switches(lane);

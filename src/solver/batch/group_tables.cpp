@@ -3,6 +3,7 @@
 #include <limits>
 
 #include "solver/area/equations.hpp"
+#include "solver/area_solver.hpp"
 
 namespace tieline::solver {
 namespace {
@@ -30,6 +31,7 @@ GroupTables::GroupTables(const Schedule& schedule, const BaseSolution& base)
       member_at(base.network.node_count(), -1) {
   const auto& position_of = schedule.solves.position_of;
   const auto& arrival_of = schedule.evaluation.arrival_of;
+  const auto& controllers = base.solver->model().grid.controllers;
   for (const VoltageGroup& group : base.network.groups) {
     const int index = static_cast<int>(entries.size());
     Entry entry{.position = position_of[group.controller],
@@ -41,6 +43,7 @@ GroupTables::GroupTables(const Schedule& schedule, const BaseSolution& base)
                 .slope = group.slope,
                 .base_total = outputs.whole(index).total,
                 .compensates = std::ranges::any_of(group.members, &GroupMember::compensates)};
+    entry.has_distant_member = !std::ranges::find(controllers, group.controller, &grid::Controller::bus)->path.empty();
     find_straight_range(bends_of(group, outputs.whole(index), outputs.shares(index)),
                         base.network.buses[group.controller].plant, entry);
     entries.push_back(entry);

@@ -31,7 +31,8 @@ struct GroupTables {
     /// Between these changes of the total, every member moves as it does at the base solution.
     double lowest = 0;
     double highest = 0;
-    bool compensates = false;  ///< That depends on its voltages too.
+    bool compensates = false;         ///< That depends on its voltages too.
+    bool has_distant_member = false;  ///< One that is no neighbour of the regulated bus.
   };
 
   GroupTables(const Schedule& schedule, const BaseSolution& base);
