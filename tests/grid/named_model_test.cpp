@@ -206,6 +206,15 @@ TEST(NamedModel, NoChosenBorderPartsASubstation) {
   EXPECT_THAT([&] { partition(whole, 3); }, refuses_with("tie the nodes into 2 groups"));
 }
 
+TEST(NamedModel, ABorderPartsASubstationWhereThereAreTooFewOfThem) {
+  Grid whole = read(
+      "tieline model,1\nbase_mva,100\n[substation]\nname\nHill\n[voltage_level]\nname,substation\nHigh,Hill\nLow,Hill\n"
+      "[bus]\nbase_kv,voltage_level,reference\n400,High,1\n110,Low,\n[branch]\nfrom_bus,to_bus,x_pu\n1,2,0.1\n"
+      "[gen]\nbus,pmax_mw\n1,100\n[end]\n");
+  partition(whole, 2);
+  EXPECT_NE(whole.buses[0].area, whole.buses[1].area);
+}
+
 TEST(NamedModel, ARevisionIsComparedByName) {
   const Grid later = read(replaced(two_stations(), "Town,Vale A,200,40,,\nMill,Vale B,50", "Mill,Vale A,50"));
   const std::vector<TableRevision> tables = compare({read()}, {later});

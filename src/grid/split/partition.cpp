@@ -225,9 +225,9 @@ std::vector<BusIndex> anchors_of(const Outage& outage, const Grid& whole, const 
   return nodes;
 }
 
-/// The nodes that no border may part: those of one substation, of a switch or of a transformer with a table of taps or
-/// three windings, and a device with what it watches.
-Topology inseparable_nodes(const Grid& whole, std::span<const Outage> outages) {
+/// The nodes that no border may part: those of a switch or of a transformer with a table of taps or three windings, a
+/// device with what it watches, and perhaps those of one substation.
+Topology inseparable_nodes(const Grid& whole, std::span<const Outage> outages, bool keeps_substations) {
   const Equipment& equipment = *whole.equipment;
   std::vector<NodePair> links;
   const auto join = [&](BusIndex bus, BusIndex other) {
@@ -242,7 +242,7 @@ Topology inseparable_nodes(const Grid& whole, std::span<const Outage> outages) {
     }
   };
   for (BusIndex node = 0; node < std::ssize(whole.buses); ++node) {
-    if (const std::int32_t level = equipment.nodes[node].voltage_level; level != no_row) {
+    if (const std::int32_t level = equipment.nodes[node].voltage_level; keeps_substations && level != no_row) {
       const std::int32_t substation = equipment.voltage_levels[level].substation;
       substation != no_row ? join_group(Table::substation, substation, node)
                            : join_group(Table::voltage_level, level, node);
@@ -279,10 +279,13 @@ Topology inseparable_nodes(const Grid& whole, std::span<const Outage> outages) {
 }
 
 void partition_nodes(Grid& whole, int areas, std::span<const Outage> outages) {
-  const Topology groups = inseparable_nodes(whole, outages);
+  Topology groups = inseparable_nodes(whole, outages, true);
+  if (areas > std::ssize(groups.node_of)) {
+    groups = inseparable_nodes(whole, outages, false);
+  }
   if (areas > std::ssize(groups.node_of)) {
     throw InputError(
-        fmt::format("cannot make {} areas: substations, regulators, schemes and outages tie the nodes into {} groups",
+        fmt::format("cannot make {} areas: switches, regulators, schemes and outages tie the nodes into {} groups",
                     areas, groups.node_of.size()));
   }
   Grid coarse = bus_branch_grid(whole, groups);
