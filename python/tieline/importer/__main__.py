@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import argparse
+import gc
 import signal
 import sys
 from pathlib import Path
@@ -44,6 +45,7 @@ def main() -> int:
     parser.add_argument("--area", type=int)
     parser.add_argument("--outage-rating", type=int, required=True)
     words = parser.parse_args()
+    gc.set_threshold(100_000)  # A large export is a million lists, which hold no cycles.
     signal.signal(signal.SIGTERM, signal.default_int_handler)
     try:
         run(words)

@@ -10,6 +10,7 @@ import json
 import re
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass
+from functools import cached_property
 
 import powerio
 
@@ -46,15 +47,18 @@ SECTIONS = {
 """In their order, each with the revision that brought it. Substations follow."""
 
 TERMINATOR = re.compile(r"^[ \t]*0[ \t,]*(?:/.*)?$", re.M)
-FIELD = re.compile(r"""\s*('[^']*'|"[^"]*"|[^\s,/]+|(?=,))\s*,?|(/.*)""")
+FIELD = re.compile(r"""\s*('[^']*'|"[^"]*"|[^\s,/]+|(?=,))\s*,?""")
+FIELD_OR_COMMENT = re.compile(f"{FIELD.pattern}|(/.*)")
 FORTRAN_EXPONENT = r"[dD](?<=[\d.].)(?=[-+]\d)"
 UNIT_LIMITS = {4: "9999", 5: "-9999", 16: "9999", 17: "-9999"}
 """By field of revision 34, the defaults of QT, QB, PT and PB. PowerIO would take 0."""
 Record = list[str]
 
 
-def _fields(line: str) -> Record:
-    return [value for value, comment in FIELD.findall(line) if not comment]
+def fields_of(line: str) -> Record:
+    if "/" not in line:
+        return FIELD.findall(line)
+    return [value for value, comment in FIELD_OR_COMMENT.findall(line) if not comment]
 
 
 def number_in(record: Record, index: int, default: float = 0) -> float:
@@ -99,7 +103,7 @@ class Raw:
     @classmethod
     def _split(cls, text: str) -> Raw:
         first, _, _, rest = [*re.sub(r"^@!.*\n", "", text, flags=re.M).split("\n", 3), "", "", ""][:4]
-        heading = _fields(first)
+        heading = fields_of(first)
         revision = int(number_in(heading, 2, 33))
         if not 32 <= revision <= 36:
             raise BadInput(f"it is of RAW revision {revision}; save it as one of 32 to 36")
@@ -132,7 +136,11 @@ class Raw:
         return raw
 
     def records(self, section: str) -> list[Record]:
-        return [_fields(line) for line in self.sections[section]]
+        return [fields_of(line) for line in self.sections[section]]
+
+    @cached_property
+    def buses(self) -> list[Record]:
+        return self.records("bus")
 
     def transformers(self) -> Iterator[tuple[int, list[Record]]]:
         """Each one's first line, and its records: buses, impedances, and one for each winding."""
@@ -170,12 +178,12 @@ class Raw:
         self.edit("switching device", lambda device: [*device[:4], *["0"] * 12, *device[5:]])
         self.edit("switched shunt", lambda shunt: shunt[:12] + shunt[13:])
         for switches in self.substations[1::3]:
-            switches[:] = [",".join([*_fields(line)[:8], "0", "0", "0"]) for line in switches]
+            switches[:] = [",".join([*fields_of(line)[:8], "0", "0", "0"]) for line in switches]
         self.revision = 35
 
     def text(self) -> str:
         parts = [self.sections[name] for name, since in SECTIONS.items() if since <= self.revision] + self.substations
         if any("," not in line for line in self.sections["branch"][:1] + self.sections["bus"][:1]):
-            parts = [[",".join(_fields(line)) for line in part] for part in parts]
+            parts = [[",".join(fields_of(line)) for line in part] for part in parts]
         heading = f"0,{number_in(self.heading, 1, 100)},{self.revision},0,0,{number_in(self.heading, 5, 60)}"
         return "\n".join([heading, "", "", *(line for part in parts for line in [*part, "0"]), "Q", ""])

@@ -41,7 +41,7 @@ def _restate_units(raw: Raw) -> None:
 
     @functools.cache
     def load_buses() -> set[str]:
-        return {bus[0] for bus in raw.records("bus") if number_in(bus, 3, 1) == 1}
+        return {bus[0] for bus in raw.buses if number_in(bus, 3, 1) == 1}
 
     def restate(unit: Record) -> Record:
         mode, factor = number_in(unit, mode_at), number_in(unit, mode_at + 1, 1)

@@ -13,11 +13,13 @@ from tieline.importer.raw import Raw, Record, number_in, title_of
 from tieline.importer.refusal import BadInput, listed, refuse
 
 AFTER_AN_OUTAGE_S = 600.0
+LETTERS = {"load": "L", "generator": "G", "fixed shunt": "SH", "switched shunt": "SwSH"}
+Ratings = list[tuple[str, Record]]
 
 
 def complete_buses(raw: Raw, model: Model) -> None:
     columns = {"type": (3, 1.0), "area": (4, 1.0), "vmax_pu": (9, 1.1), "vmin_pu": (10, 0.9)}
-    records, buses, switches = raw.records("bus"), model["bus"], model["switch"]
+    records, buses, switches = raw.buses, model["bus"], model["switch"]
     stated = pd.DataFrame(
         [[number_in(record, *place) for place in columns.values()] for record in records],
         [str(int(number_in(record, 0))) for record in records],
@@ -35,37 +37,35 @@ def complete_buses(raw: Raw, model: Model) -> None:
     buses[["vmax_pu", "vmin_pu"]] = stated[["vmax_pu", "vmin_pu"]].where(~buses.hidden, 0.0, axis=0).fillna(0.0)
 
 
-def _switched_shunt_name(raw: Raw, record: Record) -> str:
-    return f"B{record[0]}-SwSH{title_of(record[1:], 1) or 1 if raw.revision >= 35 else 1}"
+def name_of(raw: Raw, section: str, record: Record) -> str:
+    """In the model, but for its blanks. A transformer has two windings."""
+    if section == "branch":
+        return f"L-{title_of(record, 3)}"
+    if section == "transformer":
+        return f"T-{title_of([*record[:2], record[3]], 3)}"
+    has_identifier = section != "switched shunt" or raw.revision >= 35
+    return f"B{record[0]}-{LETTERS[section]}{title_of(record[1:2], 1) or 1 if has_identifier else 1}"
 
 
-def _names(raw: Raw, table: str) -> Iterator[str]:
+def _names(raw: Raw, table: str, ratings: Ratings) -> Iterator[str]:
     """Those that the file's records have in a table of the model."""
-
-    def injections(section: str, letters: str) -> Iterator[str]:
-        return (f"B{each[0]}-{letters}{title_of(each[1:], 1) or 1}" for each in raw.records(section))
-
     if table == "branch":
-        yield from (name for name, _ in _ratings(raw))
-    elif table == "shunt":
-        yield from injections("fixed shunt", "SH")
-        yield from (_switched_shunt_name(raw, record) for record in raw.records("switched shunt"))
-    else:
-        yield from injections(*{"load": ("load", "L"), "gen": ("generator", "G")}[table])
+        yield from (name for name, _ in ratings)
+    for section in {"load": ["load"], "gen": ["generator"], "shunt": ["fixed shunt", "switched shunt"]}.get(table, ()):
+        yield from (name_of(raw, section, record) for record in raw.records(section))
 
 
-def require_every_record(raw: Raw, model: Model) -> None:
+def require_every_record(raw: Raw, ratings: Ratings, model: Model) -> None:
     """PowSyBl passes over one that repeats an identifier, or stands at a bus that the file lacks."""
     count = {section: len(lines) for section, lines in raw.sections.items()}
-    windings = sum(3 if len(records) == 5 else 1 for _, records in raw.transformers())
     for table, stated, found in (
         ("load", count["load"], model.count("load")),
         ("gen", count["generator"], (~model["gen"].compensator.astype(bool)).sum()),
         ("shunt", count["fixed shunt"] + count["switched shunt"], model.count("shunt")),
-        ("branch", count["branch"] + windings, model.count("branch")),
+        ("branch", len(ratings), model.count("branch")),
     ):
         if found < stated:
-            lost = Counter(map(_key, _names(raw, table))) - Counter(map(_key, model[table].name))
+            lost = Counter(map(key_of, _names(raw, table, ratings))) - Counter(map(key_of, model[table].name))
             refuse("records that repeat an identifier, or stand at a bus that the file lacks", lost)
     if model.count("dc_terminal") < (count["two-terminal DC"] + count["VSC DC"]) // 3 * 2:
         raise BadInput("a DC line repeats a name, or stands at a bus that the file lacks")
@@ -75,10 +75,12 @@ def complete_shunts(raw: Raw, model: Model) -> None:
     """PowSyBl takes the step nearest to BINIT. The rest becomes the shunt's fixed part."""
     shunts, steps = model["shunt"], model["shunt_step"]
     at = 11 if raw.revision >= 35 else 9
-    stated = {_key(_switched_shunt_name(raw, each)): number_in(each, at) for each in raw.records("switched shunt")}
+    stated = {
+        key_of(name_of(raw, "switched shunt", each)): number_in(each, at) for each in raw.records("switched shunt")
+    }
     if stated:
         now = steps[steps.position == shunts.position.to_numpy()[steps.shunt]].set_index("shunt").b_mvar
-        shunts["b_mvar"] = (shunts.name.map(_key).map(stated) - now).round(9).fillna(0) + 0.0
+        shunts["b_mvar"] = (shunts.name.map(key_of).map(stated) - now).round(9).fillna(0) + 0.0
 
 
 def estimated_dc_lines(raw: Raw) -> list[str]:
@@ -91,38 +93,38 @@ def estimated_dc_lines(raw: Raw) -> list[str]:
     return listed("DC lines whose losses and reactive power are only estimated", names)
 
 
-def _ratings(raw: Raw) -> Iterator[tuple[str, Record]]:
+def ratings_of(raw: Raw) -> Iterator[tuple[str, Record]]:
     """Each branch's name in the model, and its ratings."""
     first, count = (7, 12) if raw.revision >= 34 else (6, 3)
     for line in raw.records("branch"):
-        yield f"L-{title_of(line, 3)}", line[first : first + count]
+        yield name_of(raw, "branch", line), line[first : first + count]
     for _, (buses, _, *windings) in raw.transformers():
         if len(windings) == 2:
-            yield f"T-{title_of([*buses[:2], buses[3]], 3)}", windings[0][3 : 3 + count]
+            yield name_of(raw, "transformer", buses), windings[0][3 : 3 + count]
         else:
             for side, winding in enumerate(windings, 1):
                 yield f"T-{title_of(buses, 4)} winding {side}", winding[3 : 3 + count]
 
 
-def _key(name: str) -> str:
+def key_of(name: str) -> str:
     return name.replace(" ", "")
 
 
-def add_outage_ratings(raw: Raw, model: Model, which: int) -> None:
+def add_outage_ratings(raw: Raw, ratings: Ratings, model: Model, which: int) -> None:
     """As currents at the nominal voltage, like the first rating."""
     if which == 1:
         higher = (
             name
-            for name, rates in _ratings(raw)
+            for name, rates in ratings
             if number_in(rates, 1) > number_in(rates, 0) or number_in(rates, 2) > number_in(rates, 0)
         )
         model.remarks += listed("branches with higher ratings than the first, left out without --outage-rating", higher)
         return
     if which > 3 and raw.revision < 34:
         raise BadInput(f"it has three ratings, and --outage-rating is {which}")
-    rated = pd.Series({_key(name): number_in(rates, which - 1) for name, rates in _ratings(raw)}, dtype=float)
+    rated = pd.Series({key_of(name): number_in(rates, which - 1) for name, rates in ratings}, dtype=float)
     rated, branches = rated[rated > 0], model["branch"]
-    rows = pd.Index(map(_key, branches.name)).get_indexer(rated.index)
+    rows = pd.Index(map(key_of, branches.name)).get_indexer(rated.index)
     refuse("rated branches that were not found", rated.index[rows < 0])
     for end in ("from", "to"):
         has_end = (end == "from") | (branches.transformer.to_numpy()[rows] < 0)

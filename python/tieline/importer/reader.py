@@ -28,6 +28,7 @@ from tieline.importer.raw_extras import (
     estimated_dc_lines,
     require_every_record,
 )
+from tieline.importer.raw_update import LoadedRaw
 from tieline.importer.refusal import BadInput
 from tieline.importer.ucte import Ucte
 
@@ -56,6 +57,7 @@ class Reader:
     def __init__(self, options: Options) -> None:
         self._options = options
         self._cgmes = Cgmes()
+        self._raw: LoadedRaw | None = None
         self._ucte_outline: list[str] = []
         self.raw_text: str | None = None
         """Of the last file, if that was RAW."""
@@ -116,15 +118,14 @@ class Reader:
         raw = Raw.of(text)
         correct(raw)
         self.raw_text = raw.text()
-        network = _load("case.raw", self.raw_text.encode())
-        has_shares = any(float(value or 0) for load in raw.records("load") for value in load[7:11])
-        details = export_details(network) if has_shares or raw.substations else Details()
-        source = convert(Loaded(network, details), self._options.own)
+        if not (self._raw and self._raw.take(raw)):
+            self._raw = LoadedRaw(raw)
+        source = convert(self._raw.loaded, self._options.own)
         source.model.remarks += raw.remarks
         complete_buses(raw, source.model)
-        require_every_record(raw, source.model)
+        require_every_record(raw, self._raw.ratings, source.model)
         complete_shunts(raw, source.model)
-        add_outage_ratings(raw, source.model, self._options.outage_rating)
+        add_outage_ratings(raw, self._raw.ratings, source.model, self._options.outage_rating)
         return replace(source, other_controls=[*source.other_controls, *estimated_dc_lines(raw)])
 
     def _read_ucte(self, content: bytes) -> Converted:

@@ -2,7 +2,7 @@
 
 from __future__ import annotations
 
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from typing import Any
 
 import pandas as pd
@@ -24,6 +24,8 @@ from tieline.importer.refusal import listed, refuse
 class Loaded:
     network: Network
     details: Details
+    equipment: dict[str, pd.DataFrame] = field(default_factory=dict)
+    """The tables that have been fetched since they last changed."""
 
 
 def export_details(network: Network) -> Details:
@@ -32,7 +34,7 @@ def export_details(network: Network) -> Details:
 
 def convert(loaded: Loaded, with_ties: bool) -> Converted:
     network, model = loaded.network, Model(remarks=loaded.details.remarks())
-    equipment = fetch_equipment(network)
+    equipment = fetch_equipment(network, loaded.equipment)
     nodes = Nodes(network, equipment, loaded.details, model)
     Devices(network, equipment, nodes, model).add_all(loaded.details)
     Branches(network, equipment, nodes, model).add_all(with_ties)

@@ -35,11 +35,13 @@ EQUIPMENT = {
 """By table, the sides and the further columns."""
 
 
-def fetch_equipment(network: Network) -> dict[str, pd.DataFrame]:
+def fetch_equipment(network: Network, known: dict[str, pd.DataFrame]) -> dict[str, pd.DataFrame]:
     tables = {}
     for kind, (sides, columns) in EQUIPMENT.items():
         get = getattr(network, f"get_{kind}")
-        if columns is None:
+        if kind in known:
+            tables[kind] = known[kind]
+        elif columns is None:
             tables[kind] = get(all_attributes=True)
         else:
             tables[kind] = get(attributes=" ".join(["name", columns, *map(TERMINAL.format, sides)]).split())
