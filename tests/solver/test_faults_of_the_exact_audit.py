@@ -27,16 +27,20 @@ def test_the_last_plants_limit_ends_the_curve_however_little_it_is_passed(progra
     audit(program, 851001933, "--narrow-ranges", "--only", "branch-5")
 
 
-@open_bug("unbroken-curve-is-not-connected")
 def test_a_curve_is_followed_where_two_plants_reach_their_limits_together(program):
-    """The solver finds a turn at 0.877, and the oracle only a switch at 0.879."""
+    """With one plant switched early, the curve seems to turn at 0.877. It has only a switch at 0.879."""
     audit(program, 831001611, "--narrow-ranges", "--only", "branch-7")
 
 
-@open_bug("unbroken-curve-is-not-connected")
 def test_a_curve_is_followed_where_the_corrector_stalls(program):
-    """Lockstep stays 0.003 pu from the curve, however short its steps."""
+    """A plant beside a stiff tie is at the wrong limit in the state from which lockstep sets out."""
     audit(program, 710000953, "--only", "branch-44")
+
+
+@open_bug("unbroken-curve-is-not-connected")
+def test_a_curve_counts_whose_ends_only_the_five_signs_take_for_lower(program):
+    """The chain reaches the whole outage, and the oracle finds its end upper."""
+    audit(program, 421132588, "--only", "branch-12")
 
 
 def test_a_curve_is_linked_where_one_plant_hands_over_to_another(program):

@@ -60,6 +60,8 @@ inline constexpr double highest_followed_vm_pu = 250;
 inline constexpr double lockstep_bend = 0.1;
 /// A limit that lies further behind than this part of a step shows that the steps are too long to find it.
 inline constexpr double longest_step_back = 0.25;
+/// So often on one stretch, it stops for a few exchanges to find the plants' true limit states.
+inline constexpr int most_settlings = 2;
 /// A step that is this part of the longest, and turns the tangent round, has passed a nose. Without the turn it takes
 /// the square of this, since the step may have crossed to a branch that passes close by.
 inline constexpr double nose_scale = 1.0 / 16;

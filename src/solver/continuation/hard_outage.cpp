@@ -298,12 +298,7 @@ Task<Verdict> solve_outage(Channel& channel, const IslandProblem& problem, Outag
     other = co_await with_standing(coordinator, candidate_at_root(end.last));
   }
   if (!is_solution(own) && !is_solution(other)) {
-    // From the lower branch, the voltages would rise toward the turn.
-    bool starts_upper = effort == Effort::sparing && shows_turn(chain.end(), end) &&
-                        is_steeper(end, continuation::steep_tangent) && !is_rising(*end.last.point);
-    if (!starts_upper) {
-      starts_upper = co_await check.starts_on_upper_branch(coordinator);
-    }
+    const bool starts_upper = co_await check.starts_on_upper_branch(coordinator);
     SearchOffCurve search(chain, end, effort, starts_upper);
     const Candidate found = co_await search.run(coordinator);
     other = found.point ? found : other;

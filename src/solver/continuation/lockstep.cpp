@@ -83,9 +83,28 @@ class Lockstep {
     const double whole = step.length;
     const CheckedPoint next = co_await step_to_first_limit(coordinator_, here().point, step);
     const bool is_cut_short = step.length != whole;
+    // The plants of a rough start may stand at the wrong limits, and one that has switched early can feign a turn.
+    const bool is_misled = is_cut_short && !passes_noses_ &&
+                           ((step.length < 0 && passed_.size() == 1 && here()->at.parameter > 0) ||
+                            (next && next->sign != sign_ && here().any(&Answer::wants_switching)));
+    if (is_misled && settlings_++ < continuation::most_settlings) {
+      const bool has_settled = co_await settle_limits();
+      if (has_settled) {
+        co_return true;
+      }
+    }
     const double rest = (step.until - here()->nearest_parameter()) / step.share;
     take(next, std::min<double>(step.length, rest), is_cut_short);
     co_return true;
+  }
+
+  /// Replaces the last point with the legal state of its share, if one lies near.
+  Task<bool> settle_limits() {
+    const Candidate legal = co_await solve_briefly(coordinator_, here(), here()->at.parameter, tolerance_);
+    const bool is_near = legal.point && legal.point->sign == sign_ &&
+                         distance_between(here()->at, legal.point->at) < continuation::nose_width;
+    passed_.back() = is_near ? legal.point : here();
+    co_return is_near;
   }
 
   /// `length` is the part of a full step that led to `next`.
@@ -157,6 +176,7 @@ class Lockstep {
   double scale_ = 1;                  ///< Of the next step, against the longest.
   int successes_ = 0;                 ///< Steps in a row that were taken,
   int corrections_ = 0;               ///< and that only led back to the curve.
+  int settlings_ = 0;
   double longest_scale_ = 1;
   bool passes_noses_ = false;
   bool must_correct_ = false;  ///< A turn lies just ahead, but the last point is too far off the curve to show it.
