@@ -143,7 +143,7 @@ ledger::Ledger::Events Replica::ledger_events() {
 
 store::ReplicatedStore::Events Replica::store_events() {
   return {
-      .healthy = [this] { start_when_caught_up(); },
+      .ready = [this] { start_when_caught_up(); },
       .accepted = [this](SnapshotId snapshot, const Digest& submission) { rounds_->confirmed(snapshot, submission); },
       .confirmed = [this](SnapshotId snapshot, const Digest& submission) { rounds_->confirmed(snapshot, submission); },
       .unconfirmed = [this](SnapshotId snapshot) { rounds_->unconfirmed(snapshot); },
@@ -165,7 +165,7 @@ round::Rounds::Events Replica::round_events() {
 }
 
 void Replica::start_when_caught_up() {
-  if (ready_ || !ledger_->enrolled() || !store_->healthy()) {
+  if (ready_ || !ledger_->enrolled() || !store_->ready()) {
     return;
   }
   ready_ = true;

@@ -49,7 +49,7 @@ class Replica {
 
   /// Any of these may be left empty.
   struct Observer {
-    /// The ledger is enrolled, the store is healthy and the rounds have started. Called once.
+    /// The ledger is enrolled, the store is ready and the rounds have started. Called once.
     Task ready;
     /// As Ledger::Events::decided, after the rounds have been told.
     std::function<void(const ledger::Entry&)> decided;

@@ -1,29 +1,48 @@
 #include "store/losses.hpp"
 
 #include <algorithm>
+#include <string_view>
+#include <utility>
 
 namespace tieline::store {
 namespace {
 
 /// Leaves the protocol thread to other work for most of the time.
-constexpr Duration step_interval = std::chrono::milliseconds(10);
+constexpr Duration background_step_interval = std::chrono::milliseconds(10);
+constexpr std::string_view accounted_key = "accounted";
 
-/// A power cut before a loss is recorded makes the next start wait for all replicas, so the first looks come soon.
 Duration pause_after(Duration waited) {
   return std::clamp<Duration>(waited / 8, std::chrono::milliseconds(2), std::chrono::milliseconds(100));
 }
 
 }  // namespace
 
-void Losses::start(bool accepted, Duration waited) {
-  if (!context_.witness.enrolled()) {
-    context_.runtime.after(pause_after(waited),
-                           [this, accepted, waited] { start(accepted, waited + pause_after(waited)); });
+Losses::Losses(const Context& context, Rows& rows, Catalog& catalog, std::deque<Follower>& followers,
+               LostSolutions& lost, Task accounted)
+    : context_(context),
+      rows_(rows),
+      catalog_(catalog),
+      followers_(followers),
+      lost_(lost),
+      on_accounted_(std::move(accounted)),
+      last_older_slot_(
+          from_sortable(rows.get(Table::position, accounted_key).value_or(sortable(context.witness.position())))) {}
+
+void Losses::start(bool accepted) {
+  if (last_newer_slot_ || !context_.witness.enrolled()) {
     return;
   }
   accepted_ = accepted;
-  last_slot_ = context_.witness.position();
-  look_after(0);
+  last_newer_slot_ = context_.witness.position();
+  last_older_slot_ = std::min(last_older_slot_, *last_newer_slot_);
+  look_after(Stretch::older, 0);
+  look_after(Stretch::newer, last_older_slot_);
+}
+
+void Losses::keep_up() {
+  if (is_through_newer_) {
+    rows_.put(Table::position, accounted_key, sortable(context_.witness.position()));
+  }
 }
 
 std::vector<std::string> Losses::unaccounted(const Witness::Holdings& holdings) const {
@@ -42,19 +61,25 @@ std::vector<std::string> Losses::unaccounted(const Witness::Holdings& holdings) 
   return names;
 }
 
-void Losses::look_after(std::uint64_t slot) {
-  if (slot >= last_slot_) {
-    return;
+void Losses::look_after(Stretch stretch, std::uint64_t slot) {
+  if (slot < (stretch == Stretch::older ? last_older_slot_ : *last_newer_slot_)) {
+    const Witness::Holdings holdings = context_.witness.holdings(slot);
+    unaccounted(holdings).empty() ? move_past(stretch, holdings) : await_polls(stretch, holdings, Polls(followers_));
+  } else if (stretch == Stretch::newer) {
+    is_through_newer_ = true;
+    rows_.flush([this](bool) { report_accounted(); });
   }
-  const Witness::Holdings holdings = context_.witness.holdings(slot);
-  unaccounted(holdings).empty() ? move_past(holdings) : await_polls(holdings, Polls(followers_));
 }
 
-void Losses::await_polls(const Witness::Holdings& holdings, const Polls& polls, Duration waited) {
+void Losses::await_polls(Stretch stretch, const Witness::Holdings& holdings, const Polls& polls, Duration waited) {
   const std::vector<std::string> names = unaccounted(holdings);
   if (!names.empty() && !accepted_ && polls.finished() < followers_.size()) {
-    context_.runtime.after(pause_after(waited), [this, holdings, polls, waited] {
-      await_polls(holdings, polls, waited + pause_after(waited));
+    // A sibling that has fallen silent may hold them, so there is no loss to record until it returns.
+    if (stretch == Stretch::newer && waited >= context_.patience) {
+      report_accounted();
+    }
+    context_.runtime.after(pause_after(waited), [this, stretch, holdings, polls, waited] {
+      await_polls(stretch, holdings, polls, waited + pause_after(waited));
     });
     return;
   }
@@ -65,13 +90,20 @@ void Losses::await_polls(const Witness::Holdings& holdings, const Polls& polls, 
     catalog_.learn(loss);
     context_.count("loss_recorded");
   }
-  move_past(holdings);
+  move_past(stretch, holdings);
 }
 
-void Losses::move_past(const Witness::Holdings& holdings) {
-  lost_.review(holdings.solutions, [this, slot = holdings.last_slot] {
-    context_.runtime.after(step_interval, [this, slot] { look_after(slot); });
+void Losses::move_past(Stretch stretch, const Witness::Holdings& holdings) {
+  lost_.review(holdings.solutions, [this, stretch, slot = holdings.last_slot] {
+    context_.runtime.after(stretch == Stretch::older ? background_step_interval : Duration(),
+                           [this, stretch, slot] { look_after(stretch, slot); });
   });
+}
+
+void Losses::report_accounted() {
+  if (!std::exchange(accounted_, true)) {
+    on_accounted_();
+  }
 }
 
 }  // namespace tieline::store

@@ -93,6 +93,7 @@ class StoreOfThree final : public ReplicatedStore {
   void witnessed() override {
     context_.runtime.after({}, [this] {
       if (context_.healthy) {
+        losses_.start(catch_up_.rests_on_override());
         calls_.review();
         excuses_.introduce();
         // One declaration waits at a time, so this one may have been dropped.
@@ -106,6 +107,7 @@ class StoreOfThree final : public ReplicatedStore {
   }
 
   [[nodiscard]] bool healthy() const override { return context_.healthy; }
+  [[nodiscard]] bool ready() const override { return losses_.accounted(); }
   [[nodiscard]] Wait wait() const override { return catch_up_.wait(); }
   [[nodiscard]] std::optional<std::string> ailment() const override {
     if (server_.disk_hangs()) {
@@ -192,6 +194,7 @@ class StoreOfThree final : public ReplicatedStore {
     // A replica whose disk has long been full learns the decision from its siblings later.
     if (!rows_.overflowing()) {
       catalog_.learn(decision);
+      losses_.keep_up();
     }
   }
 
@@ -276,9 +279,8 @@ class StoreOfThree final : public ReplicatedStore {
     excuses_.start();
     repair_.wake();
     garbage_collector_.start();
-    losses_.start(catch_up_.rests_on_override());
     keep_house();
-    events_.healthy();
+    losses_.start(catch_up_.rests_on_override());
   }
 
   /// Events run later, so that their handlers may call the store.
@@ -331,7 +333,7 @@ class StoreOfThree final : public ReplicatedStore {
   std::deque<Follower> followers_;
   CatchUp catch_up_;
   LostSolutions lost_solutions_;
-  Losses losses_{context_, catalog_, followers_, lost_solutions_};
+  Losses losses_{context_, rows_, catalog_, followers_, lost_solutions_, events_.ready};
 };
 
 }  // namespace

@@ -69,8 +69,8 @@ class ReplicatedStore {
   using Done = std::function<void(Saved)>;
 
   struct Events {
-    /// This replica has caught up with its siblings. Called once.
-    Task healthy;
+    /// See `ready`. Called once.
+    Task ready;
     /// A majority has voted for a submission, so that solving may begin. Short of a lost disk, it is the one that will
     /// be confirmed. May be left empty.
     std::function<void(SnapshotId, const Digest& submission)> accepted;
@@ -109,7 +109,10 @@ class ReplicatedStore {
   virtual void receive(ReplicaId from, const center::StoreMessage& message) = 0;
   /// The witness has news.
   virtual void witnessed() = 0;
+  /// This replica has caught up with its siblings.
   [[nodiscard]] virtual bool healthy() const = 0;
+  /// Besides, the ledger has enrolled, and whatever it names that no replica holds is synced as lost.
+  [[nodiscard]] virtual bool ready() const = 0;
   /// While it is not healthy.
   [[nodiscard]] virtual Wait wait() const = 0;
   /// Why a replica that has caught up, and serves, must not be counted on as one of the center's copies now.

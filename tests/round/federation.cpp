@@ -177,6 +177,9 @@ void Federation::decided(const ledger::Entry& entry, SnapshotId& latest) {
 
 // A disk that was lost since the snapshot began may have held the seal.
 void Federation::expect_saved(const peer::Published& published, const Membership& membership) {
+  if (allows_losses_) {
+    return;
+  }
   const auto began = first_submitted_at_.find(SnapshotId{published.snapshot()});
   for (const peer::SealedArea& area : published.areas()) {
     ASSERT_NE(membership.find(CenterId{area.center()}), nullptr) << "P1: an area of no member";
@@ -192,6 +195,9 @@ void Federation::expect_saved(const peer::Published& published, const Membership
 
 /// A replica that is ready has made up for what it lost, so its center can again spare any minority.
 void Federation::expect_caught_up(ReplicaId ready) {
+  if (allows_losses_) {
+    return;
+  }
   const Membership& membership = replica(ready)->setup().membership;
   const auto expect_kept = [&](const Digest& blob) {
     const auto holders = std::ranges::count_if(membership.replicas_of(ready.center), [&](ReplicaId id) {

@@ -66,6 +66,8 @@ class Federation {
   [[nodiscard]] bool serves(ReplicaId id);
   /// Otherwise a refusal of a message as malformed fails the test: it would hide a slip in the program's own logic.
   void allow_malformed() { allows_malformed_ = true; }
+  /// For a test that takes more disks than the promises allow.
+  void allow_losses() { allows_losses_ = true; }
   void cut_off(CenterId center);
   /// Runs `action` just after the first message between centers that `match` accepts has been sent.
   void on_first(Match match, std::function<void(ReplicaId from, ReplicaId to, const peer::RoundMessage&)> action);
@@ -126,6 +128,7 @@ class Federation {
   std::set<ReplicaId> amnesiacs_;
   Task at_outcome_;
   bool allows_malformed_ = false;
+  bool allows_losses_ = false;
   std::uint64_t messages_sent_ = 0;
   simulation::World world_;
   simulation::Network<wire::PeerEnvelope> peers_{world_};

@@ -44,6 +44,37 @@ TEST(RoundRecovery, ASealThatOnlyAnAbsentReplicaHoldsIsMadeAgainBeforeItIsPublis
   EXPECT_GT(federation.counted("seal_voided"), 0);
 }
 
+// The backups lack snapshot 2. The power fails at the very moment at which the two that will return are ready.
+TEST(RoundRecovery, ARestoredReplicaThatWasReadyNeverWaitsForWhatTheBackupsLacked) {
+  constexpr ReplicaId first{restarting, 0};
+  constexpr ReplicaId third{restarting, 2};
+  for (std::uint64_t seed = 1; seed <= 5; ++seed) {
+    SCOPED_TRACE(seed);
+    Federation federation(seed, {});
+    const auto both_serve = [&] { return federation.serves(first) && federation.serves(third); };
+    federation.publish(1);
+    federation.world().run_for(5s);
+    std::map<ReplicaId, simulation::SimulatedDisk::Image> backups;
+    for (const ReplicaId replica : federation.membership().replicas_of(restarting)) {
+      backups[replica] = federation.machine(replica).disk().image();
+    }
+    federation.publish(2);
+
+    federation.each_replica_of(restarting, &Machine::crash);
+    for (const auto& [replica, backup] : backups) {
+      federation.machine(replica).disk().restore(backup);
+    }
+    federation.allow_losses();
+    federation.each_replica_of(restarting, &Machine::start);
+    ASSERT_TRUE(federation.world().run_until(both_serve, 30s));
+
+    federation.each_replica_of(restarting, &Machine::crash);
+    federation.machine(first).start();
+    federation.machine(third).start();
+    EXPECT_TRUE(federation.world().run_until(both_serve, 30s));
+  }
+}
+
 TEST(RoundRecovery, NothingIsProposedAsPublishedAfterTheDeadline) {
   Federation federation(1, {});
   federation.publish(1);

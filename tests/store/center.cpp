@@ -23,7 +23,7 @@ void SimulatedCenter::grow_to(std::uint32_t replicas) {
 std::shared_ptr<SimulatedCenter::Replica> SimulatedCenter::boot(std::uint32_t index) {
   auto life = std::make_shared<Replica>();
   Replica* told = life.get();
-  ReplicatedStore::Events events{.healthy = [] {},
+  ReplicatedStore::Events events{.ready = [] {},
                                  .confirmed =
                                      [this, told](SnapshotId snapshot, const Digest& submission) {
                                        told->confirmed[snapshot] = submission;

@@ -64,7 +64,7 @@ class ReplicaService final : public ClientService {
   }
 
   [[nodiscard]] bool healthy() const override {
-    return context_.ledger.enrolled() && context_.store.healthy() && context_.welcome() != Welcome::withdrawn;
+    return context_.ledger.enrolled() && context_.store.ready() && context_.welcome() != Welcome::withdrawn;
   }
   [[nodiscard]] ledger::Slot position() const override { return context_.ledger.position(); }
 
