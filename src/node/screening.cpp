@@ -60,6 +60,8 @@ class Screen {
       manifest(message.response().batch());
     } else if (message.has_finished()) {
       manifest(message.finished().manifest());
+    } else if (message.has_past_fast_path()) {
+      manifest(message.past_fast_path().manifest());
     } else if (message.has_relayed()) {
       member(message.relayed().owner());
       manifest(message.relayed().manifest().manifest());
@@ -186,6 +188,8 @@ class Screen {
     }
     for (const peer::UsedAnswer& used : manifest.used()) {
       member(used.center());
+      require(std::ranges::all_of(used.outages(), [&](auto position) { return position < manifest.outages_size(); }),
+              "an answer is used for outages of its manifest");
     }
   }
 

@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <set>
 
-#include "solver/results/results.hpp"
+#include "round/manifests.hpp"
 
 namespace tieline::round {
 namespace {
@@ -15,32 +15,18 @@ constexpr Duration details_awaited_for = std::chrono::milliseconds(400);
 /// Hard outages go first, since their chains are the longest. But only they can be cut short, so after this part of the
 /// time they wait for the fast path.
 constexpr double share_of_the_head_start = 0.5;
+/// Results that come within this time share a checkpoint, and a batch that ends within it needs none.
+constexpr Duration checkpoint_delay = std::chrono::milliseconds(40);
+/// Outages whose answers are lost take the general path if they are this few. More cost less as a batch.
+constexpr std::size_t most_solved_again_alone = 8;
 
 }  // namespace
-
-peer::Manifest merged(const std::vector<std::shared_ptr<const peer::Manifest>>& parts) {
-  peer::Manifest whole;
-  for (const auto& part : parts) {
-    solver::merge(whole, *part);
-  }
-  return whole;
-}
 
 void Batches::serve(const Duty& duty) {
   const std::uint32_t batch = duty->batch();
   if (batches_[batch].manifest.claim()) {
     const Scope& scope = *(batches_[batch].scope = std::make_unique<Scope>(solve_.host.runtime));
-    owner_.when(scope.guard([this, batch, &scope](const auto& owner) {
-      scope.compute(
-          Urgency::long_chain, [owner, batch] { return owner->conduct(batch); },
-          [this, batch](auto driver) {
-            batches_[batch].own_driver = driver;
-            batches_[batch].drivers = 1;
-            batches_[batch].is_on_fast_path = true;
-            conduct(batch, std::move(driver), false);
-          },
-          solve_.refusing("a request for a batch"));
-    }));
+    owner_.when(scope.guard([this, batch](const auto& owner) { start(batch, owner); }));
   }
   batches_[batch].manifest.when([this, duty](const auto& manifest) {
     center::Response response;
@@ -49,19 +35,55 @@ void Batches::serve(const Duty& duty) {
   });
 }
 
+void Batches::start(std::uint32_t batch, const std::shared_ptr<const solver::OutageOwner>& owner) {
+  Batch& running = batches_[batch];
+  if (running.checkpoint && !has_details_of(*running.checkpoint)) {
+    running.checkpoint = running.earlier_checkpoint;
+  }
+  if (running.checkpoint) {
+    solve_.host.outbox.count("batch_resumed");
+    running.parts = {running.checkpoint};
+  }
+  running.scope->compute(
+      Urgency::long_chain,
+      [owner, batch, checkpoint = running.checkpoint] {
+        return checkpoint ? solver::resume_batch(*owner, batch, *checkpoint) : owner->conduct(batch);
+      },
+      [this, batch, &running](auto driver) {
+        running.drivers = running.fast_path_drivers = 1;
+        running.is_on_fast_path = true;
+        conduct(batch, std::move(driver), false);
+      },
+      solve_.refusing("a request for a batch"));
+}
+
+void Batches::keep_checkpoint(std::uint32_t batch, std::shared_ptr<const peer::Manifest> checkpoint) {
+  Batch& known = batches_[batch];
+  if (!known.manifest.get() && checkpoint->outages_size() > (known.checkpoint ? known.checkpoint->outages_size() : 0)) {
+    if (known.checkpoint && has_details_of(*known.checkpoint)) {
+      known.earlier_checkpoint = known.checkpoint;
+    }
+    known.checkpoint = std::move(checkpoint);
+  }
+}
+
 void Batches::offer(std::uint32_t batch, std::shared_ptr<const peer::Manifest> manifest, ReplicaId worker) {
   offers_.insert_or_assign(batch, Offered{std::move(manifest), worker, solve_.host.runtime.now()});
   review_offers();
 }
 
 // Near siblings send their details to a majority alone, and none is long on its way.
+bool Batches::has_details_of(const peer::Manifest& manifest) const {
+  const auto has_come = [this](const peer::UsedAnswer& used) {
+    return CenterId{used.center()} != solve_.host.self.center || solve_.details.holds(solver::AnswerId{used.answer()});
+  };
+  return !solve_.host.liveness.siblings_far() || std::ranges::all_of(manifest.used(), has_come);
+}
+
 void Batches::review_offers() {
   const SolveHost& host = solve_.host;
-  const auto has_come = [&](const peer::UsedAnswer& used) {
-    return CenterId{used.center()} != host.self.center || solve_.details.holds(solver::AnswerId{used.answer()});
-  };
   for (auto& [batch, offer] : std::exchange(offers_, {})) {
-    const bool complete = !host.liveness.siblings_far() || std::ranges::all_of(offer.manifest->used(), has_come);
+    const bool complete = has_details_of(*offer.manifest);
     if (!complete && !host.liveness.trusted(offer.worker)) {
       host.outbox.count("batch_lost_with_its_worker");
     } else if (complete || host.runtime.now() - offer.at > details_awaited_for) {
@@ -74,6 +96,7 @@ void Batches::review_offers() {
 
 void Batches::keep(std::uint32_t batch, std::shared_ptr<const peer::Manifest> manifest) {
   batches_[batch].scope.reset();
+  batches_[batch].checkpoint = batches_[batch].earlier_checkpoint = nullptr;
   batches_[batch].is_on_fast_path = false;
   running_hard_tasks_ -= std::exchange(batches_[batch].running_hard_tasks, 0);
   std::erase_if(waiting_, [batch](const HardTask& hard_task) { return hard_task.batch == batch; });
@@ -81,13 +104,26 @@ void Batches::keep(std::uint32_t batch, std::shared_ptr<const peer::Manifest> ma
   batches_[batch].manifest.set(std::move(manifest));
 }
 
+void Batches::brief(ReplicaId sibling) {
+  for (const auto& [batch, state] : batches_) {
+    if (const auto& manifest = state.manifest.get(); manifest || state.checkpoint) {
+      tell(std::span(&sibling, 1), batch, manifest ? *manifest : *state.checkpoint, manifest != nullptr);
+    }
+  }
+}
+
 void Batches::inherit(const Batches& earlier) {
   const std::set<std::uint64_t> lost(solve_.base->lost_answers().begin(), solve_.base->lost_answers().end());
   for (const auto& [batch, state] : earlier.batches_) {
-    const auto& manifest = state.manifest.get();
-    if (manifest &&
-        std::ranges::none_of(manifest->used(), [&](const auto& used) { return lost.contains(used.answer()); })) {
+    const auto& manifest = state.manifest.get() ? state.manifest.get() : state.checkpoint;
+    if (!manifest) {
+      continue;
+    }
+    const std::set<std::uint64_t> spoilt = outages_resting_on(*manifest, lost);
+    if (spoilt.empty() && state.manifest.get()) {
       keep(batch, manifest);
+    } else if (spoilt.size() <= most_solved_again_alone) {
+      keep_checkpoint(batch, share(without(*manifest, spoilt)));
     }
   }
 }
@@ -98,34 +134,40 @@ std::shared_ptr<const peer::Manifest> Batches::finished(std::uint32_t batch) con
 }
 
 void Batches::conduct(std::uint32_t batch, std::shared_ptr<solver::SolveDriver> driver, bool is_hard_task) {
+  const auto conducted = std::make_shared<Conducted>(batch, is_hard_task, driver->is_fast_path());
   run(solve_.host, *batches_[batch].scope, solve_.details,
       {.stamp = solve_.stamp(),
        .driver = std::move(driver),
-       .urgency = is_hard_task ? Urgency::long_chain : Urgency::batch,
+       .urgency = conducted->is_fast_path ? Urgency::batch : Urgency::long_chain,
        .head_start = batch == 0 ? first_batch_head_start : 0,
-       .stepped = [this, batch, is_hard_task](solver::Step& step,
-                                              const Delegates&) { stepped(batch, is_hard_task, step); },
+       .stepped = [this, conducted](solver::Step& step, const Delegates&) { stepped(*conducted, step); },
        .lost = solve_.lost});
 }
 
-void Batches::stepped(std::uint32_t batch, bool is_hard_task, solver::Step& step) {
+void Batches::stepped(Conducted& conducted, solver::Step& step) {
+  const std::uint32_t batch = conducted.batch;
   Batch& running = batches_[batch];
+  const bool has_ended = step.questions.empty();
   if (step.finished.outages_size() > 0) {
-    running.parts.push_back(share(std::move(step.finished)));
+    conducted.unsettled.push_back(share(std::move(step.finished)));
   }
-  if (step.questions.empty() && is_hard_task) {
+  if (has_ended || !settles_) {
+    std::ranges::move(std::exchange(conducted.unsettled, {}), std::back_inserter(running.parts));
+  }
+  if (has_ended && conducted.is_hard_task) {
     --running.running_hard_tasks;
     --running_hard_tasks_;
   }
-  bool leaves_fast_path = step.questions.empty() && !is_hard_task;
-  for (auto& hard_task : step.hard_tasks) {
+  running.fast_path_drivers -= has_ended && conducted.is_fast_path ? 1 : 0;
+  bool leaves_fast_path = has_ended && !conducted.is_hard_task;
+  for (auto& task : step.hard_tasks) {
     ++running.drivers;
-    if (hard_task == running.own_driver.lock()) {
-      leaves_fast_path = false;
-      conduct(batch, std::move(hard_task), false);
+    running.fast_path_drivers += task->is_fast_path() ? 1 : 0;
+    if (task->is_fast_path() && std::exchange(leaves_fast_path, false)) {
+      conduct(batch, std::move(task), false);
     } else {
       solve_.host.outbox.count("hard_outage");
-      waiting_.push_back({batch, std::move(hard_task)});
+      waiting_.push_back({batch, std::move(task)});
       if (running_hard_tasks_ + std::ssize(waiting_) > hard_task_window) {
         solve_.host.outbox.count("hard_outage_waited");
       }
@@ -133,15 +175,35 @@ void Batches::stepped(std::uint32_t batch, bool is_hard_task, solver::Step& step
   }
   running.is_on_fast_path = running.is_on_fast_path && !leaves_fast_path;
   start_hard_tasks();
-  if (step.questions.empty() && --running.drivers == 0) {
+  if (has_ended && --running.drivers == 0) {
     running.scope->compute(
-        Urgency::critical, [parts = std::move(running.parts)] { return share(merged(parts)); },
+        Urgency::critical, [parts = std::exchange(running.parts, {})] { return share(merged(parts)); },
         [this, batch](auto manifest) { finish(batch, std::move(manifest)); }, solve_.refusing("an outage's result"));
-  } else if (leaves_fast_path) {
+    return;
+  }
+  checkpoint_soon(batch);
+  if (leaves_fast_path) {
     pass_fast_path(batch);
-    tell_siblings(batch, nullptr);
+    tell(solve_.host.outbox.siblings(), batch, {}, false);
     room_made_();
   }
+}
+
+// Each checkpoint stands alone, so none is missed by a sibling that has restarted or lost a message.
+void Batches::checkpoint_soon(std::uint32_t batch) {
+  Batch& running = batches_[batch];
+  if (running.fast_path_drivers > 0 || running.parts.size() == running.checkpointed_parts ||
+      solve_.host.outbox.siblings().empty() || std::exchange(running.checkpoint_is_due, true)) {
+    return;
+  }
+  running.scope->after(checkpoint_delay, [this, batch, &running] {
+    running.checkpoint_is_due = false;
+    running.checkpointed_parts = running.parts.size();
+    if (running.drivers > 0) {
+      running.checkpoint = share(merged(running.parts));
+      tell(solve_.host.outbox.siblings(), batch, *running.checkpoint, false);
+    }
+  });
 }
 
 bool Batches::holds_back_hard_tasks() const {
@@ -158,20 +220,19 @@ void Batches::start_hard_tasks() {
   }
 }
 
-void Batches::tell_siblings(std::uint32_t batch, const peer::Manifest* manifest) {
+void Batches::tell(std::span<const ReplicaId> siblings, std::uint32_t batch, const peer::Manifest& manifest,
+                   bool is_finished) {
   center::IntraCenterMessage message;
   message.set_snapshot(raw(solve_.snapshot()));
-  center::FinishedBatch& news = manifest != nullptr ? *message.mutable_finished() : *message.mutable_past_fast_path();
+  center::FinishedBatch& news = is_finished ? *message.mutable_finished() : *message.mutable_past_fast_path();
   *news.mutable_stamp() = solve_.stamp();
   news.set_batch(batch);
-  if (manifest != nullptr) {
-    *news.mutable_manifest() = *manifest;
-  }
-  solve_.host.outbox.tell(solve_.host.outbox.siblings(), std::move(message));
+  *news.mutable_manifest() = manifest;
+  solve_.host.outbox.tell(siblings, std::move(message));
 }
 
 void Batches::finish(std::uint32_t batch, std::shared_ptr<const peer::Manifest> manifest) {
-  tell_siblings(batch, manifest.get());
+  tell(solve_.host.outbox.siblings(), batch, *manifest, true);
   keep(batch, std::move(manifest));
 }
 

@@ -11,9 +11,6 @@
 
 namespace tieline::round {
 
-/// One manifest with the outages of all `parts`, in their order. For computing threads.
-peer::Manifest merged(const std::vector<std::shared_ptr<const peer::Manifest>>& parts);
-
 /// The batches that a lead has under way at one replica: enough to keep it busy across wide-area round trips, and few
 /// enough to bound memory.
 inline constexpr int batch_window = 6;
@@ -27,8 +24,8 @@ inline constexpr int hard_task_window = 8;
 /// Conducts the batches of this center's outages that a lead gives to this replica, each at most once.
 class Batches {
  public:
-  Batches(const Solve& solve, Later<solver::OutageOwner>& owner, Task room_made)
-      : solve_(solve), owner_(owner), room_made_(std::move(room_made)) {}
+  Batches(const Solve& solve, Later<solver::OutageOwner>& owner, bool settles, Task room_made)
+      : solve_(solve), owner_(owner), settles_(settles), room_made_(std::move(room_made)) {}
 
   void serve(const Duty& duty);
   /// That replica has finished it. It counts once this center's details for it have come, and not if the worker fails
@@ -37,19 +34,29 @@ class Batches {
   void review_offers();
   /// Only hard outages are left of it, at some replica. The next batch need not wait for them.
   void pass_fast_path(std::uint32_t batch) { past_fast_path_.insert(batch); }
+  /// All that a sibling has finished of such a batch. If it fails, only the rest is solved again.
+  void keep_checkpoint(std::uint32_t batch, std::shared_ptr<const peer::Manifest> checkpoint);
   [[nodiscard]] bool is_past_fast_path(std::uint32_t batch) const { return past_fast_path_.contains(batch); }
-  /// Keeps the finished batches of an earlier attempt from the same base, unless they used an answer that is lost.
+  /// Tells a sibling that has restarted of all that is finished.
+  void brief(ReplicaId sibling);
+  /// Keeps what an earlier attempt from the same base has finished, unless it used an answer that is lost.
   void inherit(const Batches& earlier);
   [[nodiscard]] bool offered(std::uint32_t batch) const { return offers_.contains(batch); }
   /// Null unless some replica is known to have finished it.
   [[nodiscard]] std::shared_ptr<const peer::Manifest> finished(std::uint32_t batch) const;
 
  private:
+  using Parts = std::vector<std::shared_ptr<const peer::Manifest>>;
+
   struct Batch {
     Later<peer::Manifest> manifest;
-    std::vector<std::shared_ptr<const peer::Manifest>> parts;
-    std::weak_ptr<solver::SolveDriver> own_driver;
-    int drivers = 0;  ///< Running or waiting.
+    Parts parts;
+    std::shared_ptr<const peer::Manifest> checkpoint;          ///< The fullest that is known.
+    std::shared_ptr<const peer::Manifest> earlier_checkpoint;  ///< One whose details have come.
+    std::size_t checkpointed_parts = 0;
+    bool checkpoint_is_due = false;
+    int drivers = 0;  ///< Running or waiting, like the next.
+    int fast_path_drivers = 0;
     int running_hard_tasks = 0;
     bool is_on_fast_path = false;
     std::unique_ptr<Scope> scope;  ///< Ends as soon as any replica has finished the batch.
@@ -60,6 +67,14 @@ class Batches {
     std::shared_ptr<solver::SolveDriver> driver;
   };
 
+  /// One driver of a batch.
+  struct Conducted {
+    std::uint32_t batch = 0;
+    bool is_hard_task = false;  ///< It has a place in that window.
+    bool is_fast_path = false;
+    Parts unsettled;  ///< Outages that may yet get a settled state.
+  };
+
   struct Offered {
     std::shared_ptr<const peer::Manifest> manifest;
     ReplicaId worker;
@@ -67,15 +82,19 @@ class Batches {
   };
 
   void keep(std::uint32_t batch, std::shared_ptr<const peer::Manifest> manifest);
+  [[nodiscard]] bool has_details_of(const peer::Manifest& manifest) const;
+  void start(std::uint32_t batch, const std::shared_ptr<const solver::OutageOwner>& owner);
   void conduct(std::uint32_t batch, std::shared_ptr<solver::SolveDriver> driver, bool is_hard_task);
-  void stepped(std::uint32_t batch, bool is_hard_task, solver::Step& step);
+  void stepped(Conducted& conducted, solver::Step& step);
+  void checkpoint_soon(std::uint32_t batch);
   [[nodiscard]] bool holds_back_hard_tasks() const;
   void start_hard_tasks();
-  void tell_siblings(std::uint32_t batch, const peer::Manifest* manifest);
+  void tell(std::span<const ReplicaId> siblings, std::uint32_t batch, const peer::Manifest& manifest, bool is_finished);
   void finish(std::uint32_t batch, std::shared_ptr<const peer::Manifest> manifest);
 
   const Solve& solve_;
   Later<solver::OutageOwner>& owner_;
+  bool settles_;
   Task room_made_;
   Instant began_at_ = solve_.host.runtime.now();
   std::set<std::uint32_t> past_fast_path_;

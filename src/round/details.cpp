@@ -58,19 +58,22 @@ std::vector<ReplicaId> Details::keepers(const peer::Stamp& stamp) const {
   return siblings;
 }
 
-void Details::send(const peer::Stamp& stamp, solver::AnswerId answer) {
+void Details::send(const peer::Stamp& stamp, solver::AnswerId answer, std::span<const ReplicaId> to) {
+  for (const ReplicaId keeper : to) {
+    other_holders_[answer].insert(keeper.index);
+  }
   center::IntraCenterMessage message;
   message.set_snapshot(stamp.snapshot());
   message.mutable_detail()->set_answer(raw(answer));
   message.mutable_detail()->set_detail(*held_.at(answer));
   message.mutable_detail()->set_of_outages(!stamp.base().empty());
-  host_.outbox.tell(keepers(stamp), std::move(message));
+  host_.outbox.tell(to, std::move(message));
 }
 
 void Details::publish(const peer::Stamp& stamp, solver::AnswerId answer, std::optional<std::string> detail) {
   if (detail) {
     hold(answer, std::move(*detail));
-    send(stamp, answer);
+    send(stamp, answer, keepers(stamp));
   }
 }
 
@@ -169,13 +172,29 @@ void Details::follow(const peer::Base& base) {
   for (const solver::AnswerId named : solver::base_answers(host_.self.center, base.result())) {
     if (withheld_.erase(named) > 0) {
       host_.outbox.count("base_detail_sent_late");
-      send(pin_stamp(base.stamp()), named);
+      send(pin_stamp(base.stamp()), named, host_.outbox.siblings());
     }
   }
 }
 
-void Details::keep(center::SharedDetail shared) {
-  hold(solver::AnswerId{shared.answer()}, std::move(*shared.mutable_detail()));
+void Details::keep(ReplicaId from, center::SharedDetail shared) {
+  const solver::AnswerId answer{shared.answer()};
+  for (const ReplicaId sibling : host_.outbox.siblings()) {
+    if (sibling == from || !shared.of_outages() || host_.liveness.siblings_far()) {
+      other_holders_[answer].insert(sibling.index);
+    }
+  }
+  hold(answer, std::move(*shared.mutable_detail()));
+}
+
+void Details::replenish(ReplicaId sibling, const peer::Stamp& stamp) {
+  for (const auto& [answer, detail] : held_) {
+    other_holders_[answer].erase(sibling.index);
+    if (other_holders_[answer].size() + 1 < host_.center().majority()) {
+      host_.outbox.count("detail_replenished");
+      send(stamp, answer, std::span(&sibling, 1));
+    }
+  }
 }
 
 void Details::hold(solver::AnswerId answer, std::string detail) {
@@ -282,7 +301,7 @@ void Details::fetch(const std::shared_ptr<Gathering>& gathering) {
                    .done =
                        [this, gathering](const Result& result) {
                          for (const center::SharedDetail& shared : result->details().details()) {
-                           keep(shared);
+                           hold(solver::AnswerId{shared.answer()}, shared.detail());
                          }
                          fetch(gathering);
                        },

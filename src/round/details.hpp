@@ -6,6 +6,7 @@
 #include <optional>
 #include <set>
 #include <string>
+#include <unordered_map>
 #include <vector>
 
 #include "round/solve_host.hpp"
@@ -41,7 +42,9 @@ class Details {
   /// which will seal.
   void follow(const peer::Base& base);
   void publish(const peer::Stamp& stamp, solver::AnswerId answer, std::optional<std::string> detail);
-  void keep(center::SharedDetail shared);
+  void keep(ReplicaId from, center::SharedDetail shared);
+  /// That sibling has restarted. It gets the details that are now on a minority, or the next failure would take them.
+  void replenish(ReplicaId sibling, const peer::Stamp& stamp);
   void serve(const Duty& duty);
 
   /// The asker's side: no manifest will name this answer of `center`. Word of that goes with the next questions, which
@@ -103,7 +106,7 @@ class Details {
   void hold(solver::AnswerId answer, std::string detail);
   void give_up(const std::shared_ptr<Gathering>& gathering);
   void pass_on_unused(const peer::Request& request);
-  void send(const peer::Stamp& stamp, solver::AnswerId answer);
+  void send(const peer::Stamp& stamp, solver::AnswerId answer, std::span<const ReplicaId> to);
   [[nodiscard]] std::vector<ReplicaId> keepers(const peer::Stamp& stamp) const;
   void drain(const std::shared_ptr<Gathering>& gathering);
   void fetch(const std::shared_ptr<Gathering>& gathering);
@@ -112,6 +115,7 @@ class Details {
   SolveHost& host_;
   std::uint32_t lead_ = 0;
   Held held_;
+  std::unordered_map<solver::AnswerId, std::set<std::uint32_t>> other_holders_;  ///< Those known here.
   std::set<solver::AnswerId> withheld_;  ///< Of the base case, and not yet sent to any sibling.
   solver::PerCenter<std::vector<std::uint64_t>> unused_;
   /// By answerer: the last of each chain, oldest first.

@@ -5,6 +5,7 @@
 #include <ranges>
 
 #include "base/malformed.hpp"
+#include "round/manifests.hpp"
 
 namespace tieline::round {
 

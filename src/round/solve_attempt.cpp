@@ -7,7 +7,10 @@
 namespace tieline::round {
 
 SolveAttempt::SolveAttempt(Site& site, Solve solve, const SolveAttempt* earlier)
-    : solve_(std::move(solve)), sealer_(site, solve_, whole_), copyist_(site, solve_, whole_) {
+    : solve_(std::move(solve)),
+      batches_(solve_, owner_, site.settings.physics.settles, [this] { lead_.dispatch(); }),
+      sealer_(site, solve_, whole_),
+      copyist_(site, solve_, whole_) {
   if (earlier != nullptr && earlier->solve_.stamp().base() == solve_.stamp().base()) {
     settled_.set(earlier->settled_.get());
     owner_.set(earlier->owner_.get());
@@ -158,9 +161,16 @@ void SolveAttempt::review_batches() {
   lead_.dispatch();
 }
 
-void SolveAttempt::pass_fast_path(const center::FinishedBatch& batch) {
+void SolveAttempt::brief(ReplicaId sibling) {
+  whole_.brief(sibling);
+  solve_.details.replenish(sibling, solve_.stamp());
+  batches_.brief(sibling);
+}
+
+void SolveAttempt::pass_fast_path(center::FinishedBatch batch) {
   if (same(batch.stamp(), solve_.stamp())) {
     batches_.pass_fast_path(batch.batch());
+    batches_.keep_checkpoint(batch.batch(), share(std::move(*batch.mutable_manifest())));
     lead_.dispatch();
   }
 }

@@ -23,8 +23,10 @@ class SolveAttempt {
   [[nodiscard]] bool settled() const { return settled_.get() != nullptr; }
   void serve(const Duty& duty);
   void review_batches();
+  /// Gives a sibling that has restarted what would otherwise be lost with the next one.
+  void brief(ReplicaId sibling);
   void keep(ReplicaId from, center::FinishedBatch finished);
-  void pass_fast_path(const center::FinishedBatch& batch);
+  void pass_fast_path(center::FinishedBatch batch);
   void keep(center::RelayedManifest relayed);
   void rebuild(store::Rebuilt done) { copyist_.rebuild(std::move(done)); }
 
@@ -47,7 +49,7 @@ class SolveAttempt {
   Later<Equivalents::All> others_;
   Later<solver::OutageOwner> owner_;
   Equivalents equivalents_{solve_};
-  Batches batches_{solve_, owner_, [this] { lead_.dispatch(); }};
+  Batches batches_;
   Lead lead_{solve_, batches_};
   WholeResult whole_{solve_};
   Sealer sealer_;

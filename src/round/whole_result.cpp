@@ -27,6 +27,15 @@ void WholeResult::fetch(Later<peer::BaseResult>::Waiter waiter) {
   solve_.whole.when(solve_.scope.guard(std::move(waiter)));
 }
 
+void WholeResult::brief(ReplicaId sibling) const {
+  if (source() == sibling.center && solve_.whole.get()) {
+    center::IntraCenterMessage message;
+    message.set_snapshot(raw(solve_.snapshot()));
+    *message.mutable_base_result() = *solve_.whole.get();
+    solve_.host.outbox.tell(std::span(&sibling, 1), std::move(message));
+  }
+}
+
 void WholeResult::serve(const Duty& duty) {
   if (source() == solve_.host.self.center && !solve_.whole.get()) {
     solve_.host.outbox.decline(duty.received(), peer::DECLINE_REASON_LOST);

@@ -12,6 +12,8 @@ class WholeResult {
 
   void fetch(Later<peer::BaseResult>::Waiter waiter);
   void serve(const Duty& duty);
+  /// A sibling that has restarted gets it again, if this center is the root.
+  void brief(ReplicaId sibling) const;
 
  private:
   [[nodiscard]] CenterId source() const;

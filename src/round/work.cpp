@@ -81,6 +81,11 @@ void Work::prepare() {
 void Work::begin() {
   begun_at_ = watched_at_ = site_.runtime.now();
   prepare();
+  if (arrival_ != Arrival::in_time && !base_) {
+    peer::RoundMessage message = about(context_.snapshot);
+    message.mutable_best_base();
+    site_.outbox.send(site_.outbox.siblings(), std::move(message));
+  }
   watch_combiner();
   if (!combiner_ && !base_ && standby() == site_.self) {
     site_.outbox.count("stood_by");
@@ -197,6 +202,10 @@ void Work::receive(ReplicaId from, peer::Base base) {
   if (!pin) {
     early_base_ = {from, std::move(base)};
   } else if (same(pin_stamp(base.stamp()), *pin)) {
+    // Others pass a base on only to a replica that has missed it.
+    if (arrival_ == Arrival::just_started && !base_ && from.center != CenterId{base.author()}) {
+      arrival_ = Arrival::missed_base;
+    }
     adopt(share(std::move(base)));
   } else {
     site_.outbox.count("dropped_for_pin");
@@ -239,6 +248,11 @@ void Work::adopt(std::shared_ptr<const peer::Base> base) {
   }
   if (base_) {
     site_.outbox.count("base_replaced");
+  } else if (arrival_ != Arrival::in_time) {
+    center::IntraCenterMessage message;
+    message.set_snapshot(raw(context_.snapshot));
+    *message.mutable_rejoined() = base->stamp();
+    site_.outbox.tell(site_.outbox.siblings(), std::move(message));
   }
   state_ = State::outages;
   base_ = std::move(base);
@@ -303,7 +317,7 @@ void Work::compare_bases(ReplicaId with) {
 
 void Work::receive(ReplicaId from, center::IntraCenterMessage message) {
   if (message.has_detail()) {
-    details_.keep(std::move(*message.mutable_detail()));
+    details_.keep(from, std::move(*message.mutable_detail()));
     if (attempt_) {
       attempt_->review_batches();
     }
@@ -315,7 +329,9 @@ void Work::receive(ReplicaId from, center::IntraCenterMessage message) {
   } else if (attempt_ && message.has_finished()) {
     attempt_->keep(from, std::move(*message.mutable_finished()));
   } else if (attempt_ && message.has_past_fast_path()) {
-    attempt_->pass_fast_path(message.past_fast_path());
+    attempt_->pass_fast_path(std::move(*message.mutable_past_fast_path()));
+  } else if (attempt_ && message.has_rejoined() && same(message.rejoined(), base_->stamp())) {
+    attempt_->brief(from);
   } else if (attempt_ && message.has_relayed()) {
     attempt_->keep(std::move(*message.mutable_relayed()));
   }

@@ -65,6 +65,8 @@ class SolveDriver {
   virtual ~SolveDriver() = default;
   /// `answers` is empty at first, then has an answer to each question of the last step.
   virtual Step advance(const PerCenter<peer::Answer>& answers, AnswerId own_id) = 0;
+  /// Of a task that a batch has handed on: it is no hard outage, but the rest of the batch or its share of an island.
+  [[nodiscard]] virtual bool is_fast_path() const { return false; }
 };
 
 class OutageOwner {
@@ -112,6 +114,9 @@ class AreaSolver {
   [[nodiscard]] virtual std::size_t batch_count() const = 0;
   [[nodiscard]] virtual std::shared_ptr<const AreaCase> open(const grid::Snapshot& snapshot) const = 0;
 };
+
+/// Takes up a batch whose fast path has ended at a sibling. The outages that it has not `finished` are all hard ones.
+std::shared_ptr<SolveDriver> resume_batch(const OutageOwner& owner, std::size_t batch, const peer::Manifest& finished);
 
 /// The combiner's side of a base case. It needs no model.
 std::shared_ptr<SolveDriver> conduct_base(PerCenter<peer::Outline> outlines, Physics physics,

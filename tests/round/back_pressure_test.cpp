@@ -5,6 +5,7 @@
 #include "round/batches.hpp"
 #include "round/phases.hpp"
 #include "solver/continuation/constants.hpp"
+#include "solver/side_by_side.hpp"
 
 namespace tieline::round::testing {
 namespace {
@@ -77,6 +78,64 @@ TEST(BackPressure, WaitingHardOutagesOutlastTheLossOfTheirReplica) {
     federation.submit_everywhere(1);
     EXPECT_TRUE(federation.outcome(1).has_published());
     EXPECT_FALSE(federation.machine(victim).up());
+  }
+}
+
+void hold_up_hard_outages(Federation& federation) {
+  federation.peers().drop_if([](ReplicaId from, ReplicaId, const auto& envelope) {
+    peer::Question question = envelope.round().request().question();
+    bool has_path = false;
+    solver::for_each_question(question, [&](const peer::Question& each) { has_path |= each.path().outage() != 0; });
+    return from.center == owner && has_path;
+  });
+}
+
+TEST(BackPressure, NothingThatIsFinishedIsLostWhenAllReplicasRestartInTurn) {
+  Federation federation(1, {.deadline = 60s});
+  list_hard_outages(federation, 20);
+  hold_up_hard_outages(federation);
+  federation.submit_everywhere(1);
+  federation.world().run_for(1s);
+
+  bool is_repeated = false;
+  federation.on_first([](ReplicaId, ReplicaId, const auto& sent) { return sent.request().question().has_batch(); },
+                      [&](ReplicaId, ReplicaId, const auto&) { is_repeated = true; });
+  for (const std::uint32_t index : {0, 1, 2}) {
+    for (const Center& center : federation.membership().centers) {
+      federation.machine({center.id, index}).restart();
+    }
+    ASSERT_TRUE(federation.await_ready(5s));
+    federation.world().run_for(300ms);
+  }
+  federation.peers().drop_if({});
+  EXPECT_TRUE(federation.outcome(1).has_published());
+  EXPECT_EQ(federation.counted("fresh_attempt"), 0);
+  EXPECT_FALSE(is_repeated);
+}
+
+// The hard outages get no answers until their replica has failed, long after the rest of its batch was done.
+TEST(BackPressure, ASiblingSolvesOnlyWhatAFailedReplicaHadLeftOfItsBatch) {
+  for (const bool settles : {false, true}) {
+    for (const auto fault : {&simulation::Machine::crash, &simulation::Machine::pause}) {
+      Federation federation(1, {.deadline = 60s, .settles = settles});
+      list_hard_outages(federation, 20);
+      hold_up_hard_outages(federation);
+      federation.submit_everywhere(1);
+      federation.world().run_for(1s);
+
+      bool is_repeated = false;
+      federation.on_first(
+          [](ReplicaId from, ReplicaId, const auto& sent) {
+            return from.center == owner && sent.request().question().has_batch() &&
+                   !sent.request().question().has_settling();
+          },
+          [&](ReplicaId, ReplicaId, const auto&) { is_repeated = true; });
+      (federation.machine({owner, 0}).*fault)();
+      federation.peers().drop_if({});
+      EXPECT_TRUE(federation.outcome(1).has_published());
+      EXPECT_GT(federation.counted("batch_resumed"), 0);
+      EXPECT_FALSE(is_repeated);
+    }
   }
 }
 

@@ -18,4 +18,9 @@ nothing, and if the solution turns up again its blobs are required as usual.
 **Test.** `tests/store/test_moved_replicas.py`.
 
 **A race that was left.** The test failed once when the power cut came about 0.2 s after the restored replicas were ready. The loss was recorded only after
-two waits of 100 ms. Those now begin at 2 ms and grow. That narrows the window and does not close it: a cut inside it still costs a wait, and no data.
+two waits of 100 ms. Those now begin at 2 ms and grow. That only narrowed the window, and less than it seemed: the record then waited up to 1 s for a sync.
+
+**Closing it.** A replica is now ready only once the losses are synced. Reading the whole ledger first would hold a start up for a year's entries, so a
+row says how far the last run had accounted, and only later entries count. The ledger's position at the start would not do for that: a run that fetched
+the entries and failed before it was ready would hide them from the next. If a sibling falls silent meanwhile there is no loss to record, and the replica
+goes on after 10 s. `ARestoredReplicaThatWasReadyNeverWaitsForWhatTheBackupsLacked` cuts the power at the simulated instant of readiness, and fails without the wait.

@@ -125,6 +125,8 @@ class Grouping final : public SolveDriver {
     return step;
   }
 
+  [[nodiscard]] bool is_fast_path() const override { return true; }
+
  private:
   std::shared_ptr<SolveDriver> batch_;
   GroupSize size_;
@@ -219,6 +221,29 @@ std::shared_ptr<SolveDriver> AreaOwner::conduct(std::size_t batch) const {
   for (const auto& [number, own_batch] : plan.in_lanes) {
     whole->add(lanes_.at(number)->conduct(own_batch), number);
   }
+  return to_the_end(std::move(whole));
+}
+
+std::shared_ptr<SolveDriver> AreaOwner::resume(std::size_t batch, const peer::Manifest& finished) const {
+  std::set<OutageKey> keys;
+  for (const peer::OutageResult& outage : finished.outages()) {
+    keys.insert(OutageKey{outage.key()});
+  }
+  const ModelSolver& solver = *map_->area().whole().solver;
+  auto whole = std::make_shared<WholeBatch>();
+  for (const int outage : solver.batches().at(batch)) {
+    if (!keys.contains(solver.keys()[outage])) {
+      whole->rest.hard_tasks.push_back(conduct_alone(outage));
+    }
+  }
+  return to_the_end(std::move(whole));
+}
+
+std::shared_ptr<SolveDriver> resume_batch(const OutageOwner& owner, std::size_t batch, const peer::Manifest& finished) {
+  return dynamic_cast<const AreaOwner&>(owner).resume(batch, finished);
+}
+
+std::shared_ptr<SolveDriver> AreaOwner::to_the_end(std::shared_ptr<SolveDriver> whole) const {
   const std::shared_ptr<const ModelSolver>& solver = map_->area().whole().solver;
   if (!solver->physics().settles) {
     return grouped(std::move(whole));

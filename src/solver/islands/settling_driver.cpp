@@ -96,6 +96,8 @@ class SettlingDriver final : public SolveDriver {
     return step;
   }
 
+  [[nodiscard]] bool is_fast_path() const override { return members_.front() && members_.front()->is_fast_path(); }
+
  private:
   struct Settling {
     OutageRound round;

@@ -1,0 +1,25 @@
+# Keeping finished work through failures
+
+> What must siblings know so that a failover, or many in a row, repeats little?
+
+**Problem.** case39 at 1.22 times its load has 41 collapses, and takes 4 to 7 s as three centers of three. With one replica of every center killed
+every 2 s, and healthy again before the next, the snapshot was still not done at its deadline of 60 s. All runs were on six cores of a busy machine, one of each.
+
+| Each change on top of the last | Outcome |
+|---|---|
+| None | Refused, after 28 rounds of kills |
+| Checkpoints of a batch whose fast path has ended | Refused, after 32 |
+| A restarted replica is given back its details, the finished batches and the base result | Published after 53 s, with no outage `undetermined` |
+| A new attempt keeps the checkpoints, and drops only the outages that rest on a lost answer | Published after 23 s and 12 rounds of kills, likewise |
+
+**Wrong guess.** I took the repeated batches for the cause. The larger one was that a detail lived on two replicas and was never copied again, so the
+second restart took it, which showed only at the seal. Each replica now knows who else holds a detail, and sends a restarted sibling those that are on a minority.
+
+**A checkpoint is the whole manifest so far**, at most every 40 ms. Increments would be smaller, but a sibling that had missed the first would send
+256 ordinary outages down the general path. With settling, a driver's results count only when it ends, since an instant state may still get a settled one.
+
+**Not built: a journal of a hard outage's answers,** which a sibling would replay with no round trips. On `faults-65k` a hard outage has two to four
+exchanges, and four fifths of its CPU time lie on its critical path, so a replay would repeat most of the cost. A hard outage that is under way still begins again.
+
+**Found on the way.** A batch that handed on a hard outage at its admission went on as a task of its own. It was recognised by its address, which three
+wrappers had since hidden. So it ran as a hard outage: ahead of other batches, in one of their eight places, and with its own place given to the next batch.
