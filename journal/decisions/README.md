@@ -65,6 +65,7 @@
 - [Named models](files/named-models.md): How do names, switches and limits in amperes reach a solver of buses, and at what cost?
 - [Reading users' files without guessing](files/reading-files-without-guessing.md): Which spellings are accepted, and which are refused?
 - [Giving a synthetic network a solved state without a solver](files/synthetic-operating-point.md): How does a drawn network get a solved state without a solver?
+- [Updating a loaded RAW case](files/updating-a-loaded-raw-case.md): How is a cycle's RAW export of 70,000 buses submitted within 12 s, when PowSyBl takes 13 s to load it?
 - [Where `split --areas` cuts a network](files/where-to-cut-a-network.md): Which branches make bad ties?
 
 ## Hard outages
