@@ -34,6 +34,11 @@ struct Link {
   double phase = 0;  ///< Of its first current.
 };
 
+/// Several times as fast as std::abs, which guards against overflow.
+double size_of(Complex value) {
+  return std::sqrt(std::norm(value));
+}
+
 /// The X-nodes follow the buses.
 std::vector<Link> links_of(const Grid& grid, Ties ties) {
   std::vector<Link> links;
@@ -44,8 +49,9 @@ std::vector<Link> links_of(const Grid& grid, Ties ties) {
       return bus >= std::ssize(grid.buses) || grid.buses[bus].type != BusType::isolated;
     };
     const Complex impedance = part * common_base_mva / grid.base_mva * Complex(circuit.r_pu, circuit.x_pu);
-    if (circuit.in_service && from != to && is_there(from) && is_there(to) && std::isfinite(std::abs(impedance))) {
-      links.push_back({from, to, std::abs(impedance) < least_impedance_pu ? least_impedance_pu : impedance, element,
+    const double size = size_of(impedance);
+    if (circuit.in_service && from != to && is_there(from) && is_there(to) && std::isfinite(size)) {
+      links.push_back({from, to, size < least_impedance_pu ? least_impedance_pu : impedance, element,
                        turn + static_cast<double>(links.size())});
     }
   };
@@ -77,10 +83,44 @@ Eigen::SparseMatrix<Complex> admittances_of(std::span<const Link> links, int nod
   return matrix;
 }
 
+bool is_negative(const Link& link) {
+  return link.impedance.real() < 0;
+}
+
+/// The loops' matrix of real impedances is positive definite just if the nodes' has as many negative eigenvalues as
+/// there are negative ones.
+bool has_positive_loops(std::span<const Link> links, int node_count) {
+  const Eigen::SimplicialLDLT<Eigen::SparseMatrix<double>> factors(admittances_of(links, node_count).real());
+  return factors.info() == Eigen::Success &&
+         (factors.vectorD().array() < 0).count() == std::ranges::count_if(links, is_negative);
+}
+
+/// With a short circuit among all nodes that lie further from every negative link. That only lowers the loops'
+/// impedances, so what passes here passes whole, and this is a small part of the work.
+bool has_positive_loops_within(int hops, std::vector<Link> links, int node_count) {
+  std::vector<int> places(node_count);
+  int count = 1;
+  for (int hop = 0; hop <= hops; ++hop) {
+    const auto is_near = [&, known = count](int node) { return places[node] > 0 && places[node] < known; };
+    for (const Link& link : links) {
+      if (is_negative(link) || is_near(link.from) || is_near(link.to)) {
+        for (const int end : {link.from, link.to}) {
+          places[end] = places[end] > 0 ? places[end] : count++;
+        }
+      }
+    }
+  }
+  for (Link& link : links) {
+    link.from = places[link.from];
+    link.to = places[link.to];
+  }
+  std::erase_if(links, [](const Link& link) { return link.from == link.to; });
+  return has_positive_loops(links, count);
+}
+
 }  // namespace
 
-// The loops' matrix of these weights is positive definite just if the nodes' has as many negative eigenvalues as there
-// are negative weights. The sum of z|I|² then has the least net impedance in one direction, for any current.
+// With positive loops of these weights, the sum of z|I|² has the least net impedance in one direction, for any current.
 bool may_resonate(const Grid& grid) {
   const auto is_capacitor = [](const auto& each) { return each.circuit.in_service && each.circuit.x_pu < 0; };
   if (std::ranges::none_of(grid.branches, is_capacitor) && std::ranges::none_of(grid.ties, is_capacitor)) {
@@ -89,13 +129,10 @@ bool may_resonate(const Grid& grid) {
   const Complex direction = std::polar(1.0, 1.4);  // Short of a right angle, so that a resistance weighs something.
   std::vector<Link> links = links_of(grid, Ties::joined);
   for (Link& link : links) {
-    link.impedance = (link.impedance * std::conj(direction)).real() - least_net_impedance * std::abs(link.impedance);
+    link.impedance = (link.impedance * std::conj(direction)).real() - least_net_impedance * size_of(link.impedance);
   }
-  const Eigen::SimplicialLDLT<Eigen::SparseMatrix<double>> factors(
-      admittances_of(links, static_cast<int>(grid.buses.size()) + 1).real());
-  return factors.info() != Eigen::Success ||
-         (factors.vectorD().array() < 0).count() !=
-             std::ranges::count_if(links, [](const Link& link) { return link.impedance.real() < 0; });
+  const int node_count = static_cast<int>(grid.buses.size()) + 1;
+  return !has_positive_loops_within(1, links, node_count) && !has_positive_loops(links, node_count);
 }
 
 struct LoopIteration::Circuitry {

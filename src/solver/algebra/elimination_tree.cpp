@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <limits>
-#include <numeric>
 #include <optional>
 #include <utility>
 
@@ -37,6 +36,25 @@ std::optional<std::pair<int, int>> best_pair(const Parts& parts, std::span<const
     }
   }
   return best;
+}
+
+/// Each part with the tiny ones that hang on it. Merged one by one, each of those would have it copied.
+Parts families_of(const Parts& parts, int x_count) {
+  constexpr std::size_t most_tiny = 4;
+  constexpr std::size_t least_host = 16;
+  std::vector<int> host_at(x_count, -1);
+  for (int part = 0; part < std::ssize(parts); ++part) {
+    for (const int x_node : parts[part]) {
+      host_at[x_node] = parts[part].size() >= least_host ? part : host_at[x_node];
+    }
+  }
+  Parts families(parts.size());
+  for (int part = 0; part < std::ssize(parts); ++part) {
+    const int host = parts[part].empty() || parts[part].size() > most_tiny ? -1 : host_at[parts[part].front()];
+    families[host < 0 ? part : host].push_back(part);
+  }
+  std::erase(families, std::vector<int>());
+  return families;
 }
 
 EliminationTree::Merger merge(const Parts& parts, std::vector<int> children, std::span<int> holders) {
@@ -83,8 +101,9 @@ EliminationTree::EliminationTree(Parts parts, int x_count, std::span<const int> 
     parts.push_back(merger.outer);
     return static_cast<int>(parts.size()) - 1;
   };
-  roots.resize(parts.size());
-  std::iota(roots.begin(), roots.end(), 0);
+  for (const std::vector<int>& family : families_of(parts, x_count)) {
+    roots.push_back(family.size() == 1 ? family.front() : add(family));
+  }
   while (const auto pair = best_pair(parts, roots, holders)) {
     roots[pair->first] = add({roots[pair->first], roots[pair->second]});
     roots.erase(roots.begin() + pair->second);

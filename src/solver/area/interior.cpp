@@ -428,7 +428,7 @@ Interior Interior::restarted(std::uint64_t draw) const {
       relieve(*problem);
     }
   }
-  Interior start(std::move(problem));
+  Interior start(std::move(problem), {}, network_ == problem_->network ? packed_ : nullptr);
   start.set_ramp(0);
   start.evaluate();
   return start;
