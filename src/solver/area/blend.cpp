@@ -16,31 +16,52 @@ constexpr double least_reactor_pu = 1e-7;
 constexpr double reactor_share = 1e-12;
 
 /// At flat voltages, admittances that are turned by the true voltages have the Jacobian J. That is linear in them.
-PackedNetwork blended(const Interior& area, double weight) {
-  const Network& network = area.network();
-  const Layout& layout = *area.problem().layout;
-  const std::span voltages = area.voltages();
-  PackedNetwork packed = area.packed();
-  for (int position = 0; position < network.node_count(); ++position) {
-    const Node node = layout.pattern->node_at(position);
-    Complex unloaded;
-    for (int end = layout.end_ranges[position].first; end < layout.end_ranges[position].second; ++end) {
-      const Line& line = network.lines[layout.ends[end].line];
-      const Complex series = line.live ? series_admittance(line) : 0;
-      Complex& mutual = packed.couplings[end].mutual;
-      mutual = weight * std::conj(voltages[node]) * mutual * voltages[layout.ends[end].far] - (1 - weight) * series;
-      unloaded += series;
-    }
-    if (node < network.bus_count()) {
-      unloaded -= Complex(0, least_reactor_pu + reactor_share * std::abs(unloaded.imag()));
-    }
-    packed.own[node] = weight * std::norm(voltages[node]) * packed.own[node] + (1 - weight) * unloaded;
-    if (!packed.currents.empty()) {
-      packed.currents[node] *= weight * area.state().vm[node];
+class Admittances {
+ public:
+  explicit Admittances(const Interior& area) : turned_(area.packed()), unloaded_(turned_.own.size()) {
+    const Network& network = area.network();
+    const Layout& layout = *area.problem().layout;
+    const std::span voltages = area.voltages();
+    std::vector<Complex> by_line(network.lines.size());
+    std::ranges::transform(network.lines, by_line.begin(),
+                           [](const Line& line) { return line.live ? series_admittance(line) : 0; });
+    series_.resize(layout.ends.size());
+    for (int position = 0; position < network.node_count(); ++position) {
+      const Node node = layout.pattern->node_at(position);
+      Complex& unloaded = unloaded_[node];
+      for (int end = layout.end_ranges[position].first; end < layout.end_ranges[position].second; ++end) {
+        turned_.couplings[end].mutual *= std::conj(voltages[node]) * voltages[layout.ends[end].far];
+        unloaded += series_[end] = by_line[layout.ends[end].line];
+      }
+      if (node < network.bus_count()) {
+        unloaded -= Complex(0, least_reactor_pu + reactor_share * std::abs(unloaded.imag()));
+      }
+      turned_.own[node] *= std::norm(voltages[node]);
+      if (!turned_.currents.empty()) {
+        turned_.currents[node] *= area.state().vm[node];
+      }
     }
   }
-  return packed;
-}
+
+  [[nodiscard]] AdmittanceRows blended(double weight) const {
+    AdmittanceRows rows = turned_;
+    for (std::size_t end = 0; end < series_.size(); ++end) {
+      rows.couplings[end].mutual = weight * rows.couplings[end].mutual - (1 - weight) * series_[end];
+    }
+    for (std::size_t node = 0; node < unloaded_.size(); ++node) {
+      rows.own[node] = weight * rows.own[node] + (1 - weight) * unloaded_[node];
+    }
+    for (Complex& current : rows.currents) {
+      current *= weight;
+    }
+    return rows;
+  }
+
+ private:
+  AdmittanceRows turned_;
+  std::vector<Complex> series_;    ///< As the couplings.
+  std::vector<Complex> unloaded_;  ///< By node.
+};
 
 /// The members share as they do at the root. A compensator at its limit is a shunt.
 std::shared_ptr<const GroupTerms> blended_terms(const Interior& area, double weight) {
@@ -54,16 +75,16 @@ std::shared_ptr<const GroupTerms> blended_terms(const Interior& area, double wei
   return std::make_shared<const GroupTerms>(std::move(terms));
 }
 
-Blend blend_of(const Interior& area, const State& flat, double weight) {
+Blend blend_of(const Interior& area, const Admittances& admittances, const State& flat, double weight) {
   const Network& network = area.network();
   const Problem& problem = area.problem();
-  const PackedNetwork packed = blended(area, weight);
+  const AdmittanceRows rows = admittances.blended(weight);
   const std::vector<Complex> ones(network.node_count(), 1);
   const BorderedLu factors(problem.layout->pattern,
-                           with_terms(jacobian_rows(*problem.layout, network, packed, flat, ones, problem.anchor),
+                           with_terms(jacobian_rows(*problem.layout, network, rows, flat, ones, problem.anchor),
                                       *problem.layout->pattern, blended_terms(area, weight)));
   std::vector<Pair> by_slack(network.node_count());
-  for (const Unit& unit : packed.sharing_units) {
+  for (const Unit& unit : area.packed().sharing_units) {
     by_slack[unit.bus].p -= area.slack_range().slope(unit, area.state().slack);
   }
   factors.forward(by_slack);
@@ -85,9 +106,10 @@ Blend blend_of(const Interior& area, const State& flat, double weight) {
 std::vector<Blend> blends_of(const Interior& area) {
   State flat = flat_state(area.network());
   flat.modes = area.state().modes;
+  const Admittances admittances(area);
   std::vector<Blend> blends(blend_weights.size());
   for_each_index(
-      blend_weights.size(), [&](int index) { blends[index] = blend_of(area, flat, blend_weights[index]); },
+      blend_weights.size(), [&](int index) { blends[index] = blend_of(area, admittances, flat, blend_weights[index]); },
       !has_cheap_factors(area.network()));
   return blends;
 }

@@ -57,9 +57,9 @@ void add_buses(const Layout& layout, const Network& network, PackedNetwork& pack
 }  // namespace
 
 PackedNetwork::PackedNetwork(const Layout& layout, const Network& network)
-    : ends(network.lines.size()),
+    : AdmittanceRows{.own = std::vector<Complex>(network.node_count())},
+      ends(network.lines.size()),
       y_ft(ends.size()),
-      own(network.node_count()),
       demand(network.bus_count()),
       impedance(network) {
   add_lines(network, *this);
@@ -102,7 +102,7 @@ std::vector<Complex> PackedNetwork::node_powers(std::span<const Complex> voltage
   return sums;
 }
 
-BorderedLu::RowFiller jacobian_rows(const Layout& layout, const Network& network, const PackedNetwork& packed,
+BorderedLu::RowFiller jacobian_rows(const Layout& layout, const Network& network, const AdmittanceRows& packed,
                                     const State& state, std::span<const Complex> voltages, std::optional<Node> anchor,
                                     std::span<const Pair> residuals) {
   return [&layout, &network, &packed, &state, voltages, anchor, residuals](int position, std::span<Block> blocks) {

@@ -11,18 +11,27 @@
 
 namespace tieline::solver {
 
-struct PackedNetwork {
-  /// A line that is not live has both at node 0.
-  struct Ends {
-    Node from = 0;
-    Node to = 0;
-  };
-
+/// The admittance matrix, as the Jacobian needs it.
+struct AdmittanceRows {
   /// The admittance by which the voltage at `far` drives a current out of a node.
   struct Coupling {
     Complex mutual;
     Node far = 0;
     int slot = 0;  ///< Of the far end, in the near one's row.
+  };
+
+  [[nodiscard]] Complex current_at(Node node) const { return currents.empty() ? 0 : currents[node]; }
+
+  std::vector<Complex> own;         ///< By node: the diagonal of the admittance matrix.
+  std::vector<Coupling> couplings;  ///< As the layout's ends.
+  std::vector<Complex> currents;    ///< By node: Bus::current. Empty if no bus has any.
+};
+
+struct PackedNetwork : AdmittanceRows {
+  /// A line that is not live has both at node 0.
+  struct Ends {
+    Node from = 0;
+    Node to = 0;
   };
 
   /// A bus whose plant regulates.
@@ -35,7 +44,6 @@ struct PackedNetwork {
 
   PackedNetwork(const Layout& layout, const Network& network);
 
-  [[nodiscard]] Complex current_at(Node node) const { return currents.empty() ? 0 : currents[node]; }
   /// S, by node.
   [[nodiscard]] std::vector<Complex> node_powers(std::span<const Complex> voltages) const;
 
@@ -43,10 +51,7 @@ struct PackedNetwork {
   std::vector<Complex> y_ft;
   /// The lines that shift the phase, with y_tf - y_ft. For all others that is 0.
   std::vector<std::pair<int, Complex>> asymmetries;
-  std::vector<Complex> own;         ///< By node: the diagonal of the admittance matrix.
-  std::vector<Coupling> couplings;  ///< As the layout's ends.
   std::vector<Complex> demand;      ///< By bus: its load, less what its units are scheduled to make.
-  std::vector<Complex> currents;    ///< By node: Bus::current. Empty if no bus has any.
   std::vector<Regulator> regulators;
   std::vector<Coupling> regulators_couplings;
   std::vector<Unit> sharing_units;  ///< Those that the slack can move.
@@ -62,7 +67,7 @@ struct PackedNetwork {
 ///
 /// Given `residuals`, it is vm times the Jacobian of F / vm, which is the same at a solution. Elsewhere it gives better
 /// steps: those equations are linear in the magnitudes, however much reactive power circulates through a short line.
-BorderedLu::RowFiller jacobian_rows(const Layout& layout, const Network& network, const PackedNetwork& packed,
+BorderedLu::RowFiller jacobian_rows(const Layout& layout, const Network& network, const AdmittanceRows& packed,
                                     const State& state, std::span<const Complex> voltages, std::optional<Node> anchor,
                                     std::span<const Pair> residuals = {});
 
