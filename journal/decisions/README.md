@@ -10,6 +10,7 @@
 
 - [Area factors and equivalents: a bordered block LU, not KLU](base-case/area-factors-and-equivalents.md): Why a bordered block LU, and not KLU?
 - [How a base case is solved](base-case/base-case-ladder.md): What is tried, and in what order, before a snapshot is refused? *Superseded.*
+- [The work before the first outage](base-case/before-the-first-outage.md): What can be cut from the time in which no outage is being solved?
 - [The boundary system: merge neighbouring areas, do not factor it whole](base-case/boundary-system.md): Why merge neighbouring areas, and not factor it whole?
 - [Getting out of cycles of reactive limits](base-case/cycles-of-reactive-limits.md): How is a cycle seen and left when no one sees all plants? *Partly superseded.*
 - [Every island](base-case/every-island.md): How are many islands, and DC lines between them, solved by a solver of one?

@@ -7,6 +7,7 @@
 #include "solver/algebra/bordered_lu.hpp"
 #include "solver/algebra/boundary_system.hpp"
 #include "solver/algebra/dense.hpp"
+#include "solver/algebra/elimination_tree.hpp"
 #include "solver/algebra/quadratic_form.hpp"
 #include "solver/algebra/vectors.hpp"
 #include "solver/continuation/updated_reduction.hpp"
@@ -198,17 +199,8 @@ TEST_P(BorderedSystem, IsSolvedThroughItsSchurComplementAndGivesSensitivities) {
   }
 }
 
-TEST(BoundaryLu, MatchesTheAssembledSystem) {
-  std::mt19937 random(3);
-  constexpr int x_count = 50;
-  std::vector<BoundaryPart> parts(8);
-  for (int x_node = 0; x_node < x_count; ++x_node) {
-    const auto first = random() % (parts.size() - 1);
-    parts[first].x_nodes.push_back(x_node);
-    if (x_node % 9 != 0) {  // The others are open at one end.
-      parts[(first + 1 + random() % 2) % (parts.size() - 1)].x_nodes.push_back(x_node);
-    }
-  }
+/// Gives the parts random Jacobians.
+void expect_solution(std::vector<BoundaryPart> parts, int x_count, std::mt19937& random) {
   Matrix whole(2 * x_count, 2 * x_count + 1);
   std::vector<const BoundaryPart*> pointers;
   for (BoundaryPart& part : parts) {
@@ -226,6 +218,36 @@ TEST(BoundaryLu, MatchesTheAssembledSystem) {
   BoundaryLu(pointers, x_count).solve(steps);
   expect_product(whole, steps, sides);
   EXPECT_EQ(steps[2 * parts[0].x_nodes[0]][0], 0);
+}
+
+TEST(BoundaryLu, MatchesTheAssembledSystem) {
+  std::mt19937 random(3);
+  constexpr int x_count = 50;
+  std::vector<BoundaryPart> parts(8);
+  for (int x_node = 0; x_node < x_count; ++x_node) {
+    const auto first = random() % (parts.size() - 1);
+    parts[first].x_nodes.push_back(x_node);
+    if (x_node % 9 != 0) {  // The others are open at one end.
+      parts[(first + 1 + random() % 2) % (parts.size() - 1)].x_nodes.push_back(x_node);
+    }
+  }
+  expect_solution(parts, x_count, random);
+}
+
+TEST(BoundaryLu, EliminatesSmallMembersTogetherWithTheAreaThatTheyHangOn) {
+  std::mt19937 random(4);
+  constexpr int x_count = 80;
+  constexpr int between_hosts = 20;
+  std::vector<BoundaryPart> parts(22);
+  for (int x_node = 0; x_node < x_count; ++x_node) {
+    const bool is_between = x_node < between_hosts;
+    parts[is_between ? 0 : x_node / 10 % 2].x_nodes.push_back(x_node);
+    parts[is_between ? 1 : 2 + (x_node - between_hosts) / 3].x_nodes.push_back(x_node);
+  }
+  expect_solution(parts, x_count, random);
+  std::vector<std::vector<int>> x_nodes(parts.size());
+  std::ranges::transform(parts, x_nodes.begin(), &BoundaryPart::x_nodes);
+  EXPECT_EQ(EliminationTree(x_nodes, x_count, {}).mergers.size(), 3);
 }
 
 // A ladder, in which a change at one end fades by a factor of 14 with each rung.

@@ -6,7 +6,7 @@ from pathlib import Path
 
 import pytest
 from deployment import Deployment
-from open_bugs import promised
+from open_bugs import open_bug, promised
 from pytest import approx
 from small_networks import deploy
 from steps import publish
@@ -151,10 +151,20 @@ def test_three_cuts_give_one_base_case(program, tmp_path):
     promised(gap_pu < 1e-4, gap_pu)
 
 
-@pytest.mark.parametrize("seed", [805633084, 805884159, 61009740])
-def test_cuts_agree_where_neither_switching_nor_relaxing_finds_a_state(program, seed):
+def cuts_must_agree(program, seed):
     options = ["--random", str(seed), "1", "--outages", "0", "--other-cuts", "4"]
     command = [program.path.with_name("solve_study"), *options]
     result = subprocess.run(command, capture_output=True, text=True, check=False)
     assert result.returncode == ("FAULT" in result.stdout), result.stderr
     promised("FAULT" not in result.stdout, result.stdout)
+
+
+@pytest.mark.parametrize("seed", [805633084, 805884159, 61009740])
+def test_cuts_agree_where_neither_switching_nor_relaxing_finds_a_state(program, seed):
+    cuts_must_agree(program, seed)
+
+
+@open_bug("borders-choose-between-two-reasons")
+@pytest.mark.parametrize("seed", [62002056, 62007087, 62009272])
+def test_cuts_agree_on_the_reason_for_a_refusal(program, seed):
+    cuts_must_agree(program, seed)

@@ -51,7 +51,7 @@ struct PackedNetwork : AdmittanceRows {
   std::vector<Complex> y_ft;
   /// The lines that shift the phase, with y_tf - y_ft. For all others that is 0.
   std::vector<std::pair<int, Complex>> asymmetries;
-  std::vector<Complex> demand;      ///< By bus: its load, less what its units are scheduled to make.
+  std::vector<Complex> demand;  ///< By bus: its load, less what its units are scheduled to make.
   std::vector<Regulator> regulators;
   std::vector<Coupling> regulators_couplings;
   std::vector<Unit> sharing_units;  ///< Those that the slack can move.
