@@ -55,6 +55,9 @@ class Errors:
             }
             for area in areas
         )
+        for name, rows in (("missed", true - found), ("false", found - true)):
+            self.counts[f"elements {name} after some outage"] += len({row[1:] for row in rows})
+        self.counts["elements missed altogether"] += len({row[1:] for row in true} - {row[1:] for row in found})
         self.counts.update({"true violations": len(true), "missed": len(true - found), "false": len(found - true)})
 
         def moves_ties_by(key: str) -> float:
@@ -104,7 +107,7 @@ def main() -> None:
     with TemporaryDirectory() as folder:
         settings += ["--replicas", "1", "--deadline", "300"]
         with split(
-            Program(options.program), options.study, Path(folder) / "federation", *settings
+            Program(options.program.resolve()), options.study, Path(folder) / "federation", *settings
         ).running() as running:
             measure(running, options.studied, options.equivalent, options.absent).report()
 

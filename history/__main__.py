@@ -53,6 +53,7 @@ def _options() -> argparse.Namespace:
         command.add_argument("--period", type=float, default=0.2, help="least seconds between snapshots")
         command.add_argument("--inspect-every", type=int, default=1, help="record all voltages of every Nth snapshot")
         command.add_argument("--strained", action="store_true", help="a base case may truly end `diverged`")
+        command.add_argument("--studies", action="store_true", help="every center also asks for studies")
     check = commands.add_parser("check", help="test a record against the promises")
     for name in ("study", "federation", "record"):
         check.add_argument(name, type=_path)
@@ -61,7 +62,7 @@ def _options() -> argparse.Namespace:
 
 
 def _pace(options: argparse.Namespace) -> Pace:
-    return Pace(options.seed, options.period, options.inspect_every, strained=options.strained)
+    return Pace(options.seed, options.period, options.inspect_every, strained=options.strained, studies=options.studies)
 
 
 def _record(options: argparse.Namespace) -> None:

@@ -9,12 +9,16 @@ from collections.abc import Sequence
 from concurrent.futures import ProcessPoolExecutor
 from pathlib import Path
 
-from history import answers, contents, health, liveness, parted, safety, verdicts
+from history import answers, contents, health, liveness, parted, safety, studies, verdicts
 from history.equations import Equations
 from history.evidence import shows_published
 from history.record import Record, Violation, clock
 
-CHECKS = [check for rules in (safety, contents, verdicts, answers, health, liveness, parted) for check in rules.CHECKS]
+CHECKS = [
+    check
+    for rules in (safety, contents, verdicts, answers, health, liveness, parted, studies)
+    for check in rules.CHECKS
+]
 SHOWN_PER_RULE = 6
 _equations: Equations
 """Forked workers inherit it."""

@@ -29,6 +29,11 @@ PATHS = {
     "last state": ("GET", "/v1/solutions/{}/area"),
     "status": ("GET", "/v1/status"),
     "health": ("GET", "/v1/health"),
+    "advise": ("PUT", "/v1/advisory"),
+    "start study": ("POST", "/v1/studies"),
+    "studies": ("GET", "/v1/studies"),
+    "study": ("GET", "/v1/studies/{study}"),
+    "study outages": ("GET", "/v1/studies/{study}/contingencies"),
 }
 LONG_ANSWERS = ("latest", "solution", "contingencies", "area", "last state")
 EVENT_SILENCE_S = 15
@@ -104,7 +109,7 @@ class Node:
     ) -> Call:
         """`recipe` is recorded in place of `body`."""
         method, path = PATHS[what]
-        target = path.format(snapshot) + (f"?{urlencode(query)}" if query else "")
+        target = path.format(snapshot, **recipe or {}) + (f"?{urlencode(query)}" if query else "")
         call = Call(self.center, self.replica, what, snapshot, query | (recipe or {}), now_s(), final=self.final)
         call.status, content = self._exchange(method, target, body, timeout_s, token)
         call.end_s = now_s()

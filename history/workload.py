@@ -17,6 +17,7 @@ from history.crowd import PATIENCE_S, Crowd, Tasks, await_health
 from history.inputs import Inputs, fingerprint
 from history.readers import Readers
 from history.record import DECISION_S, FORMAT, Layout, Recorder, Run, now_s
+from history.studies import study_on
 
 FINAL_SNAPSHOTS = 3
 STEPS = {
@@ -48,6 +49,7 @@ class Pace:
     """Every center's voltages are recorded for one snapshot in so many."""
     steps: Mapping[str, float] = field(default_factory=lambda: STEPS)
     strained: bool = False
+    studies: bool = False
 
 
 @dataclass
@@ -99,6 +101,8 @@ class Workload:
         try:
             self.readers.watch(nodes)
             self.move_to(files)
+            for member in self._layouts[-1] if self._pace.studies else []:
+                self._tasks.start(study_on, self._crowd, self.readers, member.center, member.inputs, self._stopping)
             self._tasks.start(self._drive)
             self._tasks.start(self._contest)
             yield

@@ -4,17 +4,22 @@ from tieline.alarms import Alarms
 from tieline.answers import AlarmSummary, Area, LastState, Outcome, Registration, Solution
 from tieline.client import Client
 from tieline.replicas import Refused, TielineError, Unavailable
+from tieline.studies import Differences, Study, StudyArea, StudyFailed
 
 __all__ = [
     "AlarmSummary",
     "Alarms",
     "Area",
     "Client",
+    "Differences",
     "LastState",
     "Outcome",
     "Refused",
     "Registration",
     "Solution",
+    "Study",
+    "StudyArea",
+    "StudyFailed",
     "TielineError",
     "Unavailable",
 ]

@@ -18,6 +18,7 @@ from tieline.alarms import Alarms, solution_table, trend_table
 from tieline.answers import Area, LastState, Outcome, Registration, Solution, own_keys, table
 from tieline.frames import snapshot_text
 from tieline.replicas import Refused, Replicas, is_loopback
+from tieline.studies import Studies
 
 File = str | PathLike[str]
 SolutionId = int | Literal["latest"]
@@ -91,6 +92,7 @@ class Client:
     ) -> None:
         """`authority` is the center's `authority.pem`, for HTTPS. Keep its `retirements.pem` in the same folder."""
         self._replicas = Replicas([urls] if isinstance(urls, str) else urls, token, authority, patience_s)
+        self.studies = Studies(self._replicas)
 
     @classmethod
     def from_folder(

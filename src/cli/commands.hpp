@@ -44,6 +44,7 @@ void add_show(CLI::App& app);
 void add_watch(CLI::App& app);
 void add_alarms(CLI::App& app);
 void add_history(CLI::App& app);
+void add_study(CLI::App& app);  ///< And forecast and advisory.
 void add_recover(CLI::App& app);
 void add_export(CLI::App& app);
 void add_verify(CLI::App& app);

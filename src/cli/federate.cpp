@@ -63,10 +63,10 @@ void check_ties(const std::vector<PublicCard>& cards) {
 void retire(const Membership& present, const std::vector<std::string>& leaving, Membership& next) {
   next.former = present.former;
   for (const Center& former : present.former) {
-    if (next.find(former.id) != nullptr || std::ranges::count(next.centers, former.name, &Center::name) > 0) {
+    if (next.find(former.id) != nullptr) {
       throw InputError(
-          fmt::format("{} has left, and its name and its ID {} stay taken, since earlier solutions have them; a center "
-                      "that returns or joins needs a card with another name and ID",
+          fmt::format("{} has left, and its ID {} stays taken, since the ledger has its replicas under it; a center "
+                      "that returns keeps its name, and makes a new card with init and another ID",
                       former.name, raw(former.id)));
     }
   }
@@ -80,7 +80,8 @@ void retire(const Membership& present, const std::vector<std::string>& leaving, 
     next.former.push_back(center);
   }
   for (const std::string& name : leaving) {
-    if (std::ranges::count(next.former, name, &Center::name) == 0) {
+    if (std::ranges::count(next.former, name, &Center::name) == 0 ||
+        std::ranges::count(next.centers, name, &Center::name) > 0) {
       throw InputError(fmt::format("--without {}: it is no member, or its card is among those given", name));
     }
   }

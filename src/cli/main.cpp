@@ -47,6 +47,7 @@ void add_commands(CLI::App& app) {
   add_watch(app);
   add_alarms(app);
   add_history(app);
+  add_study(app);
   add_export(app);
   add_recover(app);
 

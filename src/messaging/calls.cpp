@@ -185,7 +185,9 @@ void Calls::receive(ReplicaId from, center::Response response) {
     review(nonce);
     return;
   }
-  outbox_.note_progress();
+  if (has_snapshot(call.request.common().stamp())) {
+    outbox_.note_progress();
+  }
   if (call.call_kind == CallKind::question) {
     any_question_.add(context_.runtime.now() - leg->sent_at);
   }
@@ -264,7 +266,8 @@ void Calls::review(std::uint64_t nonce) {
            (liveness_.fit(leg.to) || (call.call_kind == CallKind::batch && liveness_.worth_awaiting(leg.to)));
   });
   // A replica may answer probes and yet be stuck, as when it alone cannot reach some center.
-  const bool stuck = outbox_.stalled_since(call.legs.back().sent_at) > context_.deadline / 5;
+  const bool stuck = has_snapshot(call.request.common().stamp()) &&
+                     outbox_.stalled_since(call.legs.back().sent_at) > context_.deadline / 5;
   const bool slow = attended && !stuck;
   if (slow && !late(call)) {
     return;

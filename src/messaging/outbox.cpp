@@ -128,7 +128,9 @@ int Outbox::open_questions(ReplicaId from) const {
 }
 
 void Outbox::respond(const Duty& duty, center::Response response) {
-  note_progress();
+  if (has_snapshot(duty->common().stamp())) {
+    note_progress();
+  }
   respond(duty.received(), std::move(response));
 }
 

@@ -15,6 +15,11 @@ inline bool same(const peer::Stamp& left, const peer::Stamp& right) {
          left.base() == right.base();
 }
 
+/// Studies' calls have none. They wait whenever snapshots are solved, so they say nothing of progress or of a stall.
+inline bool has_snapshot(const peer::Stamp& stamp) {
+  return stamp.snapshot() != 0;
+}
+
 /// A request or a response, with its sender. Those from other centers have only their `common` part.
 template <typename Message>
 struct Received {

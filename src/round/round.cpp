@@ -51,7 +51,9 @@ class ReplicaRounds final : public Rounds {
   void attach(OtherJobs jobs) override { other_jobs_ = std::move(jobs); }
 
   [[nodiscard]] bool is_solving() const override {
-    return std::ranges::any_of(rounds_, [](const auto& each) { return each.second.needs_threads(); });
+    return std::ranges::any_of(rounds_, [](const auto& each) { return each.second.needs_threads(); }) &&
+           std::ranges::all_of(site_.membership.centers,
+                               [this](const Center& center) { return site_.liveness.reachable(center); });
   }
 
   void start() override {

@@ -47,10 +47,12 @@ Conductor::Conductor(const Context& context, Runtime& runtime, Order order, Inst
   }
 }
 
-// One center's studies go to the same replica of another, which can therefore count them.
+// One center's studies go to the same replica of another, which can therefore count them. Among many centers only the
+// home of the first batch is sure to have the last equivalents.
 void Conductor::invite(const Center& center, Instant deadline) {
+  const std::uint32_t usual = order_->absent().empty() ? raw(host_.self.center) : 0;
   Calls::Call call{.center = center.id,
-                   .preferred = center.id == host_.self.center ? host_.self.index : raw(host_.self.center),
+                   .preferred = center.id == host_.self.center ? host_.self.index : usual,
                    .done = [this](const Result& result) { take(result); },
                    .lost = [this, id = center.id] { finish(failed(peer::STUDY_FAILURE_NO_READINGS, {id})); }};
   peer::JoinStudy& join = *call.request.mutable_common()->mutable_study()->mutable_join();
@@ -71,7 +73,9 @@ void Conductor::take(const Result& joined) {
   const peer::JoinedStudy& content = joined->common().study().joined();
   const CenterId center = joined.from().center;
   if (content.failure() == peer::STUDY_FAILURE_BUSY) {
-    lost_();
+    if (end()) {
+      events_.busy();
+    }
   } else if (content.failure() != peer::STUDY_FAILURE_NONE) {
     finish(failed(content.failure(), {center}));
   } else {

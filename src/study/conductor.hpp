@@ -18,9 +18,10 @@ class Conductor {
   struct Events {
     /// This replica's participant under that stamp, or null.
     std::function<Participant*(const peer::Stamp&)> participant;
-    /// At most one of these two is called, once. After `lost`, another attempt may succeed.
+    /// At most one of these three is called, once. After the last two, another attempt may succeed.
     std::function<void(center::StudyOutcome)> finished;
     Task lost;
+    Task busy;
   };
 
   Conductor(const Context& context, Runtime& runtime, Order order, Instant deadline, Events events);

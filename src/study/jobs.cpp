@@ -10,6 +10,9 @@ using namespace std::chrono_literals;
 
 /// Of each kind, so that studies of all outages leave room for short ones.
 constexpr int most_conducted = 2;
+constexpr int most_unfinished = 200;
+/// A fault that comes with the study's own inputs would otherwise keep every center busy until the deadline.
+constexpr int most_lost_attempts = 10;
 constexpr int most_kept = 500;
 constexpr std::size_t most_kept_bytes = std::size_t{128} << 20;
 constexpr Duration first_pause = 50ms;
@@ -96,8 +99,20 @@ std::vector<Study> Jobs::newest_first() const {
   return {studies.begin(), studies.end()};
 }
 
-std::ptrdiff_t Jobs::unfinished() const {
-  return std::ssize(jobs_) - std::ranges::count(jobs_, State::finished, &Job::state);
+bool Jobs::has_unfinished() const {
+  return std::ranges::any_of(jobs_, [](const Job& job) { return job.state != State::finished; });
+}
+
+bool Jobs::has_room() const {
+  int count = 0;
+  std::size_t bytes = 0;
+  for (const Job& job : jobs_) {
+    if (job.state != State::finished) {
+      ++count;
+      bytes += job.study.order->changes().size();
+    }
+  }
+  return count < most_unfinished && bytes < most_kept_bytes;
 }
 
 void Jobs::serve(const Duty& duty) {
@@ -166,7 +181,13 @@ void Jobs::conduct(Job& job) {
                                      ? fail_unless_a_sibling_conducts(job, shared)
                                      : finish(job.study.id(), shared);
                                },
-                           .lost = [this, &job] { queue_again(job, {}); }};
+                           .lost =
+                               [this, &job] {
+                                 ++job.lost_attempts < most_lost_attempts
+                                     ? queue_again(job, {})
+                                     : finish(job.study.id(), share(failed(peer::STUDY_FAILURE_INTERRUPTED)));
+                               },
+                           .busy = [this, &job] { queue_again(job, {}); }};
   job.conductor = std::make_unique<Conductor>(context_, runtime_, job.study.order, job.deadline, std::move(events));
 }
 
@@ -199,6 +220,7 @@ void Jobs::finish(StudyId id, Outcome outcome) {
     return;
   }
   job->study.outcome = std::move(outcome);
+  host_.outbox.count(job->study.is_done() ? "study_done" : "study_failed");
   job->call_scope.reset();
   if (job->conductor) {
     job->conductor->end();
@@ -220,7 +242,7 @@ void Jobs::forget_oldest() {
     if (const Outcome& outcome = (--next)->study.outcome) {
       // The newest stays, however large.
       const bool is_over = count++ >= most_kept || bytes > most_kept_bytes;
-      bytes += outcome->ByteSizeLong();
+      bytes += outcome->ByteSizeLong() + next->study.order->changes().size();
       next = is_over ? jobs_.erase(next) : next;
     }
   }

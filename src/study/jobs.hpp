@@ -27,7 +27,8 @@ class Jobs {
   /// Asks the siblings if need be. The order is null if none in reach has it.
   void find(StudyId id, std::function<void(Study, bool all_answered)> done);
   [[nodiscard]] std::vector<Study> newest_first() const;
-  [[nodiscard]] std::ptrdiff_t unfinished() const;
+  [[nodiscard]] bool has_unfinished() const;
+  [[nodiscard]] bool has_room() const;
 
   /// A sibling's request about an order.
   void serve(const Duty& duty);
@@ -51,6 +52,7 @@ class Jobs {
     State state = State::following;
     Instant not_before = Instant::min();
     int attempts = 0;
+    int lost_attempts = 0;
     peer::Stamp collected_under;
     std::vector<Duty> followers;
     std::unique_ptr<Conductor> conductor;

@@ -99,6 +99,9 @@ solver::PerCenter<StandIn> stand_ins(const solver::PerCenter<peer::LastEquivalen
   join_to_each_other(grids);
   solver::PerCenter<StandIn> built;
   for (auto& [center, grid] : grids) {
+    if (grid.buses.empty()) {
+      add_infinite_bus(grid);
+    }
     std::ranges::sort(grid.ties, {}, &grid::HalfTie::id);
     std::ranges::sort(grid.dc_terminals, {}, &grid::DcTerminal::element);
     for (auto element = static_cast<std::int32_t>(grid.branches.size()); grid::HalfTie & tie : grid.ties) {

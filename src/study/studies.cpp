@@ -9,7 +9,6 @@
 namespace tieline::study {
 namespace {
 
-constexpr int most_unfinished = 200;
 /// Each holds an area's factors. This center's own studies come on top.
 constexpr std::size_t most_participants = 8;
 constexpr std::size_t most_forecasts = 1000;
@@ -36,7 +35,7 @@ class ReplicaStudies final : public Studies {
       }
     }
     rounds_.attach({.serve = [this](const Asked& asked) { serve(asked); },
-                    .has_work = [this] { return !participants_.empty() || jobs_.unfinished() > 0; },
+                    .has_work = [this] { return !participants_.empty() || jobs_.has_unfinished(); },
                     .review = [this] { review(); }});
   }
 
@@ -51,7 +50,7 @@ class ReplicaStudies final : public Studies {
   }
 
   void start(center::StudyOrder order, std::function<void(std::optional<StudyId>)> done) override {
-    if (jobs_.unfinished() >= most_unfinished) {
+    if (!jobs_.has_room()) {
       done(std::nullopt);
       return;
     }

@@ -157,12 +157,15 @@ class WardEquivalent {
 
   void add_sharing_units(std::span<const int> ties) {
     const peer::SlackRange& range = equivalent_.slack_range();
-    const double most = std::clamp(range.most(), 0.0, 1 - least_output_of_a_unit);
+    const double most = std::clamp(range.most(), 0.0, 0.5);
     const double least = std::min(range.least(), 0.0);
+    // Both ends are told rounded down to a power of two. The output matters when an outage cuts the area off, since
+    // the load that balances it then decides which part survives.
+    const double output = std::clamp(-1.5 * least, std::max(1 - 2 * most, least_output_of_a_unit), 1 - most);
     for (const int tie : ties) {
       grid::Generator& unit = add_unit(grid_, first_bus_ + tie, false);
       unit.pmax_mw = slack_share(tie) * grid_.base_mva;
-      unit.pg_mw = (1 - most) * unit.pmax_mw;
+      unit.pg_mw = output * unit.pmax_mw;
       unit.pmin_mw = unit.pg_mw + least * unit.pmax_mw;
       grid_.buses[unit.bus].pd_mw += unit.pg_mw + std::clamp(equivalent_.slack(), least, most) * unit.pmax_mw;
     }

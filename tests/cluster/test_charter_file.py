@@ -81,4 +81,25 @@ def test_a_center_that_has_left_serves_nothing(program, tmp_path):
                 assert replica.call("GET", f"/v1/solutions/{path}").status == 503
 
         result = program.run("federate", *cards, "--amend", grid.rooms[1].charter, "--out", tmp_path / "return.toml")
-        assert (result.returncode, "area-3 has left, and its name" in result.stderr) == (2, True)
+        assert (result.returncode, "area-3 has left, and its ID 3 stays taken" in result.stderr) == (2, True)
+
+
+def test_a_center_that_has_left_returns_under_its_name(program, tmp_path):
+    with ExitStack() as cleanup:
+        grid = Interconnection(program, tmp_path, cleanup)
+        grid.found()
+        grid.publish()
+        for leaving, returning in ((3, 4), (4, None)):
+            del grid.rooms[leaving]
+            grid.rebuild(ring([1, 2]))
+            grid.adopt(grid.draft("--without", "area-3"), [1, 2])
+            grid.publish()
+            if returning:
+                grid.names[returning] = "area-3"
+                grid.rebuild(ring([1, 2, returning]))
+                shutil.copy(amendment := grid.draft(), grid.rooms[returning].charter)
+                grid.adopt(amendment, [1, 2])
+                grid.publish()
+        replica = grid.rooms[1].replicas[0]
+        listed = [replica.get(f"/v1/solutions/{each}/contingencies?center=area-3")["matching"] for each in (1, 2, 3, 4)]
+        assert listed == [2, 0, 2, 0]

@@ -66,6 +66,23 @@ TEST(Advisory, NeedsAnEquivalentFromSomeReplica) {
   EXPECT_THAT(study.outcome->failed_at(), ElementsAre(3));
 }
 
+TEST(Advisory, FindsAnEquivalentAmongManyCentersWhereFewReplicasFetchThem) {
+  StudiedFederation federation(1, {.centers = 18, .buses = 540, .outages = 72});
+  const ReplicaId without_a_batch{first, 2};
+  EXPECT_TRUE(
+      federation.ended(without_a_batch, federation.start(without_a_batch, of_all_outages(1, {third}))).is_done());
+}
+
+TEST(Advisory, IsNotHeldUpByTheSnapshotInWhichTheCenterFailed) {
+  StudiedFederation federation;
+  federation.set_advisories(asker, true);
+  federation.on_first([](ReplicaId, ReplicaId, const auto& message) { return message.request().has_question(); },
+                      [&](ReplicaId, ReplicaId, const auto&) { federation.each_replica_of(third, &Machine::crash); });
+  federation.submit_everywhere(2);
+  federation.world().run_for(4s);
+  EXPECT_THAT(advised(federation, asker), ElementsAre(2));
+}
+
 TEST(Advisory, IsConductedOnceACycleForAllThatAskedAndNoOther) {
   StudiedFederation federation(1, {.centers = 6, .buses = 300});
   for (const std::uint32_t center : {2U, 4U, 5U, 6U}) {

@@ -1,7 +1,9 @@
 // Studies among simulated replicas: their latency, their priority, and faults.
 
 #include <algorithm>
+#include <iostream>
 
+#include "round/solve_host.hpp"
 #include "study/studied_federation.hpp"
 
 namespace tieline::study::testing {
@@ -67,6 +69,7 @@ Duration slowest_snapshot(int studies) {
     EXPECT_LT(done(), all) << "the studies ended before the snapshots did";
     EXPECT_TRUE(federation.world().run_until([&] { return done() == all; }, usual_deadline));
   }
+  std::cout << studies << " studies: " << slowest / 1ms << " ms\n";
   return slowest;
 }
 
@@ -137,6 +140,41 @@ TEST(Study, NamesTheCenterThatItLacks) {
   const Study study = federation.run(of_all_outages(2));
   EXPECT_EQ(study.outcome->failure(), peer::STUDY_FAILURE_NO_READINGS);
   EXPECT_THAT(study.outcome->failed_at(), ElementsAre(2));
+}
+
+TEST(Study, IsNoSignThatASnapshotGetsOn) {
+  StudiedFederation federation;
+  const messaging::Outbox& outbox = federation.replica(asker)->rounds().host().outbox;
+  const Instant began = federation.machine(asker).now();
+  ASSERT_TRUE(federation.run(of_all_outages(1)).is_done());
+  EXPECT_EQ(outbox.stalled_since(began), federation.machine(asker).now() - began);
+}
+
+TEST(Study, IsNotDoubledForTakingLong) {
+  StudiedFederation federation;
+  federation.world().conditions().compute = {3s, 3100ms};
+  center::StudyOrder order = of_all_outages(1);
+  order.set_all_outages(false);
+  EXPECT_TRUE(federation.run(order).is_done());
+  EXPECT_EQ(federation.counted("study_joined"), 3);
+}
+
+TEST(Study, IsGivenUpIfEveryAttemptIsLost) {
+  StudiedFederation federation;
+  std::set<std::uint64_t> struck;
+  federation.peers().tap([&](ReplicaId, ReplicaId to, const wire::PeerEnvelope& envelope) {
+    const peer::Request& request = envelope.round().request();
+    if (to.center == second && request.study().has_base() && struck.insert(request.stamp().attempt()).second) {
+      federation.world().after({}, [&federation, to] {
+        if (std::ranges::all_of(federation.membership().replicas_of(second),
+                                [&](ReplicaId id) { return federation.serves(id); })) {
+          federation.machine(to).restart();
+        }
+      });
+    }
+  });
+  federation.world().conditions().compute = {200ms, 201ms};
+  EXPECT_EQ(federation.run(of_all_outages(1)).outcome->failure(), peer::STUDY_FAILURE_INTERRUPTED);
 }
 
 TEST(Study, EndsAtItsDeadline) {

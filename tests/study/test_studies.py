@@ -7,7 +7,7 @@ from datetime import UTC, datetime, timedelta
 
 import pytest
 from steps import publish
-from studying import HEADER, ask, counted, done, expect_same_state, outcome, violations, with_rows
+from studying import HEADER, ask, counted, done, expect_same_state, outcome, stress, violations, with_rows
 
 from harness.federation import split
 from harness.replica import at_once
@@ -18,15 +18,6 @@ def federation(program, study, tmp_path):
     with split(program, study, tmp_path / "federation").running() as running:
         publish(running, 1)
         yield running
-
-
-def stress(replica):
-    """Opens the busiest branch that darkens nothing, and lowers the rating of the next."""
-    area = replica.get("/v1/solutions/1/area")
-    ends = [bus for branch in area["branches"] for bus in (branch["from_bus"], branch["to_bus"])]
-    meshed = [each for each in area["branches"] if min(ends.count(each["from_bus"]), ends.count(each["to_bus"])) > 2]
-    first, second, *_ = sorted(meshed, key=lambda branch: -abs(branch["p_from_mw"]))
-    return f"{HEADER}branch,{first['element']},status,0\nbranch,{second['element']},rate_c,1\n"
 
 
 def publish_changed(federation, snapshot, changes):

@@ -24,9 +24,9 @@ def free_addresses() -> Iterator[str]:
 
 
 class ControlRoom(Federation):
-    def __init__(self, program: Program, folder: Path, number: int, addresses: Iterator[str]) -> None:
+    def __init__(self, program: Program, folder: Path, number: int, addresses: Iterator[str], name: str = "") -> None:
         super().__init__(program, folder)
-        self.number, self.name = number, f"area-{number}"
+        self.number, self.name = number, name or f"area-{number}"
         self.center = folder / "centers" / self.name
         self.card, self.charter = self.center / "card.toml", folder / "federation.toml"
         self.addresses = addresses

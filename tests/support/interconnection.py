@@ -40,6 +40,8 @@ class Interconnection:
     def __init__(self, program: Program, folder: Path, cleanup: ExitStack) -> None:
         self.program, self.folder, self.cleanup = program, folder, cleanup
         self.rooms: dict[int, ControlRoom] = {}
+        self.names: dict[int, str] = {}
+        """Of those that are not named after their ID."""
         self.addresses = free_addresses()
         self.published: dict[int, dict[int, object]] = {}
         self.snapshot = self.revision = self.layouts = 0
@@ -54,7 +56,8 @@ class Interconnection:
             if number in self.rooms:
                 self.rooms[number].declare(self.files(number))
             else:
-                room = self.rooms[number] = ControlRoom(self.program, self.folder / str(number), number, self.addresses)
+                folder, name = self.folder / str(number), self.names.get(number, "")
+                room = self.rooms[number] = ControlRoom(self.program, folder, number, self.addresses, name)
                 room.init(self.files(number))
                 self.cleanup.callback(self.program.run, "down", room.folder)
 

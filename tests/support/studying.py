@@ -37,10 +37,18 @@ def expect_same_state(actual, expected, power=0.02, voltage=1e-5):
     tolerances = {"vm_pu": voltage, "va_deg": 200 * voltage, "loading_percent": 10 * power}
     for table in ("buses", "generators", "branches", "ties"):
         for row, wanted in zip(actual[table], expected[table], strict=True):
-            assert row == {
-                name: pytest.approx(value, abs=tolerances.get(name, power)) for name, value in wanted.items()
-            }
+            near = {name: pytest.approx(value, abs=tolerances.get(name, power)) for name, value in wanted.items()}
+            assert row == near, (row, near)
 
 
 def violations(area):
     return {(each["contingency"], each["kind"], each["element"]): each["value"] for each in area["violations"]}
+
+
+def stress(replica):
+    """Opens the busiest branch that darkens nothing, and lowers the rating of the next."""
+    area = replica.get("/v1/solutions/1/area")
+    ends = [bus for branch in area["branches"] for bus in (branch["from_bus"], branch["to_bus"])]
+    meshed = [each for each in area["branches"] if min(ends.count(each["from_bus"]), ends.count(each["to_bus"])) > 2]
+    first, second, *_ = sorted(meshed, key=lambda branch: -abs(branch["p_from_mw"]))
+    return f"{HEADER}branch,{first['element']},status,0\nbranch,{second['element']},rate_c,1\n"

@@ -8,6 +8,7 @@ import { showMap } from "./map.js";
 import { readTheRest, withAreas } from "./reading.js";
 import { follow, get, Refusal, token } from "./replica.js";
 import { showSnapshots } from "./snapshots.js";
+import { showStudies } from "./studies.js";
 import { extendTrend, openTrend } from "./trend.js";
 
 // Outcomes arrive as events. Polling is for who is in reach, and for a stream that has silently died.
@@ -185,6 +186,7 @@ async function read() {
   document.querySelectorAll("main, nav").forEach((part) => (part.hidden = false));
   draw();
   extendTrend(view.latest);
+  showStudies(view.latest);
   obeyLink();
   complete();
 }

@@ -16,8 +16,9 @@ export const token = {
   forget: () => sessionStorage.removeItem("token"),
 };
 
-async function open(path, signal) {
-  const response = await fetch(path, { headers: { Authorization: `Bearer ${token.get()}` }, signal });
+async function open(path, signal, { bearer, ...request } = {}) {
+  const headers = { Authorization: `Bearer ${bearer || token.get()}` };
+  const response = await fetch(path, { headers, signal, ...request });
   if (!response.ok) {
     throw new Refusal(response.status, await response.json());
   }
@@ -44,6 +45,11 @@ function reviveIds(value) {
 export async function get(path) {
   const text = await (await open(path, AbortSignal.timeout(timeoutMs))).text();
   return reviveIds(JSON.parse(text.replace(idPattern, '"$1":"$2"')));
+}
+
+/** `bearer` may be another token than the page's. */
+export async function send(method, path, body, bearer) {
+  return (await open(path, AbortSignal.timeout(timeoutMs), { method, body, bearer: bearer.trim() })).json();
 }
 
 /** The pages of a list of solutions, until they have `count` rows. */

@@ -97,9 +97,11 @@ class DifferenceWriter {
   void write_violation(const Alarm& alarm, double published_value) {
     const std::optional<solver::OutageKey> key = alarm.violation->outage;
     const peer::OutageResult* outage = key ? study_.outage(*key) : nullptr;
-    json_.field("change", alarm_state_names.at(raw(alarm.state)))
-        .field("why", alarm.doubt ? std::optional(doubt_names.at(raw(*alarm.doubt))) : std::nullopt)
-        .field("contingency", key ? std::optional(key_name(raw(*key))) : std::nullopt)
+    json_.field("change", alarm_state_names.at(raw(alarm.state)));
+    if (alarm.doubt) {
+      json_.field("why", doubt_names.at(raw(*alarm.doubt)));
+    }
+    json_.field("contingency", key ? std::optional(key_name(raw(*key))) : std::nullopt)
         .field("center",
                outage != nullptr ? std::optional(membership_.name_of(CenterId{outage->center()})) : std::nullopt);
     (alarm.is_present() ? names_ : published_names_).write_violation(*alarm.violation);

@@ -47,6 +47,8 @@ std::optional<std::string_view> failure_name(const center::StudyOutcome& outcome
       return reason_name(outcome.base_case_refusal());
     case peer::STUDY_FAILURE_BAD_READINGS:
       return "bad_readings";
+    case peer::STUDY_FAILURE_INTERRUPTED:
+      return "interrupted";
     default:
       return "late";
   }
@@ -76,6 +78,8 @@ std::string describe_lack(const study::Study& study, const Membership& membershi
       return fmt::format("its base case has no solution ({})", failure_name(outcome).value_or(""));
     case peer::STUDY_FAILURE_BAD_READINGS:
       return fmt::format("the forecast of {} does not fit its model and readings in this study", centers);
+    case peer::STUDY_FAILURE_INTERRUPTED:
+      return "it was begun again and again, and each time some replica that took part failed";
     default:
       return "it was not finished by its deadline; live snapshots and earlier studies go first";
   }
@@ -114,8 +118,10 @@ void write_study(JsonWriter& json, const study::Study& study, const node::StudyR
       .field("automatic", order.automatic())
       .field("has_changes", !order.changes().empty())
       .field("chosen_outages", order.all_outages() ? std::nullopt : std::optional(order.outages_size()))
-      .field("reason", failure_name(outcome_of(study)))
-      .field("message", study.has_failed() ? std::optional(describe_lack(study, membership)) : std::nullopt);
+      .field("reason", failure_name(outcome_of(study)));
+  if (study.has_failed()) {
+    json.field("message", describe_lack(study, membership));
+  }
   write_centers(json, "failed_at", outcome_of(study).failed_at(), membership);
   if (result != nullptr) {
     json.field("changes", order.changes());

@@ -88,16 +88,17 @@ std::vector<Boundary> read_boundaries(const TomlTable& table, const Membership& 
 /// What the centers read so far have taken for themselves.
 class Claims {
  public:
-  void add(const TomlTable& table, const Center& center, const Card& card = {}) {
+  void add(const TomlTable& table, const Center& center, const Card& card) {
     claim(table, "id", std::to_string(raw(center.id)));
     claim(table, "name", center.name);
-    if (!card.authority_pem.empty()) {
-      claim(table, "authority", card.authority_pem);
-    }
+    claim(table, "authority", card.authority_pem);
     for (const Address& address : card.replicas) {
       claim(table, "replicas", address.text());
     }
   }
+
+  /// Its name is free, so that it can return under it.
+  void add_former(const TomlTable& table, const Center& center) { claim(table, "id", std::to_string(raw(center.id))); }
 
  private:
   void claim(const TomlTable& table, std::string_view key, const std::string& value) {
@@ -214,7 +215,7 @@ FederationConfig parse_federation(std::string_view text, const fs::path& name) {
   }
   for (const TomlTable& entry : table.has("former") ? table.tables("former") : std::vector<TomlTable>()) {
     entry.allow_only({"id", "name"});
-    claims.add(entry, membership.former.emplace_back(read_center(entry)));
+    claims.add_former(entry, membership.former.emplace_back(read_center(entry)));
   }
   std::ranges::sort(membership.centers, {}, &Center::id);
   std::ranges::sort(membership.former, {}, &Center::id);

@@ -1,0 +1,209 @@
+"""What-if, look-ahead and advisory studies. None is ever a solution."""
+
+from __future__ import annotations
+
+import json
+from collections.abc import Sequence
+from dataclasses import dataclass, field
+from datetime import datetime
+from os import PathLike
+from pathlib import Path
+from typing import Any, Literal, TypeAlias
+from urllib.parse import quote
+
+import pandas as pd
+
+from tieline.answers import Area, own_keys, table, with_outage_names
+from tieline.frames import snapshot_text
+from tieline.replicas import Replicas, TielineError
+
+Rows: TypeAlias = str | PathLike[str] | pd.DataFrame
+"""A file like a snapshot's, or a DataFrame with its columns. It needs no row `end`."""
+
+SILENCE_S = 15
+LISTED = "study asked_at snapshot state reason advisory absent equivalent_age_s forecast_for automatic"
+
+
+class StudyFailed(TielineError):
+    def __init__(self, answer: Any) -> None:
+        super().__init__(f"study {answer['study']} has failed: {answer['message']}")
+        self.reason: str = answer["reason"]
+        self.centers: tuple[str, ...] = tuple(answer["failed_at"])
+
+
+@dataclass(frozen=True, eq=False)
+class Marks:
+    """What every view of a study says."""
+
+    study: str
+    advisory: bool
+    """Some centers are absent, so all results are estimates."""
+    equivalent_age_s: dict[str, float]
+    """By absent center."""
+
+    @property
+    def absent(self) -> tuple[str, ...]:
+        return tuple(self.equivalent_age_s)
+
+
+def _marks(answer: Any) -> dict[str, Any]:
+    return {name: answer[name] for name in ("study", "advisory", "equivalent_age_s")}
+
+
+@dataclass(frozen=True, eq=False)
+class StudyArea(Area, Marks):
+    """This center's part of a study."""
+
+
+@dataclass(frozen=True, eq=False)
+class Differences(Marks):
+    compared_with: int
+    violations: pd.DataFrame
+    """Each with its `change`: new, standing, cleared or unknown."""
+    unlisted: int
+    """The violations after outages, if there are too many to list."""
+    outages: pd.DataFrame
+    """Those whose verdict differs."""
+    branches: pd.DataFrame
+    """The changes in the base case, the greatest first, as in `buses`. Both are empty if the models differ."""
+    buses: pd.DataFrame
+
+
+def _frame(rows: list[Any], columns: str) -> pd.DataFrame:
+    """By its first column. It has those columns even with no rows."""
+    names = list(dict.fromkeys([*columns.split(), *(name for row in rows for name in row)]))
+    return pd.DataFrame(rows, columns=names).set_index(names[0])
+
+
+@dataclass(frozen=True, eq=False)
+class Study(Marks):
+    """One that is done. Its methods read more, through the client that gave it."""
+
+    snapshot: int
+    age_s: float
+    contingency_counts: dict[str, int]
+    ties: pd.DataFrame
+    without_forecast: tuple[str, ...]
+    """In a look-ahead, the centers that stand as in the snapshot."""
+    _replicas: Replicas = field(repr=False)
+
+    def area(self, contingency: str | None = None, *, settled: bool = False) -> StudyArea:
+        """As `Client.area`."""
+        if contingency is not None:
+            contingency = own_keys(self._read("area", False, lists="contingencies")).get(contingency, contingency)
+        answer = self._read("area", settled, contingency=contingency)
+        return StudyArea(**_marks(answer), **vars(Area.of(answer)))
+
+    def contingencies(self, *, settled: bool = False) -> pd.DataFrame:
+        """Those that were studied, by key. Its `attrs` have the marks."""
+        answer = self._read("contingencies", settled)
+        outages = table("outages", answer["contingencies"]).set_index("key")
+        outages.attrs.update(_marks(answer).items())
+        return outages
+
+    def differences(self, solution: int | None = None, *, settled: bool = False) -> Differences:
+        """From that solution. By default from the one of the study's snapshot, or else from the latest."""
+        answer = self._read("differences", settled, solution=solution, limit=2**62)
+        rows = answer["violations"]
+        more = pd.DataFrame(rows, columns=["change", "why", "published_value"])
+        outline = self._read("area", False, lists="contingencies")
+        return Differences(
+            **_marks(answer),
+            compared_with=answer["compared_with"],
+            violations=with_outage_names(table("violations", rows).join(more), outline),
+            unlisted=answer["unlisted"],
+            outages=_frame(answer["outages"], "key center status reason published_reason"),
+            branches=_frame(
+                answer.get("branches", []), "element p_mw published_p_mw loading_percent published_loading_percent"
+            ),
+            buses=_frame(answer.get("buses", []), "bus vm_pu published_vm_pu"),
+        )
+
+    def _read(self, view: str, settled: bool, **parameters: str | int | None) -> Any:
+        return self._replicas.get(
+            f"/v1/studies/{self.study}/{view}", stage="settled" if settled else None, **parameters
+        )
+
+
+def _content(rows: Rows) -> bytes:
+    return snapshot_text(rows, complete=True) if isinstance(rows, pd.DataFrame) else Path(rows).read_bytes()
+
+
+def _time_text(time: datetime) -> str:
+    if time.utcoffset() is None:
+        raise ValueError("a forecast's time needs a time zone")
+    return time.isoformat()
+
+
+def _listed(names: str | Sequence[str]) -> list[str]:
+    return [names] if isinstance(names, str) else list(names)
+
+
+class Studies:
+    """A client's `studies`."""
+
+    def __init__(self, replicas: Replicas) -> None:
+        self._replicas = replicas
+
+    def run(
+        self,
+        snapshot: int | Literal["latest"] = "latest",
+        changes: Rows | None = None,
+        outages: str | Sequence[str] = "all",
+        *,
+        absent: str | Sequence[str] = (),
+        forecast_for: datetime | None = None,
+        deadline_s: float | None = None,
+    ) -> Study:
+        """Solves a stored snapshot with this center's changes, and waits for that. Raises `StudyFailed`.
+
+        `outages` are names from this center's list, or "all" for those of every center.
+        """
+        if snapshot == "latest":
+            snapshot = self._replicas.get("/v1/solutions/latest")["solution"]["snapshot"]
+        order = {
+            "snapshot": int(snapshot),
+            "changes": None if changes is None else _content(changes).decode(),
+            "outages": "all" if isinstance(outages, str) and outages == "all" else _listed(outages),
+            "absent": _listed(absent),
+            "forecast_for": forecast_for and _time_text(forecast_for),
+            "deadline_s": deadline_s,
+        }
+        answer = self._replicas.open("POST", "/v1/studies", body=json.dumps(order).encode(), silence_s=SILENCE_S)
+        return self.get(answer.json()["study"])
+
+    def get(self, study: str) -> Study:
+        """Waits for one that has been started, at most until its own deadline. Raises `StudyFailed`."""
+        while (answer := self._replicas.get(f"/v1/studies/{quote(study, safe='')}", wait=1))["state"] == "pending":
+            pass
+        if answer["state"] == "failed":
+            raise StudyFailed(answer)
+        return Study(
+            **_marks(answer),
+            snapshot=answer["snapshot"],
+            age_s=answer["age_s"],
+            contingency_counts=answer["contingencies"],
+            ties=table("tie_flows", answer["ties"]).set_index("id"),
+            without_forecast=tuple(answer["without_forecast"]),
+            _replicas=self._replicas,
+        )
+
+    def recent(self, count: int = 100, *, snapshot: int | None = None, advisory: bool | None = None) -> pd.DataFrame:
+        """By ID, the newest first."""
+        rows = self._replicas.get("/v1/studies", limit=count, snapshot=snapshot, advisory=advisory)["studies"]
+        return pd.DataFrame(rows, columns=LISTED.split()).set_index("study")
+
+    def set_forecast(self, time: datetime, readings: Rows) -> None:
+        """Gives this center's readings for a future time to every center's studies. They stay in this center."""
+        self._replicas.open(
+            "PUT", "/v1/forecast", {"for": _time_text(time)}, body=_content(readings), silence_s=SILENCE_S
+        )
+
+    def advises_every_cycle(self) -> bool:
+        return bool(self._replicas.get("/v1/advisory")["every_cycle"])
+
+    def advise_every_cycle(self, wanted: bool = True) -> None:
+        """Asks for an advisory study of each snapshot that lacks another center. `recent` lists them."""
+        self._replicas.open(
+            "PUT", "/v1/advisory", body=json.dumps({"every_cycle": wanted}).encode(), silence_s=SILENCE_S
+        )

@@ -1,0 +1,182 @@
+// The commands study, forecast and advisory.
+
+#include <fmt/format.h>
+
+#include "base/check.hpp"
+#include "cli/commands.hpp"
+#include "cli/options.hpp"
+#include "cli/replica_discovery.hpp"
+#include "cli/study_report.hpp"
+#include "cli/user_tables.hpp"
+#include "cli/wording.hpp"
+
+namespace tieline::cli {
+namespace {
+
+using Default = ReplicaDiscovery::Default;
+
+constexpr double patience_s = 10;
+
+struct StudyOptions {
+  ReplicaDiscovery where;
+  std::uint64_t snapshot = 0;
+  std::optional<std::string> file;
+  std::vector<std::string> rows;
+  std::vector<std::string> outages;
+  bool base_case = false;
+  std::vector<std::string> absent;
+  std::optional<std::string> forecast_for;
+  std::optional<double> deadline_s;
+  std::optional<std::string> earlier;
+  bool list = false;
+  StudyView view;
+};
+
+Response send(ReplicaClient& replica_client, const char* method, const std::string& path, const char* content_type,
+              const std::string& body) {
+  return replica_client.insist([&](Client& client) { return client.send(method, path, content_type, body); },
+                               for_seconds(patience_s));
+}
+
+/// The replica knows the file only by `remote_name`.
+Json expect_of_file(const Response& response, std::string_view remote_name, const std::string& file) {
+  if (response.status == 400 && response.message().starts_with(remote_name)) {
+    throw InputError(file + printable(response.message().substr(remote_name.size())));
+  }
+  return expect(response);
+}
+
+std::string order_of(const StudyOptions& options, std::uint64_t snapshot) {
+  Json order{{"snapshot", snapshot}, {"absent", options.absent}};
+  if (options.file) {
+    order["changes"] = read_table_text(*options.file);
+  } else if (!options.rows.empty()) {
+    order["changes"] = fmt::format("table,element,field,value\n{}\n", fmt::join(options.rows, "\n"));
+  }
+  if (options.base_case || !options.outages.empty()) {
+    order["outages"] = options.outages;
+  }
+  if (options.forecast_for) {
+    order["forecast_for"] = *options.forecast_for;
+  }
+  if (options.deadline_s) {
+    order["deadline_s"] = *options.deadline_s;
+  }
+  try {
+    return order.dump();
+  } catch (const Json::type_error&) {
+    throw InputError(fmt::format("{} is not UTF-8 text", options.file.value_or("the command line")));
+  }
+}
+
+void run_study(const StudyOptions& options) {
+  const bool only_reads = options.list || options.earlier;
+  ReplicaClient replica_client =
+      options.where.replica_client(only_reads ? node::Role::read : node::Role::submit, Default::only_center);
+  if (options.list) {
+    const Json answer = expect(replica_client.get("/v1/studies?limit=1000"));
+    options.view.json ? fmt::print("{}\n", answer.dump()) : print_study_list(answer.at("studies"), options.view.rows);
+  } else if (options.earlier) {
+    report_study(replica_client, *options.earlier, options.view);
+  } else {
+    const std::uint64_t snapshot = options.snapshot != 0 ? options.snapshot
+                                                         : read_solution(replica_client, 0, "", Client::usual_timeout)
+                                                               .at("solution")
+                                                               .at("snapshot")
+                                                               .get<std::uint64_t>();
+    const Response started =
+        send(replica_client, "POST", "/v1/studies", "application/json", order_of(options, snapshot));
+    report_study(replica_client, expect_of_file(started, "changes", options.file.value_or("changes")).at("study"),
+                 options.view);
+  }
+}
+
+void add_forecast(CLI::App& app) {
+  struct Options {
+    ReplicaDiscovery where;
+    std::string time;
+    std::string file;
+  };
+  const auto options = std::make_shared<Options>();
+  CLI::App& command = *app.add_subcommand("forecast", "Give a center's readings for a future time, for studies");
+  options->where.declare(command);
+  command.add_option("time", options->time, "Such as 2026-01-31T18:00:00Z")->required();
+  command.add_option("file", options->file, "Rows as in a snapshot's file")->required();
+  command.callback([options] {
+    ReplicaClient replica_client = options->where.replica_client(node::Role::submit, Default::only_center);
+    const Response kept = send(replica_client, "PUT", "/v1/forecast?for=" + escape(options->time), "text/csv",
+                               read_table_text(options->file));
+    fmt::print("Any center's study for {} now uses these readings.\n",
+               text_of(expect_of_file(kept, "the forecast", options->file).at("forecast_for")));
+  });
+}
+
+struct AdvisoryOptions {
+  ReplicaDiscovery where;
+  std::optional<std::string> setting;
+  StudyView view;
+};
+
+void run_advisory(const AdvisoryOptions& options) {
+  ReplicaClient replica_client =
+      options.where.replica_client(options.setting ? node::Role::submit : node::Role::read, Default::only_center);
+  const Json wanted{{"every_cycle", options.setting == "on"}};
+  const Json setting =
+      expect(options.setting ? send(replica_client, "PUT", "/v1/advisory", "application/json", wanted.dump())
+                             : replica_client.get("/v1/advisory", Client::usual_timeout));
+  if (!options.view.json) {
+    fmt::print("Advisory studies for every cycle that lacks a center are {}.\n",
+               setting.at("every_cycle") == true ? "on" : "off");
+  }
+  const Json newest =
+      options.setting ? Json::array() : expect(replica_client.get("/v1/studies?advisory=true&limit=1")).at("studies");
+  if (!newest.empty()) {
+    report_study(replica_client, newest.front().at("study"), options.view);
+  } else if (options.view.json) {
+    fmt::print("{}\n", setting.dump());
+  }
+}
+
+void add_advisory(CLI::App& app) {
+  const auto options = std::make_shared<AdvisoryOptions>();
+  CLI::App& command =
+      *app.add_subcommand("advisory", "Ask for an estimate in each cycle that lacks a center, or show the newest");
+  options->where.declare(command);
+  command.add_option("setting", options->setting, "Without it, the newest advisory study is shown")
+      ->check(CLI::IsMember({"on", "off"}));
+  options->view.declare(command);
+  command.callback([options] { run_advisory(*options); });
+}
+
+}  // namespace
+
+void add_study(CLI::App& app) {
+  const auto options = std::make_shared<StudyOptions>();
+  CLI::App& command = *app.add_subcommand("study", "Try changes on a stored snapshot, with nothing published");
+  options->where.declare(command);
+  CLI::Option* file = command.add_option("--changes", options->file, "Rows as in a snapshot's file, with the header");
+  CLI::Option* outages = command.add_option(
+      "--outage", options->outages, "Only this one of the center's own; may be repeated. Default: every center's");
+  CLI::Option* list = command.add_flag("--list", options->list, "List the center's studies instead");
+  CLI::Option* earlier =
+      command.add_option("--open", options->earlier, "Show this earlier study instead")->excludes(list);
+  for (CLI::Option* of_a_new_study :
+       {command.add_option("id", options->snapshot, "The snapshot, published or not. Default: the latest solution's")
+            ->check(positive_id()),
+        file,
+        command.add_option("--set", options->rows, "One such row, as in branch,12,status,0; may be repeated")
+            ->excludes(file),
+        outages, command.add_flag("--base-case", options->base_case, "No outages")->excludes(outages),
+        command.add_option("--absent", options->absent, "A center to do without, which makes the study advisory"),
+        command.add_option("--for", options->forecast_for, "Use the centers' forecasts for this time"),
+        command.add_option("--deadline", options->deadline_s, "Seconds after which it fails. Default: 300")
+            ->check(seconds_from(1))}) {
+    of_a_new_study->allow_extra_args(false)->excludes(list, earlier);
+  }
+  options->view.declare(command);
+  command.callback([options] { run_study(*options); });
+  add_forecast(app);
+  add_advisory(app);
+}
+
+}  // namespace tieline::cli

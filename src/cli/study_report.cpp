@@ -1,0 +1,198 @@
+#include "cli/study_report.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "cli/commands.hpp"
+#include "cli/findings_text.hpp"
+#include "cli/wording.hpp"
+
+namespace tieline::cli {
+namespace {
+
+constexpr double patience_s = 10;
+
+Response read(ReplicaClient& replica_client, const std::string& path, Client::Timeout timeout = Client::usual_timeout) {
+  return replica_client.insist([&](Client& client) { return client.get(path, timeout); }, for_seconds(patience_s));
+}
+
+// The study's own deadline ends this. The waits are short, so that a paused replica is soon left for another.
+Json await_end(ReplicaClient& replica_client, const std::string& path) {
+  Json study;
+  do {
+    study = expect(read(replica_client, path + "?wait=1", std::chrono::seconds(7)));
+  } while (study.at("state") == "pending");
+  return study;
+}
+
+void print_heading(const Json& study) {
+  fmt::print("{} {} of snapshot {}. It is not a solution.\n", study.at("advisory") == true ? "ADVISORY study" : "Study",
+             text_of(study.at("study")), text_of(study.at("snapshot")));
+  for (const auto& [center, age_s] : study.at("equivalent_age_s").items()) {
+    fmt::print("{} is absent{}.\n", center,
+               age_s.is_null()
+                   ? ""
+                   : fmt::format(": its equivalent is {} old, and its outages are not studied", age_text(age_s)));
+  }
+  if (!study.at("forecast_for").is_null()) {
+    const Json& without = study.at("without_forecast");
+    fmt::print("It looks ahead to {}{}.\n", text_of(study.at("forecast_for")),
+               without.empty() ? "" : ", with NO FORECAST from " + text_of(without));
+  }
+  if (study.at("state") == "failed") {
+    fmt::print("It has failed: {}.\n", text_of(study.at("message")));
+    return;
+  }
+  const Json& counts = study.at("contingencies");
+  const char* status = study.at("advisory") == true ? "estimated" : "solved";
+  fmt::print("Measured {} ago. Outages: {} {}, {} without a solution.\n", age_text(study.at("age_s")),
+             text_of(counts.at(status)), status, text_of(counts.at("no_solution")));
+}
+
+void print_area(const Json& area, std::size_t rows) {
+  const Names names = names_in(area);
+  if (area.at("lost_load_mw") != 0 || area.at("lost_generation_mw") != 0) {
+    fmt::print("DE-ENERGISED HERE: {} MW of load and {} MW of generation.\n", fixed(area.at("lost_load_mw"), 1),
+               fixed(area.at("lost_generation_mw"), 1));
+  }
+  fmt::print("{}", unsolved_line(area));
+  Table unsolved({"outage", "reason", ">margin"});
+  for (const Json& outage : area.at("no_solution")) {
+    unsolved.add({outage_text(outage.at("contingency"), outage.at("center"), names), text_of(outage.at("reason")),
+                  fixed(outage.at("margin"), 2)});
+  }
+  if (!area.at("no_solution").empty()) {
+    unsolved.print("Outages without a solution", rows);
+  }
+  std::vector<Json> losses = area.at("losses");
+  std::ranges::stable_sort(losses, std::greater{},
+                           [](const Json& loss) { return loss.at("lost_load_mw").get<double>(); });
+  Table darkening({"outage", ">load MW", ">generation MW", ">dark buses"});
+  for (const Json& loss : losses) {
+    darkening.add({outage_text(loss.at("contingency"), loss.at("center"), names), fixed(loss.at("lost_load_mw"), 1),
+                   fixed(loss.at("lost_generation_mw"), 1), text_of(loss.at("dark_buses"))});
+  }
+  if (!losses.empty()) {
+    darkening.print("Outages that darken buses here", rows);
+  }
+}
+
+void print_violations(const Json& area, std::size_t rows) {
+  std::vector<const Json*> found;
+  for (const Json& violation : area.at("violations")) {
+    found.push_back(&violation);
+  }
+  std::ranges::stable_sort(found, std::greater{}, [](const Json* each) {
+    return std::abs(each->at("value").get<double>() / each->at("limit").get<double>() - 1);
+  });
+  violation_table(found, names_in(area), rows).print("Violations", rows);
+}
+
+void print_differences(const Json& differences, const Names& names, std::size_t rows) {
+  fmt::print("\n{} against solution {}:\n", text_of(differences.at("center")),
+             text_of(differences.at("compared_with")));
+  if (differences.at("unlisted") != 0) {
+    fmt::print("ONLY THE BASE CASE'S VIOLATIONS ARE LISTED: there are {} after outages\n",
+               text_of(differences.at("unlisted")));
+  }
+  for (const auto& [change, title] : {std::pair("new", "New violations"),
+                                      {"unknown", "No longer listed, but NOT KNOWN TO BE GONE"},
+                                      {"standing", "Violations in both"},
+                                      {"cleared", "Cleared violations"}}) {
+    std::vector<const Json*> found;
+    for (const Json& violation : differences.at("violations")) {
+      if (violation.at("change") == change) {
+        found.push_back(&violation);
+      }
+    }
+    Table table = violation_table(found, names, rows);
+    table.skip(differences.at("violation_counts").at(change).get<std::size_t>() - found.size());
+    if (!found.empty() || std::string_view(change) != "unknown") {
+      table.print(title, rows);
+    }
+  }
+  const auto print = [&](const char* list, const char* title, Table table, const auto& cells) {
+    const Json listed = differences.value(list, Json::array());
+    for (const Json& row : listed) {
+      table.add(cells(row));
+    }
+    if (!listed.empty()) {
+      table.print(title, rows);
+    }
+  };
+  print("outages", "Outages with another verdict", Table({"outage", "study", "published"}), [&](const Json& row) {
+    return Table::Row{outage_text(row.at("key"), row.at("center"), names),
+                      text_of(row.at(row.at("reason").is_null() ? "status" : "reason")),
+                      row.at("published_reason").is_null() ? "had a solution" : text_of(row.at("published_reason"))};
+  });
+  print("branches", "Greatest changes of flow in the base case",
+        Table({"branch", ">MW", ">published", ">loading %", ">published", "ends"}), [](const Json& row) {
+          return Table::Row{with_name(row, "element"),
+                            fixed(row.at("p_mw"), 1),
+                            fixed(row.at("published_p_mw"), 1),
+                            fixed(row.at("loading_percent"), 1),
+                            fixed(row.at("published_loading_percent"), 1),
+                            ends_of(row)};
+        });
+  print("buses", "Greatest changes of voltage in the base case", Table({"bus", ">pu", ">published"}),
+        [](const Json& row) {
+          return Table::Row{with_name(row, "bus"), fixed(row.at("vm_pu"), 4), fixed(row.at("published_vm_pu"), 4)};
+        });
+}
+
+}  // namespace
+
+void StudyView::declare(CLI::App& command) {
+  command.add_option("--contingency", contingency, "Show the violations after this outage: a name or a key");
+  command.add_flag("--settled", settled, "Outages after taps, shunts and triggered schemes have acted");
+  command.add_option("--rows", rows, "Rows per table; 0 for all")->capture_default_str();
+  command.add_flag("--json", json, "Print the study as JSON, with its area and differences");
+}
+
+void report_study(ReplicaClient& replica_client, const std::string& id, const StudyView& view) {
+  const std::string path = "/v1/studies/" + escape(id);
+  Json study = await_end(replica_client, path);
+  if (study.at("state") == "failed") {
+    view.json ? fmt::print("{}\n", study.dump()) : print_heading(study);
+    throw Exit{ExitCode::incomplete};
+  }
+  const char* stage = view.settled ? "settled" : "instant";
+  const auto read_area = [&](const std::string& more) {
+    return expect(read(replica_client, fmt::format("{}/area?stage={}{}", path, stage, more)));
+  };
+  const Json outline = read_area("&lists=contingencies,losses,no_solution,unsolved_buses");
+  const std::string outage = view.contingency ? "&contingency=" + key_of(*view.contingency, names_in(outline)) : "";
+  const std::size_t limit = view.json || view.rows == 0 ? INT64_MAX : view.rows;
+  const Response compared = read(replica_client, fmt::format("{}/differences?stage={}&limit={}", path, stage, limit));
+  const Json differences = compared.status == 404 || compared.status == 410 ? Json() : expect(compared);
+  if (view.json) {
+    study["area"] = read_area(outage);
+    study["differences"] = differences;
+    fmt::print("{}\n", study.dump());
+  } else if (view.contingency || differences.is_null()) {
+    const Json area = read_area(outage + "&lists=contingencies,losses,no_solution,unsolved_buses,violations");
+    print_heading(study);
+    print_area(area, view.rows);
+    print_violations(area, view.rows);
+  } else {
+    print_heading(study);
+    print_area(outline, view.rows);
+    print_differences(differences, names_in(outline), view.rows);
+  }
+}
+
+void print_study_list(const Json& studies, std::size_t rows) {
+  Table table({"study", "asked", ">snapshot", "state", ">outages", "kind"});
+  for (const Json& study : studies) {
+    const std::string kind = study.at("advisory") == true         ? "ADVISORY, without " + text_of(study.at("absent"))
+                             : study.at("forecast_for").is_null() ? "what-if"
+                                                                  : "ahead to " + text_of(study.at("forecast_for"));
+    table.add({text_of(study.at("study")), text_of(study.at("asked_at")), text_of(study.at("snapshot")),
+               text_of(study.at("state")) + (study.at("reason").is_null() ? "" : ": " + text_of(study.at("reason"))),
+               study.at("chosen_outages").is_null() ? "all" : text_of(study.at("chosen_outages")), kind});
+  }
+  table.print("Studies", rows);
+}
+
+}  // namespace tieline::cli
