@@ -10,8 +10,7 @@
 #include "solver/batch/constants.hpp"
 #include "solver/batch/lane_area.hpp"
 #include "solver/islands/settled_area.hpp"
-#include "solver_support/random_controls.hpp"
-#include "solver_support/random_grids.hpp"
+#include "solver/tight_limits.hpp"
 
 namespace tieline::solver::testing {
 namespace {
@@ -19,66 +18,11 @@ namespace {
 using ::testing::DoubleNear;
 using ::testing::Pointwise;
 
-enum class Limit : std::uint8_t { none, flow, low_voltage, high_voltage, reactive, headroom, feeder };
-
-/// Puts some limits of one kind just beyond the base solution.
-void tighten(grid::Grid& grid, const AreaReport& base, Limit limit, std::mt19937& random) {
-  const auto margin = [&](double least, double most) {
-    return std::exp(std::uniform_real_distribution(std::log(least), std::log(most))(random));
-  };
-  const auto is_picked = [&](Limit kind) { return limit == kind && random() % 4 == 0; };
-  for (const BusReport& row : base.buses) {
-    grid::Bus& bus = *std::ranges::find(grid.buses, row.bus, &grid::Bus::number);
-    bus.vmin_pu = is_picked(Limit::low_voltage) ? row.vm_pu - margin(1e-5, 1e-2) : bus.vmin_pu;
-    bus.vmax_pu = is_picked(Limit::high_voltage) ? row.vm_pu + margin(1e-5, 1e-2) : bus.vmax_pu;
-  }
-  for (const BranchReport& row : base.branches) {
-    if (is_picked(Limit::flow)) {
-      std::ranges::find(grid.branches, row.element, &grid::Branch::element)->circuit.ratings = {
-          std::max(std::abs(row.from_mva), std::abs(row.to_mva)) + margin(1e-2, 10)};
-    }
-  }
-  for (const GeneratorReport& row : base.generators) {
-    grid::Generator& unit = *std::ranges::find(grid.generators, row.element, &grid::Generator::element);
-    if (is_picked(Limit::reactive)) {
-      // On the near side of its output, the limit puts the plant just off its setpoint.
-      unit.qmax_mvar = std::max(unit.qmin_mvar, row.power_mva.imag() + (random() % 2 == 0 ? 1 : -1) * margin(1e-2, 3));
-    }
-    if (is_picked(Limit::headroom)) {
-      unit.pmin_mw = std::min(unit.pg_mw, row.power_mva.real()) - margin(1e-3, 0.3);
-    }
-  }
-}
-
-/// A load of kilowatts hangs on every tenth bus, and its line is as weak as that allows.
-void add_feeders(grid::Grid& grid) {
-  for (int bus = 0, count = static_cast<int>(grid.buses.size()); bus < count; bus += 10) {
-    enlarge(grid, bus, 1);
-    grid.buses.back().pd_mw = 0.03;
-    grid.branches.back().circuit.x_pu = 1000;
-  }
-}
-
 std::optional<LinearBound::Proved> prove(const LaneArea& area, const std::vector<double>& boundary, double tie_weight) {
   const int rows = static_cast<int>(boundary.size());
   LinearBound::Proved proved = area.linear_bound().prove(from_columns(rows, 1, std::array{boundary}, std::identity{}),
                                                          Matrix(rows - 1, 1), {0}, tie_weight);
   return proved.places.empty() ? std::nullopt : std::optional(std::move(proved));
-}
-
-/// The largest multiple of `direction` that `holds`.
-std::vector<double> edge_along(const std::vector<double>& direction,
-                               const std::function<bool(const std::vector<double>&)>& holds) {
-  std::vector<double> edge(direction.size());
-  for (double size = 0, step = 0.5; step > 1e-9; step /= 2) {
-    std::vector<double> boundary = direction;
-    std::ranges::for_each(boundary, [&](double& value) { value *= size + step; });
-    if (holds(boundary)) {
-      size += step;
-      edge = std::move(boundary);
-    }
-  }
-  return edge;
 }
 
 /// The state of which the bound speaks.
@@ -174,19 +118,6 @@ double expect_faint(const LaneArea& area, const std::vector<double>& direction, 
   return worst_pu / slip_pu;
 }
 
-/// Some inputs or all, of sizes that differ widely, and a common turn.
-std::vector<double> random_direction(const LaneArea& area, std::mt19937& random) {
-  std::normal_distribution<double> normal;
-  std::vector<double> direction(2 * area.live_ties.size() + 1);
-  const double turn = normal(random);
-  const auto one_in = 1 + random() % direction.size();
-  for (std::size_t row = 0; row < direction.size(); ++row) {
-    direction[row] = (random() % one_in == 0 ? 0.02 * normal(random) * std::exp(normal(random)) : 0) +
-                     (row % 2 == 0 && row + 1 < direction.size() ? turn : 0);
-  }
-  return direction;
-}
-
 class LinearBounds : public ::testing::TestWithParam<std::tuple<Limit, bool>> {};
 
 TEST_P(LinearBounds, WhatIsProvedHoldsInTheTrueEquations) {
@@ -194,35 +125,19 @@ TEST_P(LinearBounds, WhatIsProvedHoldsInTheTrueEquations) {
   int edges = 0;
   double worst_pu = 0;
   double worst_slip = 0;
-  for (int seed = 0; seed < 30; ++seed) {
-    SCOPED_TRACE(seed);
-    std::mt19937 random(seed);
-    grid::Grid grid = random_grid(20 + 3 * seed, seed);
-    cut_at_random(grid, 2 + seed % 4, seed);
-    if (limit == Limit::feeder) {
-      add_feeders(grid);
-    }
-    grid = has_controls ? with_random_controls(grid, seed).grid : grid;
-    if (const auto loose = Federation(grid, {}).solve(); loose->base().refusal() == peer::REASON_NONE) {
-      tighten(grid, loose->report(), limit, random);
-    }
-    const auto solve = Federation(grid, {}).solve_base();
-    for (const auto& [id, center] : solve->centers()) {
-      const auto* island = center.bases.empty() ? nullptr : dynamic_cast<const SettledArea&>(*center.bases[0]).find(0);
-      for (int draw = 0; draw < 16 && island != nullptr && !island->base->lanes()->live_ties.empty(); ++draw) {
-        const LaneArea& area = *island->base->lanes();
-        const double tie_weight = std::array{1, 1, 4, 256}.at(draw % 4);
-        const std::vector<double> direction = random_direction(area, random);
-        worst_slip = std::max(worst_slip, expect_faint(area, direction, tie_weight));
-        const std::vector<double> edge =
-            edge_along(direction, [&](const auto& each) { return prove(area, each, tie_weight).has_value(); });
-        if (const auto proved = prove(area, edge, tie_weight)) {
-          worst_pu = std::max(worst_pu, expect_solved(area, edge, *proved, tie_weight));
-          ++edges;
-        }
+  for_each_tight_area(limit, has_controls, [&](const LaneArea& area, std::mt19937& random) {
+    for (int draw = 0; draw < 16; ++draw) {
+      const double tie_weight = std::array{1, 1, 4, 256}.at(draw % 4);
+      const std::vector<double> direction = random_direction(area, random);
+      worst_slip = std::max(worst_slip, expect_faint(area, direction, tie_weight));
+      const std::vector<double> edge =
+          edge_along(direction, [&](const auto& each) { return prove(area, each, tie_weight).has_value(); });
+      if (const auto proved = prove(area, edge, tie_weight)) {
+        worst_pu = std::max(worst_pu, expect_solved(area, edge, *proved, tie_weight));
+        ++edges;
       }
     }
-  }
+  });
   EXPECT_GT(edges, 750);
   EXPECT_GT(worst_slip, 0.3) << "nor is that on the slip";
   EXPECT_GT(worst_pu, interior_tolerance_pu / 2) << "the bound is not far too cautious";

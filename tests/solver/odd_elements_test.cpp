@@ -56,11 +56,11 @@ TEST(EvaluationOrder, EachEntryOfALineIsThatOfItsFarEnd) {
   const EvaluationOrder order = Schedule(grid, layout).evaluation;
   for (std::size_t line = 0; line < layout.edges.size(); ++line) {
     const auto [from, to] = layout.edges[line];
-    const auto& entries = order.places[line].mutuals;
+    const auto& entries = order.entries[line];
     EXPECT_EQ(entries.has_value(), from != to);
     if (entries) {
-      EXPECT_EQ(order.neighbours.entries.at(entries->from_by_to), order.seat_of(to));
-      EXPECT_EQ(order.neighbours.entries.at(entries->to_by_from), order.seat_of(from));
+      EXPECT_EQ(order.neighbours.entries.at(entries->from_by_to), order.arrival_of[to]);
+      EXPECT_EQ(order.neighbours.entries.at(entries->to_by_from), order.arrival_of[from]);
     }
   }
 }

@@ -45,12 +45,14 @@ class BatchAnswerer {
         opened_(count_),
         is_loose_(count_),
         has_failed_(count_),
-        told_plants_(count_) {
+        told_plants_(count_),
+        anchors_(count_) {
     require(boundaries_.columns() == count_, "each outage has a boundary");
     if (earlier) {
       add_voltages(boundaries_, 1, grid_.unpack_each(earlier->boundaries.bytes, earlier->boundaries.sizes));
       earlier_corrections_ = std::move(earlier->corrections);
       told_plants_ = std::move(earlier->plants);
+      anchors_ = std::move(earlier->anchors);
       packed_ = grid_.pack_each(boundaries_.view(), first_numbers(boundaries_.rows()));
     }
     starts_ = packed_.starts();
@@ -87,7 +89,7 @@ class BatchAnswerer {
     write_corrections(digest);
     detail_.add_flows(digest.value());
     area_.answered.keep(id, digest.value(), question_,
-                        {std::move(packed_), answer_.corrections(), std::move(told_plants_)});
+                        {std::move(packed_), answer_.corrections(), std::move(told_plants_), std::move(anchors_)});
     if (question_.has_after()) {
       answer_.set_corrections(add_runs(answer_.corrections(), -1, earlier_corrections_, flow_changes_.rows(), count_));
     }
@@ -156,7 +158,6 @@ class BatchAnswerer {
         area_.linear_bound().prove(boundaries_, predictions_, std::move(plain), grid_.largest_weight());
     set_columns(proved.flow_changes_pu, proved.places, flow_changes_);
     record(proved);
-    near_columns_ = std::move(proved.near);
     return std::move(proved.places);
   }
 
@@ -193,14 +194,28 @@ class BatchAnswerer {
     std::vector<LaneCase*> order;
     for (int index = 0; index < std::ssize(cases); ++index) {
       sizes[index] += static_cast<double>(cases[index].cut_lines.size());
-      if (!cases[index].is_declined) {
+      if (!cases[index].is_declined && !cases[index].anchor) {
         order.push_back(&cases[index]);
       }
     }
     std::ranges::stable_sort(order, std::greater{}, [&](const LaneCase* each) {
-      return std::pair(!each->may_pass_at_once, sizes[each - cases.data()]);
+      return std::pair(each->weakness.is_loose(), sizes[each - cases.data()]);
     });
     return order;
+  }
+
+  /// Those that are proved keep their anchors.
+  void prove_from_anchors(std::span<const int> places, std::span<LaneCase> cases) const {
+    std::vector<LaneCase*> anchored;
+    for (std::size_t index = 0; index < cases.size(); ++index) {
+      if (LaneCase& each = cases[index]; anchors_[places[index]] && each.may_have_anchor()) {
+        each.anchor = anchors_[places[index]];
+        anchored.push_back(&each);
+      }
+    }
+    if (!anchored.empty()) {
+      area_.later_bound().prove(anchored, grid_.largest_weight());
+    }
   }
 
   void evaluate(std::span<const int> columns) {
@@ -208,15 +223,14 @@ class BatchAnswerer {
     std::ranges::transform(columns, places.begin(), [this](int column) { return places_[column]; });
     std::vector<LaneCase> cases = cases_at(places);
     to_columns(columns_of(boundaries_, columns), cases, &LaneCase::boundary);
-    for (std::size_t index = 0; index < cases.size(); ++index) {
-      cases[index].may_pass_at_once = std::ranges::binary_search(near_columns_, columns[index]);
-    }
     const Matrix predictions = columns_of(predictions_, columns);
+    prove_from_anchors(places, cases);
     solve_in_lanes(area_, area_.held, grid_, by_disturbance(cases, predictions));
     propose(area_, grid_, question_, {places, cases, predictions}, answer_);
     for (std::size_t index = 0; index < cases.size(); ++index) {
       LaneCase& each = cases[index];
       const int place = places[index];
+      anchors_[place] = std::move(each.anchor);
       if (each.residual_pu) {
         each.record(area_, grid_, std::string(packed_at(place)), detail_);
         tell_plants(place, each);
@@ -296,13 +310,13 @@ class BatchAnswerer {
   Matrix boundaries_;
   Matrix predictions_;  ///< The changes of the flows by the equivalent.
   Matrix flow_changes_;
-  std::vector<int> near_columns_;
-  std::vector<std::size_t> starts_;  ///< Of the packed boundary, by place, as are the next five.
+  std::vector<std::size_t> starts_;  ///< Of the packed boundary, by place, as are the next six.
   std::vector<bool> is_plain_;       ///< It may be proved.
   std::vector<std::vector<std::uint32_t>> opened_;
   std::vector<bool> is_loose_;
   std::vector<bool> has_failed_;
   std::vector<AnsweredQuestions::Plants> told_plants_;
+  std::vector<std::shared_ptr<const Anchor>> anchors_;
   std::map<int, Moves> moves_;  ///< By place.
   peer::BatchAnswer answer_;
   center::Detail detail_;

@@ -12,6 +12,7 @@
 #include "solver/batch/group.hpp"
 #include "solver/batch/one_state.hpp"
 #include "solver/batch/questions.hpp"
+#include "solver/batch/trial_solve.hpp"
 #include "solver/sort_unique.hpp"
 
 namespace tieline::solver {
@@ -180,6 +181,7 @@ class BatchDriver : public SolveDriver, public std::enable_shared_from_this<Batc
                                           effort, std::move(dark_x_nodes), is_islanding, std::move(corrections));
     attempt->starts_from_memory = recalled || !last.curvature.empty();
     attempt->own.curvature = std::move(last.curvature);
+    attempt->own.curvature.scale_to(effort.second);
     return attempt;
   }
 
@@ -277,6 +279,13 @@ class BatchDriver : public SolveDriver, public std::enable_shared_from_this<Batc
     flow_digests_ = judge_answers(*owner_, *model_, answers, exchanges_, attempts_, questions_.boundaries());
     read_proposals(*owner_, answers, attempts_);
     fail_where_limits_allow_several_states(*owner_, *model_, attempts_);
+    std::vector<LaneCase*> closed;
+    for (const auto& attempt : attempts_) {
+      if (attempt->closed_within_pu && !attempt->failed) {
+        closed.push_back(&attempt->own);
+      }
+    }
+    spare_trial_reads(area_, owner_->own_grid, closed);
     std::vector<std::uint32_t> finished;
     for (auto& attempt : attempts_) {
       attempt->failed =
@@ -296,6 +305,9 @@ class BatchDriver : public SolveDriver, public std::enable_shared_from_this<Batc
         attempt.reset();
       } else {
         attempt->failed |= is_too_slow(*attempt, exchanges_);
+        if (attempt->own.last_group != nullptr) {
+          attempt->effort = {attempt->own.weakness.is_notable() ? batch::most_passes : 1, attempt->last_trial.gap_pu};
+        }
         choose_corrections(*owner_, *attempt);
       }
     }

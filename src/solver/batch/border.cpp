@@ -17,9 +17,8 @@ Border::Border(const LaneArea& area, const LinearModel& model, const BoundaryGri
       linear_(linear),
       rows_(static_cast<int>(area.base_flows_pu.size())) {
   find_dead_rows();
-  equations.seats.clear(0, area.tables.tie_count());
-  linear.halfway.clear_from(0);
-  linear.steps.clear_from(area.tables.bus_count);
+  equations.x_nodes.clear_from(0);
+  linear.clear(area.tables);
   if (surroundings_ == nullptr) {
     start_held();
   } else {

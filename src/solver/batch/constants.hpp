@@ -13,13 +13,15 @@ namespace tieline::solver::batch {
 inline constexpr int most_iterations = 40;
 /// A case has failed when its residual has not fallen for this many iterations.
 inline constexpr int patience = 6;
-/// Below these residuals the next evaluation is likely to pass, so it is no draft. An owner's steps gain less.
-inline constexpr double near_at_owner_pu = 4e-4;
-inline constexpr double near_when_held_pu = 4e-3;
-/// A draft rounds a voltage that has turned by half a radian by this much, which admittances make into residuals.
-inline constexpr double draft_rounding_pu = 3e-8;
-/// A shorter step than this, over a whole area, is taken by a draft too roughly for Anderson's method.
-inline constexpr float least_draft_step = 1e-5F;
+/// At a calm bus, single precision rounds a mismatch by at most this, which is taken off the tolerance.
+inline constexpr double sweep_rounding_pu = 1e-6;
+inline constexpr double sweep_tolerance_pu = interior_tolerance_pu - sweep_rounding_pu;
+/// No bus is calm whose squared voltage has changed by more than the first share of itself, or that has moved against a
+/// neighbour by more than the second.
+inline constexpr double calm_growth = 0.1;
+inline constexpr double calm_across = 0.1;
+/// A weak case is rounded this much more finely.
+inline constexpr double weak_fineness = 8;
 /// Switching all regulators together is quick, but can cycle. After this many rounds, only the worst one switches.
 inline constexpr int joint_rounds = 8;
 /// The step is then taken as it is, and the next iteration goes on switching.
@@ -106,6 +108,9 @@ inline constexpr float last_step_pu = 1e-5F;
 inline constexpr int most_exchanges = 12;
 /// An area keeps the boundaries of so many of its latest questions, which is twice what 100 centers have under way.
 inline constexpr std::size_t most_answered_bytes = 8 << 20;
+/// It keeps their anchors up to this much for each of its nodes, since a sweep that they save costs in proportion.
+inline constexpr std::size_t anchor_bytes_by_node = 4 << 10;
+inline constexpr std::size_t most_anchor_bytes = 32 << 20;
 /// An outage leaves as soon as its gap would have to shrink faster than this in each exchange that remains.
 inline constexpr double best_gain = 3;
 /// Limits in other areas give the gap about as many slow directions.
@@ -151,8 +156,8 @@ inline constexpr double least_rise = 0.003;
 inline constexpr double bent_slack_pu = 5e-7;
 /// To first order, a plant may pass a limit by this, as it may in the base solution.
 inline constexpr double past_limit_pu = 5e-7;
-/// The form is about seven times the true mismatches, so up to this nine in ten first evaluations pass.
-inline constexpr double near_form = 4;
+/// A question is not tried if its half ties alone would add this much to the form.
+inline constexpr double hopeless_form = 2;
 /// A voltage has no remainder, so a plant at a limit may pass its setpoint by as much as an evaluation would leave
 /// unswitched, on the scale of its output. The base solution has such plants.
 inline constexpr double past_set_point_pu = interior_tolerance_pu / 2;
@@ -167,5 +172,14 @@ inline constexpr double most_input = 0.01;
 inline constexpr double step_rounding = 2e-6;
 inline constexpr double form_rounding = 3e-5;
 inline constexpr double response_error = 1e-4;
+
+// A later question, against the state that was evaluated for an earlier one.
+
+/// It may change no bus's a, no line's flow, no plant's output and no angle by more. Limits within that reach of the
+/// evaluated state are judged one by one.
+inline constexpr double most_later_rise = 2e-4;
+inline constexpr double most_later_flow_pu = 3e-3;
+inline constexpr double most_later_output_pu = 2e-3;
+inline constexpr double most_later_step = 1e-3;
 
 }  // namespace tieline::solver::bound

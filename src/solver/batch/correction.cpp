@@ -73,6 +73,13 @@ void Correction::note_switch(const Switch& change) {
   }
 }
 
+void Correction::set_switches(std::vector<Switch> switches) {
+  switches_ = std::move(switches);
+  factors_.reset();
+  is_past_fold_ = false;
+  began_past_fold_.reset();
+}
+
 void Correction::ignore(int plant) {
   ignored_.insert(std::ranges::upper_bound(ignored_, plant), plant);
 }
@@ -144,14 +151,18 @@ double Correction::target(const Switch& change) {
   return change.mode == Mode::at_q_max ? change.q_max : change.q_min;
 }
 
+double Correction::error_of(const Switch& change, double voltage, double q) {
+  return std::max(std::abs((change.mode == Mode::holding ? voltage : q) - target(change)),
+                  wish_of(change, voltage, q).size);
+}
+
 double Correction::worst_error(const Voltages& state, int lane) const {
   double worst = 0;
   for (const Switch& change : switches_) {
     const double input = state.regulators(change.plant, 0, lane);
     const double output = state.regulators(change.plant, 1, lane);
     const auto [voltage, q] = voltage_and_q(change, input, output);
-    const double error = std::abs((fixes_input(change) ? input : output) - target(change));
-    worst = std::max({worst, error, wish_of(change, voltage, q).size});
+    worst = std::max(worst, error_of(change, voltage, q));
   }
   return worst;
 }

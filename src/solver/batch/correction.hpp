@@ -66,6 +66,8 @@ class Correction {
   void alter(int plant, const Plant& rest);
   /// Leaves a dark regulator out of everything.
   void ignore(int plant);
+  /// For a case that has lost nothing: takes the modes with which another on the same model has ended.
+  void set_switches(std::vector<Switch> switches);
   /// The next step starts from the base solution.
   void return_to_base() { from_base_ = true; }
 
@@ -88,6 +90,8 @@ class Correction {
   [[nodiscard]] bool is_exhausted() const { return is_exhausted_; }
   /// Writes this lane of `in_base_mode`, for the regulators that it answers for.
   void mark(EquationLanes& equations, int lane, float in_base_mode) const;
+  /// How far a regulator is from meeting its mode's equation and rule.
+  static double error_of(const Switch& change, double voltage, double q);
   /// The worst error of those regulators at the evaluated state.
   [[nodiscard]] double worst_error(const Voltages& state, int lane) const;
   /// Kernels::predict knows nothing of a lost line at a bus that holds its voltage. This adds it, for the last step.
@@ -111,6 +115,8 @@ class Correction {
 
   /// After a solve: adds the w that corrects any further small step in `linear`, with the modes as they are.
   void respond(const LinearLanes& linear, int lane, std::vector<Side>& sides);
+  /// The last w.
+  [[nodiscard]] std::span<const float> last_weights() const { return weights_; }
 
  private:
   [[nodiscard]] Switch switch_of(int plant, const Plant& limits) const;

@@ -9,6 +9,22 @@
 
 namespace tieline::solver {
 
+void Curvature::scale_to(double power_pu) {
+  // Past that, the rounding of the terms would grow into a disturbance.
+  constexpr double most_growth = 2;
+  const double growth = power_pu_ > 0 ? std::min(power_pu / power_pu_, most_growth) : 1;
+  const auto square = static_cast<float>(growth * growth);
+  for (Term& term : terms_) {
+    term.side *= square;
+  }
+  size_pu_ *= square;
+  power_pu_ = power_pu;
+}
+
+void Curvature::add(const Side& side) {
+  terms_.push_back({2 * side.position + side.part, side.value});
+}
+
 void Curvature::compact() {
   std::ranges::stable_sort(terms_, {}, &Term::row);
   std::vector<Term> sums;

@@ -9,11 +9,16 @@
 #include <span>
 #include <vector>
 
-#include "solver/batch/kernels.hpp"
+#include "solver/algebra/lane_array.hpp"
 
 namespace tieline::solver {
 
 struct LaneCase;
+struct LinearLanes;
+struct Residuals;
+struct Side;
+struct Tables;
+struct Voltages;
 
 class Curvature {
  public:
@@ -21,8 +26,10 @@ class Curvature {
   /// The largest term, in pu.
   [[nodiscard]] float size_pu() const { return size_pu_; }
 
+  /// For an outage that now interrupts this much power. The terms grow with its square.
+  void scale_to(double power_pu);
   /// Takes what Kernels::find_large_sides gives.
-  void add(const Side& side) { terms_.push_back({2 * side.position + side.part, side.value}); }
+  void add(const Side& side);
   /// Sums the terms of each equation, and keeps the largest.
   void compact();
   /// Adds them to the first step of a lane. Where a plant holds its voltage, the reactive power is its output.
@@ -36,6 +43,7 @@ class Curvature {
 
   std::vector<Term> terms_;
   float size_pu_ = 0;
+  double power_pu_ = 0;
 };
 
 /// Before an evaluation that `note_curvature` will read: what the step should do to the plants' outputs.

@@ -34,13 +34,15 @@ class Group {
         voltages_(tables_, width_),
         equations_(overlay(area, cases)),
         linear_(tables_, width_),
-        border_(area, model, grid, cases, equations_, linear_),
-        is_drafting_(!std::ranges::all_of(cases, &LaneCase::may_pass_at_once)) {
+        border_(area, model, grid, cases, equations_, linear_) {
     for (int lane = 0; lane < count(); ++lane) {
       cases_[lane]->residual_pu.reset();
       moving_[lane] = 1;
     }
     best_.fill(std::numeric_limits<double>::infinity());
+    if (&model == &area.held && !area.live_ties.empty()) {
+      equations_.state_weights = area.later_bound().state_weights();
+    }
   }
 
   void solve() {
@@ -50,18 +52,12 @@ class Group {
       sides = start_at_base();
     } else {
       resume_voltages(cases_, voltages_);
-      origin_ = Origin::draft;
     }
     for (; std::ranges::count(moving_, 1.0F) > 0; ++iteration_) {
       choose_step(std::exchange(sides, {}));
       take_out_units(area_, cases_, equations_);
       const bool notes_curvature = is_owner() && from_base && iteration_ < batch::curvature_iterations;
-      const PerLane<double> residuals = evaluate(moving_, notes_curvature);
-      if (origin_ == Origin::exact) {
-        judge(residuals);
-      } else if (judge_draft(residuals)) {
-        judge(evaluate({}, false));
-      }
+      judge(evaluate(notes_curvature));
     }
     conclude();
   }
@@ -99,17 +95,25 @@ class Group {
   [[nodiscard]] bool is_settled(const Residuals& inside) const {
     bool settled = !area_.live_ties.empty();
     for (int lane = 0; lane < count(); ++lane) {
-      settled &= moving_[lane] == 0 || (inside.largest[lane] < interior_tolerance_pu &&
+      settled &= moving_[lane] == 0 || (inside.largest[lane] < batch::sweep_tolerance_pu &&
                                         inside.at_ties[lane] * grid_.largest_weight() < batch::pending_flow_pu);
     }
     return settled;
   }
 
-  [[nodiscard]] bool moves_weak_bus(int lane) const {
-    return std::ranges::any_of(tables_.weak_arrivals, [&](int bus) {
-      return std::abs(std::sqrt(std::norm(voltages_.ratio(bus, lane))) - 1) >
-             batch::felt_pu * tables_.arrivals[bus].inverse_magnitude;
+  [[nodiscard]] bool may_end(const Residuals& inside) const {
+    return std::ranges::any_of(std::views::iota(0, count()), [&](int lane) {
+      return moving_[lane] != 0 && inside.largest[lane] < interior_tolerance_pu;
     });
+  }
+
+  [[nodiscard]] double weak_move_pu(int lane) const {
+    double most = 0;
+    for (const int bus : tables_.weak_arrivals) {
+      most = std::max(most, std::abs(std::sqrt(std::norm(voltages_.ratio(bus, lane))) - 1) /
+                                tables_.arrivals[bus].inverse_magnitude);
+    }
+    return most;
   }
 
   /// Behind a high impedance, a residual within the tolerance can stand for a large error, which the steps show. In an
@@ -180,15 +184,17 @@ class Group {
     }
   }
 
-  /// Takes the step in the lanes where `taken` is 1, and gives the worst residual of each lane that is moving.
-  PerLane<double> evaluate(const PerLane<float>& taken, bool notes_curvature) {
-    found_.clear();
+  /// Takes the step, and gives the worst residual of each lane that is moving.
+  PerLane<double> evaluate(bool notes_curvature) {
     if (notes_curvature) {
       predict_outputs(tables_, cases_, voltages_, linear_);
     }
-    const Residuals inside = (is_drafting_ ? kernels_.draft : kernels_.evaluate)(tables_, taken, origin_, voltages_,
-                                                                                 equations_, linear_, found_);
-    origin_ = is_drafting_ ? Origin::draft : Origin::exact;
+    for (int lane = 0; lane < count(); ++lane) {
+      const double fineness = cases_[lane]->weakness.is_notable() ? batch::weak_fineness : 1;
+      const bool has_failed = moving_[lane] == 0 && !cases_[lane]->residual_pu;
+      equations_.fineness[lane] = has_failed ? 0 : static_cast<float>(fineness * grid_.largest_weight());
+    }
+    const Residuals inside = kernels_.evaluate(tables_, moving_, voltages_, equations_, linear_);
     if (notes_curvature) {
       note_curvature(tables_, cases_, moving_, inside, voltages_, linear_);
     }
@@ -196,15 +202,21 @@ class Group {
     forward_is_due_ = is_settled(inside);
     if (!forward_is_due_) {
       // A held area's X-nodes matter only to a result.
-      linear_.leaves_out_x_nodes = !is_owner() && is_drafting_;
+      linear_.leaves_out_x_nodes = !is_owner() && !may_end(inside);
       kernels_.forward(tables_, linear_);
     }
     linear_.leaves_out_x_nodes = !is_owner();
     PerLane<double> residuals = border_.balance();
     for (int lane = 0; lane < count(); ++lane) {
       if (moving_[lane] != 0) {
-        residuals[lane] = std::max(
-            {double{inside.largest[lane]}, residuals[lane], cases_[lane]->correction.worst_error(voltages_, lane)});
+        Accuracy& accuracy = cases_[lane]->accuracy;
+        const double at_border = residuals[lane];
+        accuracy.mismatch_pu =
+            std::max<double>(inside.largest[lane], cases_[lane]->correction.worst_error(voltages_, lane));
+        accuracy.pending_flow_pu = forward_is_due_ ? inside.at_ties[lane] * grid_.largest_weight()
+                                                   : at_border * batch::pending_flow_pu / interior_tolerance_pu;
+        accuracy.remainder_pu = {inside.remainder.largest[lane], inside.remainder.pending[lane]};
+        residuals[lane] = std::max(accuracy.mismatch_pu, at_border);
       }
     }
     return residuals;
@@ -222,32 +234,6 @@ class Group {
     }
   }
 
-  /// Ends the drafts once the next step is likely to bring every lane within the tolerance. Says if all are there now.
-  bool judge_draft(const PerLane<double>& residuals) {
-    const double near_pu = std::max(is_owner() ? batch::near_at_owner_pu : batch::near_when_held_pu,
-                                    tables_.largest_admittance_pu * batch::draft_rounding_pu);
-    double worst = 0;
-    for (int lane = 0; lane < count(); ++lane) {
-      if (moving_[lane] == 0) {
-        continue;
-      }
-      if (residuals[lane] < near_pu) {
-        // It waits for the others, and its rounding is no sign of a stall.
-        best_at_[lane] = iteration_;
-        ++near_drafts_[lane];
-      }
-      note_progress(lane, std::max(residuals[lane], near_pu));
-      count_iteration(lane);
-      worst = std::max(worst, moving_[lane] != 0 ? residuals[lane] : 0);
-    }
-    is_drafting_ = worst >= near_pu;
-    return worst < interior_tolerance_pu && std::ranges::count(moving_, 1.0F) > 0;
-  }
-
-  void count_iteration(int lane) {
-    cases_[lane]->iterations = std::max(cases_[lane]->iterations, iteration_ + 1 - std::max(near_drafts_[lane] - 1, 0));
-  }
-
   void judge(const PerLane<double>& residuals) {
     for (int lane = 0; lane < count(); ++lane) {
       if (moving_[lane] == 0) {
@@ -256,13 +242,16 @@ class Group {
       LaneCase& each = *cases_[lane];
       const double residual = residuals[lane];
       note_progress(lane, residual);
-      count_iteration(lane);
-      if (residual < interior_tolerance_pu && !each.weakness.is_here() &&
-          (moves_weak_bus(lane) || each.correction.lost_support() > batch::weak_loss_of_support)) {
-        each.weakness.note_in_this_area();
+      each.iterations = std::max(each.iterations, iteration_ + 1);
+      if (residual < interior_tolerance_pu && !each.weakness.is_here()) {
+        each.accuracy.weak_move_pu = weak_move_pu(lane);
+        if (each.accuracy.weak_move_pu > batch::felt_pu ||
+            each.correction.lost_support() > batch::weak_loss_of_support) {
+          each.weakness.note_in_this_area();
+        }
       }
       const int passes = each.weakness.is_notable() ? batch::most_passes : each.least_passes;
-      if (residual < interior_tolerance_pu && !may_be_far_out(lane, residual) &&
+      if (residual < batch::sweep_tolerance_pu && !may_be_far_out(lane, residual) &&
           (residual < batch::weak_aim_pu || ++passes_[lane] >= passes)) {
         each.residual_pu = residual;
         moving_[lane] = 0;
@@ -295,13 +284,10 @@ class Group {
   }
 
   void accelerate() {
-    const bool first = !history_;
-    if (first) {
-      history_.emplace(LaneArray<float, 2>(tables_.node_count + 1, width_),
-                       LaneArray<float, 2>(tables_.node_count + 1, width_));
+    if (!history_) {
+      history_.emplace(tables_, width_);
     }
-    const PerLane<float> weaknesses =
-        kernels_.accelerate(tables_, linear_, *history_, first, origin_ == Origin::draft ? batch::least_draft_step : 0);
+    const PerLane<float> weaknesses = kernels_.accelerate(linear_, *history_);
     for (int lane = 0; lane < count(); ++lane) {
       if (moving_[lane] != 0) {
         cases_[lane]->weakness.note_step(weaknesses[lane]);
@@ -314,8 +300,8 @@ class Group {
     for (LaneCase* each : cases_) {
       each->violations.Clear();
     }
-    if (origin_ != Origin::exact) {
-      return;  // All have failed.
+    if (std::ranges::none_of(cases_, [](const LaneCase* each) { return each->residual_pu.has_value(); })) {
+      return;
     }
     border_.conclude();
     for (int lane = 0; lane < count(); ++lane) {
@@ -335,15 +321,16 @@ class Group {
         each.reference_turn_rad = border_.turn_rad(lane) + std::arg(voltages_.ratio(bus, lane));
       }
       const bool needs_trial_read =
-          each.weakness.of_steps() > batch::weak_steps ||
+          each.keeps_voltages || each.weakness.of_steps() > batch::weak_steps ||
           (area_.base->resonates && (is_owner() || each.iterations > reading::few_iterations)) ||
           (is_owner() && is_small(area_.base->network)) || (area_.live_ties.empty() && is_modest(area_.base->network));
       each.trial_voltages = needs_trial_read ? voltages_of(lane) : std::vector<Complex>();
       each.last_lane = lane;
       each.last_turn_rad = border_.turn_rad(lane);
     }
-    for (const Excess& excess : found_) {
-      if (excess.lane < count() && cases_[excess.lane]->residual_pu) {
+    const Excesses excesses = kernels_.find_excesses(tables_, voltages_, equations_);
+    for (const Excess& excess : excesses.found) {
+      if (excess.lane < count() && cases_[excess.lane]->residual_pu && excess.is_past()) {
         cases_[excess.lane]->note(area_, excess);
       }
     }
@@ -352,6 +339,9 @@ class Group {
         cases_[lane]->read_devices(area_, [this, lane](Node node) { return voltage_at(node, lane); });
       }
     }
+    if (equations_.state_weights != nullptr) {
+      set_anchors(area_, cases_, voltages_, excesses, [this](Node node, int lane) { return voltage_at(node, lane); });
+    }
     const bool worth_keeping = is_owner() && std::ranges::any_of(cases_, &LaneCase::is_far_reaching);
     const std::shared_ptr<const KeptVoltages> kept = worth_keeping ? keep_voltages(tables_, voltages_) : nullptr;
     for (LaneCase* each : cases_) {
@@ -359,10 +349,10 @@ class Group {
     }
   }
 
-  /// After an exact evaluation, and without the lane's turn.
+  /// Without the lane's turn.
   [[nodiscard]] Complex voltage_at(Node node, int lane) const {
     if (const int tie = node - tables_.bus_count; tie >= 0) {
-      return {equations_.seats(tie, 0, lane), equations_.seats(tie, 1, lane)};
+      return {equations_.x_nodes(tie, 0, lane), equations_.x_nodes(tie, 1, lane)};
     }
     const int arrival = tables_.evaluation.arrival_of[node];
     return tables_.arrivals[arrival].voltage * voltages_.ratio(arrival, lane);
@@ -379,9 +369,7 @@ class Group {
   EquationLanes equations_;
   LinearLanes linear_;
   Border border_;
-  bool is_drafting_;
   std::optional<History> history_;
-  std::vector<Excess> found_;
   PerLane<float> moving_{};        ///< 1 or 0.
   PerLane<float> step_lengths_{};  ///< Measured only in an area with a high impedance, as are the next two.
   PerLane<float> weak_steps_{};
@@ -390,7 +378,6 @@ class Group {
   PerLane<int> best_at_{};
   PerLane<int> passes_{};
   PerLane<int> near_drafts_{};
-  Origin origin_ = Origin::base;
   bool forward_is_due_ = false;
   int iteration_ = 0;
 };

@@ -14,16 +14,15 @@ HWY_BEFORE_NAMESPACE();
 namespace tieline::solver::HWY_NAMESPACE {
 
 /// For when every bus has moved, and `equations.drawn` has what the network draws from each member.
-template <typename Value, int Width>
+template <int Width>
 class GroupLanes {
-  using Real = Pack<Value, Width>;
   using Exact = Pack<double, Width>;
   using Entry = GroupTables::Entry;
 
  public:
   struct Reading {
-    Real above_set_point;
-    Real output;
+    Exact above_set_point;
+    Exact output;
   };
 
   HWY_INLINE GroupLanes(const Tables& tables, const Voltages& voltages, EquationLanes& equations)
@@ -41,28 +40,23 @@ class GroupLanes {
       output = output + Exact::load(drawn_ + member * Width);
     }
     const Exact push = output - entry.base_total;
-    const Real above = rise_at(entry.regulated_arrival) * static_cast<Value>(entry.base_vm) +
-                       Real::from(push * entry.slope + entry.base_above_set_point);
+    const Exact above =
+        rise_at(entry.regulated_arrival) * entry.base_vm + push * entry.slope + entry.base_above_set_point;
     if (entry.compensates || (!altered_.empty() && altered_.front().index == index) ||
         push.is_outside(Exact::all(entry.lowest), Exact::all(entry.highest))) [[unlikely]] {
-      return {above, Real::from(share_in_each_lane(index, lanes_of(output)))};
+      return {above, Exact::from(share_in_each_lane(index, lanes_of(output)))};
     }
     for (int member = entry.first_member; member < entry.end_member; ++member) {
       (Exact::load(drawn_ + member * Width) - push * members_[member].by_push - members_[member].base_reactive)
           .store(drawn_ + member * Width);
     }
-    return {above, Real::from(output)};
+    return {above, output};
   }
 
  private:
   /// Of a bus's magnitude, as a share of that in the base solution.
-  [[nodiscard]] HWY_INLINE Real rise_at(int arrival) const {
-    using Phasor = Twin<Value, Width>;
-    Phasor change = Phasor::from(Twin<float, Width>::load(voltages_.drafts.data(), arrival));
-    if constexpr (std::is_same_v<Value, double>) {
-      change = change + Phasor::load_widened(voltages_.rests.data(), arrival);
-    }
-    const Real growth = change.x * (change.x + 2) + change.y * change.y;
+  [[nodiscard]] HWY_INLINE Exact rise_at(int arrival) const {
+    const Exact growth = growth_of(exact_change<Width>(voltages_, arrival));
     return growth / ((growth + 1).sqrt() + 1);
   }
 
@@ -73,7 +67,7 @@ class GroupLanes {
     shares_.resize(members.size());
     magnitudes_.resize(members.size());
     for (std::size_t place = 0; entry.compensates && place < members.size(); ++place) {
-      magnitudes_[place] = lanes_of((Exact::from(rise_at(members[place].arrival)) + 1) * members[place].base_vm);
+      magnitudes_[place] = lanes_of((rise_at(members[place].arrival) + 1) * members[place].base_vm);
     }
     for (int lane = 0; lane < Width; ++lane) {
       double* drawn = drawn_ + entry.first_member * Width + lane;

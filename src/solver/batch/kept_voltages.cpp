@@ -19,13 +19,14 @@ void gather(std::span<LaneCase* const> cases, LaneArray<Value, 2> KeptVoltages::
 }  // namespace
 
 std::shared_ptr<const KeptVoltages> keep_voltages(const Tables& tables, Voltages& voltages) {
-  kernels_for(voltages.drafts.width()).round_to_draft(tables, voltages);
-  return std::make_shared<const KeptVoltages>(std::move(voltages.drafts), std::move(voltages.regulators));
+  kernels_for(voltages.changes.width()).round_voltages(tables, voltages);
+  return std::make_shared<const KeptVoltages>(std::move(voltages.changes), std::move(voltages.regulators));
 }
 
 void resume_voltages(std::span<LaneCase* const> cases, Voltages& voltages) {
   gather(cases, &KeptVoltages::regulators, voltages.regulators);
-  gather(cases, &KeptVoltages::drafts, voltages.drafts);
+  gather(cases, &KeptVoltages::changes, voltages.changes);
+  voltages.origin = Origin::rounded;
 }
 
 }  // namespace tieline::solver

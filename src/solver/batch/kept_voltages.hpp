@@ -1,7 +1,7 @@
 #pragma once
 
-// An owner's voltages while it waits for an exchange. They are most of a busy replica's memory, so they are kept as
-// a draft. Their rounding is a residual like any other.
+// An owner's voltages while it waits for an exchange. They are most of a busy replica's memory, so they are kept in
+// single precision. Their rounding is a residual like any other.
 
 #include <memory>
 #include <span>
@@ -11,13 +11,13 @@
 namespace tieline::solver {
 
 struct KeptVoltages {
-  LaneArray<float, 2> drafts;
+  LaneArray<float, 2> changes;
   LaneArray<double, 2> regulators;
 };
 
-/// Takes the drafts and the regulators out of `voltages`.
+/// Takes the changes and the regulators out of `voltages`.
 std::shared_ptr<const KeptVoltages> keep_voltages(const Tables& tables, Voltages& voltages);
-/// Gives each lane a draft of the voltages at which its case's last solve ended.
+/// Gives each lane the rounded voltages at which its case's last solve ended.
 void resume_voltages(std::span<LaneCase* const> cases, Voltages& voltages);
 
 }  // namespace tieline::solver

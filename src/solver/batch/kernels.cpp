@@ -8,9 +8,8 @@
 #include <hwy/foreach_target.h>
 #include <hwy/highway.h>
 
-#include "solver/batch/draft-inl.hpp"
 #include "solver/batch/evaluation-inl.hpp"
-#include "solver/batch/exact-inl.hpp"
+#include "solver/batch/excesses-inl.hpp"
 #include "solver/batch/solves-inl.hpp"
 
 HWY_BEFORE_NAMESPACE();
@@ -29,7 +28,7 @@ struct Loops {
       const Node node = tables.bus_count + ties[index];
       const Phasor change = Phasor::load(boundary, index);
       const Real angle = change.x + base.va[node];
-      (Phasor{angle.cos(), angle.sin()} * (change.y + base.vm[node])).store(equations.seats.data(), ties[index]);
+      (Phasor{angle.cos(), angle.sin()} * (change.y + base.vm[node])).store(equations.x_nodes.data(), ties[index]);
     }
     (Real::load(boundary + 2 * ties.size() * Width) + base.slack).store(equations.slacks.data());
   }
@@ -57,11 +56,25 @@ struct Loops {
     return found;
   }
 
-  static void round_to_draft(const Tables& tables, Voltages& voltages) {
-    for (int bus = 0; bus < tables.bus_count; ++bus) {
-      (Step::load(voltages.drafts.data(), bus) + Step::load(voltages.rests.data(), bus))
-          .store(voltages.drafts.data(), bus);
+  static std::vector<std::pair<int, int>> find_outputs_outside(const Voltages& voltages,
+                                                               std::span<const OutputRange> ranges) {
+    std::vector<std::pair<int, int>> found;
+    for (int plant = 0; plant < std::ssize(ranges); ++plant) {
+      const Real output = Real::load(voltages.regulators.row(plant) + Width);
+      const Real beyond = (output - ranges[plant].highest).max(Real::all(ranges[plant].lowest) - output);
+      for (unsigned lanes = beyond.lanes_above(Real::all(0)); lanes != 0; lanes &= lanes - 1) {
+        found.emplace_back(plant, std::countr_zero(lanes));
+      }
     }
+    return found;
+  }
+
+  static void round_voltages(const Tables& tables, Voltages& voltages) {
+    for (int bus = 0; voltages.origin == Origin::exact && bus < tables.bus_count; ++bus) {
+      (Step::load(voltages.changes.data(), bus) + Step::load(voltages.rests.data(), bus))
+          .store(voltages.changes.data(), bus);
+    }
+    voltages.origin = Origin::rounded;
   }
 
   template <int Rows>
@@ -133,15 +146,71 @@ struct Loops {
     return lanes_of(worst);
   }
 
-  static PerLane<float> accelerate(const Tables& tables, LinearLanes& linear, History& history, bool first,
-                                   float least_mixed) {
+  static StepSizes measure(const Tables& tables, const StepTerms& terms, const LinearLanes& linear) {
+    const float* steps = linear.steps.data();
+    Single pending = Single::all(0);
+    Single at_bus = pending;
+    Single at_line = pending;
+    Single flow = pending;
+    Step most{pending, pending};
+    for (int node = 0, end = tables.node_count; node < end; ++node) {
+      const Step step = Step::load(steps, node);
+      pending = pending + step.y * step.y * terms.by_magnitude[node].pending;
+      at_bus = at_bus.max(step.y * step.y * terms.by_magnitude[node].largest);
+      most = {most.x.max(step.x.abs()), most.y.max(step.y.abs())};
+    }
+    for (const StepTerms::Line& line : terms.lines) {
+      const Step from = Step::load(steps, line.from);
+      const Step to = Step::load(steps, line.to);
+      const Single square = Step{from.x - to.x, from.y * line.from_inverse_vm - to.y * line.to_inverse_vm}.norm();
+      pending = pending + square * line.weights.pending;
+      at_line = at_line.max(square * line.weights.largest);
+      flow = flow.max(square * line.limited_squared);
+    }
+    return {{lanes_of(at_bus + at_line), lanes_of(pending)}, lanes_of(flow), lanes_of(most.x), lanes_of(most.y)};
+  }
+
+  static void sketch(const LaneArray<float, 2>& whole, LaneArray<float, 2>& sums) {
+    const float* steps = whole.data();
+    float* into = sums.data();
+    const int size = sums.rows();
+    const int rows = whole.rows();
+    std::copy_n(steps, size * 2 * Width, into);
+    for (int first = size; first < rows; first += size) {
+      for (int row = 0, end = std::min(size, rows - first); row < end; ++row) {
+        const auto place = static_cast<std::uint32_t>(first + row);
+        const auto sign = std::bit_cast<float>((place * place * 0x9E3779B9 & 0x80000000) | 0x3F800000);
+        (Step::load(into, row) + Step::load(steps, first + row) * Single::all(sign)).store(into, row);
+      }
+    }
+  }
+
+  static void mix(const Single& factor, bool has_added, LinearLanes& linear, History& history) {
     float* steps = linear.steps.data();
-    const int rows = tables.node_count + 1;
-    if (first) {
-      std::copy_n(steps, rows * 2 * Width, history.proposed.data());
-      std::copy_n(steps, rows * 2 * Width, history.taken.data());
+    float* added = history.added.data();
+    for (int node = 0, end = linear.steps.rows(); node < end; ++node) {
+      const Step step = Step::load(steps, node);
+      const Step more = (has_added ? step + Step::load(added, node) : step) * -factor;
+      more.store(added, node);
+      (step + more).store(steps, node);
+    }
+    for (int row = 0, end = history.next.rows(); row < end; ++row) {
+      const Step step = Step::load(history.next.data(), row);
+      const Step moved = Step::load(history.taken.data(), row) + step - Step::load(history.proposed.data(), row);
+      (step - moved * factor).store(history.taken.data(), row);
+    }
+    std::swap(history.next, history.proposed);
+  }
+
+  static PerLane<float> accelerate(LinearLanes& linear, History& history) {
+    if (history.steps++ == 0) {
+      sketch(linear.steps, history.proposed);
+      sketch(history.proposed, history.taken);
       return {};
     }
+    sketch(linear.steps, history.next);
+    const float* steps = history.next.data();
+    const int rows = history.next.rows();
     Single along = Single::all(0);
     Single size = along;
     Single stride = along;
@@ -163,36 +232,28 @@ struct Loops {
     PerLane<float> weaknesses{};
     for (int lane = 0; lane < Width; ++lane) {
       constexpr float largest = 5;
-      factors[lane] = sizes[lane] > 0 && strides[lane] > least_mixed * least_mixed
-                          ? std::clamp(alongs[lane] / sizes[lane], -largest, largest)
-                          : 0;
+      factors[lane] = sizes[lane] > 0 ? std::clamp(alongs[lane] / sizes[lane], -largest, largest) : 0;
       constexpr float least_stride = 5e-5F;  // Far above the rounding of the X-nodes.
       weaknesses[lane] = strides[lane] > least_stride * least_stride
                              ? std::copysign(std::sqrt(strides[lane] / sizes[lane]), reliefs[lane])
                              : 0;
     }
-    const Single factor = Single::load(factors.data());
-    for (int node = 0; node < rows; ++node) {
-      const Step step = Step::load(steps, node);
-      const Step moved = Step::load(history.taken.data(), node) + step - Step::load(history.proposed.data(), node);
-      const Step taken = step - moved * factor;
-      taken.store(history.taken.data(), node);
-      taken.store(history.proposed.data(), node);
-    }
-    std::swap(linear.steps, history.proposed);
+    mix(Single::load(factors.data()), history.steps > 2, linear, history);
     return weaknesses;
   }
 
   static constexpr Kernels table(decltype(Kernels::superpose) superpose) {
-    return {Evaluation<Width, ExactPowers<Width>>::run,
-            Evaluation<Width, DraftPowers<Width>>::run,
+    return {Evaluation<Width>::run,
+            ExcessFinder<Width>::run,
+            find_outputs_outside,
             place,
             find_large_sides,
-            round_to_draft,
+            round_voltages,
             multiply,
             Solves<Width>::forward,
             Solves<Width>::tie_gains,
             Solves<Width>::weigh,
+            measure,
             Solves<Width>::spread,
             Solves<Width>::backward,
             predict,

@@ -58,6 +58,11 @@ const LinearBound& LaneArea::linear_bound() const {
   return bound_.value();
 }
 
+const LaterBound& LaneArea::later_bound() const {
+  std::call_once(later_once_, [this] { later_bound_.emplace(*this); });
+  return later_bound_.value();
+}
+
 std::shared_ptr<const Owner> LaneArea::owner() const {
   const std::scoped_lock lock(mutex_);
   return owner_.lock();

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "solver/area/bridges.hpp"
+#include "solver/batch/later_bound.hpp"
 #include "solver/batch/linear_bound.hpp"
 #include "solver/batch/linear_model.hpp"
 #include "solver/batch/plant_response_cache.hpp"
@@ -26,8 +27,9 @@ class LaneArea {
   [[nodiscard]] int position_of(Node node) const { return tables.solves.position_of[node]; }
   /// The positions at both ends of `lines`.
   [[nodiscard]] std::vector<int> ends_of(std::span<const int> lines) const;
-  /// Made when it is first needed, for an area with a live tie.
+  /// Each is made when it is first needed, for an area with a live tie.
   [[nodiscard]] const LinearBound& linear_bound() const;
+  [[nodiscard]] const LaterBound& later_bound() const;
   /// Null until this replica has reduced the other areas' equivalents. Only a question that asks for proposals waits.
   [[nodiscard]] std::shared_ptr<const Owner> owner() const;
   void set_owner(std::weak_ptr<const Owner> owner) const;
@@ -43,11 +45,14 @@ class LaneArea {
   const LinearModel held;              ///< For other centers' outages, as is the next.
   const TiedPieces pieces;
   mutable PlantResponseCache plant_responses;
-  mutable AnsweredQuestions answered;
+  mutable AnsweredQuestions answered{
+      std::min(batch::anchor_bytes_by_node * tables.node_count, batch::most_anchor_bytes)};
 
  private:
   mutable std::once_flag bound_once_;
   mutable std::optional<LinearBound> bound_;
+  mutable std::once_flag later_once_;
+  mutable std::optional<LaterBound> later_bound_;
   mutable std::mutex mutex_;
   mutable std::weak_ptr<const Owner> owner_;
 };

@@ -8,6 +8,7 @@
 
 #include "solver/area/flow_sketch.hpp"
 #include "solver/area/violations.hpp"
+#include "solver/batch/anchor.hpp"
 #include "solver/batch/correction.hpp"
 #include "solver/batch/curvature.hpp"
 #include "solver/batch/lane_area.hpp"
@@ -27,6 +28,11 @@ struct LaneCase {
 
   [[nodiscard]] bool is_dark(int position) const { return !dark.empty() && std::ranges::binary_search(dark, position); }
   [[nodiscard]] bool darkens_all(const LaneArea& area) const;
+  /// For a held area: it has the base case's network, and is not weak.
+  [[nodiscard]] bool may_have_anchor() const {
+    return !is_declined && change.lines.empty() && change.moves.empty() && dark.empty() && !weakness.is_notable() &&
+           trial_voltages.empty();
+  }
 
   /// For an owner: it has moved a tie flow so far that it may need another exchange.
   [[nodiscard]] bool is_far_reaching() const;
@@ -56,7 +62,7 @@ struct LaneCase {
   std::vector<VoltageGroup> groups;  ///< What is left of those that it changes.
   bool regroups = false;             ///< It takes a running unit out of its group, which only the general path can do.
   int least_passes = 1;              ///< How many evaluations within the tolerance end its solve, unless it is weak.
-  bool may_pass_at_once = false;     ///< It is so slight that its first evaluation need be no draft.
+  bool keeps_voltages = false;       ///< It gets `trial_voltages` in any case.
   bool is_declined = false;          ///< It needs the general path, so it is not solved.
 
   /// Given to a held area. An owner finds it.
@@ -73,6 +79,8 @@ struct LaneCase {
 
   /// The worst residual at the end, unless the solve failed. The fields below go with it.
   std::optional<double> residual_pu;
+  Accuracy accuracy;
+  std::shared_ptr<const Anchor> anchor;  ///< At a held area: where its next question may be proved from.
   std::vector<double> flow_changes_pu;
   FlowSketch flow_sketch{};
   /// By arrival, if the area may have another root nearby when it is held at its X-nodes. A read is then tried.

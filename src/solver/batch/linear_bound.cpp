@@ -42,8 +42,7 @@ bool may_hide_a_turn(const Tables& tables) {
 /// A common turn of the X-nodes turns every bus alike. Near a resonance, factors in single precision miss that by far.
 bool has_accurate_responses(const Tables& tables) {
   LinearLanes linear(tables, fewest_lanes);
-  linear.halfway.clear_from(0);
-  linear.steps.clear_from(tables.bus_count);
+  linear.clear(tables);
   for (int x_node = tables.bus_count; x_node < tables.node_count; ++x_node) {
     linear.steps(x_node, 0, 0) = 1;
   }
@@ -151,10 +150,9 @@ void LinearBound::respond(const RemainderForm& form, int begin, int end, Matrix&
   const Kernels& kernels = kernels_for(most_lanes);
   LinearLanes linear(tables, most_lanes);
   LaneArray<float, 2> slopes(tables.node_count + 1, most_lanes);
-  linear.halfway.clear_from(0);
   for (int first = begin; first < end; first += most_lanes) {
     const int width = std::min(most_lanes, count - first);
-    linear.steps.clear_from(tables.bus_count);
+    linear.clear(tables);
     for (int lane = 0; lane < width; ++lane) {
       at(linear.steps, first + lane, lane) = 1;
     }
@@ -248,7 +246,7 @@ void LinearBound::drop_the_hopeless(const Matrix& predictions, std::vector<int>&
           [weight = halves_[row / 2].by_flow](double form, double flow) { return form + weight * flow * flow; });
     }
   });
-  std::erase_if(places, [&](int place) { return !(forms[place] < bound::near_form); });
+  std::erase_if(places, [&](int place) { return !(forms[place] < bound::hopeless_form); });
 }
 
 LinearBound::Inputs LinearBound::inputs_of(const Matrix& boundaries) const {
@@ -402,11 +400,6 @@ LinearBound::Proved LinearBound::prove(const Matrix& boundaries, const Matrix& p
                 .reference_turns_rad = reference_turns(inputs, passed)};
   for (const int place : passed) {
     proved.places.push_back(places[place]);
-  }
-  for (std::size_t place = 0; place < places.size(); ++place) {
-    if (forms[place] < bound::near_form) {
-      proved.near.push_back(places[place]);
-    }
   }
   return proved;
 }

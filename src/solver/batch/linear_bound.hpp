@@ -19,7 +19,6 @@ class LinearBound {
     std::vector<int> places;  ///< In ascending order. The rest has a column, or an entry, for each.
     Matrix flow_changes_pu;
     std::vector<double> reference_turns_rad;
-    std::vector<int> near;  ///< The places, proved or not, at which a first evaluation would most likely pass.
   };
 
   /// The area has a live tie.
@@ -33,6 +32,9 @@ class LinearBound {
   /// no product with it, and gives no flows.
   [[nodiscard]] Proved prove_faint(const Matrix& boundaries, std::span<const int> places, double tie_weight,
                                    double slip_pu) const;
+
+  /// The factors are those of the true Jacobian, and exact enough for any proof.
+  [[nodiscard]] bool is_accurate() const { return is_accurate_; }
 
  private:
   struct Half {

@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "base/check.hpp"
-#include "base/spare_threads.hpp"
 #include "solver/batch/constants.hpp"
 #include "solver/sort_unique.hpp"
 
@@ -78,13 +77,7 @@ std::vector<const float*> LinearModel::responses(std::span<const Row> rows) cons
   lock.unlock();
 
   sort_unique(missing);
-  for_each_index(
-      static_cast<int>((missing.size() + most_lanes - 1) / most_lanes),
-      [&](int group) {
-        const std::span<const Row> rest = std::span(missing).subspan(std::size_t{most_lanes} * group);
-        compute(rest.first(std::min<std::size_t>(most_lanes, rest.size())));
-      },
-      tables_.node_count >= batch::fewest_nodes_for_spare_threads);
+  for_each_group(tables_, std::span<const Row>(missing), [this](std::span<const Row> group) { compute(group); });
 
   lock.lock();
   std::vector<const float*> found;

@@ -22,9 +22,7 @@ std::vector<Patch> patches_of(const LaneArea& area, std::span<LaneCase* const> c
     PerLane<double> open{};
     open[lane] = 1;
     const auto add_end = [&](Node near, Node far, Complex by_near, Complex by_far) {
-      const Complex turn = area.tables.turned(1, near, far);
-      const Complex power = std::conj(area.tables.turned(by_near, near, near) + by_far * turn);
-      at(near).ends.push_back({by_near, by_far, turn, std::complex<float>(power), order.seat_of(far), open});
+      at(near).ends.push_back({by_near, by_far, order.arrival_of[far], open});
     };
     const auto take_out = [&](const Line& line) {
       add_end(line.from, line.to, line.y_ff, line.y_ft);

@@ -88,8 +88,7 @@ std::vector<double> impedances_of(const Owner& owner) {
 
 Surroundings empty_surroundings(const LaneArea& area) {
   LinearLanes linear(area.tables, fewest_lanes);
-  linear.halfway.clear_from(0);
-  linear.steps.clear_from(area.tables.bus_count);
+  linear.clear(area.tables);
   // One lane has a unit of slack, and the next a unit of it past zero.
   linear.steps(area.tables.node_count, 0, 0) = 1;
   linear.steps(area.tables.node_count, 1, 1) = 1;

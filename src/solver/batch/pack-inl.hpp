@@ -200,6 +200,20 @@ HWY_INLINE Twin<float, Width> small_change(const Twin<float, Width>& step, float
   return {step.x * step.x * -0.5F + growth, step.x * growth + step.x};
 }
 
+/// |1 + u|^2 - 1.
+template <typename Value, int Width>
+HWY_INLINE Pack<Value, Width> growth_of(const Twin<Value, Width>& change) {
+  return change.x * (change.x + 2) + change.y * change.y;
+}
+
+/// A bus's u, after an evaluation.
+template <int Width>
+HWY_INLINE Twin<double, Width> exact_change(const Voltages& voltages, std::ptrdiff_t arrival) {
+  using Phasor = Twin<double, Width>;
+  const Phasor change = Phasor::load_widened(voltages.changes.data(), arrival);
+  return voltages.origin == Origin::exact ? change + Phasor::load_widened(voltages.rests.data(), arrival) : change;
+}
+
 template <typename Value, int Width>
 HWY_INLINE PerLane<Value> lanes_of(const Pack<Value, Width>& pack) {
   PerLane<Value> values{};

@@ -149,11 +149,22 @@ PerCenter<peer::Question> Questions::take(const PerCenter<peer::Answer>& answers
 void AnsweredQuestions::keep(AnswerId id, std::uint64_t digest, const peer::BatchQuestion& question,
                              Answered answered) {
   Entry entry{id, digest, {question.keys().begin(), question.keys().end()}, std::move(answered)};
+  for (const auto& anchor : entry.answered.anchors) {
+    entry.anchor_bytes += anchor ? anchor->bytes() : 0;
+  }
   const std::scoped_lock lock(mutex_);
   bytes_ += entry.bytes();
+  anchor_bytes_ += entry.anchor_bytes;
   entries_.push_back(std::move(entry));
   for (; bytes_ > batch::most_answered_bytes; entries_.pop_front()) {
     bytes_ -= entries_.front().bytes();
+    anchor_bytes_ -= entries_.front().anchor_bytes;
+  }
+  for (auto oldest = entries_.begin(); anchor_bytes_ > most_anchor_bytes_; ++oldest) {
+    if (oldest->anchor_bytes > 0) {
+      anchor_bytes_ -= std::exchange(oldest->anchor_bytes, 0);
+      std::ranges::fill(oldest->answered.anchors, nullptr);
+    }
   }
 }
 
@@ -169,16 +180,18 @@ std::optional<AnsweredQuestions::Answered> AnsweredQuestions::take(const peer::B
     return std::nullopt;
   }
   bytes_ -= found->bytes();
+  anchor_bytes_ -= found->anchor_bytes;
   const Entry entry = std::move(*found);
   entries_.erase(found);
   lock.unlock();
 
-  const auto& [boundaries, corrections, plants] = entry.answered;
+  const auto& [boundaries, corrections, plants, anchors] = entry.answered;
   const std::vector<std::size_t> starts = boundaries.starts();
   const std::vector<int> places = places_among(entry.keys, keys).value();
   Answered earlier{.corrections = runs_at(corrections, 2 * question.exponents().size(), places)};
   for (const int place : places) {
     earlier.plants.push_back(plants[place]);
+    earlier.anchors.push_back(anchors[place]);
     earlier.boundaries.sizes.push_back(boundaries.sizes[place]);
     earlier.boundaries.bytes.append(boundaries.bytes, starts[place], boundaries.sizes[place]);
   }

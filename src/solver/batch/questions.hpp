@@ -18,6 +18,7 @@
 
 namespace tieline::solver {
 
+struct Anchor;
 struct OutageIteration;
 class Owner;
 
@@ -81,8 +82,12 @@ class AnsweredQuestions {
   struct Answered {
     PackedColumns boundaries;
     std::string corrections;
-    std::vector<Plants> plants;  ///< By outage.
+    std::vector<Plants> plants;                          ///< By outage, as are the next.
+    std::vector<std::shared_ptr<const Anchor>> anchors;  ///< Any may be null.
   };
+
+  /// Past that many bytes of them, the oldest questions lose their anchors.
+  explicit AnsweredQuestions(std::size_t most_anchor_bytes) : most_anchor_bytes_(most_anchor_bytes) {}
 
   void keep(AnswerId id, std::uint64_t digest, const peer::BatchQuestion& question, Answered answered);
   /// What `question` gives its changes from, which is then forgotten.
@@ -94,15 +99,18 @@ class AnsweredQuestions {
     std::uint64_t digest = 0;
     std::vector<std::uint64_t> keys;
     Answered answered;
+    std::size_t anchor_bytes = 0;
 
     [[nodiscard]] std::size_t bytes() const {
-      return sizeof(Entry) + answered.boundaries.bytes.size() + answered.corrections.size() + 64 * keys.size();
+      return sizeof(Entry) + answered.boundaries.bytes.size() + answered.corrections.size() + 80 * keys.size();
     }
   };
 
   std::mutex mutex_;
   std::deque<Entry> entries_;
   std::size_t bytes_ = 0;
+  std::size_t most_anchor_bytes_;
+  std::size_t anchor_bytes_ = 0;
 };
 
 /// Adds `sign` times the voltages of `earlier` to those of `boundaries`. The slack always travels whole.

@@ -7,6 +7,7 @@
 #include <numeric>
 
 #include "solver/batch/constants.hpp"
+#include "solver/batch/slack_bends.hpp"
 
 namespace tieline::solver {
 namespace {
@@ -20,23 +21,9 @@ double size_of(Complex value) {
 /// How far the slack can go, upward or downward by `sign`, until the units that have reached or left a limit are
 /// `allowed_pu` from their slopes in all.
 double straight_range(const BaseSolution& base, double sign, double allowed_pu) {
-  const double from = base.state.slack;
-  // At zero, a slope is that of the side above.
-  if (from == 0 && sign < 0) {
-    return 0;
-  }
-  std::vector<std::pair<double, double>> bends;
-  for (const Unit& unit : base.network.units) {
-    for (const double room : {unit.room_up, -unit.room_down}) {
-      if (unit.running && unit.weight > 0 && room != 0 && sign * (room / unit.weight - from) >= 0) {
-        bends.emplace_back(sign * (room / unit.weight - from), unit.weight);
-      }
-    }
-  }
-  std::ranges::sort(bends);
   double range = std::numeric_limits<double>::infinity();
   double slope = 0;
-  for (const auto& [distance, weight] : bends) {
+  for (const auto& [distance, weight, bus] : slack_bends(base, sign)) {
     if (distance >= range) {
       break;
     }
@@ -84,7 +71,7 @@ class Builder {
       add_plant(plant);
     }
     for (const int arrival : tables_.weak_arrivals) {
-      const Node bus = tables_.solves.node_at[tables_.evaluation.arrivals[arrival].position];
+      const Node bus = tables_.solves.node_at[tables_.evaluation.arrivals[arrival]];
       keep_between(bus, base_.state.vm[bus] - batch::felt_pu, base_.state.vm[bus] + batch::felt_pu);
     }
     add_buses();

@@ -22,8 +22,7 @@ void raise_by_boundary(std::span<double> errors, const Owner& owner, const Matri
 void respond(const LinearModel& model, std::span<LaneCase* const> cases, View<double> own, std::span<double> errors) {
   const Tables& tables = model.tables();
   LinearLanes linear(tables, width_for(cases.size()));
-  linear.halfway.clear_from(0);
-  linear.steps.clear_from(tables.bus_count);
+  linear.clear(tables);
   for (int row = 0; row + 1 < own.rows; ++row) {
     std::copy_n(own[row], own.columns, &linear.halfway(model.position_of(row), row % 2, 0));
   }

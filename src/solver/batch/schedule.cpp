@@ -91,44 +91,6 @@ std::vector<int> sorted_pivots(const Pattern& pattern, const std::vector<bool>& 
   return pivots;
 }
 
-/// Hands out the seat that was freed last, which is still in the cache.
-class Seating {
- public:
-  /// A bus keeps its seat until its own equation and its neighbours' have left it.
-  Seating(const std::vector<std::vector<Node>>& neighbours, int bus_count)
-      : seats_(neighbours.size(), -1), count_(static_cast<int>(neighbours.size()) - bus_count) {
-    std::iota(seats_.begin() + bus_count, seats_.end(), 0);
-    for (const std::vector<Node>& list : neighbours) {
-      users_.push_back(list.size() + 1);
-    }
-  }
-
-  [[nodiscard]] int count() const { return count_; }
-  /// Negative until it is admitted.
-  [[nodiscard]] int seat_of(Node node) const { return seats_[node]; }
-
-  int admit(Node node) {
-    if (free_.empty()) {
-      free_.push_back(count_++);
-    }
-    seats_[node] = free_.back();
-    free_.pop_back();
-    return seats_[node];
-  }
-
-  void leave(Node node) {
-    if (--users_[node] == 0) {
-      free_.push_back(seats_[node]);
-    }
-  }
-
- private:
-  std::vector<int> seats_;
-  std::vector<std::size_t> users_;
-  std::vector<int> free_;
-  int count_;
-};
-
 }  // namespace
 
 SolveOrder::SolveOrder(const grid::Grid& grid, const Layout& layout)
@@ -159,25 +121,25 @@ SolveOrder::SolveOrder(const grid::Grid& grid, const Layout& layout)
 }
 
 EvaluationOrder::EvaluationOrder(const grid::Grid& grid, const Layout& layout, const SolveOrder& solves)
-    : arrival_of(solves.bus_count), equation_of(solves.node_count) {
+    : arrival_of(solves.node_count, -1), equation_of(solves.node_count) {
   const Pattern& pattern = *layout.pattern;
   std::vector<std::vector<Node>> adjacent = neighbours_of(solves.node_count, layout.edges);
   for (std::vector<Node>& list : adjacent) {
     sort_unique(list);
   }
   const std::vector<bool> is_station = find_stations(grid);
-  Seating seating(adjacent, solves.bus_count);
-  const auto seat = [&](Node node) {
-    if (seating.seat_of(node) < 0) {
+  std::iota(arrival_of.begin() + solves.bus_count, arrival_of.end(), solves.bus_count);
+  const auto arrive = [&](Node node) {
+    if (arrival_of[node] < 0) {
       arrival_of[node] = static_cast<int>(arrivals.size());
-      arrivals.push_back({solves.position_of[node], seating.admit(node)});
+      arrivals.push_back(solves.position_of[node]);
     }
-    return seating.seat_of(node);
+    return arrival_of[node];
   };
   const auto add_equation = [&](Node node) {
     equation_of[node] = static_cast<int>(equations.size());
-    equations.push_back({solves.position_of[node], seat(node)});
-    std::ranges::transform(adjacent[node], std::back_inserter(neighbours.entries), seat);
+    equations.push_back({solves.position_of[node], arrive(node)});
+    std::ranges::transform(adjacent[node], std::back_inserter(neighbours.entries), arrive);
     neighbours.close_row();
   };
 
@@ -188,10 +150,6 @@ EvaluationOrder::EvaluationOrder(const grid::Grid& grid, const Layout& layout, c
     }
     std::ranges::stable_sort(buses, {}, [&](Node bus) { return std::pair(is_station[bus], adjacent[bus].size()); });
     std::ranges::for_each(buses, add_equation);
-    for (const Node bus : buses) {
-      seating.leave(bus);
-      std::ranges::for_each(adjacent[bus], [&](Node other) { seating.leave(other); });
-    }
     const auto loads = std::ranges::count_if(buses, [&](Node bus) { return !is_station[bus]; });
     stages.push_back(
         {static_cast<int>(arrivals.size()), first + static_cast<int>(loads), static_cast<int>(equations.size())});
@@ -199,15 +157,13 @@ EvaluationOrder::EvaluationOrder(const grid::Grid& grid, const Layout& layout, c
   for (Node x_node = solves.bus_count; x_node < solves.node_count; ++x_node) {
     add_equation(x_node);
   }
-  seat_count = seating.count();
 
   const auto entry_of = [&](Node near, Node far) {
     return neighbours.starts[equation_of[near]] +
            static_cast<int>(std::ranges::lower_bound(adjacent[near], far) - adjacent[near].begin());
   };
   for (const auto& [from, to] : layout.edges) {
-    places.push_back({from == to ? std::nullopt : std::optional(Entries{entry_of(from, to), entry_of(to, from)}),
-                      std::min(equation_of[from], equation_of[to]) / pivots_in_a_stage});
+    entries.push_back(from == to ? std::nullopt : std::optional(Entries{entry_of(from, to), entry_of(to, from)}));
   }
 }
 

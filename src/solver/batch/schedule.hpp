@@ -40,23 +40,18 @@ struct SolveOrder {
   std::vector<Coupling> couplings;  ///< Beside the entries of `above`.
 };
 
-/// For the AC equations. They are evaluated in *stages* of neighbouring buses. From the first stage that needs a bus's
-/// voltage to the last, it has a *seat* in a small array. Half tie t's X-node always has seat t.
+/// For the AC equations. They are evaluated in *stages* of neighbouring buses. A bus *arrives*, and takes its step, in
+/// the first stage that needs its voltage. The X-nodes come last, in their own order.
 struct EvaluationOrder {
-  struct Seated {
+  struct Balanced {
     int position = 0;
-    int seat = 0;
+    int arrival = 0;
   };
 
   /// Where a line's mutual admittances stand among the entries of `neighbours`.
   struct Entries {
     int from_by_to = 0;
     int to_by_from = 0;
-  };
-
-  struct Places {
-    std::optional<Entries> mutuals;  ///< A branch into itself has none.
-    int stage = 0;                   ///< The first with both ends.
   };
 
   /// Where each stage's part of the lists below ends. Its equations are those of buses with no generator or DC
@@ -69,17 +64,14 @@ struct EvaluationOrder {
 
   EvaluationOrder(const grid::Grid& grid, const Layout& layout, const SolveOrder& solves);
 
-  [[nodiscard]] int seat_of(Node node) const { return equations[equation_of[node]].seat; }
-
-  int seat_count = 0;
   std::vector<Stage> stages;
-  std::vector<Seated> arrivals;   ///< The buses, as they take their seats.
-  std::vector<Seated> equations;  ///< The buses as they are balanced, and then the X-nodes.
-  Rows<int> neighbours;           ///< By equation: their seats. Parallel lines have one entry.
+  std::vector<int> arrivals;        ///< The buses' positions.
+  std::vector<Balanced> equations;  ///< The buses as they are balanced, and then the X-nodes.
+  Rows<int> neighbours;             ///< By equation: their arrivals, the X-nodes last. Parallel lines have one entry.
 
-  std::vector<int> arrival_of;   ///< By bus.
-  std::vector<int> equation_of;  ///< By node.
-  std::vector<Places> places;    ///< By line.
+  std::vector<int> arrival_of;  ///< By node, as is the next.
+  std::vector<int> equation_of;
+  std::vector<std::optional<Entries>> entries;  ///< By line. A branch into itself has none.
 };
 
 struct Schedule {

@@ -103,6 +103,7 @@ class Solves {
     std::vector<std::uint64_t> due(tables.bus_count / word_bits + 1);
     linear.scratch.clear_from(tables.bus_count);
     for (const Side& side : sides) {
+      linear.open_from(side.position);
       for (int bus = side.position; bus >= 0 && bus < tables.bus_count; bus = tables.solves.parents[bus]) {
         const std::uint64_t bit = std::uint64_t{1} << (bus % word_bits);
         if ((due[bus / word_bits] & bit) != 0) {
@@ -125,7 +126,7 @@ class Solves {
   }
 
   static void backward(const Tables& tables, int first, int end, LinearLanes& linear) {
-    const Solves solves(tables, linear.leaves_out_x_nodes);
+    const Solves solves(tables, linear.leaves_out_x_nodes, linear.first_side);
     const float* halfway = linear.halfway.data();
     float* steps = linear.steps.data();
     const Step slack = Step::load(steps, tables.node_count);
@@ -140,8 +141,9 @@ class Solves {
 
  private:
   // A vector store may alias anything, so pointers that stayed in the tables would be loaded again after each.
-  explicit Solves(const Tables& tables, bool without_x_nodes = false)
+  explicit Solves(const Tables& tables, bool without_x_nodes = false, int first_side = 0)
       : trunk_start_(tables.solves.trunk_start),
+        first_side_(first_side),
         is_twin_(tables.solves.is_twin.data()),
         starts_(tables.solves.above.starts.data()),
         ends_(without_x_nodes ? tables.solves.interior_ends.data() : starts_ + 1),
@@ -206,7 +208,7 @@ class Solves {
   };
 
   HWY_INLINE PendingRow start_row(int bus, const float* halfway, const Step& slack) const {
-    const Step own = Step::load(halfway, bus);
+    const Step own = bus >= first_side_ ? Step::load(halfway, bus) : Step::all({});
     return {bus >= trunk_start_ ? less(own, by_slack_[bus], slack) : own, {Single::all(0), Single::all(0)}};
   }
 
@@ -235,6 +237,7 @@ class Solves {
   }
 
   int trunk_start_;
+  int first_side_;
   const std::uint8_t* is_twin_;
   const int* starts_;
   const int* ends_;

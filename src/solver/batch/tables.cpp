@@ -34,19 +34,6 @@ double squared(double value) {
   return std::copysign(value * value, value);
 }
 
-/// The current into an end is a multiple of the voltage across, plus a leg's current. So at an end whose voltage is at
-/// most v, the flow is at most v (|multiple| |voltage across| + |leg| v). Negative if the legs leave no room.
-double most_across(const Line& line, double ratio, double threshold_pu, const State& state) {
-  const auto size = [](Complex y) { return std::sqrt(std::norm(y)); };
-  const auto at_end = [&](Node end, Complex multiple, Complex leg) {
-    const double vm = batch::highest_swell * state.vm[end];
-    return (threshold_pu / vm - size(leg) * vm) / size(multiple);
-  };
-  constexpr double rounding = 1 - 1e-6;
-  return rounding * std::min(at_end(line.from, line.y_ft, line.y_ff + ratio * line.y_ft),
-                             at_end(line.to, line.y_tf / ratio, line.y_tt + line.y_tf / ratio));
-}
-
 /// By node: how firmly an X-node holds it. That is the least admittance on its best path of a tie and stiff lines.
 std::vector<double> grips_of_x_nodes(const Network& network) {
   std::vector<const Line*> stiff;
@@ -112,14 +99,13 @@ Tables::Tables(const Schedule& schedule, const BaseSolution& solution)
   add_factors();
   add_buses();
   add_lines();
-  add_drafts();
-  add_thresholds();
   add_shares();
   add_regulators();
   add_watched_plants();
   const LinearLanes rises = rises_of(*this);
   add_voltage_bounds(rises);
   add_supports(rises);
+  sweep = SweepTables(*this);
 }
 
 void Tables::add_factors() {
@@ -145,7 +131,10 @@ void Tables::add_factors() {
 }
 
 void Tables::add_buses() {
-  arrivals.resize(bus_count, {.high_squared = unbounded});
+  arrivals.resize(node_count, {.high_squared = unbounded});
+  for (Node x_node = bus_count; x_node < node_count; ++x_node) {
+    arrivals[x_node].voltage = voltages[x_node];
+  }
   equations.resize(node_count);
   for (Node node = 0; node < bus_count; ++node) {
     if (base.network.energised[node] != 0) {
@@ -156,7 +145,7 @@ void Tables::add_buses() {
           bus.shunt, bus.load - (bus.plant.regulates ? bus.plant.scheduled.real() : bus.plant.scheduled)};
       if (bus.current != 0.0) {
         currents.resize(node_count);
-        currents[evaluation.equation_of[node]] = {bus.current, std::complex<float>(bus.current * base.state.vm[node])};
+        currents[evaluation.equation_of[node]] = bus.current;
       }
     }
   }
@@ -201,86 +190,12 @@ void Tables::add_lines() {
     if (const Line& line = base.network.lines[index]; line.live) {
       equations[evaluation.equation_of[line.from]].admittance += line.y_ff;
       equations[evaluation.equation_of[line.to]].admittance += line.y_tt;
-      if (const auto& entries = evaluation.places[index].mutuals) {
+      if (const auto& entries = evaluation.entries[index]) {
         mutuals[entries->from_by_to] += line.y_ft;
         mutuals[entries->to_by_from] += line.y_tf;
       }
     }
   }
-}
-
-void Tables::add_drafts() {
-  inverse_magnitudes.resize(bus_count);
-  std::ranges::transform(arrivals, inverse_magnitudes.begin(), &Arrival::inverse_magnitude);
-  draft_mutuals.resize(mutuals.size());
-  std::vector<Complex> sums(node_count);
-  const auto add_mutual = [&](int entry, Node near, Node far) {
-    draft_mutuals[entry] = {std::complex<float>(turned(mutuals[entry], near, far)), evaluation.seat_of(far)};
-  };
-  for (std::size_t index = 0; index < base.network.lines.size(); ++index) {
-    const Line& line = base.network.lines[index];
-    if (const auto& entries = evaluation.places[index].mutuals) {
-      add_mutual(entries->from_by_to, line.from, line.to);
-      add_mutual(entries->to_by_from, line.to, line.from);
-    }
-    if (line.live) {
-      sums[line.from] += turned(line.y_ft, line.from, line.to);
-      sums[line.to] += turned(line.y_tf, line.to, line.from);
-    }
-  }
-  draft_equations.resize(node_count);
-  for (Node node = 0; node < node_count; ++node) {
-    const Equation& equation = equations[evaluation.equation_of[node]];
-    const Complex power = std::conj(sums[node] + turned(equation.admittance, node, node));
-    draft_equations[evaluation.equation_of[node]] = {std::complex<float>(power),
-                                                     std::complex<float>(power + equation.load)};
-    largest_admittance_pu = std::max(largest_admittance_pu, std::norm(equation.admittance));
-  }
-  largest_admittance_pu = std::sqrt(largest_admittance_pu);
-}
-
-Tables::LoadedLine Tables::loaded_line(int index) const {
-  const Line& line = base.network.lines[index];
-  const double judged = line.to < bus_count ? 1 : 0;
-  return {evaluation.seat_of(line.from),
-          evaluation.seat_of(line.to),
-          index,
-          line.y_ff,
-          line.y_ft,
-          judged * line.y_tf,
-          judged * line.y_tt,
-          squared(base.thresholds.flow_pu[index]),
-          limits_on(base.thresholds.ends, index)};
-}
-
-void Tables::add_thresholds() {
-  std::vector<std::pair<int, CalmLine>> calm;
-  std::vector<std::pair<int, LoadedLine>> loaded;
-  calm.reserve(base.network.lines.size());
-  for (int index = 0; index < std::ssize(base.network.lines); ++index) {
-    const Line& line = base.network.lines[index];
-    // `most_across` bounds the current by this over the highest voltage, and so the active power too.
-    double threshold_pu = base.thresholds.flow_pu[index];
-    for (const EndLimit& limit : limits_on(base.thresholds.ends, index)) {
-      const double vm = batch::highest_swell * base.state.vm[limit.gauge.node(base.network)];
-      threshold_pu = std::min(threshold_pu, limit.threshold_pu * (limit.gauge.unit == grid::FlowUnit::ampere ? vm : 1));
-    }
-    if (!line.live || std::isinf(threshold_pu)) {
-      continue;
-    }
-    const int stage = evaluation.places[index].stage;
-    const double ratio = std::sqrt(std::sqrt(std::norm(line.y_ff) / std::norm(line.y_tt)));
-    const double most_squared = squared(most_across(line, ratio, threshold_pu, base.state));
-    const Complex across = voltages[solves.position_of[line.to]] - ratio * voltages[solves.position_of[line.from]];
-    constexpr double calm_share = 0.9;
-    if (std::norm(across) < calm_share * most_squared) {
-      calm.push_back({stage, {evaluation.seat_of(line.from), evaluation.seat_of(line.to), index, ratio, most_squared}});
-    } else {
-      loaded.emplace_back(stage, loaded_line(index));
-    }
-  }
-  calm_lines = by_row(static_cast<int>(evaluation.stages.size()), calm);
-  loaded_lines = by_row(static_cast<int>(evaluation.stages.size()), loaded);
 }
 
 void Tables::add_shares() {
@@ -290,7 +205,7 @@ void Tables::add_shares() {
       sharing.push_back({evaluation.equation_of[unit.bus], {unit.weight, -unit.room_down, unit.room_up}});
     }
   }
-  shares = by_row(bus_count, sharing);
+  shares = by_row(node_count, sharing);
 }
 
 void Tables::add_regulators() {
@@ -389,7 +304,8 @@ void Tables::add_regulator(int position, std::span<const LineEnd> lines, double 
   const double vm = plant.group < 0 ? base.state.vm[bus] : groups.outputs.measured_vm(plant.group);
   Regulator regulator{bus, position, base.state.modes[bus], stiffness, plant.set_point};
   regulator.base_vm = static_cast<float>(vm);
-  regulator.base_above_set_point = static_cast<float>(vm - plant.set_point);
+  regulator.is_group = plant.group >= 0;
+  regulator.set_growth = (plant.set_point - vm) * (plant.set_point + vm) / (vm * vm);
   regulator.base_q =
       plant.group < 0 ? add_own_output(regulator, self_admittance, lines) : add_group_output(regulator, plant.group);
   if (regulator.mode == Mode::holding) {

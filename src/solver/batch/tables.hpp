@@ -11,6 +11,7 @@
 #include "solver/batch/constants.hpp"
 #include "solver/batch/group_tables.hpp"
 #include "solver/batch/schedule.hpp"
+#include "solver/batch/sweep_tables.hpp"
 
 namespace tieline::solver {
 
@@ -36,42 +37,6 @@ struct Tables {
     Complex load;        ///< Less scheduled generation, of which a regulating plant has only P.
   };
 
-  struct CurrentLoad {
-    Complex at_one_pu;
-    std::complex<float> at_base;
-  };
-
-  /// For these two, see draft-inl.hpp.
-  struct DraftEquation {
-    std::complex<float> base_power;    ///< S0.
-    std::complex<float> base_balance;  ///< That plus the equation's `load`.
-  };
-
-  struct DraftMutual {
-    std::complex<float> value;  ///< K.
-    int seat = 0;
-  };
-
-  /// A line that is well within its threshold. So it stays, at any voltages that the lanes accept, while the square of
-  /// the voltage across it is below `most_squared`: the to end's, less `ratio` times the from end's.
-  struct CalmLine {
-    int from_seat = 0;
-    int to_seat = 0;
-    int line = 0;
-    double ratio = 1;
-    double most_squared = 0;
-  };
-
-  /// Any other line that has a threshold. A half tie is judged at its bus alone, so `y_tf` and `y_tt` are zero.
-  struct LoadedLine {
-    int from_seat = 0;
-    int to_seat = 0;
-    int line = 0;
-    Complex y_ff, y_ft, y_tf, y_tt;
-    double threshold_squared = 0;
-    std::span<const EndLimit> end_limits;
-  };
-
   struct Share {
     double weight = 0;
     double lowest = 0;
@@ -95,7 +60,8 @@ struct Tables {
     double base_q = 0;  ///< Reactive power counts from here: the limit it is at, or else its base value.
     double base_output = 0;
     float base_vm = 0;
-    float base_above_set_point = 0;
+    bool is_group = false;
+    double set_growth = 0;  ///< The g of sweep_tables.hpp at which it is at its setpoint.
     double support = 0;  ///< Its share of the reactive power with which the area's plants resist a rise of the X-nodes.
   };
 
@@ -111,11 +77,6 @@ struct Tables {
     return plant >= 0 && regulators[plant].mode == Mode::holding ? static_cast<float>(1 / regulators[plant].stiffness)
                                                                  : 1;
   }
-  /// An admittance between two nodes, as a draft takes it.
-  [[nodiscard]] Complex turned(Complex admittance, Node near, Node far) const {
-    return std::conj(terminal(near).voltage) * admittance * terminal(far).voltage;
-  }
-  [[nodiscard]] LoadedLine loaded_line(int index) const;
 
   const BaseSolution& base;
   const SolveOrder& solves;
@@ -138,15 +99,9 @@ struct Tables {
   std::vector<double> lowest_vm;   ///< By bus. Below it, the root could be the low one.
   std::vector<int> weak_arrivals;  ///< The buses that are near their noses.
   std::vector<Equation> equations;
-  std::vector<CurrentLoad> currents;      ///< By equation. Empty if no bus has any.
-  std::vector<Complex> mutuals;           ///< Beside the entries of the order's `neighbours`.
-  std::vector<float> inverse_magnitudes;  ///< By arrival.
-  std::vector<DraftEquation> draft_equations;
-  std::vector<DraftMutual> draft_mutuals;
-  double largest_admittance_pu = 0;  ///< On the diagonal.
-  Rows<Share> shares;                ///< By equation.
-  Rows<CalmLine> calm_lines;         ///< By stage, as are the next.
-  Rows<LoadedLine> loaded_lines;
+  std::vector<Complex> currents;  ///< By equation, at one pu. Empty if no bus has any.
+  std::vector<Complex> mutuals;   ///< Beside the entries of the order's `neighbours`.
+  Rows<Share> shares;             ///< By equation.
 
   std::vector<Regulator> regulators;  ///< In the order of their stations.
   int holding_count = 0;
@@ -155,6 +110,8 @@ struct Tables {
   Rows<Sensitivity> outputs;        ///< By regulator: how its output follows a step.
   std::vector<float> lowest;        ///< Bounds on the outputs, padded to whole vectors.
   std::vector<float> highest;
+
+  SweepTables sweep;
 
  private:
   struct LineEnd {
@@ -165,8 +122,6 @@ struct Tables {
   void add_factors();
   void add_buses();
   void add_lines();
-  void add_drafts();
-  void add_thresholds();
   void add_shares();
   void add_regulators();
   void add_watched_plants();
