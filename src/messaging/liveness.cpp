@@ -15,6 +15,9 @@ constexpr Duration scheduling_allowance = Strain::least_allowance;
 /// Where many replicas share a machine, scheduling takes longer for each thread that queues for a core. Taking them for
 /// silent would double their work, and watching them closely would take the cores that they wait for.
 constexpr Duration allowance_per_load = 30ms;
+/// Replicas that are all near share machines or hubs. With this, all of them together tick, probe and retry at a fixed
+/// rate.
+constexpr Duration allowance_per_near_peer = 1ms;
 constexpr Duration most_allowance = 400ms;
 constexpr Duration first_patience = 250ms;
 constexpr Duration most_patience = 2s;
@@ -70,7 +73,9 @@ Duration Liveness::patience(CenterId center) const {
   const Duration usual = round_trip.samples == 0 ? std::max(first_patience, least_patience())
                                                  : least_patience() + round_trip.mean + 4 * round_trip.spread;
   const bool lossy = context_.runtime.now() < lossy_until_ && round_trip.least >= wide_area_round_trip;
-  return std::min(std::max(usual, lossy ? with_retransmission(round_trip) : Duration()), most_patience);
+  // In a crowd the probe and its reply each wait for a core at a hub too.
+  const Duration most = is_crowded() ? std::max(most_patience, context_.deadline / 8) : most_patience;
+  return std::min(std::max(usual, lossy ? with_retransmission(round_trip) : Duration()), most);
 }
 
 Duration Liveness::longest_round_trip() const {
@@ -221,9 +226,17 @@ void Liveness::watch_at_once(ReplicaId replica, Duration recently) {
   }
 }
 
+// Among hundreds, a pass at the probes' rate would end too late. So it is made at once, and no more often than that
+// rate allows.
 void Liveness::watch_all(Duration recently) {
+  const bool are_many = ledger::crowd_of(peers_.size()) > 1;
+  const Duration gap = std::ssize(peers_) * strain_.allowance() / ProbeQueue::probes_per_allowance;
+  if (are_many && context_.runtime.now() - gap < all_watched_at_) {
+    return;
+  }
+  all_watched_at_ = context_.runtime.now();
   for (const auto& [replica, peer] : peers_) {
-    watch(replica, recently);
+    are_many ? watch_at_once(replica, recently) : watch(replica, recently);
   }
 }
 
@@ -426,6 +439,7 @@ void Liveness::follow_routes() {
 void Liveness::tick(Duration stalled, bool interrupted) {
   follow_routes();
   load_ += ((context_.peers.reaches_far() ? 0 : context_.runtime.load()) - load_) / 4;
+  strain_.set_floor(context_.peers.reaches_far() ? Duration() : std::ssize(peers_) * allowance_per_near_peer);
   strain_.tick(context_.runtime.now(), stalled, interrupted);
   strain_.allow_for(context_.peers.backlog());  // A probe that has yet to leave cannot be answered.
   review_sluggishness();
@@ -453,7 +467,7 @@ void Liveness::tick(Duration stalled, bool interrupted) {
         return !loss.vouched && context_.runtime.now() - loss.since < most_patience;
       })) {
     for (const ReplicaId sibling : outbox_.siblings()) {
-      watch(sibling, {});
+      watch(sibling, is_crowded() ? least_patience() : Duration());
     }
   }
 }
@@ -461,6 +475,7 @@ void Liveness::tick(Duration stalled, bool interrupted) {
 void Liveness::rest() {
   load_ = 0;
   queued_probes_.clear();
+  all_watched_at_ = Instant::min();
   for (auto& [replica, peer] : peers_) {
     peer.waiting_since.reset();
     peer.following.clear();

@@ -122,6 +122,7 @@ class Liveness {
   /// False if it was already.
   bool mark_silent(ReplicaId replica);
   [[nodiscard]] Duration least_patience() const;
+  [[nodiscard]] bool is_crowded() const { return strain_.floor() > Strain::least_allowance; }
   [[nodiscard]] bool measures_the_link(ReplicaId replica, Instant sent_at) const;
   [[nodiscard]] bool lost(const Center& center) const;
   /// For a sibling that has lost that center: whether it has just been heard here. Probes it for the next time.
@@ -154,6 +155,7 @@ class Liveness {
   std::map<CenterId, Loss> lost_;
   bool isolated_ = false;
   bool sluggish_ = false;
+  Instant all_watched_at_ = Instant::min();
   Instant may_announce_at_ = Instant::min();
 };
 

@@ -40,8 +40,12 @@ void Strain::note_late_replica(Instant now, Duration delay) {
   }
 }
 
+void Strain::set_floor(Duration floor) {
+  floor_ = std::clamp(floor, least_allowance, most_allowance_);
+}
+
 void Strain::tick(Instant now, Duration stalled, bool interrupted) {
-  allowance_ = std::max(least_allowance, allowance_ - allowance_ / ticks_to_fade);
+  allowance_ = std::max(floor_, allowance_ - allowance_ / ticks_to_fade);
   if (stalled > Duration::zero()) {
     note_late_replica(now, stalled);
   }

@@ -26,6 +26,9 @@ class Strain {
   /// Most of them are, and not because it had much to do.
   [[nodiscard]] bool runs_in_fits() const { return runs_in_fits_; }
 
+  /// The allowance fades no further than this.
+  void set_floor(Duration floor);
+  [[nodiscard]] Duration floor() const { return floor_; }
   /// `stalled` is how late the tick is, if that is much. `interrupted` says that nothing else ran meanwhile either.
   void tick(Instant now, Duration stalled, bool interrupted);
   /// A reply came so late that it nearly or wholly used up the patience: from a replica that may have been paused,
@@ -37,6 +40,7 @@ class Strain {
 
  private:
   Duration most_allowance_;
+  Duration floor_ = least_allowance;
   Duration allowance_ = least_allowance;
   /// When the first delay of the latest spell ended. All that began before then belong to that spell.
   Instant spell_seen_at_ = Instant::min();

@@ -150,6 +150,33 @@ TEST(Suspicion, OfMostCentersBringsNoMoreProbesThanTheFixedRate) {
             ProbeQueue::burst + ProbeQueue::probes_per_allowance * (span / Strain::least_allowance) + of_the_combiner);
 }
 
+TEST(Crowding, MoreReplicasOnOneMachineDoNotRetryMoreOften) {
+  const auto retries_among = [](int centers) {
+    Federation federation(1, {.centers = centers, .buses = 20 * centers, .ties_per_center = 2, .deadline = 30s});
+    int retries = 0;
+    federation.peers().drop_if([&](ReplicaId, ReplicaId, const auto& envelope) {
+      retries += envelope.round().has_want_announcement() ? 1 : 0;
+      return false;
+    });
+    federation.submit_rival(1, CenterId{1}, federation.inputs().readings(CenterId{1}, 1));
+    federation.world().run_for(4s);
+    return retries;
+  };
+  const int among_few = retries_among(27);
+  EXPECT_GT(among_few, 0);
+  EXPECT_LE(retries_among(54), 1.25 * among_few);
+}
+
+TEST(Crowding, ACenterThatOnlyTheCombinerWaitsForIsStillNamedAsMissing) {
+  constexpr int centers = 70;
+  Federation federation(1, {.centers = centers, .buses = 20 * centers, .ties_per_center = 2, .deadline = 10s});
+  federation.on_first(base_case.match(), [&](ReplicaId, ReplicaId, const auto&) {
+    federation.each_replica_of(CenterId{centers}, &simulation::Machine::pause);
+  });
+  federation.submit_everywhere(1);
+  EXPECT_THAT(federation.outcome(1).incomplete().missing_centers(), ::testing::ElementsAre(centers));
+}
+
 TEST(Suspicion, OfOneCenterSetsNobodyProbingAllOthers) {
   Federation federation(1, {.centers = 14, .buses = 280, .outages = 70, .ties_per_center = 2});
   spread_out(federation);
