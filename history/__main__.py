@@ -34,6 +34,7 @@ def _options() -> argparse.Namespace:
     run.add_argument("--synth", default=SMALL_STUDY, help="options of `tieline synth`; '' for Tidewater size")
     run.add_argument("--study", type=_path, help="a study to use in place of a synthetic one")
     run.add_argument("--replicas", type=int, choices=(3, 5), default=3)
+    run.add_argument("--hubs", help="as for `tieline split`")
     run.add_argument("--deadline", type=float, default=6)
     run.add_argument("--round-trip", type=float, default=0, help="between any two replicas, in milliseconds")
     run.add_argument("--grace", type=float, help="the replicas' grace_s; by default their own")
@@ -83,8 +84,9 @@ def _record(options: argparse.Namespace) -> None:
 def _run(options: argparse.Namespace) -> None:
     options.folder.mkdir(parents=True)
     hosts = options.folder / "hosts"
-    hosts.write_text("".join(f"{machines.address(index)}\n" for index in range(256)))
+    hosts.write_text("".join(f"{address}\n" for address in machines.ADDRESSES))
     split = ["--replicas", options.replicas, "--deadline", options.deadline, "--hosts", hosts]
+    split += ["--hubs", options.hubs] if options.hubs else []
     steps = [["split", options.study, options.federation, *split]]
     if options.study == options.folder / "study":
         steps.insert(0, ["synth", options.study, "--seed", options.seed, *shlex.split(options.synth)])

@@ -37,8 +37,12 @@ def _run(*words: object, text: str | None = None) -> None:
     subprocess.run([str(word) for word in words], input=text, text=True, check=True)
 
 
-def address(index: int) -> str:
-    return f"{SUBNET}.{index}.2"
+def address(index: int, end: int = 2) -> str:
+    """Each machine's link is a subnet of four addresses, and the router is at end 1."""
+    return f"{SUBNET}.{index % 256}.{index // 256 * 4 + end}"
+
+
+ADDRESSES = [address(index) for index in range(512)]
 
 
 def build_network(count: int) -> None:
@@ -47,10 +51,10 @@ def build_network(count: int) -> None:
     Path("/proc/sys/net/ipv4/ip_forward").write_text("1")
     _run("nft", "-f", "-", text=ROUTER_RULES)
     for index in range(count):
-        router, name = f"{SUBNET}.{index}.1", f"m{index}"
-        here = f"netns add {name}\nlink add {name} up type veth peer eth0 netns {name}\naddr add {router}/24 dev {name}"
+        router, name = address(index, 1), f"m{index}"
+        here = f"netns add {name}\nlink add {name} up type veth peer eth0 netns {name}\naddr add {router}/30 dev {name}"
         there = (
-            f"link set lo up\nlink set eth0 up\naddr add {address(index)}/24 dev eth0\nroute add default via {router}"
+            f"link set lo up\nlink set eth0 up\naddr add {address(index)}/30 dev eth0\nroute add default via {router}"
         )
         _run("ip", "-batch", "-", text=here)
         _run("nsenter", f"--net=/run/netns/{name}", "ip", "-batch", "-", text=there)
@@ -84,7 +88,7 @@ class Machine:
         self.program, self.federation, self.node, self.can_fill = program, federation, node, can_fill
         folder = federation / "centers" / node.center
         settings = self.settings = folder / f"replica-{node.replica}.toml"
-        self.index = int(re.findall(rf"{SUBNET}\.(\d+)\.2", settings.read_text())[0])
+        self.index = ADDRESSES.index(re.findall(rf"{SUBNET}\.\d+\.\d+", settings.read_text())[0])
         self.disk = folder / f"disk-{node.replica}"
         self.data, self.backup = self.disk / "data", self.disk / "backup"
         self.disk.mkdir()
