@@ -97,7 +97,9 @@ void run_federate(const FederateOptions& options) {
     throw InputError(fmt::format("{} exists, and is not replaced", options.out->string()));
   }
   node::FederationConfig next;
+  std::map<CenterId, std::size_t> ties;
   for (const PublicCard& card : cards) {
+    ties[card.center.id] = card.ties.size() + card.boundaries.size();
     next.membership.centers.push_back(card.center);
     next.cards[card.center.id] = card.card;
   }
@@ -117,6 +119,7 @@ void run_federate(const FederateOptions& options) {
   next.membership.boundaries =
       review_ties(cards, present ? present->membership.boundaries : std::vector<Boundary>()).boundaries;
   next.settings = options.settings.applied_to(next.settings);
+  next.hubs = options.settings.hubs(next.membership, present ? present->hubs : node::default_hubs(ties));
   next = node::parse_federation(node::charter_text(next), "the merged cards");
   if (present) {
     fmt::print("  {}\n", fmt::join(node::move_to(*present, next).changes, "\n  "));

@@ -3,7 +3,10 @@
 #include <absl/strings/numbers.h>
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <chrono>
+
+#include "base/check.hpp"
 
 namespace tieline::cli {
 
@@ -76,7 +79,24 @@ CLI::App& SettingsOptions::declare(CLI::App& command) {
       ->check(seconds_from(0.1));
   group.add_option("--cycle", cycle_s_, "Seconds that one snapshot's measurement times may be apart. Default: 30")
       ->check(seconds_from(0.001));
+  CLI::Option* hubs = group.add_option("--hubs", hubs_,
+                                       "The centers that pass messages on among the others, with commas between. "
+                                       "Default for a new federation of over 64: the three with the most ties");
+  hubs->delimiter(',')->allow_extra_args(false);
+  group.add_flag("--no-hubs", no_hubs_, "Every replica connects with every other")->excludes(hubs);
   return group;
+}
+
+std::vector<CenterId> SettingsOptions::hubs(const Membership& membership, std::vector<CenterId> by_default) const {
+  std::vector<CenterId> named;
+  for (const std::string& name : hubs_) {
+    const auto center = std::ranges::find(membership.centers, name, &Center::name);
+    if (center == membership.centers.end() || std::ranges::count(named, center->id) > 0) {
+      throw InputError(fmt::format("--hubs: '{}' is no center, or is named twice", name));
+    }
+    named.push_back(center->id);
+  }
+  return named.empty() && !no_hubs_ ? std::move(by_default) : std::move(named);
 }
 
 Settings SettingsOptions::applied_to(Settings settings) const {

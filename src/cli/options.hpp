@@ -6,6 +6,7 @@
 #include <cstdint>
 #include <optional>
 #include <string>
+#include <vector>
 
 #include "base/federation.hpp"
 
@@ -32,6 +33,8 @@ class SettingsOptions {
   /// Only those that decide which of a unit's limits are in use.
   CLI::App& declare_physics(CLI::App& command);
   [[nodiscard]] Settings applied_to(Settings settings) const;
+  /// Throws InputError for one that is no member.
+  [[nodiscard]] std::vector<CenterId> hubs(const Membership& membership, std::vector<CenterId> by_default) const;
 
  private:
   std::optional<std::string> slack_;
@@ -39,6 +42,8 @@ class SettingsOptions {
   std::optional<bool> settles_;
   std::optional<double> deadline_s_;
   std::optional<double> cycle_s_;
+  std::vector<std::string> hubs_;
+  bool no_hubs_ = false;
 };
 
 }  // namespace tieline::cli

@@ -5,6 +5,7 @@
 
 #include <cstdlib>
 #include <filesystem>
+#include <functional>
 #include <map>
 #include <memory>
 #include <optional>
@@ -13,6 +14,7 @@
 #include "base/check.hpp"
 #include "base/file_batch.hpp"
 #include "base/files.hpp"
+#include "base/in_parallel.hpp"
 #include "cli/commands.hpp"
 #include "cli/options.hpp"
 #include "cli/user_tables.hpp"
@@ -116,36 +118,58 @@ grid::Study load_study(const SplitOptions& options) {
 
 void provision(const fs::path& folder, const grid::Grid& whole, const Models& models, const SplitOptions& options) {
   Membership membership;
+  std::map<CenterId, std::size_t> ties;
   for (const auto& [center, model] : models) {
+    ties[center] = model.grid.ties.size();
     membership.centers.push_back({center, center_name(center), options.replicas});
   }
   node::provision_federation(
       folder, membership, options.settings.applied_to({.precedence = grid::precedence_of(whole)}),
-      {options.base_port, options.hosts ? node::read_hosts(*options.hosts) : std::vector<std::string>()});
+      {options.base_port, options.hosts ? node::read_hosts(*options.hosts) : std::vector<std::string>()},
+      options.settings.hubs(membership, node::default_hubs(ties)));
+}
+
+struct CenterFile {
+  fs::path name;  ///< In the center's folder.
+  std::string text;
+};
+
+void write_at_each_center(const fs::path& folder, const Models& models, FileBatch& files,
+                          const std::function<CenterFile(CenterId, const grid::Model&)>& make) {
+  const std::vector<CenterFile> made = in_parallel(models.size(), [&](std::size_t index) {
+    return std::apply(make, *std::next(models.begin(), static_cast<std::ptrdiff_t>(index)));
+  });
+  for (auto file = made.begin(); const auto& [center, model] : models) {
+    files.write(node::center_folder(folder, center_name(center)) / file->name, file->text);
+    ++file;
+  }
 }
 
 void write_models(const fs::path& folder, const Models& models) {
   for (const auto& [center, model] : models) {
-    const fs::path home = node::center_folder(folder, center_name(center));
-    if (model.grid.equipment) {
-      write_file(home / "model.csv", grid::write_named_text(model.grid));
-    } else {
-      write_file(home / "model.m",
-                 grid::write_matpower(model.grid, "The private model of " + center_name(center) + "."));
-    }
-    write_file(home / "contingencies.csv", grid::write_outages(model.outages, model.grid));
-    create_synced_folders(home / "snapshots");
+    create_synced_folders(node::center_folder(folder, center_name(center)) / "snapshots");
   }
+  FileBatch files;
+  write_at_each_center(folder, models, files, [](CenterId center, const grid::Model& model) -> CenterFile {
+    if (model.grid.equipment) {
+      return {"model.csv", grid::write_named_text(model.grid)};
+    }
+    return {"model.m", grid::write_matpower(model.grid, "The private model of " + center_name(center) + ".")};
+  });
+  write_at_each_center(folder, models, files, [](CenterId, const grid::Model& model) {
+    return CenterFile{"contingencies.csv", grid::write_outages(model.outages, model.grid)};
+  });
+  files.finish();
 }
 
 void write_snapshots(const fs::path& folder, const grid::Study& study, const Models& models) {
   FileBatch files;
   const auto write = [&](SnapshotId id, const grid::Snapshot& snapshot) {
-    for (const auto& [center, model] : models) {
-      files.write(node::center_folder(folder, center_name(center)) / "snapshots" / fmt::format("{}.csv", raw(id)),
-                  grid::write_snapshot(grid::split_snapshot(study.grid, snapshot, model.grid), model.grid,
-                                       grid::Coverage::whole));
-    }
+    write_at_each_center(folder, models, files, [&](CenterId, const grid::Model& model) {
+      return CenterFile{fmt::format("snapshots/{}.csv", raw(id)),
+                        grid::write_snapshot(grid::split_snapshot(study.grid, snapshot, model.grid), model.grid,
+                                             grid::Coverage::whole)};
+    });
   };
   if (study.snapshots.empty()) {
     fmt::print("The study has no snapshots, so snapshot 1 states the case's own values.\n");

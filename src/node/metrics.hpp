@@ -37,12 +37,14 @@ class Metrics {
   prometheus::Counter& federation_sent_bytes;
   prometheus::Counter& federation_sent_messages;
   prometheus::Counter& center_sent_bytes;
+  prometheus::Counter& relayed_messages;
   prometheus::Counter& dropped_messages;
   prometheus::Counter& refused_peers;
   prometheus::Counter& failed_peer_handshakes;
   prometheus::Counter& failed_client_handshakes;
   prometheus::Gauge& clock_offset_s;
   prometheus::Gauge& connected_peers;
+  prometheus::Gauge& peer_connections;
   prometheus::Gauge& ready;
   prometheus::Gauge& other_histories;
   prometheus::Gauge& lost_solutions;

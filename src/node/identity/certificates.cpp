@@ -10,6 +10,7 @@
 #include <algorithm>
 #include <array>
 #include <boost/asio/ip/address.hpp>
+#include <charconv>
 #include <ctime>
 #include <map>
 #include <memory>
@@ -178,6 +179,17 @@ std::string common_name(const X509& certificate) {
   return name.data();
 }
 
+std::optional<ReplicaId> replica_named_in(const X509& certificate) {
+  const std::string name = common_name(certificate);
+  const auto number_after = [&name](std::size_t dash) {
+    std::uint32_t number = 0;
+    std::from_chars(name.data() + (dash + 1), name.data() + name.size(), number);
+    return number;
+  };
+  const ReplicaId replica{CenterId{number_after(name.rfind('-'))}, number_after(name.find('-'))};
+  return name == certificate_name(replica) ? std::optional(replica) : std::nullopt;
+}
+
 bool is_later(const X509& certificate, const X509& other) {
   return ASN1_TIME_compare(X509_get0_notBefore(&certificate), X509_get0_notBefore(&other)) > 0;
 }
@@ -228,9 +240,8 @@ std::optional<Certified> identify(const FederationConfig& federation, std::strin
   if (!from) {
     return std::nullopt;
   }
-  const std::vector<ReplicaId> replicas = federation.membership.replicas();
-  const auto named = std::ranges::find(replicas, common_name(*certificate), certificate_name);
-  if (named == replicas.end()) {
+  const std::optional<ReplicaId> named = replica_named_in(*certificate);
+  if (!named || !federation.membership.has(*named)) {
     return std::nullopt;
   }
   Recency recency{.valid_from = *from};
@@ -241,6 +252,11 @@ std::optional<Certified> identify(const FederationConfig& federation, std::strin
     --recency.authority;
   }
   return std::nullopt;
+}
+
+std::optional<ReplicaId> replica_claimed_by(std::string_view certificate_pem) {
+  const Certificate certificate = read_without_key(reading(certificate_pem));
+  return certificate ? replica_named_in(*certificate) : std::nullopt;
 }
 
 bool claims_former_center(const Membership& membership, std::string_view certificate_pem) {

@@ -49,6 +49,9 @@ struct Certified {
 /// TLS alone accepts the signature of any member's authority.
 std::optional<Certified> identify(const FederationConfig& federation, std::string_view certificate_pem);
 
+/// The replica that a certificate names, whoever has signed it.
+std::optional<ReplicaId> replica_claimed_by(std::string_view certificate_pem);
+
 /// Whether a certificate claims to be of a center that has left. No charter has the authority to check that with.
 bool claims_former_center(const Membership& membership, std::string_view certificate_pem);
 

@@ -14,7 +14,8 @@ namespace tieline::node {
 
 KnownCertificates::KnownCertificates(const NodeConfig& config) : config_(config) {
   for (const std::string& pem : certificates_in(read_file_if_there(peers_file(config_.keys_dir, config_.self.index)))) {
-    note(pem);
+    const auto named = config_.federation.hubs.empty() ? std::nullopt : replica_claimed_by(pem);
+    named ? note_unchecked(*named, pem) : void(note(pem));
   }
   unsaved_ = false;
   note(config_.certificate_pem);
@@ -36,6 +37,9 @@ std::optional<KnownCertificates::Standing> KnownCertificates::note(const std::st
     return std::nullopt;
   }
   const ReplicaId replica = certified->replica;
+  if (const auto earlier = unchecked_.extract(replica); earlier && earlier.mapped() != certified->pem) {
+    note(earlier.mapped());
+  }
   const auto before = newest_.find(replica);
   const bool renewed = before != newest_.end();
   if (renewed && certified->recency <= before->second.recency) {
@@ -53,6 +57,19 @@ std::optional<KnownCertificates::Standing> KnownCertificates::note(const std::st
     changed(replica);
   }
   return Standing{replica};
+}
+
+void KnownCertificates::note_unchecked(ReplicaId replica, const std::string& certificate_pem) {
+  constexpr std::size_t longest_bytes = 4096;
+  if (config_.federation.membership.has(replica) && replica.center != config_.self.center &&
+      !newest_.contains(replica) && certificate_pem.size() <= longest_bytes) {
+    const auto [held, is_new] = unchecked_.try_emplace(replica, certificate_pem);
+    unsaved_ = unsaved_ || is_new;
+    if (held->second == certificate_pem) {
+      return;
+    }
+  }
+  note(certificate_pem);
 }
 
 bool KnownCertificates::retire_absent(const std::function<bool(ReplicaId)>& is_absent) {
@@ -108,6 +125,9 @@ void KnownCertificates::save() {
   for (const auto& [replica, known] : newest_) {
     text += known.pem;
   }
+  for (const auto& [replica, pem] : unchecked_) {  // Last, since a reader stops at one that is garbled.
+    text += pem;
+  }
   try {
     replace_file(peers_file(config_.keys_dir, config_.self.index), text);
     unsaved_ = false;
@@ -126,7 +146,20 @@ std::vector<std::string> KnownCertificates::of(const std::function<bool(ReplicaI
       found.push_back(known.pem);
     }
   }
+  for (const auto& [replica, pem] : unchecked_) {
+    if (wanted(replica)) {
+      found.push_back(pem);
+    }
+  }
   return found;
+}
+
+std::optional<std::string> KnownCertificates::of(ReplicaId replica) const {
+  if (const auto known = newest_.find(replica); known != newest_.end()) {
+    return known->second.pem;
+  }
+  const auto held = unchecked_.find(replica);
+  return held == unchecked_.end() ? std::nullopt : std::optional(held->second);
 }
 
 void KnownCertificates::require_valid_under(const FederationConfig& next) const {

@@ -27,6 +27,9 @@ class KnownCertificates {
 
   /// Nothing unless the authority of the named replica's own center signed it, and its time has begun.
   std::optional<Standing> note(const std::string& certificate_pem);
+  /// For one that is said to be that replica's. To check it takes a third of a millisecond, which can wait until
+  /// another certificate of that replica turns up, since only then can it retire any.
+  void note_unchecked(ReplicaId replica, const std::string& certificate_pem);
   /// Also takes the members' authorities in a charter that this center has approved. If it is away when that is
   /// adopted, all who could tell it so may have certificates from those by its return.
   void trust(const FederationConfig& approved) { approved_.push_back(approved); }
@@ -49,6 +52,7 @@ class KnownCertificates {
   void save();
 
   [[nodiscard]] std::vector<std::string> of(const std::function<bool(ReplicaId)>& wanted) const;
+  [[nodiscard]] std::optional<std::string> of(ReplicaId replica) const;
   /// Throws InputError if one of this center's replicas that stay would be refused under `next`.
   void require_valid_under(const FederationConfig& next) const;
   [[nodiscard]] std::vector<std::string> warnings() const;
@@ -62,6 +66,7 @@ class KnownCertificates {
   const NodeConfig& config_;
   std::vector<FederationConfig> approved_;
   std::map<ReplicaId, Known> newest_;
+  std::map<ReplicaId, std::string> unchecked_;  ///< Only of replicas that `newest_` lacks.
   std::vector<std::function<void(ReplicaId)>> subscribers_;
   std::map<ReplicaId, std::chrono::steady_clock::time_point> last_heard_;
   bool all_vouched_for_ = false;

@@ -12,6 +12,7 @@
 
 #include "base/check.hpp"
 #include "base/file.hpp"
+#include "base/in_parallel.hpp"
 #include "node/identity/certificates.hpp"
 #include "node/replace_file.hpp"
 #include "node/settings/charter.hpp"
@@ -247,14 +248,19 @@ void write_federation(const fs::path& file, const FederationConfig& federation) 
 }
 
 FederationConfig provision_federation(const fs::path& folder, const Membership& membership, const Settings& settings,
-                                      const Placement& placement) {
-  const std::vector<Place> places = place_replicas(membership.replicas().size(), placement);
-  std::span<const Place> remaining = places;
-  FederationConfig federation{.membership = membership, .settings = settings};
-  for (const Center& center : membership.centers) {
-    federation.cards[center.id] = provision_center(center_folder(folder, center.name), center,
-                                                   remaining.first(center.replicas), federation_file("../.."));
-    remaining = remaining.subspan(center.replicas);
+                                      const Placement& placement, std::vector<CenterId> hubs) {
+  const std::vector<ReplicaId> replicas = membership.replicas();
+  const std::vector<Place> places = place_replicas(replicas.size(), placement);
+  create_synced_folders(center_folder(folder, "").parent_path());
+  const std::vector<Card> cards = in_parallel(membership.centers.size(), [&](std::size_t index) {
+    const Center& center = membership.centers[index];
+    const auto first = std::ranges::lower_bound(replicas, ReplicaId{center.id, 0}) - replicas.begin();
+    return provision_center(center_folder(folder, center.name), center,
+                            std::span(places).subspan(first, center.replicas), federation_file("../.."));
+  });
+  FederationConfig federation{.membership = membership, .settings = settings, .hubs = std::move(hubs)};
+  for (std::size_t index = 0; index < cards.size(); ++index) {
+    federation.cards[membership.centers[index].id] = cards[index];
   }
   write_federation(federation_file(folder), federation);
   return federation;

@@ -73,6 +73,7 @@ void write_federation(const std::filesystem::path& file, const FederationConfig&
 
 /// All of the above for a study, where one hand holds every center. See `center_folder` for where each one goes.
 FederationConfig provision_federation(const std::filesystem::path& folder, const Membership& membership,
-                                      const Settings& settings, const Placement& placement);
+                                      const Settings& settings, const Placement& placement,
+                                      std::vector<CenterId> hubs = {});
 
 }  // namespace tieline::node

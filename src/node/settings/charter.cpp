@@ -23,13 +23,21 @@ std::vector<std::string> settings_lines(const Settings& settings) {
           fmt::format("cycle_s = {}", Seconds(settings.cycle).count())};
 }
 
-std::string precedence_line(const FederationConfig& federation) {
+std::string centers_line(std::string_view key, const std::vector<CenterId>& centers, const Membership& membership) {
   std::vector<std::string> names;
-  names.reserve(federation.settings.precedence.size());
-  for (const CenterId center : federation.settings.precedence) {
-    names.push_back(in_quotes(federation.membership.name_of(center)));
+  names.reserve(centers.size());
+  for (const CenterId center : centers) {
+    names.push_back(in_quotes(membership.name_of(center)));
   }
-  return fmt::format("precedence = [{}]", fmt::join(names, ", "));
+  return fmt::format("{} = [{}]", key, fmt::join(names, ", "));
+}
+
+std::string precedence_line(const FederationConfig& federation) {
+  return centers_line("precedence", federation.settings.precedence, federation.membership);
+}
+
+std::string hubs_line(const FederationConfig& federation) {
+  return centers_line("hubs", federation.hubs, federation.membership);
 }
 
 void compare_settings(const Settings& present, const Settings& next, Changes& changes) {
@@ -171,6 +179,7 @@ std::string charter_text(const FederationConfig& federation) {
   if (!federation.settings.precedence.empty()) {
     text += precedence_line(federation) + "\n";
   }
+  text += federation.hubs.empty() ? "" : hubs_line(federation) + "\n";
   for (const Center& center : membership.centers) {
     text += "\n[[centers]]\n" + member_text(center, federation.cards.at(center.id));
   }
@@ -193,6 +202,9 @@ std::vector<std::string> terms_of(const FederationConfig& federation) {
   if (!federation.settings.precedence.empty()) {
     terms.back() += fmt::format(", precedence {:.16}", Digest::of(precedence_line(federation)).hex());
   }
+  if (!federation.hubs.empty()) {
+    terms.back() += fmt::format(", hubs {:.16}", Digest::of(hubs_line(federation)).hex());
+  }
   if (!membership.boundaries.empty()) {
     terms.back() += fmt::format(", boundaries {:.16}", Digest::of(boundaries_text(membership)).hex());
   }
@@ -214,6 +226,9 @@ Motion move_to(const FederationConfig& present, const FederationConfig& next) {
   compare_settings(present.settings, next.settings, motion.changes);
   if (present.settings.precedence != next.settings.precedence) {
     motion.changes.push_back(fmt::format("{} becomes {}", precedence_line(present), precedence_line(next)));
+  }
+  if (present.hubs != next.hubs) {
+    motion.changes.push_back(fmt::format("{} becomes {}", hubs_line(present), hubs_line(next)));
   }
   compare_boundaries(before, after, motion.changes);
   if (motion.changes.empty()) {

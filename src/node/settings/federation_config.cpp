@@ -6,6 +6,7 @@
 #include <boost/algorithm/string/trim.hpp>
 #include <boost/asio/ip/address.hpp>
 #include <charconv>
+#include <ranges>
 #include <set>
 
 #include "base/files.hpp"
@@ -24,7 +25,7 @@ std::optional<boost::asio::ip::address> numeric(const std::string& host) {
 }
 
 Settings read_settings(const TomlTable& table) {
-  table.allow_only({"slack", "q_limits", "settle", "deadline_s", "cycle_s", "precedence"});
+  table.allow_only({"slack", "q_limits", "settle", "deadline_s", "cycle_s", "precedence", "hubs"});
   const std::string slack = table.text("slack");
   if (slack != "shared" && slack != "reference") {
     table.refuse("slack", "must be 'shared' or 'reference'");
@@ -37,14 +38,14 @@ Settings read_settings(const TomlTable& table) {
 }
 
 /// It may name centers that have left, so that leaving needs no change of settings.
-std::vector<CenterId> read_precedence(const TomlTable& table, const Membership& membership) {
+std::vector<CenterId> read_centers(const TomlTable& table, std::string_view key, const Membership& membership) {
   std::vector<Center> known = membership.centers;
   known.insert(known.end(), membership.former.begin(), membership.former.end());
   std::vector<CenterId> order;
-  for (const std::string& name : table.has("precedence") ? table.texts("precedence") : std::vector<std::string>()) {
+  for (const std::string& name : table.has(key) ? table.texts(key) : std::vector<std::string>()) {
     const auto center = std::ranges::find(known, name, &Center::name);
     if (center == known.end()) {
-      table.refuse("precedence", fmt::format("has '{}', which is no center or is named twice", name));
+      table.refuse(key, fmt::format("has '{}', which is no center or is named twice", name));
     }
     order.push_back(center->id);
     known.erase(center);
@@ -153,6 +154,34 @@ std::string Card::fingerprint() const {
   return Digest::of(letters).hex().substr(0, digits);
 }
 
+std::vector<ReplicaId> FederationConfig::hub_replicas() const {
+  constexpr std::size_t most = 64;
+  std::vector<ReplicaId> replicas;
+  for (std::uint32_t turn = 0; turn < most; ++turn) {
+    for (std::uint32_t place = 0; place < hubs.size() && replicas.size() < most; ++place) {
+      // A center's last replica has the fewest batches.
+      if (const Center* center = membership.find(hubs[place]); center != nullptr && turn < center->replicas) {
+        replicas.push_back({center->id, center->replicas - 1 - (turn + place) % center->replicas});
+      }
+    }
+  }
+  return replicas;
+}
+
+std::vector<CenterId> default_hubs(const std::map<CenterId, std::size_t>& ties) {
+  constexpr std::size_t most_centers_without = 64;
+  constexpr std::size_t count = 3;
+  if (ties.size() <= most_centers_without) {
+    return {};
+  }
+  const auto centers = ties | std::views::keys;
+  std::vector<CenterId> hubs(centers.begin(), centers.end());
+  std::ranges::stable_sort(hubs, std::greater(), [&](CenterId center) { return ties.at(center); });
+  hubs.resize(count);
+  std::ranges::reverse(hubs);  // The first does nearly all the work, so it should have the least of its own.
+  return hubs;
+}
+
 bool is_plain_name(std::string_view text) {
   return !text.empty() && text.front() != '.' && std::ranges::all_of(text, [](unsigned char letter) {
     return std::isalnum(letter) != 0 || letter == '-' || letter == '.' || letter == '_';
@@ -219,7 +248,8 @@ FederationConfig parse_federation(std::string_view text, const fs::path& name) {
   }
   std::ranges::sort(membership.centers, {}, &Center::id);
   std::ranges::sort(membership.former, {}, &Center::id);
-  federation.settings.precedence = read_precedence(table.table("settings"), membership);
+  federation.settings.precedence = read_centers(table.table("settings"), "precedence", membership);
+  federation.hubs = read_centers(table.table("settings"), "hubs", membership);
   membership.boundaries = read_boundaries(table, membership);
   return federation;
 }

@@ -52,10 +52,17 @@ struct FederationConfig {
   Membership membership;
   Settings settings;
   std::map<CenterId, Card> cards;
+  /// Their replicas connect with all, and pass messages on among the others. With none, all connect with all.
+  std::vector<CenterId> hubs;
 
+  /// In the order in which they are used. Neighbours differ in center and index, so that they seldom fail together.
+  [[nodiscard]] std::vector<ReplicaId> hub_replicas() const;
   /// For people: `area-3/0`.
   [[nodiscard]] std::string name_of(ReplicaId replica) const { return membership.name_of(replica); }
 };
+
+/// None for a federation that can afford to connect all with all, and else the few centers with the most ties.
+std::vector<CenterId> default_hubs(const std::map<CenterId, std::size_t>& ties);
 
 /// Of this file, and of a replica's settings.
 inline constexpr int config_format = 1;

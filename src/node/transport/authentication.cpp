@@ -18,6 +18,23 @@ Authentication::Authentication(const NodeConfig& config, KnownCertificates& cert
     return verified || claims_former_center(config_.federation.membership,
                                             to_pem(*X509_STORE_CTX_get0_cert(chain.native_handle())));
   });
+  const auto verify = [](X509_STORE_CTX* chain, void* self) {
+    static_cast<Authentication*>(self)->load_authority_of(to_pem(*X509_STORE_CTX_get0_cert(chain)));
+    return X509_verify_cert(chain);
+  };
+  SSL_CTX_set_cert_verify_callback(tls_.native_handle(), verify, this);
+}
+
+// Parsing them all would be most of the start of a replica that connects with few.
+void Authentication::load_authority_of(const std::string& certificate_pem) {
+  const std::optional<ReplicaId> named = replica_claimed_by(certificate_pem);
+  for (const auto& [center, card] : config_.federation.cards) {
+    const bool is_needed = config_.federation.hubs.empty() || (named && named->center == center);
+    if (boost::system::error_code unusable; is_needed && loaded_authorities_.insert(center).second) {
+      std::ignore = tls_.add_certificate_authority(boost::asio::buffer(card.authority_pem), unusable);
+    }
+  }
+  ERR_clear_error();  // The end of each text counts as one.
 }
 
 wire::Frame Authentication::introduction(wire::Service service) const {

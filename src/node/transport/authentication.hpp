@@ -6,6 +6,7 @@
 #include <map>
 #include <memory>
 #include <optional>
+#include <set>
 #include <string>
 #include <variant>
 
@@ -56,12 +57,14 @@ class Authentication {
 
  private:
   [[nodiscard]] wire::Frame introduction(wire::Service service) const;
+  void load_authority_of(const std::string& certificate_pem);
   void take_endorsements(const wire::Greeting& greeting);
 
   const NodeConfig& config_;
   KnownCertificates& certificates_;
   prometheus::Counter& refused_peers_;
   boost::asio::ssl::context tls_;
+  std::set<CenterId> loaded_authorities_;
   HandshakeLog log_;
   Founding founding_;
   EndorsedAuthorities endorsed_{config_, certificates_};

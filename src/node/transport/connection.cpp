@@ -38,9 +38,6 @@ asio::ssl::context peer_tls(const NodeConfig& config) {
   tls.use_certificate_chain(asio::buffer(config.certificate_pem));
   tls.use_private_key(asio::buffer(config.private_key_pem), asio::ssl::context::pem);
   tls.set_verify_mode(asio::ssl::verify_peer | asio::ssl::verify_fail_if_no_peer_cert);
-  for (const auto& [center, card] : config.federation.cards) {
-    tls.add_certificate_authority(asio::buffer(card.authority_pem));
-  }
   // The peer has the authority already. Checking it here and parsing it there would take a third of a handshake.
   SSL_CTX_set_mode(tls.native_handle(), SSL_MODE_NO_AUTO_CHAIN);
   SSL_CTX_set_num_tickets(tls.native_handle(), 0);  // Every connection proves its certificate anew.

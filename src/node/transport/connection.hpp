@@ -24,7 +24,7 @@ inline constexpr std::size_t record_bytes = 16384;
 
 using Tcp = boost::asio::ip::tcp;
 
-/// TLS 1.3 that shows this replica's certificate, and requires one from the authority of some member.
+/// TLS 1.3 that shows this replica's certificate, and requires one. It has no authorities yet.
 boost::asio::ssl::context peer_tls(const NodeConfig& config);
 
 /// A frame as it goes into the TLS stream.

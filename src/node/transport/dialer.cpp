@@ -28,7 +28,8 @@ constexpr Duration knock_gap = 1s;
 }  // namespace
 
 Dialer::Dialer(asio::io_context& loop, Authentication& authentication, Admission& admission, Gates& gates,
-               const NodeConfig& config, ReplicaId peer, wire::Service service, PeerChannel& channel)
+               const NodeConfig& config, ReplicaId peer, wire::Service service, PeerChannel& channel,
+               std::function<bool()> is_wanted)
     : loop_(loop),
       authentication_(authentication),
       admission_(admission),
@@ -40,9 +41,16 @@ Dialer::Dialer(asio::io_context& loop, Authentication& authentication, Admission
       only_knocks_(peer < config.self),
       service_(service),
       channel_(channel),
+      is_wanted_(std::move(is_wanted)),
       timer_(loop),
       lookup_(loop, address()) {
   dial_after(asks_for_welcome() ? first_knock : Duration());
+}
+
+void Dialer::wake() {
+  if (std::exchange(sleeps_, false)) {
+    dial_after({});
+  }
 }
 
 void Dialer::end_turn() {
@@ -82,7 +90,9 @@ bool Dialer::has_no_need_to_knock() const {
 
 void Dialer::dial() {
   const Duration gap = asks_for_welcome() ? knock_gap * admission_.crowd() : redial_gap;
-  if (only_knocks_ && channel_.connected()) {
+  if (!is_wanted_()) {
+    sleeps_ = true;
+  } else if (only_knocks_ && channel_.connected()) {
     channel_.when_closed([this, gap] { dial_after(gap / 2); });
   } else if (has_no_need_to_knock()) {
     dial_after(gap);
@@ -130,7 +140,7 @@ void Dialer::in_turn(HandshakeGate& gate, Task step) {
   }
   gate.await_turn([this, step = std::move(step)](HandshakeGate::Done turn) {
     turn_ = std::move(turn);
-    has_no_need_to_knock() ? try_again() : step();
+    !is_wanted_() || has_no_need_to_knock() ? try_again() : step();
   });
 }
 

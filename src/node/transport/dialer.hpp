@@ -31,8 +31,12 @@ class Dialer {
     HandshakeGate tls;
   };
 
+  /// It goes to sleep when it finds `is_wanted` false.
   Dialer(boost::asio::io_context& loop, Authentication& authentication, Admission& admission, Gates& gates,
-         const NodeConfig& config, ReplicaId peer, wire::Service service, PeerChannel& channel);
+         const NodeConfig& config, ReplicaId peer, wire::Service service, PeerChannel& channel,
+         std::function<bool()> is_wanted);
+
+  void wake();
 
  private:
   [[nodiscard]] const Address& address() const { return federation_.cards.at(peer_.center).replicas.at(peer_.index); }
@@ -64,6 +68,8 @@ class Dialer {
   bool only_knocks_;
   wire::Service service_;
   PeerChannel& channel_;
+  std::function<bool()> is_wanted_;
+  bool sleeps_ = false;
   boost::asio::steady_timer timer_;  ///< Limits an attempt, or the pause after one.
   NameLookup lookup_;
   HandshakeGate::Done turn_;

@@ -2,9 +2,12 @@
 
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
+#include <ranges>
 #include <utility>
 
 #include "ledger/quorum.hpp"
+#include "node/transport/relay.hpp"
 
 namespace tieline::node {
 namespace {
@@ -14,6 +17,7 @@ using std::chrono::microseconds;
 /// Siblings are asked at every tick. The many other replicas take turns.
 constexpr std::uint64_t ticks_per_round = 12;
 constexpr int certificates_per_notice = 16;
+constexpr int others_per_notice = 48;
 
 }  // namespace
 
@@ -37,13 +41,17 @@ bool Notices::concerns(ReplicaId peer, ReplicaId certified) const {
 }
 
 void Notices::pass_on(ReplicaId certified) {
-  const std::string pem = certificates_.of([&](ReplicaId replica) { return replica == certified; }).at(0);
+  const std::string pem = certificates_.of(certified).value();
   for (auto& [peer, untold] : untold_) {
     if (concerns(peer, certified)) {
       untold.certificates.push_back(pem);
-      if (!untold.awaits_answer) {
-        tell(peer, {});
-      }
+    } else if (untold.wants_all) {
+      untold.others.push_back(certified);
+    } else {
+      continue;
+    }
+    if (!untold.awaits_answer) {
+      tell(peer, {});
     }
   }
 }
@@ -54,7 +62,12 @@ void Notices::tell(ReplicaId peer, wire::Notice notice) {
        untold.certificates.pop_back()) {
     notice.add_certificates(std::move(untold.certificates.back()));
   }
-  untold.awaits_answer = notice.certificates_size() > 0;
+  for (; !untold.others.empty() && notice.others_certificates_size() < others_per_notice; untold.others.pop_back()) {
+    if (std::optional<std::string> pem = certificates_.of(untold.others.back())) {
+      (*notice.mutable_others_certificates())[wire_name(untold.others.back())] = std::move(*pem);
+    }
+  }
+  untold.awaits_answer = notice.certificates_size() + notice.others_certificates_size() > 0;
   if (untold.awaits_answer) {
     notice.MergeFrom(clock_question());
     channels_.at(peer).notify(notice);
@@ -101,6 +114,24 @@ void Notices::receive(ReplicaId from, PeerChannel& channel, const wire::Notice& 
   }
   for (const std::string& pem : notice.certificates()) {
     certificates_.note(pem);
+  }
+  for (const auto& [name, pem] : notice.others_certificates()) {
+    certificates_.note_unchecked(replica_named(name), pem);
+  }
+  const auto untold = notice.wants_all_certificates() ? untold_.find(from) : untold_.end();
+  if (untold != untold_.end() && !std::exchange(untold->second.wants_all, true)) {
+    std::ranges::copy(channels_ | std::views::keys, std::back_inserter(untold->second.others));
+    if (!untold->second.awaits_answer) {
+      tell(from, {});
+    }
+  }
+}
+
+void Notices::ask_for_all_certificates(ReplicaId hub) {
+  if (!std::exchange(untold_.at(hub).is_asked_for_all, true)) {
+    wire::Notice notice;
+    notice.set_wants_all_certificates(true);
+    channels_.at(hub).notify(notice);
   }
 }
 

@@ -14,8 +14,8 @@ namespace tieline::node {
 
 /// Reads the peers' clocks, and tells the peers of the most recent certificates.
 ///
-/// A peer is told those of this center and of its own, and a sibling is told all. So a replica that has missed a
-/// retirement learns of it without the help of the center that made it.
+/// A peer is told those of this center and of its own, and a sibling, or one that asks, is told all. So a replica that
+/// has missed a retirement learns of it without the help of the center that made it.
 class Notices {
  public:
   /// `channels` are those of the peer service.
@@ -27,13 +27,18 @@ class Notices {
   void sibling_connection_changed(ReplicaId sibling, PeerChannel& channel);
   void receive(ReplicaId from, PeerChannel& channel, const wire::Notice& notice);
   void announce_certificates();
+  /// For a replica that connects with few. It asks only once on each connection.
+  void ask_for_all_certificates(ReplicaId hub);
   void tick();
 
  private:
   /// The certificates that wait to be sent to one peer. The next few go when it has answered, so that no frame is long.
   struct Untold {
     std::vector<std::string> certificates;
+    std::vector<ReplicaId> others;  ///< Whose certificates wait too.
     bool awaits_answer = false;
+    bool wants_all = false;
+    bool is_asked_for_all = false;
   };
 
   [[nodiscard]] bool concerns(ReplicaId peer, ReplicaId certified) const;

@@ -1,0 +1,302 @@
+#include "node/transport/router.hpp"
+
+#include <algorithm>
+#include <bit>
+#include <limits>
+#include <ranges>
+#include <utility>
+
+#include "base/check.hpp"
+#include "ledger/quorum.hpp"
+
+namespace tieline::node {
+namespace {
+
+constexpr Duration review_period = std::chrono::seconds(1);
+/// In periods of the receipts. It grows with the delays that prove harmless, or overload would have all sent twice.
+constexpr int least_patience_ticks = 4;
+constexpr int most_patience_ticks_per_crowd = 16;
+constexpr int patiences_in_a_long_silence = 4;
+constexpr int most_reviews_without_quorum = 20;
+constexpr int times_longer_at_a_start = 5;
+/// In about so many reviews. To pass on that much costs a hub more than a handshake costs the two.
+constexpr std::size_t heavy_bytes = 512 << 10;
+constexpr std::size_t reviews_remembered = 8;
+
+/// It asks a hub for a receipt, and tells its receivers which hubs are silent.
+Dispatch empty_dispatch() {
+  return {std::make_shared<const std::string>()};
+}
+
+}  // namespace
+
+Router::Router(RelayPorts ports, Events events, ReplicaId self, const Membership& membership,
+               std::span<const ReplicaId> hubs)
+    : ports_(std::move(ports)),
+      events_(std::move(events)),
+      membership_(membership),
+      home_(self.center),
+      crowd_(ledger::crowd_of(membership.replicas().size())),
+      patience_ticks_(least_patience_ticks),
+      most_patience_ticks_(crowd_ * most_patience_ticks_per_crowd) {
+  check(hubs.size() <= std::numeric_limits<HubSet>::digits, "each hub has a bit");
+  for (const ReplicaId peer : membership.replicas()) {
+    peers_[peer];
+  }
+  peers_.erase(self);
+  for (const ReplicaId hub : hubs) {
+    hubs_.push_back({.id = hub});
+  }
+  ports_.after(review_period, [this] { review(); });
+}
+
+Router::HubSet Router::bit_of(ReplicaId hub) const {
+  const auto found = std::ranges::find(hubs_, hub, &HubLink::id);
+  return found == hubs_.end() ? 0 : HubSet{1} << (found - hubs_.begin());
+}
+
+std::optional<ReplicaId> Router::first_hub() const {
+  const HubSet heard = connected_ & ~silent_;
+  const HubSet best = (heard & ~far_) != 0 ? heard & ~far_ : heard;
+  return best == 0 ? std::nullopt : std::optional(hubs_[std::countr_zero(best)].id);
+}
+
+Duration Router::backlog() const {
+  const HubSet near = connected_ & ~silent_ & ~far_;
+  return near == 0 ? Duration() : std::max(hubs_[std::countr_zero(near)].quiet_ticks - 1, 0) * receipt_period;
+}
+
+// A hub may reach a replica that has just started before its roster says so.
+Router::HubSet Router::best_for(const Peer& peer) const {
+  for (const HubSet hubs : {near_for(peer), usable_for(peer), peer.listed_by & ~silent_, peer.listed_by}) {
+    if (hubs != 0) {
+      return hubs;
+    }
+  }
+  return does_without_hubs_ ? 0 : connected_ & ~silent_;
+}
+
+bool Router::wants_connection(const Peer& peer) const {
+  return peer.is_heavy || (usable_for(peer) != 0 ? near_for(peer) == 0 : does_without_hubs_);
+}
+
+void Router::reach_changed(ReplicaId peer, Reach reach) {
+  peers_.at(peer).is_connected = reach != Reach::none;
+  const HubSet hub = bit_of(peer);
+  far_ = reach == Reach::far ? far_ | hub : far_ & ~hub;
+  connected_ = reach != Reach::none ? connected_ | hub : connected_ & ~hub;
+  if (hub != 0 && reach == Reach::none) {
+    silent_ &= ~hub;
+    take_roster(hub, {});
+    hubs_[std::countr_zero(hub)].quiet_ticks = 0;
+    send_again(hubs_[std::countr_zero(hub)]);
+  }
+}
+
+void Router::send(std::span<const ReplicaId> to, const Dispatch& dispatch) {
+  boost::container::flat_map<int, std::vector<ReplicaId>> by_hub;
+  for (const ReplicaId id : to) {
+    Peer& peer = peers_.at(id);
+    if (const HubSet hubs = peer.is_connected || id.center == home_ ? 0 : best_for(peer); hubs != 0) {
+      by_hub[std::countr_zero(hubs)].push_back(id);
+      note_traffic(id, peer, dispatch.bytes->size());
+    } else if (!dispatch.bytes->empty()) {
+      ports_.send(id, dispatch);
+    }
+  }
+  for (auto& [hub, receivers] : by_hub) {
+    send_through(hubs_[hub], std::move(receivers), dispatch);
+  }
+}
+
+void Router::send_through(HubLink& hub, std::vector<ReplicaId> to, const Dispatch& dispatch) {
+  wire::Relayed relayed;
+  wire::Parcel& parcel = *relayed.mutable_parcel();
+  for (const ReplicaId receiver : to) {
+    parcel.add_to(wire_name(receiver));
+  }
+  for (HubSet rest = silent_; rest != 0; rest &= rest - 1) {
+    parcel.add_silent_hubs(wire_name(hubs_[std::countr_zero(rest)].id));
+  }
+  parcel.set_envelope(*dispatch.bytes);
+  parcel.set_priority(raw(dispatch.priority));
+  parcel.set_serves(raw(dispatch.serves));
+  parcel.set_sequence(++hub.last_sequence);
+  ports_.send(hub.id, {serialise(relayed), dispatch.priority, dispatch.serves});
+  // A silent hub is the last resort, so there is nobody to turn to, and nothing bounds the wait.
+  if (silent_ == 0 || (silent_ & bit_of(hub.id)) == 0) {
+    hub.unconfirmed.push_back({hub.last_sequence, std::move(to), dispatch});
+  }
+  if (!std::exchange(is_ticking_, true)) {
+    ports_.after(receipt_period, [this] { tick(); });
+  }
+}
+
+void Router::note_traffic(ReplicaId id, Peer& peer, std::size_t bytes) const {
+  peer.recent_bytes += bytes;
+  if (peer.recent_bytes > heavy_bytes && !std::exchange(peer.is_heavy, true)) {
+    events_.connection_wanted(id);
+  }
+}
+
+bool Router::receive(ReplicaId from, wire::Relayed relayed) {
+  const HubSet bit = bit_of(from) & connected_;
+  if (bit == 0) {
+    return false;
+  }
+  if (relayed.has_delivery()) {
+    return take_delivery(std::move(*relayed.mutable_delivery()));
+  }
+  relayed.has_roster() ? take_roster(bit, relayed.roster())
+                       : take_receipt(hubs_[std::countr_zero(bit)], relayed.receipt());
+  return true;
+}
+
+// Siblings are believed in more than other centers are, so no hub speaks for one.
+void Router::set_listed(ReplicaId id, Peer& peer, HubSet listed_by) {
+  if (id.center != home_ && (std::exchange(peer.listed_by, listed_by) == 0) != (listed_by == 0)) {
+    reached_ += listed_by != 0 ? 1 : -1;
+    events_.reach_changed(id);
+  }
+}
+
+void Router::take_roster(HubSet hub, const wire::Roster& roster) {
+  std::vector<Reach> reaches(peers_.size(), Reach::none);
+  for (const auto& [names, reach] : {std::pair(&roster.near(), Reach::near), {&roster.far(), Reach::far}}) {
+    for (const std::uint64_t name : *names) {
+      if (const auto found = peers_.find(replica_named(name)); found != peers_.end()) {
+        reaches[peers_.index_of(found)] = reach;
+      }
+    }
+  }
+  for (auto reach = reaches.begin(); auto& [id, peer] : peers_) {
+    peer.far_from = *reach == Reach::far ? peer.far_from | hub : peer.far_from & ~hub;
+    peer.finds_silent &= *reach == Reach::none ? ~hub : ~HubSet{};
+    set_listed(id, peer, *reach++ != Reach::none ? peer.listed_by | hub : peer.listed_by & ~hub);
+  }
+}
+
+bool Router::take_delivery(wire::Delivery delivery) {
+  const auto sender = peers_.find(replica_named(delivery.from()));
+  if (sender == peers_.end() || sender->first.center == home_) {
+    return false;
+  }
+  auto& [id, peer] = *sender;
+  peer.finds_silent = 0;
+  for (const std::uint64_t name : delivery.silent_hubs()) {
+    peer.finds_silent |= bit_of(replica_named(name));
+  }
+  if (!delivery.envelope().empty()) {
+    note_traffic(id, peer, delivery.envelope().size());
+    events_.received(id, std::move(*delivery.mutable_envelope()));
+  }
+  return true;
+}
+
+// Only a receipt shows that both directions work.
+void Router::take_receipt(HubLink& hub, std::uint64_t sequence) {
+  while (!hub.unconfirmed.empty() && hub.unconfirmed.front().sequence <= sequence) {
+    hub.unconfirmed.pop_front();
+  }
+  patience_ticks_ =
+      std::clamp(2 * hub.quiet_ticks, patience_ticks_, std::min(2 * patience_ticks_, most_patience_ticks_));
+  silent_ &= ~bit_of(hub.id);
+  hub.quiet_ticks = 0;
+  hub.heard_since_review = true;
+}
+
+void Router::send_again(HubLink& hub) {
+  for (const Unconfirmed& each : std::exchange(hub.unconfirmed, {})) {
+    send(each.to, each.dispatch);
+  }
+}
+
+// The hubs that are next in order may have failed too, which is better found out at once than one by one.
+void Router::give_up_on(HubLink& hub) {
+  ports_.count("silent_hub");
+  send_again(hub);
+  for (HubLink& other : hubs_) {
+    if ((connected_ & ~silent_ & bit_of(other.id)) != 0 && other.unconfirmed.empty()) {
+      send_through(other, {}, empty_dispatch());
+    }
+  }
+}
+
+void Router::tick() {
+  HubSet fallen_silent = 0;
+  bool any_is_awaited = false;
+  for (HubSet bit = 1; HubLink & hub : hubs_) {
+    if ((silent_ & bit) != 0 ? hub.quiet_ticks < most_patience_ticks_ : !hub.unconfirmed.empty()) {
+      any_is_awaited = true;
+      const int patience = (far_ & bit) != 0 ? most_patience_ticks_ : patience_ticks_;
+      fallen_silent |= ++hub.quiet_ticks >= patience ? bit & ~silent_ : 0;
+    }
+    bit <<= 1;
+  }
+  silent_ |= fallen_silent;
+  for (HubSet rest = fallen_silent; rest != 0; rest &= rest - 1) {
+    give_up_on(hubs_[std::countr_zero(rest)]);
+  }
+  is_ticking_ = any_is_awaited;
+  if (is_ticking_) {
+    ports_.after(receipt_period, [this] { tick(); });
+  }
+}
+
+// Busy hubs look like absent ones, most of all at a start, and handshakes of all with all would make them busier. So
+// the larger the federation, the longer it waits. No solution is lost by that, since one needs the hubs' centers too.
+void Router::review_quorum() {
+  const bool has_quorum = ledger::is_quorum(membership_, [this](ReplicaId id) {
+    return id.center == home_ || ((peers_.at(id).listed_by | (bit_of(id) & connected_)) & ~silent_) != 0;
+  });
+  reviews_without_quorum_ = has_quorum || reached_ > most_reached_ ? 0 : reviews_without_quorum_ + 1;
+  most_reached_ = std::max(most_reached_, reached_);
+  has_had_quorum_ = has_had_quorum_ || has_quorum;
+  const int patience =
+      std::min(crowd_ * crowd_, most_reviews_without_quorum) * (has_had_quorum_ ? 1 : times_longer_at_a_start);
+  does_without_hubs_ = !has_quorum && (does_without_hubs_ || reviews_without_quorum_ > patience);
+}
+
+// Only the link to this replica may be cut, and then those who send to it get their receipts. All replicas may be doing
+// this, so it is kept for a long silence, and has a fixed rate.
+void Router::tell_of_silent_hubs() {
+  const int long_ticks = std::min(patiences_in_a_long_silence * patience_ticks_, most_patience_ticks_);
+  HubSet long_silent = 0;
+  for (const HubLink& hub : hubs_) {
+    long_silent |= hub.quiet_ticks >= long_ticks ? bit_of(hub.id) : 0;
+  }
+  told_silent_ &= long_silent;
+  reviews_since_telling_ = std::min(reviews_since_telling_ + 1, crowd_);
+  if (told_silent_ != long_silent && reviews_since_telling_ == crowd_ && first_hub()) {
+    told_silent_ = long_silent;
+    reviews_since_telling_ = 0;
+    const auto everyone = peers_ | std::views::keys;
+    send(std::vector(everyone.begin(), everyone.end()), empty_dispatch());
+  }
+}
+
+void Router::review() {
+  review_quorum();
+  tell_of_silent_hubs();
+  bool needs_hub = false;
+  for (auto& [id, peer] : peers_) {
+    peer.recent_bytes -= peer.recent_bytes / reviews_remembered;
+    needs_hub = needs_hub || (!peer.is_connected && peer.listed_by != 0);
+    if (!peer.is_connected && wants_connection(peer)) {
+      events_.connection_wanted(id);
+    }
+  }
+  // The one heartbeat: a replica that only listens must notice too that nothing gets through.
+  const std::optional<ReplicaId> first = needs_hub ? first_hub() : std::nullopt;
+  for (HubLink& hub : hubs_) {
+    if (!std::exchange(hub.heard_since_review, false) && hub.id == first && hub.unconfirmed.empty()) {
+      send_through(hub, {}, empty_dispatch());
+    }
+  }
+  if (++reviews_ % reviews_remembered == 0) {
+    patience_ticks_ = std::max(patience_ticks_ - 1, least_patience_ticks);
+  }
+  ports_.after(review_period, [this] { review(); });
+}
+
+}  // namespace tieline::node
