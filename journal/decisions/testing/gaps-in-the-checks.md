@@ -21,3 +21,9 @@ the solver's audit, and are not judged here.
 
 `test_long_full_minority_refuses_snapshots` no longer stopped the full replica's ledger, which lived on the reserve that it
 gives up. The test now takes that room too, and fails unless the ledger stops. It stopped at position 2,075.
+
+## A state that is legal only within the setpoints' tolerance
+
+`solve_study --random 5287 1 --controls unkind` faults `branch-10`, whose exact curve turns at a group's limit at 0.988 of the outage. The published state is not `connected`.
+It meets the audit's own equations, with that group at its limit and its bus 3e-7 pu on the wrong side of the setpoint, where 1e-6 is allowed.
+The audit asks for 3e-8, and its Newton steps go back and forth across the limit. So the state is within the promise, and the audit was left as strict as it is.
