@@ -101,3 +101,12 @@ groups:
         expr: min(tieline_own_smallest_margin_ratio) < 0.8
         labels: {severity: critical}
         annotations: {summary: "Voltages collapse at {{ $value | humanizePercentage }} of one outage."}
+      - alert: TielineOwnDataUnbalanced
+        expr: max(tieline_own_data_unbalanced) == 1
+        labels: {severity: critical}
+        annotations: {summary: "This center's loads and outputs do not add up to its measured ties. See `tieline show`."}
+      - alert: TielineMeasurementsDiffer
+        expr: max(tieline_measurements_differing) > 0
+        for: 2m
+        labels: {severity: warning}
+        annotations: {summary: "The solution is far from {{ $value }} measurements here. `tieline show` lists them."}

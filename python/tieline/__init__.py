@@ -1,7 +1,7 @@
 """Submit snapshots to a Tieline control center, and read its solutions as DataFrames."""
 
-from tieline.alarms import Alarms
-from tieline.answers import AlarmSummary, Area, LastState, Outcome, Registration, Solution
+from tieline.alarms import Alarms, Causes
+from tieline.answers import AlarmSummary, Area, Fit, LastState, Outcome, Registration, Solution
 from tieline.client import Client
 from tieline.replicas import Refused, TielineError, Unavailable
 from tieline.studies import Differences, Study, StudyArea, StudyFailed
@@ -10,8 +10,10 @@ __all__ = [
     "AlarmSummary",
     "Alarms",
     "Area",
+    "Causes",
     "Client",
     "Differences",
+    "Fit",
     "LastState",
     "Outcome",
     "Refused",

@@ -1,4 +1,4 @@
-"""A center's violations against an earlier solution's, and lists over many solutions."""
+"""A center's violations against an earlier solution's and by their causes, and lists over many solutions."""
 
 from __future__ import annotations
 
@@ -31,6 +31,36 @@ class Alarms:
         violations = with_outage_names(table("alarms", answer["violations"]), area)
         summary = AlarmSummary.of(answer["alarms"])
         return cls(answer["snapshot"], answer["age_s"], summary, violations, answer["unlisted"])
+
+
+@dataclass(frozen=True, eq=False)
+class Causes:
+    """What outages do to this center. Their owners cannot see that."""
+
+    snapshot: int
+    age_s: float
+    owners: pd.DataFrame
+    """By center, the gravest first: the counts of `outages` and `violations`."""
+    outages: pd.DataFrame
+    """Each with its worst violation here, the load that it darkens, and the `margin` if buses here collapse."""
+    notices: dict[str, str]
+    """By center, a text for its staff. Nothing sends it."""
+
+    @classmethod
+    def of(cls, answer: Any, area: Any) -> Causes:
+        causes = answer["causes"]
+        effects = [
+            (effect["worst"] or {}) | effect | {"center": cause["center"]}
+            for cause in causes
+            for effect in cause["effects"]
+        ]
+        return cls(
+            answer["snapshot"],
+            answer["age_s"],
+            table("owners", causes).set_index("center"),
+            with_outage_names(table("effects", effects), area),
+            {cause["center"]: cause["notice"] for cause in causes if cause["notice"]},
+        )
 
 
 def _by_snapshot(rows: pd.DataFrame, columns: list[str]) -> pd.DataFrame:

@@ -27,6 +27,9 @@ COLUMNS = {
     "unconnected": "contingency center",
     "devices": "kind element position base_position status value low high unit name label",
     "moves": "contingency center kind element position base_position hunting name label",
+    "measurements": "table element field measured solved difference tolerance unit fits name label",
+    "owners": "center outages violations",
+    "effects": "contingency center violations lost_load_mw margin kind element value base_value limit unit name label",
     "gave_way": "contingency center margin bus vm_pu base_vm_pu name label",
 }
 COLUMNS["alarms"] = f"{COLUMNS['violations']} alarm why"
@@ -45,6 +48,22 @@ def table(kind: str, rows: list[Any]) -> pd.DataFrame:
 def own_keys(area: Any) -> dict[str, str]:
     """The keys of this center's outages, by name."""
     return {outage["id"]: outage["key"] for outage in area["contingencies"]}
+
+
+@dataclass(frozen=True)
+class Fit:
+    """A base case against the measurements in this center's snapshot."""
+
+    status: Literal["unchecked", "fits", "differs", "unbalanced"] = "unchecked"
+    measurements: int = 0
+    differing: int = 0
+    imbalance_mw: float | None = None
+    """What this center's loads and outputs would export, less what it measures on its ties."""
+    warning: str | None = None
+
+    @classmethod
+    def of(cls, answer: Any) -> Fit:
+        return cls(*(answer["fit"][each.name] for each in fields(cls))) if "fit" in answer else cls()
 
 
 @dataclass(frozen=True)
@@ -68,6 +87,7 @@ class AlarmSummary:
     no_solution: int
     """Of its own outages."""
     smallest_margin: float | None
+    fit: Fit
 
     @classmethod
     def of(cls, answer: Any) -> AlarmSummary:
@@ -75,7 +95,7 @@ class AlarmSummary:
             part: AlarmCounts(*(answer[part][each.name] for each in fields(AlarmCounts)))
             for part in ("base_case", "after_outages")
         }
-        return cls(*((answer | parts)[each.name] for each in fields(cls)))
+        return cls(*((answer | parts | {"fit": Fit.of(answer)})[each.name] for each in fields(cls)))
 
 
 @dataclass(frozen=True)
@@ -237,6 +257,9 @@ class Area:
     """The regulating taps and shunts, and the schemes that have a trigger, in the state shown."""
     moves: pd.DataFrame
     """What each outage does to them."""
+    fit: Fit
+    measurements: pd.DataFrame
+    """The snapshot's, against the base case. The furthest come first."""
 
     @classmethod
     def of(cls, answer: Any) -> Area:
@@ -258,6 +281,8 @@ class Area:
             **tables,
             dc_terminals=table("dc_terminals", answer["dc_terminals"]),
             devices=table("devices", answer["devices"]),
+            fit=Fit.of(answer),
+            measurements=table("measurements", answer.get("measurements", [])),
             unsolved_buses=tuple(row["bus"] for row in answer["unsolved_buses"]),
         )
 

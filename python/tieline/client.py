@@ -14,7 +14,7 @@ from typing import Any, Literal, Self
 import pandas as pd
 
 from tieline import mat_file
-from tieline.alarms import Alarms, solution_table, trend_table
+from tieline.alarms import Alarms, Causes, solution_table, trend_table
 from tieline.answers import Area, LastState, Outcome, Registration, Solution, own_keys, table
 from tieline.frames import snapshot_text
 from tieline.replicas import Refused, Replicas, is_loopback
@@ -212,6 +212,11 @@ class Client:
         """This center's violations against the solution before, or against the solution `since`."""
         answer = self._replicas.get(f"/v1/solutions/{snapshot}/alarms", since=since, **_stage(settled))
         return Alarms.of(answer, self._area(answer["snapshot"], None, lists="contingencies"))
+
+    def causes(self, snapshot: SolutionId = "latest", *, names: bool = False, settled: bool = False) -> Causes:
+        """Whose outages endanger this center. With `names`, the notices name its equipment."""
+        answer = self._replicas.get(f"/v1/solutions/{snapshot}/causes", names=str(names).lower(), **_stage(settled))
+        return Causes.of(answer, self._area(answer["snapshot"], None, lists="contingencies"))
 
     def solutions(
         self, count: int = 100, *, before: int | None = None, until: datetime | None = None, alarms: bool = False

@@ -27,14 +27,6 @@ constexpr Duration catching_up_wait = std::chrono::seconds(2);
 /// Reads under way beyond one for each thread, since some wait for the disk or a sibling.
 constexpr std::size_t spare_reads = 2;
 
-node::Refusal too_many_violations(std::size_t count) {
-  return {node::Obstacle::too_large,
-          fmt::format("this solution has {} violations here after outages, and one answer lists at most {}; check the "
-                      "units of the ratings and voltage limits. Each outage's view lists its own, and the list "
-                      "base_violations those of the base case",
-                      count, node::most_listed_violations)};
-}
-
 node::ModelFiles read_model_files(const std::string& body) {
   using Json = nlohmann::json;
   constexpr const char* form = R"(the body must be JSON of the form {"case": TEXT, "contingencies": TEXT})";
@@ -114,6 +106,14 @@ std::string render_events(const std::vector<node::SnapshotState>& states,
 }
 
 }  // namespace
+
+node::Refusal too_many_violations(std::size_t count) {
+  return {node::Obstacle::too_large,
+          fmt::format("this solution has {} violations here after outages, and one answer lists at most {}; check the "
+                      "units of the ratings and voltage limits. Each outage's view lists its own, and the list "
+                      "base_violations those of the base case",
+                      count, node::most_listed_violations)};
+}
 
 Calls::Queues::Queues(const Server::Context& context)
     : reader_tasks(std::make_shared<ReadQueue>(context.runtime, 1)),

@@ -23,6 +23,8 @@ inline Text share(std::string text) {
   return std::make_shared<const std::string>(std::move(text));
 }
 
+node::Refusal too_many_violations(std::size_t count);
+
 /// Turns each HTTP call into a call of the client service, and its answer into JSON. A call throws InputError for a bad
 /// parameter, before it has done anything.
 class Calls : public std::enable_shared_from_this<Calls> {
@@ -53,6 +55,7 @@ class Calls : public std::enable_shared_from_this<Calls> {
   void area(Request& request, const Respond& respond);
   void area_case(Request& request, const Respond& respond);
   void alarms(Request& request, const Respond& respond);
+  void causes(Request& request, const Respond& respond);
   void list_solutions(Request& request, const Respond& respond);
   void trend(Request& request, const Respond& respond);
   void events(Request& request, const Respond& respond);

@@ -11,6 +11,7 @@
 #include <unordered_map>
 #include <unordered_set>
 
+#include "api/alarms/fit.hpp"
 #include "api/equipment_names.hpp"
 #include "api/names.hpp"
 #include "api/verdicts.hpp"
@@ -21,10 +22,10 @@
 namespace tieline::api {
 namespace {
 
-constexpr std::array<std::string_view, 14> list_names = {
+constexpr std::array<std::string_view, 15> list_names = {
     "buses",           "generators",  "branches", "ties",         "contingencies",
     "violations",      "no_solution", "losses",   "dc_terminals", "unsolved_buses",
-    "base_violations", "unconnected", "devices",  "moves"};
+    "base_violations", "unconnected", "devices",  "moves",        "measurements"};
 
 /// By solver::DeviceStatus.
 constexpr std::array<std::string_view, 5> device_statuses = {"held", "in_band", "out_of_band", "hunting", "fired"};
@@ -37,6 +38,7 @@ class AreaWriter {
              const Membership& membership)
       : solution_(solution),
         solver_(*area.solver),
+        readings_(*area.readings),
         settled_(choice.stage == Stage::settled ? settled_outages(solution.assessment) : peer::Assessment()),
         assessment_(choice.stage == Stage::settled ? settled_ : solution.assessment),
         staged_(in_stage(area.report, choice.stage, solution.assessment)),
@@ -68,6 +70,9 @@ class AreaWriter {
     write_unsolved();
     write_unconnected();
     write_devices();
+    if (!choice_.outage && choice_.provenance == Provenance::published) {
+      write_measurements();
+    }
     return json_.take() + '}';
   }
 
@@ -181,6 +186,13 @@ class AreaWriter {
          });
   }
 
+  void write_measurements() {
+    const grid::Grid& model = solver_.model().grid;
+    const std::vector<Measurement> measurements = measurements_in(model, readings_, report_, names_);
+    write_fit(json_, fit_of(measurements, model, report_));
+    list("measurements", measurements, [&](const Measurement& each) { write_measurement(json_, each, model, names_); });
+  }
+
   void write_names() {
     list("contingencies", std::views::iota(std::size_t{0}, solver_.keys().size()), [&](std::size_t index) {
       json_.field("id", solver_.model().outages[index].id).field("key", key_name(raw(solver_.keys()[index])));
@@ -284,6 +296,7 @@ class AreaWriter {
 
   const node::Solution& solution_;
   const solver::AreaSolver& solver_;
+  const grid::Snapshot& readings_;
   peer::Assessment settled_;
   const peer::Assessment& assessment_;  ///< Its outages are those of the chosen stage, as is the report.
   std::shared_ptr<const solver::AreaReport> staged_;

@@ -43,6 +43,7 @@ void add_status(CLI::App& app);
 void add_show(CLI::App& app);
 void add_watch(CLI::App& app);
 void add_alarms(CLI::App& app);
+void add_causes(CLI::App& app);
 void add_history(CLI::App& app);
 void add_study(CLI::App& app);  ///< And forecast and advisory.
 void add_recover(CLI::App& app);

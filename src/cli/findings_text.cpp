@@ -19,6 +19,10 @@ std::string passed_limit_text(const Json& found) {
   return fmt::format("{} at the {} end: {} s allowed", name, text_of(found.at("end")), fixed(found.at("allowed_s"), 0));
 }
 
+int decimals_of(const Json& found) {
+  return found.at("kind") == "flow" ? 1 : 4;
+}
+
 }  // namespace
 
 std::string fixed(const Json& number, int decimals) {
@@ -49,6 +53,12 @@ std::string ends_of(const Json& row) {
   return row.contains("from_bus") ? fmt::format("{} to {}", end("from_bus"), end("to_bus")) : "";
 }
 
+Table::Row violation_cells(const Json& found) {
+  const bool flow = found.at("kind") == "flow";
+  return {(flow ? "branch " : "bus ") + with_name(found, "element"), fixed(found.at("value"), decimals_of(found)),
+          fixed(found.at("limit"), decimals_of(found)), found.value("unit", flow ? "MVA" : "pu")};
+}
+
 Table violation_table(std::span<const Json* const> violations, const Names& names, std::size_t rows) {
   const auto any_has = [&](const char* field) {
     return std::ranges::any_of(violations, [&](const Json* found) { return found->contains(field); });
@@ -69,15 +79,13 @@ Table violation_table(std::span<const Json* const> violations, const Names& name
     if (table.skips_row(rows)) {
       continue;
     }
-    const bool flow = found->at("kind") == "flow";
-    const int decimals = flow ? 1 : 4;
-    table.add(extend(
-        {(flow ? "branch " : "bus ") + with_name(*found, "element"), fixed(found->at("value"), decimals),
-         fixed(found->at("limit"), decimals), found->value("unit", flow ? "MVA" : "pu"),
-         fixed(found->at("base_value"), decimals),
+    Table::Row row = violation_cells(*found);
+    row.insert(
+        row.end(),
+        {fixed(found->at("base_value"), decimals_of(*found)),
          found->at("standing") == true ? "standing" : outage_text(found->at("contingency"), found->at("center"), names),
-         ends_of(*found)},
-        passed_limit_text(*found), found->value("why", "")));
+         ends_of(*found)});
+    table.add(extend(std::move(row), passed_limit_text(*found), found->value("why", "")));
   }
   return table;
 }

@@ -20,6 +20,8 @@ std::string with_name(const Json& row, const char* number);
 /// Such as "12 to 14". A neighbour's end has no number here.
 std::string ends_of(const Json& row);
 
+/// Its element, value, limit and unit.
+Table::Row violation_cells(const Json& found);
 /// It formats only the first `rows`, unless that is 0.
 Table violation_table(std::span<const Json* const> violations, const Names& names, std::size_t rows);
 

@@ -39,19 +39,20 @@ Json read_pages(ReplicaClient& replica_client, const std::string& path, const ch
 
 void print_solutions(const Json& solutions) {
   Table table({">solution", "measured at", "model", ">violations now", ">after outages", ">new", ">cleared",
-               ">own unsolved", ">margin"});
+               ">own unsolved", ">margin", "measurements"});
   for (const Json& solution : solutions) {
     Table::Row row = {text_of(solution.at("snapshot")), text_of(solution.at("measured_at")),
                       text_of(solution.at("model_version"))};
     if (const Json& alarms = solution.at("alarms"); alarms.is_null()) {
-      row.insert(row.end(), {"not readable", "", "", "", "", ""});
+      row.insert(row.end(), {"not readable", "", "", "", "", "", ""});
     } else {
       const Json& base = alarms.at("base_case");
       const Json& after = alarms.at("after_outages");
       const auto sum = [](std::uint64_t first, std::uint64_t second) { return std::to_string(first + second); };
       row.insert(row.end(), {sum(base.at("new"), base.at("standing")), sum(after.at("new"), after.at("standing")),
                              sum(base.at("new"), after.at("new")), sum(base.at("cleared"), after.at("cleared")),
-                             text_of(alarms.at("no_solution")), fixed(alarms.at("smallest_margin"), 2)});
+                             text_of(alarms.at("no_solution")), fixed(alarms.at("smallest_margin"), 2),
+                             text_of(alarms.at("fit").at("status"))});
     }
     table.add(std::move(row));
   }

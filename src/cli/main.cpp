@@ -46,6 +46,7 @@ void add_commands(CLI::App& app) {
   add_show(app);
   add_watch(app);
   add_alarms(app);
+  add_causes(app);
   add_history(app);
   add_study(app);
   add_export(app);

@@ -175,6 +175,22 @@ void print_devices(const Json& area, const Names& names, std::size_t rows) {
   }
 }
 
+void print_measurements(const Json& area, std::size_t rows) {
+  if (!area.contains("measurements") || area.at("measurements").empty()) {
+    return;
+  }
+  Table table({"element", "field", ">measured", ">solved", ">difference", "unit", "fits"});
+  for (const Json& each : area.at("measurements")) {
+    if (const int decimals = each.at("unit") == "pu" ? 4 : 1; !table.skips_row(rows)) {
+      table.add({text_of(each.at("table")) + " " + with_name(each, "element"), text_of(each.at("field")),
+                 fixed(each.at("measured"), decimals), fixed(each.at("solved"), decimals),
+                 fixed(each.at("difference"), decimals), text_of(each.at("unit")),
+                 each.at("fits") == true ? "yes" : "NO"});
+    }
+  }
+  table.print("Measurements, the furthest first", rows);
+}
+
 void print_findings(const Json& area, std::size_t rows) {
   const Names names = names_in(area);
   const Json& outage = area.at("contingency");
@@ -187,7 +203,7 @@ void print_findings(const Json& area, std::size_t rows) {
   if (area.at("lost_generation_mw") != 0) {
     fmt::print("Lost generation: {} MW\n", fixed(area.at("lost_generation_mw"), 1));
   }
-  fmt::print("{}", unsolved_line(area));
+  fmt::print("{}{}", unsolved_line(area), fit_line(area));
   if (area.at("connected") == false) {
     fmt::print("This state is NOT CONNECTED to the base case: it is legal, but the grid may end in another\n");
   }
@@ -203,7 +219,11 @@ void print_findings(const Json& area, std::size_t rows) {
     losses.print("Outages that darken buses here", rows);
   }
   print_devices(area, names, rows);
+  print_measurements(area, rows);
   print_violations(area, names, rows);
+  if (!outage.is_null()) {
+    fmt::print("These are this center's alone. Others may have some, which only they can see.\n");
+  }
 }
 
 /// One row per item, with the named fields, and its ends, loading and name if the items have them.
@@ -352,12 +372,12 @@ void show(const ShowOptions& options) {
   } else if (options.contingencies) {
     print_outages(get("contingencies?order=margin&" + stage).at("contingencies"), own_names(), options.rows);
   } else {
-    const Json state =
-        read_area(replica_client,
-                  fmt::format("{}/{}&allow_stale={}", solution_path(read.at("solution").at("snapshot")), area,
-                              options.allow_stale),
-                  fmt::format("contingencies,losses,no_solution,unconnected,unsolved_buses,devices,moves{}",
-                              options.area ? ",buses,generators,branches,ties,dc_terminals" : ""));
+    const Json state = read_area(
+        replica_client,
+        fmt::format("{}/{}&allow_stale={}", solution_path(read.at("solution").at("snapshot")), area,
+                    options.allow_stale),
+        fmt::format("contingencies,losses,no_solution,unconnected,unsolved_buses,devices,moves,measurements{}",
+                    options.area ? ",buses,generators,branches,ties,dc_terminals" : ""));
     if (state.contains("unlisted")) {
       fmt::print("\nONLY THE BASE CASE'S VIOLATIONS ARE LISTED: {}\n", text_of(state.at("unlisted")));
     }

@@ -1,3 +1,5 @@
+#include <absl/strings/ascii.h>
+#include <absl/strings/match.h>
 #include <fmt/format.h>
 
 #include "base/check.hpp"
@@ -74,6 +76,10 @@ void submit_snapshot(SubmitOptions& options) {
   }
   if (options.wait_s > 0 && answer.at("state") != "published") {
     throw Exit{ExitCode::incomplete};
+  }
+  if (options.wait_s > 0 && absl::StrContains(absl::AsciiStrToLower(options.submission.text), "_measured")) {
+    const Response area = replica_client.get(solution_path(options.submission.snapshot) + "/area?lists=");
+    fmt::print(stderr, "{}", area.ok() ? fit_line(expect(area)) : "");
   }
 }
 

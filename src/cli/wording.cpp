@@ -115,9 +115,15 @@ std::string alarms_line(const Json& alarms) {
     return words.empty() ? "none" : fmt::format("{}", fmt::join(words, ", "));
   };
   const Json& margin = alarms.at("smallest_margin");
-  return fmt::format("violations now: {}; after outages: {}; own outages without a solution: {}{}", counts("base_case"),
-                     counts("after_outages"), text_of(alarms.at("no_solution")),
-                     margin.is_null() ? "" : fmt::format("; smallest margin {:.2f}", margin.get<double>()));
+  return fmt::format("violations now: {}; after outages: {}; own outages without a solution: {}{}{}",
+                     counts("base_case"), counts("after_outages"), text_of(alarms.at("no_solution")),
+                     margin.is_null() ? "" : fmt::format("; smallest margin {:.2f}", margin.get<double>()),
+                     fit_line(alarms).empty() ? "" : "; DATA DO NOT FIT");
+}
+
+std::string fit_line(const Json& area) {
+  const Json warning = area.value("fit", Json::object()).value("warning", Json());
+  return warning.is_null() ? "" : fmt::format("DATA DO NOT FIT: {}\n", text_of(warning));
 }
 
 std::string unsolved_line(const Json& area) {

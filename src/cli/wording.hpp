@@ -34,6 +34,7 @@ bool is_own_verdict(const Json& state);
 
 /// Each ends its lines, and is empty if there is nothing to warn of.
 std::string unsolved_line(const Json& area);
+std::string fit_line(const Json& area);
 std::string partial_lines(const Json& solution);
 
 }  // namespace tieline::cli

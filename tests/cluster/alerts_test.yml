@@ -99,6 +99,8 @@ tests:
       - {series: 'tieline_worst_loading_ratio{instance="a",case="after_outages"}', values: 1.1x10 1.5x10}
       - {series: 'tieline_own_outages_without_solution{instance="a"}', values: 0x10 1x10}
       - {series: 'tieline_own_smallest_margin_ratio{instance="a"}', values: 1x10 0.6x10}
+      - {series: 'tieline_own_data_unbalanced{instance="a"}', values: 0x10 1x10}
+      - {series: 'tieline_measurements_differing{instance="a"}', values: 0x10 4x10}
     promql_expr_test:
       - {expr: ALERTS, eval_time: 5m, exp_samples: []}
       - expr: count by (alertname) (ALERTS{alertstate="firing"})
@@ -109,3 +111,5 @@ tests:
           - {labels: '{alertname="TielineHeavyOverloadAfterAnOutage"}', value: 1}
           - {labels: '{alertname="TielineOwnOutageWithoutSolution"}', value: 1}
           - {labels: '{alertname="TielineSmallMargin"}', value: 1}
+          - {labels: '{alertname="TielineOwnDataUnbalanced"}', value: 1}
+          - {labels: '{alertname="TielineMeasurementsDiffer"}', value: 1}

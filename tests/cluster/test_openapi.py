@@ -62,6 +62,7 @@ def test_every_answer_fits_the_document(program, study, tmp_path):
         check("get", "/v1/solutions/{id}/area", "latest")
         check("get", "/v1/solutions/{id}/case")
         check("get", "/v1/solutions/{id}/alarms")
+        check("get", "/v1/solutions/{id}/causes")
         check("get", "/v1/solutions", query="alarms=true")
         check("get", "/v1/trend", query=f"bus={replica.get('/v1/solutions/2/area')['buses'][0]['bus']}")
         islanding = next(outage for outage in outages if outage["islanding"])

@@ -1,4 +1,4 @@
-// The calls for alarms, past solutions and trends.
+// The calls for alarms, their causes, past solutions and trends.
 
 #include "api/calls.hpp"
 
@@ -6,6 +6,7 @@
 
 #include <cmath>
 
+#include "api/alarms/causes.hpp"
 #include "api/alarms/render_alarms.hpp"
 #include "api/names.hpp"
 
@@ -133,6 +134,23 @@ void Calls::alarms(Request& request, const Respond& respond) {
         node::compute_answer(self->runtime_, Urgency::read, std::move(work), done);
       };
       self->history_->comparison(solution, since, stage, node::then<Shared<Comparison>>(done, std::move(render)));
+    });
+  });
+}
+
+void Calls::causes(Request& request, const Respond& respond) {
+  const CauseChoice choice = read_cause_choice(request.query, identity_.membership);
+  read(request, respond, [=, self = shared_from_this(), wanted = request.wanted](const auto& solution, auto answer) {
+    self->in_turn(wanted, std::move(answer), [=](const node::Answered<Text>& done) {
+      auto render = [=](const Shared<Findings>& findings) {
+        if (findings->report().unlisted_violations > 0) {
+          done(too_many_violations(findings->report().unlisted_violations));
+          return;
+        }
+        auto work = [=] { return share(render_causes(*findings, choice, self->identity_.membership)); };
+        node::compute_answer(self->runtime_, Urgency::read, std::move(work), done);
+      };
+      self->history_->findings(solution, choice.stage, node::then<Shared<Findings>>(done, std::move(render)));
     });
   });
 }

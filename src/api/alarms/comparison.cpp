@@ -122,6 +122,7 @@ void summarise(const Findings& now, const std::vector<Alarm>& alarms, AlarmSumma
   };
   add_loadings(now.report().branches);
   add_loadings(now.report().ties);
+  summary.fit = now.fit();
   summary.center = now.area().solver->center();
   for (const peer::OutageResult& outage : now.solution().assessment.outages()) {
     const peer::OutageResult& verdict = now.staged(outage);

@@ -44,6 +44,7 @@ struct AlarmSummary {
   std::size_t new_elements = 0;  ///< They have a violation, and had none.
   std::size_t own_no_solution = 0;
   std::optional<float> own_smallest_margin;
+  Fit fit;
 };
 
 struct Comparison {

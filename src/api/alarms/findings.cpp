@@ -16,7 +16,10 @@ Findings::Findings(std::shared_ptr<const node::Solution> solution, node::AreaRea
     : solution_(std::move(solution)), area_(std::move(area)), stage_(stage) {
   area_.report = in_stage(area_.report, stage, solution_->assessment);
   JsonWriter unused;
-  violations_ = EquipmentNames(*area_.solver, *area_.readings, unused).one_for_each_bus(report().violations);
+  EquipmentNames names(*area_.solver, *area_.readings, unused);
+  const grid::Grid& model = area_.solver->model().grid;
+  fit_ = fit_of(measurements_in(model, *area_.readings, report(), names), model, report());
+  violations_ = names.one_for_each_bus(report().violations);
   std::ranges::stable_sort(violations_, std::greater(), [](const auto* violation) { return severity(*violation); });
   by_key_.reserve(solution_->assessment.outages_size());
   for (const peer::OutageResult& each : solution_->assessment.outages()) {

@@ -4,6 +4,7 @@
 #include <optional>
 #include <vector>
 
+#include "api/alarms/fit.hpp"
 #include "api/stages.hpp"
 #include "node/service/client_service.hpp"
 
@@ -23,6 +24,7 @@ class Findings {
   [[nodiscard]] const solver::AreaReport& report() const { return *area_.report; }
   /// Those that the area lists, the worst first.
   [[nodiscard]] const std::vector<const solver::ViolationReport*>& violations() const { return violations_; }
+  [[nodiscard]] const Fit& fit() const { return fit_; }
   /// Null if no center lists that outage.
   [[nodiscard]] const peer::OutageResult* outage(solver::OutageKey key) const;
   /// An outage's verdict in this stage.
@@ -32,6 +34,7 @@ class Findings {
   std::shared_ptr<const node::Solution> solution_;
   node::AreaRead area_;
   Stage stage_;
+  Fit fit_;
   std::vector<const solver::ViolationReport*> violations_;
   std::vector<std::pair<solver::OutageKey, const peer::OutageResult*>> by_key_;
 };

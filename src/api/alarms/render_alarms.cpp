@@ -56,6 +56,7 @@ void write_summary(JsonWriter& json, const AlarmSummary* summary, const Membersh
     json.field("new_elements", summary->new_elements)
         .field("no_solution", summary->own_no_solution)
         .field("smallest_margin", summary->own_smallest_margin);
+    write_fit(json, summary->fit);
   });
 }
 
@@ -111,6 +112,10 @@ std::string render_alarm_metrics(const AlarmSummary& summary) {
   gauge("own_outages_without_solution", "Of this center's list.", summary.own_no_solution);
   gauge("own_smallest_margin_ratio", "Of the collapses that are this center's, or in which its buses give way; else 1.",
         summary.own_smallest_margin.value_or(1));
+  gauge("measurements", "In this center's snapshot.", summary.fit.measurements);
+  gauge("measurements_differing", "Those that the solution does not fit.", summary.fit.differing);
+  gauge("own_data_unbalanced", "1 if this center's loads and outputs do not add up to its measured ties.",
+        summary.fit.status == Fit::Status::unbalanced ? 1 : 0);
   return prometheus::TextSerializer().Serialize(registry.Collect());
 }
 

@@ -68,6 +68,10 @@ function* alarms({ status, latest, past, problem }, ageS) {
   if (shown) {
     yield* islandAlarms(shown);
   }
+  if (shown?.area.fit.warning) {
+    const { status: verdict, warning } = shown.area.fit;
+    yield [verdict === "unbalanced" ? "alarm" : "caution", `DATA DO NOT FIT: ${warning}.`];
+  }
   if (shown?.area.unlisted) {
     yield ["alarm", `VIOLATIONS AFTER OUTAGES ARE NOT LISTED: there are ${count(shown.area.unlisted)}. `
       + "Check the units of the ratings and voltage limits."];

@@ -25,6 +25,7 @@ const table = new Table(byId("history-list"), {
     figure("Cleared", (alarms) => both(alarms, "cleared")),
     figure("Own unsolved", (alarms) => alarms.no_solution),
     figure("Margin", (alarms) => alarms.smallest_margin, percent),
+    { title: "Data", value: (row) => row.alarms?.fit.status ?? "" },
   ],
   sortBy: 0, pageSize, none: "None.",
 });

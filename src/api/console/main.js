@@ -1,10 +1,12 @@
 // Signs in, and keeps the page up to date.
 
 import { showAlarms, staleAfterS } from "./alarms.js";
+import { showCauses } from "./causes.js";
 import { age, byId, clock, dateAndClock, html, some } from "./dom.js";
 import { openOutageNamed, showFindings } from "./findings.js";
 import { openHistory } from "./history.js";
 import { showMap } from "./map.js";
+import { showMeasurements } from "./measurements.js";
 import { readTheRest, withAreas } from "./reading.js";
 import { follow, get, Refusal, token } from "./replica.js";
 import { showSnapshots } from "./snapshots.js";
@@ -96,6 +98,8 @@ function draw() {
   const shown = view.past ?? view.latest;
   if (shown && shown.area !== drawn) {
     drawn = shown.area;
+    showCauses(shown);
+    showMeasurements(shown);
     showFindings(shown);
   }
   if (view.status) {

@@ -17,7 +17,8 @@ byId("outage-close").addEventListener("click", () => dialog.close());
 const megawatts = (title, value, format = fixed) =>
   ({ title, number: true, value, cell: (tie) => format(value(tie), 1) });
 const violations = new Table(sections.violations, {
-  title: "Violations here", columns: violationColumns, sortBy: 0, pageSize: 8, none: "None in this center.",
+  title: "Violations here", columns: violationColumns, sortBy: 0, pageSize: 8,
+  none: "None in this center. Other centers may have some, which only they can see.",
 });
 const moves = new Table(sections.moves, {
   title: "Devices here that move", columns: moveColumns, sortBy: 1, pageSize: 8, none: "None in this center.",

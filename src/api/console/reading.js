@@ -2,7 +2,7 @@
 
 import { get } from "./replica.js";
 
-const areaLists = "ties,contingencies,no_solution,unconnected,losses,unsolved_buses,devices,moves";
+const areaLists = "ties,contingencies,no_solution,unconnected,losses,unsolved_buses,devices,moves,measurements";
 /** Of each kind of alarm. The worst are shown at once, and the rest follow. */
 const firstRows = 1000;
 
@@ -16,12 +16,24 @@ async function readArea(snapshot, stage) {
   return { ...area, alarms, violations, unlisted, mayHaveMore: violations.length >= firstRows };
 }
 
-/** Adds this center's `area` to a solution's answer, and `settled`: that of the settled stage, or null. */
+/** Null if there are too many violations to list. */
+async function readCauses(snapshot) {
+  try {
+    return (await get(`/v1/solutions/${snapshot}/causes?allow_stale=true&limit=1`)).causes;
+  } catch (error) {
+    if (error.status === 413) {
+      return null;
+    }
+    throw error;
+  }
+}
+
+/** Adds this center's `area` and `causes` to a solution's answer, and `settled`: that of the settled stage, or null. */
 export async function withAreas(answer) {
   const { snapshot, settled: hasSettled } = answer.solution;
-  const [area, settled] =
-    await Promise.all([readArea(snapshot, "instant"), hasSettled ? readArea(snapshot, "settled") : null]);
-  return { ...answer, area, settled };
+  const [area, settled, causes] = await Promise.all(
+    [readArea(snapshot, "instant"), hasSettled ? readArea(snapshot, "settled") : null, readCauses(snapshot)]);
+  return { ...answer, area, settled, causes };
 }
 
 /** Reads the violations that were left for later, and says whether there were any. */

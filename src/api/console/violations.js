@@ -40,7 +40,7 @@ export function worstOfEachOutage(violations) {
   return [...worst.values()];
 }
 
-function excessText(found) {
+export function excessText(found) {
   return isFlow(found) ? `${signed(100 * (found.value / found.limit - 1), 1)}%`
     : `${signed(found.value - found.limit, 4)} pu`;
 }

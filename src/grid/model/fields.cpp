@@ -131,6 +131,11 @@ bool belongs_to_peer(const Grid& grid, Field field, std::int32_t index) {
   return !grid.ties[tie].from_end && (!grid.equipment || grid.equipment->ties[tie].boundary.empty());
 }
 
+bool is_at_far_end(const Grid& grid, Field field, std::int32_t index) {
+  return (field == Field::branch_p_to_measured || field == Field::branch_q_to_measured) &&
+         index >= grid.branches.size();
+}
+
 bool has_dc_end(const Grid& grid, Field field, std::int32_t index) {
   return std::ranges::any_of(ends_of(grid, index),
                              [&](std::int32_t end) { return concerns(field, grid.dc_terminals[end]); });
@@ -143,6 +148,9 @@ Grid with_readings(Grid grid, const Snapshot& snapshot) {
     const Table table = info(field).table;
     require(index >= 0 && index < table_size(grid, table) && (equipment || !is_of_equipment(field)),
             "a snapshot is applied to the model it was read against");
+    if (is_measurement(field)) {
+      continue;
+    }
     if (is_of_equipment(field)) {
       put(grid, *equipment, {field, index, value});
     } else if (table == Table::bus) {

@@ -26,7 +26,7 @@ inline constexpr std::array<std::string_view, table_count> table_names = {
     "load", "shunt", "shunt_step", "curve",  "limit", "tap",        "tap_step",      "scheme",      "action"};
 
 /// By Field.
-inline constexpr std::array<FieldInfo, 35> field_infos = {{
+inline constexpr std::array<FieldInfo, 40> field_infos = {{
     {Table::bus, "pd", Range::finite},
     {Table::bus, "qd", Range::finite},
     {Table::bus, "gs", Range::finite},
@@ -62,6 +62,11 @@ inline constexpr std::array<FieldInfo, 35> field_infos = {{
     {Table::limit, "value", Range::rating},
     {Table::tie, "p", Range::finite},
     {Table::tie, "q", Range::finite},
+    {Table::bus, "vm_measured", Range::voltage},
+    {Table::branch, "p_measured", Range::finite},
+    {Table::branch, "q_measured", Range::finite},
+    {Table::branch, "p_to_measured", Range::finite},
+    {Table::branch, "q_to_measured", Range::finite},
 }};
 
 constexpr const FieldInfo& info(Field field) {
@@ -92,9 +97,17 @@ constexpr std::optional<Field> field_named(Table table, std::string_view cell) {
   return std::nullopt;
 }
 
+/// These are only compared with the solution, and change nothing in it.
+constexpr bool is_measurement(Field field) {
+  return field >= Field::bus_vm_measured && field <= Field::branch_q_to_measured;
+}
+
+/// A measurement at the to end of a tie, of which a center has only its own end.
+bool is_at_far_end(const Grid& grid, Field field, std::int32_t index);
+
 /// Only a named model has these.
 constexpr bool is_of_equipment(Field field) {
-  return field > Field::dcline_vt;
+  return field > Field::dcline_vt && !is_measurement(field);
 }
 
 /// The to end of a tie has no tap or shift of its own, unless it ends at a named boundary.

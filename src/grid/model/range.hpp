@@ -12,6 +12,7 @@ enum class Range {
   not_negative,
   setpoint,
   setpoint_or_none,
+  voltage,
   tap,
   ratio,
   rating,
@@ -35,6 +36,8 @@ inline std::optional<std::string_view> expected_instead(double value, Range rang
       return unless(value >= 0.5 && value <= 2, "a voltage between 0.5 and 2 pu");
     case Range::setpoint_or_none:
       return unless(value == 0 || (value >= 0.5 && value <= 2), "a voltage between 0.5 and 2 pu, or 0 for none");
+    case Range::voltage:
+      return unless(value >= 0 && value <= 2, "a voltage between 0 and 2 pu");
     case Range::tap:
       return unless(value == 0 || (value >= 0.1 && value <= 10), "a ratio between 0.1 and 10, or 0 for none");
     case Range::ratio:

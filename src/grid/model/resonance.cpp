@@ -275,7 +275,7 @@ void refuse_resonant_loops(const Grid& grid, std::string_view name) {
 void refuse_resonant_loops(const Grid& model, const Snapshot& snapshot, std::string_view name) {
   const auto is_of_an_injection = [](const Reading& reading) {
     const Table table = info(reading.field).table;
-    return table == Table::bus || table == Table::gen || table == Table::load;
+    return table == Table::bus || table == Table::gen || table == Table::load || is_measurement(reading.field);
   };
   if (std::ranges::any_of(model.branches, [](const Branch& branch) { return branch.circuit.x_pu < 0; }) &&
       !std::ranges::all_of(snapshot.readings, is_of_an_injection)) {

@@ -92,6 +92,10 @@ class SnapshotReader {
     if (belongs_to_peer(grid_, field, *index) && value != (field == Field::branch_tap ? 1 : 0)) {
       csv_.fail(fmt::format("{} is a tie whose {} is set by the center at its from end", element(), field_name));
     }
+    if (is_at_far_end(grid_, field, *index)) {
+      csv_.fail(fmt::format("{} is a tie; give the flow into it at this center's end, as p_measured and q_measured",
+                            element()));
+    }
     if (table == Table::dcline && !has_dc_end(grid_, field, *index)) {
       csv_.fail(fmt::format("{} of {} is for an end that the model lacks, or does not mark with FROM_END", field_name,
                             element()));

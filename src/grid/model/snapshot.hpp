@@ -47,6 +47,11 @@ enum class Field : std::uint8_t {
   limit_value,
   tie_p,
   tie_q,
+  bus_vm_measured,
+  branch_p_measured,  ///< Into the from end, or into a tie at this center's end. So is the next.
+  branch_q_measured,
+  branch_p_to_measured,
+  branch_q_to_measured,
 };
 
 struct Reading {

@@ -191,7 +191,13 @@ Snapshot split_snapshot(const Grid& whole, const Snapshot& snapshot, const Grid&
   for (const auto& [field, index, value] : snapshot.readings) {
     const Table table = info(field).table;
     const auto local = finder.by_number(table, number_at(whole, table, index));
-    if (local && !belongs_to_peer(part, field, *local) && (table != Table::dcline || has_dc_end(part, field, *local))) {
+    if (local && table == Table::branch && is_measurement(field) && *local >= std::ssize(part.branches)) {
+      const bool is_active = field == Field::branch_p_measured || field == Field::branch_p_to_measured;
+      if (part.ties[*local - part.branches.size()].from_end != is_at_far_end(part, field, *local)) {
+        readings.add({is_active ? Field::branch_p_measured : Field::branch_q_measured, *local, value});
+      }
+    } else if (local && !belongs_to_peer(part, field, *local) &&
+               (table != Table::dcline || has_dc_end(part, field, *local))) {
       readings.add({field, *local, value});
     }
   }
