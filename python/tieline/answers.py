@@ -28,6 +28,8 @@ COLUMNS = {
     "devices": "kind element position base_position status value low high unit name label",
     "moves": "contingency center kind element position base_position hunting name label",
     "measurements": "table element field measured solved difference tolerance unit fits name label",
+    "tokens": "name role added_at withdrawn_at",
+    "audit": "time name role replica subject call status result",
     "owners": "center outages violations",
     "effects": "contingency center violations lost_load_mw margin kind element value base_value limit unit name label",
     "gave_way": "contingency center margin bus vm_pu base_vm_pu name label",

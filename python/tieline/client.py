@@ -2,6 +2,7 @@ from __future__ import annotations
 
 import json
 import os
+import secrets
 import time
 import tomllib
 import warnings
@@ -10,12 +11,13 @@ from datetime import datetime
 from os import PathLike
 from pathlib import Path
 from typing import Any, Literal, Self
+from urllib.parse import quote
 
 import pandas as pd
 
 from tieline import mat_file
 from tieline.alarms import Alarms, Causes, solution_table, trend_table
-from tieline.answers import Area, LastState, Outcome, Registration, Solution, own_keys, table
+from tieline.answers import COLUMNS, Area, LastState, Outcome, Registration, Solution, own_keys, table
 from tieline.frames import snapshot_text
 from tieline.replicas import Refused, Replicas, is_loopback
 from tieline.studies import Studies
@@ -236,6 +238,35 @@ class Client:
     ) -> pd.DataFrame:
         """A branch's loading in percent, or a bus's voltage in pu, in the solutions that `solutions` would list."""
         return trend_table(self._pages("/v1/trend", "points", count, before, until, branch=branch, bus=bus))
+
+    def add_token(self, name: str, role: Literal["read", "submit", "admin"] = "read") -> str:
+        """Gives a new token, which cannot be shown again. Like the next two, it needs the admin token."""
+        token = secrets.token_hex(32)
+        self._replicas.open("PUT", f"/v1/tokens/{quote(name, safe='')}", {"role": role}, body=token.encode())
+        return token
+
+    def withdraw_token(self, name: str) -> None:
+        self._replicas.open("DELETE", f"/v1/tokens/{quote(name, safe='')}")
+
+    def tokens(self) -> pd.DataFrame:
+        return pd.DataFrame(self._replicas.get("/v1/tokens")["tokens"], columns=COLUMNS["tokens"].split())
+
+    def audit(
+        self,
+        count: int = 100,
+        *,
+        name: str | None = None,
+        subject: str | None = None,
+        before: datetime | None = None,
+        days: int | None = None,
+    ) -> pd.DataFrame:
+        """Every call but reads, newest first. Its `attrs` have the replicas whose logs went `unheard`."""
+        end = before.isoformat() if before else None
+        answer = self._replicas.get("/v1/audit", limit=count, name=name, subject=subject, before=end, days=days)
+        entries = pd.DataFrame(answer["entries"], columns=COLUMNS["audit"].split())
+        entries["time"] = pd.to_datetime(entries["time"], utc=True)
+        entries.attrs["unheard"] = answer["unheard"]
+        return entries
 
     def _pages(
         self, path: str, name: str, count: int, before: int | None, until: datetime | None, **more: str | int | None

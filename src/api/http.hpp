@@ -15,6 +15,7 @@
 
 #include "base/ports.hpp"
 #include "node/service/client_service.hpp"
+#include "node/settings/config.hpp"
 
 namespace tieline::api {
 
@@ -61,12 +62,19 @@ class Query {
 /// What a call holds on to, and so which quota it counts against.
 enum class CallKind { stream, waiting_read, read, write };
 
+/// The center's own three tokens go by the names of their roles.
+struct Caller {
+  std::string name;
+  node::Role role{};
+};
+
 struct Request {
   std::string id;  ///< What stands for {id} in the path.
   Query query;
   std::optional<std::string> last_event_id;
   std::string body;
   node::Wanted wanted;
+  Caller caller;
 };
 
 /// Decimal digits only. Throws InputError, naming `what`.

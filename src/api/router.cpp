@@ -7,6 +7,7 @@
 
 #include "api/assets.hpp"
 #include "base/check.hpp"
+#include "node/identity/access.hpp"
 
 namespace tieline::api {
 namespace {
@@ -48,11 +49,28 @@ Response unauthorized(std::string_view cause) {
   return with_header(failure(401, "unauthorized", cause), "WWW-Authenticate", "Bearer");
 }
 
+std::variant<Caller, Response> identify(const std::string& token, const node::Tokens& own, const node::Access* access) {
+  if (const std::optional<Role> role = own.role_of(token)) {
+    return Caller{std::string(node::role_names.at(raw(*role))), *role};
+  }
+  const bool is_sure = access != nullptr && access->has_heard_majority();
+  const auto named = access != nullptr ? access->tokens().find(token) : std::nullopt;
+  if (!named || named->withdrawn_at_us() != 0) {
+    return unauthorized(named ? "the bearer token has been withdrawn" : "the bearer token is not one of this center's");
+  }
+  if (!is_sure) {
+    return failure({node::Obstacle::unavailable,
+                    "this replica has reached no majority of its center since it started, so it cannot know whether "
+                    "this token has been withdrawn; those in keys/ work"});
+  }
+  return Caller{named->name(), static_cast<Role>(named->role())};
+}
+
 /// A stream outlasts its admission, and must end with its token.
 Respond while_allowed(std::function<bool()> allowed, Respond respond) {
   return [allowed = std::move(allowed), respond = std::move(respond)](Response response) {
     if (response.more && !allowed()) {
-      response = unauthorized("the bearer token has been replaced");
+      response = unauthorized("the bearer token has been replaced or withdrawn");
     } else if (response.more) {
       response.more = [allowed, more = std::move(response.more)](Respond next) {
         more(while_allowed(allowed, std::move(next)));
@@ -70,7 +88,9 @@ class Router final : public Service {
         calls_(std::make_shared<Calls>(context, queues_)),
         study_calls_(context.studies != nullptr ? std::make_shared<StudyCalls>(context, queues_.computed_reads)
                                                 : nullptr),
-        tokens_(context.tokens) {}
+        access_calls_(context.access != nullptr ? std::make_shared<AccessCalls>(context) : nullptr),
+        tokens_(context.tokens),
+        access_(context.access) {}
 
   std::variant<Admitted, Response> admit(const Head& head) override {
     const std::size_t mark = std::min(head.target.find('?'), head.target.size());
@@ -100,45 +120,50 @@ class Router final : public Service {
   std::variant<Admitted, Response> admit(const Route& route, const Head& head, std::string_view id,
                                          std::string_view query) {
     const std::string token = bearer_token(head.authorization);
+    auto request = std::make_shared<Request>(Request{.id = std::string(id), .last_event_id = head.last_event_id});
     if (route.role) {
-      const std::optional<Role> role = tokens_->role_of(token);
-      if (!role) {
-        const char* cause = head.authorization.empty() ? "this call needs the header \"Authorization: Bearer TOKEN\""
-                                                       : "the bearer token is not one of this center's";
-        return unauthorized(cause);
+      std::variant<Caller, Response> caller = identify(token, *tokens_, access_);
+      if (auto* refusal = std::get_if<Response>(&caller)) {
+        return head.authorization.empty() ? unauthorized("this call needs the header \"Authorization: Bearer TOKEN\"")
+                                          : std::move(*refusal);
       }
-      if (*role < *route.role) {
+      request->caller = std::get<Caller>(std::move(caller));
+      if (request->caller.role < *route.role) {
         return failure(403, "forbidden",
-                       fmt::format("this call needs the {} token", *route.role == Role::admin ? "admin" : "submit"));
+                       fmt::format("this call needs the {} token", node::role_names.at(raw(*route.role))));
       }
     }
-    auto request = std::make_shared<Request>(Request{.id = std::string(id), .last_event_id = head.last_event_id});
     try {
       request->query = Query(query, route.parameters);
     } catch (const InputError& error) {
       return failure({node::Obstacle::bad_input, error.what()});
     }
     return Admitted{route.most_body_bytes, request->query.text("wait") ? CallKind::waiting_read : route.kind,
-                    [this, &route, request, token](std::string body, node::Wanted wanted, Respond respond) {
+                    [this, &route, request, token, target = std::string(head.target)](
+                        std::string body, node::Wanted wanted, Respond respond) {
                       request->wanted = std::move(wanted);
                       request->body = std::move(body);
-                      auto allowed = [tokens = tokens_, token] { return tokens->role_of(token).has_value(); };
+                      if (access_calls_ && route.method != "GET") {
+                        respond = access_calls_->recording(request->caller, route.method, target, std::move(respond));
+                      }
+                      auto allowed = [tokens = tokens_, access = access_, token] {
+                        return std::holds_alternative<Caller>(identify(token, *tokens, access));
+                      };
                       dispatch(route, request, while_allowed(std::move(allowed), std::move(respond)));
                     }};
   }
 
   void dispatch(const Route& route, std::shared_ptr<Request> request, Respond respond) {
     node::Wanted wanted = request->wanted;
-    Task task = [calls = calls_, study_calls = study_calls_, call = route.call, request = std::move(request),
-                 respond = std::move(respond)] {
+    Task task = [handlers = std::tuple(calls_, study_calls_, access_calls_), call = route.call,
+                 request = std::move(request), respond = std::move(respond)] {
+      const auto make = [&]<typename Handler>(Route::Call<Handler> member) {
+        const auto& handler = std::get<std::shared_ptr<Handler>>(handlers);
+        handler ? std::invoke(member, handler, *request, respond)
+                : respond(failure({node::Obstacle::unavailable, "this server was started without that call"}));
+      };
       try {
-        if (const auto* general = std::get_if<Route::Call<Calls>>(&call)) {
-          std::invoke(*general, calls, *request, respond);
-        } else if (study_calls) {
-          std::invoke(std::get<Route::Call<StudyCalls>>(call), study_calls, *request, respond);
-        } else {
-          respond(failure({node::Obstacle::unavailable, "this server has no studies"}));
-        }
+        std::visit(make, call);
       } catch (const InputError& error) {
         respond(failure({node::Obstacle::bad_input, error.what()}));
       }
@@ -154,7 +179,9 @@ class Router final : public Service {
   Calls::Queues queues_;
   std::shared_ptr<Calls> calls_;
   std::shared_ptr<StudyCalls> study_calls_;
+  std::shared_ptr<AccessCalls> access_calls_;
   std::shared_ptr<const node::Tokens> tokens_;
+  const node::Access* access_;
 };
 
 }  // namespace
@@ -214,6 +241,10 @@ const std::vector<Route>& routes() {
        &Calls::causes},
       {"GET", "/v1/trend", Role::read, {"allow_stale", "before", "branch", "bus", "limit", "until"}, 0, &Calls::trend},
       {"GET", "/v1/events", Role::read, {"alarms"}, 0, &Calls::events, CallKind::stream},
+      {"GET", "/v1/tokens", Role::admin, {}, 0, &AccessCalls::list_tokens, CallKind::write},
+      {"PUT", "/v1/tokens/{id}", Role::admin, {"role"}, most_setting_bytes, &AccessCalls::add_token, CallKind::write},
+      {"DELETE", "/v1/tokens/{id}", Role::admin, {}, 0, &AccessCalls::withdraw_token, CallKind::write},
+      {"GET", "/v1/audit", Role::read, {"before", "days", "limit", "name", "subject"}, 0, &AccessCalls::audit},
       {"GET", "/metrics", Role::read, {}, 0, &Calls::metrics, std::nullopt},
       {"POST", "/v1/studies", Role::submit, {}, most_snapshot_bytes, &StudyCalls::start, CallKind::write},
       {"GET", "/v1/studies", Role::read, {"advisory", "limit", "snapshot"}, 0, &StudyCalls::list},

@@ -6,6 +6,7 @@
 #include <string_view>
 #include <vector>
 
+#include "api/access_calls.hpp"
 #include "api/calls.hpp"
 #include "api/http.hpp"
 #include "api/server.hpp"
@@ -22,8 +23,8 @@ struct Route {
   std::optional<node::Role> role;  ///< Absent if it needs no token.
   std::vector<std::string_view> parameters;
   std::size_t most_body_bytes = 0;
-  std::variant<Call<Calls>, Call<StudyCalls>> call;  ///< It runs on the protocol thread.
-  std::optional<CallKind> kind = CallKind::read;     ///< As in Service::Admitted.
+  std::variant<Call<Calls>, Call<StudyCalls>, Call<AccessCalls>> call;  ///< It runs on the protocol thread.
+  std::optional<CallKind> kind = CallKind::read;                        ///< As in Service::Admitted.
 };
 
 const std::vector<Route>& routes();

@@ -17,8 +17,9 @@
 #include "node/settings/config.hpp"
 
 namespace tieline::node {
+class Access;
 class StudyService;
-}
+}  // namespace tieline::node
 
 namespace tieline::api {
 
@@ -44,6 +45,7 @@ class Server {
     /// See Node::trust_if_pending.
     std::function<void(const peer::Amendment&)> trust_if_pending = [](const peer::Amendment&) {};
     node::StudyService* studies = nullptr;  ///< Without it, the calls for studies answer 503.
+    node::Access* access = nullptr;         ///< Likewise for named tokens and the audit log.
   };
 
   /// Listens before it returns. Throws std::runtime_error if the address cannot be used.

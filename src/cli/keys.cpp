@@ -69,6 +69,7 @@ void renew_tokens(const KeyOptions& options) {
   }
   if (options.drop_old_tokens) {
     node::drop_old_tokens(options.folder);
+    fmt::print("Named tokens stay. `tieline token` lists them.\n");
   }
   fmt::print("Copy {} to each machine. {}\n", (keys / "*.token").string(),
              options.drop_old_tokens

@@ -51,6 +51,8 @@ void add_commands(CLI::App& app) {
   add_study(app);
   add_export(app);
   add_recover(app);
+  add_token(app);
+  add_audit(app);
 
   // Working on a replica's data folder.
   add_verify(app);

@@ -142,7 +142,8 @@ std::optional<Run> serve(Run run, const std::shared_ptr<const node::Tokens>& tok
                                           .disk = [&] { return node.disk_outlook(); },
                                           .disputes = [&] { return node.disputes(); },
                                           .trust_if_pending = std::bind_front(&node::Node::trust_if_pending, &node),
-                                          .studies = &studies});
+                                          .studies = &studies,
+                                          .access = &node.access()});
   spdlog::info("event=started pid={} url={} threads={} revision={}", getpid(), node.config().url(),
                node.config().threads, node.config().federation.membership.revision);
   std::optional<std::string> objection;

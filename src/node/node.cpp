@@ -112,6 +112,7 @@ std::vector<std::string> Node::warnings() {
                     "until they are put back from a backup",
                     loss.files));
   }
+  std::ranges::move(access_.warnings(), std::back_inserter(found));
   if (charter_file_.warning()) {
     found.push_back(*charter_file_.warning());
   }
@@ -147,8 +148,21 @@ Transport::Delivery Node::delivery() {
       .clock = runtime_.clock(),
       .certificates = certificates_,
       .from_peer = receive,
-      .from_sibling = receive,
+      .from_sibling =
+          [this, receive](ReplicaId from, wire::CenterEnvelope envelope) {
+            envelope.has_access() ? access_.receive(from, envelope.access()) : receive(from, std::move(envelope));
+          },
       .greeter = std::make_shared<LedgerGreeter>(config_, [this]() -> ledger::Ledger& { return replica_.ledger(); })};
+}
+
+bool Node::send_to_sibling(ReplicaId sibling, const center::AccessMessage& message) {
+  if (!transport_->siblings().connected(sibling)) {
+    return false;
+  }
+  wire::CenterEnvelope envelope;
+  envelope.set_access(message.SerializeAsString());
+  transport_->siblings().send(sibling, std::move(envelope));
+  return true;
 }
 
 void Node::review_heap() {

@@ -6,6 +6,7 @@
 
 #include "node/charter_file.hpp"
 #include "node/disk_forecast.hpp"
+#include "node/identity/access.hpp"
 #include "node/metrics.hpp"
 #include "node/replica.hpp"
 #include "node/runtime/heap.hpp"
@@ -28,6 +29,7 @@ class Node {
   [[nodiscard]] ThreadedRuntime& runtime() { return runtime_; }
   [[nodiscard]] Replica& replica() { return replica_; }
   [[nodiscard]] KnownCertificates& certificates() { return certificates_; }
+  [[nodiscard]] Access& access() { return access_; }
   [[nodiscard]] CharterFile& charter_file() { return charter_file_; }
   /// What is amiss with this machine's clock, keys and charter, and what its center has lost.
   [[nodiscard]] std::vector<std::string> warnings();
@@ -41,6 +43,7 @@ class Node {
  private:
   [[nodiscard]] Transport::Delivery delivery();
   [[nodiscard]] Replica::Observer reporter();
+  bool send_to_sibling(ReplicaId sibling, const center::AccessMessage& message);
   void review_heap();
   /// A start can be over before a running sibling has connected. So one that has not stopped is given `patience`.
   void retire_absent_keys(Duration patience);
@@ -59,6 +62,7 @@ class Node {
   std::unique_ptr<Transport> transport_;
   std::set<Digest> trusted_charters_;
   Replica replica_;
+  Access access_{config_, runtime_, runtime_.poster(), std::bind_front(&Node::send_to_sibling, this)};
   CharterFile charter_file_{config_.federation_file, replica_};
 };
 

@@ -69,6 +69,10 @@ def test_every_answer_fits_the_document(program, study, tmp_path):
         check("get", "/v1/solutions/{id}/area", query=f"contingency={islanding['key']}")
         check("post", "/v1/approvals", body=(tmp_path / "federation.toml").read_bytes())
         check("get", "/v1/charter")
+        check("put", "/v1/tokens/{id}", "anna", body=b"0123456789abcdef" * 2)
+        check("delete", "/v1/tokens/{id}", "anna")
+        check("get", "/v1/tokens")
+        check("get", "/v1/audit")
         check(
             "put", "/v1/forecast", query="for=2200-01-01T00:00:00Z", body=federation.snapshot_files(2)[replica.center]
         )

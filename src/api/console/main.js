@@ -1,5 +1,6 @@
 // Signs in, and keeps the page up to date.
 
+import "./access.js";
 import { showAlarms, staleAfterS } from "./alarms.js";
 import { showCauses } from "./causes.js";
 import { age, byId, clock, dateAndClock, html, some } from "./dom.js";

@@ -48,7 +48,7 @@ export async function get(path) {
 }
 
 /** `bearer` may be another token than the page's. */
-export async function send(method, path, body, bearer) {
+export async function send(method, path, body, bearer = "") {
   return (await open(path, AbortSignal.timeout(timeoutMs), { method, body, bearer: bearer.trim() })).json();
 }
 

@@ -22,8 +22,6 @@ namespace fs = std::filesystem;
 
 constexpr std::size_t shortest_secret = 16;
 
-constexpr std::array<std::string_view, 3> role_names = {"read", "submit", "admin"};
-
 std::string read_secret(const TomlTable& table, std::string_view key) {
   std::string secret = boost::trim_copy(read_private_file(table.path(key)));
   if (secret.size() < shortest_secret) {

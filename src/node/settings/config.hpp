@@ -2,6 +2,7 @@
 
 // One replica's own settings. Readers throw InputError, naming the file, the line and the cause.
 
+#include <array>
 #include <chrono>
 #include <filesystem>
 #include <map>
@@ -16,6 +17,7 @@
 namespace tieline::node {
 
 enum class Role { read, submit, admin };  ///< Each may do what the ones before it may.
+inline constexpr std::array<std::string_view, 3> role_names = {"read", "submit", "admin"};
 
 /// All that it takes to read a replica's data, or a copy of it.
 struct DataConfig {

@@ -1,0 +1,110 @@
+// The commands for who may call a center, and who did: token and audit.
+
+#include <fmt/format.h>
+
+#include "cli/commands.hpp"
+#include "cli/replica_discovery.hpp"
+#include "cli/table.hpp"
+#include "cli/wording.hpp"
+#include "node/identity/certificates.hpp"
+
+namespace tieline::cli {
+namespace {
+
+constexpr double patience_s = 10;
+
+struct AccessOptions {
+  ReplicaDiscovery where;
+  std::string add;
+  std::string withdraw;
+  std::string role = "read";
+  std::string name;
+  std::string subject;
+  std::string before;
+  std::size_t days = 31;
+  std::size_t count = 20;
+  bool json = false;
+};
+
+void print_rows(const Json& rows, std::string_view title, const Table::Row& fields, bool as_json) {
+  Table table(fields);
+  for (const Json& each : rows) {
+    if (as_json) {
+      fmt::print("{}\n", each.dump());
+    } else {
+      Table::Row row;
+      std::ranges::transform(fields, std::back_inserter(row),
+                             [&](const auto& field) { return text_of(each.at(field)); });
+      table.add(std::move(row));
+    }
+  }
+  if (!as_json) {
+    table.print(title, 0);
+  }
+}
+
+void token(const AccessOptions& options) {
+  ReplicaClient replica_client =
+      options.where.replica_client(node::Role::admin, ReplicaDiscovery::Default::only_center);
+  const auto send = [&](const char* method, const std::string& path, const std::string& body) {
+    const auto call = [&](Client& client) {
+      return client.send(method, path, "text/plain", body, std::chrono::seconds(5));
+    };
+    expect(replica_client.insist(call, for_seconds(patience_s)));
+  };
+  if (!options.add.empty()) {
+    const std::string secret = node::make_secret();
+    send("PUT", fmt::format("/v1/tokens/{}?role={}", escape(options.add), escape(options.role)), secret);
+    fmt::print(stderr, "This is the {} token of {}. It cannot be shown again.\n", options.role, options.add);
+    fmt::print("{}\n", secret);
+  } else if (!options.withdraw.empty()) {
+    send("DELETE", "/v1/tokens/" + escape(options.withdraw), "");
+    fmt::print("The token of {} is withdrawn.\n", options.withdraw);
+  } else {
+    print_rows(expect(replica_client.get("/v1/tokens")).at("tokens"), "Named tokens",
+               {"name", "role", "added_at", "withdrawn_at"}, options.json);
+  }
+}
+
+void audit(const AccessOptions& options) {
+  ReplicaClient replica_client = options.where.replica_client(node::Role::read, ReplicaDiscovery::Default::only_center);
+  const Json answer = expect(replica_client.get(
+      fmt::format("/v1/audit?limit={}&days={}&name={}&subject={}{}", options.count, options.days, escape(options.name),
+                  escape(options.subject), options.before.empty() ? "" : "&before=" + escape(options.before))));
+  print_rows(answer.at("entries"), "Calls, newest first", {"time", "name", "replica", "status", "call", "result"},
+             options.json);
+  if (!answer.at("unheard").empty()) {
+    fmt::print(stderr, "tieline: the log of {} was not read, and may have more\n", text_of(answer.at("unheard")));
+  }
+}
+
+}  // namespace
+
+void add_token(CLI::App& app) {
+  auto options = std::make_shared<AccessOptions>();
+  CLI::App& command = *app.add_subcommand("token", "List a center's named tokens, or add or withdraw one");
+  options->where.declare(command);
+  CLI::Option* add = command.add_option("--add", options->add, "Make a token of this name, and print it");
+  command.add_option("--role", options->role, "read, submit or admin")->capture_default_str()->needs(add);
+  CLI::Option* withdraw =
+      command.add_option("--withdraw", options->withdraw, "End the token of this name")->excludes(add);
+  command.add_flag("--json", options->json, "List one JSON object per line")->excludes(add, withdraw);
+  command.callback([options] { token(*options); });
+}
+
+void add_audit(CLI::App& app) {
+  auto options = std::make_shared<AccessOptions>();
+  CLI::App& command =
+      *app.add_subcommand("audit", "Say who submitted, registered, approved or studied what at a center");
+  options->where.declare(command);
+  command.add_option("--name", options->name, "Only this token's calls");
+  command.add_option("--subject", options->subject,
+                     "Only calls about snapshots, models, approvals, studies, tokens...");
+  command.add_option("--before", options->before, "Only those before this time, such as 2026-01-31T12:00:00Z");
+  command.add_option("--days", options->days, "How far back to look")->capture_default_str();
+  command.add_option("--count", options->count, "How many calls")->capture_default_str();
+  command.add_flag("--json", options->json, "Print one JSON object per line");
+  command.callback([options] { audit(*options); });
+}
+
+}  // namespace tieline::cli

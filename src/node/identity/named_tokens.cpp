@@ -1,0 +1,74 @@
+#include "node/identity/named_tokens.hpp"
+
+#include <tuple>
+
+#include "base/check.hpp"
+#include "base/digest.hpp"
+#include "node/replace_file.hpp"
+#include "node/settings/config.hpp"
+
+namespace tieline::node {
+
+NamedTokens::NamedTokens(std::filesystem::path file) : file_(std::move(file)) {
+  try {
+    const std::string content = read_file_if_there(file_);
+    const std::string list = content.substr(std::min(content.size(), sizeof(Digest)));
+    center::NamedTokens stored;
+    if (!content.empty() && (!content.starts_with(Digest::of(list).bytes()) || !stored.ParseFromString(list))) {
+      throw InputError(file_.string() + " is damaged");
+    }
+    take(stored);
+  } catch (const InputError& error) {
+    failure_ = error.what();
+  }
+}
+
+std::optional<center::NamedToken> NamedTokens::find(std::string_view token) const {
+  const Digest digest = Digest::of(token);
+  const std::scoped_lock lock(mutex_);
+  const auto found = by_digest_.find(std::string(digest.bytes()));
+  return found == by_digest_.end() ? std::nullopt : std::optional(found->second);
+}
+
+center::NamedTokens NamedTokens::all() const {
+  center::NamedTokens list;
+  const std::scoped_lock lock(mutex_);
+  for (const auto& [digest, token] : by_digest_) {
+    *list.add_tokens() = token;
+  }
+  return list;
+}
+
+bool NamedTokens::take(const center::NamedTokens& others) {
+  // A withdrawal outranks all else. The rest only makes replicas agree if a repeated call has reached two.
+  const auto rank = [](const center::NamedToken& token) {
+    return std::tuple(token.withdrawn_at_us(), token.added_at_us(), token.name(), token.role());
+  };
+  bool has_changed = false;
+  const std::scoped_lock lock(mutex_);
+  for (const center::NamedToken& token : others.tokens()) {
+    if (token.role() <= raw(Role::admin)) {
+      if (const auto [known, is_new] = by_digest_.try_emplace(token.digest());
+          is_new || rank(token) > rank(known->second)) {
+        known->second = token;
+        has_changed = true;
+      }
+    }
+  }
+  return has_changed;
+}
+
+bool NamedTokens::merge(const center::NamedTokens& others) {
+  if (take(others) || (!failure_.empty() && !by_digest_.empty())) {
+    try {
+      const std::string list = all().SerializeAsString();
+      replace_file(file_, std::string(Digest::of(list).bytes()) + list, FileMode::owner_only);
+      failure_.clear();
+    } catch (const std::exception& error) {
+      failure_ = error.what();
+    }
+  }
+  return failure_.empty() || by_digest_.empty();
+}
+
+}  // namespace tieline::node

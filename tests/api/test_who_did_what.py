@@ -1,0 +1,202 @@
+"""Named tokens and the audit log, at a center whose replicas share no folder."""
+
+import json
+import shutil
+from contextlib import closing
+from http.client import IncompleteRead
+
+import pytest
+from deployment import Deployment
+from selenium.webdriver.common.by import By
+from selenium.webdriver.common.keys import Keys
+from test_console import browser, see, text  # noqa: F401
+from tiny import Network
+
+import tieline
+from harness.federation import now
+from harness.replica import wait_until
+
+SECRET = b"0123456789abcdef" * 2
+
+
+@pytest.fixture
+def federation(program, tmp_path):
+    deployment = Deployment(program, Network().write(tmp_path / "study"), tmp_path)
+    deployment.move_to_own_folders("area-1")
+    with deployment.running():
+        yield deployment
+
+
+@pytest.fixture
+def center(federation):
+    return federation.center_folder("area-1")
+
+
+def bearer(token):
+    return {"Authorization": f"Bearer {token}"}
+
+
+def status_for(token, replica):
+    try:
+        return replica.call("GET", "/metrics", headers=bearer(token)).status
+    except OSError:
+        return None
+
+
+def await_status(token, replicas, status):
+    wait_until(lambda: {status_for(token, each) for each in replicas} == {status}, f"the token gets {status}")
+
+
+def test_one_token_is_withdrawn_with_its_stream_and_the_others_go_on(program, federation, center):
+    replicas = federation.centers["area-1"]
+    anna = program.succeed("token", center, "--add", "Anna").strip()
+    feed = program.succeed("token", center, "--add", "ems-feed", "--role", "submit").strip()
+    await_status(feed, replicas, 200)
+    assert status_for(anna, federation.centers["area-2"][0]) == 401
+    assert replicas[0].call("PUT", f"/v1/snapshots/1?measured_at={now()}", b"", bearer(anna)).status == 403
+    assert replicas[0].call("PUT", "/v1/tokens/more", SECRET, bearer(feed)).status == 403
+    with closing(replicas[2].connect()) as connection:
+        connection.request("GET", "/v1/events", headers=bearer(anna))
+        stream = connection.getresponse()
+        assert stream.status == 200
+        program.succeed("token", center, "--withdraw", "anna")
+        with pytest.raises(IncompleteRead):
+            stream.read()
+    await_status(anna, replicas, 401)
+    assert {status_for(token, each) for each in replicas for token in (feed, each.token)} == {200}
+    listed = map(json.loads, program.succeed("token", center, "--json").splitlines())
+    assert [(each["name"], each["role"], bool(each["withdrawn_at"])) for each in listed] == [
+        ("anna", "read", True),
+        ("ems-feed", "submit", False),
+    ]
+    files = [*replicas[0].folder.glob("keys/*"), *replicas[0].folder.glob("*.audit/*")]
+    assert not any(feed.encode() in file.read_bytes() for file in files)
+    assert feed not in federation.log(replicas[0])
+
+
+def test_a_replica_that_missed_a_withdrawal_never_takes_the_token(program, federation, center):
+    first, second, absent = federation.centers["area-1"]
+    anna, bert = (program.succeed("token", center, "--add", name).strip() for name in ("anna", "bert"))
+    await_status(bert, [absent], 200)
+    absent.get("/v1/tokens")  # By then they are on its disk.
+    federation.kill(absent)
+    program.succeed("token", center, "--withdraw", "anna")
+    federation.kill(first, second)
+    federation.start([absent])
+    wait_until(lambda: status_for(absent.token, absent) == 200, "it answers")
+    assert status_for(anna, absent) == 503
+    federation.start([second])
+    await_status(bert, [second, absent], 200)
+    assert status_for(anna, absent) == 401
+
+
+def test_a_change_needs_a_majority_and_a_damaged_list_is_refilled(program, federation, center):
+    first, *others = federation.centers["area-1"]
+    anna = program.succeed("token", center, "--add", "anna").strip()
+    first.get("/v1/tokens")
+    federation.kill(*others)
+    assert first.call("PUT", "/v1/tokens/bert", SECRET).status == 503
+    (others[0].folder / "keys/replica-1.named-tokens").write_text("scrambled")
+    federation.start(others[:1])
+    await_status(anna, others[:1], 200)
+
+
+def test_a_mistake_is_named_and_a_repeat_is_harmless(federation):
+    replica, sibling, _ = federation.centers["area-1"]
+    assert replica.succeed("PUT", "/v1/tokens/anna", SECRET) == sibling.succeed(
+        "PUT", "/v1/tokens/anna", SECRET + b"\n"
+    )
+    replica.succeed("PUT", "/v1/tokens/gone", b"1" + SECRET)
+    assert replica.succeed("DELETE", "/v1/tokens/gone") == sibling.succeed("DELETE", "/v1/tokens/gone")
+    for method, path, body, status, cause in [
+        ("PUT", "tokens/anna", b"2" + SECRET, 409, "withdraw that first"),
+        ("PUT", "tokens/anna?role=admin", SECRET, 409, "used before"),
+        ("PUT", "tokens/gone", b"1" + SECRET, 409, "used before"),
+        ("PUT", "tokens/bert", replica.token.encode(), 409, "used before"),
+        ("PUT", "tokens/bert", b"short", 400, "32 or more"),
+        ("PUT", "tokens/bert?role=chief", SECRET, 400, "role"),
+        ("PUT", "tokens/two%20words", SECRET, 400, "letters and digits"),
+        ("DELETE", "tokens/Admin", None, 400, "renew --tokens"),
+        ("DELETE", "tokens/bert", None, 404, "no token named bert"),
+        ("GET", "audit?subject=model", None, 400, "models"),
+        ("GET", "audit?days=1000", None, 400, "days"),
+    ]:
+        answer = replica.call(method, f"/v1/{path}", body)
+        assert (answer.status, cause in answer.json()["message"]) == (status, True), path
+
+
+def test_the_log_names_who_did_what_and_outlasts_a_machine(program, federation, center):
+    first, second, third = federation.centers["area-1"]
+    federation.kill(third)
+    with tieline.Client(first.url, first.token) as admin:
+        token = admin.add_token("anna", "admin")
+        assert list(admin.tokens()["name"]) == ["anna"]
+    with tieline.Client(first.url, token) as anna:
+        version = anna.register_model(center / "model.m", center / "contingencies.csv")
+    first.token = token
+    federation.must_publish(1)
+    assert first.try_submit(2, now(), b"nonsense", 60) == 400
+    first.succeed("POST", "/v1/approvals", federation.charter.read_bytes())
+    study = first.succeed("POST", "/v1/studies", b'{"snapshot": 1}').json()["study"]
+    expected = [
+        ("anna", "studies", True, f"study={study}"),
+        ("anna", "approvals", True, "revision=0"),
+        ("anna", "snapshots", False, ""),
+        ("anna", "snapshots", True, f"model_version={version}"),
+        ("anna", "models", True, f"model_version={version}"),
+        ("admin", "tokens", True, ""),
+        ("admin", "models", True, f"model_version={version}"),
+    ]
+    (day, *_) = sorted(second.folder.glob("replica-1.audit/*"), reverse=True)
+    wait_until(lambda: any("studies" in each.read_text() for each in day.parent.iterdir()), "the sibling has it")
+    federation.kill(first)
+    shutil.rmtree(first.folder)
+    with day.open("a") as file:
+        file.write(f'\n{{"time":"{now()}","name":"cut sho')
+    federation.start([third])
+    with tieline.Client(third.url, third.token) as client:
+        wait_until(lambda: client.audit().attrs["unheard"] == ["area-1/0"], "the two are connected")
+        entries = client.audit()
+        assert [(row.name, row.subject, row.status < 300, row.result) for row in entries.itertuples()] == expected
+        assert list(client.audit(1, before=entries["time"][1])["status"]) == [400]
+        assert len(client.audit(name="Anna", subject="models")) == 1
+        client.withdraw_token("anna")
+    said = program.run("audit", center, "--subject", "tokens")
+    assert ("DELETE /v1/tokens/anna" in said.stdout, "area-1/0 was not read" in said.stderr) == (True, True)
+    assert "anna" not in program.succeed("audit", federation.center_folder("area-2"))
+
+
+def test_a_log_that_cannot_be_written_warns_and_stops_nothing(federation):
+    replica = federation.replicas[0]
+    replica.get("/v1/audit")
+    shutil.rmtree(replica.folder / "replica-0.audit")
+    (replica.folder / "replica-0.audit").touch()
+    federation.must_publish(1)
+    wait_until(lambda: "audit log" in str(replica.get("/v1/status")["warnings"]), "it warns")
+    assert "area-1/0" in replica.get("/v1/audit")["unheard"]
+
+
+def test_the_console_adds_and_withdraws_a_token_and_shows_who_did(federation, browser):  # noqa: F811
+    replica = federation.replicas[0]
+
+    def open_as(token):
+        browser.get("about:blank")
+        browser.get(f"{replica.url}/#token={token}")
+        see(browser, "nav", "Who did what")
+        browser.find_element(By.ID, "open-access").send_keys(Keys.ENTER)
+        see(browser, "#audit-list", "admin POST /v1/models")
+
+    open_as(replica.token)
+    see(browser, "#tokens", "Named tokens")
+    browser.find_element(By.CSS_SELECTOR, "#token-form input").send_keys("anna", Keys.ENTER)
+    see(browser, "#token-list", "anna read")
+    anna = text(browser, "#access-state").split(": ")[1][:64]
+    open_as(anna)
+    assert "PUT /v1/tokens/anna" in text(browser, "#audit-list")
+    assert text(browser, "#tokens") == ""
+    open_as(replica.token)
+    see(browser, "#token-list", "anna read")
+    browser.find_element(By.XPATH, "//button[.='Withdraw']").click()
+    browser.switch_to.alert.accept()
+    see(browser, "#audit-list", "DELETE /v1/tokens/anna")
+    assert status_for(anna, replica) == 401
