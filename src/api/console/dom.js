@@ -27,7 +27,7 @@ export function redraw(parent, children) {
   }
 }
 
-export const count = (number) => number.toLocaleString("en-US");
+export const count = new Intl.NumberFormat("en-US").format;
 export const fixed = (number, decimals) =>
   (number === null ? "–" : number.toFixed(decimals).replace(/^-([0.]+)$/, "$1"));
 export const signed = (number, decimals) => (fixed(number, decimals) > 0 ? "+" : "") + fixed(number, decimals);

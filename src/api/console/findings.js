@@ -86,7 +86,8 @@ const tables = {
   }),
   own: new Table(byId("own"), {
     title: "This center's outages: look up a name or a key",
-    columns: [outageColumn, { title: "Key", value: (row) => row.contingency }],
+    // In the order of the list. To sort tens of thousands of names would hold up the page.
+    columns: [{ ...outageColumn, value: (row) => row.rank }, { title: "Key", value: (row) => row.contingency }],
     sortBy: 0, pageSize: 5, text: searchText, none: "This center lists no outages.",
   }),
 };
@@ -156,14 +157,16 @@ export function showFindings(shown) {
   showDevices(area);
   tables.unconnected.show(area.unconnected);
   byId("unconnected").hidden = area.unconnected.length === 0;
-  tables.own.show(area.contingencies.map((own) => ({ contingency: own.key, center: area.center })));
+  tables.own.show(area.contingencies.map((own, rank) => ({ contingency: own.key, center: area.center, rank })));
 }
+
+export const outageName = (key) => names.get(key) ?? key;
 
 /** By any center's key, or by this center's name for it. */
 export function openOutageNamed(text) {
   const key = [...names].find(([, name]) => name === text)?.[0] ?? text.toLowerCase();
   if (reading) {
-    openOutage(key, names.get(key) ?? key, reading);
+    openOutage(key, outageName(key), reading);
   }
 }
 

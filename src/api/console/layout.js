@@ -1,6 +1,8 @@
 // Places the centers on the map. Centers share no geography, so only the pattern of their ties decides.
 
 const rounds = 300;
+/** Math.hypot is slower, and this runs some 100,000 times. */
+const length = (x, y) => Math.sqrt(x * x + y * y);
 
 /** The number of borders between every two centers. Centers that no ties join are set one further than the farthest. */
 function hops(size, links) {
@@ -25,7 +27,7 @@ function relax(points, apart) {
     points.forEach((other, j) => {
       if (i !== j) {
         const weight = apart[i][j] ** -2;
-        const stretch = apart[i][j] / (Math.hypot(point.x - other.x, point.y - other.y) || 1);
+        const stretch = apart[i][j] / (length(point.x - other.x, point.y - other.y) || 1);
         sum.x += weight * (other.x + stretch * (point.x - other.x));
         sum.y += weight * (other.y + stretch * (point.y - other.y));
         sum.weight += weight;
@@ -63,7 +65,7 @@ function spread(points, room) {
   for (const point of points) {
     for (const other of points) {
       const [dx, dy] = [point.x - other.x, point.y - other.y];
-      const distance = Math.hypot(dx / room.width, dy / room.height);
+      const distance = length(dx / room.width, dy / room.height);
       if (distance > 0 && distance < 1) {
         point.x += (dx * (1 / distance - 1)) / 4;
         point.y += (dy * (1 / distance - 1)) / 4;

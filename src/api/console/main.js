@@ -53,7 +53,7 @@ function tick() {
   }
   if (status) {
     byId("center").textContent = status.center;
-    byId("link").textContent = `replica ${status.replica} · ${view.problem ? "not updating" : "live"}`;
+    byId("link").textContent = `replica ${status.replica} · ${view.problem ? "not updating" : view.past ? "held" : "live"}`;
     byId("upgrade").textContent = upgradeNote(status.protocol);
   }
   document.title = `${alarmed ? "⚠ " : ""}Tieline ${status?.center ?? ""}`;

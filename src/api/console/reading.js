@@ -4,7 +4,7 @@ import { get } from "./replica.js";
 
 const areaLists = "ties,contingencies,no_solution,unconnected,losses,unsolved_buses,devices,moves,measurements";
 /** Of each kind of alarm. The worst are shown at once, and the rest follow. */
-const firstRows = 1000;
+const firstRows = 500;
 
 const alarmsPath = (snapshot, stage) => `/v1/solutions/${snapshot}/alarms?allow_stale=true&stage=${stage}`;
 

@@ -2,6 +2,7 @@
 
 import { drawChart } from "./chart.js";
 import { byId, count, dateAndClock, fixed } from "./dom.js";
+import { outageName } from "./findings.js";
 import { link, solutionLink } from "./links.js";
 import { pages } from "./replica.js";
 import { Table } from "./table.js";
@@ -23,7 +24,7 @@ const table = new Table(byId("trend-list"), {
     { title: "Worst violation after an outage", number: true, value: (point) => point.after_outage,
       cell: (point) => amount(point.after_outage) },
     { title: "Outage", value: (point) => point.contingency ?? "",
-      cell: ({ snapshot, contingency: key }) => (key ? link(key, { solution: snapshot, outage: key }) : "") },
+      cell: ({ snapshot, contingency: key }) => (key ? link(outageName(key), { solution: snapshot, outage: key }) : "") },
   ],
   sortBy: 0, pageSize: 5, none: "None.",
 });
