@@ -28,6 +28,8 @@ def calls_for(folder, snapshot, key, study):
     reads = ["/v1/health", "/v1/status", "/v1/charter", "/v1/models/ranks", "/v1/events", "/metrics"]
     views = [("", "allow_stale=true"), ("/contingencies", ""), ("/area", ""), ("/case", "")]
     views += [(view, f"contingency={key}") for view in ("/area", "/case")]
+    views += [("/alarms", ""), ("/causes", "")]
+    bus = (folder / "snapshots/1.csv").read_text().split("\nbus,")[1].split(",")[0]
     return [
         *(("GET", route, "", "", None) for route in reads),
         *(("GET", solution + view, which, query, None) for view, query in views for which in ("latest", snapshot)),
@@ -36,6 +38,11 @@ def calls_for(folder, snapshot, key, study):
         ("POST", "/v1/models/ranks", "", "", b'{"ranks": {}}'),
         ("POST", "/v1/approvals", "", "dry_run=true", (folder.parents[1] / "federation.toml").read_bytes()),
         ("POST", "/v1/certificates", "", "", b"no certificate"),
+        *(("GET", route, "", "alarms=true", None) for route in ("/v1/solutions", "/v1/events")),
+        ("GET", "/v1/trend", "", f"bus={bus}", None),
+        *(("GET", route, "", "", None) for route in ("/v1/tokens", "/v1/audit")),
+        ("PUT", "/v1/tokens/{id}", f"shift-{snapshot}", "", f"{snapshot:032}".encode()),
+        ("DELETE", "/v1/tokens/{id}", f"shift-{snapshot - 1}", "", None),
         ("POST", "/v1/recovery", "", "", None),
         ("POST", "/v1/studies", "", "", b'{"snapshot": 1, "outages": [], "deadline_s": 5}'),
         ("GET", "/v1/studies", "", "", None),
