@@ -59,9 +59,9 @@ groups:
         labels: {severity: critical}
         annotations: {summary: "{{ $value }} stored files are gone from every replica of this center."}
       - alert: TielineCertificateExpiring
-        expr: tieline_certificate_expiry_timestamp_seconds - time() < 30 * 86400
+        expr: tieline_certificate_due_timestamp_seconds < time()
         labels: {severity: warning}
-        annotations: {summary: "The certificate of {{ $labels.instance }} ends within 30 days. Run `tieline renew`."}
+        annotations: {summary: "The certificate of {{ $labels.instance }} ends soon. Run `tieline renew`, or see why it is not extended."}
       - alert: TielinePeerRefused
         expr: increase(tieline_refused_peers_total[10m]) > 0
         labels: {severity: warning}

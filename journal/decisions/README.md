@@ -26,6 +26,7 @@
 
 ## Clients
 
+- [Alarms, trends and the check against measurements](clients/alarms-and-measurements.md): How does a center learn what has changed, and whether its data fit, at no cost to a snapshot?
 - [Proxies, name servers and file limits around the HTTP service](clients/clients-in-a-real-control-center.md): What do proxies, slow name servers and a low limit on files ask of the HTTP service?
 - [Readers and writers at one port](clients/readers-and-writers-at-one-port.md): How is a submission kept ahead of 512 readers?
 - [Rendering large answers](clients/rendering-large-answers.md): How are megabytes of JSON served in milliseconds?
@@ -123,7 +124,9 @@
 ## Security
 
 - [Auditing what crosses between centers](security/auditing-what-crosses.md): How would a leak between centers be noticed?
+- [Named tokens and the audit log](security/named-tokens.md): Where do tokens and the record of who did what live, in a center of several replicas?
 - [Retiring a key](security/retiring-a-key.md): How does an old key stop working, with no pause and no list to hand out?
+- [Short-lived certificates](security/short-lived-certificates.md): How can a retired key end for a browser, or for a replica that never hears of the retirement?
 
 ## Snapshots
 

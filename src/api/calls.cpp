@@ -204,6 +204,9 @@ void Calls::metrics(Request& /*request*/, const Respond& respond) {
 
 void Calls::status(Request& /*request*/, const Respond& respond) {
   service_.overview([self = shared_from_this(), respond](const node::Overview& overview) {
+    self->config_.certificate_pem = self->certificates_.own();
+    self->identity_.certificate_ends = node::expiry(self->config_.certificate_pem);
+    self->identity_.certificate_due = node::renewal_due(self->config_.certificate_pem);
     std::vector<std::string> warnings = self->disputes_();
     std::ranges::move(self->machine_warnings_(), std::back_inserter(warnings));
     respond({.status = overview.healthy ? 200U : 503U,
@@ -290,6 +293,23 @@ void Calls::retire(Request& request, const Respond& respond) {
   }
   JsonWriter json;
   respond({.start = json.object([&] { json.field("replica", standing->replica.index); }).take()});
+}
+
+void Calls::extend(Request& request, const Respond& respond) {
+  // One for a newer key would retire this replica's own.
+  if (!node::key_matches({request.body, config_.private_key_pem})) {
+    respond(failure(
+        {node::Obstacle::conflict,
+         "the body is no certificate for the key that this replica runs with; give it its new keys, and restart it"}));
+    return;
+  }
+  if (!certificates_.note(request.body)) {
+    throw InputError("the body must be a certificate from this center's authority");
+  }
+  JsonWriter json;
+  respond(
+      {.start =
+           json.object([&] { json.field("valid_until", format_time(*node::expiry(certificates_.own()))); }).take()});
 }
 
 void Calls::submit(Request& request, const Respond& respond) {

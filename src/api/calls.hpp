@@ -48,6 +48,7 @@ class Calls : public std::enable_shared_from_this<Calls> {
   void approve(Request& request, const Respond& respond);
   void charter(Request& request, const Respond& respond);
   void retire(Request& request, const Respond& respond);
+  void extend(Request& request, const Respond& respond);
   void submit(Request& request, const Respond& respond);
   void snapshot(Request& request, const Respond& respond);
   void solution(Request& request, const Respond& respond);

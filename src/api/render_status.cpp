@@ -16,8 +16,6 @@
 namespace tieline::api {
 namespace {
 
-constexpr auto certificate_notice = std::chrono::days(30);
-
 double seconds(Duration duration) {
   return std::chrono::duration<double>(duration).count();
 }
@@ -101,7 +99,7 @@ std::vector<std::string> warnings(const node::Overview& overview, const Identity
   if (disk) {
     std::ranges::move(disk_warnings(*disk), std::back_inserter(found));
   }
-  if (identity.certificate_ends && *identity.certificate_ends < now + certificate_notice) {
+  if (identity.certificate_due && *identity.certificate_due < now) {
     found.push_back("this replica's certificate is valid only until " + format_time(*identity.certificate_ends));
   }
   return found;
@@ -110,7 +108,8 @@ std::vector<std::string> warnings(const node::Overview& overview, const Identity
 }  // namespace
 
 Identity identity_of(const node::NodeConfig& config) {
-  return {config.self, config.federation.membership, config.federation.settings, node::expiry(config.certificate_pem)};
+  return {config.self, config.federation.membership, config.federation.settings, node::expiry(config.certificate_pem),
+          node::renewal_due(config.certificate_pem)};
 }
 
 std::string render_state(const node::SnapshotState& state, const Membership& membership) {

@@ -15,6 +15,7 @@ struct Identity {
   Membership membership;
   Settings settings;
   std::optional<WallTime> certificate_ends;
+  std::optional<WallTime> certificate_due;
 };
 
 Identity identity_of(const node::NodeConfig& config);

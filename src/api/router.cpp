@@ -197,6 +197,7 @@ const std::vector<Route>& routes() {
       {"POST", "/v1/models", Role::admin, {"rank"}, most_model_bytes, &Calls::register_model, CallKind::write},
       {"POST", "/v1/approvals", Role::admin, {"dry_run"}, most_charter_bytes, &Calls::approve, CallKind::write},
       {"POST", "/v1/recovery", Role::admin, {"accept_loss"}, 0, &Calls::recover},
+      {"PUT", "/v1/certificates", Role::admin, {}, most_certificate_bytes, &Calls::extend, CallKind::write},
       {"POST", "/v1/certificates", Role::admin, {}, most_certificate_bytes, &Calls::retire, CallKind::write},
       {"PUT",
        "/v1/snapshots/{id}",

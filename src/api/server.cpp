@@ -5,6 +5,7 @@
 
 #include <algorithm>
 #include <boost/asio/ip/v6_only.hpp>
+#include <boost/asio/post.hpp>
 #include <boost/asio/steady_timer.hpp>
 #include <list>
 #include <set>
@@ -98,6 +99,12 @@ class BeastServer final : public Server {
     hub_->service = make_router(context);
     if (!context.config.http.is_loopback()) {
       hub_->tls = tls_context(context.config);
+      context.certificates.subscribe([&certificates = context.certificates, self = context.config.self,
+                                      loop = std::weak_ptr(loop_), &tls = *hub_->tls](ReplicaId changed) {
+        if (const auto running = loop.lock(); running && changed == self) {  // It stops before `tls` ends.
+          asio::post(*running, [&tls, pem = certificates.own()] { tls.use_certificate_chain(asio::buffer(pem)); });
+        }
+      });
       hub_->handshakes.emplace(context.failed_handshakes);
     }
     for (tcp::acceptor& acceptor : acceptors_) {

@@ -5,6 +5,7 @@
 
 #include <map>
 #include <memory>
+#include <thread>
 
 #include "base/check.hpp"
 #include "base/file.hpp"
@@ -32,6 +33,9 @@ struct KeyOptions {
   bool drop_old_tokens = false;
   bool authority = false;
   bool drop_old_authority = false;
+  std::optional<double> hours;
+  bool extend = false;
+  bool keep_extending = false;
 };
 
 std::string certificate_of(const fs::path& folder, std::uint32_t index) {
@@ -44,16 +48,55 @@ void require_replica(const PublicCard& card, std::uint32_t index) {
   }
 }
 
-void renew_certificates(const fs::path& folder) {
+void renew_certificates(const fs::path& folder, std::optional<double> hours) {
+  const auto lifetime =
+      hours ? std::optional(std::chrono::ceil<std::chrono::seconds>(*hours * std::chrono::hours(1))) : std::nullopt;
   update_charter(folder);
   const PublicCard card = own_card(folder);
   require_adopted_authority(folder, card.center.id);
   for (std::uint32_t index = 0; index < card.center.replicas; ++index) {
-    node::renew_certificate(folder, {card.center.id, index}, card.card.replicas[index].host);
+    node::renew_certificate(folder, {card.center.id, index}, card.card.replicas[index].host, lifetime);
   }
   fmt::print("Wrote {} new certificates in {}, good until {:%F}.\n", card.center.replicas,
              node::keys_folder(folder).string(), *node::expiry(certificate_of(folder, 0)));
   fmt::print("A replica reads its own when it starts, which retires its older ones. Restart one at a time.\n");
+  if (node::short_lifetime(certificate_of(folder, 0))) {
+    fmt::print("They are short-lived: this center stops unless `tieline renew --keep-extending` runs here.\n");
+  }
+}
+
+/// Gives whether every replica has taken its extension.
+bool extend_certificates(const fs::path& folder) {
+  const std::vector<Endpoint> replicas = center_endpoints(folder, node::Role::admin);
+  bool all_have_it = true;
+  for (std::uint32_t index = 0; index < replicas.size(); ++index) {
+    const std::string certificate = node::extend_in_folder(folder, index);
+    const Response response =
+        Client(replicas[index])
+            .send("PUT", "/v1/certificates", "application/x-pem-file", certificate, std::chrono::seconds(5));
+    if (response.ok()) {
+      fmt::print("Replica {} is good until {}.\n", index, text_of(expect(response).at("valid_until")));
+    } else {
+      fmt::print(stderr, "tieline: replica {} did not take its extension: {}\n", index, printable(response.message()));
+      all_have_it = false;
+    }
+  }
+  return all_have_it;
+}
+
+/// Once it has begun, no failure ends it: the center would stop.
+void keep_extending(const fs::path& folder) {
+  constexpr int rounds_per_lifetime = 16;
+  extend_certificates(folder);
+  for (Duration lifetime = node::short_lifetime(certificate_of(folder, 0)).value();;) {
+    std::this_thread::sleep_for(lifetime / rounds_per_lifetime);
+    try {
+      extend_certificates(folder);
+      lifetime = node::short_lifetime(certificate_of(folder, 0)).value();
+    } catch (const std::exception& error) {
+      fmt::print(stderr, "tieline: {}\n", error.what());
+    }
+  }
 }
 
 void renew_tokens(const KeyOptions& options) {
@@ -79,6 +122,11 @@ void renew_tokens(const KeyOptions& options) {
 }
 
 void add_authority(const fs::path& folder) {
+  if (node::short_lifetime(read_file_if_there(node::certificate_file(node::keys_folder(folder), 0)))) {
+    throw InputError(
+        "short-lived certificates cannot be extended while a new authority awaits approval; first run `tieline renew "
+        "--hours 0`, and restart the replicas");
+  }
   const bool is_present = update_charter(folder);
   PublicCard card = fresh_card(folder);
   if (!is_present && !is_authority_adopted(folder, card.center.id)) {
@@ -113,8 +161,12 @@ void run_renew(const KeyOptions& options) {
     add_authority(options.folder);
   } else if (options.drop_old_authority) {
     drop_old_authority(options.folder);
-  } else {
-    renew_certificates(options.folder);
+  } else if (options.keep_extending) {
+    keep_extending(options.folder);
+  } else if (!options.extend) {
+    renew_certificates(options.folder, options.hours);
+  } else if (!extend_certificates(options.folder)) {
+    throw Exit{ExitCode::failure};
   }
 }
 
@@ -205,8 +257,19 @@ void add_renew(CLI::App& app) {
   CLI::Option* authority =
       command.add_flag("--authority", options->authority, "Instead, put a new authority on the card, beside the old")
           ->excludes(tokens, drop);
-  command.add_flag("--drop-old-authority", options->drop_old_authority, "Instead, take the old one off the card")
-      ->excludes(tokens, drop, authority);
+  CLI::Option* drop_authority =
+      command.add_flag("--drop-old-authority", options->drop_old_authority, "Instead, take the old one off the card")
+          ->excludes(tokens, drop, authority);
+  CLI::Option* hours =
+      command
+          .add_option("--hours", options->hours, "Make short-lived ones, which must be extended; 0 for two years again")
+          ->check(CLI::Range(0.0, 2160.0))
+          ->excludes(tokens, drop, authority, drop_authority);
+  CLI::Option* extend =
+      command.add_flag("--extend", options->extend, "Instead, extend the running replicas' short-lived ones")
+          ->excludes(tokens, drop, authority, drop_authority, hours);
+  command.add_flag("--keep-extending", options->keep_extending, "The same, again and again, as a service")
+      ->excludes(tokens, drop, authority, drop_authority, hours, extend);
   command.callback([options] { run_renew(*options); });
 }
 

@@ -43,6 +43,8 @@ Metrics::Metrics()
       lost_solutions(gauge(registry_, "lost_solutions", "Solutions of which this center has lost its part.")),
       lost_files(gauge(registry_, "lost_files", "Stored files that this replica held, and now finds at no replica.")),
       certificate_expiry_s(gauge(registry_, "certificate_expiry_timestamp_seconds", "When the certificate expires.")),
+      certificate_due_s(
+          gauge(registry_, "certificate_due_timestamp_seconds", "When it should have been renewed or extended.")),
       disk_free_bytes_(gauge(registry_, "disk_free_bytes", "Room left on the data folder's file system.")),
       disk_size_bytes_(gauge(registry_, "disk_size_bytes", "The size of that file system.")),
       disk_left_s_(gauge(registry_, "disk_left_seconds", "Until it is full at the recent pace, or +Inf.")),

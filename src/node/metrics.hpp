@@ -50,6 +50,7 @@ class Metrics {
   prometheus::Gauge& lost_solutions;
   prometheus::Gauge& lost_files;
   prometheus::Gauge& certificate_expiry_s;
+  prometheus::Gauge& certificate_due_s;
 
  private:
   prometheus::Gauge& disk_free_bytes_;

@@ -72,7 +72,15 @@ Node::Node(NodeConfig config, store::RowsFailed rows_failed)
                 .study_limits = {.per_minute = config_.studies_per_minute,
                                  .threads = static_cast<int>((config_.threads + 1) / 2)}},
                {runtime_, *disk_, transport_->peers(), transport_->siblings()}) {
-  metrics_.certificate_expiry_s.Set(std::chrono::system_clock::to_time_t(*expiry(config_.certificate_pem)));
+  const auto record_certificate = [this](ReplicaId changed) {
+    if (changed == config_.self) {
+      metrics_.certificate_expiry_s.Set(std::chrono::system_clock::to_time_t(*expiry(certificates_.own())));
+      metrics_.certificate_due_s.Set(std::chrono::system_clock::to_time_t(*renewal_due(certificates_.own())));
+    }
+  };
+  record_certificate(config_.self);
+  certificates_.subscribe(record_certificate);
+  watch_lifetimes();
   metrics_.record_position(replica_.ledger());
   replica_.subscribe(reporter());
   for (const peer::Approval& approval : replica_.ledger().approvals_by(config_.self.center)) {
@@ -187,6 +195,13 @@ void Node::watch_long_snapshots(SnapshotId oldest, int seconds) {
     const Task trim = [spare = config_.spare_heap_bytes] { trim_heap_if_much_is_free(spare); };
     const bool is_due = age >= least_seconds && std::has_single_bit(static_cast<unsigned>(age));
     is_due ? runtime_.compute(Urgency::background, trim, go_on) : go_on();
+  });
+}
+
+void Node::watch_lifetimes() {
+  runtime_.after(std::chrono::seconds(1), [this] {
+    certificates_.review_lifetimes();
+    watch_lifetimes();
   });
 }
 

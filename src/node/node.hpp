@@ -45,6 +45,7 @@ class Node {
   [[nodiscard]] Replica::Observer reporter();
   bool send_to_sibling(ReplicaId sibling, const center::AccessMessage& message);
   void review_heap();
+  void watch_lifetimes();
   /// A start can be over before a running sibling has connected. So one that has not stopped is given `patience`.
   void retire_absent_keys(Duration patience);
   /// Once a second. `oldest` was pending the last time, and had been so for `seconds`.

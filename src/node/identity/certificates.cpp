@@ -25,6 +25,8 @@ constexpr int authority_days = 20 * 365;
 constexpr int replica_days = 2 * 365;
 // A peer whose clock is behind must still accept a new certificate.
 constexpr int backdating_days = 30;
+/// Begins a short-lived certificate's comment. Its dates cannot tell, since an extension keeps the start.
+constexpr std::string_view lifetime_label = "lifetime_s=";
 
 template <auto Free>
 struct Freeing {
@@ -123,14 +125,17 @@ const std::vector<Certificate>& parsed_authorities(const std::string& pem) {
   return place->second;
 }
 
+bool renumber(X509& certificate) {
+  std::uint64_t serial = 0;
+  return RAND_bytes(reinterpret_cast<unsigned char*>(&serial), sizeof serial) == 1 &&
+         ASN1_INTEGER_set_uint64(X509_get_serialNumber(&certificate), serial) == 1;
+}
+
 /// A new key and its certificate, not yet signed.
 class Draft {
  public:
   Draft(const std::string& name, int days) {
-    std::uint64_t serial = 0;
-    require(key_ && RAND_bytes(reinterpret_cast<unsigned char*>(&serial), sizeof serial) == 1 &&
-            X509_set_version(certificate(), X509_VERSION_3) == 1 &&
-            ASN1_INTEGER_set_uint64(X509_get_serialNumber(certificate()), serial) == 1 &&
+    require(key_ && X509_set_version(certificate(), X509_VERSION_3) == 1 && renumber(*certificate()) &&
             X509_time_adj_ex(X509_getm_notBefore(certificate()), -backdating_days, 0, nullptr) != nullptr &&
             X509_time_adj_ex(X509_getm_notAfter(certificate()), days, 0, nullptr) != nullptr &&
             X509_NAME_add_entry_by_NID(X509_get_subject_name(certificate()), NID_commonName, MBSTRING_UTF8,
@@ -218,7 +223,7 @@ std::string later_authorities(const std::string& one_pem, const std::string& oth
 }
 
 Credential issue_certificate(const Credential& authority, ReplicaId replica, const std::string& host,
-                             std::string_view replaced_pem) {
+                             std::string_view replaced_pem, ShortLifetime lifetime) {
   const Certificate issuer = parse_certificate(authority.certificate_pem);
   const Key issuer_key = parse_key(authority.private_key_pem);
   require(issuer && issuer_key);
@@ -227,11 +232,46 @@ Credential issue_certificate(const Credential& authority, ReplicaId replica, con
   const std::string name = certificate_name(replica);
   const Draft draft(name, replica_days);
   draft.follow(replaced_pem);
-  return draft.sign(issuer.get(), issuer_key.get(),
-                    {{NID_basic_constraints, "critical,CA:FALSE"},
-                     {NID_key_usage, "critical,digitalSignature"},
-                     {NID_ext_key_usage, "serverAuth,clientAuth"},
-                     {NID_subject_alt_name, fmt::format("DNS:{},{}:{}", name, not_numeric ? "DNS" : "IP", host)}});
+  std::vector<std::pair<int, std::string>> extensions = {
+      {NID_basic_constraints, "critical,CA:FALSE"},
+      {NID_key_usage, "critical,digitalSignature"},
+      {NID_ext_key_usage, "serverAuth,clientAuth"},
+      {NID_subject_alt_name, fmt::format("DNS:{},{}:{}", name, not_numeric ? "DNS" : "IP", host)}};
+  if (lifetime) {
+    require(X509_gmtime_adj(X509_getm_notAfter(draft.certificate()), lifetime->count()) != nullptr);
+    extensions.emplace_back(NID_netscape_comment, fmt::format("{}{}", lifetime_label, lifetime->count()));
+  }
+  return draft.sign(issuer.get(), issuer_key.get(), std::move(extensions));
+}
+
+std::string extend_certificate(const Credential& authority, std::string_view certificate_pem) {
+  const Certificate certificate = parse_certificate(certificate_pem);
+  const Key issuer_key = parse_key(authority.private_key_pem);
+  require(certificate && issuer_key && X509_verify(certificate.get(), issuer_key.get()) == 1 &&
+          renumber(*certificate) &&
+          X509_gmtime_adj(X509_getm_notAfter(certificate.get()), short_lifetime(certificate_pem).value().count()) !=
+              nullptr &&
+          X509_sign(certificate.get(), issuer_key.get(), EVP_sha256()) > 0);
+  return to_pem(*certificate);
+}
+
+ShortLifetime short_lifetime(std::string_view certificate_pem) {
+  const Certificate certificate = read_without_key(reading(certificate_pem));
+  const std::unique_ptr<ASN1_IA5STRING, Freeing<ASN1_IA5STRING_free>> comment(static_cast<ASN1_IA5STRING*>(
+      certificate ? quietly(X509_get_ext_d2i(certificate.get(), NID_netscape_comment, nullptr, nullptr)) : nullptr));
+  const std::string text = comment ? std::string(comment->data, comment->data + comment->length) : "";
+  std::int32_t seconds = 0;
+  if (text.starts_with(lifetime_label)) {
+    std::from_chars(text.data() + lifetime_label.size(), text.data() + text.size(), seconds);
+  }
+  return seconds > 0 ? ShortLifetime(seconds) : std::nullopt;
+}
+
+std::optional<WallTime> renewal_due(std::string_view certificate_pem) {
+  constexpr std::chrono::seconds notice = std::chrono::days(30);
+  const std::optional<WallTime> end = expiry(certificate_pem);
+  const ShortLifetime lifetime = short_lifetime(certificate_pem);
+  return end ? std::optional(*end - (lifetime ? *lifetime * 3 / 4 : notice)) : std::nullopt;
 }
 
 std::optional<Certified> identify(const FederationConfig& federation, std::string_view certificate_pem) {
@@ -290,6 +330,18 @@ std::vector<std::string> certificates_in(std::string_view pem) {
 std::optional<WallTime> expiry(std::string_view certificate_pem) {
   const Certificate certificate = read_without_key(reading(certificate_pem));
   return certificate ? time_of(X509_get0_notAfter(certificate.get())) : std::nullopt;
+}
+
+std::string longest_extension(const Credential& credential, std::string_view others_pem) {
+  std::string longest = credential.certificate_pem;
+  const std::optional<ReplicaId> replica = replica_claimed_by(longest);
+  for (const std::string& other : certificates_in(short_lifetime(longest) ? others_pem : "")) {
+    if (replica_claimed_by(other) == replica && expiry(other) > expiry(longest) &&
+        key_matches({other, credential.private_key_pem})) {
+      longest = other;
+    }
+  }
+  return longest;
 }
 
 bool key_matches(const Credential& credential) {

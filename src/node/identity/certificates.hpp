@@ -20,6 +20,9 @@ struct Credential {
   std::string private_key_pem;
 };
 
+/// Of a certificate that lasts only while its center keeps extending it. Absent for an ordinary one.
+using ShortLifetime = std::optional<std::chrono::seconds>;
+
 /// The name in a replica's certificate. It is never looked up in DNS.
 std::string certificate_name(ReplicaId replica);
 
@@ -29,7 +32,12 @@ Credential make_authority(CenterId center, std::string_view replaced_pem = {});
 std::string later_authorities(const std::string& one_pem, const std::string& other_pem);
 /// Good for both ends of a peer connection, and for HTTPS at `host`. It is more recent than `replaced_pem`.
 Credential issue_certificate(const Credential& authority, ReplicaId replica, const std::string& host,
-                             std::string_view replaced_pem = {});
+                             std::string_view replaced_pem = {}, ShortLifetime lifetime = {});
+/// The same key and start, so that it retires nothing, for its lifetime from now. It must be short-lived.
+std::string extend_certificate(const Credential& authority, std::string_view certificate_pem);
+ShortLifetime short_lifetime(std::string_view certificate_pem);
+/// From when its end is worth a warning.
+std::optional<WallTime> renewal_due(std::string_view certificate_pem);
 
 /// Orders one replica's certificates. Whoever holds a center's older authority cannot outdo its newer one.
 struct Recency {
@@ -64,6 +72,8 @@ std::vector<std::string> certificates_in(std::string_view pem);
 
 /// Nothing if the text is not a certificate.
 std::optional<WallTime> expiry(std::string_view certificate_pem);
+/// Whichever of the credential's certificate and `others_pem` is for its key, and lasts longest.
+std::string longest_extension(const Credential& credential, std::string_view others_pem);
 bool key_matches(const Credential& credential);
 
 std::string sign(std::string_view private_key_pem, std::string_view text);

@@ -25,7 +25,7 @@ KnownCertificates::KnownCertificates(const NodeConfig& config) : config_(config)
 std::optional<KnownCertificates::Standing> KnownCertificates::note(const std::string& certificate_pem) {
   for (const auto& [replica, known] : newest_) {
     if (known.pem == certificate_pem) {
-      return Standing{replica};
+      return Standing{replica, known.has_lapsed};
     }
   }
   std::optional<Certified> certified = identify(config_.federation, certificate_pem);
@@ -41,11 +41,14 @@ std::optional<KnownCertificates::Standing> KnownCertificates::note(const std::st
     note(earlier.mapped());
   }
   const auto before = newest_.find(replica);
-  const bool renewed = before != newest_.end();
-  if (renewed && certified->recency <= before->second.recency) {
-    return Standing{replica, certified->recency < before->second.recency};
+  const bool is_known = before != newest_.end();
+  const bool renewed = is_known && certified->recency > before->second.recency;
+  const std::optional<WallTime> lapses_at = short_lifetime(certified->pem) ? expiry(certified->pem) : std::nullopt;
+  if (is_known &&
+      std::tie(certified->recency, lapses_at) <= std::tie(before->second.recency, before->second.lapses_at)) {
+    return Standing{replica, certified->recency < before->second.recency || before->second.has_lapsed};
   }
-  newest_[replica] = {certified->pem, certified->recency};
+  newest_[replica] = {certified->pem, certified->recency, lapses_at};
   unsaved_ = true;
   if (!loading_ && (renewed || replica.center == config_.self.center)) {
     save();
@@ -115,6 +118,22 @@ std::vector<ReplicaId> KnownCertificates::kept_waiting() const {
     }
   }
   return waiting;
+}
+
+void KnownCertificates::review_lifetimes() {
+  for (auto& [replica, known] : newest_) {
+    const bool has_lapsed = known.lapses_at && *known.lapses_at < std::chrono::system_clock::now();
+    if (!std::exchange(known.has_lapsed, has_lapsed) && has_lapsed) {
+      spdlog::warn("event=certificate_lapsed peer={}", config_.federation.name_of(replica));
+      for (const auto& changed : subscribers_) {
+        changed(replica);
+      }
+    }
+  }
+}
+
+std::string KnownCertificates::own() const {
+  return longest_extension({config_.certificate_pem, config_.private_key_pem}, of(config_.self).value_or(""));
 }
 
 void KnownCertificates::save() {

@@ -48,11 +48,15 @@ class KnownCertificates {
   [[nodiscard]] std::vector<ReplicaId> kept_waiting() const;
   /// For a run that follows another in the same process, or whose operator has overridden the wait.
   void vouch_for_all() { all_vouched_for_ = true; }
+  /// A short-lived certificate that has not been extended counts as retired, which ends its open connections.
+  void review_lifetimes();
   /// A retirement is saved at once. This saves the certificates that were merely seen for the first time.
   void save();
 
   [[nodiscard]] std::vector<std::string> of(const std::function<bool(ReplicaId)>& wanted) const;
   [[nodiscard]] std::optional<std::string> of(ReplicaId replica) const;
+  /// This replica's, as last extended.
+  [[nodiscard]] std::string own() const;
   /// Throws InputError if one of this center's replicas that stay would be refused under `next`.
   void require_valid_under(const FederationConfig& next) const;
   [[nodiscard]] std::vector<std::string> warnings() const;
@@ -61,6 +65,8 @@ class KnownCertificates {
   struct Known {
     std::string pem;
     Recency recency;
+    std::optional<WallTime> lapses_at;  ///< If it is short-lived.
+    bool has_lapsed = false;
   };
 
   const NodeConfig& config_;

@@ -1,5 +1,6 @@
 #include "node/identity/provision.hpp"
 
+#include <fcntl.h>
 #include <fmt/format.h>
 
 #include <algorithm>
@@ -9,6 +10,7 @@
 #include <boost/asio/ip/tcp.hpp>
 #include <random>
 #include <sstream>
+#include <thread>
 
 #include "base/check.hpp"
 #include "base/file.hpp"
@@ -53,6 +55,19 @@ unsigned find_free_ports(unsigned count) {
 void write_credential(const fs::path& stem, const Credential& credential) {
   replace_files({{stem.string() + ".pem", credential.certificate_pem},
                  {stem.string() + ".key", credential.private_key_pem, FileMode::owner_only}});
+}
+
+/// Waits for the `turn`, or an extension could write back the certificate that `retire` has just replaced.
+Credential take_authority(const fs::path& folder, const File& turn) {
+  while (turn.is_open() && !turn.lock() && errno == EWOULDBLOCK) {
+    std::this_thread::sleep_for(std::chrono::milliseconds(10));
+  }
+  const fs::path key_file = authority_key_file(keys_folder(folder));
+  Credential authority{read_file(authority_file(folder)), read_private_file(key_file)};
+  if (!key_matches(authority)) {
+    throw InputError(fmt::format("{} is not the key of this center's authority", key_file.string()));
+  }
+  return authority;
 }
 
 std::string replica_settings(const Center& center, std::uint32_t index, const Place& place,
@@ -186,14 +201,30 @@ void provision_replica(const fs::path& folder, const Center& center, std::uint32
   replace_file(file, settings);
 }
 
-void renew_certificate(const fs::path& folder, ReplicaId replica, const std::string& host) {
+void renew_certificate(const fs::path& folder, ReplicaId replica, const std::string& host,
+                       std::optional<std::chrono::seconds> lifetime) {
   const fs::path keys = keys_folder(folder);
-  const Credential authority{read_file(authority_file(folder)), read_private_file(authority_key_file(keys))};
-  if (!key_matches(authority)) {
-    throw InputError(fmt::format("{} is not the key of this center's authority", authority_key_file(keys).string()));
-  }
+  const File turn(keys, O_RDONLY);
+  const Credential authority = take_authority(folder, turn);
   const std::string replaced = read_file_if_there(certificate_file(keys, replica.index));
-  write_credential(keys / replica_name(replica.index), issue_certificate(authority, replica, host, replaced));
+  const ShortLifetime chosen = !lifetime               ? short_lifetime(read_file_if_there(certificate_file(keys, 0)))
+                               : lifetime->count() > 0 ? lifetime
+                                                       : std::nullopt;
+  write_credential(keys / replica_name(replica.index), issue_certificate(authority, replica, host, replaced, chosen));
+}
+
+std::string extend_in_folder(const fs::path& folder, std::uint32_t index) {
+  const fs::path keys = keys_folder(folder);
+  const File turn(keys, O_RDONLY);
+  const Credential authority = take_authority(folder, turn);
+  const std::string present = read_file(certificate_file(keys, index));
+  if (!short_lifetime(present)) {
+    throw InputError(fmt::format("{} is not short-lived; `tieline renew --hours` makes such certificates",
+                                 certificate_file(keys, index).string()));
+  }
+  std::string extended = extend_certificate(authority, present);
+  replace_file(certificate_file(keys, index), extended);
+  return extended;
 }
 
 std::string add_authority(const fs::path& folder, CenterId center, const std::string& trusted_pem) {

@@ -58,7 +58,11 @@ Card provision_center(const std::filesystem::path& folder, const Center& center,
 /// Writes one replica's certificate and settings anew. Like the next, it needs the key of the center's authority.
 void provision_replica(const std::filesystem::path& folder, const Center& center, std::uint32_t index,
                        const Place& place, const std::filesystem::path& federation);
-void renew_certificate(const std::filesystem::path& folder, ReplicaId replica, const std::string& host);
+/// Without a `lifetime`, it is as short-lived as the center's others. Zero makes an ordinary one.
+void renew_certificate(const std::filesystem::path& folder, ReplicaId replica, const std::string& host,
+                       std::optional<std::chrono::seconds> lifetime = {});
+/// Gives the replica's short-lived certificate a new lifetime, and returns it. Throws InputError for an ordinary one.
+std::string extend_in_folder(const std::filesystem::path& folder, std::uint32_t index);
 /// Tells the folder's clients to refuse all but this replica's present certificate and later ones.
 void note_retirement(const std::filesystem::path& folder, std::uint32_t index);
 void renew_tokens(const std::filesystem::path& folder);

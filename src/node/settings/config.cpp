@@ -33,6 +33,10 @@ std::string read_secret(const TomlTable& table, std::string_view key) {
 /// A replica that was down while its center changed its authority has newer keys than its charter knows. It goes by
 /// those until the ledger gives it the amendment. Older ones never stand in: that would bring a dropped authority back.
 bool trust_own_certificate(NodeConfig& config) {
+  if (short_lifetime(config.certificate_pem)) {
+    config.certificate_pem = longest_extension({config.certificate_pem, config.private_key_pem},
+                                               read_file_if_there(peers_file(config.keys_dir, config.self.index)));
+  }
   if (!identify(config.federation, config.certificate_pem)) {
     Card& card = config.federation.cards.at(config.self.center);
     card.chartered_pem = card.authority_pem;
@@ -54,10 +58,12 @@ void check_certificate(const TomlTable& table, NodeConfig& config) {
   const WallTime now = std::chrono::system_clock::now();
   if (const WallTime end = *expiry(config.certificate_pem); end < now) {
     // No InputError, at which a service manager gives up: a clock that is wrong at boot is soon set.
-    throw std::runtime_error(
-        fmt::format("{}: 'certificate' expired on {:%F}, and this machine's clock says {:%F}; if that is right, "
-                    "`tieline renew` makes a new one",
-                    table.path("certificate").string(), end, now));
+    throw std::runtime_error(fmt::format(
+        "{}: 'certificate' expired on {:%F}, and this machine's clock says {:%F}; if that is right, "
+        "{}",
+        table.path("certificate").string(), end, now,
+        short_lifetime(config.certificate_pem) ? "run `tieline renew --extend`, and copy the certificate here"
+                                               : "`tieline renew` makes a new one"));
   }
 }
 

@@ -13,6 +13,12 @@ Authentication::Authentication(const NodeConfig& config, KnownCertificates& cert
       log_(metrics.failed_peer_handshakes),
       founding_(config.federation),
       greeter_(std::move(greeter)) {
+  certificates_.subscribe([this](ReplicaId changed) {
+    if (changed == config_.self) {
+      const std::string pem = certificates_.own();
+      tls_.use_certificate_chain(boost::asio::buffer(pem));
+    }
+  });
   // A center that has left gets as far as its refusal. Only `peer_of` admits, and that checks the signature itself.
   tls_.set_verify_callback([this](bool verified, boost::asio::ssl::verify_context& chain) {
     return verified || claims_former_center(config_.federation.membership,
