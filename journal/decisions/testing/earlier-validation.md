@@ -196,3 +196,30 @@ two runs on 42 machines have the same verdicts.
 
 In six of their snapshots one center had a thousand times its load, and all six ended `diverged`. Five took 2.4 to 2.9 s,
 two of them with a minority cut off one way. The sixth met a power loss of all machines, and its event came after 14.8 s.
+
+## Twelve cases again, for the manual
+
+`bench.validate` ran at commit `bb7c0f08`, and ended with exit code 1.
+
+| Case | Base: MATPOWER | Base: pandapower | Base: lightsim2grid | Base: PowSyBl | Outages: lightsim2grid | Outages: PowSyBl | Faults |
+|---|---|---|---|---|---|---|---|
+| case14 | 5e-10 (6/6) | 5e-10 (6/7) | 6e-10 (14/14) | 6e-10 (14/14) | 1e-05 (84/84) | 1e-05 (84/84) | 0 |
+| case30 | 8e-11 (6/6) | 2e-10 (7/7) | 4e-09 (14/14) | 4e-09 (14/14) | 2e-05 (84/84) | 2e-05 (84/84) | 0 |
+| case39 | 2e-09 (6/6) | 2e-09 (7/7) | 8e-09 (14/14) | 8e-09 (14/14) | 4e-06 (82/82) | 4e-06 (82/82) | 2 |
+| case_RTS_GMLC | 5e-09 (6/6) | 5e-09 (7/7) | 5e-09 (14/14) | 5e-09 (14/14) | 1e-05 (84/84) | 1e-05 (84/84) | 0 |
+| case118 | 1e-08 (6/6) | 1e-08 (7/7) | 1e-08 (14/14) | 1e-08 (14/14) | 1e-05 (84/84) | 1e-05 (84/84) | 0 |
+| case300 | 1e-08 (6/6) | 1e-08 (6/7) | 1e-08 (14/14) | 1e-08 (14/14) | 1e-05 (84/84) | 1e-05 (84/84) | 0 |
+| case1354pegase | 3e-09 (6/6) | 1e-08 (7/7) | 1e-08 (14/14) | 1e-08 (14/14) | 4e-06 (84/84) | 4e-06 (84/84) | 0 |
+| case1888rte |  | 4e-09 (6/7) | 1e-08 (14/14) | 1e-08 (14/14) | 1e-05 (84/84) | 1e-05 (84/84) | 0 |
+| case2383wp |  | 6e-08 (6/7) | 6e-08 (14/14) | 6e-08 (14/14) | 9e-05 (84/84) | 9e-05 (84/84) | 0 |
+| case_ACTIVSg2000 | 2e-08 (6/6) | 2e-08 (6/7) | 2e-08 (14/14) | 2e-08 (14/14) | 7e-06 (82/82) | 7e-06 (82/82) | 0 |
+| case2869pegase | 2e-08 (6/6) | 2e-08 (7/7) | 2e-08 (14/14) | 2e-08 (14/14) | 3e-06 (84/84) | 3e-06 (84/84) | 0 |
+| case9241pegase | 6e-09 (6/6) | 6e-09 (6/7) | 1e-08 (14/14) | 1e-08 (14/14) | 5e-06 (84/84) | 5e-06 (84/84) | 14 |
+
+Both kinds of fault lie in the comparison, and are not mended.
+
+- In case9241pegase without branch 7938, both peers converge with a bus at 0.74 pu. Version 0.6.0 solved it too, and it is now `undetermined`.
+  The oracle accepts no solution either. A separate Newton's method that fades the branch's admittance to nothing, without reactive limits, ends with one
+  end of the branch at 1.90 pu. So the peers have the lower of two roots, which the comparison cannot tell.
+- In case39, branch 14 takes the reference bus away. The flat start has set the new reference's stated angle to 0, and Tieline keeps that, but the
+  checker expects the original case's. Version 0.6.0 gets the same complaint.
