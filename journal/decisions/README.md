@@ -131,6 +131,7 @@
 ## Snapshots
 
 - [A snapshot's critical path](snapshots/a-snapshots-critical-path.md): What is the floor across a wide area, and which queues stood in its way?
+- [A study is a job](snapshots/a-study-is-a-job.md): How does a solve that is never published run beside the live ones?
 - [Between the base case and the outages](snapshots/between-the-base-case-and-the-outages.md): Who reduces the boundary system, on how many threads, and how do large equivalents travel?
 - [Fifty and a hundred centers](snapshots/fifty-and-a-hundred-centers.md): What sets the time with many centers on small machines?
 - [Keeping bulk off the critical path](snapshots/keeping-bulk-off-the-critical-path.md): Which bytes and hops need nobody wait for?
@@ -138,6 +139,7 @@
 - [One kind of call for everything in a snapshot](snapshots/one-kind-of-call-for-a-snapshot.md): How does everything that must arrive survive a failed replica?
 - [Overload that fed itself](snapshots/overload-that-fed-itself.md): Why did a shortage of CPU stop the federation, and which changes ended that?
 - [Replicas that are up but cannot work](snapshots/replicas-that-answer-but-cannot-work.md): What does a starting or half cut-off replica cost?
+- [Standing in for an absent center](snapshots/standing-in-for-an-absent-center.md): What answers at the ties of a center that an advisory study does without?
 - [What a failed replica cost](snapshots/what-a-failed-replica-cost.md): Why did one pause cost seconds on real machines, and not in the simulator?
 - [Where a refusal points](snapshots/where-a-refusal-points.md): How does a center find its one mistyped reading, with nothing crossing?
 - [Who is missing at the deadline](snapshots/who-is-missing-at-the-deadline.md): How does a refusal name exactly the centers at fault?

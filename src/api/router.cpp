@@ -17,6 +17,7 @@ using node::Role;
 constexpr std::size_t most_snapshot_bytes = 32 << 20;
 constexpr std::size_t most_charter_bytes = 4 << 20;  // A card takes 0.9 kB, and 1.5 kB while its authority changes.
 constexpr std::size_t most_certificate_bytes = 16 << 10;
+constexpr std::size_t most_forecast_bytes = 8 << 20;  // It is one row of the database that the ledger commits to.
 constexpr std::size_t most_setting_bytes = 1 << 10;
 constexpr std::size_t most_ranks_bytes = 1 << 20;
 constexpr std::size_t most_model_bytes = 128 << 20;
@@ -264,7 +265,7 @@ const std::vector<Route>& routes() {
        0,
        &StudyCalls::area},
       {"GET", "/v1/studies/{id}/differences", Role::read, {"limit", "solution", "stage"}, 0, &StudyCalls::differences},
-      {"PUT", "/v1/forecast", Role::submit, {"for"}, most_snapshot_bytes, &StudyCalls::set_forecast, CallKind::write},
+      {"PUT", "/v1/forecast", Role::submit, {"for"}, most_forecast_bytes, &StudyCalls::set_forecast, CallKind::write},
       {"GET", "/v1/advisory", Role::read, {}, 0, &StudyCalls::advisories},
       {"PUT", "/v1/advisory", Role::submit, {}, most_setting_bytes, &StudyCalls::set_advisories, CallKind::write},
   };

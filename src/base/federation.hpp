@@ -55,7 +55,7 @@ struct Boundary {
 
 struct Membership {
   std::vector<Center> centers;  ///< In order of ID.
-  /// Those that have left. Old solutions name them, so their IDs and names stay taken.
+  /// Those that have left. Old solutions name them, so their IDs stay taken. One may return under a new ID.
   std::vector<Center> former;
   /// How many amendments the ledger has adopted, and the digest of the last one's charter.
   std::uint64_t revision = 0;

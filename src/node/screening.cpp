@@ -44,6 +44,8 @@ class Screen {
       members(message.timeout_report().awaited());
     } else if (message.response().has_sealed()) {
       sealed(message.response().sealed());
+    } else if (message.response().study().has_manifest()) {
+      manifest(message.response().study().manifest());
     } else if (message.response().has_manifest()) {
       manifest(message.response().manifest().manifest());
     }

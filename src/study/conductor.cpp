@@ -1,6 +1,7 @@
 #include "study/conductor.hpp"
 
 #include <algorithm>
+#include <ranges>
 
 #include "round/base_summary.hpp"
 #include "round/suspects.hpp"
@@ -11,6 +12,9 @@ namespace {
 
 /// Longer than a restart of a center's only replica takes.
 constexpr Duration unreachable_after = std::chrono::seconds(5);
+
+/// Centers, those whose delegates have the newest first.
+constexpr int most_asked_for_equivalents = 16;
 
 peer::Stamp fresh_stamp(Runtime& runtime) {
   peer::Stamp stamp;
@@ -95,36 +99,49 @@ void Conductor::take(const Result& joined) {
   joined_.size() == host_.membership.centers.size() ? solve_base_case() : fetch_last_equivalents();
 }
 
-// All come from one replica, so that two absent neighbours agree on the ties between them.
 void Conductor::fetch_last_equivalents() {
-  const auto freshness = [this](const auto& each) {
-    return std::pair(each.second->last_solved(), each.first == host_.self.center);
-  };
-  const ReplicaId holder = delegates_.all().at(std::ranges::max_element(joined_, {}, freshness)->first);
-  solver::PerCenter<peer::StudyRequest> requests;
+  std::vector<CenterId> present;
+  std::ranges::copy(joined_ | std::views::keys, std::back_inserter(present));
+  std::ranges::stable_sort(present, std::greater{}, [this](CenterId center) {
+    return std::pair(joined_.at(center)->last_solved(), center == host_.self.center);
+  });
+  for (const CenterId center : present | std::views::take(most_asked_for_equivalents)) {
+    holders_.push_back(delegates_.all().at(center));
+  }
   for (const Center& center : host_.membership.centers) {
     if (!joined_.contains(center.id)) {
-      delegates_.appoint(center.id, holder);
-      requests[center.id].mutable_last_equivalent();
+      fetch_last_equivalent(center.id, 0);
     }
   }
-  delegates_.gather(std::move(requests), [this](const Delegates::Responses& last) { stand_in(last); });
+}
+
+// A replica that has restarted may lack it, and then the call turns to its siblings.
+void Conductor::fetch_last_equivalent(CenterId absent, std::size_t holder) {
+  if (holder == holders_.size()) {
+    finish(failed(peer::STUDY_FAILURE_NO_EQUIVALENT, {absent}));
+    return;
+  }
+  const auto take = [this, absent](const Result& result) {
+    last_equivalents_[absent] = result.keep(result->common().study());
+    if (joined_.size() + last_equivalents_.size() == host_.membership.centers.size()) {
+      stand_in(std::exchange(last_equivalents_, {}));
+    }
+  };
+  Calls::Call call{
+      .center = holders_[holder].center, .preferred = holders_[holder].index, .done = take, .lost = [=, this] {
+        fetch_last_equivalent(absent, holder + 1);
+      }};
+  call.request.mutable_common()->mutable_study()->set_area(raw(absent));
+  call.request.mutable_common()->mutable_study()->mutable_last_equivalent();
+  host_.calls.start(delegates_.scope(), stamp(), std::move(call));
 }
 
 void Conductor::stand_in(const Delegates::Responses& last) {
-  std::set<CenterId> unknown;
   for (const auto& [center, response] : last) {
-    if (!response->has_last_equivalent()) {
-      unknown.insert(center);
-    }
     peer::StudyInputs::StandIn& named = *inputs_.add_stand_ins();
     named.set_center(raw(center));
     named.set_snapshot(response->last_equivalent().snapshot());
     named.set_measured_at_us(response->last_equivalent().measured_at_us());
-  }
-  if (!unknown.empty()) {
-    finish(failed(peer::STUDY_FAILURE_NO_EQUIVALENT, unknown));
-    return;
   }
   const auto build = [last, present = outlines_, physics = context_.settings.physics] {
     solver::PerCenter<peer::LastEquivalent> absent;
@@ -137,7 +154,7 @@ void Conductor::stand_in(const Delegates::Responses& last) {
     if (Participant* own = enter(State::standing_in)) {
       for (auto& [center, each] : built) {
         outlines_[center] = std::move(each.outline);
-        own->answer_for(center, std::move(each.area_case));
+        own->answer_for(center, each.area_case);
         delegates_.appoint(center, host_.self);
       }
       solve_base_case();

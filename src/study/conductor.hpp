@@ -42,6 +42,7 @@ class Conductor {
   void invite(const Center& center, Instant deadline);
   void take(const Result& joined);
   void fetch_last_equivalents();
+  void fetch_last_equivalent(CenterId absent, std::size_t holder);
   void stand_in(const Delegates::Responses& last);
   void solve_base_case();
   void spread(const peer::BaseResult& result);
@@ -59,6 +60,8 @@ class Conductor {
   solver::PerCenter<Instant> heard_at_;  ///< Of the centers that are present.
   solver::PerCenter<std::shared_ptr<const peer::JoinedStudy>> joined_;
   solver::PerCenter<peer::Outline> outlines_;
+  std::vector<ReplicaId> holders_;  ///< Of the last equivalents, the likeliest first.
+  Delegates::Responses last_equivalents_;
   peer::StudyInputs inputs_;
   std::vector<Duty> awaiting_end_;
   Delegates delegates_;

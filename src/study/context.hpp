@@ -24,6 +24,7 @@ struct Context {
   /// Gives this center's confirmed submission, or nothing if this replica knows of none or cannot get it.
   std::function<void(SnapshotId, std::function<void(std::optional<Blob>)>)> fetch_submission;
   round::ModelCache& model_cache;
+  std::function<std::uint64_t()> last_solved;  ///< As in peer::JoinedStudy.
   std::function<void(const Study&)> finished;
 };
 

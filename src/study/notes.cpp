@@ -1,23 +1,53 @@
 #include "study/notes.hpp"
 
+#include <fmt/core.h>
+
 #include <tuple>
 
 namespace tieline::study {
+namespace {
+
+constexpr std::string_view first_row = "study/note/";
+constexpr std::string_view end_of_rows = "study/note0";
+constexpr std::size_t most_rows = 10'000;
+
+std::string row_of(Notes::Key key) {
+  return fmt::format("{}{}", first_row, key);
+}
+
+/// Two writers at once may choose one version. The value then decides, alike at every replica.
+bool is_later(const center::StudyNote& note, const Notes::Note& held) {
+  return !held ||
+         std::forward_as_tuple(note.version(), note.value()) > std::forward_as_tuple(held->version(), held->value());
+}
+
+}  // namespace
+
+Notes::Notes(round::SolveHost& host, Disk& disk) : host_(host), disk_(disk) {
+  for (const auto& [row, value] : disk.scan(first_row, end_of_rows, most_rows)) {
+    if (const auto note = std::make_shared<center::StudyNote>(); note->ParseFromString(value)) {
+      notes_[note->key()] = note;
+    }
+  }
+}
 
 Notes::Note Notes::local(Key key) const {
   const auto found = notes_.find(key);
   return found == notes_.end() ? nullptr : found->second;
 }
 
-// Two writers at once may choose one version. The value then decides, alike at every replica.
-bool Notes::keep(Note note) {
+void Notes::keep(const Note& note, Disk::Synced done) {
   Note& held = notes_[note->key()];
-  if (held &&
-      std::forward_as_tuple(held->version(), held->value()) > std::forward_as_tuple(note->version(), note->value())) {
-    return false;
+  if (is_later(*note, held)) {
+    held = note;
   }
-  held = std::move(note);
-  return true;
+  disk_.commit({{row_of(held->key()), held->SerializeAsString()}}, scope_.guard(std::move(done)));
+}
+
+void Notes::forget_between(Key low, Key high) {
+  for (auto next = notes_.upper_bound(low); next != notes_.end() && next->first < high; next = notes_.erase(next)) {
+    disk_.commit({{row_of(next->first), std::nullopt}}, [](bool /*synced*/) {});
+  }
 }
 
 void Notes::read(Key key, std::function<void(Note, bool)> done) {
@@ -25,8 +55,8 @@ void Notes::read(Key key, std::function<void(Note, bool)> done) {
   request.set_find_note(key);
   ask_siblings(host_, scope_, request, [this, key, done = std::move(done)](const std::vector<Result>& results) {
     for (const Result& result : results) {
-      if (result->study().has_note()) {
-        keep(result.keep(result->study().note()));
+      if (result->study().has_note() && is_later(result->study().note(), local(key))) {
+        keep(result.keep(result->study().note()), [](bool /*synced*/) {});
       }
     }
     done(local(key), is_majority(results));
@@ -43,8 +73,7 @@ void Notes::write(Key key, std::string value, std::function<void(bool)> done) {
       return;
     }
     note->set_version(last ? last->version() + 1 : 1);
-    keep(note);
-    taken_(*note, scope_.guard([this, note, done](bool is_kept) { is_kept ? spread(note, done) : done(false); }));
+    keep(note, [this, note, done](bool synced) { synced ? spread(note, done) : done(false); });
   });
 }
 
@@ -61,14 +90,13 @@ void Notes::serve(const Duty& duty) {
     if (const Note note = local(duty->study().find_note())) {
       *response.mutable_note() = *note;
     }
-  } else if (const center::StudyNote& note = duty->study().keep_note(); keep(share(note))) {
-    taken_(note, scope_.guard([this, duty](bool is_kept) {
-      is_kept ? respond(host_, duty, center::SiblingStudyResponse())
-              : host_.outbox.decline(duty.received(), peer::DECLINE_REASON_LOST);
-    }));
+    respond(host_, duty, std::move(response));
     return;
   }
-  respond(host_, duty, std::move(response));
+  keep(share(duty->study().keep_note()), [this, duty](bool synced) {
+    synced ? respond(host_, duty, center::SiblingStudyResponse())
+           : host_.outbox.decline(duty.received(), peer::DECLINE_REASON_LOST);
+  });
 }
 
 }  // namespace tieline::study

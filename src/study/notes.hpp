@@ -9,7 +9,7 @@
 
 namespace tieline::study {
 
-/// Values that a center sets for its studies, at each of its replicas. A write reaches a majority, and a read
+/// Values that a center sets for its studies, at each of its replicas. A write is synced on a majority, and a read
 /// takes the highest version among all that answer.
 class Notes {
  public:
@@ -18,10 +18,8 @@ class Notes {
   static constexpr Key advisory_key = -1;
 
   using Note = std::shared_ptr<const center::StudyNote>;
-  /// Hears of each note that this replica takes, and says whether it could keep it.
-  using Taken = std::function<void(const center::StudyNote&, const Disk::Synced& done)>;
 
-  Notes(round::SolveHost& host, Taken taken) : host_(host), taken_(std::move(taken)) {}
+  Notes(round::SolveHost& host, Disk& disk);
 
   /// Gives false without a majority. The value may take effect even so.
   void write(Key key, std::string value, std::function<void(bool)> done);
@@ -29,23 +27,21 @@ class Notes {
   void read(Key key, std::function<void(Note, bool by_majority)> done);
 
   void serve(const Duty& duty);
-  /// False if it has a later one.
-  bool keep(Note note);
   [[nodiscard]] Note local(Key key) const;
   [[nodiscard]] const std::map<Key, Note>& all() const { return notes_; }
   /// Both ends stay.
-  void forget_between(Key low, Key high) {
-    std::erase_if(notes_, [&](const auto& each) { return low < each.first && each.first < high; });
-  }
+  void forget_between(Key low, Key high);
 
  private:
   [[nodiscard]] bool is_majority(const std::vector<Result>& siblings) const {
     return siblings.size() + 1 >= host_.center().majority();
   }
+  /// Unless it has a later one.
+  void keep(const Note& note, Disk::Synced done);
   void spread(const Note& note, std::function<void(bool)> done);
 
   round::SolveHost& host_;
-  Taken taken_;
+  Disk& disk_;
   std::map<Key, Note> notes_;
   Scope scope_{host_.runtime};
 };

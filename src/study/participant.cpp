@@ -113,14 +113,14 @@ void Participant::joined(const Duty& join, Opened opened, bool has_forecast) {
   *content.mutable_inputs() = inputs_->names;
   content.set_collects(collected_ != nullptr);
   content.set_has_forecast(has_forecast);
-  content.set_last_solved(host_.last_solve.base ? host_.last_solve.base->stamp().snapshot() : 0);
-  answer_for(host_.self.center, std::move(opened.area_case));
+  content.set_last_solved(context_.last_solved());
+  answer_for(host_.self.center, opened.area_case);
   joined_.set(share(std::move(response)));
   serve(join);
 }
 
-void Participant::answer_for(CenterId area, std::shared_ptr<const solver::AreaCase> area_case) {
-  areas_.try_emplace(area, host_, runtime_, area, std::move(area_case), lost_);
+void Participant::answer_for(CenterId area, const std::shared_ptr<const solver::AreaCase>& area_case) {
+  areas_.try_emplace(area, host_, runtime_, area, area_case, lost_);
 }
 
 void Participant::serve(const Duty& duty) {

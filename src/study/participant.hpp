@@ -31,7 +31,7 @@ class Participant {
   [[nodiscard]] solver::SharedCancellation cancellation() const { return cancellation_timer_.cancellation(); }
   /// These two must come before the base does.
   void collect(Collected collected) { collected_ = std::move(collected); }
-  void answer_for(CenterId area, std::shared_ptr<const solver::AreaCase> area_case);
+  void answer_for(CenterId area, const std::shared_ptr<const solver::AreaCase>& area_case);
 
   void serve(const Duty& duty);
   void tick();

@@ -3,6 +3,7 @@
 #include <map>
 
 #include "study/advisory_schedule.hpp"
+#include "study/last_equivalents.hpp"
 #include "study/rate_limit.hpp"
 #include "study/yielding_runtime.hpp"
 
@@ -12,10 +13,9 @@ namespace {
 /// Each holds an area's factors. This center's own studies come on top.
 constexpr std::size_t most_participants = 8;
 constexpr std::size_t most_forecasts = 1000;
-constexpr std::size_t most_forecast_bytes = std::size_t{128} << 20;
+constexpr std::size_t most_forecast_bytes = std::size_t{64} << 20;
 constexpr Duration forecasts_outlast_their_time_by = std::chrono::hours(1);
 constexpr Duration advisory_review_period = std::chrono::milliseconds(100);
-constexpr std::string_view advisory_row = "study/advisory";
 
 Studies::Kept kept_if(bool by_majority) {
   return by_majority ? Studies::Kept::yes : Studies::Kept::no_majority;
@@ -29,11 +29,6 @@ class ReplicaStudies final : public Studies {
         context_(context_for(setup)),
         runtime_(host_.runtime, setup.limits.threads, [this] { return rounds_.is_solving(); }),
         rate_limit_(setup.limits.per_minute) {
-    if (center::StudyNote note; const std::optional<std::string> row = disk_.get(advisory_row)) {
-      if (note.ParseFromString(*row)) {
-        notes_.keep(share(std::move(note)));
-      }
-    }
     rounds_.attach({.serve = [this](const Asked& asked) { serve(asked); },
                     .has_work = [this] { return !participants_.empty() || jobs_.has_unfinished(); },
                     .review = [this] { review(); }});
@@ -43,7 +38,16 @@ class ReplicaStudies final : public Studies {
   ReplicaStudies& operator=(const ReplicaStudies&) = delete;
   ~ReplicaStudies() override { host_.closing = true; }
 
-  void decided(const ledger::Entry& entry) override { schedule_.decided(entry.record); }
+  void decided(const ledger::Entry& entry) override {
+    schedule_.decided(entry.record);
+    equivalents_.published(SnapshotId{entry.record.published().snapshot()});
+    for (const std::uint32_t absent : entry.record.incomplete().missing_centers()) {
+      if (schedule_.is_wanted()) {
+        equivalents_.save(CenterId{absent});
+      }
+    }
+    forget_past_forecasts();
+  }
 
   void inputs(SnapshotId snapshot, std::function<void(std::shared_ptr<const Inputs>)> done) override {
     load_inputs(context_, scope_, snapshot, done);
@@ -121,6 +125,7 @@ class ReplicaStudies final : public Studies {
                 },
             .fetch_submission = fetch,
             .model_cache = setup.model_cache,
+            .last_solved = [this] { return equivalents_.newest_snapshot(); },
             .finished = [this](const Study& study) { tell_readers(study); }};
   }
 
@@ -128,15 +133,6 @@ class ReplicaStudies final : public Studies {
     for (auto next = readers_.lower_bound({study.id(), 0});
          next != readers_.end() && next->first.first == study.id();) {
       readers_.extract(next++).mapped()(study, true);
-    }
-  }
-
-  void take_note(const center::StudyNote& note, const Disk::Synced& done) {
-    if (note.key() == Notes::advisory_key) {
-      disk_.commit({{std::string(advisory_row), note.SerializeAsString()}}, done);
-    } else {
-      done(true);
-      forget_past_forecasts();
     }
   }
 
@@ -208,17 +204,15 @@ class ReplicaStudies final : public Studies {
   }
 
   void serve_last_equivalent(const Duty& duty) {
-    const round::LastSolve& last = host_.last_solve;
-    const CenterId area{duty->common().study().area()};
-    peer::StudyResponse response;
-    if (const auto found = last.equivalents.find(area); found != last.equivalents.end()) {
-      peer::LastEquivalent& content = *response.mutable_last_equivalent();
-      content.set_snapshot(last.base->stamp().snapshot());
-      content.set_measured_at_us(last.measured_at_us.at(area));
-      *content.mutable_equivalent() = *found->second;
-      *content.mutable_base() = last.base->result();
+    const CenterId absent{duty->common().study().area()};
+    if (std::optional<peer::LastEquivalent> last = equivalents_.of(absent)) {
+      equivalents_.save(absent);
+      peer::StudyResponse response;
+      *response.mutable_last_equivalent() = std::move(*last);
+      respond(host_, duty, std::move(response));
+    } else {
+      host_.outbox.decline(duty.received(), peer::DECLINE_REASON_LOST);
     }
-    respond(host_, duty, std::move(response));
   }
 
   void review() {
@@ -240,7 +234,8 @@ class ReplicaStudies final : public Studies {
   Context context_;
   YieldingRuntime runtime_;
   RateLimit rate_limit_;
-  Notes notes_{host_, [this](const center::StudyNote& note, const Disk::Synced& done) { take_note(note, done); }};
+  Notes notes_{host_, disk_};
+  LastEquivalents equivalents_{host_.last_solve, disk_};
   Jobs jobs_{context_, runtime_, [this](const peer::Stamp& stamp) { return participant_of(stamp); }};
   AdvisorySchedule schedule_{context_, notes_, jobs_};
   std::map<std::uint64_t, Participant> participants_;  ///< By attempt.

@@ -5,6 +5,7 @@ from contextlib import suppress
 
 from jsonschema import Draft202012Validator
 from steps import publish
+from studying import tomorrow
 
 from harness.federation import now, split
 from harness.replica import wait_until
@@ -73,10 +74,9 @@ def test_every_answer_fits_the_document(program, study, tmp_path):
         check("delete", "/v1/tokens/{id}", "anna")
         check("get", "/v1/tokens")
         check("get", "/v1/audit")
-        check(
-            "put", "/v1/forecast", query="for=2200-01-01T00:00:00Z", body=federation.snapshot_files(2)[replica.center]
-        )
-        for order in ({"snapshot": 1}, {"forecast_for": "2200-01-01T00:00:00Z"}, {"absent": ["area-3"]}):
+        evening = tomorrow()
+        check("put", "/v1/forecast", query=f"for={evening}", body=federation.snapshot_files(2)[replica.center])
+        for order in ({"snapshot": 1}, {"forecast_for": evening}, {"absent": ["area-3"]}):
             started = check("post", "/v1/studies", body=json.dumps({"snapshot": 2} | order).encode())["study"]
             check("get", "/v1/studies/{id}", started, "wait=60")
             for view in ("area", "contingencies", "differences"):

@@ -54,10 +54,25 @@ TEST(Advisory, GivesTheLastSolutionBackFromItsOwnReadings) {
   }
 }
 
-TEST(Advisory, NeedsAnEquivalentFromSomeReplica) {
+TEST(Advisory, TakesTheEquivalentFromAnyReplicaAndKeepsItThroughRestarts) {
   StudiedFederation federation;
-  for (const CenterId center : {first, second}) {
+  for (const bool spares_one : {true, false}) {
+    for (const ReplicaId id : federation.membership().replicas()) {
+      if (!spares_one || id != ReplicaId{second, 2}) {
+        federation.machine(id).restart();
+        ASSERT_TRUE(federation.await_ready(60s));
+      }
+    }
     EXPECT_TRUE(federation.run(of_all_outages(1, {third})).is_done());
+  }
+}
+
+TEST(Advisory, UsesNoEquivalentFromAnEarlierAbsence) {
+  StudiedFederation federation;
+  EXPECT_TRUE(federation.run(of_all_outages(1, {third})).is_done());
+  federation.publish(2);
+  federation.world().run_for(1s);
+  for (const CenterId center : {first, second}) {
     federation.each_replica_of(center, &Machine::restart);
     ASSERT_TRUE(federation.await_ready(60s));
   }

@@ -56,14 +56,14 @@ class StudiedFederation : public round::testing::Federation {
   }
 
   StudyId start(ReplicaId id, const center::StudyOrder& order) {
-    return await<std::optional<StudyId>>([&](auto done) { at(id).start(order, done); }).value_or(StudyId());
+    return await<std::optional<StudyId>>([&](const auto& done) { at(id).start(order, done); }).value_or(StudyId());
   }
   Study ended(ReplicaId id, StudyId study) {
-    return await<Study>([&](auto done) { at(id).find(study, 10min, done); });
+    return await<Study>([&](const auto& done) { at(id).find(study, 10min, done); });
   }
   Study run(const center::StudyOrder& order) { return ended(asker, start(asker, order)); }
   Studies::Kept set_advisories(ReplicaId id, bool wanted) {
-    return await<Studies::Kept>([&](auto done) { at(id).set_advisories(wanted, done); });
+    return await<Studies::Kept>([&](const auto& done) { at(id).set_advisories(wanted, done); });
   }
 
   peer::Assessment published(int snapshot, ReplicaId reader = asker) {

@@ -130,13 +130,17 @@ def test_fifty_studies_at_once_all_end_beside_live_snapshots(federation):
     assert {outcome(*each)["state"] for each in zip(askers, studies, strict=True)} == {"done"}
 
 
-def test_a_look_ahead_uses_every_centers_forecast(federation):
+def test_a_look_ahead_uses_every_centers_forecast(program, federation, tmp_path):
     time = (datetime.now(UTC) + timedelta(hours=2)).strftime("%Y-%m-%dT%H:00:00Z")
     forecasts = federation.snapshot_files(2)
     del forecasts["area-3"]
     for center, file in forecasts.items():
         federation.centers[center][0].succeed("PUT", f"/v1/forecast?for={time}", HEADER.encode())
         federation.centers[center][2].succeed("PUT", f"/v1/forecast?for={time}", file)
+    program.succeed("backup", "--config", federation.centers["area-2"][0].command[-1], tmp_path / "backup")
+    for replica in federation.centers["area-2"]:
+        federation.kill(replica)
+    federation.restart(federation.centers["area-2"])
     replica = federation.centers["area-1"][1]
     state = done(replica, snapshot=1, forecast_for=time)
     assert (state["forecast_for"], state["without_forecast"]) == (time, ["area-3"])
@@ -144,7 +148,9 @@ def test_a_look_ahead_uses_every_centers_forecast(federation):
     expect_same_results(replica, state["study"], 2)
     past = replica.call("PUT", "/v1/forecast?for=2020-01-01T00:00:00Z", forecasts["area-1"])
     foreign = replica.call("PUT", f"/v1/forecast?for={time}", forecasts["area-2"])
-    assert (past.status, foreign.status) == (400, 400)
+    far = replica.call("PUT", "/v1/forecast?for=9999-01-01T00:00:00Z", forecasts["area-1"])
+    empty = replica.call("PUT", f"/v1/forecast?for={time}", b"")
+    assert {past.status, foreign.status, far.status, empty.status} == {400}
 
 
 def test_bad_requests_name_their_cause_and_start_nothing(federation):

@@ -8,7 +8,7 @@ import pytest
 from console_page import comes_to_show
 from selenium.webdriver.support.select import Select
 from steps import publish
-from studying import stress
+from studying import stress, tomorrow
 
 from harness.browser import chromium
 from harness.federation import now, split
@@ -57,7 +57,7 @@ def test_the_study_command_shows_what_a_change_does(program, federation, center,
 
 def test_the_commands_name_what_is_wrong(program, federation, center, tmp_path):
     (tmp_path / "bad.csv").write_text("table,element,field,value\nbus,999999,pd,1\n")
-    for words in (["study", center, "--changes"], ["forecast", center, "2200-01-01T00:00:00Z"]):
+    for words in (["study", center, "--changes"], ["forecast", center, tomorrow()]):
         result = program.run(*words, tmp_path / "bad.csv")
         assert (result.returncode, "bad.csv, line 2" in result.stderr) == (2, True), result.stderr
     bus = federation.replicas[0].get("/v1/solutions/1/area")["buses"][0]["bus"]
@@ -66,8 +66,9 @@ def test_the_commands_name_what_is_wrong(program, federation, center, tmp_path):
 
 
 def test_the_commands_look_ahead_and_advise(program, federation, center):
-    program.succeed("forecast", center, "2200-01-01T01:00:00+01:00", center / "snapshots/2.csv")
-    ahead = program.succeed("study", center, "--for", "2200-01-01T00:00:00Z", "--base-case")
+    evening = tomorrow()
+    program.succeed("forecast", center, evening.replace("18:00:00Z", "19:00:00+01:00"), center / "snapshots/2.csv")
+    ahead = program.succeed("study", center, "--for", evening, "--base-case")
     assert "NO FORECAST from area-2, area-3" in ahead
     assert "are off" in program.succeed("advisory", center)
     assert "are on" in program.succeed("advisory", center, "on")

@@ -1,6 +1,7 @@
 """Studies through the HTTP API."""
 
 import json
+from datetime import UTC, datetime, timedelta
 
 import pytest
 
@@ -52,3 +53,7 @@ def stress(replica):
     meshed = [each for each in area["branches"] if min(ends.count(each["from_bus"]), ends.count(each["to_bus"])) > 2]
     first, second, *_ = sorted(meshed, key=lambda branch: -abs(branch["p_from_mw"]))
     return f"{HEADER}branch,{first['element']},status,0\nbranch,{second['element']},rate_c,1\n"
+
+
+def tomorrow():
+    return (datetime.now(UTC) + timedelta(days=1)).strftime("%Y-%m-%dT18:00:00Z")

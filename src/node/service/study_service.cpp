@@ -150,7 +150,7 @@ void StudyService::result(const study::Study& study, Answered<SharedResult> done
         if (!solver) {
           return Refusal{Obstacle::unavailable, "no replica in reach has this study's model now"};
         }
-        const auto result = std::make_shared<StudyResult>();
+        auto result = std::make_shared<StudyResult>();
         result->study = study;
         result->solver = solver;
         result->readings = grid::decode_snapshot(study.outcome->readings());
@@ -191,6 +191,11 @@ void StudyService::set_forecast(WallTime time, std::string rows, const Answered<
     done(not_caught_up());
   } else if (time < replica_.runtime().wall_time()) {
     done(Refusal{Obstacle::bad_input, "a forecast is for a time that is still to come", true});
+  } else if (time > replica_.runtime().wall_time() + std::chrono::years(1)) {
+    done(Refusal{Obstacle::bad_input, "a forecast is for at most a year ahead", true});
+  } else if (rows.empty()) {
+    done(Refusal{Obstacle::bad_input,
+                 "the forecast is empty; it needs the header table,element,field,value and its rows"});
   } else if (!latest) {
     done(Refusal{Obstacle::conflict, "a forecast is laid over a snapshot, and none has been published yet"});
   } else {
