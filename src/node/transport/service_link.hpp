@@ -53,7 +53,7 @@ class ServiceLink final : public Link<Envelope> {
   }
 
   /// From now on it needs no connection with most peers. For the peer service only.
-  void use_hubs(std::vector<ReplicaId> hubs, std::function<void(ReplicaId)> connection_wanted) {
+  void use_hubs(std::vector<ReplicaId> hubs, const std::function<void(ReplicaId)>& connection_wanted) {
     const Membership& membership = wiring_.config.federation.membership;
     std::vector<ReplicaId> peers = membership.replicas();
     std::erase(peers, self_);
@@ -65,7 +65,7 @@ class ServiceLink final : public Link<Envelope> {
     }
     Router::Events events{.received = [this](ReplicaId from, std::string bytes) { deliver(from, std::move(bytes)); },
                           .reach_changed = [this](ReplicaId peer) { note_reach(peer); },
-                          .connection_wanted = std::move(connection_wanted)};
+                          .connection_wanted = connection_wanted};
     router_.emplace(ports, std::move(events), self_, membership, hubs);
   }
 

@@ -169,10 +169,12 @@ void Coordinator::charge_question(const Position& position, const EquivalentList
   int areas = 1;
   int buses = position.area ? position.area->network().bus_count() : 0;
   std::int64_t bytes = 0;
+  const auto own_x_count = std::max<std::ptrdiff_t>(std::ssize(parties_->own_x_nodes), 1);
   for (std::size_t party = 0; party < asked.size(); ++party) {
     if (const auto x_count = std::ssize(parties_->others[party].x_nodes); asked[party]) {
       ++areas;
-      buses += parties_->own_active_buses;
+      // No area tells its size. One with fewer ties than this one is taken to be that much smaller.
+      buses += static_cast<int>(parties_->own_active_buses * std::min(x_count, own_x_count) / own_x_count);
       bytes += x_count * (continuation::x_node_bytes + x_count * continuation::x_node_pair_bytes);
     }
   }

@@ -1,0 +1,47 @@
+#include <fmt/format.h>
+#include <gtest/gtest.h>
+
+#include "grid/formats/matpower/matpower.hpp"
+#include "grid/model/outages.hpp"
+#include "solver/continuation/constants.hpp"
+#include "solver_support/federation.hpp"
+
+namespace tieline::solver::testing {
+namespace {
+
+constexpr int host_buses = 3000;
+constexpr int members = 40;
+
+/// A binary tree of loads below two units, with members of one bus each on its last leaves.
+grid::Grid host_with_members() {
+  std::string buses;
+  std::string branches;
+  for (int bus = 1; bus <= host_buses + members; ++bus) {
+    const bool is_member = bus > host_buses;
+    buses += fmt::format("{} {} 0.1 0.02 0 0 {} 1 0 110 1 1.1 0.9;\n", bus, std::max(4 - bus, 1),
+                         is_member ? 1 + bus - host_buses : 1);
+    if (bus > 1) {
+      branches += fmt::format("{} {} 0.002 0.02 0 0 0 0 0 0 1 -360 360;\n", is_member ? bus - members : bus / 2, bus);
+    }
+  }
+  const std::string units = "1 150 0 500 -500 1 100 1 500 0;\n2 150 0 500 -500 1 100 1 500 0;\n";
+  return grid::read_matpower(
+      fmt::format("mpc.version = '2';\nmpc.baseMVA = 100;\nmpc.bus = [\n{}];\nmpc.gen = [\n{}];\nmpc.branch = [\n{}];\n",
+                  buses, units, branches),
+      "tree");
+}
+
+TEST(SmallMembers, AreNotChargedToTheBudgetAsIfEachWereAsLargeAsTheOwner) {
+  const grid::Grid whole = host_with_members();
+  std::vector<grid::Outage> outages = grid::all_single_outages(whole);
+  std::erase_if(outages, [](const grid::Outage& each) { return each.id != "generator-2"; });
+  // One question would take all of it if they were.
+  const Work most{.cpu_us = std::llround(members * host_buses * continuation::bus_cpu_us),
+                  .bytes = continuation::snapshot_work.bytes};
+  SnapshotBudget budget(most, most);
+  const auto run = Federation(whole, outages, {.lanes = false, .budget = &budget}).solve();
+  EXPECT_EQ(run->outage("generator-2").no_solution(), peer::REASON_NONE);
+}
+
+}  // namespace
+}  // namespace tieline::solver::testing
