@@ -88,6 +88,7 @@ What failed on the way:
 
 - Pivoting from the power flow in the model's limit states found nothing in 62005156, where two plants with no impedance between them both hold their voltages. That with the first droops is a milder start.
 - Pivoting alone found nothing in 62004156, whose level swings between states with no voltage held. The trials of plants find its state.
+- The draws were first keyed by the unit's row. The privacy test then failed, since the traffic depended on the model's numbering.
 - Those trials before the pivoting made 805884159 differ again, since their steps are not solved. They come last.
 
 In 10,324 fresh networks, each cut four ways, no two states differed, and the other searches never had a root where the sequence had none.

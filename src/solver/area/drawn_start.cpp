@@ -15,11 +15,12 @@ double between(std::minstd_rand& engine, double low, double high) {
   return std::lerp(low, high, static_cast<double>(engine()) / std::minstd_rand::modulus);
 }
 
-/// Centers may give their units the same numbers, so two values count as well that do not depend on the MVA base.
-std::minstd_rand engine_for(std::uint64_t draw, const Unit& unit) {
+/// By values that depend neither on the MVA base nor on how the model numbers its rows.
+std::minstd_rand engine_for(std::uint64_t draw, const Unit& unit, const Bus& bus) {
   const auto bits_of = [](double value) { return std::bit_cast<std::uint32_t>(static_cast<float>(value)); };
-  std::seed_seq seed{static_cast<std::uint32_t>(draw), static_cast<std::uint32_t>(unit.element),
-                     bits_of(unit.set_point), bits_of(std::atan2(unit.scheduled.real(), unit.q_max))};
+  std::seed_seq seed{static_cast<std::uint32_t>(draw), bits_of(unit.set_point),
+                     bits_of(std::atan2(unit.scheduled.real(), unit.q_max)),
+                     bits_of(std::atan2(unit.q_min, unit.q_max)), bits_of(bus.load_mw)};
   return std::minstd_rand(seed);
 }
 
@@ -28,12 +29,12 @@ std::minstd_rand engine_for(std::uint64_t draw, const Unit& unit) {
 void relieve_in_drawn_states(Problem& problem, std::uint64_t draw) {
   const Network& network = *problem.network;
   State& start = problem.start;
-  std::minstd_rand common = engine_for(draw, {});
+  std::minstd_rand common = engine_for(draw, {}, {});
   const double at_limits = between(common, continuation::least_share_at_limits, 1);
   std::map<Node, std::minstd_rand> engines;
   for (const Unit& unit : network.units) {
     if (unit.running) {
-      engines.try_emplace(unit.controller.value_or(unit.bus), engine_for(draw, unit));
+      engines.try_emplace(unit.controller.value_or(unit.bus), engine_for(draw, unit, network.buses[unit.bus]));
     }
   }
   std::vector<double> reactive(network.bus_count());
