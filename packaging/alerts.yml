@@ -87,6 +87,10 @@ groups:
         expr: max(max_over_time(tieline_newly_violated_elements[2m])) > 0
         labels: {severity: warning}
         annotations: {summary: "{{ $value }} elements here have a violation, and had none. `tieline alarms` lists them."}
+      - alert: TielineOutagesNewlyLosingLoad
+        expr: max(max_over_time(tieline_outages_newly_losing_load[2m])) > 0
+        labels: {severity: warning}
+        annotations: {summary: "{{ $value }} outages would lose load here that they did not before."}
       - alert: TielineHeavyOverloadAfterAnOutage
         expr: max(tieline_worst_loading_ratio{case="after_outages"}) > 1.2
         for: 1m

@@ -12,7 +12,7 @@ from tieline.answers import AlarmSummary, table, with_outage_names
 _COUNTS = ["new", "standing", "cleared", "unknown", "worst_loading_percent"]
 _ALARM_COLUMNS = [
     *(f"{part}_{count}" for part in ("base_case", "after_outages") for count in _COUNTS),
-    *("compared_with", "new_elements", "no_solution", "smallest_margin"),
+    *("compared_with", "new_elements", "new_losses", "no_solution", "smallest_margin"),
 ]
 
 

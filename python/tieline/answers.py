@@ -86,6 +86,8 @@ class AlarmSummary:
     base_case: AlarmCounts
     after_outages: AlarmCounts
     new_elements: int
+    new_losses: int
+    """Outages that lose load here which they did not before."""
     no_solution: int
     """Of its own outages."""
     smallest_margin: float | None

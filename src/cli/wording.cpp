@@ -115,10 +115,12 @@ std::string alarms_line(const Json& alarms) {
     return words.empty() ? "none" : fmt::format("{}", fmt::join(words, ", "));
   };
   const Json& margin = alarms.at("smallest_margin");
-  return fmt::format("violations now: {}; after outages: {}; own outages without a solution: {}{}{}",
-                     counts("base_case"), counts("after_outages"), text_of(alarms.at("no_solution")),
-                     margin.is_null() ? "" : fmt::format("; smallest margin {:.2f}", margin.get<double>()),
-                     fit_line(alarms).empty() ? "" : "; DATA DO NOT FIT");
+  return fmt::format(
+      "violations now: {}; after outages: {}; own outages without a solution: {}{}{}{}", counts("base_case"),
+      counts("after_outages"), text_of(alarms.at("no_solution")),
+      margin.is_null() ? "" : fmt::format("; smallest margin {:.2f}", margin.get<double>()),
+      alarms.at("new_losses") == 0 ? "" : "; outages that NEWLY LOSE LOAD: " + text_of(alarms.at("new_losses")),
+      fit_line(alarms).empty() ? "" : "; DATA DO NOT FIT");
 }
 
 std::string fit_line(const Json& area) {

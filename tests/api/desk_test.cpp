@@ -99,6 +99,7 @@ class ServiceTest : public testing::Test {
     siblings.listen(id, receive);
     services[id] = program->service.get();
     stores[id] = &program->replica.store();
+    model_caches[id] = &program->replica.model_cache();
     return program;
   }
 
@@ -215,6 +216,7 @@ class ServiceTest : public testing::Test {
   std::map<CenterId, std::string> versions;
   std::map<ReplicaId, ClientService*> services;
   std::map<ReplicaId, store::ReplicatedStore*> stores;
+  std::map<ReplicaId, round::ModelCache*> model_caches;
   simulation::World world{7};
   simulation::Network<wire::PeerEnvelope> peers{world};
   simulation::Network<wire::CenterEnvelope> siblings{world};
@@ -689,6 +691,25 @@ TEST_F(ServiceTest, TheStateAfterAnOutageExpiresAndTheBaseCaseStays) {
   world.run_for(1min);
   EXPECT_EQ(obstacle(area(first, 1, spur)), Obstacle::expired);
   EXPECT_EQ(value(area(first, 1)).report->lost_load_mw, 0);
+}
+
+TEST_F(ServiceTest, ReadingOldModelsLeavesTheOneInUsePrepared) {
+  for (const char* name : {"a", "b", "c", "d", "e", "f"}) {
+    value(register_model(first, variant(name)));
+  }
+  world.run_for(1min);
+  const auto load = [&](auto how, const Digest& model) {
+    std::shared_ptr<const solver::AreaSolver> loaded;
+    (model_caches.at(first)->*how)(model, [&](const auto& solver) { loaded = solver; });
+    EXPECT_TRUE(world.run_until([&] { return loaded != nullptr; }, 1min));
+    return loaded;
+  };
+  const std::vector<Digest> all = value(ask<store::RankedModels>(first, &ClientService::model_ranks)).digests();
+  const auto in_use = load(&round::ModelCache::load, all.back());
+  for (const Digest& model : std::span(all).first(all.size() - 1)) {
+    load(&round::ModelCache::load_to_read, model);
+  }
+  EXPECT_EQ(load(&round::ModelCache::load, all.back()), in_use);
 }
 
 }  // namespace

@@ -89,7 +89,7 @@ def test_nor_is_one_whose_bus_is_dark_or_whose_outage_has_left_the_list(start, t
     publish_load(run, 1, 220)
     publish_load(run, 2, 220, "branch,2,status,0\nbranch,4,status,0\n")
     assert fates(replica, 2)["voltage", "area-1"] == ("unknown", "not_solved_here")
-    assert fates(replica, 2)["flow", None] == ("cleared", None)
+    assert fates(replica, 2)["flow", None] == ("unknown", "not_solved_here")
 
     (tmp_path / "list.csv").write_text("id,kind,element\nend,,\n")
     (tmp_path / "list.csv").replace(folder_of(run, "area-1") / "contingencies.csv")
@@ -106,6 +106,23 @@ def test_nor_is_one_that_the_base_case_has_taken_over(start):
         ("flow", None): ("new", None),
         ("flow", "area-1"): ("unknown", "in_base_case"),
     }
+
+
+@pytest.mark.parametrize("town_area", [2, 3])
+def test_nor_is_one_whose_outage_now_blacks_the_load_out(program, start, town_area):
+    """Two lines feed a town, here or at a neighbour. Once the weak one is open, the other's outage darkens the town."""
+    buses = [Bus(1, REFERENCE), Bus(2, pd=20), Bus(town_area, pd=80, qd=30, vmin=0.95)]
+    lines = [Line(x=0.01, rate_c=110), Line(2, 3, x=0.05), Line(2, 3, x=0.2)]
+    run = start(Network(buses, lines=lines, outages=["branch-2"]), "--replicas", 1)
+    files = run.snapshot_files(1)
+    run.publish(1, files)
+    files["area-2"] = files["area-2"].replace(b"end,", b"branch,3,status,0\nend,")
+    run.publish(2, files)
+    run.publish(3, files)
+    feeder, town = run.centers["area-2"][0], run.centers[f"area-{town_area}"][0]
+    assert fates(town, 2)["voltage", "area-2"] == fates(feeder, 2)["flow", "area-2"] == ("unknown", "darkens_buses")
+    assert [town.get(f"/v1/solutions/{each}/alarms")["alarms"]["new_losses"] for each in (1, 2, 3)] == [0, 1, 0]
+    assert "NEWLY LOSE LOAD: 1" in program.succeed("alarms", folder_of(run, town.center), 2)
 
 
 def test_alarms_are_the_differences_of_the_areas_lists(program, study, tmp_path):

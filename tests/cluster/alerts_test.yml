@@ -96,6 +96,7 @@ tests:
       - {series: 'tieline_violations{instance="a",case="base_case",alarm="cleared"}', values: 3x21}
       - {series: 'tieline_violations{instance="a",case="after_outages",alarm="standing"}', values: 40x21}
       - {series: 'tieline_newly_violated_elements{instance="a"}', values: 0x13 1 0x6}
+      - {series: 'tieline_outages_newly_losing_load{instance="a"}', values: 0x13 1 0x6}
       - {series: 'tieline_worst_loading_ratio{instance="a",case="after_outages"}', values: 1.1x10 1.5x10}
       - {series: 'tieline_own_outages_without_solution{instance="a"}', values: 0x10 1x10}
       - {series: 'tieline_own_smallest_margin_ratio{instance="a"}', values: 1x10 0.6x10}
@@ -111,5 +112,6 @@ tests:
           - {labels: '{alertname="TielineHeavyOverloadAfterAnOutage"}', value: 1}
           - {labels: '{alertname="TielineOwnOutageWithoutSolution"}', value: 1}
           - {labels: '{alertname="TielineSmallMargin"}', value: 1}
+          - {labels: '{alertname="TielineOutagesNewlyLosingLoad"}', value: 1}
           - {labels: '{alertname="TielineOwnDataUnbalanced"}', value: 1}
           - {labels: '{alertname="TielineMeasurementsDiffer"}', value: 1}

@@ -1,5 +1,6 @@
 #include "api/alarms/comparison.hpp"
 
+#include <absl/container/flat_hash_map.h>
 #include <absl/container/flat_hash_set.h>
 
 #include <algorithm>
@@ -7,6 +8,7 @@
 
 #include "api/equipment_names.hpp"
 #include "api/verdicts.hpp"
+#include "grid/model/equipment.hpp"
 
 namespace tieline::api {
 namespace {
@@ -42,16 +44,16 @@ class Index {
         unsolved_.insert(element_of(grid::Table::bus, model().buses[node].number));
       }
     }
-    for (const solver::BranchReport& branch : findings.report().branches) {
-      if (branch.unsolved) {
-        unsolved_.insert(element_of(grid::Table::branch, branch.element));
+    for (std::int32_t branch = 0; branch < grid::table_size(model(), grid::Table::branch); ++branch) {
+      const auto is_dark = [&](bool at_to_end) {
+        return !findings.report().buses[names_.bus_of(grid::bus_at_end(model(), branch, at_to_end))].energised;
+      };
+      if (is_dark(false) || is_dark(true)) {
+        unsolved_.insert(element_of(grid::Table::branch, grid::number_at(model(), grid::Table::branch, branch)));
       }
     }
-    for (const solver::TieReport& tie : findings.report().ties) {
-      if (tie.unsolved) {
-        const std::int64_t number = grid::number_at(model(), grid::Table::branch, names_.position_of(tie.id));
-        unsolved_.insert(element_of(grid::Table::branch, number));
-      }
+    for (const solver::LossReport& loss : findings.report().losses) {
+      losses_[loss.outage] = loss;
     }
   }
 
@@ -60,8 +62,15 @@ class Index {
   [[nodiscard]] bool lists(const Identity& identity) const { return listed_.contains(identity); }
   [[nodiscard]] const absl::flat_hash_set<Element>& violated() const { return violated_; }
 
-  /// About a violation that it does not list.
-  [[nodiscard]] std::optional<Doubt> doubt(const Identity& identity) const {
+  [[nodiscard]] solver::LossReport loss_of(solver::OutageKey key) const {
+    const auto found = losses_.find(key);
+    const peer::OutageResult* outage = findings_.outage(key);
+    const bool is_solved = outage != nullptr && findings_.staged(*outage).no_solution() == peer::REASON_NONE;
+    return found != losses_.end() && is_solved ? found->second : solver::LossReport();
+  }
+
+  /// About a violation that `earlier` lists, and it does not.
+  [[nodiscard]] std::optional<Doubt> doubt(const Identity& identity, const Index& earlier) const {
     const auto& [quantity, is_after_outage, key] = identity;
     if (unsolved_.contains(std::get<Element>(quantity))) {
       return Doubt::not_solved_here;
@@ -75,6 +84,12 @@ class Index {
     }
     if (findings_.staged(*outage).no_solution() != peer::REASON_NONE) {
       return Doubt::no_solution;
+    }
+    // Only the outage's own state, which is slow to rebuild and expires, says whether the element is among those buses.
+    const peer::OutageResult* before = earlier.findings_.outage(key);
+    const bool was_islanding = before != nullptr && earlier.findings_.staged(*before).islanding();
+    if (loss_of(key).dark_buses > 0 || (findings_.staged(*outage).islanding() && !was_islanding)) {
+      return Doubt::darkens_buses;
     }
     if (findings_.report().unlisted_violations > 0) {
       return Doubt::too_many;
@@ -97,7 +112,8 @@ class Index {
   std::vector<Identity> identities_;
   absl::flat_hash_set<Identity> listed_;
   absl::flat_hash_set<Element> violated_;
-  absl::flat_hash_set<Element> unsolved_;  ///< With the buses that are dark.
+  absl::flat_hash_set<Element> unsolved_;  ///< With what is dark.
+  absl::flat_hash_map<solver::OutageKey, solver::LossReport> losses_;
 };
 
 void summarise(const Findings& now, const std::vector<Alarm>& alarms, AlarmSummary& summary) {
@@ -151,13 +167,19 @@ Comparison compare(std::shared_ptr<const Findings> now, std::shared_ptr<const Fi
   }
   for (std::size_t at = 0; earlier && at < result.before->violations().size(); ++at) {
     if (const Identity& identity = earlier->identity(at); !present.lists(identity)) {
-      const std::optional<Doubt> doubt = present.doubt(identity);
+      const std::optional<Doubt> doubt = present.doubt(identity, *earlier);
       result.alarms.push_back(
           {result.before->violations()[at], doubt ? AlarmState::unknown : AlarmState::cleared, doubt});
     }
   }
   for (const Element& element : present.violated()) {
     result.summary.new_elements += earlier && earlier->violated().contains(element) ? 0 : 1;
+  }
+  for (const solver::LossReport& each : result.now->report().losses) {
+    const solver::LossReport loss = present.loss_of(each.outage);
+    const solver::LossReport known = earlier ? earlier->loss_of(each.outage) : solver::LossReport();
+    result.summary.new_losses +=
+        loss.lost_load_mw > 0 && (known.lost_load_mw <= 0 || loss.dark_buses > known.dark_buses) ? 1 : 0;
   }
   summarise(*result.now, result.alarms, result.summary);
   return result;

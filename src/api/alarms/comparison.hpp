@@ -18,9 +18,9 @@ enum class AlarmState : std::uint8_t { raised, standing, cleared, unknown };
 inline constexpr std::array<std::string_view, 4> alarm_state_names = {"new", "standing", "cleared", "unknown"};
 
 /// Why a violation that is no longer listed has not been shown to be gone.
-enum class Doubt : std::uint8_t { no_solution, outage_removed, not_solved_here, in_base_case, too_many };
-inline constexpr std::array<std::string_view, 5> doubt_names = {"no_solution", "outage_removed", "not_solved_here",
-                                                                "in_base_case", "too_many"};
+enum class Doubt : std::uint8_t { no_solution, outage_removed, not_solved_here, in_base_case, too_many, darkens_buses };
+inline constexpr std::array<std::string_view, 6> doubt_names = {"no_solution",  "outage_removed", "not_solved_here",
+                                                                "in_base_case", "too_many",       "darkens_buses"};
 
 struct Alarm {
   const solver::ViolationReport* violation = nullptr;  ///< The earlier solution's, if it is cleared or unknown.
@@ -42,6 +42,7 @@ struct AlarmSummary {
   Counts base_case;
   Counts after_outages;
   std::size_t new_elements = 0;  ///< They have a violation, and had none.
+  std::size_t new_losses = 0;    ///< Outages that lose load here, and lost none or darkened fewer buses.
   std::size_t own_no_solution = 0;
   std::optional<float> own_smallest_margin;
   Fit fit;

@@ -54,6 +54,7 @@ void write_summary(JsonWriter& json, const AlarmSummary* summary, const Membersh
     write_counts(json, "base_case", summary->base_case);
     write_counts(json, "after_outages", summary->after_outages);
     json.field("new_elements", summary->new_elements)
+        .field("new_losses", summary->new_losses)
         .field("no_solution", summary->own_no_solution)
         .field("smallest_margin", summary->own_smallest_margin);
     write_fit(json, summary->fit);
@@ -109,6 +110,8 @@ std::string render_alarm_metrics(const AlarmSummary& summary) {
     loading.Add({{"case", name}}).Set(counts.worst_loading.value_or(0));
   }
   gauge("newly_violated_elements", "They have a violation, and had none in the solution before.", summary.new_elements);
+  gauge("outages_newly_losing_load", "They lose load here that they did not in the solution before.",
+        summary.new_losses);
   gauge("own_outages_without_solution", "Of this center's list.", summary.own_no_solution);
   gauge("own_smallest_margin_ratio", "Of the collapses that are this center's, or in which its buses give way; else 1.",
         summary.own_smallest_margin.value_or(1));

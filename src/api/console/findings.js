@@ -122,7 +122,8 @@ function showTiles({ solution, area }) {
     ...(solution.settled
       ? [tile("Without a solution once settled", solution.settled.no_solution - counts.no_solution, "alarm",
         `${count(solution.settled.moving)} outages move a device`, () => tables.unsolved.visit())] : []),
-    tile("Outages that lose load here", shedding.length, "caution", `At worst ${fixed(worstMw, 1)} MW`,
+    tile("Outages that lose load here", shedding.length, "caution",
+      `At worst ${fixed(worstMw, 1)} MW${earlier === null ? "" : `; ${count(area.alarms.new_losses)} new`}`,
       () => tables.losses.visit()),
   ]);
 }

@@ -50,6 +50,7 @@ const doubts = {
   outage_removed: "the outage has left the list",
   not_solved_here: "it is dark or unsolved",
   in_base_case: "it is violated in the base case",
+  darkens_buses: "the outage darkens buses",
   too_many: "too many to list",
 };
 
