@@ -92,7 +92,9 @@ void Conductor::take(const Result& joined) {
   for (const auto& [id, each] : joined_) {
     outlines_[id] = each->outline();
     (*inputs_.add_areas() = each->inputs()).set_center(raw(id));
-    if (order_->has_forecast_for_us() && !each->has_forecast()) {
+    if (each->has_forecast_given_at_us()) {
+      (*inputs_.mutable_forecasts_given_at_us())[raw(id)] = each->forecast_given_at_us();
+    } else if (order_->has_forecast_for_us()) {
       inputs_.add_without_forecast(raw(id));
     }
   }

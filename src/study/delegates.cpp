@@ -24,6 +24,7 @@ void Delegates::gather(solver::PerCenter<peer::StudyRequest> requests, std::func
     const ReplicaId delegate = replicas_.at(area);
     Calls::Call call{.center = delegate.center, .preferred = delegate.index, .done = take, .lost = lost_};
     request.set_area(raw(area));
+    request.set_delegate(delegate.index);
     *call.request.mutable_common()->mutable_study() = std::move(request);
     calls.push_back(std::move(call));
   }

@@ -198,11 +198,13 @@ void Jobs::fail_unless_a_sibling_conducts(Job& job, Outcome failure) {
   ask_siblings(host_, *job.call_scope, request, [this, &job, failure = std::move(failure)](const auto& results) {
     const auto better = std::ranges::find_if(
         results, [](const Result& result) { return result->study().conducts() || result->study().has_outcome(); });
-    if (better == results.end() || !host_.liveness.isolated()) {
-      finish(job.study.id(), failure);
-    } else {
+    if (better != results.end()) {
       job.state = State::following;
       call_for_outcome(job, better->from().index);
+    } else if (results.size() + 1 < host_.center().majority()) {
+      queue_again(job, {});
+    } else {
+      finish(job.study.id(), failure);
     }
   });
 }

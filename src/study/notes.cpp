@@ -72,7 +72,8 @@ void Notes::write(Key key, std::string value, std::function<void(bool)> done) {
       done(false);
       return;
     }
-    note->set_version(last ? last->version() + 1 : 1);
+    note->set_version(
+        std::max<std::uint64_t>(last ? last->version() + 1 : 0, microseconds_of(host_.runtime.wall_time())));
     keep(note, [this, note, done](bool synced) { synced ? spread(note, done) : done(false); });
   });
 }

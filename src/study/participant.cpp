@@ -48,7 +48,13 @@ Participant::Participant(const Context& context, Runtime& runtime, Notes& foreca
   await_end();
   if (const peer::JoinStudy& asked = join->common().study().join(); asked.has_forecast_for_us()) {
     forecasts.read(asked.forecast_for_us(),
-                   delegates_.scope().guard([this, join](const Notes::Note& note, bool) { open(join, note); }));
+                   delegates_.scope().guard([this, join](const Notes::Note& note, bool by_majority) {
+                     if (by_majority) {
+                       open(join, note);
+                     } else {  // Its siblings may have a later one.
+                       end();
+                     }
+                   }));
   } else {
     open(join, nullptr);
   }
@@ -73,6 +79,7 @@ void Participant::await_end() {
 void Participant::open(const Duty& join, const Notes::Note& forecast) {
   const auto compute = [this, join, forecast](const std::shared_ptr<const Inputs>& stored) {
     if (!stored) {
+      host_.outbox.decline(join.received(), peer::DECLINE_REASON_LOST);
       end();
       return;
     }
@@ -90,13 +97,13 @@ void Participant::open(const Duty& join, const Notes::Note& forecast) {
     };
     delegates_.scope().compute(
         Urgency::long_chain, prepare,
-        [this, join, forecast](Opened opened) { joined(join, std::move(opened), forecast != nullptr); },
+        [this, join, forecast](Opened opened) { joined(join, std::move(opened), forecast); },
         host_.refusing("a stored submission", lost_));
   };
   load_inputs(context_, delegates_.scope(), SnapshotId{join->common().study().join().snapshot()}, compute);
 }
 
-void Participant::joined(const Duty& join, Opened opened, bool has_forecast) {
+void Participant::joined(const Duty& join, Opened opened, const Notes::Note& forecast) {
   if (has_ended()) {
     return;
   }
@@ -112,7 +119,9 @@ void Participant::joined(const Duty& join, Opened opened, bool has_forecast) {
   *content.mutable_outline() = opened.area_case->outline();
   *content.mutable_inputs() = inputs_->names;
   content.set_collects(collected_ != nullptr);
-  content.set_has_forecast(has_forecast);
+  if (forecast) {
+    content.set_forecast_given_at_us(static_cast<std::int64_t>(forecast->version()));
+  }
   content.set_last_solved(context_.last_solved());
   answer_for(host_.self.center, opened.area_case);
   joined_.set(share(std::move(response)));
@@ -126,9 +135,11 @@ void Participant::answer_for(CenterId area, const std::shared_ptr<const solver::
 void Participant::serve(const Duty& duty) {
   const peer::StudyRequest& request = duty->common().study();
   const auto area = areas_.find(CenterId{request.area()});
-  if (request.has_join() && !has_ended()) {
+  if (request.has_join() && has_ended()) {
+    host_.outbox.decline(duty.received(), peer::DECLINE_REASON_BUSY);
+  } else if (request.has_join()) {
     joined_.when([this, duty](const auto& response) { respond(host_, duty, *response); });
-  } else if (has_ended() || area == areas_.end()) {
+  } else if (has_ended() || area == areas_.end() || request.delegate() != host_.self.index) {
     host_.outbox.decline(duty.received(), peer::DECLINE_REASON_LOST);
   } else if (request.has_base()) {
     take_base(duty);
@@ -278,9 +289,11 @@ void Participant::tick() {
   }
 }
 
+// To a request to join, `lost` would say that this center has no readings.
 void Participant::end() {
-  if (std::exchange(state_, State::ended) != State::ended) {
-    host_.outbox.decline_all(delegates_.stamp(), peer::DECLINE_REASON_LOST);
+  if (const State last = std::exchange(state_, State::ended); last != State::ended) {
+    host_.outbox.decline_all(delegates_.stamp(),
+                             last == State::opening ? peer::DECLINE_REASON_BUSY : peer::DECLINE_REASON_LOST);
   }
 }
 

@@ -50,7 +50,7 @@ class Participant {
   };
 
   void open(const Duty& join, const Notes::Note& forecast);
-  void joined(const Duty& join, Opened opened, bool has_forecast);
+  void joined(const Duty& join, Opened opened, const Notes::Note& forecast);
   void await_end();
   void take_base(const Duty& duty);
   void own(const Delegates::Responses& equivalents);

@@ -105,9 +105,9 @@ TEST(Traffic, HoldsNoMarkOfAStudy) {
   run.study_changes(true);
   run.look_ahead_and_advise();
   EXPECT_THAT(run.audit().findings(), IsEmpty());
-  for (const char* field :
-       {"StudyRequest.question", "StudyRequest.outage_question", "StudyRequest.confirm", "StudyResponse.manifest",
-        "JoinedStudy.has_forecast", "JoinedStudy.collects", "LastEquivalent.equivalent", "StudyInputs.stand_ins"}) {
+  for (const char* field : {"StudyRequest.question", "StudyRequest.outage_question", "StudyRequest.confirm",
+                            "StudyResponse.manifest", "JoinedStudy.forecast_given_at_us", "JoinedStudy.collects",
+                            "LastEquivalent.equivalent", "StudyInputs.stand_ins"}) {
     EXPECT_TRUE(run.audit().seen().contains(field)) << field << " never crossed";
   }
 }

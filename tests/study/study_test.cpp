@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <iostream>
+#include <random>
 
 #include "round/solve_host.hpp"
 #include "study/studied_federation.hpp"
@@ -125,6 +126,63 @@ TEST(Study, IsFinishedByASiblingOfAReplicaThatReachesNoOtherCenter) {
   expect_same(assessment_of(federation.run(of_all_outages(1))), expected);
 }
 
+TEST(Study, IsNotFailedByAReplicaThatIsCutOffFromAll) {
+  StudiedFederation federation;
+  const StudyId id = federation.start(asker, of_all_outages(1));
+  std::vector<ReplicaId> others = federation.membership().replicas();
+  std::erase(others, asker);
+  federation.world().partition({&asker, 1}, others);
+  federation.world().run_for(30s);
+  federation.world().heal();
+  EXPECT_TRUE(federation.ended(asker, id).is_done());
+}
+
+TEST(Study, AsksOnlyTheDelegateWhereTwoSiblingsHaveJoined) {
+  StudiedFederation federation;
+  ReplicaId slow;
+  const auto is_to_second = [](peer::StudyRequest::KindCase kind) {
+    return [kind](ReplicaId, ReplicaId to, const peer::RoundMessage& message) {
+      return to.center == second && message.request().study().kind_case() == kind;
+    };
+  };
+  federation.on_first(is_to_second(peer::StudyRequest::kJoin), [&](ReplicaId from, ReplicaId to, const auto& message) {
+    wire::PeerEnvelope copy;
+    *copy.mutable_round() = message;
+    slow = to;
+    federation.peers().inject(from, {second, (to.index + 1) % 3}, copy);
+  });
+  federation.on_first(is_to_second(peer::StudyRequest::kOutageQuestion),
+                      [&](ReplicaId, ReplicaId, const auto&) { federation.machine(slow).pause(); });
+  EXPECT_TRUE(federation.run(of_all_outages(1)).is_done());
+}
+
+TEST(Study, NeverUsesAForecastThatWasReplacedWhileItsDelegateWasCutOff) {
+  for (const CenterId center : {first, second}) {
+    StudiedFederation federation;
+    const ReplicaId delegate{center, center == first ? 0U : 1U};
+    const ReplicaId sibling{center, 2};
+    const WallTime time = federation.machine(asker).wall_time() + 2h;
+    const auto forecast = [&](int number) {
+      const std::string rows =
+          grid::write_snapshot(federation.inputs().readings(center, number),
+                               federation.inputs().models().at(center).grid, grid::Coverage::study);
+      EXPECT_EQ(federation.await<Studies::Kept>(
+                    [&](const auto& done) { federation.at(sibling).set_forecast(time, rows, done); }),
+                Studies::Kept::yes);
+    };
+    forecast(2);
+    std::vector<ReplicaId> others = federation.membership().replicas_of(center);
+    std::erase(others, delegate);
+    federation.world().partition({&delegate, 1}, others);
+    forecast(1);
+    federation.world().after(20s, [&] { federation.world().heal(); });
+    center::StudyOrder order = of_all_outages(1);
+    order.set_forecast_for_us(microseconds_of(time));
+    const Study study = federation.run(order);
+    expect_same(assessment_of(study), federation.published(1));
+  }
+}
+
 TEST(Study, NamesTheCenterThatItLacks) {
   for (const auto fault : {&Machine::crash, &Machine::pause}) {
     StudiedFederation federation;
@@ -182,6 +240,38 @@ TEST(Study, EndsAtItsDeadline) {
   center::StudyOrder order = of_all_outages(1);
   order.set_deadline_ms(100);
   EXPECT_EQ(federation.run(order).outcome->failure(), peer::STUDY_FAILURE_LATE);
+}
+
+TEST(Study, AllEndWellWhileAMinorityOfEachCenterIsPausedOrCutOff) {
+  for (std::uint64_t seed = 1; seed <= 25; ++seed) {
+    SCOPED_TRACE(seed);
+    StudiedFederation federation(seed);
+    const peer::Assessment expected = federation.published(1);
+    std::mt19937_64 dice(seed);
+    center::StudyOrder order = of_all_outages(1);
+    order.set_forecast_for_us(microseconds_of(federation.machine(asker).wall_time() + 2h));
+    std::map<ReplicaId, StudyId> started;
+    for (const CenterId center : {first, second, third}) {
+      const ReplicaId id{center, static_cast<std::uint32_t>(dice() % 3)};
+      started[id] = federation.start(id, order);
+    }
+    for (const CenterId center : {first, second, third}) {
+      federation.world().run_for(dice() % 300 * 1ms);
+      const ReplicaId victim{center, static_cast<std::uint32_t>(dice() % 3)};
+      const std::uint64_t kind = dice() % 5;
+      std::vector<ReplicaId> others = federation.membership().replicas();
+      std::erase_if(others, [&](ReplicaId id) { return id == victim || (kind < 4 && raw(id.center) != kind); });
+      kind == 0 ? federation.machine(victim).pause() : federation.world().partition({&victim, 1}, others);
+    }
+    federation.world().run_for(dice() % 15'000 * 1ms);
+    federation.world().heal();
+    for (const ReplicaId id : federation.membership().replicas()) {
+      federation.machine(id).resume();
+    }
+    for (const auto& [id, study] : started) {
+      expect_same(assessment_of(federation.ended(id, study)), expected);
+    }
+  }
 }
 
 TEST(Study, IsRightThroughLostMessagesAndRestarts) {

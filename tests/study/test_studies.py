@@ -144,6 +144,7 @@ def test_a_look_ahead_uses_every_centers_forecast(program, federation, tmp_path)
     replica = federation.centers["area-1"][1]
     state = done(replica, snapshot=1, forecast_for=time)
     assert (state["forecast_for"], state["without_forecast"]) == (time, ["area-3"])
+    assert list(state["forecast_given_at"]) == ["area-1", "area-2"]
     publish_changed(federation, 2, {name: file.decode().removesuffix("end,,,\n") for name, file in forecasts.items()})
     expect_same_results(replica, state["study"], 2)
     past = replica.call("PUT", "/v1/forecast?for=2020-01-01T00:00:00Z", forecasts["area-1"])

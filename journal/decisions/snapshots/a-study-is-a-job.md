@@ -54,6 +54,8 @@ odd state would be the next snapshot's warm start.
   that waited was hedged for a stall, and so joined twice. Calls with no snapshot now take no part in either.
 - A snapshot whose center had died in mid-solve still counted as being solved, and would have held its own advisory study back until the deadline.
 - A conductor that alone was cut off failed the study as `unreachable`, also for the sibling that had taken over.
+- A delegate that could not reach its siblings used its own copy of a forecast, which they had replaced. A tester found that. It now declines.
+- After a silence two siblings could both have joined, and the wrong one then held a question until the deadline. Requests now name the delegate.
 - One advisory study for each center that asks would cost as many snapshots as there are centers. They now derive the same ID
   and take turns, and each delegate collects its own center's results from the first.
 

@@ -97,9 +97,9 @@ void StudyCalls::read(const Request& request, const Respond& respond, const Rend
   };
   const auto found = [self = shared_from_this(), respond, in_turn, wanted = request.wanted](const study::Study& study) {
     if (!study.is_done()) {
-      respond(
-          failure({node::Obstacle::conflict, fmt::format("study {} has no results: {}", node::study_name(study.id()),
-                                                         describe_lack(study, self->membership_))}));
+      respond(failure({study.has_failed() ? node::Obstacle::conflict : node::Obstacle::unavailable,
+                       fmt::format("study {} has no results: {}", node::study_name(study.id()),
+                                   describe_lack(study, self->membership_))}));
     } else if (const auto queue = self->computed_reads_.lock()) {
       queue->add(wanted, std::bind_front(in_turn, study));
     }

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <map>
 
 #include "api/names.hpp"
 #include "api/render_solution.hpp"
@@ -125,6 +126,12 @@ void write_study(JsonWriter& json, const study::Study& study, const node::StudyR
   write_centers(json, "failed_at", outcome_of(study).failed_at(), membership);
   if (result != nullptr) {
     json.field("changes", order.changes());
+    json.key("forecast_given_at").object([&] {
+      const auto& given = study.outcome->inputs().forecasts_given_at_us();
+      for (const auto& [center, at_us] : std::map<std::uint32_t, std::int64_t>(given.begin(), given.end())) {
+        json.field(membership.name_of(CenterId{center}), format_time(study::time_at(at_us)));
+      }
+    });
     write_assessment(json, result->solution, membership, provenance_of(study));
   }
 }

@@ -118,6 +118,7 @@ std::map<std::string, std::size_t> list_bounds(const PublicSizes& sizes) {
       {"JoinStudy.shared_without", centers},
       {"StudyBase.delegates", centers},
       {"StudyInputs.areas", centers},
+      {"StudyInputs.forecasts_given_at_us", centers},
       {"StudyInputs.stand_ins", centers},
       {"StudyInputs.without_forecast", centers},
       {"Base.leads", centers},
