@@ -179,6 +179,7 @@
 - [A collapse that no center names](hard-outages/collapse-that-no-center-names.md)
 - [A verdict depended on the other outages in the list](hard-outages/collapse-though-a-solution-lies-beyond.md)
 - [Nothing bounded the work of a snapshot's hard outages](hard-outages/collapses-flood-the-links-of-a-small-network.md)
+- [A slight outage was connected past its last plant's limit](hard-outages/connected-within-a-limits-tolerance.md)
 - [Most collapses of a large network were searched for a root beyond](hard-outages/every-collapse-seeks-a-root-beyond.md)
 - [Three mistakes in what a faint fall of voltage shows](hard-outages/faint-falls-of-voltage.md)
 - [A nose is probed before it counts](hard-outages/false-collapse-depends-on-earlier-snapshots.md)
@@ -202,6 +203,7 @@
 - [A solvable outage left undetermined by the cut](hard-outages/solvable-outage-undetermined-by-the-cut.md)
 - [In a large area, limits that switched together passed for a nose](hard-outages/switchback-in-a-large-area-is-a-collapse.md): In a large network, a switchback can still pass for a nose
 - [Easy outages are undetermined beside a feeder of a few kilowatts](hard-outages/tiny-feeder-leaves-easy-outages-undetermined.md)
+- [An unbroken curve was not connected](hard-outages/unbroken-curve-is-not-connected.md)
 - [A doubtful margin stood though lockstep had not reached it](hard-outages/undecided-lockstep-leaves-a-wrong-margin.md)
 - [Wrong verdicts on random networks](hard-outages/wrong-verdicts-on-random-networks.md)
 

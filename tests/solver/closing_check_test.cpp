@@ -155,8 +155,9 @@ TEST(ALink, DoesNotStandForALeapFromAVerticalStart) {
 }
 
 bool spans(LoadRamp& ramp, std::vector<CurvePoint> waypoints, const CheckedPoint& to) {
-  const Waypoints way{std::move(waypoints), [](const auto&, const auto&) { return CurvePoint(); }};
-  return ramp.run([&](Coordinator& each) { return are_linked_through(each, ramp.start, way, to); });
+  Span span(*ramp.coordinator().parties(), ramp.start, std::move(waypoints),
+            [](const auto&, const auto&) { return CurvePoint(); });
+  return ramp.run([&](Coordinator& each) { return span.leads_to(each, to); });
 }
 
 bool spans_as_planned(LoadRamp& ramp, double share) {
@@ -181,16 +182,20 @@ TEST(ASpan, TakesOnlyWaypointsOnTheCurve) {
 
 // The X-node lies beside the plant, and shows nothing of what happens behind it.
 TEST(ASpan, IsOneStraightLinkInEveryOtherArea) {
-  LoadRamp ramp(feeder(1000, {1, 2, 2}));
+  SmallGrid grid = feeder(1000, {1, 2, 2});
+  grid.branches[0].circuit.x_pu = 1e-6;
+  LoadRamp ramp(grid);
   EXPECT_TRUE(spans_as_planned(ramp, 0.1));
   EXPECT_FALSE(spans_as_planned(ramp, 0.3));
 }
 
-// Half of the long line is the other area's, whose equivalent leaves out its reactive losses.
+// Half of the long line is in the plant's area, whose equivalent leaves out its reactive losses.
 TEST(ASpan, NeedsEquivalentsThatHaveProvedRight) {
-  LoadRamp ramp(feeder(1000, {1, 1, 2}));
-  EXPECT_TRUE(spans_as_planned(ramp, 0.03));
-  EXPECT_FALSE(spans_as_planned(ramp, 0.11));
+  SmallGrid grid = feeder(1000, {2, 1, 1});
+  std::swap(grid.branches[0].circuit, grid.branches[1].circuit);
+  LoadRamp ramp(grid);
+  EXPECT_TRUE(spans_as_planned(ramp, 0.015));
+  EXPECT_FALSE(spans_as_planned(ramp, 0.15));
 }
 
 TEST(ASpan, PassesNoLimitsThatAllowSeveralStates) {

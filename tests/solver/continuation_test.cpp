@@ -230,13 +230,15 @@ TEST(HardOutages, ShareTheirExchangesInGroupsAndEndAsTheyWouldAlone) {
   EXPECT_LT(exchanges_of(*grouped), exchanges_of(*alone) / 2);
 }
 
+struct NewThreads final : SpareThreads {
+  void lend(int most, const std::function<void()>& help) override {
+    std::generate_n(std::back_inserter(threads), most, [&] { return std::jthread(help); });
+  }
+  std::vector<std::jthread> threads;
+};
+
 TEST(HardOutages, EndTheSameWhenSpareThreadsTakeAGroupsMembers) {
-  struct NewThreads final : SpareThreads {
-    void lend(int most, const std::function<void()>& help) override {
-      std::generate_n(std::back_inserter(threads), most, [&] { return std::jthread(help); });
-    }
-    std::vector<std::jthread> threads;
-  } spare;
+  NewThreads spare;
   const Tap tap = [&](CenterId, const peer::Question& question, const peer::Answer&) {
     if (question.has_several()) {
       spare.serve_this_thread();
@@ -247,6 +249,48 @@ TEST(HardOutages, EndTheSameWhenSpareThreadsTakeAGroupsMembers) {
   std::jthread([&] { shared = Federation(grid, grid.outages, {.groups = true, .tap = &tap}).solve(); }).join();
   EXPECT_FALSE(spare.threads.empty());
   expect_same_outages(*Federation(grid, grid.outages).solve(), *shared, grid.outages);
+}
+
+TEST(HardOutages, OfALargeNetworkEndTheSameWhenSpareThreadsTakeTheirPoints) {
+  synth::Options options{.areas = 3, .buses = 4500, .ties = 120, .contingencies = 60};
+  options.collapse_share = 0.1;
+  const synth::Study study = synth::make_study(options);
+  NewThreads spare;
+  const Tap tap = [&](CenterId, const peer::Question&, const peer::Answer&) {
+    spare.threads.clear();
+    spare.serve_this_thread();
+  };
+  std::unique_ptr<Solve> shared;
+  std::jthread([&] { shared = Federation(study.grid, study.outages, {.tap = &tap}).solve(); }).join();
+  ASSERT_GE(shared->hard_outages.size(), 5);
+  expect_same_outages(*Federation(study.grid, study.outages).solve(), *shared, study.outages);
+}
+
+// The plant's area hardly feels the collapse. It is asked about the last state and the two sides of the turn.
+TEST(HardOutages, AskOtherAreasAboutNoWaypointThatTheyHardlyFeel) {
+  SmallGrid grid(3);
+  grid.set_areas({1, 2, 2});
+  grid.unit(1, 600);
+  grid.load(3, 600, 0);
+  grid.line(1, 2, 1e-4);
+  grid.line(2, 3);
+  grid.line(2, 3);
+  int points = 0;
+  int links = 0;
+  const Tap tap = [&](CenterId, peer::Question question, const peer::Answer&) {
+    for_each_question(question, [&](const peer::Question& each) {
+      const peer::PathQuestion& path = each.path();
+      points += path.outage() != 0 && !path.has_link() && path.moves_size() > 0 && !path.moves(0).has_newton() &&
+                        !path.moves(0).has_curve() && !path.moves(0).restarts() && !path.tests_branch()
+                    ? 1
+                    : 0;
+      links += path.has_link() && path.link().ends(0).has_step() ? 1 : 0;
+    });
+  };
+  const auto run = Federation(grid, std::vector{branch_outage(3)}, {.tap = &tap}).solve();
+  EXPECT_NEAR(run->outage("branch-3").margin(), 2.0 / 3, 0.01);
+  EXPECT_EQ(points, 3);
+  EXPECT_EQ(links, 1);
 }
 
 /// One outage of a random network of about 300 buses, with more of them added to its first area.

@@ -99,7 +99,12 @@ TEST(PathCode, AnExchangeTakesHalfTheBytesOfItsVoltagesAndFlowsAsDoubles) {
   options.contingencies = 20;
   const synth::Study study = synth::make_study(options);
   std::size_t branch_test_bytes = 0;  // These are Jacobians.
+  int shared_branch_tests = 0;        // Each counts as an exchange of its own.
   const Tap tap = [&](CenterId, const peer::Question& question, const peer::Answer& answer) {
+    for (int index = 0; index < answer.several().each_size(); ++index) {
+      shared_branch_tests += question.several().each(index).path().tests_branch() ? 1 : 0;
+      tap({}, question.several().each(index), answer.several().each(index));
+    }
     for (const peer::Blend& blend : answer.path().blends()) {
       branch_test_bytes += question.path().outage() != 0 ? blend.ByteSizeLong() : 0;
     }
@@ -111,7 +116,7 @@ TEST(PathCode, AnExchangeTakesHalfTheBytesOfItsVoltagesAndFlowsAsDoubles) {
   }
   // Three of the four areas are asked. Each row has a voltage, a flow, a balanced flow and a slope.
   const int asked_rows = 3 * options.ties;
-  const std::size_t rounded_exchanges = sum.exchanges - run->hard_outages.size();
+  const std::size_t rounded_exchanges = sum.exchanges + shared_branch_tests / 3 - run->hard_outages.size();
   EXPECT_LT(sum.bytes - branch_test_bytes, rounded_exchanges * asked_rows * 4 * sizeof(double) / 2);
 }
 

@@ -17,16 +17,15 @@ struct Stage {
   CheckedPoint to;
   int halvings = 0;
   std::optional<bool> is_linked;
-  Waypoints waypoints;  ///< Of a span.
+  Shortcut shortcut;
 };
 
 Task<bool> test_link(Coordinator& coordinator, CheckedPoint from, Stage& stage) {
   bool is_linked = is_on_curve(stage.to) && stage.to->at.parameter >= from->at.parameter;
   if (is_linked) {
     std::vector<Job<bool>> tests{[&](Coordinator& each) {
-                                   return stage.waypoints.points.empty()
-                                              ? are_linked(each, from, stage.to)
-                                              : are_linked_through(each, from, stage.waypoints, stage.to);
+                                   return stage.shortcut.span ? stage.shortcut.span->leads_to(each, stage.to)
+                                                              : are_linked(each, from, stage.to);
                                  },
                                  [&](Coordinator& each) { return is_near_curve_elsewhere(each, stage.to); }};
     const std::vector<bool> passed = co_await in_parallel(coordinator, std::move(tests));
@@ -49,6 +48,20 @@ Task<bool> test_links(Coordinator& coordinator, CheckedPoint from, std::list<Sta
   co_return true;
 }
 
+/// The first stage is a span that has failed. Ordinary links take its place.
+Task<bool> divide_span(Coordinator& coordinator, CheckedPoint from, std::list<Stage>& stages) {
+  const auto last = stages.begin();
+  const Shortcut shortcut = std::exchange(last->shortcut, {});
+  last->is_linked.reset();
+  const std::vector<CheckedPoint> states = co_await shortcut.check_all(coordinator);
+  for (const CheckedPoint& state : states) {
+    if (state->at.parameter > from->at.parameter && state->at.parameter < last->to->at.parameter) {
+      stages.insert(last, Stage{from = state});
+    }
+  }
+  co_return true;
+}
+
 /// Drops a stage that cannot be halved, and all after it.
 Task<bool> halve_failures(Coordinator& coordinator, CheckedPoint from, std::list<Stage>& stages,
                           const StateFinder& find, int most_halvings) {
@@ -56,7 +69,7 @@ Task<bool> halve_failures(Coordinator& coordinator, CheckedPoint from, std::list
   std::vector<std::list<Stage>::iterator> halved;
   for (auto stage = stages.begin(); stage != stages.end() && std::ssize(jobs) < most_halved_at_a_time; ++stage) {
     if (stage->is_linked == false) {
-      if (stage->halvings == most_halvings || !stage->waypoints.points.empty()) {
+      if (stage->halvings == most_halvings) {
         stages.erase(stage, stages.end());
         break;
       }
@@ -86,7 +99,7 @@ bool is_on_curve(const CheckedPoint& point) {
   const SlackRange& range = point->at.area.value().slack_range();
   const double slack = point->at.boundary.rbegin()[1];
   const bool has_sure_excess = std::abs(point->corrector.boundary.rbegin()[1]) < std::abs(range.excess(slack)) / 2;
-  return is_small_error(point->length_of(0), *point.point) &&
+  return is_small_error(point->length_of(0), point->top_speed()) &&
          (has_sure_excess || !point.any(&peer::PathAnswer::overdrawn));
 }
 
@@ -96,15 +109,18 @@ bool Chain::passes_headroom() const {
 }
 
 Task<bool> Chain::extend(Coordinator& coordinator, std::vector<CheckedPoint> states, StateFinder find,
-                         int most_halvings, Waypoints waypoints) {
+                         int most_halvings, Shortcut shortcut) {
   std::list<Stage> stages;
   for (const CheckedPoint& state : states) {
-    stages.push_back({.to = state, .waypoints = std::exchange(waypoints, {})});
+    stages.push_back({.to = state, .shortcut = std::exchange(shortcut, {})});
   }
   while (!stages.empty()) {
     co_await test_links(coordinator, end(), stages);
     for (; !stages.empty() && stages.front().is_linked == true; stages.pop_front()) {
       states_.push_back(stages.front().to);
+    }
+    if (!stages.empty() && stages.front().shortcut.span) {
+      co_await divide_span(coordinator, end(), stages);
     }
     co_await halve_failures(coordinator, end(), stages, find, most_halvings);
   }

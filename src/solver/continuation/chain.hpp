@@ -4,7 +4,7 @@
 // offer states, and only link.hpp lets the chain grow.
 
 #include "solver/continuation/jobs.hpp"
-#include "solver/continuation/link.hpp"
+#include "solver/continuation/span.hpp"
 
 namespace tieline::solver {
 
@@ -14,6 +14,12 @@ bool is_on_curve(const CheckedPoint& point);
 
 /// Seeks a state about halfway between two. It is not trusted.
 using StateFinder = std::function<Task<CheckedPoint>(Coordinator&, CheckedPoint from, CheckedPoint to)>;
+
+/// A way to a state that spares the other areas its waypoints.
+struct Shortcut {
+  std::shared_ptr<Span> span;                ///< Null if there is none.
+  Job<std::vector<CheckedPoint>> check_all;  ///< Gives the waypoints' states, if it fails.
+};
 
 class Chain {
  public:
@@ -26,10 +32,10 @@ class Chain {
   [[nodiscard]] bool passes_headroom() const;
 
   /// Grows through `states` in their order, as far as the links hold, and says whether all do. Those are tested side by
-  /// side. One that fails is halved at a state that `find` gives, up to `most_halvings` times. With `waypoints`, a
-  /// span leads to the first state, and is not halved.
+  /// side. One that fails is halved at a state that `find` gives, up to `most_halvings` times. The `shortcut`
+  /// leads to the first.
   Task<bool> extend(Coordinator& coordinator, std::vector<CheckedPoint> states, StateFinder find, int most_halvings,
-                    Waypoints waypoints = {});
+                    Shortcut shortcut = {});
   /// Drops the states beyond that share, but never the start.
   void cut_at(double share);
 

@@ -85,7 +85,7 @@ bool shows_turn(const CheckedPoint& last, const CurveEnd& end) {
 
 Task<bool> ClosingCheck::starts_on_upper_branch(Coordinator& coordinator) {
   if (!is_start_upper_) {
-    is_start_upper_ = co_await is_upper(coordinator, chain_.start());
+    is_start_upper_ = co_await is_upper(coordinator, start_);
   }
   co_return *is_start_upper_;
 }

@@ -47,7 +47,7 @@ bool shows_turn(const CheckedPoint& last, const CurveEnd& end);
 class ClosingCheck {
  public:
   /// From the base solution's voltages, in the network after the outage, at a share of 0.
-  explicit ClosingCheck(CheckedPoint start) : chain_(std::move(start)) {}
+  explicit ClosingCheck(CheckedPoint start) : start_(std::move(start)), chain_(start_) {}
 
   [[nodiscard]] Chain& chain() { return chain_; }
 
@@ -61,6 +61,7 @@ class ClosingCheck {
  private:
   [[nodiscard]] Verdict judge(const Candidate& own, const CurveEnd& end, const Candidate& other) const;
 
+  CheckedPoint start_;  ///< One thread may test it while another extends the chain.
   Chain chain_;
   std::optional<bool> is_start_upper_;
   std::optional<Candidate> root_;

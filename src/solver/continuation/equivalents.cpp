@@ -252,10 +252,15 @@ std::vector<double> Equivalents::mismatches_pu(const Position& position) const {
   return mismatches;
 }
 
-void Equivalents::solve_sides(const ReducedArea& own, Matrix& sides) const {
-  reduction_.value().reduce(sides);
-  closed_with(&own)->solve(sides);
-  reduction_->expand(sides);
+std::function<void(Matrix&)> Equivalents::solver_with(const ReducedArea& own) const {
+  if (!reduction_) {
+    return {};
+  }
+  return [&reduction = *reduction_, closed = closed_with(&own)](Matrix& sides) {
+    reduction.reduce(sides);
+    closed->solve(sides);
+    reduction.expand(sides);
+  };
 }
 
 std::vector<double> Equivalents::response(const Position& position, const ReducedArea& own,

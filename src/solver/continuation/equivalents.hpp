@@ -89,8 +89,8 @@ class Equivalents final : public BoundaryCondition {
   [[nodiscard]] std::vector<double> mismatches_pu(const Position& position) const;
   /// All the other areas, as the driver's own X-nodes see them.
   [[nodiscard]] BoundaryPart surroundings() const { return reduction_.value().equivalent(); }
-  /// As BoundaryLu::solve, at a position where every area has answered. The island has an X-node.
-  void solve_sides(const ReducedArea& own, Matrix& sides) const;
+  /// As BoundaryLu::solve, for as long as these equivalents last. Empty if the island has no X-node.
+  [[nodiscard]] std::function<void(Matrix&)> solver_with(const ReducedArea& own) const;
   /// The boundary's step for a unit of the share of `own`, where the parties' balanced flows grow by `flows` with that.
   /// It has no entries if they do not.
   [[nodiscard]] std::vector<double> response(const Position& position, const ReducedArea& own,

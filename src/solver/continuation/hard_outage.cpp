@@ -270,6 +270,20 @@ class SearchOffCurve {
   Candidate narrowly_short_;
 };
 
+/// Nearly every verdict needs the start's branch, and that test needs nothing of the curve.
+Task<CurveEnd> follow_and_test_start(Coordinator& coordinator, ClosingCheck& check, Chain& chain, Effort effort) {
+  const Job<CurveEnd> follow = [&](Coordinator& each) {
+    return follow_outage_curve(each, chain, effort != Effort::sparing);
+  };
+  const Job<CurveEnd> test = [&](Coordinator& each) -> Task<CurveEnd> {
+    co_await check.starts_on_upper_branch(each);
+    co_return CurveEnd{};
+  };
+  std::vector jobs{follow, test};
+  const std::vector<CurveEnd> ends = co_await in_parallel(coordinator, std::move(jobs));
+  co_return ends.front();
+}
+
 }  // namespace
 
 Task<Verdict> solve_outage(Channel& channel, const IslandProblem& problem, OutageKey key) {
@@ -287,7 +301,7 @@ Task<Verdict> solve_outage(Channel& channel, const IslandProblem& problem, Outag
   const Effort effort = effort_for(*problem.parties);
   ClosingCheck check(start);
   Chain& chain = released.point == start.point ? check.chain() : beyond_leap;
-  const CurveEnd end = co_await follow_outage_curve(coordinator, chain, effort != Effort::sparing);
+  const CurveEnd end = co_await follow_and_test_start(coordinator, check, chain, effort);
   const Candidate own = co_await check.root_of_chain(coordinator);
   // Only part of the outage is asked for once another island has collapsed. Its margin is the first turn in any.
   if (start->at.area.value().problem().scope.has_share() && shows_turn(chain.end(), end)) {

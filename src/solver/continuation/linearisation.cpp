@@ -126,6 +126,8 @@ Linearisation::Linearisation(Position position, std::optional<double> slack) : a
     direction->coordinates = coordinates_of(
         at, direction->boundary, [&](Node node) { return nodes[node].p; }, [&](Node node) { return nodes[node].q; });
   }
+  top_speed_ = largest_along(tangent.coordinates, 0, tangent.coordinates);
+  corrector_length_ = largest_along(corrector.coordinates, 0, tangent.coordinates);
   nearest_step =
       -dot(corrector.coordinates, tangent.coordinates) /
       (dot(tangent.coordinates, tangent.coordinates) + continuation::parameter_weight * continuation::parameter_weight);
@@ -134,16 +136,13 @@ Linearisation::Linearisation(Position position, std::optional<double> slack) : a
                         : std::numeric_limits<double>::infinity();
 }
 
-double Linearisation::top_speed() const {
-  return largest_along(tangent.coordinates, 0, tangent.coordinates);
-}
-
 double Linearisation::parameter_doubt() const {
   return length_of(0) / top_speed();
 }
 
 double Linearisation::length_of(double parameter_step) const {
-  return largest_along(corrector.coordinates, parameter_step, tangent.coordinates);
+  return parameter_step == 0 ? corrector_length_
+                             : largest_along(corrector.coordinates, parameter_step, tangent.coordinates);
 }
 
 std::vector<Pair> Linearisation::node_step(double parameter_step, double length) const {

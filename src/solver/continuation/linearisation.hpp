@@ -98,7 +98,7 @@ struct Linearisation {
 
   [[nodiscard]] double nearest_parameter() const { return at.parameter + nearest_step; }
   /// How fast the fastest coordinate moves along the tangent.
-  [[nodiscard]] double top_speed() const;
+  [[nodiscard]] double top_speed() const { return top_speed_; }
   /// The part of the path that moves the voltages as far as the corrector does.
   [[nodiscard]] double parameter_doubt() const;
   /// The most that a + dt b moves a coordinate.
@@ -109,6 +109,10 @@ struct Linearisation {
   [[nodiscard]] std::vector<double> boundary_step(double parameter_step) const;
   /// Where a part of that step leads. It has not been evaluated.
   [[nodiscard]] Position after(double parameter_step, double length) const;
+
+ private:
+  double top_speed_ = 0;
+  double corrector_length_ = 0;
 };
 
 using CurvePoint = std::shared_ptr<const Linearisation>;

@@ -2,13 +2,10 @@
 
 #include <algorithm>
 #include <cmath>
-#include <list>
 #include <numeric>
 
 #include "base/malformed.hpp"
-#include "base/spare_threads.hpp"
 #include "solver/algebra/boundary_system.hpp"
-#include "solver/algebra/vectors.hpp"
 #include "solver/area/plant_response.hpp"
 #include "solver/codec/path_code.hpp"
 #include "solver/continuation/method.hpp"
@@ -27,12 +24,12 @@ constexpr double link_angle_weight = 0.4;
 constexpr double negligible_part = 0.125;
 /// Two states of an area are one if neither their shares nor any voltage differ by this much.
 constexpr double same_state = 1e-4;
+/// Of a state that links join: the most that Newton's method would still move a voltage, and the share that would move
+/// one as far. The second decides where the curve is all but flat.
+constexpr double largest_state_error_pu = 2e-3;
+constexpr double largest_state_share_error = 0.01;
 /// The band of the limit rules leaves this much.
 constexpr double negligible_error_pu = 1e-5;
-/// A waypoint's boundary lies at most this many times as far from a span's start as the other areas have looked.
-constexpr double widest_detour = 1.1;
-constexpr double negligible_detour = 1e-6;
-constexpr int most_halvings = 3;
 /// A miss travels in units of so many bits below the allowed. A remainder is a count of 2 to this power.
 constexpr int miss_bits = 12;
 constexpr int remainder_exponent = -24;
@@ -164,25 +161,15 @@ struct End {
   std::vector<double> miss;  ///< Of the boundary.
 };
 
-using EndBoundaries = std::array<std::vector<double>, 2>;
-
 /// A link as the driver sees it.
 class Link {
  public:
-  Link(const CurvePoint& from, const CurvePoint& to)
-      : points_{from, to},
-        way_(from->at.area.value(), to->at.area.value()),
-        allowed_(way_.allowed_miss(x_node_distance(from->at.boundary, to->at.boundary))),
-        ends_{End(*from, way_), End(*to, way_)} {}
+  Link(const Linearisation& from, const Linearisation& to)
+      : Link(from, to, {from.at.area.value(), to.at.area.value()}) {}
 
-  [[nodiscard]] double share() const { return points_[1]->at.parameter - points_[0]->at.parameter; }
+  [[nodiscard]] double share() const { return ends_[1].point.at.parameter - ends_[0].point.at.parameter; }
   [[nodiscard]] double allowed() const { return allowed_; }
   [[nodiscard]] EndBoundaries misses() const { return {ends_[0].miss, ends_[1].miss}; }
-
-  /// With room for so much more.
-  [[nodiscard]] bool is_straight_in_own_area(double more_pu = 0) const {
-    return std::ranges::all_of(ends_, [&](const End& end) { return more_pu + end.own_miss() <= allowed_; });
-  }
 
   /// False if the misses that the areas were given still stand.
   bool complete_misses(const Parties& parties, std::span<const peer::LinkAnswer> answers) {
@@ -197,36 +184,58 @@ class Link {
     return has_moved;
   }
 
-  [[nodiscard]] bool limits_allow_one_state(const Parties& parties, std::span<const peer::LinkAnswer> answers) const {
+  /// Nothing if it misses by over that part of the allowed.
+  [[nodiscard]] std::optional<OwnLink> own_part(double part = 1) const {
+    const std::array misses_pu{ends_[0].own_miss(), ends_[1].own_miss()};
+    if (!std::ranges::all_of(misses_pu, [&](double miss) { return miss <= part * allowed_; })) {
+      return std::nullopt;
+    }
     const auto& [from, to] = std::tie(ends_[0].point, ends_[1].point);
-    const auto& own = plants_ ? *plants_
-                              : plants_.emplace(responses_of(from.at.area.value(), to.at.area.value(),
-                                                             from.node_step(share(), 1), to.node_step(-share(), 1)));
-    return std::ranges::all_of(std::array{0, 1}, [&](int end) {
-      std::vector<AreaResponse> areas{{parties.own_x_nodes, &own[end]}};
-      bool has_ties = !parties.own_x_nodes.empty();
-      for (std::size_t party = 0; party < answers.size(); ++party) {
-        areas.push_back({parties.others[party].x_nodes, &answers[party].ends(end).plants()});
-        has_ties = has_ties || !areas.back().x_nodes.empty();
-      }
-      const Position& at = ends_[end].point.at;
-      return solver::limits_allow_one_state(areas, has_ties ? parties.x_count : 0, [&](Matrix& sides) {
-        equivalents_at(at).solve_sides(ends_[end].bent, sides);
-      });
-    });
+    return OwnLink{
+        share(),
+        allowed_,
+        std::ranges::max(misses_pu),
+        misses(),
+        responses_of(from.at.area.value(), to.at.area.value(), from.node_step(share(), 1), to.node_step(-share(), 1)),
+        {equivalents_at(from.at).solver_with(ends_[0].bent), equivalents_at(to.at).solver_with(ends_[1].bent)}};
   }
 
  private:
-  std::array<CurvePoint, 2> points_;
-  Way way_;
+  Link(const Linearisation& from, const Linearisation& to, const Way& way)
+      : allowed_(way.allowed_miss(x_node_distance(from.at.boundary, to.at.boundary))),
+        ends_{End(from, way), End(to, way)} {}
+
   double allowed_;
   std::array<End, 2> ends_;
-  mutable std::optional<std::array<peer::PlantResponse, 2>> plants_;  ///< The driver's own.
 };
 
-/// `steps` are empty when the question is put again.
+bool is_straight(std::span<const peer::LinkAnswer> answers) {
+  return std::ranges::none_of(answers, &peer::LinkAnswer::bends);
+}
+
+}  // namespace
+
+bool OwnLink::limits_allow_one_state(const Parties& parties, std::span<const peer::LinkAnswer> answers,
+                                     std::array<int, 2> told_ends) const {
+  return std::ranges::all_of(std::array{0, 1}, [&](int end) {
+    std::vector<AreaResponse> areas{{parties.own_x_nodes, &plants[end]}};
+    bool has_ties = !parties.own_x_nodes.empty();
+    for (std::size_t party = 0; party < answers.size(); ++party) {
+      areas.push_back({parties.others[party].x_nodes, &answers[party].ends(told_ends[end]).plants()});
+      has_ties = has_ties || !areas.back().x_nodes.empty();
+    }
+    return solver::limits_allow_one_state(areas, has_ties ? parties.x_count : 0, solvers[end]);
+  });
+}
+
+std::optional<OwnLink> link_in_own_area(const Parties& parties, const Linearisation& from, const Linearisation& to,
+                                        double part) {
+  std::optional<OwnLink> link = Link(from, to).own_part(part);
+  return link && link->limits_allow_one_state(parties, {}) ? std::move(link) : std::nullopt;
+}
+
 std::vector<peer::LinkQuestion> questions_about(const std::array<CheckedPoint, 2>& ends, double allowed_pu,
-                                                const EndBoundaries& misses, const EndBoundaries& steps = {}) {
+                                                const EndBoundaries& misses, const EndBoundaries& steps) {
   std::vector<peer::LinkQuestion> questions(ends[0].others().size());
   for (std::size_t party = 0; party < questions.size(); ++party) {
     // To a power of two, since the driver's own buses may give it.
@@ -246,11 +255,7 @@ std::vector<peer::LinkQuestion> questions_about(const std::array<CheckedPoint, 2
   return questions;
 }
 
-bool is_straight(std::span<const peer::LinkAnswer> answers) {
-  return std::ranges::none_of(answers, &peer::LinkAnswer::bends);
-}
-
-/// A link from a state to itself has no bend of its own, so the areas judge just the step that they are given.
+// A link from a state to itself has no bend of its own, so the areas judge just the step that they are given.
 Task<bool> is_small_error_elsewhere(Coordinator& coordinator, CheckedPoint state, std::vector<double> step) {
   std::ranges::transform(step, step.begin(),
                          [](double each) { return each * largest_miss_pu / largest_state_error_pu; });
@@ -259,140 +264,12 @@ Task<bool> is_small_error_elsewhere(Coordinator& coordinator, CheckedPoint state
   co_return answers&& is_straight(*answers);
 }
 
-/// The driver's links between two states that every area has checked.
-class Span {
- public:
-  Span(const CheckedPoint& from, Waypoints waypoints, const CheckedPoint& to)
-      : ends_{from, to},
-        between_(std::move(waypoints.between)),
-        points_(std::move(waypoints.points)),
-        expected_(std::exchange(points_.back(), to.point)) {
-    points_.insert(points_.begin(), from.point);
-    const auto corrected = [](const Linearisation& point) {
-      return sum_of(point.at.coordinates(), 1, point.corrector.coordinates);
-    };
-    error_pu_ = largest_along(corrected(*to.point), -1, corrected(*expected_));
-  }
-
-  /// Whether the waypoints stand for legal states, and their links hold in the driver's own area.
-  bool holds_in_own_area(const Parties& parties) {
-    const auto is_negative = [](const auto& area) { return area->answer.is_negative(); };
-    if (!std::ranges::equal(ends_[0].others(), ends_[1].others(), {}, is_negative, is_negative) ||
-        ends_[0]->sign != ends_[1]->sign || !stands_for_state(*expected_)) {
-      return false;
-    }
-    std::vector<Links> parts(points_.size() - 1);
-    for_each_index(
-        static_cast<int>(parts.size()),
-        [&](int index) { parts[index] = links_between(parties, points_[index], points_[index + 1], most_halvings); },
-        !is_modest(expected_->at.area.value().network()));
-    const bool holds = std::ranges::none_of(parts, &Links::empty);
-    std::ranges::for_each(parts, [this](Links& part) { links_.splice(links_.end(), part); });
-    return holds;
-  }
-
-  /// From where the equivalents expect the curve at the end to where it is.
-  [[nodiscard]] std::vector<double> boundary_error() const {
-    return sum_of(boundary_on_curve(*points_.back()), -1, boundary_on_curve(*expected_));
-  }
-
-  /// At each end the areas get the miss that comes nearest to what its link allows.
-  [[nodiscard]] std::vector<peer::LinkQuestion> questions() const {
-    const std::vector<double> error = boundary_error();
-    const auto part_used = [none = std::vector<double>(error.size())](const Link& link) {
-      const auto [first, second] = link.misses();
-      return std::max(x_node_distance(first, none), x_node_distance(second, none)) / link.allowed();
-    };
-    const Link& worst = *std::ranges::max_element(links_, {}, part_used);
-    const auto [first, second] = worst.misses();
-    // Near a nose, the tangent would lead far beyond the other end.
-    const double back = std::min(share(), distance_between(ends_[0]->at, ends_[1]->at) / ends_[1]->top_speed());
-    return questions_about(ends_, worst.allowed(), {sum_of(first, -1, error), sum_of(second, 1, error)},
-                           {ends_[0]->boundary_step(share()), ends_[1]->boundary_step(-back)});
-  }
-
-  /// The plants that switch anywhere on the span in another area count in every link.
-  [[nodiscard]] bool limits_allow_one_state(const Parties& parties, std::span<const peer::LinkAnswer> answers) const {
-    const auto has_plants = [](const peer::LinkAnswer& answer) {
-      return answer.ends(0).plants().ByteSizeLong() + answer.ends(1).plants().ByteSizeLong() > 0;
-    };
-    return std::ranges::none_of(answers, has_plants) ||
-           std::ranges::all_of(links_, [&](const Link& link) { return link.limits_allow_one_state(parties, answers); });
-  }
-
- private:
-  using Links = std::list<Link>;
-
-  /// None if they are not linked.
-  [[nodiscard]] Links links_between(const Parties& parties, const CurvePoint& from, const CurvePoint& to,
-                                    int halvings) const {
-    Links links;
-    if (to != points_.back() && !stands_for_state(*to)) {
-      return links;
-    }
-    const Link& link = links.emplace_back(from, to);
-    if (link.share() >= 0 && link.is_straight_in_own_area(error_at(*to) * link.share() / share()) &&
-        link.limits_allow_one_state(parties, {})) {
-      return links;
-    }
-    const CurvePoint middle = halvings > 0 ? between_(from, to == points_.back() ? expected_ : to) : nullptr;
-    links = middle ? links_between(parties, from, middle, halvings - 1) : Links();
-    Links rest = links.empty() ? Links() : links_between(parties, middle, to, halvings - 1);
-    rest.empty() ? links.clear() : links.splice(links.end(), rest);
-    return links;
-  }
-
-  static std::vector<double> sum_of(std::vector<double> values, double scale, std::span<const double> more) {
-    std::ranges::transform(values, more, values.begin(),
-                           [scale](double one, double other) { return one + scale * other; });
-    return values;
-  }
-
-  static std::vector<double> boundary_on_curve(const Linearisation& point) {
-    return sum_of(point.at.boundary, 1, point.corrector.boundary);
-  }
-
-  [[nodiscard]] double share() const { return ends_[1]->at.parameter - ends_[0]->at.parameter; }
-
-  /// The equivalents miss most at the end, but a weaker state magnifies that.
-  [[nodiscard]] double error_at(const Linearisation& point) const {
-    return error_pu_ * std::max(1.0, point.top_speed() / ends_[1]->top_speed());
-  }
-
-  [[nodiscard]] bool stands_for_state(const Linearisation& point) const {
-    return point.at.condition == ends_[0]->at.condition && point.sign == ends_[0]->sign && lies_between_ends(point) &&
-           is_small_error(point.length_of(0) + error_at(point), point) && obeys_limits_once_corrected(point) &&
-           point.at.area.value().slack_range().excess(point.at.boundary.rbegin()[1]) == 0;
-  }
-
-  /// The other areas see only the ends and their tangents, so the boundary must make no detour.
-  [[nodiscard]] bool lies_between_ends(const Linearisation& point) const {
-    const std::vector<double>& start = ends_[0]->at.boundary;
-    const std::vector<double> ahead = sum_of(start, 1, ends_[0]->boundary_step(share()));
-    const auto is_within = [&](const auto& distance) {
-      const double seen = std::max(distance(start, ahead), distance(start, boundary_on_curve(*expected_)));
-      return distance(start, boundary_on_curve(point)) <= widest_detour * seen + negligible_detour;
-    };
-    return is_within(x_node_distance) &&
-           is_within([](const auto& one, const auto& other) { return std::abs(one.rbegin()[1] - other.rbegin()[1]); });
-  }
-
-  std::array<CheckedPoint, 2> ends_;
-  decltype(Waypoints::between) between_;
-  std::vector<CurvePoint> points_;  ///< With both ends.
-  CurvePoint expected_;
-  double error_pu_ = 0;  ///< Of the equivalents, at the end.
-  Links links_;
-};
-
-}  // namespace
-
 double share_moving(double distance_pu, double speed) {
   return distance_pu < negligible_error_pu ? 0 : distance_pu / speed;
 }
 
-bool is_small_error(double error_pu, const Linearisation& point) {
-  return error_pu < largest_state_error_pu && share_moving(error_pu, point.top_speed()) < largest_state_share_error;
+bool is_small_error(double error_pu, double speed) {
+  return error_pu < largest_state_error_pu && share_moving(error_pu, speed) < largest_state_share_error;
 }
 
 Task<bool> is_near_curve_elsewhere(Coordinator& coordinator, CheckedPoint state) {
@@ -406,7 +283,7 @@ Task<bool> are_linked(Coordinator& coordinator, CheckedPoint from, CheckedPoint 
   if (from->sign != to->sign) {
     co_return false;
   }
-  Link link(from.point, to.point);
+  Link link(*from.point, *to.point);
   const Parties& parties = *coordinator.parties();
   auto questions = questions_about({from, to}, link.allowed(), link.misses(),
                                    {from->boundary_step(link.share()), to->boundary_step(-link.share())});
@@ -415,7 +292,8 @@ Task<bool> are_linked(Coordinator& coordinator, CheckedPoint from, CheckedPoint 
     co_return false;
   }
   const bool has_moved = link.complete_misses(parties, *answers);
-  if (!link.is_straight_in_own_area() || !link.limits_allow_one_state(parties, *answers)) {
+  const std::optional<OwnLink> own = link.own_part();
+  if (!own || !own->limits_allow_one_state(parties, *answers)) {
     co_return false;
   }
   if (!has_moved && is_straight(*answers)) {
@@ -424,25 +302,6 @@ Task<bool> are_linked(Coordinator& coordinator, CheckedPoint from, CheckedPoint 
   questions = questions_about({from, to}, link.allowed(), link.misses());
   const auto again = co_await coordinator.ask_about_link(from, to, std::move(questions));
   co_return again&& is_straight(*again);
-}
-
-Task<bool> are_linked_through(Coordinator& coordinator, CheckedPoint from, Waypoints waypoints, CheckedPoint to) {
-  Span span(from, std::move(waypoints), to);
-  if (!span.holds_in_own_area(*coordinator.parties())) {
-    co_return false;
-  }
-  const Job<bool> holds_elsewhere = [&](Coordinator& each) -> Task<bool> {
-    const auto answers = co_await each.ask_about_link(from, to, span.questions());
-    co_return answers&& is_straight(*answers) && span.limits_allow_one_state(*each.parties(), *answers);
-  };
-  std::vector tests{holds_elsewhere};
-  // Otherwise that error is the end's own Newton step.
-  const std::vector<double> error = span.boundary_error();
-  if (largest_along(error, -1, to->corrector.boundary) > continuation::last_boundary_step) {
-    tests.emplace_back([&](Coordinator& each) { return is_small_error_elsewhere(each, to, error); });
-  }
-  const std::vector<bool> passed = co_await in_parallel(coordinator, std::move(tests));
-  co_return passed.front() && passed.back();
 }
 
 peer::LinkAnswer answer_link(const Interior& from, const Interior& to, const peer::LinkQuestion& question) {

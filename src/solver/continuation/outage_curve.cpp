@@ -124,32 +124,12 @@ class OutageCurve {
       until = std::max(0.0, end_.share() - 1.5 * continuation::last_state_clearance);
       chain_.cut_at(until - continuation::last_state_clearance);
     }
-    const double widest_share = failure_ ? (until - chain_.share()) / sections_before_a_failure : 1;
-    const Plan plan = plan_curve(chain_.end().point, until, widest_share);
-    const auto felt = std::ranges::find_if(
-        plan.waypoints, [this](const CurvePoint& each) { return is_felt_elsewhere(chain_.end()->at, each->at); });
-    const std::ptrdiff_t unchecked = felt - plan.waypoints.begin() - 1;
-    // A span that fails costs the whole plan again.
-    const bool is_followed =
-        co_await follow_plan(plan, unchecked >= plan.waypoints.end() - felt ? unchecked : 0, until);
-    if (!is_followed) {
-      co_await follow_plan(plan, 0, until);
-    }
-    co_return true;
-  }
-
-  /// The first waypoints are left `unchecked` in a span. If that fails, nothing has changed, and this says so.
-  Task<bool> follow_plan(Plan plan, std::ptrdiff_t unchecked, double until) {
-    const bool ends_at_turn = end_.has_turn();
     const double from = chain_.share();
-    const auto first = plan.waypoints.begin() + unchecked;
-    const Waypoints span{{plan.waypoints.begin(), first + (unchecked > 0 ? 1 : 0)}, halfway_between};
-    plan.waypoints.erase(plan.waypoints.begin(), first);
-    const std::vector<CheckedPoint> points = co_await check(plan, until, ends_at_turn || plan.turn.beyond);
+    Plan plan = plan_curve(chain_.end().point, until, failure_ ? (until - from) / sections_before_a_failure : 1);
+    Shortcut shortcut = failure_ ? Shortcut{} : take_shortcut(plan);
+    const std::vector<CheckedPoint> points =
+        co_await check(coordinator_, plan, until, ends_at_turn || plan.turn.beyond);
     const std::vector<CheckedPoint> states = fit_for_chain(points, plan.waypoints.size());
-    if (unchecked > 0 && states.empty()) {
-      co_return false;
-    }
     // It sets out from the state that the chain is to end with, so its turn is on the same curve.
     TurnSearch turn(states.empty() ? nullptr : (states.size() > 1 ? states.rbegin()[1] : chain_.end()).point,
                     states.empty() ? chain_.end() : states.back());
@@ -158,15 +138,13 @@ class OutageCurve {
     const bool is_borne_out = points.size() >= plan.waypoints.size();
     const bool seeks_turn = turn.end().beyond || (plan.turn.beyond && is_borne_out);
     std::vector<Job<bool>> tests{[&](Coordinator& each) {
-      return chain_.extend(each, states, reach_halfway, halvings_of_a_plan + (lockstep_is_cheap_ ? 0 : 2), span);
+      return chain_.extend(each, states, reach_halfway, halvings_of_a_plan + (lockstep_is_cheap_ ? 0 : 2),
+                           std::move(shortcut));
     }};
     if (seeks_turn) {
       tests.emplace_back([&](Coordinator& each) { return turn.close_in(each); });
     }
     const std::vector<bool> passed = co_await in_parallel(coordinator_, std::move(tests));
-    if (unchecked > 0 && chain_.share() == from) {
-      co_return false;
-    }
     const bool has_turned = turn.end().beyond || first_beyond(points) != points.end();
     if (!passed.front()) {
       end_ = {};
@@ -187,8 +165,35 @@ class OutageCurve {
     co_return true;
   }
 
+  /// Takes out of the plan the first waypoints that the other areas hardly feel, but for the last of those.
+  Shortcut take_shortcut(Plan& plan) {
+    const auto felt = std::ranges::find_if(
+        plan.waypoints, [this](const CurvePoint& each) { return is_felt_elsewhere(chain_.end()->at, each->at); });
+    if (felt - plan.waypoints.begin() < 2) {
+      return {};
+    }
+    const std::vector waypoints(plan.waypoints.begin(), felt);
+    plan.waypoints.erase(plan.waypoints.begin(), felt - 1);
+    std::vector<Position> between;
+    for (const CurvePoint& point : std::span(waypoints).first(waypoints.size() - 1)) {
+      Interior& area = between.emplace_back(point->at).area.value();
+      area.shrink();
+      area.drop_tangent();
+    }
+    return {std::make_shared<Span>(*coordinator_.parties(), chain_.end(), waypoints, halfway_between),
+            [this, between = std::move(between), until = waypoints.back()->at.parameter](Coordinator& each) {
+              Plan again;
+              for (Position position : between) {
+                evaluate(position);
+                again.waypoints.push_back(linearise(std::move(position), 0));
+              }
+              return check(each, again, until, false);
+            }};
+  }
+
   /// The plan's waypoints and the sides of its turn, as far as the other areas bear them out.
-  Task<std::vector<CheckedPoint>> check(const Plan& plan, double until, bool ends_before_turn) {
+  Task<std::vector<CheckedPoint>> check(Coordinator& coordinator, const Plan& plan, double until,
+                                        bool ends_before_turn) const {
     std::vector<Job<CheckedPoint>> jobs;
     const auto add = [&, sign = chain_.end()->sign](const CurvePoint& point, double latest, Role role) {
       jobs.emplace_back([=](Coordinator& each) { return confirm(each, point, sign, latest, role); });
@@ -201,7 +206,7 @@ class OutageCurve {
       add(plan.turn.last.point, 1 - continuation::doubtful_share, Role::side_of_turn);
       add(plan.turn.beyond.point, 1 - continuation::doubtful_share, Role::side_of_turn);
     }
-    return states_of(coordinator_, std::move(jobs));
+    return states_of(coordinator, std::move(jobs));
   }
 
   [[nodiscard]] std::vector<CheckedPoint>::const_iterator first_beyond(const std::vector<CheckedPoint>& points) const {

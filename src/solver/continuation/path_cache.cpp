@@ -82,13 +82,15 @@ void PathCache::keep(std::uint64_t id, Point shared) {
 }
 
 void PathCache::Queue::push(std::uint64_t id, std::size_t size, const std::function<void(std::uint64_t)>& evict) {
-  std::erase_if(sizes, [&](const auto& entry) {
-    bytes -= entry.first == id ? entry.second : 0;
-    return entry.first == id;
-  });
-  sizes.emplace_back(id, size);
+  const auto [place, is_new] = places.try_emplace(id);
+  if (!is_new) {
+    bytes -= place->second->second;
+    sizes.erase(place->second);
+  }
+  place->second = sizes.emplace(sizes.end(), id, size);
   for (bytes += size; bytes > most_bytes && sizes.size() > fewest; sizes.pop_front()) {
     bytes -= sizes.front().second;
+    places.erase(sizes.front().first);
     evict(sizes.front().first);
   }
 }

@@ -1,8 +1,8 @@
 #pragma once
 
 #include <cstddef>
-#include <deque>
 #include <functional>
+#include <list>
 #include <memory>
 #include <mutex>
 #include <unordered_map>
@@ -27,7 +27,8 @@ class PathCache {
   struct Queue {
     std::size_t fewest = 0;
     std::size_t most_bytes = 0;
-    std::deque<std::pair<std::uint64_t, std::size_t>> sizes;
+    std::list<std::pair<std::uint64_t, std::size_t>> sizes;
+    std::unordered_map<std::uint64_t, decltype(sizes)::iterator> places;
     std::size_t bytes = 0;
 
     void push(std::uint64_t id, std::size_t size, const std::function<void(std::uint64_t)>& evict);

@@ -42,7 +42,7 @@ bool keeps_its_share(const Linearisation& point, int forward_sign, Role role) {
 /// `has_stalled` at the floor that rounding sets.
 bool fits_alone(const Linearisation& point, Role role, bool has_stalled) {
   if (role == Role::planned) {
-    return is_small_error(point.length_of(0) / planned_part, point) && obeys_limits_once_corrected(point);
+    return is_small_error(point.length_of(0) / planned_part, point.top_speed()) && obeys_limits_once_corrected(point);
   }
   const Interior& area = point.at.area.value();
   const double allowed_pu = point.at.parameter == 1 ? continuation::last_interior_step : roughest_waypoint_pu;

@@ -1,0 +1,144 @@
+#include "solver/continuation/span.hpp"
+
+#include <algorithm>
+#include <cmath>
+
+#include "base/spare_threads.hpp"
+#include "solver/algebra/vectors.hpp"
+#include "solver/continuation/jobs.hpp"
+#include "solver/continuation/tracer.hpp"
+
+namespace tieline::solver {
+namespace {
+
+/// A waypoint's boundary lies at most this many times as far from the start as the other areas have looked.
+constexpr double widest_detour = 1.1;
+constexpr double negligible_detour = 1e-6;
+/// A link is halved above this part of its allowed miss, which leaves room for the other areas' part.
+constexpr double largest_own_bend = 0.96;
+constexpr int most_halvings = 3;
+
+std::vector<double> sum_of(std::vector<double> values, double scale, std::span<const double> more) {
+  std::ranges::transform(values, more, values.begin(),
+                         [scale](double one, double other) { return one + scale * other; });
+  return values;
+}
+
+std::vector<double> boundary_on_curve(const Linearisation& point) {
+  return sum_of(point.at.boundary, 1, point.corrector.boundary);
+}
+
+std::vector<double> coordinates_on_curve(const Linearisation& point) {
+  return sum_of(point.at.coordinates(), 1, point.corrector.coordinates);
+}
+
+bool has_plants(const peer::LinkAnswer& answer) {
+  return answer.ends(0).plants().ByteSizeLong() + answer.ends(1).plants().ByteSizeLong() > 0;
+}
+
+}  // namespace
+
+Span::Span(const Parties& parties, CheckedPoint from, std::vector<CurvePoint> waypoints, Finder find)
+    : parties_(parties), from_(std::move(from)), expected_(waypoints.back()), find_(std::move(find)) {
+  waypoints.pop_back();
+  std::vector<Sections> parts(waypoints.size());
+  waypoints.insert(waypoints.begin(), from_.point);
+  for_each_index(
+      static_cast<int>(parts.size()),
+      [&](int index) { parts[index] = sections_between(waypoints[index], waypoints[index + 1], most_halvings); },
+      parties.is_large());
+  last_ = std::ranges::none_of(parts, &Sections::empty) && is_legal(*expected_) ? waypoints.back() : nullptr;
+  for (Sections& part : parts) {
+    std::ranges::move(part, std::back_inserter(sections_));
+  }
+}
+
+Span::Sections Span::sections_between(const CurvePoint& from, const CurvePoint& to, int halvings) const {
+  if (to->at.parameter < from->at.parameter || (to != to_.point && !is_legal(*to))) {
+    return {};
+  }
+  const CurvePoint& planned = to == to_.point ? expected_ : to;
+  if (std::optional<OwnLink> link = link_in_own_area(parties_, *from, *to, largest_own_bend)) {
+    return {{std::move(*link), planned->length_of(0), to->top_speed()}};
+  }
+  const CurvePoint middle = halvings > 0 ? find_(from, planned) : nullptr;
+  Sections sections = middle ? sections_between(from, middle, halvings - 1) : Sections();
+  const Sections rest = sections.empty() ? Sections() : sections_between(middle, to, halvings - 1);
+  sections.insert(sections.end(), rest.begin(), rest.end());
+  return rest.empty() ? Sections() : sections;
+}
+
+bool Span::is_legal(const Linearisation& point) const {
+  return point.at.condition == from_->at.condition && point.sign == from_->sign && lies_between_ends(point) &&
+         obeys_limits_once_corrected(point) &&
+         point.at.area.value().slack_range().excess(point.at.boundary.rbegin()[1]) == 0;
+}
+
+// The other areas see only the ends and their tangents, so the boundary must make no detour.
+bool Span::lies_between_ends(const Linearisation& point) const {
+  const std::vector<double>& start = from_->at.boundary;
+  const std::vector<double> ahead = sum_of(start, 1, from_->boundary_step(share()));
+  const auto is_within = [&](const auto& distance) {
+    const double seen = std::max(distance(start, ahead), distance(start, boundary_on_curve(*expected_)));
+    return distance(start, boundary_on_curve(point)) <= widest_detour * seen + negligible_detour;
+  };
+  return is_within(x_node_distance) &&
+         is_within([](const auto& one, const auto& other) { return std::abs(one.rbegin()[1] - other.rbegin()[1]); });
+}
+
+// They miss most at the end, but a weaker state magnifies that.
+bool Span::has_right_equivalents() const {
+  const double missed_pu = largest_along(coordinates_on_curve(*to_.point), -1, coordinates_on_curve(*expected_));
+  const auto bears_it = [&](const Section& each) {
+    const double error_pu = missed_pu * std::max(1.0, each.speed / to_->top_speed());
+    return is_small_error(each.error_pu + error_pu, each.speed) &&
+           each.link.miss_pu + error_pu * each.link.share / share() <= each.link.allowed_pu;
+  };
+  const auto is_negative = [](const auto& area) { return area->answer.is_negative(); };
+  return std::ranges::all_of(sections_, bears_it) &&
+         std::ranges::equal(from_.others(), to_.others(), {}, is_negative, is_negative);
+}
+
+// The areas get the miss that comes nearest to what its link allows. Their plants that switch count in every link.
+Task<bool> Span::holds_elsewhere(Coordinator& coordinator, std::vector<double> error) const {
+  const auto part_used = [none = std::vector<double>(error.size())](const Section& each) {
+    const OwnLink& link = each.link;
+    return std::max(x_node_distance(link.misses[0], none), x_node_distance(link.misses[1], none)) / link.allowed_pu;
+  };
+  const OwnLink& worst = std::ranges::max_element(sections_, {}, part_used)->link;
+  // Near a nose, the tangent would lead far beyond the other end.
+  const double back = std::min(share(), distance_between(from_->at, to_->at) / to_->top_speed());
+  auto questions = questions_about({from_, to_}, worst.allowed_pu,
+                                   {sum_of(worst.misses[0], -1, error), sum_of(worst.misses[1], 1, error)},
+                                   {from_->boundary_step(share()), to_->boundary_step(-back)});
+  const auto answers = co_await coordinator.ask_about_link(from_, to_, std::move(questions));
+  if (!answers || std::ranges::any_of(*answers, &peer::LinkAnswer::bends)) {
+    co_return false;
+  }
+  // A response goes with the equivalents of its own limit states.
+  const auto allows_one_state = [&](const Section& each) {
+    return each.link.limits_allow_one_state(parties_, *answers, {0, &each == &sections_.back() ? 1 : 0});
+  };
+  co_return std::ranges::none_of(*answers, has_plants) || std::ranges::all_of(sections_, allows_one_state);
+}
+
+Task<bool> Span::leads_to(Coordinator& coordinator, CheckedPoint to) {
+  to_ = std::move(to);
+  const Sections rest = last_ && to_->sign == from_->sign
+                            ? sections_between(std::exchange(last_, {}), to_.point, most_halvings)
+                            : Sections();
+  sections_.insert(sections_.end(), rest.begin(), rest.end());
+  if (rest.empty() || !has_right_equivalents()) {
+    co_return false;
+  }
+  const std::vector<double> error = sum_of(boundary_on_curve(*to_.point), -1, boundary_on_curve(*expected_));
+  std::vector<Job<bool>> tests{[&](Coordinator& each) { return holds_elsewhere(each, error); }};
+  // Otherwise that error is the end's own Newton step, which the chain has the areas judge.
+  if (largest_along(error, -1, to_->corrector.boundary) > continuation::last_boundary_step) {
+    tests.emplace_back([&](Coordinator& each) { return is_small_error_elsewhere(each, to_, error); });
+  }
+  const std::vector<bool> passed = co_await in_parallel(coordinator, std::move(tests));
+  co_return passed.front() && passed.back();
+}
+
+}  // namespace tieline::solver
