@@ -81,11 +81,12 @@
 - [Flat noses and stalls in long steps](hard-outages/flat-noses-in-long-steps.md): How does a large network tell a switchback from a collapse, and why did its continuation stall? *Partly superseded.*
 - [One closing check for outages](hard-outages/one-closing-check.md): What shows that a state is connected, or where a curve first turns, and what does that cost?
 - [One continuation in place of the ladder](hard-outages/one-continuation-for-the-ladder.md): How is a collapse shown in two exchanges, and not in hundreds? It replaces the ladder, descents, relaxation and lottery below. *Partly superseded.*
+- [One span for the other areas](hard-outages/one-span-for-the-other-areas.md): Must every area solve every waypoint of a hard outage, and test every link?
 - [Proving cheaply that an outage has no solution](hard-outages/outages-with-no-solution.md): How is `no_solution` shown cheaply, and not falsely? *Superseded.*
 - [Relaxing the limits](hard-outages/relaxing-the-limits.md): What closed the false `no_solution` of tangled limits, and how is a lower branch recognised? *Superseded.*
 - [Small networks in lockstep, from limit to limit](hard-outages/small-networks-in-lockstep.md): How is a leap to another legal state ruled out? *Partly superseded.*
 - [The last state that held](hard-outages/the-last-state-that-held.md): Why did it lie past the nose, what does correcting it cost, and how do several islands come to one share? *Partly superseded.*
-- [Turns by the curve's length, and what hard outages still cost](hard-outages/turns-by-the-curves-length.md): How is a turn found in a few exchanges, and what do hard outages still cost?
+- [Turns by the curve's length, and what hard outages still cost](hard-outages/turns-by-the-curves-length.md): How is a turn found in a few exchanges, and what do hard outages still cost? *Partly superseded.*
 - [What a hard outage costs](hard-outages/what-a-hard-outage-costs.md): Where did its seconds and megabytes go on large networks, and what is shared now?
 
 ## Ledger

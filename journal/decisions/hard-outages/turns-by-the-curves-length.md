@@ -2,6 +2,8 @@
 
 > How is a turn found in a few exchanges, and what do hard outages still cost?
 
+**Partly superseded** by [One span for the other areas](one-span-for-the-other-areas.md).
+
 ## The problem
 
 With the closing check, hard outages cost up to five times what they did in `7dbb7d4`. The aim was a fifth to a tenth of that. **It was missed:** large networks
