@@ -24,6 +24,8 @@ ISOLATE = ["unshare", "--map-root-user", "--net", "--mount", "--pid", "--fork", 
 SUBNET = "10.113"
 ROOMY = "size=64g"
 STOP_S = 10
+PAIRS_PER_MESSAGE = 4000
+"""More would not fit in one message to the kernel."""
 ROUTER_RULES = """
 table ip faults {
   set cut { type ipv4_addr . ipv4_addr; }
@@ -71,9 +73,11 @@ def set_apart(count: int, round_trip_s: float) -> None:
 
 def cut(links: Iterable[tuple[Machine, Machine]]) -> None:
     """Silently drops what the first of each pair sends to the second. Replaces the cuts in force."""
-    pairs = ", ".join(f"{address(sender.index)} . {address(receiver.index)}" for sender, receiver in links)
-    rules = "flush set ip faults cut\n" + (f"add element ip faults cut {{ {pairs} }}\n" if pairs else "")
-    _run("nft", "-f", "-", text=rules)
+    pairs = [f"{address(sender.index)} . {address(receiver.index)}" for sender, receiver in links]
+    parts = [", ".join(pairs[first : first + PAIRS_PER_MESSAGE]) for first in range(0, len(pairs), PAIRS_PER_MESSAGE)]
+    first, *rest = [f"add element ip faults cut {{ {part} }}\n" for part in parts] or [""]
+    for rules in ["flush set ip faults cut\n" + first, *rest]:
+        _run("nft", "-f", "-", text=rules)
 
 
 def lose_packets(percent: int) -> None:

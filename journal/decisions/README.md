@@ -34,7 +34,7 @@
 ## Commands
 
 - [Following the operator's guide](commands/following-the-operators-guide.md): What broke under systemd, in a renewal, or at ten times the size?
-- [Starting hundreds of replicas](commands/starting-hundreds-of-replicas.md): What grew with the square of the replicas?
+- [Starting hundreds of replicas](commands/starting-hundreds-of-replicas.md): What grew with the square of the replicas? *Partly superseded.*
 - [Which model a replay uses](commands/which-model-a-replay-uses.md): What if a center's files are changed, and then put back? *Superseded.*
 
 ## Controls
@@ -102,7 +102,8 @@
 
 - [After a cut](network/after-a-cut.md): Why was a replica silent for seconds on a network that had healed?
 - [Bytes and queues on a wide-area link](network/bytes-and-queues-on-a-wide-area-link.md): Where does the time go when links are slow?
-- [Messages among many centers](network/messages-among-many-centers.md): What did 120 centers spend on messages and connections, and why do all replicas still connect?
+- [Hubs](network/hubs.md): How do hundreds of replicas reach each other without a connection, and a wake-up, for every pair?
+- [Messages among many centers](network/messages-among-many-centers.md): What did 120 centers spend on messages and connections, and why do all replicas still connect? *Partly superseded.*
 - [One pace for all connections](network/one-pace-for-all-connections.md): Why did 189 kB take 363 ms on an idle link?
 - [The transport between replicas](network/transport-between-replicas.md): What carries the messages, and at what cost?
 

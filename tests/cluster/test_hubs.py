@@ -1,11 +1,15 @@
 """A federation whose members reach each other through hubs. Two of its six centers are hubs, so four are a quorum."""
 
 import os
+import re
+import shutil
 import signal
 import tomllib
 from contextlib import contextmanager
+from dataclasses import replace
 
 import pytest
+from amendments import await_adoption
 from steps import publish
 
 from harness.federation import split
@@ -65,22 +69,35 @@ def test_members_whose_hubs_are_all_gone_connect_and_name_just_those_as_missing(
             assert replica.outcome(1)["missing_areas"] == list(HUBS)
 
 
-def test_a_member_that_never_met_a_replica_refuses_its_retired_key_without_the_hubs(program, federation):
-    retired, center = federation.centers["area-1"][2], federation.folder / "centers/area-1"
+def test_a_member_that_never_met_a_replica_refuses_its_retired_key_without_the_hubs(program, federation, tmp_path):
+    center, witness = federation.folder / "centers/area-1", federation.centers["area-6"][0]
+    shutil.copytree(federation.folder, tmp_path / "old", ignore=shutil.ignore_patterns("data", "logs", "*.peers.pem*"))
+    federation.kill(federation.centers["area-1"][2])
     assert "area-1/2 are retired" in program.succeed("retire", center, 2)
     newer = (center / "keys/replica-2.pem").read_text()
     known = federation.folder / "centers/area-6/keys/replica-0.peers.pem"
     wait_until(lambda: known.exists() and newer in known.read_text(), "the hub has passed the news on")
-    witness = federation.centers["area-6"][0]
     for replica in federation.replicas:
-        if replica is not retired:
-            federation.kill(replica)
-    federation.start([witness])
-    log = federation.folder / "restarted-area-6-0.log"
-    wait_until(
-        lambda: "area-1/2 is retired" in log.read_text() or "event=connected" in log.read_text(), "it has called"
-    )
+        federation.kill(replica)
+    command = [str(program.path), "node", "--config", str(tmp_path / "old/centers/area-1/replica-2.toml")]
+    federation.start([witness, replace(federation.centers["area-1"][2], command=command)])
+    log, refusal = federation.folder / "restarted-area-6-0.log", "area-1/2 is retired"
+    wait_until(lambda: refusal in log.read_text() or "event=connected" in log.read_text(), "the old key has called")
     assert "event=connected" not in log.read_text()
+
+
+def test_an_amendment_changes_the_hubs_while_a_replica_is_down(program, federation, tmp_path):
+    publish(federation, 1)
+    federation.kill(absent := federation.centers["area-4"][1])
+    charter = (federation.folder / "federation.toml").read_text().replace("format = 1", "format = 1\nrevision = 1")
+    (tmp_path / "next.toml").write_text(re.sub(r"hubs = .*", 'hubs = ["area-3"]', charter))
+    for center in federation.centers:
+        said = program.succeed("approve", federation.folder / "centers" / center, tmp_path / "next.toml")
+        assert 'becomes hubs = ["area-3"]' in said
+    await_adoption(tmp_path / "next.toml", [each for each in federation.replicas if each is not absent])
+    federation.restart([absent])
+    publish(federation, 2)
+    assert {each.center for each in federation.replicas if each.metric("relayed_messages_total")} == {"area-3"}
 
 
 @pytest.mark.parametrize(("areas", "options", "hubs"), [(64, [], 0), (65, [], 3), (65, ["--no-hubs"], 0)])

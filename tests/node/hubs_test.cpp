@@ -164,6 +164,17 @@ TEST_F(Hubs, TwoPausedHubsCostUnderASecondAndOnlyOnce) {
   EXPECT_THAT(at[anna].mail, ElementsAre(Pair(bert, "reply")));
 }
 
+// As when its snapshot is decided while it waits in the queue.
+TEST_F(Hubs, AParcelThatNeverLeftDoesNotMakeItsHubSilent) {
+  open.erase({anna, hubs[0]});
+  send(anna, bert, "dropped");
+  run_for(2ms);
+  open.emplace(anna, hubs[0]);
+  run_for(5s);
+  EXPECT_EQ(at[anna].silent_hubs, 0);
+  EXPECT_EQ(at[anna].router->first_hub(), hubs[0]);
+}
+
 TEST_F(Hubs, AListenerThatAHubNoLongerReachesHasOthersSendAnotherWay) {
   open.erase({hubs[0], bert});
   run_for(3s);

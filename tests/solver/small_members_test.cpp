@@ -26,8 +26,9 @@ grid::Grid host_with_members() {
   }
   const std::string units = "1 150 0 500 -500 1 100 1 500 0;\n2 150 0 500 -500 1 100 1 500 0;\n";
   return grid::read_matpower(
-      fmt::format("mpc.version = '2';\nmpc.baseMVA = 100;\nmpc.bus = [\n{}];\nmpc.gen = [\n{}];\nmpc.branch = [\n{}];\n",
-                  buses, units, branches),
+      fmt::format(
+          "mpc.version = '2';\nmpc.baseMVA = 100;\nmpc.bus = [\n{}];\nmpc.gen = [\n{}];\nmpc.branch = [\n{}];\n", buses,
+          units, branches),
       "tree");
 }
 

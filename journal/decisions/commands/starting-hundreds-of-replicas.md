@@ -2,6 +2,8 @@
 
 > What grew with the square of the replicas?
 
+**Partly superseded** by [Hubs](../network/hubs.md).
+
 300 replicas on one machine should be healthy within 20 s. They were not after 50 s, nor did they get closer: handshakes timed
 out and began again. There are 45,000 connections, so each millisecond that one takes is 45 s of CPU.
 

@@ -2,6 +2,8 @@
 
 > What did 120 centers spend on messages and connections, and why do all replicas still connect?
 
+**Partly superseded** by [Hubs](hubs.md).
+
 ## The problem
 
 `members-120` has 120 centers of three replicas, most of them small. On 15 shared cores at `14755bd` it refused every snapshot at the

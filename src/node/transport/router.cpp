@@ -230,6 +230,9 @@ void Router::tick() {
       any_is_awaited = true;
       const int patience = (far_ & bit) != 0 ? most_patience_ticks_ : patience_ticks_;
       fallen_silent |= ++hub.quiet_ticks >= patience ? bit & ~silent_ : 0;
+      if (hub.quiet_ticks == patience - 2) {  // The parcel may have been dropped unsent, as of no more use.
+        send_through(hub, {}, empty_dispatch());
+      }
     }
     bit <<= 1;
   }
