@@ -11,6 +11,7 @@
 #include "api/router.hpp"
 #include "base/check.hpp"
 #include "node/identity/access.hpp"
+#include "node/service/unready_reason.hpp"
 
 namespace tieline::api {
 namespace {
@@ -86,10 +87,6 @@ Response render_tokens(center::NamedTokens list) {
   return {.start = json.take()};
 }
 
-void change(node::Access& access, const center::NamedTokens& changes, const Respond& respond) {
-  access.share_tokens(changes, [=](bool is_saved) { respond(is_saved ? render_tokens(changes) : without_majority()); });
-}
-
 /// A client may send any bytes.
 std::string tidy(std::string target) {
   target.resize(std::min(target.size(), longest_target));
@@ -124,8 +121,9 @@ AccessCalls::AccessCalls(const Server::Context& context)
       self_(context.config.self) {}
 
 void AccessCalls::when_in_step(const Respond& respond, Task next) {
-  access_.share_tokens(
-      {}, [respond, next = std::move(next)](bool is_shared) { is_shared ? next() : respond(without_majority()); });
+  access_.share_tokens({}, [respond, next = std::move(next)](bool is_shared, const auto& /*untold*/) {
+    is_shared ? next() : respond(without_majority());
+  });
 }
 
 void AccessCalls::list_tokens(Request& /*request*/, const Respond& respond) {
@@ -160,27 +158,40 @@ void AccessCalls::add_token(Request& request, const Respond& respond) {
     } else {
       center::NamedTokens changes;
       *changes.add_tokens() = known.value_or(token);
-      change(self->access_, changes, respond);
+      self->access_.share_tokens(
+          changes,
+          [=](bool is_saved, const auto& /*untold*/) {
+            respond(is_saved ? render_tokens(changes) : without_majority());
+          },
+          true);
     }
   });
 }
 
 void AccessCalls::withdraw_token(Request& request, const Respond& respond) {
   // Also without a majority, so that the token ends at least here.
-  access_.share_tokens({}, [self = shared_from_this(), name = read_name(request.id), respond](bool is_shared) {
+  access_.share_tokens({}, [self = shared_from_this(), name = read_name(request.id), respond](bool is_shared,
+                                                                                              const auto& /*untold*/) {
     const std::int64_t now_us = self->runtime_.wall_time().time_since_epoch() / microseconds(1);
     center::NamedTokens changes = named(name, self->access_);
     for (center::NamedToken& token : *changes.mutable_tokens()) {
       token.set_withdrawn_at_us(token.withdrawn_at_us() == 0 ? now_us : token.withdrawn_at_us());
     }
-    if (!is_shared) {
-      self->access_.share_tokens(changes, [](bool /*is_saved*/) {});
-      respond(without_majority());
-    } else if (changes.tokens().empty()) {
-      respond(failure({node::Obstacle::not_found, "this center has no token named " + name}));
-    } else {
-      change(self->access_, changes, respond);
-    }
+    const auto answer = [=](bool by_majority, const std::vector<ReplicaId>& untold) {
+      if (!is_shared || !by_majority) {
+        respond(without_majority());
+      } else if (changes.tokens().empty()) {
+        respond(failure({node::Obstacle::not_found, "this center has no token named " + name}));
+      } else if (untold.empty()) {
+        respond(render_tokens(changes));
+      } else {
+        respond(failure({node::Obstacle::unavailable,
+                         fmt::format("the replicas in reach now refuse the token of {}, but {} has not saved that. It "
+                                     "learns of it as it returns; withdraw the token again then, to be sure",
+                                     name, node::names_of(untold, self->membership_))}));
+      }
+    };
+    self->access_.share_tokens(changes, answer, true);
   });
 }
 

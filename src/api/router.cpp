@@ -55,13 +55,14 @@ std::variant<Caller, Response> identify(const std::string& token, const node::To
     return Caller{std::string(node::role_names.at(raw(*role))), *role};
   }
   const bool is_sure = access != nullptr && access->has_heard_majority();
+  const bool has_heard_all = access != nullptr && access->has_heard_all();
   const auto named = access != nullptr ? access->tokens().find(token) : std::nullopt;
   if (!named || named->withdrawn_at_us() != 0) {
     return unauthorized(named ? "the bearer token has been withdrawn" : "the bearer token is not one of this center's");
   }
-  if (!is_sure) {
+  if (!is_sure || (named->role() == raw(Role::admin) && !has_heard_all)) {
     return failure({node::Obstacle::unavailable,
-                    "this replica has reached no majority of its center since it started, so it cannot know whether "
+                    "this replica has heard too few of its siblings since it started, so it cannot know whether "
                     "this token has been withdrawn; those in keys/ work"});
   }
   return Caller{named->name(), static_cast<Role>(named->role())};

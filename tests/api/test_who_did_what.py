@@ -59,6 +59,8 @@ def test_one_token_is_withdrawn_with_its_stream_and_the_others_go_on(program, fe
         connection.request("GET", "/v1/events", headers=bearer(anna))
         stream = connection.getresponse()
         assert stream.status == 200
+        with tieline.Client(replicas[0].url, replicas[0].token) as admin:
+            admin.withdraw_token("anna")
         program.succeed("token", center, "--withdraw", "anna")
         with pytest.raises(IncompleteRead):
             stream.read()
@@ -80,7 +82,9 @@ def test_a_replica_that_missed_a_withdrawal_never_takes_the_token(program, feder
     await_status(bert, [absent], 200)
     absent.get("/v1/tokens")  # By then they are on its disk.
     federation.kill(absent)
-    program.succeed("token", center, "--withdraw", "anna")
+    unconfirmed = first.call("DELETE", "/v1/tokens/anna")
+    assert (unconfirmed.status, "area-1/2 has not saved" in unconfirmed.json()["message"]) == (503, True)
+    assert status_for(anna, second) == 401
     federation.kill(first, second)
     federation.start([absent])
     wait_until(lambda: status_for(absent.token, absent) == 200, "it answers")
@@ -88,6 +92,41 @@ def test_a_replica_that_missed_a_withdrawal_never_takes_the_token(program, feder
     federation.start([second])
     await_status(bert, [second, absent], 200)
     assert status_for(anna, absent) == 401
+
+
+def test_a_named_admin_token_waits_for_a_sibling_that_alone_may_know_of_its_withdrawal(program, federation, center):
+    absent, rolled_back, witness = federation.centers["area-1"]
+    anna = program.succeed("token", center, "--add", "anna", "--role", "admin").strip()
+    for replica in (absent, rolled_back):
+        replica.get("/v1/tokens")
+    file = rolled_back.folder / "keys/replica-1.named-tokens"
+    old = file.read_bytes()
+    federation.kill(absent)
+    rolled_back.call("DELETE", "/v1/tokens/anna")
+    federation.kill(rolled_back, witness)
+    file.write_bytes(old)
+    federation.start([absent, rolled_back])
+    wait_until(lambda: status_for(absent.token, absent) == 200, "it answers")
+    assert absent.get("/v1/tokens")["tokens"][0]["withdrawn_at"] is None
+    assert status_for(anna, absent) == 503
+    federation.start([witness])
+    await_status(anna, [absent, rolled_back], 401)
+
+
+def test_the_log_outlasts_the_replacement_of_every_machine_in_turn(federation):
+    replicas = federation.centers["area-1"]
+
+    def lines_at(replica):
+        return {line for file in replica.folder.glob("*.audit/*") for line in file.read_text().split("\n") if line}
+
+    federation.must_publish(1)
+    wait_until(lambda: all(len(lines_at(each)) >= 2 for each in replicas), "all have the model and the snapshot")
+    entries = lines_at(replicas[0])
+    for replica in replicas:
+        federation.kill(replica)
+        shutil.rmtree(replica.settings.with_suffix(".audit"))
+        federation.restart([replica])
+        wait_until(lambda replica=replica: lines_at(replica) >= entries, "it has copied the log")
 
 
 def test_a_change_needs_a_majority_and_a_damaged_list_is_refilled(program, federation, center):
@@ -127,10 +166,11 @@ def test_a_mistake_is_named_and_a_repeat_is_harmless(federation):
 
 def test_the_log_names_who_did_what_and_outlasts_a_machine(program, federation, center):
     first, second, third = federation.centers["area-1"]
-    federation.kill(third)
     with tieline.Client(first.url, first.token) as admin:
         token = admin.add_token("anna", "admin")
         assert list(admin.tokens()["name"]) == ["anna"]
+    await_status(token, [first], 200)
+    federation.kill(third)
     with tieline.Client(first.url, token) as anna:
         version = anna.register_model(center / "model.m", center / "contingencies.csv")
     first.token = token
@@ -160,7 +200,7 @@ def test_the_log_names_who_did_what_and_outlasts_a_machine(program, federation, 
         assert [(row.name, row.subject, row.status < 300, row.result) for row in entries.itertuples()] == expected
         assert list(client.audit(1, before=entries["time"][1])["status"]) == [400]
         assert len(client.audit(name="Anna", subject="models")) == 1
-        client.withdraw_token("anna")
+    assert third.call("DELETE", "/v1/tokens/anna").status == 503
     said = program.run("audit", center, "--subject", "tokens")
     assert ("DELETE /v1/tokens/anna" in said.stdout, "area-1/0 was not read" in said.stderr) == (True, True)
     assert "anna" not in program.succeed("audit", federation.center_folder("area-2"))

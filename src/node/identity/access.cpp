@@ -1,11 +1,14 @@
 #include "node/identity/access.hpp"
 
+#include <algorithm>
+
 #include "node/settings/layout.hpp"
 
 namespace tieline::node {
 namespace {
 
 constexpr Duration sharing_period = std::chrono::seconds(2);
+constexpr Duration copying_period = std::chrono::hours(1);
 constexpr Duration first_sharing_period = std::chrono::milliseconds(200);
 
 std::vector<ReplicaId> siblings_of(const NodeConfig& config) {
@@ -24,7 +27,9 @@ Access::Access(const NodeConfig& config, Runtime& runtime, std::function<void(Ta
       poll_(siblings_of(config), runtime, std::move(send)),
       tokens_(named_tokens_file(config.keys_dir, config.self.index)),
       log_(audit_folder(config.settings_file)) {
+  has_heard_all_ = poll_.siblings().empty();
   runtime_.after({}, [this] { keep_sharing(); });
+  runtime_.after({}, [this] { keep_copying(); });
 }
 
 void Access::receive(ReplicaId from, const std::string& bytes) {
@@ -32,13 +37,22 @@ void Access::receive(ReplicaId from, const std::string& bytes) {
   if (!message.ParseFromString(bytes)) {
     return;
   }
+  const bool has_saved_tokens = message.has_tokens() && tokens_.merge(message.tokens());
+  if (message.has_tokens() && heard_.insert(from).second) {
+    has_heard_all_ = heard_.size() == poll_.siblings().size();
+  }
   if (message.is_answer()) {
     poll_.take_answer(from, std::move(message));
-  } else if (message.has_tokens()) {
-    if (center::AccessMessage answer; tokens_.merge(message.tokens())) {
-      *answer.mutable_tokens() = tokens_.all();
-      poll_.answer(from, message, std::move(answer));
-    }
+  } else if (has_saved_tokens) {
+    center::AccessMessage answer;
+    *answer.mutable_tokens() = tokens_.all();
+    poll_.answer(from, message, std::move(answer));
+  } else if (message.wants_days()) {
+    log_.list_days([this, post = post_, from, message](const std::map<std::string, std::uint64_t>& days) {
+      center::AccessMessage answer;
+      answer.mutable_bytes_by_day()->insert(days.begin(), days.end());
+      post([this, from, message, answer] { poll_.answer(from, message, answer); });
+    });
   } else if (message.has_query()) {
     find_here(message.query(), [this, from, message](const Entries& entries) {
       if (center::AccessMessage answer; entries) {
@@ -53,25 +67,75 @@ void Access::receive(ReplicaId from, const std::string& bytes) {
   }
 }
 
-void Access::share_tokens(const center::NamedTokens& changes, std::function<void(bool)> done) {
+void Access::share_tokens(const center::NamedTokens& changes, Shared done, bool all) {
   const bool is_saved = tokens_.merge(changes);
   const std::size_t needed = majority_ - (is_saved ? 1 : 0);
   center::AccessMessage question;
   *question.mutable_tokens() = tokens_.all();
-  poll_.ask(std::move(question), needed, [this, needed, done = std::move(done)](const SiblingPoll::Answers& answers) {
-    for (const auto& [sibling, answer] : answers) {
-      tokens_.merge(answer.tokens());
-    }
-    has_heard_majority_ = has_heard_majority_ || answers.size() >= needed;
-    done(answers.size() >= needed);
-  });
+  poll_.ask(std::move(question), all ? SIZE_MAX : needed,
+            [=, this, done = std::move(done)](const SiblingPoll::Answers& answers) {
+              std::vector<ReplicaId> untold(is_saved ? 0 : 1, self_);
+              std::ranges::copy_if(poll_.siblings(), std::back_inserter(untold),
+                                   [&](ReplicaId each) { return !answers.contains(each); });
+              has_heard_majority_ = has_heard_majority_ || answers.size() >= needed;
+              done(answers.size() >= needed, untold);
+            });
 }
 
 void Access::keep_sharing() {
-  const auto go_on = [this](bool /*is_shared*/) {
+  const auto go_on = [this](const auto&... /*result*/) {
     runtime_.after(has_heard_majority_ ? sharing_period : first_sharing_period, [this] { keep_sharing(); });
   };
-  has_heard_majority_&& tokens_.all().tokens().empty() ? go_on(true) : share_tokens({}, go_on);
+  has_heard_majority_&& tokens_.all().tokens().empty() ? go_on() : share_tokens({}, go_on);
+}
+
+void Access::keep_copying() {
+  const auto is_due = [this](ReplicaId sibling) { return next_copy_[sibling] <= runtime_.now(); };
+  if (std::ranges::none_of(poll_.siblings(), is_due)) {
+    copy_days({}, {});
+    return;
+  }
+  center::AccessMessage question;
+  question.set_wants_days(true);
+  poll_.ask(std::move(question), SIZE_MAX, [this, is_due](const SiblingPoll::Answers& answers) {
+    SiblingPoll::Answers due = answers;
+    std::erase_if(due, [&](const auto& answer) { return !is_due(answer.first); });
+    log_.list_days([this, post = post_, due](std::map<std::string, std::uint64_t> own) {
+      std::set<std::string> days;
+      std::vector<ReplicaId> sources;
+      for (const auto& [sibling, answer] : due) {
+        sources.push_back(sibling);
+        for (const auto& [day, bytes] : answer.bytes_by_day()) {
+          if (own[day] != bytes) {
+            days.insert(day);
+          }
+        }
+      }
+      post([this, days, sources] { copy_days(days, sources); });
+    });
+  });
+}
+
+void Access::copy_days(std::set<std::string> days, const std::vector<ReplicaId>& sources) {
+  if (days.empty() || sources.empty()) {
+    for (const ReplicaId sibling : sources) {
+      next_copy_[sibling] = runtime_.now() + copying_period;
+    }
+    runtime_.after(has_heard_majority_ ? sharing_period : first_sharing_period, [this] { keep_copying(); });
+    return;
+  }
+  const std::string day = days.extract(days.begin()).value();
+  center::AccessMessage question;
+  *question.mutable_query() = whole_day(day);
+  poll_.ask(std::move(question), SIZE_MAX,
+            [this, day, days = std::move(days), sources](const SiblingPoll::Answers& answers) {
+              for (const auto& [sibling, answer] : answers) {
+                log_.complete(day, {answer.entries().begin(), answer.entries().end()});
+              }
+              std::vector<ReplicaId> left = sources;
+              std::erase_if(left, [&](ReplicaId sibling) { return !answers.contains(sibling); });
+              copy_days(days, left);
+            });
 }
 
 void Access::record(const std::string& entry) {

@@ -7,6 +7,7 @@
 
 #include <algorithm>
 #include <boost/asio/post.hpp>
+#include <ranges>
 #include <set>
 #include <sstream>
 
@@ -19,6 +20,8 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr std::string_view opening = R"({"time":")";
+/// That are copied, in one message. A snapshot every 30 s makes 2,880.
+constexpr std::uint32_t most_entries_of_a_day = 100'000;
 constexpr std::size_t day_size = std::string_view("2026-01-31").size();
 
 std::string file_name(std::string_view time) {
@@ -29,6 +32,10 @@ std::string file_name(std::string_view time) {
 bool is_whole(const std::string& entry) {
   return entry.starts_with(opening) && entry.ends_with('}') && entry.find('\0') == std::string::npos &&
          entry.find_first_not_of("0123456789-", opening.size()) == opening.size() + day_size;
+}
+
+std::string_view day_of(std::string_view entry) {
+  return entry.substr(opening.size(), day_size);
 }
 
 bool fits(const std::string& entry, const center::AuditQuery& query) {
@@ -47,6 +54,14 @@ std::string audit_time(WallTime time) {
                      (time - second) / std::chrono::microseconds(1));
 }
 
+center::AuditQuery whole_day(const std::string& day) {
+  center::AuditQuery query;
+  query.set_from(day + "T00");
+  query.set_before(day + "T24");
+  query.set_limit(most_entries_of_a_day);
+  return query;
+}
+
 void keep_newest(std::vector<std::string>& entries, std::size_t limit) {
   std::ranges::sort(entries, std::greater());
   entries.resize(std::min<std::size_t>(limit, std::unique(entries.begin(), entries.end()) - entries.begin()));
@@ -56,16 +71,48 @@ void AuditLog::append(std::string entry) {
   if (!is_whole(entry)) {
     return;
   }
-  boost::asio::post(thread_, [this, entry = std::move(entry)] {
-    const fs::path path = folder_ / file_name(std::string_view(entry).substr(opening.size()));
-    const bool has_folder = ::mkdir(folder_.c_str(), S_IRWXU) == 0 || errno == EEXIST;
-    const auto write = [&] {
-      const File file(path, O_WRONLY | O_CREAT | O_APPEND);
-      return file.is_open() && file.write("\n" + entry);  // The line before may lack its end.
-    };
-    const int error = has_folder && write() ? 0 : errno;
-    const std::scoped_lock lock(mutex_);
-    failure_ = error == 0 ? "" : fmt::format("{}: {}", path.string(), std::generic_category().message(error));
+  // The line before may lack its end.
+  boost::asio::post(thread_, [this, entry = std::move(entry)] { write(day_of(entry), "\n" + entry); });
+}
+
+void AuditLog::write(std::string_view day, const std::string& lines) {
+  const fs::path path = folder_ / file_name(day);
+  const bool has_folder = ::mkdir(folder_.c_str(), S_IRWXU) == 0 || errno == EEXIST;
+  const auto is_written = [&] {
+    const File file(path, O_WRONLY | O_CREAT | O_APPEND);
+    return file.is_open() && file.write(lines);
+  };
+  const int error = has_folder && is_written() ? 0 : errno;
+  const std::scoped_lock lock(mutex_);
+  failure_ = error == 0 ? "" : fmt::format("{}: {}", path.string(), std::generic_category().message(error));
+}
+
+void AuditLog::complete(const std::string& day, std::vector<std::string> entries) {
+  find(whole_day(day), [this, day, entries = std::move(entries)](const auto& own) {
+    if (!own) {
+      return;
+    }
+    std::set<std::string> known(own->begin(), own->end());
+    std::string lines;
+    for (const std::string& entry : entries | std::views::reverse) {
+      lines += is_whole(entry) && day_of(entry) == day && known.insert(entry).second ? "\n" + entry : "";
+    }
+    if (!lines.empty()) {
+      write(day, lines);
+    }
+  });
+}
+
+void AuditLog::list_days(std::function<void(std::map<std::string, std::uint64_t>)> done) {
+  boost::asio::post(thread_, [this, done = std::move(done)] {
+    std::map<std::string, std::uint64_t> bytes_by_day;
+    std::error_code error;
+    for (fs::directory_iterator file(folder_, error); file != fs::directory_iterator(); file.increment(error)) {
+      if (file->path().extension() == ".jsonl") {
+        bytes_by_day[file->path().stem()] = file->file_size(error);
+      }
+    }
+    done(std::move(bytes_by_day));
   });
 }
 

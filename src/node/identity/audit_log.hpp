@@ -3,6 +3,7 @@
 #include <boost/asio/thread_pool.hpp>
 #include <filesystem>
 #include <functional>
+#include <map>
 #include <mutex>
 #include <string>
 #include <vector>
@@ -14,6 +15,8 @@ namespace tieline::node {
 
 /// It has a fixed width and begins each entry, so entries sort as text.
 std::string audit_time(WallTime time);
+
+center::AuditQuery whole_day(const std::string& day);
 
 /// Newest first, each once, and `limit` at most.
 void keep_newest(std::vector<std::string>& entries, std::size_t limit);
@@ -28,12 +31,17 @@ class AuditLog {
   ~AuditLog() { thread_.join(); }
 
   void append(std::string entry);
+  /// Appends those that the day's file lacks.
+  void complete(const std::string& day, std::vector<std::string> entries);
+  /// Gives the size of each day's file, on that thread.
+  void list_days(std::function<void(std::map<std::string, std::uint64_t>)> done);
   /// `done` is called on that thread. It gets nothing if a file cannot be read.
   void find(center::AuditQuery query, std::function<void(std::optional<std::vector<std::string>>)> done);
   /// Of the last entry. Empty if it was written.
   [[nodiscard]] std::string failure() const;
 
  private:
+  void write(std::string_view day, const std::string& lines);
   [[nodiscard]] std::vector<std::string> read(const center::AuditQuery& query) const;
 
   std::filesystem::path folder_;
