@@ -2,9 +2,9 @@
 
 import time
 
-from deployment import synth, with_rows
+from deployment import Deployment, synth, with_rows
 from namespaces import in_namespaces
-from open_bugs import promised, within
+from open_bugs import open_bug, promised, within
 from wide_area import WideArea
 
 from harness.federation import now
@@ -95,3 +95,21 @@ def test_the_ledger_does_not_stand_idle_after_a_center_has_sealed_again(program,
         while position != (position := combiner.position()):
             outcome = combiner.get(f"/v1/snapshots/{snapshot}?wait={IDLE_S}")
         promised(outcome["state"] == "published", f"the ledger has stood idle for {IDLE_S} s, with {outcome}")
+
+
+@open_bug("start-waits-for-dead-machines")
+def test_a_federation_serves_after_a_blackout_that_one_machine_of_each_center_did_not_survive(program, study, tmp_path):
+    """A minority of each center may be lost.
+
+    No cure is known that keeps P6: docs/internals/replication.md, "Cold start", shows that these disks could also have
+    gone back.
+    """
+    federation = Deployment(program, study, tmp_path)
+    for replica in federation.replicas:
+        replica.set("grace_s", 1)
+    with federation.running():
+        federation.must_publish(1)
+        federation.kill(*federation.replicas)
+        survivors = [replica for replica in federation.replicas if replica.replica != 2]
+        federation.start(survivors)
+        promised(within(15, lambda: all(replica.is_healthy() for replica in survivors)), "two of each three wait")

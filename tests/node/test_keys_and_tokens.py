@@ -1,14 +1,15 @@
 """Keys and tokens are renewed and retired while replicas run."""
 
 import shutil
+import ssl
 import time
 from contextlib import closing, suppress
-from http.client import IncompleteRead
+from http.client import HTTPSConnection, IncompleteRead
 from urllib.parse import urlsplit
 
 import pytest
 from deployment import Deployment
-from open_bugs import promised, within
+from open_bugs import open_bug, promised, within
 from stolen_machine import serving_with
 from tiny import Network
 
@@ -239,3 +240,39 @@ def test_recover_lets_two_replicas_that_reach_nobody_else_serve(program, tmp_pat
         said = program.succeed("recover", one.folder, "--accept-loss")
         assert "retired" in said and "area-1/1 goes on without area-1/0." in said
         assert within(30, lambda: one.call("GET", "/v1/solutions/1").status == 200)
+
+
+@open_bug("browsers-trust-a-retired-key")
+def test_an_ordinary_https_client_refuses_a_retired_certificate(program, tmp_path):
+    """A retired key cannot pose as a replica, also to a client that knows only the center's authority."""
+    with Deployment(program, Network().write(tmp_path / "study"), tmp_path).running() as federation:
+        lost, center = federation.centers["area-1"][1], federation.center_folder("area-1")
+        old_keys = shutil.copytree(center / "keys", tmp_path / "old-keys")
+        program.succeed("retire", center, 1)
+        federation.kill(lost)
+
+        port, trust = urlsplit(lost.url).port, ssl.create_default_context(cafile=center / "keys/authority.pem")
+        client = HTTPSConnection("127.0.0.1", port, context=trust)
+        with serving_with(old_keys, port) as heard, closing(client), suppress(ssl.SSLCertVerificationError):
+            client.request("GET", "/v1/status", headers={"Authorization": "Bearer token"})
+            client.getresponse()
+        promised(not heard, "the retired key was sent a token")
+
+
+@open_bug("retirement-never-reaches-a-replica")
+def test_a_replica_among_others_who_missed_it_refuses_a_retired_key(program, tmp_path):
+    """After `retire`, no replica takes the old key."""
+    federation = Deployment(program, Network().write(tmp_path / "study"), tmp_path)
+    federation.move_to_own_folders("area-1")
+    with federation.running():
+        told, retired, returning = federation.centers["area-1"]
+        absent = [replica for replica in federation.replicas if replica is not told]
+        federation.kill(*absent)
+        program.succeed("retire", federation.center_folder("area-1"), retired.replica)
+        federation.kill(told)
+        earlier = len(federation.log(returning))
+
+        federation.start(absent)
+        assert within(60, lambda: "event=connected peer=area-2" in federation.log(returning)[earlier:])
+        taken = within(20, lambda: "event=connected peer=area-1/1" in federation.log(returning)[earlier:])
+        promised(not taken, "the retired key was taken for a sibling")

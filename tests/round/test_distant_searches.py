@@ -4,9 +4,9 @@ import shutil
 
 from deployment import Deployment, synth
 from namespaces import in_namespaces
-from open_bugs import promised
+from open_bugs import open_bug, promised
 from steps import publish, with_load_in_kilowatts
-from verdicts import PUBLIC_CASES
+from verdicts import PUBLIC_CASES, claims_nothing
 from wide_area import WideArea
 
 from harness.checker import Assessment
@@ -63,3 +63,48 @@ def test_a_snapshot_is_published_with_the_verdicts_that_there_was_time_for(progr
     changed = [(near[name], far[name]) for name in near if far[name] != near[name]]
     promised(("collapse", "undetermined") in changed and len(changed) < len(near) / 8, changed)
     promised(all(reason == "undetermined" for _, reason in changed), changed)
+
+
+GROWTH = 10
+
+
+def with_heavier_loads(readings):
+    rows = [line.split(",") for line in readings.decode().splitlines()]
+    for row in rows:
+        if row[0] == "bus" and row[2] == "qd":
+            row[3] = str(GROWTH * float(row[3]))
+    return "".join(",".join(row) + "\n" for row in rows).encode()
+
+
+@open_bug("heavy-readings-end-as-late")
+@in_namespaces
+def test_too_much_reactive_load_is_refused_as_diverged_within_the_deadline(program, tmp_path):
+    """Readings that are only somewhat too heavy have no solution either, and their center should be told so."""
+    round_trip_s = 0.3
+    study = synth(program, tmp_path, "--areas 3 --buses 150 --ties 12 --contingencies 10")
+    federation = WideArea(program, study, tmp_path, "--replicas", 1)
+    federation.set_apart(round_trip_s)
+    with federation.running():
+        federation.must_publish(1)
+        (federation.center_folder("area-2") / "snapshots/1.csv").write_bytes(
+            with_heavier_loads(federation.readings("area-2"))
+        )
+        outcome = federation.decide(2)
+        assert outcome["state"] == "incomplete", outcome
+        promised(outcome["reason"] != "late", outcome)
+
+
+@open_bug("lockstep-at-noses-fills-the-cycle")
+@in_namespaces
+def test_no_collapse_is_left_undetermined_on_a_long_link(program, tmp_path):
+    # The cycle then has room for 75 exchanges on any machine, and the longest collapse takes about 100.
+    """Collapses keep their verdicts between distant centers. 0.4.0 decides all of these in 11 s."""
+    round_trip_s = 0.4
+    federation = WideArea(program, PUBLIC_CASES / "case300.m", tmp_path, "--replicas", 1, "--areas", 2)
+    federation.set_apart(round_trip_s)
+    with federation.running():
+        outcome = federation.decide(1)
+        promised(outcome["state"] == "published", outcome)
+        assessment = Assessment(federation.replicas, 1)
+    undetermined = [name for name in assessment.outages if claims_nothing(assessment, name)]
+    promised(not undetermined, f"{len(undetermined)} are undetermined: {undetermined}")

@@ -10,4 +10,4 @@ the outage, where the curve turns. The outage was `connected`.
 that truly stays inside is still linked. The fast path had the same hole for a plant that moves by less than its switching margin. It now needs some plant of the island to
 hold its voltage with 200 tolerances of room, so that a limit can be passed unseen only in the last 0.005 of an outage.
 
-**Tests.** `ASlightOutage` in `tests/solver/closing_check_test.cpp`, and the seed in `tests/solver/test_faults_of_the_exact_audit.py`.
+**Tests.** `ASlightOutage` in `tests/solver/closing_check_test.cpp`, and the seed in `tests/solver/test_verdicts_of_hard_outages.py`.

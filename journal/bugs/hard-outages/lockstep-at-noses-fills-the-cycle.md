@@ -53,4 +53,4 @@ as in `case1888rte` within 1% of its nose, some are `undetermined`. `case300` in
 | 400 ms | All 54 in 11 s | 22 `undetermined`, after 30 s |
 
 **Tests.** `tests/solver/collapse_effort_test.cpp` counts exchanges. It replaces a test that raced the clock.
-`tests/round/test_lockstep_at_noses_fills_the_cycle.py` has the case at 400 ms, and is expected to fail.
+`tests/round/test_distant_searches.py` has the case at 400 ms, and is expected to fail.

@@ -40,4 +40,4 @@ that it was not cut off for its last write, unless it gives up confirming withou
 A damaged blob whose only other holder is absent is data that is truly missing. The first start after an upgrade from 0.3.0
 has a ledger that kept no excuses.
 
-Test, expected to fail: `tests/ledger/test_start_waits_for_dead_machines.py`.
+Test, expected to fail: `tests/ledger/test_catching_up.py`.

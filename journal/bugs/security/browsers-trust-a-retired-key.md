@@ -15,4 +15,4 @@
 
 What works is the [change of authority](../../../docs/joining.md#keys), after which the client is given a new trust store.
 
-**Test.** `tests/node/test_browsers_trust_a_retired_key.py`, expected to fail.
+**Test.** `tests/node/test_keys_and_tokens.py`, expected to fail.

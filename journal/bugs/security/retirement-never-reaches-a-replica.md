@@ -9,4 +9,4 @@ running replica that is cut off with the key's holder.
 starts, or is cut off, with one replica down. [A start already waits](retired-key-taken-until-the-news-arrives.md) for one other replica's word.
 `retire` could fail unless it reaches more replicas, but that ends the key no sooner, and it already names those that it did not reach.
 
-**Test.** `tests/node/test_retirement_never_reaches_a_replica.py`, which is expected to fail.
+**Test.** `tests/node/test_keys_and_tokens.py`, which is expected to fail.

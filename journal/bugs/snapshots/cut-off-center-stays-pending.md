@@ -32,4 +32,4 @@ So the second case can be bought, by refusing every snapshot that is under way w
 replace a 503, which says that the outcome cannot be known, with a word that changes nothing for the operator.
 
 **Tests.** `Refusal.CenterThatSealedStaysPendingWhileCutOff`, `tests/round/test_refusals.py`, and for what is
-open `tests/round/test_cut_off_center_cannot_refuse.py`.
+open `tests/round/test_refusals.py`.

@@ -9,4 +9,4 @@ Open bug `heavy-readings-end-as-late`. It is what remains of [a find](impossible
 [Running the later searches beside the first](../base-case/unsolvable-minor-island-refuses-the-snapshot.md) took the test's case from 260 exchanges to 190, and 90 would fit. The direct start and the fallback
 alone are 131, and a shorter fallback was not tried, since it would refuse cases that it now solves. A minor island with no solution delays its snapshot in the same way.
 
-**Test.** `tests/round/test_heavy_readings_end_as_late.py`, which is expected to fail.
+**Test.** `tests/round/test_distant_searches.py`, which is expected to fail.
