@@ -22,6 +22,8 @@ constexpr Duration watcher_joins_after = 300ms;
 /// Failures seldom strike more combiners of one snapshot. Overload makes each look failed as soon as it has begun.
 constexpr int prompt_handovers = 2;
 constexpr int most_doublings = 8;
+/// A sibling that pauses late in a long list holds up its batches until this has passed. A busy one is heard anyway.
+constexpr Duration longest_sibling_silence = 150ms;
 constexpr Duration newcomer_for = 2s;
 
 }  // namespace
@@ -353,7 +355,8 @@ void Work::tick(std::optional<Instant> next_deadline) {
     if (site_.peers.reaches_far()) {
       site_.liveness.follow_siblings(site_.liveness.probe_period(age / 32));
     } else {
-      site_.liveness.watch_siblings(site_.liveness.probe_period(age));
+      const Duration period = site_.liveness.probe_period(age);
+      site_.liveness.watch_siblings(site_.has_many_centers() ? period : std::min(period, longest_sibling_silence));
     }
   }
   details_.restore_from_siblings(scope_);

@@ -113,6 +113,18 @@ TEST(BackPressure, NothingThatIsFinishedIsLostWhenAllReplicasRestartInTurn) {
   EXPECT_FALSE(is_repeated);
 }
 
+TEST(BackPressure, APauseLateInALongSolveIsNoticedAsSoonAsAnEarlyOne) {
+  for (Duration age = 6s; age < 8s; age += 500ms) {
+    Federation federation(1, {.deadline = 60s});
+    list_hard_outages(federation, 20);
+    hold_up_hard_outages(federation);
+    federation.submit_everywhere(1);
+    federation.world().run_for(age);
+    federation.machine({owner, 0}).pause();
+    EXPECT_TRUE(federation.world().run_until([&] { return federation.counted("batch_resumed") > 0; }, 400ms));
+  }
+}
+
 // The hard outages get no answers until their replica has failed, long after the rest of its batch was done.
 TEST(BackPressure, ASiblingSolvesOnlyWhatAFailedReplicaHadLeftOfItsBatch) {
   for (const bool settles : {false, true}) {
