@@ -86,7 +86,8 @@ void Access::keep_sharing() {
   const auto go_on = [this](const auto&... /*result*/) {
     runtime_.after(has_heard_majority_ ? sharing_period : first_sharing_period, [this] { keep_sharing(); });
   };
-  has_heard_majority_&& tokens_.all().tokens().empty() ? go_on() : share_tokens({}, go_on);
+  const bool has_no_news = has_heard_majority_ && has_heard_all_ && tokens_.all().tokens().empty();
+  has_no_news ? go_on() : share_tokens({}, go_on);
 }
 
 void Access::keep_copying() {
