@@ -79,8 +79,7 @@ function isOfAnotherHistory(latest, shown) {
   return !latest || (latest.solution.snapshot < shown.snapshot && !latest.possibly_stale);
 }
 
-async function readLatest() {
-  const latest = await getIfAny("/v1/solutions/latest?allow_stale=true");
+async function takeLatest(latest) {
   if (view.latest && (hasNewToken || isOfAnotherHistory(latest, view.latest.solution))) {
     location.reload(); // Nothing on the page can be kept, or compared with.
     return;
@@ -90,7 +89,8 @@ async function readLatest() {
   }
   const { snapshot } = latest.solution;
   latest.readAt = { steady: performance.now(), wall: Date.now() };
-  view.latest = snapshot === view.latest?.solution.snapshot ? { ...view.latest, ...latest } : await withAreas(latest);
+  view.latest = snapshot === view.latest?.solution.snapshot ? { ...view.latest, ...latest }
+    : await withAreas(latest, view.latest === null);
 }
 
 let drawn = null;
@@ -175,9 +175,11 @@ async function readStatus() {
 
 async function read() {
   try {
+    const latest = getIfAny("/v1/solutions/latest?allow_stale=true");
+    latest.catch(() => {}); // If the status fails too, that is the failure to show.
     view.status = await readStatus();
     showSnapshots(view.status);
-    await readLatest();
+    await takeLatest(await latest);
     view.problem = view.status.healthy ? null : `${view.status.message}.`;
   } catch (error) {
     if (error.status === 401) {

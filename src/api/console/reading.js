@@ -3,17 +3,17 @@
 import { get } from "./replica.js";
 
 const areaLists = "ties,contingencies,no_solution,unconnected,losses,unsolved_buses,devices,moves,measurements";
-/** Of each kind of alarm. The worst are shown at once, and the rest follow. */
+/** Of each kind of alarm. When somebody waits, the worst are shown at once, and the rest follow. */
 const firstRows = 500;
 
 const alarmsPath = (snapshot, stage) => `/v1/solutions/${snapshot}/alarms?allow_stale=true&stage=${stage}`;
 
-async function readArea(snapshot, stage) {
+async function readArea(snapshot, stage, isHurried) {
   const [area, { alarms, violations, unlisted }] = await Promise.all([
     get(`/v1/solutions/${snapshot}/area?allow_stale=true&stage=${stage}&lists=${areaLists}`),
-    get(`${alarmsPath(snapshot, stage)}&limit=${firstRows}`),
+    get(alarmsPath(snapshot, stage) + (isHurried ? `&limit=${firstRows}` : "")),
   ]);
-  return { ...area, alarms, violations, unlisted, mayHaveMore: violations.length >= firstRows };
+  return { ...area, alarms, violations, unlisted, mayHaveMore: isHurried && violations.length >= firstRows };
 }
 
 /** Null if there are too many violations to list. */
@@ -29,10 +29,10 @@ async function readCauses(snapshot) {
 }
 
 /** Adds this center's `area` and `causes` to a solution's answer, and `settled`: that of the settled stage, or null. */
-export async function withAreas(answer) {
+export async function withAreas(answer, isHurried = true) {
   const { snapshot, settled: hasSettled } = answer.solution;
-  const [area, settled, causes] = await Promise.all(
-    [readArea(snapshot, "instant"), hasSettled ? readArea(snapshot, "settled") : null, readCauses(snapshot)]);
+  const [area, settled, causes] = await Promise.all([readArea(snapshot, "instant", isHurried),
+    hasSettled ? readArea(snapshot, "settled", isHurried) : null, readCauses(snapshot)]);
   return { ...answer, area, settled, causes };
 }
 
