@@ -209,7 +209,7 @@ def test_the_commands(program, federation):
     assert re.search(r"NOT KNOWN TO BE GONE: 2\n.*\n  branch 4 .* of area-1 .* no_solution", said)
     assert "Cleared: none" in said
     assert "Cleared: 3 (the first 1;" in program.succeed("alarms", center, "--since", 40, "--rows", 1)
-    assert re.search(r"\n +40  \S+Z  \w+ +1 +2 +2 +0 +0 +-  unchecked\n", program.succeed("history", center))
+    assert re.search(r"\n +40  \S+Z +\w+ +1 +2 +2 +0 +0 +-  unchecked\n", program.succeed("history", center))
     lines = program.succeed("history", center, "--branch", RATED, "--before", 40, "--count", 2, "--json").splitlines()
     assert [json.loads(line)["snapshot"] for line in lines] == [30, 20]
     assert "of another center" in program.succeed("history", center, "--bus", 3)
@@ -270,4 +270,4 @@ def test_a_large_federation_is_shown_around_one_center(start, browser):  # noqa:
     for area in range(16, size + 1):
         run.kill(run.centers[f"area-{area}"][0])
     see(browser, "#centers tbody tr", "area-16 CUT OFF")
-    see(browser, "#alarms", "and 3 more")
+    see(browser, "#alarms", "too few to publish; and ")

@@ -196,10 +196,12 @@ def test_the_log_names_who_did_what_and_outlasts_a_machine(program, federation, 
     federation.start([third])
     with tieline.Client(third.url, third.token) as client:
         wait_until(lambda: client.audit().attrs["unheard"] == ["area-1/0"], "the two are connected")
-        entries = client.audit()
+        entries = client.audit().query("status != 503")  # Those were repeated.
         assert [(row.name, row.subject, row.status < 300, row.result) for row in entries.itertuples()] == expected
-        assert list(client.audit(1, before=entries["time"][1])["status"]) == [400]
-        assert len(client.audit(name="Anna", subject="models")) == 1
+        assert list(client.audit(1, before=entries["time"].iloc[2])["status"]) == [200]
+        assert {(row.name, row.subject) for row in client.audit(name="Anna", subject="models").itertuples()} == {
+            ("anna", "models")
+        }
     assert third.call("DELETE", "/v1/tokens/anna").status == 503
     said = program.run("audit", center, "--subject", "tokens")
     assert ("DELETE /v1/tokens/anna" in said.stdout, "area-1/0 was not read" in said.stderr) == (True, True)
@@ -209,8 +211,10 @@ def test_the_log_names_who_did_what_and_outlasts_a_machine(program, federation, 
 def test_a_log_that_cannot_be_written_warns_and_stops_nothing(federation):
     replica = federation.replicas[0]
     replica.get("/v1/audit")
+    federation.kill(replica)
     shutil.rmtree(replica.folder / "replica-0.audit")
     (replica.folder / "replica-0.audit").touch()
+    federation.restart([replica])
     federation.must_publish(1)
     wait_until(lambda: "audit log" in str(replica.get("/v1/status")["warnings"]), "it warns")
     assert "area-1/0" in replica.get("/v1/audit")["unheard"]
