@@ -124,6 +124,10 @@ void Conductor::fetch_last_equivalent(CenterId absent, std::size_t holder) {
     return;
   }
   const auto take = [this, absent](const Result& result) {
+    if (!can_stand_in(absent, result->common().study().last_equivalent())) {
+      finish(failed(peer::STUDY_FAILURE_NO_EQUIVALENT, {absent}));
+      return;
+    }
     last_equivalents_[absent] = result.keep(result->common().study());
     if (joined_.size() + last_equivalents_.size() == host_.membership.centers.size()) {
       stand_in(std::exchange(last_equivalents_, {}));

@@ -90,6 +90,13 @@ void state_as_neighbours_do(const solver::PerCenter<peer::Outline>& present, pee
 
 }  // namespace
 
+bool can_stand_in(CenterId absent, const peer::LastEquivalent& last) {
+  return std::ranges::none_of(last.base().islands(), [absent](const peer::Island& island) {
+    return island.no_solution() != peer::REASON_NONE && island.members_size() > 1 &&
+           std::ranges::count(island.members(), raw(absent), &peer::Island::Member::center) > 0;
+  });
+}
+
 solver::PerCenter<StandIn> stand_ins(const solver::PerCenter<peer::LastEquivalent>& absent,
                                      const solver::PerCenter<peer::Outline>& present, Physics physics) {
   solver::PerCenter<grid::Grid> grids;

@@ -13,6 +13,9 @@ struct StandIn {
   peer::Outline outline;  ///< That of the case, but it states each tie as the neighbour does.
 };
 
+/// An island with no solution leaves no equivalent. Without the absent part, the rest of it could look healthy.
+bool can_stand_in(CenterId absent, const peer::LastEquivalent& last);
+
 /// `present` has the outline of every other center. Throws if an equivalent is malformed.
 solver::PerCenter<StandIn> stand_ins(const solver::PerCenter<peer::LastEquivalent>& absent,
                                      const solver::PerCenter<peer::Outline>& present, Physics physics);

@@ -1,8 +1,11 @@
 """How well an absent center's last equivalent stands in for it."""
 
+import subprocess
+
 import pytest
+from open_bugs import open_bug, promised
 from steps import publish
-from studying import done, expect_same_state
+from studying import HEADER, ask, done, expect_same_state, outcome, with_rows
 from tiny import Bus, DcLine, Line, Network, Unit
 
 from harness.case import PV, REFERENCE
@@ -67,3 +70,29 @@ def test_any_kind_of_neighbour_can_be_absent(start, neighbour):
     for query in ["", *(f"contingency={outage['key']}" for outage in outages)]:
         estimate, truth = replica.get(f"{path}/area?{query}"), replica.get(f"/v1/solutions/1/area?{query}")
         expect_same_state(estimate, truth, power=8, voltage=0.005)
+
+
+def test_an_island_that_had_no_solution_is_not_estimated_without_the_absent_load(program, tmp_path):
+    buses = [Bus(1, REFERENCE), Bus(2, pd=300), Bus(1, PV, pd=10), Bus(2, pd=100)]
+    network = Network(buses, [Unit(1, 300), Unit(3, 40, pmax=50)], [Line(1, 2, x=0.02), Line(3, 4)])
+    with split(program, network.write(tmp_path), tmp_path / "federation", "--replicas", 1).running() as federation:
+        islands = publish(federation, 1).solution["islands"]
+        assert [island["status"] for island in islands] == ["solved", "no_solution"]
+        replica = federation.replicas[0]
+        state = outcome(replica, ask(replica, snapshot=1, absent=["area-2"]))
+        assert (state["state"], state["reason"]) == ("failed", "no_equivalent"), state
+
+
+@open_bug("stand-in-finds-no-base-case")
+def test_a_published_base_case_with_ties_open_at_one_end_can_be_estimated(program, tmp_path):
+    drawing = [program.path.with_name("solve_study"), "--random", "40", "1", "--outages", "0", "--write", tmp_path]
+    subprocess.run(drawing, check=True)
+    options = ("--replicas", 1, "--slack", "reference")
+    with split(program, tmp_path / "40", tmp_path / "federation", *options).running() as federation:
+        files = federation.snapshot_files(1)
+        for center, ties in (("area-4", [6]), ("area-5", [2, 4])):
+            files[center] = with_rows(files[center], HEADER + "".join(f"branch,{tie},status,0\n" for tie in ties))
+        assert federation.publish(1, files, federation.replicas).outcome["state"] == "published"
+        replica = federation.replicas[0]
+        state = outcome(replica, ask(replica, snapshot=1, absent=["area-3"]))
+        promised(state["state"] == "done", state)

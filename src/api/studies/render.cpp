@@ -73,7 +73,7 @@ std::string describe_lack(const study::Study& study, const Membership& membershi
     case peer::STUDY_FAILURE_RATE_LIMITED:
       return fmt::format("{} takes part in no more of this center's studies in this minute", centers);
     case peer::STUDY_FAILURE_NO_EQUIVALENT:
-      return fmt::format("no replica that was asked has an equivalent of {}",
+      return fmt::format("no replica that was asked has an equivalent of {} for every island that it shares",
                          centers.empty() ? "the absent centers" : centers);
     case peer::STUDY_FAILURE_NO_BASE_CASE:
       return fmt::format("its base case has no solution ({})", failure_name(outcome).value_or(""));
