@@ -3,7 +3,7 @@
 import { clock, dateAndClock, svg } from "./dom.js";
 
 const edge = { left: 78, right: 36, top: 10, bottom: 24 };
-const mostMarks = 150;
+const mostMarks = 40;
 
 /** Round values from at or below `low` to at or above `high`. */
 function ticks(low, high) {
