@@ -14,10 +14,11 @@ import time
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import closing, suppress
 from dataclasses import replace
-from datetime import UTC, datetime
+from datetime import UTC, datetime, timedelta
 from functools import partial
 from itertools import chain
 from pathlib import Path
+from secrets import token_hex
 from typing import NamedTuple
 
 import pandas as pd
@@ -102,6 +103,8 @@ class Tour:
             (self.version,) = replica.get("/v1/status")["model_versions"]
             with self.client() as client:
                 yield from self.reading(client)
+                yield from self.studying(client)
+                yield from self.admitting(client)
                 yield from self.keeping()
                 yield from self.writing(client)
             yield from self.repairing()
@@ -121,6 +124,7 @@ class Tour:
         yield from self.commands_that_read()
         yield from self.calls_that_read()
         yield from self.python_that_reads(client)
+        yield from self.acting(client)
 
     def preparing(self) -> Iterator[Step]:
         study = self.scratch / "study"
@@ -182,11 +186,12 @@ class Tour:
             connection.request("GET", "/v1/events", headers=headers)
             next(line for line in connection.getresponse() if line.startswith(b"data:"))
 
-    def calls_that_read(self) -> Iterator[Step]:
-        def get(target: str) -> Step:
-            keyed = target.replace("KEY", self.key)
-            return Step(f"GET {target}", lambda turn: self.call("GET", keyed.replace("ID", f"{turn}")))
+    def get(self, target: str) -> Step:
+        keyed = target.replace("KEY", self.key)
+        return Step(f"GET {target}", lambda turn: self.call("GET", keyed.replace("ID", f"{turn}")))
 
+    def calls_that_read(self) -> Iterator[Step]:
+        get = self.get
         yield from map(get, ("/", "/v1/openapi.json", "/v1/health", "/v1/status", "/metrics", "/v1/snapshots/ID"))
         yield get("/v1/charter")
         yield Step("GET /v1/events, the first", lambda _: self.first_event())
@@ -202,6 +207,55 @@ class Tour:
         yield Step("Client.contingencies", client.contingencies)
         yield Step("Client.area", client.area)
         yield Step("Client.area, after an outage", lambda turn: client.area(turn, self.key))
+
+    def acting(self, client: tieline.Client) -> Iterator[Step]:
+        branch = int(client.area(1).branches.index[0])
+        yield Step("alarms", lambda turn: self.run("alarms", self.center, turn))
+        yield Step("causes", lambda turn: self.run("causes", self.center, turn))
+        yield Step("history", lambda _: self.run("history", self.center))
+        yield Step("history --branch", lambda _: self.run("history", self.center, "--branch", branch))
+        yield Step("audit", lambda _: self.run("audit", self.center))
+        yield from map(self.get, ("/v1/solutions/ID/alarms", "/v1/solutions/ID/causes", "/v1/solutions", "/v1/audit"))
+        yield Step("GET /v1/trend", lambda _: self.call("GET", f"/v1/trend?branch={branch}"))
+        yield Step("Client.alarms", client.alarms)
+        yield Step("Client.causes", client.causes)
+        yield Step("Client.solutions", lambda _: client.solutions())
+        yield Step("Client.trend", lambda _: client.trend(branch=branch))
+        yield Step("Client.audit", lambda _: client.audit())
+
+    def studying(self, client: tieline.Client) -> Iterator[Step]:
+        studies, file = client.studies, self.center / "snapshots/1.csv"
+        ahead = f"{datetime.now(UTC) + timedelta(hours=1):%Y-%m-%dT%H:%M:%SZ}"
+        yield Step("study, every outage", lambda turn: self.run("study", self.center, turn))
+        yield Step("Client.studies, a base case", lambda turn: studies.run(turn, outages=[]))
+        done = studies.run(1).study
+
+        def view(part: str) -> Step:
+            return Step(f"GET /v1/studies/ID{part}", lambda _: self.call("GET", f"/v1/studies/{done}{part}"))
+
+        def await_all() -> None:
+            for study in studies.recent().index:
+                studies.get(study)
+
+        yield from map(view, ("", "/area", "/contingencies", "/differences"))
+        yield from map(self.get, ("/v1/studies", "/v1/advisory"))
+        base_case = b'{"snapshot": 1, "outages": []}'
+        yield Step("POST /v1/studies", lambda _: self.call("POST", "/v1/studies", base_case), before=await_all)
+        yield Step("forecast", lambda _: self.run("forecast", self.center, ahead, file), before=await_all)
+        yield Step("PUT /v1/forecast", lambda _: self.call("PUT", f"/v1/forecast?for={ahead}", file.read_bytes()))
+        yield Step("advisory", lambda _: self.run("advisory", self.center, "off"))
+        yield Step("PUT /v1/advisory", lambda _: self.call("PUT", "/v1/advisory", b'{"every_cycle": false}'))
+
+    def admitting(self, client: tieline.Client) -> Iterator[Step]:
+        yield Step("token", lambda turn: self.run("token", self.center, "--add", f"command-{turn}"))
+        yield Step("PUT /v1/tokens/ID", lambda turn: self.call("PUT", f"/v1/tokens/call-{turn}", token_hex().encode()))
+        yield Step("DELETE /v1/tokens/ID", lambda turn: self.call("DELETE", f"/v1/tokens/call-{turn}"))
+        yield self.get("/v1/tokens")
+        yield Step("Client.add_token", lambda turn: client.add_token(f"python-{turn}"))
+        yield Step("Client.withdraw_token", lambda turn: client.withdraw_token(f"python-{turn}"))
+        yield Step("Client.tokens", lambda _: client.tokens())
+        certificate = (self.center / "keys/replica-0.pem").read_bytes()
+        yield Step("PUT /v1/certificates", lambda _: self.call("PUT", "/v1/certificates", certificate))
 
     def keeping(self) -> Iterator[Step]:
         config, backups = ("--config", self.center / "replica-0.toml"), self.scratch / "backups"
