@@ -176,6 +176,7 @@
 
 ## Hard outages
 
+- [A nose hides in a dip between two limits](hard-outages/a-nose-hides-in-a-dip.md)
 - [A collapse that no center names](hard-outages/collapse-that-no-center-names.md)
 - [A verdict depended on the other outages in the list](hard-outages/collapse-though-a-solution-lies-beyond.md)
 - [Nothing bounded the work of a snapshot's hard outages](hard-outages/collapses-flood-the-links-of-a-small-network.md)

@@ -605,6 +605,20 @@ BUGS = (
         (gtest("solver", "solver", "ASpan.PassesNoLimits*"),),
     ),
     Bug(
+        "link-passes-a-dip",
+        "src/solver/continuation/link.cpp",
+        "std::abs(step[node].q) > largest_miss_pu",
+        "std::abs(step[node].q) > 1",
+        (gtest("solver", "solver", "ALink.PassesNoDip*"),),
+    ),
+    Bug(
+        "span-passes-a-dip",
+        "src/solver/continuation/span.cpp",
+        "widest_excursion_pu = 5e-4",
+        "widest_excursion_pu = 1",
+        (gtest("solver", "solver", "*Regression*dip*"),),
+    ),
+    Bug(
         "chain-takes-any-point",
         "src/solver/continuation/chain.cpp",
         "is_on_curve(stage.to) &&",

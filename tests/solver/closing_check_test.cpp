@@ -130,6 +130,22 @@ TEST(ALink, PassesNoLimitsThatAllowSeveralStates) {
   }
 }
 
+// Bus 2 sinks until the plant at bus 3 reaches QMIN, and then rises again. The way's remainder shows none of that.
+TEST(ALink, PassesNoDipBetweenItsEnds) {
+  SmallGrid grid(3);
+  grid.set_areas({1, 1, 1});
+  grid.unit(1, 10);
+  grid.load(1, 10, 0);
+  grid.load(2, 0, 60);
+  grid.load(3, 0, -120);
+  grid.unit(3, 0).qmin_mvar = -45;
+  grid.line(1, 2);
+  grid.line(2, 3);
+  LoadRamp ramp(grid);
+  EXPECT_TRUE(links(ramp, ramp.state_at(0.4), ramp.state_at(0.6)));
+  EXPECT_FALSE(links(ramp, ramp.start, ramp.state_at(0.75)));
+}
+
 // One plant reaches QMAX, and the curve turns back with no voltage held until another leaves QMIN.
 TEST(ALink, PassesNoTurnBetweenTheLastPlantAndTheNext) {
   const RandomStudy study = narrow_range_study(720'001'973);

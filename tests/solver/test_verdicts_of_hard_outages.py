@@ -167,7 +167,11 @@ def test_the_audit_finds_no_fault(program, options):
 
 
 def audit(program, seed, *options):
-    command = [program.path.with_name("solve_study"), "--random", str(seed), "1", *options]
+    audit_study(program, "--random", str(seed), "1", *options)
+
+
+def audit_study(program, *arguments):
+    command = [program.path.with_name("solve_study"), *arguments]
     result = subprocess.run(command, capture_output=True, text=True, check=False)
     assert "solved by both" in result.stdout, result.stderr
     promised("FAULT" not in result.stdout, result.stdout)
@@ -186,6 +190,16 @@ def test_a_connected_state_is_the_curves_end(program):
 def test_the_last_plants_limit_ends_the_curve_however_little_it_is_passed(program):
     """Its output moves by 6e-5 pu over the whole outage, and reaches QMAX at 0.973."""
     audit(program, 851001933, "--narrow-ranges", "--only", "branch-5")
+
+
+def test_no_link_passes_a_nose_while_a_plant_is_briefly_at_its_limit(program):
+    """Bus 2 holds its voltage at both ends. Between them it dips by 0.015 pu, and the feeder behind it turns."""
+    audit_study(program, NETWORKS / "nose-in-a-dip", "--no-lanes", "--audit", "all")
+
+
+def test_the_fast_path_trusts_no_plant_whose_stiffness_the_outage_nearly_takes(program):
+    """At the base voltages 4% of its dQ/dV is left. On the curve it is negative, so its limit is a turn."""
+    audit(program, 800111890, "--narrow-ranges", "--only", "branch-4")
 
 
 def test_a_curve_is_followed_where_two_plants_reach_their_limits_together(program):

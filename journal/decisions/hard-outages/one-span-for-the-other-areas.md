@@ -22,6 +22,7 @@ which asks more of their own curvature than short links did. Their true equation
 a chain's states were always allowed. Their plants that switch anywhere count in every link. A span that fails is replaced by ordinary links.
 
 What is given up: no other area evaluates its equations between the ends. The error there is inferred from the end's, and the boundary must make no detour.
+The first test of that was [too coarse](../../bugs/hard-outages/a-nose-hides-in-a-dip.md), and its cure adds a few percent to the figures below.
 
 ## The result
 

@@ -7,6 +7,7 @@
 #include "base/malformed.hpp"
 #include "solver/algebra/boundary_system.hpp"
 #include "solver/codec/path_code.hpp"
+#include "solver/continuation/constants.hpp"
 #include "solver/continuation/linearisation.hpp"
 #include "solver/sort_unique.hpp"
 
@@ -193,9 +194,11 @@ class UnitInputs {
 };
 
 /// Adds the plants that some order of the causes would take past a limit, on the way from `end` to the other. The
-/// causes are the tangent, the input of each plant that has `switched`, and all the rest.
-void add_touched(const Interior& end, const PlantValues& here, const PlantValues& there, const PlantValues& predicted,
-                 std::span<const Node> switched, UnitInputs& inputs, std::vector<Node>& plants) {
+/// causes are the tangent, the input of each plant that has `switched`, and all the rest. Gives, by regulator, how far
+/// the first two kinds take it past a limit.
+std::vector<double> add_touched(const Interior& end, const PlantValues& here, const PlantValues& there,
+                                const PlantValues& predicted, std::span<const Node> switched, UnitInputs& inputs,
+                                std::vector<Node>& plants) {
   const State& state = end.state();
   const auto& regulators = end.packed().regulators;
   std::vector<std::array<double, 2>> sums(regulators.size());  // Of the falls, and of the rises.
@@ -212,22 +215,29 @@ void add_touched(const Interior& end, const PlantValues& here, const PlantValues
     const std::vector<double>& outputs = inputs.of(plant).outputs;
     add_cause([&](std::size_t place, Node bus) { return input * outputs[place] * end.measured_vm(bus); });
   }
+  const auto excess_after = [&](std::size_t place, double change) {
+    const auto& [bus, end_coupling, load, plant] = regulators[place];
+    const double extreme = here.output(state, bus) + change;
+    return wish_of(state.modes[bus], extreme - plant.set_point, extreme, plant.q_min, plant.q_max).size;
+  };
+  std::vector<double> excesses(sums.size());
+  for (std::size_t place = 0; place < sums.size(); ++place) {
+    excesses[place] = std::max(excess_after(place, sums[place][0]), excess_after(place, sums[place][1]));
+  }
   add_cause([&](std::size_t place, Node bus) {
     return there.output(state, bus) - here.output(state, bus) - sums[place][0] - sums[place][1];
   });
   // A slight outage may turn its curve well within the tolerances, so here they count against the plant.
   for (std::size_t place = 0; place < sums.size(); ++place) {
-    const auto& [bus, end_coupling, load, plant] = regulators[place];
-    const Mode mode = state.modes[bus];
     for (const double change : sums[place]) {
-      const double extreme = here.output(state, bus) + change;
       const double doubt_pu = std::min(interior_tolerance_pu, std::abs(change));
-      if (mode != Mode::scheduled && std::abs(change) > rounding_pu &&
-          wish_of(mode, extreme - plant.set_point, extreme, plant.q_min, plant.q_max).size > -doubt_pu) {
-        plants.push_back(bus);
+      if (state.modes[regulators[place].bus] != Mode::scheduled && std::abs(change) > rounding_pu &&
+          excess_after(place, change) > -doubt_pu) {
+        plants.push_back(regulators[place].bus);
       }
     }
   }
+  return excesses;
 }
 
 }  // namespace
@@ -243,14 +253,25 @@ SwitchingPlants plants_switching(const Interior& from, const Interior& to, std::
   std::array inputs{UnitInputs(from), UnitInputs(to)};
   std::vector<Node> plants = switched;
   const std::array ends{PlantValues(from), PlantValues(to)};
-  add_touched(from, ends[0], ends[1], {from, step_from, to.ramp() - from.ramp()}, switched, inputs[0], plants);
-  add_touched(to, ends[1], ends[0], {to, step_to, from.ramp() - to.ramp()}, switched, inputs[1], plants);
+  const std::vector<double> ahead =
+      add_touched(from, ends[0], ends[1], {from, step_from, to.ramp() - from.ramp()}, switched, inputs[0], plants);
+  const std::vector<double> behind =
+      add_touched(to, ends[1], ends[0], {to, step_to, from.ramp() - to.ramp()}, switched, inputs[1], plants);
+  double detour_pu = 0;
+  for (std::size_t place = 0; place < ahead.size(); ++place) {
+    const Node bus = from.packed().regulators[place].bus;
+    if (const Mode mode = from.state().modes[bus]; mode == to.state().modes[bus] && mode != Mode::scheduled) {
+      const double impedance_pu = std::max(continuation::least_path_impedance_pu, from.packed().impedance.at(bus));
+      detour_pu =
+          std::max(detour_pu, std::min(ahead[place], behind[place]) * (mode == Mode::holding ? impedance_pu : 1));
+    }
+  }
   std::erase_if(plants, [&](Node bus) {
     const Plant& plant = from.network().buses[bus].plant;
     return plant.q_min >= plant.q_max;
   });
   sort_unique(plants);
-  return {plants, {inputs[0].response_of(plants), inputs[1].response_of(plants)}};
+  return {plants, {inputs[0].response_of(plants), inputs[1].response_of(plants)}, detour_pu};
 }
 
 HeldResponse held_response(const Interior& area, std::span<const Node> plants) {

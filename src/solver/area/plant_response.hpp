@@ -36,6 +36,8 @@ HeldResponse held_response(const Interior& area, std::span<const Node> plants);
 struct SwitchingPlants {
   std::vector<Node> plants;  ///< In order.
   std::array<HeldResponse, 2> responses;
+  /// About the most that a voltage may stray while a plant is past a limit from which it comes back.
+  double detour_pu = 0;
 };
 
 /// Those whose limit states differ between two states, and those that may touch a limit on the way, with their

@@ -83,6 +83,23 @@ class OwnPorts {
     return places;
   }
 
+  /// The form of the plants that switch. Where the outage takes nearly all of a plant's dQ/dV, what is left has the
+  /// sign that the base voltages give it only if it outweighs a part of what was taken.
+  [[nodiscard]] Matrix after_outage(const Matrix& form) const {
+    constexpr double doubtful_part = 0.15;
+    constexpr double largest_doubt_pu = 0.5;
+    Matrix rest = schur_complement(form, fixed_count_);
+    for (int place = 0; const int plant : std::span(plants_).last(count() - fixed_count_)) {
+      const Tables::Regulator& regulator = model_.tables().regulators[plant];
+      const double taken = form[fixed_count_ + place][fixed_count_ + place] - rest[place][place];
+      if (regulator.mode == Mode::holding && taken > 0) {
+        rest[place][place] -= std::min(doubtful_part * taken, largest_doubt_pu / std::pow(regulator.stiffness, 2));
+      }
+      ++place;
+    }
+    return rest;
+  }
+
   /// A column for each response.
   void write_outputs(std::span<const float* const> responses, View<double> outputs) const {
     const int cut_count = static_cast<int>(cuts_.size());
@@ -142,8 +159,7 @@ class JointTest {
     const Matrix steps = columns_ > 0 ? boundary_steps() : Matrix();
     for (const Outage& outage : outages_) {
       if (std::ranges::any_of(outage.others, [](const Told* told) { return told->plants.is_singular(); }) ||
-          !is_p_matrix(schur_complement(form_of(outage, steps), outage.own.fixed_count()),
-                       outage.own.switching_groups())) {
+          !is_p_matrix(outage.own.after_outage(form_of(outage, steps)), outage.own.switching_groups())) {
         ambiguous.push_back(outage.attempt);
       }
     }

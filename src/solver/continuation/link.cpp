@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 #include <numeric>
+#include <ranges>
 
 #include "base/malformed.hpp"
 #include "solver/algebra/boundary_system.hpp"
@@ -121,20 +122,33 @@ std::pair<std::vector<Pair>, std::vector<Pair>> step_and_miss(const ReducedArea&
   return bent.expand(step, miss);
 }
 
+/// Whether that step along the tangent takes a voltage away from the other end, and further than a bend would.
+bool leads_away(const State& end, const State& other, std::span<const Pair> step) {
+  return std::ranges::any_of(std::views::iota(std::size_t{0}, step.size()), [&](std::size_t node) {
+    return std::abs(step[node].q) > largest_miss_pu && step[node].q * (other.vm[node] - end.vm[node]) <= 0;
+  });
+}
+
 /// Gives both ends' responses of the plants that switch. Each step is by node, along the tangent to the other end.
-std::array<peer::PlantResponse, 2> responses_of(const Interior& from, const Interior& to,
-                                                std::span<const Pair> step_from, std::span<const Pair> step_to) {
+/// Nothing if limits may take the voltages on a detour.
+std::optional<std::array<peer::PlantResponse, 2>> responses_of(const Interior& from, const Interior& to,
+                                                               std::span<const Pair> step_from,
+                                                               std::span<const Pair> step_to) {
   // Plants with no impedance between them hand over all at once, and their limit states make no difference.
   if (std::abs(to.ramp() - from.ramp()) < same_state && from.distance_from(to.state()) < same_state) {
-    return {};
+    return std::array<peer::PlantResponse, 2>();
   }
   const SwitchingPlants switching = plants_switching(from, to, step_from, step_to);
+  if (switching.detour_pu > largest_miss_pu / 2 || leads_away(from.state(), to.state(), step_from) ||
+      leads_away(to.state(), from.state(), step_to)) {
+    return std::nullopt;
+  }
   // If these are all that hold a voltage, the level may be all but free between them, and its sign lost in rounding.
   const auto holds_throughout = [&](const PackedNetwork::Regulator& each) {
     return is_held(from.state(), each.bus) && !std::ranges::binary_search(switching.plants, each.bus);
   };
   const Fineness fineness = std::ranges::any_of(from.packed().regulators, holds_throughout) ? Fineness{} : Fineness{18};
-  return {told(switching.responses[0], fineness), told(switching.responses[1], fineness)};
+  return std::array{told(switching.responses[0], fineness), told(switching.responses[1], fineness)};
 }
 
 /// The driver's view of one end.
@@ -184,19 +198,24 @@ class Link {
     return has_moved;
   }
 
-  /// Nothing if it misses by over that part of the allowed.
+  /// Nothing if it misses by over that part of the allowed, or makes a detour.
   [[nodiscard]] std::optional<OwnLink> own_part(double part = 1) const {
     const std::array misses_pu{ends_[0].own_miss(), ends_[1].own_miss()};
     if (!std::ranges::all_of(misses_pu, [&](double miss) { return miss <= part * allowed_; })) {
       return std::nullopt;
     }
     const auto& [from, to] = std::tie(ends_[0].point, ends_[1].point);
+    auto plants =
+        responses_of(from.at.area.value(), to.at.area.value(), from.node_step(share(), 1), to.node_step(-share(), 1));
+    if (!plants) {
+      return std::nullopt;
+    }
     return OwnLink{
         share(),
         allowed_,
         std::ranges::max(misses_pu),
         misses(),
-        responses_of(from.at.area.value(), to.at.area.value(), from.node_step(share(), 1), to.node_step(-share(), 1)),
+        std::move(*plants),
         {equivalents_at(from.at).solver_with(ends_[0].bent), equivalents_at(to.at).solver_with(ends_[1].bent)}};
   }
 
@@ -335,8 +354,10 @@ peer::LinkAnswer answer_link(const Interior& from, const Interior& to, const pee
   }
   if (is_first) {
     auto responses = responses_of(from, to, steps[0], steps[1]);
-    for (const int end : {0, 1}) {
-      *answer.mutable_ends(end)->mutable_plants() = std::move(responses[end]);
+    for (int end = 0; end < 2; ++end) {
+      peer::PlantResponse& told = *answer.mutable_ends(end)->mutable_plants();
+      // A bend is judged again without the steps, so it cannot stand for a detour.
+      responses ? told.Swap(&(*responses)[end]) : told.set_is_singular(true);
     }
   }
   return answer;

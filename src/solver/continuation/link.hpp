@@ -7,6 +7,8 @@
 //    a Newton step toward that end misses it by J^-1 r. That is at most half their distance, and 0.01 pu.
 // 3. The limits of the plants that switch, or that may touch a limit on the way, allow one state only: see
 //    area/plant_response.hpp. The first condition then holds in the other end's limit states too.
+// 4. Those limits take no voltage on a detour, in which a nose could lie: the tangent does not lead away from the other
+//    end, and no plant goes well past a limit and comes back.
 
 #include "solver/continuation/coordinator.hpp"
 
@@ -37,7 +39,7 @@ struct OwnLink {
                                             std::array<int, 2> told_ends = {0, 1}) const;
 };
 
-/// As if the other areas were linear. Nothing if it fails condition 3, or misses by over that part of the allowed.
+/// As if the other areas were linear. Nothing if it fails condition 3 or 4, or misses by over that part of the allowed.
 std::optional<OwnLink> link_in_own_area(const Parties& parties, const Linearisation& from, const Linearisation& to,
                                         double part);
 

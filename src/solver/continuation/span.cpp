@@ -14,6 +14,8 @@ namespace {
 /// A waypoint's boundary lies at most this many times as far from the start as the other areas have looked.
 constexpr double widest_detour = 1.1;
 constexpr double negligible_detour = 1e-6;
+/// Nor does any one X-node leave the range of its two ends by more than this, which a weak feeder may magnify.
+constexpr double widest_excursion_pu = 5e-4;
 /// A link is halved above this part of its allowed miss, which leaves room for the other areas' part.
 constexpr double largest_own_bend = 0.96;
 constexpr int most_halvings = 3;
@@ -30,6 +32,24 @@ std::vector<double> boundary_on_curve(const Linearisation& point) {
 
 std::vector<double> coordinates_on_curve(const Linearisation& point) {
   return sum_of(point.at.coordinates(), 1, point.corrector.coordinates);
+}
+
+/// Every X-node's magnitude, and the weighted angles of the driver's own against their mean.
+std::vector<double> x_node_coordinates(const Linearisation& point) {
+  const std::vector<double> boundary = boundary_on_curve(point);
+  const std::span own = point.at.condition->own_x_nodes();
+  double mean = 0;
+  for (const int x_node : own) {
+    mean += boundary[2 * x_node] / static_cast<double>(own.size());
+  }
+  std::vector<double> coordinates;
+  for (std::size_t row = 1; row + 2 < boundary.size(); row += 2) {
+    coordinates.push_back(boundary[row]);
+  }
+  for (const int x_node : own) {
+    coordinates.push_back(continuation::angle_weight * (boundary[2 * x_node] - mean));
+  }
+  return coordinates;
 }
 
 bool has_plants(const peer::LinkAnswer& answer) {
@@ -76,6 +96,13 @@ bool Span::is_legal(const Linearisation& point) const {
 
 // The other areas see only the ends and their tangents, so the boundary must make no detour.
 bool Span::lies_between_ends(const Linearisation& point) const {
+  const std::array at{x_node_coordinates(*from_.point), x_node_coordinates(point), x_node_coordinates(*expected_)};
+  for (std::size_t row = 0; row < at[1].size(); ++row) {
+    const auto [least, most] = std::minmax(at[0][row], at[2][row]);
+    if (!(at[1][row] > least - widest_excursion_pu && at[1][row] < most + widest_excursion_pu)) {
+      return false;
+    }
+  }
   const std::vector<double>& start = from_->at.boundary;
   const std::vector<double> ahead = sum_of(start, 1, from_->boundary_step(share()));
   const auto is_within = [&](const auto& distance) {
