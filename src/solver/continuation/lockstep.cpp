@@ -104,6 +104,7 @@ class Lockstep {
     const bool is_near = legal.point && legal.point->sign == sign_ &&
                          distance_between(here()->at, legal.point->at) < continuation::nose_width;
     passed_.back() = is_near ? legal.point : here();
+    settlings_ = is_near ? settlings_ : continuation::most_settlings;  // It would fail again.
     co_return is_near;
   }
 
