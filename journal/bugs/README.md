@@ -139,6 +139,7 @@
 ## Fast path
 
 - [A coupler on a feeder of kilowatts](fast-path/a-coupler-on-a-feeder.md): A state that was stored whole kept the error of a coupler's rounding
+- [An outage was called connected past a dip that only its middle has](fast-path/connected-past-a-dip-in-the-lanes.md)
 - [A feeder with a coupler of no impedance on one of its own buses is inexact](fast-path/coupler-on-the-feeder-still-inexact.md)
 - [A coupler of no impedance widened the tolerance of a feeder](fast-path/coupler-widens-a-feeders-tolerance.md)
 - [A stray switch turned the narrow tolerances off](fast-path/debug-switch-turns-the-tolerances-off.md)

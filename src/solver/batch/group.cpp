@@ -9,6 +9,7 @@
 #include "base/spare_threads.hpp"
 #include "solver/batch/altered_groups.hpp"
 #include "solver/batch/border.hpp"
+#include "solver/batch/detour.hpp"
 #include "solver/batch/kept_voltages.hpp"
 #include "solver/batch/overlay.hpp"
 
@@ -329,6 +330,8 @@ class Group {
       each.last_turn_rad = border_.turn_rad(lane);
     }
     const Excesses excesses = kernels_.find_excesses(tables_, voltages_, equations_);
+    const auto voltage = [this](Node node, int lane) { return voltage_at(node, lane); };
+    fail_where_the_curve_dips(area_, model_, cases_, voltages_, voltage);
     for (const Excess& excess : excesses.found) {
       if (excess.lane < count() && cases_[excess.lane]->residual_pu && excess.is_past()) {
         cases_[excess.lane]->note(area_, excess);
@@ -340,7 +343,7 @@ class Group {
       }
     }
     if (equations_.state_weights != nullptr) {
-      set_anchors(area_, cases_, voltages_, excesses, [this](Node node, int lane) { return voltage_at(node, lane); });
+      set_anchors(area_, cases_, voltages_, excesses, voltage);
     }
     const bool worth_keeping = is_owner() && std::ranges::any_of(cases_, &LaneCase::is_far_reaching);
     const std::shared_ptr<const KeptVoltages> kept = worth_keeping ? keep_voltages(tables_, voltages_) : nullptr;
@@ -377,7 +380,6 @@ class Group {
   PerLane<double> best_{};
   PerLane<int> best_at_{};
   PerLane<int> passes_{};
-  PerLane<int> near_drafts_{};
   bool forward_is_due_ = false;
   int iteration_ = 0;
 };

@@ -1,0 +1,19 @@
+#pragma once
+
+// The lanes see only where an outage ends. But its curve bends wherever a plant switches, so a voltage can dip on the
+// way and come back, and a nose may lie in that dip. So the switches are traced in the linear model, from the base
+// solution to the state found, and the corners that lie furthest below the straight line are judged too.
+
+#include <functional>
+#include <span>
+
+#include "solver/batch/lane_case.hpp"
+
+namespace tieline::solver {
+
+/// Fails the solved cases of a group whose corners take a bus toward its nose, or take a tie so far out of its way that
+/// other areas may feel a dip. The general path decides those. `voltage` gives where a node has ended.
+void fail_where_the_curve_dips(const LaneArea& area, const LinearModel& model, std::span<LaneCase* const> cases,
+                               const Voltages& voltages, const std::function<Complex(Node, int lane)>& voltage);
+
+}  // namespace tieline::solver
