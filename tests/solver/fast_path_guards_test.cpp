@@ -112,14 +112,15 @@ SmallGrid with_a_dip(double qmax_mvar, double qmin_mvar, bool has_plant) {
 
 TEST(FastPath, HandsOnAnOutageWhoseVoltagesDipAndComeBack) {
   const std::vector<grid::Outage> both{{.id = "both", .generators = {3, 4}}};
-  for (const std::vector<int>& areas : {std::vector(7, 1), {1, 1, 1, 1, 1, 1, 2}, {1, 1, 1, 1, 1, 2, 2}}) {
+  for (const std::vector<int>& areas :
+       {std::vector(7, 1), {1, 1, 1, 1, 1, 1, 2}, {1, 1, 1, 1, 1, 2, 2}, {1, 2, 1, 1, 1, 2, 2}}) {
     const auto is_handed_on = [&](SmallGrid grid) {
       grid.set_areas(areas);
       return Federation(grid, both).solve()->hard_outages.contains("both");
     };
     EXPECT_TRUE(is_handed_on(with_a_dip(32, -85, true)));
     EXPECT_TRUE(is_handed_on(with_a_dip(0, -40, false)));
-    EXPECT_FALSE(is_handed_on(with_a_dip(300, -190, true)));
+    EXPECT_FALSE(is_handed_on(with_a_dip(300, -197, true)));
   }
 }
 

@@ -9,15 +9,20 @@ The dip needs no plant that returns to its mode. A plain load beside the lost un
 memory changes them. The four corners that lie furthest below the straight line each get one backward solve. The outage goes to the general path if a corner, beyond both ends of the curve,
 
 - takes a bus half of the way to its lowest voltage,
-- takes an X-node 0.004 pu down, or
-- draws 0.05 pu more reactive power over a tie, which a neighbour's plant may not have.
+- takes some mean of the X-nodes 0.004 pu down, or
+- draws 0.05 pu more reactive power over some of the ties, which a neighbour's plant may not have.
 
-| One cold snapshot | Corners solved | Hard outages before | After |
-|---|--:|--:|--:|
-| A fifth of `faults-65k` | 160 | 34 | 34 |
-| `strained-62k` | 50 | 62 | 62 |
-| `west-10k` | 206 | 11 | 12 |
+I first judged each tie alone. That failed in 9 of the example's 122 cuts into up to three areas: there the first plant is a neighbour's, and only the sum of two ties turns back.
 
-It costs about 3% of the fast path on the first.
+| Hard outages in one cold snapshot | Corners solved | Before | Each tie alone | Any part of the ties |
+|---|--:|--:|--:|--:|
+| A fifth of `faults-65k` | 160 | 34 | 34 | 36 |
+| `strained-62k` | 50 | 62 | 62 | 64 |
+| `west-10k` | 206 | 11 | 12 | 23 |
+| `stitched-62k` | | 3 | | 6 |
+
+The last column also has the doubt about a plant whose stiffness an outage nearly takes, which came at the same time.
+
+It costs about 3% of the fast path on `faults-65k`.
 
 An area knows nothing of its neighbours' noses, so the last two limits are fixed. A smaller dip can still hide a nose in another area, at a bus with a magnification over 5 or so.

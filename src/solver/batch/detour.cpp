@@ -20,39 +20,56 @@ constexpr double linear_share_of_sag = 0.5;
 /// One lane of `offsets` leads from the straight line to the corner.
 class CornerState {
  public:
-  CornerState(const LaneArea& area, const LinearLanes& offsets, int lane, double share,
+  CornerState(const LaneArea& area, const LaneCase& outage, const LinearLanes& offsets, int lane, double share,
               std::function<double(Node)> end_vm)
-      : area_(area), base_(*area.base), offsets_(offsets), lane_(lane), share_(share), end_vm_(std::move(end_vm)) {}
+      : area_(area),
+        base_(*area.base),
+        outage_(outage),
+        offsets_(offsets),
+        lane_(lane),
+        share_(share),
+        end_vm_(std::move(end_vm)) {}
 
-  [[nodiscard]] bool dips() const {
+  [[nodiscard]] bool takes_a_bus_toward_its_nose() const {
     const Tables& tables = area_.tables;
-    return std::ranges::any_of(std::views::iota(0, tables.node_count), [&](int position) {
+    return std::ranges::any_of(std::views::iota(0, tables.bus_count), [&](int position) {
       const double offset = offsets_.steps(position, 1, lane_);
-      const Node node = tables.solves.node_at[position];
-      if (offset > -batch::felt_pu || base_.network.energised[node] == 0) {
+      const Node bus = tables.solves.node_at[position];
+      if (offset > -batch::felt_pu || base_.network.energised[bus] == 0 || outage_.is_dark(position)) {
         return false;
       }
-      const double end = end_vm_(node) - base_.state.vm[node];
+      const double end = end_vm_(bus) - base_.state.vm[bus];
       const double corner = share_ * end + offset;
-      const double dip = std::min(end, 0.0) - corner;
-      return node >= tables.bus_count
-                 ? dip > most_dip_at_x_node_pu
-                 : dip > batch::felt_pu &&
-                       corner < linear_share_of_sag * (tables.lowest_vm[node] - base_.state.vm[node]);
+      return std::min(end, 0.0) - corner > batch::felt_pu &&
+             corner < linear_share_of_sag * (tables.lowest_vm[bus] - base_.state.vm[bus]);
     });
   }
 
-  /// Some tie must bring in more reactive power there than at either end of the curve.
-  [[nodiscard]] bool draws_on_others(const LaneCase& outage) const {
-    return std::ranges::any_of(std::views::iota(0, static_cast<int>(area_.live_ties.size())), [&](int place) {
-      const int index = base_.network.branch_count + area_.live_ties[place];
-      const Line& half = base_.network.lines[index];
-      const EndFlow flow =
-          end_flow(half.y_tt, half.y_tf, area_.tables.terminal(half.to), area_.tables.terminal(half.from));
-      const double end = outage.flow_changes_pu[2 * place + 1];
-      const double corner = share_ * end + reactive(flow.by_near, half.to) + reactive(flow.by_far, half.from);
-      return corner - std::max(end, 0.0) > most_detour_of_flow_pu && std::ranges::count(outage.cut_lines, index) == 0;
-    });
+  /// A neighbour's bus follows some mean of the X-nodes, and its plant supplies some part of each tie's flow. So either
+  /// can turn back though no single tie does. It is then past every point of its straight line, and three are tried.
+  [[nodiscard]] bool may_dip_elsewhere() const {
+    bool dips = true;
+    bool draws = true;
+    for (const double along : {0.0, share_, 1.0}) {
+      double dip_pu = 0;
+      double drawn_pu = 0;
+      for (int place = 0; place < std::ssize(area_.live_ties); ++place) {
+        const int index = base_.network.branch_count + area_.live_ties[place];
+        const Line& half = base_.network.lines[index];
+        if (std::ranges::count(outage_.cut_lines, index) > 0 || outage_.is_dark(half.to)) {
+          continue;
+        }
+        const EndFlow flow =
+            end_flow(half.y_tt, half.y_tf, area_.tables.terminal(half.to), area_.tables.terminal(half.from));
+        dip_pu = std::max(dip_pu, (along - share_) * (end_vm_(half.to) - base_.state.vm[half.to]) -
+                                      offsets_.steps(half.to, 1, lane_));
+        drawn_pu += std::max(0.0, (share_ - along) * outage_.flow_changes_pu[2 * place + 1] +
+                                      reactive(flow.by_near, half.to) + reactive(flow.by_far, half.from));
+      }
+      dips = dips && dip_pu > most_dip_at_x_node_pu;
+      draws = draws && drawn_pu > most_detour_of_flow_pu;
+    }
+    return dips || draws;
   }
 
  private:
@@ -64,6 +81,7 @@ class CornerState {
 
   const LaneArea& area_;
   const BaseSolution& base_;
+  const LaneCase& outage_;
   const LinearLanes& offsets_;
   int lane_;
   double share_;
@@ -99,10 +117,9 @@ void fail_where_the_curve_dips(const LaneArea& area, const LinearModel& model, s
     for (int place = 0; place < std::ssize(some); ++place) {
       const int lane = some[place].first;
       LaneCase& each = *cases[lane];
-      const CornerState state(area, offsets, place, some[place].second.share, [&](Node node) {
-        return each.is_dark(area.position_of(node)) ? std::nan("") : std::sqrt(std::norm(voltage(node, lane)));
-      });
-      if (state.dips() || state.draws_on_others(each)) {
+      const CornerState state(area, each, offsets, place, some[place].second.share,
+                              [&](Node node) { return std::sqrt(std::norm(voltage(node, lane))); });
+      if (state.takes_a_bus_toward_its_nose() || state.may_dip_elsewhere()) {
         each.residual_pu.reset();
       }
     }
