@@ -166,6 +166,7 @@ Audit survey_small(const std::string& label, RandomStudy study, const Options& o
   grid::Grid whole = study.grid;
   enlarge(whole, 0, options.idle_buses);
   study.conditions.threads = 1;
+  study.conditions.lanes = study.conditions.lanes && options.conditions.lanes;
   study.conditions.groups = options.conditions.groups;
   if (options.other_cuts > 0) {
     return {.faults = differences_among_cuts({whole, study.outages, study.conditions}, options.other_cuts)};

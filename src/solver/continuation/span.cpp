@@ -99,7 +99,7 @@ bool Span::lies_between_ends(const Linearisation& point) const {
   const std::array at{x_node_coordinates(*from_.point), x_node_coordinates(point), x_node_coordinates(*expected_)};
   for (std::size_t row = 0; row < at[1].size(); ++row) {
     const auto [least, most] = std::minmax(at[0][row], at[2][row]);
-    if (!(at[1][row] > least - widest_excursion_pu && at[1][row] < most + widest_excursion_pu)) {
+    if (!(std::abs(at[1][row] - std::clamp(at[1][row], least, most)) < widest_excursion_pu)) {
       return false;
     }
   }
