@@ -45,11 +45,14 @@
 ## Fast path
 
 - [A proof in place of a sweep](fast-path/a-proof-in-place-of-a-sweep.md): How crude may a bound be, and what costs more than the sweeps?
-- [Drafts in single precision](fast-path/drafts-in-single-precision.md): How near are the lanes to their roofline, and why did cheaper evaluations gain only a tenth?
+- [Drafts in single precision](fast-path/drafts-in-single-precision.md): How near are the lanes to their roofline, and why did cheaper evaluations gain only a tenth? *Superseded.*
+- [Estimates in single precision](fast-path/estimates-in-single-precision.md): What does the fast path spend where ties are many, and how much of that needs double precision?
 - [Fewer sweeps for each outage](fast-path/fewer-exchanges-per-outage.md): What spares the other areas their sweeps?
 - [Impedance by bus](fast-path/impedance-by-bus.md): Why did one weak feeder slow its whole area?
+- [Later questions from an anchor](fast-path/later-questions-from-an-anchor.md): How does an area answer nearly the same question again, without a sweep?
 - [The lanes as long loops](fast-path/long-loops-for-the-lanes.md): Why did a schedule of long loops then beat that walk?
 - [Members that go dark](fast-path/members-that-go-dark.md): Why did mild outages of small members take the general path?
+- [One sweep in single precision](fast-path/one-sweep-in-single-precision.md): May single precision end a case, and what then limits the lanes?
 - [Outages and reactive limits as corrections to one factorisation](fast-path/outages-as-corrections.md): How do 3,000 outages share one factorisation?
 - [Owner first, or every area in lockstep](fast-path/owner-first-or-lockstep.md): Why does the owner solve its area before anyone is asked?
 - [Proposals for slow outages](fast-path/proposals-for-slow-outages.md): Why did hundreds of solvable outages leave the lanes, with a gap that never shrank?

@@ -134,7 +134,9 @@ TEST(Flows, AreRoundedByHalfAQuantumOverTheirWeightAtMost) {
     const std::string bytes = writer.finish();
     BitReader reader(bytes);
     std::vector<double> read(flows_pu.size());
-    grid.get_flows(reader, read, is_loose);
+    std::vector<std::int64_t> counts(read.size());
+    reader.get_run(counts);
+    grid.to_flows(counts, read, is_loose);
     for (std::size_t index = 0; index < read.size(); ++index) {
       EXPECT_NEAR(read[index], flows_pu[index],
                   (is_loose ? fine_flow_quantum_pu : flow_quantum_pu) / 2 / weights[index]);

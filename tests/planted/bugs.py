@@ -495,7 +495,7 @@ BUGS = (
     Bug(
         "fast-path-tests-areas-alone",
         "src/solver/batch/one_state.cpp",
-        "if (own > 0)",
+        "if (own > 0 && others > 0)",
         "for (int row = own; row < own + others; ++row) { std::fill_n(form[row], own, 0); } if (own < 0)",
         (gtest("solver", "solver", "FastPath.*OfAllAreasTogether"),),
     ),
@@ -512,6 +512,34 @@ BUGS = (
         "!tables_.has_few_plants()",
         "true",
         (gtest("solver", "solver", "FastPath.*WhateverIdleBuses*"),),
+    ),
+    Bug(
+        "sweep-rounds-large-flows",
+        "src/solver/batch/sweep_tables.cpp",
+        "degree / (most_flows_pu * most_flows_pu)",
+        "0 * most_flows_pu",
+        (gtest("solver", "solver", "Sweeps.RoundNo*"),),
+    ),
+    Bug(
+        "sweep-misses-an-overload",
+        "src/solver/batch/sweep_tables.cpp",
+        "across_rounding = 1 - 1e-3",
+        "across_rounding = 4",
+        (gtest("solver", "solver", "Sweeps.MissNo*"),),
+    ),
+    Bug(
+        "later-bound-forgets-its-anchor",
+        "src/solver/batch/later_bound.cpp",
+        "2 * std::sqrt(of_state * of_step)",
+        "0 * of_state",
+        (gtest("solver", "solver", "*LaterBounds*"),),
+    ),
+    Bug(
+        "later-bound-passes-a-reactive-limit",
+        "src/solver/batch/later_bound.cpp",
+        "(error + rounding) * strictness",
+        "0 * (error + rounding) * strictness",
+        (gtest("solver", "solver", "*LaterBounds*"),),
     ),
     Bug(
         "fast-path-keeps-overvoltage",

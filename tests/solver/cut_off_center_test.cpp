@@ -33,6 +33,16 @@ TEST(ACenterThatIsCutOff, GoesDarkOnTheFastPath) {
   }
 }
 
+TEST(AMemberThatLosesItsOnlyPlant, StaysOnTheFastPathIfItsVoltagesHardlyMove) {
+  for (const double load_mvar : {5.0, 40.0}) {
+    SmallGrid grid = with_radial_member(true, 30);
+    grid.load(5, 30, load_mvar);
+    const auto solved = solve(grid, {unit_outage(3)});
+    EXPECT_TRUE(solved->outage("unit-3").connected());
+    EXPECT_EQ(solved->hard_outages.contains("unit-3"), load_mvar > 10);
+  }
+}
+
 TEST(ACenterThatIsCutOff, SurvivesIfItHasMoreLoadThanTheRest) {
   for (const bool member_owns_tie : {false, true}) {
     const auto solved = solve(with_radial_member(member_owns_tie, 110), {branch_outage(4), branch_outage(5)});

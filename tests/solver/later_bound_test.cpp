@@ -6,6 +6,7 @@
 
 #include "solver/batch/group.hpp"
 #include "solver/controls/reactive_limits.hpp"
+#include "solver/small_grids.hpp"
 #include "solver/tight_limits.hpp"
 
 namespace tieline::solver::testing {
@@ -25,8 +26,8 @@ LaneCase proved_from(const LaneArea& area, const LaneCase& first, std::vector<do
   return later;
 }
 
-/// In double precision, with the plants in the case's modes whatever their limits say.
-State solved_exactly(const LaneArea& area, const LaneCase& asked) {
+/// In double precision, with the plants in the case's modes whatever their limits say. `near` has voltages.
+Interior solved_exactly(const LaneArea& area, const LaneCase& asked, const LaneCase& near) {
   const BaseSolution& base = *area.base;
   const auto problem = area.settled->pose({}, nullptr);
   problem->tolerance_pu = 1e-9;
@@ -36,8 +37,9 @@ State solved_exactly(const LaneArea& area, const LaneCase& asked) {
     start.va[base.network.bus_count() + area.live_ties[place]] += asked.boundary[2 * place];
     start.vm[base.network.bus_count() + area.live_ties[place]] += asked.boundary[2 * place + 1];
   }
+  near.write_state(area, start);
   for (Node bus = 0; bus < base.network.bus_count(); ++bus) {
-    start.va[bus] += asked.boundary.front();
+    start.va[bus] += asked.boundary.front() - near.boundary.front();
   }
   for (const Correction::Switch& change : asked.correction.switches()) {
     start.modes[area.tables.regulators[change.plant].bus] = change.mode;
@@ -45,7 +47,7 @@ State solved_exactly(const LaneArea& area, const LaneCase& asked) {
   Interior interior(problem);
   interior.evaluate();
   EXPECT_TRUE(interior.converge());
-  return interior.state();
+  return interior;
 }
 
 struct Tally {
@@ -69,20 +71,28 @@ void expect_same_violations(const BaseSolution& base, const State& exact, const 
   tally.violations += later.violations.violations_size();
 }
 
-void expect_solved(const LaneArea& area, const LaneCase& later, double tie_weight, Tally& tally) {
+void expect_solved(const LaneArea& area, const LaneCase& later, const LaneCase& near, double tie_weight, Tally& tally) {
   const BaseSolution& base = *area.base;
-  const State exact = solved_exactly(area, later);
-  for (int row = 0; const double flow : flow_changes_of(base.network, exact, base)) {
-    const double error = std::abs(flow - later.flow_changes_pu[row++]) * tie_weight / batch::pending_flow_pu;
-    EXPECT_LT(error, 1);
-    tally.worst_flow = std::max(tally.worst_flow, error);
-  }
-  const std::vector<Complex> powers = node_powers(base.network, phasors(exact));
+  const Interior interior = solved_exactly(area, later, near);
+  const State& exact = interior.state();
+  const auto errors_of = [&](const LaneCase& asked, const State& state) {
+    std::vector<double> errors = flow_changes_of(base.network, state, base);
+    std::ranges::transform(errors, asked.flow_changes_pu, errors.begin(), [tie_weight](double flow, double answered) {
+      return std::abs(flow - answered) * tie_weight / batch::pending_flow_pu;
+    });
+    return std::ranges::max(errors);
+  };
+  // An evaluation finds its pending flow by the base factors, which know nothing of a switched group.
+  const bool inherits = !near.correction.empty() && !base.network.groups.empty();
+  const double inherited = inherits ? errors_of(near, solved_exactly(area, near, near).state()) : 0;
+  EXPECT_LT(inherited, 4);
+  EXPECT_LT(errors_of(later, exact), 1 + inherited);
+  tally.worst_flow = std::max(tally.worst_flow, errors_of(later, exact));
   for (const Tables::Regulator& regulator : area.tables.regulators) {
     const Bus& bus = base.network.buses[regulator.bus];
     const double above =
-        (exact.vm[regulator.bus] - regulator.set_point) * interior_tolerance_pu / set_point_tolerance_pu;
-    const double reactive = (powers[regulator.bus] + bus.load).imag();
+        (interior.measured_vm(regulator.bus) - regulator.set_point) * interior_tolerance_pu / set_point_tolerance_pu;
+    const double reactive = interior.reactive(regulator.bus);
     EXPECT_LT(wish_of(exact.modes[regulator.bus], above, reactive, bus.plant.q_min, bus.plant.q_max).size,
               2 * interior_tolerance_pu);
   }
@@ -94,37 +104,74 @@ void expect_solved(const LaneArea& area, const LaneCase& later, double tie_weigh
   tally.switched += later.correction.empty() ? 0 : 1;
 }
 
-class LaterBounds : public ::testing::TestWithParam<Limit> {};
+void expect_edge_solved(const LaneArea& area, const BoundaryGrid& grid, const std::vector<double>& boundary,
+                        const std::vector<double>& direction, Tally& tally) {
+  LaneCase first = asked_at(area, boundary);
+  LaneCase near = asked_at(area, boundary);
+  near.keeps_voltages = true;
+  solve_in_lanes(area, area.held, grid, std::array{&first, &near});
+  if (!first.anchor) {
+    return;
+  }
+  const auto prove = [&](const auto& step) { return proved_from(area, first, step, grid.largest_weight()); };
+  const LaneCase later = prove(edge_along(direction, [&](const auto& step) { return prove(step).anchor != nullptr; }));
+  if (later.residual_pu) {
+    expect_solved(area, later, near, grid.largest_weight(), tally);
+  }
+}
+
+TEST(LaterBound, AllowsForAMemberOfAGroupThatHasReachedItsOwnLimit) {
+  SmallGrid grid(4);
+  grid.set_areas({1, 2, 2, 2});
+  grid.unit(1, 50);
+  grid.load(2, 90, 0);
+  grid.line(1, 2);
+  grid.line(1, 3);
+  for (const int bus : {3, 4}) {
+    grid.line(bus, 2);
+    grid::Generator& unit = grid.unit(bus, 20);
+    unit.control.regulated_bus = 1;
+    unit.control.key = 50;
+    unit.qmax_mvar = bus == 3 ? 3 : 100;
+  }
+  const auto run = Federation(named(grid).grid, {}).solve_base();
+  const LaneArea& area =
+      *dynamic_cast<const SettledArea&>(*run->centers().at(CenterId{2}).bases[0]).find(0)->base->lanes();
+  Tally tally;
+  constexpr int sags = 20;
+  for (int sag = 1; sag <= sags; ++sag) {
+    const double change_pu = -2e-4 * sag;
+    expect_edge_solved(area, BoundaryGrid(std::string(2, 40)), {0, change_pu, 0, change_pu, 0}, {0, -1e-3, 0, 0, 0},
+                       tally);
+  }
+  EXPECT_EQ(tally.edges, sags);
+}
+
+class LaterBounds : public ::testing::TestWithParam<std::tuple<Limit, bool>> {};
 
 TEST_P(LaterBounds, WhatIsProvedFromAnAnchorHoldsInTheExactSolution) {
+  const auto [limit, has_controls] = GetParam();
   Tally tally;
-  for_each_tight_area(GetParam(), false, [&](const LaneArea& area, std::mt19937& random) {
+  for_each_tight_area(limit, has_controls, [&](const LaneArea& area, std::mt19937& random) {
     for (int draw = 0; draw < 48; ++draw) {
       const std::string flow_bits(area.live_ties.size(), static_cast<char>(draw % 4 == 0 ? 4 : 0));
       const BoundaryGrid grid(std::string(flow_bits.size(), 40), flow_bits);
-      LaneCase first = asked_at(area, random_direction(area, random));
-      std::ranges::for_each(first.boundary, [&](double& value) { value *= std::pow(0.2, 1 + draw % 3); });
-      solve_in_lanes(area, area.held, grid, std::array{&first});
-      if (!first.anchor) {
-        continue;
-      }
-      const auto prove = [&](const auto& step) { return proved_from(area, first, step, grid.largest_weight()); };
-      const LaneCase later = prove(
-          edge_along(random_direction(area, random), [&](const auto& step) { return prove(step).anchor != nullptr; }));
-      if (later.residual_pu) {
-        expect_solved(area, later, grid.largest_weight(), tally);
-      }
+      std::vector<double> boundary = random_direction(area, random);
+      std::ranges::for_each(boundary, [&](double& value) { value *= std::pow(0.2, 1 + draw % 3); });
+      expect_edge_solved(area, grid, boundary, random_direction(area, random), tally);
     }
   });
   EXPECT_GT(tally.edges, 1000);
-  EXPECT_GT(tally.switched, GetParam() == Limit::reactive ? 50 : 10);
+  EXPECT_GT(tally.switched, limit == Limit::reactive ? 50 : 10);
   EXPECT_GT(tally.violations, 10);
   EXPECT_GT(tally.worst_flow, 0.3) << "the bound is not far too cautious";
 }
 
 INSTANTIATE_TEST_SUITE_P(Close, LaterBounds,
-                         ::testing::Values(Limit::none, Limit::flow, Limit::low_voltage, Limit::high_voltage,
-                                           Limit::reactive, Limit::headroom, Limit::feeder));
+                         ::testing::Combine(::testing::Values(Limit::none, Limit::flow, Limit::low_voltage,
+                                                              Limit::high_voltage, Limit::reactive, Limit::headroom,
+                                                              Limit::feeder),
+                                            ::testing::Bool()));
 
 }  // namespace
 }  // namespace tieline::solver::testing

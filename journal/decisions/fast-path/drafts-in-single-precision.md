@@ -2,6 +2,8 @@
 
 > How near are the lanes to their roofline, and why did cheaper evaluations gain only a tenth?
 
+**Superseded** by [One sweep in single precision](one-sweep-in-single-precision.md).
+
 ## The problem
 
 The lanes are most of a snapshot's CPU time, and the aim was to halve their sweeps. That was missed by far.
@@ -34,7 +36,7 @@ factor of two of its floor, and none is a third of the whole. Halving the lanes 
 
 ## What was kept
 
-A *draft* holds each voltage as a share of its base value, and sums only the changes of the flows; `draft-inl.hpp` has the
+A *draft* holds each voltage as a share of its base value, and sums only the changes of the flows; `sweep_tables.hpp` has the
 formula. It sees the rounding of its own voltages as a residual, which the earlier
 [second-order pass](long-loops-for-the-lanes.md) did not, so the exact evaluation after it still passes. A group drafts
 until all its lanes are near, and only an exact evaluation ends a case. Exact voltages are a draft and a rest, two floats.

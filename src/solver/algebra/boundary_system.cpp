@@ -9,7 +9,6 @@
 #include "base/spare_threads.hpp"
 #include "solver/algebra/column_runs.hpp"
 #include "solver/algebra/elimination_tree.hpp"
-#include "solver/algebra/wide_loops.hpp"
 
 namespace tieline::solver {
 namespace {
@@ -56,24 +55,6 @@ std::vector<int> places_of(std::span<const int> x_nodes, int x_count) {
     places[x_nodes[place]] = place;
   }
   return places;
-}
-
-/// The columns in which any of those rows has an entry.
-ColumnRuns nonzero_columns(const Matrix& matrix, std::span<const int> rows) {
-  std::vector<double> sizes(matrix.columns());
-  run_wide([&] {
-    for (const int row : rows) {
-      std::transform(sizes.begin(), sizes.end(), matrix[row], sizes.begin(),
-                     [](double size, double entry) { return size + std::abs(entry); });
-    }
-  });
-  ColumnRuns columns;
-  for (int column = 0; column < matrix.columns(); ++column) {
-    if (sizes[column] != 0) {
-      columns.add(column, 1);
-    }
-  }
-  return columns;
 }
 
 int first_x_node(std::span<const BoundaryPart* const> parts) {
@@ -212,20 +193,13 @@ void Reduction::reduce(Matrix& sides) const {
     if (passing.count() == 0) {
       continue;
     }
-    const auto zip = [&](std::span<const int> rows, Matrix& part, auto visit) {
-      run_wide([&] {
-        for (int row = 0; row < part.rows(); ++row) {
-          passing.zip(sides[rows[row]], part[row], visit);
-        }
-      });
-    };
     Matrix inner(static_cast<int>(front.inner_rows.size()), passing.count());
-    zip(front.inner_rows, inner, [](double side, double& copy) { copy = side; });
+    passing.zip(sides, front.inner_rows, inner.view(), [](double side, double& copy) { copy = side; });
     front.inner.solve(inner.view());
     Matrix outer(front.outer_by_inner.rows(), inner.columns());
     multiply_add(outer.view(), 1, front.outer_by_inner.view(), inner.view());
-    zip(front.inner_rows, inner, [](double& side, double solved) { side = solved; });
-    zip(front.outer_rows, outer, [](double& side, double passed) { side -= passed; });
+    passing.zip(sides, front.inner_rows, inner.view(), [](double& side, double solved) { side = solved; });
+    passing.zip(sides, front.outer_rows, outer.view(), [](double& side, double passed) { side -= passed; });
   }
 }
 

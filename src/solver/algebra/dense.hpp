@@ -34,6 +34,10 @@ void multiply_add(PickedRows<double> c, double scale, View<const double> a, Pick
 inline void multiply_add(View<double> c, double scale, View<const double> a, View<const double> b) {
   multiply_add(PickedRows<double>{c}, scale, a, PickedRows<const double>{b});
 }
+void multiply_add(PickedRows<float> c, float scale, View<const float> a, PickedRows<const float> b);
+inline void multiply_add(View<float> c, float scale, View<const float> a, View<const float> b) {
+  multiply_add(PickedRows<float>{c}, scale, a, PickedRows<const float>{b});
+}
 
 /// The lower one has a unit diagonal, which is not stored.
 enum class Triangle { lower, upper };

@@ -59,12 +59,14 @@ class LaneArray {
   hwy::AlignedFreeUniquePtr<Value[]> values_;
 };
 
-/// Both widths are multiples of four.
-inline void transpose(const LaneArray<float, 1>& from, LaneArray<float, 1>& to) {
+/// `row_at` gives what becomes a column of `to`. Both of its sizes are multiples of four.
+void transpose(const auto& row_at, LaneArray<float, 1>& to) {
   using Four = float __attribute__((vector_size(4 * sizeof(float)), may_alias));
+  const int lanes = to.width() > 0 ? to.rows() : 0;
   for (int row = 0; row < to.width(); row += 4) {
-    for (int lane = 0; lane < from.width(); lane += 4) {
-      const auto in = [&](int below) { return *reinterpret_cast<const Four*>(from.row(row + below) + lane); };
+    const std::array from{row_at(row), row_at(row + 1), row_at(row + 2), row_at(row + 3)};
+    for (int lane = 0; lane < lanes; lane += 4) {
+      const auto in = [&](int below) { return *reinterpret_cast<const Four*>(from[below] + lane); };
       const Four block[4]{in(0), in(1), in(2), in(3)};
 #pragma GCC unroll 4
       for (int at = 0; at < 4; ++at) {

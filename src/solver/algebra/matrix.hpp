@@ -26,27 +26,35 @@ struct View {
 };
 
 /// A dense row-major matrix, zero at first.
-class Matrix {
+template <typename Value>
+class MatrixOf {
  public:
-  Matrix() = default;
-  Matrix(int rows, int columns) : rows_(rows), columns_(columns), values_(static_cast<std::size_t>(rows) * columns) {}
+  MatrixOf() = default;
+  MatrixOf(int rows, int columns) : rows_(rows), columns_(columns), values_(static_cast<std::size_t>(rows) * columns) {}
+  template <typename Other>
+  explicit MatrixOf(const MatrixOf<Other>& other)
+      : rows_(other.rows()), columns_(other.columns()), values_(other[0], other[rows_]) {}
 
   [[nodiscard]] int rows() const { return rows_; }
   [[nodiscard]] int columns() const { return columns_; }
-  double* operator[](int row) { return view()[row]; }
-  const double* operator[](int row) const { return view()[row]; }
-  View<double> view() { return {values_.data(), rows_, columns_, columns_}; }
-  [[nodiscard]] View<const double> view() const { return {values_.data(), rows_, columns_, columns_}; }
+  Value* operator[](int row) { return view()[row]; }
+  const Value* operator[](int row) const { return view()[row]; }
+  View<Value> view() { return {values_.data(), rows_, columns_, columns_}; }
+  [[nodiscard]] View<const Value> view() const { return {values_.data(), rows_, columns_, columns_}; }
 
  private:
   int rows_ = 0;
   int columns_ = 0;
-  std::vector<double> values_;
+  std::vector<Value> values_;
 };
 
+using Matrix = MatrixOf<double>;
+using SingleMatrix = MatrixOf<float>;
+
 /// The given rows of `from`, in their order.
-inline Matrix gather(const Matrix& from, std::span<const int> rows) {
-  Matrix taken(static_cast<int>(rows.size()), from.columns());
+template <typename Value>
+MatrixOf<Value> gather(const MatrixOf<Value>& from, std::span<const int> rows) {
+  MatrixOf<Value> taken(static_cast<int>(rows.size()), from.columns());
   for (int row = 0; row < taken.rows(); ++row) {
     std::copy_n(from[rows[row]], from.columns(), taken[row]);
   }
@@ -54,8 +62,9 @@ inline Matrix gather(const Matrix& from, std::span<const int> rows) {
 }
 
 /// The columns of `matrix` at `places`.
-inline Matrix columns_of(const Matrix& matrix, std::span<const int> places) {
-  Matrix taken(matrix.rows(), static_cast<int>(places.size()));
+template <typename Value>
+MatrixOf<Value> columns_of(const MatrixOf<Value>& matrix, std::span<const int> places) {
+  MatrixOf<Value> taken(matrix.rows(), static_cast<int>(places.size()));
   for (int row = 0; row < matrix.rows(); ++row) {
     std::ranges::transform(places, taken[row], [&](int column) { return matrix[row][column]; });
   }
@@ -82,7 +91,8 @@ inline std::vector<double> column_products(const Matrix& a, const Matrix& b) {
   return sums;
 }
 
-inline void scatter(const Matrix& from, std::span<const int> rows, Matrix& to) {
+template <typename Value>
+void scatter(const MatrixOf<Value>& from, std::span<const int> rows, MatrixOf<Value>& to) {
   for (int row = 0; row < from.rows(); ++row) {
     std::copy_n(from[row], from.columns(), to[rows[row]]);
   }

@@ -14,107 +14,119 @@ HWY_BEFORE_NAMESPACE();
 namespace tieline::solver::HWY_NAMESPACE {
 namespace hn = hwy::HWY_NAMESPACE;
 
-using Tag = hn::CappedTag<double, 8>;
-constexpr int lanes = hn::MaxLanes(Tag{});
-/// A tile's sums and a row of its strip fill the registers.
-constexpr int tile_rows = 6;
-constexpr int most_vectors = lanes == 8 ? 4 : 2;
-/// A strip this deep stays in the first-level cache.
-constexpr int strip_depth = 96;
-/// With a narrow b, reading a is all the work, and memory gives whole rows fastest.
-constexpr int narrow_depth = 1024;
-constexpr int narrow_vectors = 2;
-/// With a low a, the same holds for b. The processor follows this many of its rows at once.
-constexpr int shallow_depth = 16;
+template <typename Value>
+struct Products {
+  static constexpr int line = 64 / sizeof(Value);
+  using Tag = hn::CappedTag<Value, line>;
+  static constexpr int lanes = hn::MaxLanes(Tag{});
+  /// A tile's sums and a row of its strip fill the registers. With six rows of the widest vectors, GCC spills some.
+  static constexpr int tile_rows = lanes == line ? 5 : 6;
+  static constexpr int most_vectors = lanes == line ? 4 : 2;
+  /// A strip this deep stays in the first-level cache.
+  static constexpr int strip_depth = 96;
+  /// With a narrow b, reading a is all the work, and memory gives whole rows fastest.
+  static constexpr int narrow_depth = 1024;
+  static constexpr int narrow_vectors = 2;
+  /// With a low a, the same holds for b. The processor follows this many of its rows at once.
+  static constexpr int shallow_depth = 16;
 
-/// c += scale * a * strip, for a tile of c that is `Rows` high and at most `Vectors` wide. Meanwhile it fetches the
-/// eight rows from `next` on, if that is given: they are too short for the processor to see them coming.
-template <int Rows, int Vectors>
-HWY_INLINE void add_tile(PickedRows<double> c, double scale, View<const double> a, const double* strip,
-                         const double* next) {
-  hn::Vec<Tag> sums[Rows * Vectors];
+  /// c += scale * a * strip, for a tile of c that is `Rows` high and at most `Vectors` wide. Meanwhile it fetches the
+  /// eight rows from `next` on, if that is given: they are too short for the processor to see them coming.
+  template <int Rows, int Vectors>
+  HWY_INLINE static void add_tile(PickedRows<Value> c, Value scale, View<const Value> a, const Value* strip,
+                                  const Value* next) {
+    hn::Vec<Tag> sums[Rows * Vectors];
 #pragma GCC unroll 32
-  for (auto& sum : sums) {
-    sum = hn::Zero(Tag{});
-  }
-  for (unsigned k = 0; k < a.columns; ++k, strip += Vectors * lanes) {
-    if (next != nullptr) {
-      __builtin_prefetch(next + k % 8 * a.stride + k / 8 * 8);
+    for (auto& sum : sums) {
+      sum = hn::Zero(Tag{});
     }
+    for (unsigned k = 0; k < a.columns; ++k, strip += Vectors * lanes) {
+      if (next != nullptr) {
+        __builtin_prefetch(next + k % 8 * a.stride + k / 8 * 8);
+      }
+#pragma GCC unroll 32
+      for (int i = 0; i < Rows * Vectors; ++i) {
+        sums[i] = hn::MulAdd(hn::Set(Tag{}, a[i / Vectors][k]), hn::Load(Tag{}, strip + i % Vectors * lanes), sums[i]);
+      }
+    }
+    const int spare = Vectors * lanes - c.columns;
 #pragma GCC unroll 32
     for (int i = 0; i < Rows * Vectors; ++i) {
-      sums[i] = hn::MulAdd(hn::Set(Tag{}, a[i / Vectors][k]), hn::Load(Tag{}, strip + i % Vectors * lanes), sums[i]);
-    }
-  }
-  const int spare = Vectors * lanes - c.columns;
-#pragma GCC unroll 32
-  for (int i = 0; i < Rows * Vectors; ++i) {
-    double* target = c[i / Vectors] + i % Vectors * lanes;
-    if (i % Vectors < Vectors - 1 || spare == 0) {
-      hn::StoreU(hn::MulAdd(hn::Set(Tag{}, scale), sums[i], hn::LoadU(Tag{}, target)), Tag{}, target);
-    } else {
-      HWY_ALIGN double last[lanes];
-      hn::Store(sums[i], Tag{}, last);
-      for (int lane = 0; lane < lanes - spare; ++lane) {
-        target[lane] += scale * last[lane];
+      Value* target = c[i / Vectors] + i % Vectors * lanes;
+      if (i % Vectors < Vectors - 1 || spare == 0) {
+        hn::StoreU(hn::MulAdd(hn::Set(Tag{}, scale), sums[i], hn::LoadU(Tag{}, target)), Tag{}, target);
+      } else {
+        HWY_ALIGN Value last[lanes];
+        hn::Store(sums[i], Tag{}, last);
+        for (int lane = 0; lane < lanes - spare; ++lane) {
+          target[lane] += scale * last[lane];
+        }
       }
     }
   }
-}
 
-/// For a b that is at most `Vectors` wide and `Depth` deep. Its copy is whole vectors, side by side.
-template <int Vectors, int Depth>
-void add_strip(PickedRows<double> c, double scale, View<const double> a, PickedRows<const double> b) {
-  if constexpr (Vectors > 1) {
-    if (b.columns <= (Vectors - 1) * lanes) {
-      add_strip<Vectors - 1, Depth>(c, scale, a, b);
-      return;
+  /// For a b that is at most `Vectors` wide and `Depth` deep. Its copy is whole vectors, side by side.
+  template <int Vectors, int Depth>
+  static void add_strip(PickedRows<Value> c, Value scale, View<const Value> a, PickedRows<const Value> b) {
+    if constexpr (Vectors > 1) {
+      if (b.columns <= (Vectors - 1) * lanes) {
+        add_strip<Vectors - 1, Depth>(c, scale, a, b);
+        return;
+      }
+    }
+    constexpr int width = Vectors * lanes;
+    HWY_ALIGN Value strip[Depth * width];
+    for (int k = 0; k < b.rows; ++k) {
+      if (b.columns == width) {
+        hwy::CopyBytes<sizeof(Value) * width>(b[k], strip + k * width);
+      } else {
+        hn::Store(hn::Zero(Tag{}), Tag{}, strip + (k + 1) * width - lanes);
+        std::copy_n(b[k], b.columns, strip + k * width);
+      }
+    }
+    int row = 0;
+    for (; row + tile_rows <= c.rows; row += tile_rows) {
+      const Value* next = row + tile_rows + 8 <= a.rows ? a[row + tile_rows] : nullptr;
+      add_tile<tile_rows, Vectors>(c.part(row, 0, tile_rows, c.columns), scale, a.part(row, 0, tile_rows, a.columns),
+                                   strip, next);
+    }
+    for (; row + 2 <= c.rows; row += 2) {
+      add_tile<2, Vectors>(c.part(row, 0, 2, c.columns), scale, a.part(row, 0, 2, a.columns), strip, nullptr);
+    }
+    if (row < c.rows) {
+      add_tile<1, Vectors>(c.part(row, 0, 1, c.columns), scale, a.part(row, 0, 1, a.columns), strip, nullptr);
     }
   }
-  constexpr int width = Vectors * lanes;
-  HWY_ALIGN double strip[Depth * width];
-  for (int k = 0; k < b.rows; ++k) {
-    if (b.columns == width) {
-      hwy::CopyBytes<sizeof(double) * width>(b[k], strip + k * width);
+
+  template <int Vectors, int Depth>
+  static void add_strips(PickedRows<Value> c, Value scale, View<const Value> a, PickedRows<const Value> b) {
+    for (int k = 0; k < a.columns; k += Depth) {
+      const int depth = std::min(Depth, a.columns - k);
+      for (int column = 0; column < c.columns; column += Vectors * lanes) {
+        const int width = std::min(Vectors * lanes, c.columns - column);
+        add_strip<Vectors, Depth>(c.part(0, column, c.rows, width), scale, a.part(0, k, a.rows, depth),
+                                  b.part(k, column, depth, width));
+      }
+    }
+  }
+
+  static void add(PickedRows<Value> c, Value scale, View<const Value> a, PickedRows<const Value> b) {
+    if (c.columns <= narrow_vectors * lanes) {
+      add_strips<narrow_vectors, narrow_depth>(c, scale, a, b);
+    } else if (c.rows <= 2 * tile_rows) {
+      add_strips<most_vectors, shallow_depth>(c, scale, a, b);
     } else {
-      hn::Store(hn::Zero(Tag{}), Tag{}, strip + (k + 1) * width - lanes);
-      std::copy_n(b[k], b.columns, strip + k * width);
+      add_strips<most_vectors, strip_depth>(c, scale, a, b);
     }
   }
-  int row = 0;
-  for (; row + tile_rows <= c.rows; row += tile_rows) {
-    const double* next = row + tile_rows + 8 <= a.rows ? a[row + tile_rows] : nullptr;
-    add_tile<tile_rows, Vectors>(c.part(row, 0, tile_rows, c.columns), scale, a.part(row, 0, tile_rows, a.columns),
-                                 strip, next);
-  }
-  for (; row + 2 <= c.rows; row += 2) {
-    add_tile<2, Vectors>(c.part(row, 0, 2, c.columns), scale, a.part(row, 0, 2, a.columns), strip, nullptr);
-  }
-  if (row < c.rows) {
-    add_tile<1, Vectors>(c.part(row, 0, 1, c.columns), scale, a.part(row, 0, 1, a.columns), strip, nullptr);
-  }
+};
+
+void add_doubles(PickedRows<double> c, double scale, View<const double> a, PickedRows<const double> b) {
+  Products<double>::add(c, scale, a, b);
 }
 
-template <int Vectors, int Depth>
-void add_strips(PickedRows<double> c, double scale, View<const double> a, PickedRows<const double> b) {
-  for (int k = 0; k < a.columns; k += Depth) {
-    const int depth = std::min(Depth, a.columns - k);
-    for (int column = 0; column < c.columns; column += Vectors * lanes) {
-      const int width = std::min(Vectors * lanes, c.columns - column);
-      add_strip<Vectors, Depth>(c.part(0, column, c.rows, width), scale, a.part(0, k, a.rows, depth),
-                                b.part(k, column, depth, width));
-    }
-  }
-}
-
-void multiply_add(PickedRows<double> c, double scale, View<const double> a, PickedRows<const double> b) {
-  if (c.columns <= narrow_vectors * lanes) {
-    add_strips<narrow_vectors, narrow_depth>(c, scale, a, b);
-  } else if (c.rows <= 2 * tile_rows) {
-    add_strips<most_vectors, shallow_depth>(c, scale, a, b);
-  } else {
-    add_strips<most_vectors, strip_depth>(c, scale, a, b);
-  }
+void add_floats(PickedRows<float> c, float scale, View<const float> a, PickedRows<const float> b) {
+  Products<float>::add(c, scale, a, b);
 }
 
 /// Strips of columns from `column` on, while they fit. Gives the first column left over.
@@ -140,7 +152,8 @@ HWY_INLINE int substitute_strips(int column, Triangle triangle, View<const doubl
 }
 
 void substitute(Triangle triangle, View<const double> factors, View<double> sides) {
-  substitute_strips<1>(substitute_strips<lanes>(0, triangle, factors, sides), triangle, factors, sides);
+  substitute_strips<1>(substitute_strips<Products<double>::lanes>(0, triangle, factors, sides), triangle, factors,
+                       sides);
 }
 
 }  // namespace tieline::solver::HWY_NAMESPACE
@@ -149,24 +162,38 @@ HWY_AFTER_NAMESPACE();
 #if HWY_ONCE
 namespace tieline::solver {
 
-HWY_EXPORT(multiply_add);
+HWY_EXPORT(add_doubles);
+HWY_EXPORT(add_floats);
 HWY_EXPORT(substitute);
 
 void substitute(Triangle triangle, View<const double> factors, View<double> sides) {
   HWY_DYNAMIC_DISPATCH(substitute)(triangle, factors, sides);
 }
 
-void multiply_add(PickedRows<double> c, double scale, View<const double> a, PickedRows<const double> b) {
+namespace {
+
+template <typename Value>
+void add_in_blocks(auto add, PickedRows<Value> c, Value scale, View<const Value> a, PickedRows<const Value> b) {
   // A block of rows stays in the second-level cache while the strips pass.
   constexpr int block_rows = 192;
   constexpr double least_shared_products = 2e6;
   if (c.rows <= block_rows || double{block_rows} * a.columns * std::max(c.columns, 8) < least_shared_products) {
-    HWY_DYNAMIC_DISPATCH(multiply_add)(c, scale, a, b);
+    add(c, scale, a, b);
     return;
   }
   for_each_block(c.rows, block_rows, [&](int first, int rows) {
-    HWY_DYNAMIC_DISPATCH(multiply_add)(c.part(first, 0, rows, c.columns), scale, a.part(first, 0, rows, a.columns), b);
+    add(c.part(first, 0, rows, c.columns), scale, a.part(first, 0, rows, a.columns), b);
   });
+}
+
+}  // namespace
+
+void multiply_add(PickedRows<double> c, double scale, View<const double> a, PickedRows<const double> b) {
+  add_in_blocks(&HWY_DYNAMIC_DISPATCH(add_doubles), c, scale, a, b);
+}
+
+void multiply_add(PickedRows<float> c, float scale, View<const float> a, PickedRows<const float> b) {
+  add_in_blocks(&HWY_DYNAMIC_DISPATCH(add_floats), c, scale, a, b);
 }
 
 }  // namespace tieline::solver

@@ -252,7 +252,8 @@ std::optional<OwnersChange> Bridges::local_change(int outage) const {
   found.needs_survey = loses_all_ties || std::ranges::any_of(others_, is_cut_off) || !keeps_main_part(change, far);
   // An area that goes dark does not look for a plant that still holds a voltage, so one that stays must.
   const auto keeps_control = [&](const OtherArea& other) { return other.holds_voltage && !is_cut_off(other); };
-  const bool fits = (!found.needs_survey || std::ranges::any_of(others_, keeps_control)) &&
+  found.leaves_control_elsewhere = std::ranges::any_of(others_, keeps_control);
+  const bool fits = (!found.needs_survey || found.leaves_control_elsewhere) &&
                     std::ranges::none_of(far, &FarPiece::has_dc_line) && keeps_reference(*area_->base(), change);
   return fits ? std::optional(std::move(found)) : std::nullopt;
 }

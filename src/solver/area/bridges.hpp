@@ -15,10 +15,11 @@ namespace tieline::solver {
 
 struct OwnersChange {
   Change change;
-  std::vector<TieId> dark_ties;   ///< Any area's, whose X-nodes go dark.
-  bool darkens_others = false;    ///< Some buses of another area go dark with them.
-  bool needs_survey = false;      ///< No area can vouch that what stays is the main part, so loads must be compared.
-  std::vector<int> closed_lines;  ///< By its moves.
+  std::vector<TieId> dark_ties;  ///< Any area's, whose X-nodes go dark.
+  bool darkens_others = false;   ///< Some buses of another area go dark with them.
+  bool needs_survey = false;     ///< No area can vouch that what stays is the main part, so loads must be compared.
+  bool leaves_control_elsewhere = false;  ///< An area that holds a voltage stays, and fails the outage if it stops.
+  std::vector<int> closed_lines;          ///< By its moves.
 };
 
 /// An area's load and running units, by which it judges what an outage leaves of it.

@@ -71,6 +71,8 @@ class ToldPlants {
 
   [[nodiscard]] bool is_singular() const { return is_singular_; }
   [[nodiscard]] int count() const { return static_cast<int>(signs_.size()); }
+  /// Of the first area that has any: a row for each mixture, as in a HeldResponse.
+  [[nodiscard]] const Matrix& first_sums() const { return areas_.front().sums; }
   /// Of a boundary system: a column for each mixture.
   void write_sides(View<double> sides) const;
   /// A row for each mixture: what the columns of the boundary's `steps` add to its output.

@@ -67,6 +67,7 @@ void set_anchors(const LaneArea& area, std::span<LaneCase* const> cases, const V
     if (const LaneCase& each = *cases[lane]; each.residual_pu && each.may_have_anchor() && !excesses.far_lanes[lane]) {
       anchors[lane] = std::make_shared<Anchor>(each.accuracy, each.boundary, each.flow_changes_pu,
                                                each.reference_turn_rad, each.correction.switches());
+      area.later_bound().add_pushes(voltages, lane, anchors[lane]->accuracy.remainder_pu);
       for (const Correction::Switch& change : each.correction.switches()) {
         keep_plant(change.plant, lane);
       }

@@ -179,6 +179,7 @@ class BatchDriver : public SolveDriver, public std::enable_shared_from_this<Batc
     auto attempt =
         std::make_unique<OutageIteration>(outage, LaneCase(area_, *model_, key, std::move(found.change), dead_ties),
                                           effort, std::move(dark_x_nodes), is_islanding, std::move(corrections));
+    attempt->own.leaves_control_elsewhere = found.leaves_control_elsewhere;
     attempt->starts_from_memory = recalled || !last.curvature.empty();
     attempt->own.curvature = std::move(last.curvature);
     attempt->own.curvature.scale_to(effort.second);
@@ -276,7 +277,7 @@ class BatchDriver : public SolveDriver, public std::enable_shared_from_this<Batc
       const bool may_be_slow = exchanges_ > 1 || attempt->own.is_far_reaching();
       attempt->by_area.answered.assign(may_be_slow ? owner_->others_rows : 0, 0);
     }
-    flow_digests_ = judge_answers(*owner_, *model_, answers, exchanges_, attempts_, questions_.boundaries());
+    flow_digests_ = judge_answers(*owner_, *model_, questions_, exchanges_, attempts_);
     read_proposals(*owner_, answers, attempts_);
     fail_where_limits_allow_several_states(*owner_, *model_, attempts_);
     std::vector<LaneCase*> closed;

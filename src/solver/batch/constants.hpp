@@ -106,11 +106,6 @@ inline constexpr float last_step_pu = 1e-5F;
 
 /// The general path needs the rest of an outage's budget.
 inline constexpr int most_exchanges = 12;
-/// An area keeps the boundaries of so many of its latest questions, which is twice what 100 centers have under way.
-inline constexpr std::size_t most_answered_bytes = 8 << 20;
-/// It keeps their anchors up to this much for each of its nodes, since a sweep that they save costs in proportion.
-inline constexpr std::size_t anchor_bytes_by_node = 4 << 10;
-inline constexpr std::size_t most_anchor_bytes = 32 << 20;
 /// An outage leaves as soon as its gap would have to shrink faster than this in each exchange that remains.
 inline constexpr double best_gain = 3;
 /// Limits in other areas give the gap about as many slow directions.

@@ -181,9 +181,9 @@ double Correction::Cut::flow_of(const LinearLanes& linear, int lane) const {
          by_step[2] * linear.steps(far, 0, lane) + by_step[3] * linear.steps(far, 1, lane);
 }
 
-double Correction::Cut::flow_of(const float* step) const {
-  return by_step[0] * step[near_place] + by_step[1] * step[near_place + 1] + by_step[2] * step[far_place] +
-         by_step[3] * step[far_place + 1];
+double Correction::Cut::flow_of(const float* step, std::ptrdiff_t stride) const {
+  return by_step[0] * step[near_place * stride] + by_step[1] * step[(near_place + 1) * stride] +
+         by_step[2] * step[far_place * stride] + by_step[3] * step[(far_place + 1) * stride];
 }
 
 void Correction::begin(const Voltages& state, const LinearLanes& linear, int lane) {

@@ -47,7 +47,7 @@ class Correction {
 
     /// J_line d.
     [[nodiscard]] double flow_of(const LinearLanes& linear, int lane) const;
-    [[nodiscard]] double flow_of(const float* step) const;  ///< For a response.
+    [[nodiscard]] double flow_of(const float* step, std::ptrdiff_t stride = 1) const;  ///< For a response.
   };
 
   /// What one `solve` predicts. The lanes take turns with it.

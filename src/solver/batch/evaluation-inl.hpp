@@ -45,7 +45,7 @@ class Evaluation {
     }
     // Each side has replaced its bus's step, which was still in the cache.
     std::swap(linear.halfway, linear.steps);
-    linear.first_side = 0;
+    linear.has_side.clear();
     linear.halfway.clear_from(tables.bus_count);
     return evaluation.sides_.result(remainder);
   }

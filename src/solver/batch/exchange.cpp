@@ -34,25 +34,24 @@ void clear_dark_rows(const OutageIteration& attempt, std::span<double> rows) {
 
 /// Gives the digest of what it has read.
 std::uint64_t read_flows(const Owner& owner, const Owner::Party& party, const peer::BatchAnswer& answer,
-                         Attempts attempts, const Matrix& boundaries) {
+                         const FlowCounts& counts, Attempts attempts, const Matrix& boundaries) {
   BatchDigest digest(boundaries, party.rows,
                      answer.without_prediction() ? std::nullopt : std::optional(party.prediction.fingerprint()));
-  BitReader reader(answer.corrections());
   std::vector<double> flows(party.rows.size() - 1);
-  for (const auto& attempt : attempts) {
+  for (int place = 0; const auto& attempt : attempts) {
+    const std::span<const std::int64_t> own = counts[place++];
     // Most distant areas have nothing to correct.
-    if (!answer.without_prediction() && reader.skip_zeros()) {
+    if (!answer.without_prediction() && own.empty()) {
       digest.add(attempt->own.key, {});
       continue;
     }
-    party.grid.get_flows(reader, flows, attempt->own.weakness.is_loose());
+    party.grid.to_flows(own, flows, attempt->own.weakness.is_loose());
     digest.add(attempt->own.key, flows);
     for (std::size_t row = 0; row < flows.size(); ++row) {
       attempt->answered[party.rows[row]] += flows[row];
     }
     attempt->by_area.note(party.first, flows, answer.without_prediction());
   }
-  require(reader.at_end(), "an answer covers its question");
   if (answer.without_prediction()) {
     Matrix predicted(owner.row_count(), static_cast<int>(attempts.size()));
     party.prediction.add_to(predicted, boundaries, party.rows);
@@ -201,8 +200,8 @@ void mark_closed(const Owner& owner, const LinearModel& model, std::span<OutageI
   if (places.empty()) {
     return;
   }
-  Matrix reduced = columns_of(mismatches, places);
-  owner.reduction->reduce(reduced);
+  SingleMatrix reduced(columns_of(mismatches, places));
+  owner.rounded().reduce(reduced);
   const std::vector<double> errors = boundary_errors(owner, reduced);
   std::vector<int> surprised;
   std::vector<LaneCase*> corrected;
@@ -240,9 +239,9 @@ void mark_loose(const Owner& owner, Attempts attempts) {
   }
 }
 
-PerCenter<std::uint64_t> judge_answers(const Owner& owner, const LinearModel& model,
-                                       const PerCenter<peer::Answer>& answers, int exchanges, Attempts attempts,
-                                       const Matrix& boundaries) {
+PerCenter<std::uint64_t> judge_answers(const Owner& owner, const LinearModel& model, const Questions& asked,
+                                       int exchanges, Attempts attempts) {
+  const Matrix& boundaries = asked.boundaries();
   for (const auto& attempt : attempts) {
     if (exchanges >= batch::slow_exchanges) {
       attempt->own.weakness.note_in_another_area();
@@ -252,8 +251,9 @@ PerCenter<std::uint64_t> judge_answers(const Owner& owner, const LinearModel& mo
   }
   PerCenter<std::uint64_t> digests;
   for (const Owner::Party& party : owner.others) {
-    digests[party.center] = read_flows(owner, party, answers.at(party.center).batch(), attempts, boundaries);
-    read_findings(party.center, answers.at(party.center).batch(), attempts);
+    const peer::BatchAnswer& answer = asked.answers().at(party.center).batch();
+    digests[party.center] = read_flows(owner, party, answer, asked.counts().at(party.center), attempts, boundaries);
+    read_findings(party.center, answer, attempts);
   }
   std::vector<OutageIteration::Trial> lasts;
   for (const auto& attempt : attempts) {

@@ -10,10 +10,9 @@ namespace tieline::solver {
 /// Marks the attempts that every area must solve closely from now on.
 void mark_loose(const Owner& owner, Attempts attempts);
 
-/// Sets what was `answered`, and marks the attempts that have failed or closed. `exchanges` includes this one, and
-/// `boundaries` has a column for each attempt. Gives the digest of each answer, as it was read.
-PerCenter<std::uint64_t> judge_answers(const Owner& owner, const LinearModel& model,
-                                       const PerCenter<peer::Answer>& answers, int exchanges, Attempts attempts,
-                                       const Matrix& boundaries);
+/// Sets what was `answered`, and marks the attempts that have failed or closed. `exchanges` includes this one.
+/// Gives the digest of each answer, as it was read.
+PerCenter<std::uint64_t> judge_answers(const Owner& owner, const LinearModel& model, const Questions& asked,
+                                       int exchanges, Attempts attempts);
 
 }  // namespace tieline::solver

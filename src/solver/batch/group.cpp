@@ -48,6 +48,9 @@ class Group {
 
   void solve() {
     const bool from_base = cases_.front()->last_group == nullptr;
+    // What a remembered curvature lacks shows in the first iteration.
+    const bool is_warm = 2 * std::ranges::count_if(cases_, &Curvature::empty, &LaneCase::curvature) < count();
+    const int curvature_iterations = !is_owner() || !from_base ? 0 : is_warm ? 1 : batch::curvature_iterations;
     std::vector<Side> sides;
     if (from_base) {
       sides = start_at_base();
@@ -57,8 +60,7 @@ class Group {
     for (; std::ranges::count(moving_, 1.0F) > 0; ++iteration_) {
       choose_step(std::exchange(sides, {}));
       take_out_units(area_, cases_, equations_);
-      const bool notes_curvature = is_owner() && from_base && iteration_ < batch::curvature_iterations;
-      judge(evaluate(notes_curvature));
+      judge(evaluate(iteration_ < curvature_iterations));
     }
     conclude();
   }
@@ -296,6 +298,17 @@ class Group {
     }
   }
 
+  /// With nothing left to hold a voltage, or past a fold, the root found could be the low one. The general path
+  /// decides.
+  [[nodiscard]] bool is_in_doubt(int lane, bool has_moved_far) const {
+    const LaneCase& each = *cases_[lane];
+    const bool relies_on_others = each.leaves_control_elsewhere && !has_moved_far;
+    return each.correction.is_past_fold() || each.weakness.is_repelled() ||
+           (each.correction.loses_all_control() && !relies_on_others && !each.darkens_all(area_)) ||
+           must_give_up(each) || !encodable(each.flow_changes_pu) || may_have_left_curve(lane) ||
+           switches_opposed_members(area_, model_, each);
+  }
+
   /// A lane that has stopped keeps its voltages, so the last evaluation holds for all.
   void conclude() {
     for (LaneCase* each : cases_) {
@@ -305,15 +318,11 @@ class Group {
       return;
     }
     border_.conclude();
+    const Excesses excesses = kernels_.find_excesses(tables_, voltages_, equations_);
     for (int lane = 0; lane < count(); ++lane) {
       LaneCase& each = *cases_[lane];
       each.flow_sketch = sketch_of(each.flow_changes_pu);
-      // With nothing left to hold a voltage, or past a fold, the root found could be the low one. The general path
-      // decides.
-      const bool is_past_fold = each.correction.is_past_fold() || each.weakness.is_repelled();
-      if (is_past_fold || (each.correction.loses_all_control() && !each.darkens_all(area_)) || must_give_up(each) ||
-          !encodable(each.flow_changes_pu) || may_have_left_curve(lane) ||
-          (each.residual_pu && switches_opposed_members(area_, model_, each))) {
+      if (each.residual_pu && is_in_doubt(lane, excesses.far_lanes[lane])) {
         each.residual_pu.reset();
       }
       note_near_switches(lane);
@@ -329,7 +338,6 @@ class Group {
       each.last_lane = lane;
       each.last_turn_rad = border_.turn_rad(lane);
     }
-    const Excesses excesses = kernels_.find_excesses(tables_, voltages_, equations_);
     const auto voltage = [this](Node node, int lane) { return voltage_at(node, lane); };
     fail_where_the_curve_dips(area_, model_, cases_, voltages_, voltage);
     for (const Excess& excess : excesses.found) {

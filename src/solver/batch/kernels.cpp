@@ -203,7 +203,7 @@ struct Loops {
   }
 
   static PerLane<float> accelerate(LinearLanes& linear, History& history) {
-    if (history.steps++ == 0) {
+    if (std::exchange(history.is_empty, false)) {
       sketch(linear.steps, history.proposed);
       sketch(history.proposed, history.taken);
       return {};
@@ -238,7 +238,7 @@ struct Loops {
                              ? std::copysign(std::sqrt(strides[lane] / sizes[lane]), reliefs[lane])
                              : 0;
     }
-    mix(Single::load(factors.data()), history.steps > 2, linear, history);
+    mix(Single::load(factors.data()), std::exchange(history.has_added, true), linear, history);
     return weaknesses;
   }
 

@@ -28,24 +28,21 @@ struct LinearLanes {
 
   /// Takes away every side, and the steps of the X-nodes and the slack.
   void clear(const Tables& tables) {
-    first_side = tables.bus_count;
-    halfway.clear_from(first_side);
+    has_side.assign(tables.bus_count, 0);
+    halfway.clear_from(tables.bus_count);
     steps.clear_from(tables.bus_count);
   }
-  /// Lets `halfway` be used from `position` on.
-  void open_from(int position) {
-    if (position < first_side) {
-      halfway.clear(position, std::exchange(first_side, position));
-    }
-  }
   /// Makes `outputs_of` give a lane's `outputs` in one run.
-  void turn_outputs() { transpose(outputs, turned_outputs); }
+  void turn_outputs() {
+    transpose([this](int plant) { return outputs.row(plant); }, turned_outputs);
+  }
   [[nodiscard]] const float* outputs_of(int lane) const { return turned_outputs.row(lane); }
 
   int width;
   /// By position: the forward solve's result, and at an X-node the side that it leaves there.
   LaneArray<float, 2> halfway;
-  int first_side = 0;  ///< Before this position, that counts as zero and is not read.
+  /// By position. Where this is 0, that counts as zero and is not read. It is empty if every bus has a side.
+  std::vector<std::uint8_t> has_side;
   /// By position, and then of the slack and of its part past zero. The caller sets those and the X-nodes', and the
   /// backward solve finds the rest.
   LaneArray<float, 2> steps;
@@ -165,7 +162,8 @@ struct History {
         next(proposed.rows(), width),
         added(tables.node_count + 1, width) {}
 
-  int steps = 0;                 ///< That it has seen.
+  bool is_empty = true;
+  bool has_added = false;
   LaneArray<float, 2> proposed;  ///< A sketch, as are the next two.
   LaneArray<float, 2> taken;
   LaneArray<float, 2> next;

@@ -45,8 +45,7 @@ class LaneArea {
   const LinearModel held;              ///< For other centers' outages, as is the next.
   const TiedPieces pieces;
   mutable PlantResponseCache plant_responses;
-  mutable AnsweredQuestions answered{
-      std::min(batch::anchor_bytes_by_node * tables.node_count, batch::most_anchor_bytes)};
+  mutable AnsweredQuestions answered{tables.bus_count, tables.tie_count()};
 
  private:
   mutable std::once_flag bound_once_;

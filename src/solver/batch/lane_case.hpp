@@ -62,8 +62,9 @@ struct LaneCase {
   std::vector<VoltageGroup> groups;  ///< What is left of those that it changes.
   bool regroups = false;             ///< It takes a running unit out of its group, which only the general path can do.
   int least_passes = 1;              ///< How many evaluations within the tolerance end its solve, unless it is weak.
-  bool keeps_voltages = false;       ///< It gets `trial_voltages` in any case.
-  bool is_declined = false;          ///< It needs the general path, so it is not solved.
+  bool leaves_control_elsewhere = false;  ///< For an owner: see OwnersChange.
+  bool keeps_voltages = false;            ///< It gets `trial_voltages` in any case.
+  bool is_declined = false;               ///< It needs the general path, so it is not solved.
 
   /// Given to a held area. An owner finds it.
   std::vector<double> boundary;

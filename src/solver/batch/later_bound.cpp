@@ -20,6 +20,11 @@ double small_log1p(double x) {
   return x * (1 - x * (1.0 / 2 - x * (1.0 / 3)));
 }
 
+/// The most by which its output at a limit follows its a.
+double compensator_term(const BaseSolution& base, const GroupMember& member) {
+  return 2 * std::max(std::abs(member.b_min), std::abs(member.b_max)) * std::pow(base.state.vm[member.bus], 2);
+}
+
 /// The difference of two complex steps has four rounded parts.
 constexpr double across_rounding = 3 * bound::step_rounding;
 /// Within batch::calm_growth and batch::calm_across, |a| is at most the first times |g|, and |d| the second times
@@ -57,21 +62,29 @@ class LaterBound::Proof {
       const bool has_switched = place < anchor_.switches.size();
       const double predicted = std::exchange(linear_.outputs(plant, 0, lane_), 0.0F);
       const Point before{held ? input : output, held ? output : input};
-      const double rise = step_at(regulator.bus).real();
+      const double rise = step_at(tables_.base.network.regulated_by(regulator.bus)).real();
       const double vm = regulator.set_point + before.voltage / regulator.stiffness;
-      const double more_q = held ? predicted : has_switched ? case_.correction.last_weights()[place] : 0;
-      const Point after{before.voltage + regulator.stiffness * vm * small_expm1(rise), before.q + more_q};
-      const double strictness = 1 / tables_.impedance.tolerated_share(regulator.bus);
+      const double more_input = has_switched ? case_.correction.last_weights()[place] : 0;
+      const double more_q = held ? predicted : more_input;
+      // With a slope, the rest is among the terms of the regulated bus.
+      const double more_voltage = bound_.plants_[plant].has_slope ? (held ? more_input : predicted)
+                                                                  : regulator.stiffness * vm * small_expm1(rise);
+      const Point after{before.voltage + more_voltage, before.q + more_q};
+      const double strictness = bound_.strictness_[regulator.bus];
       const double rounding = bound_.plants_[plant].rounding * size_;
       double error = 0;
       if (has_switched) {
         error = Correction::error_of(anchor_.switches[place], after.voltage, after.q);
-        add_switch_terms(plant, vm, std::abs(rise), before.q, more_q);
       } else {
         const double now = held ? after.q : after.voltage;
         error = std::max(now - tables_.highest[plant], tables_.lowest[plant] - now);
       }
       plant_error_pu_ = std::max(plant_error_pu_, (error + rounding) * strictness);
+      if (regulator.is_group) {
+        add_bend_terms(regulator);
+      } else if (has_switched) {
+        add_switch_terms(plant, vm, std::abs(rise), before.q, more_q);
+      }
     }
   }
 
@@ -145,6 +158,24 @@ class LaterBound::Proof {
     of_switches_.pending += mismatch_pu * area_.tie_gains[regulator.position];
   }
 
+  /// A member may have reached or left a limit. Its part of the push, and of what a compensator makes at a limit, is
+  /// then not that of the factors, but both are between none and all.
+  void add_bend_terms(const Tables::Regulator& controller) {
+    const Network& network = tables_.base.network;
+    const VoltageGroup& group = network.groups[network.buses[controller.bus].plant.group];
+    if (group.members.size() == 1) {
+      return;
+    }
+    double mismatch_pu = push_per_step * std::abs(linear_.steps(controller.position, 1, lane_));
+    double gains = 0;
+    for (const GroupMember& member : group.members) {
+      mismatch_pu += 2 * compensator_term(tables_.base, member) * std::abs(step_at(member.bus).real());
+      gains += area_.tie_gains[area_.position_of(member.bus)];
+    }
+    of_switches_.largest = std::max(of_switches_.largest, mismatch_pu * bound_.strictness_[controller.bus]);
+    of_switches_.pending += mismatch_pu * gains;
+  }
+
   /// At an X-node the flow S becomes exp(2a) (S + b (exp(d) - 1)), with the anchor's S and b.
   void write_flow(int place) const {
     const Network& network = tables_.base.network;
@@ -177,15 +208,71 @@ class LaterBound::Proof {
 
 LaterBound::LaterBound(const LaneArea& area)
     : area_(area),
-      is_usable_(area.linear_bound().is_accurate() && area.base->network.groups.empty() &&
+      is_usable_(area.linear_bound().is_accurate() &&
                  !(area.tables.has_few_plants() && area.tables.has_series_capacitor)) {
   if (is_usable_) {
+    add_groups();
     add_lines();
     add_buses();
     add_plants();
     bent_down_ = bent_toward(-1);
     bent_up_ = bent_toward(1);
   }
+}
+
+// A member's output changes by no more than the push m, and 2 |a| |m| <= t a^2 + m^2 / t for any t.
+void LaterBound::add_groups() {
+  constexpr double stiffest_member_pu = 100;
+  const Tables& tables = area_.tables;
+  const BaseSolution& base = *area_.base;
+  for (Node bus = 0; bus < tables.bus_count; ++bus) {
+    strictness_.push_back(1 / tables.impedance.tolerated_share(bus));
+  }
+  group_terms_.resize(tables.bus_count);
+  for (const VoltageGroup& group : base.network.groups) {
+    double compensators = 0;
+    double& strictness = strictness_[group.controller];
+    for (const GroupMember& member : group.members) {
+      compensators += compensator_term(base, member);
+      strictness = std::max(strictness, strictness_[member.bus]);
+    }
+    // Each takes a part of all the others' remainders. A compensator's output has one of its own, which is no larger
+    // than twice theirs.
+    const double pooled = strictness * static_cast<double>(group.members.size()) * (compensators > 0 ? 3 : 1) *
+                          (group.slope != 0 ? 2 : 1);
+    Effects<double>& by_push = by_push_.emplace_back();
+    for (const GroupMember& member : group.members) {
+      const double gain = area_.tie_gains[area_.position_of(member.bus)] * (compensators > 0 ? 3 : 1);
+      const double stiffness_pu = std::clamp(
+          std::abs(tables.equations[tables.evaluation.equation_of[member.bus]].admittance), 1.0, stiffest_member_pu);
+      strictness_[member.bus] = pooled;
+      group_terms_[member.bus].largest += pooled * (stiffness_pu + 2 * compensators);
+      group_terms_[member.bus].pending += gain * (stiffness_pu + 2 * compensators);
+      by_push = {std::max(by_push.largest, pooled / stiffness_pu), by_push.pending + gain / stiffness_pu};
+    }
+    if (group.slope != 0) {
+      // The step holds V0 a, in place of V0 (exp(a) - 1). The members' remainders reach that equation too.
+      const Tables::Regulator& regulator = tables.regulators[tables.plant_at[area_.position_of(group.controller)]];
+      const double term = regulator.stiffness * base.state.vm[group.regulated] / 2;
+      group_terms_[group.regulated].largest += 2 * term * strictness;
+      group_terms_[group.regulated].pending += term * area_.tie_gains[regulator.position];
+    }
+  }
+}
+
+void LaterBound::add_pushes(const Voltages& voltages, int lane, Effects<double>& remainder_pu) const {
+  const Tables& tables = area_.tables;
+  double largest = 0;
+  for (std::size_t group = 0; group < by_push_.size(); ++group) {
+    const int plant = tables.plant_at[tables.groups.entries[group].position];
+    const double output = voltages.regulators(plant, tables.regulators[plant].mode == Mode::holding ? 1 : 0, lane);
+    // A compensator's output is stated at one pu.
+    const double push =
+        (1 + batch::calm_growth) * output / tables.groups.outputs.whole(static_cast<int>(group)).output_by_push;
+    largest = std::max(largest, by_push_[group].largest * push * push);
+    remainder_pu.pending += by_push_[group].pending * push * push;
+  }
+  remainder_pu.largest += largest;
 }
 
 void LaterBound::add_lines() {
@@ -211,7 +298,7 @@ void LaterBound::add_lines() {
                           static_cast<float>(1 / base.state.vm[line.from]),
                           static_cast<float>(1 / base.state.vm[line.to])};
     const auto add_end = [&](Node bus, int entry) {
-      const double term = mutual / 2 / tables.impedance.tolerated_share(bus);
+      const double term = mutual / 2 * strictness_[bus];
       state_weights_.by_across[entry] += static_cast<float>(term * d_by_across * d_by_across);
       terms.weights.largest = std::max(terms.weights.largest, static_cast<float>(term * degrees[bus]));
       terms.weights.pending += static_cast<float>(mutual / 2 * area_.tie_gains[area_.position_of(bus)]);
@@ -236,9 +323,12 @@ void LaterBound::add_lines() {
 void LaterBound::add_buses() {
   const Tables& tables = area_.tables;
   step_terms_.by_magnitude.resize(tables.node_count);
+  // A member's two terms stand at different nodes, of which only the largest is measured.
+  const double apart = by_push_.empty() ? 1 : 2;
   for (int equation = 0; equation < tables.bus_count; ++equation) {
     const auto [position, arrival] = tables.evaluation.equations[equation];
-    const double strictness = 1 / tables.impedance.tolerated_share(tables.solves.node_at[position]);
+    const Node bus = tables.solves.node_at[position];
+    const double strictness = strictness_[bus];
     const double gain = area_.tie_gains[position];
     double share = 0;
     for (const Tables::Share& each : tables.shares[equation]) {
@@ -248,11 +338,19 @@ void LaterBound::add_buses() {
     const auto size_of = [](std::complex<float> power) { return std::sqrt(std::norm(power)); };
     const double term = 2 * size_of(tables.sweep.equations[equation].base_power) + share +
                         (tables.currents.empty() ? 0 : 2.5 * size_of(tables.sweep.currents[equation]));
+    const Effects<double> terms{term * strictness + group_terms_[bus].largest, term * gain + group_terms_[bus].pending};
     state_weights_.buses.push_back(
-        {static_cast<float>(term * strictness * a_by_growth * a_by_growth), static_cast<float>(gain / strictness)});
-    const double by_magnitude = term / std::norm(tables.arrivals[arrival].voltage);
-    step_terms_.by_magnitude[position] = {static_cast<float>(by_magnitude * strictness),
-                                          static_cast<float>(by_magnitude * gain)};
+        {static_cast<float>(terms.largest * a_by_growth * a_by_growth),
+         static_cast<float>(std::max(gain / strictness, terms.largest > 0 ? terms.pending / terms.largest : 0))});
+    const double square = std::norm(tables.arrivals[arrival].voltage);
+    step_terms_.by_magnitude[position] = {static_cast<float>(apart * terms.largest / square),
+                                          static_cast<float>(terms.pending / square)};
+  }
+  for (std::size_t group = 0; group < by_push_.size(); ++group) {
+    constexpr double square = push_per_step * push_per_step;
+    step_terms_.by_magnitude[tables.groups.entries[group].position] = {
+        static_cast<float>(apart * by_push_[group].largest * square),
+        static_cast<float>(by_push_[group].pending * square)};
   }
 }
 
@@ -261,7 +359,7 @@ std::vector<LaterBound::Bent> LaterBound::bent_toward(double sign) const {
   std::vector<double> by_bus(area_.tables.bus_count);
   for (const auto& [distance, weight, bus] : slack_bends(*area_.base, sign)) {
     const Effects<double> before = sums.back().slopes;
-    by_bus[bus] += weight / area_.tables.impedance.tolerated_share(bus);
+    by_bus[bus] += weight * strictness_[bus];
     sums.push_back(
         {distance,
          {std::max(before.largest, by_bus[bus]), before.pending + weight * area_.tie_gains[area_.position_of(bus)]}});
@@ -285,12 +383,30 @@ void LaterBound::add_plants() {
                              : regulator.stiffness * regulator.base_vm * bound::most_later_rise;
     Plant plant{.inverse_reach = static_cast<float>(1 / reach)};
     for (const Tables::Sensitivity& entry : tables.outputs[index]) {
-      plant.rounding +=
-          static_cast<float>(bound::step_rounding) * (std::abs(entry.by_angle) + std::abs(entry.by_magnitude));
+      if (!regulator.is_group || entry.position != regulator.position) {
+        plant.rounding +=
+            static_cast<float>(bound::step_rounding) * (std::abs(entry.by_angle) + std::abs(entry.by_magnitude));
+      }
+    }
+    OutputRange range{tables.lowest[index], tables.highest[index]};
+    if (regulator.is_group) {
+      const GroupTables::Entry& entry = tables.groups.entries[area_.base->network.buses[regulator.bus].plant.group];
+      plant.has_slope = entry.slope != 0;
+      // The push is as uncertain as the members' outputs would be, if they were read from the voltages.
+      for (int member = entry.first_member; member < entry.end_member; ++member) {
+        const Node bus = tables.solves.node_at[tables.groups.members[member].position];
+        plant.rounding += static_cast<float>(4 * bound::step_rounding *
+                                             std::abs(tables.equations[tables.evaluation.equation_of[bus]].admittance));
+      }
+      if (entry.end_member - entry.first_member > 1 && entry.compensates) {
+        range = {1, -1};
+      } else if (entry.end_member - entry.first_member > 1 && regulator.mode == Mode::holding) {
+        range = {std::max(range.lowest, entry.lowest), std::min(range.highest, entry.highest)};
+      }
     }
     plants_.push_back(plant);
     const double margin = higher_orders * (reach + plant.rounding * bound::most_later_step);
-    clear_outputs_.push_back({tables.lowest[index] + margin, tables.highest[index] - margin});
+    clear_outputs_.push_back({range.lowest + margin, range.highest - margin});
   }
 }
 

@@ -24,6 +24,8 @@ class LaterBound {
   [[nodiscard]] const StateWeights* state_weights() const { return is_usable_ ? &state_weights_ : nullptr; }
   /// By regulator: an anchor need not keep an output that is within its range.
   [[nodiscard]] std::span<const OutputRange> clear_outputs() const { return clear_outputs_; }
+  /// Completes what an evaluation has measured, by the terms of the groups' outputs.
+  void add_pushes(const Voltages& voltages, int lane, Effects<double>& remainder_pu) const;
   /// Each of `cases` is fresh, and has a boundary and an anchor. Those that are proved get their results, and the
   /// others lose their anchors. A pending flow counts `tie_weight` times.
   void prove(std::span<LaneCase* const> cases, double tie_weight) const;
@@ -34,6 +36,7 @@ class LaterBound {
   struct Plant {
     float inverse_reach = 0;  ///< A step may change a clear output by its inverse.
     float rounding = 0;       ///< Of that change, for each unit of the largest step.
+    bool has_slope = false;
   };
 
   /// The error of the units' slopes, once the slack has gone so far.
@@ -42,6 +45,7 @@ class LaterBound {
     Effects<double> slopes;
   };
 
+  void add_groups();
   void add_lines();
   void add_buses();
   [[nodiscard]] std::vector<Bent> bent_toward(double sign) const;
@@ -54,6 +58,9 @@ class LaterBound {
 
   const LaneArea& area_;
   bool is_usable_;
+  std::vector<double> strictness_;            ///< By bus: how many times its mismatch counts.
+  std::vector<Effects<double>> group_terms_;  ///< By bus: what the groups add to the factors of its a^2.
+  std::vector<Effects<double>> by_push_;      ///< By group: the factors of its square.
   StateWeights state_weights_;
   StepTerms step_terms_;
   Effects<double> by_slack_;  ///< The factors of its square.

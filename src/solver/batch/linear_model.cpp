@@ -40,7 +40,8 @@ void LinearModel::add_step(std::span<const Side> sides, LinearLanes& linear) con
     for (int row = 0; row < rows; ++row) {
       std::copy_n(&linear.halfway(position_of(row), row % 2, 0), linear.width, &reduced(row, 0, 0));
     }
-    kernels_for(linear.width).multiply(surroundings_->single_closed, reduced, steps);
+    kernels_for(linear.width)
+        .multiply({surroundings_->single_closed[0], surroundings_->single_closed[rows + 1]}, reduced, steps);
     for (int row = 0; row <= rows; ++row) {
       float* sum = &linear.steps(position_of(row), row % 2, 0);
       std::transform(sum, sum + linear.width, steps.row(row), sum, std::plus{});
@@ -83,45 +84,30 @@ std::vector<const float*> LinearModel::responses(std::span<const Row> rows) cons
   std::vector<const float*> found;
   found.reserve(rows.size());
   for (const Row row : rows) {
-    found.push_back(responses_.at(row).data());
+    found.push_back(responses_.at(row));
   }
   return found;
 }
 
-LinearLanes LinearModel::cleared_lanes(std::size_t count) const {
-  LinearLanes linear(tables_, width_for(count));
-  // No side lies outside the probed part, and nothing else is read.
-  for (const int bus : probed_twigs_) {
-    std::fill_n(&linear.halfway(bus, 0, 0), 2 * linear.width, 0.0F);
-  }
-  linear.halfway.clear_from(tables_.solves.trunk_start);
-  linear.steps.clear_from(tables_.bus_count);
-  return linear;
+const float* LinearModel::lanes_at(const LinearLanes& linear, int place) const {
+  const int beyond = place - static_cast<int>(tables_.lowest.size());
+  return beyond < 0 ? linear.outputs.row(place) : linear.steps.row(watched_[beyond / 2]) + beyond % 2 * linear.width;
 }
 
-std::vector<float> LinearModel::response_in(const LinearLanes& linear, int lane) const {
-  const std::size_t first_watched = tables_.lowest.size();
-  std::vector<float> response(response_size());
-  std::copy_n(linear.outputs_of(lane), first_watched, response.begin());
-  for (int place = 0; place < 2 * std::ssize(watched_); ++place) {
-    response[first_watched + place] = linear.steps(watched_[place / 2], place % 2, lane);
-  }
-  return response;
-}
-
-const std::vector<const float*>& LinearModel::boundary_responses() const {
+const SingleMatrix& LinearModel::boundary_responses() const {
   std::call_once(boundary_once_, [this] {
     const int rows = 2 * static_cast<int>(live_ties_.size()) + 1;
+    boundary_responses_ = SingleMatrix(static_cast<int>(response_size()), rows);
+    LinearLanes linear(tables_, most_lanes);
     for (int first = 0; first < rows; first += most_lanes) {
       const int count = std::min(most_lanes, rows - first);
-      LinearLanes linear = cleared_lanes(count);
+      linear.clear(tables_);
       for (int lane = 0; lane < count; ++lane) {
         linear.steps(position_of(first + lane), (first + lane) % 2, lane) = 1;
       }
       probe(nullptr, linear);
-      linear.turn_outputs();
-      for (int lane = 0; lane < count; ++lane) {
-        boundary_responses_.push_back(by_boundary_.emplace_back(response_in(linear, lane)).data());
+      for (int place = 0; place < boundary_responses_.rows(); ++place) {
+        std::copy_n(lanes_at(linear, place), count, boundary_responses_[place] + first);
       }
     }
   });
@@ -129,7 +115,9 @@ const std::vector<const float*>& LinearModel::boundary_responses() const {
 }
 
 void LinearModel::compute(std::span<const Row> rows) const {
-  LinearLanes linear = cleared_lanes(rows.size());
+  LinearLanes linear(tables_, width_for(rows.size()));
+  linear.clear(tables_);
+  linear.leaves_out_x_nodes = surroundings_ == nullptr;
   std::vector<Side> sides;
   sides.reserve(rows.size());
   for (int lane = 0; lane < std::ssize(rows); ++lane) {
@@ -137,13 +125,15 @@ void LinearModel::compute(std::span<const Row> rows) const {
   }
   add_step(sides, linear);
   probe(nullptr, linear);
-  linear.turn_outputs();
 
+  const int size = static_cast<int>(response_size());
+  LaneArray<float, 1> block((static_cast<int>(rows.size()) + 3) / 4 * 4, (size + 3) / 4 * 4);
+  transpose([&](int place) { return lanes_at(linear, std::min(place, size - 1)); }, block);
+  const std::scoped_lock lock(mutex_);
   for (int lane = 0; lane < std::ssize(rows); ++lane) {
-    std::vector<float> response = response_in(linear, lane);
-    const std::lock_guard lock(mutex_);
-    responses_.try_emplace(rows[lane], std::move(response));
+    responses_.try_emplace(rows[lane], block.row(lane));
   }
+  blocks_.push_back(std::move(block));
 }
 
 int LinearModel::place_of(int position) const {

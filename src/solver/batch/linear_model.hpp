@@ -27,7 +27,7 @@ struct Surroundings {
   /// An area that is the whole island has a spring at its reference bus in place of X-nodes. The slack must leave that
   /// bus still, and takes this step for each radian by which it would turn.
   std::optional<double> slack_by_turn;
-  std::vector<float> single_closed;  ///< By rows. It only steers the lanes, and is read twice in each iteration.
+  SingleMatrix single_closed;  ///< It only steers the lanes, and is read twice in each iteration.
 };
 
 /// An area linearised at the base solution: held at its X-nodes, or joined to its surroundings if it has any.
@@ -56,8 +56,8 @@ class LinearModel {
   /// What one unit on the side of `row` does: to every regulator's output, then to the watched positions. Each is
   /// computed when first asked for, and kept. A holding bus's Q row counts in units of its input.
   [[nodiscard]] std::vector<const float*> responses(std::span<const Row> rows) const;
-  /// The same for a unit step of each row of the boundary, while the others stand still.
-  [[nodiscard]] const std::vector<const float*>& boundary_responses() const;
+  /// The same, as a column, for a unit step of each row of the boundary while the others stand still.
+  [[nodiscard]] const SingleMatrix& boundary_responses() const;
   [[nodiscard]] std::size_t response_size() const { return tables_.lowest.size() + 2 * watched_.size(); }
   [[nodiscard]] bool watches(int position) const { return std::ranges::binary_search(watched_, position); }
   /// Where a response has the steps of a watched position.
@@ -68,9 +68,8 @@ class LinearModel {
  private:
   void unfold_probed(LinearLanes& linear) const;
   void compute(std::span<const Row> rows) const;
-  /// With no side and no step.
-  [[nodiscard]] LinearLanes cleared_lanes(std::size_t count) const;
-  [[nodiscard]] std::vector<float> response_in(const LinearLanes& linear, int lane) const;
+  /// The lanes of one place in the responses.
+  [[nodiscard]] const float* lanes_at(const LinearLanes& linear, int place) const;
 
   const Tables& tables_;
   std::span<const int> live_ties_;
@@ -78,10 +77,10 @@ class LinearModel {
   std::vector<int> watched_;
   std::vector<int> probed_twigs_;  ///< Those that are watched and their ancestors, in descending order.
   mutable std::mutex mutex_;
-  mutable std::unordered_map<Row, std::vector<float>> responses_;
+  mutable std::unordered_map<Row, const float*> responses_;
+  mutable std::vector<LaneArray<float, 1>> blocks_;  ///< They hold those.
   mutable std::once_flag boundary_once_;
-  mutable std::vector<std::vector<float>> by_boundary_;
-  mutable std::vector<const float*> boundary_responses_;
+  mutable SingleMatrix boundary_responses_;
 };
 
 }  // namespace tieline::solver

@@ -2,10 +2,10 @@
 
 #include <cmath>
 #include <map>
+#include <set>
 #include <string>
 #include <utility>
 
-#include "solver/algebra/column_runs.hpp"
 #include "solver/algebra/p_matrix.hpp"
 #include "solver/area/plant_response.hpp"
 #include "solver/batch/owner.hpp"
@@ -21,7 +21,7 @@ constexpr double many_rows = 64;
 /// A loose outage may magnify them this much more.
 constexpr double loose_weight = 8;
 /// Enough for the products to run at full speed, while their rows stay in the cache.
-constexpr int columns_in_a_pass = 96;
+constexpr int columns_in_a_pass = 192;
 
 std::vector<const float*> responses_of(const LinearModel& model, std::span<const int> plants) {
   std::vector<Row> rows(plants.size());
@@ -30,9 +30,9 @@ std::vector<const float*> responses_of(const LinearModel& model, std::span<const
   return model.responses(rows);
 }
 
-/// So that an input times it is dQ dV / V.
-double output_of(const Tables& tables, int plant, const float* response) {
-  return response[plant] / (tables.regulators[plant].stiffness * tables.regulators[plant].base_vm);
+/// So that an input times an output is dQ dV / V.
+double output_scale(const Tables& tables, int plant) {
+  return 1 / (tables.regulators[plant].stiffness * tables.regulators[plant].base_vm);
 }
 
 /// What is left of a square matrix once its first `count` unknowns have been eliminated.
@@ -100,33 +100,49 @@ class OwnPorts {
     return rest;
   }
 
-  /// A column for each response.
-  void write_outputs(std::span<const float* const> responses, View<double> outputs) const {
-    const int cut_count = static_cast<int>(cuts_.size());
-    for (int column = 0; column < std::ssize(responses); ++column) {
-      for (int row = 0; row < count(); ++row) {
-        outputs[row][column] = row < cut_count
-                                   ? -cuts_[row].flow_of(responses[column])
-                                   : output_of(model_.tables(), plants_[row - cut_count], responses[column]);
+  void write_own_outputs(View<double> outputs) const {
+    int row = 0;
+    for (const Correction::Cut& cut : cuts_) {
+      std::ranges::transform(responses_, outputs[row], [&](const float* response) { return -cut.flow_of(response); });
+      outputs[row][row] += 1;
+      ++row;
+    }
+    for (const int plant : plants_) {
+      std::ranges::transform(responses_, outputs[row++],
+                             [plant, scale = output_scale(model_.tables(), plant)](const float* response) {
+                               return scale * response[plant];
+                             });
+    }
+  }
+
+  /// Of the owner's X-nodes and the slack, which have these places in a response.
+  [[nodiscard]] SingleMatrix boundary_steps(std::span<const int> places) const {
+    SingleMatrix steps(static_cast<int>(places.size()), count());
+    for (int column = 0; column < count(); ++column) {
+      for (int row = 0; row < steps.rows(); ++row) {
+        steps[row][column] = responses_[column][places[row]];
       }
     }
-  }
-
-  void write_own_outputs(View<double> outputs) const {
-    write_outputs(responses_, outputs);
-    for (int cut = 0; cut < std::ssize(cuts_); ++cut) {
-      outputs[cut][cut] += 1;
-    }
-  }
-
-  /// Of the owner's X-nodes and the slack, which have so many rows.
-  [[nodiscard]] Matrix boundary_steps(int rows) const {
-    Matrix steps(rows, count());
-    for (int row = 0; row < rows; ++row) {
-      const int place = model_.place_of(model_.position_of(row)) + row % 2;
-      std::ranges::transform(responses_, steps[row], [place](const float* response) { return response[place]; });
-    }
     return steps;
+  }
+
+  /// A column for a unit step of each of those.
+  [[nodiscard]] SingleMatrix outputs_by_boundary() const {
+    const SingleMatrix& responses = model_.boundary_responses();
+    SingleMatrix outputs(count(), responses.columns());
+    int row = 0;
+    for (const Correction::Cut& cut : cuts_) {
+      for (int column = 0; column < responses.columns(); ++column) {
+        outputs[row][column] = static_cast<float>(-cut.flow_of(responses[0] + column, responses.columns()));
+      }
+      ++row;
+    }
+    for (const int plant : plants_) {
+      std::transform(
+          responses[plant], responses[plant + 1], outputs[row++],
+          [scale = static_cast<float>(output_scale(model_.tables(), plant))](float output) { return scale * output; });
+    }
+    return outputs;
   }
 
  private:
@@ -137,138 +153,206 @@ class OwnPorts {
   int fixed_count_ = 0;
 };
 
-/// Tests several outages with one pass over the owner's reduction. An area often tells the same of its plants in many
-/// of them, and that is solved for once.
+/// What an area has told of its plants. It often tells the same in many outages.
+struct Told {
+  const Owner::Party* party = nullptr;
+  ToldPlants plants;
+  int first_mixture = 0;  ///< Among those of all that was told, one area's after another's.
+  int first_column = 0;   ///< In the present pass.
+};
+
+struct InOrder {
+  bool operator()(const Told* one, const Told* other) const { return one->first_mixture < other->first_mixture; }
+};
+
+/// Each has some mixture.
+using ToldSet = std::set<Told*, InOrder>;
+
+/// A row for each of their mixtures: what the columns of the boundary's `steps` add to its output.
+SingleMatrix outputs_of(const ToldSet& all, int mixtures, const SingleMatrix& steps) {
+  SingleMatrix outputs(mixtures, steps.columns());
+  std::vector<float> sums;
+  int done = 0;
+  for (auto next = all.begin(); next != all.end();) {
+    const Owner::Party& party = *(*next)->party;
+    const int size = static_cast<int>(party.rows.size());
+    for (sums.clear(); next != all.end() && (*next)->party == &party; ++next) {
+      const Matrix& told = (*next)->plants.first_sums();
+      for (int row = 1; row <= told.rows(); ++row) {
+        sums.insert(sums.end(), told[row] - size, told[row]);
+      }
+    }
+    const int count = static_cast<int>(sums.size()) / size;
+    multiply_add({outputs.view().part(std::exchange(done, done + count), 0, count, steps.columns())}, 1,
+                 {sums.data(), count, size, size}, pick(steps.view(), party.rows));
+  }
+  return outputs;
+}
+
+void add_product(View<double> sums, const SingleMatrix& a, const SingleMatrix& b) {
+  SingleMatrix product(a.rows(), b.columns());
+  multiply_add(product.view(), 1, a.view(), b.view());
+  for (int row = 0; row < sums.rows; ++row) {
+    std::transform(product[row], product[row + 1], sums[row], sums[row], std::plus{});
+  }
+}
+
+/// Tests several outages with each pass over the owner's reduction.
 class JointTest {
  public:
-  JointTest(const Owner& owner, const LinearModel& model) : owner_(owner), model_(model) {}
-
-  [[nodiscard]] bool is_full() const { return columns_ >= columns_in_a_pass; }
+  JointTest(const Owner& owner, const LinearModel& model) : owner_(owner), model_(model) {
+    for (int row = 0; row < std::ssize(owner.own_rows); ++row) {
+      own_places_.push_back(model.place_of(model.position_of(row)) + row % 2);
+    }
+  }
 
   void add(OutageIteration& attempt) {
     if (attempt.others_plants.empty() && attempt.own.correction.ever_switched().empty()) {
       return;
     }
-    Outage& outage = outages_.emplace_back(&attempt, OwnPorts(model_, attempt.own.correction));
+    Outage& outage = outages_.emplace_back(&attempt);
     for (const auto& [center, response] : attempt.others_plants) {
-      outage.others.push_back(&told_by(center, response));
+      Told& told = told_by(center, response);
+      attempt.failed = attempt.failed || told.plants.is_singular();
+      if (told.plants.count() > 0) {
+        outage.others.push_back(&told);
+      }
     }
   }
 
-  void list_ambiguous(std::vector<OutageIteration*>& ambiguous) {
-    const Matrix steps = columns_ > 0 ? boundary_steps() : Matrix();
-    for (const Outage& outage : outages_) {
-      if (std::ranges::any_of(outage.others, [](const Told* told) { return told->plants.is_singular(); }) ||
-          !is_p_matrix(outage.own.after_outage(form_of(outage, steps)), outage.own.switching_groups())) {
-        ambiguous.push_back(outage.attempt);
+  void fail_the_ambiguous() {
+    follow_own_rows();
+    for (auto first = outages_.begin(); first != outages_.end();) {
+      ToldSet pass;
+      int columns = 0;
+      auto end = first;
+      for (; end != outages_.end() && (end == first || columns + more_columns(*end, pass) <= columns_in_a_pass);
+           ++end) {
+        columns += more_columns(*end, pass);
+        pass.insert(end->others.begin(), end->others.end());
+      }
+      solve_for(pass, columns);
+      for (; first != end; ++first) {
+        const OwnPorts own(model_, first->attempt->own.correction);
+        first->attempt->failed |= !is_p_matrix(own.after_outage(form_of(own, first->others)), own.switching_groups());
       }
     }
   }
 
  private:
-  struct Told {
-    ToldPlants plants;
-    int first_column = 0;
-    Matrix by_own_rows;  ///< How their outputs follow the owner's X-nodes and the slack.
-  };
-
   struct Outage {
     OutageIteration* attempt = nullptr;
-    OwnPorts own;
-    std::vector<const Told*> others;
+    std::vector<Told*> others;
   };
 
-  const Told& told_by(CenterId center, const peer::PlantResponse& response) {
+  static int more_columns(const Outage& outage, const ToldSet& pass) {
+    int columns = 0;
+    for (Told* told : outage.others) {
+      columns += pass.contains(told) ? 0 : told->plants.count();
+    }
+    return columns;
+  }
+
+  Told& told_by(CenterId center, const peer::PlantResponse& response) {
     std::pair key(center, response.SerializeAsString());
     auto found = told_.find(key);
     if (found == told_.end()) {
       const std::array area{AreaResponse{owner_.interconnection->parts.at(center).x_nodes, &response}};
-      found = told_.emplace(std::move(key), Told{ToldPlants(area), columns_}).first;
-      Told& told = found->second;
-      columns_ += told.plants.count();
-      told.by_own_rows = Matrix(told.plants.count(), static_cast<int>(owner_.own_rows.size()));
-      told.plants.add_outputs(owner_.steps_by_own_rows(), told.by_own_rows.view());
+      const Owner::Party& party = *std::ranges::lower_bound(owner_.others, center, {}, &Owner::Party::center);
+      found = told_.emplace(std::move(key), Told{&party, ToldPlants(area)}).first;
     }
     return found->second;
   }
 
-  /// What their inputs do to the whole boundary. One area's columns stand together, since they pass the same fronts.
-  Matrix boundary_steps() {
-    Matrix steps(owner_.row_count(), columns_);
-    for (int next = 0; auto& [key, told] : told_) {
-      told.first_column = std::exchange(next, next + told.plants.count());
-      told.plants.write_sides(steps.view().part(0, told.first_column, steps.rows(), told.plants.count()));
+  void follow_own_rows() {
+    ToldSet all;
+    int mixtures = 0;
+    for (auto& [key, told] : told_) {
+      if (told.plants.count() > 0) {
+        told.first_mixture = std::exchange(mixtures, mixtures + told.plants.count());
+        all.insert(all.end(), &told);
+      }
     }
-    owner_.reduction->reduce(steps);
+    if (mixtures > 0) {
+      by_own_rows_ = outputs_of(all, mixtures, owner_.steps_by_own_rows());
+    }
+  }
+
+  /// One area's columns stand together, since they pass the same fronts.
+  void solve_for(const ToldSet& pass, int columns) {
+    if (columns == 0) {
+      return;
+    }
+    SingleMatrix steps(owner_.row_count(), columns);
+    for (int column = 0; Told * told : pass) {
+      told->first_column = column;
+      const Matrix& sums = told->plants.first_sums();
+      for (int mixture = 0; mixture < sums.rows(); ++mixture, ++column) {
+        for (const double* flow = sums[mixture]; const int row : flow_rows(told->party->rows)) {
+          steps[row][column] = static_cast<float>(-*flow++);
+        }
+      }
+    }
+    owner_.rounded().reduce(steps);
     owner_.solve_reduced(steps);
-    return steps;
+    own_steps_ = gather(steps, owner_.own_rows);
+    outputs_ = outputs_of(pass, columns, steps);
   }
 
   /// The owner's rows and columns come first.
-  [[nodiscard]] Matrix form_of(const Outage& outage, const Matrix& all_steps) const {
-    ColumnRuns columns;
-    for (const Told* told : outage.others) {
-      columns.add(told->first_column, told->plants.count());
+  [[nodiscard]] Matrix form_of(const OwnPorts& ports, std::span<Told* const> all) const {
+    std::vector<int> mixtures;
+    std::vector<int> columns;
+    for (const Told* told : all) {
+      for (int index = 0; index < told->plants.count(); ++index) {
+        mixtures.push_back(told->first_mixture + index);
+        columns.push_back(told->first_column + index);
+      }
     }
-    const int own = outage.own.count();
-    const int others = columns.count();
+    const int own = ports.count();
+    const int others = static_cast<int>(columns.size());
     Matrix form(own + others, own + others);
-    outage.own.write_own_outputs(form.view());
-    if (others == 0) {
-      return form;
+    ports.write_own_outputs(form.view());
+    for (int row = 0; row < others; ++row) {
+      std::ranges::transform(columns, form[own + row] + own,
+                             [&](int column) { return outputs_[columns[row]][column]; });
     }
-    Matrix steps(all_steps.rows(), others);
-    for (int row = 0; row < steps.rows(); ++row) {
-      columns.zip(all_steps[row], steps[row], [](double step, double& copy) { copy = step; });
-    }
-    const Matrix own_steps = outage.own.boundary_steps(static_cast<int>(owner_.own_rows.size()));
-    for (int first = own; const Told* told : outage.others) {
+    for (int first = own; const Told* told : all) {
       const int count = told->plants.count();
-      multiply_add(form.view().part(first, 0, count, own), 1, told->by_own_rows.view(), own_steps.view());
-      told->plants.add_outputs(steps, form.view().part(first, own, count, others));
       told->plants.add_own_outputs(form.view().part(first, first, count, count));
       first += count;
     }
-    if (own > 0) {
-      Matrix by_boundary(own, own_steps.rows());
-      outage.own.write_outputs(model_.boundary_responses(), by_boundary.view());
-      multiply_add({form.view().part(0, own, own, others)}, 1, by_boundary.view(),
-                   pick<const double>(steps.view(), owner_.own_rows));
+    if (own > 0 && others > 0) {
+      add_product(form.view().part(own, 0, others, own), gather(by_own_rows_, mixtures),
+                  ports.boundary_steps(own_places_));
+      add_product(form.view().part(0, own, own, others), ports.outputs_by_boundary(), columns_of(own_steps_, columns));
     }
     return form;
   }
 
   const Owner& owner_;
   const LinearModel& model_;
+  std::vector<int> own_places_;  ///< Of the owner's rows, in a response.
   std::map<std::pair<CenterId, std::string>, Told> told_;
   std::vector<Outage> outages_;
-  int columns_ = 0;
+  SingleMatrix by_own_rows_;  ///< By mixture: how its output follows the owner's X-nodes and the slack.
+  SingleMatrix own_steps_;    ///< What the inputs of the present pass do to those.
+  SingleMatrix outputs_;      ///< And to their own outputs, through the boundary.
 };
-
-std::vector<OutageIteration*> ambiguous_among(const Owner& owner, const LinearModel& model,
-                                              std::span<OutageIteration* const> attempts) {
-  std::vector<OutageIteration*> ambiguous;
-  for (auto next = attempts.begin(); next != attempts.end();) {
-    JointTest test(owner, model);
-    for (; next != attempts.end() && !test.is_full(); ++next) {
-      test.add(**next);
-    }
-    test.list_ambiguous(ambiguous);
-  }
-  return ambiguous;
-}
 
 peer::PlantResponse response_of(const LaneArea& area, std::span<const int> plants, double flow_weight) {
   const Tables& tables = area.tables;
   const int count = static_cast<int>(plants.size());
   const int rows = 2 * static_cast<int>(area.live_ties.size());
   const std::vector<const float*> responses = responses_of(area.held, plants);
-  const std::vector<const float*>& by_boundary = area.held.boundary_responses();
+  const SingleMatrix& by_boundary = area.held.boundary_responses();
   HeldResponse response{Matrix(count, count), Matrix(count, 2 * rows + 1)};
   for (int index = 0; index < count; ++index) {
-    const auto output = [&](const float* each) { return output_of(tables, plants[index], each); };
-    std::ranges::transform(responses, response.outputs[index], output);
-    std::ranges::transform(by_boundary, response.sums[index] + rows, output);
+    const int plant = plants[index];
+    const double scale = output_scale(tables, plant);
+    std::ranges::transform(responses, response.outputs[index], [&](const float* each) { return scale * each[plant]; });
+    std::transform(by_boundary[plant], by_boundary[plant + 1], response.sums[index] + rows,
+                   [scale](float output) { return scale * output; });
   }
   for (int row = 0; row < rows; row += 2) {
     const Line& half = area.base->network.lines[area.base->network.branch_count + area.live_ties[row / 2]];
@@ -296,15 +380,13 @@ peer::PlantResponse held_plant_response(const LaneArea& area, std::span<const in
 }
 
 void fail_where_limits_allow_several_states(const Owner& owner, const LinearModel& model, Attempts attempts) {
-  std::vector<OutageIteration*> closed;
+  JointTest test(owner, model);
   for (const auto& attempt : attempts) {
     if (attempt->closed_within_pu) {
-      closed.push_back(attempt.get());
+      test.add(*attempt);
     }
   }
-  for (OutageIteration* attempt : ambiguous_among(owner, model, closed)) {
-    attempt->failed = true;
-  }
+  test.fail_the_ambiguous();
 }
 
 }  // namespace tieline::solver

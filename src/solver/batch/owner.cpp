@@ -58,8 +58,17 @@ Surroundings surroundings_of(const BaseSolution& own, const BoundaryPart& outsid
     kink_sides[row][0] -= own.kink.flows[row];
   }
   multiply_add(surroundings.kink_steps.view(), 1, surroundings.closed.view(), kink_sides.view());
-  surroundings.single_closed.assign(surroundings.closed[0], surroundings.closed[surroundings.closed.rows()]);
+  surroundings.single_closed = SingleMatrix(surroundings.closed);
   return surroundings;
+}
+
+/// Turns the reduced sides in the owner's rows into its steps.
+template <typename Value>
+void solve_own_rows(std::span<const int> own_rows, const MatrixOf<Value>& closed, MatrixOf<Value>& sides) {
+  const MatrixOf<Value> own = gather(sides, flow_rows(own_rows));
+  MatrixOf<Value> steps(closed.rows(), sides.columns());
+  multiply_add(steps.view(), 1, closed.view(), own.view());
+  scatter(steps, own_rows, sides);
 }
 
 /// How far each X-node moves for mismatches of one pu at them all: the root mean square over a few draws of the signs.
@@ -71,7 +80,8 @@ std::vector<double> impedances_of(const Owner& owner) {
   std::generate_n(steps[0], (steps.rows() - 1) * draws,
                   [&] { return random() > std::minstd_rand::max() / 2 ? 1 : -1; });
   owner.reduction->reduce(steps);
-  owner.solve_reduced(steps);
+  solve_own_rows(owner.own_rows, owner.surroundings.value().closed, steps);
+  owner.reduction->expand(steps);
   const auto move_of = [&](int row) {
     return std::sqrt(std::transform_reduce(steps[row], steps[row] + draws, steps[row], 0.0) / draws);
   };
@@ -149,21 +159,23 @@ Owner::Owner(std::shared_ptr<const LaneArea> own_area, std::shared_ptr<const Int
   }
 }
 
-void Owner::solve_reduced(Matrix& sides) const {
-  const Matrix own = gather(sides, flow_rows(own_rows));
-  Matrix steps(surroundings->closed.rows(), sides.columns());
-  multiply_add(steps.view(), 1, surroundings->closed.view(), own.view());
-  scatter(steps, own_rows, sides);
-  reduction->expand(sides);
+const RoundedReduction& Owner::rounded() const {
+  std::call_once(rounded_once_, [this] { rounded_.emplace(*reduction); });
+  return rounded_.value();
 }
 
-const Matrix& Owner::steps_by_own_rows() const {
+void Owner::solve_reduced(SingleMatrix& sides) const {
+  solve_own_rows(own_rows, surroundings.value().single_closed, sides);
+  rounded().expand(sides);
+}
+
+const SingleMatrix& Owner::steps_by_own_rows() const {
   std::call_once(steps_once_, [this] {
-    steps_by_own_rows_ = Matrix(row_count(), static_cast<int>(own_rows.size()));
+    steps_by_own_rows_ = SingleMatrix(row_count(), static_cast<int>(own_rows.size()));
     for (int column = 0; const int row : own_rows) {
       steps_by_own_rows_[row][column++] = 1;
     }
-    reduction->expand(steps_by_own_rows_);
+    rounded().expand(steps_by_own_rows_);
   });
   return steps_by_own_rows_;
 }

@@ -5,6 +5,7 @@
 #include <optional>
 #include <vector>
 
+#include "solver/algebra/rounded_reduction.hpp"
 #include "solver/batch/batches.hpp"
 #include "solver/batch/lane_area.hpp"
 #include "solver/batch/memory.hpp"
@@ -43,10 +44,12 @@ class Owner : public OutageOwner, public std::enable_shared_from_this<Owner> {
   [[nodiscard]] std::shared_ptr<SolveDriver> conduct(std::size_t batch) const override;
   /// Of the interconnection: two for each X-node, and the slack's.
   [[nodiscard]] int row_count() const { return 2 * static_cast<int>(halves.size()) + 1; }
-  /// As BoundaryLu::solve, for sides that the `reduction` has reduced.
-  void solve_reduced(Matrix& sides) const;
-  /// How the whole boundary follows a unit step of each of `own_rows`. It is made when it is first needed.
-  [[nodiscard]] const Matrix& steps_by_own_rows() const;
+  /// For estimates. It is made when it is first needed, as is `steps_by_own_rows`.
+  [[nodiscard]] const RoundedReduction& rounded() const;
+  /// As BoundaryLu::solve, for sides that it has reduced.
+  void solve_reduced(SingleMatrix& sides) const;
+  /// How the whole boundary follows a unit step of each of `own_rows`.
+  [[nodiscard]] const SingleMatrix& steps_by_own_rows() const;
 
   const std::shared_ptr<const LaneArea> area;
   const std::shared_ptr<const Interconnection> interconnection;
@@ -68,7 +71,9 @@ class Owner : public OutageOwner, public std::enable_shared_from_this<Owner> {
  private:
   std::vector<std::vector<int>> batches_;
   mutable std::once_flag steps_once_;
-  mutable Matrix steps_by_own_rows_;
+  mutable SingleMatrix steps_by_own_rows_;
+  mutable std::once_flag rounded_once_;
+  mutable std::optional<RoundedReduction> rounded_;
 };
 
 }  // namespace tieline::solver

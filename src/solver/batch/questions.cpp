@@ -10,6 +10,34 @@
 namespace tieline::solver {
 namespace {
 
+/// An area keeps the boundaries of its latest questions: some two hundred of the largest, and more of the usual ones.
+constexpr std::size_t answered_bytes_by_tie = 128 << 10;
+constexpr std::size_t least_answered_bytes = 4 << 20;
+/// It keeps their anchors in proportion to the cost of the sweeps that they save.
+constexpr std::size_t anchor_bytes_by_bus = 4 << 10;
+constexpr std::size_t most_kept_bytes = 32 << 20;
+
+/// `earlier` may be null. Otherwise the answer gives the changes from its rows at `places`.
+FlowCounts counts_in(const peer::BatchAnswer& answer, std::size_t length, std::size_t count, const FlowCounts* earlier,
+                     std::span<const int> places) {
+  FlowCounts counts;
+  BitReader reader(answer.corrections());
+  std::vector<std::int64_t> run(length);
+  for (std::size_t place = 0; place < count; ++place) {
+    std::span<const std::int64_t> whole =
+        earlier != nullptr ? (*earlier)[places[place]] : std::span<const std::int64_t>();
+    if (!reader.skip_zeros()) {
+      reader.get_run(run);
+      std::ranges::transform(whole, run, run.begin(), std::plus{});
+      whole = run;
+    }
+    counts.entries.insert(counts.entries.end(), whole.begin(), whole.end());
+    counts.close_row();
+  }
+  require(reader.at_end(), "an answer covers its question");
+  return counts;
+}
+
 void add_opened_ties(const Owner& owner, const Owner::Party& party, const OutageIteration& attempt,
                      peer::BatchQuestion& question) {
   const auto add = [&](TieId tie) {
@@ -102,7 +130,8 @@ PerCenter<peer::Question> Questions::ask(Attempts attempts, Matrix boundaries,
   keys_ = std::move(keys);
   boundaries_ = std::move(boundaries);
 
-  earlier_corrections_.clear();
+  earlier_counts_.clear();
+  earlier_places_ = places.value_or(std::vector<int>());
   PerCenter<peer::Question> questions = outline(attempts);
   for (const Owner::Party& party : owner_.others) {
     peer::BatchQuestion& question = *questions.at(party.center).mutable_batch();
@@ -112,7 +141,7 @@ PerCenter<peer::Question> Questions::ask(Attempts attempts, Matrix boundaries,
       const peer::Answer& last = answers_.at(party.center);
       question.set_after(last.id());
       question.set_known_flows(known_flows.at(party.center));
-      earlier_corrections_[party.center] = runs_at(last.batch().corrections(), party.rows.size() - 1, places.value());
+      earlier_counts_[party.center] = std::move(counts_.at(party.center));
     }
     set_boundaries(party, question.has_after() ? *changes : boundaries_, question);
   }
@@ -123,12 +152,11 @@ PerCenter<peer::Question> Questions::ask(Attempts attempts, Matrix boundaries,
 PerCenter<peer::Question> Questions::take(const PerCenter<peer::Answer>& answers, Attempts attempts) {
   for (const Owner::Party& party : owner_.others) {
     const auto answer = answers.find(party.center);
-    const auto earlier = earlier_corrections_.extract(party.center);
+    const auto earlier = earlier_counts_.extract(party.center);
     if (answer != answers.end() && !answer->second.batch().lacks_earlier()) {
-      peer::BatchAnswer& whole = *(answers_[party.center] = answer->second).mutable_batch();
-      if (earlier) {
-        whole.set_corrections(add_runs(whole.corrections(), 1, earlier.mapped(), party.rows.size() - 1, keys_.size()));
-      }
+      answers_[party.center] = answer->second;
+      counts_[party.center] = counts_in(answer->second.batch(), party.rows.size() - 1, keys_.size(),
+                                        earlier ? &earlier.mapped() : nullptr, earlier_places_);
     }
   }
   if (answers_.size() == owner_.others.size()) {
@@ -146,6 +174,10 @@ PerCenter<peer::Question> Questions::take(const PerCenter<peer::Answer>& answers
   return questions;
 }
 
+AnsweredQuestions::AnsweredQuestions(int bus_count, int tie_count)
+    : most_bytes_(std::clamp(answered_bytes_by_tie * tie_count, least_answered_bytes, most_kept_bytes)),
+      most_anchor_bytes_(std::min(anchor_bytes_by_bus * bus_count, most_kept_bytes)) {}
+
 void AnsweredQuestions::keep(AnswerId id, std::uint64_t digest, const peer::BatchQuestion& question,
                              Answered answered) {
   Entry entry{id, digest, {question.keys().begin(), question.keys().end()}, std::move(answered)};
@@ -156,11 +188,13 @@ void AnsweredQuestions::keep(AnswerId id, std::uint64_t digest, const peer::Batc
   bytes_ += entry.bytes();
   anchor_bytes_ += entry.anchor_bytes;
   entries_.push_back(std::move(entry));
-  for (; bytes_ > batch::most_answered_bytes; entries_.pop_front()) {
+  for (; bytes_ > most_bytes_; entries_.pop_front()) {
     bytes_ -= entries_.front().bytes();
     anchor_bytes_ -= entries_.front().anchor_bytes;
   }
-  for (auto oldest = entries_.begin(); anchor_bytes_ > most_anchor_bytes_; ++oldest) {
+  // An eighth goes at once, so that few questions pay for the search.
+  const std::size_t most = anchor_bytes_ > most_anchor_bytes_ ? most_anchor_bytes_ / 8 * 7 : most_anchor_bytes_;
+  for (auto oldest = entries_.begin(); anchor_bytes_ > most; ++oldest) {
     if (oldest->anchor_bytes > 0) {
       anchor_bytes_ -= std::exchange(oldest->anchor_bytes, 0);
       std::ranges::fill(oldest->answered.anchors, nullptr);
@@ -172,17 +206,17 @@ std::optional<AnsweredQuestions::Answered> AnsweredQuestions::take(const peer::B
   const std::vector<std::uint64_t> keys(question.keys().begin(), question.keys().end());
   std::unique_lock lock(mutex_);
   // Questions that travel together have one answer.
-  const auto found = std::ranges::find_if(entries_, [&](const Entry& entry) {
+  const auto found = std::find_if(entries_.rbegin(), entries_.rend(), [&](const Entry& entry) {
     return raw(entry.id) == question.after() && entry.digest == question.known_flows() &&
            places_among(entry.keys, keys);
   });
-  if (found == entries_.end()) {
+  if (found == entries_.rend()) {
     return std::nullopt;
   }
   bytes_ -= found->bytes();
   anchor_bytes_ -= found->anchor_bytes;
   const Entry entry = std::move(*found);
-  entries_.erase(found);
+  entries_.erase(std::prev(found.base()));
   lock.unlock();
 
   const auto& [boundaries, corrections, plants, anchors] = entry.answered;

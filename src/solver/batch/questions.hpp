@@ -12,6 +12,7 @@
 #include <vector>
 
 #include "solver/algebra/matrix.hpp"
+#include "solver/batch/rows.hpp"
 #include "solver/codec/column_code.hpp"
 #include "solver/codec/flow_digest.hpp"
 #include "solver/solver.hpp"
@@ -37,6 +38,9 @@ class BatchDigest {
   FlowDigest digest_;
 };
 
+/// By outage: an area's corrections, in their quanta. A row may be empty if they are all zero.
+using FlowCounts = Rows<std::int64_t>;
+
 /// At the owner.
 class Questions {
  public:
@@ -53,6 +57,8 @@ class Questions {
   [[nodiscard]] const Matrix& boundaries() const { return boundaries_; }
   /// Once there is nothing to ask again.
   [[nodiscard]] const PerCenter<peer::Answer>& answers() const { return answers_; }
+  /// Their corrections, whole.
+  [[nodiscard]] const PerCenter<FlowCounts>& counts() const { return counts_; }
 
  private:
   /// Without their boundaries.
@@ -62,7 +68,9 @@ class Questions {
   Matrix boundaries_;
   std::vector<std::uint64_t> keys_;
   PerCenter<peer::Answer> answers_;
-  PerCenter<std::string> earlier_corrections_;  ///< Of the areas that were given changes.
+  PerCenter<FlowCounts> counts_;
+  PerCenter<FlowCounts> earlier_counts_;  ///< Of the areas that were given changes.
+  std::vector<int> earlier_places_;       ///< Of the present outages, in those.
   PerCenter<bool> wanted_proposals_;
   bool sends_changes_ = true;
 };
@@ -86,8 +94,7 @@ class AnsweredQuestions {
     std::vector<std::shared_ptr<const Anchor>> anchors;  ///< Any may be null.
   };
 
-  /// Past that many bytes of them, the oldest questions lose their anchors.
-  explicit AnsweredQuestions(std::size_t most_anchor_bytes) : most_anchor_bytes_(most_anchor_bytes) {}
+  AnsweredQuestions(int bus_count, int tie_count);
 
   void keep(AnswerId id, std::uint64_t digest, const peer::BatchQuestion& question, Answered answered);
   /// What `question` gives its changes from, which is then forgotten.
@@ -109,7 +116,8 @@ class AnsweredQuestions {
   std::mutex mutex_;
   std::deque<Entry> entries_;
   std::size_t bytes_ = 0;
-  std::size_t most_anchor_bytes_;
+  std::size_t most_bytes_;
+  std::size_t most_anchor_bytes_;  ///< Past that, the oldest questions lose their anchors.
   std::size_t anchor_bytes_ = 0;
 };
 

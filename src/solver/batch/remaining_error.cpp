@@ -12,14 +12,14 @@ void raise_each(std::span<double> errors, const Value* steps, double weight = 1)
                  [weight](double error, Value step) { return std::max(error, weight * std::abs(step)); });
 }
 
-void raise_by_boundary(std::span<double> errors, const Owner& owner, const Matrix& steps) {
+void raise_by_boundary(std::span<double> errors, const Owner& owner, const SingleMatrix& steps) {
   for (int row = 0; row < steps.rows(); ++row) {
     raise_each(errors, steps[row], row + 1 < steps.rows() ? 1 : owner.interconnection->move_by_slack);
   }
 }
 
 /// For one group. `own` has the owner's rows, and its sides become its steps.
-void respond(const LinearModel& model, std::span<LaneCase* const> cases, View<double> own, std::span<double> errors) {
+void respond(const LinearModel& model, std::span<LaneCase* const> cases, View<float> own, std::span<double> errors) {
   const Tables& tables = model.tables();
   LinearLanes linear(tables, width_for(cases.size()));
   linear.clear(tables);
@@ -42,7 +42,7 @@ void respond(const LinearModel& model, std::span<LaneCase* const> cases, View<do
 
 }  // namespace
 
-std::vector<double> boundary_errors(const Owner& owner, Matrix mismatches) {
+std::vector<double> boundary_errors(const Owner& owner, SingleMatrix mismatches) {
   owner.solve_reduced(mismatches);
   std::vector<double> errors(mismatches.columns());
   raise_by_boundary(errors, owner, mismatches);
@@ -50,16 +50,16 @@ std::vector<double> boundary_errors(const Owner& owner, Matrix mismatches) {
 }
 
 std::vector<double> corrected_errors(const Owner& owner, const LinearModel& model, std::span<LaneCase* const> cases,
-                                     Matrix mismatches) {
+                                     SingleMatrix mismatches) {
   std::vector<double> errors(cases.size());
-  Matrix own = gather(mismatches, owner.own_rows);
+  SingleMatrix own = gather(mismatches, owner.own_rows);
   for (int first = 0; first < own.columns(); first += most_lanes) {
     const int count = std::min(most_lanes, own.columns() - first);
     respond(model, cases.subspan(first, count), own.view().part(0, first, own.rows(), count),
             std::span(errors).subspan(first, count));
   }
   scatter(own, owner.own_rows, mismatches);
-  owner.reduction->expand(mismatches);
+  owner.rounded().expand(mismatches);
   raise_by_boundary(errors, owner, mismatches);
   return errors;
 }

@@ -12,11 +12,11 @@
 namespace tieline::solver {
 
 /// The most that the step moves an X-node, by the base equivalents alone, or any bus through the slack.
-std::vector<double> boundary_errors(const Owner& owner, Matrix mismatches);
+std::vector<double> boundary_errors(const Owner& owner, SingleMatrix mismatches);
 
 /// The same, and for all buses of the owner, without the lost lines and with the limits that each case
 /// has reached. This costs about as much as an iteration.
 std::vector<double> corrected_errors(const Owner& owner, const LinearModel& model, std::span<LaneCase* const> cases,
-                                     Matrix mismatches);
+                                     SingleMatrix mismatches);
 
 }  // namespace tieline::solver

@@ -103,7 +103,6 @@ class Solves {
     std::vector<std::uint64_t> due(tables.bus_count / word_bits + 1);
     linear.scratch.clear_from(tables.bus_count);
     for (const Side& side : sides) {
-      linear.open_from(side.position);
       for (int bus = side.position; bus >= 0 && bus < tables.bus_count; bus = tables.solves.parents[bus]) {
         const std::uint64_t bit = std::uint64_t{1} << (bus % word_bits);
         if ((due[bus / word_bits] & bit) != 0) {
@@ -117,7 +116,9 @@ class Solves {
     for (int word = 0; word < std::ssize(due); ++word) {
       for (std::uint64_t bits = due[word]; bits != 0; bits &= bits - 1) {
         const int bus = word * word_bits + std::countr_zero(bits);
-        (solves.eliminate(bus, scratch) + Step::load(halfway, bus)).store(halfway, bus);
+        const Step solved = solves.eliminate(bus, scratch);
+        const bool had_side = linear.has_side.empty() || std::exchange(linear.has_side[bus], 1) != 0;
+        (had_side ? solved + Step::load(halfway, bus) : solved).store(halfway, bus);
       }
     }
     for (int x_node = tables.bus_count; x_node < tables.node_count; ++x_node) {
@@ -126,7 +127,7 @@ class Solves {
   }
 
   static void backward(const Tables& tables, int first, int end, LinearLanes& linear) {
-    const Solves solves(tables, linear.leaves_out_x_nodes, linear.first_side);
+    const Solves solves(tables, linear.leaves_out_x_nodes, linear.has_side);
     const float* halfway = linear.halfway.data();
     float* steps = linear.steps.data();
     const Step slack = Step::load(steps, tables.node_count);
@@ -141,9 +142,9 @@ class Solves {
 
  private:
   // A vector store may alias anything, so pointers that stayed in the tables would be loaded again after each.
-  explicit Solves(const Tables& tables, bool without_x_nodes = false, int first_side = 0)
+  explicit Solves(const Tables& tables, bool without_x_nodes = false, std::span<const std::uint8_t> has_side = {})
       : trunk_start_(tables.solves.trunk_start),
-        first_side_(first_side),
+        has_side_(has_side.empty() ? nullptr : has_side.data()),
         is_twin_(tables.solves.is_twin.data()),
         starts_(tables.solves.above.starts.data()),
         ends_(without_x_nodes ? tables.solves.interior_ends.data() : starts_ + 1),
@@ -208,7 +209,9 @@ class Solves {
   };
 
   HWY_INLINE PendingRow start_row(int bus, const float* halfway, const Step& slack) const {
-    const Step own = bus >= first_side_ ? Step::load(halfway, bus) : Step::all({});
+    alignas(64) static constexpr std::array<float, 2 * Width> zeros{};
+    const bool has_side = has_side_ == nullptr || has_side_[bus] != 0;
+    const Step own = Step::load(has_side ? halfway + bus * 2 * Width : zeros.data(), 0);
     return {bus >= trunk_start_ ? less(own, by_slack_[bus], slack) : own, {Single::all(0), Single::all(0)}};
   }
 
@@ -237,7 +240,7 @@ class Solves {
   }
 
   int trunk_start_;
-  int first_side_;
+  const std::uint8_t* has_side_;
   const std::uint8_t* is_twin_;
   const int* starts_;
   const int* ends_;

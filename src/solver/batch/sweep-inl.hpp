@@ -54,13 +54,16 @@ class Sides {
     using Real = Pack<Value, Width>;
     const Tables::Regulator& regulator = tables_->regulators[plant];
     const Real v = above * static_cast<Value>(regulator.stiffness);
-    const bool holding = regulator.mode == Mode::holding;
-    const auto both = holding ? Twin<Value, Width>{v, q} : Twin<Value, Width>{q, v};
+    // A branch on the mode would often be mispredicted.
+    const auto holding = static_cast<Value>(regulator.mode == Mode::holding);
+    const auto by_mode = [holding](const Real& if_holding, const Real& otherwise)
+                             HWY_ATTR { return if_holding * holding + otherwise * (1 - holding); };
+    const Twin<Value, Width> both{by_mode(v, q), by_mode(q, v)};
     Twin<double, Width>::from(both).store(regulators_, plant);
     const Real counts = Real::from(Single::load(in_base_mode_ + plant * Width));
     const Real allowed = both.y.max(Real::all(tables_->lowest[plant])).min(Real::all(tables_->highest[plant]));
     count(regulator.position, Single::from(both.x * counts), Single::from((both.y - allowed) * counts));
-    return (holding ? above : q) * counts;
+    return by_mode(above, q) * counts;
   }
 
   // Unlike a maximum, a sum keeps a NaN.
@@ -212,9 +215,7 @@ class Sweep {
   }
 
   [[nodiscard]] HWY_INLINE Single less_slack(std::ptrdiff_t index, Single power) const {
-    const std::vector<int>& starts = tables_.shares.starts;
-    for (int place = starts[index]; place < starts[index + 1]; ++place) {
-      const SweepTables::Share& share = tables_.sweep.shares[place];
+    for (const SweepTables::Share& share : tables_.sweep.shares[static_cast<int>(index)]) {
       const Single wanted = slack_changes_ * share.weight + share.start;
       power = power - wanted.max(Single::all(share.lowest)).min(Single::all(share.highest));
     }

@@ -32,8 +32,14 @@ class Builder {
     sweep_.clear_squares.assign(tables_.mutuals.size(), std::numeric_limits<float>::infinity());
     sweep_.inverse_magnitudes.resize(tables_.node_count);
     std::ranges::transform(tables_.arrivals, sweep_.inverse_magnitudes.begin(), &Tables::Arrival::inverse_magnitude);
-    for (int equation = 0; equation < tables_.bus_count; ++equation) {
-      add_equation(equation);
+    for (int equation = 0; const EvaluationOrder::Stage& stage : order_.stages) {
+      for (; equation < stage.equations; ++equation) {
+        add_equation(equation);
+        if (equation >= stage.loads && tables_.shares[equation].empty()) {
+          sweep_.shares.entries.emplace_back();
+        }
+        sweep_.shares.close_row();
+      }
     }
     for (int line = 0; line < std::ssize(base_.network.lines); ++line) {
       if (base_.network.lines[line].live) {
@@ -92,8 +98,9 @@ class Builder {
     for (const Tables::Share& share : tables_.shares[index]) {
       const double wanted = share.weight * base_.state.slack;
       const double move = std::min(std::max(wanted, share.lowest), share.highest);
-      sweep_.shares.push_back({static_cast<float>(share.weight), static_cast<float>(wanted - move),
-                               static_cast<float>(share.lowest - move), static_cast<float>(share.highest - move)});
+      sweep_.shares.entries.push_back({static_cast<float>(share.weight), static_cast<float>(wanted - move),
+                                       static_cast<float>(share.lowest - move),
+                                       static_cast<float>(share.highest - move)});
       active += move;
     }
     const int position = order_.equations[index].position;

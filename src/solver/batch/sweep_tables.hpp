@@ -54,7 +54,7 @@ struct SweepTables {
   std::vector<float> inverse_magnitudes;  ///< By arrival.
   std::vector<Equation> equations;
   std::vector<std::complex<float>> currents;  ///< Beside those of the tables, at the base voltage.
-  std::vector<Share> shares;                  ///< Likewise.
+  Rows<Share> shares;  ///< By equation. A station has at least one, so that most have just as many.
   /// Beside the entries of the order's `neighbours`, as are the next two.
   std::vector<Mutual> mutuals;
   Rows<int> limited_lines;

@@ -180,11 +180,10 @@ void BoundaryGrid::put_flows(BitWriter& writer, std::span<const double> flows_pu
   writer.put_run(span_of(counts));
 }
 
-void BoundaryGrid::get_flows(BitReader& reader, std::span<double> flows_pu, bool is_loose) const {
+void BoundaryGrid::to_flows(std::span<const std::int64_t> counts, std::span<double> flows_pu, bool is_loose) const {
   const double quantum_pu = quantum_of(is_loose);
-  Counts counts(flows_pu.size(), boost::container::default_init);
-  reader.get_run(span_of(counts));
-  for (std::size_t row = 0; row < flows_pu.size(); ++row) {
+  std::ranges::fill(flows_pu.subspan(counts.size()), 0);
+  for (std::size_t row = 0; row < counts.size(); ++row) {
     flows_pu[row] = static_cast<double>(counts[row]) * quantum_pu / weight_of_row(row);
   }
 }

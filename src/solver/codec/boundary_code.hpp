@@ -54,10 +54,11 @@ class BoundaryGrid {
   [[nodiscard]] Matrix unpack_each(std::string_view bytes, std::span<const std::uint32_t> sizes) const;
   /// Any smaller flow is sent as zero.
   [[nodiscard]] double least_flow_pu(bool is_loose) const { return quantum_of(is_loose) / 2 / largest_weight_; }
-  /// To what `get_flows` will give.
+  /// To what `to_flows` will give.
   void round_flows(std::span<double> flows_pu, bool is_loose) const;
   void put_flows(BitWriter& writer, std::span<const double> flows_pu, bool is_loose) const;
-  void get_flows(BitReader& reader, std::span<double> flows_pu, bool is_loose) const;
+  /// From the run that `put_flows` has written. An empty one stands for zeros.
+  void to_flows(std::span<const std::int64_t> counts, std::span<double> flows_pu, bool is_loose) const;
 
  private:
   static double quantum_of(bool is_loose) { return is_loose ? fine_flow_quantum_pu : flow_quantum_pu; }
