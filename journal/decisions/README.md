@@ -120,6 +120,7 @@
 
 ## Runtime
 
+- [A heap on huge pages](runtime/a-heap-on-huge-pages.md): Where do the solver's long vectors come from?
 - [An agreed clock](runtime/an-agreed-clock.md): What does a replica with a wrong clock take for the time?
 - [Bytes and memory by design](runtime/bytes-and-memory-by-design.md): How does an outage stay within 5 MB, and why did a federation keep growing?
 - [The heap and the workers' priority](runtime/heap-and-worker-priority.md): Which allocator, and who yields to whom? *Partly superseded.*

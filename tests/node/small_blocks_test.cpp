@@ -1,7 +1,6 @@
 #include "node/runtime/small_blocks.hpp"
 
 #include <gtest/gtest.h>
-#include <malloc.h>
 
 #include <algorithm>
 #include <cstdint>
@@ -11,6 +10,8 @@
 #include <vector>
 
 #include "node/runtime/block_cache.hpp"
+#include "node/runtime/heap.hpp"
+#include "node/runtime/large_blocks.hpp"
 
 namespace tieline::node {
 namespace {
@@ -37,7 +38,7 @@ void churn(Blocks& blocks, int more, std::mt19937& random) {
 }
 
 TEST(SmallBlocks, NeverOverlapAndAllGoBackThoughOtherThreadsFreeThem) {
-  const std::size_t before = mallinfo2().uordblks;
+  const std::size_t before = large_bytes_in_use();
   std::vector<Blocks> sets(4);
   for (int round = 10; round >= 0; --round) {
     std::vector<std::jthread> threads;
@@ -50,9 +51,29 @@ TEST(SmallBlocks, NeverOverlapAndAllGoBackThoughOtherThreadsFreeThem) {
     }
   }
   sets.clear();
-  EXPECT_LT(mallinfo2().uordblks, before + (12 << 20));
+  EXPECT_LT(large_bytes_in_use(), before + (12 << 20));
   empty_block_cache();
-  EXPECT_LT(mallinfo2().uordblks, before + (100 << 10));
+  EXPECT_LT(large_bytes_in_use(), before + (100 << 10));
+}
+
+TEST(LargeBlocks, JoinAgainSoThatWholeHugePagesGoBackAndThoseInUseStay) {
+  std::mt19937 random(1);
+  Blocks blocks;
+  for (int count = 0; count < 2000; ++count) {
+    const std::size_t bytes = count == 0 ? 40 << 20 : 1 + random() % 100'000;
+    blocks.emplace_back(static_cast<std::uint8_t*>(take_large_block(bytes)), bytes);
+    std::ranges::fill(blocks.back(), mark_of(blocks.back()));
+  }
+  const std::size_t before = resident_bytes();
+  std::ranges::shuffle(blocks, random);
+  for (; !blocks.empty(); blocks.pop_back()) {
+    if (blocks.size() % 100 == 5) {
+      release_free_pages();
+    }
+    ASSERT_EQ(std::ranges::count(blocks.back(), mark_of(blocks.back())), blocks.back().size());
+    free_large_block(blocks.back().data(), blocks.back().size());
+  }
+  EXPECT_LT(resident_bytes() + (70 << 20), before);
 }
 
 TEST(SmallBlocks, RefuseASizeThatWouldWrapAround) {

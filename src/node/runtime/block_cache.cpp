@@ -1,33 +1,18 @@
 #include "node/runtime/block_cache.hpp"
 
-#include <algorithm>
 #include <array>
 #include <atomic>
-#include <bit>
-#include <cstdlib>
 #include <mutex>
 #include <utility>
+
+#include "node/runtime/large_blocks.hpp"
 
 namespace tieline::node {
 namespace {
 
-constexpr std::size_t least_bytes = 1 << 10;
 /// Filling a larger block takes far longer than getting it.
 constexpr std::size_t most_bytes = 512 << 10;
 constexpr std::size_t most_waiting_bytes = 8 << 20;
-/// Eight classes for each doubling, so that rounding wastes a sixteenth.
-constexpr int class_bits = 3;
-
-struct SizeClass {
-  std::size_t index;
-  std::size_t bytes;
-};
-
-constexpr SizeClass size_class_of(std::size_t bytes) {
-  const std::size_t last = std::max(bytes, least_bytes) - 1;
-  const std::size_t shift = std::bit_width(last) - 1 - class_bits;
-  return {(shift << class_bits) + (last >> shift), ((last >> shift) + 1) << shift};
-}
 
 /// Each block holds the address of the next. Nobody waits for the lock: its holder may have lost its core, or be a
 /// thread that a child of `fork` lacks.
@@ -37,23 +22,23 @@ struct alignas(64) Stack {
   std::size_t bytes = 0;
 };
 
-constinit std::array<Stack, size_class_of(most_bytes).index + 1> stacks;
+constinit std::array<Stack, large_class_of(most_bytes).index + 1> stacks;
 constinit std::atomic<std::size_t> waiting_bytes = 0;
 
 }  // namespace
 
 void* take_cached(std::size_t bytes) noexcept {
   if (bytes > most_bytes) {
-    return std::malloc(bytes);
+    return take_large_block(bytes);
   }
-  const SizeClass size = size_class_of(bytes);
+  const SizeClass size = large_class_of(bytes);
   Stack& stack = stacks[size.index];
   if (const std::unique_lock lock(stack.mutex, std::try_to_lock); lock && stack.top != nullptr) {
     stack.bytes -= size.bytes;
     waiting_bytes -= size.bytes;
     return std::exchange(stack.top, *static_cast<void**>(stack.top));
   }
-  return std::malloc(size.bytes);
+  return take_large_block(size.bytes);
 }
 
 void free_cached(void* block, std::size_t bytes) noexcept {
@@ -61,7 +46,7 @@ void free_cached(void* block, std::size_t bytes) noexcept {
     if (waiting_bytes > most_waiting_bytes) {
       empty_block_cache();
     }
-    const SizeClass size = size_class_of(bytes);
+    const SizeClass size = large_class_of(bytes);
     Stack& stack = stacks[size.index];
     if (const std::unique_lock lock(stack.mutex, std::try_to_lock); lock) {
       stack.bytes += size.bytes;
@@ -70,7 +55,7 @@ void free_cached(void* block, std::size_t bytes) noexcept {
       return;
     }
   }
-  std::free(block);
+  free_large_block(block, bytes);
 }
 
 void empty_block_cache() noexcept {
@@ -81,7 +66,7 @@ void empty_block_cache() noexcept {
       waiting_bytes -= std::exchange(stack.bytes, 0);
     }
     while (block != nullptr) {
-      std::free(std::exchange(block, *static_cast<void**>(block)));
+      free_large_block(std::exchange(block, *static_cast<void**>(block)), most_bytes);
     }
   }
 }

@@ -1,8 +1,7 @@
 #pragma once
 
-// The solver takes and frees vectors of a few sizes again and again. The C library merges each with its cold
-// neighbours, sorts it into a list and splits it again, all under one lock. Here sizes are rounded up to classes, and
-// the last few MB that were freed wait in a stack for each class. See
+// The solver takes and frees vectors of a few sizes again and again. The heap would merge each with its cold neighbours
+// and split it again, under one lock. So the last few MB that were freed wait in a stack for each class of sizes. See
 // journal/decisions/runtime/what-the-cluster-adds.md.
 
 #include <cstddef>
@@ -13,7 +12,7 @@ namespace tieline::node {
 void* take_cached(std::size_t bytes) noexcept;
 /// On any thread, with the size that was asked for.
 void free_cached(void* block, std::size_t bytes) noexcept;
-/// Gives all that waits to the C library.
+/// Gives all that waits to large_blocks.hpp.
 void empty_block_cache() noexcept;
 
 }  // namespace tieline::node

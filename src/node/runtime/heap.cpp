@@ -7,6 +7,7 @@
 #include <fstream>
 
 #include "node/runtime/block_cache.hpp"
+#include "node/runtime/large_blocks.hpp"
 
 namespace tieline::node {
 
@@ -31,11 +32,13 @@ std::size_t resident_bytes() {
 
 void trim_heap() {
   empty_block_cache();
+  release_free_pages();
   malloc_trim(0);
 }
 
 void trim_heap_if_much_is_free(std::size_t much_bytes) {
-  if (const struct mallinfo2 heap = mallinfo2(); resident_bytes() > heap.uordblks + heap.hblkhd + much_bytes) {
+  if (const struct mallinfo2 heap = mallinfo2();
+      resident_bytes() > heap.uordblks + heap.hblkhd + large_bytes_in_use() + much_bytes) {
     trim_heap();
   }
 }

@@ -1,0 +1,197 @@
+#include "node/runtime/large_blocks.hpp"
+
+#include <pthread.h>
+#include <sys/mman.h>
+
+#include <array>
+#include <cstdint>
+#include <cstdlib>
+#include <memory>
+#include <mutex>
+#include <new>
+#include <utility>
+
+namespace tieline::node {
+namespace {
+
+constexpr std::size_t huge_page_bytes = 2 << 20;
+constexpr std::size_t region_bytes = 64 << 20;
+/// The C library maps a larger block by itself, and unmaps it as soon as it is free.
+constexpr std::size_t most_bytes = region_bytes / 2;
+
+/// A region is a row of blocks. No two neighbours are free.
+struct Block {
+  std::uint32_t bytes = 0;           ///< With the header.
+  std::uint32_t previous_bytes = 0;  ///< 0 for a region's first.
+  std::uint8_t heap = 0;
+  bool is_last = false;
+  bool is_free = false;
+  /// These two lie in the contents, so only a free block has them.
+  alignas(16) Block* next_free = nullptr;
+  Block* previous_free = nullptr;
+
+  std::byte* at(std::ptrdiff_t offset) { return reinterpret_cast<std::byte*>(this) + offset; }
+  Block* next() { return is_last ? nullptr : reinterpret_cast<Block*>(at(bytes)); }
+  Block* previous() {
+    return previous_bytes == 0 ? nullptr : reinterpret_cast<Block*>(at(-std::ptrdiff_t{previous_bytes}));
+  }
+
+  void absorb_next() {
+    const Block& absorbed = *next();
+    is_last = absorbed.is_last;
+    bytes += absorbed.bytes;
+  }
+};
+
+constexpr std::size_t header_bytes = offsetof(Block, next_free);
+constexpr std::size_t least_block_bytes = header_bytes + large_class_of(0).bytes;
+constexpr std::size_t list_count = large_class_of(region_bytes).index + 1;
+
+/// Of the largest class that it can serve.
+std::size_t list_of(const Block& block) {
+  return large_class_of(block.bytes - header_bytes + 1).index - 1;
+}
+
+Block* map_region(std::uint8_t heap) {
+  std::size_t room = region_bytes + huge_page_bytes;
+  void* region = mmap(nullptr, room, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+  if (region == MAP_FAILED) {
+    return nullptr;
+  }
+  madvise(region, room, MADV_HUGEPAGE);
+  return new (std::align(huge_page_bytes, region_bytes, region, room))
+      Block{.bytes = region_bytes, .heap = heap, .is_last = true};
+}
+
+class FreeLists {
+ public:
+  /// Joins it with its free neighbours.
+  void add(Block* block) {
+    if (Block* const next = block->next(); next != nullptr && next->is_free) {
+      remove(*next);
+      block->absorb_next();
+    }
+    if (Block* const previous = block->previous(); previous != nullptr && previous->is_free) {
+      remove(*previous);
+      previous->absorb_next();
+      block = previous;
+    }
+    if (Block* const next = block->next()) {
+      next->previous_bytes = block->bytes;
+    }
+    const std::size_t list = list_of(*block);
+    block->is_free = true;
+    block->previous_free = nullptr;
+    block->next_free = std::exchange(firsts_[list], block);
+    if (block->next_free != nullptr) {
+      block->next_free->previous_free = block;
+    }
+    filled_[list / word_bits] |= std::uint64_t{1} << list % word_bits;
+  }
+
+  /// One of the smallest that serve this class, or null.
+  Block* take(SizeClass least) {
+    std::uint64_t mask = ~std::uint64_t{0} << least.index % word_bits;
+    for (std::size_t word = least.index / word_bits; word < filled_.size(); ++word, mask = ~std::uint64_t{0}) {
+      if (const std::uint64_t lists = filled_[word] & mask; lists != 0) {
+        Block* const block = firsts_[word * word_bits + std::countr_zero(lists)];
+        remove(*block);
+        return block;
+      }
+    }
+    return nullptr;
+  }
+
+ private:
+  static constexpr std::size_t word_bits = 64;
+
+  void remove(Block& block) {
+    const std::size_t list = list_of(block);
+    block.is_free = false;
+    (block.previous_free != nullptr ? block.previous_free->next_free : firsts_[list]) = block.next_free;
+    if (block.next_free != nullptr) {
+      block.next_free->previous_free = block.previous_free;
+    }
+    if (firsts_[list] == nullptr) {
+      filled_[list / word_bits] &= ~(std::uint64_t{1} << list % word_bits);
+    }
+  }
+
+  std::array<Block*, list_count> firsts_{};
+  std::array<std::uint64_t, (list_count + word_bits - 1) / word_bits> filled_{};
+};
+
+constinit std::mutex mutex;
+/// What outlasts a snapshot is mostly small. Among the long vectors, each such block would keep a huge page mapped.
+constexpr std::size_t most_bytes_in_first_heap = 8 << 10;
+constinit std::array<FreeLists, 2> heaps;
+constinit std::size_t bytes_in_use = 0;
+
+// A child of `fork` must not find the heap locked by a thread that it lacks.
+[[maybe_unused]] const int fork_handlers =
+    pthread_atfork([] { mutex.lock(); }, [] { mutex.unlock(); }, [] { mutex.unlock(); });
+
+}  // namespace
+
+void* take_large_block(std::size_t bytes) noexcept {
+  if (bytes > most_bytes) {
+    return std::malloc(bytes);
+  }
+  const SizeClass size = large_class_of(bytes);
+  const auto needed = static_cast<std::uint32_t>(header_bytes + size.bytes);
+  const std::uint8_t heap = bytes <= most_bytes_in_first_heap ? 0 : 1;
+  const std::scoped_lock lock(mutex);
+  Block* block = heaps[heap].take(size);
+  block = block != nullptr ? block : map_region(heap);
+  if (block == nullptr) {
+    return nullptr;
+  }
+  if (block->bytes >= needed + least_block_bytes) {
+    heaps[heap].add(new (block->at(needed)) Block{.bytes = std::exchange(block->bytes, needed) - needed,
+                                                  .previous_bytes = needed,
+                                                  .heap = heap,
+                                                  .is_last = std::exchange(block->is_last, false)});
+  }
+  bytes_in_use += block->bytes;
+  return block->at(header_bytes);
+}
+
+void free_large_block(void* block, std::size_t bytes) noexcept {
+  if (bytes > most_bytes) {
+    std::free(block);
+    return;
+  }
+  auto* const whole = reinterpret_cast<Block*>(static_cast<std::byte*>(block) - header_bytes);
+  const std::scoped_lock lock(mutex);
+  bytes_in_use -= whole->bytes;
+  heaps[whole->heap].add(whole);
+}
+
+std::size_t large_bytes_in_use() noexcept {
+  const std::scoped_lock lock(mutex);
+  return bytes_in_use;
+}
+
+// The blocks count as taken meanwhile, so that no other thread waits for the system.
+void release_free_pages() noexcept {
+  Block* taken = nullptr;
+  std::unique_lock lock(mutex);
+  for (FreeLists& heap : heaps) {
+    while (Block* const block = heap.take(large_class_of(huge_page_bytes))) {
+      block->next_free = std::exchange(taken, block);
+    }
+  }
+  while (taken != nullptr) {
+    lock.unlock();
+    void* first = taken->at(sizeof(Block));
+    if (std::size_t room = taken->bytes - sizeof(Block);
+        std::align(huge_page_bytes, huge_page_bytes, first, room) != nullptr) {
+      madvise(first, room - room % huge_page_bytes, MADV_DONTNEED);
+    }
+    lock.lock();
+    Block* const block = std::exchange(taken, taken->next_free);
+    heaps[block->heap].add(block);
+  }
+}
+
+}  // namespace tieline::node

@@ -1,0 +1,36 @@
+#pragma once
+
+// A heap on huge pages, with lists of free blocks by size and a bitmap of those lists (two-level segregated fit).
+// The C library walks through its free blocks to find one, and its trims split huge pages, which then come back by
+// a fault for each 4 kB. See journal/decisions/runtime/a-heap-on-huge-pages.md.
+
+#include <algorithm>
+#include <bit>
+#include <cstddef>
+
+namespace tieline::node {
+
+struct SizeClass {
+  std::size_t index;
+  std::size_t bytes;
+};
+
+/// The least that holds `bytes`. There are eight for each doubling, so that rounding wastes a sixteenth.
+constexpr SizeClass large_class_of(std::size_t bytes) {
+  constexpr int class_bits = 3;
+  constexpr std::size_t least_bytes = 1 << 10;
+  const std::size_t last = std::max(bytes, least_bytes) - 1;
+  const std::size_t shift = std::bit_width(last) - 1 - class_bits;
+  return {(shift << class_bits) + (last >> shift), ((last >> shift) + 1) << shift};
+}
+
+/// As malloc.
+void* take_large_block(std::size_t bytes) noexcept;
+/// On any thread, with the size that was asked for.
+void free_large_block(void* block, std::size_t bytes) noexcept;
+/// Without the very largest, which are the C library's.
+std::size_t large_bytes_in_use() noexcept;
+/// Gives the system back every huge page that is wholly free.
+void release_free_pages() noexcept;
+
+}  // namespace tieline::node
