@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <atomic>
+#include <chrono>
 #include <exception>
 #include <latch>
 #include <memory>
@@ -11,22 +12,34 @@
 namespace tieline {
 namespace {
 
+/// Asking takes a system call.
+constexpr std::chrono::milliseconds asking_gap(1);
+
 thread_local SpareThreads* spare_threads = nullptr;
 
 /// A helper that comes late finds no index left, and so never touches `work` or `wanted`.
 struct Loop {
   Loop(int count, const std::function<void(int)>& work) : count(count), work(&work), unfinished(count) {}
 
-  void help() {
-    for (int index = next++; index < count; index = next++) {
-      try {
-        run_while_wanted(wanted, [&] { (*work)(index); });
-      } catch (...) {
-        if (!has_failed.exchange(true)) {
-          failure = std::current_exception();
-        }
+  /// False if none was left.
+  bool take_one() {
+    const int index = next++;
+    if (index >= count) {
+      return false;
+    }
+    try {
+      run_while_wanted(wanted, [&] { (*work)(index); });
+    } catch (...) {
+      if (!has_failed.exchange(true)) {
+        failure = std::current_exception();
       }
-      unfinished.count_down();
+    }
+    unfinished.count_down();
+    return true;
+  }
+
+  void help() {
+    while (take_one()) {
     }
   }
 
@@ -54,8 +67,15 @@ void for_each_index(int count, const std::function<void(int)>& work, bool worth_
     return;
   }
   const auto loop = std::make_shared<Loop>(count, work);
-  spare_threads->lend(count - 1, [loop] { loop->help(); });
-  loop->help();
+  // A snapshot's last loops began while all cores were busy, so a loop keeps asking.
+  auto ask_at = std::chrono::steady_clock::time_point::min();
+  for (bool goes_on = true; goes_on; goes_on = loop->take_one()) {
+    const int spare = count - loop->next - 1;
+    if (const auto now = std::chrono::steady_clock::now(); spare > 0 && now >= ask_at) {
+      ask_at = now + asking_gap;
+      spare_threads->lend(spare, [loop] { loop->help(); });
+    }
+  }
   loop->unfinished.wait();
   stop_if_abandoned();  // Indices may have been left out.
   if (loop->failure) {

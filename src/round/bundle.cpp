@@ -1,5 +1,8 @@
 #include "round/bundle.hpp"
 
+#include <array>
+
+#include "base/spare_threads.hpp"
 #include "round/base_summary.hpp"
 #include "round/salt.hpp"
 #include "solver/results/packed_results.hpp"
@@ -23,12 +26,22 @@ Bundled bundle_of(CenterId center, std::string_view center_key, Physics physics,
   if (std::vector<solver::AnswerId> misread = solver::misread_answers(center, manifests, find); !misread.empty()) {
     return {.misread = std::move(misread)};
   }
-  solver::AreaRecord record = solver::collect(center, base, manifests, find);
-  peer::Assessment whole = solver::assess(snapshot, base, manifests);
-  whole.set_is_settled(physics.settles);
-  const auto [assessment, roster] = solver::pack(std::move(whole), record.states);
-  const Blob results = solver::pack(std::move(record.results));
-  const Blob states = Blob::of(std::move(record.states));
+  solver::AreaRecord record;
+  Blob results;
+  solver::PublicBlobs published;
+  std::string rotations;
+  const std::array<Task, 2> parts{[&] {
+                                    record = solver::collect(center, base, manifests, find);
+                                    results = solver::pack(std::move(record.results));
+                                  },
+                                  [&] {
+                                    peer::Assessment whole = solver::assess(snapshot, base, manifests);
+                                    whole.set_is_settled(physics.settles);
+                                    published = solver::pack(std::move(whole), rotations);
+                                  }};
+  for_each_index(parts.size(), [&](int part) { parts.at(part)(); });
+  const auto& [assessment, roster] = published;
+  const Blob states = Blob::of(std::move(record.states += rotations));
   center::Seal seal;
   seal.set_pin(stamp.pin());
   seal.set_assessment(assessment.digest.bytes());

@@ -73,6 +73,25 @@ TEST(ThreadedRuntime, NoWorkerHelpsWhileTheMachineHasNoIdleCore) {
   EXPECT_GT(core_use().runnable_threads, 0) << "this thread runs";
 }
 
+TEST(ThreadedRuntime, ALoopThatBeganOnABusyMachineGetsHelpOnceCoresAreIdle) {
+  std::atomic<int> runnable = 8;
+  std::atomic<bool> is_helped = false;
+  ThreadedRuntime runtime(3, [&] { return CoreUse{8, runnable}; });
+  const auto loop = [&] {
+    for_each_index(20'000, [&, caller = std::this_thread::get_id()](int) {
+      runnable = 1;
+      if (std::this_thread::get_id() != caller) {
+        is_helped = true;
+      } else if (!is_helped) {
+        std::this_thread::sleep_for(std::chrono::milliseconds(1));
+      }
+    });
+  };
+  runtime.compute(Urgency::batch, loop, [&] { runtime.stop(); });
+  runtime.run();
+  EXPECT_TRUE(is_helped);
+}
+
 TEST(ThreadedRuntime, AThirdOfTheWorkersTakeReadsBeforeBatches) {
   ThreadedRuntime runtime(3);
   std::array<std::promise<void>, 3> gates;

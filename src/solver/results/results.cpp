@@ -56,6 +56,8 @@ Message parse(std::string_view bytes) {
   return message;
 }
 
+using Keys = std::vector<std::uint64_t>;
+
 /// What one center's details say of the outages that rest on them.
 class Picked {
  public:
@@ -75,22 +77,28 @@ class Picked {
     }
   }
 
-  /// Adds the states and findings of `detail` that have one of the `keys`.
-  void add(std::string_view detail, const std::vector<std::uint64_t>& keys) {
-    std::vector<std::uint64_t> found;
-    const bool is_whole = for_each_item(detail, [&](int field, const SerialisedItem& item) {
-      if (field == center::Detail::kBareStatesFieldNumber) {
-        add_bare(parse<center::BareStates>(item.bytes), keys, found);
-      } else if (field == center::Detail::kStatesFieldNumber && std::ranges::binary_search(keys, item.key)) {
-        add_state(item);
-        found.push_back(item.key);
-      } else if (field == center::Detail::kFindingsFieldNumber && std::ranges::binary_search(keys, item.key)) {
-        findings_.push_back(item);
+  /// Adds the states and findings of each answer's detail that have one of its keys.
+  void add(std::vector<std::pair<AnswerId, Keys>> wanted, const FindDetail& find) {
+    std::vector<std::string_view> details(wanted.size());
+    std::ranges::transform(wanted, details.begin(), [&](const auto& each) { return find(each.first); });
+    std::vector<Found> found(wanted.size());
+    for_each_block(static_cast<int>(wanted.size()), details_per_task, [&](int first, int count) {
+      for (int index = first; index < first + count; ++index) {
+        sort_unique(wanted[index].second);
+        found[index] = pick(details[index], wanted[index].second);
       }
     });
-    require(is_whole, "a detail can be read");
-    sort_unique(found);
-    require(found == keys, "an answer has a state for every outage that rests on it");
+    for (Found& each : found) {
+      saved_states_.insert(saved_states_.end(), each.saved_states.begin(), each.saved_states.end());
+      findings_.insert(findings_.end(), each.findings.begin(), each.findings.end());
+      for (auto& [owner_and_island, by_grid] : each.groups) {
+        auto& writers = groups_[owner_and_island];
+        writers.merge(by_grid);
+        for (auto& [exponents, writer] : by_grid) {
+          writers.at(exponents).append(std::move(writer));
+        }
+      }
+    }
   }
 
   AreaRecord finish() && {
@@ -103,42 +111,77 @@ class Picked {
     }
     saved.AppendToString(&record.states);
     pack_groups().AppendToString(&record.states);
-    for (const SerialisedItem& item : findings_) {
-      *record.results.add_findings() = parse<center::OutageFindings>(item.bytes);
-    }
+    std::vector<center::OutageFindings> findings(findings_.size());
+    for_each_block(static_cast<int>(findings.size()), findings_per_task, [&](int first, int count) {
+      for (int index = first; index < first + count; ++index) {
+        findings[index] = parse<center::OutageFindings>(findings_[index].bytes);
+      }
+    });
+    record.results.mutable_findings()->Add(std::move_iterator(findings.begin()), std::move_iterator(findings.end()));
     return record;
   }
 
  private:
-  void add_bare(const center::BareStates& bare, const std::vector<std::uint64_t>& keys,
-                std::vector<std::uint64_t>& found) {
+  static constexpr int details_per_task = 8;
+  static constexpr int findings_per_task = 1000;
+
+  /// By owner and island, and then by exponents.
+  using Groups = std::map<std::pair<std::uint32_t, std::uint32_t>, std::map<std::string, StateGroupWriter>>;
+
+  /// In one detail.
+  struct Found {
+    Keys keys;
+    Groups groups;
+    std::vector<SerialisedItem> saved_states;
+    std::vector<SerialisedItem> findings;
+  };
+
+  [[nodiscard]] Found pick(std::string_view detail, const Keys& keys) const {
+    Found found;
+    const bool is_whole = for_each_item(detail, [&](int field, const SerialisedItem& item) {
+      if (field == center::Detail::kBareStatesFieldNumber) {
+        add_bare(parse<center::BareStates>(item.bytes), keys, found);
+      } else if (field == center::Detail::kStatesFieldNumber && std::ranges::binary_search(keys, item.key)) {
+        add_state(item, found);
+      } else if (field == center::Detail::kFindingsFieldNumber && std::ranges::binary_search(keys, item.key)) {
+        found.findings.push_back(item);
+      }
+    });
+    require(is_whole, "a detail can be read");
+    sort_unique(found.keys);
+    require(found.keys == keys, "an answer has a state for every outage that rests on it");
+    return found;
+  }
+
+  void add_bare(const center::BareStates& bare, const Keys& keys, Found& found) const {
     require(bare.sizes_size() == bare.keys_size() &&
                 std::accumulate(bare.sizes().begin(), bare.sizes().end(), std::size_t{0}) == bare.boundaries().size(),
             "each bare state has a boundary");
     std::string_view left = bare.boundaries();
     for (int index = 0; index < bare.keys_size(); left.remove_prefix(bare.sizes(index++))) {
       if (std::ranges::binary_search(keys, bare.keys(index))) {
-        add_to_group(bare.keys(index), bare.island(), bare.exponents(), left.substr(0, bare.sizes(index)), "");
-        found.push_back(bare.keys(index));
+        add_to(found.groups, bare.keys(index), bare.island(), bare.exponents(), left.substr(0, bare.sizes(index)), "");
+        found.keys.push_back(bare.keys(index));
       }
     }
   }
 
-  void add_state(const SerialisedItem& item) {
+  void add_state(const SerialisedItem& item, Found& found) const {
+    found.keys.push_back(item.key);
     auto state = parse<center::OutageState>(item.bytes);
     if (!state.has_batch()) {
-      saved_states_.push_back(item);
+      found.saved_states.push_back(item);
       return;
     }
     const std::string exponents = std::exchange(*state.mutable_batch()->mutable_exponents(), {});
     const std::string boundary = std::exchange(*state.mutable_batch()->mutable_boundary(), {});
-    add_to_group(item.key, state.island(), exponents, boundary, state.batch().SerializeAsString());
+    add_to(found.groups, item.key, state.island(), exponents, boundary, state.batch().SerializeAsString());
   }
 
-  void add_to_group(std::uint64_t key, std::uint32_t island, const std::string& exponents, std::string_view boundary,
-                    std::string_view rest) {
+  void add_to(Groups& groups, std::uint64_t key, std::uint32_t island, const std::string& exponents,
+              std::string_view boundary, std::string_view rest) const {
     const auto owner = std::ranges::lower_bound(owners_, std::pair(key, 0U));
-    groups_[{owner->second, island}]
+    groups[{owner->second, island}]
         .try_emplace(exponents, island, exponents)
         .first->second.add(owner - owners_.begin(), boundary, rest);
   }
@@ -160,8 +203,7 @@ class Picked {
   }
 
   std::vector<std::pair<std::uint64_t, std::uint32_t>> owners_;  ///< Of all keys, in order.
-  /// By owner and island, and then by exponents.
-  std::map<std::pair<std::uint32_t, std::uint32_t>, std::map<std::string, StateGroupWriter>> groups_;
+  Groups groups_;
   std::vector<SerialisedItem> saved_states_;
   std::vector<SerialisedItem> findings_;
 };
@@ -329,10 +371,7 @@ AreaRecord collect(CenterId center, const peer::BaseResult& base, std::span<cons
   }
 
   Picked picked(manifests);
-  for (auto& [answer, keys] : wanted) {
-    sort_unique(keys);
-    picked.add(find(answer), keys);
-  }
+  picked.add({std::move_iterator(wanted.begin()), std::move_iterator(wanted.end())}, find);
   AreaRecord record = std::move(picked).finish();
   record.results.set_base_result(stable_bytes(base));
   record.results.set_negative_load_generates(true);

@@ -35,6 +35,10 @@ void StateGroupWriter::add(std::int64_t rank, std::string_view boundary, std::st
   items_.push_back({rank, std::string(boundary), std::string(rest)});
 }
 
+void StateGroupWriter::append(StateGroupWriter more) {
+  std::ranges::move(more.items_, std::back_inserter(items_));
+}
+
 Matrix StateGroupWriter::counts_of(int first, int count, int step) const {
   PackedColumns columns;
   for (int index = 0; index < count; ++index) {

@@ -18,6 +18,7 @@ class StateGroupWriter {
 
   /// `rest` is the serialised BatchState, without its boundary and exponents.
   void add(std::int64_t rank, std::string_view boundary, std::string_view rest);
+  void append(StateGroupWriter more);
   [[nodiscard]] center::PackedStateGroup finish() &&;
 
  private:
