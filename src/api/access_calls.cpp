@@ -10,13 +10,12 @@
 #include "api/json_writer.hpp"
 #include "api/router.hpp"
 #include "base/check.hpp"
+#include "base/microseconds.hpp"
 #include "node/identity/access.hpp"
 #include "node/service/unready_reason.hpp"
 
 namespace tieline::api {
 namespace {
-
-using std::chrono::microseconds;
 
 constexpr std::size_t longest_name = 64;
 constexpr std::size_t shortest_token = 32;
@@ -51,14 +50,6 @@ std::string read_name(const std::string& name) {
   return lowered;
 }
 
-std::uint64_t read_bounded(const Query& query, const std::string& name, std::uint64_t usual, std::uint64_t most) {
-  const std::uint64_t value = query.count(name).value_or(usual);
-  if (value == 0 || value > most) {
-    throw InputError(fmt::format("{} must be from 1 to {}, not {}", name, most, value));
-  }
-  return value;
-}
-
 center::NamedTokens named(const std::string& name, const node::Access& access) {
   center::NamedTokens found;
   for (const center::NamedTokens all = access.tokens().all(); const center::NamedToken& token : all.tokens()) {
@@ -72,9 +63,7 @@ center::NamedTokens named(const std::string& name, const node::Access& access) {
 Response render_tokens(center::NamedTokens list) {
   std::ranges::sort(*list.mutable_tokens(), {},
                     [](const center::NamedToken& token) { return std::pair(token.name(), token.added_at_us()); });
-  const auto time = [](std::int64_t us) {
-    return us == 0 ? std::nullopt : std::optional(format_time(WallTime(microseconds(us))));
-  };
+  const auto time = [](std::int64_t us) { return us == 0 ? std::nullopt : std::optional(format_time(time_at(us))); };
   JsonWriter json;
   json.object([&] {
     json.objects("tokens", list.tokens(), [&](const center::NamedToken& token) {
@@ -144,7 +133,7 @@ void AccessCalls::add_token(Request& request, const Respond& respond) {
   }
   token.set_digest(std::string(Digest::of(secret).bytes()));
   token.set_role(role - node::role_names.begin());
-  token.set_added_at_us(runtime_.wall_time().time_since_epoch() / microseconds(1));
+  token.set_added_at_us(microseconds_of(runtime_.wall_time()));
   when_in_step(respond, [self = shared_from_this(), token, secret, respond] {
     const std::optional<center::NamedToken> known = self->access_.tokens().find(secret);
     const center::NamedTokens namesakes = named(token.name(), self->access_);
@@ -172,7 +161,7 @@ void AccessCalls::withdraw_token(Request& request, const Respond& respond) {
   // Also without a majority, so that the token ends at least here.
   access_.share_tokens({}, [self = shared_from_this(), name = read_name(request.id), respond](bool is_shared,
                                                                                               const auto& /*untold*/) {
-    const std::int64_t now_us = self->runtime_.wall_time().time_since_epoch() / microseconds(1);
+    const std::int64_t now_us = microseconds_of(self->runtime_.wall_time());
     center::NamedTokens changes = named(name, self->access_);
     for (center::NamedToken& token : *changes.mutable_tokens()) {
       token.set_withdrawn_at_us(token.withdrawn_at_us() == 0 ? now_us : token.withdrawn_at_us());
@@ -200,10 +189,10 @@ void AccessCalls::audit(Request& request, const Respond& respond) {
   const WallTime end = before.value_or(runtime_.wall_time());
   center::AuditQuery query;
   query.set_before(before ? node::audit_time(end) : "9999");  // A sibling's clock may be ahead.
-  query.set_from(node::audit_time(end - std::chrono::days(read_bounded(request.query, "days", usual_days, most_days))));
+  query.set_from(node::audit_time(end - std::chrono::days(request.query.bounded_count("days", usual_days, most_days))));
   query.set_name(absl::AsciiStrToLower(tidy(request.query.text("name").value_or(""))));
   query.set_subject(tidy(request.query.text("subject").value_or("")));
-  query.set_limit(read_bounded(request.query, "limit", usual_entries, most_entries));
+  query.set_limit(request.query.bounded_count("limit", usual_entries, most_entries));
   const auto is_recorded = [&](const Route& route) {
     return route.method != "GET" && subject_of(route.path) == query.subject();
   };

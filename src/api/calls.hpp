@@ -6,12 +6,15 @@
 
 #include "api/alarms/history.hpp"
 #include "api/http.hpp"
+#include "api/json_writer.hpp"
 #include "api/read_queue.hpp"
 #include "api/render_status.hpp"
 #include "api/server.hpp"
 #include "node/service/answers.hpp"
 
 namespace tieline::api {
+
+inline constexpr std::chrono::seconds longest_wait(600);
 
 /// Answers a refusal, and hands a value to `next`.
 template <typename Value, typename Next>
@@ -22,6 +25,16 @@ node::Answered<Value> or_refuse(const Respond& respond, Next next) {
 inline Text share(std::string text) {
   return std::make_shared<const std::string>(std::move(text));
 }
+
+/// An answer of one member.
+Response with_only(std::string_view name, const auto& value) {
+  JsonWriter json;
+  return {.start = json.object([&] { json.field(name, value); }).take()};
+}
+
+/// Calls `compute` when the reads before it have left room in `reads`, unless the client or the queue has gone.
+void compute_in_turn(const std::weak_ptr<ReadQueue>& reads, node::Wanted wanted, node::Answered<Text> done,
+                     std::function<void(node::Answered<Text>)> compute);
 
 node::Refusal too_many_violations(std::size_t count);
 
@@ -71,8 +84,6 @@ class Calls : public std::enable_shared_from_this<Calls> {
 
   /// `render(solution, done)` gives the members that follow the age in the answer, up to its closing brace.
   void read(const Request& request, const Respond& respond, Render render);
-  /// Calls `compute` when the reads before it have left room on the compute threads, unless the client has gone.
-  void in_turn(node::Wanted wanted, node::Answered<Text> done, std::function<void(node::Answered<Text>)> compute);
   Response event_piece(std::string text, ledger::Slot last, bool with_alarms, const node::Wanted& wanted);
   /// Of the first `snapshots`: as many as a short time allows, and one at least. One that cannot be read within
   /// `patience` is null.

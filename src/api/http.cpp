@@ -114,6 +114,14 @@ std::optional<std::uint64_t> Query::count(const std::string& name) const {
   return value ? std::optional(parse_count(*value, name)) : std::nullopt;
 }
 
+std::uint64_t Query::bounded_count(const std::string& name, std::uint64_t usual, std::uint64_t most) const {
+  const std::uint64_t value = count(name).value_or(usual);
+  if (value == 0 || value > most) {
+    throw InputError(fmt::format("{} must be from 1 to {}, not {}", name, most, value));
+  }
+  return value;
+}
+
 std::optional<Duration> Query::seconds(const std::string& name, std::chrono::seconds most) const {
   const std::optional<std::string> value = text(name);
   if (!value) {

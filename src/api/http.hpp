@@ -51,6 +51,8 @@ class Query {
   [[nodiscard]] std::optional<std::string> text(const std::string& name) const;
   [[nodiscard]] std::optional<bool> flag(const std::string& name) const;
   [[nodiscard]] std::optional<std::uint64_t> count(const std::string& name) const;
+  /// From 1 to `most`, and `usual` if it is not given.
+  [[nodiscard]] std::uint64_t bounded_count(const std::string& name, std::uint64_t usual, std::uint64_t most) const;
   [[nodiscard]] std::optional<Duration> seconds(const std::string& name, std::chrono::seconds most) const;
   [[nodiscard]] std::optional<WallTime> time(const std::string& name) const;
   [[nodiscard]] std::optional<solver::OutageKey> key(const std::string& name) const;

@@ -9,6 +9,7 @@
 #include "api/names.hpp"
 #include "api/verdicts.hpp"
 #include "base/check.hpp"
+#include "base/microseconds.hpp"
 
 namespace tieline::api {
 namespace {
@@ -34,7 +35,7 @@ void write_area(JsonWriter& json, const peer::SealedArea& area, const Membership
   const std::optional<Digest> model = Digest::from_bytes(area.model());
   json.field("center", membership.name_of(CenterId{area.center()}))
       .field("model_version", model ? std::optional(round::model_version(*model)) : std::nullopt)
-      .field("measured_at", format_time(WallTime(std::chrono::microseconds(area.measured_at_us()))))
+      .field("measured_at", format_time(time_at(area.measured_at_us())))
       .field("partial", area.partial());
 }
 

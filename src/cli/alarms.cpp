@@ -31,24 +31,13 @@ void print_alarms(const Json& answer, const Names& names, std::size_t rows) {
     fmt::print("\nONLY THE BASE CASE'S VIOLATIONS ARE LISTED: there are {} after outages\n",
                text_of(answer.at("unlisted")));
   }
-  for (const auto& [state, title] : {std::pair("new", "New"),
-                                     {"unknown", "No longer listed, but NOT KNOWN TO BE GONE"},
-                                     {"standing", "Standing"},
-                                     {"cleared", "Cleared"}}) {
-    std::vector<const Json*> found;
-    for (const Json& violation : answer.at("violations")) {
-      if (violation.at("alarm") == state) {
-        found.push_back(&violation);
-      }
-    }
-    std::ranges::stable_partition(found, [](const Json* each) { return each->at("contingency").is_null(); });
-    Table table = violation_table(found, names, rows);
-    table.skip(summary.at("base_case").at(state).get<std::size_t>() +
-               summary.at("after_outages").at(state).get<std::size_t>() - found.size());
-    if (!found.empty() || std::string_view(state) != "unknown") {
-      table.print(title, rows);
-    }
-  }
+  Json::array_t violations = answer.at("violations");
+  std::ranges::stable_partition(violations, [](const Json& each) { return each.at("contingency").is_null(); });
+  const auto total = [&](const char* state) {
+    return summary.at("base_case").at(state).get<std::size_t>() +
+           summary.at("after_outages").at(state).get<std::size_t>();
+  };
+  print_compared(std::move(violations), {"alarm", "New", "Standing", "Cleared", total}, names, rows);
 }
 
 void alarms(const AlarmsOptions& options) {
@@ -77,10 +66,9 @@ void add_alarms(CLI::App& app) {
   add_solution_id(command, options->snapshot);
   command.add_option("--since", options->since, "Compare with this solution, and not with the one before")
       ->check(positive_id());
-  command.add_flag("--settled", options->settled, "Outages after taps, shunts and triggered schemes have acted");
-  command.add_flag("--allow-stale", options->allow_stale,
-                   "Take a replica's newest solution when it cannot be sure of the latest");
-  command.add_option("--rows", options->rows, "Rows per table; 0 for all")->capture_default_str();
+  add_settled_flag(command, options->settled);
+  add_allow_stale_flag(command, options->allow_stale);
+  add_rows_option(command, options->rows);
   command.add_flag("--json", options->json, "Print all of them as JSON");
   command.callback([options] { alarms(*options); });
 }

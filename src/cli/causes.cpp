@@ -95,8 +95,8 @@ void add_causes(CLI::App& app) {
   add_solution_id(command, options->snapshot);
   CLI::Option* notice = command.add_option("--notice", options->notice, "Print a notice to send to this center");
   command.add_flag("--names", options->names, "Let the notice name your equipment")->needs(notice);
-  command.add_flag("--settled", options->settled, "Outages after taps, shunts and triggered schemes have acted");
-  command.add_option("--rows", options->rows, "Rows per table; 0 for all")->capture_default_str();
+  add_settled_flag(command, options->settled);
+  add_rows_option(command, options->rows);
   command.add_flag("--json", options->json, "Print all of them as JSON");
   command.callback([options] { causes(*options); });
 }

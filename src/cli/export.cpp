@@ -189,7 +189,7 @@ void add_export(CLI::App& app) {
   options->where.declare(command);
   add_solution_id(command, options->snapshot);
   command.add_option("--contingency", options->contingency, "The state after this outage: an own name, or any key");
-  command.add_flag("--settled", options->settled, "Outages after taps, shunts and triggered schemes have acted");
+  add_settled_flag(command, options->settled);
   CLI::App& format = *command.add_option_group("Format")->require_option(1);
   format.add_option("--csv", options->csv_folder, "A folder, for one file per table");
   format.add_option("--matpower", options->case_file,

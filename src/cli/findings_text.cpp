@@ -90,4 +90,23 @@ Table violation_table(std::span<const Json* const> violations, const Names& name
   return table;
 }
 
+void print_compared(const Json& violations, const ComparedList& list, const Names& names, std::size_t rows) {
+  for (const auto& [state, title] : {std::pair("new", list.new_title),
+                                     {"unknown", "No longer listed, but NOT KNOWN TO BE GONE"},
+                                     {"standing", list.standing_title},
+                                     {"cleared", list.cleared_title}}) {
+    std::vector<const Json*> found;
+    for (const Json& violation : violations) {
+      if (violation.at(list.field) == state) {
+        found.push_back(&violation);
+      }
+    }
+    Table table = violation_table(found, names, rows);
+    table.skip(list.total(state) - found.size());
+    if (!found.empty() || std::string_view(state) != "unknown") {
+      table.print(title, rows);
+    }
+  }
+}
+
 }  // namespace tieline::cli

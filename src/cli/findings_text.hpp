@@ -2,6 +2,7 @@
 
 // An area's rows in words, for people.
 
+#include <functional>
 #include <span>
 #include <string>
 
@@ -24,5 +25,17 @@ std::string ends_of(const Json& row);
 Table::Row violation_cells(const Json& found);
 /// It formats only the first `rows`, unless that is 0.
 Table violation_table(std::span<const Json* const> violations, const Names& names, std::size_t rows);
+
+/// How an answer lists violations against an earlier solution's.
+struct ComparedList {
+  const char* field;  ///< Says of a row whether it is new, unknown, standing or cleared.
+  const char* new_title;
+  const char* standing_title;
+  const char* cleared_title;
+  std::function<std::size_t(const char* state)> total;  ///< With those that the answer leaves out.
+};
+
+/// A table for each state.
+void print_compared(const Json& violations, const ComparedList& list, const Names& names, std::size_t rows);
 
 }  // namespace tieline::cli

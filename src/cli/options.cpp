@@ -49,6 +49,19 @@ void add_solution_id(CLI::App& command, std::uint64_t& snapshot) {
       ->check(positive_id() | CLI::IsMember({"latest"}));
 }
 
+void add_settled_flag(CLI::App& command, bool& settled) {
+  command.add_flag("--settled", settled, "Outages after taps, shunts and triggered schemes have acted");
+}
+
+void add_allow_stale_flag(CLI::App& command, bool& allow_stale) {
+  command.add_flag("--allow-stale", allow_stale,
+                   "Take a replica's newest solution when it cannot be sure of the latest");
+}
+
+void add_rows_option(CLI::App& command, std::size_t& rows) {
+  command.add_option("--rows", rows, "Rows per table; 0 for all")->capture_default_str();
+}
+
 CLI::Validator seconds_from(double least) {
   const auto complaint = [least](const std::string& text) {
     constexpr double day_s = 86400;

@@ -22,6 +22,10 @@ CLI::Validator positive_id();
 /// The positional ID of a solution. `snapshot` stays 0 for the latest.
 void add_solution_id(CLI::App& command, std::uint64_t& snapshot);
 
+void add_settled_flag(CLI::App& command, bool& settled);
+void add_allow_stale_flag(CLI::App& command, bool& allow_stale);
+void add_rows_option(CLI::App& command, std::size_t& rows);
+
 /// Accepts a number of seconds from `least` to a day.
 CLI::Validator seconds_from(double least);
 

@@ -401,13 +401,12 @@ void add_show(CLI::App& app) {
                          "The state after one outage: this center's name for it, or any center's key");
   command.add_flag("--last-state", options->last_state, "Of a collapse: the last state that held on the way")
       ->needs(outage);
-  command.add_flag("--settled", options->settled, "Outages after taps, shunts and triggered schemes have acted");
+  add_settled_flag(command, options->settled);
   CLI::Option* ties = command.add_flag("--ties", options->ties, "Every tie's flow instead")->excludes(area, outage);
   command.add_flag("--contingencies", options->contingencies, "Every center's outages instead")
       ->excludes(area, outage, ties);
-  command.add_flag("--allow-stale", options->allow_stale,
-                   "Take a replica's newest solution when it cannot be sure of the latest");
-  command.add_option("--rows", options->rows, "Rows per table; 0 for all")->capture_default_str();
+  add_allow_stale_flag(command, options->allow_stale);
+  add_rows_option(command, options->rows);
   command.add_flag("--json", options->json, "Print the solution, or the chosen part, as JSON");
   command.callback([options] { show(*options); });
 }

@@ -6,6 +6,7 @@
 
 #include "cli/commands.hpp"
 #include "cli/findings_text.hpp"
+#include "cli/options.hpp"
 #include "cli/wording.hpp"
 
 namespace tieline::cli {
@@ -96,22 +97,9 @@ void print_differences(const Json& differences, const Names& names, std::size_t 
     fmt::print("ONLY THE BASE CASE'S VIOLATIONS ARE LISTED: there are {} after outages\n",
                text_of(differences.at("unlisted")));
   }
-  for (const auto& [change, title] : {std::pair("new", "New violations"),
-                                      {"unknown", "No longer listed, but NOT KNOWN TO BE GONE"},
-                                      {"standing", "Violations in both"},
-                                      {"cleared", "Cleared violations"}}) {
-    std::vector<const Json*> found;
-    for (const Json& violation : differences.at("violations")) {
-      if (violation.at("change") == change) {
-        found.push_back(&violation);
-      }
-    }
-    Table table = violation_table(found, names, rows);
-    table.skip(differences.at("violation_counts").at(change).get<std::size_t>() - found.size());
-    if (!found.empty() || std::string_view(change) != "unknown") {
-      table.print(title, rows);
-    }
-  }
+  const auto total = [&](const char* state) { return differences.at("violation_counts").at(state).get<std::size_t>(); };
+  print_compared(differences.at("violations"),
+                 {"change", "New violations", "Violations in both", "Cleared violations", total}, names, rows);
   const auto print = [&](const char* list, const char* title, Table table, const auto& cells) {
     const Json listed = differences.value(list, Json::array());
     for (const Json& row : listed) {
@@ -145,8 +133,8 @@ void print_differences(const Json& differences, const Names& names, std::size_t 
 
 void StudyView::declare(CLI::App& command) {
   command.add_option("--contingency", contingency, "Show the violations after this outage: a name or a key");
-  command.add_flag("--settled", settled, "Outages after taps, shunts and triggered schemes have acted");
-  command.add_option("--rows", rows, "Rows per table; 0 for all")->capture_default_str();
+  add_settled_flag(command, settled);
+  add_rows_option(command, rows);
   command.add_flag("--json", json, "Print the study as JSON, with its area and differences");
 }
 

@@ -5,6 +5,7 @@
 #include <cstdint>
 #include <memory>
 
+#include "base/microseconds.hpp"
 #include "base/ports.hpp"
 #include "proto/study_orders.pb.h"
 
@@ -38,14 +39,6 @@ inline constexpr std::chrono::milliseconds longest_deadline = std::chrono::hours
 
 inline Duration bounded_deadline(std::uint64_t deadline_ms) {
   return std::chrono::milliseconds(std::min<std::uint64_t>(deadline_ms, longest_deadline.count()));
-}
-
-inline std::int64_t microseconds_of(WallTime time) {
-  return std::chrono::floor<std::chrono::microseconds>(time.time_since_epoch()).count();
-}
-
-inline WallTime time_at(std::int64_t microseconds) {
-  return WallTime(std::chrono::microseconds(microseconds));
 }
 
 }  // namespace tieline::study

@@ -27,10 +27,7 @@ constexpr Duration longest_scrape = std::chrono::milliseconds(500);
 
 /// It asks for one more than the page, which shows whether the list goes on.
 node::SolutionRange read_range(const Query& query) {
-  const std::uint64_t limit = query.count("limit").value_or(usual_page);
-  if (limit == 0 || limit > longest_page) {
-    throw InputError(fmt::format("limit must be from 1 to {}, not {}", longest_page, limit));
-  }
+  const std::uint64_t limit = query.bounded_count("limit", usual_page, longest_page);
   const std::optional<std::uint64_t> before = query.count("before");
   return {.before = before ? std::optional(SnapshotId{*before}) : std::nullopt,
           .until = query.time("until"),
@@ -128,7 +125,7 @@ void Calls::alarms(Request& request, const Respond& respond) {
   const std::optional<std::string> given = request.query.text("since");
   const auto since = given ? std::optional(parse_snapshot_id(*given)) : std::nullopt;
   read(request, respond, [=, self = shared_from_this(), wanted = request.wanted](const auto& solution, auto answer) {
-    self->in_turn(wanted, std::move(answer), [=](const node::Answered<Text>& done) {
+    compute_in_turn(self->computed_reads_, wanted, std::move(answer), [=](const node::Answered<Text>& done) {
       auto render = [=](const Shared<Comparison>& comparison) {
         auto work = [=] { return share(render_alarms(*comparison, choice, self->identity_.membership)); };
         node::compute_answer(self->runtime_, Urgency::read, std::move(work), done);
@@ -141,7 +138,7 @@ void Calls::alarms(Request& request, const Respond& respond) {
 void Calls::causes(Request& request, const Respond& respond) {
   const CauseChoice choice = read_cause_choice(request.query, identity_.membership);
   read(request, respond, [=, self = shared_from_this(), wanted = request.wanted](const auto& solution, auto answer) {
-    self->in_turn(wanted, std::move(answer), [=](const node::Answered<Text>& done) {
+    compute_in_turn(self->computed_reads_, wanted, std::move(answer), [=](const node::Answered<Text>& done) {
       auto render = [=](const Shared<Findings>& findings) {
         if (findings->report().unlisted_violations > 0) {
           done(too_many_violations(findings->report().unlisted_violations));
@@ -193,7 +190,7 @@ void Calls::list_solutions(Request& request, const Respond& respond) {
       send(render(std::vector<Shared<AlarmSummary>>(page.size())));
       return;
     }
-    self->in_turn(wanted, send, [=](const node::Answered<Text>& done) {
+    compute_in_turn(self->computed_reads_, wanted, send, [=](const node::Answered<Text>& done) {
       self->summaries(page, longest_summary, [=](const auto& summaries) { done(render(summaries)); });
     });
   };
@@ -209,7 +206,7 @@ void Calls::trend(Request& request, const Respond& respond) {
   }
   auto answer = [=, self = shared_from_this(), wanted = request.wanted](const Listed& listed) {
     const auto send = or_refuse<Text>(respond, [respond](Text text) { respond({.rest = std::move(text)}); });
-    self->in_turn(wanted, send, [=](const node::Answered<Text>& done) {
+    compute_in_turn(self->computed_reads_, wanted, send, [=](const node::Answered<Text>& done) {
       Gathering<Profile>::start(self->runtime_, page_of(listed, range),
                                 std::bind_front(&History::profile, self->history_), [=](const auto& profiles) {
                                   done(render_trend(listed, profiles, branch ? grid::Table::branch : grid::Table::bus,

@@ -8,7 +8,6 @@
 
 #include <algorithm>
 
-#include "api/equipment_names.hpp"
 #include "api/names.hpp"
 #include "base/check.hpp"
 
@@ -61,6 +60,19 @@ void write_summary(JsonWriter& json, const AlarmSummary* summary, const Membersh
   });
 }
 
+void write_alarm(JsonWriter& json, std::string_view state_field, const Alarm& alarm, const peer::OutageResult* outage,
+                 EquipmentNames& names, const Membership& membership) {
+  const std::optional<solver::OutageKey> key = alarm.violation->outage;
+  json.field(state_field, alarm_state_names[raw(alarm.state)]);
+  if (alarm.doubt) {
+    json.field("why", doubt_names[raw(*alarm.doubt)]);
+  }
+  json.field("contingency", key ? std::optional(key_name(raw(*key))) : std::nullopt)
+      .field("center",
+             outage != nullptr ? std::optional(membership.name_of(CenterId{outage->center()})) : std::nullopt);
+  names.write_violation(*alarm.violation);
+}
+
 std::string render_alarms(const Comparison& comparison, const AlarmChoice& choice, const Membership& membership) {
   JsonWriter json;
   const Findings& now = *comparison.now;
@@ -77,14 +89,7 @@ std::string render_alarms(const Comparison& comparison, const AlarmChoice& choic
     }
     json.object([&] {
       const peer::OutageResult* outage = key ? (alarm.is_present() ? now : before).outage(*key) : nullptr;
-      json.field("alarm", alarm_state_names[raw(alarm.state)]);
-      if (alarm.doubt) {
-        json.field("why", doubt_names[raw(*alarm.doubt)]);
-      }
-      json.field("contingency", key ? std::optional(key_name(raw(*key))) : std::nullopt)
-          .field("center",
-                 outage != nullptr ? std::optional(membership.name_of(CenterId{outage->center()})) : std::nullopt);
-      (alarm.is_present() ? present_names : earlier_names).write_violation(*alarm.violation);
+      write_alarm(json, "alarm", alarm, outage, alarm.is_present() ? present_names : earlier_names, membership);
     });
   });
   return json.take() + '}';

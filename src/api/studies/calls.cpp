@@ -14,13 +14,7 @@
 namespace tieline::api {
 namespace {
 
-constexpr std::chrono::seconds longest_wait(600);
 constexpr std::uint64_t usually_listed = 100;
-
-Response with_only(std::string_view name, const auto& value) {
-  JsonWriter json;
-  return {.start = json.object([&] { json.field(name, value); }).take()};
-}
 
 }  // namespace
 
@@ -81,27 +75,26 @@ void StudyCalls::state(Request& request, const Respond& respond) {
 }
 
 void StudyCalls::read(const Request& request, const Respond& respond, const Render& render) {
-  const auto in_turn = [self = shared_from_this(), respond, render](const study::Study& study, const Task& finished) {
+  const auto in_turn = [self = shared_from_this(), respond, render,
+                        wanted = request.wanted](const study::Study& study) {
     const auto answer = or_refuse<Text>(respond, [self, respond, study](Text members) {
       JsonWriter json;
       write_study_marks(json, study, self->runtime_.wall_time(), self->membership_);
       json.field("possibly_stale", false);
       respond({.start = fmt::format("{{{},", json.take()), .rest = std::move(members)});
     });
-    const node::Answered<Text> done = [answer, finished](node::Answer<Text> members) {
-      answer(std::move(members));
-      finished();
-    };
-    self->studies_.result(
-        study, node::then<SharedResult>(done, [render, done](const SharedResult& result) { render(result, done); }));
+    compute_in_turn(self->computed_reads_, wanted, answer, [self, study, render](const node::Answered<Text>& done) {
+      self->studies_.result(
+          study, node::then<SharedResult>(done, [render, done](const SharedResult& result) { render(result, done); }));
+    });
   };
-  const auto found = [self = shared_from_this(), respond, in_turn, wanted = request.wanted](const study::Study& study) {
+  const auto found = [self = shared_from_this(), respond, in_turn](const study::Study& study) {
     if (!study.is_done()) {
       respond(failure({study.has_failed() ? node::Obstacle::conflict : node::Obstacle::unavailable,
                        fmt::format("study {} has no results: {}", node::study_name(study.id()),
                                    describe_lack(study, self->membership_))}));
-    } else if (const auto queue = self->computed_reads_.lock()) {
-      queue->add(wanted, std::bind_front(in_turn, study));
+    } else {
+      in_turn(study);
     }
   };
   // A sibling may have said `done` a moment before this replica gets the results.

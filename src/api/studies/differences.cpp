@@ -5,7 +5,7 @@
 #include <map>
 #include <tuple>
 
-#include "api/alarms/comparison.hpp"
+#include "api/alarms/render_alarms.hpp"
 #include "api/equipment_names.hpp"
 #include "api/names.hpp"
 
@@ -97,14 +97,7 @@ class DifferenceWriter {
   void write_violation(const Alarm& alarm, double published_value) {
     const std::optional<solver::OutageKey> key = alarm.violation->outage;
     const peer::OutageResult* outage = key ? study_.outage(*key) : nullptr;
-    json_.field("change", alarm_state_names.at(raw(alarm.state)));
-    if (alarm.doubt) {
-      json_.field("why", doubt_names.at(raw(*alarm.doubt)));
-    }
-    json_.field("contingency", key ? std::optional(key_name(raw(*key))) : std::nullopt)
-        .field("center",
-               outage != nullptr ? std::optional(membership_.name_of(CenterId{outage->center()})) : std::nullopt);
-    (alarm.is_present() ? names_ : published_names_).write_violation(*alarm.violation);
+    write_alarm(json_, "change", alarm, outage, alarm.is_present() ? names_ : published_names_, membership_);
     json_.field("published_value", published_value);
   }
 

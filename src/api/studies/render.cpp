@@ -12,7 +12,7 @@ namespace tieline::api {
 namespace {
 
 double age_s(std::int64_t measured_at_us, WallTime now) {
-  return std::max(0.0, std::chrono::duration<double>(now - study::time_at(measured_at_us)).count());
+  return std::max(0.0, std::chrono::duration<double>(now - time_at(measured_at_us)).count());
 }
 
 std::vector<std::string> names_of(const auto& centers, const Membership& membership) {
@@ -103,9 +103,8 @@ void write_study_marks(JsonWriter& json, const study::Study& study, WallTime now
     }
   });
   const center::StudyOrder& order = *study.order;
-  json.field("forecast_for", order.has_forecast_for_us()
-                                 ? std::optional(format_time(study::time_at(order.forecast_for_us())))
-                                 : std::nullopt);
+  json.field("forecast_for",
+             order.has_forecast_for_us() ? std::optional(format_time(time_at(order.forecast_for_us()))) : std::nullopt);
   write_centers(json, "without_forecast", inputs.without_forecast(), membership);
 }
 
@@ -115,7 +114,7 @@ void write_study(JsonWriter& json, const study::Study& study, const node::StudyR
   write_study_marks(json, study, now, membership);
   json.field("state", !study.outcome ? "pending" : (study.has_failed() ? "failed" : "done"))
       .field("snapshot", order.snapshot())
-      .field("asked_at", format_time(study::time_at(order.asked_at_us())))
+      .field("asked_at", format_time(time_at(order.asked_at_us())))
       .field("automatic", order.automatic())
       .field("has_changes", !order.changes().empty())
       .field("chosen_outages", order.all_outages() ? std::nullopt : std::optional(order.outages_size()))
@@ -129,7 +128,7 @@ void write_study(JsonWriter& json, const study::Study& study, const node::StudyR
     json.key("forecast_given_at").object([&] {
       const auto& given = study.outcome->inputs().forecasts_given_at_us();
       for (const auto& [center, at_us] : std::map<std::uint32_t, std::int64_t>(given.begin(), given.end())) {
-        json.field(membership.name_of(CenterId{center}), format_time(study::time_at(at_us)));
+        json.field(membership.name_of(CenterId{center}), format_time(time_at(at_us)));
       }
     });
     write_assessment(json, result->solution, membership, provenance_of(study));

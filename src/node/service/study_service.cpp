@@ -37,7 +37,7 @@ center::StudyOrder order_for(const StudyRequest& request, study::Inputs inputs) 
   center::StudyOrder order;
   order.set_snapshot(raw(request.snapshot));
   if (request.forecast_for) {
-    order.set_forecast_for_us(study::microseconds_of(*request.forecast_for));
+    order.set_forecast_for_us(microseconds_of(*request.forecast_for));
   }
   order.set_changes(request.changes);
   order.set_all_outages(!request.outages);

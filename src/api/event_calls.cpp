@@ -1,0 +1,103 @@
+// The stream of outcomes.
+
+#include <fmt/format.h>
+
+#include "api/alarms/render_alarms.hpp"
+#include "api/calls.hpp"
+#include "api/event_id.hpp"
+#include "api/render_solution.hpp"
+
+namespace tieline::api {
+namespace {
+
+constexpr Duration heartbeat_period = std::chrono::seconds(5);
+/// For an event that a sibling has already sent.
+constexpr Duration catching_up_wait = std::chrono::seconds(2);
+
+/// With `summaries`, it ends before the first solution that they do not reach. It moves `last` to the last event's
+/// slot.
+std::string render_events(const std::vector<node::SnapshotState>& states,
+                          const std::vector<std::shared_ptr<const AlarmSummary>>* summaries,
+                          const Membership& membership, ledger::Slot& last) {
+  std::string events;
+  std::size_t solved = 0;
+  for (const node::SnapshotState& state : states) {
+    std::string data = render_state(state, membership);
+    if (summaries != nullptr) {
+      const bool is_solved = state.stage == node::SnapshotState::Stage::published;
+      if (is_solved && solved == summaries->size()) {
+        break;
+      }
+      JsonWriter json;
+      write_summary(json, is_solved ? (*summaries)[solved++].get() : nullptr, membership);
+      data.insert(data.size() - 1, ',' + json.take());
+    }
+    events += fmt::format("id: {}\ndata: {}\n\n", event_id(*state.slot, state.chain), data);
+    last = *state.slot;
+  }
+  return events;
+}
+
+}  // namespace
+
+void Calls::events(Request& request, const Respond& respond) {
+  const ledger::Slot last = request.last_event_id ? slot_of_event(*request.last_event_id) : service_.position();
+  const auto open = [=, self = shared_from_this(), given = request.last_event_id,
+                     with_alarms = request.query.flag("alarms").value_or(false),
+                     wanted = request.wanted](const auto& /*outcomes*/) {
+    // It may be of another history, or ahead in this one, and nothing tells which until the ledger has grown.
+    if (const ledger::Slot position = self->service_.position(); last > position) {
+      respond(failure({node::Obstacle::unavailable,
+                       fmt::format("Last-Event-ID is of record {}, but this replica's ledger ends at {}; ask a "
+                                   "sibling. If every center has been restored since, it is of another history",
+                                   last, position)}));
+      return;
+    }
+    const std::string id = event_id(last, last == 0 ? Digest() : self->service_.chain_at(last));
+    if (given.value_or(id) != id) {
+      respond(failure({node::Obstacle::conflict,
+                       "Last-Event-ID is of another history, as after every center has been restored; begin afresh, "
+                       "with 0 for all that this one has"}));
+      return;
+    }
+    // An id with no data fires no event, but a standard client resumes from it if the stream breaks before the first.
+    respond(self->event_piece(given ? "" : fmt::format("id: {}\n\n", id), last, with_alarms, wanted));
+  };
+  service_.check_health([=, self = shared_from_this()](const auto& unready_reason) {
+    if (unready_reason) {
+      respond(failure({node::Obstacle::unavailable, unready_reason->message}));
+    } else if (last > self->service_.position()) {
+      self->service_.outcomes(last - 1, catching_up_wait, or_refuse<std::vector<node::SnapshotState>>(respond, open));
+    } else {
+      open(nullptr);
+    }
+  });
+}
+
+Response Calls::event_piece(std::string text, ledger::Slot last, bool with_alarms, const node::Wanted& wanted) {
+  auto more = [self = shared_from_this(), last, with_alarms, wanted](const Respond& respond) {
+    auto answer = [=](const std::vector<node::SnapshotState>& states) {
+      std::vector<SnapshotId> solved;
+      for (const node::SnapshotState& state : states) {
+        if (with_alarms && state.stage == node::SnapshotState::Stage::published) {
+          solved.push_back(state.snapshot);
+        }
+      }
+      self->summaries(std::move(solved), heartbeat_period, [=](const auto& summaries) {
+        ledger::Slot sent = last;
+        std::string events =
+            render_events(states, with_alarms ? &summaries : nullptr, self->identity_.membership, sent);
+        respond(self->event_piece(std::move(events), sent, with_alarms, wanted));
+      });
+    };
+    self->post_read(wanted, [=] {
+      self->service_.outcomes(last, heartbeat_period, or_refuse<std::vector<node::SnapshotState>>(respond, answer));
+    });
+  };
+  return {.content_type = "text/event-stream",
+          .start = text.empty() ? ": no new outcome yet\n\n" : std::move(text),
+          .headers = {{"X-Accel-Buffering", "no"}},  // Or nginx holds events back until its buffer is full.
+          .more = std::move(more)};
+}
+
+}  // namespace tieline::api
