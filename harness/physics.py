@@ -121,12 +121,16 @@ def _join(case: Case, islands: Islands, areas: list[Any]) -> State:
     )
 
 
+def series_impedance(case: Case) -> Complexes:
+    impedance, least = case.branch["r"] + 1j * case.branch["x"], LEAST_IMPEDANCE_PU * case.base_mva / BASE_MVA
+    return np.where(np.abs(impedance) < least, 1j * least, impedance)
+
+
 def branch_flows(case: Case, voltage: Complexes) -> tuple[Complexes, Complexes]:
     branch = case.branch
     start, end = branch_ends(case)
     ratio = np.where(branch["tap"] == 0, 1, branch["tap"]) * np.exp(1j * np.radians(branch["shift"]))
-    impedance, least = branch["r"] + 1j * branch["x"], LEAST_IMPEDANCE_PU * case.base_mva / BASE_MVA
-    impedance = np.where(np.abs(impedance) < least, 1j * least, impedance)
+    impedance = series_impedance(case)
     inner, outer, closed = voltage[start] / ratio, voltage[end], branch["status"] > 0
     for row, side in case.closed_ends.items():
         near, far = (inner, outer) if side == "from" else (outer, inner)

@@ -7,6 +7,7 @@ from enum import StrEnum
 
 import numpy as np
 
+from bench.peers.lower_branch import is_on_lower_branch
 from bench.peers.problem import Problem, Voltages
 from harness.case import Complexes, Floats, Mask
 from harness.physics import BASE_MVA, branch_flows, share_slack
@@ -25,6 +26,7 @@ class Verdict(StrEnum):
     PEER_EQUATIONS = "peer breaks the equations"
     PEER_SLACK = "peer breaks the slack rule"
     PEER_LIMITS = "peer breaks the limit rules"
+    PEER_LOWER_BRANCH = "peer is on the lower branch"
     TWO_STATES = "two legal limit states"
     MISSED = "FAULT: only the peer solves"
     DIFFERENT = "FAULT: the answers differ"
@@ -128,3 +130,13 @@ def compare(problem: Problem, ours: Voltages, theirs: Voltages, tolerance_pu: fl
     if len(switched):
         return Finding(Verdict.TWO_STATES, distance, f"{detail}; plants {switched[:5].astype(int).tolist()}")
     return Finding(Verdict.DIFFERENT, distance, detail)
+
+
+def compare_with_peer(problem: Problem, ours: Voltages, theirs: Voltages, tolerance_pu: float) -> Finding:
+    """As `compare`, for a solver that takes any root. One on the lower branch is no solution that Tieline missed."""
+    finding = compare(problem, ours, theirs, tolerance_pu)
+    if theirs is not None and finding.verdict == Verdict.MISSED:
+        held = ~np.isnan(problem.setpoint_pu) & ~_off_setpoint(problem, theirs, PEER_VOLTAGE_PU)
+        if is_on_lower_branch(problem, theirs, held):
+            return Finding(Verdict.PEER_LOWER_BRANCH, 0, finding.detail)
+    return finding

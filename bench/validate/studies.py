@@ -86,13 +86,18 @@ def _with_bus_columns(text: str, columns: Table) -> str:
     return text[: block.start(1)] + "".join("\n" + "\t".join(row) for row in rows) + "\n" + text[block.end(1) :]
 
 
+def erased_voltages(case: Case, cut: str) -> Table:
+    """The columns that take the place of the case's stored voltages in this cut."""
+    if cut != "flat":
+        return {}
+    return {"vm": np.ones_like(case.bus["vm"]), "va": np.where(case.bus["type"] == REFERENCE, case.bus["va"], 0)}
+
+
 def write_study(source: Source, cut: str, seed: int, folder: Path) -> list[str]:
     """Returns the options that `split` needs for this cut. A case with no areas or zones of its own is one area."""
     bus = source.case.bus
     areas = _random_areas(source.case, seed) if cut == "random" else own_areas(source.case)
-    columns = {"area": np.ones_like(bus["area"]) if areas is None else areas}
-    if cut == "flat":
-        columns |= {"vm": np.ones_like(bus["vm"]), "va": np.where(bus["type"] == REFERENCE, bus["va"], 0)}
+    columns = {"area": np.ones_like(bus["area"]) if areas is None else areas} | erased_voltages(source.case, cut)
     (folder / "snapshots").mkdir(parents=True)
     (folder / "case.m").write_text(_with_bus_columns(source.text, columns))
     write_outages(source.outages, folder / "contingencies.csv")

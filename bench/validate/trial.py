@@ -13,8 +13,8 @@ from bench.peers.lightsim import Lightsim
 from bench.peers.ours import DEADLINE_S, Ours, publish_patiently
 from bench.peers.powsybl import Powsybl
 from bench.peers.problem import Peer, Problem, Voltages
-from bench.peers.verdict import BASE_TOLERANCE_PU, OUTAGE_TOLERANCE_PU, Finding, Verdict, compare
-from bench.validate.studies import CUTS, Source, read_source, write_study
+from bench.peers.verdict import BASE_TOLERANCE_PU, OUTAGE_TOLERANCE_PU, Finding, Verdict, compare_with_peer
+from bench.validate.studies import CUTS, Source, erased_voltages, read_source, write_study
 from harness.federation import Program, split
 from harness.physics import Rules, WrongAnswer
 from harness.replica import Refused
@@ -77,13 +77,18 @@ class Trial:
     def run(self, cut: str, folder: Path, ports: Sequence[str]) -> list[Row]:
         options = [*write_study(self._source, cut, self._plan.seed, folder / "study"), *ports]
         options += ["--replicas", "1", "--deadline", str(DEADLINE_S), *self._problem.rules.split_options()]
+        # A bus that takes over as the reference keeps the angle that the federation was given.
+        case = self._source.case
+        given = replace(self._problem, stated=replace(case, bus=case.bus | erased_voltages(case, cut)))
         found: list[tuple[str, str, Finding]] = []
         try:
             with split(self._plan.program, folder / "study", folder / "federation", *options).running() as federation:
                 refusal = publish_patiently(federation)
-                ours = None if refusal else Ours(federation, 1, self._problem, self._source.outages)
+                ours = None if refusal else Ours(federation, 1, given, self._source.outages)
                 for peer, theirs in self._bases.items():
-                    finding = compare(self._problem, ours.base.voltage if ours else None, theirs, BASE_TOLERANCE_PU)
+                    finding = compare_with_peer(
+                        self._problem, ours.base.voltage if ours else None, theirs, BASE_TOLERANCE_PU
+                    )
                     found.append((BASE, peer, finding))
                 found.extend(self._compare_outages(ours, cut) if ours else [])
         except (WrongAnswer, Refused) as failure:
@@ -99,11 +104,11 @@ class Trial:
     def _judge(self, peer: str, name: str, ours: Voltages) -> Finding:
         """A peer's batch has its own ways with a lost reference bus and with slack, so it gets a second chance."""
         after = self._problem.without(self._source.outages[name])
-        first = compare(after, ours, self._answers.get((peer, name)), OUTAGE_TOLERANCE_PU)
+        first = compare_with_peer(after, ours, self._answers.get((peer, name)), OUTAGE_TOLERANCE_PU)
         settled = first.verdict in (Verdict.AGREE, Verdict.TWO_STATES) or first.verdict.is_fault
         if settled or (first.verdict == Verdict.NEITHER and after.reference_bus == self._problem.reference_bus):
             return first
-        second = compare(after, ours, PEERS[peer](after).solve([])[0], OUTAGE_TOLERANCE_PU)
+        second = compare_with_peer(after, ours, PEERS[peer](after).solve([])[0], OUTAGE_TOLERANCE_PU)
         if second.verdict in (Verdict.NEITHER, Verdict.ONLY_OURS):
             return first
         return replace(second, detail=f"{second.detail} (as a base case; in the batch, {first.verdict})")

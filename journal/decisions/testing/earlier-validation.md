@@ -216,10 +216,12 @@ two of them with a minority cut off one way. The sixth met a power loss of all m
 | case2869pegase | 2e-08 (6/6) | 2e-08 (7/7) | 2e-08 (14/14) | 2e-08 (14/14) | 3e-06 (84/84) | 3e-06 (84/84) | 0 |
 | case9241pegase | 6e-09 (6/6) | 6e-09 (6/7) | 1e-08 (14/14) | 1e-08 (14/14) | 5e-06 (84/84) | 5e-06 (84/84) | 14 |
 
-Both kinds of fault lie in the comparison, and are not mended.
+Both kinds of fault lay in the comparison. It now gives the checker the flat start's angles, and puts a root that only
+a peer finds to the test of determinants, written anew with SciPy. That test rejects the root below under all four sets of rules. It passed all
+196 sound states that were tried in eleven cases, so a solution that Tieline missed would still be a fault.
 
 - In case9241pegase without branch 7938, both peers converge with a bus at 0.74 pu. Version 0.6.0 solved it too, and it is now `undetermined`.
   The oracle accepts no solution either. A separate Newton's method that fades the branch's admittance to nothing, without reactive limits, ends with one
-  end of the branch at 1.90 pu. So the peers have the lower of two roots, which the comparison cannot tell.
+  end of the branch at 1.90 pu. So the peers have the lower of two roots, which the comparison could not tell.
 - In case39, branch 14 takes the reference bus away. The flat start has set the new reference's stated angle to 0, and Tieline keeps that, but the
   checker expects the original case's. Version 0.6.0 gets the same complaint.
