@@ -29,8 +29,11 @@ def main() -> None:
             with chromium() as browser:
                 browser.get(f"{replica.url}/#token={replica.token}")
                 wait_until(lambda: browser.find_elements(By.CSS_SELECTOR, "#map .corridor"), "the map is drawn")
+                # These replicas share one disk and cycle every 2 s, so they forecast that it will soon be full.
+                for banner in browser.find_elements(By.XPATH, "//*[@id='alarms']/p[contains(., 'disk will be full')]"):
+                    browser.execute_script("arguments[0].remove()", banner)
                 page = browser.find_element(By.TAG_NAME, "body").rect | {"scale": 1}
-                page["height"] = browser.find_element(By.ID, "own").rect["y"]
+                page["height"] = browser.find_element(By.ID, "unsolved").rect["y"]
                 whole = browser.execute_cdp_cmd("Page.captureScreenshot", {"captureBeyondViewport": True, "clip": page})
     options.picture.write_bytes(base64.b64decode(whole["data"]))
 
