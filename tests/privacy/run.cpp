@@ -103,7 +103,7 @@ void TappedRun::look_ahead_and_advise() {
   }
   federation_.world().run_for(1s);
   center::StudyOrder order;
-  order.set_forecast_for_us(study::microseconds_of(time));
+  order.set_forecast_for_us(microseconds_of(time));
   order.set_all_outages(true);
   expect_done(odd_one, std::move(order));
 
