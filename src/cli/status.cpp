@@ -144,8 +144,9 @@ std::vector<std::string> compare_replicas(ReplicaClient& replica_client, const J
     if (status.at("healthy") == true) {
       serving.push_back(status);
     } else {
-      warnings.push_back(name_in(status) +
-                         std::string(absl::StripPrefix(text_of(status.at("message")), "this replica")));
+      const std::string message = text_of(status.at("message"));
+      const std::string rest(absl::StripPrefix(message, "this replica"));
+      warnings.push_back(name_in(status) + (rest == message ? ": " : "") + rest);
     }
   }
   serving.push_back(first);
