@@ -85,7 +85,8 @@ void AdvisorySchedule::start(const center::StudyOrder& order) {
   notes_.read(Notes::advisory_key, scope_.guard([this, order](const Notes::Note& note, bool /*by_majority*/) {
     const auto serves = [&](const Study& study) {
       return study.order->automatic() && study.order->snapshot() == order.snapshot() && !study.has_failed() &&
-             (study.outcome || std::ranges::equal(study.order->absent(), order.absent()));
+             (study.outcome ? std::ranges::includes(order.absent(), study.order->absent())
+                            : std::ranges::equal(study.order->absent(), order.absent()));
     };
     if (asks_for_advisories(note) && std::ranges::none_of(jobs_.newest_first(), serves)) {
       jobs_.start(order, [] {});

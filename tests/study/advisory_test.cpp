@@ -128,6 +128,25 @@ TEST(Advisory, FollowsARefusalForACenterThatRunsButSubmitsNothing) {
   EXPECT_THAT(advised(federation, {third, 0}), IsEmpty());
 }
 
+TEST(Advisory, IsRepeatedWhenTheRefusalNamesFewerCenters) {
+  StudiedFederation federation(1, {.centers = 5, .buses = 250});
+  federation.set_advisories(asker, true);
+  federation.each_replica_of(second, &Machine::crash);
+  federation.each_replica_of(third, &Machine::crash);
+  for (const CenterId center : {first, CenterId{4}, CenterId{5}}) {
+    federation.submit(2, center);
+  }
+  federation.world().run_for(3s);
+  ASSERT_THAT(advised(federation, asker), ElementsAre(2));
+  federation.each_replica_of(second, &Machine::start);
+  federation.world().run_for(1s);
+  federation.submit(2, second);
+  EXPECT_THAT(federation.outcome(2).incomplete().missing_centers(), ElementsAre(raw(third)));
+  federation.world().run_for(5s);
+  ASSERT_THAT(advised(federation, asker), ElementsAre(2, 2));
+  EXPECT_THAT(federation.at(asker).newest_first().front().order->absent(), ElementsAre(raw(third)));
+}
+
 TEST(Advisory, GoesOnWhenTheReplicaThatConductsItForAllFails) {
   StudiedFederation federation(1, {.centers = 4, .buses = 200});
   for (const std::uint32_t center : {1U, 2U, 4U}) {
