@@ -1,6 +1,8 @@
 #include <gmock/gmock.h>
 
 #include <atomic>
+#include <boost/asio/read.hpp>
+#include <boost/endian/buffers.hpp>
 #include <future>
 #include <mutex>
 
@@ -170,6 +172,42 @@ TEST_F(TransportTest, ABusyReplicaReadsAllThatHasArrivedInAFewTurns) {
     EXPECT_EQ(arrived[number].payload, std::to_string(number));
   }
   EXPECT_LT(turns, letters / 4);
+}
+
+// The kernel tells only when the last bytes came, so the time that such a ping lay unread would pass for distance.
+TEST_F(TransportTest, APingWithMoreBehindItIsNotEchoed) {
+  start(b1);
+  asio::io_context loop;
+  asio::ssl::context tls = peer_tls(scratch.config(a0));
+  tls.set_verify_mode(asio::ssl::verify_none);
+  asio::ssl::stream<Tcp::socket> stream(loop, tls);
+  const Address address = scratch.config(b1).card().replicas[b1.index];
+  stream.next_layer().connect({asio::ip::make_address(address.host), address.port});
+  stream.handshake(asio::ssl::stream_base::client);
+  const auto send = [&](const std::string& bytes) { asio::write(stream, asio::buffer(bytes)); };
+  const auto ping = [](std::uint64_t us) {
+    wire::Frame frame;
+    frame.set_ping_us(us);
+    return encode(frame);
+  };
+  wire::Frame frame;
+  frame.add_envelopes(wrap<wire::PeerEnvelope>("letter").SerializeAsString());
+  const std::string letter = encode(frame);
+  std::size_t letters = 0;
+  for (const std::string& ahead : {encode(greeting(wire::SERVICE_PEER)), std::string(), ping(1)}) {
+    send(ahead + letter);
+    mail[b1].await(++letters);
+  }
+  constexpr std::uint64_t lone_us = 1'000'000'000;
+  while (frame.echo_us() == 0) {
+    send(ping(lone_us));
+    boost::endian::little_uint32_buf_t length(0);
+    asio::read(stream, asio::buffer(&length, sizeof length));
+    std::string bytes(length.value(), '\0');
+    asio::read(stream, asio::buffer(bytes));
+    ASSERT_TRUE(frame.ParseFromString(bytes));
+  }
+  EXPECT_GE(frame.echo_us(), lone_us);
 }
 
 TEST_F(TransportTest, AMulticastReachesLowerAndHigherReplicasAndTheSender) {

@@ -165,6 +165,11 @@ bool Connection::has_frame() {
   return (!unread_.empty() || stream_.has_read_ahead()) && read_until_frame();
 }
 
+bool Connection::has_more() {
+  error_code closed;
+  return !unread_.empty() || stream_.has_read_ahead() || socket().available(closed) > 0;
+}
+
 bool Connection::read_until_frame() {
   read_awaits_ = Socket::wait_read;
   while (first_frame_bytes() <= longest_frame_bytes && unread_.size() < sizeof(Length) + first_frame_bytes()) {

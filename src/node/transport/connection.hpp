@@ -56,6 +56,8 @@ class Connection : public std::enable_shared_from_this<Connection> {
   void read(Read done);
   /// Whether a whole frame has arrived, and `take_frame` may be called. It never waits. Not while a read is under way.
   [[nodiscard]] bool has_frame();
+  /// Whether any byte has come after the frames that were taken.
+  [[nodiscard]] bool has_more();
   /// Nothing if the frame is malformed.
   std::optional<wire::Frame> take_frame();
   void write(const wire::Frame& frame, Done done);

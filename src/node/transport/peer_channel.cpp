@@ -117,9 +117,10 @@ void PeerChannel::ping() {
   transmit(frame);
 }
 
-// Both ends leave out the time that a frame lay unread, or a busy process would pass for a distant one.
+// Both ends leave out the time that a frame lay unread, or a busy process would pass for a distant one. The
+// kernel knows that time only of the last frame.
 void PeerChannel::echo(Duration ping) {
-  if (!session_->writing) {
+  if (!session_->writing && !session_->connection->has_more()) {
     wire::Frame frame;
     frame.set_echo_us((ping + tcp_state().since_arrival) / microseconds(1));
     transmit(frame);
@@ -127,6 +128,9 @@ void PeerChannel::echo(Duration ping) {
 }
 
 void PeerChannel::take_echo(Duration echo) {
+  if (session_->connection->has_more()) {
+    return;
+  }
   const Instant now = std::chrono::steady_clock::now();
   const TcpState kernels = session_->connection->tcp_state();
   session_->route.note_echo(now, now - kernels.since_arrival - session_->began_at - echo, kernels.least_round_trip);
