@@ -4,7 +4,7 @@ import { deviceColumns, deviceName, moveColumns } from "./devices.js";
 import { byId, count, fixed, html, redraw } from "./dom.js";
 import { openOutage } from "./outage.js";
 import { Table } from "./table.js";
-import { percent, verdict, weakBuses } from "./verdicts.js";
+import { lossColumns, percent, verdict, weakBuses } from "./verdicts.js";
 import { elementName, placeOf, violationColumns, worstOfEachOutage } from "./violations.js";
 
 let reading = null;
@@ -57,14 +57,7 @@ const tables = {
   }),
   losses: new Table(byId("losses"), {
     title: "Outages that darken buses here",
-    columns: [
-      outageColumn,
-      { title: "Lost load", number: true, value: (row) => row.lost_load_mw,
-        cell: (row) => `${fixed(row.lost_load_mw, 1)} MW` },
-      { title: "Lost generation", number: true, value: (row) => row.lost_generation_mw ?? 0,
-        cell: (row) => (row.lost_generation_mw === null ? "" : `${fixed(row.lost_generation_mw, 1)} MW`) },
-      { title: "Dark buses", number: true, value: (row) => row.dark_buses },
-    ],
+    columns: [outageColumn, ...lossColumns],
     sortBy: 1, pageSize: 5, text: searchText, none: "None.",
   }),
   unconnected: new Table(byId("unconnected"), {

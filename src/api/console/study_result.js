@@ -3,7 +3,7 @@
 import { age, byId, count, dateAndClock, fixed, html, some, withName, words } from "./dom.js";
 import { get } from "./replica.js";
 import { Table } from "./table.js";
-import { lostPower } from "./verdicts.js";
+import { lossColumns, lostPower } from "./verdicts.js";
 import { elementName, violationColumns } from "./violations.js";
 
 const mostRows = 1000;
@@ -12,6 +12,7 @@ const pageSize = 8;
 /** This center's outages' names, by key. */
 let names = new Map();
 const outageName = (key, center) => (key === null ? "base case" : (names.get(key) ?? `${key} of ${center}`));
+const outageColumn = { title: "Outage", value: (row) => outageName(row.contingency, row.center) };
 
 export function absenceText({ equivalent_age_s: ages }, sinceS = 0) {
   return some(Object.entries(ages).map(([center, seconds]) =>
@@ -37,7 +38,7 @@ const violations = new Table(byId("study-violations"), {
   columns: [
     excess,
     { title: "Element", value: elementName },
-    { title: "Outage", value: (row) => outageName(row.contingency, row.center) },
+    outageColumn,
     { title: "Change", value: (row) => row.change,
       cell: (row) => changeWords[row.change] ?? html("span", { class: "badge" }, "NEW") },
     ...amounts,
@@ -52,7 +53,7 @@ const violations = new Table(byId("study-violations"), {
 const unsolved = new Table(byId("study-unsolved"), {
   title: "Outages without a solution",
   columns: [
-    { title: "Outage", value: (row) => outageName(row.contingency, row.center) },
+    outageColumn,
     { title: "Reason", value: (row) => words(row.reason),
       cell: (row) => [words(row.reason), ...(row.isNew ? [html("span", { class: "badge" }, "NEW")] : [])] },
     { title: "Margin", number: true, value: (row) => -(row.margin ?? 2), cell: (row) => fixed(row.margin, 2) },
@@ -64,12 +65,7 @@ const unsolved = new Table(byId("study-unsolved"), {
 
 const losses = new Table(byId("study-losses"), {
   title: "Outages that darken buses here",
-  columns: [
-    { title: "Outage", value: (row) => outageName(row.contingency, row.center) },
-    ...[["Lost load", "lost_load_mw"], ["Lost generation", "lost_generation_mw"]].map(([title, name]) =>
-      ({ title, number: true, value: (row) => row[name], cell: (row) => `${fixed(row[name], 1)} MW` })),
-    { title: "Dark buses", number: true, value: (row) => row.dark_buses },
-  ],
+  columns: [outageColumn, ...lossColumns],
   sortBy: 1,
   pageSize,
   none: "None.",

@@ -21,6 +21,14 @@ export function meaning({ reason, margin, unstudied }) {
 export const lostPower = ({ lost_load_mw: load, lost_generation_mw: generation }) =>
   `${fixed(load, 1)} MW of load${generation ? ` and ${fixed(generation, 1)} MW of generation` : ""}`;
 
+export const lossColumns = [
+  { title: "Lost load", number: true, value: (row) => row.lost_load_mw,
+    cell: (row) => `${fixed(row.lost_load_mw, 1)} MW` },
+  { title: "Lost generation", number: true, value: (row) => row.lost_generation_mw ?? 0,
+    cell: (row) => (row.lost_generation_mw === null ? "" : `${fixed(row.lost_generation_mw, 1)} MW`) },
+  { title: "Dark buses", number: true, value: (row) => row.dark_buses },
+];
+
 export function weakBuses({ gave_way }, most = 3) {
   const named = gave_way.slice(0, most).map((weak) => withName(weak.bus, weak)).join(", ");
   return gave_way.length > most ? `${named}, …` : named || "–";
