@@ -91,9 +91,31 @@ int inspect(void* argument, char* /*peer*/, char* /*local*/, int /*peer_port*/, 
   return inspection.refusal.empty() ? CURL_PREREQFUNC_OK : CURL_PREREQFUNC_ABORT;
 }
 
+struct Transfer {
+  CURLM* multi = nullptr;  ///< It keeps the connection between calls.
+  CURL* handle = nullptr;
+  std::stop_token stop;
+};
+
+/// As curl_easy_perform, which no other thread can interrupt.
+CURLcode run(const Transfer& transfer) {
+  constexpr int longest_poll_ms = 1000;
+  const std::stop_callback wake(transfer.stop, [&] { curl_multi_wakeup(transfer.multi); });
+  check(curl_multi_add_handle(transfer.multi, transfer.handle) == CURLM_OK, "libcurl takes a call");
+  int count = 0;
+  while (!transfer.stop.stop_requested() && curl_multi_perform(transfer.multi, &count) == CURLM_OK && count > 0) {
+    curl_multi_poll(transfer.multi, nullptr, 0, longest_poll_ms, nullptr);
+  }
+  const CURLMsg* ended = curl_multi_info_read(transfer.multi, &count);
+  const CURLcode result = ended == nullptr ? CURLE_ABORTED_BY_CALLBACK : ended->data.result;
+  curl_multi_remove_handle(transfer.multi, transfer.handle);
+  return result;
+}
+
 /// Makes the call whose own options are set. Gives the cause if it broke off.
-std::optional<std::string> perform(CURL* handle, const Endpoint& endpoint, std::string_view path,
+std::optional<std::string> perform(const Transfer& transfer, const Endpoint& endpoint, std::string_view path,
                                    std::vector<std::string> headers, Sink sink) {
+  CURL* handle = transfer.handle;
   if (!endpoint.token.empty()) {
     headers.push_back("Authorization: Bearer " + endpoint.token);
   }
@@ -138,7 +160,7 @@ std::optional<std::string> perform(CURL* handle, const Endpoint& endpoint, std::
     curl_easy_setopt(handle, CURLOPT_PREREQFUNCTION, inspect);
     curl_easy_setopt(handle, CURLOPT_PREREQDATA, &inspection);
   }
-  const CURLcode result = curl_easy_perform(handle);
+  const CURLcode result = run(transfer);
   const int status = status_of(handle);
   if (status == 0) {
     doubt_addresses_of(host);
@@ -155,14 +177,16 @@ std::optional<std::string> perform(CURL* handle, const Endpoint& endpoint, std::
   return fmt::format("{}: {}", endpoint.url, error.front() != 0 ? error.data() : curl_easy_strerror(result));
 }
 
-Response exchange(CURL* handle, const Endpoint& endpoint, std::string_view path, std::vector<std::string> headers,
-                  Client::Timeout timeout) {
+Response exchange(const Transfer& transfer, const Endpoint& endpoint, std::string_view path,
+                  std::vector<std::string> headers, Client::Timeout timeout) {
+  CURL* handle = transfer.handle;
   std::string body;
   curl_easy_setopt(handle, CURLOPT_TIMEOUT_MS, static_cast<long>(timeout.count()));
-  std::optional<std::string> failure = perform(handle, endpoint, path, std::move(headers), [&](std::string_view part) {
-    body += part;
-    return true;
-  });
+  std::optional<std::string> failure =
+      perform(transfer, endpoint, path, std::move(headers), [&](std::string_view part) {
+        body += part;
+        return true;
+      });
   Response response = failure ? Response{0, std::move(*failure)} : Response{status_of(handle), std::move(body)};
   curl_easy_reset(handle);
   return response;
@@ -184,10 +208,13 @@ bool Response::is_one_replicas_word() const {
   return status == 401 || (status == 400 && nlohmann::json::parse(body, nullptr, false).contains("ask_sibling"));
 }
 
-Client::Client(Endpoint endpoint) : endpoint_(std::move(endpoint)), handle_(open_handle(), curl_easy_cleanup) {}
+Client::Client(Endpoint endpoint)
+    : endpoint_(std::move(endpoint)),
+      handle_(open_handle(), curl_easy_cleanup),
+      multi_(curl_multi_init(), [](void* multi) { curl_multi_cleanup(multi); }) {}
 
-Response Client::get(std::string_view path, Timeout timeout) {
-  return exchange(handle_.get(), endpoint_, path, {}, timeout);
+Response Client::get(std::string_view path, Timeout timeout, const std::stop_token& stop) {
+  return exchange({multi_.get(), handle_.get(), stop}, endpoint_, path, {}, timeout);
 }
 
 Response Client::send(const char* method, std::string_view path, std::string_view content_type, std::string_view body,
@@ -195,7 +222,8 @@ Response Client::send(const char* method, std::string_view path, std::string_vie
   curl_easy_setopt(handle_.get(), CURLOPT_CUSTOMREQUEST, method);
   curl_easy_setopt(handle_.get(), CURLOPT_POSTFIELDSIZE_LARGE, static_cast<curl_off_t>(body.size()));
   curl_easy_setopt(handle_.get(), CURLOPT_POSTFIELDS, body.empty() ? "" : body.data());
-  return exchange(handle_.get(), endpoint_, path, {fmt::format("Content-Type: {}", content_type)}, timeout);
+  return exchange({multi_.get(), handle_.get()}, endpoint_, path, {fmt::format("Content-Type: {}", content_type)},
+                  timeout);
 }
 
 Response Client::follow(std::string_view path, std::optional<std::string> last_event_id,
@@ -218,7 +246,8 @@ Response Client::follow(std::string_view path, std::optional<std::string> last_e
     }
     return wanted;
   };
-  std::optional<std::string> failure = perform(handle, endpoint_, path, std::move(headers), split_lines);
+  std::optional<std::string> failure =
+      perform({multi_.get(), handle}, endpoint_, path, std::move(headers), split_lines);
   Response response{status_of(handle), std::move(unread)};
   if (wanted && (failure || response.ok())) {
     response = {0, failure.value_or(endpoint_.url + " ended the stream")};

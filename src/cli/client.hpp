@@ -5,6 +5,7 @@
 #include <functional>
 #include <memory>
 #include <optional>
+#include <stop_token>
 #include <string>
 #include <string_view>
 
@@ -45,7 +46,8 @@ class Client {
 
   [[nodiscard]] const Endpoint& endpoint() const { return endpoint_; }
 
-  Response get(std::string_view path, Timeout timeout = usual_timeout);
+  /// Another thread may `stop` it, which counts as no answer.
+  Response get(std::string_view path, Timeout timeout = usual_timeout, const std::stop_token& stop = {});
   Response send(const char* method, std::string_view path, std::string_view content_type, std::string_view body,
                 Timeout timeout = usual_timeout);
   /// Hands each line of an event stream to `line`, until it returns false or the stream ends or falls silent.
@@ -55,6 +57,7 @@ class Client {
  private:
   Endpoint endpoint_;
   std::unique_ptr<void, void (*)(void*)> handle_;
+  std::unique_ptr<void, void (*)(void*)> multi_;
 };
 
 }  // namespace tieline::cli

@@ -1,5 +1,6 @@
 #include "cli/replica_client.hpp"
 
+#include <absl/cleanup/cleanup.h>
 #include <fmt/format.h>
 
 #include <algorithm>
@@ -9,10 +10,33 @@
 #include "base/check.hpp"
 #include "cli/commands.hpp"
 #include "cli/wording.hpp"
+#include "store/disk/rest.hpp"
 
 namespace tieline::cli {
 
 using namespace std::chrono_literals;
+
+namespace {
+
+constexpr auto longest_poll = 4s;
+
+/// Gives nothing if the wait has `ended` first, and otherwise ends it.
+std::optional<Response> await_publication(Endpoint replica, const std::string& path, const std::stop_source& ended) {
+  Client client(std::move(replica));
+  for (auto pause = 300ms; store::rest(ended.get_token(), pause);) {
+    Response response = client.get(path, longest_poll, ended.get_token());
+    const Json body = Json::parse(response.body, nullptr, false);
+    const Json state = response.ok() && body.contains("state") ? body.at("state") : Json();
+    if (state == "published") {
+      ended.request_stop();
+      return response;
+    }
+    pause = state == "pending" ? 0ms : 300ms;
+  }
+  return std::nullopt;
+}
+
+}  // namespace
 
 ReplicaClient::ReplicaClient(const std::vector<Endpoint>& replicas) : clients_(replicas.begin(), replicas.end()) {
   check(!clients_.empty(), "a client has a replica");
@@ -72,11 +96,23 @@ Response ReplicaClient::await_outcome(std::uint64_t snapshot, const std::functio
   const auto undecided = [](const Response& response) {
     return response.status == 404 || (response.ok() && expect(response).at("state") == "pending");
   };
+  const std::size_t sibling = (current_ + 1) % clients_.size();
+  std::stop_source ended;
+  std::future<std::optional<Response>> second_opinion;
+  if (sibling != current_) {
+    second_opinion = std::async(std::launch::async, await_publication, clients_[sibling].endpoint(), path, ended);
+  }
+  const absl::Cleanup end = [&] { ended.request_stop(); };
+  const auto goes_on = [&] { return !ended.stop_requested() && keep_trying(); };
   Response response;
   do {
-    response = insist([&](Client& client) { return client.get(path, 4s); }, keep_trying);
-  } while (undecided(response) && keep_trying());
-  return response;
+    response = insist([&](Client& client) { return client.get(path, longest_poll, ended.get_token()); }, goes_on);
+  } while (undecided(response) && goes_on());
+  if (ended.request_stop()) {
+    return response;
+  }
+  current_ = sibling;
+  return second_opinion.get().value();
 }
 
 Json as_decided(ReplicaClient& replica_client, Json state) {

@@ -27,7 +27,7 @@ class ReplicaClient {
 
   /// The usual timeout is a little over the longest that a replica waits for its siblings.
   Response get(const std::string& path, Client::Timeout timeout = std::chrono::seconds(5));
-  /// Waits for a short while, so that a paused replica is soon left for another.
+  /// Waits at a sibling too, so that a replica which pauses does not hold back the news of a solution.
   Response await_outcome(std::uint64_t snapshot, const std::function<bool()>& keep_trying);
 
   [[nodiscard]] const std::string& url() const { return clients_[current_].endpoint().url; }
