@@ -30,6 +30,11 @@ constexpr int lost_keepalives = 4;
 /// TCP_RTO_MAX_MS, which caps those pauses. Linux before 6.15 refuses it, and pauses for up to 2 s within that limit.
 constexpr int longest_pause_option = 44;
 constexpr int longest_pause_ms = 1000;
+/// TCP_RTO_MIN_US, of the same version: what a lost last segment waits beyond a round trip. Less than this would not
+/// outlast a delayed acknowledgement.
+constexpr int shortest_pause_option = 45;
+constexpr int lossy_shortest_pause_us = 50'000;
+constexpr int usual_shortest_pause_us = 200'000;
 
 }  // namespace
 
@@ -78,11 +83,22 @@ void Connection::set_pace(double bytes_per_s) {
   setsockopt(socket().native_handle(), SOL_SOCKET, SO_MAX_PACING_RATE, &rate, sizeof rate);
 }
 
+// The uplink sets the pace, and Reno gets least in its way. But random losses hold Reno's window at a few segments.
+// Where Linux does not let this user choose BBR, Reno stays.
+void Connection::choose_congestion_control() {
+  const std::string_view name = is_lossy_ ? "bbr" : "reno";
+  setsockopt(socket().native_handle(), IPPROTO_TCP, TCP_CONGESTION, name.data(), name.size());
+  set_tcp_option(shortest_pause_option, is_lossy_ ? lossy_shortest_pause_us : usual_shortest_pause_us);
+}
+
 // Linux applies the limit to a closed window too, although that is acknowledged. The ticks bound such a wait.
 bool Connection::spare_stalled_peer() {
   const TcpState state = tcp_state();
   if (std::exchange(peer_stalled_, state.receiver_full) != state.receiver_full) {
     set_tcp_option(TCP_USER_TIMEOUT, peer_stalled_ ? 0 : unacknowledged_limit_ms_);
+  }
+  if (const bool is_lossy = loss_.is_lossy(state); std::exchange(is_lossy_, is_lossy) != is_lossy) {
+    choose_congestion_control();
   }
   return state.unsent_bytes + state.flying_bytes + state.lost_bytes == 0;
 }
@@ -96,9 +112,7 @@ void Connection::set_keepalive(std::chrono::seconds idle) {
 void Connection::handshake(asio::ssl::stream_base::handshake_type side, Done done) {
   close_on_exec(socket().native_handle());
   set_tcp_option(TCP_NODELAY, 1);
-  // The uplink sets the pace. Reno gets least in its way, and is the one algorithm that Linux lets every user choose.
-  constexpr std::string_view reno = "reno";
-  setsockopt(socket().native_handle(), IPPROTO_TCP, TCP_CONGESTION, reno.data(), reno.size());
+  choose_congestion_control();
   // On a slow link, what waits stays in the outbox, where short envelopes can still pass it.
   set_tcp_option(TCP_NOTSENT_LOWAT, 2 * piece_bytes);
   // The kernel widens a receive window only after it has held a message up for a round trip. Raising the low-water mark

@@ -84,6 +84,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   void write_bytes(std::string bytes, Done done);
   void finish(Done done, bool ok);
   void fail(const boost::system::error_code& error);
+  void choose_congestion_control();
   void set_tcp_option(int option, int value);
 
   TlsStream stream_;
@@ -96,6 +97,8 @@ class Connection : public std::enable_shared_from_this<Connection> {
   int quiet_ticks_ = 0;
   bool has_failed_ = false;
   bool peer_stalled_ = false;
+  LossWatch loss_;
+  bool is_lossy_ = false;
 };
 
 /// Keeps a socket from a program that this process starts or becomes.

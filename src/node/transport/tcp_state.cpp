@@ -9,6 +9,7 @@
 #include <sys/socket.h>
 
 #include <algorithm>
+#include <utility>
 
 namespace tieline::node {
 
@@ -32,6 +33,8 @@ TcpState TcpState::of(int socket) {
           .lost_bytes = segment * info.tcpi_lost,
           .delivered_bytes = acknowledged + segment * info.tcpi_sacked,
           .resent_bytes = resent,
+          .sent_segments = info.tcpi_data_segs_out,
+          .resent_segments = info.tcpi_total_retrans,
           .interrupted = info.tcpi_ca_state == TCP_CA_Loss || info.tcpi_last_ack_recv > info.tcpi_rtt / 1000 + 1,
           .receiver_full = info.tcpi_notsent_bytes > 0 && info.tcpi_snd_wnd < segment};
 }
@@ -39,6 +42,17 @@ TcpState TcpState::of(int socket) {
 std::int64_t TcpState::overflow_since(const TcpState& before) const {
   // A new connection counts from nothing.
   return interrupted ? 0 : std::max<std::int64_t>(0, resent_bytes - before.resent_bytes);
+}
+
+bool LossWatch::is_lossy(const TcpState& state) {
+  constexpr double tolerated_share = 0.01;
+  constexpr double telling_excess = 1.5;
+  constexpr double most_excess = 10;
+  const double resent = state.resent_segments - std::exchange(resent_, state.resent_segments);
+  const double sent = state.sent_segments - std::exchange(sent_, state.sent_segments);
+  excess_ = std::clamp(excess_ + resent - tolerated_share * sent, 0.0, most_excess);
+  is_lossy_ = excess_ > (is_lossy_ ? 0 : telling_excess);
+  return is_lossy_;
 }
 
 }  // namespace tieline::node
