@@ -103,6 +103,7 @@
 
 ## Network
 
+- [A lossy link](network/a-lossy-link.md): What should a connection do when it loses packets at random?
 - [After a cut](network/after-a-cut.md): Why was a replica silent for seconds on a network that had healed?
 - [Bytes and queues on a wide-area link](network/bytes-and-queues-on-a-wide-area-link.md): Where does the time go when links are slow?
 - [Hubs](network/hubs.md): How do hundreds of replicas reach each other without a connection, and a wake-up, for every pair?
@@ -120,6 +121,7 @@
 
 ## Runtime
 
+- [A full machine](runtime/a-full-machine.md): Why does a snapshot seem to cost twice as much in the cluster as in one process?
 - [A heap on huge pages](runtime/a-heap-on-huge-pages.md): Where do the solver's long vectors come from?
 - [An agreed clock](runtime/an-agreed-clock.md): What does a replica with a wrong clock take for the time?
 - [Bytes and memory by design](runtime/bytes-and-memory-by-design.md): How does an outage stay within 5 MB, and why did a federation keep growing?

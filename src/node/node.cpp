@@ -176,7 +176,11 @@ bool Node::send_to_sibling(ReplicaId sibling, const center::AccessMessage& messa
 void Node::review_heap() {
   // By then the snapshot's memory has been freed, and its solution read.
   constexpr auto delay = std::chrono::milliseconds(50);
-  Task tidy = empty_block_cache;
+  // The next snapshot will need as much again, so more is kept than in the course of one.
+  Task tidy = [spare = 4 * config_.spare_heap_bytes] {
+    empty_block_cache();
+    trim_heap_if_much_is_free(spare);
+  };
   if (heap_.is_swollen(resident_bytes())) {
     metrics_.count("heap_trimmed");
     tidy = trim_heap;

@@ -23,3 +23,17 @@ exchanges, and four fifths of its CPU time lie on its critical path, so a replay
 
 **Found on the way.** A batch that handed on a hard outage at its admission went on as a task of its own. It was recognised by its address, which three
 wrappers had since hidden. So it ran as a hard outage: ahead of other batches, in one of their eight places, and with its own place given to the next batch.
+
+## What one failure still adds
+
+A replica of the largest center of `faults-65k` was struck, on 32 threads at `d7340828`. These are two series, whose calm snapshots took 14.2 and 13.6 s. In a third
+the host was too busy to tell.
+
+| Added, s | 0.7 s before the end | 1.5 s before it | Halfway |
+|---|---|---|---|
+| Paused | 0.8, 2.5 | 0.8, 0.2 | 4.3, 2.5 |
+| Killed | 1.8, 1.2 | -0.3, 0.4 | |
+
+**The aim of 0.5 s is missed.** The late kills followed a restart, so one replica was cold. The 4.3 s and the late 2.5 s probably struck the replica at which the client
+was waiting, and the client left it only after 4 s. The commands now wait at a sibling too, which was not timed on that machine. What remains is the work
+under way, which a sibling begins again without the victim's memory of the last snapshot.

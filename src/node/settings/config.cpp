@@ -128,7 +128,7 @@ DataConfig data_config(const fs::path& file, const TomlTable& table, std::option
   config.threads = table.has("threads") ? table.integer("threads", 1, 1024) : default_threads(config);
   config.further_threads = table.has("threads") ? 0 : std::max(usable_cores(), config.threads) - config.threads;
   // What is given back must be faulted in again, which pays only where many replicas would each keep it.
-  config.spare_heap_bytes = std::clamp((1U << 30) / replicas_on_host(config), 32U << 20, 384U << 20);
+  config.spare_heap_bytes = std::clamp((1U << 30) / replicas_on_host(config), 2U << 20, 384U << 20);
   return config;
 }
 
