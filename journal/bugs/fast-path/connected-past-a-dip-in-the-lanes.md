@@ -23,6 +23,6 @@ I first judged each tie alone. That failed in 9 of the example's 122 cuts into u
 
 The last column also has the doubt about a plant whose stiffness an outage nearly takes, which came at the same time.
 
-It costs about 3% of the fast path on `faults-65k`.
+It costs 3 to 5% of the fast path on `faults-65k`.
 
 An area knows nothing of its neighbours' noses, so the last two limits are fixed. A smaller dip can still hide a nose in another area, at a bus with a magnification over 5 or so.

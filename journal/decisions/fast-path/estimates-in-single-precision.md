@@ -10,7 +10,7 @@ The products already ran at 40 billion multiplications a second, so only fewer o
 
 ## What was done
 
-The figures are for all 6,000 outages of five owners, so that the batches are as in the whole list. Old and new ran side by side on a busy machine.
+The figures are for all 6,000 outages of five owners, so that the batches are as in the whole list. Old and new ran on different cores of a busy machine, which can be out by a fifth. [The totals](one-sweep-in-single-precision.md#all-of-this-work-together) were taken on one core.
 
 | Change | Its own gain |
 |---|---|

@@ -27,8 +27,8 @@ The step gives every bus's change, so near limits are judged at their new values
 | A fifth of `faults-65k` | 86% |
 | A synthetic study, without and with all devices | 80%, 79% |
 
-A step and its proof cost about a third of a solve. The other areas' sweeps for a cold snapshot of all outages fell from 24% of the fast path to 17% of a smaller one, and the proofs add 4%.
-In single runs side by side, `stitched-62k` took 0.81 of the CPU in a cold snapshot and 0.91 in a warm one.
+A step and its proof cost about a third of a solve. On `stitched-62k` that gains only about 5% of the fast path, judging by profiles of runs on one core. The questions that are proved
+were the cheapest, and those that are left fill their lanes less. [The other entry](one-sweep-in-single-precision.md#all-of-this-work-together) has the totals.
 
 ## Wrong guesses
 
