@@ -182,6 +182,7 @@
 - [Runs under the sanitizers](testing/sanitizers.md)
 - [A second reading of the tests changed since 6a32d80](testing/second-reading-of-changed-tests.md)
 - [A second reading of changed tests and new bounds](testing/second-reading-of-controls-and-speed.md): A second reading of the tests and bounds changed since 14755bd
+- [A second reading of spans, anchors and the moved tests](testing/second-reading-of-spans-and-anchors.md): Do the shortcuts that came after `f227f93` keep the verdicts right, and are the tests as strict as before?
 - [Running the Python tests side by side, and keeping open bugs in them](testing/tests-side-by-side.md)
 - [Tests that were changed](testing/tests-that-were-changed.md): Was the old test wrong, and is the new one as strict?
 - [What the fixes cost](testing/what-the-fixes-cost.md)

@@ -197,6 +197,13 @@ def test_no_link_passes_a_nose_while_a_plant_is_briefly_at_its_limit(program):
     audit_study(program, NETWORKS / "nose-in-a-dip", "--no-lanes", "--audit", "all")
 
 
+@open_bug("nose-in-a-shallow-dip")
+@pytest.mark.parametrize("name", ["shallow-dip-margin", "shallow-dip-connected"])
+def test_no_path_passes_a_nose_in_a_shallow_dip(program, name):
+    """The feeder turns once bus 2 has fallen by 0.005 pu, at a share of 0.240; or by 0.004 pu, at 0.439."""
+    audit_study(program, NETWORKS / name, "--audit", "all")
+
+
 def test_the_fast_path_trusts_no_plant_whose_stiffness_the_outage_nearly_takes(program):
     """At the base voltages 4% of its dQ/dV is left. On the curve it is negative, so its limit is a turn."""
     audit(program, 800111890, "--narrow-ranges", "--only", "branch-4")
