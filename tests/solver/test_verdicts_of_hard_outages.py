@@ -209,6 +209,13 @@ def test_the_fast_path_trusts_no_plant_whose_stiffness_the_outage_nearly_takes(p
     audit(program, 800111890, "--narrow-ranges", "--only", "branch-4")
 
 
+@open_bug("nose-in-a-dip-among-three-plants")
+@pytest.mark.parametrize("name", ["dip-at-own-middle-plant", "dip-at-neighbours-middle-plant"])
+def test_no_path_passes_a_nose_while_three_plants_reach_limits_in_turn(program, name):
+    """Bus 2 reaches QMAX only after bus 11 has, and comes back after bus 3 has reached QMIN."""
+    audit_study(program, NETWORKS / name, "--audit", "all")
+
+
 def test_a_curve_is_followed_where_two_plants_reach_their_limits_together(program):
     """With one plant switched early, the curve seems to turn at 0.877. It has only a switch at 0.879."""
     audit(program, 831001611, "--narrow-ranges", "--only", "branch-7")
