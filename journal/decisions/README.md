@@ -103,7 +103,7 @@
 
 ## Network
 
-- [A lossy link](network/a-lossy-link.md): What should a connection do when it loses packets at random?
+- [A lossy link](network/a-lossy-link.md): What does 5% packet loss at one center cost, and what would lessen that?
 - [After a cut](network/after-a-cut.md): Why was a replica silent for seconds on a network that had healed?
 - [Bytes and queues on a wide-area link](network/bytes-and-queues-on-a-wide-area-link.md): Where does the time go when links are slow?
 - [Hubs](network/hubs.md): How do hundreds of replicas reach each other without a connection, and a wake-up, for every pair?

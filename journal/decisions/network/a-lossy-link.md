@@ -1,21 +1,20 @@
 # A lossy link
 
-> What should a connection do when it loses packets at random?
+> What does 5% packet loss at one center cost, and what would lessen that?
 
-**Problem.** With 5% loss at one center, a snapshot should take at most 1.5 times as long as usual.
+The aim is 1.5 times the usual latency at Tidewater size. **It is missed, and nothing has changed yet.**
 
-The study was 8 centers of three replicas, with 6,000 buses, 240 ties and 400 outages. All replicas were 40 ms apart, in network namespaces on six
-cores of a busy machine. Each row is one run of 7 snapshots without loss and 15 with it.
+These runs used `bench.overload`'s rig with 14 centers of two cores, 62,000 buses and 3,000 outages. One center lost 5% of its packets each way.
+Without loss a snapshot took 0.9 s in all three. Each row is one run on a shared machine, the last two overlapped, and the answers were not checked.
 
-| Seconds | No loss, median | With loss, median | Worst |
-|---|--:|--:|--:|
-| Reno | 1.09 | 3.15 | 4.21 |
-| Reno, with a least retransmission timer of 20 ms | 1.09 | 2.94 | 3.98 |
-| BBR always, with that timer | 0.91 | 1.79 | 2.62 |
-| **BBR and a timer of 50 ms, on a connection that loses over 1%** | 0.87 | 1.93 | 2.89 |
+| | Snapshots with loss, s |
+|---|---|
+| Today | 1.6, 2.4, 2.0, 2.3, 2.1, 2.6, 2.6, 2.3 |
+| The pace learns what its link loses at random (`experiments/wide-area/learn-the-random-loss.patch`) | 2.0, 1.5, 1.6, 2.2 |
+| The same, and TCP sends again after 50 ms in place of 200 | 1.5, 1.5, 1.7, 2.1 |
 
-**Wrong guess.** I expected the 200 ms that a lost last segment waits to be the cost. It was Reno's window, which such loss holds at about five segments.
+Today `Capacity` takes a twentieth of resent bytes for an overflow, so random loss can lower the pace. The third row was set
+in the rig's routes. A replica could ask for it with `TCP_RTO_MIN_US`, on recent kernels only.
 
-Reno stays for sound links, where [it did better](one-pace-for-all-connections.md). The switch needs `bbr` in `net.ipv4.tcp_allowed_congestion_control`.
-
-**The aim is missed,** at 2.2 times. Nearly every exchange with that center loses a segment, and waits a round trip for it. Only redundancy would hide that, and it was not built.
+Four snapshots show little, and neither change reaches the aim. Both could harm a slow link that really overflows, which was
+not measured. So neither was taken.

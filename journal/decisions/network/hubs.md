@@ -77,6 +77,28 @@ I had put them down to the deadline. But 95 remained in a snapshot that was not 
 each of 299 areas to be as large as the owner, so a question was charged at seconds. An area with fewer ties is now taken to be that much smaller. In
 `solve_study`, that left 3 of 82.
 
+## Under faults
+
+With two hubs among six centers, the history checker found every promise kept under each of its 41 usual faults.
+
+With 100 centers of three replicas **it does not pass**. They shared six cores with the checker and other programs, which is under a sixteenth of a core
+for each center. The deadline was 40 s, and a snapshot without a fault usually took 3 to 9 s.
+
+| Faults | Result |
+|---|---|
+| A minority of every center paused, or cut off; a center paused briefly, or killed | No violation was listed for them in two runs. The slowest snapshot took 25 s. |
+| A minority of every center killed, and all hundred started again within that snapshot | In both runs that snapshot was refused as `late`, and some 50 event streams were silent for over 7 s. No answer was wrong. |
+| The same fault alone, with a minute before the restart | Every promise was kept in one run. The slowest snapshot took 30 s. |
+
+The first run showed that a busy hub passed for a distant one, by up to a second. A ping's wait in the socket was judged by the last bytes that had
+come, and at a hub those never stop. Such pings now get no echo. That ended the false distances, but not the refusal. The hundred
+starts were spread over 20 s and more. Whether more cores are enough was not tried.
+
+```sh
+python3 -m history run FOLDER --synth '--areas 100 --buses 3000 --ties 300 --contingencies 200 --snapshots 4' --deadline 40 \
+  --period 3 --inspect-every 3 --faults kill_minority pause_minority cut_minority pause_center_briefly kill_center
+```
+
 ## Not built
 
 - **Work by the receiver's credit.** The receipts bound nothing, though a hub's delay does stretch the senders' waits.
