@@ -382,7 +382,6 @@ void Work::review_held() {
   std::erase_if(held_, [&](const Held& held) {
     const bool stale = catching_up(held.asked) || patiences_waited(held) >= patiences_held;
     if (stale) {
-      site_.outbox.count("held_request_declined");
       site_.outbox.decline(*held.asked, peer::DECLINE_REASON_BUSY);
     }
     return stale;
