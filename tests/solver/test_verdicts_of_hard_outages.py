@@ -197,11 +197,15 @@ def test_no_link_passes_a_nose_while_a_plant_is_briefly_at_its_limit(program):
     audit_study(program, NETWORKS / "nose-in-a-dip", "--no-lanes", "--audit", "all")
 
 
+def test_no_span_passes_a_dip_that_its_short_step_back_does_not_reach(program):
+    """A neighbour's plant lets bus 2 fall by 0.005 pu, and the feeder turns at 0.240. A second nose follows."""
+    audit_study(program, NETWORKS / "shallow-dip-margin", "--audit", "all")
+
+
 @open_bug("nose-in-a-shallow-dip")
-@pytest.mark.parametrize("name", ["shallow-dip-margin", "shallow-dip-connected"])
-def test_no_path_passes_a_nose_in_a_shallow_dip(program, name):
-    """The feeder turns once bus 2 has fallen by 0.005 pu, at a share of 0.240; or by 0.004 pu, at 0.439."""
-    audit_study(program, NETWORKS / name, "--audit", "all")
+def test_no_path_passes_a_nose_in_a_shallow_dip(program):
+    """The feeder turns once bus 2 has fallen by 0.004 pu, at a share of 0.439."""
+    audit_study(program, NETWORKS / "shallow-dip-connected", "--audit", "all")
 
 
 def test_the_fast_path_trusts_no_plant_whose_stiffness_the_outage_nearly_takes(program):

@@ -12,3 +12,14 @@ No verdict of 1,100 random networks changed. The hard outages of four large stud
 
 **A find beside it.** In narrow-range network 800111890 the fast path called `branch-4` connected past a turn. At the base voltages the outage left a switching plant 4% of its dQ/dV,
 and on the curve that was negative. What is left must now outweigh 15% of what was taken, or 0.5 pu. Three large studies have no more hard outages for it.
+
+**Shallow dips.** With the feeder within 0.006 pu of its nose, 24 of 500 variants were still wrong. Most were no matter of thresholds: a span that ends near a nose has a short step back,
+which showed no plant past its limit and so cancelled what the step ahead had shown. Now the step ahead counts alone there. That leaves 7, and costs seven large studies' hard outages no exchange.
+
+The rest are open as `nose-in-a-shallow-dip`. Finer thresholds for everybody remove them, but at this price, so a cure must learn how near to its nose another area's feeder stands.
+
+| Fast path: dip, flow; link: detour, leading away (pu) | Wrong variants | `west-10k`: hard outages, exchanges, CPU-s |
+|---|--:|--:|
+| 0.004, 0.05; 0.005, 0.01 (kept) | 7 of 500 | 24, 210, 4.5 |
+| 0.001, 0.01; 0.0003, 0.003 | 1 of 2,100 | 117, 1,342, 21 |
+| 0.0003, 0.003; 0.00002, 0.001 | 0 of 2,100 | 232, 4,790, 74 |

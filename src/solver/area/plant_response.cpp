@@ -258,12 +258,14 @@ SwitchingPlants plants_switching(const Interior& from, const Interior& to, std::
   const std::vector<double> behind =
       add_touched(to, ends[1], ends[0], {to, step_to, from.ramp() - to.ramp()}, switched, inputs[1], plants);
   double detour_pu = 0;
+  double detour_ahead_pu = 0;
   for (std::size_t place = 0; place < ahead.size(); ++place) {
     const Node bus = from.packed().regulators[place].bus;
     if (const Mode mode = from.state().modes[bus]; mode == to.state().modes[bus] && mode != Mode::scheduled) {
       const double impedance_pu = std::max(continuation::least_path_impedance_pu, from.packed().impedance.at(bus));
-      detour_pu =
-          std::max(detour_pu, std::min(ahead[place], behind[place]) * (mode == Mode::holding ? impedance_pu : 1));
+      const double to_voltage = mode == Mode::holding ? impedance_pu : 1;
+      detour_pu = std::max(detour_pu, std::min(ahead[place], behind[place]) * to_voltage);
+      detour_ahead_pu = std::max(detour_ahead_pu, ahead[place] * to_voltage);
     }
   }
   std::erase_if(plants, [&](Node bus) {
@@ -271,7 +273,7 @@ SwitchingPlants plants_switching(const Interior& from, const Interior& to, std::
     return plant.q_min >= plant.q_max;
   });
   sort_unique(plants);
-  return {plants, {inputs[0].response_of(plants), inputs[1].response_of(plants)}, detour_pu};
+  return {plants, {inputs[0].response_of(plants), inputs[1].response_of(plants)}, detour_pu, detour_ahead_pu};
 }
 
 HeldResponse held_response(const Interior& area, std::span<const Node> plants) {

@@ -38,6 +38,8 @@ struct SwitchingPlants {
   std::array<HeldResponse, 2> responses;
   /// About the most that a voltage may stray while a plant is past a limit from which it comes back.
   double detour_pu = 0;
+  /// The same as the first end alone shows it.
+  double detour_ahead_pu = 0;
 };
 
 /// Those whose limit states differ between two states, and those that may touch a limit on the way, with their

@@ -130,16 +130,18 @@ bool leads_away(const State& end, const State& other, std::span<const Pair> step
 }
 
 /// Gives both ends' responses of the plants that switch. Each step is by node, along the tangent to the other end.
-/// Nothing if limits may take the voltages on a detour.
+/// Nothing if limits may take the voltages on a detour. A step back that `stops_short` cannot rule one out.
 std::optional<std::array<peer::PlantResponse, 2>> responses_of(const Interior& from, const Interior& to,
                                                                std::span<const Pair> step_from,
-                                                               std::span<const Pair> step_to) {
+                                                               std::span<const Pair> step_to,
+                                                               bool stops_short = false) {
   // Plants with no impedance between them hand over all at once, and their limit states make no difference.
   if (std::abs(to.ramp() - from.ramp()) < same_state && from.distance_from(to.state()) < same_state) {
     return std::array<peer::PlantResponse, 2>();
   }
   const SwitchingPlants switching = plants_switching(from, to, step_from, step_to);
-  if (switching.detour_pu > largest_miss_pu / 2 || leads_away(from.state(), to.state(), step_from) ||
+  const double detour_pu = stops_short ? switching.detour_ahead_pu : switching.detour_pu;
+  if (detour_pu > largest_miss_pu / 2 || leads_away(from.state(), to.state(), step_from) ||
       leads_away(to.state(), from.state(), step_to)) {
     return std::nullopt;
   }
@@ -338,6 +340,7 @@ peer::LinkAnswer answer_link(const Interior& from, const Interior& to, const pee
   }
   const Way way(from, to);
   std::array<std::vector<Pair>, 2> steps;
+  std::array<double, 2> shares{};
   for (const int end : {0, 1}) {
     const Interior& area = end == 0 ? from : to;
     const ReducedArea bent = way.bent_at(area);
@@ -346,14 +349,16 @@ peer::LinkAnswer answer_link(const Interior& from, const Interior& to, const pee
     peer::LinkResponse& told = *answer.add_ends();
     if (is_first) {
       *told.mutable_remainder() = round_to(remainder_exponent, bent.flows(ReducedArea::by_share));
-      std::tie(steps[end], miss) = step_and_miss(bent, restore(question.ends(end).step(), rows), boundary_miss);
+      std::vector<double> step = restore(question.ends(end).step(), rows);
+      shares[end] = std::abs(step.back());
+      std::tie(steps[end], miss) = step_and_miss(bent, std::move(step), boundary_miss);
     } else {
       miss = bent.expand(boundary_miss, false);
     }
     answer.set_bends(answer.bends() || !(length_of(area, miss) <= way.allowed_miss(question.distance())));
   }
   if (is_first) {
-    auto responses = responses_of(from, to, steps[0], steps[1]);
+    auto responses = responses_of(from, to, steps[0], steps[1], shares[1] < shares[0] - same_state);
     for (int end = 0; end < 2; ++end) {
       peer::PlantResponse& told = *answer.mutable_ends(end)->mutable_plants();
       // A bend is judged again without the steps, so it cannot stand for a detour.
