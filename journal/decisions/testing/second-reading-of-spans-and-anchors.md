@@ -27,10 +27,11 @@ voltage falls. Then the second reaches QMIN, and pushes that voltage back to the
 | 0.002 to 0.02 pu, with a third plant that gives way first; the last column is `c511bf0` | 300 | 63 | Not run | **27** |
 
 **So the kind is narrowed, and not cured.** The cures have thresholds of 0.004 and 0.005 pu, and a feeder can stand nearer to its nose than that. All 24 were wrong in `f227f93`
-too. Two are kept as the open bug `nose-in-a-shallow-dip`. The area with the feeder knows how weak it is, so a cure probably needs its word, and no fixed threshold.
+too. Blaming only the thresholds was a wrong guess: [most came from a span's short step back](../../bugs/hard-outages/a-nose-hides-in-a-dip.md), which `6a50d2c` cured.
+The 7 that remain are the open bug `nose-in-a-shallow-dip`. The area with the feeder knows how weak it is, so a cure probably needs its word, and no fixed threshold.
 
 The last row came from reading `corners.cpp`, which traces only the plants that some Newton step has switched. If the two outer plants switch in one step, the middle one never does.
-Links miss it too where that plant is a neighbour's. All 27 were wrong in `f227f93`, and two are kept as `nose-in-a-dip-among-three-plants`.
+Links miss it too where that plant is a neighbour's. All 27 were wrong in `f227f93`, and as many are in `6a50d2c`. Two are kept as `nose-in-a-dip-among-three-plants`.
 
 ## The fast path's bounds
 
@@ -64,7 +65,6 @@ The Python tests were compared by their syntax trees, with the constants and fix
 | `SmallBlocks` counts the bytes of the new heap | The limits are the same, and the old count could no longer fail |
 | `bench.validate` excuses a peer's root on the lower branch | Only where Tieline has none. It uses Tieline's own rule, so only the oracle can now show a sound root that this rule rejects |
 
-**One test is less strict.** `65eb592` replaced the timing of snapshots at a cut-off second site, which had failed once in CI, by a count of the requests that wait there. The count
-catches the original bug, but no other slowdown of the real transport, and it would pass if its metric were renamed. That load caused the failure is likely, and not proven.
-The old test was run four times, unchanged, on `c511bf0`. A snapshot took 0.92 to 1.02 times as long after the cut, where 2.5 was allowed, and the simulator still asserts the time.
-So no regression showed, and the change was accepted. No other test of `f227f93` was found weakened.
+**One test was weakened, and is restored.** `65eb592` replaced the timing of snapshots at a cut-off second site, which had failed once in CI, by a count of the requests that wait there.
+The count caught the original bug, but no other slowdown of the real transport. So `182e55c` put the old test back, unchanged. In four runs on `c511bf0`, a snapshot took 0.92 to 1.02 times
+as long after the cut, where 2.5 is allowed. That load caused the one failure is likely, and not proven. No other test of `f227f93` was found weakened, up to `6a50d2c`.
