@@ -74,7 +74,7 @@ class RealCenter {
       disk = center.wrap_(open_disk(center.folder(index), [this](Task task) { after({}, std::move(task)); }));
       after({}, [this] {
         store = ReplicatedStore::create(self, {self.center, "", replicas}, {}, witness, *this, *disk, *this,
-                                        {.healthy = [this] { healthy.set_value(); },
+                                        {.ready = [this] { healthy.set_value(); },
                                          .confirmed = [](SnapshotId, const Digest&) {},
                                          .unconfirmed = [](SnapshotId) {},
                                          .model = [](const Digest&) {}},
