@@ -120,6 +120,28 @@ void expect_edge_solved(const LaneArea& area, const BoundaryGrid& grid, const st
   }
 }
 
+TEST(LaterBound, KeepsNoAnchorWhereAWholeAreaIsPastItsLimits) {
+  constexpr int buses = 1000;
+  for (const int violated : {10, buses - 2}) {
+    SmallGrid grid(buses);
+    grid.unit(1, 10);
+    for (int bus = 2; bus <= buses; ++bus) {
+      grid.line(bus == 2 ? 1 : 2, bus);
+      grid.load(bus, 0.01, 0);
+      grid.buses[bus - 1].area = 2;
+      grid.buses[bus - 1].vmin_pu = bus > buses - violated ? 0.999 : 0.9;
+    }
+    grid.buses[0].area = 1;
+    const auto run = Federation(grid, {}).solve_base();
+    const LaneArea& area =
+        *dynamic_cast<const SettledArea&>(*run->centers().at(CenterId{2}).bases[0]).find(0)->base->lanes();
+    LaneCase asked = asked_at(area, {0, -0.002, 0});
+    solve_in_lanes(area, area.held, BoundaryGrid(std::string(1, 40)), std::array{&asked});
+    ASSERT_TRUE(asked.residual_pu);
+    EXPECT_EQ(asked.anchor != nullptr, violated == 10);
+  }
+}
+
 TEST(LaterBound, AllowsForAMemberOfAGroupThatHasReachedItsOwnLimit) {
   SmallGrid grid(4);
   grid.set_areas({1, 2, 2, 2});

@@ -36,3 +36,9 @@ I expected the tighter bound to prove nearly all. Most that fail have truly move
 
 The test found two evaluations, among over 14,000, whose own tie flows were up to 2.9 times the pending flow's tolerance from the exact solution, which was 4e-6 pu. Both had a switched plant, and the
 pending flow comes from the base factors. The proof added nothing to that.
+
+## A whole area past its limits
+
+With ratings given in per unit, every outage has thousands of violations, and each anchor kept them all. Three replicas of a center with 9,300 buses then peaked at
+2,065, 2,163 and 1,873 MB, where they had taken 545, 1,237 and 592, and the snapshot took twice as long. The first guesses, the shared seal and the siblings' watch, were wrong.
+A case with over 512 now gets no anchor, which gave 1,178, 720 and 1,599 MB in one run.

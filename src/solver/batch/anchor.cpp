@@ -8,6 +8,9 @@
 namespace tieline::solver {
 namespace {
 
+/// With more, as where a whole area's ratings are wrong, an anchor costs more time than a sweep, and much memory.
+constexpr int most_excesses = 512;
+
 template <typename Entry>
 std::size_t bytes_of(const std::vector<Entry>& entries) {
   return entries.capacity() * sizeof(Entry);
@@ -63,8 +66,13 @@ void set_anchors(const LaneArea& area, std::span<LaneCase* const> cases, const V
   const auto keep_plant = [&](int plant, int lane) {
     anchors[lane]->plants.push_back({plant, voltages.regulators(plant, 0, lane), voltages.regulators(plant, 1, lane)});
   };
+  PerLane<int> counts{};
+  for (const Excess& excess : excesses.found) {
+    ++counts[excess.lane];
+  }
   for (int lane = 0; lane < std::ssize(cases); ++lane) {
-    if (const LaneCase& each = *cases[lane]; each.residual_pu && each.may_have_anchor() && !excesses.far_lanes[lane]) {
+    if (const LaneCase& each = *cases[lane];
+        each.residual_pu && each.may_have_anchor() && !excesses.far_lanes[lane] && counts[lane] <= most_excesses) {
       anchors[lane] = std::make_shared<Anchor>(each.accuracy, each.boundary, each.flow_changes_pu,
                                                each.reference_turn_rad, each.correction.switches());
       area.later_bound().add_pushes(voltages, lane, anchors[lane]->accuracy.remainder_pu);
