@@ -185,5 +185,6 @@
 - [A second reading of spans, anchors and the moved tests](testing/second-reading-of-spans-and-anchors.md): Do the shortcuts that came after `f227f93` keep the verdicts right, and are the tests as strict as before?
 - [Running the Python tests side by side, and keeping open bugs in them](testing/tests-side-by-side.md)
 - [Tests that were changed](testing/tests-that-were-changed.md): Was the old test wrong, and is the new one as strict?
+- [The closing audit of 0.7.0](testing/the-closing-audit.md): Does the oracle fault any verdict on networks that no version of the solver was tuned to?
 - [What the fixes cost](testing/what-the-fixes-cost.md)
 - [What the history checker found](testing/what-the-history-checker-found.md): What did faults on real processes find?
