@@ -26,6 +26,7 @@
 
 ## Base case
 
+- [A weak feeder magnifies the base case's last step](base-case/a-weak-feeder-magnifies-the-last-step.md)
 - [Models whose angles had different references could be refused](base-case/areas-on-references-of-their-own-refused.md)
 - [A series capacitor across the border got a snapshot refused](base-case/capacitor-across-the-border-refused-again.md)
 - [`case145` with less than its load was refused](base-case/case145-at-light-load-refused.md)

@@ -14,7 +14,8 @@ namespace {
 using Answer = peer::PathAnswer;
 using Start = peer::PathStart;
 
-constexpr Tolerance base_tolerance{continuation::base_tie_tolerance_pu, continuation::last_boundary_step};
+/// A weak bus in another area magnifies the X-nodes' error, and a base case must be ten times as exact as an outage.
+constexpr Tolerance base_tolerance{continuation::base_tie_tolerance_pu, continuation::last_boundary_step / 10};
 
 double rank_as_base_case(const Candidate& candidate) {
   const float sag = sag_of(candidate.point);
