@@ -161,6 +161,7 @@
 - [A branch into itself killed every replica of a center](files/branch-into-itself-kills-a-center.md)
 - [A comma still split a number](files/comma-still-splits-a-number.md)
 - [A damaged MAT file took much memory](files/damaged-mat-file-takes-much-memory.md)
+- [A DC line's losses vanished in later CGMES exports](files/dc-losses-vanish-in-later-exports.md)
 - [Ditto marks swallowed rows](files/ditto-marks-swallow-rows.md)
 - [A file cut inside its last number was taken](files/file-cut-inside-its-last-number-is-taken.md)
 - [The first of two joined files was dropped](files/first-of-two-joined-files-dropped.md)

@@ -2,6 +2,7 @@
 
 import re
 import shutil
+import zipfile
 from contextlib import ExitStack, contextmanager
 
 import pytest
@@ -94,6 +95,28 @@ def test_microgrid_runs_on_two_operators_own_files(program, networks, tmp_path):
     for name, secret in (("be", b"NL-Load_3"), ("nl", b"BE-Load_1")):
         seen = [*(tmp_path / name).rglob("*"), *tmp_path.glob("*.toml")]
         assert [file for file in seen if file.is_file() and secret in file.read_bytes()] == []
+
+
+def test_dc_converters_keep_their_losses_in_later_exports(program, networks, tmp_path):
+    """The SV states them. A steady state alone has them as the difference of both ends' powers."""
+    whole = networks / "cgmes3.zip"
+    exports = {"1.zip": whole.read_bytes(), "2.xml": zipfile.Path(whole, "file_SSH.xml").read_bytes()}
+    with founded(program, tmp_path, {"solo": whole}) as centers:
+        [(_, watcher)] = centers.values()
+        for name, content in exports.items():
+            snapshot, _ = submitted(watcher.take(name, content))
+            assert_flows(own_flows(centers, snapshot), networks / "cgmes3.zip.flows")
+
+
+def test_an_export_that_cannot_update_the_network_is_loaded_anew(program, networks, tmp_path):
+    """PowSyBl's update fails if a transformer's second tap changer begins to regulate."""
+    whole = networks / "cgmes3.zip"
+    control = rb'(?s)("#_TWT_PTC_1_RC">.*?RegulatingControl.enabled>)false'
+    hypothesis, count = re.subn(control, rb"\1true", zipfile.Path(whole, "file_SSH.xml").read_bytes())
+    assert count == 1
+    with founded(program, tmp_path, {"solo": whole}) as centers:
+        submitted(centers["solo"][1].take("1.xml", hypothesis))
+        assert_flows(own_flows(centers, 1), networks / "cgmes3.zip.flows")
 
 
 def test_steady_states_update_the_loaded_network_and_bad_ones_change_nothing(program, networks, tmp_path):

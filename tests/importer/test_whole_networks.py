@@ -102,6 +102,26 @@ def test_a_record_that_powsybl_would_pass_over_is_refused(program, tmp_path, old
     assert name in refusal(program, tmp_path / "case.raw", tmp_path)
 
 
+@pytest.mark.parametrize(
+    ("old", "new", "cause"),
+    [
+        ("\r\n1.0,0\r\n", "\r\n", "transformer 3-4-0-1 lacks"),
+        ("3,4,0,'1 ',1,1,1,0,0,2,'T',1,1,1.0", "3,4", "transformer 3-4 lacks"),
+        ("1,0.9,0.5,0,1.0,1.0,0,1.1,1.5,0,0,0,0", "1", "without a table (1): 3-4-0-1"),
+        (", 35,", ", inf,", "infinity"),
+    ],
+    ids=["three lines", "no circuit", "no points", "no revision"],
+)
+def test_a_damaged_record_is_refused_with_its_cause(program, tmp_path, old, new, cause):
+    (tmp_path / "case.raw").write_text(raw_case.raw(35).replace(old, new))
+    assert cause in refusal(program, tmp_path / "case.raw", tmp_path)
+
+
+def test_a_pandapower_table_that_lacks_a_column_is_refused(program, networks, tmp_path):
+    (tmp_path / "net.json").write_text((networks / "multivoltage.json").read_text().replace("max_i_ka", "most_ka"))
+    assert "max_i_ka" in refusal(program, tmp_path / "net.json", tmp_path)
+
+
 @pytest.mark.parametrize(("options", "mva"), [([], 50), (["--outage-rating", 2], 60)])
 def test_a_later_rating_may_hold_after_an_outage(program, tmp_path, options, mva):
     (tmp_path / "case.raw").write_text(raw_case.raw(33))

@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import io
 import re
+from contextlib import suppress
 from dataclasses import dataclass, field, replace
 from datetime import UTC, datetime
 from urllib.parse import unquote_plus
@@ -12,7 +13,14 @@ from xml.parsers import expat
 import pypowsybl
 
 from tieline.importer.archives import zipped
-from tieline.importer.cgmes_values import Ranges, objects, ranges_of, require_sound, with_spelled_flags
+from tieline.importer.cgmes_values import (
+    Ranges,
+    converter_powers,
+    objects,
+    ranges_of,
+    require_sound,
+    with_spelled_flags,
+)
 from tieline.importer.powsybl.conversion import Loaded, export_details
 from tieline.importer.refusal import BadInput, listed, refuse
 
@@ -34,6 +42,7 @@ CONNECTED = re.compile(
     rb'<cim:Terminal rdf:about="([^"]+)">\s*<cim:ACDCTerminal.connected>true</cim:ACDCTerminal.connected>'
     rb"\s*</cim:Terminal>"
 )
+CONVERTER = re.compile(rb"<cim:((?:Cs|Vs|ACDC)Converter)\s[^>]*(?<!/)>.*?</cim:\1>", re.S)
 
 
 @dataclass(frozen=True)
@@ -46,6 +55,11 @@ class Profile:
     @property
     def body(self) -> bytes:
         return self.content[len(self.head) :]
+
+    @property
+    def end(self) -> bytes:
+        """Empty if the file was cut off."""
+        return b"".join(re.findall(rb"</\w+:RDF>\s*(?:<!--.*-->\s*)?$", self.content[-HEAD_BYTES:], re.S))
 
     @property
     def id(self) -> bytes:
@@ -87,7 +101,7 @@ def _zipped(profiles: list[Profile]) -> io.BytesIO:
 
 def _require_whole(profiles: list[Profile]) -> None:
     for profile in profiles:
-        if not re.search(rb"</\w+:RDF>\s*(<!--.*-->\s*)?$", profile.content[-HEAD_BYTES:], re.S):
+        if not profile.end:
             raise BadInput(f"{profile.name} is cut off")
 
 
@@ -117,8 +131,17 @@ def _connected(state: list[Profile]) -> set[bytes]:
 
 
 def _has_mismatches(state: list[Profile]) -> bool:
-    """Of the state variables only an estimator's mismatches bear on the flows. They are loads that come and go."""
+    """An estimator's mismatches, among the state variables, are loads that come and go."""
     return any(b":SvInjection" in each.content for each in _of(state, "SV"))
+
+
+def _converter_losses(state: list[Profile]) -> list[Profile]:
+    """The only other state variables that bear on the flows."""
+    return [
+        replace(each, content=b"".join([each.head, *(found[0] for found in CONVERTER.finditer(each.body)), each.end]))
+        for each in _of(state, "SV")
+        if b".poleLossP>" in each.content
+    ]
 
 
 class _Live:
@@ -134,18 +157,18 @@ class _Live:
         )
         self._connected, self._switches = _connected(profiles), self._count_switches()
 
-    def update(self, hypotheses: list[Profile]) -> None:
+    def update(self, state: list[Profile]) -> None:
         """Half of an SSH says that terminals are still connected, and PowSyBl is spared reading that."""
 
         def if_news(terminal: re.Match[bytes]) -> bytes:
             return b"" if terminal[1] in self._connected else terminal[0]
 
         self.takes_updates = False  # One that fails may have been applied in part.
-        thinned = [replace(each, content=CONNECTED.sub(if_news, each.content)) for each in hypotheses]
-        self.loaded.network.update_from_binary_buffer(_zipped(thinned))
+        thinned = [replace(each, content=CONNECTED.sub(if_news, each.content)) for each in _of(state, "SSH")]
+        self.loaded.network.update_from_binary_buffer(_zipped(thinned + _converter_losses(state)))
         if (switches := self._count_switches()) != self._switches:  # It adds one for each newly open terminal.
             self.loaded.details = export_details(self.loaded.network)
-        self._connected, self._switches, self.takes_updates = _connected(hypotheses), switches, True
+        self._connected, self._switches, self.takes_updates = _connected(state), switches, True
 
     def _count_switches(self) -> int:
         return len(self.loaded.network.get_switches(attributes=[]))
@@ -200,6 +223,7 @@ class Cgmes:
             _name_the_malformed(profiles)
             lack = "" if _of(lasting, "boundary") else "; it has no boundary set, which may be the cause"
             raise BadInput(f"PowSyBl cannot read it: {error}{lack}") from error
+        live.loaded.details.converter_mw = {} if _converter_losses(profiles) else converter_powers(hypothesis)
         return Cgmes(lasting, injections, stated, is_linked, ranges, hypothesis, live)
 
     def remarks(self) -> list[str]:
@@ -226,8 +250,9 @@ class Cgmes:
             and self._same(lasting, "boundary")
             and (self.live.has_only_nodes or self._same(lasting, "TP"))
         ):
-            self.live.update(_of(state, "SSH"))
-            return self.live
+            with suppress(pypowsybl.PyPowsyblError):  # Loading accepts more than an update does.
+                self.live.update(state)
+                return self.live
         return _Live(lasting + state)
 
 

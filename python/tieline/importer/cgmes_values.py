@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import re
+from urllib.parse import unquote_plus
 
 from tieline.importer.refusal import refuse
 
@@ -50,6 +51,10 @@ def ranges_of(equipment: bytes) -> Ranges:
         b"TapChanger.step": {tap: (float(low[tap]), float(high[tap])) for tap in low.keys() & high.keys()},
         b"ShuntCompensator.sections": {shunt: (0, float(count)) for shunt, count in most.items()},
     }
+
+
+def converter_powers(hypothesis: bytes) -> dict[str, float]:
+    return {unquote_plus(name): float(value) for name, value in _values(hypothesis, b"ACDCConverter.p").items()}
 
 
 def require_sound(hypothesis: bytes, ranges: Ranges, earlier: bytes) -> None:

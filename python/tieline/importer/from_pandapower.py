@@ -30,7 +30,10 @@ def convert(text: str) -> Converted:
         net = pandapower.from_json_string(text, convert=True)
     except (UserWarning, ValueError, KeyError, AttributeError, ImportError) as error:
         raise BadInput(f"pandapower cannot read it: {error}") from error
-    return _Conversion(net).run()
+    try:
+        return _Conversion(net).run()
+    except (LookupError, AttributeError, TypeError) as error:  # pandapower does not check the tables that it reads.
+        raise BadInput(f"one of its tables is damaged, or lacks a column: {error}") from error
 
 
 def _names(kind: str, table: pd.DataFrame) -> Any:

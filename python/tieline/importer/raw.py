@@ -147,6 +147,8 @@ class Raw:
         records, start = self.records("transformer"), 0
         while start < len(records):
             count = 5 if number_in(records[start], 2) else 4
+            if len(records[start]) < 4 or start + count > len(records):
+                raise BadInput(f"transformer {title_of(records[start], 4)} lacks its circuit identifier, or a line")
             yield start, records[start : start + count]
             start += count
 
@@ -159,7 +161,7 @@ class Raw:
         refuse("induction machines, which Tieline does not model", machines)
         refuse("FACTS devices in series, which Tieline does not model", (title_of(each, 1) for each in series))
         for section in ("multi-terminal DC", "GNE", "voltage droop control"):
-            names = [title_of(record, 1) for record in self.records(section) if record[0][0] in "'\""]
+            names = [title_of(record, 1) for record in self.records(section) if record[0].startswith(("'", '"'))]
             refuse(f"{section} data, which Tieline does not model", names)
         for section in ("multi-section line", "interface"):
             count = 3 if section == "multi-section line" else 1

@@ -116,7 +116,8 @@ def _correction_tables(raw: Raw) -> dict[int, tuple[list[float], list[complex]]]
     for record in raw.records("impedance correction"):
         rest += [number_in(record, index) for index in range(len(record))]
         points = np.reshape(rest[1 : 1 + (len(rest) - 1) // width * width], (-1, width))
-        if width == 2 or not points[-1].any():  # From revision 34 a table goes on until a point of zeros.
+        # From revision 34 a table goes on until a point of zeros.
+        if width == 2 or (len(points) and not points[-1].any()):
             points = points[points[:, 1:].any(axis=1)]
             tables[int(rest[0])] = points[:, 0].tolist(), (points[:, 1:] @ [1, 1j][: width - 1]).tolist()
             rest = []

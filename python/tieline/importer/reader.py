@@ -73,7 +73,7 @@ class Reader:
             if self._options.area is not None:
                 keep_area(source.model, self._options.area)
             return source.model
-        except (BadInput, pypowsybl.PyPowsyblError, powerio.PowerIOError, ValueError) as error:
+        except (BadInput, pypowsybl.PyPowsyblError, powerio.PowerIOError, ValueError, OverflowError) as error:
             raise BadInput(f"{path}: {error}") from error
         except OSError as error:
             raise BadInput(f"{path}: {error.strerror or error}") from error

@@ -18,6 +18,8 @@ class Details:
     """A voltage level, and two of its nodes that are one."""
     load_shares: dict[str, list[float]] = field(default_factory=dict)
     fitted_loads: list[str] = field(default_factory=list)
+    converter_mw: dict[str, float] = field(default_factory=dict)
+    """What each draws from its bus, by a CGMES export that does not state the converters' losses."""
 
     @classmethod
     def of(cls, xiidm: bytes) -> Details:

@@ -18,6 +18,15 @@ from tieline.importer.refusal import listed, refuse
 SETPOINTS_PU = 0.5, 2.0
 LEAST_RANGE_MVAR = 1.0
 """A unit with less holds no voltage. Exports give such a range to units that keep their stated output."""
+LEAST_DC_EFFICIENCY = 0.8
+
+
+def _with_stated_losses(sent: Any, received: Any, drawn_mw: Any) -> tuple[Any, Any]:
+    """The stated powers may be mere starting values, so they count only if one end is on its schedule."""
+    stated_sent, stated_received = drawn_mw[::2], -drawn_mw[1::2]
+    on_schedule = np.isclose(stated_sent, sent, rtol=1e-3) | np.isclose(stated_received, received, rtol=1e-3)
+    fits = on_schedule & (LEAST_DC_EFFICIENCY * stated_sent < stated_received) & (stated_received < stated_sent)
+    return np.where(fits, stated_sent, sent), np.where(fits, stated_received, received)
 
 
 class Devices:
@@ -30,7 +39,7 @@ class Devices:
         self._add_generators()
         self._add_compensators()
         self._add_batteries()
-        self._add_dc_lines()
+        self._add_dc_lines(details)
 
     def _placed(self, kind: str) -> tuple[pd.DataFrame, tuple[Any, Any, Any], Any]:
         table = self._equipment[kind]
@@ -157,7 +166,7 @@ class Devices:
         stations = pd.concat([table for table in (voltage_source, line_commutated) if len(table)])
         return stations.reindex(columns=voltage_source.columns)
 
-    def _add_dc_lines(self) -> None:
+    def _add_dc_lines(self, details: Details) -> None:
         lines = self._network.get_hvdc_lines()
         if lines.empty:
             return
@@ -168,6 +177,7 @@ class Devices:
         sent = lines.target_p.to_numpy()
         direct = sent * kept[::2]
         received = (direct - lines.r.to_numpy() * (direct / lines.nominal_v.to_numpy()) ** 2) * kept[1::2]
+        sent, received = _with_stated_losses(sent, received, ends.index.map(details.converter_mw).to_numpy(float))
         p_mw = np.column_stack([0.0 - sent, received]).ravel()
         self._model.add(
             "dc_terminal",
