@@ -87,12 +87,13 @@ sanitize: importer build/bin/promtool build/matpower
 	ln -sfr build/bin/promtool $(SANITIZED)/bin
 	scripts/sanitize $(SANITIZED) $(JOBS)
 
-# The fuzzer takes the generated headers from the build.
-fuzz: build
+# The fuzzer takes the generated headers and some libraries from the build.
+fuzz: build importer
 	@scripts/install-packages fuzz
 	@cmake -S fuzz -B build-fuzz -G Ninja --log-level=WARNING -DCMAKE_CXX_COMPILER=clang++-19
 	cmake --build build-fuzz --parallel $(JOBS)
 	for parser in $(notdir $(wildcard fuzz/seeds/*)); do fuzz/run build-fuzz $$parser $(FUZZ) || exit; done
+	$(IMPORTER)/python fuzz/importer.py build-fuzz fuzz/exports/*
 
 # clang-tidy needs the generated headers, and so the build.
 lint: everything .venv/installed
