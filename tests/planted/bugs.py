@@ -72,6 +72,11 @@ def audit(tests: str) -> Check:
     return gtest("privacy audit", "privacy", tests)
 
 
+def audited_network(name: str) -> Check:
+    command = ("build/bin/solve_study", f"tests/solver/networks/{name}", "--audit", "all")
+    return Check("solver", ("solve_study",), command, "FAULT")
+
+
 STRAY_STORM = gtest("simulator", "round", "RandomFaults.WithStrayDisks*", r"P\d: |a stray disk stopped")
 
 STRAY_FOLDERS = Check(
@@ -635,16 +640,16 @@ BUGS = (
     Bug(
         "link-passes-a-dip",
         "src/solver/continuation/link.cpp",
-        "std::abs(step[node].q) > largest_miss_pu",
-        "std::abs(step[node].q) > 1",
+        "away[1].max}) > largest_miss_pu",
+        "away[1].max}) > 1",
         (gtest("solver", "solver", "ALink.PassesNoDip*"),),
     ),
     Bug(
         "span-passes-a-dip",
         "src/solver/continuation/span.cpp",
-        "widest_excursion_pu = 5e-4",
-        "widest_excursion_pu = 1",
-        (gtest("solver", "solver", "*Regression*dip*"),),
+        "std::ranges::any_of(sections_, dips)",
+        "(std::ranges::any_of(sections_, dips) && false)",
+        (audited_network("span-over-a-middle-plant"),),
     ),
     Bug(
         "chain-takes-any-point",

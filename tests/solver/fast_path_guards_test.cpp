@@ -120,8 +120,14 @@ TEST(FastPath, HandsOnAnOutageWhoseVoltagesDipAndComeBack) {
     };
     EXPECT_TRUE(is_handed_on(with_a_dip(32, -85, true)));
     EXPECT_TRUE(is_handed_on(with_a_dip(0, -40, false)));
-    EXPECT_FALSE(is_handed_on(with_a_dip(300, -197, true)));
+    SmallGrid sound = with_a_dip(300, -197, true);
+    sound.bus(7).pd_mw = 25;
+    EXPECT_FALSE(is_handed_on(sound)) << "the dip is shallow, and no bus is near its nose";
   }
+  SmallGrid whole = with_a_dip(300, -197, true);
+  whole.set_areas(std::vector(7, 1));
+  EXPECT_THAT(Federation(whole, both).solve()->hard_outages, ::testing::IsEmpty())
+      << "one area sees that the plant shields the weak feeder";
 }
 
 TEST(FastPath, HandsOnAStateAboveThePlausibleVoltages) {

@@ -202,10 +202,14 @@ def test_no_span_passes_a_dip_that_its_short_step_back_does_not_reach(program):
     audit_study(program, NETWORKS / "shallow-dip-margin", "--audit", "all")
 
 
-@open_bug("nose-in-a-shallow-dip")
 def test_no_path_passes_a_nose_in_a_shallow_dip(program):
     """The feeder turns once bus 2 has fallen by 0.004 pu, at a share of 0.439."""
     audit_study(program, NETWORKS / "shallow-dip-connected", "--audit", "all")
+
+
+def test_no_path_passes_a_nose_that_only_the_boundary_system_shows(program):
+    """The feeder is a tie, so neither of its areas is weak while the X-nodes are held."""
+    audit_study(program, NETWORKS / "shallow-dip-at-a-weak-tie", "--audit", "all")
 
 
 def test_the_fast_path_trusts_no_plant_whose_stiffness_the_outage_nearly_takes(program):
@@ -213,11 +217,28 @@ def test_the_fast_path_trusts_no_plant_whose_stiffness_the_outage_nearly_takes(p
     audit(program, 800111890, "--narrow-ranges", "--only", "branch-4")
 
 
-@open_bug("nose-in-a-dip-among-three-plants")
-@pytest.mark.parametrize("name", ["dip-at-own-middle-plant", "dip-at-neighbours-middle-plant"])
+@pytest.mark.parametrize(
+    "name",
+    [
+        "dip-at-own-middle-plant",
+        "dip-at-neighbours-middle-plant",
+        "turn-at-own-middle-plant",
+        "span-over-a-middle-plant",
+    ],
+)
 def test_no_path_passes_a_nose_while_three_plants_reach_limits_in_turn(program, name):
     """Bus 2 reaches QMAX only after bus 11 has, and comes back after bus 3 has reached QMIN."""
     audit_study(program, NETWORKS / name, "--audit", "all")
+
+
+def test_the_fast_path_passes_no_dip_that_takes_the_last_plant_to_its_limit(program):
+    """It reaches QMAX at 0.370, just before a neighbour's plant leaves QMIN."""
+    audit(program, 815655422, "--narrow-ranges", "--only", "branch-4")
+
+
+def test_no_link_passes_a_dip_that_neither_tangent_shows(program):
+    """Three of the owner's plants switch, and a neighbour's is at QMAX only around the second corner."""
+    audit_study(program, NETWORKS / "dip-among-four-plants", "--audit", "all")
 
 
 def test_a_curve_is_followed_where_two_plants_reach_their_limits_together(program):

@@ -6,6 +6,7 @@
 
 #include "base/malformed.hpp"
 #include "solver/algebra/boundary_system.hpp"
+#include "solver/area/near_nose.hpp"
 #include "solver/codec/path_code.hpp"
 #include "solver/continuation/constants.hpp"
 #include "solver/continuation/linearisation.hpp"
@@ -88,6 +89,15 @@ class UnitInputs {
   struct Effect {
     std::vector<double> outputs;  ///< By regulator.
     std::vector<double> sums;     ///< As in a HeldResponse.
+
+    /// Over all the ties, in either direction.
+    [[nodiscard]] double reactive_flow_pu() const {
+      double flow_pu = 0;
+      for (std::size_t row = 1; row < sums.size() / 2; row += 2) {
+        flow_pu += std::abs(sums[row]);
+      }
+      return flow_pu;
+    }
   };
 
   explicit UnitInputs(const Interior& area) : area_(area), rows_(2 * static_cast<int>(area.ties().size())) {}
@@ -193,12 +203,18 @@ class UnitInputs {
   std::map<Node, Effect> effects_;
 };
 
+/// How far a plant goes past a limit, in the worst order of the tangent and the inputs of the area's own plants.
+struct Overshoot {
+  double of_any_limit = 0;
+  double of_q_max = 0;  ///< Only this lets a voltage fall that the plant holds.
+  double of_q_max_by_tangent = 0;
+};
+
 /// Adds the plants that some order of the causes would take past a limit, on the way from `end` to the other. The
-/// causes are the tangent, the input of each plant that has `switched`, and all the rest. Gives, by regulator, how far
-/// the first two kinds take it past a limit.
-std::vector<double> add_touched(const Interior& end, const PlantValues& here, const PlantValues& there,
-                                const PlantValues& predicted, std::span<const Node> switched, UnitInputs& inputs,
-                                std::vector<Node>& plants) {
+/// causes are the tangent, the input of each plant that has `switched`, and all the rest. The result is by regulator.
+std::vector<Overshoot> add_touched(const Interior& end, const PlantValues& here, const PlantValues& there,
+                                   const PlantValues& predicted, std::span<const Node> switched, UnitInputs& inputs,
+                                   std::vector<Node>& plants) {
   const State& state = end.state();
   const auto& regulators = end.packed().regulators;
   std::vector<std::array<double, 2>> sums(regulators.size());  // Of the falls, and of the rises.
@@ -215,14 +231,21 @@ std::vector<double> add_touched(const Interior& end, const PlantValues& here, co
     const std::vector<double>& outputs = inputs.of(plant).outputs;
     add_cause([&](std::size_t place, Node bus) { return input * outputs[place] * end.measured_vm(bus); });
   }
-  const auto excess_after = [&](std::size_t place, double change) {
+  const auto wish_after = [&](std::size_t place, double change) {
     const auto& [bus, end_coupling, load, plant] = regulators[place];
     const double extreme = here.output(state, bus) + change;
-    return wish_of(state.modes[bus], extreme - plant.set_point, extreme, plant.q_min, plant.q_max).size;
+    return wish_of(state.modes[bus], extreme - plant.set_point, extreme, plant.q_min, plant.q_max);
   };
-  std::vector<double> excesses(sums.size());
+  std::vector<Overshoot> overshoots(sums.size());
   for (std::size_t place = 0; place < sums.size(); ++place) {
-    excesses[place] = std::max(excess_after(place, sums[place][0]), excess_after(place, sums[place][1]));
+    const Node bus = regulators[place].bus;
+    const auto past_q_max = [&](double change) {
+      const Wish wish = wish_after(place, change);
+      return is_held(state, bus) && wish.mode == Mode::at_q_max ? wish.size : 0;
+    };
+    overshoots[place] = {std::max(wish_after(place, sums[place][0]).size, wish_after(place, sums[place][1]).size),
+                         past_q_max(sums[place][1]),
+                         past_q_max(predicted.output(state, bus) - here.output(state, bus))};
   }
   add_cause([&](std::size_t place, Node bus) {
     return there.output(state, bus) - here.output(state, bus) - sums[place][0] - sums[place][1];
@@ -232,12 +255,57 @@ std::vector<double> add_touched(const Interior& end, const PlantValues& here, co
     for (const double change : sums[place]) {
       const double doubt_pu = std::min(interior_tolerance_pu, std::abs(change));
       if (state.modes[regulators[place].bus] != Mode::scheduled && std::abs(change) > rounding_pu &&
-          excess_after(place, change) > -doubt_pu) {
+          wish_after(place, change).size > -doubt_pu) {
         plants.push_back(regulators[place].bus);
       }
     }
   }
-  return excesses;
+  return overshoots;
+}
+
+Detours detours_of(const Interior& from, const Interior& to, std::span<const Overshoot> ahead,
+                   std::span<const Overshoot> behind) {
+  Detours detours;
+  for (std::size_t place = 0; place < ahead.size(); ++place) {
+    const Node bus = from.packed().regulators[place].bus;
+    const Mode first = from.state().modes[bus];
+    const Mode last = to.state().modes[bus];
+    const double impedance_pu = std::max(continuation::least_path_impedance_pu, from.packed().impedance.at(bus));
+    if (first == last && first != Mode::scheduled) {
+      const double to_voltage = first == Mode::holding ? impedance_pu : 1;
+      detours.stray_pu =
+          std::max(detours.stray_pu, std::min(ahead[place].of_any_limit, behind[place].of_any_limit) * to_voltage);
+      detours.stray_ahead_pu = std::max(detours.stray_ahead_pu, ahead[place].of_any_limit * to_voltage);
+    }
+    if (first != Mode::at_q_max && last != Mode::at_q_max) {
+      // If other areas' plants give the curve two corners, each lies on one tangent only.
+      const double excess_pu = std::max({std::min(ahead[place].of_q_max, behind[place].of_q_max),
+                                         ahead[place].of_q_max_by_tangent, behind[place].of_q_max_by_tangent});
+      detours.dip_pu =
+          std::max(detours.dip_pu, excess_pu * std::max(hidden_impedance_pu, from.packed().impedance.at(bus)));
+    }
+  }
+  return detours;
+}
+
+/// Plants that switch in opposite senses can take a neighbour's to its limit and back, where neither tangent does. No
+/// sound bus then recovers by more than the plants that end the dip.
+void add_neighbours_dip(const Interior& from, const Interior& to, const std::array<PlantValues, 2>& ends,
+                        std::span<const Node> switched, const std::array<UnitInputs, 2>& inputs, Detours& detours) {
+  double easing_pu = 0;
+  double straining_pu = 0;
+  double moved_pu = 0;
+  for (const Node bus : switched) {
+    const auto flow_at = [&](const Interior& end, const UnitInputs& units) {
+      return std::abs(ends[1].input(end.state(), bus) - ends[0].input(end.state(), bus)) *
+             units.of(bus).reactive_flow_pu();
+    };
+    const bool eases = from.state().modes[bus] == Mode::at_q_max || to.state().modes[bus] == Mode::at_q_min;
+    (eases ? easing_pu : straining_pu) += std::max(flow_at(from, inputs[0]), flow_at(to, inputs[1]));
+    moved_pu = std::max(moved_pu, eases ? std::abs(ends[1].vm[bus] - ends[0].vm[bus]) : 0);
+  }
+  detours.recovery_pu = std::min(moved_pu, hidden_impedance_pu * easing_pu);
+  detours.dip_pu = std::max(detours.dip_pu, std::min(detours.recovery_pu, hidden_impedance_pu * straining_pu));
 }
 
 }  // namespace
@@ -253,27 +321,18 @@ SwitchingPlants plants_switching(const Interior& from, const Interior& to, std::
   std::array inputs{UnitInputs(from), UnitInputs(to)};
   std::vector<Node> plants = switched;
   const std::array ends{PlantValues(from), PlantValues(to)};
-  const std::vector<double> ahead =
+  const std::vector<Overshoot> ahead =
       add_touched(from, ends[0], ends[1], {from, step_from, to.ramp() - from.ramp()}, switched, inputs[0], plants);
-  const std::vector<double> behind =
+  const std::vector<Overshoot> behind =
       add_touched(to, ends[1], ends[0], {to, step_to, from.ramp() - to.ramp()}, switched, inputs[1], plants);
-  double detour_pu = 0;
-  double detour_ahead_pu = 0;
-  for (std::size_t place = 0; place < ahead.size(); ++place) {
-    const Node bus = from.packed().regulators[place].bus;
-    if (const Mode mode = from.state().modes[bus]; mode == to.state().modes[bus] && mode != Mode::scheduled) {
-      const double impedance_pu = std::max(continuation::least_path_impedance_pu, from.packed().impedance.at(bus));
-      const double to_voltage = mode == Mode::holding ? impedance_pu : 1;
-      detour_pu = std::max(detour_pu, std::min(ahead[place], behind[place]) * to_voltage);
-      detour_ahead_pu = std::max(detour_ahead_pu, ahead[place] * to_voltage);
-    }
-  }
   std::erase_if(plants, [&](Node bus) {
     const Plant& plant = from.network().buses[bus].plant;
     return plant.q_min >= plant.q_max;
   });
   sort_unique(plants);
-  return {plants, {inputs[0].response_of(plants), inputs[1].response_of(plants)}, detour_pu, detour_ahead_pu};
+  Detours detours = detours_of(from, to, ahead, behind);
+  add_neighbours_dip(from, to, ends, switched, inputs, detours);
+  return {plants, {inputs[0].response_of(plants), inputs[1].response_of(plants)}, detours};
 }
 
 HeldResponse held_response(const Interior& area, std::span<const Node> plants) {

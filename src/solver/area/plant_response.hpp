@@ -33,13 +33,18 @@ struct HeldResponse {
 /// `area` is evaluated and has factors. If it is the whole island, the slack is a part of K_a.
 HeldResponse held_response(const Interior& area, std::span<const Node> plants);
 
+/// About the most that limits may do to a voltage between two states.
+struct Detours {
+  double stray_pu = 0;        ///< Either way, while a plant is past a limit from which it comes back.
+  double stray_ahead_pu = 0;  ///< The same as the first end alone shows it.
+  double dip_pu = 0;          ///< A fall from which it recovers, here or behind a neighbour's plant.
+  double recovery_pu = 0;     ///< In another area, from the plants that leave QMAX or reach QMIN.
+};
+
 struct SwitchingPlants {
   std::vector<Node> plants;  ///< In order.
   std::array<HeldResponse, 2> responses;
-  /// About the most that a voltage may stray while a plant is past a limit from which it comes back.
-  double detour_pu = 0;
-  /// The same as the first end alone shows it.
-  double detour_ahead_pu = 0;
+  Detours detours;
 };
 
 /// Those whose limit states differ between two states, and those that may touch a limit on the way, with their

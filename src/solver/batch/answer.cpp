@@ -6,6 +6,7 @@
 
 #include "base/malformed.hpp"
 #include "solver/batch/batches.hpp"
+#include "solver/batch/detour.hpp"
 #include "solver/batch/group.hpp"
 #include "solver/batch/one_state.hpp"
 #include "solver/batch/proposal.hpp"
@@ -74,6 +75,7 @@ class BatchAnswerer {
       is_plain_.at(assumed.outage()) = false;
     }
     answer_.set_without_prediction(question.equivalent() != area.prediction.fingerprint());
+    answer_.set_near_nose(is_near_nose(area.tables));
     answer_.mutable_reference_turns_rad()->Resize(area.base->reference ? count_ : 0, 0);
   }
 
@@ -236,6 +238,9 @@ class BatchAnswerer {
         tell_plants(place, each);
       } else {
         has_failed_[place] = true;
+      }
+      if (each.dips) {
+        answer_.add_dips(place);
       }
       if (each.weakness.is_here()) {
         answer_.add_weak(place);

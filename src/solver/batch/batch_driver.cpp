@@ -8,6 +8,7 @@
 #include "solver/area/violations.hpp"
 #include "solver/batch/admission.hpp"
 #include "solver/batch/altered_groups.hpp"
+#include "solver/batch/detour.hpp"
 #include "solver/batch/exchange.hpp"
 #include "solver/batch/group.hpp"
 #include "solver/batch/one_state.hpp"
@@ -279,6 +280,7 @@ class BatchDriver : public SolveDriver, public std::enable_shared_from_this<Batc
     }
     flow_digests_ = judge_answers(*owner_, *model_, questions_, exchanges_, attempts_);
     read_proposals(*owner_, answers, attempts_);
+    fail_where_a_dip_reaches_a_nose(*owner_, answers, attempts_);
     fail_where_limits_allow_several_states(*owner_, *model_, attempts_);
     std::vector<LaneCase*> closed;
     for (const auto& attempt : attempts_) {

@@ -38,6 +38,7 @@ struct Port {
 
   [[nodiscard]] double voltage() const { return input_is_voltage ? input : output; }
   [[nodiscard]] double q() const { return input_is_voltage ? output : input; }
+  [[nodiscard]] float input_offset(double share) const { return static_cast<float>(input - share * end_input); }
   [[nodiscard]] double depth_pu(double share) const {
     return (std::lerp(start_voltage, input_is_voltage ? end_input : end_output, share) - voltage()) / stiffness;
   }
@@ -86,25 +87,28 @@ class Trace {
   Trace(const LinearModel& model, const Correction& correction, std::span<const int> plants, const Voltages& end,
         int lane)
       : model_(model), lane_(lane) {
-    std::vector<const float*> responses;
+    for (int plant = 0; const Tables::Regulator& regulator : model.tables().regulators) {
+      base_outputs_.push_back(static_cast<float>(regulator.base_output));
+      output_changes_.push_back(static_cast<float>(end.regulators(plant++, 1, lane) - regulator.base_output));
+    }
     for (const Correction::Cut& cut : correction.cuts()) {
       ports_.push_back({.row = cut.row, .has_side = cut.holding_plant < 0, .is_exchanged = true});
-      responses.push_back(cut.response);
+      responses_.push_back(cut.response);
     }
     const int cut_count = size();
     std::vector<Row> rows;
     for (const int plant : plants) {
       rows.push_back(ports_.emplace_back(port_of(model.tables(), correction, plant, end, lane)).row);
     }
-    std::ranges::copy(model.responses(rows), std::back_inserter(responses));
+    std::ranges::copy(model.responses(rows), std::back_inserter(responses_));
     table_ = Matrix(size(), size() + 1);
     for (int row = 0; row < size(); ++row) {
       // The outage drives each output at the rate that makes the curve end where the solution is.
       double& rate = table_[row][size()] = ports_[row].end_output - ports_[row].output;
       for (int column = 0; column < size(); ++column) {
         table_[row][column] = row < cut_count
-                                  ? (row == column ? 1 : 0) - correction.cuts()[row].flow_of(responses[column])
-                                  : responses[column][plants[row - cut_count]];
+                                  ? (row == column ? 1 : 0) - correction.cuts()[row].flow_of(responses_[column])
+                                  : responses_[column][plants[row - cut_count]];
         rate -= table_[row][column] * ports_[column].end_input;
       }
     }
@@ -120,6 +124,7 @@ class Trace {
     std::vector<Corner> deepest(ports_.size());
     // Where the limits allow one state, each plant switches a few times at most. Any other case fails for that.
     for (int switches = 0; switches < 4 * size() && advance(); ++switches) {
+      note_plants_past_limits();
       for (int index = 0; index < size(); ++index) {
         const double depth_pu = ports_[index].mode == Mode::scheduled ? 0 : ports_[index].depth_pu(share_);
         if (depth_pu > std::max(least_pu, deepest[index].depth_pu)) {
@@ -139,8 +144,25 @@ class Trace {
     return chosen;
   }
 
+  /// After `corners`: those that some corner has out of their base modes, traced or not.
+  [[nodiscard]] std::span<const int> plants_past_limits() const { return past_limits_; }
+
  private:
   [[nodiscard]] int size() const { return static_cast<int>(ports_.size()); }
+
+  void note_plants_past_limits() {
+    const Tables& tables = model_.tables();
+    std::vector<float> straight(tables.lowest.size());
+    std::ranges::transform(
+        base_outputs_, output_changes_, straight.begin(),
+        [share = static_cast<float>(share_)](float base, float change) { return base + share * change; });
+    std::vector<float> offsets(ports_.size());
+    std::ranges::transform(ports_, offsets.begin(), [this](const Port& port) { return port.input_offset(share_); });
+    std::vector<float> outputs(straight.size());
+    kernels_for(most_lanes)
+        .superpose(tables, straight.data(), responses_, offsets, tables.switch_margin_pu, outputs.data(), past_limits_);
+    sort_unique(past_limits_);
+  }
 
   /// Makes what was given at one port follow, and what followed given.
   void exchange(int index) {
@@ -186,8 +208,7 @@ class Trace {
     const auto [kept, is_new] = sides_.try_emplace(share_);
     for (const Port& port : std::span(ports_).first(is_new ? ports_.size() : 0)) {
       if (port.has_side) {
-        kept->second.push_back(
-            model_.side_of(port.row, lane_, static_cast<float>(port.input - share_ * port.end_input)));
+        kept->second.push_back(model_.side_of(port.row, lane_, port.input_offset(share_)));
       }
     }
   }
@@ -195,6 +216,10 @@ class Trace {
   const LinearModel& model_;
   int lane_;
   std::vector<Port> ports_;
+  std::vector<const float*> responses_;  ///< By port.
+  std::vector<float> base_outputs_;      ///< By regulator, as is the next.
+  std::vector<float> output_changes_;
+  std::vector<int> past_limits_;
   Matrix table_;  ///< What follows at each port, by what is given at each and then by the share.
   double share_ = 0;
   std::map<double, std::vector<Side>> sides_;  ///< By share.
@@ -202,7 +227,7 @@ class Trace {
 
 }  // namespace
 
-std::vector<Corner> corners_of(const LinearModel& model, const Correction& correction, const Voltages& end, int lane,
+std::vector<Corner> corners_of(const LinearModel& model, Correction& correction, const Voltages& end, int lane,
                                double least_pu) {
   std::vector<int> plants = correction.ever_switched();
   // A plant that only stops at QMAX bends every voltage downward, so the curve lies above the line.
@@ -214,9 +239,20 @@ std::vector<Corner> corners_of(const LinearModel& model, const Correction& corre
   if (std::ranges::all_of(plants, only_stops)) {
     return {};
   }
-  std::ranges::transform(correction.switches(), std::back_inserter(plants), &Correction::Switch::plant);
-  sort_unique(plants);
-  return Trace(model, correction, plants, end, lane).corners(least_pu);
+  while (true) {
+    std::vector<int> traced = plants;
+    std::ranges::transform(correction.switches(), std::back_inserter(traced), &Correction::Switch::plant);
+    sort_unique(traced);
+    Trace trace(model, correction, traced, end, lane);
+    std::vector<Corner> corners = trace.corners(least_pu);
+    for (const int plant : trace.plants_past_limits()) {
+      correction.note_near_switch(plant);
+    }
+    if (correction.ever_switched() == plants) {
+      return corners;
+    }
+    plants = correction.ever_switched();
+  }
 }
 
 }  // namespace tieline::solver

@@ -14,7 +14,8 @@ struct Corner {
 };
 
 /// The deepest few, of those deeper than `least_pu`. The curve ends at `end` in that lane, with the correction's modes.
-std::vector<Corner> corners_of(const LinearModel& model, const Correction& correction, const Voltages& end, int lane,
+/// A plant that is at a limit only between two corners is added to those that have ever switched.
+std::vector<Corner> corners_of(const LinearModel& model, Correction& correction, const Voltages& end, int lane,
                                double least_pu);
 
 }  // namespace tieline::solver

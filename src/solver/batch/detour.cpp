@@ -4,7 +4,9 @@
 #include <cmath>
 #include <ranges>
 
+#include "solver/area/near_nose.hpp"
 #include "solver/batch/corners.hpp"
+#include "solver/batch/owner.hpp"
 
 namespace tieline::solver {
 namespace {
@@ -12,8 +14,6 @@ namespace {
 /// A neighbour's bus with a magnification m has its nose about 0.125 / m^2 below its X-nodes, and sound ones have m
 /// < 4.
 constexpr double most_dip_at_x_node_pu = 0.004;
-/// A neighbour's plant may hide a dip from the equivalent, by making up for it past its limit.
-constexpr double most_detour_of_flow_pu = 0.05;
 /// A linear step goes half of the way to a nose.
 constexpr double linear_share_of_sag = 0.5;
 
@@ -35,21 +35,21 @@ class CornerState {
     return std::ranges::any_of(std::views::iota(0, tables.bus_count), [&](int position) {
       const double offset = offsets_.steps(position, 1, lane_);
       const Node bus = tables.solves.node_at[position];
-      if (offset > -batch::felt_pu || base_.network.energised[bus] == 0 || outage_.is_dark(position)) {
+      if (offset > -least_dip_pu || base_.network.energised[bus] == 0 || outage_.is_dark(position)) {
         return false;
       }
       const double end = end_vm_(bus) - base_.state.vm[bus];
       const double corner = share_ * end + offset;
-      return std::min(end, 0.0) - corner > batch::felt_pu &&
+      return std::min(end, 0.0) - corner > least_dip_pu &&
              corner < linear_share_of_sag * (tables.lowest_vm[bus] - base_.state.vm[bus]);
     });
   }
 
   /// A neighbour's bus follows some mean of the X-nodes, and its plant supplies some part of each tie's flow. So either
   /// can turn back though no single tie does. It is then past every point of its straight line, and three are tried.
-  [[nodiscard]] bool may_dip_elsewhere() const {
-    bool dips = true;
-    bool draws = true;
+  [[nodiscard]] double dip_elsewhere_pu() const {
+    double by_voltage_pu = 1;
+    double by_flow_pu = 1;
     for (const double along : {0.0, share_, 1.0}) {
       double dip_pu = 0;
       double drawn_pu = 0;
@@ -66,10 +66,10 @@ class CornerState {
         drawn_pu += std::max(0.0, (share_ - along) * outage_.flow_changes_pu[2 * place + 1] +
                                       reactive(flow.by_near, half.to) + reactive(flow.by_far, half.from));
       }
-      dips = dips && dip_pu > most_dip_at_x_node_pu;
-      draws = draws && drawn_pu > most_detour_of_flow_pu;
+      by_voltage_pu = std::min(by_voltage_pu, dip_pu);
+      by_flow_pu = std::min(by_flow_pu, drawn_pu * hidden_impedance_pu);
     }
-    return dips || draws;
+    return std::max(by_voltage_pu, by_flow_pu);
   }
 
  private:
@@ -93,11 +93,11 @@ class CornerState {
 void fail_where_the_curve_dips(const LaneArea& area, const LinearModel& model, std::span<LaneCase* const> cases,
                                const Voltages& voltages, const std::function<Complex(Node, int lane)>& voltage) {
   const Tables& tables = area.tables;
-  const double least_pu = std::clamp(tables.safe_dip_pu, batch::felt_pu, most_dip_at_x_node_pu);
   std::vector<std::pair<int, Corner>> corners;
   for (int lane = 0; lane < std::ssize(cases); ++lane) {
+    cases[lane]->dips = false;
     if (cases[lane]->residual_pu) {
-      for (Corner& corner : corners_of(model, cases[lane]->correction, voltages, lane, least_pu)) {
+      for (Corner& corner : corners_of(model, cases[lane]->correction, voltages, lane, least_dip_pu)) {
         corners.emplace_back(lane, std::move(corner));
       }
     }
@@ -119,9 +119,38 @@ void fail_where_the_curve_dips(const LaneArea& area, const LinearModel& model, s
       LaneCase& each = *cases[lane];
       const CornerState state(area, each, offsets, place, some[place].second.share,
                               [&](Node node) { return std::sqrt(std::norm(voltage(node, lane))); });
-      if (state.takes_a_bus_toward_its_nose() || state.may_dip_elsewhere()) {
+      // The plants that switch cause the dip, so no sound bus falls further below its line than they do.
+      const double dip_pu = std::min(state.dip_elsewhere_pu(), some[place].second.depth_pu);
+      each.dips = each.dips || dip_pu > least_dip_pu;
+      if (dip_pu > most_dip_at_x_node_pu || state.takes_a_bus_toward_its_nose()) {
         each.residual_pu.reset();
       }
+    }
+  }
+}
+
+bool is_near_nose(const Tables& tables) {
+  double reserve_pu = 0;
+  for (int plant = 0; const Tables::Regulator& regulator : tables.regulators) {
+    reserve_pu += regulator.mode == Mode::holding ? tables.highest[plant] - regulator.base_output : 0;
+    ++plant;
+  }
+  return !tables.weak_arrivals.empty() ||
+         (tables.holding_count > 0 && reserve_pu * hidden_impedance_pu < most_dip_at_x_node_pu);
+}
+
+void fail_where_a_dip_reaches_a_nose(const Owner& owner, const PerCenter<peer::Answer>& answers, Attempts attempts) {
+  for (const auto& attempt : attempts) {
+    const LaneCase& own = attempt->own;
+    // An area that has only lost its plants' support is weak in another sense.
+    const bool nears_a_nose = attempt->weakens_another_area || own.weakness.of_steps() > batch::weak_steps ||
+                              (own.weakness.is_here() && own.correction.lost_support() <= batch::weak_loss_of_support);
+    const auto is_near = [&](CenterId center) {
+      return nears_a_nose || owner.areas_near_a_nose(answers).contains(center);
+    };
+    if (attempt->closed_within_pu && ((own.dips && is_near(owner.area->base->solver->center())) ||
+                                      std::ranges::any_of(attempt->dipping_areas, is_near))) {
+      attempt->failed = true;
     }
   }
 }

@@ -7,7 +7,7 @@
 #include <functional>
 #include <span>
 
-#include "solver/batch/lane_case.hpp"
+#include "solver/batch/outage_iteration.hpp"
 
 namespace tieline::solver {
 
@@ -15,5 +15,11 @@ namespace tieline::solver {
 /// other areas may feel a dip. The general path decides those. `voltage` gives where a node has ended.
 void fail_where_the_curve_dips(const LaneArea& area, const LinearModel& model, std::span<LaneCase* const> cases,
                                const Voltages& voltages, const std::function<Complex(Node, int lane)>& voltage);
+
+/// Whether a shallow dip could take one of the area's buses to its nose, or all its plants that hold a voltage to QMAX.
+bool is_near_nose(const Tables& tables);
+
+/// At the owner, for the attempts that have closed: the same for dips so shallow that only a weak bus need fear them.
+void fail_where_a_dip_reaches_a_nose(const Owner& owner, const PerCenter<peer::Answer>& answers, Attempts attempts);
 
 }  // namespace tieline::solver

@@ -72,6 +72,10 @@ void read_findings(CenterId center, const peer::BatchAnswer& answer, Attempts at
   for (const std::uint32_t index : answer.weak()) {
     at(index).own.weakness.note_in_another_area();
     at(index).looseness.note_magnified();
+    at(index).weakens_another_area = true;
+  }
+  for (const std::uint32_t index : answer.dips()) {
+    at(index).dipping_areas.insert(center);
   }
   for (const peer::TieInOutage& overloaded : answer.overloaded()) {
     at(overloaded.outage()).result.add_overloaded_ties(overloaded.tie());

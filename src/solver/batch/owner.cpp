@@ -6,7 +6,9 @@
 #include <random>
 
 #include "base/malformed.hpp"
+#include "solver/area/near_nose.hpp"
 #include "solver/batch/batch_driver.hpp"
+#include "solver/batch/detour.hpp"
 
 namespace tieline::solver {
 namespace {
@@ -71,6 +73,12 @@ void solve_own_rows(std::span<const int> own_rows, const MatrixOf<Value>& closed
   scatter(steps, own_rows, sides);
 }
 
+void solve_boundary(const Owner& owner, Matrix& sides) {
+  owner.reduction->reduce(sides);
+  solve_own_rows(owner.own_rows, owner.surroundings.value().closed, sides);
+  owner.reduction->expand(sides);
+}
+
 /// How far each X-node moves for mismatches of one pu at them all: the root mean square over a few draws of the signs.
 /// Every mismatch also moves the slack, so none counts for less than the bus that moves furthest with that.
 std::vector<double> impedances_of(const Owner& owner) {
@@ -79,9 +87,7 @@ std::vector<double> impedances_of(const Owner& owner) {
   Matrix steps(owner.row_count(), draws);
   std::generate_n(steps[0], (steps.rows() - 1) * draws,
                   [&] { return random() > std::minstd_rand::max() / 2 ? 1 : -1; });
-  owner.reduction->reduce(steps);
-  solve_own_rows(owner.own_rows, owner.surroundings.value().closed, steps);
-  owner.reduction->expand(steps);
+  solve_boundary(owner, steps);
   const auto move_of = [&](int row) {
     return std::sqrt(std::transform_reduce(steps[row], steps[row] + draws, steps[row], 0.0) / draws);
   };
@@ -178,6 +184,24 @@ const SingleMatrix& Owner::steps_by_own_rows() const {
     rounded().expand(steps_by_own_rows_);
   });
   return steps_by_own_rows_;
+}
+
+const std::set<CenterId>& Owner::areas_near_a_nose(const PerCenter<peer::Answer>& answers) const {
+  std::call_once(near_nose_once_, [&] {
+    std::vector<AreaWeakness> areas;
+    for (const auto& [center, part] : interconnection->parts) {
+      const bool is_own = center == area->base->solver->center();
+      areas.push_back({&part, is_own ? is_near_nose(area->tables) : answers.at(center).batch().near_nose()});
+    }
+    const std::vector<bool> reaches =
+        reaches_a_nose(areas, static_cast<int>(halves.size()), [this](Matrix& sides) { solve_boundary(*this, sides); });
+    for (std::size_t index = 0; const auto& [center, part] : interconnection->parts) {
+      if (reaches[index++]) {
+        areas_near_a_nose_.insert(center);
+      }
+    }
+  });
+  return areas_near_a_nose_;
 }
 
 std::shared_ptr<SolveDriver> Owner::conduct(std::size_t batch) const {

@@ -3,6 +3,7 @@
 #include <memory>
 #include <mutex>
 #include <optional>
+#include <set>
 #include <vector>
 
 #include "solver/algebra/rounded_reduction.hpp"
@@ -50,6 +51,9 @@ class Owner : public OutageOwner, public std::enable_shared_from_this<Owner> {
   void solve_reduced(SingleMatrix& sides) const;
   /// How the whole boundary follows a unit step of each of `own_rows`.
   [[nodiscard]] const SingleMatrix& steps_by_own_rows() const;
+  /// The areas from which a shallow dip may reach a bus near its nose in the base case. Any batch's answers give the
+  /// same.
+  [[nodiscard]] const std::set<CenterId>& areas_near_a_nose(const PerCenter<peer::Answer>& answers) const;
 
   const std::shared_ptr<const LaneArea> area;
   const std::shared_ptr<const Interconnection> interconnection;
@@ -72,6 +76,8 @@ class Owner : public OutageOwner, public std::enable_shared_from_this<Owner> {
   std::vector<std::vector<int>> batches_;
   mutable std::once_flag steps_once_;
   mutable SingleMatrix steps_by_own_rows_;
+  mutable std::once_flag near_nose_once_;
+  mutable std::set<CenterId> areas_near_a_nose_;
   mutable std::once_flag rounded_once_;
   mutable std::optional<RoundedReduction> rounded_;
 };

@@ -173,7 +173,6 @@ void Tables::add_voltage_bounds(const LinearLanes& rises) {
       lowest_vm[bus] =
           std::max({batch::deepest_sag * vm, vm - sag_pu / std::max(magnification - 0.5, 0.0),
                     std::min(batch::lowest_vm_pu, batch::slight_sag * vm), continuation::lowest_plausible_vm_pu});
-      safe_dip_pu = std::min(safe_dip_pu, (vm - lowest_vm[bus]) / (2 * std::max(magnification, 1.0)));
       Arrival& arrival = arrivals[evaluation.arrival_of[bus]];
       arrival.low_squared = squared(std::max(base.thresholds.vm_low[bus], lowest_vm[bus]));
       arrival.high_squared = squared(

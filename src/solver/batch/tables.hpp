@@ -97,7 +97,6 @@ struct Tables {
 
   std::vector<Arrival> arrivals;
   std::vector<double> lowest_vm;   ///< By bus. Below it, the root could be the low one.
-  double safe_dip_pu = 1;          ///< If all setpoints fall by this, no bus goes half of the way there.
   std::vector<int> weak_arrivals;  ///< The buses that are near their noses.
   std::vector<Equation> equations;
   std::vector<Complex> currents;  ///< By equation, at one pu. Empty if no bus has any.

@@ -3,10 +3,10 @@
 #include <algorithm>
 #include <cmath>
 #include <numeric>
-#include <ranges>
 
 #include "base/malformed.hpp"
 #include "solver/algebra/boundary_system.hpp"
+#include "solver/area/near_nose.hpp"
 #include "solver/area/plant_response.hpp"
 #include "solver/codec/path_code.hpp"
 #include "solver/continuation/method.hpp"
@@ -17,6 +17,8 @@ namespace {
 
 /// A turn that is narrower than this may pass unseen.
 constexpr double largest_miss_pu = 0.01;
+/// A bus that `least_dip_pu` takes to its nose moves further than this with it.
+constexpr double least_step_away_pu = 1e-3;
 /// Between states that are all but one, the miss is rounding.
 constexpr double least_allowed_miss_pu = 1e-5;
 /// Of the angle across a line, against a magnitude.
@@ -122,27 +124,37 @@ std::pair<std::vector<Pair>, std::vector<Pair>> step_and_miss(const ReducedArea&
   return bent.expand(step, miss);
 }
 
-/// Whether that step along the tangent takes a voltage away from the other end, and further than a bend would.
-bool leads_away(const State& end, const State& other, std::span<const Pair> step) {
-  return std::ranges::any_of(std::views::iota(std::size_t{0}, step.size()), [&](std::size_t node) {
-    return std::abs(step[node].q) > largest_miss_pu && step[node].q * (other.vm[node] - end.vm[node]) <= 0;
-  });
+/// The range of that step along the tangent, over the voltages that it takes away from the other end.
+std::ranges::minmax_result<double> steps_away(const State& end, const State& other, std::span<const Pair> step) {
+  std::ranges::minmax_result<double> range{};
+  for (std::size_t node = 0; node < step.size(); ++node) {
+    if (step[node].q * (other.vm[node] - end.vm[node]) <= 0) {
+      range = {std::min(range.min, step[node].q), std::max(range.max, step[node].q)};
+    }
+  }
+  return range;
 }
 
+struct Responses {
+  std::array<peer::PlantResponse, 2> plants;
+  bool dips = false;  ///< Limits may take the voltages on a shallow detour.
+  bool eases = false;
+};
+
 /// Gives both ends' responses of the plants that switch. Each step is by node, along the tangent to the other end.
-/// Nothing if limits may take the voltages on a detour. A step back that `stops_short` cannot rule one out.
-std::optional<std::array<peer::PlantResponse, 2>> responses_of(const Interior& from, const Interior& to,
-                                                               std::span<const Pair> step_from,
-                                                               std::span<const Pair> step_to,
-                                                               bool stops_short = false) {
+/// Nothing if limits may take the voltages on a deep detour. A step back that `stops_short` cannot rule one out.
+std::optional<Responses> responses_of(const Interior& from, const Interior& to, std::span<const Pair> step_from,
+                                      std::span<const Pair> step_to, bool stops_short = false) {
   // Plants with no impedance between them hand over all at once, and their limit states make no difference.
   if (std::abs(to.ramp() - from.ramp()) < same_state && from.distance_from(to.state()) < same_state) {
-    return std::array<peer::PlantResponse, 2>();
+    return Responses();
   }
   const SwitchingPlants switching = plants_switching(from, to, step_from, step_to);
-  const double detour_pu = stops_short ? switching.detour_ahead_pu : switching.detour_pu;
-  if (detour_pu > largest_miss_pu / 2 || leads_away(from.state(), to.state(), step_from) ||
-      leads_away(to.state(), from.state(), step_to)) {
+  const Detours& detours = switching.detours;
+  const double detour_pu = std::max(stops_short ? detours.stray_ahead_pu : detours.stray_pu, detours.dip_pu);
+  const std::array away{steps_away(from.state(), to.state(), step_from), steps_away(to.state(), from.state(), step_to)};
+  const double fall_pu = -std::min(away[0].min, away[1].min);
+  if (detour_pu > largest_miss_pu / 2 || std::max({fall_pu, away[0].max, away[1].max}) > largest_miss_pu) {
     return std::nullopt;
   }
   // If these are all that hold a voltage, the level may be all but free between them, and its sign lost in rounding.
@@ -150,7 +162,9 @@ std::optional<std::array<peer::PlantResponse, 2>> responses_of(const Interior& f
     return is_held(from.state(), each.bus) && !std::ranges::binary_search(switching.plants, each.bus);
   };
   const Fineness fineness = std::ranges::any_of(from.packed().regulators, holds_throughout) ? Fineness{} : Fineness{18};
-  return std::array{told(switching.responses[0], fineness), told(switching.responses[1], fineness)};
+  return Responses{{told(switching.responses[0], fineness), told(switching.responses[1], fineness)},
+                   detours.dip_pu > least_dip_pu || fall_pu > least_step_away_pu,
+                   detours.recovery_pu > least_dip_pu};
 }
 
 /// The driver's view of one end.
@@ -161,6 +175,11 @@ struct End {
         miss(equivalents_at(point.at).response(point.at, bent, {})) {}
 
   [[nodiscard]] double own_miss() const { return length_of(bent.area(), bent.expand(point.at.own_part(miss), false)); }
+
+  [[nodiscard]] BoundaryPart part() const {
+    const std::span x_nodes = point.at.condition->own_x_nodes();
+    return {{x_nodes.begin(), x_nodes.end()}, x_nodes.empty() ? Matrix() : bent.jacobian()};
+  }
 
   /// With the other areas' parts of r. Gives how far that moves the boundary's miss.
   double complete_miss(std::span<const std::vector<double>> remainders) {
@@ -207,9 +226,9 @@ class Link {
       return std::nullopt;
     }
     const auto& [from, to] = std::tie(ends_[0].point, ends_[1].point);
-    auto plants =
+    auto responses =
         responses_of(from.at.area.value(), to.at.area.value(), from.node_step(share(), 1), to.node_step(-share(), 1));
-    if (!plants) {
+    if (!responses) {
       return std::nullopt;
     }
     return OwnLink{
@@ -217,8 +236,12 @@ class Link {
         allowed_,
         std::ranges::max(misses_pu),
         misses(),
-        std::move(*plants),
-        {equivalents_at(from.at).solver_with(ends_[0].bent), equivalents_at(to.at).solver_with(ends_[1].bent)}};
+        std::move(responses->plants),
+        {equivalents_at(from.at).solver_with(ends_[0].bent), equivalents_at(to.at).solver_with(ends_[1].bent)},
+        {ends_[0].part(), ends_[1].part()},
+        responses->dips,
+        responses->eases,
+        has_bus_near_nose(from.at.area.value()) || has_bus_near_nose(to.at.area.value())};
   }
 
  private:
@@ -236,6 +259,10 @@ bool is_straight(std::span<const peer::LinkAnswer> answers) {
 
 }  // namespace
 
+bool has_plants(const peer::LinkAnswer& answer) {
+  return answer.ends(0).plants().ByteSizeLong() + answer.ends(1).plants().ByteSizeLong() > 0;
+}
+
 bool OwnLink::limits_allow_one_state(const Parties& parties, std::span<const peer::LinkAnswer> answers,
                                      std::array<int, 2> told_ends) const {
   return std::ranges::all_of(std::array{0, 1}, [&](int end) {
@@ -246,6 +273,36 @@ bool OwnLink::limits_allow_one_state(const Parties& parties, std::span<const pee
       has_ties = has_ties || !areas.back().x_nodes.empty();
     }
     return solver::limits_allow_one_state(areas, has_ties ? parties.x_count : 0, solvers[end]);
+  });
+}
+
+bool OwnLink::dips_near_a_nose(const Parties& parties, std::span<const peer::LinkAnswer> answers,
+                               const std::array<CheckedPoint, 2>& ends) const {
+  // One area's plants may begin a dip that another's end.
+  const bool several_switch =
+      std::ranges::count_if(answers, has_plants) + (plants[0].ByteSizeLong() + plants[1].ByteSizeLong() > 0 ? 1 : 0) >
+      1;
+  std::vector<std::size_t> dipping;
+  for (std::size_t party = 0; party < answers.size(); ++party) {
+    if (answers[party].dips() || (several_switch && answers[party].eases())) {
+      dipping.push_back(party);
+    }
+  }
+  if (dips || (several_switch && eases)) {
+    dipping.push_back(answers.size());
+  }
+  if (dipping.empty()) {
+    return false;
+  }
+  return std::ranges::any_of(std::array{0, 1}, [&](int end) {
+    std::vector<AreaWeakness> areas;
+    areas.reserve(answers.size() + 1);
+    for (std::size_t party = 0; party < answers.size(); ++party) {
+      areas.push_back({ends[end].others()[party]->part.get(), answers[party].near_nose()});
+    }
+    areas.push_back({&parts[end], is_near_nose});
+    const std::vector<bool> reaches = reaches_a_nose(areas, parties.x_count, solvers[end]);
+    return std::ranges::any_of(dipping, [&](std::size_t area) { return reaches[area]; });
   });
 }
 
@@ -314,7 +371,7 @@ Task<bool> are_linked(Coordinator& coordinator, CheckedPoint from, CheckedPoint 
   }
   const bool has_moved = link.complete_misses(parties, *answers);
   const std::optional<OwnLink> own = link.own_part();
-  if (!own || !own->limits_allow_one_state(parties, *answers)) {
+  if (!own || !own->limits_allow_one_state(parties, *answers) || own->dips_near_a_nose(parties, *answers, {from, to})) {
     co_return false;
   }
   if (!has_moved && is_straight(*answers)) {
@@ -362,8 +419,11 @@ peer::LinkAnswer answer_link(const Interior& from, const Interior& to, const pee
     for (int end = 0; end < 2; ++end) {
       peer::PlantResponse& told = *answer.mutable_ends(end)->mutable_plants();
       // A bend is judged again without the steps, so it cannot stand for a detour.
-      responses ? told.Swap(&(*responses)[end]) : told.set_is_singular(true);
+      responses ? told.Swap(&responses->plants[end]) : told.set_is_singular(true);
     }
+    answer.set_dips(responses && responses->dips);
+    answer.set_eases(responses && responses->eases);
+    answer.set_near_nose(has_bus_near_nose(from) || has_bus_near_nose(to));
   }
   return answer;
 }

@@ -8,7 +8,8 @@
 // 3. The limits of the plants that switch, or that may touch a limit on the way, allow one state only: see
 //    area/plant_response.hpp. The first condition then holds in the other end's limit states too.
 // 4. Those limits take no voltage on a detour, in which a nose could lie: the tangent does not lead away from the other
-//    end, and no plant goes well past a limit and comes back.
+//    end, and no plant goes well past a limit and comes back. Within reach of a bus that is near its nose, even a
+//    shallow detour counts: see area/near_nose.hpp.
 
 #include "solver/continuation/coordinator.hpp"
 
@@ -25,6 +26,9 @@ Task<bool> are_linked(Coordinator& coordinator, CheckedPoint from, CheckedPoint 
 
 using EndBoundaries = std::array<std::vector<double>, 2>;
 
+/// Whether the area has told of any that switch.
+bool has_plants(const peer::LinkAnswer& answer);
+
 /// The driver's part in a link. It keeps neither end.
 struct OwnLink {
   double share = 0;
@@ -33,6 +37,14 @@ struct OwnLink {
   EndBoundaries misses;
   std::array<peer::PlantResponse, 2> plants;
   std::array<std::function<void(Matrix&)>, 2> solvers;
+  std::array<BoundaryPart, 2> parts;
+  bool dips = false;  ///< As in a LinkAnswer, as are the next two.
+  bool eases = false;
+  bool is_near_nose = false;
+
+  /// Condition 4, for shallow detours. The other areas count with their equivalents at those `ends`.
+  [[nodiscard]] bool dips_near_a_nose(const Parties& parties, std::span<const peer::LinkAnswer> answers,
+                                      const std::array<CheckedPoint, 2>& ends) const;
 
   /// Condition 3. The other areas count as they have told of those ends.
   [[nodiscard]] bool limits_allow_one_state(const Parties& parties, std::span<const peer::LinkAnswer> answers,

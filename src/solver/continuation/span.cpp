@@ -16,6 +16,8 @@ constexpr double widest_detour = 1.1;
 constexpr double negligible_detour = 1e-6;
 /// Nor does any one X-node leave the range of its two ends by more than this, which a weak feeder may magnify.
 constexpr double widest_excursion_pu = 5e-4;
+/// Nor does a tie bring in more reactive power than at both ends by this, which a neighbour's plant may not have.
+constexpr double widest_draw_pu = 0.05;
 /// A link is halved above this part of its allowed miss, which leaves room for the other areas' part.
 constexpr double largest_own_bend = 0.96;
 constexpr int most_halvings = 3;
@@ -52,10 +54,6 @@ std::vector<double> x_node_coordinates(const Linearisation& point) {
   return coordinates;
 }
 
-bool has_plants(const peer::LinkAnswer& answer) {
-  return answer.ends(0).plants().ByteSizeLong() + answer.ends(1).plants().ByteSizeLong() > 0;
-}
-
 }  // namespace
 
 Span::Span(const Parties& parties, CheckedPoint from, std::vector<CurvePoint> waypoints, Finder find)
@@ -79,6 +77,8 @@ Span::Sections Span::sections_between(const CurvePoint& from, const CurvePoint& 
   }
   const CurvePoint& planned = to == to_.point ? expected_ : to;
   if (std::optional<OwnLink> link = link_in_own_area(parties_, *from, *to, largest_own_bend)) {
+    // It may end a dip that another section has begun, and the other areas see neither.
+    link->dips = link->dips || link->eases;
     return {{std::move(*link), planned->length_of(0), to->top_speed()}};
   }
   const CurvePoint middle = halvings > 0 ? find_(from, planned) : nullptr;
@@ -100,6 +100,13 @@ bool Span::lies_between_ends(const Linearisation& point) const {
   for (std::size_t row = 0; row < at[1].size(); ++row) {
     const auto [least, most] = std::minmax(at[0][row], at[2][row]);
     if (!(std::abs(at[1][row] - std::clamp(at[1][row], least, most)) < widest_excursion_pu)) {
+      return false;
+    }
+  }
+  const std::array flows{from_->at.area.value().tie_flows(), point.at.area.value().tie_flows(),
+                         expected_->at.area.value().tie_flows()};
+  for (std::size_t row = 1; row < flows[1].size(); row += 2) {
+    if (flows[1][row] > std::max(flows[0][row], flows[2][row]) + widest_draw_pu) {
       return false;
     }
   }
@@ -139,7 +146,8 @@ Task<bool> Span::holds_elsewhere(Coordinator& coordinator, std::vector<double> e
                                    {sum_of(worst.misses[0], -1, error), sum_of(worst.misses[1], 1, error)},
                                    {from_->boundary_step(share()), to_->boundary_step(-back)});
   const auto answers = co_await coordinator.ask_about_link(from_, to_, std::move(questions));
-  if (!answers || std::ranges::any_of(*answers, &peer::LinkAnswer::bends)) {
+  const auto dips = [&](const Section& each) { return each.link.dips_near_a_nose(parties_, *answers, {from_, to_}); };
+  if (!answers || std::ranges::any_of(*answers, &peer::LinkAnswer::bends) || std::ranges::any_of(sections_, dips)) {
     co_return false;
   }
   // A response goes with the equivalents of its own limit states.

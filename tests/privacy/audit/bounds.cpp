@@ -104,6 +104,7 @@ std::map<std::string, std::size_t> list_bounds(const PublicSizes& sizes) {
       {"BatchAnswer.overloaded", outages * halves},
       {"BatchAnswer.reference_turns_rad", outages},
       {"BatchAnswer.weak", outages},
+      {"BatchAnswer.dips", outages},
       {"OutageResult.overloaded_ties", ties},
       {"UsedAnswer.outages", outages},
       {"Manifest.outages", stages * outages},
