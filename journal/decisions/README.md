@@ -132,7 +132,7 @@
 ## Security
 
 - [Auditing what crosses between centers](security/auditing-what-crosses.md): How would a leak between centers be noticed?
-- [Named tokens and the audit log](security/named-tokens.md): Where do tokens and the record of who did what live, in a center of several replicas?
+- [Named tokens and the audit log](security/named-tokens.md): Where do tokens and the record of who did what live, in a center of several replicas? *Partly superseded.*
 - [Retiring a key](security/retiring-a-key.md): How does an old key stop working, with no pause and no list to hand out?
 - [Short-lived certificates](security/short-lived-certificates.md): How can a retired key end for a browser, or for a replica that never hears of the retirement?
 
@@ -160,6 +160,7 @@
 - [Catching up inside a center](storage/catching-up-inside-a-center.md): How does a replica return on an old, empty or damaged disk? *Partly superseded.*
 - [Large rows beside the index](storage/large-rows.md): Why did a lookup in the ledger read eight records, and how is that cured without rewriting a store?
 - [Lost solutions, and drawn addresses](storage/lost-solutions-and-drawn-addresses.md): How does a center tell of what it has lost, and which addresses name a host?
+- [Notes in the store](storage/notes-in-the-store.md): Where do forecasts, withdrawn tokens and the audit log live, so that they are as safe as a submission?
 - [Starting after a year](storage/starting-after-a-year.md): Must a start read every row first? *Superseded.*
 - [Syncing blobs and rows](storage/syncing-blobs-and-rows.md): Which layout on disk waits for the fewest syncs?
 - [Writing files durably](storage/writing-files-durably.md): Why did a backup to a full share pass, and what does a sync of every file cost?

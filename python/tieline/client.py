@@ -260,12 +260,12 @@ class Client:
         before: datetime | None = None,
         days: int | None = None,
     ) -> pd.DataFrame:
-        """Every call but reads, newest first. Its `attrs` have the replicas whose logs went `unheard`."""
+        """Every call but reads, newest first. Its `attrs` say whether it is known to be `complete`."""
         end = before.isoformat() if before else None
         answer = self._replicas.get("/v1/audit", limit=count, name=name, subject=subject, before=end, days=days)
         entries = pd.DataFrame(answer["entries"], columns=COLUMNS["audit"].split())
         entries["time"] = pd.to_datetime(entries["time"], utc=True)
-        entries.attrs["unheard"] = answer["unheard"]
+        entries.attrs["complete"] = answer["complete"]
         return entries
 
     def _pages(

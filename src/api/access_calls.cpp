@@ -12,6 +12,7 @@
 #include "base/check.hpp"
 #include "base/microseconds.hpp"
 #include "node/identity/access.hpp"
+#include "node/identity/impatience.hpp"
 #include "node/service/unready_reason.hpp"
 
 namespace tieline::api {
@@ -26,11 +27,19 @@ constexpr std::uint64_t usual_entries = 100;
 constexpr std::uint64_t most_entries = 10'000;
 constexpr std::uint64_t usual_days = 31;
 constexpr std::uint64_t most_days = 366;
+constexpr unsigned first_refusal = 400;
+constexpr Duration siblings_awaited_for = std::chrono::seconds(1);
 
 Response without_majority() {
   return failure({node::Obstacle::unavailable,
                   "no majority of this center's replicas has saved its list of tokens; a change may yet take effect, "
                   "so make the same call again"});
+}
+
+Response unrecorded() {
+  return failure({node::Obstacle::unavailable,
+                  "this center's replicas could not save the call in their audit log; it may have taken effect, so "
+                  "make the same call again"});
 }
 
 std::string read_name(const std::string& name) {
@@ -79,7 +88,7 @@ Response render_tokens(center::NamedTokens list) {
 /// A client may send any bytes.
 std::string tidy(std::string target) {
   target.resize(std::min(target.size(), longest_target));
-  std::ranges::replace_if(target, [](char letter) { return !absl::ascii_isgraph(letter) || letter == '}'; }, '?');
+  std::ranges::replace_if(target, [](char letter) { return !absl::ascii_isgraph(letter); }, '?');
   return target;
 }
 
@@ -104,6 +113,7 @@ std::string result_of(const std::string& body) {
 
 AccessCalls::AccessCalls(const Server::Context& context)
     : access_(*context.access),
+      service_(context.service),
       runtime_(context.runtime),
       own_tokens_(context.tokens),
       membership_(context.config.federation.membership),
@@ -159,74 +169,110 @@ void AccessCalls::add_token(Request& request, const Respond& respond) {
 
 void AccessCalls::withdraw_token(Request& request, const Respond& respond) {
   // Also without a majority, so that the token ends at least here.
-  access_.share_tokens({}, [self = shared_from_this(), name = read_name(request.id), respond](bool is_shared,
-                                                                                              const auto& /*untold*/) {
-    const std::int64_t now_us = microseconds_of(self->runtime_.wall_time());
-    center::NamedTokens changes = named(name, self->access_);
-    for (center::NamedToken& token : *changes.mutable_tokens()) {
-      token.set_withdrawn_at_us(token.withdrawn_at_us() == 0 ? now_us : token.withdrawn_at_us());
-    }
-    const auto answer = [=](bool by_majority, const std::vector<ReplicaId>& untold) {
-      if (!is_shared || !by_majority) {
-        respond(without_majority());
-      } else if (changes.tokens().empty()) {
-        respond(failure({node::Obstacle::not_found, "this center has no token named " + name}));
-      } else if (untold.empty()) {
-        respond(render_tokens(changes));
-      } else {
-        respond(failure({node::Obstacle::unavailable,
-                         fmt::format("the replicas in reach now refuse the token of {}, but {} has not saved that. It "
-                                     "learns of it as it returns; withdraw the token again then, to be sure",
-                                     name, node::names_of(untold, self->membership_))}));
-      }
-    };
-    self->access_.share_tokens(changes, answer, true);
-  });
+  access_.share_tokens(
+      {}, [self = shared_from_this(), name = read_name(request.id), respond](bool is_shared, const auto& /*untold*/) {
+        const std::int64_t now_us = microseconds_of(self->runtime_.wall_time());
+        center::NamedTokens changes = named(name, self->access_);
+        for (center::NamedToken& token : *changes.mutable_tokens()) {
+          token.set_withdrawn_at_us(token.withdrawn_at_us() == 0 ? now_us : token.withdrawn_at_us());
+        }
+        if (changes.tokens().empty()) {
+          respond(is_shared ? failure({node::Obstacle::not_found, "this center has no token named " + name})
+                            : without_majority());
+          return;
+        }
+        self->access_.withdraw(changes, [=](bool lasts, const std::vector<ReplicaId>& untold) {
+          if (!is_shared) {
+            respond(without_majority());
+          } else if (untold.empty()) {
+            respond(render_tokens(changes));
+          } else {
+            respond(failure(
+                {node::Obstacle::unavailable,
+                 fmt::format(
+                     "the replicas in reach now refuse the token of {}, but {} has not saved that. {}", name,
+                     node::names_of(untold, self->membership_),
+                     lasts ? "If it runs, it takes the token until it reaches a sibling. No replica that starts will"
+                           : "Nor could the center confirm it without, so withdraw the token again")}));
+          }
+        });
+      });
 }
 
 void AccessCalls::audit(Request& request, const Respond& respond) {
   const std::optional<WallTime> before = request.query.time("before");
-  const WallTime end = before.value_or(runtime_.wall_time());
-  center::AuditQuery query;
-  query.set_before(before ? node::audit_time(end) : "9999");  // A sibling's clock may be ahead.
-  query.set_from(node::audit_time(end - std::chrono::days(request.query.bounded_count("days", usual_days, most_days))));
-  query.set_name(absl::AsciiStrToLower(tidy(request.query.text("name").value_or(""))));
-  query.set_subject(tidy(request.query.text("subject").value_or("")));
-  query.set_limit(request.query.bounded_count("limit", usual_entries, most_entries));
+  const auto days = std::chrono::days(request.query.bounded_count("days", usual_days, most_days));
+  const node::AuditLog::Query query{.from = std::max(before.value_or(runtime_.wall_time()), WallTime(days)) - days,
+                                    .before = before.value_or(WallTime::max()),  // A sibling's clock may be ahead.
+                                    .name = absl::AsciiStrToLower(tidy(request.query.text("name").value_or(""))),
+                                    .subject = tidy(request.query.text("subject").value_or("")),
+                                    .limit = request.query.bounded_count("limit", usual_entries, most_entries)};
   const auto is_recorded = [&](const Route& route) {
-    return route.method != "GET" && subject_of(route.path) == query.subject();
+    return route.method != "GET" && subject_of(route.path) == query.subject;
   };
-  if (!query.subject().empty() && std::ranges::none_of(routes(), is_recorded)) {
+  if (!query.subject.empty() && std::ranges::none_of(routes(), is_recorded)) {
     throw InputError("subject must be what follows /v1/ in a call that changes something, such as snapshots or models");
   }
-  access_.find(query, [self = shared_from_this(), respond](const node::Access::Found& found) {
-    JsonWriter json;
-    json.key("unheard").array(found.unheard, [&](ReplicaId each) { json.value(self->membership_.name_of(each)); });
-    respond({.start = fmt::format(R"({{{},"entries":[{}]}})", json.take(), fmt::join(found.entries, ","))});
+  access_.log().find(query, [respond](const node::AuditLog::Found& found) {
+    respond({.start =
+                 fmt::format(R"({{"complete":{},"entries":[{}]}})", found.is_complete, fmt::join(found.entries, ","))});
   });
 }
 
-Respond AccessCalls::recording(const Caller& caller, std::string_view method, const std::string& target,
-                               Respond respond) {
-  return [self = shared_from_this(), caller, method, target = tidy(target),
-          respond = std::move(respond)](Response response) {
-    const unsigned status = response.status;
-    const std::string body = response.start;
-    respond(std::move(response));
-    JsonWriter json;
-    json.object([&] {
-      json.field("time", node::audit_time(self->runtime_.wall_time()))
-          .field("name", caller.name)
-          .field("role", node::role_names.at(raw(caller.role)))
-          .field("replica", self->self_.index)
-          .field("subject", subject_of(target))
-          .field("call", fmt::format("{} {}", method, target))
-          .field("status", status)
-          .field("result", result_of(body));
+void AccessCalls::record(const Call& call, const node::AuditLog::Place& place, const Response* response,
+                         store::ReplicatedStore::Done done) {
+  const std::string target = tidy(call.target);
+  const bool has_ended = response != nullptr;
+  JsonWriter json;
+  json.object([&] {
+    json.field("time", node::audit_time(place.time))
+        .field("name", call.caller.name)
+        .field("role", node::role_names.at(raw(call.caller.role)))
+        .field("replica", self_.index)
+        .field("subject", subject_of(target))
+        .field("call", fmt::format("{} {}", call.method, target))
+        .field("status", has_ended ? response->status : 0U)
+        .field("result", has_ended ? result_of(response->start) : "");
+  });
+  if (has_ended) {
+    spdlog::info("event=audit name={} call=\"{} {}\" status={}", call.caller.name, call.method, target,
+                 response->status);
+  }
+  access_.log().record(place, has_ended ? node::AuditLog::Stage::ended : node::AuditLog::Stage::begun, json.take(),
+                       std::move(done));
+}
+
+void AccessCalls::serve_and_record(const Call& call, const std::function<void(const Respond&)>& serve,
+                                   const Respond& respond) {
+  const auto self = shared_from_this();
+  const std::string_view subject = subject_of(call.target);
+  // The last approval ends the store's work under this charter, so the entry goes first.
+  if (subject == "approvals" && service_.healthy()) {
+    const node::AuditLog::Place place = access_.log().next_place();
+    record(call, place, nullptr, [=](store::Saved saved) {
+      const auto answer = [=](Response response) {
+        self->record(call, place, &response, [](store::Saved) {});
+        respond(std::move(response));
+      };
+      saved == store::Saved::yes ? serve(answer) : answer(unrecorded());
     });
-    self->access_.record(json.take());
-    spdlog::info("event=audit name={} call=\"{} {}\" status={}", caller.name, method, target, status);
-  };
+    return;
+  }
+  // These mend a center that has no majority, and so cannot depend on one.
+  const bool needs_center = subject != "recovery" && subject != "certificates";
+  serve([=](const Response& response) {
+    const node::AuditLog::Place place = self->access_.log().next_place();
+    if (response.status >= first_refusal) {
+      self->record(call, place, &response, [](store::Saved) {});
+      respond(response);
+    } else if (needs_center) {
+      self->record(call, place, &response,
+                   [=](store::Saved saved) { respond(saved == store::Saved::yes ? response : unrecorded()); });
+    } else {
+      self->record(call, place, &response,
+                   node::within(siblings_awaited_for, self->runtime_, [=](store::Saved) { respond(response); }));
+    }
+  });
 }
 
 }  // namespace tieline::api

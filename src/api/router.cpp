@@ -54,13 +54,11 @@ std::variant<Caller, Response> identify(const std::string& token, const node::To
   if (const std::optional<Role> role = own.role_of(token)) {
     return Caller{std::string(node::role_names.at(raw(*role))), *role};
   }
-  const bool is_sure = access != nullptr && access->has_heard_majority();
-  const bool has_heard_all = access != nullptr && access->has_heard_all();
   const auto named = access != nullptr ? access->tokens().find(token) : std::nullopt;
   if (!named || named->withdrawn_at_us() != 0) {
     return unauthorized(named ? "the bearer token has been withdrawn" : "the bearer token is not one of this center's");
   }
-  if (!is_sure || (named->role() == raw(Role::admin) && !has_heard_all)) {
+  if (!access->knows_withdrawals(static_cast<Role>(named->role()))) {
     return failure({node::Obstacle::unavailable,
                     "this replica has heard too few of its siblings since it started, so it cannot know whether "
                     "this token has been withdrawn; those in keys/ work"});
@@ -145,20 +143,18 @@ class Router final : public Service {
                         std::string body, node::Wanted wanted, Respond respond) {
                       request->wanted = std::move(wanted);
                       request->body = std::move(body);
-                      if (access_calls_ && route.method != "GET") {
-                        respond = access_calls_->recording(request->caller, route.method, target, std::move(respond));
-                      }
                       auto allowed = [tokens = tokens_, access = access_, token] {
                         return std::holds_alternative<Caller>(identify(token, *tokens, access));
                       };
-                      dispatch(route, request, while_allowed(std::move(allowed), std::move(respond)));
+                      dispatch(route, target, request, while_allowed(std::move(allowed), std::move(respond)));
                     }};
   }
 
-  void dispatch(const Route& route, std::shared_ptr<Request> request, Respond respond) {
+  void dispatch(const Route& route, const std::string& target, const std::shared_ptr<Request>& request,
+                Respond answer) {
     node::Wanted wanted = request->wanted;
-    Task task = [handlers = std::tuple(calls_, study_calls_, access_calls_), call = route.call,
-                 request = std::move(request), respond = std::move(respond)] {
+    const auto serve = [handlers = std::tuple(calls_, study_calls_, access_calls_), call = route.call,
+                        request](const Respond& respond) {
       const auto make = [&]<typename Handler>(Route::Call<Handler> member) {
         const auto& handler = std::get<std::shared_ptr<Handler>>(handlers);
         handler ? std::invoke(member, handler, *request, respond)
@@ -169,6 +165,10 @@ class Router final : public Service {
       } catch (const InputError& error) {
         respond(failure({node::Obstacle::bad_input, error.what()}));
       }
+    };
+    Task task = [serve, answer = std::move(answer), log = route.method == "GET" ? nullptr : access_calls_,
+                 call = AccessCalls::Call{request->caller, route.method, target}] {
+      log ? log->serve_and_record(call, serve, answer) : serve(answer);
     };
     if (route.role == Role::read && route.kind) {
       calls_->post_read(std::move(wanted), std::move(task));

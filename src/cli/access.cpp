@@ -73,8 +73,8 @@ void audit(const AccessOptions& options) {
                   escape(options.subject), options.before.empty() ? "" : "&before=" + escape(options.before))));
   print_rows(answer.at("entries"), "Calls, newest first", {"time", "name", "replica", "status", "call", "result"},
              options.json);
-  if (!answer.at("unheard").empty()) {
-    fmt::print(stderr, "tieline: the log of {} was not read, and may have more\n", text_of(answer.at("unheard")));
+  if (!answer.at("complete").get<bool>()) {
+    fmt::print(stderr, "tieline: too few of the center's replicas answer, so the log may have more\n");
   }
 }
 

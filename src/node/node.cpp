@@ -225,6 +225,7 @@ Replica::Observer Node::reporter() {
       .ready =
           [this] {
             spdlog::info("event=ready slot={}", replica_.ledger().position());
+            access_.review();
             retire_absent_keys(std::chrono::seconds(10));
           },
       .decided =

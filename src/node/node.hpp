@@ -63,7 +63,7 @@ class Node {
   std::unique_ptr<Transport> transport_;
   std::set<Digest> trusted_charters_;
   Replica replica_;
-  Access access_{config_, runtime_, runtime_.poster(), std::bind_front(&Node::send_to_sibling, this)};
+  Access access_{config_, runtime_, replica_.store(), std::bind_front(&Node::send_to_sibling, this)};
   CharterFile charter_file_{config_.federation_file, replica_};
 };
 

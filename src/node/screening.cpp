@@ -105,6 +105,12 @@ class Screen {
 
   static void store_record(const center::StoreRecord& record) {
     const std::string& name = record.name();
+    if (store::is_note(record)) {
+      require(!record.has_content() && !record.has_mark() && record.attempts().empty() && !record.decided() &&
+                  record.named_seal().empty() && !record.lost() && record.lost_blobs().empty(),
+              "a note has no votes and no blobs");
+      return;
+    }
     require(name.starts_with(store::snapshot_letter)
                 ? name.size() == store::name_of(SnapshotId{}).size()
                 : name.starts_with(store::model_letter) && name.size() == store::name_of(Digest()).size(),

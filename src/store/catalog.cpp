@@ -10,9 +10,15 @@ using std::chrono::milliseconds;
 
 /// Bounds how long one step holds the protocol thread.
 constexpr std::size_t page_records = 128;
+constexpr std::size_t page_note_bytes = 1 << 20;
 constexpr std::size_t most_undecided = 10'000;
 /// Ages that differ by less are not worth a write.
 constexpr milliseconds same_age{100};
+
+/// Notes have no blobs, so nothing that looks after those needs to read them.
+Table table_of(std::string_view name) {
+  return name.starts_with(note_letter) ? Table::note : Table::record;
+}
 
 bool is_undecided(const Record& record) {
   return record.has_content() && !record.decided();
@@ -42,7 +48,7 @@ Catalog::Catalog(const Context& context, Rows& rows, BlobIndex& blob_index, Chan
       position_(from_sortable(rows.get(Table::position, "").value_or(sortable(0)))) {}
 
 Record Catalog::get(const std::string& name) const {
-  auto record = rows_.read<Record>(Table::record, name);
+  auto record = rows_.read<Record>(table_of(name), name);
   record.set_name(name);
   return record;
 }
@@ -137,10 +143,15 @@ Reply Catalog::page_after(const center::LogCursor& cursor) const {
   next.set_head_boot(head_.boot());
   next.set_head_change(head_.change());
   next.set_change(went_back_since(cursor) ? 0 : cursor.change());
+  std::size_t note_bytes = 0;
   for (const auto& [change, name] : rows_.scan(Table::log, sortable(next.change()), page_records)) {
     Record& record = *page.add_records() = get(name);
     record.set_submitted_at_ms(-std::chrono::duration_cast<milliseconds>(age_of(record)).count());
     next.set_change(from_sortable(change));
+    note_bytes += record.note().value().size();
+    if (note_bytes >= page_note_bytes) {
+      break;
+    }
   }
   page.set_position(position_);
   page.set_healthy(context_.healthy);
@@ -156,7 +167,7 @@ void Catalog::log(Record& record) {
   record.set_change(head_.change());
   rows_.put(Table::boot, sortable(context_.boot), sortable(head_.change()));
   rows_.put(Table::log, sortable(record.change()), record.name());
-  rows_.put(Table::record, record.name(), record.SerializeAsString());
+  rows_.put(table_of(record.name()), record.name(), record.SerializeAsString());
 }
 
 void Catalog::index(const Record& before, const Record& after) {

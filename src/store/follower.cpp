@@ -109,4 +109,9 @@ std::size_t Polls::finished() const {
   return std::ranges::count_if(awaited_, [](const auto& poll) { return poll.first->has_finished(poll.second); });
 }
 
+std::size_t Polls::finished_while_healthy() const {
+  return std::ranges::count_if(
+      awaited_, [](const auto& poll) { return poll.first->has_finished(poll.second) && poll.first->healthy(); });
+}
+
 }  // namespace tieline::store

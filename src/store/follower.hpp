@@ -63,6 +63,8 @@ class Polls {
   explicit Polls(std::deque<Follower>& followers);
 
   [[nodiscard]] std::size_t finished() const;
+  /// A sibling that is starting may have lost its log.
+  [[nodiscard]] std::size_t finished_while_healthy() const;
 
  private:
   std::vector<std::pair<const Follower*, std::uint64_t>> awaited_;

@@ -75,6 +75,19 @@ void Majority::write_rank(const Digest& model, std::uint64_t rank, ReplicatedSto
   write_to_all(fact, {}, fact, [done = std::move(done)](Saved saved, const Replies&) { done(saved); });
 }
 
+void Majority::write_note(const Record& note, ReplicatedStore::Done done, std::optional<Instant> began_at) {
+  write_to_all(note, {}, note,
+               [this, note, done = std::move(done), began = began_at.value_or(context_.runtime.now())](Saved saved,
+                                                                                                       const Replies&) {
+                 // A sibling's recovery cancels the writes that are under way.
+                 if (saved == Saved::unwitnessed && context_.runtime.now() - began < context_.patience / 2) {
+                   context_.runtime.after(shortest_pause, [=, this] { write_note(note, done, began); });
+                 } else {
+                   done(saved);
+                 }
+               });
+}
+
 void Majority::write_until_final(const ContentWrite& content, bool repeat) {
   write_once(content, repeat, [this, content](Saved saved, const Replies& replies) {
     const Duration waited = context_.runtime.now() - content.began_at;

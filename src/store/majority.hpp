@@ -16,8 +16,8 @@ std::vector<Blob> blobs_of(const Bundle& bundle);
 
 /// The operations that count at a majority. Each asks all replicas at once, this one among them.
 ///
-/// A model, a submission and a refusal also wait for every replica that is not excused. A seal and the read position do
-/// not, since they are on the path of every snapshot and the ledger itself bears witness to them.
+/// A model, a submission, a note and a refusal also wait for every replica that is not excused. A seal and the read
+/// position do not, since they are on the path of every snapshot and the ledger itself bears witness to them.
 class Majority {
  public:
   using Position = std::function<void(std::optional<std::uint64_t>)>;
@@ -33,6 +33,7 @@ class Majority {
   void write_content(const std::string& name, Blob content, ReplicatedStore::Done done, bool repeat = false);
   void write_model(Blob model, Placing placing, ReplicatedStore::Done done);
   void write_rank(const Digest& model, std::uint64_t rank, ReplicatedStore::Done done);
+  void write_note(const Record& note, ReplicatedStore::Done done, std::optional<Instant> began_at = {});
   /// Writes `sealed` with a bundle, and `refused` without.
   void write_mark(SnapshotId snapshot, const std::optional<Bundle>& bundle, ReplicatedStore::Done done);
   void rank_models(std::function<void(std::optional<RankedModels>)> done);

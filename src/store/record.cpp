@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <tuple>
 
 #include "base/check.hpp"
 #include "store/rows.hpp"
@@ -53,6 +54,14 @@ std::string name_of(const Digest& model) {
   return model_letter + model.bytes();
 }
 
+std::string name_of_note(std::string_view key) {
+  return note_letter + std::string(key);
+}
+
+bool is_note(const Record& record) {
+  return record.name().starts_with(note_letter);
+}
+
 std::optional<SnapshotId> snapshot_of(const Record& record) {
   if (!record.name().starts_with(snapshot_letter)) {
     return std::nullopt;
@@ -72,6 +81,10 @@ void merge(Record& record, const Record& facts, std::uint64_t voting_boot) {
   }
   if (facts.has_mark()) {
     merge_value(*record.mutable_mark(), facts.mark(), voting_boot);
+  }
+  if (std::forward_as_tuple(facts.note().version(), facts.note().value()) >
+      std::forward_as_tuple(record.note().version(), record.note().value())) {
+    *record.mutable_note() = facts.note();
   }
   record.set_content_bytes(std::max(record.content_bytes(), facts.content_bytes()));
   record.set_rank(std::max(record.rank(), facts.rank()));

@@ -22,9 +22,12 @@ using Reply = center::StoreReply;
 /// Names sort with the models first, and then the snapshots from the highest ID down: the order of repair.
 constexpr char model_letter = 'm';
 constexpr char snapshot_letter = 's';
+constexpr char note_letter = 'n';
 std::string name_of(SnapshotId snapshot);
 std::string name_of(const Digest& model);
-/// Nothing for a model.
+std::string name_of_note(std::string_view key);
+bool is_note(const Record& record);
+/// Nothing for a model or a note.
 std::optional<SnapshotId> snapshot_of(const Record& record);
 
 /// For a digest that a store has written.

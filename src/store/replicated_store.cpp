@@ -10,6 +10,7 @@
 #include "store/garbage_collector.hpp"
 #include "store/losses.hpp"
 #include "store/majority.hpp"
+#include "store/notes.hpp"
 #include "store/repair.hpp"
 #include "store/server.hpp"
 #include "store/takeover.hpp"
@@ -51,6 +52,7 @@ class StoreOfThree final : public ReplicatedStore {
                  [this](const Record& before, const Record& after) {
                    split_votes_.changed(before, after);
                    lost_solutions_.changed(after);
+                   notes_.changed(after);
                    changed(before, after);
                  }),
         hosts_(context_, rows_),
@@ -198,6 +200,34 @@ class StoreOfThree final : public ReplicatedStore {
     }
   }
 
+  void write_note(std::string_view key, center::Note note, Done done) override {
+    Record record;
+    record.set_name(name_of_note(key));
+    *record.mutable_note() = std::move(note);
+    if (!rows_.overflowing()) {
+      catalog_.learn(record);
+    }
+    if (context_.healthy) {
+      majority_.write_note(record, std::move(done));
+    } else {
+      rows_.flush([this, done = std::move(done)](bool synced) {
+        context_.runtime.after({}, [done, synced] { done(synced ? Saved::unavailable : Saved::disk_full); });
+      });
+    }
+  }
+
+  [[nodiscard]] center::Note note(std::string_view key) const override {
+    return catalog_.get(name_of_note(key)).note();
+  }
+
+  [[nodiscard]] std::vector<KeyedNote> notes(std::string_view after, std::string_view end,
+                                             std::size_t limit) const override {
+    return notes_.between(after, end, limit);
+  }
+
+  void watch_notes(const std::string& prefix, Notes::Seen seen) override { notes_.watch(prefix, std::move(seen)); }
+  void drop_note_value(std::string_view key) override { notes_.drop_value(key); }
+
   void fetch(const Digest& digest, std::function<void(Fetched)> done) override {
     finder_.find(digest, Finder::Purpose::read, std::move(done));
   }
@@ -222,7 +252,7 @@ class StoreOfThree final : public ReplicatedStore {
   }
 
   void await_polls(const Polls& polls, Duration waited, Done done) {
-    if (polls.finished() + 1 >= context_.center.majority()) {
+    if (context_.healthy && polls.finished_while_healthy() + 1 >= context_.center.majority()) {
       rows_.flush([done = std::move(done)](bool synced) { done(synced ? Saved::yes : Saved::disk_full); });
     } else if (waited >= context_.patience) {
       done(Saved::unavailable);
@@ -316,6 +346,7 @@ class StoreOfThree final : public ReplicatedStore {
   Context context_;
   Events events_;
   Rows rows_;
+  Notes notes_{rows_};
   BlobIndex blob_index_;
   Catalog catalog_;
   Hosts hosts_;

@@ -39,6 +39,9 @@ struct Bundle {
 /// Is given null if the bundle cannot be made.
 using Rebuilt = std::function<void(const std::shared_ptr<const Bundle>&)>;
 
+/// A key, and what the center keeps under it.
+using KeyedNote = std::pair<std::string, center::Note>;
+
 /// Why a replica has not caught up.
 struct Wait {
   Indices absent;        ///< The siblings that do not answer.
@@ -160,10 +163,24 @@ class ReplicatedStore {
   /// It is harmless to say this again.
   virtual void settle(SnapshotId snapshot, std::optional<Digest> seal) = 0;
 
+  /// Confirms a note as it does a submission. Whatever the answer, this replica keeps it unless it has a higher
+  /// version, and the siblings copy it in time. Nothing removes a note.
+  virtual void write_note(std::string_view key, center::Note note, Done done) = 0;
+  /// This replica's, of version 0 if it has none. After `sync_with_siblings` it is no older than any confirmed before.
+  [[nodiscard]] virtual center::Note note(std::string_view key) const = 0;
+  /// Likewise, up to `limit` with `after < key < end`, in order.
+  [[nodiscard]] virtual std::vector<KeyedNote> notes(std::string_view after, std::string_view end,
+                                                     std::size_t limit) const = 0;
+  /// Tells of each note whose key has this prefix: now, and whenever one changes. `seen` must not call the store.
+  virtual void watch_notes(const std::string& prefix, std::function<void(const KeyedNote&)> seen) = 0;
+  /// Frees the value's room at this replica alone. The version stays, so no earlier value comes back.
+  virtual void drop_note_value(std::string_view key) = 0;
+
   /// From this disk, or else through a sibling. One that gives no sign of life is waited for during 2 s.
   virtual void fetch(const Digest& digest, std::function<void(Fetched)> done) = 0;
 
-  /// Reads a majority's logs to their ends, and syncs. This disk then has the record of all that was confirmed before.
+  /// Reads the logs of a majority that has caught up to their ends, and syncs. This disk then has the record of all
+  /// that was confirmed before.
   virtual void sync_with_siblings(Done done) = 0;
 
   /// Raises the center's read position to at least `known`, and gives the highest one, once a majority has synced

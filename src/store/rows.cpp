@@ -36,10 +36,14 @@ std::optional<std::string> Rows::get(Table table, std::string_view key) const {
   return change != unsynced_.end() ? change->second.value : disk_.get(full);
 }
 
-std::vector<Disk::Row> Rows::scan(Table table, std::string_view after, std::size_t limit) const {
+std::vector<Disk::Row> Rows::scan(Table table, std::string_view after, std::size_t limit,
+                                  std::string_view before) const {
   const std::string first = full_key(table, after) + '\0';
-  std::string end = full_key(table, "");
-  ++end.back();
+  std::string end = full_key(table, before);
+  if (before.empty()) {
+    ++end.back();
+  }
+  end = std::max(end, first);
   const auto changes_begin = unsynced_.lower_bound(first);
   const auto changes_end = unsynced_.lower_bound(end);
   // Each change may hide one row of the disk.

@@ -45,6 +45,7 @@ class Rows {
     want = 'w',
     trash = 't',
     hosts = 'm',
+    note = 'n',
   };
 
   Rows(Runtime& runtime, Disk& disk) : runtime_(runtime), disk_(disk) {}
@@ -55,8 +56,9 @@ class Rows {
   [[nodiscard]] Message read(Table table, std::string_view key) const {
     return parse_row<Message>(get(table, key).value_or(""));
   }
-  /// Up to `limit` rows with keys above `after`.
-  [[nodiscard]] std::vector<Disk::Row> scan(Table table, std::string_view after, std::size_t limit) const;
+  /// Up to `limit` rows with keys above `after`, and below `before` if that is given.
+  [[nodiscard]] std::vector<Disk::Row> scan(Table table, std::string_view after, std::size_t limit,
+                                            std::string_view before = {}) const;
   void put(Table table, std::string_view key, std::optional<std::string> value = "");
   void erase(Table table, std::string_view key) { put(table, key, std::nullopt); }
 

@@ -82,13 +82,13 @@ void AdvisorySchedule::plan(SnapshotId snapshot, std::vector<std::uint32_t> abse
 
 // This replica may have been away when the center took its wish back.
 void AdvisorySchedule::start(const center::StudyOrder& order) {
-  notes_.read(Notes::advisory_key, scope_.guard([this, order](const Notes::Note& note, bool /*by_majority*/) {
+  notes_.read_advisories(scope_.guard([this, order](std::optional<bool> /*confirmed*/) {
     const auto serves = [&](const Study& study) {
       return study.order->automatic() && study.order->snapshot() == order.snapshot() && !study.has_failed() &&
              (study.outcome ? std::ranges::includes(order.absent(), study.order->absent())
                             : std::ranges::equal(study.order->absent(), order.absent()));
     };
-    if (asks_for_advisories(note) && std::ranges::none_of(jobs_.newest_first(), serves)) {
+    if (is_wanted() && std::ranges::none_of(jobs_.newest_first(), serves)) {
       jobs_.start(order, [] {});
     }
   }));

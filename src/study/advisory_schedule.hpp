@@ -14,18 +14,13 @@ namespace tieline::study {
 center::StudyOrder advisory_order(StudyId id, SnapshotId snapshot, std::span<const std::uint32_t> absent,
                                   const Settings& settings);
 
-/// Whether the note under Notes::advisory_key asks for one in every cycle.
-inline bool asks_for_advisories(const Notes::Note& note) {
-  return note && !note->value().empty();
-}
-
 /// Starts an advisory study for each snapshot that lacks other centers, while this center wants that. All centers that
 /// want it come to the same order, and take turns, so that the first conducts it for the others too.
 class AdvisorySchedule {
  public:
   AdvisorySchedule(const Context& context, Notes& notes, Jobs& jobs) : context_(context), notes_(notes), jobs_(jobs) {}
 
-  [[nodiscard]] bool is_wanted() const { return asks_for_advisories(notes_.local(Notes::advisory_key)); }
+  [[nodiscard]] bool is_wanted() const { return notes_.wants_advisories(); }
   /// A center that is known to be down need not be awaited until the deadline.
   void review(const std::vector<round::Pending>& pending);
   void decided(const peer::Record& record);

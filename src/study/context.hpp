@@ -15,7 +15,7 @@ using messaging::Calls;
 using messaging::Duty;
 using messaging::Result;
 
-/// What studies use of their replica. They have no ledger, and only read the store, so they can publish nothing.
+/// What studies use of their replica. They have no ledger, and write only notes to the store, so they can publish nothing.
 struct Context {
   round::SolveHost& host;
   Settings settings;

@@ -2,101 +2,98 @@
 
 #include <fmt/core.h>
 
-#include <tuple>
+#include "base/microseconds.hpp"
 
 namespace tieline::study {
 namespace {
 
-constexpr std::string_view first_row = "study/note/";
-constexpr std::string_view end_of_rows = "study/note0";
-constexpr std::size_t most_rows = 10'000;
+constexpr const char* prefix = "study/";
+constexpr const char* advisory_key = "study/advisory";
+constexpr std::size_t most_forecasts = 1000;
+constexpr std::size_t most_forecast_bytes = std::size_t{64} << 20;
+constexpr Duration forecasts_outlast_their_time_by = std::chrono::hours(1);
 
-std::string row_of(Notes::Key key) {
-  return fmt::format("{}{}", first_row, key);
+/// Keys sort as their times do.
+std::string forecast_key(std::int64_t time_us) {
+  return fmt::format("{}forecast/{:020}", prefix, time_us);
 }
 
-/// Two writers at once may choose one version. The value then decides, alike at every replica.
-bool is_later(const center::StudyNote& note, const Notes::Note& held) {
-  return !held ||
-         std::forward_as_tuple(note.version(), note.value()) > std::forward_as_tuple(held->version(), held->value());
+/// A full disk keeps nobody from reading what the siblings have said.
+bool is_in_step(store::Saved synced) {
+  return synced == store::Saved::yes || synced == store::Saved::disk_full;
 }
 
 }  // namespace
 
-Notes::Notes(round::SolveHost& host, Disk& disk) : host_(host), disk_(disk) {
-  for (const auto& [row, value] : disk.scan(first_row, end_of_rows, most_rows)) {
-    if (const auto note = std::make_shared<center::StudyNote>(); note->ParseFromString(value)) {
-      notes_[note->key()] = note;
+Notes::Notes(Runtime& runtime, store::ReplicatedStore& store) : runtime_(runtime), store_(store) {
+  store_.watch_notes(prefix, [this](const store::KeyedNote& seen) {
+    const auto& [key, note] = seen;
+    if (key == advisory_key) {
+      wants_advisories_ = !note.value().empty();
+    } else if (note.value().empty()) {
+      forecast_bytes_.erase(key);
+    } else {
+      forecast_bytes_[key] = note.value().size();
     }
-  }
-}
-
-Notes::Note Notes::local(Key key) const {
-  const auto found = notes_.find(key);
-  return found == notes_.end() ? nullptr : found->second;
-}
-
-void Notes::keep(const Note& note, Disk::Synced done) {
-  Note& held = notes_[note->key()];
-  if (is_later(*note, held)) {
-    held = note;
-  }
-  disk_.commit({{row_of(held->key()), held->SerializeAsString()}}, scope_.guard(std::move(done)));
-}
-
-void Notes::forget_between(Key low, Key high) {
-  for (auto next = notes_.upper_bound(low); next != notes_.end() && next->first < high; next = notes_.erase(next)) {
-    disk_.commit({{row_of(next->first), std::nullopt}}, [](bool /*synced*/) {});
-  }
-}
-
-void Notes::read(Key key, std::function<void(Note, bool)> done) {
-  center::SiblingStudyRequest request;
-  request.set_find_note(key);
-  ask_siblings(host_, scope_, request, [this, key, done = std::move(done)](const std::vector<Result>& results) {
-    for (const Result& result : results) {
-      if (result->study().has_note() && is_later(result->study().note(), local(key))) {
-        keep(result.keep(result->study().note()), [](bool /*synced*/) {});
-      }
-    }
-    done(local(key), is_majority(results));
   });
 }
 
-void Notes::write(Key key, std::string value, std::function<void(bool)> done) {
-  const auto note = std::make_shared<center::StudyNote>();
-  note->set_key(key);
-  note->set_value(std::move(value));
-  read(note->key(), [this, note, done = std::move(done)](const Note& last, bool by_majority) {
-    if (!by_majority) {
+bool Notes::has_room(std::int64_t time_us, std::size_t bytes) const {
+  const std::string replaced = forecast_key(time_us);
+  std::size_t count = 1;
+  for (const auto& [key, size] : forecast_bytes_) {
+    if (key != replaced) {
+      ++count;
+      bytes += size;
+    }
+  }
+  return count <= most_forecasts && bytes <= most_forecast_bytes;
+}
+
+void Notes::write_forecast(std::int64_t time_us, std::string rows, Written done) {
+  write(forecast_key(time_us), std::move(rows), std::move(done));
+}
+
+void Notes::read_forecast(std::int64_t time_us, std::function<void(Forecast, bool)> done) {
+  store_.sync_with_siblings([this, key = forecast_key(time_us), done = std::move(done)](store::Saved synced) {
+    const auto note = std::make_shared<const center::Note>(store_.note(key));
+    // A clock that was wrong may have dropped it early. The siblings then still have it.
+    const bool is_missing = note->version() > 0 && note->value().empty() && key >= first_kept_key();
+    done(note->value().empty() ? nullptr : note, is_in_step(synced) && !is_missing);
+  });
+}
+
+std::string Notes::first_kept_key() const {
+  return forecast_key(microseconds_of(runtime_.wall_time() - forecasts_outlast_their_time_by));
+}
+
+void Notes::drop_past_forecasts() {
+  while (!forecast_bytes_.empty() && forecast_bytes_.begin()->first < first_kept_key()) {
+    store_.drop_note_value(forecast_bytes_.extract(forecast_bytes_.begin()).key());
+  }
+}
+
+void Notes::write_advisories(bool wanted, Written done) {
+  write(advisory_key, wanted ? "wanted" : "", std::move(done));
+}
+
+void Notes::read_advisories(std::function<void(std::optional<bool>)> done) {
+  store_.sync_with_siblings([this, done = std::move(done)](store::Saved synced) {
+    done(is_in_step(synced) ? std::optional(wants_advisories_) : std::nullopt);
+  });
+}
+
+void Notes::write(std::string key, std::string value, Written done) {
+  store_.sync_with_siblings([this, key = std::move(key), value = std::move(value),
+                             done = std::move(done)](store::Saved synced) {
+    if (!is_in_step(synced)) {
       done(false);
       return;
     }
-    note->set_version(
-        std::max<std::uint64_t>(last ? last->version() + 1 : 0, microseconds_of(host_.runtime.wall_time())));
-    keep(note, [this, note, done](bool synced) { synced ? spread(note, done) : done(false); });
-  });
-}
-
-void Notes::spread(const Note& note, std::function<void(bool)> done) {
-  center::SiblingStudyRequest request;
-  *request.mutable_keep_note() = *note;
-  ask_siblings(host_, scope_, request,
-               [this, done = std::move(done)](const std::vector<Result>& results) { done(is_majority(results)); });
-}
-
-void Notes::serve(const Duty& duty) {
-  center::SiblingStudyResponse response;
-  if (duty->study().has_find_note()) {
-    if (const Note note = local(duty->study().find_note())) {
-      *response.mutable_note() = *note;
-    }
-    respond(host_, duty, std::move(response));
-    return;
-  }
-  keep(share(duty->study().keep_note()), [this, duty](bool synced) {
-    synced ? respond(host_, duty, center::SiblingStudyResponse())
-           : host_.outbox.decline(duty.received(), peer::DECLINE_REASON_LOST);
+    center::Note note;
+    note.set_version(std::max<std::uint64_t>(store_.note(key).version() + 1, microseconds_of(runtime_.wall_time())));
+    note.set_value(value);
+    store_.write_note(key, std::move(note), [done](store::Saved saved) { done(saved == store::Saved::yes); });
   });
 }
 

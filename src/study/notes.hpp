@@ -1,49 +1,48 @@
 #pragma once
 
+#include <cstdint>
 #include <functional>
 #include <map>
 #include <memory>
+#include <optional>
 #include <string>
 
-#include "study/context.hpp"
+#include "store/replicated_store.hpp"
 
 namespace tieline::study {
 
-/// Values that a center sets for its studies, at each of its replicas. A write is synced on a majority, and a read
-/// takes the highest version among all that answer.
+/// What a center sets for its studies: its forecasts, and its wish for advisory studies. They are notes in the store,
+/// so a read gives the last that was confirmed, or a later one, or fails.
 class Notes {
  public:
-  /// A forecast's time in microseconds, or `advisory_key`.
-  using Key = std::int64_t;
-  static constexpr Key advisory_key = -1;
+  /// Its version is the time of writing in microseconds, or just after the version before.
+  using Forecast = std::shared_ptr<const center::Note>;
+  /// Is given false if the write is not confirmed. It may take effect even so.
+  using Written = std::function<void(bool)>;
 
-  using Note = std::shared_ptr<const center::StudyNote>;
+  Notes(Runtime& runtime, store::ReplicatedStore& store);
+  Notes(const Notes&) = delete;
+  Notes& operator=(const Notes&) = delete;
 
-  Notes(round::SolveHost& host, Disk& disk);
+  [[nodiscard]] bool has_room(std::int64_t time_us, std::size_t bytes) const;
+  void write_forecast(std::int64_t time_us, std::string rows, Written done);
+  /// The forecast is null if there is none. It means nothing unless it `is_known`.
+  void read_forecast(std::int64_t time_us, std::function<void(Forecast, bool is_known)> done);
+  void drop_past_forecasts();
 
-  /// Gives false without a majority. The value may take effect even so.
-  void write(Key key, std::string value, std::function<void(bool)> done);
-  /// The note is null if there is none. It may be out of date unless a majority has answered.
-  void read(Key key, std::function<void(Note, bool by_majority)> done);
-
-  void serve(const Duty& duty);
-  [[nodiscard]] Note local(Key key) const;
-  [[nodiscard]] const std::map<Key, Note>& all() const { return notes_; }
-  /// Both ends stay.
-  void forget_between(Key low, Key high);
+  void write_advisories(bool wanted, Written done);
+  void read_advisories(std::function<void(std::optional<bool>)> done);
+  /// As far as this replica has heard.
+  [[nodiscard]] bool wants_advisories() const { return wants_advisories_; }
 
  private:
-  [[nodiscard]] bool is_majority(const std::vector<Result>& siblings) const {
-    return siblings.size() + 1 >= host_.center().majority();
-  }
-  /// Unless it has a later one.
-  void keep(const Note& note, Disk::Synced done);
-  void spread(const Note& note, std::function<void(bool)> done);
+  void write(std::string key, std::string value, Written done);
+  [[nodiscard]] std::string first_kept_key() const;
 
-  round::SolveHost& host_;
-  Disk& disk_;
-  std::map<Key, Note> notes_;
-  Scope scope_{host_.runtime};
+  Runtime& runtime_;
+  store::ReplicatedStore& store_;
+  std::map<std::string, std::size_t> forecast_bytes_;  ///< By key.
+  bool wants_advisories_ = false;
 };
 
 }  // namespace tieline::study

@@ -47,14 +47,14 @@ Participant::Participant(const Context& context, Runtime& runtime, Notes& foreca
       delegates_(host_, runtime, join->common().stamp(), lost_) {
   await_end();
   if (const peer::JoinStudy& asked = join->common().study().join(); asked.has_forecast_for_us()) {
-    forecasts.read(asked.forecast_for_us(),
-                   delegates_.scope().guard([this, join](const Notes::Note& note, bool by_majority) {
-                     if (by_majority) {
-                       open(join, note);
-                     } else {  // Its siblings may have a later one.
-                       end();
-                     }
-                   }));
+    forecasts.read_forecast(asked.forecast_for_us(),
+                            delegates_.scope().guard([this, join](const Notes::Forecast& note, bool is_known) {
+                              if (is_known) {
+                                open(join, note);
+                              } else {  // Its siblings may have a later one.
+                                end();
+                              }
+                            }));
   } else {
     open(join, nullptr);
   }
@@ -76,7 +76,7 @@ void Participant::await_end() {
   host_.calls.start(delegates_.scope(), delegates_.stamp(), std::move(call));
 }
 
-void Participant::open(const Duty& join, const Notes::Note& forecast) {
+void Participant::open(const Duty& join, const Notes::Forecast& forecast) {
   const auto compute = [this, join, forecast](const std::shared_ptr<const Inputs>& stored) {
     if (!stored) {
       host_.outbox.decline(join.received(), peer::DECLINE_REASON_LOST);
@@ -103,7 +103,7 @@ void Participant::open(const Duty& join, const Notes::Note& forecast) {
   load_inputs(context_, delegates_.scope(), SnapshotId{join->common().study().join().snapshot()}, compute);
 }
 
-void Participant::joined(const Duty& join, Opened opened, const Notes::Note& forecast) {
+void Participant::joined(const Duty& join, Opened opened, const Notes::Forecast& forecast) {
   if (has_ended()) {
     return;
   }

@@ -49,8 +49,8 @@ class Participant {
     std::shared_ptr<const solver::AreaCase> area_case;  ///< Null if the readings do not fit the model.
   };
 
-  void open(const Duty& join, const Notes::Note& forecast);
-  void joined(const Duty& join, Opened opened, const Notes::Note& forecast);
+  void open(const Duty& join, const Notes::Forecast& forecast);
+  void joined(const Duty& join, Opened opened, const Notes::Forecast& forecast);
   void await_end();
   void take_base(const Duty& duty);
   void own(const Delegates::Responses& equivalents);

@@ -12,9 +12,6 @@ namespace {
 
 /// Each holds an area's factors. This center's own studies come on top.
 constexpr std::size_t most_participants = 8;
-constexpr std::size_t most_forecasts = 1000;
-constexpr std::size_t most_forecast_bytes = std::size_t{64} << 20;
-constexpr Duration forecasts_outlast_their_time_by = std::chrono::hours(1);
 constexpr Duration advisory_review_period = std::chrono::milliseconds(100);
 
 Studies::Kept kept_if(bool by_majority) {
@@ -28,7 +25,8 @@ class ReplicaStudies final : public Studies {
         disk_(setup.disk),
         context_(context_for(setup)),
         runtime_(host_.runtime, setup.limits.threads, [this] { return rounds_.is_solving(); }),
-        rate_limit_(setup.limits.per_minute) {
+        rate_limit_(setup.limits.per_minute),
+        notes_(host_.runtime, setup.store) {
     rounds_.attach({.serve = [this](const Asked& asked) { serve(asked); },
                     .has_work = [this] { return !participants_.empty() || jobs_.has_unfinished(); },
                     .review = [this] { review(); }});
@@ -46,7 +44,7 @@ class ReplicaStudies final : public Studies {
         equivalents_.save(CenterId{absent});
       }
     }
-    forget_past_forecasts();
+    notes_.drop_past_forecasts();
   }
 
   void inputs(SnapshotId snapshot, std::function<void(std::shared_ptr<const Inputs>)> done) override {
@@ -82,30 +80,18 @@ class ReplicaStudies final : public Studies {
   [[nodiscard]] std::vector<Study> newest_first() const override { return jobs_.newest_first(); }
 
   void set_forecast(WallTime time, std::string rows, std::function<void(Kept)> done) override {
-    forget_past_forecasts();
-    std::size_t count = 1;
-    std::size_t bytes = rows.size();
-    for (const auto& [key, note] : notes_.all()) {
-      if (key != microseconds_of(time)) {
-        ++count;
-        bytes += note->value().size();
-      }
-    }
-    if (count > most_forecasts || bytes > most_forecast_bytes) {
-      done(Kept::no_room);
+    notes_.drop_past_forecasts();
+    if (notes_.has_room(microseconds_of(time), rows.size())) {
+      notes_.write_forecast(microseconds_of(time), std::move(rows), [done](bool saved) { done(kept_if(saved)); });
     } else {
-      notes_.write(microseconds_of(time), std::move(rows), [done](bool by_majority) { done(kept_if(by_majority)); });
+      done(Kept::no_room);
     }
   }
 
-  void advisories(std::function<void(std::optional<bool>)> done) override {
-    notes_.read(Notes::advisory_key, [done](const Notes::Note& note, bool by_majority) {
-      done(by_majority ? std::optional(asks_for_advisories(note)) : std::nullopt);
-    });
-  }
+  void advisories(std::function<void(std::optional<bool>)> done) override { notes_.read_advisories(std::move(done)); }
 
   void set_advisories(bool wanted, std::function<void(Kept)> done) override {
-    notes_.write(Notes::advisory_key, wanted ? "wanted" : "", [done](bool by_majority) { done(kept_if(by_majority)); });
+    notes_.write_advisories(wanted, [done](bool saved) { done(kept_if(saved)); });
   }
 
  private:
@@ -136,10 +122,6 @@ class ReplicaStudies final : public Studies {
     }
   }
 
-  void forget_past_forecasts() {
-    notes_.forget_between(Notes::advisory_key, microseconds_of(runtime_.wall_time() - forecasts_outlast_their_time_by));
-  }
-
   Participant* participant_of(const peer::Stamp& stamp) {
     const auto found = participants_.find(stamp.attempt());
     return found == participants_.end() ? nullptr : &found->second;
@@ -152,8 +134,6 @@ class ReplicaStudies final : public Studies {
     const std::optional<Duty> duty = Duty::against(stamp, asked);
     if (!duty) {
       host_.outbox.count("dropped_for_pin");
-    } else if ((*duty)->study().has_keep_note() || (*duty)->study().has_find_note()) {
-      notes_.serve(*duty);
     } else if ((*duty)->has_study()) {
       jobs_.serve(*duty);
     } else if ((*duty)->common().has_study()) {
@@ -234,7 +214,7 @@ class ReplicaStudies final : public Studies {
   Context context_;
   YieldingRuntime runtime_;
   RateLimit rate_limit_;
-  Notes notes_{host_, disk_};
+  Notes notes_;
   LastEquivalents equivalents_{host_.last_solve, disk_};
   Jobs jobs_{context_, runtime_, [this](const peer::Stamp& stamp) { return participant_of(stamp); }};
   AdvisorySchedule schedule_{context_, notes_, jobs_};

@@ -4,6 +4,7 @@ import json
 import shutil
 from contextlib import closing
 from http.client import IncompleteRead
+from pathlib import Path
 
 import pytest
 from deployment import Deployment
@@ -47,6 +48,13 @@ def await_status(token, replicas, status):
     wait_until(lambda: {status_for(token, each) for each in replicas} == {status}, f"the token gets {status}")
 
 
+def withdraw_without_one(replica, name):
+    def lasts():
+        return "could the center confirm" not in replica.call("DELETE", f"/v1/tokens/{name}").json()["message"]
+
+    wait_until(lasts, "the center has saved the withdrawal")
+
+
 def test_one_token_is_withdrawn_with_its_stream_and_the_others_go_on(program, federation, center):
     replicas = federation.centers["area-1"]
     anna = program.succeed("token", center, "--add", "Anna").strip()
@@ -71,7 +79,7 @@ def test_one_token_is_withdrawn_with_its_stream_and_the_others_go_on(program, fe
         ("anna", "read", True),
         ("ems-feed", "submit", False),
     ]
-    files = [*replicas[0].folder.glob("keys/*"), *replicas[0].folder.glob("*.audit/*")]
+    files = [*replicas[0].folder.glob("keys/*"), *Path(replicas[0].data_dir).glob("rows.db*")]
     assert not any(feed.encode() in file.read_bytes() for file in files)
     assert feed not in federation.log(replicas[0])
 
@@ -90,21 +98,28 @@ def test_a_replica_that_missed_a_withdrawal_never_takes_the_token(program, feder
     wait_until(lambda: status_for(absent.token, absent) == 200, "it answers")
     assert status_for(anna, absent) == 503
     federation.start([second])
+    await_status(anna, [absent], 401)
+    federation.start([first])
     await_status(bert, [second, absent], 200)
-    assert status_for(anna, absent) == 401
 
 
-def test_a_named_admin_token_waits_for_a_sibling_that_alone_may_know_of_its_withdrawal(program, federation, center):
+@pytest.mark.parametrize("role", ["read", "submit", "admin"])
+def test_a_named_token_waits_for_a_sibling_that_alone_may_know_of_its_withdrawal(program, federation, center, role):
     absent, rolled_back, witness = federation.centers["area-1"]
-    anna = program.succeed("token", center, "--add", "anna", "--role", "admin").strip()
+    anna = program.succeed("token", center, "--add", "anna", "--role", role).strip()
     for replica in (absent, rolled_back):
         replica.get("/v1/tokens")
     file = rolled_back.folder / "keys/replica-1.named-tokens"
     old = file.read_bytes()
+    federation.kill(rolled_back)
+    old_data = shutil.copytree(rolled_back.data_dir, rolled_back.folder / "old-data")
+    federation.restart([rolled_back])
     federation.kill(absent)
-    rolled_back.call("DELETE", "/v1/tokens/anna")
+    withdraw_without_one(rolled_back, "anna")
     federation.kill(rolled_back, witness)
     file.write_bytes(old)
+    shutil.rmtree(rolled_back.data_dir)
+    old_data.rename(rolled_back.data_dir)
     federation.start([absent, rolled_back])
     wait_until(lambda: status_for(absent.token, absent) == 200, "it answers")
     assert absent.get("/v1/tokens")["tokens"][0]["withdrawn_at"] is None
@@ -113,20 +128,47 @@ def test_a_named_admin_token_waits_for_a_sibling_that_alone_may_know_of_its_with
     await_status(anna, [absent, rolled_back], 401)
 
 
-def test_the_log_outlasts_the_replacement_of_every_machine_in_turn(federation):
+def test_a_withdrawal_outlasts_old_lists_and_a_dead_machine_stops_no_other_token(program, federation, center):
+    dead, *others = federation.centers["area-1"]
+    anna, feed = (program.succeed("token", center, "--add", name, "--role", "submit").strip() for name in "ab")
+    lists = {file: file.read_bytes() for each in others for file in each.folder.glob("keys/*.named-tokens")}
+    program.succeed("token", center, "--withdraw", "a")
+    federation.await_in_step("area-1")
+    federation.kill(dead, *others)
+    for file, content in lists.items():
+        file.write_bytes(content)
+    federation.restart(others)
+    await_status(feed, others, 200)
+    assert [status_for(anna, each) for each in others] == [401, 401]
+
+
+def confirmed_calls(replica):
+    log = replica.get("/v1/audit")
+    return [each["call"].split("?")[0] for each in log["entries"] if each["status"] in (200, 201)]
+
+
+def test_the_log_outlasts_the_replacement_of_every_disk_in_turn(federation):
     replicas = federation.centers["area-1"]
-
-    def lines_at(replica):
-        return {line for file in replica.folder.glob("*.audit/*") for line in file.read_text().split("\n") if line}
-
     federation.must_publish(1)
-    wait_until(lambda: all(len(lines_at(each)) >= 2 for each in replicas), "all have the model and the snapshot")
-    entries = lines_at(replicas[0])
     for replica in replicas:
         federation.kill(replica)
-        shutil.rmtree(replica.settings.with_suffix(".audit"))
+        shutil.rmtree(replica.data_dir)
         federation.restart([replica])
-        wait_until(lambda replica=replica: lines_at(replica) >= entries, "it has copied the log")
+    assert confirmed_calls(replicas[0]) == ["PUT /v1/snapshots/1", "POST /v1/models"]
+
+
+def test_backups_that_are_taken_as_a_call_is_confirmed_have_its_entry(program, federation, tmp_path):
+    replicas = federation.centers["area-1"]
+    replicas[0].succeed("PUT", "/v1/advisory", b'{"every_cycle": true}')
+    for number, replica in enumerate(replicas):
+        program.succeed("backup", "--config", replica.settings, tmp_path / f"backup-{number}")
+    federation.kill(*replicas)
+    for number, replica in enumerate(replicas):
+        for folder in [each for each in replica.folder.iterdir() if each.is_dir() and each.name != "keys"]:
+            shutil.rmtree(folder)
+        program.succeed("restore", "--config", replica.settings, tmp_path / f"backup-{number}")
+    federation.restart(replicas)
+    assert confirmed_calls(replicas[2]) == ["PUT /v1/advisory", "POST /v1/models"]
 
 
 def test_a_change_needs_a_majority_and_a_damaged_list_is_refilled(program, federation, center):
@@ -187,15 +229,11 @@ def test_the_log_names_who_did_what_and_outlasts_a_machine(program, federation, 
         ("admin", "tokens", True, ""),
         ("admin", "models", True, f"model_version={version}"),
     ]
-    (day, *_) = sorted(second.folder.glob("replica-1.audit/*"), reverse=True)
-    wait_until(lambda: any("studies" in each.read_text() for each in day.parent.iterdir()), "the sibling has it")
     federation.kill(first)
     shutil.rmtree(first.folder)
-    with day.open("a") as file:
-        file.write(f'\n{{"time":"{now()}","name":"cut sho')
     federation.start([third])
     with tieline.Client(third.url, third.token) as client:
-        wait_until(lambda: client.audit().attrs["unheard"] == ["area-1/0"], "the two are connected")
+        wait_until(lambda: client.audit().attrs["complete"], "the two are connected")
         entries = client.audit().query("status != 503")  # Those were repeated.
         assert [(row.name, row.subject, row.status < 300, row.result) for row in entries.itertuples()] == expected
         assert list(client.audit(1, before=entries["time"].iloc[2])["status"]) == [200]
@@ -203,21 +241,18 @@ def test_the_log_names_who_did_what_and_outlasts_a_machine(program, federation, 
             ("anna", "models")
         }
     assert third.call("DELETE", "/v1/tokens/anna").status == 503
+    federation.kill(second)
     said = program.run("audit", center, "--subject", "tokens")
-    assert ("DELETE /v1/tokens/anna" in said.stdout, "area-1/0 was not read" in said.stderr) == (True, True)
+    assert ("DELETE /v1/tokens/anna" in said.stdout, "may have more" in said.stderr) == (True, True)
     assert "anna" not in program.succeed("audit", federation.center_folder("area-2"))
 
 
-def test_a_log_that_cannot_be_written_warns_and_stops_nothing(federation):
-    replica = federation.replicas[0]
-    replica.get("/v1/audit")
-    federation.kill(replica)
-    shutil.rmtree(replica.folder / "replica-0.audit")
-    (replica.folder / "replica-0.audit").touch()
-    federation.restart([replica])
+def test_a_call_whose_entry_only_one_disk_has_is_not_confirmed(federation):
+    replica, *siblings = federation.centers["area-1"]
     federation.must_publish(1)
-    wait_until(lambda: "audit log" in str(replica.get("/v1/status")["warnings"]), "it warns")
-    assert "area-1/0" in replica.get("/v1/audit")["unheard"]
+    federation.kill(*siblings)
+    answer = replica.call("POST", "/v1/studies", b'{"snapshot": 1, "outages": []}')
+    assert (answer.status, "audit log" in answer.json().get("message", "")) == (503, True)
 
 
 def test_the_console_adds_and_withdraws_a_token_and_shows_who_did(federation, browser):  # noqa: F811

@@ -62,6 +62,13 @@ class StudiedFederation : public round::testing::Federation {
     return await<Study>([&](const auto& done) { at(id).find(study, 10min, done); });
   }
   Study run(const center::StudyOrder& order) { return ended(asker, start(asker, order)); }
+  /// With the readings of that snapshot.
+  void set_forecast(ReplicaId id, WallTime time, int snapshot) {
+    const std::string rows = grid::write_snapshot(inputs().readings(id.center, snapshot),
+                                                  inputs().models().at(id.center).grid, grid::Coverage::study);
+    EXPECT_EQ(await<Studies::Kept>([&](const auto& done) { at(id).set_forecast(time, rows, done); }),
+              Studies::Kept::yes);
+  }
   Studies::Kept set_advisories(ReplicaId id, bool wanted) {
     return await<Studies::Kept>([&](const auto& done) { at(id).set_advisories(wanted, done); });
   }

@@ -162,24 +162,40 @@ TEST(Study, NeverUsesAForecastThatWasReplacedWhileItsDelegateWasCutOff) {
     const ReplicaId delegate{center, center == first ? 0U : 1U};
     const ReplicaId sibling{center, 2};
     const WallTime time = federation.machine(asker).wall_time() + 2h;
-    const auto forecast = [&](int number) {
-      const std::string rows =
-          grid::write_snapshot(federation.inputs().readings(center, number),
-                               federation.inputs().models().at(center).grid, grid::Coverage::study);
-      EXPECT_EQ(federation.await<Studies::Kept>(
-                    [&](const auto& done) { federation.at(sibling).set_forecast(time, rows, done); }),
-                Studies::Kept::yes);
-    };
-    forecast(2);
+    federation.set_forecast(sibling, time, 2);
     std::vector<ReplicaId> others = federation.membership().replicas_of(center);
     std::erase(others, delegate);
     federation.world().partition({&delegate, 1}, others);
-    forecast(1);
+    federation.set_forecast(sibling, time, 1);
     federation.world().after(20s, [&] { federation.world().heal(); });
     center::StudyOrder order = of_all_outages(1);
     order.set_forecast_for_us(microseconds_of(time));
     const Study study = federation.run(order);
     expect_same(assessment_of(study), federation.published(1));
+  }
+}
+
+TEST(Study, UsesTheLastForecastThoughEachReplicaThatTookItHasSinceFailed) {
+  for (const bool is_disk_empty : {false, true}) {
+    StudiedFederation federation;
+    const ReplicaId absent{second, 0};
+    const ReplicaId forgetful{second, 1};
+    const ReplicaId writer{second, 2};
+    const WallTime time = federation.machine(asker).wall_time() + 2h;
+    federation.set_forecast(writer, time, 2);
+    federation.world().run_for(2s);
+    const auto old_disk =
+        is_disk_empty ? simulation::SimulatedDisk::Image() : federation.machine(forgetful).disk().image();
+    federation.machine(absent).crash();
+    federation.set_forecast(writer, time, 1);
+    federation.lose_disk(forgetful, old_disk);
+    federation.machine(forgetful).restart();
+    federation.machine(absent).restart();
+    ASSERT_TRUE(federation.await_ready(1min));
+    federation.machine(writer).crash();
+    center::StudyOrder order = of_all_outages(1);
+    order.set_forecast_for_us(microseconds_of(time));
+    expect_same(assessment_of(federation.run(order)), federation.published(1));
   }
 }
 

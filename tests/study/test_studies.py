@@ -2,6 +2,7 @@
 
 import json
 import os
+import shutil
 import signal
 from datetime import UTC, datetime, timedelta
 
@@ -152,6 +153,20 @@ def test_a_look_ahead_uses_every_centers_forecast(program, federation, tmp_path)
     far = replica.call("PUT", "/v1/forecast?for=9999-01-01T00:00:00Z", forecasts["area-1"])
     empty = replica.call("PUT", f"/v1/forecast?for={time}", b"")
     assert {past.status, foreign.status, far.status, empty.status} == {400}
+
+
+def test_a_forecast_and_the_advisory_setting_outlast_the_replacement_of_every_disk_in_turn(federation):
+    time = (datetime.now(UTC) + timedelta(hours=2)).strftime("%Y-%m-%dT%H:00:00Z")
+    replicas = federation.centers["area-2"]
+    replicas[0].succeed("PUT", f"/v1/forecast?for={time}", federation.snapshot_files(2)["area-2"])
+    replicas[0].succeed("PUT", "/v1/advisory", b'{"every_cycle": true}')
+    for replica in replicas:
+        federation.kill(replica)
+        shutil.rmtree(replica.data_dir)
+        federation.restart([replica])
+    state = done(federation.centers["area-1"][0], snapshot=1, forecast_for=time, outages=[])
+    assert list(state["forecast_given_at"]) == ["area-2"]
+    assert replicas[1].get("/v1/advisory")["every_cycle"]
 
 
 def test_bad_requests_name_their_cause_and_start_nothing(federation):

@@ -2,6 +2,8 @@
 
 > Where do tokens and the record of who did what live, in a center of several replicas?
 
+**Partly superseded** by [Notes in the store](../storage/notes-in-the-store.md).
+
 Only the last option of each table was built.
 
 | Tokens in | Result |

@@ -62,5 +62,5 @@ odd state would be the next snapshot's warm start.
 ## Not done
 
 Studies are not stored, since they can be asked for again. Forecasts were not either, until a tester lost one in a rolling restart.
-They are now rows of each replica, outside the store and its catching up.
+They became rows of each replica, outside the store and its catching up, and then [notes in the store](../storage/notes-in-the-store.md).
 A center that returns keeps its name but takes a new ID, since the ledger's seats and absences are by ID and never end.

@@ -39,9 +39,9 @@ async function show(action = () => "") {
   state.textContent = "";
   try {
     state.textContent = await action();
-    const { entries, unheard } = await get(`/v1/audit?limit=1000&subject=${byId("audit-subject").value}`);
+    const { entries, complete } = await get(`/v1/audit?limit=1000&subject=${byId("audit-subject").value}`);
     log.show(entries);
-    state.append(unheard.length ? ` The log of ${unheard.join(", ")} was not read, and may have more.` : "");
+    state.append(complete ? "" : " Too few of this center's replicas answer, so the log may have more.");
     tokens.show((await get("/v1/tokens")).tokens);
     byId("tokens").hidden = false;
   } catch (error) {

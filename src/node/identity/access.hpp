@@ -16,59 +16,50 @@ namespace tieline::node {
 /// Who may call this center, and who did: its named tokens and audit log, which its replicas share. It belongs to the
 /// protocol thread.
 ///
-/// A withdrawal is confirmed once every replica has saved it, and a replica that starts hears a majority before it
-/// takes any named token. Only a minority may have old disks, so one of those tells it. To wait for all would let one
-/// dead machine stop the submissions after a power cut. Admin tokens can afford that, so they end even if the
-/// withdrawal could not be confirmed.
+/// A withdrawal is kept twice. The lists beside the keys outlast a restore of every data folder, and need no healthy
+/// replica. A note in the store reaches a replica that was away, whatever disks have gone back since. So a replica that
+/// starts takes no named token until it has heard all its siblings, or has heard a majority and its store has caught
+/// up. Admin tokens can afford to wait for all, so they end even if the store could not confirm the withdrawal.
 class Access {
  public:
-  struct Found {
-    std::vector<std::string> entries;
-    std::vector<ReplicaId> unheard;
-  };
-
-  /// `post` runs a task on the protocol thread.
-  Access(const NodeConfig& config, Runtime& runtime, std::function<void(Task)> post, SiblingPoll::Send send);
+  Access(const NodeConfig& config, Runtime& runtime, store::ReplicatedStore& store, SiblingPoll::Send send);
 
   void receive(ReplicaId from, const std::string& bytes);
 
-  /// Any thread may call these three.
+  /// For when the store may have caught up.
+  void review();
+
+  /// Any thread may call these two.
   [[nodiscard]] const NamedTokens& tokens() const { return tokens_; }
-  [[nodiscard]] bool has_heard_majority() const { return has_heard_majority_; }
-  [[nodiscard]] bool has_heard_all() const { return has_heard_all_; }
+  [[nodiscard]] bool knows_withdrawals(Role role) const {
+    return has_heard_all_ || (role != Role::admin && has_caught_up_);
+  }
 
   /// The second argument has the replicas that are not known to have saved it.
   using Shared = std::function<void(bool by_majority, const std::vector<ReplicaId>&)>;
   /// Merges `changes`, and exchanges lists with the siblings. It waits for a majority, or for `all`.
   void share_tokens(const center::NamedTokens& changes, Shared done, bool all = false);
+  /// The same for withdrawals. The first argument says whether every replica that starts from now on will know of them.
+  void withdraw(const center::NamedTokens& withdrawn, Shared done);
 
-  void record(const std::string& entry);
-  /// In the logs of all replicas in reach, since each lacks what was done while it was away.
-  void find(const center::AuditQuery& query, std::function<void(Found)> done);
-
+  [[nodiscard]] AuditLog& log() { return log_; }
   [[nodiscard]] std::vector<std::string> warnings() const;
 
  private:
-  using Entries = std::optional<std::vector<std::string>>;
-
   /// For a sibling that was cut off, or has lost its list.
   void keep_sharing();
-  /// Completes this replica's log from each sibling's, after a start and then now and again.
-  void keep_copying();
-  void copy_days(std::set<std::string> days, const std::vector<ReplicaId>& sources);
-  void find_here(const center::AuditQuery& query, std::function<void(const Entries&)> done);
 
   ReplicaId self_;
   std::size_t majority_;
   Runtime& runtime_;
-  std::function<void(Task)> post_;
+  store::ReplicatedStore& store_;
   SiblingPoll poll_;
   NamedTokens tokens_;
-  std::atomic<bool> has_heard_majority_ = false;
+  bool has_heard_majority_ = false;
   std::set<ReplicaId> heard_;
   std::atomic<bool> has_heard_all_ = false;
-  std::map<ReplicaId, Instant> next_copy_;
-  AuditLog log_;
+  std::atomic<bool> has_caught_up_ = false;
+  AuditLog log_{runtime_, store_};
 };
 
 }  // namespace tieline::node

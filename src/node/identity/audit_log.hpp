@@ -1,53 +1,52 @@
 #pragma once
 
-#include <boost/asio/thread_pool.hpp>
-#include <filesystem>
 #include <functional>
-#include <map>
-#include <mutex>
 #include <string>
 #include <vector>
 
-#include "base/ports.hpp"
-#include "proto/access.pb.h"
+#include "store/replicated_store.hpp"
 
 namespace tieline::node {
 
-/// It has a fixed width and begins each entry, so entries sort as text.
 std::string audit_time(WallTime time);
 
-center::AuditQuery whole_day(const std::string& day);
-
-/// Newest first, each once, and `limit` at most.
-void keep_newest(std::vector<std::string>& entries, std::size_t limit);
-
-/// A file for each day, with a line of JSON for each entry. It works on a thread of its own, so no call waits for it.
-/// Nor does it sync, which would hold up the store's writes: the siblings' copies outlast a power cut.
+/// Who did what at this center. Each entry is a line of JSON, and a note in the store, so it is as safe as a
+/// submission. It belongs to the protocol thread.
 class AuditLog {
  public:
-  explicit AuditLog(std::filesystem::path folder) : folder_(std::move(folder)) {}
-  AuditLog(const AuditLog&) = delete;
-  AuditLog& operator=(const AuditLog&) = delete;
-  ~AuditLog() { thread_.join(); }
+  struct Query {
+    WallTime from;  ///< It is included.
+    WallTime before;
+    std::string name;  ///< Empty for any, like the next.
+    std::string subject;
+    std::size_t limit = 0;
+  };
 
-  void append(std::string entry);
-  /// Appends those that the day's file lacks.
-  void complete(const std::string& day, std::vector<std::string> entries);
-  /// Gives the size of each day's file, on that thread.
-  void list_days(std::function<void(std::map<std::string, std::uint64_t>)> done);
-  /// `done` is called on that thread. It gets nothing if a file cannot be read.
-  void find(center::AuditQuery query, std::function<void(std::optional<std::vector<std::string>>)> done);
-  /// Of the last entry. Empty if it was written.
-  [[nodiscard]] std::string failure() const;
+  struct Found {
+    std::vector<std::string> entries;  ///< Newest first.
+    bool is_complete = false;          ///< Otherwise too few siblings have answered, and they may have more.
+  };
+
+  /// Where a call stands in the log.
+  struct Place {
+    WallTime time;
+    std::string key;
+  };
+
+  /// An entry replaces one of an earlier stage in its place.
+  enum class Stage : std::uint8_t { begun = 1, ended };
+
+  AuditLog(Runtime& runtime, store::ReplicatedStore& store) : runtime_(runtime), store_(store) {}
+
+  [[nodiscard]] Place next_place();
+  void record(const Place& place, Stage stage, std::string entry, store::ReplicatedStore::Done done);
+  void find(const Query& query, std::function<void(Found)> done);
 
  private:
-  void write(std::string_view day, const std::string& lines);
-  [[nodiscard]] std::vector<std::string> read(const center::AuditQuery& query) const;
+  void search(const Query& query, const std::string& after, Found found, std::function<void(Found)> done);
 
-  std::filesystem::path folder_;
-  mutable std::mutex mutex_;
-  std::string failure_;
-  boost::asio::thread_pool thread_{1};
+  Runtime& runtime_;
+  store::ReplicatedStore& store_;
 };
 
 }  // namespace tieline::node

@@ -60,7 +60,7 @@ std::function<void(study::Studies::Kept)> receipt(std::string_view what, Answere
           Refusal{Obstacle::too_large, "this center holds too many forecasts; each is dropped an hour after its time"});
     } else {
       done(Refusal{Obstacle::unavailable,
-                   fmt::format("no majority of this center's replicas has taken {}; send it again", what)});
+                   fmt::format("this center's replicas could not confirm {}; send it again", what)});
     }
   };
 }

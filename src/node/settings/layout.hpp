@@ -48,10 +48,7 @@ inline std::filesystem::path retirements_file(const std::filesystem::path& keys)
 inline std::filesystem::path outgoing_tokens_file(const std::filesystem::path& keys) {
   return keys / "outgoing.token";
 }
-/// Like the next two, it is a replica's own, and outlasts its data folder.
-inline std::filesystem::path audit_folder(std::filesystem::path settings) {
-  return settings.replace_extension(".audit");
-}
+/// Like the next, it is a replica's own, and outlasts its data folder.
 inline std::filesystem::path named_tokens_file(const std::filesystem::path& keys, std::uint32_t index) {
   return keys / (replica_name(index) + ".named-tokens");
 }
