@@ -2,6 +2,7 @@
 
 import argparse
 import base64
+import subprocess
 import tempfile
 from pathlib import Path
 
@@ -12,26 +13,29 @@ from harness.federation import Program, split
 from harness.replica import wait_until
 
 SNAPSHOTS = 7
+CYCLE_S = 30
 
 
 def main() -> None:
     parser = argparse.ArgumentParser(prog="python3 -m bench.screenshot", description=__doc__)
     parser.add_argument("program", type=Path)
     parser.add_argument("picture", type=Path)
+    parser.add_argument("--own-disk", default="/dev/shm", help="for the replica that is shown; it needs room for weeks")
     options, split_options = parser.parse_known_args()
     program = Program(options.program.resolve())
-    with tempfile.TemporaryDirectory() as name:
+    with tempfile.TemporaryDirectory() as name, tempfile.TemporaryDirectory(dir=options.own_disk) as own_disk:
         study = Path(name, "study")
         program.succeed("synth", study, "--snapshots", SNAPSHOTS)
-        with split(program, study, Path(name, "federation"), *split_options).running() as federation:
-            program.succeed("replay", federation.folder, "--period", 2)
+        federation = split(program, study, Path(name, "federation"), *split_options)
+        # On one disk with all the others, or at a faster cycle, it would rightly warn that the disk will soon be full.
+        (federation.folder / "centers/area-8/data").mkdir()
+        (federation.folder / "centers/area-8/data/replica-0").symlink_to(own_disk)
+        with federation.running():
+            subprocess.run([program.path, "replay", federation.folder, "--period", str(CYCLE_S)], check=True)
             replica = federation.centers["area-8"][0]
             with chromium() as browser:
                 browser.get(f"{replica.url}/#token={replica.token}")
                 wait_until(lambda: browser.find_elements(By.CSS_SELECTOR, "#map .corridor"), "the map is drawn")
-                # These replicas share one disk and cycle every 2 s, so they forecast that it will soon be full.
-                for banner in browser.find_elements(By.XPATH, "//*[@id='alarms']/p[contains(., 'disk will be full')]"):
-                    browser.execute_script("arguments[0].remove()", banner)
                 page = browser.find_element(By.TAG_NAME, "body").rect | {"scale": 1}
                 page["height"] = browser.find_element(By.ID, "unsolved").rect["y"]
                 whole = browser.execute_cdp_cmd("Page.captureScreenshot", {"captureBeyondViewport": True, "clip": page})

@@ -304,6 +304,7 @@
 
 ## Snapshots
 
+- [A done study turns failed](snapshots/a-done-study-turns-failed.md)
 - [Work for refused snapshots locked out submissions](snapshots/abandoned-work-locks-out-submissions.md)
 - [A backlog of refusals came late](snapshots/backlog-of-refusals-is-late.md)
 - [Batches waited behind hard outages](snapshots/batches-that-waited-behind-hard-outages.md): Large snapshots were late, though their hard outages were cut short

@@ -19,7 +19,7 @@ from tieline import mat_file
 from tieline.alarms import Alarms, Causes, solution_table, trend_table
 from tieline.answers import COLUMNS, Area, LastState, Outcome, Registration, Solution, own_keys, table
 from tieline.frames import snapshot_text
-from tieline.replicas import Refused, Replicas, is_loopback
+from tieline.replicas import PAUSE_S, Refused, Replicas, Unavailable, is_loopback
 from tieline.studies import Studies
 
 File = str | PathLike[str]
@@ -181,8 +181,14 @@ class Client:
                 if refusal.error != "not_found":
                     raise
                 cause = str(refusal)
+            except Unavailable:
+                if time.monotonic() >= deadline:
+                    raise
+                time.sleep(PAUSE_S)
+                continue
             if time.monotonic() >= deadline:
                 raise TimeoutError(f"snapshot {snapshot} has no outcome after {timeout_s} s: {cause}")
+            self._replicas.turn_to_sibling()
 
     def events(self, after: str | Literal[0] | None = None, *, alarms: bool = False) -> Iterator[Outcome]:
         """Every outcome from this call on, or after the event `after`; 0 gives all. None is skipped or repeated."""

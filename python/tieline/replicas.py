@@ -149,6 +149,10 @@ class Replicas:
             self._demote(serving)
             time.sleep(PAUSE_S)
 
+    def turn_to_sibling(self) -> None:
+        """For a wait that has brought no news. A replica that is cut off may answer, and never have any."""
+        self._demote(self._urls[0])
+
     def _demote(self, url: str) -> None:
         self._urls = sorted(self._urls, key=lambda each: each == url)
 

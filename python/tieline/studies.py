@@ -175,7 +175,7 @@ class Studies:
     def get(self, study: str) -> Study:
         """Waits for one that has been started, at most until its own deadline. Raises `StudyFailed`."""
         while (answer := self._replicas.get(f"/v1/studies/{quote(study, safe='')}", wait=1))["state"] == "pending":
-            pass
+            self._replicas.turn_to_sibling()
         if answer["state"] == "failed":
             raise StudyFailed(answer)
         return Study(

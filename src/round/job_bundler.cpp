@@ -27,7 +27,7 @@ void JobBundler::run_next() {
   Bundle bundle = std::exchange(next_, {});
   busy_ = !bundle.work.empty();
   if (busy_) {
-    runtime_.compute(
+    inner().compute(
         bundle.urgency, [work = std::move(bundle.work)] { run_all(work); },
         scope_.guard([this, done = std::move(bundle.done)] {
           run_next();

@@ -2,21 +2,17 @@
 
 #include <vector>
 
+#include "base/forwarding_runtime.hpp"
 #include "base/scope.hpp"
 
 namespace tieline::round {
 
 /// A runtime for many short computations. Those that come while one job runs make up the next, so they share a
 /// thread's wake-up, and their results share frames.
-class JobBundler final : public Runtime {
+class JobBundler final : public ForwardingRuntime {
  public:
-  explicit JobBundler(Runtime& runtime) : runtime_(runtime) {}
+  explicit JobBundler(Runtime& runtime) : ForwardingRuntime(runtime) {}
 
-  [[nodiscard]] Instant now() const override { return runtime_.now(); }
-  [[nodiscard]] WallTime wall_time() const override { return runtime_.wall_time(); }
-  std::uint64_t random() override { return runtime_.random(); }
-  [[nodiscard]] double load() const override { return runtime_.load(); }
-  void after(Duration delay, Task task) override { runtime_.after(delay, std::move(task)); }
   void compute(Urgency urgency, Task work, Task done) override;
 
  private:
@@ -28,10 +24,9 @@ class JobBundler final : public Runtime {
 
   void run_next();
 
-  Runtime& runtime_;
   Bundle next_;
   bool busy_ = false;
-  Scope scope_{runtime_};
+  Scope scope_{inner()};
 };
 
 }  // namespace tieline::round

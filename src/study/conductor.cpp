@@ -22,6 +22,26 @@ peer::Stamp fresh_stamp(Runtime& runtime) {
   return stamp;
 }
 
+/// The centers that have left, and to which a tie or a DC line is still in service.
+std::set<CenterId> former_neighbours(const solver::PerCenter<peer::Outline>& outlines, const Membership& membership) {
+  std::set<CenterId> found;
+  for (const peer::Outline& outline : outlines | std::views::values) {
+    for (const peer::Half& half : outline.halves()) {
+      if (half.breaker() == peer::Half::CLOSED) {
+        found.insert(CenterId{half.peer()});
+      }
+    }
+    for (const peer::DcEnd& end : outline.dc_ends()) {
+      if (end.in_service()) {
+        found.insert(CenterId{end.peer()});
+      }
+    }
+  }
+  std::erase_if(found,
+                [&](CenterId center) { return std::ranges::count(membership.former, center, &Center::id) == 0; });
+  return found;
+}
+
 }  // namespace
 
 center::StudyOutcome failed(peer::StudyFailure failure, const std::set<CenterId>& centers) {
@@ -58,7 +78,7 @@ void Conductor::invite(const Center& center, Instant deadline) {
   Calls::Call call{.center = center.id,
                    .preferred = center.id == host_.self.center ? host_.self.index : usual,
                    .done = [this](const Result& result) { take(result); },
-                   .lost = [this, id = center.id] { finish(failed(peer::STUDY_FAILURE_NO_READINGS, {id})); }};
+                   .lost = lost_};
   peer::JoinStudy& join = *call.request.mutable_common()->mutable_study()->mutable_join();
   join.set_study(order_->id());
   join.set_snapshot(order_->snapshot());
@@ -191,6 +211,11 @@ void Conductor::solve_base_case() {
 }
 
 void Conductor::refuse(const peer::BaseResult& result) {
+  if (const std::set<CenterId> left = former_neighbours(outlines_, host_.membership);
+      result.refusal() == peer::REASON_TIE_DISAGREEMENT && !left.empty()) {
+    finish(failed(peer::STUDY_FAILURE_CENTER_LEFT, left));
+    return;
+  }
   std::set<CenterId> suspects;
   for (const auto& [center, outline] : outlines_) {
     suspects.merge(round::parties_to(result, center, outline));

@@ -20,9 +20,11 @@ void respond(round::SolveHost& host, const Duty& duty, center::SiblingStudyRespo
 }
 
 void ask_siblings(round::SolveHost& host, const Scope& scope, const center::SiblingStudyRequest& request,
-                  std::function<void(std::vector<Result>)> done) {
+                  std::function<void(std::vector<Result>)> done,
+                  std::function<bool(const std::vector<Result>&)> enough) {
   struct Poll {
     std::function<void(std::vector<Result>)> done;
+    std::function<bool(const std::vector<Result>&)> enough;
     std::size_t open = 0;
     std::vector<Result> results;
 
@@ -32,7 +34,7 @@ void ask_siblings(round::SolveHost& host, const Scope& scope, const center::Sibl
       }
     }
   };
-  const auto poll = std::make_shared<Poll>(std::move(done), host.outbox.siblings().size());
+  const auto poll = std::make_shared<Poll>(std::move(done), std::move(enough), host.outbox.siblings().size());
   for (const ReplicaId sibling : host.outbox.siblings()) {
     // The call for a sibling that has failed is served by another replica, and does not count.
     Calls::Call call{.center = sibling.center,
@@ -42,7 +44,7 @@ void ask_siblings(round::SolveHost& host, const Scope& scope, const center::Sibl
                            if (result.from() == sibling) {
                              poll->results.push_back(result);
                            }
-                           if (--poll->open == 0) {
+                           if (--poll->open == 0 || (poll->enough && poll->enough(poll->results))) {
                              poll->close();
                            }
                          },

@@ -15,14 +15,14 @@ using messaging::Calls;
 using messaging::Duty;
 using messaging::Result;
 
-/// What studies use of their replica. They have no ledger, and write only notes to the store, so they can publish nothing.
+/// What studies use of their replica. They have no ledger, and write only notes to the store, so they can publish
+/// nothing.
 struct Context {
   round::SolveHost& host;
   Settings settings;
   /// As in an announcement. It changes with the active protocol version.
   std::function<std::string()> settings_digest;
-  /// Gives this center's confirmed submission, or nothing if this replica knows of none or cannot get it.
-  std::function<void(SnapshotId, std::function<void(std::optional<Blob>)>)> fetch_submission;
+  store::ReplicatedStore& store;
   round::ModelCache& model_cache;
   std::function<std::uint64_t()> last_solved;  ///< As in peer::JoinedStudy.
   std::function<void(const Study&)> finished;
@@ -31,8 +31,10 @@ struct Context {
 void respond(round::SolveHost& host, const Duty& duty, peer::StudyResponse content = {});
 void respond(round::SolveHost& host, const Duty& duty, center::SiblingStudyResponse content);
 
-/// Puts `request` to every sibling, and gives the responses of those that answer in time.
+/// Puts `request` to every sibling, and gives the responses of those that answer in time, or as soon as they are
+/// `enough`.
 void ask_siblings(round::SolveHost& host, const Scope& scope, const center::SiblingStudyRequest& request,
-                  std::function<void(std::vector<Result>)> done);
+                  std::function<void(std::vector<Result>)> done,
+                  std::function<bool(const std::vector<Result>&)> enough = {});
 
 }  // namespace tieline::study

@@ -28,24 +28,43 @@ void load_inputs(const Context& context, const Scope& scope, SnapshotId snapshot
       done(inputs.solver ? share(std::move(inputs)) : nullptr);
     }));
   };
-  context.fetch_submission(snapshot, scope.guard([&context, &scope, done, add_model](const std::optional<Blob>& blob) {
-    if (!blob) {
-      done(nullptr);
-      return;
+  const std::optional<Digest> digest = context.store.submission_of(snapshot);
+  if (!digest) {
+    done(nullptr);
+    return;
+  }
+  context.store.fetch(*digest,
+                      scope.guard([&context, &scope, done, add_model](const store::ReplicatedStore::Fetched& got) {
+                        if (!got.blob) {
+                          done(nullptr);
+                          return;
+                        }
+                        const auto decode = [blob = *got.blob] {
+                          center::Submission submission;
+                          require(submission.ParseFromString(*blob.content), "a stored submission can be read");
+                          Inputs inputs{.readings = grid::decode_snapshot(submission.readings())};
+                          inputs.names.set_model(submission.model());
+                          inputs.names.set_submission(blob.digest.bytes());
+                          inputs.names.set_measured_at_us(submission.measured_at_us());
+                          inputs.names.set_partial(submission.partial());
+                          return inputs;
+                        };
+                        scope.compute(Urgency::read, decode, add_model,
+                                      context.host.refusing("a stored submission", [done] { done(nullptr); }));
+                      }));
+}
+
+void explain_lack(const Context& context, SnapshotId snapshot, const std::function<void(Lack)>& done) {
+  context.store.sync_with_siblings([&context, snapshot, done](store::Saved synced) {
+    if (const std::optional<Digest> digest = context.store.submission_of(snapshot)) {
+      context.store.fetch(*digest, [done](const store::ReplicatedStore::Fetched& got) {
+        const Lack without = got.expired || got.lost ? Lack::no_readings : Lack::out_of_reach;
+        done(got.blob ? Lack::other : without);
+      });
+    } else {
+      done(synced == store::Saved::unavailable ? Lack::out_of_reach : Lack::no_readings);
     }
-    const auto decode = [blob = *blob] {
-      center::Submission submission;
-      require(submission.ParseFromString(*blob.content), "a stored submission can be read");
-      Inputs inputs{.readings = grid::decode_snapshot(submission.readings())};
-      inputs.names.set_model(submission.model());
-      inputs.names.set_submission(blob.digest.bytes());
-      inputs.names.set_measured_at_us(submission.measured_at_us());
-      inputs.names.set_partial(submission.partial());
-      return inputs;
-    };
-    scope.compute(Urgency::read, decode, add_model,
-                  context.host.refusing("a stored submission", [done] { done(nullptr); }));
-  }));
+  });
 }
 
 }  // namespace tieline::study

@@ -22,4 +22,12 @@ struct Inputs {
 void load_inputs(const Context& context, const Scope& scope, SnapshotId snapshot,
                  const std::function<void(std::shared_ptr<const Inputs>)>& done);
 
+/// Why `load_inputs` gave nothing.
+enum class Lack : std::uint8_t {
+  no_readings,   ///< The center has confirmed none, or they are gone for good.
+  out_of_reach,  ///< The siblings may have them.
+  other,         ///< This replica has them by now, and may lack their model.
+};
+void explain_lack(const Context& context, SnapshotId snapshot, const std::function<void(Lack)>& done);
+
 }  // namespace tieline::study

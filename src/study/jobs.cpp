@@ -73,25 +73,59 @@ void Jobs::collect_from(Participant& participant, const peer::Stamp& stamp, cent
   }
 }
 
-void Jobs::find(StudyId id, std::function<void(Study, bool)> done) {
-  if (const Job* job = job_of(id)) {
-    done(job->study, true);
+void Jobs::find(StudyId id, const Found& done) {
+  const Job* known = job_of(id);
+  if (known != nullptr && (!known->study.outcome || known->is_done_at_majority)) {
+    done(known->study, true);
     return;
   }
   center::SiblingStudyRequest request;
   request.set_find_order(raw(id));
-  ask_siblings(host_, scope_, request, [this, id, done = std::move(done)](const std::vector<Result>& results) {
-    for (const Result& result : results) {
-      if (result->study().has_order()) {
-        adopt(result->study().order(), result->study().order().home());
+  request.set_is_done(known != nullptr && known->study.is_done());
+  const auto conclude = [this, id, done](const std::vector<Result>& replies) {
+    for (const Result& reply : replies) {
+      if (reply->study().has_order()) {
+        adopt(reply->study().order(), reply->study().order().home());
       }
-      if (result->study().has_outcome()) {
-        finish(id, result.keep(result->study().outcome()));
+      if (reply->study().has_outcome()) {
+        finish(id, reply.keep(reply->study().outcome()));
       }
     }
     const Job* job = job_of(id);
-    done(job != nullptr ? job->study : Study(), results.size() == host_.outbox.siblings().size());
-  });
+    if (job == nullptr || (job->study.has_failed() && !is_majority(replies.size()))) {
+      done({}, replies.size() == host_.outbox.siblings().size());
+    } else if (job->study.is_done()) {
+      share_results(job->study, replies, done);
+    } else {
+      done(job->study, true);
+    }
+  };
+  ask_siblings(host_, scope_, request, conclude,
+               [this, is_known = known != nullptr](const std::vector<Result>& replies) {
+                 return is_known && is_majority(replies.size());
+               });
+}
+
+void Jobs::share_results(const Study& study, const std::vector<Result>& replies, const Found& done) {
+  const auto is_shared = [this](const std::vector<Result>& all) {
+    return is_majority(std::ranges::count_if(all, [](const Result& reply) { return reply->study().is_done(); }));
+  };
+  const auto conclude = [this, study, done, is_shared](const std::vector<Result>& all) {
+    if (Job* job = job_of(study.id()); job != nullptr && is_shared(all)) {
+      job->is_done_at_majority = true;
+      done(study, true);
+    } else {
+      done({}, false);
+    }
+  };
+  if (is_shared(replies) || !is_majority(replies.size())) {
+    conclude(replies);
+    return;
+  }
+  center::SiblingStudyRequest request;
+  *request.mutable_keep_order() = *study.order;
+  *request.mutable_results() = *study.outcome;
+  ask_siblings(host_, scope_, request, conclude, is_shared);
 }
 
 std::vector<Study> Jobs::newest_first() const {
@@ -128,12 +162,17 @@ void Jobs::serve(const Duty& duty) {
   }
   center::SiblingStudyResponse response;
   if (request.has_keep_order()) {
-    adopt(request.keep_order(), request.keep_order().home());
+    const Study& study = adopt(request.keep_order(), request.keep_order().home()).study;
+    if (request.has_results()) {
+      finish(study.id(), share(request.results()));
+    }
+    response.set_is_done(study.is_done());
   } else if (const Job* job = job_of(StudyId{request.find_order()})) {
     *response.mutable_order() = *job->study.order;
     response.set_conducts((job->state == State::queued || job->state == State::conducting) &&
                           !host_.liveness.isolated());
-    if (job->study.outcome) {
+    response.set_is_done(job->study.is_done());
+    if (job->study.outcome && !request.is_done()) {
       *response.mutable_outcome() = *job->study.outcome;
     }
   }
@@ -218,9 +257,11 @@ void Jobs::queue_again(Job& job, Duration least_pause) {
 
 void Jobs::finish(StudyId id, Outcome outcome) {
   Job* job = job_of(id);
-  if (job == nullptr || std::exchange(job->state, State::finished) == State::finished) {
+  if (job == nullptr || job->study.is_done() ||
+      (job->study.has_failed() && outcome->failure() != peer::STUDY_FAILURE_NONE)) {
     return;
   }
+  job->state = State::finished;
   job->study.outcome = std::move(outcome);
   host_.outbox.count(job->study.is_done() ? "study_done" : "study_failed");
   job->call_scope.reset();

@@ -15,6 +15,7 @@ namespace tieline::study {
 class Jobs {
  public:
   using FindParticipant = std::function<Participant*(const peer::Stamp&)>;
+  using Found = std::function<void(Study, bool all_answered)>;
 
   Jobs(const Context& context, Runtime& runtime, FindParticipant participant)
       : context_(context), runtime_(runtime), participant_(std::move(participant)) {}
@@ -24,9 +25,14 @@ class Jobs {
   /// The same for another center's shared study, whose results `participant` gets. This replica conducts the study
   /// only if that comes to nothing.
   void collect_from(Participant& participant, const peer::Stamp& stamp, center::StudyOrder order);
-  /// Asks the siblings if need be. The order is null if none in reach has it.
-  void find(StudyId id, std::function<void(Study, bool all_answered)> done);
+  /// Asks the siblings if need be. The order is null if none in reach has it, or too few answer to vouch for its
+  /// outcome.
+  ///
+  /// Siblings that are parted may each conduct a study, and end differently. Results outrank a failure. They are given
+  /// only once a majority has them, and a failure only while a majority has none. So a study that was done stays done.
+  void find(StudyId id, const Found& done);
   [[nodiscard]] std::vector<Study> newest_first() const;
+  [[nodiscard]] bool knows(StudyId id) { return job_of(id) != nullptr; }
   [[nodiscard]] bool has_unfinished() const;
   [[nodiscard]] bool has_room() const;
 
@@ -51,6 +57,7 @@ class Jobs {
     Instant deadline;
     State state = State::following;
     Instant not_before = Instant::min();
+    bool is_done_at_majority = false;
     int attempts = 0;
     int lost_attempts = 0;
     peer::Stamp collected_under;
@@ -64,6 +71,9 @@ class Jobs {
   Job& adopt(const center::StudyOrder& order, std::uint32_t source);
   void call_for_outcome(Job& job, std::uint32_t source);
   void fail_unless_a_sibling_conducts(Job& job, Outcome failure);
+  /// Gives the study's results once a majority has them. `replies` are the siblings' latest.
+  void share_results(const Study& study, const std::vector<Result>& replies, const Found& done);
+  [[nodiscard]] bool is_majority(std::size_t siblings) const { return siblings + 1 >= host_.center().majority(); }
   void conduct_queued();
   void conduct(Job& job);
   void queue_again(Job& job, Duration least_pause);

@@ -77,10 +77,10 @@ void Participant::await_end() {
 }
 
 void Participant::open(const Duty& join, const Notes::Forecast& forecast) {
-  const auto compute = [this, join, forecast](const std::shared_ptr<const Inputs>& stored) {
+  const SnapshotId snapshot{join->common().study().join().snapshot()};
+  const auto compute = [this, join, forecast, snapshot](const std::shared_ptr<const Inputs>& stored) {
     if (!stored) {
-      host_.outbox.decline(join.received(), peer::DECLINE_REASON_LOST);
-      end();
+      explain_lack(context_, snapshot, delegates_.scope().guard([this, join](Lack lack) { excuse(join, lack); }));
       return;
     }
     const auto prepare = [stored, forecast, order = order_] {
@@ -100,7 +100,19 @@ void Participant::open(const Duty& join, const Notes::Forecast& forecast) {
         [this, join, forecast](Opened opened) { joined(join, std::move(opened), forecast); },
         host_.refusing("a stored submission", lost_));
   };
-  load_inputs(context_, delegates_.scope(), SnapshotId{join->common().study().join().snapshot()}, compute);
+  load_inputs(context_, delegates_.scope(), snapshot, compute);
+}
+
+void Participant::excuse(const Duty& join, Lack lack) {
+  if (has_ended()) {
+    return;
+  }
+  if (lack == Lack::no_readings) {
+    refuse_to_join(host_, join, peer::STUDY_FAILURE_NO_READINGS);
+  } else if (lack == Lack::other) {
+    host_.outbox.decline(join.received(), peer::DECLINE_REASON_LOST);
+  }
+  end();
 }
 
 void Participant::joined(const Duty& join, Opened opened, const Notes::Forecast& forecast) {
@@ -289,7 +301,7 @@ void Participant::tick() {
   }
 }
 
-// To a request to join, `lost` would say that this center has no readings.
+// To a request to join, `lost` would cost the study one of its attempts.
 void Participant::end() {
   if (const State last = std::exchange(state_, State::ended); last != State::ended) {
     host_.outbox.decline_all(delegates_.stamp(),

@@ -51,6 +51,7 @@ class Participant {
 
   void open(const Duty& join, const Notes::Forecast& forecast);
   void joined(const Duty& join, Opened opened, const Notes::Forecast& forecast);
+  void excuse(const Duty& join, Lack lack);
   void await_end();
   void take_base(const Duty& duty);
   void own(const Delegates::Responses& equivalents);

@@ -12,6 +12,7 @@ namespace {
 
 /// Each holds an area's factors. This center's own studies come on top.
 constexpr std::size_t most_participants = 8;
+constexpr Duration pause_without_majority = std::chrono::milliseconds(250);
 constexpr Duration advisory_review_period = std::chrono::milliseconds(100);
 
 Studies::Kept kept_if(bool by_majority) {
@@ -62,18 +63,23 @@ class ReplicaStudies final : public Studies {
   }
 
   void find(StudyId id, Duration wait, std::function<void(Study, bool)> done) override {
-    jobs_.find(id, [this, id, wait, done = std::move(done)](const Study& study, bool all_answered) {
-      if (!study.order || study.outcome || wait <= Duration()) {
+    const Instant until = runtime_.now() + wait;
+    jobs_.find(id, [this, id, until, done = std::move(done)](const Study& study, bool all_answered) {
+      const Task look_again = [this, id, until, done] { find(id, until - runtime_.now(), done); };
+      const Duration left = until - runtime_.now();
+      if (study.outcome || !jobs_.knows(id) || left <= Duration()) {
         done(study, all_answered);
-        return;
+      } else if (!study.order) {
+        scope_.after(pause_without_majority, look_again);
+      } else {
+        const std::pair ticket(id, ++tickets_);
+        readers_.emplace(ticket, look_again);
+        scope_.after(left, [this, ticket] {
+          if (const auto reader = readers_.extract(ticket)) {
+            reader.mapped()();
+          }
+        });
       }
-      const std::pair ticket(id, ++tickets_);
-      readers_.emplace(ticket, done);
-      scope_.after(wait, [this, ticket, study] {
-        if (const auto reader = readers_.extract(ticket)) {
-          reader.mapped()(study, true);
-        }
-      });
     });
   }
 
@@ -96,20 +102,13 @@ class ReplicaStudies final : public Studies {
 
  private:
   Context context_for(const Setup& setup) {
-    const auto fetch = [&store = setup.store](SnapshotId snapshot, std::function<void(std::optional<Blob>)> done) {
-      if (const std::optional<Digest> digest = store.submission_of(snapshot)) {
-        store.fetch(*digest, [done = std::move(done)](const store::ReplicatedStore::Fetched& got) { done(got.blob); });
-      } else {
-        done(std::nullopt);
-      }
-    };
     return {.host = host_,
             .settings = setup.settings,
             .settings_digest =
                 [this, &ledger = setup.ledger] {
                   return round::settings_digest(host_.membership, context_.settings, ledger.protocol());
                 },
-            .fetch_submission = fetch,
+            .store = setup.store,
             .model_cache = setup.model_cache,
             .last_solved = [this] { return equivalents_.newest_snapshot(); },
             .finished = [this](const Study& study) { tell_readers(study); }};
@@ -118,7 +117,7 @@ class ReplicaStudies final : public Studies {
   void tell_readers(const Study& study) {
     for (auto next = readers_.lower_bound({study.id(), 0});
          next != readers_.end() && next->first.first == study.id();) {
-      readers_.extract(next++).mapped()(study, true);
+      readers_.extract(next++).mapped()();
     }
   }
 
@@ -219,7 +218,7 @@ class ReplicaStudies final : public Studies {
   Jobs jobs_{context_, runtime_, [this](const peer::Stamp& stamp) { return participant_of(stamp); }};
   AdvisorySchedule schedule_{context_, notes_, jobs_};
   std::map<std::uint64_t, Participant> participants_;  ///< By attempt.
-  std::map<std::pair<StudyId, std::uint64_t>, std::function<void(Study, bool)>> readers_;
+  std::map<std::pair<StudyId, std::uint64_t>, Task> readers_;
   std::uint64_t tickets_ = 0;
   Instant next_advisory_review_at_ = Instant::min();
   Scope scope_{host_.runtime};  ///< A client waits for what this computes, so it does not yield.

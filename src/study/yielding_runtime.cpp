@@ -11,7 +11,7 @@ void YieldingRuntime::release() {
   while (!waiting_.empty() && running_ < most_running_ && !must_yield_()) {
     Computation next = std::move(waiting_.extract(waiting_.begin()).mapped());
     ++running_;
-    runtime_.compute(Urgency::background, std::move(next.work), scope_.guard([this, done = std::move(next.done)] {
+    inner().compute(Urgency::background, std::move(next.work), scope_.guard([this, done = std::move(next.done)] {
       --running_;
       done();
       release();

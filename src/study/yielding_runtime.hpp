@@ -3,22 +3,18 @@
 #include <functional>
 #include <map>
 
+#include "base/forwarding_runtime.hpp"
 #include "base/scope.hpp"
 
 namespace tieline::study {
 
 /// The runtime as studies see it. Their computations wait here while a live snapshot is being solved, and otherwise go
 /// to the workers a few at a time, behind all other work. Their own urgency only orders them among themselves.
-class YieldingRuntime final : public Runtime {
+class YieldingRuntime final : public ForwardingRuntime {
  public:
   YieldingRuntime(Runtime& runtime, int most_running, std::function<bool()> must_yield)
-      : runtime_(runtime), most_running_(most_running), must_yield_(std::move(must_yield)) {}
+      : ForwardingRuntime(runtime), most_running_(most_running), must_yield_(std::move(must_yield)) {}
 
-  [[nodiscard]] Instant now() const override { return runtime_.now(); }
-  [[nodiscard]] WallTime wall_time() const override { return runtime_.wall_time(); }
-  std::uint64_t random() override { return runtime_.random(); }
-  [[nodiscard]] double load() const override { return runtime_.load(); }
-  void after(Duration delay, Task task) override { runtime_.after(delay, std::move(task)); }
   void compute(Urgency urgency, Task work, Task done) override;
 
   /// Starts what may start. It must be called again after the live snapshot has ended.
@@ -30,12 +26,11 @@ class YieldingRuntime final : public Runtime {
     Task done;
   };
 
-  Runtime& runtime_;
   int most_running_;
   std::function<bool()> must_yield_;
   int running_ = 0;
   std::multimap<Urgency, Computation> waiting_;
-  Scope scope_{runtime_};
+  Scope scope_{inner()};
 };
 
 }  // namespace tieline::study

@@ -12,6 +12,7 @@ from pathlib import Path
 import pytest
 from control_room import ControlRoom
 from interconnection import Interconnection, LoadedInterconnection, ring
+from studying import ask, done, outcome
 
 from harness.federation import now
 from harness.replica import Refused, at_once, wait_until
@@ -119,6 +120,21 @@ def go_through_the_guide(grid):
 def test_a_federation_is_founded_and_changed_without_losing_a_solution(grid):
     grid.found()
     go_through_the_guide(grid)
+
+
+def test_a_study_from_before_a_center_left_names_that_center(grid):
+    grid.found()
+    grid.publish()
+    leaver = grid.rooms.pop(3)
+    grid.rebuild(ring([1, 2]))
+    grid.adopt(grid.draft("--without", leaver.name), [1, 2])
+    leaver.down()
+    grid.publish()
+    replica = grid.rooms[1].replicas[0]
+    state = outcome(replica, ask(replica, snapshot=1))
+    assert (state["reason"], state["failed_at"]) == ("center_left", [leaver.name])
+    assert f"{leaver.name}, which has left" in state["message"]
+    done(replica, snapshot=2)
 
 
 def test_the_history_checker_passes_through_every_change(program, tmp_path):

@@ -176,6 +176,20 @@ def test_one_replicas_old_tokens_are_not_the_centers_word():
             mistaken.status()
 
 
+def test_a_wait_goes_on_at_a_sibling_of_a_replica_that_has_no_news_or_is_away(federation, clients):
+    snapshot = unused_id(clients)
+    publish(clients, snapshot)
+    published = federation.replicas[0].succeed("GET", f"/v1/snapshots/{snapshot}?wait=60").body
+    with (
+        replica_answering(404, b'{"error": "not_found", "message": "it has heard of none"}') as cut_off,
+        replica_answering(200, published) as sibling,
+        replica_answering(200, published, hang_ups=3) as restarting,
+        tieline.Client([cut_off, sibling], "token") as parted,
+        tieline.Client([restarting], "token", patience_s=0) as lone,
+    ):
+        assert [client.wait(snapshot, 20).state for client in (parted, lone)] == ["published"] * 2
+
+
 def test_mistakes_are_named(federation, clients, tmp_path):
     folder, client = next(iter(clients)), first(clients)
     with pytest.raises(ValueError, match="time zone"):

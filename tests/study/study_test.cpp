@@ -199,6 +199,52 @@ TEST(Study, UsesTheLastForecastThoughEachReplicaThatTookItHasSinceFailed) {
   }
 }
 
+TEST(Study, DoesNotTakeAReplicaThatMissedTheReadingsForItsCenter) {
+  StudiedFederation federation;
+  const ReplicaId ignorant{second, 1};
+  const std::vector<ReplicaId> holders = {{second, 0}, {second, 2}};
+  federation.world().partition({&ignorant, 1}, holders);
+  federation.submit_everywhere(2);
+  federation.outcome(2);
+  federation.world().run_for(30s);
+  ASSERT_TRUE(federation.replica(holders[0])->store().submission_of(SnapshotId{2}));
+  federation.world().partition(federation.membership().replicas_of(first), holders);
+  federation.world().run_for(30s);
+  federation.world().after(1min, [&] { federation.world().heal(); });
+  EXPECT_FALSE(assessment_of(federation.run(of_all_outages(2))).outages().empty());
+}
+
+TEST(Study, ThatWasShownAsDoneIsNeverShownAsFailed) {
+  StudiedFederation federation;
+  center::StudyOrder order = of_all_outages(1);
+  order.set_deadline_ms(30'000);
+  const StudyId id = federation.start(asker, order);
+  const ReplicaId parted{first, 2};
+  std::vector<ReplicaId> others = federation.membership().replicas();
+  std::erase(others, parted);
+  federation.world().partition({&parted, 1}, others);
+  ASSERT_TRUE(federation.ended(asker, id).is_done());
+  federation.world().run_for(1min);
+  EXPECT_FALSE(federation.ended(parted, id).has_failed());
+  federation.world().heal();
+  federation.world().run_for(10s);
+  EXPECT_TRUE(federation.ended(parted, id).is_done());
+}
+
+TEST(Study, IsNotShownAsDoneWhileAMajorityCouldShowItAsFailed) {
+  StudiedFederation federation;
+  center::StudyOrder order = of_all_outages(1);
+  order.set_deadline_ms(30'000);
+  const StudyId id = federation.start(asker, order);
+  const std::vector<ReplicaId> parted = {{first, 1}, {first, 2}};
+  std::vector<ReplicaId> others = federation.membership().replicas();
+  std::erase_if(others, [&](ReplicaId each) { return std::ranges::count(parted, each) > 0; });
+  federation.world().partition(parted, others);
+  federation.world().run_for(1min);
+  EXPECT_FALSE(federation.ended(asker, id).is_done());
+  EXPECT_TRUE(federation.ended(parted[0], id).has_failed());
+}
+
 TEST(Study, NamesTheCenterThatItLacks) {
   for (const auto fault : {&Machine::crash, &Machine::pause}) {
     StudiedFederation federation;

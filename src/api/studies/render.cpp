@@ -40,6 +40,8 @@ std::optional<std::string_view> failure_name(const center::StudyOutcome& outcome
       return "unreachable";
     case peer::STUDY_FAILURE_NO_READINGS:
       return "no_readings";
+    case peer::STUDY_FAILURE_CENTER_LEFT:
+      return "center_left";
     case peer::STUDY_FAILURE_RATE_LIMITED:
       return "rate_limited";
     case peer::STUDY_FAILURE_NO_EQUIVALENT:
@@ -70,6 +72,9 @@ std::string describe_lack(const study::Study& study, const Membership& membershi
       return fmt::format(
           "{} has no readings for snapshot {}; an advisory study can do without a center that it names as absent",
           centers, study.order->snapshot());
+    case peer::STUDY_FAILURE_CENTER_LEFT:
+      return fmt::format("snapshot {} has ties to {}, which has left the federation since; study a later snapshot",
+                         study.order->snapshot(), centers);
     case peer::STUDY_FAILURE_RATE_LIMITED:
       return fmt::format("{} takes part in no more of this center's studies in this minute", centers);
     case peer::STUDY_FAILURE_NO_EQUIVALENT:

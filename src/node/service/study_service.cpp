@@ -128,7 +128,8 @@ void StudyService::find(study::StudyId id, Duration wait, const Answered<study::
                                "its replicas",
                                study_name(id))});
     } else {
-      done(Refusal{Obstacle::unavailable, fmt::format("no replica in reach has study {} now", study_name(id))});
+      done(Refusal{Obstacle::unavailable,
+                   fmt::format("too few of this center's replicas answer for study {} now", study_name(id))});
     }
   });
 }
