@@ -328,6 +328,7 @@
 - [Old refusals starved new snapshots](snapshots/refusals-starve-new-snapshots.md)
 - [A restarted center is blamed by centers that wake](snapshots/restarted-center-blamed-by-woken-ones.md)
 - [A seal's request overtook a manifest](snapshots/seal-request-overtakes-a-manifest.md)
+- [A stand-in finds no base case](snapshots/stand-in-finds-no-base-case.md)
 - [Submissions waited behind a snapshot that was too much work](snapshots/submissions-wait-behind-too-much-work.md)
 - [Where to look missed a mistake in a model](snapshots/where-to-look-misses-a-mistake-in-the-model.md)
 

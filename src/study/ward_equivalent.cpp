@@ -101,12 +101,27 @@ class WardEquivalent {
   [[nodiscard]] double slack_share(int tie) const { return std::max(0.0, -jacobian_[2 * tie][2 * ties_]); }
   [[nodiscard]] double coupling(int a, int b) const { return -(jacobian_[2 * a][2 * b] + jacobian_[2 * b][2 * a]) / 2; }
 
+  /// An area carries the far half of a tie that is open there, as a shunt at the X-node. The stand-in is given that
+  /// shunt again if the end is still open, so this takes it out of the Jacobian, and gives the flow without it.
+  Complex shed_open_end(int tie) {
+    const Complex flow(equivalent_.flows(2 * tie), equivalent_.flows(2 * tie + 1));
+    const auto& ends = equivalent_.scope().open_ends();
+    const auto end = std::ranges::find(ends, half(tie).id(), &peer::Scope::OpenEnd::tie);
+    if (end == ends.end()) {
+      return flow;
+    }
+    const double vm_pu = equivalent_.voltages(2 * tie + 1);
+    jacobian_[2 * tie][2 * tie + 1] -= 2 * vm_pu * end->g_pu();
+    jacobian_[2 * tie + 1][2 * tie + 1] += 2 * vm_pu * end->b_pu();
+    return flow - vm_pu * vm_pu * Complex(end->g_pu(), -end->b_pu());
+  }
+
   /// Gives its reactance.
   double add_tie(int tie, double rotation_rad) {
     const double x_pu =
         share_of_the_half / std::max<double>(equivalent_.admittances_pu(tie), std::abs(jacobian_[2 * tie][2 * tie]));
     const double x_node_vm = equivalent_.voltages(2 * tie + 1);
-    const Complex current = Complex(equivalent_.flows(2 * tie), -equivalent_.flows(2 * tie + 1)) / x_node_vm;
+    const Complex current = std::conj(shed_open_end(tie)) / x_node_vm;
     const Complex voltage = x_node_vm - Complex(0, x_pu) * current;
     const Complex load_mva = voltage * std::conj(current) * grid_.base_mva;
     const double va_deg = (equivalent_.voltages(2 * tie) + rotation_rad + std::arg(voltage)) * degrees;

@@ -3,7 +3,6 @@
 import subprocess
 
 import pytest
-from open_bugs import open_bug, promised
 from steps import publish
 from studying import HEADER, ask, done, expect_same_state, outcome, with_rows
 from tiny import Bus, DcLine, Line, Network, Unit
@@ -83,7 +82,6 @@ def test_an_island_that_had_no_solution_is_not_estimated_without_the_absent_load
         assert (state["state"], state["reason"]) == ("failed", "no_equivalent"), state
 
 
-@open_bug("stand-in-finds-no-base-case")
 def test_a_published_base_case_with_ties_open_at_one_end_can_be_estimated(program, tmp_path):
     drawing = [program.path.with_name("solve_study"), "--random", "40", "1", "--outages", "0", "--write", tmp_path]
     subprocess.run(drawing, check=True)
@@ -95,4 +93,10 @@ def test_a_published_base_case_with_ties_open_at_one_end_can_be_estimated(progra
         assert federation.publish(1, files, federation.replicas).outcome["state"] == "published"
         replica = federation.replicas[0]
         state = outcome(replica, ask(replica, snapshot=1, absent=["area-3"]))
-        promised(state["state"] == "done", state)
+        assert state["state"] == "done", state
+        published = replica.get("/v1/solutions/1")["solution"]["ties"]
+        for flow in ("p_from_mw", "q_from_mvar"):
+            estimated, true = (
+                [tie[flow] for tie in ties if tie["id"] in (8, 9)] for ties in (state["ties"], published)
+            )
+            assert (len(true), estimated) == (2, pytest.approx(true, abs=0.01))
