@@ -180,6 +180,7 @@
 ## Hard outages
 
 - [A nose hides in a dip between two limits](hard-outages/a-nose-hides-in-a-dip.md)
+- [A turn on another piece of the curve](hard-outages/a-turn-on-another-piece-of-the-curve.md)
 - [A collapse that no center names](hard-outages/collapse-that-no-center-names.md)
 - [A verdict depended on the other outages in the list](hard-outages/collapse-though-a-solution-lies-beyond.md)
 - [Nothing bounded the work of a snapshot's hard outages](hard-outages/collapses-flood-the-links-of-a-small-network.md)
@@ -202,6 +203,7 @@
 - [A false collapse where the search of limit states ended too soon](hard-outages/nose-at-a-flat-curve-is-a-switchback.md)
 - [A margin named the share at which a voltage reached 0.05 pu](hard-outages/nose-at-a-voltage-too-low-to-follow.md)
 - [The first long step crossed to another branch, and that passed for a nose](hard-outages/nose-rests-on-the-first-long-step.md)
+- [A neighbour's bus was rough beside its nose](hard-outages/rough-beside-a-neighbours-nose.md)
 - [Wide groups lose collapses, and double the memory](hard-outages/side-searches-spend-the-snapshots-budget.md)
 - [A solvable outage was left undetermined among others](hard-outages/solvable-outage-left-undetermined.md)
 - [A solvable outage left undetermined by the cut](hard-outages/solvable-outage-undetermined-by-the-cut.md)

@@ -277,6 +277,7 @@ TEST(HardOutages, AskOtherAreasAboutNoWaypointThatTheyHardlyFeel) {
   grid.line(2, 3);
   int points = 0;
   int links = 0;
+  int ways_to_a_turn = 0;
   const Tap tap = [&](CenterId, peer::Question question, const peer::Answer&) {
     for_each_question(question, [&](const peer::Question& each) {
       const peer::PathQuestion& path = each.path();
@@ -284,13 +285,16 @@ TEST(HardOutages, AskOtherAreasAboutNoWaypointThatTheyHardlyFeel) {
                         !path.moves(0).has_curve() && !path.moves(0).restarts() && !path.tests_branch()
                     ? 1
                     : 0;
-      links += path.has_link() && path.link().ends(0).has_step() ? 1 : 0;
+      if (path.has_link() && path.link().ends(0).has_step()) {
+        ++(path.link().ends(0).has_miss() ? links : ways_to_a_turn);
+      }
     });
   };
   const auto run = Federation(grid, std::vector{branch_outage(3)}, {.tap = &tap}).solve();
   EXPECT_NEAR(run->outage("branch-3").margin(), 2.0 / 3, 0.01);
   EXPECT_EQ(points, 3);
   EXPECT_EQ(links, 1);
+  EXPECT_EQ(ways_to_a_turn, 1);
 }
 
 /// One outage of a random network of about 300 buses, with more of them added to its first area.

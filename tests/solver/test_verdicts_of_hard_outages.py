@@ -241,6 +241,17 @@ def test_no_link_passes_a_dip_that_neither_tangent_shows(program):
     audit_study(program, NETWORKS / "dip-among-four-plants", "--audit", "all")
 
 
+def test_a_turn_does_not_count_if_a_limit_leads_the_curve_away_before_it(program):
+    """A neighbour's plant reaches QMIN at 0.405, and the feeder recovers. Had it gone on, it would be back within its
+    limits at a nose at 0.413."""
+    audit_study(program, NETWORKS / "limit-just-before-a-nose", "--audit", "all")
+
+
+def test_a_neighbours_bus_is_exact_just_above_its_nose(program):
+    """It magnifies an error of the X-nodes or of its own balance about a hundred times."""
+    audit_study(program, NETWORKS / "neighbour-ends-beside-its-nose", "--audit", "all")
+
+
 def test_a_curve_is_followed_where_two_plants_reach_their_limits_together(program):
     """With one plant switched early, the curve seems to turn at 0.877. It has only a switch at 0.879."""
     audit(program, 831001611, "--narrow-ranges", "--only", "branch-7")

@@ -52,4 +52,4 @@ that is a tie looks sound from both its areas. A shallow dip counts only if it c
 There, an area whose holding plants have under 0.05 pu left now counts as near its nose.
 
 **What is not proved.** These are estimates. Plants in three or more areas could hide a deep dip from a link where no bus is weak, and a bus can be weak only while a neighbour's plant is at its limit.
-No network has shown either. In one variant the curve passes within 0.003 MW of the feeder's nose, which is under the ties' tolerance. The owner reports a collapse there, at 0.413, as it did before, and the oracle goes on to 0.899.
+No network has shown either. One variant had [another fault](a-turn-on-another-piece-of-the-curve.md).

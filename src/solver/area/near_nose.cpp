@@ -41,7 +41,7 @@ Matrix x_node_magnifications(std::span<const AreaWeakness> areas, int x_count,
 
 }  // namespace
 
-bool has_bus_near_nose(const Interior& area) {
+double largest_magnification(const Interior& area) {
   const Network& network = area.network();
   std::vector<Pair> rises(network.node_count());
   for (const PackedNetwork::Regulator& regulator : area.packed().regulators) {
@@ -50,7 +50,15 @@ bool has_bus_near_nose(const Interior& area) {
   area.tangent().factors->forward(rises);
   std::fill(rises.begin() + network.bus_count(), rises.end(), Pair{0, 1});
   area.tangent().factors->backward(rises);
-  return std::ranges::any_of(rises, [](Pair rise) { return std::abs(rise.q) > batch::weak_magnification; });
+  double largest = 0;
+  for (const Pair rise : rises) {
+    largest = std::max(largest, std::abs(rise.q));
+  }
+  return largest;
+}
+
+bool has_bus_near_nose(const Interior& area) {
+  return largest_magnification(area) > batch::weak_magnification;
 }
 
 std::vector<bool> reaches_a_nose(std::span<const AreaWeakness> areas, int x_count,

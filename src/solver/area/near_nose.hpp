@@ -22,6 +22,7 @@ inline constexpr double least_dip_pu = 1e-4;
 inline constexpr double hidden_impedance_pu = 0.08;
 
 /// With the X-nodes counted among the setpoints. `area` has factors.
+double largest_magnification(const Interior& area);
 bool has_bus_near_nose(const Interior& area);
 
 struct AreaWeakness {

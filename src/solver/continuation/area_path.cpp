@@ -7,6 +7,7 @@
 #include "base/digest.hpp"
 #include "base/malformed.hpp"
 #include "solver/area/line_angles.hpp"
+#include "solver/area/near_nose.hpp"
 #include "solver/continuation/constants.hpp"
 #include "solver/continuation/linear_step.hpp"
 #include "solver/continuation/lockstep.hpp"
@@ -242,6 +243,20 @@ float sag_of(const Interior& area) {
   return static_cast<float>(std::ceil(sag / continuation::sag_step_pu) * continuation::sag_step_pu);
 }
 
+/// The driver ends an outage once Newton's step is short at the X-nodes and in its own area. Beside a nose, a bus of
+/// this area can then still be far off: by its own residual, or by what it makes of the X-nodes' error. That is less
+/// than the last correction, if `move` was one.
+bool is_too_rough_for_a_result(const Interior& area, const Interior& before, const peer::Move& move) {
+  constexpr double largest_error_pu = 3e-5;
+  const auto is_long = [](Pair step) { return std::abs(step.q) > largest_error_pu / 3; };
+  if ((move.has_newton() || move.has_curve()) && std::ranges::any_of(area.response(area.residuals()), is_long)) {
+    return true;
+  }
+  const bool corrects = before.ramp() == 1 && (!move.has_newton() || move.newton().length() > 0);
+  return !(corrects && area.is_within(largest_error_pu, before.state())) &&
+         largest_magnification(area) * continuation::last_boundary_step > largest_error_pu;
+}
+
 template <typename List>
 void assign(List* list, std::span<const double> values) {
   list->Assign(values.begin(), values.end());
@@ -351,6 +366,10 @@ PathPoint PathPoint::after(const peer::Move& move, bool is_base_case) const {
     *next.answer.mutable_slack_range() = answer.slack_range();
   }
   describe_state(next.area, next.answer);
+  if (!is_base_case && next.area.ramp() == 1 && is_solved(next.answer) &&
+      is_too_rough_for_a_result(next.area, area, move)) {
+    next.answer.set_is_balanced(false);
+  }
   next.answer.set_is_negative(next.area.sign() < 0);
 
   const ReducedArea reduced(next.area, next.area.state().slack);

@@ -167,6 +167,16 @@ std::optional<Responses> responses_of(const Interior& from, const Interior& to, 
                    detours.recovery_pu > least_dip_pu};
 }
 
+/// Whether that step from the last state would ease a plant that is in the same limit state `beyond` the turn.
+bool eases_in_passing(const Interior& last, const Interior& beyond, std::span<const Pair> step, double share) {
+  const std::vector<Mode>& modes = last.state().modes;
+  return std::ranges::any_of(last.breaches(modes, last.regulated_after(step, share), last.reactive_after(step, share)),
+                             [&](const Breach& breach) {
+                               return modes[breach.bus] == beyond.state().modes[breach.bus] &&
+                                      (modes[breach.bus] == Mode::at_q_max || breach.wanted == Mode::at_q_min);
+                             });
+}
+
 /// The driver's view of one end.
 struct End {
   End(const Linearisation& point, const Way& way)
@@ -323,8 +333,10 @@ std::vector<peer::LinkQuestion> questions_about(const std::array<CheckedPoint, 2
       const Equivalent& area = *ends[end].others()[party];
       const int exponent = step_exponent_for(area);
       // An area that resonates with its half ties magnifies the rounding of the miss.
-      *told.mutable_miss() =
-          round_to(std::min(std::ilogb(allowed_pu) - miss_bits, exponent), part_of(misses[end], area.part->x_nodes));
+      if (!misses[end].empty()) {
+        *told.mutable_miss() =
+            round_to(std::min(std::ilogb(allowed_pu) - miss_bits, exponent), part_of(misses[end], area.part->x_nodes));
+      }
       if (!steps[end].empty()) {
         *told.mutable_step() = round_to(exponent, part_of(steps[end], area.part->x_nodes));
       }
@@ -382,17 +394,34 @@ Task<bool> are_linked(Coordinator& coordinator, CheckedPoint from, CheckedPoint 
   co_return again&& is_straight(*again);
 }
 
+// Round a nose the curve is a parabola, and so lies in the triangle of its ends and the place where their tangents meet.
+Task<bool> may_leave_before_turn(Coordinator& coordinator, CheckedPoint last, CheckedPoint beyond, double turn) {
+  const double share = std::clamp(distance_between(last->at, beyond->at) / (2 * last->top_speed()), 0.0,
+                                  2 * std::abs(turn - last->at.parameter));
+  if (eases_in_passing(last->at.area.value(), beyond->at.area.value(), last->node_step(share, 1), share)) {
+    co_return true;
+  }
+  auto questions = questions_about({last, beyond}, largest_miss_pu, {}, {last->boundary_step(share), {}});
+  const auto answers = co_await coordinator.ask_about_link(last, beyond, std::move(questions));
+  co_return !answers || std::ranges::any_of(*answers, &peer::LinkAnswer::eases);
+}
+
 peer::LinkAnswer answer_link(const Interior& from, const Interior& to, const peer::LinkQuestion& question) {
   require(question.ends_size() == 2, "a link has two ends");
   peer::LinkAnswer answer;
   const bool is_first = question.ends(0).has_step();
   const std::size_t rows = 2 * from.ties().size() + 2;
+  answer.add_ends();
+  answer.add_ends();
+  if (!question.ends(0).has_miss()) {
+    const std::vector<double> step = restore(question.ends(0).step(), rows);
+    answer.set_eases(eases_in_passing(from, to, ReducedArea(from, from.state().slack).expand(step, true), step.back()));
+    return answer;
+  }
   if (&from == &to && !is_first) {
     const ReducedArea straight(to, to.state().slack, {});
     answer.set_bends(
         !(length_of(to, straight.expand(restore(question.ends(0).miss(), rows), false)) <= largest_miss_pu));
-    answer.add_ends();
-    answer.add_ends();
     return answer;
   }
   const Way way(from, to);
@@ -403,7 +432,7 @@ peer::LinkAnswer answer_link(const Interior& from, const Interior& to, const pee
     const ReducedArea bent = way.bent_at(area);
     const std::vector<double> boundary_miss = restore(question.ends(end).miss(), rows);
     std::vector<Pair> miss;
-    peer::LinkResponse& told = *answer.add_ends();
+    peer::LinkResponse& told = *answer.mutable_ends(end);
     if (is_first) {
       *told.mutable_remainder() = round_to(remainder_exponent, bent.flows(ReducedArea::by_share));
       std::vector<double> step = restore(question.ends(end).step(), rows);

@@ -24,6 +24,10 @@ bool is_small_error(double error_pu, double speed);
 /// It takes one exchange, and a second if the other areas' part of r moves the boundary. False if the budget ends.
 Task<bool> are_linked(Coordinator& coordinator, CheckedPoint from, CheckedPoint to);
 
+/// No link joins the last state to a turn at that share. But a plant may reach QMIN or leave QMAX between them, and the
+/// curve then recover, so that the turn lies on another piece of it. It takes one exchange. True if the budget ends.
+Task<bool> may_leave_before_turn(Coordinator& coordinator, CheckedPoint last, CheckedPoint beyond, double turn);
+
 using EndBoundaries = std::array<std::vector<double>, 2>;
 
 /// Whether the area has told of any that switch.

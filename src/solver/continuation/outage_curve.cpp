@@ -146,7 +146,7 @@ class OutageCurve {
     }
     const std::vector<bool> passed = co_await in_parallel(coordinator_, std::move(tests));
     const bool has_turned = turn.end().beyond || first_beyond(points) != points.end();
-    if (!passed.front()) {
+    if (!passed.front() || turn.may_be_off_curve()) {
       end_ = {};
       note_failure(chain_.share());
     } else if (seeks_turn && passed.back()) {

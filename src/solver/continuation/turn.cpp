@@ -6,6 +6,7 @@
 
 #include "solver/continuation/constants.hpp"
 #include "solver/continuation/jobs.hpp"
+#include "solver/continuation/link.hpp"
 #include "solver/continuation/stride.hpp"
 #include "solver/continuation/tracer.hpp"
 
@@ -123,6 +124,9 @@ Task<bool> TurnSearch::close_in(Coordinator& coordinator) {
       });
     }
     take_all(co_await in_parallel(coordinator, std::move(jobs)));
+  }
+  if (is_found()) {
+    may_be_off_curve_ = co_await may_leave_before_turn(coordinator, from_, end_.beyond, end_.share());
   }
   co_return is_found();
 }

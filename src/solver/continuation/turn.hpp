@@ -12,7 +12,7 @@ class TurnSearch {
  public:
   /// `earlier` may be null.
   TurnSearch(CurvePoint earlier, CheckedPoint from)
-      : sign_(from->sign), end_{std::move(from)}, earlier_(std::move(earlier)) {}
+      : sign_(from->sign), from_(from), end_{std::move(from)}, earlier_(std::move(earlier)) {}
 
   [[nodiscard]] const CurveEnd& end() const { return end_; }
   /// Takes points on the curve, in their order along it, up to the first that is past the turn. Some may be null.
@@ -22,6 +22,8 @@ class TurnSearch {
   /// lie close together. A switchback, and a turn where the headroom ends, are left to lockstep.
   bool close_in_alone();
   Task<bool> close_in(Coordinator& coordinator);
+  /// Of the turn that `close_in` found: a limit may lead the curve away before it. Only lockstep can tell.
+  [[nodiscard]] bool may_be_off_curve() const { return may_be_off_curve_; }
 
  private:
   [[nodiscard]] double width() const;
@@ -32,10 +34,12 @@ class TurnSearch {
   bool take(CheckedPoint point);
 
   int sign_;
+  CheckedPoint from_;
   CurveEnd end_;
   CurvePoint earlier_;  ///< Before `end_.last`.
   CurvePoint tried_from_;
   int rounds_ = 0;
+  bool may_be_off_curve_ = false;
   bool has_corner_ = false;  ///< The secant has missed.
   double last_gap_ = std::numeric_limits<double>::infinity();
 };
