@@ -134,6 +134,7 @@
 - [A huge reactive limit gave a unit 0 MVAr](controls/largest-number-as-reactive-limit.md)
 - [Listed switches moved other states](controls/listed-switches-move-other-states.md)
 - [Groups that work against each other](controls/opposed-groups.md)
+- [Relieved taps bent a settled stage's curve](controls/relieved-taps-bend-the-curve.md)
 - [The trip of a remote plant was called a collapse](controls/remote-plants-trip-called-a-collapse.md)
 - [A standby DC line with swapped limits was published out of balance](controls/standby-dc-line-with-swapped-limits.md)
 

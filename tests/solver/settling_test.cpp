@@ -1,10 +1,12 @@
 // The settled stage, against rounds that this file takes by itself on base cases of the uncut network.
 
+#include <fmt/format.h>
 #include <gmock/gmock.h>
 
 #include <numeric>
 #include <set>
 
+#include "grid/formats/named_text.hpp"
 #include "grid/model/equipment.hpp"
 #include "solver_support/federation.hpp"
 #include "synth/synth.hpp"
@@ -287,6 +289,46 @@ TEST(Settling, DoesNotDependOnTheCut) {
   const synth::Study study = study_of(4);
   expect_same_settling(study, *Federation(uncut(study.grid), study.outages, {.physics = settling}).solve(),
                        *Federation(study.grid, study.outages, {.physics = settling}).solve());
+}
+
+// Each round but the last has a solution, and adds one small step. So the last holds for nearly all of its moves.
+TEST(Settling, ATapThatRunsAwayCollapsesOnlyNearItsLastStep) {
+  std::string model = R"(tieline model,1
+base_mva,100
+[bus]
+name,base_kv,area,reference
+Hill,220,1,1
+Vale,220,2,
+Town,110,2,
+[branch]
+name,from_bus,to_bus,r_pu,x_pu
+North,Hill,Vale,0,0.2
+South,Hill,Vale,0,0.2
+T1,Vale,Town,0,0.001
+[gen]
+name,bus,pg_mw,pmax_mw,vg_pu,qmin_mvar,qmax_mvar
+Dam,Hill,270,900,1,-900,900
+[load]
+name,bus,p_mw,q_mvar,p_impedance
+Works,Town,270,0,0.3
+[tap]
+name,branch,position,regulates,regulated_bus,low,high
+Changer,T1,0,1,Town,0.95,1.05
+[tap_step]
+tap,position,ratio
+)";
+  for (int position = 0; position < 30; ++position) {
+    model += fmt::format("Changer,{},{}\n", position, 1 - 0.01 * position);
+  }
+  const grid::Grid grid = grid::read_named_text(model + "[end]\n", "case.csv", {});
+  const std::vector<grid::Outage> outages{{.id = "lost", .branches = {0}}};
+  for (const grid::Grid& each : {grid, uncut(grid)}) {
+    const auto run = Federation(each, outages, {.physics = settling}).solve();
+    EXPECT_EQ(run->outage("lost").no_solution(), peer::REASON_NONE);
+    EXPECT_EQ(run->settled("lost").no_solution(), peer::REASON_COLLAPSE);
+    EXPECT_GT(run->settled("lost").rounds(), 10);
+    EXPECT_GT(run->settled("lost").margin(), 0.95);
+  }
 }
 
 TEST(Settling, LeavesTheInstantStageAsItIs) {

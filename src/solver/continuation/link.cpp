@@ -394,7 +394,8 @@ Task<bool> are_linked(Coordinator& coordinator, CheckedPoint from, CheckedPoint 
   co_return again&& is_straight(*again);
 }
 
-// Round a nose the curve is a parabola, and so lies in the triangle of its ends and the place where their tangents meet.
+// Round a nose the curve is a parabola, and so lies in the triangle of its ends and the place where their tangents
+// meet.
 Task<bool> may_leave_before_turn(Coordinator& coordinator, CheckedPoint last, CheckedPoint beyond, double turn) {
   const double share = std::clamp(distance_between(last->at, beyond->at) / (2 * last->top_speed()), 0.0,
                                   2 * std::abs(turn - last->at.parameter));

@@ -16,17 +16,17 @@ void close_gradually(const Network& base, double extent, Problem& problem) {
           std::remainder(start.va[line.from] - start.va[line.to] - line.shift_rad, 2 * std::numbers::pi)};
     }
   }
-  std::map<int, Line> ties_before;
-  for (int index = base.branch_count; index < std::ssize(base.lines); ++index) {
+  std::map<int, Line> moved_from;
+  for (int index = 0; index < std::ssize(base.lines); ++index) {
     const Line& before = base.lines[index];
-    if (const Line& line = problem.network->lines[index]; line.live && line.y_ft != before.y_ft) {
-      ties_before[index] = before;
+    if (const Line& line = problem.network->lines[index]; line.live && before.live && line.y_ft != before.y_ft) {
+      moved_from[index] = before;
     }
   }
-  if (log_ratios.empty() && ties_before.empty()) {
+  if (log_ratios.empty() && moved_from.empty()) {
     return;
   }
-  problem.ramped = [closed = problem.network, log_ratios, ties_before, extent](double parameter) {
+  problem.ramped = [closed = problem.network, log_ratios, moved_from, extent](double parameter) {
     Network network = *closed;
     for (const auto& [index, whole] : log_ratios) {
       const Complex left = (1 - parameter * extent) * whole;
@@ -38,11 +38,15 @@ void close_gradually(const Network& base, double extent, Problem& problem) {
       line.tap *= static_cast<float>(std::abs(ratio));
       line.shift_rad += static_cast<float>(left.imag());
     }
-    for (const auto& [index, before] : ties_before) {
+    for (const auto& [index, before] : moved_from) {
       Line& line = network.lines[index];
+      const double left = 1 - parameter * extent;
+      // Only in equal proportions do the entries remain those of a transformer, with no shunt between them.
       for (Complex Line::* entry : {&Line::y_ff, &Line::y_ft, &Line::y_tf, &Line::y_tt}) {
-        line.*entry += (1 - parameter * extent) * (before.*entry - line.*entry);
+        line.*entry *= before.*entry == line.*entry ? 1 : std::pow(before.*entry / line.*entry, left);
       }
+      line.tap *= static_cast<float>(std::pow(before.tap / line.tap, left));
+      line.shift_rad += static_cast<float>(left * (before.shift_rad - line.shift_rad));
     }
     return network;
   };
