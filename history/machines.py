@@ -52,7 +52,11 @@ def build_network(count: int) -> None:
     _run("mount", "-t", "tmpfs", "tmpfs", "/run")
     Path("/proc/sys/net/ipv4/ip_forward").write_text("1")
     _run("nft", "-f", "-", text=ROUTER_RULES)
-    for index in range(count):
+    add_machines(range(count))
+
+
+def add_machines(indices: range) -> None:
+    for index in indices:
         router, name = address(index, 1), f"m{index}"
         here = f"netns add {name}\nlink add {name} up type veth peer eth0 netns {name}\naddr add {router}/30 dev {name}"
         there = (

@@ -102,21 +102,29 @@ def test_a_replica_whose_queue_overflowed_takes_its_link_for_idle_again(program,
 
 @in_namespaces
 def test_snapshots_take_their_usual_time_when_a_common_second_site_loses_one_center(program, tmp_path):
-    # For every replica to know of the cut.
-    """While the majorities of all centers reach each other, a cut costs no time."""
-    notice_s = 10
+    """While the majorities of all centers reach each other, a cut costs no time.
+
+    A snapshot takes as long as the machine's load lets it. So the usual time is that of an uncut twin, just before.
+    """
+    notice_s = 10  # For every replica to know of the cut.
     sizes = "--areas 8 --buses 800 --ties 48 --contingencies 400 --collapse-share 0.02 --multi-element-share 0.2"
-    federation = WideArea(program, synth(program, tmp_path, sizes), tmp_path)
+    study = synth(program, tmp_path, sizes)
+    twin = WideArea(program, study, tmp_path / "twin")
+    federation = WideArea(program, study, tmp_path, beside=twin)
     federation.set_apart(0.04)
 
-    def seconds(snapshot):
+    def seconds(timed, snapshot):
         began_s = time.monotonic()
-        federation.decide(snapshot, federation.one_per_center(1))
+        timed.decide(snapshot, timed.one_per_center(1))
         return time.monotonic() - began_s
 
-    with federation.running():
-        usual_s = sorted(map(seconds, (1, 2, 3)))[1]
+    def in_turn(*snapshots):
+        return [(seconds(twin, snapshot), seconds(federation, snapshot)) for snapshot in snapshots]
+
+    with twin.running(), federation.running():
+        in_turn(1, 2, 3)
         federation.part(federation.one_per_center(0), federation.centers["area-1"][1:])
         time.sleep(notice_s)
-        after_s = sorted(map(seconds, (4, 5, 6)))[1]
-        promised(after_s < 2.5 * usual_s, f"a snapshot takes {after_s:.1f} s, against {usual_s:.1f} s before the cut")
+        times_s = in_turn(4, 5, 6)
+        slowdown = sorted(cut_s / usual_s for usual_s, cut_s in times_s)[1]
+        promised(slowdown < 2.5, f"seconds for each snapshot without the cut, and with it: {times_s}")

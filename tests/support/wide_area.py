@@ -24,10 +24,17 @@ def limit_rate(device, mbit_s, on_machine=()):
 
 
 class WideArea(Deployment):
-    def __init__(self, program, study, folder, *split_options):
-        (folder / "hosts").write_text("".join(f"{machines.address(index)}\n" for index in range(MOST_MACHINES)))
+    def __init__(self, program, study, folder, *split_options, beside=None):
+        """It shares the network of the federation `beside`, and `set_apart` then acts on both."""
+        first = len(beside.replicas) if beside else 0
+        folder.mkdir(exist_ok=True)
+        (folder / "hosts").write_text("".join(f"{machines.address(index)}\n" for index in range(first, MOST_MACHINES)))
         super().__init__(program, study, folder, "--hosts", folder / "hosts", *split_options)
-        machines.build_network(len(self.replicas))
+        self._federations = [beside, self] if beside else [self]
+        if beside:
+            machines.add_machines(range(first, first + len(self.replicas)))
+        else:
+            machines.build_network(len(self.replicas))
         for replica in self.replicas:
             replica.index = int(replica.url.split(".")[2])
             replica.command = [*self._on(replica), *replica.command]
@@ -36,8 +43,8 @@ class WideArea(Deployment):
         return "nsenter", f"--net=/run/netns/m{replica.index}"
 
     def set_apart(self, round_trip_s, *, siblings_too=False):
-        machines.set_apart(len(self.replicas), round_trip_s)
-        near = [] if siblings_too else self.centers.values()
+        machines.set_apart(sum(len(each.replicas) for each in self._federations), round_trip_s)
+        near = [] if siblings_too else [center for each in self._federations for center in each.centers.values()]
         pairs = [pair for group in near for pair in itertools.permutations(group, 2)]
         ends = [(machines.address(one.index), machines.address(other.index)) for one, other in pairs]
         _run("ip", "-batch", "-", text="".join(f"rule add priority 1 from {a} to {b} lookup main\n" for a, b in ends))

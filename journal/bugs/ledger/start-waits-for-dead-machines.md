@@ -27,6 +27,14 @@ Run 2 needs the As and Bs to decide by themselves. If all centers are struck, th
 *all* centers instead, one whole center would do as a witness, but one absent center would stop every refusal and event.
 Only something that cannot go back with a disk tells the runs apart, such as a hardware counter, or the operator.
 
+Three ways around that were weighed, and each fails in run 2:
+
+| Idea | Why it fails |
+|---|---|
+| A mark of a clean stop, or the time of the last write | It goes back with the disk. A power cut leaves no mark anyway |
+| Wait until every deadline has passed, and refuse all that was pending | Run 2 may also have seated a replica or taken an amendment's last approval. B brings that back if it is repaired, and the ledger has two histories |
+| A second copy of the ledger's position, in the settings folder | A restored image of the machine takes both back, and P6 allows that |
+
 ## No cure: a survivor that was excused
 
 The same inside one center. C is away and excused, and the center is cut off, where it must go on confirming. In one run A and B

@@ -31,5 +31,9 @@ mark reaches the ledger, and so excuses the one that has it. Nothing is gained.
 So the second case can be bought, by refusing every snapshot that is under way when a center recovers without a replica. That gives up assessments to
 replace a 503, which says that the outcome cannot be known, with a word that changes nothing for the operator.
 
-**Tests.** `Refusal.CenterThatSealedStaysPendingWhileCutOff`, `tests/round/test_refusals.py`, and for what is
-open `tests/round/test_refusals.py`.
+**Nor can A and B confirm a submission** in the second case. Say they did. Then B falls silent, A's disk goes back, C returns and the cut ends. The ledger
+never heard that C was excused, so A and C hold the same bytes as after a plain power cut that B did not survive. If they serve, a confirmed
+write is forgotten, and another can be confirmed under its ID. If they wait, then so does every center after such a power cut, and with it the whole federation, until
+B is repaired. Today's choice costs far less: while a center is cut off, no snapshot can be published anyway.
+
+**Tests.** `Refusal.CenterThatSealedStaysPendingWhileCutOff`, and for what is open `tests/round/test_refusals.py`.
