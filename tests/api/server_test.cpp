@@ -67,6 +67,7 @@ class ServerTest : public testing::Test {
     });
     ON_CALL(service, submit).WillByDefault(InvokeArgument<1>(std::string("v1")));
     ON_CALL(service, newest_known).WillByDefault(InvokeArgument<0>(node::Refusal{node::Obstacle::not_found}));
+    ON_CALL(service, area).WillByDefault(InvokeArgument<2>(node::Refusal{node::Obstacle::unavailable}));
     start();
     protocol = std::thread([this] { runtime.run(); });
   }
