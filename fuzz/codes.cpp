@@ -36,6 +36,13 @@ void columns(int length, std::uint32_t cut, std::string_view bytes) {
 
 void flows(int length, std::uint32_t cut, std::string_view bytes) {
   std::ignore = runs_at(bytes, length, std::array{0, 1 + static_cast<int>(cut % 4)});
+  std::vector<std::int64_t> read(length);
+  BitReader(bytes).get_run(read);
+  BitWriter writer;
+  writer.put_run(read);
+  std::vector<std::int64_t> again(length);
+  BitReader(writer.finish()).get_run(again);
+  check(again == read, "what was read can be written again");
 }
 
 void path(int length, std::uint32_t cut, std::string_view bytes) {

@@ -12,6 +12,21 @@
 namespace tieline::solver {
 namespace {
 
+// A reader may write the values again, as for a Jacobian's changes, and the writer makes no room for such a one.
+TEST(BitStream, AValueThatNoWriterTakesSpoilsTheString) {
+  BitWriter writer;
+  writer.put(0, order_bits);
+  for (const std::uint64_t word : {0U, 1U << 31, 1U, 0U}) {
+    writer.put(word, 32);
+  }
+  const std::string bytes = writer.finish();
+  std::vector<std::int64_t> values(1);
+  BitReader reader(bytes);
+  reader.get_run(values);
+  EXPECT_EQ(values[0], 0);
+  EXPECT_FALSE(reader.at_end());
+}
+
 TEST(BitStream, RunsOfEverySizeComeBackExactly) {
   std::mt19937_64 random(1);
   std::vector<std::vector<std::int64_t>> runs{{}, {0, 0, 0}, {0, 0, 0, 0, (std::int64_t{1} << 60) - 1}};

@@ -54,6 +54,13 @@ TEST(PathCode, RefusesASizeThatItsCodeCannotHoldBeforeItTakesTheMemory) {
   EXPECT_THROW(restore(question), Malformed);
 }
 
+TEST(PathCode, RefusesCountsThatAreCutShort) {
+  const peer::Rounded sound = round_to(0, std::vector(rows, 1000.0));
+  peer::Rounded cut = sound;
+  cut.mutable_counts()->pop_back();
+  EXPECT_THROW(restore(cut, rows), Malformed);
+}
+
 TEST(PathCode, AnAnswerReadsTheSameWhateverEitherSideHeldBefore) {
   const peer::PathAnswer first = answer_after(0);
   const peer::PathAnswer second = answer_after(1e-4);

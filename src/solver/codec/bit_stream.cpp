@@ -52,7 +52,8 @@ std::uint64_t take(std::string_view bytes, std::size_t& position, int count) {
   return low_bits(peek(bytes, std::exchange(position, position + count)), count);
 }
 
-/// Any code, and the position after it.
+/// Any code, and the position after it. Callers add to a peer's values and write them again, so one that no writer
+/// takes is read as 0, and leaves the position past the end.
 std::pair<std::uint64_t, std::size_t> long_code_at(std::string_view bytes, std::size_t position, int order) {
   int zeros = 0;
   while (zeros < 63 && take(bytes, position, 1) == 0) {
@@ -61,7 +62,11 @@ std::pair<std::uint64_t, std::size_t> long_code_at(std::string_view bytes, std::
   const int width = std::min(order + zeros, 63);
   const std::uint64_t low = take(bytes, position, width / 2);
   const std::uint64_t high = take(bytes, position, width - width / 2);
-  return {low | high << (width / 2) | std::uint64_t{1} << width, position};
+  const std::uint64_t code = low | high << (width / 2) | std::uint64_t{1} << width;
+  if (const std::uint64_t zero = std::uint64_t{1} << order; code - zero >= zigzag(std::int64_t{1} << 60)) {
+    return {zero, std::max(position, 8 * bytes.size() + 1)};
+  }
+  return {code, position};
 }
 
 }  // namespace

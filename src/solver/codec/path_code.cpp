@@ -20,6 +20,8 @@ using Values = std::vector<double>;
 constexpr int most_bits = 52;
 /// No voltage is rounded more finely than a double holds an angle of a few turns.
 constexpr int least_voltage_exponent = -47;
+/// Up to here, both a unit and its inverse are finite.
+constexpr int most_exponent = 1022;
 constexpr std::size_t longest_run = 16;
 
 template <typename List>
@@ -130,8 +132,9 @@ peer::Rounded round_to(int exponent, std::span<const double> values, std::span<c
 Values restore(const peer::Rounded& rounded, std::size_t size, std::span<const double> known) {
   require(rounded.size() == size, "a rounded list covers its area's live halves");
   require(size <= longest_run * (8 * rounded.counts().size() / order_bits), "a rounded list has a code for each run");
-  const Counts counts = counts_of(known, rounded.exponent(), size);
-  const double unit = std::ldexp(1, rounded.exponent());
+  const int exponent = std::clamp(rounded.exponent(), -most_exponent, most_exponent);
+  const Counts counts = counts_of(known, exponent, size);
+  const double unit = std::ldexp(1, exponent);
   Values values(size);
   BitReader reader(rounded.counts());
   Counts run;
@@ -142,6 +145,7 @@ Values restore(const peer::Rounded& rounded, std::size_t size, std::span<const d
       values[first + 2 * place] = unit * static_cast<double>(counts[first + 2 * place] + run[place]);
     }
   });
+  require(reader.position() <= 8 * rounded.counts().size(), "a rounded list has all its counts");
   return values;
 }
 
