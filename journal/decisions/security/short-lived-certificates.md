@@ -28,3 +28,26 @@ both take a lock.
 
 No certificate can be issued while a new authority awaits approval, which may take longer than a lifetime. `renew
 --authority` therefore refuses until the center has gone back to ordinary certificates.
+
+## A second look at the default
+
+A default must let a replica come back after weeks, and must keep the manual's steps working. Both designs below were only reasoned through.
+
+**The built one as the default** fails both. The manual keeps the authority's key off the replicas' machines, and asks for no service
+there. A center that is founded by it would lapse after one lifetime, and stop every member's snapshots. A replica that was off for
+longer has no valid certificate, and needs a file copied to it.
+
+**Short lives for HTTPS alone** comes closest. The peer certificate would stay long-lived but name no host, so no lapse could stop the
+federation. Each replica would hold its own HTTPS certificates for two years ahead, each encrypted under a key that only its siblings
+can derive, and they would release one at a time to a key that is not retired. That needs no service, and no new step after `renew`,
+`retire` or `place`. It would cut what a browser trusts from two years to one lifetime. But a stolen machine is exactly a replica that
+reaches no sibling, so an honest one in that state would lose HTTPS too. That is the first machine of a center that is installed some
+days after it was packed, and the last survivor of a long outage. Its health check, its metrics and its console are what the operator
+then needs. It also does nothing for a replica that has missed the retirement.
+
+That replica has the same trouble. Cut off together with the thief, it gets the very bytes that it would get beside an honest sibling,
+with the third machine dead and the wide-area link down. Any rule that ends the first connection ends the second. That center could then
+neither confirm a submission nor refuse a snapshot, though it has lost only a minority.
+
+So ending a key without news always ends an honest key without news as well. A center can choose that price, and a default cannot.
+Both known issues stay open.
