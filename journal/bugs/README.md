@@ -205,6 +205,7 @@
 - [A margin named the share at which a voltage reached 0.05 pu](hard-outages/nose-at-a-voltage-too-low-to-follow.md)
 - [The first long step crossed to another branch, and that passed for a nose](hard-outages/nose-rests-on-the-first-long-step.md)
 - [A neighbour's bus was rough beside its nose](hard-outages/rough-beside-a-neighbours-nose.md)
+- [Two wrong verdicts on curves that are all but vertical](hard-outages/rounding-on-a-vertical-curve.md)
 - [Wide groups lose collapses, and double the memory](hard-outages/side-searches-spend-the-snapshots-budget.md)
 - [A solvable outage was left undetermined among others](hard-outages/solvable-outage-left-undetermined.md)
 - [A solvable outage left undetermined by the cut](hard-outages/solvable-outage-undetermined-by-the-cut.md)

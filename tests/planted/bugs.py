@@ -731,7 +731,7 @@ BUGS = (
     Bug(
         "turn-at-the-end-of-headroom",
         "src/solver/continuation/closing_check.cpp",
-        "has_no_headroom(end.furthest()) ?",
+        "has_no_headroom(chain_.end(), end.furthest()) ?",
         "has_no_headroom(chain_.end()) ?",
         (gtest("solver", "solver", "TheClosingCheck.GivesNoMargin*"),),
     ),

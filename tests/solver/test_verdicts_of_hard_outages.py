@@ -252,6 +252,16 @@ def test_a_neighbours_bus_is_exact_just_above_its_nose(program):
     audit_study(program, NETWORKS / "neighbour-ends-beside-its-nose", "--audit", "all")
 
 
+def test_a_residual_feigns_no_turn_on_a_curve_that_is_all_but_vertical(program):
+    """After 0.569 only a series capacitor makes more reactive power, and the voltages sink with no turn."""
+    audit(program, 712016748, "--only", "branch-58")
+
+
+def test_a_unit_that_starts_at_pmin_has_headroom(program):
+    """Its island lacks only reactive power, so the curve turns before the slack has left the end of its range."""
+    audit(program, 712010772, "--only", "generator-15")
+
+
 def test_a_curve_is_followed_where_two_plants_reach_their_limits_together(program):
     """With one plant switched early, the curve seems to turn at 0.877. It has only a switch at 0.879."""
     audit(program, 831001611, "--narrow-ranges", "--only", "branch-7")

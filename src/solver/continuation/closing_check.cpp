@@ -22,9 +22,11 @@ constexpr double widest_turn_pu = 0.01;
 /// sees the buses that give way cannot steer so well.
 constexpr double roughest_turn = 0.01;
 
-bool has_no_headroom(const CheckedPoint& point) {
-  const SlackRange& range = point->at.area.value().slack_range();
-  return range.least == range.most || range.excess(point->at.boundary.rbegin()[1]) != 0;
+/// Units that start at one end of their range pass it by rounding, though the outage moves them toward the other.
+bool has_no_headroom(const CheckedPoint& last, const CheckedPoint& turn) {
+  const SlackRange& range = turn->at.area.value().slack_range();
+  return range.least == range.most || turn.any(&Answer::overdrawn) ||
+         range.excess(turn->at.boundary.rbegin()[1]) * last->tangent.boundary.rbegin()[1] > 0;
 }
 
 /// At most, or 1 if it cannot be told. A voltage that falls ever faster is gone before its tangent says.
@@ -114,8 +116,9 @@ Verdict ClosingCheck::judge(const Candidate& own, const CurveEnd& end, const Can
   }
   if (holds(chain_.end()) && shows_turn(chain_.end(), end)) {
     // The equations bend where the headroom ends, which can turn their curve.
-    return has_no_headroom(end.furthest()) ? Verdict(peer::REASON_SHORTFALL)
-                                           : Verdict(peer::REASON_COLLAPSE, chain_.end(), false, end.share());
+    return has_no_headroom(chain_.end(), end.furthest())
+               ? Verdict(peer::REASON_SHORTFALL)
+               : Verdict(peer::REASON_COLLAPSE, chain_.end(), false, end.share());
   }
   return {};
 }

@@ -13,6 +13,10 @@ namespace {
 
 /// How far from the curve the side of a turn may lie. Its share may be out by `largest_turn_error`.
 constexpr double roughest_side_pu = 5e-4;
+/// The rounding of the flows leaves this much.
+constexpr double rounded_share = 1e-6;
+/// On a steeper curve, the residuals that a predictor leaves can outweigh the Jacobian in its weakest direction.
+constexpr double vertical_speed = 50;
 /// In a weak network, a point in balance can still lie far from the curve.
 constexpr double roughest_waypoint_pu = 2e-5;
 /// Of the error that a chain allows. The rest is left to the equivalents.
@@ -28,7 +32,11 @@ constexpr int most_idle_checks = 4;
 
 /// `tightness` is the part of the allowed distance that it may use.
 bool is_near_enough_for_a_side(const Linearisation& point, double tightness = 1) {
-  return point.distance < tightness * roughest_side_pu &&
+  // The equations are divided by the voltages, so their residuals are in the Jacobian. Where the curve is all but
+  // vertical, that can turn its sign, and Newton's step at the same share is then about as long as a voltage.
+  const bool has_sure_sign =
+      point.length_of(0) < tightness * continuation::longest_step || std::abs(point.nearest_step) < rounded_share;
+  return has_sure_sign && point.distance < tightness * roughest_side_pu &&
          share_moving(point.distance, point.top_speed()) < tightness * continuation::largest_turn_error;
 }
 
@@ -122,8 +130,10 @@ CurvePoint stride(CurvePoint from, Aim aim, const StepBounds& bounds, Role role)
     const bool stays = aim == Aim::nearest && keeps_its_share(*from, bounds.sign, role);
     const StepBounds fixed{bounds.sign, bounds.distance, from->at.parameter};
     const double before = from->distance;
+    // Factors keep the residuals of the point where they were taken.
+    const double oldest_factors = from->top_speed() > vertical_speed ? 0 : continuation::driver_refactor_distance;
     std::optional<LinearStep> step = step_from(std::move(from), stays ? Aim::onward : aim, stays ? fixed : bounds);
-    from = step ? point_after(std::move(*step), bounds.until, continuation::driver_refactor_distance) : nullptr;
+    from = step ? point_after(std::move(*step), bounds.until, oldest_factors) : nullptr;
     if (!from || !(from->distance < std::max(bounds.distance, before))) {
       break;
     }
