@@ -146,6 +146,32 @@ TEST(ALink, PassesNoDipBetweenItsEnds) {
   EXPECT_FALSE(links(ramp, ramp.start, ramp.state_at(0.75)));
 }
 
+/// Bus 2 sinks until the plant at bus 3 reaches QMIN, and then rises again. Bus 4 hangs on it, in that area.
+SmallGrid dip(int area_of_bus_4, double depth = 1) {
+  SmallGrid grid(5);
+  grid.set_areas({1, 1, 1, area_of_bus_4, 1});
+  grid.unit(1, 10);
+  grid.load(1, 10, 0);
+  grid.load(2, 0, 60 * depth);
+  grid.load(5, 0, -120 * depth);
+  grid.unit(3, 0).qmin_mvar = -45 * depth;
+  grid.line(1, 2);
+  grid.line(2, 3);
+  grid.line(2, 4, 1e-3);
+  grid.line(3, 5, 1e-3);
+  return grid;
+}
+
+// A plant holds the voltage at both ends, so neither tangent leads away. In between, it would have to make 23 MVAr.
+TEST(ALink, PassesNoPlantThatReachesALimitAndComesBack) {
+  for (const double qmax_mvar : {5.0, 100.0}) {
+    SmallGrid grid = dip(1);
+    grid.unit(4, 0).qmax_mvar = qmax_mvar;
+    LoadRamp ramp(grid);
+    EXPECT_EQ(links(ramp, ramp.start, ramp.state_at(0.75)), qmax_mvar > 23);
+  }
+}
+
 // One plant reaches QMAX, and the curve turns back with no voltage held until another leaves QMIN.
 TEST(ALink, PassesNoTurnBetweenTheLastPlantAndTheNext) {
   const RandomStudy study = narrow_range_study(720'001'973);
@@ -176,8 +202,8 @@ bool spans(LoadRamp& ramp, std::vector<CurvePoint> waypoints, const CheckedPoint
   return ramp.run([&](Coordinator& each) { return span.leads_to(each, to); });
 }
 
-bool spans_as_planned(LoadRamp& ramp, double share) {
-  const std::vector<CurvePoint> waypoints = plan_curve(ramp.start.point, share, share / 3).waypoints;
+bool spans_as_planned(LoadRamp& ramp, double share, int steps = 3) {
+  const std::vector<CurvePoint> waypoints = plan_curve(ramp.start.point, share, share / steps).waypoints;
   EXPECT_EQ(waypoints.back()->at.parameter, share);
   return spans(ramp, waypoints, ramp.state_at(share));
 }
@@ -224,6 +250,22 @@ TEST(ASpan, PassesNoLimitsThatAllowSeveralStates) {
   }
 }
 
+// This dip is too shallow for the neighbour to object.
+TEST(ASpan, TakesNoXNodeOutOfTheRangeOfItsEnds) {
+  LoadRamp ramp(dip(2, 0.2));
+  EXPECT_TRUE(spans_as_planned(ramp, 0.3));
+  EXPECT_FALSE(spans_as_planned(ramp, 0.75, 15));
+}
+
+// The neighbour's plant holds the X-node still.
+TEST(ASpan, DrawsNoMoreReactivePowerThanItsEnds) {
+  SmallGrid grid = dip(2);
+  grid.unit(4, 0);
+  LoadRamp ramp(grid);
+  EXPECT_TRUE(spans_as_planned(ramp, 0.3));
+  EXPECT_FALSE(spans_as_planned(ramp, 0.75, 15));
+}
+
 /// Never finds a state, so that no link is halved.
 Task<CheckedPoint> find_none(Coordinator& /*coordinator*/, CheckedPoint /*from*/, CheckedPoint /*to*/) {
   co_return CheckedPoint{};
@@ -247,6 +289,25 @@ TEST(AChain, TakesOnlyStatesOnTheCurve) {
   ClosingCheck check(ramp.start);
   EXPECT_FALSE(offer(ramp, check, {ramp.step(ramp.start, 0.5, {})})) << "the voltages have not moved";
   EXPECT_TRUE(offer(ramp, check, {ramp.state_at(0.5)}));
+}
+
+// The owner sees only the X-node's error, which the neighbour's load magnifies.
+TEST(AChain, TakesOnlyStatesOnTheCurveInEveryArea) {
+  SmallGrid grid = feeder(1000, {1, 2, 2});
+  grid.branches[0].circuit.x_pu = 0.02;
+  grid.branches[1].circuit.x_pu = 0.08;
+  for (const double error_pu : {1e-4, 1e-3}) {
+    LoadRamp ramp(grid);
+    ClosingCheck check(ramp.state_at(0.48));
+    Position beside = ramp.state_at(0.487)->at;
+    beside.boundary[1] += error_pu;
+    ASSERT_TRUE(evaluate(beside));
+    ASSERT_TRUE(beside.area->converge());
+    const CheckedPoint state = ramp.run(
+        [&](Coordinator& each) { return each.check_before_nose(std::make_shared<const Linearisation>(beside)); });
+    ASSERT_TRUE(is_on_curve(state));
+    EXPECT_EQ(offer(ramp, check, {state}), error_pu < 1e-3);
+  }
 }
 
 TEST(AChain, EndsBeforeTheFirstLinkThatFails) {
@@ -384,9 +445,11 @@ TEST_F(ACollapse, NeedsBothSidesOfTheTurnCloseTogether) {
   const CheckedPoint last = check_.chain().end();
   const Stretch down =
       ramp_.run([&](Coordinator& each) { return follow_round_turn(each, turn_, outage_tolerance, 1); });
-  const CheckedPoint twin = ramp_.solved(down.end.last, last->at.parameter + 1e-3);
-  ASSERT_NE(twin->sign, last->sign);
-  EXPECT_EQ(reason_at({ramp_.state_at(last->at.parameter + 1e-3), twin}), peer::REASON_UNDETERMINED);
+  for (const double share : {last->at.parameter + 1e-3, turn_.share() - 2e-3}) {
+    const CheckedPoint twin = ramp_.solved(down.end.last, share);
+    ASSERT_NE(twin->sign, last->sign);
+    EXPECT_EQ(reason_at({ramp_.state_at(share), twin}), peer::REASON_UNDETERMINED) << share;
+  }
 }
 
 // A switchback's second turn has the same two signs as its first.
@@ -411,7 +474,11 @@ TEST_F(ACollapse, NeedsATurnThatLiesOnTheCurve) {
   ASSERT_TRUE(offer(ramp, sooner, {last}));
   const CheckedPoint held = ramp.step(last, last->at.parameter, release);
   ASSERT_NE(held->sign, last->sign);
-  EXPECT_EQ(decide(ramp, sooner, {ramp.state_at(last->at.parameter + 1e-3), held}).reason(), peer::REASON_UNDETERMINED);
+  CurveEnd early{ramp.state_at(last->at.parameter + 1e-3), held};
+  for (const bool is_at_limit : {false, true}) {
+    early.is_at_limit = is_at_limit;
+    EXPECT_EQ(decide(ramp, sooner, early).reason(), peer::REASON_UNDETERMINED);
+  }
 }
 
 TEST_F(ACollapse, IsNotShownByATurnAtTheWholeOutage) {

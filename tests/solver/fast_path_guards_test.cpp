@@ -33,6 +33,12 @@ TEST(FastPath, HandsOnAnOutageWhoseCurveTouchesALimitThatNoStepPasses) {
   EXPECT_TRUE(is_handed_on("limits-coupled-across-a-border/17561.m", "generator-11"));
 }
 
+TEST(FastPath, HandsOnADistantStateWithOtherLimitsBehindASeriesCapacitor) {
+  const RandomStudy study = random_study(712'000'016);
+  EXPECT_TRUE(
+      Federation(study.grid, std::vector{unit_outage(1)}, study.conditions).solve()->hard_outages.contains("unit-1"));
+}
+
 TEST(FastPath, HandsOnTheSameWhateverIdleBusesThereAre) {
   EXPECT_TRUE(is_handed_on("only-the-lottery-finds-it/4116540.m", "generator-1"));
   EXPECT_TRUE(is_handed_on("only-the-lottery-finds-it/4116540.m", "generator-1", 120));

@@ -236,6 +236,16 @@ def test_the_fast_path_passes_no_dip_that_takes_the_last_plant_to_its_limit(prog
     audit(program, 815655422, "--narrow-ranges", "--only", "branch-4")
 
 
+def test_no_link_passes_a_shallow_dip_beside_a_weak_feeder(program):
+    """Only the tangent shows the fall, and the curve turns in it at 0.407."""
+    audit_study(program, NETWORKS / "link-over-a-shallow-dip", "--audit", "all")
+
+
+def test_an_island_whose_only_unit_cannot_move_has_a_shortfall(program):
+    """One bus is left, whose unit holds no voltage, so the curve turns before it shows any imbalance."""
+    audit(program, 712004156, "--only", "busbar-82")
+
+
 def test_no_link_passes_a_dip_that_neither_tangent_shows(program):
     """Three of the owner's plants switch, and a neighbour's is at QMAX only around the second corner."""
     audit_study(program, NETWORKS / "dip-among-four-plants", "--audit", "all")

@@ -291,7 +291,9 @@ class Judge {
 
   void judge_shortfall() {
     const auto lacks_headroom = [](IslandOutage& each) {
-      return each.headroom_end || each.has_stalled() || (each.is_complete() && each.has_event_at_end()) ||
+      // If the curve turns at once, it never shows that units which cannot move have nothing to spare.
+      const bool has_none = each.island.slack.headroom(1) == 0 && each.island.slack.headroom(-1) == 0;
+      return each.headroom_end || each.has_stalled() || (each.is_complete() ? each.has_event_at_end() : has_none) ||
              each.has_root_past_headroom();
     };
     require(!network_.is_balanced() || std::ranges::any_of(islands_, lacks_headroom),
