@@ -50,4 +50,6 @@ Two kinds of call cannot wait for a majority afterwards. The last approval ends 
 an approval's entry is confirmed first, and completed later. `recover` and the calls for certificates are for a center
 with no majority, so they wait a second at most, and the siblings copy their entries later.
 
-The price is a row of about 300 bytes for each call, in the database that every start checks.
+The price is a row of about 300 bytes for each call, in the database that every start checks. In three alternating runs of four
+centers on three busy cores, a submission's median answer took 7.8, 9.9 and 9.3 ms before, and 7.8, 11.6 and 12.5 ms after. The publish
+latency was 117, 130 and 134 ms, and then 89, 144 and 151 ms, so any change in it is below that machine's noise.
