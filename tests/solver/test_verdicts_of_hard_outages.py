@@ -293,6 +293,12 @@ def test_a_curve_is_linked_where_one_plant_hands_over_to_another(program):
     audit(program, 710000992, "--only", "generator-2")
 
 
+@pytest.mark.parametrize(("seed", "unit"), [(712002732, 5), (712026551, 37), (712028058, 20)])
+def test_a_curve_is_linked_where_two_setpoints_cross_beside_a_link_of_no_impedance(program, seed, unit):
+    """The band of the limit rules lets the share fall a little as one plant takes over from the other."""
+    audit(program, seed, "--only", f"generator-{unit}")
+
+
 def test_a_base_case_with_an_ordinary_root_is_solved_beside_idle_buses(program):
     """Its root lies between 0.965 and 1.053 pu."""
     audit(program, 740000662, "--idle-buses", "8000")

@@ -10,4 +10,12 @@ Two seeds looked like different faults, and had one cause: lockstep trusted the 
 In both situations lockstep now solves for the legal state at its present share, at most twice on a stretch, and goes on from there. The counts of an audit of 1,100 other
 networks did not change.
 
+**A third cause** gave seven of the closing audit's sixteen faults. A lost unit moves its plant's setpoint across that of another, behind a link of no impedance. The first switch is late by the band of
+the limit rules, so the second lies at a slightly lower share. The search for a state halfway skipped that second point, set out from the illegal one before it, and spent 30 exchanges on each halving.
+It now sets out from the last point of the curve that has not yet passed its share. All seven are connected, in 62 to 206 exchanges.
+
+**No fault of this kind.** Large studies have more `undetermined` outages than in `7dbb7d4`: 19 in `continent-250k`, 4 in `faults-65k`, 3 in `strained-62k`, 2 in `members-120` and 1 in `europe-13k`.
+All 28 have a whole chain, in two or three exchanges. But they alone, of about 490 hard outages, start with the other sign of the determinant, and keep it: the curve lies on the lower branch, as was
+shown independently for the last four. The oracle's audit of the first 23 was given up after seven minutes, so whether an upper state lies elsewhere is not known.
+
 **Still open.** In 421132588, `branch-12`, the chain is whole, but the five signs take both its ends for the lower branch, and the oracle does not.

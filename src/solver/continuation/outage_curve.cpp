@@ -32,8 +32,12 @@ constexpr Tolerance waypoint_tolerance{1e-4, 1e-5};
 
 /// From the last point of `way` before that share, or from `from` if that is later.
 Task<CheckedPoint> state_on(Coordinator& coordinator, const Stretch& way, CheckedPoint from, double share) {
+  // Where two plants hand over within the band of the limit rules, the later point has the lower share.
+  const double earliest = from->at.parameter;
+  double reached = earliest;
   for (const CheckedPoint& point : way.passed) {
-    from = point->at.parameter >= from->at.parameter && point->nearest_parameter() <= share ? point : from;
+    reached = std::max(reached, point->nearest_parameter());
+    from = point->at.parameter >= earliest && reached <= share ? point : from;
   }
   const Stretch stretch = co_await follow_in_lockstep(coordinator, from, waypoint_tolerance, share);
   co_return stretch.has_arrived ? stretch.end.last : CheckedPoint{};
