@@ -60,3 +60,13 @@ class Workload:
         study_file = (self._study / "snapshots" / f"{self._number(snapshot)}.csv").read_text()
         files = {int(center.removeprefix("area-")): file.decode() for center, file in self.files(snapshot).items()}
         return model.with_snapshot(study_file).with_centers(files)
+
+
+class SeparateWorkload(Workload):
+    """Each center's drift is drawn apart, so that a center can make its files without the others'."""
+
+    def files(self, snapshot: int) -> dict[str, bytes]:
+        return {
+            center: file.drifted(np.random.default_rng([self._seed, snapshot, *center.encode()]))
+            for center, file in self._files[self._number(snapshot)].items()
+        }

@@ -4,7 +4,6 @@ from __future__ import annotations
 
 import argparse
 import sys
-import tomllib
 from pathlib import Path
 
 from bench.cli import positive, run_command
@@ -12,7 +11,6 @@ from bench.measure import Figures
 from bench.wide.measure import RemoteRun, heavy_reading
 from bench.wide.remote import TURN_TO_SIBLING_AFTER_S, RemoteFederation
 from bench.workload import Workload
-from harness.physics import Rules
 
 
 def options() -> argparse.ArgumentParser:
@@ -39,8 +37,6 @@ def options() -> argparse.ArgumentParser:
 
 def benchmark(arguments: argparse.Namespace, _scratch: Path) -> Figures:
     federation = RemoteFederation(arguments.federation, arguments.turn_after)
-    settings = tomllib.loads((arguments.federation / "federation.toml").read_text())["settings"]
-    rules = Rules(shared_slack=settings["slack"] == "shared", q_limits=settings["q_limits"])
     workload = Workload(arguments.study, federation, seed=1)
     run = RemoteRun(arguments.study, federation, workload, arguments.period, first_snapshot=arguments.first)
     with heavy_reading(federation, arguments.readers):
@@ -48,7 +44,7 @@ def benchmark(arguments: argparse.Namespace, _scratch: Path) -> Figures:
             figures = run.time_overload(arguments.snapshots, arguments.period)
         else:
             figures = run.time_in_turn(arguments.snapshots, arguments.seconds)
-    return figures | run.check_answers(rules, arguments.every_outage, arguments.checks, arguments.sample)
+    return figures | run.check_answers(federation.rules(), arguments.every_outage, arguments.checks, arguments.sample)
 
 
 if __name__ == "__main__":

@@ -32,11 +32,11 @@ def labelled(metrics: Counter[str], name: str) -> dict[str, float]:
     return {key.split('"')[1]: value for key, value in metrics.items() if key.startswith(name + "{")}
 
 
-def costs(replicas: Sequence[Replica], before: Metrics, after: Metrics, snapshots: int) -> Figures:
-    """For each snapshot. A replica that restarted meanwhile counts too little."""
+def costs(centers: Sequence[str], before: Metrics, after: Metrics, snapshots: int) -> Figures:
+    """For each snapshot, from each replica's center and metrics. One that restarted meanwhile counts too little."""
     by_center: dict[str, Counter[str]] = defaultdict(Counter)
-    for replica, early, late in zip(replicas, before, after, strict=True):
-        by_center[replica.center] += late - early
+    for center, early, late in zip(centers, before, after, strict=True):
+        by_center[center] += late - early
     figures: Figures = {}
     for figure, (name, scale) in COSTS.items():
         values = [scale * grown[name] / snapshots for grown in by_center.values()]
@@ -70,6 +70,9 @@ class RemoteRun(Run):
     def _metrics(self) -> Metrics:
         return at_once(self.federation.remotes, RemoteReplica.metrics)
 
+    def _costs(self, before: Metrics, snapshots: int) -> Figures:
+        return costs([each.center for each in self.federation.remotes], before, self._metrics(), snapshots)
+
     def _outcomes(self, timed: Sequence[Publication], published_at: Sequence[float]) -> Figures:
         expect(published_at, "no snapshot was published")
         outages = [each.solution["contingencies"] for each in timed if each.solution is not None]
@@ -96,7 +99,7 @@ class RemoteRun(Run):
             **self._outcomes(timed, published_at[1:] and published_at),
             "first_snapshot_s": first.latency_s,
             **percentiles("publish_latency_s", [each.latency_s for each in timed]),
-            **costs(self.federation.replicas, before, self._metrics(), len(timed)),
+            **self._costs(before, len(timed)),
         }
 
     def time_overload(self, count: int, period_s: float) -> Figures:
@@ -118,7 +121,7 @@ class RemoteRun(Run):
         return {
             **self._outcomes([each for each, _ in results], [at for _, at in published]),
             **percentiles("publish_latency_s", [each.latency_s for each, _ in published]),
-            **costs(self.federation.replicas, before, self._metrics(), len(published)),
+            **self._costs(before, len(published)),
         }
 
 

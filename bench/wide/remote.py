@@ -16,6 +16,7 @@ from typing import Any, TypeVar
 from urllib.parse import urlsplit
 
 from harness.federation import Federation, Program
+from harness.physics import Rules
 from harness.replica import PATIENCE_S, Refused, Replica
 
 TURN_TO_SIBLING_AFTER_S = 0.3
@@ -72,13 +73,17 @@ def first_success(replicas: Sequence[Replica], action: Callable[[Replica], Resul
 class RemoteFederation(Federation):
     """Read from the folder that `split` wrote. Nothing is started or stopped."""
 
-    def __init__(self, folder: Path, turn_after_s: float = TURN_TO_SIBLING_AFTER_S) -> None:
+    def __init__(self, folder: Path, turn_after_s: float = TURN_TO_SIBLING_AFTER_S, center: str = "*") -> None:
         super().__init__(Program(Path("tieline")), folder)
         self.turn_after_s = turn_after_s
-        self.remotes = [read_replica(file) for file in sorted(folder.glob("centers/*/replica-*.toml"))]
+        self.remotes = [read_replica(file) for file in sorted(folder.glob(f"centers/{center}/replica-*.toml"))]
         if not self.remotes:
             raise FileNotFoundError(f"{folder} has no centers/NAME/replica-I.toml; `tieline split` writes them")
         self.replicas = list(self.remotes)
+
+    def rules(self) -> Rules:
+        settings = tomllib.loads((self.folder / "federation.toml").read_text())["settings"]
+        return Rules(shared_slack=settings["slack"] == "shared", q_limits=settings["q_limits"])
 
     def from_replica(self, first: Replica) -> list[Replica]:
         siblings = self.centers[first.center]
