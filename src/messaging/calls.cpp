@@ -48,6 +48,14 @@ Duration Calls::usual_latency(const Call& call) const {
   return found == latencies_.end() ? Duration() : found->second.mean;
 }
 
+Duration Calls::longest_exchange() const {
+  Duration longest{};
+  for (const auto& [key, latency] : latencies_) {
+    longest = std::max(longest, key.second == CallKind::newton ? latency.mean : Duration());
+  }
+  return longest;
+}
+
 ReplicaId Calls::partner_in(CenterId center) const {
   return {center, (context_.self.index + raw(context_.self.center)) % context_.membership.at(center).replicas};
 }

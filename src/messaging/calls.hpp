@@ -53,6 +53,8 @@ class Calls {
   void probe_replied(ReplicaId from, const peer::Probe& reply);
   [[nodiscard]] bool review_due() const;
   void tick();
+  /// How long the slowest center has lately taken over a question about a path, and so how long such an exchange takes.
+  [[nodiscard]] Duration longest_exchange() const;
   /// The centers whose response to a call with this stamp is still to come.
   [[nodiscard]] std::set<CenterId> awaited(const peer::Stamp& stamp) const;
 

@@ -100,7 +100,7 @@ void Outbox::tell(std::span<const ReplicaId> siblings, center::IntraCenterMessag
 }
 
 bool Outbox::active(const Service& service) const {
-  return !service.request.expired() || context_.runtime.now() < service.in_transit_until;
+  return !service.request.expired() || service.is_leaving || context_.runtime.now() < service.in_transit_until;
 }
 
 Asked Outbox::take(ReplicaId from, center::Request request) {
@@ -149,6 +149,9 @@ void Outbox::decline_all(const peer::Stamp& stamp, peer::DeclineReason decline_r
 }
 
 void Outbox::forget_abandoned() {
+  for (auto& [key, service] : serving_) {
+    service.is_leaving = service.is_leaving && still_sending(key.first);
+  }
   std::erase_if(serving_, [this](const auto& entry) { return !active(entry.second); });
 }
 
@@ -156,7 +159,8 @@ void Outbox::respond(const Received<center::Request>& asked, center::Response re
   const peer::Request& request = asked.message.common();
   const auto bytes = static_cast<std::int64_t>(response.ByteSizeLong());
   serving_[{asked.from, request.nonce()}] = {
-      .in_transit_until = context_.runtime.now() + (bytes > overtaken_bytes ? bytes * slowest_byte : Duration{})};
+      .in_transit_until = context_.runtime.now() + (bytes > overtaken_bytes ? bytes * slowest_byte : Duration{}),
+      .is_leaving = bytes > overtaken_bytes};
   response.mutable_common()->set_nonce(request.nonce());
   *response.mutable_common()->mutable_stamp() = request.stamp();
   if (inside(asked.from)) {

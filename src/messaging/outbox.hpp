@@ -66,6 +66,7 @@ class Outbox {
   struct Service {
     Asked::weak_type request;
     Instant in_transit_until = Instant::min();
+    bool is_leaving = false;  ///< The response is long, and may still wait for its turn on the link.
   };
 
   [[nodiscard]] bool active(const Service& service) const;

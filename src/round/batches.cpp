@@ -80,6 +80,11 @@ bool Batches::has_details_of(const peer::Manifest& manifest) const {
   return !solve_.host.liveness.siblings_far() || std::ranges::all_of(manifest.used(), has_come);
 }
 
+void Batches::review() {
+  review_offers();
+  credit_.review();
+}
+
 void Batches::review_offers() {
   const SolveHost& host = solve_.host;
   for (auto& [batch, offer] : std::exchange(offers_, {})) {
@@ -140,6 +145,7 @@ void Batches::conduct(std::uint32_t batch, std::shared_ptr<solver::SolveDriver> 
        .driver = std::move(driver),
        .urgency = conducted->is_fast_path ? Urgency::batch : Urgency::long_chain,
        .head_start = batch == 0 ? first_batch_head_start : 0,
+       .credit = is_hard_task ? &credit_ : nullptr,
        .stepped = [this, conducted](solver::Step& step, const Delegates&) { stepped(*conducted, step); },
        .lost = solve_.lost});
 }

@@ -31,7 +31,7 @@ class Batches {
   /// That replica has finished it. It counts once this center's details for it have come, and not if the worker fails
   /// first: solving it again at once is far cheaper than finding the loss at the seal.
   void offer(std::uint32_t batch, std::shared_ptr<const peer::Manifest> manifest, ReplicaId worker);
-  void review_offers();
+  void review();
   /// Only hard outages are left of it, at some replica. The next batch need not wait for them.
   void pass_fast_path(std::uint32_t batch) { past_fast_path_.insert(batch); }
   /// All that a sibling has finished of such a batch. If it fails, only the rest is solved again.
@@ -81,6 +81,7 @@ class Batches {
     Instant at;
   };
 
+  void review_offers();
   void keep(std::uint32_t batch, std::shared_ptr<const peer::Manifest> manifest);
   [[nodiscard]] bool has_details_of(const peer::Manifest& manifest) const;
   void start(std::uint32_t batch, const std::shared_ptr<const solver::OutageOwner>& owner);
@@ -101,6 +102,7 @@ class Batches {
   std::map<std::uint32_t, Batch> batches_;
   std::map<std::uint32_t, Offered> offers_;
   std::deque<HardTask> waiting_;
+  AnswerCredit credit_{solve_.cancellation};
   int running_hard_tasks_ = 0;
 };
 

@@ -13,6 +13,9 @@ constexpr int round_trips_of_an_ending = 10;
 /// It also takes this part of the work's time, for what must be computed and stored.
 constexpr double share_of_an_ending = 0.05;
 
+/// The one under way, one that concludes, and the manifests, which queue as those do.
+constexpr int exchanges_of_a_drain = 3;
+
 /// A snapshot without long searches takes about so many from its start.
 constexpr int endings_of_a_snapshot = 3;
 
@@ -40,8 +43,12 @@ void CancellationTimer::tick(Instant deadline, std::optional<Instant> next_deadl
   const Seconds yielded =
       next_deadline ? std::max<Seconds>(Seconds(), endings_of_a_snapshot * ending - (*next_deadline - deadline))
                     : Seconds();
-  // On a crowded machine, the questions that are under way when the searches stop take a while to drain.
-  const Seconds draining = share_of_an_ending * whole * std::clamp(host_.runtime.load() - 1, 0.0, 1.0);
+  // On a crowded machine or full links, the questions that are under way when the searches stop take a while to drain.
+  const Seconds most_wait = share_of_an_ending * whole;
+  const Seconds queuing =
+      host_.peers.reaches_far() ? host_.calls.longest_exchange() - host_.liveness.longest_round_trip() : Duration();
+  const Seconds draining = std::max(most_wait * std::clamp(host_.runtime.load() - 1, 0.0, 1.0),
+                                    exchanges_of_a_drain * std::min(queuing, most_wait));
   for (const Mark& mark : marks) {
     const Seconds reserve = draining + mark.endings * ending + (mark.yields ? yielded : Seconds());
     if (*cancellation_ < mark.cancellation && deadline - now < std::min(reserve, mark.most_share * whole)) {

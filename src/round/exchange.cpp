@@ -20,6 +20,7 @@ class Driver : public std::enable_shared_from_this<Driver> {
       : host_(host), scope_(scope), details_(details), exchange_(std::move(exchange)), urgency_(urgency_at(0)) {}
 
   void advance() {
+    ++steps_;
     const solver::AnswerId id{host_.runtime.random()};
     scope_.compute(
         urgency_,
@@ -69,22 +70,68 @@ class Driver : public std::enable_shared_from_this<Driver> {
     const bool are_short = std::ranges::all_of(advanced.step.questions | std::views::values, is_short);
     urgency_ = are_short ? std::min(exchange_.urgency, Urgency::long_chain) : urgency_at(exchanges_++);
     asked_ = advanced.step.questions.size();
+    needs_credit(advanced.step) ? ask_on_credit(advanced.step) : ask_at_once(advanced.step);
+    exchange_.stepped(advanced.step, exchange_.answerers);
+  }
+
+  [[nodiscard]] bool needs_credit(const solver::Step& step) const {
+    if (exchange_.credit == nullptr || !host_.peers.reaches_far()) {
+      return false;
+    }
+    std::int64_t bytes = 0;
+    for (const auto& [center, question] : step.questions) {
+      bytes += jacobian_bytes(host_, center, question);
+    }
+    return bytes > AnswerCredit::least_exchange_bytes;
+  }
+
+  void ask_at_once(solver::Step& step) {
     std::vector<Calls::Call> calls;
     calls.reserve(asked_);
-    for (auto& [center, question] : advanced.step.questions) {
+    for (auto& [center, question] : step.questions) {
       calls.push_back(call_for(center, share(std::move(question))));
     }
     host_.calls.gather(scope_, exchange_.stamp, std::move(calls));
-    exchange_.stepped(advanced.step, exchange_.answerers);
+  }
+
+  void ask_on_credit(solver::Step& step) {
+    for (auto& [center, question] : step.questions) {
+      const std::int64_t bytes = jacobian_bytes(host_, center, question);
+      auto ask = [this, call = call_for(center, share(std::move(question)))](Task answered) mutable {
+        call.call_kind = CallKind::waiting;  // For the link, which a second copy would only fill.
+        call.done = [done = std::move(call.done), answered = std::move(answered)](const Result& result) {
+          done(result);
+          answered();
+        };
+        host_.calls.start(scope_, exchange_.stamp, std::move(call));
+      };
+      exchange_.credit->add(number_, {scope_.alive(), bytes, std::move(ask),
+                                      [self = shared_from_this(), number = steps_] { return self->give_up(number); }});
+    }
+    exchange_.credit->review();
+  }
+
+  bool give_up(int step) {
+    if (step == steps_ && exchange_.driver->can_give_up()) {
+      exchange_.driver->give_up();
+      host_.outbox.count("long_exchange_given_up");
+      results_.clear();
+      advance();
+    }
+    return step != steps_;
   }
 
   Calls::Call call_for(CenterId center, const std::shared_ptr<const peer::Question>& question) {
     const bool has_path = !question->has_batch();
-    Calls::Call call{
-        .center = center,
-        .call_kind = has_path ? CallKind::newton : CallKind::question,
-        .done = [self = shared_from_this(), question](const Result& result) { self->answered(question, result); },
-        .lost = exchange_.lost};
+    Calls::Call call{.center = center,
+                     .call_kind = has_path ? CallKind::newton : CallKind::question,
+                     .done =
+                         [self = shared_from_this(), question, step = steps_](const Result& result) {
+                           if (step == self->steps_) {
+                             self->answered(question, result);
+                           }
+                         },
+                     .lost = exchange_.lost};
     if (const auto last = exchange_.answerers.find(center);
         (has_path || question->batch().has_after() || question->has_settling()) && last != exchange_.answerers.end()) {
       call.preferred = last->second;
@@ -121,7 +168,9 @@ class Driver : public std::enable_shared_from_this<Driver> {
   Details& details_;
   Exchange exchange_;
   Urgency urgency_;  ///< Of the exchange under way, and the step after it.
+  int number_ = exchange_.credit != nullptr ? exchange_.credit->number_driver() : 0;
   int exchanges_ = 0;
+  int steps_ = 0;  ///< Answers may still come to an earlier one that was given up.
   std::size_t asked_ = 0;
   std::vector<Result> results_;
   solver::PerCenter<std::shared_ptr<const Details::Answered>> last_answered_;

@@ -3,6 +3,7 @@
 #include <functional>
 #include <memory>
 
+#include "round/answer_credit.hpp"
 #include "round/details.hpp"
 
 namespace tieline::round {
@@ -19,6 +20,8 @@ struct Exchange {
   int head_start = 0;
   /// Its result is wanted only if another driver fails.
   bool spare = false;
+  /// If set, questions with long answers wait for it. It must last as long as the scope.
+  AnswerCredit* credit = nullptr;
   /// Who answered last. A Newton question goes there again, since that replica has the factors.
   Delegates answerers;
   /// Sees every step. The last one has no questions.

@@ -157,7 +157,7 @@ void SolveAttempt::serve_question(const Duty& duty) {
 }
 
 void SolveAttempt::review_batches() {
-  batches_.review_offers();
+  batches_.review();
   lead_.dispatch();
 }
 

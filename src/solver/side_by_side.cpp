@@ -90,6 +90,23 @@ Step DriverGroup::advance(const PerCenter<peer::Answer>& answers, AnswerId own_i
   return step;
 }
 
+void DriverGroup::give_up() {
+  give_all_up(members_);
+  exchange_ = {};
+}
+
+bool can_all_give_up(std::span<const std::shared_ptr<SolveDriver>> drivers) {
+  return std::ranges::all_of(drivers, [](const auto& driver) { return !driver || driver->can_give_up(); });
+}
+
+void give_all_up(std::span<const std::shared_ptr<SolveDriver>> drivers) {
+  for (const std::shared_ptr<SolveDriver>& driver : drivers) {
+    if (driver) {
+      driver->give_up();
+    }
+  }
+}
+
 void SharedExchange::add(std::size_t asker, PerCenter<peer::Question> questions) {
   for (auto& [center, question] : questions) {
     *questions_[center].mutable_several()->add_each() = std::move(question);

@@ -33,6 +33,10 @@ void add_detail(std::optional<center::Detail>& detail, std::optional<center::Det
 /// Adds all but its questions.
 void add_step(Step& step, Step more);
 
+/// Those that are null have ended.
+bool can_all_give_up(std::span<const std::shared_ptr<SolveDriver>> drivers);
+void give_all_up(std::span<const std::shared_ptr<SolveDriver>> drivers);
+
 /// One driver for several, of which at most `window` are under way at a time.
 class DriverGroup final : public SolveDriver {
  public:
@@ -40,6 +44,8 @@ class DriverGroup final : public SolveDriver {
       : members_(std::move(members)), window_(window) {}
 
   Step advance(const PerCenter<peer::Answer>& answers, AnswerId own_id) override;
+  [[nodiscard]] bool can_give_up() const override { return can_all_give_up(members_); }
+  void give_up() override;
   /// Each is null once it has ended.
   [[nodiscard]] const std::vector<std::shared_ptr<SolveDriver>>& members() const { return members_; }
 

@@ -67,6 +67,10 @@ class SolveDriver {
   virtual Step advance(const PerCenter<peer::Answer>& answers, AnswerId own_id) = 0;
   /// Of a task that a batch has handed on: it is no hard outage, but the rest of the batch or its share of an island.
   [[nodiscard]] virtual bool is_fast_path() const { return false; }
+  /// Whether it can do without the answers to its last step.
+  [[nodiscard]] virtual bool can_give_up() const { return false; }
+  /// The next step then takes no answers, and leaves the outages that wanted them undetermined.
+  virtual void give_up() {}
 };
 
 class OutageOwner {

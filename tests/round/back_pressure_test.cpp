@@ -81,6 +81,26 @@ TEST(BackPressure, WaitingHardOutagesOutlastTheLossOfTheirReplica) {
   }
 }
 
+// Each of these outages has every area send whole Jacobians, and the links cannot carry them all in time.
+TEST(BackPressure, LongAnswersAboutHardOutagesDoNotCostTheSnapshot) {
+  for (const bool settles : {false, true}) {
+    Federation federation(
+        1, {.centers = 4, .replicas = 1, .buses = 1600, .outages = 8, .ties_per_center = 120, .settles = settles});
+    list_hard_outages(federation, 24);
+    spread_out(federation);
+    for (const ReplicaId id : federation.membership().replicas()) {
+      federation.peers().throttle(id, 1'500'000);
+    }
+    federation.submit_everywhere(1);
+    const peer::Record outcome = federation.outcome(1);
+    ASSERT_TRUE(outcome.has_published());
+    EXPECT_GT(federation.counted("long_exchange_given_up"), 0);
+    const auto outages = federation.assessment_at({owner, 0}, outcome.published()).outages();
+    EXPECT_THAT(std::ranges::count(outages, peer::REASON_UNDETERMINED, &peer::OutageResult::no_solution),
+                ::testing::AllOf(::testing::Gt(0), ::testing::Le(24)));
+  }
+}
+
 void hold_up_hard_outages(Federation& federation) {
   federation.peers().drop_if([](ReplicaId from, ReplicaId, const auto& envelope) {
     peer::Question question = envelope.round().request().question();

@@ -257,6 +257,24 @@ TEST(Retries, OfACallThatIsDeclinedThinOut) {
   federation.audit(1);
 }
 
+TEST(Retries, ALongResponseThatWaitsBehindOthersIsSentOnce) {
+  Federation federation(1, {.centers = 8, .replicas = 1, .buses = 2400, .ties_per_center = 70, .deadline = 60s});
+  spread_out(federation);
+  for (const ReplicaId id : federation.membership().replicas()) {
+    federation.peers().throttle(id, 300'000);
+  }
+  std::set<std::uint64_t> long_ones;
+  federation.peers().drop_if([&](ReplicaId, ReplicaId, const wire::PeerEnvelope& envelope) {
+    const peer::Response& response = envelope.round().response();
+    if (std::cmp_greater(response.ByteSizeLong(), overtaken_bytes)) {
+      EXPECT_TRUE(long_ones.insert(response.nonce()).second);
+    }
+    return false;
+  });
+  federation.publish(1);
+  EXPECT_FALSE(long_ones.empty());
+}
+
 TEST(Retries, ALongQuestionThatProbesPassIsSentOnce) {
   Federation federation(1, {.buses = 1500, .outages = 1500, .ties_per_center = 60, .deadline = 60s});
   spread_out(federation);

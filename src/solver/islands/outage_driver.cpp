@@ -102,6 +102,11 @@ class OutageStudy {
     result.set_center(raw(self_));
   }
 
+  Step no_solution(peer::Reason reason) {
+    result().set_no_solution(reason);
+    return std::move(step_);
+  }
+
   Task<Step> own(const OutageRound& round) {
     const int outage = round.outage;
     stepped_ = round.stepped;
@@ -150,11 +155,6 @@ class OutageStudy {
 
  private:
   peer::OutageResult& result() { return *step_.finished.mutable_outages(0); }
-
-  Step no_solution(peer::Reason reason) {
-    result().set_no_solution(reason);
-    return std::move(step_);
-  }
 
   [[nodiscard]] Change elements_in(std::uint32_t number, int outage) const {
     const OwnIsland* island = area_.find(number);
@@ -409,6 +409,10 @@ OutageDriver::OutageDriver(std::shared_ptr<const IslandMap> map, OutageRound rou
     : map_(std::move(map)), round_(std::move(round)) {}
 
 Step OutageDriver::advance(const PerCenter<peer::Answer>& answers, AnswerId own_id) {
+  if (has_given_up_) {
+    return OutageStudy(*map_, round_.key, handover_, script_.channel, island_).no_solution(peer::REASON_UNDETERMINED);
+  }
+  has_asked_ = true;
   script_.channel.own_id = own_id;
   std::optional<Step> last =
       script_.advance(answers, [this] { return study(*map_, round_, handover_, script_.channel, island_); });

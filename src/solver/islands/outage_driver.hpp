@@ -14,6 +14,8 @@ class OutageDriver final : public SolveDriver {
   OutageDriver(std::shared_ptr<const IslandMap> map, int outage);
   OutageDriver(std::shared_ptr<const IslandMap> map, OutageRound round);
   Step advance(const PerCenter<peer::Answer>& answers, AnswerId own_id) override;
+  [[nodiscard]] bool can_give_up() const override { return true; }
+  void give_up() override { has_given_up_ = has_asked_; }
   /// Before the first step.
   void set_handover(Handover handover) { handover_ = std::move(handover); }
 
@@ -23,6 +25,8 @@ class OutageDriver final : public SolveDriver {
   Handover handover_;
   std::uint32_t island_ = 0;  ///< The one that is being asked about.
   Script<Step> script_;
+  bool has_asked_ = false;
+  bool has_given_up_ = false;
 };
 
 /// A live tie of the main part that an outage leaves of an island, if it has one. `outage` is a position in the list

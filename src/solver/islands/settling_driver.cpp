@@ -98,6 +98,13 @@ class SettlingDriver final : public SolveDriver {
 
   [[nodiscard]] bool is_fast_path() const override { return members_.front() && members_.front()->is_fast_path(); }
 
+  [[nodiscard]] bool can_give_up() const override { return can_all_give_up(members_); }
+
+  void give_up() override {
+    give_all_up(members_);
+    exchange_ = {};
+  }
+
  private:
   struct Settling {
     OutageRound round;
