@@ -42,6 +42,8 @@ class Run:
     period_s: float
     publications: dict[int, Publication] = field(default_factory=dict)
     first_snapshot: int = 1
+    compared: int | None = None
+    """As in an Assessment."""
 
     def publish_next(self) -> Publication:
         snapshot, due = self.first_snapshot + len(self.publications), time.monotonic() + self.period_s
@@ -144,7 +146,7 @@ class Run:
         checked: Counter[str] = Counter()
         for snapshot in self.published()[-snapshots:]:
             print(f"checking snapshot {snapshot}", file=sys.stderr)
-            assessment = Assessment(self.readers(snapshot), snapshot)
+            assessment = Assessment(self.readers(snapshot), snapshot, compared=self.compared)
             names = assessment.sample(outages_each, snapshot)
             if named:
                 names = list(dict.fromkeys(assessment.moving()[: outages_each // 2] + names))[:outages_each]

@@ -25,6 +25,8 @@ class Assessment:
     replicas: Sequence[Replica]
     snapshot: int
     stage: str | None = None
+    compared: int | None = None
+    """What is public is read at only this many centers. A hundred copies of a long list take gigabytes."""
 
     def __post_init__(self) -> None:
         self.solution = self._identical("", "solution")
@@ -38,13 +40,13 @@ class Assessment:
             for entry in area["violations"]:
                 self._violations[entry["contingency"]][holder].append(entry)
 
-    def _read(self, tail: str) -> list[Any]:
+    def _read(self, tail: str, centers: int | None = None) -> list[Any]:
         if self.stage and tail:
             tail += f"{'&' if '?' in tail else '?'}stage={self.stage}"
-        return at_once(self.replicas, lambda replica: replica.get(f"/v1/solutions/{self.snapshot}{tail}"))
+        return at_once(self.replicas[:centers], lambda replica: replica.get(f"/v1/solutions/{self.snapshot}{tail}"))
 
     def _identical(self, tail: str, member: str) -> Any:
-        first, *others = (answer[member] for answer in self._read(tail))
+        first, *others = (answer[member] for answer in self._read(tail, self.compared))
         expect(all(other == first for other in others), f"centers differ on the {member} of snapshot {self.snapshot}")
         return first
 

@@ -72,7 +72,8 @@ def report(arguments: argparse.Namespace) -> Figures:
 
 def check(arguments: argparse.Namespace) -> Figures:
     federation = RemoteFederation(arguments.federation)
-    run = RemoteRun(arguments.study, federation, SeparateWorkload(arguments.study, federation, seed=1), period_s=0)
+    workload = SeparateWorkload(arguments.study, federation, seed=1)
+    run = RemoteRun(arguments.study, federation, workload, period_s=0, compared=arguments.compared)
     solution = federation.one_healthy_per_center()[0].get("/v1/solutions/latest")["solution"]
     run.publications[int(solution["snapshot"])] = Publication(0, None, solution)
     return {"snapshot": solution["snapshot"]} | run.check_answers(federation.rules(), False, 1, arguments.sample)
@@ -96,6 +97,7 @@ def options() -> argparse.ArgumentParser:
     step.add_argument("study", type=Path, help="the study folder")
     step.add_argument("federation", type=Path, help="the folder that split made of it, with every center's keys")
     step.add_argument("--sample", type=int, default=12, help="outages to check (%(default)s)")
+    step.add_argument("--compared", type=positive, help="read the public list at only so many centers")
     return parser
 
 
