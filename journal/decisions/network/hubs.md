@@ -81,7 +81,8 @@ each of 299 areas to be as large as the owner, so a question was charged at seco
 
 With two hubs among six centers, the history checker found every promise kept under each of its 41 usual faults.
 
-With 100 centers of three replicas **it does not pass**. They shared six cores with the checker and other programs, which is under a sixteenth of a core
+With 100 centers of three replicas, the command below **passed on 32 cores, and does not pass on six**. The pass is one run of 3.5 minutes
+at `3ae9b98`, with about a third of a core for each center. The table is from the earlier runs, in which they shared six cores with the checker and other programs, which is under a sixteenth of a core
 for each center. The deadline was 40 s, and a snapshot without a fault usually took 3 to 9 s.
 
 | Faults | Result |
@@ -92,7 +93,7 @@ for each center. The deadline was 40 s, and a snapshot without a fault usually t
 
 The first run showed that a busy hub passed for a distant one, by up to a second. A ping's wait in the socket was judged by the last bytes that had
 come, and at a hub those never stop. Such pings now get no echo. That ended the false distances, but not the refusal. The hundred
-starts were spread over 20 s and more. Whether more cores are enough was not tried.
+starts were spread over 20 s and more.
 
 ```sh
 python3 -m history run FOLDER --synth '--areas 100 --buses 3000 --ties 300 --contingencies 200 --snapshots 4' --deadline 40 \
@@ -101,7 +102,7 @@ python3 -m history run FOLDER --synth '--areas 100 --buses 3000 --ties 300 --con
 
 ## Not built
 
-- **Work by the receiver's credit.** The receipts bound nothing, though a hub's delay does stretch the senders' waits.
+- **Work by the receiver's credit,** except [for long answers](credit-for-long-answers.md). The receipts bound nothing, though a hub's delay does stretch the senders' waits.
 - **One heartbeat for all purposes.** A replica has one with its first hub. Pings and the kernel's keepalives remain, on a thirtieth of the connections.
 - **A member's cost that does not grow with the members.** Its wake-ups no longer do. It still parses a question, an equivalent and a manifest from each.
 - **Two levels of hubs,** which would share the first hub's work among all nine. That is the next step if a hub's thread is the limit.
