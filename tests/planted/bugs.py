@@ -465,14 +465,14 @@ BUGS = (
     Bug(
         "areas-signs-left-out",
         "src/solver/continuation/upper_branch.cpp",
-        "blends[area][index].sign",
+        "area[index].sign",
         "1",
         (gtest("solver", "solver", "*LeavesTheLowerRootThatItsModelStates/0"),),
     ),
     Bug(
         "boundary-sign-left-out",
         "src/solver/continuation/upper_branch.cpp",
-        "BoundaryLu(tied, parties.x_count).sign()",
+        "system->sign()",
         "1",
         (gtest("solver", "solver", "*FixedReactiveOutputs/0"),),
     ),

@@ -573,5 +573,24 @@ INSTANTIATE_TEST_SUITE_P(Seeds, ShockedPublicCase,
                                            Shocks{"case1888rte", {0, 1, 2, 3}}),
                          [](const auto& each) { return each.param.name; });
 
+// The cuts put the two noses in the owner's area, in the boundary system, one in each, and in a neighbour's area.
+TEST(ARootPastTwoNoses, IsNoAnswerInAnyCut) {
+  RandomStudy study = random_study(732'000'023, 250);
+  std::erase_if(study.outages, [](const grid::Outage& outage) { return outage.id != "generator-155"; });
+  const auto verdict = [&] {
+    return Federation(study.grid, study.outages, study.conditions).solve()->outage("generator-155").no_solution();
+  };
+  EXPECT_EQ(verdict(), peer::REASON_COLLAPSE);
+  for (int areas = 1; areas <= 6; ++areas) {
+    grid::partition(study.grid, areas);
+    EXPECT_EQ(verdict(), peer::REASON_COLLAPSE) << areas << " areas";
+  }
+  for (grid::Bus& bus : study.grid.buses) {
+    bus.area = 1;
+  }
+  study.grid.buses[study.grid.generators[154].bus].area = 2;
+  EXPECT_EQ(verdict(), peer::REASON_COLLAPSE) << "an owner of one bus";
+}
+
 }  // namespace
 }  // namespace tieline::solver::testing

@@ -1,9 +1,12 @@
 #include "solver/area/blend.hpp"
 
+#include <algorithm>
 #include <cmath>
+#include <random>
 
 #include "base/malformed.hpp"
 #include "base/spare_threads.hpp"
+#include "solver/algebra/vectors.hpp"
 #include "solver/area/jacobian.hpp"
 #include "solver/area/starts.hpp"
 
@@ -75,14 +78,62 @@ std::shared_ptr<const GroupTerms> blended_terms(const Interior& area, double wei
   return std::make_shared<const GroupTerms>(std::move(terms));
 }
 
-Blend blend_of(const Interior& area, const Admittances& admittances, const State& flat, double weight) {
+class BlendedMatrices {
+ public:
+  explicit BlendedMatrices(const Interior& area)
+      : area_(area), admittances_(area), flat_(flat_state(area.network())), ones_(area.network().node_count(), 1) {
+    flat_.modes = area.state().modes;
+  }
+
+  [[nodiscard]] BorderedLu factors(double weight) const {
+    return {area_.problem().layout->pattern, filler(admittances_.blended(weight), weight)};
+  }
+
+  /// By slot.
+  [[nodiscard]] std::vector<Block> blocks(double weight) const {
+    const AdmittanceRows rows = admittances_.blended(weight);
+    const BorderedLu::RowFiller fill = filler(rows, weight);
+    std::vector<Block> blocks(area_.problem().layout->pattern->slot_count());
+    for (int position = 0; position < area_.network().node_count(); ++position) {
+      fill(position, blocks);
+    }
+    return blocks;
+  }
+
+ private:
+  [[nodiscard]] BorderedLu::RowFiller filler(const AdmittanceRows& rows, double weight) const {
+    const Problem& problem = area_.problem();
+    return with_terms(jacobian_rows(*problem.layout, area_.network(), rows, flat_, ones_, problem.anchor),
+                      *problem.layout->pattern, blended_terms(area_, weight));
+  }
+
+  const Interior& area_;
+  Admittances admittances_;
+  State flat_;
+  std::vector<Complex> ones_;
+};
+
+/// By node. `step` has two values for each bus.
+std::vector<Pair> interior_product(const Pattern& pattern, std::span<const Block> blocks,
+                                   std::span<const double> step) {
+  std::vector<Pair> product(pattern.node_count());
+  for (int position = 0; position < pattern.interior_count(); ++position) {
+    const Pattern::Row& row = pattern.rows()[position];
+    Pair& sum = product[pattern.node_at(position)];
+    for (const auto& [first, end] : {std::pair(row.lower, row.pivot + 1), std::pair(row.upper, row.end)}) {
+      for (int slot = first; slot < end && pattern.columns()[slot] < pattern.interior_count(); ++slot) {
+        const std::span far = step.subspan(2 * pattern.column_nodes()[slot], 2);
+        sum.p += blocks[slot].p_by_angle * far[0] + blocks[slot].p_by_magnitude * far[1];
+        sum.q += blocks[slot].q_by_angle * far[0] + blocks[slot].q_by_magnitude * far[1];
+      }
+    }
+  }
+  return product;
+}
+
+Blend blend_of(const Interior& area, const BorderedLu& factors) {
   const Network& network = area.network();
   const Problem& problem = area.problem();
-  const AdmittanceRows rows = admittances.blended(weight);
-  const std::vector<Complex> ones(network.node_count(), 1);
-  const BorderedLu factors(problem.layout->pattern,
-                           with_terms(jacobian_rows(*problem.layout, network, rows, flat, ones, problem.anchor),
-                                      *problem.layout->pattern, blended_terms(area, weight)));
   std::vector<Pair> by_slack(network.node_count());
   for (const Unit& unit : area.packed().sharing_units) {
     by_slack[unit.bus].p -= area.slack_range().slope(unit, area.state().slack);
@@ -104,14 +155,55 @@ Blend blend_of(const Interior& area, const Admittances& admittances, const State
 }  // namespace
 
 std::vector<Blend> blends_of(const Interior& area) {
-  State flat = flat_state(area.network());
-  flat.modes = area.state().modes;
-  const Admittances admittances(area);
+  const BlendedMatrices matrices(area);
   std::vector<Blend> blends(blend_weights.size());
   for_each_index(
-      blend_weights.size(), [&](int index) { blends[index] = blend_of(area, admittances, flat, blend_weights[index]); },
+      blend_weights.size(), [&](int index) { blends[index] = blend_of(area, matrices.factors(blend_weights[index])); },
       !has_cheap_factors(area.network()));
   return blends;
+}
+
+// The Cayley transform I - 2 (1 - t) B^-1 J0 takes just the left half-plane outside the unit circle, so only such a
+// mode grows under its powers.
+bool has_reversed_mode(int size, const std::function<std::vector<double>(std::span<const double>)>& ratio) {
+  constexpr int steps = 48;
+  constexpr double least_growth = 4;  // Over the second half of them.
+  constexpr double faded = 1e-4;
+  std::minstd_rand random;
+  std::vector<double> mode(size);
+  std::ranges::generate(mode, [&] { return static_cast<double>(random()) / std::minstd_rand::max(); });
+  double length = 1;
+  double halfway = 0;
+  for (int step = 1; step <= steps && length > faded; ++step) {
+    std::ranges::transform(mode, ratio(mode), mode.begin(),
+                           [](double own, double by) { return own - 2 * (1 - probed_weight) * by; });
+    length = std::sqrt(dot(mode, mode));
+    halfway = step <= steps / 2 ? length : halfway;
+  }
+  return length > least_growth * halfway;
+}
+
+bool hides_two_noses(const Interior& area) {
+  const BlendedMatrices matrices(area);
+  // One nose is for the determinants to judge. It may be only the anchor's, which here takes the imbalance alone.
+  if (matrices.factors(0).sign() != matrices.factors(1).sign()) {
+    return false;
+  }
+  const int bus_count = area.network().bus_count();
+  const BorderedLu factors = matrices.factors(probed_weight);
+  const std::vector<Block> unloaded = matrices.blocks(0);
+  return has_reversed_mode(2 * bus_count, [&](std::span<const double> mode) {
+    std::vector<Pair> side = interior_product(factors.pattern(), unloaded, mode);
+    factors.forward(side);
+    std::fill(side.begin() + bus_count, side.end(), Pair{});
+    factors.backward(side);
+    std::vector<double> step;
+    step.reserve(mode.size());
+    for (const Pair& each : std::span(side).first(bus_count)) {
+      step.insert(step.end(), {each.p, each.q});
+    }
+    return step;
+  });
 }
 
 void tell_blends(const std::vector<Blend>& blends, peer::PathAnswer& answer) {

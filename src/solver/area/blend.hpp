@@ -7,6 +7,8 @@
 // determinant that changes its sign on the way has passed a nose. A series capacitor turns the sign at every t alike.
 
 #include <array>
+#include <functional>
+#include <span>
 #include <vector>
 
 #include "proto/solve.pb.h"
@@ -25,6 +27,16 @@ struct Blend {
 
 /// One for each weight. `area` is evaluated.
 std::vector<Blend> blends_of(const Interior& area);
+
+/// The weight at which `has_reversed_mode` looks.
+inline constexpr double probed_weight = 0.8;
+
+/// Past two noses, two eigenvalues of J0^-1 J can be a complex pair with a negative real part, and then no determinant
+/// changes its sign at any t. `ratio` multiplies a vector of that `size` by B^-1 J0, where B is that blend.
+bool has_reversed_mode(int size, const std::function<std::vector<double>(std::span<const double>)>& ratio);
+
+/// The same for an area's buses, with its X-nodes held.
+bool hides_two_noses(const Interior& area);
 
 void tell_blends(const std::vector<Blend>& blends, peer::PathAnswer& answer);
 /// Of an area with that many live halves.

@@ -28,41 +28,102 @@ bool are_alike(const Signs& signs) {
   return std::ranges::count(signs, signs.front()) == std::ssize(signs);
 }
 
-/// `tested` has the other areas' blends.
-bool has_one_sign(const Parties& parties, const CheckedPoint& tested) {
-  const int count = static_cast<int>(parties.others.size());
-  const bool is_large = parties.x_count >= least_shared_rows;
-  const std::optional<Interior>& own = tested->at.area;
-  std::vector<std::vector<Blend>> blends(count + (own ? 1 : 0));
-  const auto x_nodes_of = [&](int area) -> const std::vector<int>& {
-    return area < count ? parties.others[area].x_nodes : parties.own_x_nodes;
-  };
-  for_each_index(
-      static_cast<int>(blends.size()),
-      [&](int area) {
-        blends[area] = area < count
-                           ? blends_in(tested.others()[area]->answer, static_cast<int>(x_nodes_of(area).size()))
-                           : blends_of(own.value());
-      },
-      is_large);
-  Signs signs{};
-  for_each_index(
-      signs.size(),
-      [&](int index) {
-        std::vector<BoundaryPart> parts;
-        std::vector<const BoundaryPart*> tied;
-        parts.reserve(blends.size());
-        signs[index] = 1;
-        for (int area = 0; area < std::ssize(blends); ++area) {
-          signs[index] *= blends[area][index].sign;
-          if (!x_nodes_of(area).empty()) {
-            tied.push_back(&parts.emplace_back(x_nodes_of(area), std::move(blends[area][index].jacobian)));
+class IslandBlends {
+ public:
+  /// `tested` has the other areas' blends.
+  IslandBlends(const Parties& parties, const CheckedPoint& tested)
+      : parties_(parties), blends_(parties.others.size() + (tested->at.area ? 1 : 0)) {
+    for_each_index(
+        static_cast<int>(blends_.size()),
+        [&](int area) {
+          blends_[area] = area < std::ssize(parties.others)
+                              ? blends_in(tested.others()[area]->answer, static_cast<int>(x_nodes_of(area).size()))
+                              : blends_of(tested->at.area.value());
+        },
+        is_large());
+  }
+
+  [[nodiscard]] bool have_one_sign() const {
+    Signs signs{};
+    for_each_index(
+        signs.size(),
+        [&](int index) {
+          const std::optional<BoundaryLu> system = factored(parts_at(index));
+          signs[index] = system ? system->sign() : 1;
+          for (const std::vector<Blend>& area : blends_) {
+            signs[index] *= area[index].sign;
           }
+        },
+        is_large());
+    return are_alike(signs);
+  }
+
+  /// One in an area and one in the boundary system, or both there. The first can also be a resonance that the whole
+  /// island lacks, which no equivalent tells apart.
+  [[nodiscard]] bool may_hide_two_noses() const {
+    if (std::ranges::any_of(blends_, [](const auto& area) { return area.front().sign != area.back().sign; })) {
+      return true;
+    }
+    // An equivalent is not linear in the weight, so its two ends are blended anew.
+    const std::vector<BoundaryPart> unloaded = parts_at(0);
+    std::vector<BoundaryPart> probed = parts_at(blend_weights.size() - 1);
+    for (std::size_t part = 0; part < probed.size(); ++part) {
+      Matrix& matrix = probed[part].jacobian;
+      std::transform(matrix[0], matrix[matrix.rows()], unloaded[part].jacobian[0], matrix[0],
+                     [](double full, double none) { return std::lerp(none, full, probed_weight); });
+    }
+    const std::optional<BoundaryLu> system = factored(probed);
+    const int size = 2 * parties_.x_count + 1;
+    const auto ratio = [&](std::span<const double> mode) {
+      Matrix side(size, 1);
+      for (const BoundaryPart& part : unloaded) {
+        for (int place = 0; const double flow : part.change_of_flows(mode)) {
+          side[row_of(part.x_nodes, place++)][0] += flow;
         }
-        signs[index] *= tied.empty() ? 1 : BoundaryLu(tied, parties.x_count).sign();
-      },
-      is_large);
-  return are_alike(signs);
+      }
+      system.value().solve(side);
+      return std::vector(side[0], side[size]);
+    };
+    return system && has_reversed_mode(size, ratio);
+  }
+
+ private:
+  [[nodiscard]] bool is_large() const { return parties_.x_count >= least_shared_rows; }
+
+  [[nodiscard]] const std::vector<int>& x_nodes_of(std::size_t area) const {
+    return area < parties_.others.size() ? parties_.others[area].x_nodes : parties_.own_x_nodes;
+  }
+
+  [[nodiscard]] std::vector<BoundaryPart> parts_at(std::size_t index) const {
+    std::vector<BoundaryPart> parts;
+    for (std::size_t area = 0; area < blends_.size(); ++area) {
+      if (!x_nodes_of(area).empty()) {
+        parts.emplace_back(x_nodes_of(area), blends_[area][index].jacobian);
+      }
+    }
+    return parts;
+  }
+
+  /// Nothing if the island has no tie.
+  [[nodiscard]] std::optional<BoundaryLu> factored(const std::vector<BoundaryPart>& parts) const {
+    std::vector<const BoundaryPart*> tied(parts.size());
+    std::iota(tied.begin(), tied.end(), parts.data());
+    return tied.empty() ? std::nullopt : std::optional(BoundaryLu(tied, parties_.x_count));
+  }
+
+  const Parties& parties_;
+  std::vector<std::vector<Blend>> blends_;  ///< By party, and then the driver's own.
+};
+
+bool passes_test(const Parties& parties, const CheckedPoint& tested) {
+  const IslandBlends blends(parties, tested);
+  if (!blends.have_one_sign()) {
+    return false;
+  }
+  // The search for an outage's other states sets out from beyond one nose, and can stray past a second.
+  const std::optional<Interior>& own = tested->at.area;
+  return !own || tested->at.parameter != 1 ||
+         !(tested.any(&Answer::hides_two_noses) || blends.may_hide_two_noses() || hides_two_noses(*own));
 }
 
 /// The owner's X-nodes, numbered from 0, with its own Jacobian and that of all other areas.
@@ -155,6 +216,8 @@ void test_branch(const Interior& area, bool is_base_case, Answer& answer) {
     Rings rings = rings_of(area.network(), area.state());
     const std::vector<int> turns = quarter_turns_of(area.network(), area.state(), rings);
     answer.mutable_quarter_turns()->Assign(turns.begin(), turns.end());
+  } else if (area.ramp() == 1) {
+    answer.set_hides_two_noses(hides_two_noses(area));
   }
 }
 
@@ -168,7 +231,7 @@ Task<bool> is_upper(Coordinator& coordinator, CheckedPoint point) {
     }
   }
   const CheckedPoint tested = co_await coordinator.test_branch(point);
-  co_return tested&& has_one_sign(*coordinator.parties(), tested);
+  co_return tested&& passes_test(*coordinator.parties(), tested);
 }
 
 Task<Candidate> with_standing(Coordinator& coordinator, Candidate candidate, bool is_known_upper) {
@@ -189,7 +252,7 @@ Task<Candidate> with_standing(Coordinator& coordinator, Candidate candidate, boo
       co_return candidate;
     }
     const CheckedPoint tested = co_await coordinator.test_branch(root);
-    if (!tested || !has_one_sign(parties, tested)) {
+    if (!tested || !passes_test(parties, tested)) {
       if (tested && root->at.area && !parties.is_large()) {
         parties.lower_roots.push_back(place_of(root->at));
       }
