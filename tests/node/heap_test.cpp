@@ -28,7 +28,7 @@ TEST(Heap, KeepsWhatEverySnapshotHasComeToNeed) {
   EXPECT_LE(trims, 6);
 }
 
-#if !defined(__SANITIZE_ADDRESS__) && !defined(__SANITIZE_THREAD__)  // They bring their own allocator.
+#if !defined(__SANITIZE_ADDRESS__) && !defined(_GLIBCXX_TSAN)  // They bring their own allocator.
 TEST(Heap, GivesBackWhatIsFreeBetweenBlocksInUse) {
   std::vector<std::string> blocks(1000, std::string(100'000, 'x'));
   for (std::size_t block = 0; block < blocks.size(); ++block) {
