@@ -7,6 +7,7 @@ from contextlib import ExitStack
 from pathlib import Path
 
 import pytest
+from built import TIELINE
 
 from harness.federation import Program, split
 
@@ -17,7 +18,7 @@ pytest_plugins = ["scratch", "side_by_side"]
 
 @pytest.fixture(scope="session")
 def program() -> Program:
-    return Program(Path(os.environ.get("TIELINE", ROOT / "build/bin/tieline")))
+    return Program(TIELINE)
 
 
 @pytest.fixture(scope="session")

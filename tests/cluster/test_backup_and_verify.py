@@ -150,7 +150,6 @@ def test_stored_data_needs_no_good_certificate_or_token(program, backup, spare, 
     config = "--config", spare / "replica-0.toml"
     monkeypatch.setenv("LD_PRELOAD", str(next(Path("/usr/lib").glob("*/faketime/libfaketimeMT.so.1"))))
     monkeypatch.setenv("FAKETIME", "+3y")
-    monkeypatch.setenv("ASAN_OPTIONS", "verify_asan_link_order=0", prepend=":")
     assert "'certificate' expired" in program.run("node", *config).stderr
     program.succeed("restore", *config, backup)
     for file in (*spare.glob("keys/replica-*"), *spare.glob("keys/*.token")):

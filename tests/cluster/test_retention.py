@@ -72,7 +72,6 @@ def let_two_days_pass(federation, replica, monkeypatch):
         patch.setenv("FAKETIME_TIMESTAMP_FILE", str(offset))
         patch.setenv("FAKETIME_CACHE_DURATION", "1")
         patch.setenv("DONT_FAKE_MONOTONIC", "0")
-        patch.setenv("ASAN_OPTIONS", "verify_asan_link_order=0", prepend=":")
         federation.restart([replica])
     (federation.folder / "later").write_text("+2d\n")
     os.replace(federation.folder / "later", offset)

@@ -7,13 +7,14 @@ from dataclasses import replace
 from pathlib import Path
 
 import numpy as np
+from built import TIELINE
 from steps import check, publish
 
 from harness.case import read_case, write_case
 from harness.federation import split
 
 MOMENTS = 8
-OLDER_PROCESSOR = Path(__file__).resolve().parents[2] / "build/bin/older_processor.so"
+OLDER_PROCESSOR = TIELINE.with_name("older_processor.so")
 
 
 def add_couplers(path):

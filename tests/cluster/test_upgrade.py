@@ -8,6 +8,7 @@ import sys
 from pathlib import Path
 
 import pytest
+from built import TIELINE
 from deployment import Deployment
 from test_amendments_under_load import ROOT, await_publication
 from test_console import see
@@ -17,7 +18,7 @@ from harness.federation import Program, split
 from harness.replica import PATIENCE_S, wait_until
 from tieline import Client
 
-NEXT = Program(ROOT / "build/bin/next_tieline")
+NEXT = Program(TIELINE.with_name("next_tieline"))
 WITHOUT_TODAYS = {"TIELINE_DROPS_PROTOCOL": "1"}
 
 
