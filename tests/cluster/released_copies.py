@@ -11,7 +11,7 @@ import tarfile
 import tempfile
 from pathlib import Path
 
-from released_data import FOLDER, anonymous, set_center_keys
+from released_data import FOLDER, keep, set_center_keys
 
 from harness.federation import Federation, Program, split
 
@@ -26,7 +26,7 @@ def unpack(file: Path, folder: Path) -> Path:
 
 def federation_on(program: Program, released: Path, folder: Path, *options: object) -> Federation:
     """The release's models and data, with new certificates, tokens and ports."""
-    federation = split(program, released / "study/case.m", folder, *options)
+    federation = split(program, next(released.glob("study/case.*")), folder, *options)
     set_center_keys(federation.folder)
     modes = {center: center.stat().st_mode for center in federation.folder.glob("centers/*")}
     shutil.copytree(released / "fed", federation.folder, dirs_exist_ok=True)
@@ -41,10 +41,7 @@ def make(program: Program, name: str, work: Path) -> None:
     program.succeed("backup", *settings, work / "copies/backup")
     if "archive" in program.succeed("--help"):
         program.succeed("archive", *settings, work / "copies/archive", "--keep", 1)
-    COPIES.mkdir(exist_ok=True)
-    with tarfile.open(COPIES / f"{name}.tar.xz", "w:xz", preset=9) as archive:
-        for path in sorted((work / "copies").iterdir()):
-            archive.add(path, path.name, filter=anonymous)
+    keep(work / "copies", ("*",), COPIES / f"{name}.tar.xz")
 
 
 if __name__ == "__main__":

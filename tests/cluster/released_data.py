@@ -87,16 +87,20 @@ def open_one_end(federation: Path, tie: int) -> None:
     file.write_text(file.read_text().replace("end,,,", f"branch,{tie},status,0\nend,,,"))
 
 
+def answers_of(replica: Any, paths: list[str]) -> dict[str, Any]:
+    """Seven decimals halve the size."""
+    answers = {path: replica.call("GET", path) for path in paths}
+    return {
+        path: [status, json.loads(body, parse_float=lambda text: round(float(text), 7))]
+        for path, (status, body) in answers.items()
+    }
+
+
 def record_answers(federation: Federation) -> dict[str, Any]:
-    """By center and path. Seven decimals halve the size."""
-    answers: dict[str, Any] = {}
-    for replica in federation.one_per_center():
-        paths = [path for snapshot in PUBLISHED for path in paths_of(replica, snapshot)]
-        for path in [*paths, f"/v1/snapshots/{REFUSED}", "/v1/solutions/latest"]:
-            status, body = replica.call("GET", path)
-            value = json.loads(body, parse_float=lambda text: round(float(text), 7))
-            answers.setdefault(replica.center, {})[path] = [status, value]
-    return answers
+    """By center and path."""
+    paths = [path for snapshot in PUBLISHED for path in paths_of(federation.replicas[0], snapshot)]
+    paths += [f"/v1/snapshots/{REFUSED}", "/v1/solutions/latest"]
+    return {replica.center: answers_of(replica, paths) for replica in federation.one_per_center()}
 
 
 def anonymous(entry: tarfile.TarInfo) -> tarfile.TarInfo | None:
@@ -105,6 +109,12 @@ def anonymous(entry: tarfile.TarInfo) -> tarfile.TarInfo | None:
     entry.uid = entry.gid = entry.mtime = 0
     entry.uname = entry.gname = ""
     return entry
+
+
+def keep(work: Path, patterns: tuple[str, ...], file: Path) -> None:
+    with tarfile.open(file, "w:xz", preset=9) as archive:
+        for path in (path for pattern in patterns for path in sorted(work.glob(pattern))):
+            archive.add(path, path.relative_to(work), filter=anonymous)
 
 
 def make(program: Program, name: str, work: Path) -> None:
@@ -124,9 +134,7 @@ def make(program: Program, name: str, work: Path) -> None:
         (work / "answers.json").write_text(json.dumps(record_answers(federation)))
         for replica in federation.one_per_center():
             federation.kill(replica)  # It leaves a write-ahead log, which the next program must read too.
-    with tarfile.open(FOLDER / f"{name}.tar.xz", "w:xz", preset=9) as archive:
-        for path in (path for pattern in KEPT for path in sorted(work.glob(pattern))):
-            archive.add(path, path.relative_to(work), filter=anonymous)
+    keep(work, KEPT, FOLDER / f"{name}.tar.xz")
 
 
 if __name__ == "__main__":

@@ -7,6 +7,7 @@ import shutil
 import pytest
 from released_copies import COPIES, federation_on, unpack
 from released_data import FOLDER, PUBLISHED
+from released_named import NAMED
 
 STORED_PU = 1e-7
 """The rounding of the recorded answers."""
@@ -100,13 +101,24 @@ def test_verify_passes_before_any_replica_has_started(program, stopped):
 def test_every_answer_is_the_same_before_and_after_a_new_solution(program, released, stopped):
     with stopped.running() as federation:
         assert changed_answers(released, federation.one_per_center(0))[:10] == []
-        assert federation.replicas[0].get("/v1/solutions/1")["solution"]["contingencies"]["unconnected"] is None
+        unconnected = federation.replicas[0].get("/v1/solutions/1")["solution"]["contingencies"]["unconnected"]
+        assert (unconnected is not None) == ('"unconnected"' in (released / "answers.json").read_text())
         assert all(len(replica.get("/v1/status")["model_versions"]) == 1 for replica in federation.replicas)
 
         publication = federation.publish(5, federation.snapshot_files(1))
         assert publication.outcome["state"] == "published", publication.outcome
         assert changed_answers(released, federation.one_per_center(1), {"/v1/solutions/latest"})[:10] == []
         program.succeed("verify", "--config", federation.folder / "centers/area-2/replica-0.toml", 5, "--outages", 0)
+
+
+@pytest.mark.parametrize("file", sorted(NAMED.glob("*.tar.xz")), ids=lambda path: path.name)
+def test_so_is_every_answer_on_a_named_model_with_devices(program, file, tmp_path):
+    named = unpack(file, tmp_path / "released")
+    with federation_on(program, named, tmp_path / "fed", "--settle").running() as federation:
+        assert changed_answers(named, federation.one_per_center(0))[:10] == []
+        assert all(len(replica.get("/v1/status")["model_versions"]) == 1 for replica in federation.replicas)
+        assert federation.publish(3, federation.snapshot_files(1)).outcome["state"] == "published"
+        assert changed_answers(named, federation.one_per_center(1))[:10] == []
 
 
 def test_a_backup_and_an_archive_of_the_release_give_every_answer(program, release, released, stopped, tmp_path):
