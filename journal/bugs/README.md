@@ -330,6 +330,7 @@
 - [A paused replica gave a snapshot a new deadline](snapshots/paused-replica-extends-the-deadline.md)
 - [A center that was cut off got the healthy ones named](snapshots/refusal-names-healthy-centers.md)
 - [A refusal named nobody after restarts](snapshots/refusal-names-nobody-after-restarts.md)
+- [Refusals stalled in an overloaded crowd](snapshots/refusals-stall-in-a-crowd.md)
 - [Old refusals starved new snapshots](snapshots/refusals-starve-new-snapshots.md)
 - [A restarted center is blamed by centers that wake](snapshots/restarted-center-blamed-by-woken-ones.md)
 - [A seal's request overtook a manifest](snapshots/seal-request-overtakes-a-manifest.md)

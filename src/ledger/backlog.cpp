@@ -34,9 +34,10 @@ void Backlog::add(peer::Record record, Instant until) {
   }
   if (wishes_.size() == max_records) {
     context_.count("ledger_backlog_overflowed");
-    drop_oldest(patient_.empty() ? urgent_ : patient_);
+    drop_oldest(!refusals_.empty() ? refusals_ : (models_.empty() ? urgent_ : models_));
   }
-  (can_wait(record) || is_refused_here(record) ? patient_ : urgent_).push_back(key);
+  Identities& later = record.has_model_registered() ? models_ : refusals_;
+  (can_wait(record) || is_refused_here(record) ? later : urgent_).push_back(key);
   wishes_.emplace(std::move(key), Wish{std::move(record), until});
 }
 
@@ -46,7 +47,7 @@ bool Backlog::is_refused_here(const peer::Record& record) const {
 }
 
 const peer::Record* Backlog::next() {
-  for (Identities* queue : {&urgent_, &patient_}) {
+  for (Identities* queue : {&urgent_, &refusals_, &models_}) {
     for (; !queue->empty(); drop_oldest(*queue)) {
       Wish& wish = wishes_.at(queue->front());
       if (context_.runtime.now() >= wish.until) {
@@ -88,8 +89,9 @@ peer::Registrations Backlog::models() const {
 }
 
 std::vector<const peer::Record*> Backlog::patient(peer::Record::KindCase kind) const {
+  const Identities& queue = kind == peer::Record::kModelRegistered ? models_ : refusals_;
   std::vector<const peer::Record*> records;
-  for (auto key = patient_.begin(); key != patient_.end() && records.size() < records_per_ballot; ++key) {
+  for (auto key = queue.begin(); key != queue.end() && records.size() < records_per_ballot; ++key) {
     const Wish& wish = wishes_.at(*key);
     if (wish.record.kind_case() == kind && context_.runtime.now() < wish.until && context_.log.admits(wish.record)) {
       records.push_back(&wish.record);

@@ -13,7 +13,7 @@ namespace tieline::ledger {
 /// Nothing is lost if it is decided later: a model, or the refusal of a snapshot that is overdue or superseded.
 bool can_wait(const peer::Record& record);
 
-/// The records that this replica wants decided: the urgent ones, then those that can wait, each oldest first.
+/// The records that this replica wants decided: the urgent ones, then refusals, then models, each oldest first.
 class Backlog {
  public:
   explicit Backlog(const Context& context) : context_(context) {}
@@ -44,7 +44,8 @@ class Backlog {
   const Context& context_;
   std::unordered_map<std::string, Wish> wishes_;  ///< By identity.
   Identities urgent_;
-  Identities patient_;
+  Identities refusals_;
+  Identities models_;
 };
 
 }  // namespace tieline::ledger

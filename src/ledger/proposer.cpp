@@ -17,6 +17,9 @@ constexpr int max_backoff_doublings = 10;
 constexpr Duration max_backoff = 2s;
 /// Enough for both phases of the farthest proposer. One that cannot succeed gets at most half of the time.
 constexpr Duration right_of_way = 1s;
+/// Under overload replicas excuse each other without end. After so many such slots a refusal is as urgent as they.
+/// Sooner it would only duel with a collector that is about to leave it a slot.
+constexpr int most_declarations_let_pass = 8;
 
 }  // namespace
 
@@ -106,11 +109,21 @@ void Proposer::give_way(const peer::Ballot& ballot, Slot slot) {
   }
 }
 
+void Proposer::count_overtaking(const peer::Record& decided) {
+  const peer::Record* next = backlog_.next();
+  if (decided.has_incomplete() || next == nullptr || next->has_model_registered()) {
+    declarations_let_pass_ = 0;
+  } else if (decided.has_absences()) {
+    ++declarations_let_pass_;
+  }
+}
+
 void Proposer::slot_filled(const Entry& entry) {
   if (!can_wait(entry.record)) {
     last_urgent_slot_ = entry.slot;
     giving_way_until_ = Instant::min();
   }
+  count_overtaking(entry.record);
   const bool won = slot_.attempt && slot_.attempt->phase() == BallotAttempt::Phase::chosen;
   const bool contested = slot_.ordinary.rivals > 1 || slot_.outranked;
   slot_ = {};
@@ -185,7 +198,8 @@ bool Proposer::has_wish() {
 
 bool Proposer::has_urgent_wish() {
   const peer::Record* next = backlog_.next();
-  return !context_.seated() || declarations_.own() != nullptr || (next != nullptr && !can_wait(*next));
+  return !context_.seated() || declarations_.own() != nullptr ||
+         (next != nullptr && (!can_wait(*next) || declarations_let_pass_ >= most_declarations_let_pass));
 }
 
 Instant Proposer::next_turn(Kind kind) {

@@ -68,6 +68,7 @@ class Proposer {
   [[nodiscard]] bool has_collected() const;
   [[nodiscard]] bool has_wish();
   [[nodiscard]] bool has_urgent_wish();
+  void count_overtaking(const peer::Record& decided);
   [[nodiscard]] Instant next_turn(Kind kind);
   [[nodiscard]] std::optional<peer::Record> wish();
   [[nodiscard]] std::optional<Kind> possible_kind() const;
@@ -93,6 +94,7 @@ class Proposer {
   ReplicaId last_proposer_ = context_.self;
   std::optional<Instant> handed_over_at_;
   Slot last_urgent_slot_ = 0;
+  int declarations_let_pass_ = 0;  ///< Their slots, while a refusal has waited here and none was recorded.
   std::optional<Instant> alarm_;
 };
 

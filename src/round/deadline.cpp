@@ -13,9 +13,12 @@ using namespace std::chrono_literals;
 /// For this long before the deadline every replica probes all others, so that each has a view of its own.
 constexpr Duration survey_span = 2s;
 constexpr Duration survey_period = 700ms;
-constexpr Duration turn_length = 400ms;
-constexpr Duration shared_turns = 3 * turn_length;
-constexpr Duration inquiry_span = 1s;
+constexpr Duration longest_survey_period = 10s;
+constexpr Duration first_turn_length = 400ms;
+constexpr int shared_turns = 3;
+constexpr Duration first_inquiry_span = 1s;
+/// Failures seldom spoil more inquiries than this. Overload spoils all, and each further one adds to it.
+constexpr int prompt_inquiries = 3;
 constexpr Duration alone_after = 1s;
 /// After a cut, connections come back one by one.
 constexpr Duration reconnection_span = 3s;
@@ -118,6 +121,9 @@ void Deadline::end() {
 
 void Deadline::answer_inquiry(ReplicaId inquirer) {
   inquiry_heard_at_ = site_.runtime.now();
+  if (inquirer.center != site_.self.center) {
+    inquirers_.insert(inquirer);
+  }
   testify_to(inquirer);
 }
 
@@ -153,6 +159,27 @@ void Deadline::receive(ReplicaId from, const peer::TimeoutReport& timeout_report
   }
 }
 
+bool Deadline::is_in_a_crowd() const {
+  return ledger::crowd_of(order_.size()) > 1;
+}
+
+Duration Deadline::paced(Duration wait) const {
+  return is_in_a_crowd() ? site_.liveness.stretched(wait) : wait;
+}
+
+Duration Deadline::turn_length() const {
+  constexpr int most_doublings = 6;
+  const auto at_work = std::ranges::count_if(inquirers_, [this](ReplicaId each) { return site_.liveness.fit(each); });
+  const int doublings = std::clamp(static_cast<int>(at_work) - prompt_inquiries, 0, most_doublings);
+  return std::max(paced(first_turn_length), first_turn_length * (1 << doublings));
+}
+
+Duration Deadline::inquiry_span() const {
+  constexpr int most_doublings = 4;
+  const int doublings = std::clamp(unanswered_inquiries_ - prompt_inquiries, 0, most_doublings);
+  return std::max(paced(first_inquiry_span), first_inquiry_span * (1 << doublings));
+}
+
 bool Deadline::my_turn() const {
   const auto ahead = std::count_if(order_.begin(), std::ranges::find(order_, site_.self),
                                    [this](ReplicaId replica) { return site_.liveness.trusted(replica); });
@@ -160,8 +187,19 @@ bool Deadline::my_turn() const {
   // Those ahead may never have heard of the snapshot. So once nobody has inquired for two turns, all others share a
   // few.
   const Duration quiet = now - std::max(queued_at_, inquiry_heard_at_);
-  return now - queued_at_ >= ahead * turn_length ||
-         quiet >= 2 * turn_length + ahead * shared_turns / std::ssize(order_);
+  const Duration turn = turn_length();
+  return now - queued_at_ >= ahead * turn || quiet >= 2 * turn + ahead * shared_turns * turn / std::ssize(order_);
+}
+
+// In a crowd the surveys can take all the cores. So a superseded snapshot, which blames nobody, gets none before its
+// deadline, and they thin out while a refusal waits for the ledger.
+void Deadline::survey(bool may_inquire) {
+  const Instant now = site_.runtime.now();
+  const bool is_nearly_due = at() - now < std::min<Duration>(survey_span, site_.settings.deadline / 2);
+  if (over() ? may_inquire && now - began_at_ > survey_period && (is_nearly_due || !is_in_a_crowd()) : is_nearly_due) {
+    const Duration thinned = std::clamp((now - at()) / 2, survey_period, longest_survey_period);
+    site_.liveness.watch_all(is_in_a_crowd() ? thinned : survey_period);
+  }
 }
 
 void Deadline::tick(Outlook outlook) {
@@ -169,14 +207,11 @@ void Deadline::tick(Outlook outlook) {
   if (now >= at()) {
     end();
   }
-  const bool surveying = over() ? outlook.may_inquire && now - began_at_ > survey_period
-                                : at() - now < std::min<Duration>(survey_span, site_.settings.deadline / 2);
-  if (surveying) {
-    site_.liveness.watch_all(survey_period);
-  }
+  survey(outlook.may_inquire);
   if (!over()) {
     return;
   }
+  unanswered_inquiries_ = outlook.quorum_reachable ? unanswered_inquiries_ : 0;
   cut_off_at_ = outlook.quorum_reachable ? std::max(cut_off_at_, at_) : now;
   if (outlook.quorum_reachable) {
     quorum_seen_at_ = now;
@@ -246,17 +281,18 @@ void Deadline::conclude() {
   const bool enough = !awaits_reconnection() && ledger::is_quorum(site_.membership, [this](ReplicaId replica) {
     return timeout_reports_.contains(replica);
   });
-  if (!(complete && enough) && site_.runtime.now() - *inquired_at_ < inquiry_span) {
+  if (!(complete && enough) && site_.runtime.now() - *inquired_at_ < inquiry_span()) {
     return;
   }
   inquired_at_.reset();
+  unanswered_inquiries_ = enough ? 0 : unanswered_inquiries_ + 1;
   if (!enough) {
     return;
   }
   if (!superseded_ && !is_overdue_somewhere()) {
     site_.outbox.count("deadline_not_shared");
     timeout_reports_.clear();
-    queued_at_ = site_.runtime.now() + inquiry_span;
+    queued_at_ = site_.runtime.now() + inquiry_span();
     return;
   }
   peer::Record record;

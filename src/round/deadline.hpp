@@ -47,12 +47,18 @@ class Deadline {
  private:
   [[nodiscard]] peer::TimeoutReport view() const;
   [[nodiscard]] std::vector<CenterId> missing() const;
+  [[nodiscard]] bool is_in_a_crowd() const;
+  /// In a crowd, a wait grows with the delays that have proved harmless.
+  [[nodiscard]] Duration paced(Duration wait) const;
+  [[nodiscard]] Duration turn_length() const;
+  [[nodiscard]] Duration inquiry_span() const;
   [[nodiscard]] bool my_turn() const;
   [[nodiscard]] bool is_overdue_at(const Center& center) const;
   [[nodiscard]] bool is_overdue_somewhere() const;
   [[nodiscard]] bool awaits_reconnection() const;
   [[nodiscard]] bool has_just_woken() const;
   void end();
+  void survey(bool may_inquire);
   void inquire();
   void conclude();
   void ask_siblings();
@@ -79,6 +85,8 @@ class Deadline {
   Instant inquiry_heard_at_ = Instant::min();
   Instant siblings_asked_at_ = Instant::min();
   std::optional<Instant> inquired_at_;
+  int unanswered_inquiries_ = 0;   ///< In a row, with a quorum in reach.
+  std::set<ReplicaId> inquirers_;  ///< Of other centers.
   TimeoutReports timeout_reports_;
   std::set<ReplicaId> overdue_replicas_;
   bool proposed_ = false;

@@ -123,6 +123,25 @@ TEST_F(Crowd, AnOutcomePassesACollectorThatIsNeverDone) {
   }
 }
 
+// On short CPU the declarations wait so long for their collector that they bring urgent ballots of their own.
+TEST_F(Crowd, ARefusalIsNotStarvedByAnEndlessContestOfDeclarations) {
+  cluster.world().conditions().cores = 0.01;
+  const auto declare_for = [&](Duration span) {
+    for (; span > 0ms; span -= 50ms) {
+      cluster.ledger(replica(3 + cluster.world().random().below(centers - 2), 0)).declare({});
+      cluster.world().run_for(50ms);
+    }
+  };
+  declare_for(10s);
+  for (std::uint32_t snapshot = 1; snapshot <= 6; ++snapshot) {
+    Ledger& ledger = cluster.ledger(replica(1, snapshot % 3));
+    ledger.propose(model_registered(1, std::to_string(snapshot)));
+    ledger.propose(incomplete(snapshot));
+    declare_for(20s);
+    EXPECT_TRUE(cluster.ledger(replica(2, 0)).outcome(SnapshotId{snapshot})) << snapshot;
+  }
+}
+
 TEST_F(Crowd, ARecordIsDecidedThoughNoReplicaHearsItsSiblings) {
   cluster.network().drop_if(
       [](ReplicaId from, ReplicaId to, const auto&) { return from != to && from.center == to.center; });

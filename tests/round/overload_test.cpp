@@ -114,6 +114,31 @@ TEST(Overload, FortyCentersPublishOnAnEighthOfACoreEach) {
   Crowd(40, 3).expect_graceful({.cores = 0.5}, &Means::cores, 2);
 }
 
+/// A snapshot a second, where each takes several. Every one must get its outcome, and then the next be published.
+void expect_recovery_from_a_rush(int centers, double cores, Duration limit) {
+  constexpr int last = 27;
+  Federation federation(
+      1, {.centers = centers, .buses = 10 * centers, .outages = centers, .ties_per_center = 2, .deadline = 20s});
+  federation.publish(1);
+  federation.world().conditions().cores = cores;
+  for (int snapshot = 2; snapshot <= last; ++snapshot) {
+    federation.submit_everywhere(snapshot);
+    federation.world().run_for(1s);
+  }
+  const Duration ended = federation.world().elapsed();
+  for (int snapshot = 2; snapshot <= last; ++snapshot) {
+    const peer::Record outcome = federation.outcome(snapshot, ended + limit - federation.world().elapsed());
+    ASSERT_TRUE(outcome.has_published() || outcome.has_incomplete()) << snapshot;
+  }
+  fmt::print("{} centers: all outcomes {:.0f} ms after the rush\n", centers, ms(federation.world().elapsed() - ended));
+  federation.submit_everywhere(last + 1);
+  EXPECT_TRUE(federation.outcome(last + 1).has_published());
+}
+
+TEST(Overload, ACrowdRecordsEveryOutcomeOfARushAndPublishesAgain) {
+  expect_recovery_from_a_rush(24, 0.02, 40s);
+}
+
 /// Counts the messages between centers that `match` accepts, by sender.
 void count_by_sender(Federation& federation, std::map<ReplicaId, int>& counts, Federation::Match match) {
   federation.peers().drop_if([&counts, match = std::move(match)](ReplicaId from, ReplicaId to, const auto& envelope) {
