@@ -2,7 +2,8 @@
 
 > What does 5% packet loss at one center cost, and what would lessen that?
 
-The aim is 1.5 times the usual latency at Tidewater size. **It is missed, and nothing has changed yet.**
+The aim is 1.5 times the usual latency at Tidewater size. **It is missed.** Since the runs below, a lossy connection switches to BBR and a shorter timer.
+With that, [separate machines](../testing/separate-machines.md) gave 2.2 times.
 
 These runs used `bench.overload`'s rig with 14 centers of two cores, 62,000 buses and 3,000 outages. One center lost 5% of its packets each way.
 Without loss a snapshot took 0.9 s in all three. Each row is one run on a shared machine, the last two overlapped, and the answers were not checked.

@@ -16,3 +16,55 @@ whatever would limit real centers. Slowed clocks do not settle it, since they fl
 | What does 5% loss at one center cost, when the other centers' cores cannot help it to catch up? | 2.2 times the usual | 1.5 times | The same 14 |
 
 Each is asked twice: briefly, to find what limits it while that can still be cured, and with ten snapshots on the program that is released.
+
+## Method
+
+Each center's three replicas shared one virtual machine of AMD EPYC cores. Packets had 1,500 bytes and went through tunnels that used the same cores, and
+`tcp_slow_start_after_idle` was 0. Some machines lost as much time to their host as they used. One client that reads for a hundred centers would time its own link, so each center had
+its own, `bench.wide.clients`. They submitted on the next whole second after a result, so now and then some were a second early, which the deadline counts.
+
+## The first pass, at `3ae9b98`
+
+One to eight snapshots each. Only `stitched-62k` had its answers checked.
+
+| Study | Latency, s | Base case ends | Equivalents | Outages | Manifests | Busiest center |
+|---|---|--:|--:|--:|--:|---|
+| `stitched-62k` | 1.6 to 1.9 | 0.6 | 0.7 | 1.4 | 1.6 | 2.8 CPU-s, 4 MB |
+| `faults-65k` | 13.8, 13.9, 22.9, 11.9 | 0.6, but once 9.4 | | | | 80 CPU-s, 57 MB |
+| The same, with four pauses at the busiest center | 13.8, 13.2, 25.0, 13.0 | | | | | |
+| `members-120` | 15.5, 17.9 | 1.7 | 4.3 | 11.3 | 15.8 | 24 CPU-s, 57 MB |
+| The same with one replica each | 15.9, 14.6 | | | | | |
+| `areas-70k` | Refused twice | 4.5 | 5 to 12 | | | Over 230 MB |
+| `hundred`, with a deadline of 60 s | 33.4 at first, then 28.8 | 15.8 | 18.2 | 26.3 | 26.5 | 43 CPU-s, 80 MB |
+
+I had expected the members' single cores to be the limit. They were busy for a fifth to two fifths of the time. Bytes and round trips set all three large rows.
+
+- **`members-120`:** every exchange waits 150 ms for the slow members. One center then sends its manifest 119 times, about 18 MB. I suspect that the equivalents' relay trees pass through slow members, but did not trace it.
+- **`areas-70k`:** hard outages fill the links. That got [a cure](../network/credit-for-long-answers.md), of the refusal and not of the time.
+- **`hundred`:** no connection was lost, so the collapse has ended. The base case brings about 70 MB to the combiner, which then computes alone for 3 to 4 s.
+- **`faults-65k`:** its fourth file's base case takes 9 s, which would be some 200 round trips. One machine hides that.
+
+## The final runs, at `d358bc1d`
+
+| Study | First, s | Ten more, s | Aim | |
+|---|---|---|---|---|
+| `members-120` | 27.2 | 25.9, 26.6, 29.5, 26.2, 29.2, 24.9, 29.3, 26.8, 25.7, 26.4 | 5 s | **Missed** |
+| `areas-70k` | Refused | 28.7, 29.0, 28.3, 28.6, 28.4, 28.9, 29.8, 28.8, 29.2, 29.6 | 10 s | **Missed** |
+| `faults-65k` | 28.8 | 25.4, 28.6, refused, 24.5, 26.6, 25.3, refused, 27.8, 27.4, 27.9 | | |
+| The same, with kills and pauses at the busiest center | Refused | 28.8, 27.0, refused, 29.2, 28.2 | 0.5 s more | **Not shown** |
+| `stitched-62k` | 2.5 | 1.86, 1.77, 1.80, 1.84, 1.69, 1.89, 1.83, 1.66, 1.79, 1.70 | | |
+| The same, with 5% loss each way at one center | 4.8 | 3.81, 3.72, 3.65, 3.86, 3.63, 4.20, 3.56, 3.16, 3.22, 3.93 | 1.5 times | **Missed:** 2.2 |
+
+**Two rows became much slower between the two commits.** `members-120` has 520 tasks of hard outages where it had 82, and its busiest center takes 119 CPU-s for 24. Every
+snapshot was hurried, and up to 141 outages were `undetermined` in place of 2. `faults-65k` takes twice as long, and its fourth file is now refused. More outages leave the
+fast path, so I suspect the cures of wrong answers at noses. I did not bisect.
+
+No second design was built for any miss, since wrong answers were open for nearly all of this time.
+
+## What went wrong in the runs
+
+- The clients of `faults-65k` ran past the time that I had allowed from the first pass, and left no records. Its times are one replica's, from first hearing of a snapshot to the decision, and its answers were not checked.
+- The run with faults ended after five snapshots, when the busiest center vanished. That was just as `bench.wide.strike` ended, which takes the replicas that it has restarted with it. So the combiner was never
+  struck. The deadline caps the other times, so they do not show what a fault adds. In the first pass, pauses added up to 2.2 s to a like snapshot.
+- One cluster timed nothing, since I had left out SciPy.
+- The first check of `hundred` did not end in 100 s. It read the list of 80,000 outages at every center, and `--compared` now limits that. The large studies' lists were compared at three centers, and their solutions at all.
