@@ -139,6 +139,7 @@
 
 ## Snapshots
 
+- [A late failure in a long list](snapshots/a-late-failure-in-a-long-list.md): What does a replica that fails near the end of `faults-65k` add, and what would cut that?
 - [A snapshot's critical path](snapshots/a-snapshots-critical-path.md): What is the floor across a wide area, and which queues stood in its way?
 - [A study is a job](snapshots/a-study-is-a-job.md): How does a solve that is never published run beside the live ones?
 - [Between the base case and the outages](snapshots/between-the-base-case-and-the-outages.md): Who reduces the boundary system, on how many threads, and how do large equivalents travel?
