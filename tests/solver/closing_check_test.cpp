@@ -3,6 +3,7 @@
 #include "solver/continuation/link.hpp"
 #include "solver/continuation/plan.hpp"
 #include "solver/continuation/tracer.hpp"
+#include "solver/continuation/upper_branch.hpp"
 #include "solver/load_ramp.hpp"
 #include "solver/small_grids.hpp"
 #include "solver_support/narrow_ranges.hpp"
@@ -352,6 +353,47 @@ TEST(TheClosingCheck, PublishesNoRootOfTheLowerBranch) {
   EXPECT_EQ(decide(ramp, chained, end).reason(), peer::REASON_UNDETERMINED);
   ClosingCheck bare(ramp.start);
   EXPECT_EQ(decide(ramp, bare, end, end.last).reason(), peer::REASON_UNDETERMINED);
+}
+
+/// Beside the feeder of 480 MW, bus 4 has a second. It hangs on bus 1 or 2, whichever is in its area.
+SmallGrid two_feeders(double second_mw, const std::vector<int>& areas) {
+  SmallGrid grid(4);
+  grid.set_areas(areas);
+  grid.unit(1, 480 + second_mw);
+  grid.load(3, 480, 0);
+  grid.load(4, second_mw, 0);
+  grid.line(1, 2, 1e-4);
+  grid.line(2, 3);
+  grid.line(areas[3], 4);
+  return grid;
+}
+
+void start_every_load_low(const grid::Grid& grid, State& state) {
+  for (std::size_t bus = 0; bus < grid.buses.size(); ++bus) {
+    if (const double load_mw = grid.buses[bus].pd_mw; load_mw > 0) {
+      state.vm[bus] = std::sqrt(0.5 - std::sqrt(0.25 - std::pow(load_mw / 1000, 2)));
+      state.va[bus] = -std::acos(state.vm[bus]);
+    }
+  }
+}
+
+bool is_upper_at(LoadRamp& ramp, const CheckedPoint& state) {
+  return ramp.run([&](Coordinator& each) { return is_upper(each, state); });
+}
+
+TEST(TwoLowFeeders, ChangeTheSignBetweenNoLoadAndFullLoad) {
+  LoadRamp ramp(two_feeders(499.9, {1, 1, 1, 1}), start_every_load_low);
+  EXPECT_FALSE(is_upper_at(ramp, ramp.start));
+}
+
+// Like feeders pass their noses at the same weight, so all the signs agree.
+TEST(TwoLowFeeders, DoNotHideEachOtherWhereverTheyLie) {
+  for (const std::vector<int>& areas : {std::vector{1, 1, 1, 1}, {1, 2, 2, 2}, {1, 2, 2, 1}}) {
+    LoadRamp high(two_feeders(480, areas));
+    EXPECT_TRUE(is_upper_at(high, high.state_at(1)));
+    LoadRamp low(two_feeders(480, areas), start_every_load_low);
+    EXPECT_FALSE(is_upper_at(low, low.state_at(1)));
+  }
 }
 
 TEST(TheClosingCheck, PublishesARootThatIsNotOrdinaryOnlyIfItIsConnected) {
