@@ -282,6 +282,24 @@ def test_a_curve_is_followed_where_the_corrector_stalls(program):
     audit(program, 710000953, "--only", "branch-44")
 
 
+@open_bug("connected-past-a-small-turn")
+def test_the_fast_path_passes_no_turn_among_narrow_ranges(program):
+    """The curve turns at 0.876."""
+    audit(program, 724001337, "--narrow-ranges", "--only", "branch-1")
+
+
+@open_bug("collapse-where-the-headroom-ends")
+def test_the_end_of_the_headroom_is_no_collapse(program):
+    """The headroom ends at 0.324, and the oracle's curve turns only at 0.675."""
+    audit(program, 713015038, "--only", "busbar-101")
+
+
+@open_bug("verdicts-that-the-oracle-disputes")
+@pytest.mark.parametrize("outage", ["branch-24", "branch-36"])
+def test_the_branch_and_the_headroom_are_judged_as_by_the_oracle(program, outage):
+    audit(program, 713017712, "--only", outage)
+
+
 @open_bug("unbroken-curve-is-not-connected")
 def test_a_curve_counts_whose_ends_only_the_five_signs_take_for_lower(program):
     """The chain reaches the whole outage, and the oracle finds its end upper."""
