@@ -13,9 +13,10 @@ an exchange. So it is done in parts, within the exchange that the signs already 
 |---|---|---|
 | One area | Both in an area, with its X-nodes held | That area's own iteration |
 | 4 to 6 areas | Both in the boundary system | The owner's iteration over the equivalents |
-| 2 and 3 areas | One in each, so that the signs cancel | An area whose own sign differs between no load and full load |
+| 2 and 3 areas | One in each, so that the signs cancel | An area whose own sign differs between half and full load |
 
-The areas' equivalents at t = 0.8 did not serve for the boundary, since an equivalent is not linear in t. Blending those at 0 and 1 does.
+The areas' equivalents at t = 0.8 did not serve for the boundary, since an equivalent is not linear in t. Blending those at 0.5 and 1 does. I first compared with t = 0,
+in both rules. That lost four sound roots in the kept cases 7820560 and 5214000, which resonate.
 
 **Cost.** The third rule can turn down a sound root of an area that resonates with its X-nodes held. None of nearly 2,000 small random networks had such a root. Base cases and the ends of curves
 from an upper start do not take the test: no audit has shown such a root there, and it would add some twenty solves to each area's part in every snapshot.

@@ -58,25 +58,27 @@ class IslandBlends {
     return are_alike(signs);
   }
 
-  /// One in an area and one in the boundary system, or both there. The first can also be a resonance that the whole
-  /// island lacks, which no equivalent tells apart.
+  /// One in an area and one in the boundary system, or both there. Below half the load an area can resonate by itself,
+  /// which no equivalent tells from a nose, so this looks only beyond.
   [[nodiscard]] bool may_hide_two_noses() const {
-    if (std::ranges::any_of(blends_, [](const auto& area) { return area.front().sign != area.back().sign; })) {
+    constexpr int half = 1;
+    static_assert(blend_weights[half] == 0.5);
+    if (std::ranges::any_of(blends_, [](const auto& area) { return area[half].sign != area.back().sign; })) {
       return true;
     }
     // An equivalent is not linear in the weight, so its two ends are blended anew.
-    const std::vector<BoundaryPart> unloaded = parts_at(0);
+    const std::vector<BoundaryPart> lighter = parts_at(half);
     std::vector<BoundaryPart> probed = parts_at(blend_weights.size() - 1);
     for (std::size_t part = 0; part < probed.size(); ++part) {
       Matrix& matrix = probed[part].jacobian;
-      std::transform(matrix[0], matrix[matrix.rows()], unloaded[part].jacobian[0], matrix[0],
-                     [](double full, double none) { return std::lerp(none, full, probed_weight); });
+      std::transform(matrix[0], matrix[matrix.rows()], lighter[part].jacobian[0], matrix[0],
+                     [](double full, double light) { return std::lerp(light, full, probed_weight); });
     }
     const std::optional<BoundaryLu> system = factored(probed);
     const int size = 2 * parties_.x_count + 1;
     const auto ratio = [&](std::span<const double> mode) {
       Matrix side(size, 1);
-      for (const BoundaryPart& part : unloaded) {
+      for (const BoundaryPart& part : lighter) {
         for (int place = 0; const double flow : part.change_of_flows(mode)) {
           side[row_of(part.x_nodes, place++)][0] += flow;
         }
