@@ -467,7 +467,7 @@ BUGS = (
         "src/solver/continuation/upper_branch.cpp",
         "area[index].sign",
         "std::abs(area[index].sign)",
-        (gtest("solver", "solver", "*LeavesTheLowerRootThatItsModelStates/0"),),
+        (gtest("solver", "solver", "TheStartOfAnOutage.*"),),
     ),
     Bug(
         "boundary-sign-left-out",

@@ -25,7 +25,7 @@ Each run also has the known seeds, the kept cases, `case300` at 1.03 times its l
 | 1 | `40b5281` without `81bf688` | 30,000 | 3,000 | 200 | 2,000 | 5,000 | 2,259,306 | 7,773 | 15 |
 | 2, stopped for lack of time | `d358bc1`, which `32a578b` shares | 18,250 | 2,000 | 126 | 1,230 | 4,000 | 1,378,860 | 4,452 | 11 |
 
-Neither had a fault in `case300`, `west-10k` or `europe-13k`. Both faulted the known seed 421132588, which is `unbroken-curve-is-not-connected`. Run 1 left out `strained-62k`.
+Neither had a fault in `case300`, `west-10k` or `europe-13k`. Both faulted the known seed 421132588, which is `unbroken-curve-is-not-connected`. Only run 2 had `strained-62k`, with no fault in its 55 hard outages. Run 3 was never made.
 
 | Fault | Cases | State |
 |---|---|---|
@@ -54,13 +54,13 @@ One had a neighbour's bus 3.1e-4 pu from its root, which `48506af` cured. In one
 | Of its solved outages | 2 of 1,332,961 | 0.0002% | 0.01% |
 | Of its collapses | 6 of 4,463 | 0.13% | 3% |
 
-That leaves out 400 solved outages, or 0.03%, of five networks whose base case or model is now refused. In `europe-13k` only `branch-7839` became `undetermined`, and in `west-10k` none.
+That leaves out 400 solved outages, or 0.03%, of five networks whose base case or model is now refused. In `europe-13k` only `branch-7839` became `undetermined`, in `strained-62k` only `branch-40232`, `-40233` and `-44430`, and in `west-10k` none.
 The known seed 422000724 with 250 more buses loses 36 solutions. The eight that were tried are solved in a short list, so the snapshot's budget is the likely cause.
 
 ## Taking away the conditions of the check
 
 Of the 48 planted bugs in the solver, five survived. Mostly a newer guard caught the same network, so a test can stop guarding its condition with no edit to either.
-Such conditions now have a proposal made for them, and 16 bugs were added. After `d358bc1` it happened again: three survived, and two no longer compiled, which `test_bugs_apply.py` cannot see.
+Such conditions now have a proposal made for them, and 16 bugs were added. After `d358bc1` it happened again: four survived, and two no longer compiled, which `test_bugs_apply.py` cannot see.
 
 Three conditions are still guarded by no test: `widest_detour` in `span.cpp`, and in `link.cpp` the rule for a step back that `stops_short`, and the shallow `dip_pu`.
 Without either of the last two, 2,100 networks with dips showed no new fault.
