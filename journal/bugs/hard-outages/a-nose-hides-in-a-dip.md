@@ -53,3 +53,7 @@ There, an area whose holding plants have under 0.05 pu left now counts as near i
 
 **What is not proved.** These are estimates. Plants in three or more areas could hide a deep dip from a link where no bus is weak, and a bus can be weak only while a neighbour's plant is at its limit.
 No network has shown either. One variant had [another fault](a-turn-on-another-piece-of-the-curve.md).
+
+**Where the cost was traced.** Of the first 1,500 outages of `members-120`, this cure made 94 hard, for 7. No bus there is weak. One small member's only holding plant has 0.02 pu left, so 13 areas
+count as within reach of a nose. In `members-300`, 14 members are so. Dropping that rule where 25 areas hold a voltage took 600 outages of `members-300` from 38 hard ones to 9, but left `members-120`
+at 47, for a reason not found. It was not kept. In `faults-65k`, 21 of 38 links that fail do so for a shallow dip alone, and each halving costs two exchanges.
