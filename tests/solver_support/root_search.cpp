@@ -11,7 +11,9 @@ CentralState start_of(const grid::Grid& grid, const WholeNetwork& network, const
   CentralState state{.islands = network.islands, .slack = std::vector<double>(network.islands.count())};
   std::vector<double> turns(network.islands.count());
   for (const Slack& slack : network.slacks) {
-    turns[slack.island] = base != nullptr ? stored_va(slack.reference) - base->va[slack.reference] : 0;
+    if (base != nullptr && slack.reference >= 0) {  // An island that has lost its last unit has none.
+      turns[slack.island] = stored_va(slack.reference) - base->va[slack.reference];
+    }
   }
   for (int bus = 0; bus < std::ssize(grid.buses); ++bus) {
     const auto& site = network.sites[bus];
