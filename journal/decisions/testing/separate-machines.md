@@ -50,6 +50,7 @@ I had expected the members' single cores to be the limit. They were busy for a f
 |---|---|---|---|---|
 | `members-120` | 27.2 | 25.9, 26.6, 29.5, 26.2, 29.2, 24.9, 29.3, 26.8, 25.7, 26.4 | 5 s | **Missed** |
 | `areas-70k` | Refused | 28.7, 29.0, 28.3, 28.6, 28.4, 28.9, 29.8, 28.8, 29.2, 29.6 | 10 s | **Missed** |
+| `hundred` | Refused | Seven refused, 29.9, refused, 28.9 | 30 s | **Missed** |
 | `faults-65k` | 28.8 | 25.4, 28.6, refused, 24.5, 26.6, 25.3, refused, 27.8, 27.4, 27.9 | | |
 | The same, with kills and pauses at the busiest center | Refused | 28.8, 27.0, refused, 29.2, 28.2 | 0.5 s more | **Not shown** |
 | `stitched-62k` | 2.5 | 1.86, 1.77, 1.80, 1.84, 1.69, 1.89, 1.83, 1.66, 1.79, 1.70 | | |
@@ -57,7 +58,14 @@ I had expected the members' single cores to be the limit. They were busy for a f
 
 **Two rows became much slower between the two commits.** `members-120` has 520 tasks of hard outages where it had 82, and its busiest center takes 119 CPU-s for 24. Every
 snapshot was hurried, and up to 141 outages were `undetermined` in place of 2. `faults-65k` takes twice as long, and its fourth file is now refused. More outages leave the
-fast path, so I suspect the cures of wrong answers at noses. I did not bisect.
+fast path, 37 in place of 1 in `solve_study members-120 --snapshots 1 --outages 500`. That was already so in a build whose only change to the lanes
+or the areas was `40b52813`, the cure for a nose in a shallow dip. I did not build that commit alone.
+
+**`hundred` is at the edge of the cycle.** Shortly before, with the credit for long answers, it published three of three in 28.1, 22.7 and 25.7 s. In the final run 100 of its machines had the
+previous generation of processors, and the mean center took 21 CPU-s for 17. The hard outages were as many. The programs were not run on the same machines, so the cause is not proved.
+The last snapshot's base case and one outage passed the check.
+
+All runs together took 378 core-hours.
 
 No second design was built for any miss, since wrong answers were open for nearly all of this time.
 
