@@ -500,7 +500,7 @@ BUGS = (
     Bug(
         "two-noses-that-cancel",
         "src/solver/continuation/upper_branch.cpp",
-        "area.front().sign != area.back().sign",
+        "area[half].sign != area.back().sign",
         "area.empty()",
         (gtest("solver", "solver", "TwoLowFeeders.*"),),
     ),

@@ -15,7 +15,7 @@ the limit rules, so the second lies at a slightly lower share. The search for a 
 It now sets out from the last point of the curve that has not yet passed its share. All seven are connected, in 62 to 206 exchanges.
 
 **No fault of this kind.** Large studies have more `undetermined` outages than in `7dbb7d4`: 19 in `continent-250k`, 4 in `faults-65k`, 3 in `strained-62k`, 2 in `members-120` and 1 in `europe-13k`.
-All 28 have a whole chain, in two or three exchanges. But they alone, of about 490 hard outages, start with the other sign of the determinant, and keep it: the curve lies on the lower branch, as was
-shown independently for the last four. The oracle's audit of the first 23 was given up after seven minutes, so whether an upper state lies elsewhere is not known.
+All 29 have a whole chain, in two or three exchanges. But they alone, of about 490 hard outages, start with the other sign of the determinant, and keep it: the curve lies on the lower branch, as was
+shown independently for the last four. The oracle's audit of the first 25 was given up after seven minutes, so whether an upper state lies elsewhere is not known.
 
 **Still open.** In 421132588, `branch-12`, the chain is whole, but the five signs take both its ends for the lower branch, and the oracle does not.
