@@ -35,6 +35,7 @@
 - [One snapshot still chose between two sound roots](base-case/earlier-snapshot-still-chooses-the-root.md)
 - [A flat model with a vector group and a phase shifter was refused](base-case/flat-model-with-a-dy5-transformer-refused.md)
 - [A search that the clock had ended passed for a whole one](base-case/haste-publishes-a-solvable-island-as-unsolved.md)
+- [Idle buses get a base case refused](base-case/idle-buses-get-a-base-case-refused.md)
 - [An idle bus hid the lower branch](base-case/idle-midpoint-hides-the-lower-branch.md)
 - [The search from the last solution could restart the fresh one](base-case/last-solution-restarts-the-fresh-search.md)
 - [One rule for accepting a root](base-case/low-root-published-and-kept.md)
@@ -145,6 +146,7 @@
 - [A feeder with a coupler of no impedance on one of its own buses is inexact](fast-path/coupler-on-the-feeder-still-inexact.md)
 - [A coupler of no impedance widened the tolerance of a feeder](fast-path/coupler-widens-a-feeders-tolerance.md)
 - [A stray switch turned the narrow tolerances off](fast-path/debug-switch-turns-the-tolerances-off.md)
+- [Harmless dips leave the fast path](fast-path/harmless-dips-leave-the-fast-path.md)
 - [Outages of many rows exhausted a replica's memory](fast-path/large-outages-exhaust-memory.md)
 - [Rings of cables sent nearly every outage down the general path](fast-path/meshed-feeders-all-take-the-general-path.md)
 - [Solved outages were four tolerances out at the far end of a long area](fast-path/outage-angles-out-by-four-tolerances.md)

@@ -1,6 +1,7 @@
 """An outage's verdict is right, whatever the cut, the list and the snapshots before."""
 
 import lzma
+import re
 import shutil
 import subprocess
 import tarfile
@@ -12,7 +13,17 @@ import pytest
 from deployment import Deployment
 from open_bugs import open_bug, promised
 from steps import publish
-from verdicts import NETWORKS, OUTAGE, check_repeatedly, claims_nothing, collapses_at, is_solved_at, public_case, scaled
+from verdicts import (
+    NETWORKS,
+    OUTAGE,
+    PUBLIC_CASES,
+    check_repeatedly,
+    claims_nothing,
+    collapses_at,
+    is_solved_at,
+    public_case,
+    scaled,
+)
 
 from harness.checker import Assessment
 from harness.replica import Refused
@@ -280,6 +291,24 @@ def test_a_curve_is_followed_where_two_plants_reach_their_limits_together(progra
 def test_a_curve_is_followed_where_the_corrector_stalls(program):
     """A plant beside a stiff tie is at the wrong limit in the state from which lockstep sets out."""
     audit(program, 710000953, "--only", "branch-44")
+
+
+def test_an_area_that_resonates_by_itself_is_not_past_two_noses(program):
+    audit(program, 713009205, "--only", "generator-1")
+
+
+@open_bug("idle-buses-get-a-base-case-refused")
+def test_a_base_case_is_solved_with_idle_buses_as_without(program):
+    audit(program, 742001801, "--idle-buses", "8000", "--outages", "0")
+
+
+@open_bug("harmless-dips-leave-the-fast-path")
+def test_harmless_dips_make_no_outage_hard(program):
+    """Without the guard against shallow dips, 8 of these outages take the general path."""
+    options = ["--load-factor", "1.03", "--areas", "8", "--audit", "none", "--threads", "1", "--outages", "500"]
+    command = [program.path.with_name("solve_study"), PUBLIC_CASES / "case2383wp.m", *options]
+    hard = int(re.search(r"(\d+) alone, REASON_NONE", subprocess.check_output(command, text=True))[1])
+    promised(hard <= 8, f"{hard} solvable outages took the general path")
 
 
 @open_bug("connected-past-a-small-turn")

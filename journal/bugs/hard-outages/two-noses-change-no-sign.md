@@ -18,7 +18,8 @@ an exchange. So it is done in parts, within the exchange that the signs already 
 The areas' equivalents at t = 0.8 did not serve for the boundary, since an equivalent is not linear in t. Blending those at 0.5 and 1 does. I first compared with t = 0,
 in both rules. That lost four sound roots in the kept cases 7820560 and 5214000, which resonate.
 
-**Cost.** The third rule can turn down a sound root of an area that resonates with its X-nodes held. None of nearly 2,000 small random networks had such a root. Base cases and the ends of curves
+**Cost.** The third rule can turn down a sound root of an area that resonates with its X-nodes held. None of nearly 2,000 small random networks had such a root,
+but a larger audit met one, 713009205. So where a single area's sign turns, the owner must also see a voltage under 0.95 pu. That is a rule of thumb, and no large audit has run on it. Base cases and the ends of curves
 from an upper start do not take the test: no audit has shown such a root there, and it would add some twenty solves to each area's part in every snapshot.
 
 **Test.** `ARootPastTwoNoses.IsNoAnswerInAnyCut`.

@@ -10,3 +10,6 @@ Open bug `heavy-readings-end-as-late`. It is what remains of [a find](impossible
 alone are 131, and a shorter fallback was not tried, since it would refuse cases that it now solves. A minor island with no solution delays its snapshot in the same way.
 
 **Test.** `tests/round/test_distant_searches.py`, which is expected to fail.
+
+**More searches side by side** were built, with the fallback's draws three times as wide. The minor islands in the fourth snapshots of `faults-65k` and `strained-62k` then took 100 and 69 exchanges,
+for 220 and 131; 0.6.0 takes 105 and 54. No verdict changed in 8,600 random networks. But two tests of the privacy audit failed, for a reason not found, so it was not kept.

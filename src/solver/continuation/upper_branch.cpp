@@ -11,6 +11,7 @@
 #include "solver/algebra/vectors.hpp"
 #include "solver/area/blend.hpp"
 #include "solver/area/line_angles.hpp"
+#include "solver/continuation/switching.hpp"
 
 namespace tieline::solver {
 namespace {
@@ -60,11 +61,15 @@ class IslandBlends {
 
   /// One in an area and one in the boundary system, or both there. Below half the load an area can resonate by itself,
   /// which no equivalent tells from a nose, so this looks only beyond.
-  [[nodiscard]] bool may_hide_two_noses() const {
+  [[nodiscard]] bool may_hide_two_noses(const Position& root) const {
     constexpr int half = 1;
     static_assert(blend_weights[half] == 0.5);
-    if (std::ranges::any_of(blends_, [](const auto& area) { return area[half].sign != area.back().sign; })) {
-      return true;
+    const auto turned =
+        std::ranges::count_if(blends_, [](const auto& area) { return area[half].sign != area.back().sign; });
+    if (turned > 0) {
+      // The boundary system's sign also turns at a pole of that area's equivalent, but then no voltage sags.
+      constexpr double sagging_pu = 0.95;
+      return turned > 1 || voltage_range_of(root).min < sagging_pu;
     }
     // An equivalent is not linear in the weight, so its two ends are blended anew.
     const std::vector<BoundaryPart> lighter = parts_at(half);
@@ -125,7 +130,7 @@ bool passes_test(const Parties& parties, const CheckedPoint& tested) {
   // The search for an outage's other states sets out from beyond one nose, and can stray past a second.
   const std::optional<Interior>& own = tested->at.area;
   return !own || tested->at.parameter != 1 ||
-         !(tested.any(&Answer::hides_two_noses) || blends.may_hide_two_noses() || hides_two_noses(*own));
+         !(tested.any(&Answer::hides_two_noses) || blends.may_hide_two_noses(tested->at) || hides_two_noses(*own));
 }
 
 /// The owner's X-nodes, numbered from 0, with its own Jacobian and that of all other areas.
