@@ -132,7 +132,16 @@ Witness take_part(Member& member, const Version& version, Submission submission,
     submission.model_version = version.get();
     witness.began = Clock::now();
     expect(submit(member.replica_client, submission, keep_trying));
-    witness.state = expect(member.replica_client.await_outcome(submission.snapshot, keep_trying));
+    // Another center may learn of a refusal first, and only this one can say where to look in its own data.
+    constexpr double grace_s = 2;
+    std::function<bool()> within_grace = for_seconds(grace_s);
+    const std::function<bool()> keep_waiting = [&] {
+      if (keep_trying()) {
+        within_grace = for_seconds(grace_s);
+      }
+      return within_grace();
+    };
+    witness.state = expect(member.replica_client.await_outcome(submission.snapshot, keep_waiting));
     if (witness.state.at("state") == "published") {
       Response read = get_from(member, solution_path(submission.snapshot), keep_trying);
       if (!read.ok()) {

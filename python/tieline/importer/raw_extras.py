@@ -39,6 +39,8 @@ def complete_buses(raw: Raw, model: Model) -> None:
 
 def name_of(raw: Raw, section: str, record: Record) -> str:
     """In the model, but for its blanks. A transformer has two windings."""
+    if not record:
+        raise BadInput(f"the {section} data has a line with no fields")
     if section == "branch":
         return f"L-{title_of(record, 3)}"
     if section == "transformer":
