@@ -13,7 +13,7 @@ namespace tieline {
 enum class SlackRule { shared, reference };
 
 /// A stored solution is read back under the rules that it was solved by. CHANGELOG.md lists the differences.
-enum class Rules { before_0_4, before_0_5, current };
+enum class Rules { before_0_4, before_0_5, before_0_8, current };
 
 struct Physics {
   SlackRule slack = SlackRule::shared;

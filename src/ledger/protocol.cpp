@@ -3,7 +3,7 @@
 namespace tieline::ledger {
 
 ProtocolRange supported_protocols() {
-  return {.oldest = first_protocol, .newest = 8};
+  return {.oldest = first_protocol, .newest = protocol_0_8};
 }
 
 }  // namespace tieline::ledger

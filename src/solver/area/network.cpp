@@ -185,7 +185,7 @@ Unit unit_of(const grid::Generator& generator, grid::BusType type, double base_m
   const bool shares = generator.pg_mw > 0 || (type == grid::BusType::reference && physics.rules != Rules::before_0_4);
   if (physics.slack == SlackRule::shared && shares && generator.pmax_mw > 0) {
     unit.weight = std::isinf(unit.p_max) ? unlimited_unit_mw / base_mva : unit.p_max;
-    if (physics.rules == Rules::current) {
+    if (physics.rules > Rules::before_0_5) {
       unit.weight = std::min(unit.weight, greatest_weight_pu);
     }
     unit.room_up = std::max(generator.pmax_mw - generator.pg_mw, 0.0) / base_mva;
