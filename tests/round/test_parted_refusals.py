@@ -1,0 +1,29 @@
+"""A refusal that one replica has shown holds for its whole center."""
+
+from namespaces import in_namespaces
+from open_bugs import open_bug, promised
+from wide_area import WideArea
+
+from harness.replica import wait_until
+
+
+def answer_at(replica, wait_s=0):
+    return replica.call("GET", f"/v1/snapshots/1?wait={wait_s}").json()
+
+
+@open_bug("refusal-is-pending-at-a-sibling")
+@in_namespaces
+def test_a_refusal_shown_by_a_parted_replica_is_not_pending_at_its_siblings(program, study, tmp_path):
+    with WideArea(program, study, tmp_path, "--deadline", 300).running() as federation:
+        parted, *siblings = center = federation.centers["area-1"]
+        _, second, third = federation.one_per_center()
+        federation.submit(1, [parted, second])
+        for replica in federation.others(*center):
+            wait_until(lambda each=replica: answer_at(each).get("missing_areas") == ["area-3"], "it has heard")
+        wait_until(lambda: all(answer_at(each).get("state") for each in siblings), "the siblings have heard")
+
+        federation.part(siblings, federation.others(*siblings))
+        federation.submit(1, [third], "2020-01-01T00:00:00Z")
+        assert third.outcome(1)["reason"] == "measurements_apart"
+        states = [answer_at(parted, 60).get("state"), *(answer_at(each).get("state") for each in siblings)]
+        promised(states[0] != "incomplete" or "pending" not in states, states)
