@@ -1,0 +1,60 @@
+"""Archives are lost or given up, and their links removed as the manual says."""
+
+import shutil
+
+from deployment import Deployment
+from open_bugs import open_bug, promised, within
+from tiny import Network
+
+from harness.replica import wait_until
+
+
+def archive(program, replica, folder):
+    program.succeed("archive", "--config", replica.settings, folder / f"archive-{replica.replica}", "--keep", 1)
+
+
+def give_up_archive(replica):
+    link = replica.settings.with_suffix(".archive")
+    shutil.rmtree(link.resolve())
+    link.unlink()
+
+
+def holds(program, replica, snapshot, *options):
+    return program.run("verify", "--config", replica.settings, snapshot, *options).returncode == 0
+
+
+@open_bug("healthy-just-after-losing-its-archive", is_race=True)
+def test_a_replica_without_its_archive_is_healthy_only_with_its_history(program, tmp_path):
+    with Deployment(program, Network().write(tmp_path / "study"), tmp_path).running() as federation:
+        center = federation.centers["area-1"]
+        for snapshot in (1, 2):
+            federation.must_publish(snapshot)
+        wait_until(lambda: all(holds(program, each, 1) and holds(program, each, 2) for each in center), "all hold both")
+        for replica in center:
+            archive(program, replica, tmp_path)
+
+        for replica in center:
+            give_up_archive(replica)
+            wait_until(replica.is_healthy, "the next disk may be replaced")
+
+        promised(any(holds(program, each, 1) for each in center), "a solution is lost, though each was healthy in turn")
+
+
+@open_bug("size-limit-drops-archived-solutions-from-backups", is_race=True)
+def test_a_backup_has_the_archived_solutions_that_are_served(program, tmp_path):
+    federation = Deployment(program, Network().write(tmp_path / "study"), tmp_path, "--replicas", 1)
+    replica = federation.replicas[0]
+    replica.settings.write_text(f"{replica.settings.read_text()}[retention]\nsolution_gb = 0.000005\n")
+    with federation.running():
+        for snapshot in range(1, 5):
+            federation.must_publish(snapshot)
+        wait_until(lambda: holds(program, replica, 4), "the records are on disk")
+        archive(program, replica, tmp_path)
+        for snapshot in range(5, 30):
+            federation.must_publish(snapshot)
+        within(20, lambda: not holds(program, replica, 5))
+
+        is_served = replica.call("GET", "/v1/solutions/1/area").status == 200
+        program.succeed("backup", "--config", replica.settings, tmp_path / "backup")
+        is_in_backup = holds(program, replica, 1, "--data", tmp_path / "backup")
+        promised(is_in_backup or not is_served, "a whole backup lacks a solution that its replica serves")
