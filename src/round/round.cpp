@@ -150,6 +150,7 @@ class ReplicaRounds final : public Rounds {
  private:
   /// A snapshot is solved under one version throughout, so those that have been announced begin again.
   void adopt_protocol() {
+    site_.settings.physics = site_.model_cache.physics();
     site_.agreed_settings = settings_digest(site_.membership, site_.settings, site_.ledger.protocol());
     in_hand_ = {};
     for (auto& [snapshot, round] : rounds_) {

@@ -169,7 +169,7 @@ void Conductor::stand_in(const Delegates::Responses& last) {
     named.set_snapshot(response->last_equivalent().snapshot());
     named.set_measured_at_us(response->last_equivalent().measured_at_us());
   }
-  const auto build = [last, present = outlines_, physics = context_.settings.physics] {
+  const auto build = [last, present = outlines_, physics = physics_] {
     solver::PerCenter<peer::LastEquivalent> absent;
     for (const auto& [center, response] : last) {
       absent[center] = response->last_equivalent();
@@ -203,8 +203,8 @@ void Conductor::solve_base_case() {
   };
   delegates_.scope().compute(
       Urgency::long_chain,
-      [outlines = outlines_, settings = context_.settings, cancellation = own->cancellation()] {
-        return solver::conduct_base(outlines, settings.physics, cancellation, settings.precedence);
+      [outlines = outlines_, physics = physics_, settings = context_.settings, cancellation = own->cancellation()] {
+        return solver::conduct_base(outlines, physics, cancellation, settings.precedence);
       },
       [this, stepped](auto driver) { delegates_.drive(std::move(driver), true, stepped); },
       host_.refusing("an outline", lost_));

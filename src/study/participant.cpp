@@ -83,6 +83,10 @@ void Participant::open(const Duty& join, const Notes::Forecast& forecast) {
       explain_lack(context_, snapshot, delegates_.scope().guard([this, join](Lack lack) { excuse(join, lack); }));
       return;
     }
+    if (stored->solver->physics() != physics_) {
+      excuse(join, Lack::other);
+      return;
+    }
     const auto prepare = [stored, forecast, order = order_] {
       Inputs inputs = *stored;
       try {
@@ -278,6 +282,7 @@ void Participant::assess(Delegates::Responses responses) {
         peer::Assessment assessment = solver::assess({}, *base, manifests);
         assessment.set_is_settled(inputs->solver->physics().settles);
         center::StudyOutcome outcome;
+        outcome.set_rules(raw(inputs->solver->physics().rules));
         outcome.set_readings(grid::encode(inputs->readings));
         outcome.set_assessment(assessment.SerializeAsString());
         outcome.set_results(record.results.SerializeAsString());

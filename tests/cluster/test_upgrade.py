@@ -79,7 +79,7 @@ def federation(program, study, tmp_path):
 def test_every_view_says_who_holds_it_back(federation, program):
     viewer, old, held, down, *rest = federation.replicas
     today = protocol(viewer)["active"]
-    assert protocol(viewer) == {"active": today, "oldest": today, "newest": today, "next": None, "held_back_by": []}
+    assert protocol(viewer) == {"active": today, "oldest": 8, "newest": today, "next": None, "held_back_by": []}
     held.set("newest_protocol", today)
     for replica in viewer, held, down, *rest:
         install(federation, replica, NEXT)

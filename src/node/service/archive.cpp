@@ -21,15 +21,6 @@ void parse(const Blob& blob, google::protobuf::MessageLite& message) {
   }
 }
 
-std::shared_ptr<const solver::AreaSolver> with_physics(std::shared_ptr<const solver::AreaSolver> present,
-                                                       Physics physics) {
-  if (present->physics() == physics) {
-    return present;
-  }
-  return solver::AreaSolver::create(present->center(), present->model(),
-                                    {present->keys().begin(), present->keys().end()}, physics);
-}
-
 }  // namespace
 
 Physics physics_of(const center::Seal& seal) {
@@ -135,7 +126,7 @@ void Archive::load_results(const peer::SealedArea& area, const Subject& what, st
   fetch(area.submission(), what, then<Blob>(done, [this, what, part = std::move(part), done](const Blob& submission) {
           fetch(part->seal.results(), what, then<Blob>(done, [=, this](const Blob& results) {
                   auto decode = [part, submission, results] {
-                    part->solver = with_physics(part->solver, physics_of(part->seal));
+                    part->solver = round::with_physics(part->solver, physics_of(part->seal));
                     center::Submission submitted;
                     parse(submission, submitted);
                     part->readings = grid::decode_snapshot(submitted.readings());
