@@ -8,6 +8,7 @@ from pathlib import Path
 
 import pytest
 from built import TIELINE
+from named_networks import published
 
 from harness.federation import Program, split
 
@@ -35,6 +36,13 @@ def study(program: Program, tmp_path_factory: pytest.TempPathFactory) -> Path:
     sizes = "--areas 3 --buses 450 --ties 14 --contingencies 60 --snapshots 4 --multi-element-share 0.1"
     program.succeed("synth", folder, *sizes.split())
     return folder
+
+
+@pytest.fixture
+def solve_named(program, tmp_path):
+    """Publishes a named model, whose replicas run until the test ends."""
+    with ExitStack() as stack:
+        yield lambda *study, **readings: stack.enter_context(published(program, tmp_path, *study, **readings))
 
 
 @pytest.fixture

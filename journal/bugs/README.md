@@ -134,10 +134,25 @@
 - [A huge PMAX got the snapshot refused](controls/largest-number-as-pmax.md)
 - [A huge reactive limit gave a unit 0 MVAr](controls/largest-number-as-reactive-limit.md)
 - [Listed switches moved other states](controls/listed-switches-move-other-states.md)
+- [Listing a breaker changes reactive shares](controls/listing-a-breaker-changes-reactive-shares.md)
+- [Listing a breaker loses the setpoint](controls/listing-a-breaker-loses-the-setpoint.md)
+- [Listing a breaker moves the slack](controls/listing-a-breaker-moves-the-slack.md)
+- [Listing a load changes what others lose](controls/listing-a-load-changes-what-others-lose.md)
+- [Negative load offsets shed load](controls/negative-load-offsets-shed-load.md)
 - [Groups that work against each other](controls/opposed-groups.md)
+- [Outage of an open line fires its scheme](controls/outage-of-an-open-line-fires-its-scheme.md)
+- [Pump that a scheme sheds is not lost load](controls/pump-that-a-scheme-sheds-is-not-lost-load.md)
 - [Relieved taps bent a settled stage's curve](controls/relieved-taps-bend-the-curve.md)
 - [The trip of a remote plant was called a collapse](controls/remote-plants-trip-called-a-collapse.md)
+- [Scheme closes what the outage took](controls/scheme-closes-what-the-outage-took.md)
+- [Scheme moves only half of a tie's tap](controls/scheme-moves-only-half-of-a-ties-tap.md)
+- [Scheme starts a unit with senseless limits](controls/scheme-starts-a-unit-with-senseless-limits.md)
+- [Scheme takes a unit past its reactive limit](controls/scheme-takes-a-unit-past-its-reactive-limit.md)
+- [Scheme that only trips is not shown](controls/scheme-that-only-trips-is-not-shown.md)
 - [A standby DC line with swapped limits was published out of balance](controls/standby-dc-line-with-swapped-limits.md)
+- [Tap steps the wrong way after the outage](controls/tap-steps-the-wrong-way-after-the-outage.md)
+- [Trigger in MW ignores a reverse flow](controls/trigger-in-mw-ignores-a-reverse-flow.md)
+- [What a scheme switches in is never watched](controls/what-a-scheme-switches-in-is-never-watched.md)
 
 ## Fast path
 
@@ -177,7 +192,9 @@
 - [A last table that had lost its name was dropped](files/mat-zeroed-last-table-dropped.md)
 - [Octave's blocks were misread](files/octave-blocks-misread.md)
 - [Rows above the header were dropped](files/rows-above-the-header-dropped.md)
+- [Short rows of a model take gigabytes](files/short-rows-of-a-model-take-gigabytes.md)
 - [A table was passed over and never named](files/table-passed-over-and-never-named.md)
+- [Thousands comma splits a model's number](files/thousands-comma-splits-a-models-number.md)
 - [1,104.00 MW was read as 1 MW](files/thousands-separator-read-as-comment.md)
 
 ## Hard outages
@@ -264,18 +281,26 @@
 
 ## Results
 
+- [Export shows a regulating unit at its limit](results/export-shows-a-regulating-unit-at-its-limit.md)
+- [Gave way names a bus that does not exist](results/gave-way-names-a-bus-that-does-not-exist.md)
+- [Higher of two equal limits hides an overload](results/higher-of-two-equal-limits-hides-an-overload.md)
 - [A huge reference angle made outages unreadable](results/huge-angle-makes-outages-unreadable.md)
 - [Idle equipment, negative load, and powers that are not known](results/idle-equipment-and-negative-load.md): Dead equipment raised an alarm, and a lost infeed was lost load
 - [A collapse's last state was 404 in another island](results/last-state-404-in-another-island.md)
 - [A last state showed reserve that a plant lacked](results/last-state-misreports-reactive-output.md)
 - [A collapse's last state was out of balance at the ties](results/last-state-out-of-balance-at-the-ties.md)
 - [A last state had no share at its dark owner](results/last-state-share-null-at-a-dark-owner.md)
+- [Listing a breaker joins buses across a dead node](results/listing-a-breaker-joins-buses-across-a-dead-node.md)
+- [Listing a breaker loosens a voltage limit](results/listing-a-breaker-loosens-a-voltage-limit.md)
 - [A collapse listed part of its dark load](results/losses-listed-under-a-collapse.md)
+- [Lost export counts as a dark bus](results/lost-export-counts-as-a-dark-bus.md)
 - [Embedded generation cancels lost load](results/lost-load-cancelled-by-embedded-generation.md)
 - [A solution read differently once a center joined](results/old-solution-changes-when-a-center-joins.md)
 - [A solved outage of a weak area with no tie cannot be read](results/outage-of-a-weak-area-cannot-be-read.md)
 - [Outages could not be read beside a dummy branch](results/outage-unreadable-beside-a-dummy-branch.md)
 - [An outage's view lost the buses that gave way](results/outage-view-loses-gave-way.md)
+- [Scheme that splits a bus hides a violation](results/scheme-that-splits-a-bus-hides-a-violation.md)
+- [Short limit alone is never judged](results/short-limit-alone-is-never-judged.md)
 - [Solutions were not in full precision](results/solutions-lost-digits.md)
 - [After an upgrade, an outage read back on a twin root](results/upgrade-reads-an-old-outage-on-a-twin-root.md)
 - [Losses left out what is lost at units](results/what-is-lost-at-units.md)
@@ -303,6 +328,7 @@
 - [A returning replica took a retired key until it heard better](security/retired-key-taken-until-the-news-arrives.md)
 - [A retirement that never reaches a replica](security/retirement-never-reaches-a-replica.md)
 - [A replica that missed every change of authority takes no sibling](security/returning-replica-never-vouched-for.md)
+- [Row of a series capacitor crosses](security/row-of-a-series-capacitor-crosses.md)
 - [The slack's range gave away a unit](security/slack-range-gives-away-a-unit.md)
 - [status hid a sibling's warnings](security/status-hides-misplaced-keys.md)
 - [Some fields that only steer a solve still cross](security/steering-fields-cross-in-every-snapshot.md)

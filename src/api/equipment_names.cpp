@@ -1,8 +1,6 @@
 #include "api/equipment_names.hpp"
 
 #include <algorithm>
-#include <map>
-#include <tuple>
 
 #include "grid/model/equipment.hpp"
 
@@ -11,7 +9,7 @@ namespace tieline::api {
 using grid::Table;
 
 EquipmentNames::EquipmentNames(const solver::AreaSolver& solver, const grid::Snapshot& readings, JsonWriter& json)
-    : solver_(solver), model_(solver.model().grid), readings_(readings), json_(json), finder_(model_) {
+    : model_(solver.model().grid), json_(json), finder_(model_) {
   if (model_.equipment) {
     topology_ = grid::topology_of(model_, readings);
   }
@@ -31,38 +29,6 @@ std::vector<grid::BusIndex> EquipmentNames::shown_nodes() const {
 std::int32_t EquipmentNames::position_of(TieId tie) const {
   const auto place = std::ranges::find(model_.ties, tie, &grid::HalfTie::id) - model_.ties.begin();
   return static_cast<std::int32_t>(std::ssize(model_.branches) + place);
-}
-
-std::vector<const solver::ViolationReport*> EquipmentNames::one_for_each_bus(
-    std::span<const solver::ViolationReport> violations) {
-  std::vector<const solver::ViolationReport*> kept;
-  kept.reserve(violations.size());
-  std::optional<grid::SwitchedBuses> joined;
-  std::map<solver::OutageKey, std::size_t> own_outages;
-  if (topology_ && std::ranges::any_of(model_.equipment->switches, &grid::Switch::retained)) {
-    joined.emplace(solver_.model(), readings_, *topology_);
-    for (const solver::OutageKey key : solver_.keys()) {
-      own_outages.emplace(key, own_outages.size());
-    }
-  }
-  std::map<std::tuple<std::optional<solver::OutageKey>, center::ViolationKind, grid::BusIndex>, std::size_t> places;
-  for (const solver::ViolationReport& violation : violations) {
-    if (!joined || violation.kind == center::VIOLATION_KIND_FLOW) {
-      kept.push_back(&violation);
-      continue;
-    }
-    const auto own = violation.outage ? own_outages.find(*violation.outage) : own_outages.end();
-    const grid::BusIndex node = position_of(Table::bus, violation.element).value();
-    const grid::BusIndex first =
-        joined->node_of(node, own == own_outages.end() ? std::nullopt : std::optional(own->second));
-    if (const auto [place, is_new] = places.try_emplace({violation.outage, violation.kind, first}, kept.size());
-        is_new) {
-      kept.push_back(&violation);
-    } else if (std::pair(!violation.standing, node == first) > std::pair(!kept[place->second]->standing, false)) {
-      kept[place->second] = &violation;
-    }
-  }
-  return kept;
 }
 
 void EquipmentNames::write_text(std::string_view field, std::string_view text) {

@@ -7,14 +7,14 @@
 #include "api/json_writer.hpp"
 #include "grid/model/names.hpp"
 #include "grid/model/topology.hpp"
-#include "solver/results/report.hpp"
+#include "solver/results/true_buses.hpp"
 
 namespace tieline::api {
 
 /// Puts a report, which is of the solver's buses and branches, into the terms of its owner's model.
 class EquipmentNames {
  public:
-  /// The model and the readings must outlive it.
+  /// The model must outlive it.
   EquipmentNames(const solver::AreaSolver& solver, const grid::Snapshot& readings, JsonWriter& json);
 
   /// The nodes that results list.
@@ -27,9 +27,6 @@ class EquipmentNames {
   }
   /// In Table::branch.
   [[nodiscard]] std::int32_t position_of(TieId tie) const;
-  /// Buses that a closed switch joins are one, even where the solver keeps that switch as a branch.
-  [[nodiscard]] std::vector<const solver::ViolationReport*> one_for_each_bus(
-      std::span<const solver::ViolationReport> violations);
 
   // These write fields of the object at hand, and leave out what the model does not have.
   void write_name(grid::Table table, std::optional<std::int32_t> position);
@@ -45,9 +42,7 @@ class EquipmentNames {
   void write_text(std::string_view field, std::string_view text);
   [[nodiscard]] bool is_reversed(std::int32_t branch) const;
 
-  const solver::AreaSolver& solver_;
   const grid::Grid& model_;
-  const grid::Snapshot& readings_;
   JsonWriter& json_;
   grid::RowFinder finder_;
   std::optional<grid::Topology> topology_;  ///< Of a named model.

@@ -41,7 +41,8 @@ class AreaWriter {
         readings_(*area.readings),
         settled_(choice.stage == Stage::settled ? settled_outages(solution.assessment) : peer::Assessment()),
         assessment_(choice.stage == Stage::settled ? settled_ : solution.assessment),
-        staged_(in_stage(area.report, choice.stage, solution.assessment)),
+        staged_(solver::by_true_buses(in_stage(area.report, choice.stage, solution.assessment), *area.solver,
+                                      *area.readings)),
         report_(*staged_),
         share_(area.share),
         choice_(choice),
@@ -200,15 +201,14 @@ class AreaWriter {
   }
 
   void write_findings() {
-    const auto write = [&](const solver::ViolationReport* violation) {
-      write_outage(violation->outage);
-      names_.write_violation(*violation);
+    const auto write = [&](const solver::ViolationReport& violation) {
+      write_outage(violation.outage);
+      names_.write_violation(violation);
     };
-    const std::vector<const solver::ViolationReport*> violations = names_.one_for_each_bus(report_.violations);
-    list("violations", violations, write);
+    list("violations", report_.violations, write);
     if (choice_.lists) {  // It repeats a part of the other, so it must be asked for.
-      const auto is_base = [](const solver::ViolationReport* violation) { return !violation->outage; };
-      list("base_violations", violations | std::views::filter(is_base), write);
+      const auto is_base = [](const solver::ViolationReport& violation) { return !violation.outage; };
+      list("base_violations", report_.violations | std::views::filter(is_base), write);
     }
     // The parts of an outage are concluded one by one, and a dark one may be before another is found to collapse.
     const auto is_solved = [&](const solver::LossReport& loss) { return !unsolved_.contains(loss.outage); };

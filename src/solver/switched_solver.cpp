@@ -11,8 +11,8 @@ namespace {
 /// The present one, and a few that reads of earlier solutions need.
 constexpr std::size_t topologies_kept = 3;
 
-grid::Grid own_values_on(const grid::Topology& topology, const grid::Grid& model) {
-  return grid::bus_branch_grid(grid::with_readings(model, {}), topology);
+grid::Grid own_values_on(const grid::Topology& topology, const grid::Grid& model, Rules rules) {
+  return grid::bus_branch_grid(grid::with_readings(model, {}), topology, rules);
 }
 
 }  // namespace
@@ -21,12 +21,13 @@ SwitchedSolver::SwitchedSolver(CenterId center, grid::Model model, std::vector<O
     : model_(std::move(model)) {
   model_.grid = grid::with_retained_switches(std::move(model_.grid), model_.outages);
   own_.topology = grid::topology_of(model_.grid);
-  grid::Grid merged = own_values_on(own_.topology, model_.grid);
+  grid::Grid merged = own_values_on(own_.topology, model_.grid, physics.rules);
   std::vector<grid::Controller> controllers = controllers_for(merged);
-  own_.solver = std::make_shared<const ModelSolver>(
-      center,
-      grid::Model{with_controllers(std::move(merged), std::move(controllers)), grid::bus_branch_outages(model_)},
-      std::move(keys), physics);
+  own_.solver =
+      std::make_shared<const ModelSolver>(center,
+                                          grid::Model{with_controllers(std::move(merged), std::move(controllers)),
+                                                      grid::bus_branch_outages(model_, physics.rules)},
+                                          std::move(keys), physics);
 }
 
 SwitchedSolver::SwitchedSolver(const SwitchedSolver& original, const ChosenOutages& chosen) : model_(original.model_) {
@@ -50,7 +51,7 @@ std::shared_ptr<const AreaCase> SwitchedSolver::open(const grid::Snapshot& snaps
 AreaAtSnapshot SwitchedSolver::at(const grid::Snapshot& snapshot) const {
   const grid::Grid stated = grid::with_readings(model_.grid, snapshot);
   const grid::Topology topology = grid::topology_of(stated);
-  grid::Grid merged = grid::bus_branch_grid(stated, topology);
+  grid::Grid merged = grid::bus_branch_grid(stated, topology, physics().rules);
   const std::shared_ptr<const ModelSolver> solver = solver_for(topology, controllers_for(merged));
   return {solver, with_controllers(std::move(merged), solver->model().grid.controllers)};
 }
@@ -72,7 +73,7 @@ std::shared_ptr<const ModelSolver> SwitchedSolver::solver_for(const grid::Topolo
   }
   // Unlocked, so that a read of an old topology holds up no live snapshot.
   auto solver = std::make_shared<const ModelSolver>(
-      *own_.solver, with_controllers(own_values_on(topology, model_.grid), controllers));
+      *own_.solver, with_controllers(own_values_on(topology, model_.grid, physics().rules), controllers));
   const std::scoped_lock lock(mutex_);
   recent_.push_front({topology, solver});
   recent_.resize(std::min(recent_.size(), topologies_kept));

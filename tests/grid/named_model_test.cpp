@@ -236,6 +236,7 @@ TEST(Boundaries, ATieKeepsItsOhmsOnTheAgreedVoltageAndOneWithNoPartnerIsALoad) {
   EXPECT_DOUBLE_EQ(tie.circuit.b_pu / 400 / 400, 0.2 / 380 / 380);
   EXPECT_DOUBLE_EQ(400 / tie.circuit.tap, 380);
   EXPECT_EQ(grid.buses[grid.branches.back().to].pd_mw, 30);
+  EXPECT_TRUE(grid.buses[grid.branches.back().to].hidden);
 }
 
 TEST(BusNames, AreReadWrittenSplitAndUsed) {

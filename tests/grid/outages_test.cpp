@@ -23,8 +23,8 @@ std::vector<std::string> ids(const std::vector<Outage>& outages) {
 
 TEST(Outages, RowsThatShareAnIdAreLostTogether) {
   EXPECT_THAT(read_rows("tower,branch,4\n007,Generator,2\ntower,BRANCH,1\ntower,branch,4\n"),
-              ElementsAre(FieldsAre("tower", ElementsAre(3, 0), IsEmpty(), IsEmpty(), IsEmpty(), IsEmpty()),
-                          FieldsAre("007", IsEmpty(), IsEmpty(), ElementsAre(1), IsEmpty(), IsEmpty())));
+              ElementsAre(FieldsAre("tower", ElementsAre(3, 0), IsEmpty(), IsEmpty(), IsEmpty(), IsEmpty(), IsEmpty()),
+                          FieldsAre("007", IsEmpty(), IsEmpty(), ElementsAre(1), IsEmpty(), IsEmpty(), IsEmpty())));
 }
 
 TEST(Outages, AThousandsSeparatorNeverNamesAnotherElement) {
@@ -147,11 +147,12 @@ TEST(Outages, BelongToTheCenterThatHoldsThemAll) {
   const auto models = split(four_bus_grid(), read_rows("first,branch,2\nfirst,branch,4\n"
                                                        "second,branch,4\nsecond,branch,2\n"
                                                        "unit,branch,2\nunit,generator,2\n"));
-  EXPECT_THAT(models.at(CenterId{1}).outages,
-              ElementsAre(FieldsAre("first", IsEmpty(), ElementsAre(0, 1), IsEmpty(), IsEmpty(), IsEmpty())));
-  EXPECT_THAT(models.at(CenterId{2}).outages,
-              ElementsAre(FieldsAre("second", IsEmpty(), ElementsAre(1, 0), IsEmpty(), IsEmpty(), IsEmpty()),
-                          FieldsAre("unit", IsEmpty(), ElementsAre(0), ElementsAre(0), IsEmpty(), IsEmpty())));
+  EXPECT_THAT(models.at(CenterId{1}).outages, ElementsAre(FieldsAre("first", IsEmpty(), ElementsAre(0, 1), IsEmpty(),
+                                                                    IsEmpty(), IsEmpty(), IsEmpty())));
+  EXPECT_THAT(
+      models.at(CenterId{2}).outages,
+      ElementsAre(FieldsAre("second", IsEmpty(), ElementsAre(1, 0), IsEmpty(), IsEmpty(), IsEmpty(), IsEmpty()),
+                  FieldsAre("unit", IsEmpty(), ElementsAre(0), ElementsAre(0), IsEmpty(), IsEmpty(), IsEmpty())));
   EXPECT_THAT([] { split(four_bus_grid(), read_rows("wide,branch,1\nwide,branch,3")); }, refuses_with("outage 'wide'"));
 }
 

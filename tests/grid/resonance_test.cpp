@@ -32,6 +32,21 @@ TEST(ALoopWhoseReactancesCancel, IsRefusedByItsBranches) {
   }
 }
 
+TEST(TheSearchForLoops, SendsNoPhaseThatCountsTheRowsBeforeACapacitor) {
+  const auto injection = [](int spurs) {
+    Grid grid;
+    grid.buses.resize(spurs + 2);
+    for (int spur = 0; spur <= spurs; ++spur) {
+      grid.branches.push_back({spur + 1, 0, spur + 1, {.x_pu = spur < spurs ? 0.1 : -0.08}});
+    }
+    grid.ties = {{.bus = 0, .circuit = {.x_pu = 0.03}}, {.bus = spurs + 1, .circuit = {.x_pu = 0.03}}};
+    return LoopIteration(grid, LoopIteration::Ties::held).after(0, {}).injections.front();
+  };
+  for (const int spurs : {1, 137, 411}) {
+    EXPECT_GT(std::abs(std::arg(injection(spurs) / injection(0) / std::polar(1.0, 1.0 * spurs))), 1e-3) << spurs;
+  }
+}
+
 TEST(ALoopWhoseReactancesCancel, IsNoneIfItIsDetunedDampedOrOpen) {
   for (const double x_pu : {-0.07, -0.15, 0.1}) {
     EXPECT_NO_THROW(refuse_resonant_loops(with_capacitors(x_pu), "case.m")) << x_pu;

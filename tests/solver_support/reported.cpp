@@ -102,7 +102,7 @@ class Check : public Reported {
 
   void read_outputs(const AreaReport& report, const grid::Grid& grid) {
     outputs.resize(network_.sources.size());
-    for (const auto& [element, power_mva, is_unsolved] : report.generators) {
+    for (const auto& [element, power_mva, is_unsolved, in_group, across_mvar] : report.generators) {
       outputs.at(element - 1) = power_mva / central_base_mva;
     }
     for (const auto& row : report.dc_terminals) {

@@ -14,12 +14,15 @@ double severity(const solver::ViolationReport& violation) {
 
 Findings::Findings(std::shared_ptr<const node::Solution> solution, node::AreaRead area, Stage stage)
     : solution_(std::move(solution)), area_(std::move(area)), stage_(stage) {
-  area_.report = in_stage(area_.report, stage, solution_->assessment);
+  area_.report =
+      solver::by_true_buses(in_stage(area_.report, stage, solution_->assessment), *area_.solver, *area_.readings);
   JsonWriter unused;
   EquipmentNames names(*area_.solver, *area_.readings, unused);
   const grid::Grid& model = area_.solver->model().grid;
   fit_ = fit_of(measurements_in(model, *area_.readings, report(), names), model, report());
-  violations_ = names.one_for_each_bus(report().violations);
+  for (const solver::ViolationReport& violation : report().violations) {
+    violations_.push_back(&violation);
+  }
   std::ranges::stable_sort(violations_, std::greater(), [](const auto* violation) { return severity(*violation); });
   by_key_.reserve(solution_->assessment.outages_size());
   for (const peer::OutageResult& each : solution_->assessment.outages()) {

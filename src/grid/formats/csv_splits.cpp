@@ -46,6 +46,10 @@ void SplitNumbers::take_row(std::span<const std::string_view> cells, std::size_t
     return;
   }
   has_short_rows_ = has_short_rows_ || cells.size() < width_;
+  take_sparse_row(cells, line);
+}
+
+void SplitNumbers::take_sparse_row(std::span<const std::string_view> cells, std::size_t line) {
   for (std::size_t column = 0; column < read_places_.size(); ++column) {
     const std::size_t place = read_places_[column];
     const std::size_t remark = remark_places_[column];

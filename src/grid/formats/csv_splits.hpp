@@ -20,6 +20,8 @@ class SplitNumbers {
 
   /// The cells are views of the file's text.
   void take_row(std::span<const std::string_view> cells, std::size_t line);
+  /// The same for a row that has every cell, though some may be empty.
+  void take_sparse_row(std::span<const std::string_view> cells, std::size_t line);
   /// After the last row.
   void require_certain() const;
 

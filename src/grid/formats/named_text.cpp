@@ -11,6 +11,7 @@
 
 #include "grid/formats/csv_numbers.hpp"
 #include "grid/formats/csv_rows.hpp"
+#include "grid/formats/csv_splits.hpp"
 #include "grid/formats/text.hpp"
 #include "grid/model/schema.hpp"
 #include "grid/model/validation.hpp"
@@ -190,7 +191,13 @@ class NamedReader : CsvRows {
         unnamed.push_back(place);
       }
     }
-    table.resize(draft_, section.rows - 1);
+    std::vector<std::size_t> value_places;
+    for (std::size_t index = 0; index < places.size(); ++index) {
+      if (places[index] != none && (table.columns[index].name != "label" || places[index] + 1 < width)) {
+        value_places.push_back(places[index]);
+      }
+    }
+    SplitNumbers splits(file_name_, std::move(value_places), width);
     const std::vector<Branch>& branches = draft_.grid.branches;
     const double numbered_from = table.table == Table::tie && !branches.empty() ? branches.back().element + 1.0 : 1;
     for (std::size_t row = 0; row + 1 < section.rows; ++row) {
@@ -203,6 +210,10 @@ class NamedReader : CsvRows {
         fail(fmt::format("the row's {} cells do not fit the header of [{}]; a comma in a name or number needs quotes",
                          cells_.size(), table.name));
       }
+      if (separator_ == ',') {
+        splits.take_sparse_row(cells_, line());
+      }
+      table.resize(draft_, row + 1);
       for (std::size_t index = 0; index < places.size(); ++index) {
         const Column& column = table.columns[index];
         const std::string_view cell = places[index] == none ? "" : cells_[places[index]];
@@ -217,6 +228,7 @@ class NamedReader : CsvRows {
         }
       }
     }
+    splits.require_certain();
   }
 
   void read_cell(const Column& column, std::size_t row, std::string_view cell) {

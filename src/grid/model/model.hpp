@@ -64,6 +64,8 @@ struct Bus {
   bool hidden = false;           ///< No equipment, such as a transformer's star point. Its going dark is no islanding.
   double impedance_load_mw = 0;  ///< Not stored. The part of `gs_mw` that the topology step has made of loads.
   std::complex<double> current_load_mva;  ///< Not stored. The part of `pd_mw` and `qd_mvar` that goes with the voltage.
+  double infeed_mw =
+      0;  ///< Not stored. What the negative ones make, among the loads that the topology step has summed.
 
   bool operator==(const Bus&) const = default;
 };
@@ -247,9 +249,10 @@ struct Outage {
   std::vector<std::int32_t> ties;
   std::vector<std::int32_t> generators;
   std::vector<std::int32_t> dc_lines;  ///< Each by its first terminal.
-  /// In a named model: busbars, switches, loads, shunts and schemes. The topology step leaves only the schemes that
-  /// have a trigger, or do more than trip elements.
+  /// In a named model: busbars, switches, loads, shunts and schemes. The topology step leaves only the schemes.
   std::vector<TableRow> further;
+  /// Not stored. The branches and generators that the topology step has added, because those schemes trip them.
+  std::vector<TableRow> tripped;
 };
 
 /// What a center registers as one model version.

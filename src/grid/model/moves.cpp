@@ -21,16 +21,19 @@ std::vector<const Row*> sorted_by(const std::vector<Row>& rows, std::int32_t Row
 }
 
 /// A change that is relative to the snapshot's output goes no further past a limit.
-void work(const ResolvedAction& action, Generator& unit) {
+void work(const ResolvedAction& action, Rules rules, Generator& unit) {
+  const auto within = [&](double present, double least, double most) {
+    return action.operation == Operation::set
+               ? action.value
+               : std::clamp(action.applied_to(present), std::min(least, present), std::max(most, present));
+  };
   if (action.field == Field::gen_status) {
     unit.in_service = action.value > 0;
-  } else if (action.field != Field::gen_pg) {
-    unit.qg_mvar = action.applied_to(unit.qg_mvar);
-  } else if (action.operation == Operation::set) {
-    unit.pg_mw = action.value;
+  } else if (action.field == Field::gen_pg) {
+    unit.pg_mw = within(unit.pg_mw, unit.pmin_mw, unit.pmax_mw);
   } else {
-    unit.pg_mw = std::clamp(action.applied_to(unit.pg_mw), std::min(unit.pmin_mw, unit.pg_mw),
-                            std::max(unit.pmax_mw, unit.pg_mw));
+    unit.qg_mvar = rules > Rules::before_0_8 ? within(unit.qg_mvar, unit.qmin_mvar, unit.qmax_mvar)
+                                             : action.applied_to(unit.qg_mvar);
   }
 }
 
@@ -110,7 +113,7 @@ class Movables::Editor {
       circuit(place).in_service = action.value > 0;
     } else if (table == Table::gen) {
       Generator& unit = altered.generators.try_emplace(place, all_.grid_.generators[place]).first->second;
-      work(action, unit);
+      work(action, all_.placement_.rules, unit);
     } else {
       Load& load = loads_.try_emplace(action.row, equipment_.loads[action.row]).first->second;
       work(action, load);
@@ -119,15 +122,13 @@ class Movables::Editor {
 
   void replace_load(std::int32_t row, const Load& now) {
     const BusIndex place = all_.place_of(Table::load, row);
-    Load undone = equipment_.loads[row];
-    undone.p_mw = -undone.p_mw;
-    undone.q_mvar = -undone.q_mvar;
-    for (const Load& load : {undone, now}) {
+    const auto add = [&](const Load& load, double times) {
       if (load.in_service) {
-        add_load(load, bus(place));
-        altered.shed_mw[place] -= load.p_mw;
+        add_load(load, bus(place), times);
       }
-    }
+      return load.in_service ? load.p_mw : 0;
+    };
+    altered.loads.push_back({place, add(equipment_.loads[row], -1), add(now, 1)});
   }
 
   void place_shunt(std::int32_t row) {

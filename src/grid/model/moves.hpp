@@ -8,6 +8,7 @@
 #include <span>
 #include <vector>
 
+#include "base/federation.hpp"
 #include "grid/model/actions.hpp"
 #include "grid/model/selection.hpp"
 
@@ -15,6 +16,7 @@ namespace tieline::grid {
 
 /// Where the topology step has put the equipment that can move.
 struct Placement {
+  Rules rules = Rules::current;
   std::shared_ptr<const Equipment> equipment;  ///< With the snapshot's readings.
   std::vector<BusIndex> bus_of_node;
   std::vector<BusIndex> bus_of_load;
@@ -31,7 +33,13 @@ struct Alteration {
   std::map<BusIndex, Bus> buses;
   std::map<std::int32_t, Generator> generators;
   std::map<std::int32_t, Circuit> circuits;  ///< By position in Table::branch.
-  std::map<BusIndex, double> shed_mw;        ///< Negative where a scheme adds load.
+
+  struct LoadChange {
+    BusIndex bus = 0;
+    double before_mw = 0;
+    double after_mw = 0;
+  };
+  std::vector<LoadChange> loads;  ///< One by one. `buses` has their sums.
 
   void apply_to(Grid& grid) const;
 };

@@ -105,16 +105,7 @@ class ListBuilder {
     }
   }
 
-  std::vector<Outage> take() {
-    // A switch that stays a branch may now stand between a unit and the bus that it regulates.
-    if (std::ranges::any_of(outages_, [](const Outage& outage) { return !outage.further.empty(); })) {
-      const Grid stated = with_readings(with_retained_switches(grid_, outages_), {});
-      if (const std::optional<Flaw> flaw = find_flaw_in_state(stated, physics_without_limits)) {
-        reject(file_name_, 0, "with the switches that these outages open, " + describe(*flaw, grid_));
-      }
-    }
-    return std::move(outages_);
-  }
+  std::vector<Outage> take() { return std::move(outages_); }
 
  private:
   TableRow find(std::size_t line, const Kind& kind, std::string_view element) {

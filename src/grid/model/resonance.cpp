@@ -1,5 +1,9 @@
 #include "grid/model/resonance.hpp"
 
+#include <bit>
+#include <numbers>
+#include <random>
+
 #include <fmt/format.h>
 
 #include <Eigen/SparseCholesky>
@@ -39,11 +43,25 @@ double size_of(Complex value) {
   return std::sqrt(std::norm(value));
 }
 
+/// Peers see these phases, so they follow from the whole of the private network, and tell no row's place. `tag` keeps
+/// the first currents of two areas that mirror each other from cancelling.
+void draw_phases(std::span<Link> links, std::uint32_t tag) {
+  std::vector<std::uint64_t> words{tag};
+  for (const Link& link : links) {
+    const auto bits = std::bit_cast<std::uint64_t>(link.impedance.imag());
+    words.insert(words.end(),
+                 {std::uint64_t(link.from), std::uint64_t(link.to), std::uint64_t(link.element), bits >> 32});
+  }
+  std::seed_seq seed(words.begin(), words.end());
+  std::mt19937 random(seed);
+  for (Link& link : links) {
+    link.phase = 2 * std::numbers::pi * std::ldexp(random(), -32);
+  }
+}
+
 /// The X-nodes follow the buses.
 std::vector<Link> links_of(const Grid& grid, Ties ties) {
   std::vector<Link> links;
-  // So that the first currents of two areas that mirror each other do not cancel.
-  const double turn = grid.ties.empty() ? 0 : 0.37 * raw(grid.ties.front().peer);
   const auto add = [&](int from, int to, const Circuit& circuit, double part, std::int32_t element) {
     const auto is_there = [&](int bus) {
       return bus >= std::ssize(grid.buses) || grid.buses[bus].type != BusType::isolated;
@@ -51,8 +69,7 @@ std::vector<Link> links_of(const Grid& grid, Ties ties) {
     const Complex impedance = part * common_base_mva / grid.base_mva * Complex(circuit.r_pu, circuit.x_pu);
     const double size = size_of(impedance);
     if (circuit.in_service && from != to && is_there(from) && is_there(to) && std::isfinite(size)) {
-      links.push_back({from, to, size < least_impedance_pu ? least_impedance_pu : impedance, element,
-                       turn + static_cast<double>(links.size())});
+      links.push_back({from, to, size < least_impedance_pu ? least_impedance_pu : impedance, element});
     }
   };
   for (const Branch& branch : grid.branches) {
@@ -166,6 +183,7 @@ struct LoopIteration::Circuitry {
 LoopIteration::LoopIteration(const Grid& grid, Ties ties) {
   const auto made = std::make_shared<Circuitry>();
   made->links = links_of(grid, ties);
+  draw_phases(made->links, grid.ties.empty() ? 0 : raw(grid.ties.front().peer));
   made->free = static_cast<int>(grid.buses.size()) + (ties == Ties::joined ? 1 : 0);
   made->held = ties == Ties::held ? static_cast<int>(grid.ties.size()) : 0;
   made->admittances = admittances_of(made->links, made->free + made->held);
@@ -259,16 +277,22 @@ LoopIteration::Phasors JoinedAreas::solve() {
   return voltages;
 }
 
-void refuse_resonant_loops(const Grid& grid, std::string_view name) {
+std::vector<std::int32_t> resonant_loop(const Grid& grid) {
   if (!may_resonate(grid)) {
-    return;
+    return {};
   }
   const auto with = [&](Ties ties) { return LoopIteration(grid, ties).after(LoopIteration::most_steps, {}); };
-  if (const auto alone = with(Ties::open); alone.resonates && (grid.ties.empty() || with(Ties::joined).resonates)) {
+  const LoopIteration::Progress alone = with(Ties::open);
+  return alone.resonates && (grid.ties.empty() || with(Ties::joined).resonates) ? alone.loop
+                                                                                : std::vector<std::int32_t>();
+}
+
+void refuse_resonant_loops(const Grid& grid, std::string_view name) {
+  if (const std::vector<std::int32_t> loop = resonant_loop(grid); !loop.empty()) {
     throw InputError(fmt::format(
         "{}: the reactances of branches {} cancel round a loop, to under {:.0f}%, so the network has no one "
         "solution; check the negative ones, or take one out of service",
-        name, fmt::join(alone.loop, ", "), 100 * least_net_impedance));
+        name, fmt::join(loop, ", "), 100 * least_net_impedance));
   }
 }
 

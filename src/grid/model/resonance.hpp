@@ -17,6 +17,9 @@ namespace tieline::grid {
 /// true have no resonant loop, however they are tied together.
 bool may_resonate(const Grid& grid);
 
+/// The branches of a loop that cancels, whatever lies behind the ties. It is empty if there is none.
+std::vector<std::int32_t> resonant_loop(const Grid& grid);
+
 /// Throws InputError, which names the branches of a resonant loop. In a center's own model, the loop must cancel
 /// whatever lies behind the ties.
 void refuse_resonant_loops(const Grid& grid, std::string_view name);

@@ -136,6 +136,11 @@ Model part_of(const Model& model, const Selection& selection) {
     part.outages.push_back({outage.id, places_in(selection.branches, outage.branches),
                             places_in(selection.ties, outage.ties), places_in(selection.generators, outage.generators),
                             places_in(selection.dc_terminals, terminals_of(model.grid, outage))});
+    for (const auto& [table, row] : outage.tripped) {
+      if (const auto place = place_in(table == Table::gen ? selection.generators : selection.branches, row)) {
+        part.outages.back().tripped.push_back({table, *place});
+      }
+    }
   }
   return part;
 }

@@ -14,32 +14,13 @@
 namespace tieline::grid {
 namespace {
 
-/// Of a node, to stand for its bus.
-int merit_of(const Grid& grid, BusIndex node) {
-  return grid.buses[node].hidden ? 0 : grid.equipment->nodes[node].busbar ? 2 : 1;
-}
-
-std::vector<bool> closed_switches(const Grid& model, const Snapshot& snapshot) {
-  std::vector<bool> closed;
-  closed.reserve(model.equipment->switches.size());
-  for (const Switch& each : model.equipment->switches) {
-    closed.push_back(each.closed);
-  }
-  for (const Reading& reading :
-       std::ranges::equal_range(snapshot.readings, Field::switch_status, {}, &Reading::field)) {
-    closed.at(reading.index) = reading.value > 0;
-  }
-  return closed;
-}
-
 Topology join_nodes(const Grid& grid, const auto& is_closed) {
   const std::vector<Switch>& switches = grid.equipment->switches;
   std::vector<NodePair> links;
   links.reserve(switches.size());
   for (std::size_t position = 0; position < switches.size(); ++position) {
     const Switch& each = switches[position];
-    if (is_closed(position) && !each.retained && grid.buses[each.from].type != BusType::isolated &&
-        grid.buses[each.to].type != BusType::isolated) {
+    if (is_closed(position) && !each.retained && conducts(grid, each)) {
       links.emplace_back(each.from, each.to);
     }
   }
@@ -86,8 +67,8 @@ double lower_of(double a, double b) {
 
 class Merger {
  public:
-  Merger(const Grid& stated, const Topology& topology)
-      : stated_(stated), equipment_(*stated.equipment), bus_of_(topology.bus_of), places_(stated) {
+  Merger(const Grid& stated, const Topology& topology, Rules rules)
+      : rules_(rules), stated_(stated), equipment_(*stated.equipment), bus_of_(topology.bus_of), places_(stated) {
     grid_.base_mva = stated.base_mva;
     merge_nodes(topology);
     add_branches();
@@ -125,6 +106,7 @@ class Merger {
       Bus& bus = grid_.buses[bus_of_[position]];
       last_bus_number_ = std::max(last_bus_number_, node.number);
       bus.pd_mw += node.pd_mw;
+      bus.infeed_mw += std::max(-node.pd_mw, 0.0);
       bus.qd_mvar += node.qd_mvar;
       bus.gs_mw += node.gs_mw;
       bus.bs_mvar += node.bs_mvar;
@@ -223,6 +205,7 @@ class Merger {
         x_node.pd_mw = equipment_.ties[position].p_mw;
         x_node.qd_mvar = equipment_.ties[position].q_mvar;
         x_node.base_kv = tie.base_kv;
+        x_node.hidden = rules_ > Rules::before_0_8;
       }
     }
   }
@@ -239,6 +222,7 @@ class Merger {
     if (equipment_.taps.empty() && equipment_.shunts.empty() && equipment_.schemes.empty()) {
       return;
     }
+    placement_.rules = rules_;
     placement_.equipment = stated_.equipment;
     placement_.bus_of_node = bus_of_;
     placement_.branch_count = places_.branch_count;
@@ -292,13 +276,14 @@ class Merger {
         type = BusType::pv;
       }
     }
-    inherit_setpoints(grid_.generators);
+    rules_ > Rules::before_0_8 ? inherit_setpoints_across_switches(grid_) : inherit_setpoints(grid_.generators);
     grid_.dc_terminals = stated_.dc_terminals;
     for (DcTerminal& terminal : grid_.dc_terminals) {
       terminal.bus = bus_of_[terminal.bus];
     }
   }
 
+  Rules rules_;
   const Grid& stated_;
   const Equipment& equipment_;
   const std::vector<BusIndex>& bus_of_;
@@ -360,24 +345,47 @@ Outage traced(Outage outage, const std::map<BusIndex, Outage>& bays) {
   return outage;
 }
 
-/// What a scheme without a trigger trips becomes a part of the outage. If that is all, the batch solver can take it.
-void add_scheme(const Grid& model, const Places& places, std::span<const ResolvedAction> actions, Outage& outage) {
+/// What a scheme without a trigger trips becomes a part of the outage, so that the batch solver can take it.
+void add_scheme(const Grid& model, const Places& places, std::span<const ResolvedAction> actions, Rules rules,
+                Outage& outage) {
   require(!actions.empty(), "a scheme has an action");
   const std::int32_t scheme = actions.front().scheme;
   const bool has_trigger = model.equipment->schemes[scheme].has_trigger();
   for (const ResolvedAction& action : actions) {
     if (action.trips() && !has_trigger) {
-      std::vector<std::int32_t>& lost = action.field == Field::gen_status ? outage.generators : outage.branches;
-      lost.push_back(action.field == Field::switch_status ? places.of_switch.at({Table::switchgear, action.row})
-                                                          : action.row);
+      const bool is_unit = action.field == Field::gen_status;
+      std::vector<std::int32_t>& lost = is_unit ? outage.generators : outage.branches;
+      const std::int32_t place =
+          action.field == Field::switch_status ? places.of_switch.at({Table::switchgear, action.row}) : action.row;
+      if (rules > Rules::before_0_8 && std::ranges::count(lost, place) == 0) {
+        outage.tripped.push_back({is_unit ? Table::gen : Table::branch, place});
+      }
+      lost.push_back(place);
     }
   }
-  if (has_trigger || !std::ranges::all_of(actions, &ResolvedAction::trips)) {
+  if (rules > Rules::before_0_8 || has_trigger || !std::ranges::all_of(actions, &ResolvedAction::trips)) {
     outage.further.push_back({Table::scheme, scheme});
   }
 }
 
 }  // namespace
+
+int merit_of(const Grid& model, BusIndex node) {
+  return model.buses[node].hidden ? 0 : model.equipment->nodes[node].busbar ? 2 : 1;
+}
+
+std::vector<bool> closed_switches(const Grid& model, const Snapshot& snapshot) {
+  std::vector<bool> closed;
+  closed.reserve(model.equipment->switches.size());
+  for (const Switch& each : model.equipment->switches) {
+    closed.push_back(each.closed);
+  }
+  for (const Reading& reading :
+       std::ranges::equal_range(snapshot.readings, Field::switch_status, {}, &Reading::field)) {
+    closed.at(reading.index) = reading.value > 0;
+  }
+  return closed;
+}
 
 Topology topology_of(const Grid& model, const std::vector<NodePair>& links) {
   boost::disjoint_sets_with_storage<> joined(model.buses.size());
@@ -407,45 +415,36 @@ Topology topology_of(const Grid& model, const Snapshot& snapshot) {
   return join_nodes(model, [&](std::size_t position) { return closed[position]; });
 }
 
-SwitchedBuses::SwitchedBuses(const Model& model, const Snapshot& snapshot, const Topology& topology)
-    : grid_(model.grid), topology_(topology), outages_(bus_branch_outages(model)) {
-  const Places places(grid_);
-  const std::vector<bool> closed = closed_switches(grid_, snapshot);
-  for (std::size_t position = 0; position < closed.size(); ++position) {
-    if (const Switch& each = grid_.equipment->switches[position]; each.retained && closed[position]) {
-      const std::int32_t branch = places.of_switch.at({Table::switchgear, static_cast<std::int32_t>(position)});
-      links_.emplace(topology.bus_of[each.from], Link{topology.bus_of[each.to], branch});
-      links_.emplace(topology.bus_of[each.to], Link{topology.bus_of[each.from], branch});
+void add_load(const Load& load, Bus& bus, double times) {
+  const double p_mw = times * load.p_mw;
+  const double q_mvar = times * load.q_mvar;
+  bus.pd_mw += p_mw * (1 - load.p_impedance);
+  bus.qd_mvar += q_mvar * (1 - load.q_impedance);
+  bus.current_load_mva += std::complex(p_mw * load.p_current, q_mvar * load.q_current);
+  bus.gs_mw += p_mw * load.p_impedance;
+  bus.impedance_load_mw += p_mw * load.p_impedance;
+  bus.bs_mvar -= q_mvar * load.q_impedance;
+  bus.infeed_mw += times * std::max(-load.p_mw, 0.0);
+}
+
+Grid bus_branch_grid(const Grid& stated, const Topology& topology, Rules rules) {
+  return Merger(stated, topology, rules).take();
+}
+
+std::vector<BusIndex> true_buses(const Grid& grid) {
+  boost::disjoint_sets_with_storage<> joined(grid.buses.size());
+  for (const Branch& branch : grid.branches) {
+    if (branch.circuit.is_switch && branch.circuit.in_service && conducts(grid, branch)) {
+      joined.union_set(branch.from, branch.to);
     }
   }
-}
-
-BusIndex SwitchedBuses::node_of(BusIndex node, std::optional<std::size_t> outage) const {
-  std::vector<BusIndex> reached = {topology_.bus_of[node]};
-  for (std::size_t next = 0; next < reached.size(); ++next) {
-    for (auto [link, end] = links_.equal_range(reached[next]); link != end; ++link) {
-      const bool is_opened = outage && std::ranges::count(outages_[*outage].branches, link->second.branch) > 0;
-      if (!is_opened && std::ranges::count(reached, link->second.bus) == 0) {
-        reached.push_back(link->second.bus);
-      }
-    }
+  std::vector<BusIndex> firsts(grid.buses.size(), no_row);
+  for (BusIndex bus = 0; bus < std::ssize(firsts); ++bus) {
+    BusIndex& first = firsts[joined.find_set(bus)];
+    first = first == no_row ? bus : first;
+    firsts[bus] = first;
   }
-  return topology_.node_of[std::ranges::min(reached, {}, [&](BusIndex bus) {
-    return std::pair(-merit_of(grid_, topology_.node_of[bus]), topology_.node_of[bus]);
-  })];
-}
-
-void add_load(const Load& load, Bus& bus) {
-  bus.pd_mw += load.p_mw * (1 - load.p_impedance);
-  bus.qd_mvar += load.q_mvar * (1 - load.q_impedance);
-  bus.current_load_mva += std::complex(load.p_mw * load.p_current, load.q_mvar * load.q_current);
-  bus.gs_mw += load.p_mw * load.p_impedance;
-  bus.impedance_load_mw += load.p_mw * load.p_impedance;
-  bus.bs_mvar -= load.q_mvar * load.q_impedance;
-}
-
-Grid bus_branch_grid(const Grid& stated, const Topology& topology) {
-  return Merger(stated, topology).take();
+  return firsts;
 }
 
 Grid with_snapshot(Grid grid, const Snapshot& snapshot) {
@@ -480,7 +479,7 @@ Grid with_retained_switches(Grid grid, std::span<const Outage> outages) {
   return grid;
 }
 
-std::vector<Outage> bus_branch_outages(const Model& model) {
+std::vector<Outage> bus_branch_outages(const Model& model, Rules rules) {
   if (!model.grid.equipment) {
     return model.outages;
   }
@@ -497,7 +496,7 @@ std::vector<Outage> bus_branch_outages(const Model& model) {
     }
     for (const auto& [table, position] : std::exchange(outage.further, {})) {
       if (table == Table::scheme) {
-        add_scheme(model.grid, places, std::ranges::equal_range(actions, position, {}, &ResolvedAction::scheme),
+        add_scheme(model.grid, places, std::ranges::equal_range(actions, position, {}, &ResolvedAction::scheme), rules,
                    outage);
       } else if (table != Table::bus) {
         const auto place = places.of_switch.find({table, position});
@@ -507,6 +506,13 @@ std::vector<Outage> bus_branch_outages(const Model& model) {
     }
   }
   return outages;
+}
+
+Outage without_trips(Outage outage) {
+  for (const auto& [table, position] : std::exchange(outage.tripped, {})) {
+    std::erase(table == Table::gen ? outage.generators : outage.branches, position);
+  }
+  return outage;
 }
 
 Grid matpower_view(const Grid& model) {

@@ -11,6 +11,7 @@
 #include <span>
 #include <vector>
 
+#include "base/federation.hpp"
 #include "grid/model/equipment.hpp"
 #include "grid/model/model.hpp"
 #include "grid/model/snapshot.hpp"
@@ -26,6 +27,15 @@ struct Topology {
   bool operator==(const Topology&) const = default;
 };
 
+/// Of a node, to stand for its bus.
+int merit_of(const Grid& model, BusIndex node);
+std::vector<bool> closed_switches(const Grid& model, const Snapshot& snapshot);
+
+/// A closed switch joins nothing to a node that is out of service.
+bool conducts(const Grid& grid, const auto& closed) {
+  return grid.buses[closed.from].type != BusType::isolated && grid.buses[closed.to].type != BusType::isolated;
+}
+
 /// `stated` is a named model with a snapshot's readings, here and below.
 Topology topology_of(const Grid& stated);
 /// The same, from the switches' readings alone.
@@ -35,37 +45,21 @@ using NodePair = std::pair<BusIndex, BusIndex>;
 /// The same, if those pairs alone are joined.
 Topology topology_of(const Grid& model, const std::vector<NodePair>& links);
 
-/// What a load in service adds to its bus.
-void add_load(const Load& load, Bus& bus);
+/// What a load in service adds to its bus. With `times` -1, it is taken away.
+void add_load(const Load& load, Bus& bus, double times = 1);
 
 /// With loads and shunts summed, and tap positions applied. It has no names and no equipment.
-Grid bus_branch_grid(const Grid& stated, const Topology& topology);
+Grid bus_branch_grid(const Grid& stated, const Topology& topology, Rules rules = Rules::current);
+
+/// For each bus of such a grid, the first of those that closed switches join to it. They are pieces of one true bus.
+std::vector<BusIndex> true_buses(const Grid& grid);
 
 /// `grid`, with the switches, loads and shunts marked that those outages take, and the switches of its schemes.
 Grid with_retained_switches(Grid grid, std::span<const Outage> outages);
 /// The outages as positions in any of the model's bus-branch grids. Its switches are marked.
-std::vector<Outage> bus_branch_outages(const Model& model);
-
-/// Which of a topology's buses are joined by the closed switches that it keeps as branches.
-class SwitchedBuses {
- public:
-  /// The model's switches are marked. It and the topology must outlive this.
-  SwitchedBuses(const Model& model, const Snapshot& snapshot, const Topology& topology);
-
-  /// The node that stands for all those joined to `node`, after one of the model's outages or none.
-  [[nodiscard]] BusIndex node_of(BusIndex node, std::optional<std::size_t> outage) const;
-
- private:
-  struct Link {
-    BusIndex bus = 0;
-    std::int32_t branch = 0;
-  };
-
-  const Grid& grid_;
-  const Topology& topology_;
-  std::vector<Outage> outages_;
-  std::multimap<BusIndex, Link> links_;
-};
+std::vector<Outage> bus_branch_outages(const Model& model, Rules rules = Rules::current);
+/// One of those, without what only its schemes trip.
+Outage without_trips(Outage outage);
 
 /// A model in its own state, as MATPOWER can hold it. Each bus has the name of its node.
 Grid matpower_view(const Grid& model);

@@ -25,5 +25,10 @@ std::optional<Contradiction> find_contradiction(const Grid& grid, Physics physic
 
 /// A running unit with VG 0 takes the setpoint of its bus, and so keeps that if the first unit there is lost.
 void inherit_setpoints(std::span<Generator> units);
+/// The same in a grid whose switches have cut its buses into pieces, and also for a unit that a scheme may start.
+void inherit_setpoints_across_switches(Grid& grid);
+
+/// A slope is that of one unit. This gives the first that has one and does not regulate alone.
+std::optional<std::int32_t> find_shared_slope(const Grid& grid);
 
 }  // namespace tieline::grid

@@ -212,39 +212,11 @@ Found missing_step(Table table, const std::vector<Device>& devices, const std::v
   });
 }
 
-/// A slope is that of one unit, so it must regulate alone.
-Found shared_slope(const Grid& stated) {
-  const std::vector<UnitControl>& controls = stated.equipment->units;
-  if (std::ranges::count(controls, 0.0, &UnitControl::slope_pu) == std::ssize(controls)) {
-    return std::nullopt;
-  }
-  std::vector<NodePair> closed;
-  for (const Switch& each : stated.equipment->switches) {
-    if (each.closed) {
-      closed.emplace_back(each.from, each.to);
-    }
-  }
-  const std::vector<BusIndex> bus_of = topology_of(stated, closed).bus_of;
-  const auto buses_of = [&](std::size_t position) {
-    const Generator& unit = stated.generators[position];
-    const BusIndex regulated = controls[position].regulated_bus;
-    return unit.in_service && unit.regulates && stated.buses[unit.bus].type != BusType::isolated
-               ? std::set{bus_of[unit.bus], bus_of[regulated == no_row ? unit.bus : regulated]}
-               : std::set<BusIndex>();
-  };
-  std::vector<int> regulators(bus_of.size());
-  for (std::size_t position = 0; position < controls.size(); ++position) {
-    std::ranges::for_each(buses_of(position), [&](BusIndex bus) { ++regulators[bus]; });
-  }
-  for (const DcTerminal& terminal : stated.dc_terminals) {
-    regulators[bus_of[terminal.bus]] += terminal.in_service && terminal.vm_pu > 0 ? 1 : 0;
-  }
-  return first_flaw(Table::gen, controls, [&](const UnitControl& control, std::int32_t position) {
-    return control.slope_pu != 0 &&
-                   std::ranges::any_of(buses_of(position), [&](BusIndex bus) { return regulators[bus] > 1; })
-               ? "it has a slope, so it must regulate alone, but another unit regulates its bus or stands at it"
-               : "";
-  });
+Found shared_slope(const Grid& merged) {
+  const std::optional<std::int32_t> unit = find_shared_slope(merged);
+  return unit ? Flaw{{Table::gen, *unit},
+                     "it has a slope, so it must regulate alone, but another unit regulates its bus or stands at it"}
+              : Found();
 }
 
 Found contradiction_in(const Grid& grid, Physics physics) {
@@ -274,10 +246,10 @@ std::optional<Flaw> find_flaw_in_state(const Grid& stated, Physics physics) {
     return contradiction_in(stated, physics);
   }
   const Equipment& equipment = *stated.equipment;
-  const Grid merged = bus_branch_grid(stated, topology_of(stated));
+  const Grid merged = bus_branch_grid(stated, topology_of(stated), physics.rules);
   for (Found flaw : {missing_step(Table::tap, equipment.taps, equipment.tap_steps, &TapStep::tap),
                      missing_step(Table::shunt, equipment.shunts, equipment.shunt_steps, &ShuntStep::shunt),
-                     shared_slope(stated), contradiction_in(merged, physics)}) {
+                     shared_slope(merged), contradiction_in(merged, physics)}) {
     if (flaw) {
       return flaw;
     }

@@ -3,6 +3,8 @@
 #include <map>
 #include <numeric>
 
+#include "solver/area/reference_bays.hpp"
+
 namespace tieline::solver {
 
 namespace {
@@ -10,6 +12,9 @@ namespace {
 bool keeps_reference(const BaseSolution& base, const Change& change) {
   const auto& units = base.network.units;
   const auto is_dark = [&](Node bus) { return std::ranges::binary_search(change.dark, bus); };
+  if (base.network.reference_bays && !base.network.reference_bays->are_kept_by(base.network, change)) {
+    return false;
+  }
   if (base.reference) {
     const bool stands_in = !base.network.buses[*base.reference].is_reference;
     const auto is_there = [&](int unit) { return units[unit].bus == *base.reference; };
@@ -222,9 +227,14 @@ bool Bridges::keeps_main_part(const Change& change, std::span<const FarPiece> cu
   return keeps_unit && own.is_minor() && (!is_shared || own.units_cut_off + far_units == 0);
 }
 
-std::optional<OwnersChange> Bridges::local_change(int outage) const {
+std::optional<OwnersChange> Bridges::local_change(Change elements) const {
   const Network& network = area_->base()->network;
-  OwnersChange found{area_->elements_of(outage)};
+  // The lanes take away what an element carries in the base case.
+  if (!std::ranges::all_of(elements.lines, [&](int line) { return network.lines[line].live; }) ||
+      !std::ranges::all_of(elements.units, [&](int unit) { return network.units[unit].running; })) {
+    return std::nullopt;
+  }
+  OwnersChange found{std::move(elements)};
   Change& change = found.change;
   std::vector<FarPiece> far;
   for (const int vertex : change.lines.empty() ? std::vector<int>() : cut_off(change.lines)) {

@@ -52,7 +52,7 @@ class Bridges {
   Bridges(std::shared_ptr<const Settled> area, const PerCenter<peer::Equivalent>& equivalents);
 
   /// Nothing for an outage that the lanes cannot take, such as one that moves the reference.
-  [[nodiscard]] std::optional<OwnersChange> local_change(int outage) const;
+  [[nodiscard]] std::optional<OwnersChange> local_change(Change elements) const;
 
  private:
   struct Arc {

@@ -18,6 +18,22 @@ bool is_set(const grid::FlowLimit& limit) {
   return limit.value > 0 && std::isfinite(limit.value);
 }
 
+/// The positions of the limits that count, by gauge and then from the longest duration down.
+std::vector<int> ladders_of(const grid::Grid& grid, Rules rules) {
+  std::vector<int> positions;
+  for (int position = 0; position < std::ssize(grid.limits); ++position) {
+    if (is_set(grid.limits[position])) {
+      positions.push_back(position);
+    }
+  }
+  const auto rung = [&](int at) { return std::pair(gauge_of(grid.limits[at]), -grid.limits[at].duration_s); };
+  std::ranges::sort(positions, {}, [&](int at) { return std::tuple(rung(at), grid.limits[at].value, at); });
+  if (rules > Rules::before_0_8) {
+    positions.erase(std::ranges::unique(positions, {}, rung).begin(), positions.end());
+  }
+  return positions;
+}
+
 }  // namespace
 
 std::optional<Gauge> Gauge::at(int index, int line_count) {
@@ -52,16 +68,16 @@ double Gauge::scale(const grid::Grid& grid, const Network& network) const {
 
 std::vector<EndLimit> end_limits(const grid::Grid& grid, const Network& network, double lasting_s) {
   std::vector<EndLimit> limits;
-  for (int position = 0; position < std::ssize(grid.limits); ++position) {
-    if (const grid::FlowLimit& limit = grid.limits[position]; is_set(limit) && limit.duration_s >= lasting_s) {
-      limits.push_back({gauge_of(limit), position, limit.value / gauge_of(limit).scale(grid, network)});
+  for (const int position : ladders_of(grid, network.rules)) {
+    const grid::FlowLimit& limit = grid.limits[position];
+    const EndLimit found{gauge_of(limit), position, limit.value / gauge_of(limit).scale(grid, network)};
+    const bool lasts = limit.duration_s >= lasting_s;
+    if (!limits.empty() && limits.back().gauge == found.gauge) {
+      limits.back() = lasts && found.threshold_pu > limits.back().threshold_pu ? found : limits.back();
+    } else if (lasts || network.rules > Rules::before_0_8) {
+      limits.push_back(found);
     }
   }
-  std::ranges::sort(limits, {}, [&](const EndLimit& limit) {
-    return std::tuple(limit.gauge, -limit.threshold_pu, -grid.limits[limit.position].duration_s, limit.position);
-  });
-  const auto lower = std::ranges::unique(limits, {}, &EndLimit::gauge);
-  limits.erase(lower.begin(), lower.end());
   return limits;
 }
 
@@ -74,9 +90,10 @@ const EndLimit* limit_of(std::span<const EndLimit> limits, const Gauge& gauge) {
   return found != limits.end() && found->gauge == gauge ? &*found : nullptr;
 }
 
-Endurance::Endurance(const grid::Grid& grid) {
-  std::ranges::copy_if(grid.limits, std::back_inserter(limits_), is_set);
-  std::ranges::sort(limits_, {}, gauge_of);
+Endurance::Endurance(const grid::Grid& grid, Rules rules) {
+  for (const int position : ladders_of(grid, rules)) {
+    limits_.push_back(grid.limits[position]);
+  }
 }
 
 double Endurance::allowed_s(const Gauge& gauge, double value) const {

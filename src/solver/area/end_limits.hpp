@@ -46,7 +46,8 @@ struct EndLimit {
   double threshold_pu = 0;
 };
 
-/// For each gauge that has any, the highest limit that may last so long. They are in order of gauge.
+/// For each gauge that has any, the highest limit that may last so long, or else the one that lasts longest. Of
+/// equal durations only the lowest counts. They are in order of gauge.
 std::vector<EndLimit> end_limits(const grid::Grid& grid, const Network& network, double lasting_s);
 std::span<const EndLimit> limits_on(std::span<const EndLimit> limits, int line);
 /// Null if there is none.
@@ -55,7 +56,7 @@ const EndLimit* limit_of(std::span<const EndLimit> limits, const Gauge& gauge);
 /// How long the gauges may stand at a value.
 class Endurance {
  public:
-  explicit Endurance(const grid::Grid& grid);
+  Endurance(const grid::Grid& grid, Rules rules);
   /// The longest duration among the limits that `value` keeps to, or 0.
   [[nodiscard]] double allowed_s(const Gauge& gauge, double value) const;
 

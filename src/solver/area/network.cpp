@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "grid/model/equipment.hpp"
+#include "solver/area/reference_bays.hpp"
 #include "solver/continuation/constants.hpp"
 #include "solver/controls/grouping.hpp"
 
@@ -42,7 +43,8 @@ Line line_of(Node from, Node to, const grid::Circuit& circuit, Complex series, C
           .y_tt = series + to_shunt,
           .tap = static_cast<float>(circuit.tap),
           .shift_rad = static_cast<float>(std::remainder(circuit.shift_deg, 360) * std::numbers::pi / 180),
-          .live = circuit.in_service};
+          .live = circuit.in_service,
+          .is_switch = circuit.is_switch};
 }
 
 /// One that holds no voltage keeps its reactive schedule.
@@ -97,6 +99,12 @@ void add_unit(Plant& plant, const Unit& unit) {
   plant.q_max += unit.q_max;
 }
 
+double netted_at(const grid::Bus& bus, Rules rules) {
+  constexpr double rounding_mw = 1e-9;
+  const double netted_mw = bus.infeed_mw + std::min(bus.pd_mw + bus.impedance_load_mw, 0.0);
+  return rules > Rules::before_0_8 && netted_mw > rounding_mw ? netted_mw : 0;
+}
+
 /// Stops whatever touches a dark bus, and sums the plants anew.
 void propagate(Network& network) {
   for (int index = 0; index < std::ssize(network.lines); ++index) {
@@ -112,6 +120,9 @@ void propagate(Network& network) {
   }
   for (Unit& unit : network.units) {
     unit.running = unit.running && (unit.partner < 0 || network.units[unit.partner].running);
+  }
+  if (network.reference_bays) {
+    network.reference_bays->follow_switches(network);
   }
   form_groups(network);
   for (const Unit& unit : network.units) {
@@ -220,6 +231,7 @@ Network build_network(const grid::Grid& grid, Physics physics) {
   for (const grid::Bus& bus : grid.buses) {
     network.buses.push_back({.load = (Complex(bus.pd_mw, bus.qd_mvar) - bus.current_load_mva) * per_unit,
                              .load_mw = bus.pd_mw + bus.impedance_load_mw,
+                             .netted_mw = netted_at(bus, physics.rules),
                              .current = bus.current_load_mva * per_unit,
                              .shunt = Complex(bus.gs_mw, bus.bs_mvar) * per_unit,
                              .is_reference = bus.type == grid::BusType::reference,
@@ -229,7 +241,9 @@ Network build_network(const grid::Grid& grid, Physics physics) {
   }
   network.units.reserve(grid.generators.size() + grid.dc_terminals.size());
   for (const grid::Generator& generator : grid.generators) {
-    network.units.push_back(unit_of(generator, grid.buses[generator.bus].type, network.base_mva, physics));
+    const grid::Bus& bus = grid.buses[generator.bus];
+    Unit& unit = network.units.emplace_back(unit_of(generator, bus.type, network.base_mva, physics));
+    unit.reference_rank = bus.type == grid::BusType::reference ? std::optional(bus.reference_rank) : std::nullopt;
   }
   add_dc_terminals(grid, physics, network);
   network.lines.reserve(grid.branches.size() + grid.ties.size());
@@ -238,6 +252,9 @@ Network build_network(const grid::Grid& grid, Physics physics) {
   }
   if (!grid.controllers.empty()) {
     network.zones = std::make_shared<const ControlZones>(grid, network.base_mva);
+  }
+  if (physics.rules > Rules::before_0_8) {
+    network.reference_bays = ReferenceBays::of(grid, network.base_mva, physics);
   }
   network.energised.resize(network.node_count(), 1);
   propagate(network);

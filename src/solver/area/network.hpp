@@ -45,6 +45,7 @@ struct Line {
   float tap = 1;  ///< With the shift, it tells the voltage behind the transformer. The admittances include both.
   float shift_rad = 0;
   bool live = false;  ///< Closed and energised.
+  bool is_switch = false;
 };
 
 /// How peers know a DC line that leaves its piece. See peer::DcEnd.
@@ -66,6 +67,7 @@ struct Unit {
   std::optional<Node> controller;  ///< Set if its reactive power is that of a group, and not of its own bus's plant.
   int partner = -1;                ///< The other end of a DC line within one piece.
   DcLink link;                     ///< Of any other DC line.
+  std::optional<std::int32_t> reference_rank;  ///< Of the reference bus that it stands at, also behind closed switches.
   Complex scheduled;
   double set_point = 1;
   double q_min = 0;  ///< Infinite when reactive limits are off.
@@ -99,8 +101,9 @@ struct Plant {
 
 struct Bus {
   Complex load;
-  double load_mw = 0;  ///< What is lost if the bus goes dark.
-  Complex current;     ///< A further load at 1 pu, which goes with the voltage. It counts in S, as the shunt does.
+  double load_mw = 0;    ///< What is lost if the bus goes dark.
+  double netted_mw = 0;  ///< So much more load is lost, and so much generation: its loads of opposite signs cancel.
+  Complex current;       ///< A further load at 1 pu, which goes with the voltage. It counts in S, as the shunt does.
   Complex shunt;
   bool is_reference = false;  ///< By its type.
   bool hidden = false;
@@ -109,6 +112,7 @@ struct Bus {
 };
 
 struct ControlZones;
+class ReferenceBays;
 
 struct Network {
   double base_mva = usual_base_mva;
@@ -120,6 +124,7 @@ struct Network {
   std::vector<std::uint8_t> energised;        ///< By node. The X-node of a half that is not live is not.
   std::shared_ptr<const ControlZones> zones;  ///< Null if there is no controller.
   std::vector<VoltageGroup> groups;
+  std::shared_ptr<const ReferenceBays> reference_bays;  ///< Null if no switch can join a unit to a reference bus.
 
   /// The bus whose voltage a bus's plant regulates.
   [[nodiscard]] Node regulated_by(Node bus) const {
@@ -143,6 +148,7 @@ struct Change {
   std::vector<int> units;
   std::vector<Node> dark;         ///< Buses that were energised.
   std::vector<grid::Move> moves;  ///< They come first, and `apply` leaves them to solver/controls/devices.hpp.
+  std::vector<int> shed_units;    ///< Those of `units` that only a scheme trips. They are not stored.
 };
 
 /// Every bus that is not of the isolated type is energised, until a scope says which are in the island.

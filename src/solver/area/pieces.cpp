@@ -25,11 +25,11 @@ void offer_unit(const Network& network, std::optional<int>& largest, int unit) {
 }
 
 std::optional<int> slack_unit(const Network& network) {
-  const auto rank = [&](int unit) { return network.buses[network.units[unit].bus].reference_rank; };
+  const auto rank = [&](int unit) { return network.units[unit].reference_rank; };
   std::optional<int> first;
   for (int index = 0; index < std::ssize(network.units); ++index) {
     const Unit& unit = network.units[index];
-    if (unit.generates() && network.buses[unit.bus].is_reference && (!first || rank(index) < rank(*first))) {
+    if (unit.generates() && unit.reference_rank && (!first || rank(index) < rank(*first))) {
       first = index;
     }
   }
@@ -58,9 +58,7 @@ std::map<Node, Piece> weigh(const Network& network, DisjointSets& sets) {
       Piece& piece = pieces.at(sets.find(unit.bus));
       piece.load_w += counted_load_w(network, unit);
       offer_unit(network, piece.largest_unit, index);
-      if (network.buses[unit.bus].is_reference) {
-        lower(piece.reference_unit_rank, network.buses[unit.bus].reference_rank);
-      }
+      lower(piece.reference_unit_rank, unit.reference_rank);
     }
   }
   return pieces;
@@ -90,7 +88,8 @@ std::array<double, 4> claim_of(const Network& network, const Piece& piece, Surve
 }  // namespace
 
 double counted_load_w(const Network& network, const Bus& bus) {
-  return network.rules != Rules::before_0_4 ? std::round(std::abs(bus.load_mw) * 1e6) : bus.load_mw * 1e6;
+  return network.rules != Rules::before_0_4 ? std::round((std::abs(bus.load_mw) + 2 * bus.netted_mw) * 1e6)
+                                            : bus.load_mw * 1e6;
 }
 
 double counted_load_w(const Network& network, const Unit& unit) {

@@ -209,7 +209,7 @@ void Settled::describe(std::span<const Complex> voltages) {
   }
 }
 
-Change Settled::elements_of(int outage) const {
+Change Settled::elements_of(int outage, std::span<const grid::Move> moves) const {
   const Network& network = base_->network;
   const grid::Outage& lost = base_->solver->model().outages[outage];
   Change change{.lines = lost.branches, .units = lost.generators};
@@ -219,10 +219,24 @@ Change Settled::elements_of(int outage) const {
   for (const int terminal : terminals_of(model_grid(), lost)) {
     change.units.push_back(static_cast<int>(model_grid().generators.size()) + terminal);
   }
-  std::erase_if(change.lines, [&](int line) { return !network.lines[line].live; });
-  std::erase_if(change.units, [&](int unit) { return !network.units[unit].running; });
+  const grid::Alteration altered = fires_scheme(moves) ? base_->devices->altered_by(moves) : grid::Alteration();
+  const auto is_taken = [&](grid::TableRow element, bool is_live, const auto& moved_rows) {
+    const auto moved = moved_rows.find(element.position);
+    const bool is_moved = moved != moved_rows.end();
+    return std::ranges::count(lost.tripped, element) > 0 ? is_live && is_moved && !moved->second.in_service
+                                                         : is_live || (is_moved && moved->second.in_service);
+  };
+  std::erase_if(change.lines, [&](int line) {
+    return !is_taken({grid::Table::branch, line}, network.lines[line].live, altered.circuits);
+  });
+  std::erase_if(change.units, [&](int unit) {
+    return !is_taken({grid::Table::gen, unit}, network.units[unit].running, altered.generators);
+  });
   sort_unique(change.lines);
   sort_unique(change.units);
+  std::ranges::copy_if(change.units, std::back_inserter(change.shed_units), [&](int unit) {
+    return std::ranges::count(lost.tripped, grid::TableRow{grid::Table::gen, unit}) > 0;
+  });
   return change;
 }
 
@@ -311,19 +325,13 @@ center::Detail Settled::conclude(const Interior& reached, const Change& change, 
       weak.set_vm_pu(interior.state().vm[bus]);
     }
   }
-  std::vector<Node> dark;
-  for (Node bus = 0; is_solution && bus < network.bus_count(); ++bus) {
-    if (network.energised[bus] != base_->network.energised[bus]) {
-      dark.push_back(bus);
-    }
+  if (is_solution) {
+    set_dark_buses(findings, base_->network, darkened_buses(base_->network, network));
   }
-  set_dark_buses(findings, base_->network, dark);
   if (is_solution && base_->devices) {
-    const auto is_lit = [&](Node bus) { return network.energised[bus] != 0; };
-    base_->devices->read(
-        {[&](Node node) { return interior.voltages()[node]; }, is_lit, [&](int line) { return network.lines[line]; }},
-        change.moves, findings);
-    base_->devices->add_shed_load(is_lit, change.moves, findings);
+    const StateProbe probe = probe_of(network, interior.voltages());
+    base_->devices->read(probe, change.moves, findings);
+    base_->devices->add_shed_load(probe.is_lit, change, findings);
   }
   save_moves(change.moves, *findings.mutable_moves());
   answer.set_islanding(findings.dark_buses() > 0);

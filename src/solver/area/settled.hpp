@@ -40,8 +40,9 @@ class Settled {
   [[nodiscard]] double base_mismatch_pu() const { return base_mismatch_pu_; }
   [[nodiscard]] const grid::Grid& model_grid() const { return base_->solver->model().grid; }
 
-  /// Those elements of one of the model's outages that are live.
-  [[nodiscard]] Change elements_of(int outage) const;
+  /// Those elements of one of the model's outages that are live, or that `moves` would put in. What its schemes
+  /// trip is among them if those moves leave it out.
+  [[nodiscard]] Change elements_of(int outage, std::span<const grid::Move> moves) const;
   /// The network after `change`, within `scope` if there is one.
   [[nodiscard]] Network network_after(const Change& change, const peer::Scope* scope) const;
   /// Where the path of an outage begins. `change` has only moves, unless this area owns it.

@@ -93,4 +93,29 @@ std::vector<Complex> unit_powers(const Network& network, const State& state, std
   return outputs;
 }
 
+std::vector<Complex> shared_across_switches(const Network& network, std::vector<Complex> outputs) {
+  for (const VoltageGroup& group : network.groups) {
+    for (std::vector<int> indices : group.unlimited_plants) {
+      std::erase_if(indices, [&](int index) { return network.units[index].is_compensator; });
+      std::vector<const Unit*> units;
+      double total = 0;
+      for (const int index : indices) {
+        units.push_back(&network.units[index]);
+        total += outputs[index].imag();
+      }
+      auto index = indices.begin();
+      for (const double share : share_reactive(units, {.q_max = widest_reactive_range_pu}, total)) {
+        outputs[*index++].imag(share);
+      }
+    }
+  }
+  return outputs;
+}
+
+bool regulates_in_group(const Unit& unit, const State& state, double reactive) {
+  const double at_one_pu = reactive / (unit.is_compensator ? state.vm[unit.bus] * state.vm[unit.bus] : 1);
+  return unit.controller && state.modes[*unit.controller] == Mode::holding &&
+         std::min(at_one_pu - unit.q_min, unit.q_max - at_one_pu) > interior_tolerance_pu;
+}
+
 }  // namespace tieline::solver

@@ -9,4 +9,10 @@ namespace tieline::solver {
 std::vector<Complex> unit_powers(const Network& network, const State& state, std::span<const Complex> voltages,
                                  std::span<const Complex> stand_ins = {});
 
+/// Those outputs, once the units of each true bus share as they do where no switch has cut it into pieces.
+std::vector<Complex> shared_across_switches(const Network& network, std::vector<Complex> outputs);
+
+/// Whether the unit's group holds its setpoint, while the unit, which makes `reactive`, is within its limits.
+bool regulates_in_group(const Unit& unit, const State& state, double reactive);
+
 }  // namespace tieline::solver

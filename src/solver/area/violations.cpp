@@ -4,6 +4,7 @@
 #include <cmath>
 #include <limits>
 
+#include "solver/area/disjoint_sets.hpp"
 #include "solver/area/equations.hpp"
 
 namespace tieline::solver {
@@ -142,11 +143,23 @@ void add_violation(center::OutageFindings& findings, center::ViolationKind kind,
   violation.set_value_pu(value_pu);
 }
 
+std::vector<Node> darkened_buses(const Network& before, const Network& after) {
+  std::vector<Node> dark;
+  for (Node bus = 0; bus < after.bus_count(); ++bus) {
+    if (after.energised[bus] != before.energised[bus]) {
+      dark.push_back(bus);
+    }
+  }
+  return dark;
+}
+
 Stake stake_at(const Network& network, std::span<const Node> buses, bool negative_load_generates) {
   Stake stake;
   std::vector<bool> is_among(network.buses.size());
   for (const Node bus : buses) {
     is_among[bus] = true;
+    stake.load_mw += network.buses[bus].netted_mw;
+    stake.generation_mw += network.buses[bus].netted_mw;
     if (const double load_mw = network.buses[bus].load_mw; load_mw < 0 && negative_load_generates) {
       stake.generation_mw -= load_mw;
     } else {
@@ -160,6 +173,28 @@ Stake stake_at(const Network& network, std::span<const Node> buses, bool negativ
     }
   }
   return stake;
+}
+
+std::vector<Node> one_shown_piece_each(const Network& network, std::span<const Node> buses) {
+  DisjointSets joined(network.bus_count());
+  for (const Line& line : network.lines) {
+    if (line.is_switch && line.live) {
+      joined.join(line.from, line.to);
+    }
+  }
+  std::vector<Node> shown(network.bus_count(), grid::no_row);
+  for (Node bus = 0; bus < network.bus_count(); ++bus) {
+    if (!network.buses[bus].hidden) {
+      shown[joined.find(bus)] = bus;
+    }
+  }
+  std::vector<Node> pieces;
+  for (const Node bus : buses) {
+    if (const Node piece = std::exchange(shown[joined.find(bus)], grid::no_row); piece != grid::no_row) {
+      pieces.push_back(piece);
+    }
+  }
+  return pieces;
 }
 
 std::size_t count_shown(const Network& network, std::span<const Node> buses) {

@@ -44,7 +44,7 @@ void add_violations_of(const Network& network, int line, const Line& like, Compl
 
 void add_violation(center::OutageFindings& findings, center::ViolationKind kind, int index, double value_pu);
 
-/// For a bus of `network` that an outage darkens.
+std::vector<Node> darkened_buses(const Network& before, const Network& after);
 
 /// What some buses draw and make, by the snapshot's readings. A running unit with negative PG is load, and a negative
 /// PD is generation.
@@ -53,6 +53,9 @@ struct Stake {
   double generation_mw = 0;
 };
 Stake stake_at(const Network& network, std::span<const Node> buses, bool negative_load_generates = true);
+
+/// In their order, one piece that is not hidden of each true bus that `buses` are pieces of, if it has any.
+std::vector<Node> one_shown_piece_each(const Network& network, std::span<const Node> buses);
 
 /// Those that are not hidden.
 std::size_t count_shown(const Network& network, std::span<const Node> buses);

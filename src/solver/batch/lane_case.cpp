@@ -218,8 +218,8 @@ void LaneCase::record(const LaneArea& area, const BoundaryGrid& grid, std::strin
   set_dark_buses(findings, area.base->network, change.dark);
   if (!change.moves.empty()) {
     area.base->devices->add_shed_load(
-        [&](Node bus) { return area.base->network.energised[bus] != 0 && !is_dark(area.position_of(bus)); },
-        change.moves, findings);
+        [&](Node bus) { return area.base->network.energised[bus] != 0 && !is_dark(area.position_of(bus)); }, change,
+        findings);
     save_moves(change.moves, *findings.mutable_moves());
   }
   add_findings(detail, key, std::move(findings));

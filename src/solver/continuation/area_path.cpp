@@ -8,6 +8,7 @@
 #include "base/malformed.hpp"
 #include "solver/area/line_angles.hpp"
 #include "solver/area/near_nose.hpp"
+#include "solver/area/violations.hpp"
 #include "solver/continuation/constants.hpp"
 #include "solver/continuation/linear_step.hpp"
 #include "solver/continuation/lockstep.hpp"
@@ -424,6 +425,7 @@ std::vector<Node> buses_giving_way(const Interior& area, const peer::PathQuestio
     }
   }
   std::ranges::stable_sort(buses, std::greater{}, [&](Node bus) { return speeds[bus]; });
+  buses = one_shown_piece_each(area.network(), buses);
   buses.resize(std::min<std::size_t>(buses.size(), continuation::most_weak_buses));
   return buses;
 }

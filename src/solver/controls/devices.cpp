@@ -23,10 +23,10 @@ Devices::Devices(grid::Grid grid, peer::Scope scope, Physics physics)
     : grid_(std::move(grid)), scope_(std::move(scope)), physics_(physics), movables_(grid_) {}
 
 void Devices::watch(const Network& base, std::span<const Complex> voltages, Thresholds& thresholds) {
-  watches_ = find_watches(grid_, movables_, base, voltages);
+  watches_ = Watches(grid_, movables_, base, voltages);
   vm_low_ = thresholds.vm_low;
   vm_high_ = thresholds.vm_high;
-  for (const Watch& watch : watches_) {
+  for (const Watch& watch : watches_.all()) {
     (watch.gauge || watch.device.table == Table::scheme ? probed_ : by_bus_).push_back(&watch);
     if (watch.gauge) {
       thresholds.watched_flows.emplace(
@@ -46,8 +46,8 @@ void Devices::watch(const Network& base, std::span<const Complex> voltages, Thre
 }
 
 const Watch* Devices::watch_of(grid::TableRow device) const {
-  const auto found = std::ranges::lower_bound(watches_, device, {}, &Watch::device);
-  return found != watches_.end() && found->device == device ? &*found : nullptr;
+  const auto found = std::ranges::lower_bound(watches_.all(), device, {}, &Watch::device);
+  return found != watches_.all().end() && found->device == device ? &*found : nullptr;
 }
 
 // The base solution's scope names the pieces of the network as it was, so all switching comes after it.
@@ -114,7 +114,9 @@ std::optional<MoveEffects> Devices::effects_of(const Network& base, const Change
     if (generator.in_service != base.units[index].running || generator.qg_mvar != grid_.generators[index].qg_mvar) {
       return std::nullopt;
     }
-    const Unit anew = unit_of(generator, grid_.buses[generator.bus].type, base.base_mva, physics_);
+    const grid::BusType type =
+        base.units[index].reference_rank ? grid::BusType::reference : grid_.buses[generator.bus].type;
+    const Unit anew = unit_of(generator, type, base.base_mva, physics_);
     // Under the other rule, the scope has said which unit takes the slack.
     (effects.units[index] = physics_.slack == SlackRule::shared ? anew : base.units[index]).scheduled = anew.scheduled;
   }
@@ -129,27 +131,39 @@ std::optional<MoveEffects> Devices::effects_of(const Network& base, const Change
   return effects;
 }
 
-double Devices::shed_mw(const std::function<bool(Node)>& is_lit, std::span<const grid::Move> moves) const {
-  double sum_mw = 0;
-  for (const auto& [bus, mw] : movables_.altered_by(moves).shed_mw) {
-    sum_mw += is_lit(bus) ? mw : 0;
+Stake Devices::shed(const std::function<bool(Node)>& is_lit, const Change& change) const {
+  if (!fires_scheme(change.moves)) {
+    return {};
   }
-  return sum_mw > least_shed_mw ? sum_mw : 0;
+  const bool by_sign = physics_.rules > Rules::before_0_8;
+  const auto fall = [](double before, double after) { return std::max(before, 0.0) - std::max(after, 0.0); };
+  const auto if_any = [](double mw) { return mw > least_shed_mw ? mw : 0; };
+  const grid::Alteration altered = altered_by(change.moves);
+  Stake sum;
+  for (const auto& [bus, before_mw, after_mw] : altered.loads) {
+    if (is_lit(bus)) {
+      sum.load_mw += by_sign ? fall(before_mw, after_mw) : before_mw - after_mw;
+      sum.generation_mw += by_sign ? fall(-before_mw, -after_mw) : 0;
+    }
+  }
+  sum = {if_any(sum.load_mw), if_any(sum.generation_mw)};
+  const auto output_mw = [](const grid::Generator& unit) { return unit.in_service ? unit.pg_mw : 0; };
+  for (const auto& [index, unit] : altered.generators) {
+    const bool is_the_outage = std::ranges::count(change.units, index) > std::ranges::count(change.shed_units, index);
+    if (by_sign && is_lit(unit.bus) && !is_the_outage) {
+      sum.load_mw += if_any(fall(-output_mw(grid_.generators[index]), -output_mw(unit)));
+      sum.generation_mw += if_any(fall(output_mw(grid_.generators[index]), output_mw(unit)));
+    }
+  }
+  return sum;
 }
 
-void Devices::add_shed_load(const std::function<bool(Node)>& is_lit, std::span<const grid::Move> moves,
+void Devices::add_shed_load(const std::function<bool(Node)>& is_lit, const Change& change,
                             center::OutageFindings& findings) const {
-  if (const double sum_mw = fires_scheme(moves) ? shed_mw(is_lit, moves) : 0; sum_mw > 0) {
-    findings.set_lost_load_mw(findings.lost_load_mw() + sum_mw);
-    findings.set_lost_generation_mw(findings.lost_generation_mw());
+  if (const Stake sum = shed(is_lit, change); sum.load_mw > 0 || sum.generation_mw > 0) {
+    findings.set_lost_load_mw(findings.lost_load_mw() + sum.load_mw);
+    findings.set_lost_generation_mw(findings.lost_generation_mw() + sum.generation_mw);
   }
-}
-
-bool Devices::is_live(const Watch& watch, const StateProbe& state, std::span<const grid::Move> moves) const {
-  if (watch.device.table == Table::shunt) {
-    return state.is_lit(watch.site) && movables_.setting(grid::Field::shunt_status, watch.device.position, moves) > 0;
-  }
-  return watch.device.table == Table::scheme || state.line(watch.site).live;
 }
 
 Node Devices::first_joined(Node bus, const StateProbe& state) const {
@@ -166,14 +180,15 @@ Node Devices::first_joined(Node bus, const StateProbe& state) const {
 }
 
 void Devices::read(const StateProbe& state, std::span<const grid::Move> moves, center::OutageFindings& findings) const {
-  if (watches_.empty()) {
+  if (watches_.all().empty()) {
     return;
   }
   const auto note = [&](const Watch& watch, double value) {
-    if (watch.band.way_from(value) != 0 && is_live(watch, state, moves)) {
+    if (const int sense = watch.band.way_from(value) == 0 ? 0 : watches_.sense_in(watch, state, moves); sense != 0) {
       center::DeviceReading& reading = *findings.add_readings();
       save_device(watch.device, *reading.mutable_device());
       reading.set_value_pu(value);
+      reading.set_sense(sense);
       reading.set_quantity(watch.gauge ? -1 - 2 * watch.gauge->line - (watch.gauge->at_to_end ? 1 : 0)
                                        : first_joined(watch.bus, state));
     }

@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "solver/area/base_solution.hpp"
+#include "solver/area/violations.hpp"
 #include "solver/controls/moves.hpp"
 #include "solver/controls/watches.hpp"
 
@@ -27,13 +28,6 @@ struct MoveEffects {
   std::vector<int> closed_lines;  ///< Among those.
 };
 
-/// A solved state, of which only a few places are read.
-struct StateProbe {
-  std::function<Complex(Node)> voltage;
-  std::function<bool(Node)> is_lit;
-  std::function<Line(int)> line;
-};
-
 class Devices {
  public:
   /// `grid` has a placement, and `scope` is the base solution's.
@@ -46,13 +40,17 @@ class Devices {
   /// Null for one that is held.
   [[nodiscard]] const Watch* watch_of(grid::TableRow device) const;
 
+  [[nodiscard]] grid::Alteration altered_by(std::span<const grid::Move> moves) const {
+    return movables_.altered_by(moves);
+  }
   [[nodiscard]] Network network_after(const Network& base, std::span<const grid::Move> moves) const;
   /// Of the moves of `change`, on what it leaves. Nothing if they need the general path.
   [[nodiscard]] std::optional<MoveEffects> effects_of(const Network& base, const Change& change) const;
-  /// At the buses that are lit, and never negative.
-  [[nodiscard]] double shed_mw(const std::function<bool(Node)>& is_lit, std::span<const grid::Move> moves) const;
+  /// What the schemes of `change` take off at the buses that are lit, each load and unit by its own sign. Only the
+  /// loads that they raise count against it.
+  [[nodiscard]] Stake shed(const std::function<bool(Node)>& is_lit, const Change& change) const;
   /// For findings that have their dark buses.
-  void add_shed_load(const std::function<bool(Node)>& is_lit, std::span<const grid::Move> moves,
+  void add_shed_load(const std::function<bool(Node)>& is_lit, const Change& change,
                      center::OutageFindings& findings) const;
 
   /// `findings` has what is past the thresholds. This leaves the true violations, and adds a reading for each live
@@ -60,7 +58,6 @@ class Devices {
   void read(const StateProbe& state, std::span<const grid::Move> moves, center::OutageFindings& findings) const;
 
  private:
-  [[nodiscard]] bool is_live(const Watch& watch, const StateProbe& state, std::span<const grid::Move> moves) const;
   /// The first of the buses that closed switches join to `bus`.
   [[nodiscard]] Node first_joined(Node bus, const StateProbe& state) const;
 
@@ -68,7 +65,7 @@ class Devices {
   peer::Scope scope_;
   Physics physics_;
   grid::Movables movables_;
-  std::vector<Watch> watches_;
+  Watches watches_;
   std::vector<const Watch*> by_bus_;   ///< The taps and shunts that watch a voltage.
   std::vector<const Watch*> probed_;   ///< The others, which are read in every state.
   std::multimap<Node, int> switches_;  ///< The lines that are switches, by their ends.

@@ -75,13 +75,23 @@ void add_plant(const Network& network, const SwitchedPlant& plant, double key, V
     group.units.push_back(regulation->unit);
   }
   const double range = whole.q_max - whole.q_min;
+  const bool is_by_unit = members.size() > 1 && !std::isfinite(range) && network.rules > Rules::before_0_8;
+  std::vector<int> moving;
+  if (is_by_unit) {
+    moving.assign(group.units.end() - std::ssize(plant.units), group.units.end());
+    std::erase_if(moving, [&](int unit) { return network.units[unit].q_min >= network.units[unit].q_max; });
+    group.unlimited_plants.push_back(moving);
+  }
   for (auto& [bus, member] : members) {
     if (member.q_min < member.q_max && members.size() > 1 && std::isfinite(range)) {
       const double part = (member.q_max - member.q_min) / range;
       member.key = part * key;
       member.offset = member.q_min - part * whole.q_min;
     } else if (member.q_min < member.q_max) {
-      member.key = key / static_cast<double>(members.size());
+      const auto is_here = [&, here = bus](int unit) { return network.units[unit].bus == here; };
+      member.key = is_by_unit ? key * static_cast<double>(std::ranges::count_if(moving, is_here)) /
+                                    static_cast<double>(moving.size())
+                              : key / static_cast<double>(members.size());
     }
     group.members.push_back(member);
   }

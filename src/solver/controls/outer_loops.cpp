@@ -13,11 +13,11 @@ using grid::Table;
 using grid::TableRow;
 
 /// A device's positions, in the order that raises what it watches.
-std::vector<std::int32_t> ordered_positions(const grid::Movables& movables, const Watch& watch) {
+std::vector<std::int32_t> ordered_positions(const grid::Movables& movables, const Watch& watch, int sense) {
   std::vector<std::pair<double, std::int32_t>> effects;
   if (watch.device.table == Table::tap) {
     for (const grid::TapStep* step : movables.steps_of_tap(watch.device.position)) {
-      effects.emplace_back(watch.sense * (watch.gauge ? step->shift_deg : step->ratio), step->position);
+      effects.emplace_back(sense * (watch.gauge ? step->shift_deg : step->ratio), step->position);
     }
   } else {
     const auto steps = movables.steps_of_shunt(watch.device.position);
@@ -68,7 +68,7 @@ class Steps final : public OuterLoop {
   static std::optional<std::int32_t> next_position(const grid::Movables& movables, const Excursion& excursion,
                                                    const Progress& progress) {
     const auto [table, row] = excursion.watch->device;
-    const std::vector<std::int32_t> positions = ordered_positions(movables, *excursion.watch);
+    const std::vector<std::int32_t> positions = ordered_positions(movables, *excursion.watch, excursion.sense);
     const grid::Field field = table == Table::tap ? grid::Field::tap_position : grid::Field::shunt_position;
     const auto next = std::ranges::find(positions, movables.setting(field, row, progress.moves)) - positions.begin() +
                       way_of(excursion);

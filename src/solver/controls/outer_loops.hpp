@@ -23,6 +23,7 @@ struct Excursion {
   const Watch* watch = nullptr;
   Quantity quantity;
   double value = 0;
+  int sense = 1;  ///< As in Watch, but in this state.
 };
 
 /// How far one area's devices have come after one outage.

@@ -39,6 +39,8 @@ struct VoltageGroup {
   double slope = 0;  ///< The measured voltage is the regulated bus's, plus this times the total.
   std::vector<GroupMember> members;
   std::vector<int> units;
+  /// The units of each plant that switches have cut into several members, and whose range is unlimited.
+  std::vector<std::vector<int>> unlimited_plants;
 };
 
 /// What one member makes, and how that follows the *push*: the change of the total that the level causes.

@@ -2,10 +2,10 @@
 
 #include <algorithm>
 #include <cmath>
-#include <map>
+#include <set>
 
-#include "solver/area/disjoint_sets.hpp"
 #include "solver/area/equations.hpp"
+#include "solver/controls/transformer_sides.hpp"
 
 namespace tieline::solver {
 namespace {
@@ -18,76 +18,10 @@ constexpr double voltage_clearance_pu = 0.005;
 constexpr double flow_clearance_share = 0.02;
 /// A flow of 0 would otherwise leave its band by rounding alone.
 constexpr double least_flow_clearance_pu = 0.001;
-/// A line's two owners may give it unlike nominal voltages, such as 380 and 400 kV.
-constexpr double widest_line_ratio = 1.2;
 
 bool is_bounded(Band band) {
   return std::isfinite(band.low) || std::isfinite(band.high);
 }
-
-/// Tells on which side of a transformer a bus lies.
-class Sides {
- public:
-  Sides(const grid::Grid& grid, const grid::Movables& movables, const Network& network)
-      : network_(network), by_switches_(network.node_count()), by_lines_(network.node_count()) {
-    const grid::Equipment& equipment = movables.equipment();
-    std::vector<bool> is_transformer(network.lines.size());
-    for (const grid::TapChanger& changer : equipment.taps) {
-      if (const int line = movables.branch_of(changer.branch); line != no_row) {
-        is_transformer[line] = true;
-      }
-    }
-    for (std::int32_t branch = 0; branch < std::ssize(equipment.branches); ++branch) {
-      if (const int line = equipment.branches[branch].transformer == no_row ? no_row : movables.branch_of(branch);
-          line != no_row) {
-        is_transformer[line] = true;
-        add_winding(network.lines[line]);
-      }
-    }
-    for (int index = 0; index < network.branch_count; ++index) {
-      const Line& line = network.lines[index];
-      const auto [low_kv, high_kv] = std::minmax(grid.buses[line.from].base_kv, grid.buses[line.to].base_kv);
-      if (line.live && !is_transformer[index] && high_kv <= widest_line_ratio * low_kv) {
-        by_lines_.join(line.from, line.to);
-      }
-      if (line.live && grid.branches[index].circuit.is_switch) {
-        by_switches_.join(line.from, line.to);
-      }
-    }
-  }
-
-  /// 1 for the from side, which a higher ratio raises, -1 for the other, and 0 for both or neither.
-  int of(Node bus, const Line& line) {
-    for (DisjointSets* joined : {&by_switches_, &by_lines_}) {
-      const auto count_at = [&](Node end, Node other_end) {
-        const auto is_joined = [&](Node terminal) {
-          return terminal != other_end && joined->find(terminal) == joined->find(bus);
-        };
-        const auto star = terminals_.find(end);
-        return std::ranges::count_if(star == terminals_.end() ? std::vector{end} : star->second, is_joined);
-      };
-      const auto at_from = count_at(line.from, line.to);
-      if (const auto count = at_from + count_at(line.to, line.from); count > 0) {
-        return count > 1 ? 0 : (at_from > 0 ? 1 : -1);
-      }
-    }
-    return 0;
-  }
-
- private:
-  void add_winding(const Line& line) {
-    for (const auto& [star, terminal] : {std::pair(line.from, line.to), std::pair(line.to, line.from)}) {
-      if (line.live && network_.buses[star].hidden) {
-        terminals_[star].push_back(terminal);
-      }
-    }
-  }
-
-  const Network& network_;
-  DisjointSets by_switches_;
-  DisjointSets by_lines_;
-  std::map<Node, std::vector<Node>> terminals_;  ///< By star point.
-};
 
 class WatchFinder {
  public:
@@ -95,6 +29,13 @@ class WatchFinder {
               std::span<const Complex> voltages)
       : grid_(grid), movables_(movables), network_(network), voltages_(voltages) {
     const grid::Equipment& equipment = movables.equipment();
+    for (const grid::ResolvedAction& action : grid.placement->actions) {
+      if (follows_states() && action.value > 0 && action.field == grid::Field::branch_status) {
+        switched_in_.insert({Table::branch, movables.branch_of(action.row)});
+      } else if (follows_states() && action.value > 0 && action.field == grid::Field::shunt_status) {
+        switched_in_.insert({Table::shunt, action.row});
+      }
+    }
     for (std::int32_t row = 0; row < std::ssize(equipment.shunts); ++row) {
       add_shunt(row, equipment.shunts[row]);
     }
@@ -107,14 +48,20 @@ class WatchFinder {
   }
 
   std::vector<Watch> found;
+  std::shared_ptr<const TransformerSides> sides;
+
+  [[nodiscard]] bool follows_states() const { return network_.rules > Rules::before_0_8; }
 
  private:
   [[nodiscard]] bool is_lit(Node bus) const { return bus != no_row && network_.energised[bus] != 0; }
-  [[nodiscard]] bool is_live(int line) const { return line != no_row && network_.lines[line].live; }
+  [[nodiscard]] bool may_be_live(int line) const {
+    return line != no_row && (network_.lines[line].live ||
+                              (switched_in_.contains({Table::branch, line}) && is_lit(network_.lines[line].from)));
+  }
 
   void add(Watch watch) {
-    if (!is_bounded(watch.stated) || watch.sense == 0 ||
-        !(watch.gauge ? is_live(watch.gauge->line) : is_lit(watch.bus))) {
+    if (!is_bounded(watch.stated) || (watch.sense == 0 && !follows_states()) ||
+        !(watch.gauge ? may_be_live(watch.gauge->line) : is_lit(watch.bus))) {
       return;
     }
     if (watch.gauge) {
@@ -122,6 +69,7 @@ class WatchFinder {
       if (watch.gauge->node(network_) >= network_.bus_count()) {
         return;
       }
+      watch.is_spare = !network_.lines[watch.gauge->line].live;
       const double scale = watch.gauge->scale(grid_, network_);
       watch.stated = {watch.stated.low / scale, watch.stated.high / scale};
     }
@@ -139,7 +87,8 @@ class WatchFinder {
   }
 
   void add_shunt(std::int32_t row, const grid::Shunt& shunt) {
-    if (const Node site = shunt.regulates ? movables_.bus_of_shunt(row) : no_row; shunt.in_service && is_lit(site)) {
+    if (const Node site = shunt.regulates ? movables_.bus_of_shunt(row) : no_row;
+        (shunt.in_service || switched_in_.contains({Table::shunt, row})) && is_lit(site)) {
       add({.device = {Table::shunt, row},
            .site = site,
            .bus = movables_.bus_of_node(shunt.regulated_bus == no_row ? shunt.bus : shunt.regulated_bus),
@@ -163,7 +112,7 @@ class WatchFinder {
 
   void add_tap(std::int32_t row, const grid::TapChanger& changer) {
     const int site = changer.regulates ? movables_.branch_of(changer.branch) : no_row;
-    if (!is_live(site) || reaches_neighbour(row, site)) {
+    if (!may_be_live(site) || reaches_neighbour(row, site)) {
       return;
     }
     const Line& line = network_.lines[site];
@@ -174,7 +123,8 @@ class WatchFinder {
       if (!is_lit(watch.bus) || watch.bus >= network_.bus_count()) {
         return;
       }
-      watch.sense = (sides_ ? *sides_ : sides_.emplace(grid_, movables_, network_)).of(watch.bus, line);
+      sides = sides ? sides : std::make_shared<const TransformerSides>(grid_, movables_);
+      watch.sense = sides->of(watch.bus, line, [this](int index) { return network_.lines[index].live; });
     } else {
       const bool limits_current = changer.controls == grid::TapControl::current;
       watch.gauge = {site, changer.at_to_end, limits_current ? grid::FlowUnit::ampere : grid::FlowUnit::mw};
@@ -191,7 +141,10 @@ class WatchFinder {
       watch.bus = movables_.bus_of_node(scheme.watched_bus);
     } else if (scheme.watched_branch != no_row) {
       watch.gauge = {movables_.branch_of(scheme.watched_branch), scheme.at_to_end, scheme.unit};
-      watch.is_signed = scheme.unit == grid::FlowUnit::mw;
+      // No size falls below 0, so a relay with that bound alone watches for a reverse flow.
+      const bool has_direction = (std::isfinite(scheme.low) && scheme.low < 0) || scheme.high < 0 ||
+                                 (scheme.low == 0 && std::isinf(scheme.high));
+      watch.is_signed = scheme.unit == grid::FlowUnit::mw && (has_direction || !follows_states());
     }
     add(watch);
   }
@@ -200,7 +153,7 @@ class WatchFinder {
   const grid::Movables& movables_;
   const Network& network_;
   std::span<const Complex> voltages_;
-  std::optional<Sides> sides_;
+  std::set<grid::TableRow> switched_in_;  ///< The lines and shunts that some scheme puts in.
 };
 
 }  // namespace
@@ -219,9 +172,36 @@ double Watch::value(const Network& network, std::span<const Complex> voltages) c
   return flow_value(line, voltages[line.from], voltages[line.to]);
 }
 
-std::vector<Watch> find_watches(const grid::Grid& grid, const grid::Movables& movables, const Network& network,
-                                std::span<const Complex> voltages) {
-  return WatchFinder(grid, movables, network, voltages).found;
+StateProbe probe_of(const Network& network, std::span<const Complex> voltages) {
+  return {[voltages](Node node) { return voltages[node]; },
+          [&network](Node bus) { return network.energised[bus] != 0; },
+          [&network](int line) { return network.lines[line]; }};
+}
+
+Watches::Watches(const grid::Grid& grid, const grid::Movables& movables, const Network& network,
+                 std::span<const Complex> voltages)
+    : movables_(&movables) {
+  WatchFinder finder(grid, movables, network, voltages);
+  all_ = std::move(finder.found);
+  sides_ = finder.follows_states() ? finder.sides : nullptr;
+}
+
+int Watches::sense_in(const Watch& watch, const StateProbe& state, std::span<const grid::Move> moves) const {
+  if (watch.device.table == Table::scheme) {
+    return watch.is_spare && !state.line(watch.gauge.value().line).live ? 0 : 1;
+  }
+  if (!watch.gauge && !state.is_lit(watch.bus)) {
+    return 0;
+  }
+  if (watch.device.table == Table::shunt) {
+    return state.is_lit(watch.site) ? movables_->setting(grid::Field::shunt_status, watch.device.position, moves) : 0;
+  }
+  const Line line = state.line(watch.site);
+  if (!line.live) {
+    return 0;
+  }
+  return watch.gauge || !sides_ ? watch.sense
+                                : sides_->of(watch.bus, line, [&](int index) { return state.line(index).live; });
 }
 
 }  // namespace tieline::solver

@@ -2,6 +2,9 @@
 
 #include <algorithm>
 
+#include "grid/model/dc_lines.hpp"
+#include "grid/model/moved_state.hpp"
+#include "grid/model/topology.hpp"
 #include "solver/controls/devices.hpp"
 #include "solver/islands/settled_area.hpp"
 
@@ -16,16 +19,46 @@ AreaControls::AreaControls(const SettledArea& area) : area_(area), movables_(*ar
       armed_for_[scheme.position].insert(solver.keys()[outage]);
     }
   }
+  const auto add_idle = [this](const auto& devices, const std::vector<grid::BusIndex>& buses) {
+    for (std::size_t row = 0; row < devices.size(); ++row) {
+      if (devices[row].retained && !devices[row].in_service) {
+        idle_bays_.insert(buses[row]);
+      }
+    }
+  };
+  add_idle(movables_.equipment().loads, area.whole().grid->placement->bus_of_load);
+  add_idle(movables_.equipment().shunts, area.whole().grid->placement->bus_of_shunt);
+}
+
+bool AreaControls::takes_anything(const grid::Outage& named) const {
+  const grid::Grid& grid = *area_.whole().grid;
+  const auto is_lit = [this](Node bus) { return area_.island_at(bus) != nullptr && !idle_bays_.contains(bus); };
+  const auto any = [](const auto& positions, const auto& rows, const auto& is_live) {
+    return std::ranges::any_of(positions, [&](std::int32_t position) { return is_live(rows[position]); });
+  };
+  const auto runs = [&](const auto& unit) { return unit.in_service && is_lit(unit.bus); };
+  return any(named.generators, grid.generators, runs) || any(terminals_of(grid, named), grid.dc_terminals, runs) ||
+         any(named.ties, grid.ties, [&](const auto& tie) { return tie.circuit.in_service && is_lit(tie.bus); }) ||
+         any(named.branches, grid.branches,
+             [&](const auto& line) { return line.circuit.in_service && is_lit(line.from) && is_lit(line.to); });
 }
 
 Moves AreaControls::schemes_of(int outage) const {
+  const ModelSolver& solver = *area_.whole().solver;
   Moves schemes;
-  for (const grid::TableRow scheme : area_.whole().solver->model().outages[outage].further) {
+  for (const grid::TableRow scheme : solver.model().outages[outage].further) {
     if (!movables_.equipment().schemes[scheme.position].has_trigger()) {
       schemes.push_back({scheme});
     }
   }
-  return schemes;
+  if (schemes.empty() || solver.physics().rules <= Rules::before_0_8) {
+    return schemes;
+  }
+  // An outage that names no equipment is its schemes' actions, as when a list studies a change of load.
+  const grid::Outage named = grid::without_trips(solver.model().outages[outage]);
+  const bool names_none =
+      named.branches.empty() && named.ties.empty() && named.generators.empty() && named.dc_lines.empty();
+  return names_none || takes_anything(named) ? schemes : Moves();
 }
 
 std::vector<Node> AreaControls::buses_of(std::span<const grid::Move> schemes) const {
@@ -38,11 +71,24 @@ std::vector<Node> AreaControls::buses_of(std::span<const grid::Move> schemes) co
   return buses;
 }
 
-bool AreaControls::can_solve(grid::TableRow scheme) const {
-  return std::ranges::all_of(movables_.actions_of(scheme.position), [this](const grid::ResolvedAction& action) {
-    const auto [from, to] = movables_.buses_of(action);
-    return !action.closes() || area_.island_at(from) == area_.island_at(to);
-  });
+bool AreaControls::can_solve(std::span<const grid::Move> moves, OutageKey outage) const {
+  if (!fires_scheme(moves)) {
+    return true;
+  }
+  const ModelSolver& solver = *area_.whole().solver;
+  const grid::Grid& grid = *area_.whole().grid;
+  const auto own = std::ranges::find(solver.keys(), outage) - solver.keys().begin();
+  const grid::Outage named =
+      own < std::ssize(solver.keys()) ? grid::without_trips(solver.model().outages[own]) : grid::Outage();
+  const grid::Alteration altered = movables_.altered_by(moves);
+  const auto joins_islands = [&](const auto& moved) {
+    const auto& [line, circuit] = moved;
+    return line < std::ssize(grid.branches) && circuit.in_service && !grid.branches[line].circuit.in_service &&
+           std::ranges::count(named.branches, line) == 0 &&
+           area_.island_at(grid.branches[line].from) != area_.island_at(grid.branches[line].to);
+  };
+  return std::ranges::none_of(altered.circuits, joins_islands) &&
+         grid::is_legal(grid, altered, named, solver.physics());
 }
 
 Moves AreaControls::moves_in(OutageKey round) const {
@@ -79,7 +125,8 @@ std::vector<Excursion> AreaControls::take_excursions(const Findings& findings, O
       const auto listed = device.table == Table::scheme ? armed_for_.find(device.position) : armed_for_.end();
       if (listed == armed_for_.end() || listed->second.contains(outage)) {
         const Devices& devices = *area_.find(each->island())->base->area()->base()->devices;
-        excursions.push_back({devices.watch_of(device), {each->island(), reading.quantity()}, reading.value_pu()});
+        excursions.push_back(
+            {devices.watch_of(device), {each->island(), reading.quantity()}, reading.value_pu(), reading.sense()});
       }
     }
     each->clear_readings();
@@ -114,7 +161,8 @@ void AreaControls::add_outlines(const Moves& moves, peer::Stepping& stepping) co
   }
 }
 
-bool AreaControls::can_solve(std::span<const Excursion> excursions, std::span<const grid::TableRow> moved) const {
+bool AreaControls::act_where_they_watch(std::span<const Excursion> excursions,
+                                        std::span<const grid::TableRow> moved) const {
   return std::ranges::all_of(excursions, [&](const Excursion& each) {
     const grid::TableRow device = each.watch->device;
     // Only the islands that the outage touches are solved.
@@ -122,7 +170,7 @@ bool AreaControls::can_solve(std::span<const Excursion> excursions, std::span<co
       return area_.island_at(bus) != nullptr && area_.island_at(bus)->number != each.quantity.first;
     };
     return device.table != Table::scheme || std::ranges::count(moved, device) == 0 ||
-           (can_solve(device) && std::ranges::none_of(buses_of(std::array{grid::Move{device}}), is_elsewhere));
+           std::ranges::none_of(buses_of(std::array{grid::Move{device}}), is_elsewhere);
   });
 }
 
@@ -151,7 +199,7 @@ std::vector<peer::Stepping> AreaControls::check(center::Detail& detail, AnswerId
     if (!moved.empty()) {
       peer::Stepping& stepping = steppings.emplace_back();
       stepping.set_key(raw(key));
-      stepping.set_unsolvable(!can_solve(excursions, moved));
+      stepping.set_unsolvable(!act_where_they_watch(excursions, moved) || !can_solve(progress.moves, settling.outage));
       if (role == Role::answerer && fires_scheme(progress.moves)) {
         add_outlines(progress.moves, stepping);
       }

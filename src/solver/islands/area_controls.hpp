@@ -28,12 +28,13 @@ class AreaControls {
   /// `area` owns this, and its grid has a placement.
   explicit AreaControls(const SettledArea& area);
 
-  /// The schemes that are part of one of the model's outages, beyond the elements that they trip.
+  /// The schemes that are part of one of the model's outages. One whose equipment is all out or dark fires none.
   [[nodiscard]] Moves schemes_of(int outage) const;
   /// The buses at which those schemes act.
   [[nodiscard]] std::vector<Node> buses_of(std::span<const grid::Move> schemes) const;
-  /// False if it would light a dark bus or join two islands, to which no curve leads from the base case.
-  [[nodiscard]] bool can_solve(grid::TableRow scheme) const;
+  /// False if the moves, after that outage of any center, lead to a state that no snapshot could have. Or if they light
+  /// a dark bus or join two islands, to which no curve leads from the base case.
+  [[nodiscard]] bool can_solve(std::span<const grid::Move> moves, OutageKey outage) const;
 
   [[nodiscard]] Moves moves_in(OutageKey round) const;
   /// False if this replica does not know the answer that the round follows.
@@ -50,7 +51,9 @@ class AreaControls {
   using Findings = std::vector<center::OutageFindings*>;
 
   [[nodiscard]] std::vector<Excursion> take_excursions(const Findings& findings, OutageKey outage) const;
-  [[nodiscard]] bool can_solve(std::span<const Excursion> excursions, std::span<const grid::TableRow> moved) const;
+  [[nodiscard]] bool takes_anything(const grid::Outage& named) const;
+  [[nodiscard]] bool act_where_they_watch(std::span<const Excursion> excursions,
+                                          std::span<const grid::TableRow> moved) const;
   void add_outlines(const Moves& moves, peer::Stepping& stepping) const;
 
   struct Settling {
@@ -62,6 +65,7 @@ class AreaControls {
   grid::Movables movables_;
   /// By scheme, the outages that list it. One that none lists is armed for all.
   std::map<std::int32_t, std::set<OutageKey>> armed_for_;
+  std::set<Node> idle_bays_;  ///< The buses of their own that loads and shunts have, where those are out of service.
 
   mutable std::mutex mutex_;
   mutable std::unordered_map<OutageKey, Settling> rounds_;

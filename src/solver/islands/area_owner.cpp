@@ -186,15 +186,22 @@ std::shared_ptr<const OutageOwner> AreaOwner::lanes_of(const SettledArea::OwnIsl
                                                        std::vector<std::vector<int>> batches) {
   const auto view = map_->view_of(island.number);
   const auto bridges = std::make_shared<const Bridges>(view->area, view->equivalents);
+  const AreaControls* controls = map_->area().controls();
+  const ChangeWith& change_with = changes_[island.number] = [bridges, &island](int outage, Moves moves) {
+    const Settled& area = *island.base->area();
+    std::optional<OwnersChange> found = bridges->local_change(area.elements_of(outage, moves));
+    return found && add_dc_partners(island.network(), found->change)
+               ? with_moves(*area.base(), std::move(found), std::move(moves))
+               : std::nullopt;
+  };
   GeneralPath general{
-      [bridges, &island, controls = map_->area().controls()](int outage) {
-        std::optional<OwnersChange> found = bridges->local_change(outage);
-        Moves schemes = controls != nullptr
-                            ? controls->schemes_of(island.model.in_area(&grid::Selection::outages, outage))
-                            : Moves();
-        return found && add_dc_partners(island.network(), found->change)
-                   ? with_moves(*island.base->area()->base(), std::move(found), std::move(schemes))
-                   : std::nullopt;
+      [change_with, &island, controls](int outage) {
+        if (controls == nullptr) {
+          return change_with(outage, {});
+        }
+        const Moves schemes = controls->schemes_of(island.model.in_area(&grid::Selection::outages, outage));
+        return controls->can_solve(schemes, island.model.solver->keys()[outage]) ? change_with(outage, schemes)
+                                                                                 : std::nullopt;
       },
       [map = map_, view](Channel& channel, int outage) {
         return tie_of_main_part(channel, view, outage, map->area().precedence());
@@ -279,9 +286,8 @@ std::shared_ptr<SolveDriver> AreaOwner::conduct(const std::vector<OutageRound>& 
       batch.keys[place] = round.key;
     }
     batch.general = {
-        [instant = general_paths_.at(number).local_change, keys = batch.keys, moves_in,
-         base = map_->area().find(number)->base->area()->base()](int place) {
-          return with_moves(*base, instant(place), moves_in(keys.at(place)));
+        [change_with = changes_.at(number), keys = batch.keys, moves_in](int place) {
+          return change_with(place, moves_in(keys.at(place)));
         },
         general_paths_.at(number).tie_of_main_part,
         [map = map_, own = std::move(share)](int place) { return std::make_shared<OutageDriver>(map, own.at(place)); }};

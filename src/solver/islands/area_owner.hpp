@@ -27,6 +27,8 @@ class AreaOwner final : public OutageOwner, public std::enable_shared_from_this<
     peer::Manifest without_solve;
   };
 
+  /// As `GeneralPath::local_change`, after any moves.
+  using ChangeWith = std::function<std::optional<OwnersChange>(int, Moves)>;
   /// By island.
   using Memories = std::map<std::uint32_t, std::shared_ptr<OutageMemory>>;
 
@@ -43,7 +45,8 @@ class AreaOwner final : public OutageOwner, public std::enable_shared_from_this<
   std::shared_ptr<SnapshotBudget> budget_;
   SharedCancellation cancellation_;
   std::vector<Batch> batches_;
-  std::map<std::uint32_t, std::shared_ptr<const OutageOwner>> lanes_;  ///< By island, like the next.
+  std::map<std::uint32_t, std::shared_ptr<const OutageOwner>> lanes_;  ///< By island, like the next two.
+  std::map<std::uint32_t, ChangeWith> changes_;
   std::map<std::uint32_t, GeneralPath> general_paths_;
 };
 

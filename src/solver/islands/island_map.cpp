@@ -2,6 +2,7 @@
 
 #include "base/malformed.hpp"
 #include "grid/model/dc_lines.hpp"
+#include "grid/model/topology.hpp"
 
 namespace tieline::solver {
 namespace {
@@ -109,7 +110,7 @@ std::span<const IslandMap::FarEnd> IslandMap::far_ends(const DcLineId& line) con
 
 IslandMap::Reach IslandMap::reach_of(int outage) const {
   const grid::Grid& grid = *area_->whole().grid;
-  const grid::Outage& lost = area_->whole().solver->model().outages[outage];
+  const grid::Outage lost = grid::without_trips(area_->whole().solver->model().outages[outage]);
   ReplicaDiscovery found;
   for (const int branch : lost.branches) {
     const Line& line = area_->whole().network->lines[branch];

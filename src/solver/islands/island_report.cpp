@@ -22,6 +22,20 @@ double rotation_of(const peer::OutageResult& outage, std::uint32_t island) {
   return found == outage.rotations().end() ? outage.rotation_rad() : found->rotation_rad();
 }
 
+/// What schemes have taken off in a rebuilt state. For a solution, that is what its findings have beyond the dark
+/// buses.
+Stake shed_in(const Interior& state, const BaseSolution& base, const center::OutageFindings& findings,
+              const Moves& moves) {
+  const Network& network = *state.problem().network;
+  if (state.ramp() < 1 || base.network.rules <= Rules::before_0_8) {
+    const Stake whole = base.devices->shed(probe_of(network, {}).is_lit, {.moves = moves});
+    return {state.ramp() * whole.load_mw, state.ramp() * whole.generation_mw};
+  }
+  const Stake dark = stake_at(base.network, darkened_buses(base.network, network));
+  return {std::max(findings.lost_load_mw() - dark.load_mw, 0.0),
+          std::max(findings.lost_generation_mw() - dark.generation_mw, 0.0)};
+}
+
 }  // namespace
 
 IslandReport::IslandReport(AreaIsland island)
@@ -31,12 +45,13 @@ IslandReport::IslandReport(AreaIsland island)
       limits_(line_limits(grid_, island_.result)),
       in_base_case_(base_thresholds(grid_, network_, limits_)),
       after_outage_(emergency_thresholds(grid_, network_, limits_)),
-      endurance_(grid_) {
+      endurance_(grid_, network_.rules) {
   confine(network_, island_.saved->scope(), grid_, island_.model.solver->physics());
   state_ = load_base(*island_.saved, network_);
   voltages_ = phasors(state_);
   if (grid_.placement) {
-    watches_ = find_watches(grid_, grid::Movables(grid_), network_, voltages_);
+    movables_ = std::make_unique<const grid::Movables>(grid_);
+    watches_ = Watches(grid_, *movables_, network_, voltages_);
   }
 }
 
@@ -81,15 +96,16 @@ void IslandReport::add_outage(const peer::OutageResult& outage, const Settled* a
   for (Complex& power : stand_ins) {
     power *= 1 - interior.ramp();
   }
+  if (!findings.moves().empty()) {
+    report.moves = load_moves(findings.moves());
+    const Stake shed = shed_in(interior, *area->base(), findings, report.moves);
+    report.lost_load_mw += shed.load_mw;
+    report.lost_generation_mw += shed.generation_mw;
+  }
   // An area that is the whole island has no X-node to keep it in the gauge that it was solved in.
   describe(network, interior.state(),
            interior.problem().anchor ? rotation_to_reference(network, interior.state(), grid_) : rotation_rad,
            after_outage_, report, stand_ins);
-  if (!findings.moves().empty()) {
-    report.moves = load_moves(findings.moves());
-    report.lost_load_mw += interior.ramp() * area->base()->devices->shed_mw(
-                                                 [&](Node bus) { return network.energised[bus] != 0; }, report.moves);
-  }
   add_violations(findings, report);
   add_losses(findings, report);
   add_standing(findings, network, interior.state(), report);
@@ -137,10 +153,14 @@ void IslandReport::describe(const Network& network, const State& state, double r
   }
   add_readings(watches_, &limits == &in_base_case_ ? &Watch::stated : &Watch::band, grid_, network, voltages, report);
   const std::vector<Complex> outputs = unit_powers(network, state, voltages, stand_ins);
+  const std::vector<Complex> shared = shared_across_switches(network, outputs);
   const int generator_count = static_cast<int>(grid_.generators.size());
   for (int index = 0; index < std::ssize(outputs); ++index) {
     if (const Unit& unit = network.units[index]; unit.running && !unit.is_converter) {
-      report.generators[model.in_area(&Selection::generators, index)].power_mva = outputs[index] * network.base_mva;
+      GeneratorReport& row = report.generators[model.in_area(&Selection::generators, index)];
+      row.power_mva = shared[index] * network.base_mva;
+      row.across_switches_mvar = (shared[index] - outputs[index]).imag() * network.base_mva;
+      row.regulates_in_group = regulates_in_group(unit, state, shared[index].imag());
       report.slack_mw += unit.move(state.slack) * network.base_mva;
     } else if (unit.running) {
       DcTerminalReport& row = report.dc_terminals[model.in_area(&Selection::dc_terminals, index - generator_count)];

@@ -49,7 +49,8 @@ class IslandReport {
   Thresholds in_base_case_;
   Thresholds after_outage_;
   Endurance endurance_;
-  std::vector<Watch> watches_;
+  std::unique_ptr<const grid::Movables> movables_;
+  Watches watches_;
 };
 
 void add_losses(const center::OutageFindings& findings, AreaReport& report);

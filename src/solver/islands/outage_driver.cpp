@@ -111,11 +111,10 @@ class OutageStudy {
     const int outage = round.outage;
     stepped_ = round.stepped;
     if (const AreaControls* controls = area_.controls()) {
-      const Moves schemes = controls->schemes_of(outage);
-      if (!std::ranges::all_of(schemes, [&](const grid::Move& each) { return controls->can_solve(each.device); })) {
+      moves_ = moves_.empty() ? controls->schemes_of(outage) : moves_;
+      if (!controls->can_solve(moves_, area_.whole().solver->keys()[outage])) {
         co_return no_solution(peer::REASON_UNDETERMINED);
       }
-      moves_ = moves_.empty() ? schemes : moves_;
     }
     const IslandMap::Reach reach = map_.reach_of(outage);
     if (reach.islands.empty()) {
@@ -159,7 +158,7 @@ class OutageStudy {
   [[nodiscard]] Change elements_in(std::uint32_t number, int outage) const {
     const OwnIsland* island = area_.find(number);
     const auto there = island != nullptr ? island->model.in_island(&grid::Selection::outages, outage) : std::nullopt;
-    return there ? island->base->area()->elements_of(*there) : Change();
+    return there ? island->base->area()->elements_of(*there, moves_) : Change();
   }
 
   Task<bool> touch(std::uint32_t number, Change change) {
@@ -439,7 +438,7 @@ Task<std::optional<TieId>> tie_of_main_part(Channel& channel, std::shared_ptr<co
   for (const int tie : model.outages[outage].ties) {
     lost_ties.insert(raw(model.grid.ties[tie].id));
   }
-  Effect effect{view, view->area->elements_of(outage)};
+  Effect effect{view, view->area->elements_of(outage, {})};
   co_await find_survivor(channel, effect, lost_ties, precedence);
   const TieSet& ties = effect.survivor.ties;
   co_return ties.empty() ? std::nullopt : std::optional(TieId{*ties.begin()});

@@ -27,13 +27,12 @@ void list_devices(const grid::Equipment& equipment, AreaReport& report) {
   }
 }
 
-void add_readings(std::span<const Watch> watches, Band Watch::* band, const grid::Grid& grid, const Network& network,
+void add_readings(const Watches& watches, Band Watch::* band, const grid::Grid& grid, const Network& network,
                   std::span<const Complex> voltages, AreaReport& report) {
-  for (const Watch& watch : watches) {
-    const Table table = watch.device.table;
-    const bool is_blind = !watch.gauge && network.energised[watch.bus] == 0;
-    if (table == Table::scheme ||
-        (!is_blind && (table == Table::tap ? network.lines[watch.site].live : network.energised[watch.site] != 0))) {
+  const StateProbe probe = probe_of(network, voltages);
+  for (const Watch& watch : watches.all()) {
+    if (watches.sense_in(watch, probe, report.moves) != 0) {
+      const bool is_blind = !watch.gauge && network.energised[watch.bus] == 0;
       const double value = is_blind ? 0 : watch.value(network, voltages);
       const double scale = watch.gauge ? watch.gauge->scale(grid, network) : 1;
       DeviceReport& row = report.devices[watch.device];
@@ -69,6 +68,7 @@ void add_moved(const grid::Movables& movables, std::span<const center::OutageFin
     require(movables.has(device), "a stored device is one of the model's");
     MoveReport& row = report.moved.emplace_back(OutageKey{findings.front()->key()}, device);
     row.is_hunting = hunts;
+    row.turn = static_cast<std::int32_t>(std::ranges::find(moves, device, &grid::Move::device) - moves.begin());
     if (const Field field = device.table == Table::tap ? Field::tap_position : Field::shunt_position;
         device.table != Table::scheme) {
       row.position = movables.setting(field, device.position, moves);

@@ -10,8 +10,9 @@ namespace tieline::solver {
 /// Lists each device that may move as held, at its base position.
 void list_devices(const grid::Equipment& equipment, AreaReport& report);
 
-/// Fills in what the live ones of `watches` read in one island's state, against that band of theirs.
-void add_readings(std::span<const Watch> watches, Band Watch::* band, const grid::Grid& grid, const Network& network,
+/// Fills in what the live ones of `watches` read in one island's state, against that band of theirs. `report`
+/// has its moves.
+void add_readings(const Watches& watches, Band Watch::* band, const grid::Grid& grid, const Network& network,
                   std::span<const Complex> voltages, AreaReport& report);
 
 /// `findings` are those of one outage, in all islands.

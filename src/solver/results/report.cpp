@@ -60,7 +60,7 @@ class Baseline {
     }
     const Stake lost = stake_at(*division_.whole().network, dark, negative_load_generates_);
     report.lost_load_mw += lost.load_mw;
-    report.lost_generation_mw = lost.generation_mw;
+    report.lost_generation_mw += lost.generation_mw;
     report.unsolved_load_mw = stake_at(*division_.whole().network, unsolved, negative_load_generates_).load_mw;
     return report;
   }

@@ -28,6 +28,8 @@ struct GeneratorReport {
   std::int32_t element = 0;
   std::complex<double> power_mva;
   bool unsolved = false;
+  bool regulates_in_group = false;  ///< Its group holds the setpoint, and it is within its own limits.
+  double across_switches_mvar = 0;  ///< The part of its output that the equations have at other pieces of its bus.
 };
 
 /// Against the limit that a line is nearest to, or furthest past.
@@ -117,6 +119,7 @@ struct MoveReport {
   std::optional<std::int32_t> position;
   std::optional<std::int32_t> base_position;
   bool is_hunting = false;
+  std::int32_t turn = 0;  ///< A scheme with a higher one fired later.
 };
 
 struct AreaReport {

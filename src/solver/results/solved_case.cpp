@@ -5,7 +5,7 @@
 #include <map>
 #include <tuple>
 
-#include "grid/model/moves.hpp"
+#include "grid/model/moved_state.hpp"
 #include "solver/area/disjoint_sets.hpp"
 #include "solver/switched_solver.hpp"
 
@@ -16,15 +16,6 @@ using grid::BusType;
 
 constexpr double at_set_point_pu = 1e-6;
 
-void apply_outage(grid::Grid& area, const grid::Outage& outage) {
-  for (const std::int32_t branch : outage.branches) {
-    area.branches[branch].circuit.in_service = false;
-  }
-  for (const std::int32_t unit : outage.generators) {
-    area.generators[unit].in_service = false;
-  }
-}
-
 void take_state(grid::Grid& area, const AreaReport& report) {
   const auto lit = [&](grid::BusIndex bus) { return report.buses[bus].energised; };
   std::vector<bool> holding(area.buses.size());
@@ -32,9 +23,10 @@ void take_state(grid::Grid& area, const AreaReport& report) {
     grid::Generator& unit = area.generators[index];
     unit.in_service = unit.in_service && lit(unit.bus);
     unit.pg_mw = report.generators[index].power_mva.real();
-    unit.qg_mvar = report.generators[index].power_mva.imag();
-    if (unit.in_service && unit.regulates && unit.regulated_bus() == unit.bus &&
-        std::abs(report.buses[unit.bus].vm_pu - unit.vg_pu) < at_set_point_pu) {
+    unit.qg_mvar = report.generators[index].power_mva.imag() - report.generators[index].across_switches_mvar;
+    if (report.generators[index].regulates_in_group ||
+        (unit.in_service && unit.regulates && unit.regulated_bus() == unit.bus &&
+         std::abs(report.buses[unit.bus].vm_pu - unit.vg_pu) < at_set_point_pu)) {
       holding[unit.bus] = true;
     }
   }
@@ -139,7 +131,7 @@ grid::Grid solved_case(const AreaSolver& solver, const grid::Snapshot& snapshot,
   }
   const auto& keys = solver.keys();
   if (const auto own = std::ranges::find(keys, outage); own != keys.end()) {
-    apply_outage(area, prepared->model().outages[own - keys.begin()]);
+    grid::take_out(grid::without_trips(prepared->model().outages[own - keys.begin()]), area);
   }
   area.buses.resize(report.buses.size());
   area.controllers.clear();
