@@ -109,6 +109,7 @@
 - [The operator's folder never learned an adopted charter](commands/operators-folder-never-gets-the-charter.md)
 - [Three small faults of pack, split and backup](commands/pack-split-and-backup-leads.md)
 - [The commands blamed the healthy centers](commands/replay-blames-the-healthy-centers.md)
+- [Replay gives up on a slow center](commands/replay-gives-up-on-a-slow-center.md)
 - [A running replay kept a replaced model](commands/replay-keeps-the-old-model.md)
 - [replay lost its model at a parted replica](commands/replay-loses-its-model-at-a-parted-replica.md)
 - [replay passed over a model that was loaded again](commands/replay-passes-over-a-reloaded-model.md)
@@ -139,6 +140,7 @@
 - [Listing a breaker moves the slack](controls/listing-a-breaker-moves-the-slack.md)
 - [Listing a load changes what others lose](controls/listing-a-load-changes-what-others-lose.md)
 - [Negative load offsets shed load](controls/negative-load-offsets-shed-load.md)
+- [Negative scale sheds more than the load](controls/negative-scale-sheds-more-than-the-load.md)
 - [Groups that work against each other](controls/opposed-groups.md)
 - [Outage of an open line fires its scheme](controls/outage-of-an-open-line-fires-its-scheme.md)
 - [Pump that a scheme sheds is not lost load](controls/pump-that-a-scheme-sheds-is-not-lost-load.md)
@@ -191,6 +193,7 @@
 - [A sound MAT file with a MATLAB string was refused as damaged](files/mat-with-strings-refused-as-damaged.md)
 - [A last table that had lost its name was dropped](files/mat-zeroed-last-table-dropped.md)
 - [Octave's blocks were misread](files/octave-blocks-misread.md)
+- [Outage of a winding leaves the other two](files/outage-of-a-winding-leaves-the-other-two.md)
 - [Rows above the header were dropped](files/rows-above-the-header-dropped.md)
 - [Short rows of a model take gigabytes](files/short-rows-of-a-model-take-gigabytes.md)
 - [A table was passed over and never named](files/table-passed-over-and-never-named.md)

@@ -126,21 +126,13 @@ std::vector<Version> newest_models(std::vector<Member>& members, const std::func
 }
 
 Witness take_part(Member& member, const Version& version, Submission submission,
-                  const std::function<bool()>& keep_trying) {
+                  const std::function<bool()>& keep_trying, const std::function<bool()>& keep_waiting) {
   Witness witness{.center = member.name, .began = Clock::now()};
   try {
     submission.model_version = version.get();
     witness.began = Clock::now();
     expect(submit(member.replica_client, submission, keep_trying));
     // Another center may learn of a refusal first, and only this one can say where to look in its own data.
-    constexpr double grace_s = 2;
-    std::function<bool()> within_grace = for_seconds(grace_s);
-    const std::function<bool()> keep_waiting = [&] {
-      if (keep_trying()) {
-        within_grace = for_seconds(grace_s);
-      }
-      return within_grace();
-    };
     witness.state = expect(member.replica_client.await_outcome(submission.snapshot, keep_waiting));
     if (witness.state.at("state") == "published") {
       Response read = get_from(member, solution_path(submission.snapshot), keep_trying);
@@ -166,15 +158,16 @@ std::vector<Witness> play(std::vector<Member>& members, std::uint64_t id, Snapsh
   });
   const std::string measured_at = absl::FormatTime("%Y-%m-%dT%H:%M:%E3SZ", absl::Now(), absl::UTCTimeZone());
   std::atomic<bool> refused = false;
-  const std::function<bool()> keep_trying = [&, patient = for_seconds(patience_s)] { return !refused && patient(); };
+  const std::function<bool()> patient = for_seconds(patience_s);
+  const std::function<bool()> keep_trying = [&] { return !refused && patient(); };
   const std::vector<Version> versions = newest_models(members, keep_trying, refused);
   std::vector<std::future<Witness>> parts;
   parts.reserve(members.size());
   for (std::size_t index = 0; index < members.size(); ++index) {
     parts.push_back(std::async(std::launch::async, [&, index] {
-      Witness witness =
-          take_part(members[index], versions[index],
-                    {.snapshot = id, .measured_at = measured_at, .text = std::move(texts[index])}, keep_trying);
+      Witness witness = take_part(members[index], versions[index],
+                                  {.snapshot = id, .measured_at = measured_at, .text = std::move(texts[index])},
+                                  keep_trying, patient);
       if (!witness.state.is_null() && witness.state.at("state") == "incomplete") {
         refused = true;
       }

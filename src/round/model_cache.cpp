@@ -167,7 +167,7 @@ Blob submission_blob(std::string_view center_key, SnapshotId snapshot, const Dig
 std::unique_ptr<ModelCache> ModelCache::create(CenterId center, std::string center_key,
                                                std::function<Physics()> physics, Runtime& runtime,
                                                store::ReplicatedStore& store) {
-  return std::make_unique<RecentModels>(center, std::move(center_key), physics, runtime, store);
+  return std::make_unique<RecentModels>(center, std::move(center_key), std::move(physics), runtime, store);
 }
 
 }  // namespace tieline::round

@@ -22,9 +22,7 @@ BY_NAME = b"table,element,field,value\nbus,3,pd,200\nbus,3,qd,5\nbus,2,pd,10\nbu
 def test_a_name_is_not_taken_for_another_bus_without_a_word(program, tmp_path):
     (study := tmp_path / "study").mkdir()
     (study / "case.m").write_text(CASE)
-    checked = program.run("check", study / "case.m")
-    if "bus_name" in checked.stdout + checked.stderr:
-        return
+    assert "another bus's number" in program.run("check", study / "case.m").stdout
     with split(program, study, tmp_path / "federation", "--replicas", 1).running() as federation:
         [replica] = federation.replicas
         if replica.call("PUT", f"/v1/snapshots/1?measured_at={now()}", BY_NAME).status == 400:

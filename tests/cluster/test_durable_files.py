@@ -88,7 +88,7 @@ def test_a_blob_leaves_only_after_its_copy_and_that_ones_name_are_synced(federat
     gone = held.keys() - replica.blobs()
     copies = [archive / blob.relative_to(replica.data_dir) for blob in gone]
     needed = [*copies, *{copy.parent for copy in copies}, archive / "blobs", archive / "rows.db", archive, share.folder]
-    assert gone
+    assert len(gone) > 10
     assert not share.unsynced(needed, before_removing={held[blob] for blob in gone})
 
 

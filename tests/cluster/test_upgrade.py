@@ -116,7 +116,7 @@ def test_a_program_that_is_too_old_stops_and_harms_nothing(federation, program, 
     federation.must_publish(2)
     federation.must_publish(3)
     federation.kill(replica)
-    cause = f"uses protocol version {today + 1}, and this replica supports only protocol version {today}. Install"
+    cause = f"uses protocol version {today + 1}, and this replica supports only protocol versions 8 to {today}. Install"
 
     assert cause in refusal_of(program, replica)
     for command in ("backup", tmp_path / "after"), ("archive", tmp_path / "archive"), ("verify",):

@@ -109,11 +109,9 @@ double distance_pu(const AreaReport& one, const AreaReport& other) {
   return most_pu;
 }
 
-TEST(RandomDevices, TheCutMakesNoDifference) {
+void compare_cuts_from(int first_seed) {
   int compared = 0;
   std::vector<std::string> differing;
-  // In one of these a scheme sheds so much that another island becomes the center's largest.
-  constexpr int first_seed = first_seed_with_features + 80;
   for (int seed = first_seed; seed < first_seed + 20; ++seed) {
     SCOPED_TRACE(seed);
     RandomStudy study = random_study(seed);
@@ -146,6 +144,12 @@ TEST(RandomDevices, TheCutMakesNoDifference) {
   EXPECT_GT(compared, 300);
   // Where a value lies within the tolerance of the edge of a band, either step is right.
   EXPECT_LE(200 * differing.size(), compared) << ::testing::PrintToString(differing);
+}
+
+TEST(RandomDevices, TheCutMakesNoDifference) {
+  compare_cuts_from(first_seed_with_features);
+  // In one of these a scheme sheds so much that another island becomes the center's largest.
+  compare_cuts_from(first_seed_with_features + 80);
 }
 
 }  // namespace

@@ -44,6 +44,18 @@ std::optional<char> find_separator(std::string_view text) {
   return std::nullopt;
 }
 
+/// A label that ends the row takes in the rest of a split number as a remark does.
+std::vector<std::size_t> places_of_values(const TableSchema& table, std::span<const std::size_t> places,
+                                          std::size_t width) {
+  std::vector<std::size_t> found;
+  for (std::size_t index = 0; index < places.size(); ++index) {
+    if (places[index] != none && (table.columns[index].name != "label" || places[index] + 1 < width)) {
+      found.push_back(places[index]);
+    }
+  }
+  return found;
+}
+
 class NamedReader : CsvRows {
  public:
   NamedReader(std::string_view text, std::string_view file_name) : CsvRows(plain_text(text, file_name), file_name) {
@@ -191,13 +203,7 @@ class NamedReader : CsvRows {
         unnamed.push_back(place);
       }
     }
-    std::vector<std::size_t> value_places;
-    for (std::size_t index = 0; index < places.size(); ++index) {
-      if (places[index] != none && (table.columns[index].name != "label" || places[index] + 1 < width)) {
-        value_places.push_back(places[index]);
-      }
-    }
-    SplitNumbers splits(file_name_, std::move(value_places), width);
+    SplitNumbers splits(file_name_, places_of_values(table, places, width), width);
     const std::vector<Branch>& branches = draft_.grid.branches;
     const double numbered_from = table.table == Table::tie && !branches.empty() ? branches.back().element + 1.0 : 1;
     for (std::size_t row = 0; row + 1 < section.rows; ++row) {

@@ -38,12 +38,14 @@ void work(const ResolvedAction& action, Rules rules, Generator& unit) {
 }
 
 /// No more active power is shed than there is. Reactive power has no such floor.
-void work(const ResolvedAction& action, Load& load) {
+void work(const ResolvedAction& action, Rules rules, Load& load) {
   double& power = action.field == Field::load_p ? load.p_mw : load.q_mvar;
   if (action.field == Field::load_status) {
     load.in_service = action.value > 0;
   } else if (action.field == Field::load_p && action.operation == Operation::add) {
     power = std::max(action.applied_to(power), std::min(power, 0.0));
+  } else if (action.field == Field::load_p && action.operation == Operation::scale && rules > Rules::before_0_8) {
+    power *= std::max(action.value, 0.0);
   } else {
     power = action.applied_to(power);
   }
@@ -116,7 +118,7 @@ class Movables::Editor {
       work(action, all_.placement_.rules, unit);
     } else {
       Load& load = loads_.try_emplace(action.row, equipment_.loads[action.row]).first->second;
-      work(action, load);
+      work(action, all_.placement_.rules, load);
     }
   }
 

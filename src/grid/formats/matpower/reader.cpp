@@ -284,6 +284,16 @@ class CaseReader {
     if (has_lost_letters) {
       file.remarks.emplace_back("bus_name has letters in another encoding, which are left out; save the file as UTF-8");
     }
+    RowFinder finder(file.grid);
+    for (BusIndex bus = 0; bus < std::ssize(names); ++bus) {
+      if (finder.find(Table::bus, names[bus]).value_or(bus) != bus) {
+        file.remarks.push_back(
+            fmt::format("bus_name calls bus {} '{}', which is another bus's number, and means that bus in any file; "
+                        "give this case's buses by their numbers",
+                        file.grid.buses[bus].number, names[bus]));
+        break;
+      }
+    }
     file.grid.names = bus_names(names);
   }
 
