@@ -273,11 +273,15 @@
 ## Network
 
 - [A busy replica fell behind its sockets](network/busy-replica-falls-behind-its-sockets.md): A busy replica read too few frames, and its center seemed to have no majority
+- [A center that had lost its hubs never returned](network/center-that-misses-a-new-hub-never-returns.md)
 - [A connection stuck when its route became near](network/connection-stuck-when-the-route-becomes-near.md)
 - [A cut to some peers collapsed the pace to all others](network/cut-collapses-the-pace.md)
 - [Packets that the machine's own queue dropped stayed in flight for ever](network/dropped-packets-stay-in-flight.md)
+- [The hubs' clocks passed for the federation's](network/hubs-clocks-pass-for-the-federations.md)
 - [One malformed message stopped every replica that got it](network/malformed-message-stops-replicas.md)
 - [One cut link stalled every exchange](network/one-cut-link-stalls-every-exchange.md)
+- [A paused hub kept dead replicas in reach](network/paused-hub-keeps-a-dead-center-in-reach.md)
+- [A slow hub kept all the traffic](network/slow-hub-keeps-all-traffic.md)
 - [Sound peers were called malformed](network/sound-peers-called-malformed.md)
 - [A live peer that stalled for 5 s was dropped](network/stalled-peer-is-dropped.md)
 - [The stated size of a rounded list took all memory](network/stated-size-of-a-list-takes-all-memory.md)
@@ -353,21 +357,34 @@
 - [Three leads on rounds and links that were ruled out](snapshots/leads-on-rounds-and-links.md)
 - [A snapshot that was refused alone is pending again](snapshots/lone-refusal-is-pending-again.md)
 - [One outage's search could cost the whole snapshot](snapshots/long-searches-make-far-snapshots-late.md)
+- [Failing hubs got every center blamed](snapshots/lost-hubs-get-every-center-blamed.md)
 - [A low ID stayed pending past its deadline](snapshots/low-id-stays-pending-past-the-deadline.md)
 - [A new disk that was restarted while it waited extended a deadline](snapshots/new-disk-restarted-twice-extends-the-deadline.md)
+- [No advisory study came when snapshots came quickly](snapshots/no-advisory-when-snapshots-come-quickly.md)
 - [With no replica fit to combine, one was read from past the end of the list](snapshots/no-replica-fit-to-combine.md)
+- [One center's stray IDs got the live snapshot refused](snapshots/one-centers-stray-ids-get-live-snapshots-refused.md)
+- [One cut link between two other centers failed every study](snapshots/one-cut-link-fails-every-study.md)
 - [One replica with a fast clock refused a snapshot for its center](snapshots/one-overdue-replica-refuses-for-its-center.md)
 - [A new disk took a paused replica's late deadline](snapshots/paused-replica-and-a-new-disk-extend-the-deadline.md)
 - [A paused replica gave a snapshot a new deadline](snapshots/paused-replica-extends-the-deadline.md)
+- [A cut-off center called an overtaken snapshot unreachable](snapshots/refusal-changes-its-reason.md)
+- [A center whose replicas had lost each other was not named](snapshots/refusal-leaves-out-a-center-without-a-majority.md)
 - [A center that was cut off got the healthy ones named](snapshots/refusal-names-healthy-centers.md)
 - [A refusal named nobody after restarts](snapshots/refusal-names-nobody-after-restarts.md)
 - [Refusals stalled in an overloaded crowd](snapshots/refusals-stall-in-a-crowd.md)
 - [Old refusals starved new snapshots](snapshots/refusals-starve-new-snapshots.md)
+- [A study had more than one end](snapshots/restart-gives-a-study-two-results.md)
 - [A restarted center is blamed by centers that wake](snapshots/restarted-center-blamed-by-woken-ones.md)
+- [A restarted replica rejoined a solve late](snapshots/restarted-replica-rejoins-late.md)
 - [A seal's request overtook a manifest](snapshots/seal-request-overtakes-a-manifest.md)
+- [A short stall made a refusal forget the dead center](snapshots/short-stall-makes-a-refusal-forget-the-dead-center.md)
+- [A starved replica kept its work](snapshots/slow-replica-keeps-its-work.md)
 - [A stand-in finds no base case](snapshots/stand-in-finds-no-base-case.md)
+- [A restarted replica listed no studies](snapshots/study-list-differs-between-replicas.md)
 - [Submissions waited behind a snapshot that was too much work](snapshots/submissions-wait-behind-too-much-work.md)
+- [A crowd's survey blamed healthy centers, or was skipped](snapshots/survey-among-100-members-blames-healthy-centers.md)
 - [Where to look missed a mistake in a model](snapshots/where-to-look-misses-a-mistake-in-the-model.md)
+- [A wrong clock at the hub erased the others' forecasts](snapshots/wrong-clock-at-the-hub-erases-forecasts.md)
 
 ## Storage
 

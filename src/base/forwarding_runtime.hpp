@@ -11,6 +11,7 @@ class ForwardingRuntime : public Runtime {
 
   [[nodiscard]] Instant now() const final { return inner_.now(); }
   [[nodiscard]] WallTime wall_time() const final { return inner_.wall_time(); }
+  [[nodiscard]] WallTime surely_past() const final { return inner_.surely_past(); }
   std::uint64_t random() final { return inner_.random(); }
   [[nodiscard]] double load() const final { return inner_.load(); }
   void after(Duration delay, Task task) final { inner_.after(delay, std::move(task)); }

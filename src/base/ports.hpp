@@ -36,6 +36,8 @@ class Runtime {
   [[nodiscard]] virtual Instant now() const = 0;
   /// May jump. It serves for ages shown to people, never for a deadline.
   [[nodiscard]] virtual WallTime wall_time() const = 0;
+  /// A time that has surely come, which may be long ago. Nothing is erased for its age by any other.
+  [[nodiscard]] virtual WallTime surely_past() const { return wall_time(); }
   virtual std::uint64_t random() = 0;
   /// A hint: how many threads of any program can run at this moment, for each of the machine's cores.
   [[nodiscard]] virtual double load() const = 0;
@@ -60,6 +62,9 @@ class Link {
   [[nodiscard]] virtual bool connected(ReplicaId replica) const = 0;
   /// A hint: a sibling's machine says that it does not run. One that is merely not connected may answer at any moment.
   [[nodiscard]] virtual bool stopped(ReplicaId sibling) const { return !connected(sibling); }
+  /// A hint: the hubs through which it is reached are failing, and no direct link has had its chance. So its silence
+  /// says nothing about it.
+  [[nodiscard]] virtual bool untried(ReplicaId /*replica*/) const { return false; }
   /// A hint: long messages for it have yet to leave, so a repeat would only queue behind them.
   [[nodiscard]] virtual bool still_sending(ReplicaId /*replica*/) const { return false; }
   /// A hint: how long even the shortest message now waits for this replica's own link.

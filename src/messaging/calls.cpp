@@ -189,6 +189,9 @@ void Calls::receive(ReplicaId from, center::Response response) {
     if (decline_reason == peer::DECLINE_REASON_BUSY) {
       call.first_declined_at = call.first_declined_at.value_or(leg->checked_at);
       liveness_.mark_lagging(from);
+      if (call.legs.size() > 1 && std::ranges::count(call.legs, peer::DECLINE_REASON_NONE, &Leg::decline_reason) == 0) {
+        liveness_.probe(from, {});  // Its replicas may have lost each other, which only a probe's reply says.
+      }
     }
     review(nonce);
     return;

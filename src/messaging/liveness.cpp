@@ -27,6 +27,11 @@ constexpr Duration announcement_gap = 2s;
 constexpr int gone_after_patiences = 3;
 constexpr Duration lagging_for = 3s;
 constexpr Duration long_pause = 500ms;
+/// See Strain::fitful_share.
+constexpr double held_up_from = 0.2;
+constexpr double starved_from = 0.4;
+/// By then a hub that has failed is known to owe its receipts.
+constexpr Duration absence_proven_after = 500ms;
 constexpr Duration wide_area_round_trip = 10ms;
 constexpr Duration loss_remembered = 5min;
 /// A link counts as lossy when more than one probe in 300 comes as late as a packet that was sent again.
@@ -146,6 +151,57 @@ bool Liveness::quorum_reachable() const {
   return ledger::is_quorum(context_.membership, [this](ReplicaId replica) { return trusted(replica); });
 }
 
+bool Liveness::has_spokesman(const Center& center) const {
+  return std::ranges::any_of(std::views::iota(0U, center.replicas), [&](std::uint32_t index) {
+    return trusted({center.id, index}) && !peers_.at({center.id, index}).parted;
+  });
+}
+
+bool Liveness::present(const Center& center) const {
+  return reachable(center) && has_spokesman(center);
+}
+
+bool Liveness::may_be_present(const Center& center) const {
+  const auto may_answer = [&](std::uint32_t index) {
+    return trusted({center.id, index}) || context_.peers.untried({center.id, index});
+  };
+  return reachable(center)
+             ? has_spokesman(center)
+             : std::ranges::count_if(std::views::iota(0U, center.replicas), may_answer) >= center.majority();
+}
+
+bool Liveness::away(const Center& center) const {
+  const auto absence = absences_.find(center.id);
+  return absence != absences_.end() && absence->second.is_proven ? !present(center) : !may_be_present(center);
+}
+
+bool Liveness::away_before_pause(const Center& center) const {
+  const auto absence = absences_.find(center.id);
+  return absence != absences_.end() && absence->second.since < paused_at_ && away(center);
+}
+
+bool Liveness::known_down(const Center& center) const {
+  const auto loss = lost_.find(center.id);
+  return away(center) && (loss == lost_.end() || !loss->second.vouched);
+}
+
+bool Liveness::untried(const Center& center) const {
+  return std::ranges::any_of(std::views::iota(0U, center.replicas),
+                             [&](std::uint32_t index) { return context_.peers.untried({center.id, index}); }) &&
+         !away(center);
+}
+
+void Liveness::note_absences() {
+  const Instant now = context_.runtime.now();
+  for (const Center& center : context_.membership.centers) {
+    if (present(center)) {
+      absences_.erase(center.id);
+    } else if (Absence& absence = absences_.try_emplace(center.id, now).first->second; !absence.is_proven) {
+      absence.is_proven = now - absence.since >= absence_proven_after && !may_be_present(center);
+    }
+  }
+}
+
 bool Liveness::siblings_far() const {
   return context_.intra_center.reaches_far() && round_trips_.at(context_.self.center).least >= wide_area_round_trip;
 }
@@ -156,6 +212,14 @@ void Liveness::probe(ReplicaId replica, std::span<const std::uint64_t> nonces) {
   } else if (outbox_.connected(replica)) {
     queued_probes_.add(replica, nonces);
     send_queued_probes();
+  }
+}
+
+void Liveness::probe_center(CenterId center) {
+  for (const ReplicaId replica : context_.membership.replicas_of(center)) {
+    if (replica != context_.self && !silent(replica) && !peers_.at(replica).parted) {
+      probe(replica, {});
+    }
   }
 }
 
@@ -179,7 +243,7 @@ void Liveness::send_probe(ReplicaId replica, std::span<const std::uint64_t> nonc
   message.mutable_probe()->set_sent_us(std::chrono::ceil<microseconds>(peer.probed_at.time_since_epoch()).count());
   message.mutable_probe()->mutable_nonces()->Add(nonces.begin(), nonces.end());
   // In a probe the flag says only that this replica has been held up, which is for its siblings alone.
-  message.mutable_probe()->set_isolated(replica.center == context_.self.center && strain_.held_up());
+  message.mutable_probe()->set_isolated(replica.center == context_.self.center && is_held_up());
   for (const auto& [center, loss] : lost_) {
     if (!loss.vouched && replica.center == context_.self.center) {
       message.mutable_probe()->add_centers(raw(center));
@@ -196,6 +260,8 @@ void Liveness::answer(ReplicaId from, const peer::Probe& probe) {
   const Duration stalled = outbox_.stalled_since(context_.runtime.now() - context_.deadline);
   message.mutable_probe_reply()->set_stalled_us(std::chrono::ceil<microseconds>(stalled).count());
   message.mutable_probe_reply()->set_isolated(steps_aside());
+  message.mutable_probe_reply()->set_parted(from.center != context_.self.center && parted());
+  has_said_parted_ = has_said_parted_ || message.probe_reply().parted();
   for (const std::uint32_t id : probe.centers()) {
     if (const Center* center = context_.membership.find(CenterId{id}); center && vouch_for(*center)) {
       message.mutable_probe_reply()->add_centers(id);
@@ -237,6 +303,16 @@ void Liveness::watch_all(Duration recently) {
   all_watched_at_ = context_.runtime.now();
   for (const auto& [replica, peer] : peers_) {
     are_many ? watch_at_once(replica, recently) : watch(replica, recently);
+  }
+}
+
+void Liveness::watch_all_at_once(Duration recently) {
+  if (context_.runtime.now() - tick_period() / 2 < all_watched_at_) {
+    return;
+  }
+  all_watched_at_ = context_.runtime.now();
+  for (const auto& [replica, peer] : peers_) {
+    watch_at_once(replica, std::max(recently, patience(replica.center)));
   }
 }
 
@@ -309,12 +385,14 @@ bool Liveness::starting(ReplicaId replica) {
 void Liveness::announce_change() {
   peer::RoundMessage message;
   message.mutable_probe_reply()->set_changed(true);
+  message.mutable_probe_reply()->set_parted(parted());
+  has_said_parted_ = has_said_parted_ && parted();
   message.mutable_probe_reply()->set_isolated(steps_aside());
   outbox_.send(context_.membership.replicas(), std::move(message));
 }
 
 // Until it may do so again, only its replies say so.
-void Liveness::announce_stepping_aside() {
+void Liveness::announce_change_if_due() {
   if (const Instant now = context_.runtime.now(); now >= may_announce_at_) {
     may_announce_at_ = now + stretched(announcement_gap);
     announce_change();
@@ -322,8 +400,9 @@ void Liveness::announce_stepping_aside() {
 }
 
 // Bad news is believed. Good news counts only once a probe has shown that both directions work.
-void Liveness::changed(ReplicaId replica, bool isolated) {
-  peers_.at(replica).isolated |= isolated;
+void Liveness::changed(ReplicaId replica, const peer::Probe& news) {
+  peers_.at(replica).isolated |= news.isolated();
+  peers_.at(replica).parted &= news.parted();
   in_doubt_.insert(replica);
   if (silent(replica)) {
     probe(replica, {});
@@ -342,7 +421,8 @@ bool Liveness::vouch_for(const Center& center) {
 
 // A replica that hears too few of its siblings is more likely the one at fault, and keeps its view to itself.
 void Liveness::take_stock() {
-  isolated_ = !reachable(context_.membership.at(context_.self.center)) || !quorum_reachable() || !context_.has_room();
+  note_absences();
+  isolated_ = parted() || !quorum_reachable() || !context_.has_room();
   for (const Center& center : context_.membership.centers) {
     if (lost(center)) {
       isolated_ |= lost_.try_emplace(center.id, context_.runtime.now()).first->second.vouched;
@@ -394,7 +474,10 @@ Instant Liveness::replied(ReplicaId replica, const peer::Probe& reply) {
     look_for_loss(replica.center, context_.runtime.now() - *since);
   }
   heard(replica);
-  peers_.at(replica).isolated = reply.isolated();
+  peers_.at(replica).isolated = reply.isolated() || reply.parted();
+  if (!std::exchange(peers_.at(replica).parted, reply.parted()) && reply.parted()) {
+    probe_center(replica.center);
+  }
   in_doubt_.insert(replica);
   for (const std::uint32_t center : reply.centers()) {
     if (const auto found = lost_.find(CenterId{center});
@@ -402,7 +485,7 @@ Instant Liveness::replied(ReplicaId replica, const peer::Probe& reply) {
       const bool was_isolated = isolated_;
       take_stock();
       if (!was_isolated) {
-        announce_stepping_aside();
+        announce_change_if_due();
       }
     }
   }
@@ -415,16 +498,25 @@ void Liveness::mark_lagging(ReplicaId replica) {
   peers_.at(replica).lagging_until = context_.runtime.now() + lagging_for;
 }
 
-// A replica that runs in fits answers every probe in time, but keeps a wide-area link idle in between. Stepping aside
-// helps only if the cause is its own: on one machine, or if a sibling is held up too, it is a load that they share.
+// Near replicas may share a machine, where each is held up now and then. So only what lasts counts among them.
+bool Liveness::is_held_up() const {
+  return context_.peers.reaches_far() ? strain_.held_up() : strain_.fitful_share() > held_up_from;
+}
+
+bool Liveness::is_starved() const {
+  return context_.peers.reaches_far() ? strain_.runs_in_fits()
+                                      : strain_.fitful_share() > (sluggish_ ? held_up_from : starved_from);
+}
+
+// A replica that runs in fits answers every probe in time, but keeps all waiting in between. Stepping aside helps only
+// if the cause is its own: if a sibling is held up too, it is a load that they share.
 void Liveness::review_sluggishness() {
   const bool alone = std::ranges::none_of(
       outbox_.siblings(), [this](ReplicaId sibling) { return trusted(sibling) && peers_.at(sibling).held_up; });
-  const bool was = std::exchange(
-      sluggish_, context_.peers.reaches_far() && strain_.runs_in_fits() && alone && !outbox_.siblings().empty());
+  const bool was = std::exchange(sluggish_, is_starved() && alone && !outbox_.siblings().empty());
   if (sluggish_ && !was) {
     outbox_.count("sluggish");
-    announce_stepping_aside();
+    announce_change_if_due();
   }
 }
 
@@ -436,16 +528,17 @@ void Liveness::follow_routes() {
   }
 }
 
-void Liveness::tick(Duration stalled, bool interrupted) {
+void Liveness::tick(Duration stalled, Duration idle) {
   follow_routes();
   load_ += ((context_.peers.reaches_far() ? 0 : context_.runtime.load()) - load_) / 4;
   strain_.set_floor(context_.peers.reaches_far() ? Duration() : std::ssize(peers_) * allowance_per_near_peer);
-  strain_.tick(context_.runtime.now(), stalled, interrupted);
+  strain_.tick(context_.runtime.now(), tick_period(), stalled, idle);
   strain_.allow_for(context_.peers.backlog());  // A probe that has yet to leave cannot be answered.
   review_sluggishness();
   send_queued_probes();
   if (stalled > long_pause) {
     woke_at_ = context_.runtime.now();
+    paused_at_ = *woke_at_ - stalled;
   }
   for (const ReplicaId replica : in_doubt_) {
     Peer& peer = peers_.at(replica);
@@ -462,6 +555,9 @@ void Liveness::tick(Duration stalled, bool interrupted) {
     return !peer.waiting_since && !peer.isolated && !silent(replica);
   });
   take_stock();
+  if (has_said_parted_ && !parted()) {
+    announce_change_if_due();
+  }
   // Only a sibling can tell whether a center is away, or this replica's links to it.
   if (std::ranges::any_of(lost_ | std::views::values, [this](const Loss& loss) {
         return !loss.vouched && context_.runtime.now() - loss.since < most_patience;
@@ -476,6 +572,7 @@ void Liveness::rest() {
   load_ = 0;
   queued_probes_.clear();
   all_watched_at_ = Instant::min();
+  absences_.clear();
   for (auto& [replica, peer] : peers_) {
     peer.waiting_since.reset();
     peer.following.clear();

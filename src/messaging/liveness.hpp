@@ -64,6 +64,18 @@ class Liveness {
   /// A majority of its replicas is trusted.
   [[nodiscard]] bool reachable(const Center& center) const;
   [[nodiscard]] bool quorum_reachable() const;
+  /// It is reachable, and not all of its replicas say that they have lost each other.
+  [[nodiscard]] bool present(const Center& center) const;
+  /// Some trusted replica of it hears a majority of the others.
+  [[nodiscard]] bool has_spokesman(const Center& center) const;
+  /// It is not present, and failing hubs do not explain that.
+  [[nodiscard]] bool away(const Center& center) const;
+  /// It was away already when this replica's last long pause began.
+  [[nodiscard]] bool away_before_pause(const Center& center) const;
+  /// It is away, and no sibling says otherwise.
+  [[nodiscard]] bool known_down(const Center& center) const;
+  /// Failing hubs may be why it has not been heard from.
+  [[nodiscard]] bool untried(const Center& center) const;
   /// This center's replicas talk over a wide-area link, where bytes cost more than computing them again.
   [[nodiscard]] bool siblings_far() const;
   [[nodiscard]] Instant heard_at(ReplicaId replica) const { return peers_.at(replica).heard_at; }
@@ -73,12 +85,16 @@ class Liveness {
   /// Also asks whether the requests with these nonces are being served. A probe of another center waits for its turn,
   /// and the wait for its reply starts when it leaves.
   void probe(ReplicaId replica, std::span<const std::uint64_t> nonces);
+  /// Those of its replicas that are not probed anyway, as silent or parted.
+  void probe_center(CenterId center);
   void answer(ReplicaId from, const peer::Probe& probe);
   /// Probes, unless a probe is under way or the replica has replied within `recently`.
   void watch(ReplicaId replica, Duration recently);
   /// The same, out of turn. For the one replica that a whole snapshot waits for.
   void watch_at_once(ReplicaId replica, Duration recently);
   void watch_all(Duration recently);
+  /// The same, out of turn. For the few replicas of a crowd that do so for all.
+  void watch_all_at_once(Duration recently);
   void watch_siblings(Duration recently);
   /// Probes each sibling every `period`, without waiting for replies, so that its silence counts from when it began.
   void follow_siblings(Duration period);
@@ -89,13 +105,13 @@ class Liveness {
   bool starting(ReplicaId replica);
   /// Tells everyone of a change that others would otherwise learn of only at their next probe.
   void announce_change();
-  void changed(ReplicaId replica, bool isolated);
+  void changed(ReplicaId replica, const peer::Probe& news);
   /// Gives the time at which the probe was sent.
   Instant replied(ReplicaId replica, const peer::Probe& reply);
   void mark_lagging(ReplicaId replica);
 
   /// `stalled` is the time for which this replica did not run, which it must not hold against others. See Strain::tick.
-  void tick(Duration stalled, bool interrupted);
+  void tick(Duration stalled, Duration idle);
   /// Ticks stop while there is nothing to do.
   void rest();
 
@@ -109,6 +125,7 @@ class Liveness {
     Instant lagging_until = Instant::min();
     bool reported = false;  ///< As silent, by a sibling that hears a majority of its center.
     bool isolated = false;
+    bool parted = false;
     bool held_up = false;  ///< A sibling, by its own word.
   };
 
@@ -118,6 +135,13 @@ class Liveness {
     bool vouched = false;  ///< A sibling still hears it.
   };
 
+  /// Of a center that is not present.
+  struct Absence {
+    Instant since;
+    bool is_proven = false;  ///< It has lasted while the hubs worked.
+  };
+
+  [[nodiscard]] bool parted() const { return !reachable(context_.center()); }
   [[nodiscard]] bool silent(ReplicaId replica) const { return silent_.contains(replica); }
   /// False if it was already.
   bool mark_silent(ReplicaId replica);
@@ -129,8 +153,12 @@ class Liveness {
   bool vouch_for(const Center& center);
   void follow_routes();
   void take_stock();
-  void announce_stepping_aside();
+  void note_absences();
+  [[nodiscard]] bool may_be_present(const Center& center) const;
+  void announce_change_if_due();
   void review_sluggishness();
+  [[nodiscard]] bool is_held_up() const;
+  [[nodiscard]] bool is_starved() const;
   [[nodiscard]] bool needs_probe(ReplicaId replica, Duration recently) const;
   void send_probe(ReplicaId replica, std::span<const std::uint64_t> nonces);
   void send_queued_probes();
@@ -153,6 +181,9 @@ class Liveness {
   Instant lossy_until_ = Instant::min();
   std::optional<Instant> woke_at_;
   std::map<CenterId, Loss> lost_;
+  std::map<CenterId, Absence> absences_;
+  Instant paused_at_ = Instant::min();
+  bool has_said_parted_ = false;
   bool isolated_ = false;
   bool sluggish_ = false;
   Instant all_watched_at_ = Instant::min();

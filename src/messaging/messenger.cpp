@@ -4,12 +4,6 @@
 #include <utility>
 
 namespace tieline::messaging {
-namespace {
-
-/// A tick that comes this much too late shows that this replica itself did not run.
-constexpr Duration tick_slack = std::chrono::milliseconds(30);
-
-}  // namespace
 
 Messenger::Messenger(Context context, Handlers handlers)
     : Context(std::move(context)), handlers_(std::move(handlers)) {}
@@ -98,7 +92,7 @@ void Messenger::take_probe_reply(ReplicaId from, const peer::Probe& reply) {
       review();
     }
   } else if (reply.changed()) {
-    liveness.changed(from, reply.isolated());
+    liveness.changed(from, reply);
   } else {
     calls.probe_replied(from, reply);
   }
@@ -127,15 +121,15 @@ void Messenger::schedule_tick() {
 void Messenger::note_running() {
   const Instant now = runtime.now();
   const Instant idle_since = std::max(std::exchange(ran_at_, now), tick_due_at_.value_or(now));
-  interrupted_ = interrupted_ || now - idle_since > tick_slack;
+  idle_ = std::max(idle_, now - idle_since);
 }
 
 void Messenger::tick() {
   note_running();
-  const bool interrupted = std::exchange(interrupted_, false);
+  const Duration idle = std::exchange(idle_, {});
   const Duration delay = runtime.now() - *tick_due_at_;
   if (handlers_.has_work()) {
-    liveness.tick(delay > tick_slack ? delay : Duration{}, interrupted);
+    liveness.tick(delay > Strain::tick_slack ? delay : Duration{}, idle);
   }
   calls.review_due() || !handlers_.has_work() ? review() : handlers_.review();
   if (handlers_.has_work()) {

@@ -58,7 +58,7 @@ class Messenger : public Context {
   bool started_ = false;
   std::optional<Instant> tick_due_at_;
   Instant ran_at_;
-  bool interrupted_ = false;  ///< Nothing has run for a while, although a tick was due.
+  Duration idle_{};  ///< The longest time for which nothing ran, although a tick was due.
   Scope scope_{runtime};
 };
 

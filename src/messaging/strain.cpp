@@ -16,6 +16,7 @@ constexpr int allowances_between_spells = 4;
 constexpr int ticks_to_fade = 64;
 constexpr int ticks_until_calm = 100;
 constexpr int fitful_from = 5;
+constexpr int ticks_in_the_share = 12;
 
 }  // namespace
 
@@ -44,14 +45,15 @@ void Strain::set_floor(Duration floor) {
   floor_ = std::clamp(floor, least_allowance, most_allowance_);
 }
 
-void Strain::tick(Instant now, Duration stalled, bool interrupted) {
+void Strain::tick(Instant now, Duration period, Duration stalled, Duration idle) {
   allowance_ = std::max(floor_, allowance_ - allowance_ / ticks_to_fade);
   if (stalled > Duration::zero()) {
     note_late_replica(now, stalled);
   }
   calm_ticks_needed_ = stalled > Duration::zero() ? ticks_until_calm : std::max(calm_ticks_needed_ - 1, 0);
-  stall_score_ = std::clamp(stall_score_ + (interrupted ? 2 : -1), 0, 2 * fitful_from);
+  stall_score_ = std::clamp(stall_score_ + (idle > tick_slack ? 2 : -1), 0, 2 * fitful_from);
   runs_in_fits_ = stall_score_ >= (runs_in_fits_ ? 1 : fitful_from);
+  fitful_share_ += (std::chrono::duration<double>(idle) / (period + idle) - fitful_share_) / ticks_in_the_share;
 }
 
 // One other center's lateness is its own affair, and must not slow the notice of failures everywhere else.

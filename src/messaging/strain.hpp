@@ -14,6 +14,8 @@ class Strain {
  public:
   /// Covers the scheduling of a protocol thread on a busy machine.
   static constexpr Duration least_allowance = std::chrono::milliseconds(80);
+  /// A tick that comes this much too late shows that this replica itself did not run.
+  static constexpr Duration tick_slack = std::chrono::milliseconds(30);
 
   explicit Strain(Duration deadline);
 
@@ -25,12 +27,14 @@ class Strain {
   [[nodiscard]] bool held_up() const { return calm_ticks_needed_ > 0; }
   /// Most of them are, and not because it had much to do.
   [[nodiscard]] bool runs_in_fits() const { return runs_in_fits_; }
+  /// The share of its time that it loses so, over many ticks.
+  [[nodiscard]] double fitful_share() const { return fitful_share_; }
 
   /// The allowance fades no further than this.
   void set_floor(Duration floor);
   [[nodiscard]] Duration floor() const { return floor_; }
-  /// `stalled` is how late the tick is, if that is much. `interrupted` says that nothing else ran meanwhile either.
-  void tick(Instant now, Duration stalled, bool interrupted);
+  /// `stalled` is how late the tick is, if that is much. For `idle` of that time nothing else ran either.
+  void tick(Instant now, Duration period, Duration stalled, Duration idle);
   /// A reply came so late that it nearly or wholly used up the patience: from a replica that may have been paused,
   /// or from one of another center whose siblings saw nothing wrong.
   void note_late_replica(Instant now, Duration delay);
@@ -49,6 +53,7 @@ class Strain {
   int calm_ticks_needed_ = 0;
   int stall_score_ = 0;
   bool runs_in_fits_ = false;
+  double fitful_share_ = 0;
 };
 
 }  // namespace tieline::messaging

@@ -32,6 +32,7 @@ class HistoryCheck final : public Link<center::StoreMessage> {
   void send(std::span<const ReplicaId> to, center::StoreMessage message) override;
   [[nodiscard]] bool connected(ReplicaId replica) const override { return link_.connected(replica); }
   [[nodiscard]] bool stopped(ReplicaId sibling) const override { return link_.stopped(sibling); }
+  [[nodiscard]] bool untried(ReplicaId replica) const override { return link_.untried(replica); }
   [[nodiscard]] bool still_sending(ReplicaId replica) const override { return link_.still_sending(replica); }
   [[nodiscard]] bool reaches_far() const override { return link_.reaches_far(); }
 

@@ -103,6 +103,7 @@ class Replica {
     }
     [[nodiscard]] bool connected(ReplicaId replica) const override { return carrier_.connected(replica); }
     [[nodiscard]] bool stopped(ReplicaId sibling) const override { return carrier_.stopped(sibling); }
+    [[nodiscard]] bool untried(ReplicaId replica) const override { return carrier_.untried(replica); }
     [[nodiscard]] bool still_sending(ReplicaId replica) const override { return carrier_.still_sending(replica); }
     [[nodiscard]] Duration backlog() const override { return carrier_.backlog(); }
     [[nodiscard]] bool reaches_far() const override { return carrier_.reaches_far(); }

@@ -59,7 +59,11 @@ void AnnouncementSet::reset() {
   pin_.reset();
   broadcast_.reset();
   began_at_ = messenger_.runtime.now();
-  asked_at_ = began_at_ - messenger_.liveness.stretched(least_period);
+  ask_at_next_tick();
+}
+
+void AnnouncementSet::ask_at_next_tick() {
+  asked_at_ = messenger_.runtime.now() - messenger_.liveness.stretched(least_period);
 }
 
 void AnnouncementSet::repeat_to(ReplicaId replica) {
@@ -68,12 +72,12 @@ void AnnouncementSet::repeat_to(ReplicaId replica) {
   }
 }
 
-void AnnouncementSet::tick(bool urgent) {
+void AnnouncementSet::tick(bool urgent, bool may_ask) {
   const Instant now = messenger_.runtime.now();
   if (broadcast_) {
     broadcast_->tick();
   }
-  if (pin_) {
+  if (pin_ || !(urgent || may_ask)) {
     return;
   }
   urgent_since_ = urgent ? std::optional(urgent_since_.value_or(now)) : std::nullopt;

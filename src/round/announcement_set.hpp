@@ -23,9 +23,10 @@ class AnnouncementSet {
   void receive(CenterId center, const peer::Announcement& announcement);
   /// Forgets all, and asks again at the next tick.
   void reset();
+  void ask_at_next_tick();
   void repeat_to(ReplicaId replica);
-  /// Asks for what is missing, sooner if others are known to have it.
-  void tick(bool urgent);
+  /// Asks for what is missing if it may, and in any case and sooner if others are known to have it.
+  void tick(bool urgent, bool may_ask);
 
  private:
   [[nodiscard]] peer::RoundMessage own_message() const;

@@ -20,6 +20,10 @@ bool lists(const google::protobuf::RepeatedField<std::uint32_t>& centers, Center
   return std::ranges::find(centers, raw(center)) != centers.end();
 }
 
+bool has_surveyed(const peer::TimeoutReport& timeout_report) {
+  return timeout_report.witness() && !timeout_report.has_not_surveyed();
+}
+
 /// The most that a majority of the center's replicas reach.
 std::int64_t by_majority(const TimeoutReports& timeout_reports, const Center& center,
                          std::int64_t (peer::TimeoutReport::*measure)() const) {
@@ -50,7 +54,7 @@ std::set<CenterId> cut_off(const TimeoutReports& timeout_reports, const Membersh
   const auto centers = std::ssize(membership.centers);
   std::map<CenterId, std::int64_t> reached;
   for (const auto& [replica, timeout_report] : timeout_reports) {
-    if (timeout_report.witness()) {
+    if (has_surveyed(timeout_report)) {
       reached[replica.center] = std::max(reached[replica.center], centers - timeout_report.unreachable_size());
     }
   }
@@ -69,12 +73,12 @@ std::set<CenterId> cut_off(const TimeoutReports& timeout_reports, const Membersh
 }
 
 /// One center, one vote, which accuses only if all its witnesses do.
-template <typename Accuses>
-bool most_accuse(const TimeoutReports& timeout_reports, const Membership& membership, CenterId accused,
-                 Accuses accuses) {
+template <typename Accuses, typename Counts = decltype(&peer::TimeoutReport::witness)>
+bool most_accuse(const TimeoutReports& timeout_reports, const Membership& membership, CenterId accused, Accuses accuses,
+                 Counts counts = &peer::TimeoutReport::witness) {
   int margin = 0;
   for (const Center& center : membership.centers) {
-    auto witnesses = given_by(timeout_reports, center) | std::views::filter(&peer::TimeoutReport::witness);
+    auto witnesses = given_by(timeout_reports, center) | std::views::filter(counts);
     if (center.id != accused && !witnesses.empty()) {
       margin += std::ranges::all_of(witnesses, accuses) ? 1 : -1;
     }
@@ -82,10 +86,11 @@ bool most_accuse(const TimeoutReports& timeout_reports, const Membership& member
   return margin > 0;
 }
 
-/// Where all have started since, none bears witness. Then a center is away if it does not testify, and most others
-/// cannot reach it now.
+/// Where all have started or paused since, none bears witness. Then a center is away if most others had lost it before
+/// their pause, or if it does not testify and most others cannot reach it now.
 bool is_away_unwitnessed(const TimeoutReports& timeout_reports, const Membership& membership, const Center& accused) {
   int margin = 0;
+  int margin_before = 0;
   for (const Center& center : membership.centers) {
     const auto given = given_by(timeout_reports, center);
     if (center.id == accused.id || given.empty()) {
@@ -96,8 +101,19 @@ bool is_away_unwitnessed(const TimeoutReports& timeout_reports, const Membership
     }
     const auto misses = [&](const peer::TimeoutReport& each) { return lists(each.unreachable(), accused.id); };
     margin += std::ranges::any_of(given, misses) ? 1 : -1;
+    const auto missed = [&](const peer::TimeoutReport& each) { return lists(each.away_before_pause(), accused.id); };
+    margin_before += std::ranges::any_of(given, missed) ? 1 : -1;
   }
-  return margin > 0 && std::ranges::distance(given_by(timeout_reports, accused)) < accused.majority();
+  return margin_before > 0 ||
+         (margin > 0 && std::ranges::distance(given_by(timeout_reports, accused)) < accused.majority());
+}
+
+/// Its replicas answer the other centers, but none of them heard a majority of its own.
+bool has_fallen_apart(const TimeoutReports& timeout_reports, const Center& center) {
+  auto witnesses = given_by(timeout_reports, center) | std::views::filter(&peer::TimeoutReport::witness);
+  const auto is_parted = [&](const peer::TimeoutReport& each) { return lists(each.unreachable(), center.id); };
+  return std::ranges::distance(witnesses) > center.replicas - center.majority() &&
+         std::ranges::all_of(witnesses, is_parted);
 }
 
 /// A replica that is cut off from its siblings has no submission and can store no seal, whatever its center has.
@@ -150,7 +166,8 @@ peer::Incomplete blame(const TimeoutReports& given, const Membership& membership
       return unreachable(each) || lists(each.unannounced(), center.id);
     };
     const bool away = most_accuse(timeout_reports, membership, center.id, unreachable) ||
-                      is_away_unwitnessed(timeout_reports, membership, center) ||
+                      most_accuse(timeout_reports, membership, center.id, unreachable, has_surveyed) ||
+                      has_fallen_apart(given, center) || is_away_unwitnessed(timeout_reports, membership, center) ||
                       (unwitnessed && witnesses_of_own_cut[center.id] >= center.majority());
     if (away || most_accuse(timeout_reports, membership, center.id, absent) || admits(timeout_reports, center)) {
       incomplete.add_missing_centers(raw(center.id));

@@ -10,12 +10,15 @@ namespace {
 
 using namespace std::chrono_literals;
 
-/// For this long before the deadline every replica probes all others, so that each has a view of its own.
+/// For this long before the deadline replicas probe all others, so that each has a view of its own.
 constexpr Duration survey_span = 2s;
 constexpr Duration survey_period = 700ms;
 constexpr Duration longest_survey_period = 10s;
+/// In a crowd, one replica of each of so many centers does that for all.
+constexpr int surveying_centers = 7;
 constexpr Duration first_turn_length = 400ms;
 constexpr int shared_turns = 3;
+constexpr int quiets_left_to_a_backlog = 3;
 constexpr Duration first_inquiry_span = 1s;
 /// Failures seldom spoil more inquiries than this. Overload spoils all, and each further one adds to it.
 constexpr int prompt_inquiries = 3;
@@ -39,10 +42,11 @@ Deadline::Deadline(Site& site, SnapshotId snapshot, const AnnouncementSet& annou
       refused_before_(site.store.has_refused(snapshot)),
       scope_(site.runtime) {}
 
-std::vector<CenterId> Deadline::missing() const {
+std::vector<CenterId> Deadline::missing(bool refused) const {
   std::vector<CenterId> centers;
   for (const Center& center : site_.membership.centers) {
-    if (!announcements_.announcements().contains(center.id) || !site_.liveness.reachable(center)) {
+    const bool is_unheard = !announcements_.announcements().contains(center.id);
+    if ((is_unheard && !(refused && site_.liveness.untried(center))) || site_.liveness.away(center)) {
       centers.push_back(center.id);
     }
   }
@@ -52,8 +56,8 @@ std::vector<CenterId> Deadline::missing() const {
 Pending Deadline::pending() const {
   const Instant now = site_.runtime.now();
   // A sibling may have written the mark.
-  const bool refused = refused_for_ || site_.store.has_refused(snapshot_);
-  std::vector<CenterId> centers = refused_for_ ? *refused_for_ : missing();
+  const bool refused = refused_alone_ || site_.store.has_refused(snapshot_);
+  std::vector<CenterId> centers = refused_for_ ? *refused_for_ : missing(refused);
   if (refused_before_ && submitted_) {  // A run that begins overdue announces nothing.
     std::erase(centers, site_.self.center);
   }
@@ -61,7 +65,8 @@ Pending Deadline::pending() const {
           .overdue = now >= at() || refused,
           .refused = refused,
           .in_doubt = over() && now >= at() && !refused && now - quorum_seen_at_ > 2 * alone_after,
-          .missing = std::move(centers)};
+          .superseded = superseded_,
+          .missing = superseded_ ? std::vector<CenterId>() : std::move(centers)};
 }
 
 // Others may have given up their connections during a long pause, or have started meanwhile.
@@ -76,15 +81,22 @@ bool Deadline::has_just_woken() const {
 peer::TimeoutReport Deadline::view() const {
   const Instant now = site_.runtime.now();
   peer::TimeoutReport timeout_report;
-  timeout_report.set_witness(now - began_at_ >= site_.settings.deadline / 4 && !has_just_woken());
+  const bool has_known_long = now - began_at_ >= site_.settings.deadline / 4;
+  timeout_report.set_witness(has_known_long && !has_just_woken());
   for (const CenterId center : announcements_.unannounced()) {
-    timeout_report.add_unannounced(raw(center));
-  }
-  for (const Center& center : site_.membership.centers) {
-    if (!site_.liveness.reachable(center)) {
-      timeout_report.add_unreachable(raw(center.id));
+    if (!site_.liveness.untried(site_.membership.at(center))) {
+      timeout_report.add_unannounced(raw(center));
     }
   }
+  for (const Center& center : site_.membership.centers) {
+    if (site_.liveness.away(center)) {
+      timeout_report.add_unreachable(raw(center.id));
+    }
+    if (has_known_long && !timeout_report.witness() && site_.liveness.away_before_pause(center)) {
+      timeout_report.add_away_before_pause(raw(center.id));
+    }
+  }
+  timeout_report.set_has_not_surveyed(few_survey() && !is_among_surveyors());
   timeout_report.set_stage(stage_);
   if (stage_ == peer::STAGE_BASE_CASE) {
     for (const CenterId center : site_.calls.awaited(*announcements_.pin())) {
@@ -123,6 +135,10 @@ void Deadline::answer_inquiry(ReplicaId inquirer) {
   inquiry_heard_at_ = site_.runtime.now();
   if (inquirer.center != site_.self.center) {
     inquirers_.insert(inquirer);
+    site_.inquiry_heard_at = inquiry_heard_at_;
+  }
+  if (site_.ahead_for_backlog.contains(inquirer)) {
+    site_.ahead_inquired_at = inquiry_heard_at_;
   }
   testify_to(inquirer);
 }
@@ -163,6 +179,21 @@ bool Deadline::is_in_a_crowd() const {
   return ledger::crowd_of(order_.size()) > 1;
 }
 
+// An earlier program would let those that have not surveyed outvote those that have.
+bool Deadline::few_survey() const {
+  return is_in_a_crowd() && site_.ledger.protocol() >= ledger::protocol_0_8;
+}
+
+// They are the same for every snapshot, so that one survey serves all that are due. They are spread over the list of
+// centers, whose neighbours may fail together.
+bool Deadline::is_among_surveyors() const {
+  const auto& centers = site_.membership.centers;
+  const auto rank = std::ranges::find(centers, site_.self.center, &Center::id) - centers.begin();
+  const auto is_ahead = [this](ReplicaId sibling) { return sibling < site_.self && site_.liveness.fit(sibling); };
+  return rank * surveying_centers % std::ssize(centers) < surveying_centers &&
+         std::ranges::none_of(site_.outbox.siblings(), is_ahead);
+}
+
 Duration Deadline::paced(Duration wait) const {
   return is_in_a_crowd() ? site_.liveness.stretched(wait) : wait;
 }
@@ -180,25 +211,45 @@ Duration Deadline::inquiry_span() const {
   return std::max(paced(first_inquiry_span), first_inquiry_span * (1 << doublings));
 }
 
-bool Deadline::my_turn() const {
-  const auto ahead = std::count_if(order_.begin(), std::ranges::find(order_, site_.self),
-                                   [this](ReplicaId replica) { return site_.liveness.trusted(replica); });
+bool Deadline::my_turn(std::optional<std::int64_t> place_for_backlog) const {
+  const auto is_trusted = [this](ReplicaId replica) { return site_.liveness.trusted(replica); };
+  const std::int64_t ahead = place_for_backlog
+                                 ? *place_for_backlog
+                                 : std::count_if(order_.begin(), std::ranges::find(order_, site_.self), is_trusted);
   const Instant now = site_.runtime.now();
   // Those ahead may never have heard of the snapshot. So once nobody has inquired for two turns, all others share a
   // few.
-  const Duration quiet = now - std::max(queued_at_, inquiry_heard_at_);
   const Duration turn = turn_length();
-  return now - queued_at_ >= ahead * turn || quiet >= 2 * turn + ahead * shared_turns * turn / std::ssize(order_);
+  const Duration long_quiet = 2 * turn + ahead * shared_turns * turn / std::ssize(order_);
+  const Instant quiet_since = std::max(queued_at_, inquiry_heard_at_);
+  if (!place_for_backlog) {
+    return now - queued_at_ >= ahead * turn || now - quiet_since >= long_quiet;
+  }
+  // One that works through the backlog will come to this snapshot too, if it knows of it.
+  return ahead == 0 || now - std::max(quiet_since, site_.ahead_inquired_at) >= long_quiet ||
+         now - quiet_since >= quiets_left_to_a_backlog * long_quiet;
 }
 
 // In a crowd the surveys can take all the cores. So a superseded snapshot, which blames nobody, gets none before its
-// deadline, and they thin out while a refusal waits for the ledger.
+// deadline, and they thin out while a refusal waits for the ledger. A replica that leaves them to others makes its own
+// only if no inquiry comes, for then it may be cut off.
 void Deadline::survey(bool may_inquire) {
   const Instant now = site_.runtime.now();
-  const bool is_nearly_due = at() - now < std::min<Duration>(survey_span, site_.settings.deadline / 2);
-  if (over() ? may_inquire && now - began_at_ > survey_period && (is_nearly_due || !is_in_a_crowd()) : is_nearly_due) {
-    const Duration thinned = std::clamp((now - at()) / 2, survey_period, longest_survey_period);
+  const Duration span = survey_span + (few_survey() ? 2 * site_.liveness.patience(site_.self.center) : Duration());
+  const bool is_nearly_due = at() - now < std::min<Duration>(span, site_.settings.deadline / 2);
+  if (over() ? !may_inquire || now - began_at_ <= survey_period || (!is_nearly_due && is_in_a_crowd())
+             : !is_nearly_due) {
+    return;
+  }
+  const Duration thinned = std::clamp((now - at()) / 2, survey_period, longest_survey_period);
+  if (!few_survey()) {
     site_.liveness.watch_all(is_in_a_crowd() ? thinned : survey_period);
+  } else if (is_among_surveyors()) {
+    site_.liveness.watch_all_at_once(thinned);
+  } else if (!over()) {
+    site_.liveness.watch_siblings(survey_period);
+  } else if (now - std::max(at(), site_.inquiry_heard_at) > paced(alone_after)) {
+    site_.liveness.watch_all(thinned);
   }
 }
 
@@ -211,6 +262,7 @@ void Deadline::tick(Outlook outlook) {
   if (!over()) {
     return;
   }
+  fix_missing();
   unanswered_inquiries_ = outlook.quorum_reachable ? unanswered_inquiries_ : 0;
   cut_off_at_ = outlook.quorum_reachable ? std::max(cut_off_at_, at_) : now;
   if (outlook.quorum_reachable) {
@@ -227,7 +279,7 @@ void Deadline::tick(Outlook outlook) {
     conclude();
   } else if (!outlook.quorum_reachable || !outlook.may_inquire || (newly_started && now >= at())) {
     queued_at_ = now;
-  } else if (!proposed_ && my_turn()) {
+  } else if (!proposed_ && my_turn(outlook.place_for_backlog)) {
     inquire();
   }
 }
@@ -310,6 +362,14 @@ void Deadline::conclude() {
   site_.ledger.propose(std::move(record));
 }
 
+void Deadline::fix_missing() {
+  if (refused_alone_ && !refused_for_ && std::ranges::none_of(site_.membership.centers, [this](const Center& center) {
+        return site_.liveness.untried(center);
+      })) {
+    refused_for_ = missing(true);
+  }
+}
+
 // The mark `refused` on a majority excludes a seal by this center, without which nothing is published. If the center
 // has sealed already, the snapshot stays pending until the ledger is in reach.
 void Deadline::refuse_alone() {
@@ -318,7 +378,8 @@ void Deadline::refuse_alone() {
   }
   site_.store.refuse(snapshot_, scope_.guard([this](store::Saved saved) {
     if (saved == store::Saved::yes) {
-      refused_for_ = missing();
+      refused_alone_ = true;
+      fix_missing();
       site_.outbox.count("refused_alone");
       if (site_.events.refused) {
         site_.events.refused(snapshot_);

@@ -14,8 +14,12 @@ namespace tieline::round {
 /// What a tick finds out once for all snapshots, of which a center that has long been cut off holds thousands.
 struct Outlook {
   bool quorum_reachable = false;
+  /// While many snapshots wait for their refusal: how many replicas would see to them before this one.
+  std::optional<std::int64_t> place_for_backlog;
   /// False in the middle of a long backlog of snapshots that wait for their refusal.
   bool may_inquire = false;
+  /// For announcements.
+  bool may_ask = false;
   /// Of a higher snapshot that waits for its turn.
   std::optional<Instant> next_deadline;
 };
@@ -46,13 +50,15 @@ class Deadline {
 
  private:
   [[nodiscard]] peer::TimeoutReport view() const;
-  [[nodiscard]] std::vector<CenterId> missing() const;
+  [[nodiscard]] std::vector<CenterId> missing(bool refused) const;
   [[nodiscard]] bool is_in_a_crowd() const;
+  [[nodiscard]] bool few_survey() const;
+  [[nodiscard]] bool is_among_surveyors() const;
   /// In a crowd, a wait grows with the delays that have proved harmless.
   [[nodiscard]] Duration paced(Duration wait) const;
   [[nodiscard]] Duration turn_length() const;
   [[nodiscard]] Duration inquiry_span() const;
-  [[nodiscard]] bool my_turn() const;
+  [[nodiscard]] bool my_turn(std::optional<std::int64_t> place_for_backlog) const;
   [[nodiscard]] bool is_overdue_at(const Center& center) const;
   [[nodiscard]] bool is_overdue_somewhere() const;
   [[nodiscard]] bool awaits_reconnection() const;
@@ -63,6 +69,7 @@ class Deadline {
   void conclude();
   void ask_siblings();
   void refuse_alone();
+  void fix_missing();
 
   Site& site_;
   SnapshotId snapshot_;
@@ -91,7 +98,8 @@ class Deadline {
   std::set<ReplicaId> overdue_replicas_;
   bool proposed_ = false;
   bool refusing_ = false;
-  std::optional<std::vector<CenterId>> refused_for_;
+  bool refused_alone_ = false;
+  std::optional<std::vector<CenterId>> refused_for_;  ///< Once that is known.
   Scope scope_;
 };
 

@@ -4,6 +4,7 @@
 #include <map>
 
 #include "round/snapshot_round.hpp"
+#include "round/upkeep.hpp"
 
 namespace tieline::round {
 namespace {
@@ -13,9 +14,6 @@ using namespace std::chrono_literals;
 /// Beyond this, only this center's own submissions open a round.
 constexpr std::size_t most_rounds = 4096;
 constexpr std::size_t most_prepared = 3;
-/// Of the lowest IDs that still need one, and of the highest. Without a quorum only a few are surveyed for.
-constexpr int most_inquiries = 512;
-constexpr int few_inquiries = 8;
 constexpr Duration catch_up_period = 100ms;
 constexpr Duration overdue_catch_up_period = 2s;
 /// Replicas register a model one after the other, so that the first usually spares the rest.
@@ -53,7 +51,7 @@ class ReplicaRounds final : public Rounds {
   [[nodiscard]] bool is_solving() const override {
     return std::ranges::any_of(rounds_, [](const auto& each) { return each.second.needs_threads(); }) &&
            std::ranges::all_of(site_.membership.centers,
-                               [this](const Center& center) { return site_.liveness.reachable(center); });
+                               [this](const Center& center) { return site_.liveness.present(center); });
   }
 
   void start() override {
@@ -252,24 +250,8 @@ class ReplicaRounds final : public Rounds {
   }
 
   void review() {
-    const bool quorum_reachable = site_.liveness.quorum_reachable();
-    const int most = quorum_reachable ? most_inquiries : few_inquiries;
-    bool any_ended = false;
-    int inquiries = 0;
-    auto higher = std::ssize(rounds_);
-    const auto next = highest_solvable();
-    const auto [next_id, next_deadline] =
-        next == rounds_.rend() ? std::pair<SnapshotId, Instant>() : std::pair(next->first, next->second.deadline());
-    for (auto& [snapshot, round] : rounds_) {
-      // A backlog is cleared from both ends, since clients wait for the newest.
-      const bool near_an_end = --higher < few_inquiries || inquiries < most;
-      round.tick({.quorum_reachable = quorum_reachable,
-                  .may_inquire = near_an_end,
-                  .next_deadline = snapshot < next_id ? std::optional(next_deadline) : std::nullopt});
-      any_ended = any_ended || round.over();
-      inquiries += round.state() == SnapshotRound::State::refusing ? 1 : 0;
-    }
-    if (any_ended) {
+    upkeep_.tick(rounds_);
+    if (std::ranges::any_of(rounds_, [](const auto& each) { return each.second.over(); })) {
       catch_up(overdue_catch_up_period);
     }
     choose();
@@ -281,6 +263,7 @@ class ReplicaRounds final : public Rounds {
   bool started_ = false;
   std::vector<Task> before_start_;
   std::map<SnapshotId, SnapshotRound> rounds_;
+  Upkeep upkeep_{site_};
   Digest newest_model_;
   SnapshotId in_hand_{};
   SnapshotId latest_published_{};

@@ -1,7 +1,10 @@
 #pragma once
 
+#include <algorithm>
+#include <set>
 #include <string>
 
+#include "round/pin.hpp"
 #include "round/round.hpp"
 #include "round/solve_host.hpp"
 
@@ -24,7 +27,10 @@ struct Site : SolveHost {
         ledger(context.ledger),
         store(context.store),
         model_cache(context.model_cache),
-        events(std::move(observers)) {}
+        events(std::move(observers)) {
+    const std::vector<ReplicaId> order = rendezvous_order(SnapshotId{}, membership);
+    ahead_for_backlog.insert(order.begin(), std::ranges::find(order, self));
+  }
 
   Settings settings;
   std::string center_key;
@@ -34,6 +40,12 @@ struct Site : SolveHost {
   Rounds::Events events;
   std::string agreed_settings;  ///< From the start on.
   Instant started_at;
+  Instant inquiry_heard_at = Instant::min();  ///< From another center, about any snapshot.
+  std::int64_t replica_count = std::ssize(membership.replicas());
+  /// The replicas that refuse a backlog sooner than this one. The order is the same for all snapshots, so that one
+  /// replica proposes their refusals together.
+  std::set<ReplicaId> ahead_for_backlog;
+  Instant ahead_inquired_at = Instant::min();
 };
 
 }  // namespace tieline::round

@@ -13,6 +13,11 @@ SnapshotRound::SnapshotRound(Site& site, SnapshotId snapshot, Task pinned)
       announcements_(site, site.agreed_settings, snapshot),
       deadline_(site, snapshot, announcements_, order_) {
   create_work();
+  // It has missed the announcements. Until it has joined the solve, its center has too few copies of the details.
+  constexpr Duration just_started_for = std::chrono::milliseconds(500);
+  if (began_at_ - site.started_at < just_started_for) {
+    announcements_.ask_at_next_tick();
+  }
 }
 
 void SnapshotRound::create_work() {
@@ -161,7 +166,7 @@ void SnapshotRound::tick(Outlook outlook) {
     work_.reset();
     return;
   }
-  announcements_.tick(work_->behind());
+  announcements_.tick(work_->behind(), outlook.may_ask);
   work_->tick(outlook.next_deadline);
 }
 

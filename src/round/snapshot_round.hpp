@@ -26,6 +26,9 @@ class SnapshotRound {
   [[nodiscard]] bool over() const { return state() >= State::refusing; }
   [[nodiscard]] bool solvable() const { return state() == State::solvable; }
   [[nodiscard]] bool needs_threads() const;
+  /// It is being solved, here or by others.
+  [[nodiscard]] bool is_awaited() const { return solvable() || (work_ && work_->behind()); }
+  [[nodiscard]] std::size_t announcement_count() const { return announcements_.announcements().size(); }
   [[nodiscard]] bool under_way() const { return work_ && work_->under_way(); }
   [[nodiscard]] Instant deadline() const { return deadline_.at(); }
   [[nodiscard]] Pending pending() const { return deadline_.pending(); }

@@ -12,7 +12,9 @@ namespace {
 using namespace std::chrono_literals;
 
 /// Of a backlog, only the newest are of use.
-constexpr int most_watched = 8;
+constexpr std::size_t most_at_once = 8;
+/// The refusals of a backlog come in bursts.
+constexpr Duration burst_span = 50ms;
 /// For the others' submissions to be confirmed, and for a center that only restarts.
 constexpr Duration first_turn = 500ms;
 /// An order reaches every center's replicas in this time.
@@ -33,30 +35,56 @@ center::StudyOrder advisory_order(StudyId id, SnapshotId snapshot, std::span<con
   return order;
 }
 
+// A stray ID lacks nearly all centers, and must not take the place of the snapshots that lack one.
+std::vector<AdvisorySchedule::Lack> AdvisorySchedule::best_of(std::vector<Lack> lacks) const {
+  std::erase_if(lacks, [this](const Lack& lack) {
+    return lack.absent.empty() || std::ranges::count(lack.absent, raw(host_.self.center)) > 0;
+  });
+  std::ranges::sort(lacks, std::greater{},
+                    [](const Lack& lack) { return std::pair(-std::ssize(lack.absent), lack.snapshot); });
+  lacks.resize(std::min(lacks.size(), most_at_once));
+  return lacks;
+}
+
 void AdvisorySchedule::review(const std::vector<round::Pending>& pending) {
-  const auto is_down = [this](CenterId center) { return !host_.liveness.reachable(host_.membership.at(center)); };
-  for (const round::Pending& each : pending | std::views::reverse | std::views::take(most_watched)) {
-    std::optional<Scope>& planned = watched_[each.snapshot];
-    if (each.missing.empty() || !(each.overdue || std::ranges::all_of(each.missing, is_down))) {
-      planned.reset();
-    } else if (!planned) {
-      planned.emplace(host_.runtime);
-      std::vector<std::uint32_t> absent(each.missing.size());
-      std::ranges::transform(each.missing, absent.begin(), raw<CenterId>);
-      plan(each.snapshot, std::move(absent), Occasion::known_down);
+  std::vector<Lack> due;
+  undecided_.clear();
+  for (const round::Pending& each : pending) {
+    undecided_.insert(undecided_.end(), each.snapshot);
+    const auto will_be_missed = [&](CenterId id) {
+      const Center& center = host_.membership.at(id);
+      return host_.liveness.present(center) ? each.overdue && !host_.liveness.untried(center)
+                                            : host_.liveness.known_down(center);
+    };
+    if (each.missing.empty() || !std::ranges::all_of(each.missing, will_be_missed)) {
+      planned_.erase(each.snapshot);
+    } else {
+      std::ranges::transform(each.missing, std::back_inserter(due.emplace_back(each.snapshot).absent), raw<CenterId>);
     }
   }
-  while (std::ssize(watched_) > most_watched) {
-    watched_.erase(watched_.begin());
+  std::erase_if(planned_, [this](const auto& each) { return !undecided_.contains(each.first); });
+  for (Lack& lack : best_of(std::move(due))) {
+    if (planned_.try_emplace(lack.snapshot, host_.runtime).second) {
+      plan(lack.snapshot, std::move(lack.absent), Occasion::known_down);
+    }
   }
 }
 
 void AdvisorySchedule::decided(const peer::Record& record) {
-  watched_.erase(SnapshotId{record.published().snapshot()});
-  const SnapshotId refused{record.incomplete().snapshot()};
-  if (const auto& missing = record.incomplete().missing_centers(); watched_.erase(refused) > 0 && !missing.empty()) {
-    plan(refused, {missing.begin(), missing.end()}, Occasion::refusal);
+  const SnapshotId snapshot{record.has_published() ? record.published().snapshot() : record.incomplete().snapshot()};
+  planned_.erase(snapshot);
+  if (undecided_.erase(snapshot) == 0 || !record.has_incomplete()) {
+    return;
   }
+  if (refused_.empty()) {
+    scope_.after(burst_span, [this] {
+      for (Lack& lack : best_of(std::exchange(refused_, {}))) {
+        plan(lack.snapshot, std::move(lack.absent), Occasion::refusal);
+      }
+    });
+  }
+  const auto& missing = record.incomplete().missing_centers();
+  refused_.push_back({snapshot, {missing.begin(), missing.end()}});
 }
 
 // Twice as many centers have each turn as the one before, so the last of hundreds waits for seconds at most.
@@ -76,7 +104,7 @@ void AdvisorySchedule::plan(SnapshotId snapshot, std::vector<std::uint32_t> abse
   const Digest name =
       Digest::of(fmt::format("advisory {} {} {}", raw(snapshot), raw(occasion), fmt::join(absent, " ")));
   const StudyId id{std::stoull(name.hex().substr(0, 2 * sizeof(StudyId)), nullptr, 16)};
-  const Scope& scope = occasion == Occasion::refusal ? scope_ : watched_.at(snapshot).value();
+  const Scope& scope = occasion == Occasion::refusal ? scope_ : planned_.at(snapshot);
   scope.after(turn(), [this, order = advisory_order(id, snapshot, absent, context_.settings)] { start(order); });
 }
 
@@ -88,7 +116,12 @@ void AdvisorySchedule::start(const center::StudyOrder& order) {
              (study.outcome ? std::ranges::includes(order.absent(), study.order->absent())
                             : std::ranges::equal(study.order->absent(), order.absent()));
     };
-    if (is_wanted() && std::ranges::none_of(jobs_.newest_first(), serves)) {
+    const auto goes_first = [&](const Study& study) {
+      return study.order->automatic() && !study.outcome && study.order->absent_size() <= order.absent_size();
+    };
+    const std::vector<Study> known = jobs_.newest_first();
+    if (is_wanted() && std::ranges::none_of(known, serves) &&
+        std::cmp_less(std::ranges::count_if(known, goes_first), 2 * most_at_once)) {
       jobs_.start(order, [] {});
     }
   }));

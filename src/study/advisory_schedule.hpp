@@ -2,6 +2,7 @@
 
 #include <map>
 #include <optional>
+#include <set>
 #include <span>
 #include <vector>
 
@@ -28,6 +29,13 @@ class AdvisorySchedule {
  private:
   enum class Occasion : std::uint8_t { known_down, refusal };
 
+  struct Lack {
+    SnapshotId snapshot{};
+    std::vector<std::uint32_t> absent;
+  };
+
+  /// The few that are most worth a study.
+  [[nodiscard]] std::vector<Lack> best_of(std::vector<Lack> lacks) const;
   [[nodiscard]] Duration turn() const;
   void plan(SnapshotId snapshot, std::vector<std::uint32_t> absent, Occasion occasion);
   void start(const center::StudyOrder& order);
@@ -36,8 +44,9 @@ class AdvisorySchedule {
   round::SolveHost& host_ = context_.host;
   Notes& notes_;
   Jobs& jobs_;
-  /// The undecided snapshots that this run has seen. One for which a study is planned has that plan's scope.
-  std::map<SnapshotId, std::optional<Scope>> watched_;
+  std::set<SnapshotId> undecided_;       ///< Those that this run has seen.
+  std::map<SnapshotId, Scope> planned_;  ///< Those of them that have a study, or will at their turn.
+  std::vector<Lack> refused_;            ///< Just now.
   Scope scope_{host_.runtime};
 };
 

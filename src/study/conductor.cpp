@@ -15,6 +15,9 @@ constexpr Duration unreachable_after = std::chrono::seconds(5);
 
 /// Centers, those whose delegates have the newest first.
 constexpr int most_asked_for_equivalents = 16;
+constexpr int attempts_in_step = 3;
+/// A center that takes so long to join is asked whether its replicas hear each other.
+constexpr Duration slow_to_join = std::chrono::milliseconds(500);
 
 peer::Stamp fresh_stamp(Runtime& runtime) {
   peer::Stamp stamp;
@@ -53,7 +56,8 @@ center::StudyOutcome failed(peer::StudyFailure failure, const std::set<CenterId>
   return outcome;
 }
 
-Conductor::Conductor(const Context& context, Runtime& runtime, Order order, Instant deadline, Events events)
+Conductor::Conductor(const Context& context, Runtime& runtime, Order order, Instant deadline, int lost_attempts,
+                     Events events)
     : context_(context),
       order_(std::move(order)),
       events_(std::move(events)),
@@ -66,17 +70,27 @@ Conductor::Conductor(const Context& context, Runtime& runtime, Order order, Inst
   for (const Center& center : host_.membership.centers) {
     if (center.id == host_.self.center || std::ranges::count(order_->absent(), raw(center.id)) == 0) {
       heard_at_[center.id] = runtime.now();
-      invite(center, deadline);
+      invite({center.id, delegate_in(center, lost_attempts)}, deadline);
     }
   }
 }
 
 // One center's studies go to the same replica of another, which can therefore count them. Among many centers only the
 // home of the first batch is sure to have the last equivalents.
-void Conductor::invite(const Center& center, Instant deadline) {
-  const std::uint32_t usual = order_->absent().empty() ? raw(host_.self.center) : 0;
-  Calls::Call call{.center = center.id,
-                   .preferred = center.id == host_.self.center ? host_.self.index : usual,
+//
+// An attempt may have been lost to a cut between two delegates, which the conductor cannot see. So all move on
+// together, which keeps them at one site where centers share sites. If that fails too, each is drawn by itself.
+std::uint32_t Conductor::delegate_in(const Center& center, int lost_attempts) const {
+  if (center.id == host_.self.center) {
+    return host_.self.index;
+  }
+  const std::uint64_t usual = order_->absent().empty() ? raw(host_.self.center) : 0;
+  return (lost_attempts < attempts_in_step ? usual + lost_attempts : host_.runtime.random()) % center.replicas;
+}
+
+void Conductor::invite(ReplicaId delegate, Instant deadline) {
+  Calls::Call call{.center = delegate.center,
+                   .preferred = delegate.index,
                    .done = [this](const Result& result) { take(result); },
                    .lost = lost_};
   peer::JoinStudy& join = *call.request.mutable_common()->mutable_study()->mutable_join();
@@ -273,10 +287,15 @@ void Conductor::serve(const Duty& duty) {
 
 void Conductor::tick() {
   const Instant now = host_.runtime.now();
+  const bool has_waited = now - probed_at_ >= host_.liveness.stretched(slow_to_join);
+  probed_at_ = has_waited ? now : probed_at_;
   std::set<CenterId> unreachable;
   for (auto& [center, heard_at] : heard_at_) {
-    if (std::ranges::any_of(host_.membership.replicas_of(center),
-                            [this](ReplicaId replica) { return host_.liveness.trusted(replica); })) {
+    if (has_waited && !joined_.contains(center)) {
+      host_.liveness.probe_center(center);
+    }
+    if (host_.liveness.has_spokesman(host_.membership.at(center)) ||
+        !host_.liveness.away(host_.membership.at(center))) {
       heard_at = now;
     } else if (now - heard_at > unreachable_after) {
       unreachable.insert(center);

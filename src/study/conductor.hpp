@@ -24,7 +24,7 @@ class Conductor {
     Task busy;
   };
 
-  Conductor(const Context& context, Runtime& runtime, Order order, Instant deadline, Events events);
+  Conductor(const Context& context, Runtime& runtime, Order order, Instant deadline, int lost_attempts, Events events);
   Conductor(const Conductor&) = delete;
   Conductor& operator=(const Conductor&) = delete;
 
@@ -39,7 +39,8 @@ class Conductor {
  private:
   enum class State : std::uint8_t { joining, standing_in, base_case, outages, ended };
 
-  void invite(const Center& center, Instant deadline);
+  [[nodiscard]] std::uint32_t delegate_in(const Center& center, int lost_attempts) const;
+  void invite(ReplicaId delegate, Instant deadline);
   void take(const Result& joined);
   void fetch_last_equivalents();
   void fetch_last_equivalent(CenterId absent, std::size_t holder);
@@ -58,6 +59,7 @@ class Conductor {
   Events events_;
   State state_ = State::joining;
   Task lost_;
+  Instant probed_at_ = host_.runtime.now();
   solver::PerCenter<Instant> heard_at_;  ///< Of the centers that are present.
   solver::PerCenter<std::shared_ptr<const peer::JoinedStudy>> joined_;
   solver::PerCenter<peer::Outline> outlines_;

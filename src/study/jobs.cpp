@@ -19,6 +19,18 @@ constexpr Duration first_pause = 50ms;
 constexpr int most_doublings = 5;
 /// Gives the other center time for its next attempt.
 constexpr Duration pause_after_collecting = 2s;
+/// A replica that has written an end tells its siblings in this time, unless it has failed.
+constexpr Duration end_told_within = 1s;
+/// Those that follow a study give it up one after the other, and after its conductor.
+constexpr Duration turn_at_the_deadline = 100ms;
+
+std::uint64_t rank_of(const center::StudyOrder& order) {
+  return std::max<std::uint64_t>(order.rank(), order.asked_at_us());
+}
+
+auto place(const center::StudyOrder& order) {
+  return std::tuple(rank_of(order), order.id(), order.home());
+}
 
 }  // namespace
 
@@ -27,13 +39,31 @@ Jobs::Job* Jobs::job_of(StudyId id) {
   return found == jobs_.end() ? nullptr : &*found;
 }
 
+Study Jobs::study(StudyId id) {
+  const Job* job = job_of(id);
+  return job == nullptr ? Study() : job->study;
+}
+
+Jobs::Job& Jobs::add(const center::StudyOrder& order) {
+  const auto next = std::ranges::find_if(jobs_, [&](const Job& job) { return place(*job.study.order) > place(order); });
+  Job& job = *jobs_.insert(
+      next, Job{.study = {share(order)}, .deadline = runtime_.now() + bounded_deadline(order.deadline_ms())});
+  if (ends_.is_written(job.study.id())) {
+    job.end_written_at = runtime_.now();
+  }
+  return job;
+}
+
 Jobs::Job& Jobs::adopt(const center::StudyOrder& order, std::uint32_t source) {
-  const StudyId id{order.id()};
-  if (Job* known = job_of(id)) {
+  if (Job* known = job_of(StudyId{order.id()})) {
+    if (place(order) < place(*known->study.order)) {  // Two replicas have ordered the same study.
+      known->study.order = share(order);
+      jobs_.sort(
+          [](const Job& left, const Job& right) { return place(*left.study.order) < place(*right.study.order); });
+    }
     return *known;
   }
-  Job& job = jobs_.emplace_back(
-      Job{.study = {share(order)}, .deadline = runtime_.now() + bounded_deadline(order.deadline_ms())});
+  Job& job = add(order);
   call_for_outcome(job, source);
   return job;
 }
@@ -43,7 +73,7 @@ void Jobs::call_for_outcome(Job& job, std::uint32_t source) {
   job.call_scope = std::make_unique<Scope>(runtime_);
   Calls::Call call{.center = host_.self.center,
                    .preferred = source,
-                   .done = [this, id](const Result& result) { finish(id, result.keep(result->study().outcome())); },
+                   .done = [this, id](const Result& result) { take_outcome(id, result); },
                    .lost = [] {}};
   *call.request.mutable_study()->mutable_conduct() = *job.study.order;
   host_.calls.start(*job.call_scope, {}, std::move(call));
@@ -53,6 +83,7 @@ void Jobs::call_for_outcome(Job& job, std::uint32_t source) {
 void Jobs::start(center::StudyOrder order, Task done) {
   order.set_home(host_.self.index);
   order.set_asked_at_us(microseconds_of(runtime_.wall_time()));
+  order.set_rank(jobs_.empty() ? 0 : rank_of(*jobs_.back().study.order) + 1);
   center::SiblingStudyRequest request;
   *request.mutable_keep_order() = *adopt(order, order.home()).study.order;
   ask_siblings(host_, scope_, request, [done = std::move(done)](const std::vector<Result>&) { done(); });
@@ -67,65 +98,43 @@ void Jobs::collect_from(Participant& participant, const peer::Stamp& stamp, cent
   if (job.state == State::following || job.state == State::queued) {
     job.state = State::collecting;
   }
-  if (job.state != State::finished) {
+  if (job.state < State::ending) {
     job.collected_under = stamp;
-    participant.collect([this, id](center::StudyOutcome outcome) { finish(id, share(std::move(outcome))); });
+    participant.collect([this, id](center::StudyOutcome outcome) { propose(id, share(std::move(outcome))); });
   }
 }
 
-void Jobs::find(StudyId id, const Found& done) {
-  const Job* known = job_of(id);
-  if (known != nullptr && (!known->study.outcome || known->is_done_at_majority)) {
-    done(known->study, true);
+void Jobs::learn(const std::vector<Result>& replies) {
+  const auto best = std::ranges::max_element(replies, {}, [](const Result& reply) {
+    return std::tuple(reply->study().chosen() != 0, reply->study().has_outcome(), reply->study().has_order());
+  });
+  if (best == replies.end() || !(*best)->study().has_order()) {
     return;
   }
-  center::SiblingStudyRequest request;
-  request.set_find_order(raw(id));
-  request.set_is_done(known != nullptr && known->study.is_done());
-  const auto conclude = [this, id, done](const std::vector<Result>& replies) {
-    for (const Result& reply : replies) {
-      if (reply->study().has_order()) {
-        adopt(reply->study().order(), reply->study().order().home());
-      }
-      if (reply->study().has_outcome()) {
-        finish(id, reply.keep(reply->study().outcome()));
-      }
-    }
-    const Job* job = job_of(id);
-    if (job == nullptr || (job->study.has_failed() && !is_majority(replies.size()))) {
-      done({}, replies.size() == host_.outbox.siblings().size());
-    } else if (job->study.is_done()) {
-      share_results(job->study, replies, done);
-    } else {
-      done(job->study, true);
-    }
-  };
-  ask_siblings(host_, scope_, request, conclude,
-               [this, is_known = known != nullptr](const std::vector<Result>& replies) {
-                 return is_known && is_majority(replies.size());
-               });
+  const center::SiblingStudyResponse& told = (*best)->study();
+  const StudyId id{told.order().id()};
+  !knows(id) && told.has_outcome() ? add(told.order()) : adopt(told.order(), told.order().home());
+  for (const center::ListedStudy& listed : told.listed()) {
+    compare(listed);
+  }
+  take_outcome(id, *best);
 }
 
-void Jobs::share_results(const Study& study, const std::vector<Result>& replies, const Found& done) {
-  const auto is_shared = [this](const std::vector<Result>& all) {
-    return is_majority(std::ranges::count_if(all, [](const Result& reply) { return reply->study().is_done(); }));
-  };
-  const auto conclude = [this, study, done, is_shared](const std::vector<Result>& all) {
-    if (Job* job = job_of(study.id()); job != nullptr && is_shared(all)) {
-      job->is_done_at_majority = true;
-      done(study, true);
-    } else {
-      done({}, false);
-    }
-  };
-  if (is_shared(replies) || !is_majority(replies.size())) {
-    conclude(replies);
-    return;
+bool Jobs::compare(const center::ListedStudy& listed) {
+  Job* job = job_of(StudyId{listed.id()});
+  if (job == nullptr) {
+    return !listed.has_ended() || listed.rank() > forgotten_up_to_rank_;
   }
-  center::SiblingStudyRequest request;
-  *request.mutable_keep_order() = *study.order;
-  *request.mutable_results() = *study.outcome;
-  ask_siblings(host_, scope_, request, conclude, is_shared);
+  job->deadline = std::min(job->deadline, runtime_.now() + bounded_deadline(listed.time_left_ms()));
+  return listed.has_ended() && job->state != State::finished;
+}
+
+void Jobs::end_written(StudyId id) {
+  if (Job* job = job_of(id)) {
+    job->end_written_at = job->end_written_at.value_or(runtime_.now());
+  } else {
+    context_.missed();
+  }
 }
 
 std::vector<Study> Jobs::newest_first() const {
@@ -152,8 +161,11 @@ bool Jobs::has_room() const {
 void Jobs::serve(const Duty& duty) {
   const center::SiblingStudyRequest& request = duty->study();
   if (request.has_conduct()) {
+    if (!knows(StudyId{request.conduct().id()})) {
+      context_.missed();  // The siblings know how much of its time is left.
+    }
     Job& job = adopt(request.conduct(), host_.self.index);
-    job.state == State::finished ? give_outcome(job, duty) : job.followers.push_back(duty);
+    job.study.outcome ? give_outcome(job, job.study.outcome->tag(), duty) : job.followers.push_back(duty);
     if (job.state == State::following) {
       job.state = State::queued;
       conduct_queued();
@@ -162,27 +174,58 @@ void Jobs::serve(const Duty& duty) {
   }
   center::SiblingStudyResponse response;
   if (request.has_keep_order()) {
-    const Study& study = adopt(request.keep_order(), request.keep_order().home()).study;
+    Job& job = adopt(request.keep_order(), request.keep_order().home());
     if (request.has_results()) {
-      finish(study.id(), share(request.results()));
+      propose(job.study.id(), share(request.results()));
+    } else if (request.has_proposed() && !job.study.outcome) {
+      job.proposals[request.proposed().tag()] = share(request.proposed());
+      response.set_holds_proposed(true);
     }
-    response.set_is_done(study.is_done());
+    response.set_is_done(job.study.is_done());
+  } else if (request.has_list()) {
+    for (const Job& job : jobs_) {
+      *response.add_listed() = listing_of(job);
+    }
   } else if (const Job* job = job_of(StudyId{request.find_order()})) {
-    *response.mutable_order() = *job->study.order;
-    response.set_conducts((job->state == State::queued || job->state == State::conducting) &&
-                          !host_.liveness.isolated());
-    response.set_is_done(job->study.is_done());
-    if (job->study.outcome && !request.is_done()) {
-      *response.mutable_outcome() = *job->study.outcome;
-    }
+    describe(*job, request, response);
   }
   respond(host_, duty, std::move(response));
 }
 
-void Jobs::give_outcome(const Job& job, const Duty& duty) {
+center::ListedStudy Jobs::listing_of(const Job& job) const {
+  center::ListedStudy listed;
+  listed.set_id(job.study.order->id());
+  listed.set_rank(rank_of(*job.study.order));
+  listed.set_has_ended(job.state == State::finished);
+  listed.set_time_left_ms(
+      std::chrono::ceil<std::chrono::milliseconds>(std::max(job.deadline - runtime_.now(), Duration())).count());
+  return listed;
+}
+
+void Jobs::describe(const Job& job, const center::SiblingStudyRequest& request,
+                    center::SiblingStudyResponse& response) {
+  *response.mutable_order() = *job.study.order;
+  *response.add_listed() = listing_of(job);
+  response.set_conducts((job.state == State::queued || job.state == State::conducting || job.state == State::ending) &&
+                        !host_.liveness.isolated());
+  response.set_is_done(job.study.is_done());
+  if (job.study.outcome) {
+    response.set_chosen(job.study.outcome->tag());
+  }
+  if (job.study.outcome && !request.is_done()) {
+    *response.mutable_outcome() = *job.study.outcome;
+  } else if (const auto held = job.proposals.find(request.chosen()); held != job.proposals.end()) {
+    *response.mutable_outcome() = *held->second;
+  }
+}
+
+void Jobs::give_outcome(const Job& job, EndTag chosen, const Duty& duty) {
   if (duty.from() != host_.self) {
     center::SiblingStudyResponse response;
-    *response.mutable_outcome() = *job.study.outcome;
+    response.set_chosen(chosen);
+    if (job.study.outcome && !job.holders.contains({duty.from(), chosen})) {
+      *response.mutable_outcome() = *job.study.outcome;
+    }
     respond(host_, duty, std::move(response));
   }
 }
@@ -201,8 +244,8 @@ void Jobs::conduct_queued() {
   for (Job& job : jobs_) {
     // An advisory study is the control room's only assessment, and there is one in a cycle.
     int& of_its_kind = conducted[job.study.order->all_outages()];
-    if (job.state == State::queued && runtime_.now() >= job.not_before && runtime_.now() < job.deadline &&
-        (of_its_kind < most_conducted || job.study.order->automatic())) {
+    if (job.state == State::queued && !job.end_written_at && runtime_.now() >= job.not_before &&
+        runtime_.now() < job.deadline && (of_its_kind < most_conducted || job.study.order->automatic())) {
       ++of_its_kind;
       conduct(job);
     }
@@ -218,16 +261,17 @@ void Jobs::conduct(Job& job) {
                                  const Outcome shared = share(std::move(outcome));
                                  shared->failure() == peer::STUDY_FAILURE_UNREACHABLE
                                      ? fail_unless_a_sibling_conducts(job, shared)
-                                     : finish(job.study.id(), shared);
+                                     : propose(job.study.id(), shared);
                                },
                            .lost =
                                [this, &job] {
                                  ++job.lost_attempts < most_lost_attempts
                                      ? queue_again(job, {})
-                                     : finish(job.study.id(), share(failed(peer::STUDY_FAILURE_INTERRUPTED)));
+                                     : propose(job.study.id(), share(failed(peer::STUDY_FAILURE_INTERRUPTED)));
                                },
                            .busy = [this, &job] { queue_again(job, {}); }};
-  job.conductor = std::make_unique<Conductor>(context_, runtime_, job.study.order, job.deadline, std::move(events));
+  job.conductor = std::make_unique<Conductor>(context_, runtime_, job.study.order, job.deadline, job.lost_attempts,
+                                              std::move(events));
 }
 
 void Jobs::fail_unless_a_sibling_conducts(Job& job, Outcome failure) {
@@ -235,6 +279,9 @@ void Jobs::fail_unless_a_sibling_conducts(Job& job, Outcome failure) {
   center::SiblingStudyRequest request;
   request.set_find_order(job.study.order->id());
   ask_siblings(host_, *job.call_scope, request, [this, &job, failure = std::move(failure)](const auto& results) {
+    if (job.state != State::cut_off) {
+      return;
+    }
     const auto better = std::ranges::find_if(
         results, [](const Result& result) { return result->study().conducts() || result->study().has_outcome(); });
     if (better != results.end()) {
@@ -243,39 +290,140 @@ void Jobs::fail_unless_a_sibling_conducts(Job& job, Outcome failure) {
     } else if (results.size() + 1 < host_.center().majority()) {
       queue_again(job, {});
     } else {
-      finish(job.study.id(), failure);
+      propose(job.study.id(), failure);
     }
   });
 }
 
-// Conductors that found a delegate busy must not all come back at once.
-void Jobs::queue_again(Job& job, Duration least_pause) {
+// Replicas that were in each other's way must not all come back at once.
+Duration Jobs::next_pause(Job& job) {
   const Duration span = first_pause * (1 << std::min(job.attempts++, most_doublings));
-  job.state = State::queued;
-  job.not_before = runtime_.now() + least_pause + Duration(runtime_.random() % span.count());
+  return Duration(runtime_.random() % span.count());
 }
 
-void Jobs::finish(StudyId id, Outcome outcome) {
+void Jobs::queue_again(Job& job, Duration least_pause) {
+  job.state = State::queued;
+  job.not_before = runtime_.now() + least_pause + next_pause(job);
+}
+
+void Jobs::take_outcome(StudyId id, const Result& reply) {
+  const center::SiblingStudyResponse& told = reply->study();
   Job* job = job_of(id);
-  if (job == nullptr || job->study.is_done() ||
-      (job->study.has_failed() && outcome->failure() != peer::STUDY_FAILURE_NONE)) {
+  if (job == nullptr || job->state == State::finished) {
     return;
   }
-  job->state = State::finished;
-  job->study.outcome = std::move(outcome);
-  host_.outbox.count(job->study.is_done() ? "study_done" : "study_failed");
-  job->call_scope.reset();
-  if (job->conductor) {
-    job->conductor->end();
+  if (told.chosen() != 0) {
+    told.has_outcome() ? finish(*job, told.chosen(), reply.keep(told.outcome())) : conclude(*job, told.chosen());
+  } else if (told.has_outcome()) {
+    propose(id, reply.keep(told.outcome()));
   }
-  for (const Duty& duty : std::exchange(job->followers, {})) {
-    give_outcome(*job, duty);
+}
+
+void Jobs::begin_ending(Job& job) {
+  job.state = State::ending;
+  job.attempts = 0;
+  job.ending_scope = std::make_unique<Scope>(runtime_);
+  if (job.conductor) {
+    job.conductor->end();
   }
-  scope_.after({}, [this, study = job->study] {
+}
+
+void Jobs::propose(StudyId id, Outcome outcome) {
+  Job* job = job_of(id);
+  if (job == nullptr || job->state >= State::ending) {
+    return;
+  }
+  begin_ending(*job);
+  if (!outcome) {
+    choose_end(*job, nullptr);
+    return;
+  }
+  if (outcome->tag() == 0) {
+    center::StudyOutcome tagged = *outcome;
+    tagged.set_tag(runtime_.random() | 1);
+    outcome = share(std::move(tagged));
+  }
+  job->proposals[outcome->tag()] = outcome;
+  spread_proposal(*job, outcome);
+}
+
+void Jobs::spread_proposal(Job& job, const Outcome& outcome) {
+  center::SiblingStudyRequest request;
+  *request.mutable_keep_order() = *job.study.order;
+  *request.mutable_proposed() = *outcome;
+  const auto is_spread = [this](const std::vector<Result>& replies) { return is_majority(replies.size()); };
+  const auto go_on = [this, &job, outcome, is_spread](const std::vector<Result>& replies) {
+    for (const Result& reply : replies) {
+      if (reply->study().holds_proposed()) {
+        job.holders.emplace(reply.from(), outcome->tag());
+      }
+    }
+    if (is_spread(replies)) {
+      choose_end(job, outcome);
+    } else {
+      job.ending_scope->after(next_pause(job), [this, &job, outcome] { spread_proposal(job, outcome); });
+    }
+  };
+  ask_siblings(host_, *job.ending_scope, request, go_on, is_spread);
+}
+
+// A sibling that came between is given the time to finish.
+void Jobs::choose_end(Job& job, const Outcome& outcome) {
+  const auto go_on = [this, &job, outcome, began_at = runtime_.now()](std::optional<EndTag> chosen) {
+    if (chosen) {
+      conclude(job, *chosen);
+      return;
+    }
+    host_.outbox.count("study_end_tried_again");
+    const Duration pause = std::min<Duration>(3 * (runtime_.now() - began_at), 10 * end_told_within) + next_pause(job);
+    job.ending_scope->after(pause, [this, &job, outcome] { choose_end(job, outcome); });
+  };
+  ends_.choose(*job.ending_scope, job.study.id(), outcome ? std::optional(outcome->tag()) : std::nullopt, go_on);
+}
+
+void Jobs::conclude(Job& job, EndTag chosen) {
+  if (const auto held = job.proposals.find(chosen); held != job.proposals.end()) {
+    finish(job, chosen, held->second);
+    return;
+  }
+  begin_ending(job);
+  center::SiblingStudyRequest request;
+  request.set_find_order(job.study.order->id());
+  request.set_chosen(chosen);
+  ask_siblings(host_, *job.ending_scope, request, [this, &job, chosen](const std::vector<Result>& replies) {
+    const auto holder =
+        std::ranges::find(replies, chosen, [](const Result& reply) { return reply->study().outcome().tag(); });
+    if (holder == replies.end() && replies.size() < host_.outbox.siblings().size()) {
+      context_.missed();
+    }
+    finish(job, chosen, holder == replies.end() ? nullptr : holder->keep((*holder)->study().outcome()));
+  });
+}
+
+void Jobs::finish(Job& job, EndTag chosen, Outcome outcome) {
+  job.state = State::finished;
+  job.study.outcome = std::move(outcome);
+  job.proposals.clear();
+  job.call_scope.reset();
+  job.ending_scope.reset();
+  if (job.conductor) {
+    job.conductor->end();
+  }
+  for (const Duty& duty : std::exchange(job.followers, {})) {
+    give_outcome(job, chosen, duty);
+  }
+  job.holders.clear();
+  scope_.after({}, [this, study = job.study] {
     context_.finished(study);
     tick();
     forget_oldest();
   });
+  if (job.study.outcome) {
+    host_.outbox.count(job.study.is_done() ? "study_done" : "study_failed");
+  } else {
+    host_.outbox.count("study_gone");
+    jobs_.remove_if([&job](const Job& each) { return &each == &job; });
+  }
 }
 
 void Jobs::forget_oldest() {
@@ -286,7 +434,10 @@ void Jobs::forget_oldest() {
       // The newest stays, however large.
       const bool is_over = count++ >= most_kept || bytes > most_kept_bytes;
       bytes += outcome->ByteSizeLong() + next->study.order->changes().size();
-      next = is_over ? jobs_.erase(next) : next;
+      if (is_over) {
+        forgotten_up_to_rank_ = std::max(forgotten_up_to_rank_, rank_of(*next->study.order));
+        next = jobs_.erase(next);
+      }
     }
   }
 }
@@ -296,8 +447,13 @@ void Jobs::tick() {
     if (job.state != State::conducting) {
       job.conductor.reset();
     }
-    if (job.state != State::finished && runtime_.now() >= job.deadline) {
-      finish(job.study.id(), share(failed(peer::STUDY_FAILURE_LATE)));
+    const Duration turn = job.state == State::following ? (1 + host_.self.index) * turn_at_the_deadline : Duration();
+    if (job.end_written_at) {
+      if (job.state == State::queued || runtime_.now() - *job.end_written_at >= end_told_within) {
+        propose(job.study.id(), nullptr);
+      }
+    } else if (job.state < State::ending && runtime_.now() >= job.deadline + turn) {
+      propose(job.study.id(), share(failed(peer::STUDY_FAILURE_LATE)));
     } else if (job.state == State::conducting) {
       job.conductor->tick();
     } else if (job.state == State::collecting && participant_(job.collected_under) == nullptr) {

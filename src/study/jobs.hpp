@@ -2,35 +2,44 @@
 
 #include <functional>
 #include <list>
+#include <map>
 #include <memory>
 #include <optional>
+#include <set>
 #include <vector>
 
 #include "study/conductor.hpp"
+#include "study/end_register.hpp"
 
 namespace tieline::study {
 
 /// This center's studies, as one replica knows them. Each replica that has an order calls the order's home for the
 /// outcome. So all get it, and if the home fails, those calls make the next sibling conduct the study.
+///
+/// Siblings that are parted or have restarted may each come to an outcome. That is only a proposal, until the register
+/// has chosen one as the end. A majority holds it before then, so that the end outlasts its author.
 class Jobs {
  public:
   using FindParticipant = std::function<Participant*(const peer::Stamp&)>;
-  using Found = std::function<void(Study, bool all_answered)>;
 
-  Jobs(const Context& context, Runtime& runtime, FindParticipant participant)
-      : context_(context), runtime_(runtime), participant_(std::move(participant)) {}
+  Jobs(const Context& context, Runtime& runtime, EndRegister& ends, FindParticipant participant)
+      : context_(context), runtime_(runtime), ends_(ends), participant_(std::move(participant)) {}
 
   /// `done` is called once the siblings in reach have the order.
   void start(center::StudyOrder order, Task done);
   /// The same for another center's shared study, whose results `participant` gets. This replica conducts the study
   /// only if that comes to nothing.
   void collect_from(Participant& participant, const peer::Stamp& stamp, center::StudyOrder order);
-  /// Asks the siblings if need be. The order is null if none in reach has it, or too few answer to vouch for its
-  /// outcome.
-  ///
-  /// Siblings that are parted may each conduct a study, and end differently. Results outrank a failure. They are given
-  /// only once a majority has them, and a failure only while a majority has none. So a study that was done stays done.
-  void find(StudyId id, const Found& done);
+  /// The siblings' replies to a request to find one study.
+  void learn(const std::vector<Result>& replies);
+  /// Takes over a sibling's earlier deadline. True if it has more to tell.
+  bool compare(const center::ListedStudy& listed);
+  /// The register has a tag for it.
+  void end_written(StudyId id);
+
+  /// Its order is null if it is unknown.
+  [[nodiscard]] Study study(StudyId id);
+  [[nodiscard]] bool is_pending(StudyId id) { return knows(id) && !study(id).outcome; }
   [[nodiscard]] std::vector<Study> newest_first() const;
   [[nodiscard]] bool knows(StudyId id) { return job_of(id) != nullptr; }
   [[nodiscard]] bool has_unfinished() const;
@@ -49,6 +58,7 @@ class Jobs {
     queued,      ///< This replica is to conduct it.
     conducting,
     cut_off,  ///< It has lost a center, and asks whether a sibling does better.
+    ending,   ///< It has the register choose the end, or fetches the outcome that was chosen.
     finished,
   };
 
@@ -57,34 +67,49 @@ class Jobs {
     Instant deadline;
     State state = State::following;
     Instant not_before = Instant::min();
-    bool is_done_at_majority = false;
+    std::optional<Instant> end_written_at;
+    std::map<EndTag, Outcome> proposals;
+    std::set<std::pair<ReplicaId, EndTag>> holders;  ///< Of this replica's proposal.
     int attempts = 0;
     int lost_attempts = 0;
     peer::Stamp collected_under;
     std::vector<Duty> followers;
     std::unique_ptr<Conductor> conductor;
     std::unique_ptr<Scope> call_scope;
+    std::unique_ptr<Scope> ending_scope;
   };
 
   [[nodiscard]] Job* job_of(StudyId id);
+  Job& add(const center::StudyOrder& order);
   /// Unless it is known. `source` is the replica to call for its outcome.
   Job& adopt(const center::StudyOrder& order, std::uint32_t source);
   void call_for_outcome(Job& job, std::uint32_t source);
   void fail_unless_a_sibling_conducts(Job& job, Outcome failure);
-  /// Gives the study's results once a majority has them. `replies` are the siblings' latest.
-  void share_results(const Study& study, const std::vector<Result>& replies, const Found& done);
   [[nodiscard]] bool is_majority(std::size_t siblings) const { return siblings + 1 >= host_.center().majority(); }
   void conduct_queued();
   void conduct(Job& job);
   void queue_again(Job& job, Duration least_pause);
-  void finish(StudyId id, Outcome outcome);
-  void give_outcome(const Job& job, const Duty& duty);
+  void take_outcome(StudyId id, const Result& reply);
+  /// With a null outcome it only finds out which end is chosen.
+  void propose(StudyId id, Outcome outcome);
+  void begin_ending(Job& job);
+  void spread_proposal(Job& job, const Outcome& outcome);
+  void choose_end(Job& job, const Outcome& outcome);
+  [[nodiscard]] Duration next_pause(Job& job);
+  void conclude(Job& job, EndTag chosen);
+  /// With a null outcome the study is gone.
+  void finish(Job& job, EndTag chosen, Outcome outcome);
+  void give_outcome(const Job& job, EndTag chosen, const Duty& duty);
+  void describe(const Job& job, const center::SiblingStudyRequest& request, center::SiblingStudyResponse& response);
+  [[nodiscard]] center::ListedStudy listing_of(const Job& job) const;
   void forget_oldest();
 
   const Context& context_;
   round::SolveHost& host_ = context_.host;
   Runtime& runtime_;
+  EndRegister& ends_;
   FindParticipant participant_;
+  std::uint64_t forgotten_up_to_rank_ = 0;
   std::list<Job> jobs_;  ///< Oldest first.
   Scope scope_{runtime_};
 };

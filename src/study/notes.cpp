@@ -18,6 +18,10 @@ std::string forecast_key(std::int64_t time_us) {
   return fmt::format("{}forecast/{:020}", prefix, time_us);
 }
 
+std::string first_key_kept_at(WallTime time) {
+  return forecast_key(std::max<std::int64_t>(microseconds_of(time - forecasts_outlast_their_time_by), 0));
+}
+
 /// A full disk keeps nobody from reading what the siblings have said.
 bool is_in_step(store::Saved synced) {
   return synced == store::Saved::yes || synced == store::Saved::disk_full;
@@ -40,9 +44,10 @@ Notes::Notes(Runtime& runtime, store::ReplicatedStore& store) : runtime_(runtime
 
 bool Notes::has_room(std::int64_t time_us, std::size_t bytes) const {
   const std::string replaced = forecast_key(time_us);
+  const std::string first_counted = first_key_kept_at(runtime_.wall_time());
   std::size_t count = 1;
   for (const auto& [key, size] : forecast_bytes_) {
-    if (key != replaced) {
+    if (key != replaced && key >= first_counted) {
       ++count;
       bytes += size;
     }
@@ -58,17 +63,15 @@ void Notes::read_forecast(std::int64_t time_us, std::function<void(Forecast, boo
   store_.sync_with_siblings([this, key = forecast_key(time_us), done = std::move(done)](store::Saved synced) {
     const auto note = std::make_shared<const center::Note>(store_.note(key));
     // A clock that was wrong may have dropped it early. The siblings then still have it.
-    const bool is_missing = note->version() > 0 && note->value().empty() && key >= first_kept_key();
+    const bool is_missing =
+        note->version() > 0 && note->value().empty() && key >= first_key_kept_at(runtime_.wall_time());
     done(note->value().empty() ? nullptr : note, is_in_step(synced) && !is_missing);
   });
 }
 
-std::string Notes::first_kept_key() const {
-  return forecast_key(microseconds_of(runtime_.wall_time() - forecasts_outlast_their_time_by));
-}
-
 void Notes::drop_past_forecasts() {
-  while (!forecast_bytes_.empty() && forecast_bytes_.begin()->first < first_kept_key()) {
+  const std::string first_kept = first_key_kept_at(runtime_.surely_past());
+  while (!forecast_bytes_.empty() && forecast_bytes_.begin()->first < first_kept) {
     store_.drop_note_value(forecast_bytes_.extract(forecast_bytes_.begin()).key());
   }
 }

@@ -37,7 +37,6 @@ class Notes {
 
  private:
   void write(std::string key, std::string value, Written done);
-  [[nodiscard]] std::string first_kept_key() const;
 
   Runtime& runtime_;
   store::ReplicatedStore& store_;

@@ -4,6 +4,7 @@
 
 #include "study/advisory_schedule.hpp"
 #include "study/last_equivalents.hpp"
+#include "study/lookup.hpp"
 #include "study/rate_limit.hpp"
 #include "study/yielding_runtime.hpp"
 
@@ -14,6 +15,7 @@ namespace {
 constexpr std::size_t most_participants = 8;
 constexpr Duration pause_without_majority = std::chrono::milliseconds(250);
 constexpr Duration advisory_review_period = std::chrono::milliseconds(100);
+constexpr int reviewed_in_a_period = 256;
 
 Studies::Kept kept_if(bool by_majority) {
   return by_majority ? Studies::Kept::yes : Studies::Kept::no_majority;
@@ -31,6 +33,7 @@ class ReplicaStudies final : public Studies {
     rounds_.attach({.serve = [this](const Asked& asked) { serve(asked); },
                     .has_work = [this] { return !participants_.empty() || jobs_.has_unfinished(); },
                     .review = [this] { review(); }});
+    ends_.watch([this](StudyId id) { jobs_.end_written(id); });
   }
 
   ReplicaStudies(const ReplicaStudies&) = delete;
@@ -64,7 +67,7 @@ class ReplicaStudies final : public Studies {
 
   void find(StudyId id, Duration wait, std::function<void(Study, bool)> done) override {
     const Instant until = runtime_.now() + wait;
-    jobs_.find(id, [this, id, until, done = std::move(done)](const Study& study, bool all_answered) {
+    lookup_.find(id, [this, id, until, done = std::move(done)](const Study& study, bool all_answered) {
       const Task look_again = [this, id, until, done] { find(id, until - runtime_.now(), done); };
       const Duration left = until - runtime_.now();
       if (study.outcome || !jobs_.knows(id) || left <= Duration()) {
@@ -83,6 +86,7 @@ class ReplicaStudies final : public Studies {
     });
   }
 
+  void list(std::function<void(std::optional<std::vector<Study>>)> done) override { lookup_.list(done); }
   [[nodiscard]] std::vector<Study> newest_first() const override { return jobs_.newest_first(); }
 
   void set_forecast(WallTime time, std::string rows, std::function<void(Kept)> done) override {
@@ -111,7 +115,8 @@ class ReplicaStudies final : public Studies {
             .store = setup.store,
             .model_cache = setup.model_cache,
             .last_solved = [this] { return equivalents_.newest_snapshot(); },
-            .finished = [this](const Study& study) { tell_readers(study); }};
+            .finished = [this](const Study& study) { tell_readers(study); },
+            .missed = [this] { lookup_.catch_up_soon(); }};
   }
 
   void tell_readers(const Study& study) {
@@ -201,8 +206,10 @@ class ReplicaStudies final : public Studies {
     std::erase_if(participants_, [](const auto& each) { return each.second.has_ended(); });
     jobs_.tick();
     if (schedule_.is_wanted() && runtime_.now() >= next_advisory_review_at_) {
-      next_advisory_review_at_ = runtime_.now() + advisory_review_period;
-      schedule_.review(rounds_.all_pending());
+      const std::vector<round::Pending> pending = rounds_.all_pending();
+      next_advisory_review_at_ =
+          runtime_.now() + advisory_review_period * (1 + std::ssize(pending) / reviewed_in_a_period);
+      schedule_.review(pending);
     }
     runtime_.release();
   }
@@ -215,7 +222,9 @@ class ReplicaStudies final : public Studies {
   RateLimit rate_limit_;
   Notes notes_;
   LastEquivalents equivalents_{host_.last_solve, disk_};
-  Jobs jobs_{context_, runtime_, [this](const peer::Stamp& stamp) { return participant_of(stamp); }};
+  EndRegister ends_{host_.runtime, context_.store};
+  Jobs jobs_{context_, runtime_, ends_, [this](const peer::Stamp& stamp) { return participant_of(stamp); }};
+  Lookup lookup_{context_, jobs_, ends_};
   AdvisorySchedule schedule_{context_, notes_, jobs_};
   std::map<std::uint64_t, Participant> participants_;  ///< By attempt.
   std::map<std::pair<StudyId, std::uint64_t>, Task> readers_;

@@ -3,6 +3,8 @@
 // A study is a solve with no publication: a job with pinned inputs, the lowest priority and a deadline of its own.
 //
 //   Jobs              this center's studies, which its replicas share
+//   EndRegister       chooses the one end of each
+//   Lookup            gives them to clients alike at every replica
 //   Conductor         one attempt at one of them: it finds the delegates and solves the base case
 //   Participant       a delegate's part in an attempt of any center
 //   AdvisorySchedule  orders a study for each cycle that lacks a center
@@ -48,6 +50,8 @@ class Studies {
   virtual void start(center::StudyOrder order, std::function<void(std::optional<StudyId>)> done) = 0;
   /// Holds the answer for up to `wait` while the study is pending. Its order is null if no replica in reach has it.
   virtual void find(StudyId id, Duration wait, std::function<void(Study, bool all_answered)> done) = 0;
+  /// The center's, newest first. Nothing without a majority.
+  virtual void list(std::function<void(std::optional<std::vector<Study>>)> done) = 0;
   /// Those that this replica has heard of.
   [[nodiscard]] virtual std::vector<Study> newest_first() const = 0;
 

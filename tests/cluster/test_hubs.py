@@ -7,13 +7,20 @@ import signal
 import tomllib
 from contextlib import contextmanager
 from dataclasses import replace
+from datetime import UTC, datetime, timedelta
 
+import isolated
 import pytest
 from amendments import await_adoption
 from steps import publish
+from studying import done
 
-from harness.federation import split
-from harness.replica import wait_until
+from harness.clocks import wrong_clock
+from harness.federation import now, split
+from harness.replica import at_once, wait_until
+from history import machines
+from history.crowd import await_health
+from history.machines import Machine
 
 HUBS = ("area-2", "area-5")
 
@@ -67,6 +74,59 @@ def test_members_whose_hubs_are_all_gone_connect_and_name_just_those_as_missing(
         for replica in through:
             wait_until(lambda each=replica: each.metric("snapshots_incomplete_total") == 1, "the ledger has decided")
             assert replica.outcome(1)["missing_areas"] == list(HUBS)
+
+
+def test_hubs_that_fail_just_before_a_snapshot_get_no_other_center_blamed_or_estimated(program, six, tmp_path):
+    with split(program, six, tmp_path / "federation", "--hubs", HUBS[0], "--deadline", 2).running() as federation:
+        asker = federation.replicas[0]
+        asker.succeed("PUT", "/v1/advisory", b'{"every_cycle": true}')
+        files = federation.snapshot_files(1)
+        snapshot = next(each for each in range(1, 100) if federation.publish(each, files).solution) + 1
+        through = [each for each in federation.one_per_center() if each.center != HUBS[0]]
+        with paused(federation.centers[HUBS[0]]):
+            measured_at = now()
+            at_once(through, lambda each: each.submit(snapshot, measured_at, files[each.center]))
+            path = f"/v1/studies?snapshot={snapshot}"
+            wait_until(lambda: asker.get(path)["studies"], "there is an advisory study")
+            wait_until(lambda: not asker.outcome(snapshot).get("overdue"), "the ledger has decided")
+            assert asker.outcome(snapshot)["missing_areas"] == [HUBS[0]]
+            assert {tuple(each["absent"]) for each in asker.get(path)["studies"]} == {(HUBS[0],)}
+
+
+def test_fast_clocks_at_the_hubs_move_no_others_time_and_erase_no_forecast(federation, tmp_path):
+    time = (datetime.now(UTC) + timedelta(hours=2)).strftime("%Y-%m-%dT%H:00:00Z")
+    files, asker = federation.snapshot_files(2), federation.replicas[0]
+    hubs = [each for each in federation.replicas if each.center in HUBS]
+    publish(federation, 1)
+    for replica in federation.one_per_center():
+        replica.succeed("PUT", f"/v1/forecast?for={time}", files[replica.center])
+    for snapshot, offset_s in ((2, 4 * 3600), (3, 0)):
+        for replica in hubs:
+            federation.kill(replica)
+        federation.restart(hubs, wrong_clock(offset_s, tmp_path) if offset_s else None)
+        wrong = hubs if offset_s else []
+        wait_until(
+            lambda off=wrong: (
+                [each for each in federation.replicas if abs(each.metric("clock_offset_seconds")) > 60] == off
+            ),
+            "just the wrong clocks are called wrong",
+        )
+        assert asker.call("PUT", f"/v1/snapshots/9?measured_at={time}", files[asker.center]).status == 400
+        publish(federation, snapshot)
+    assert done(asker, snapshot=1, forecast_for=time, outages=[], deadline_s=60)["without_forecast"] == []
+
+
+def cut_the_last_member_from_the_hub(everyone: list[Machine]) -> None:
+    assert not await_health([machine.node for machine in everyone])
+    hub, last = ([each for each in everyone if each.node.center == name] for name in (HUBS[0], "area-6"))
+    machines.cut(pair for one in hub for other in last for pair in ((one, other), (other, one)))
+    last[2].kill()
+    last[2].start()
+    assert not await_health([last[2].node])
+
+
+def test_a_member_cut_from_the_hubs_is_dialled_by_those_that_are_not(program, six, tmp_path):
+    isolated.play(cut_the_last_member_from_the_hub, program.path, six, tmp_path, replicas=3, hubs=HUBS[0])
 
 
 def test_a_member_that_never_met_a_replica_refuses_its_retired_key_without_the_hubs(program, federation, tmp_path):

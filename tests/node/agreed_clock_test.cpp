@@ -14,7 +14,7 @@ constexpr CenterId other{2};
 
 class AgreedClockTest : public testing::Test {
  protected:
-  void SetUp() override { clock.set_center({own, "own", 3}); }
+  void SetUp() override { clock.set_center({own, "own", 3}, 8); }
 
   /// The peer reads its clock halfway through a round trip that ends now.
   void hear(ReplicaId peer, Duration wrong_by, Duration round_trip = 2ms) {
@@ -117,6 +117,25 @@ TEST_F(AgreedClockTest, TheReadingsOfLostPeersOnlyMakeTheTimeLater) {
   }
   EXPECT_EQ(error_if_own_is_wrong_by(-45s), 1ms);
   EXPECT_EQ(error_if_own_is_wrong_by(1h), 1h) << "as after an hour's suspension";
+}
+
+TEST_F(AgreedClockTest, AFastHubIsOutvotedByTheClocksThatItPassesOn) {
+  for (const std::uint32_t index : {0, 1}) {
+    hear({other, index}, 1h);
+    clock.note({CenterId{3}, index}, truth + 1h - 1ms, moment - 2ms, moment, {-1h - 1ms, -1h + 1ms});
+  }
+  EXPECT_EQ(error_if_own_is_wrong_by(0s), 0s);
+  EXPECT_FALSE(clock.warning({moment, truth}));
+}
+
+TEST_F(AgreedClockTest, ATimeHasSurelyComeOnlyByThisClockAndMostOfAll) {
+  hear({own, 1}, 4h);
+  hear({own, 2}, 4h);
+  hear({other, 0}, 4h);
+  EXPECT_LE(clock.surely_past({moment, truth + 4h}), truth) << "four of eight are no majority";
+  hear_another_center();
+  EXPECT_EQ(clock.surely_past({moment, truth + 4h}), truth - 1ms);
+  EXPECT_EQ(clock.surely_past({moment, truth - 4h}), truth - 4h);
 }
 
 }  // namespace

@@ -55,9 +55,10 @@ class Hubs : public testing::Test {
 
   void start(ReplicaId self) {
     Station& station = at[self];
-    const RelayPorts ports{.send = [this, self](ReplicaId to, const Dispatch& dispatch) { carry(self, to, dispatch); },
-                           .after = [this](Duration delay, Task task) { agenda.emplace(now + delay, std::move(task)); },
-                           .count = [&station](std::string_view) { ++station.silent_hubs; }};
+    const RelayPorts ports{
+        .send = [this, self](ReplicaId to, const Dispatch& dispatch) { carry(self, to, dispatch); },
+        .after = [this](Duration delay, Task task) { agenda.emplace(now + delay, std::move(task)); },
+        .count = [&station](std::string_view event) { station.silent_hubs += event == "silent_hub" ? 1 : 0; }};
     std::vector<ReplicaId> peers = everyone;
     std::vector<ReplicaId> other_hubs(hubs.begin(), hubs.end());
     std::erase(peers, self);
@@ -248,6 +249,54 @@ TEST_F(Hubs, HubsThatAreAllSlowHaveLittleSentTwice) {
   EXPECT_LT(at[bert].mail.size(), letters * 21 / 20);
   EXPECT_LE(at[bert].silent_hubs, 3);
   EXPECT_THAT(at[bert].wanted, IsEmpty());
+}
+
+TEST_F(Hubs, AnIdleHubThatHangsDoesNotKeepAStoppedReplicaInReach) {
+  pause(hubs[2]);
+  link(hubs[0], bert, Reach::none);
+  link(hubs[1], bert, Reach::none);
+  run_for(700ms);
+  EXPECT_FALSE(at[anna].router->reaches(bert));
+  EXPECT_FALSE(at[anna].router->is_untried(bert));
+  EXPECT_TRUE(at[anna].router->reaches(replica(centers)));
+}
+
+TEST_F(Hubs, AKnockIsAnsweredForAWhileThoughTheHubsGiveAQuorum) {
+  at[anna].router->knocked(bert);
+  EXPECT_THAT(at[anna].wanted, ElementsAre(bert));
+  EXPECT_TRUE(at[anna].router->wants_connection(bert));
+  run_for(1min);
+  EXPECT_FALSE(at[anna].router->wants_connection(bert));
+}
+
+TEST_F(Hubs, APeerIsUntriedFromTheirFailureUntilThereWasTimeToConnect) {
+  EXPECT_FALSE(at[anna].router->is_untried(bert));
+  std::ranges::for_each(hubs, [this](ReplicaId hub) { pause(hub); });
+  send(anna, bert, "probe");
+  run_for(250ms);
+  for (; !at[anna].wanted.contains(bert); run_for(50ms)) {
+    ASSERT_TRUE(at[anna].router->is_untried(bert));
+    ASSERT_FALSE(at[anna].router->is_untried(hubs[0]));
+  }
+  run_for(1s);
+  EXPECT_TRUE(at[anna].router->is_untried(bert));
+  run_for(2s);
+  EXPECT_FALSE(at[anna].router->is_untried(bert));
+}
+
+TEST_F(Hubs, OneThatIsSlowButNeverSilentIsPassedOverUntilItIsWell) {
+  constexpr int letters = 600;
+  at[hubs[0]].delay = 280ms;
+  int late = 0;
+  for (int number = 0; number < letters; ++number) {
+    send(anna, bert, std::to_string(number));
+    run_for(100ms);
+    late += std::ranges::count(at[bert].mail, std::pair(anna, std::to_string(number))) == 0 ? 1 : 0;
+  }
+  EXPECT_LT(late, letters / 20);
+  at[hubs[0]].delay = 1ms;
+  run_for(10min);
+  EXPECT_EQ(at[anna].router->first_hub(), hubs[0]);
 }
 
 TEST_F(Hubs, OnlyAHubSpeaksForOthersAndNoneForASibling) {

@@ -324,6 +324,12 @@ void Federation::cut_off(CenterId center) {
   world_.partition(membership_.replicas_of(center), others);
 }
 
+void Federation::part(CenterId center) {
+  for (std::vector<ReplicaId> rest = membership_.replicas_of(center); !rest.empty(); rest.pop_back()) {
+    world_.partition(std::span(rest).last(1), std::span(rest).first(rest.size() - 1));
+  }
+}
+
 void Federation::on_first(Match match, std::function<void(ReplicaId, ReplicaId, const peer::RoundMessage&)> action) {
   triggers_.emplace_back(std::move(match), std::move(action));
 }

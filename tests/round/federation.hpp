@@ -69,6 +69,8 @@ class Federation {
   /// For a test that takes more disks than the promises allow.
   void allow_losses() { allows_losses_ = true; }
   void cut_off(CenterId center);
+  /// Its replicas lose each other, and still reach all others.
+  void part(CenterId center);
   /// Runs `action` just after the first message between centers that `match` accepts has been sent.
   void on_first(Match match, std::function<void(ReplicaId from, ReplicaId to, const peer::RoundMessage&)> action);
   /// Runs `action` just after the next outcome is first reported. An empty one cancels that.

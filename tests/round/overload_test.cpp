@@ -202,6 +202,51 @@ TEST(Crowding, ACenterThatOnlyTheCombinerWaitsForIsStillNamedAsMissing) {
   EXPECT_THAT(federation.outcome(1).incomplete().missing_centers(), ::testing::ElementsAre(centers));
 }
 
+TEST(Crowding, ACenterThatFreezesBetweenTwoCloseDeadlinesIsNamedAfterFewProbes) {
+  constexpr int centers = 70;
+  constexpr int replicas = 3 * centers;
+  Federation federation(1, {.centers = centers, .buses = 20 * centers, .ties_per_center = 2, .deadline = 10s});
+  int probes = 0;
+  federation.peers().drop_if([&](ReplicaId, ReplicaId, const auto& envelope) {
+    probes += envelope.round().has_probe() ? 1 : 0;
+    return false;
+  });
+  for (const int snapshot : {1, 2}) {
+    for (std::uint32_t center = 2; center <= centers; ++center) {
+      federation.submit(snapshot, CenterId{center});
+    }
+    federation.world().run_for(1500ms);
+  }
+  federation.world().run_for(6s);
+  federation.each_replica_of(CenterId{18}, &simulation::Machine::pause);
+  EXPECT_THAT(federation.outcome(2).incomplete().missing_centers(), ::testing::ElementsAre(1, 18));
+  EXPECT_LT(probes, replicas * replicas / 3);
+}
+
+TEST(Overload, OneCentersStrayIdsLeaveTheLiveSnapshotsTheirTime) {
+  constexpr int centers = 22;
+  constexpr int strays = 300;
+  constexpr int first_stray = 1'000'000;
+  Federation federation(1, {.centers = centers, .buses = 20 * centers, .ties_per_center = 2, .deadline = 10s});
+  int upkeep = 0;
+  federation.peers().drop_if([&](ReplicaId, ReplicaId, const auto& envelope) {
+    upkeep += envelope.round().snapshot() >= first_stray ? 1 : 0;
+    return false;
+  });
+  federation.world().conditions().cores = 0.5;
+  for (int stray = 0; stray < strays; ++stray) {
+    federation.world().after(stray * 10ms, [&, stray] {
+      federation.submit_rival(first_stray + stray, CenterId{6}, federation.inputs().readings(CenterId{6}, 1));
+    });
+  }
+  for (const int snapshot : {1, 2}) {
+    federation.world().run_for(4s);
+    EXPECT_LT(federation.publish(snapshot), 4s);
+  }
+  EXPECT_TRUE(federation.outcome(first_stray + strays - 1, 8s).has_incomplete());
+  EXPECT_LT(upkeep, 6 * strays * 3 * centers) << "each costs an announcement, an inquiry and a report, and little more";
+}
+
 TEST(Suspicion, OfOneCenterSetsNobodyProbingAllOthers) {
   Federation federation(1, {.centers = 14, .buses = 280, .outages = 70, .ties_per_center = 2});
   spread_out(federation);
@@ -236,6 +281,24 @@ TEST(Suspicion, NoReplicaStepsAsideWhileItsSiblingsRunInFitsToo) {
   }
   federation.publish(1);
   EXPECT_EQ(federation.counted("sluggish"), 0);
+}
+
+TEST(Suspicion, AStarvedReplicaStepsAsideAmongNearPeersToo) {
+  Federation federation(1, busy);
+  federation.world().conditions().compute = {20ms, 21ms};
+  federation.publish(1);
+  const Duration usual = federation.publish(2);
+  const ReplicaId starved{CenterId{2}, 0};
+  for (Duration at{}; at < 30s; at += 62ms) {
+    federation.world().after(at, [&] { federation.machine(starved).pause(); });
+    federation.world().after(at + 60ms, [&] { federation.machine(starved).resume(); });
+  }
+  for (int snapshot = 3; snapshot <= 14; ++snapshot) {
+    const Duration took = federation.publish(snapshot);
+    EXPECT_TRUE(snapshot <= 5 || took < usual + 100ms)
+        << snapshot << " took " << took / 1ms << " ms for " << usual / 1ms;
+  }
+  EXPECT_EQ(federation.counted("sluggish"), 1);
 }
 
 TEST(Suspicion, CombinersThatEachStallAsTheyBeginAreGivenEverLonger) {

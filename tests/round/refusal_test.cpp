@@ -72,6 +72,10 @@ TEST_P(AbsentCenter, Deaf) {
       [&] { federation.peers().drop_if({}); });
 }
 
+TEST_P(AbsentCenter, WhoseReplicasLoseEachOther) {
+  refuse_then_recover([&] { federation.part(absent); }, [&] { federation.world().heal(); });
+}
+
 TEST_P(AbsentCenter, LeftWithAMinority) {
   const auto both = [&](void (Machine::*action)()) {
     (federation.machine({absent, 0}).*action)();
@@ -314,6 +318,39 @@ TEST(Refusal, CutOffCenterRefusesAloneAndBlamesNobodyWhenItReturns) {
   EXPECT_THAT(pending->missing, ElementsAre(CenterId{1}, CenterId{3}));
   federation.world().heal();
   expect_refusal(federation, 1, peer::REASON_LATE, {2});
+}
+
+TEST(Refusal, OfAnOvertakenSnapshotNamesNobodyAtACutOffCenterEither) {
+  Federation federation(1, {});
+  federation.publish(10);
+  federation.cut_off(absent);
+  federation.submit(5, absent);
+  federation.world().run_for(15s);
+  for (const ReplicaId id : federation.membership().replicas_of(absent)) {
+    const Pending pending = federation.replica(id)->rounds().pending(SnapshotId{5}).value_or(Pending());
+    EXPECT_TRUE(pending.refused && pending.superseded);
+    EXPECT_THAT(pending.missing, IsEmpty());
+  }
+}
+
+TEST(Refusal, NamesADeadCenterThoughAllOthersStallNearTheDeadline) {
+  for (const Duration stall_at : {8900ms, 9700ms}) {
+    Federation federation(1, {});
+    const auto others = [&](void (Machine::*action)()) {
+      federation.each_replica_of(CenterId{1}, action);
+      federation.each_replica_of(CenterId{3}, action);
+    };
+    federation.submit(1, absent);
+    federation.world().after(200ms, [&] {
+      federation.each_replica_of(absent, &Machine::crash);
+      federation.submit(1, CenterId{1});
+      federation.submit(1, CenterId{3});
+    });
+    federation.world().after(stall_at, [&] { others(&Machine::pause); });
+    federation.world().after(stall_at + 700ms, [&] { others(&Machine::resume); });
+    federation.world().after(11s, [&] { federation.each_replica_of(absent, &Machine::start); });
+    expect_refusal(federation, 1, peer::REASON_UNREACHABLE, {raw(absent)});
+  }
 }
 
 TEST(Refusal, CenterThatSealedStaysPendingWhileCutOff) {

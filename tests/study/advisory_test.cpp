@@ -128,6 +128,33 @@ TEST(Advisory, FollowsARefusalForACenterThatRunsButSubmitsNothing) {
   EXPECT_THAT(advised(federation, {third, 0}), IsEmpty());
 }
 
+TEST(Advisory, FollowsEachRefusalThoughManySnapshotsArePendingAndSomeAreStrays) {
+  StudiedFederation federation;
+  federation.set_advisories(asker, true);
+  for (int snapshot = 2; snapshot <= 20; ++snapshot) {
+    submit_without(federation, snapshot, third);
+    federation.submit_rival(1000 + snapshot, second, federation.inputs().readings(second, 1));
+    federation.world().run_for(1s);
+  }
+  std::set<std::uint64_t> estimated;
+  for (const Study& study : federation.at(asker).newest_first()) {
+    if (study.is_done()) {
+      estimated.insert(study.order->snapshot());
+    }
+  }
+  EXPECT_THAT(estimated, ::testing::IsSupersetOf({2, 3, 4}));
+}
+
+TEST(Advisory, DoesWithoutACenterWhoseReplicasHaveLostEachOther) {
+  StudiedFederation federation;
+  federation.set_advisories(asker, true);
+  federation.submit(2, third);
+  federation.world().run_for(200ms);
+  federation.part(third);
+  refuse_without(federation, 2, third);
+  EXPECT_THAT(advised(federation, asker), ElementsAre(2));
+}
+
 TEST(Advisory, IsRepeatedWhenTheRefusalNamesFewerCenters) {
   StudiedFederation federation(1, {.centers = 5, .buses = 250});
   federation.set_advisories(asker, true);

@@ -210,7 +210,10 @@ TEST(Study, DoesNotTakeAReplicaThatMissedTheReadingsForItsCenter) {
   ASSERT_TRUE(federation.replica(holders[0])->store().submission_of(SnapshotId{2}));
   federation.world().partition(federation.membership().replicas_of(first), holders);
   federation.world().run_for(30s);
-  federation.world().after(1min, [&] { federation.world().heal(); });
+  const Study meanwhile = federation.run(of_all_outages(2));
+  EXPECT_EQ(meanwhile.outcome->failure(), peer::STUDY_FAILURE_UNREACHABLE);
+  EXPECT_THAT(meanwhile.outcome->failed_at(), ElementsAre(2));
+  federation.world().after(3s, [&] { federation.world().heal(); });
   EXPECT_FALSE(assessment_of(federation.run(of_all_outages(2))).outages().empty());
 }
 
@@ -260,6 +263,36 @@ TEST(Study, NamesTheCenterThatItLacks) {
   const Study study = federation.run(of_all_outages(2));
   EXPECT_EQ(study.outcome->failure(), peer::STUDY_FAILURE_NO_READINGS);
   EXPECT_THAT(study.outcome->failed_at(), ElementsAre(2));
+}
+
+TEST(Study, SoonNamesACenterWithoutAMajority) {
+  for (const bool are_killed : {true, false}) {
+    StudiedFederation federation;
+    if (are_killed) {
+      federation.machine({third, 0}).crash();
+      federation.machine({third, 1}).crash();
+    } else {
+      federation.part(third);
+    }
+    center::StudyOrder order = of_all_outages(1);
+    order.set_forecast_for_us(microseconds_of(federation.machine(asker).wall_time() + 2h));
+    const Duration began = federation.world().elapsed();
+    const Study study = federation.run(order);
+    EXPECT_EQ(study.outcome->failure(), peer::STUDY_FAILURE_UNREACHABLE);
+    EXPECT_THAT(study.outcome->failed_at(), ElementsAre(3));
+    EXPECT_LT(federation.world().elapsed() - began, 10s);
+  }
+}
+
+TEST(Study, GoesRoundAnyOneCutBetweenTwoOtherCenters) {
+  StudiedFederation federation;
+  for (const ReplicaId one : federation.membership().replicas_of(second)) {
+    for (const ReplicaId other : federation.membership().replicas_of(third)) {
+      federation.world().partition({&one, 1}, {&other, 1});
+      EXPECT_TRUE(federation.run(of_all_outages(1)).is_done());
+      federation.world().heal();
+    }
+  }
 }
 
 TEST(Study, IsNoSignThatASnapshotGetsOn) {

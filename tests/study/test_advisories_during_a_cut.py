@@ -3,7 +3,7 @@
 import json
 
 from namespaces import in_namespaces
-from open_bugs import open_bug, promised, within
+from open_bugs import within
 from wide_area import WideArea
 
 
@@ -12,7 +12,6 @@ def done_studies(replica, snapshot):
     return [each["study"] for each in listed if each["state"] == "done"]
 
 
-@open_bug("cut-gives-an-advisory-two-results", is_race=True)
 @in_namespaces
 def test_replicas_that_have_lost_one_center_give_no_result_of_their_own(program, study, tmp_path):
     """They take that center for absent, and hold an older equivalent of it than their siblings do."""
@@ -31,4 +30,4 @@ def test_replicas_that_have_lost_one_center_give_no_result_of_their_own(program,
             for name in done_studies(center[1], snapshot):
                 answers = [each.call("GET", f"/v1/studies/{name}/area") for each in center]
                 slacks_mw = {answer.json()["slack_mw"] for answer in answers if answer.status == 200}
-                promised(len(slacks_mw) <= 1, f"study {name} has the slacks {slacks_mw}")
+                assert len(slacks_mw) <= 1, f"study {name} has the slacks {slacks_mw}"

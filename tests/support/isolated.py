@@ -35,17 +35,18 @@ def run(*command: str | Path, folder: Path) -> None:
     subprocess.run([*ISOLATE, *command], cwd=folder, env=environment, check=True)
 
 
-def play(scene: Scene, program: Path, study: Path, folder: Path, replicas: int) -> None:
+def play(scene: Scene, program: Path, study: Path, folder: Path, replicas: int, hubs: str = "") -> None:
     """The scene is given the machines of a new federation, started."""
-    run(sys.executable, __file__, scene.__module__, scene.__name__, program, study, str(replicas), folder=folder)
+    run(sys.executable, __file__, scene.__module__, scene.__name__, program, study, str(replicas), hubs, folder=folder)
 
 
-def _play_here(module: str, scene: str, program: str, study: str, replicas: str) -> None:
+def _play_here(module: str, scene: str, program: str, study: str, replicas: str, hubs: str) -> None:
     most_machines = 30
     machines.build_network(most_machines)
     Path("hosts").write_text("".join(f"{machines.address(index)}\n" for index in range(most_machines)))
     federation = Path("federation").resolve()
-    subprocess.run([program, "split", study, federation, "--hosts", "hosts", "--replicas", replicas], check=True)
+    options = ["--hosts", "hosts", "--replicas", replicas, *(["--hubs", hubs] if hubs else [])]
+    subprocess.run([program, "split", study, federation, *options], check=True)
     everyone = [Machine(Path(program), federation, node, False) for node in read_nodes(federation, [])]
     for machine in everyone:
         machine.start()

@@ -49,15 +49,17 @@ void StudyCalls::list(Request& request, const Respond& respond) {
     return (!snapshot || *snapshot == study.order->snapshot()) && (!advisory || *advisory == study.is_advisory());
   };
   const std::uint64_t limit = request.query.count("limit").value_or(usually_listed);
-  or_refuse<std::vector<study::Study>>(respond, [&](const std::vector<study::Study>& all) {
+  const auto answer = [self = shared_from_this(), respond, is_wanted, limit](const std::vector<study::Study>& all) {
     JsonWriter json;
     json.object([&] {
-      json.objects(
-          "studies", all | std::views::filter(is_wanted) | std::views::take(limit),
-          [&](const study::Study& study) { write_study(json, study, nullptr, runtime_.wall_time(), membership_); });
+      json.objects("studies", all | std::views::filter(is_wanted) | std::views::take(limit),
+                   [&](const study::Study& study) {
+                     write_study(json, study, nullptr, self->runtime_.wall_time(), self->membership_);
+                   });
     });
     respond({.start = json.take()});
-  })(studies_.newest_first());
+  };
+  studies_.list(or_refuse<std::vector<study::Study>>(respond, answer));
 }
 
 void StudyCalls::state(Request& request, const Respond& respond) {

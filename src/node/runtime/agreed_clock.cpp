@@ -14,14 +14,15 @@ constexpr Duration usual_round_trip = std::chrono::milliseconds(250);
 
 }  // namespace
 
-void AgreedClock::set_center(const Center& center) {
+void AgreedClock::set_center(const Center& center, std::size_t replicas) {
   const std::scoped_lock lock(mutex_);
   center_ = center;
+  replicas_ = replicas;
 }
 
-void AgreedClock::note(ReplicaId peer, WallTime reading, Instant asked, Instant answered) {
-  const Interval fresh{reading.time_since_epoch() - answered.time_since_epoch(),
-                       reading.time_since_epoch() - asked.time_since_epoch()};
+void AgreedClock::note(ReplicaId peer, WallTime reading, Instant asked, Instant answered, Interval ahead) {
+  const Interval fresh{reading.time_since_epoch() + ahead.low - answered.time_since_epoch(),
+                       reading.time_since_epoch() + ahead.high - asked.time_since_epoch()};
   const std::scoped_lock lock(mutex_);
   Peer& known = peers_.try_emplace(peer, Peer{fresh}).first->second;
   const Interval common{std::max(fresh.low, known.to_monotonic.low), std::min(fresh.high, known.to_monotonic.high)};
@@ -80,6 +81,26 @@ WallTime AgreedClock::now(const Local& local) const {
   own_center.resize(center_.replicas, federation);
   return local.wall +
          std::max(correction(federation), correction(ranked(own_center, center_.replicas - center_.majority())));
+}
+
+WallTime AgreedClock::surely_past(const Local& local) const {
+  const std::scoped_lock lock(mutex_);
+  const std::vector<Interval> in_reach = clocks(local, std::nullopt, std::nullopt);
+  const std::size_t majority = replicas_ / 2 + 1;
+  if (in_reach.size() < majority) {
+    return {};
+  }
+  return local.wall + std::min(ranked(in_reach, in_reach.size() - majority).low, Duration::zero());
+}
+
+std::optional<AgreedClock::Interval> AgreedClock::ahead(ReplicaId peer, const Local& local) const {
+  const std::scoped_lock lock(mutex_);
+  const auto known = peers_.find(peer);
+  if (known == peers_.end() || !known->second.connected) {
+    return std::nullopt;
+  }
+  const Duration own = local.wall.time_since_epoch() - local.monotonic.time_since_epoch();
+  return Interval{known->second.to_monotonic.low - own, known->second.to_monotonic.high - own};
 }
 
 Duration AgreedClock::offset(const Local& local) const {

@@ -23,23 +23,30 @@ class AgreedClock {
     WallTime wall = std::chrono::system_clock::now();
   };
 
-  void set_center(const Center& center);
-  void note(ReplicaId peer, WallTime reading, Instant asked, Instant answered);
-  void note_disconnected(ReplicaId peer);
-
-  /// The median of the federation's clocks, or the time that a majority of this center's have reached, if that is
-  /// later. Doubt is settled towards the later time, which understates no age and refuses no true measurement.
-  [[nodiscard]] WallTime now(const Local& local) const;
-  /// The least by which this machine's clock is ahead of the federation's median. Negative if it is behind.
-  [[nodiscard]] Duration offset(const Local& local) const;
-  [[nodiscard]] std::optional<std::string> warning(const Local& local) const;
-
- private:
   /// A clock minus a reference.
   struct Interval {
     Duration low{};
     Duration high{};
   };
+
+  /// The federation has so many `replicas` in all.
+  void set_center(const Center& center, std::size_t replicas);
+  /// The reading may be that of a hub, which knows the peer's clock to be `ahead` of its own.
+  void note(ReplicaId peer, WallTime reading, Instant asked, Instant answered, Interval ahead = {{}, {}});
+  void note_disconnected(ReplicaId peer);
+
+  /// The median of the federation's clocks, or the time that a majority of this center's have reached, if that is
+  /// later. Doubt is settled towards the later time, which understates no age and refuses no true measurement.
+  [[nodiscard]] WallTime now(const Local& local) const;
+  /// The time that both this machine's clock and those of most of the federation's replicas are known to have reached.
+  [[nodiscard]] WallTime surely_past(const Local& local) const;
+  /// By how much a peer's clock is ahead of this machine's. Nothing unless it has been read since it last connected.
+  [[nodiscard]] std::optional<Interval> ahead(ReplicaId peer, const Local& local) const;
+  /// The least by which this machine's clock is ahead of the federation's median. Negative if it is behind.
+  [[nodiscard]] Duration offset(const Local& local) const;
+  [[nodiscard]] std::optional<std::string> warning(const Local& local) const;
+
+ private:
   struct Peer {
     Interval to_monotonic;
     bool connected = true;
@@ -55,6 +62,7 @@ class AgreedClock {
 
   mutable std::mutex mutex_;
   Center center_{.replicas = 1};
+  std::size_t replicas_ = 1;
   std::map<ReplicaId, Peer> peers_;
 };
 

@@ -31,6 +31,7 @@ class ThreadedRuntime final : public Runtime, private SpareThreads {
 
   [[nodiscard]] Instant now() const override { return std::chrono::steady_clock::now(); }
   [[nodiscard]] WallTime wall_time() const override { return clock_.now({}); }
+  [[nodiscard]] WallTime surely_past() const override { return clock_.surely_past({}); }
   std::uint64_t random() override;
   [[nodiscard]] double load() const override;
   void after(Duration delay, Task task) override;

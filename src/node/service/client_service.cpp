@@ -486,7 +486,8 @@ class ReplicaService final : public ClientService {
     SnapshotState state{.snapshot = pending.snapshot, .overdue = pending.overdue, .missing = pending.missing};
     if (pending.refused) {
       state.stage = Stage::incomplete;
-      state.reason = pending.missing.empty() ? peer::REASON_LATE : peer::REASON_UNREACHABLE;
+      const peer::Reason blameless = pending.superseded ? peer::REASON_SUPERSEDED : peer::REASON_LATE;
+      state.reason = pending.missing.empty() ? blameless : peer::REASON_UNREACHABLE;
     }
     return state;
   }
@@ -504,7 +505,11 @@ class ReplicaService final : public ClientService {
   [[nodiscard]] SnapshotState refused_state(SnapshotId snapshot) const {
     round::Pending refused{.snapshot = snapshot, .overdue = true, .refused = true};
     if (const std::optional<round::Pending> pending = context_.rounds.pending(snapshot)) {
+      refused.superseded = pending->superseded;
       refused.missing = pending->missing;
+    } else if (const auto latest = context_.ledger.latest_published();
+               latest && raw(snapshot) < latest->record.published().snapshot()) {
+      refused.superseded = true;
     } else {
       // A start opens no round for a snapshot that this center never submitted, and nobody has announced it since.
       std::ranges::transform(context_.membership.centers, std::back_inserter(refused.missing), &Center::id);

@@ -134,11 +134,15 @@ void StudyService::find(study::StudyId id, Duration wait, const Answered<study::
   });
 }
 
-Answer<std::vector<study::Study>> StudyService::newest_first() const {
+void StudyService::list(const Answered<std::vector<study::Study>>& done) {
   if (!service_.healthy()) {
-    return not_caught_up();
+    done(not_caught_up());
+    return;
   }
-  return replica_.studies().newest_first();
+  replica_.studies().list([done](std::optional<std::vector<study::Study>> all) {
+    all ? done(std::move(*all))
+        : done(Refusal{Obstacle::unavailable, "too few of this center's replicas answer for its studies now"});
+  });
 }
 
 void StudyService::result(const study::Study& study, Answered<SharedResult> done) {

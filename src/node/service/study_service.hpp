@@ -41,7 +41,8 @@ class StudyService {
   void start(StudyRequest request, const Answered<study::Study>& done);
   /// Holds the answer for up to `wait` while the study is pending.
   void find(study::StudyId id, Duration wait, const Answered<study::Study>& done);
-  [[nodiscard]] Answer<std::vector<study::Study>> newest_first() const;
+  /// Newest first.
+  void list(const Answered<std::vector<study::Study>>& done);
 
   /// For a study that is done.
   void result(const study::Study& study, Answered<SharedResult> done);

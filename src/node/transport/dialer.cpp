@@ -29,7 +29,7 @@ constexpr Duration knock_gap = 1s;
 
 Dialer::Dialer(asio::io_context& loop, Authentication& authentication, Admission& admission, Gates& gates,
                const NodeConfig& config, ReplicaId peer, wire::Service service, PeerChannel& channel,
-               std::function<bool()> is_wanted)
+               std::function<Need()> need)
     : loop_(loop),
       authentication_(authentication),
       admission_(admission),
@@ -41,7 +41,7 @@ Dialer::Dialer(asio::io_context& loop, Authentication& authentication, Admission
       only_knocks_(peer < config.self),
       service_(service),
       channel_(channel),
-      is_wanted_(std::move(is_wanted)),
+      need_(std::move(need)),
       timer_(loop),
       lookup_(loop, address()) {
   dial_after(asks_for_welcome() ? first_knock : Duration());
@@ -84,13 +84,15 @@ void Dialer::dial_after(Duration delay) {
 }
 
 bool Dialer::has_no_need_to_knock() const {
-  return only_knocks_ &&
-         (channel_.connected() || (asks_for_welcome() && (admission_.is_being_let_in() || admission_.has_quorum())));
+  const auto will_be_dialled = [this] {
+    return admission_.is_being_let_in() || (need_() != Need::own && admission_.has_quorum());
+  };
+  return only_knocks_ && (channel_.connected() || (asks_for_welcome() && will_be_dialled()));
 }
 
 void Dialer::dial() {
   const Duration gap = asks_for_welcome() ? knock_gap * admission_.crowd() : redial_gap;
-  if (!is_wanted_()) {
+  if (need_() == Need::none) {
     sleeps_ = true;
   } else if (only_knocks_ && channel_.connected()) {
     channel_.when_closed([this, gap] { dial_after(gap / 2); });
@@ -140,7 +142,7 @@ void Dialer::in_turn(HandshakeGate& gate, Task step) {
   }
   gate.await_turn([this, step = std::move(step)](HandshakeGate::Done turn) {
     turn_ = std::move(turn);
-    !is_wanted_() || has_no_need_to_knock() ? try_again() : step();
+    need_() == Need::none || has_no_need_to_knock() ? try_again() : step();
   });
 }
 

@@ -18,8 +18,8 @@ namespace tieline::node {
 /// Keeps a channel supplied with a connection whose other end is `peer`, vouched for by the peer's own center.
 ///
 /// Only the lower of two replicas opens connections. The higher one's dialer only knocks while it has none: at a
-/// sibling to learn whether it has stopped or is out of reach, and without a quorum at other centers, to hear whether
-/// its own has left.
+/// sibling to learn whether it has stopped or is out of reach, and at other centers to be dialled, or without a quorum
+/// to hear whether its own has left.
 class Dialer {
  public:
   /// Shared by a replica's dialers. Opening a connection costs little, but hundreds at once overflow queues on the way.
@@ -31,10 +31,16 @@ class Dialer {
     HandshakeGate tls;
   };
 
-  /// It goes to sleep when it finds `is_wanted` false.
+  /// Of a connection.
+  enum class Need : std::uint8_t {
+    none,    ///< The dialer goes to sleep.
+    shared,  ///< The peer sees it too.
+    own,     ///< The peer learns of it only by a knock.
+  };
+
   Dialer(boost::asio::io_context& loop, Authentication& authentication, Admission& admission, Gates& gates,
          const NodeConfig& config, ReplicaId peer, wire::Service service, PeerChannel& channel,
-         std::function<bool()> is_wanted);
+         std::function<Need()> need);
 
   void wake();
 
@@ -68,7 +74,7 @@ class Dialer {
   bool only_knocks_;
   wire::Service service_;
   PeerChannel& channel_;
-  std::function<bool()> is_wanted_;
+  std::function<Need()> need_;
   bool sleeps_ = false;
   boost::asio::steady_timer timer_;  ///< Limits an attempt, or the pause after one.
   NameLookup lookup_;

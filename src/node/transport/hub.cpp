@@ -67,6 +67,10 @@ void Hub::forward(ReplicaId from, wire::Parcel parcel) {
   Spoke& sender = spokes_.at(from);
   sender.last_sequence = std::max(sender.last_sequence, parcel.sequence());
   sender.awaits_receipt = true;
+  if (parcel.to().empty() && held_.empty()) {  // The sender compares its hubs.
+    confirm(from, sender);
+    return;
+  }
   if (!std::exchange(receipts_are_planned_, true)) {
     ports_.after(receipt_period, [this] { confirm_all(); });
   }

@@ -38,11 +38,13 @@ std::string caller_of(const Connection& connection) {
 
 }  // namespace
 
-Listener::Listener(asio::io_context& loop, Authentication& authentication, const NodeConfig& config, Admitted admitted)
+Listener::Listener(asio::io_context& loop, Authentication& authentication, const NodeConfig& config, Admitted admitted,
+                   Knocked knocked)
     : loop_(loop),
       authentication_(authentication),
       config_(config),
       admitted_(std::move(admitted)),
+      knocked_(std::move(knocked)),
       acceptor_(loop),
       pause_(loop),
       peers_(config.federation.membership.replicas().size()),
@@ -139,6 +141,9 @@ void Listener::examine(const std::shared_ptr<Connection>& connection, const wire
     authentication_.refuse(caller_of(*connection), *connection, objection->cause, objection->replaced);
   } else {
     authentication_.hear(*peer, caller);
+    if (caller.knocks() && config_.self < *peer) {
+      knocked_(*peer);
+    }
     const wire::Frame reply = authentication_.greet(*peer, *connection, service, caller.knocks());
     connection->write(reply, [this, from = *peer, service, connection, knocks = reply.greeting().knocks()](bool ok) {
       if (ok && !knocks) {

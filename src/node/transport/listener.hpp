@@ -18,9 +18,11 @@ namespace tieline::node {
 class Listener {
  public:
   using Admitted = std::function<void(ReplicaId, wire::Service, std::shared_ptr<Connection>)>;
+  using Knocked = std::function<void(ReplicaId)>;
 
   /// Listens before it returns. Throws if the address cannot be used, which may pass.
-  Listener(boost::asio::io_context& loop, Authentication& authentication, const NodeConfig& config, Admitted admitted);
+  Listener(boost::asio::io_context& loop, Authentication& authentication, const NodeConfig& config, Admitted admitted,
+           Knocked knocked);
 
   /// Hangs up on callers that have not said who they are for several ticks. The wait for their turn does not count.
   void tick();
@@ -35,6 +37,7 @@ class Listener {
   Authentication& authentication_;
   const NodeConfig& config_;
   Admitted admitted_;
+  Knocked knocked_;
   Tcp::acceptor acceptor_;
   boost::asio::steady_timer pause_;
   std::size_t peers_;

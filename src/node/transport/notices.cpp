@@ -80,6 +80,35 @@ wire::Notice Notices::clock_question() const {
   return notice;
 }
 
+wire::Notice Notices::clock_answer(const wire::Notice& question) const {
+  const AgreedClock::Local local;
+  wire::Notice answer;
+  answer.set_clock_answer_us(question.clock_question_us());
+  answer.set_unix_us(local.wall.time_since_epoch() / microseconds(1));
+  for (const std::uint64_t name : question.clocks_wanted()) {
+    if (const auto ahead = clock_.ahead(replica_named(name), local)) {
+      wire::ClockLead& lead = (*answer.mutable_others_clocks())[name];
+      lead.set_least_us(std::chrono::floor<microseconds>(ahead->low).count());
+      lead.set_most_us(std::chrono::ceil<microseconds>(ahead->high).count());
+    }
+  }
+  return answer;
+}
+
+void Notices::read_clocks(ReplicaId from, const wire::Notice& answer) {
+  const WallTime reading(microseconds(answer.unix_us()));
+  const Instant asked = began_at_ + microseconds(answer.clock_answer_us());
+  const Instant answered = std::chrono::steady_clock::now();
+  clock_.note(from, reading, asked, answered);
+  for (const auto& [name, lead] : answer.others_clocks()) {
+    const auto other = channels_.find(replica_named(name));
+    if (other != channels_.end() && !other->second.connected() && other->first.center != self_.center) {
+      clock_.note(other->first, reading, asked, answered,
+                  {microseconds(lead.least_us()), microseconds(lead.most_us())});
+    }
+  }
+}
+
 void Notices::connection_changed(ReplicaId peer, bool connected) {
   if (connected) {
     untold_[peer] = {certificates_.of([&](ReplicaId certified) { return concerns(peer, certified); })};
@@ -100,17 +129,13 @@ void Notices::sibling_connection_changed(ReplicaId sibling, PeerChannel& channel
 
 void Notices::receive(ReplicaId from, PeerChannel& channel, const wire::Notice& notice) {
   if (notice.clock_answer_us() != 0) {
-    clock_.note(from, WallTime(microseconds(notice.unix_us())), began_at_ + microseconds(notice.clock_answer_us()),
-                std::chrono::steady_clock::now());
+    read_clocks(from, notice);
     if (untold_.contains(from)) {
       tell(from, {});
     }
   }
   if (notice.clock_question_us() != 0) {
-    wire::Notice answer;
-    answer.set_clock_answer_us(notice.clock_question_us());
-    answer.set_unix_us(std::chrono::system_clock::now().time_since_epoch() / microseconds(1));
-    channel.notify(answer);
+    channel.notify(clock_answer(notice));
   }
   for (const std::string& pem : notice.certificates()) {
     certificates_.note(pem);
@@ -135,6 +160,20 @@ void Notices::ask_for_all_certificates(ReplicaId hub) {
   }
 }
 
+void Notices::ask_for_others_clocks(ReplicaId hub, const std::function<bool(ReplicaId)>& reached) {
+  const bool wants_all = std::exchange(others_clocks_are_due_, false);
+  const AgreedClock::Local local;
+  wire::Notice question = clock_question();
+  for (const auto& [peer, channel] : channels_) {
+    if (!channel.connected() && reached(peer) && (wants_all || !clock_.ahead(peer, local))) {
+      question.add_clocks_wanted(wire_name(peer));
+    }
+  }
+  if (!question.clocks_wanted().empty()) {
+    channels_.at(hub).notify(question);
+  }
+}
+
 void Notices::announce_certificates() {
   const wire::Notice notice = own_certificates();
   for (auto& [peer, channel] : channels_) {
@@ -145,6 +184,7 @@ void Notices::announce_certificates() {
 void Notices::tick() {
   const std::uint64_t round = ticks_per_round * ledger::crowd_of(channels_.size());
   std::uint64_t turn = ticks_++;
+  others_clocks_are_due_ = others_clocks_are_due_ || (turn + raw(self_.center)) % round == 0;
   for (auto& [peer, channel] : channels_) {
     if (++turn % round == 0 || peer.center == self_.center) {
       channel.notify(clock_question());

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <map>
 #include <string>
 #include <vector>
@@ -29,6 +30,11 @@ class Notices {
   void announce_certificates();
   /// For a replica that connects with few. It asks only once on each connection.
   void ask_for_all_certificates(ReplicaId hub);
+  /// Likewise, about every second. It asks for the clocks of those that the hubs have newly `reached`, and now and then
+  /// for all.
+  void ask_for_others_clocks(ReplicaId hub, const std::function<bool(ReplicaId)>& reached);
+  /// No connection or hub reaches it any more.
+  void lost(ReplicaId peer) { clock_.note_disconnected(peer); }
   void tick();
 
  private:
@@ -46,6 +52,8 @@ class Notices {
   void tell(ReplicaId peer, wire::Notice notice);
   [[nodiscard]] wire::Notice own_certificates() const;
   [[nodiscard]] wire::Notice clock_question() const;
+  [[nodiscard]] wire::Notice clock_answer(const wire::Notice& question) const;
+  void read_clocks(ReplicaId from, const wire::Notice& answer);
   void report_clock();
 
   ReplicaId self_;
@@ -57,6 +65,7 @@ class Notices {
   Instant began_at_ = std::chrono::steady_clock::now() - std::chrono::microseconds(1);  ///< So no question is 0.
   std::uint64_t ticks_ = 0;
   bool clock_is_wrong_ = false;
+  bool others_clocks_are_due_ = false;
 };
 
 }  // namespace tieline::node

@@ -22,6 +22,13 @@ constexpr int times_longer_at_a_start = 5;
 /// In about so many reviews. To pass on that much costs a hub more than a handshake costs the two.
 constexpr std::size_t heavy_bytes = 512 << 10;
 constexpr std::size_t reviews_remembered = 8;
+/// A sound hub's receipt comes within a tick or two. These three are for each crowd.
+constexpr int ticks_until_slow = 3;
+constexpr int reviews_to_connect = 2;
+constexpr std::uint64_t reviews_after_a_knock = 10;
+/// It doubles for a hub that is slow again as soon as it is used.
+constexpr std::uint64_t least_reviews_passed_over = 8;
+constexpr std::uint64_t most_reviews_passed_over = 512;
 
 /// It asks a hub for a receipt, and tells its receivers which hubs are silent.
 Dispatch empty_dispatch() {
@@ -56,32 +63,57 @@ Router::HubSet Router::bit_of(ReplicaId hub) const {
 }
 
 std::optional<ReplicaId> Router::first_hub() const {
-  const HubSet heard = connected_ & ~silent_;
-  const HubSet best = (heard & ~far_) != 0 ? heard & ~far_ : heard;
-  return best == 0 ? std::nullopt : std::optional(hubs_[std::countr_zero(best)].id);
+  for (const HubSet hubs : {heard() & ~far_ & ~slow_, heard() & ~far_, heard()}) {
+    if (hubs != 0) {
+      return hubs_[std::countr_zero(hubs)].id;
+    }
+  }
+  return std::nullopt;
 }
 
 Duration Router::backlog() const {
-  const HubSet near = connected_ & ~silent_ & ~far_;
+  const std::optional<ReplicaId> first = first_hub();
+  const HubSet near = first ? bit_of(*first) & ~far_ : 0;
   return near == 0 ? Duration() : std::max(hubs_[std::countr_zero(near)].quiet_ticks - 1, 0) * receipt_period;
+}
+
+// A connection that has only just opened has carried no answer yet.
+bool Router::is_untried(ReplicaId id) const {
+  const Peer& peer = peers_.at(id);
+  if (id.center == home_ || bit_of(id) != 0 || (peer.is_dropped && !peer.is_reached)) {
+    return false;
+  }
+  if (does_without_hubs_) {
+    return reviews_since_connecting_ < crowd_ * reviews_to_connect;
+  }
+  return !peer.is_connected && (heard() == 0 || reviews_without_quorum_ > 0 || backlog() > Duration());
 }
 
 // A hub may reach a replica that has just started before its roster says so.
 Router::HubSet Router::best_for(const Peer& peer) const {
-  for (const HubSet hubs : {near_for(peer), usable_for(peer), peer.listed_by & ~silent_, peer.listed_by}) {
+  for (const HubSet hubs :
+       {near_for(peer) & ~slow_, near_for(peer), usable_for(peer), peer.listed_by & ~silent_, peer.listed_by}) {
     if (hubs != 0) {
       return hubs;
     }
   }
-  return does_without_hubs_ ? 0 : connected_ & ~silent_;
+  return does_without_hubs_ ? 0 : heard();
 }
 
 bool Router::wants_connection(const Peer& peer) const {
-  return peer.is_heavy || (usable_for(peer) != 0 ? near_for(peer) == 0 : does_without_hubs_);
+  return peer.is_heavy || reviews_ < peer.knock_holds_until_review ||
+         (usable_for(peer) != 0 ? near_for(peer) == 0 : does_without_hubs_);
+}
+
+void Router::knocked(ReplicaId peer) {
+  peers_.at(peer).knock_holds_until_review = reviews_ + crowd_ * reviews_after_a_knock;
+  events_.connection_wanted(peer);
 }
 
 void Router::reach_changed(ReplicaId peer, Reach reach) {
-  peers_.at(peer).is_connected = reach != Reach::none;
+  if (!std::exchange(peers_.at(peer).is_connected, reach != Reach::none)) {
+    reviews_since_connecting_ = 0;
+  }
   const HubSet hub = bit_of(peer);
   far_ = reach == Reach::far ? far_ | hub : far_ & ~hub;
   connected_ = reach != Reach::none ? connected_ | hub : connected_ & ~hub;
@@ -125,7 +157,7 @@ void Router::send_through(HubLink& hub, std::vector<ReplicaId> to, const Dispatc
   ports_.send(hub.id, {serialise(relayed), dispatch.priority, dispatch.serves});
   // A silent hub is the last resort, so there is nobody to turn to, and nothing bounds the wait.
   if (silent_ == 0 || (silent_ & bit_of(hub.id)) == 0) {
-    hub.unconfirmed.push_back({hub.last_sequence, std::move(to), dispatch});
+    hub.unconfirmed.push_back({hub.last_sequence, std::move(to), dispatch, ticks_});
   }
   if (!std::exchange(is_ticking_, true)) {
     ports_.after(receipt_period, [this] { tick(); });
@@ -152,27 +184,58 @@ bool Router::receive(ReplicaId from, wire::Relayed relayed) {
   return true;
 }
 
-// Siblings are believed in more than other centers are, so no hub speaks for one.
-void Router::set_listed(ReplicaId id, Peer& peer, HubSet listed_by) {
-  if (id.center != home_ && (std::exchange(peer.listed_by, listed_by) == 0) != (listed_by == 0)) {
-    reached_ += listed_by != 0 ? 1 : -1;
-    events_.reach_changed(id);
+void Router::update_reach() {
+  const HubSet believed = heard() != 0 || does_without_hubs_ ? heard() : connected_;
+  for (auto& [id, peer] : peers_) {
+    const bool is_reached = (peer.listed_by & believed) != 0;
+    if (std::exchange(peer.is_reached, is_reached) != is_reached) {
+      reached_ += is_reached ? 1 : -1;
+      events_.reach_changed(id);
+    }
   }
 }
 
+// A hub that still lists a replica which another has lost may hang. If it carries nothing, that would not show.
+void Router::question_rosters() {
+  HubSet doubted = 0;
+  for (const Peer& peer : peers_ | std::views::values) {
+    doubted |= peer.is_dropped ? peer.listed_by : 0;
+  }
+  ask_for_receipts(doubted);
+}
+
+void Router::ask_for_receipts(HubSet hubs) {
+  for (HubSet rest = hubs & heard(); rest != 0; rest &= rest - 1) {
+    if (HubLink& hub = hubs_[std::countr_zero(rest)]; hub.unconfirmed.empty()) {
+      send_through(hub, {}, empty_dispatch());
+    }
+  }
+}
+
+// Siblings are believed in more than other centers are, so no hub speaks for one.
 void Router::take_roster(HubSet hub, const wire::Roster& roster) {
   std::vector<Reach> reaches(peers_.size(), Reach::none);
   for (const auto& [names, reach] : {std::pair(&roster.near(), Reach::near), {&roster.far(), Reach::far}}) {
     for (const std::uint64_t name : *names) {
-      if (const auto found = peers_.find(replica_named(name)); found != peers_.end()) {
+      if (const auto found = peers_.find(replica_named(name)); found != peers_.end() && found->first.center != home_) {
         reaches[peers_.index_of(found)] = reach;
       }
     }
   }
+  bool has_dropped_any = false;
   for (auto reach = reaches.begin(); auto& [id, peer] : peers_) {
     peer.far_from = *reach == Reach::far ? peer.far_from | hub : peer.far_from & ~hub;
     peer.finds_silent &= *reach == Reach::none ? ~hub : ~HubSet{};
-    set_listed(id, peer, *reach++ != Reach::none ? peer.listed_by | hub : peer.listed_by & ~hub);
+    const bool is_listed = *reach++ != Reach::none;
+    if (is_listed != ((peer.listed_by & hub) != 0) && (connected_ & hub) != 0) {
+      peer.is_dropped = !is_listed;
+      has_dropped_any = has_dropped_any || peer.is_dropped;
+    }
+    peer.listed_by = is_listed ? peer.listed_by | hub : peer.listed_by & ~hub;
+  }
+  update_reach();
+  if (has_dropped_any) {
+    ports_.after(receipt_period, [this] { question_rosters(); });
   }
 }
 
@@ -195,12 +258,19 @@ bool Router::take_delivery(wire::Delivery delivery) {
 
 // Only a receipt shows that both directions work.
 void Router::take_receipt(HubLink& hub, std::uint64_t sequence) {
+  if (!hub.unconfirmed.empty() && hub.unconfirmed.front().sequence <= sequence &&
+      ticks_ - hub.unconfirmed.front().sent_at_tick <= 1) {
+    hub.prompt_at_tick = ticks_;
+  }
   while (!hub.unconfirmed.empty() && hub.unconfirmed.front().sequence <= sequence) {
     hub.unconfirmed.pop_front();
   }
   patience_ticks_ =
       std::clamp(2 * hub.quiet_ticks, patience_ticks_, std::min(2 * patience_ticks_, most_patience_ticks_));
-  silent_ &= ~bit_of(hub.id);
+  if (const HubSet bit = bit_of(hub.id); (silent_ & bit) != 0) {
+    silent_ &= ~bit;
+    update_reach();
+  }
   hub.quiet_ticks = 0;
   hub.heard_since_review = true;
 }
@@ -215,14 +285,44 @@ void Router::send_again(HubLink& hub) {
 void Router::give_up_on(HubLink& hub) {
   ports_.count("silent_hub");
   send_again(hub);
-  for (HubLink& other : hubs_) {
-    if ((connected_ & ~silent_ & bit_of(other.id)) != 0 && other.unconfirmed.empty()) {
-      send_through(other, {}, empty_dispatch());
+  ask_for_receipts(heard());
+  update_reach();
+}
+
+// Where all hubs are late, or this replica's own link is, none is prompt and nothing changes.
+void Router::pass_over_if_outrun(HubLink& hub) {
+  const HubSet bit = bit_of(hub.id);
+  const int limit = crowd_ * ticks_until_slow;
+  const std::int64_t owed_ticks = hub.unconfirmed.empty() ? 0 : ticks_ - hub.unconfirmed.front().sent_at_tick;
+  if (owed_ticks < limit - 1 || (far_ & bit) != 0 || hub.id != first_hub()) {
+    return;
+  }
+  HubSet prompt = 0;
+  for (HubSet rest = heard() & ~far_ & ~bit; rest != 0; rest &= rest - 1) {
+    HubLink& other = hubs_[std::countr_zero(rest)];
+    if (other.prompt_at_tick >= ticks_ - limit) {
+      prompt |= bit_of(other.id);
+    } else if (!std::exchange(other.is_compared, true)) {
+      ask_for_receipts(bit_of(other.id));
     }
+  }
+  if (owed_ticks < limit || prompt == 0) {
+    return;
+  }
+  ports_.count("slow_hub");
+  const bool recurs = reviews_ < hub.slow_until_review + most_reviews_passed_over;
+  hub.reviews_passed_over =
+      std::clamp(recurs ? 2 * hub.reviews_passed_over : 0, least_reviews_passed_over, most_reviews_passed_over);
+  hub.slow_until_review = reviews_ + hub.reviews_passed_over;
+  // A load that makes each hub slow in its turn must not be sent twice at each.
+  if (std::exchange(slow_, (slow_ | bit) & ((prompt & ~slow_) == 0 ? ~prompt : ~HubSet{})) == 0) {
+    send_again(hub);
+    ask_for_receipts(bit);
   }
 }
 
 void Router::tick() {
+  ++ticks_;
   HubSet fallen_silent = 0;
   bool any_is_awaited = false;
   for (HubSet bit = 1; HubLink & hub : hubs_) {
@@ -239,6 +339,9 @@ void Router::tick() {
   silent_ |= fallen_silent;
   for (HubSet rest = fallen_silent; rest != 0; rest &= rest - 1) {
     give_up_on(hubs_[std::countr_zero(rest)]);
+  }
+  for (HubLink& hub : hubs_) {
+    pass_over_if_outrun(hub);
   }
   is_ticking_ = any_is_awaited;
   if (is_ticking_) {
@@ -257,6 +360,7 @@ void Router::review_quorum() {
   has_had_quorum_ = has_had_quorum_ || has_quorum;
   const int patience =
       std::min(crowd_ * crowd_, most_reviews_without_quorum) * (has_had_quorum_ ? 1 : times_longer_at_a_start);
+  reviews_since_connecting_ = does_without_hubs_ ? reviews_since_connecting_ + 1 : 0;
   does_without_hubs_ = !has_quorum && (does_without_hubs_ || reviews_without_quorum_ > patience);
 }
 
@@ -280,6 +384,8 @@ void Router::tell_of_silent_hubs() {
 
 void Router::review() {
   review_quorum();
+  update_reach();
+  question_rosters();
   tell_of_silent_hubs();
   bool needs_hub = false;
   for (auto& [id, peer] : peers_) {
@@ -292,6 +398,9 @@ void Router::review() {
   // The one heartbeat: a replica that only listens must notice too that nothing gets through.
   const std::optional<ReplicaId> first = needs_hub ? first_hub() : std::nullopt;
   for (HubLink& hub : hubs_) {
+    hub.is_compared = false;
+    hub.prompt_at_tick.reset();
+    slow_ &= reviews_ < hub.slow_until_review ? ~HubSet{} : ~bit_of(hub.id);
     if (!std::exchange(hub.heard_since_review, false) && hub.id == first && hub.unconfirmed.empty()) {
       send_through(hub, {}, empty_dispatch());
     }

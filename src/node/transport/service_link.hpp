@@ -69,7 +69,7 @@ class ServiceLink final : public Link<Envelope> {
     router_.emplace(ports, std::move(events), self_, membership, hubs);
   }
 
-  [[nodiscard]] const std::optional<Router>& router() const { return router_; }
+  [[nodiscard]] std::optional<Router>& router() { return router_; }
 
   void send(std::span<const ReplicaId> to, Envelope envelope) override {
     std::vector<ReplicaId> others;
@@ -99,6 +99,10 @@ class ServiceLink final : public Link<Envelope> {
 
   [[nodiscard]] bool stopped(ReplicaId sibling) const override {
     return !connected(sibling) && channels_.at(sibling).refused();
+  }
+
+  [[nodiscard]] bool untried(ReplicaId replica) const override {
+    return router_ && replica != self_ && router_->is_untried(replica);
   }
 
   [[nodiscard]] bool still_sending(ReplicaId replica) const override {
@@ -208,6 +212,8 @@ class ServiceLink final : public Link<Envelope> {
       wiring_.metrics.connected_peers.Set(static_cast<double>(reached_count_));
       if (is_reached) {
         wiring_.admission.connected(peer);
+      } else if (peer.center != self_.center) {
+        wiring_.notices->lost(peer);
       }
     }
   }

@@ -27,14 +27,20 @@ class TlsTransport final : public Transport {
                std::move(delivery.from_peer)),
         siblings_({config, metrics, delivery.loop, uplink_, admission_, notices_},
                   config.federation.membership.replicas_of(config.self.center), std::move(delivery.from_sibling)),
-        listener_(delivery.loop, authentication_, config,
-                  [this](ReplicaId peer, wire::Service service, std::shared_ptr<Connection> connection) {
-                    channels(service).at(peer).open(std::move(connection), [] {});
-                  }),
+        listener_(
+            delivery.loop, authentication_, config,
+            [this](ReplicaId peer, wire::Service service, std::shared_ptr<Connection> connection) {
+              channels(service).at(peer).open(std::move(connection), [] {});
+            },
+            [this](ReplicaId peer) {
+              if (peers_.router()) {
+                peers_.router()->knocked(peer);
+              }
+            }),
         dialing_gates_(delivery.loop, peers_.channels().size()),
         ticker_(delivery.loop),
         second_timer_(delivery.loop) {
-    delivery.clock.set_center(config.center());
+    delivery.clock.set_center(config.center(), config.federation.membership.replicas().size());
     notices_.emplace(config.self, peers_.channels(), delivery.clock, certificates_, metrics);
     certificates_.subscribe([this, &loop = delivery.loop, own = config.self.center](ReplicaId renewed) {
       // Later, since the news may come from the very channel that it closes.
@@ -93,12 +99,18 @@ class TlsTransport final : public Transport {
     if (peer < config_.self && peer.center == config_.self.center && service == wire::SERVICE_PEER) {
       return;
     }
-    const auto is_wanted = [this, peer] {
-      return is_always_connected(peer) || peers_.router()->wants_connection(peer);
+    const auto need = [this, peer] {
+      if (is_always_connected(peer)) {
+        return Dialer::Need::shared;
+      }
+      if (!peers_.router()->wants_connection(peer)) {
+        return Dialer::Need::none;
+      }
+      return peers_.router()->reaches(peer) ? Dialer::Need::shared : Dialer::Need::own;
     };
     dialers_
         .try_emplace({peer, service}, loop_, authentication_, admission_, dialing_gates_, config_, peer, service,
-                     channels(service).at(peer), is_wanted)
+                     channels(service).at(peer), need)
         .first->second.wake();
   }
 
@@ -140,6 +152,7 @@ class TlsTransport final : public Transport {
   void every_second() {
     if (const auto hub = hubs_.empty() || is_hub(config_.self) ? std::nullopt : peers_.router()->first_hub()) {
       notices_->ask_for_all_certificates(*hub);
+      notices_->ask_for_others_clocks(*hub, [this](ReplicaId peer) { return peers_.connected(peer); });
     }
     for_each_open_channel(&PeerChannel::spare_stalled_peer);
     second_timer_.expires_after(std::chrono::seconds(1));

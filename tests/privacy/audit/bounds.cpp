@@ -133,6 +133,7 @@ std::map<std::string, std::size_t> list_bounds(const PublicSizes& sizes) {
       {"Probe.nonces", outages + other_requests},
       {"TimeoutReport.unannounced", centers},
       {"TimeoutReport.awaited", centers},
+      {"TimeoutReport.away_before_pause", centers},
       {"TimeoutReport.unreachable", centers},
       {"RoundMessage.silent_siblings", replicas},
       {"Published.areas", centers},
