@@ -320,7 +320,7 @@ TEST_F(TransportTest, TheCentersServiceRefusesOtherCenters) {
 
 TEST_F(TransportTest, AnotherProtocolVersionIsRefusedByName) {
   start(b1);
-  EXPECT_THAT(call_b1(wire::SERVICE_PEER, own(a0), "future", 77), HasSubstr("protocol version 77"));
+  EXPECT_THAT(call_b1(wire::SERVICE_PEER, own(a0), "future", 77), HasSubstr("protocol versions 77 to"));
   expect_only_a_true_caller_is_heard();
 }
 
