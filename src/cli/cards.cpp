@@ -6,6 +6,7 @@
 #include <array>
 #include <limits>
 #include <map>
+#include <regex>
 
 #include "grid/model/agreement.hpp"
 #include "grid/model/equipment.hpp"
@@ -131,6 +132,18 @@ BoundaryEnd read_boundary(const node::TomlTable& table) {
   return end;
 }
 
+/// A branch of a RAW file, such as `T-3-2-1` or `T-1-3-2-1 winding 2`, with its buses in order. Other names stay.
+std::string with_ordered_buses(const std::string& name) {
+  static const std::regex branch(R"(([LT])-(\d+)-(\d+)(?:-(\d+))?-([^-]+?) *(?: winding \d)?)");
+  std::smatch parts;
+  if (name.size() > 64 || !std::regex_match(name, parts, branch)) {
+    return name;
+  }
+  std::array buses = {parts.str(2), parts.str(3), parts.str(4)};
+  std::ranges::sort(buses);
+  return fmt::format("{}-{}-{}", parts.str(1), fmt::join(buses, "-"), parts.str(5));
+}
+
 /// The first card's owner has the from end, and gives the nominal voltage.
 void review_boundaries(std::span<const PublicCard> cards, std::span<const Boundary> present, TieReview& review) {
   // Far above the numbers that owners give, and 380 and 400 kV are one level where 220 and 275 kV are two.
@@ -149,11 +162,18 @@ void review_boundaries(std::span<const PublicCard> cards, std::span<const Bounda
   for (const Boundary& boundary : present) {
     next_tie = std::max(next_tie, raw(boundary.tie) + 1);
   }
+  std::map<std::string, std::pair<std::string, const Center*>> unpaired;
   for (const auto& [name, ends] : declared) {
     const auto& [from, from_kv] = ends.front();
     const auto& [to, to_kv] = ends.back();
     if (ends.size() == 1) {
       review.outer_boundaries.push_back(fmt::format("{} of {}", name, from->name));
+      const auto& [other_name, other] = unpaired.try_emplace(with_ordered_buses(name), name, from).first->second;
+      if (other != from) {
+        review.faults.push_back(
+            fmt::format("boundary {} of {} is {} of {}: both files must give that branch's buses in the same order",
+                        name, from->name, other_name, other->name));
+      }
     } else if (ends.size() > 2 || from == to) {
       std::vector<std::string> owners;
       std::ranges::transform(ends, std::back_inserter(owners), [](const auto& end) { return end.first->name; });

@@ -7,8 +7,11 @@
 #include "base/check.hpp"
 #include "base/files.hpp"
 #include "grid/formats/study.hpp"
+#include "grid/model/boundaries.hpp"
+#include "grid/model/equipment.hpp"
 #include "grid/model/unit_limits.hpp"
 #include "node/identity/certificates.hpp"
+#include "node/settings/federation_config.hpp"
 #include "node/settings/layout.hpp"
 #include "node/settings/toml_table.hpp"
 
@@ -51,7 +54,13 @@ PublicCard fresh_card(const fs::path& folder) {
   const grid::Grid grid = grid::read_case_file(grid::model_file(folder), grid::physics_without_limits);
   card.ties = declare_ties(grid, card.center.id);
   card.dc_lines = dc_line_ends(grid);
-  card.boundaries = boundary_ends(grid);
+  std::vector<Boundary> agreed;
+  if (grid.equipment &&
+      std::ranges::any_of(grid.equipment->ties, [](const auto& tie) { return !tie.former_boundary.empty(); }) &&
+      fs::exists(federation_file_of(folder))) {
+    agreed = node::read_federation(federation_file_of(folder)).membership.boundaries;
+  }
+  card.boundaries = boundary_ends(grid::with_boundaries(grid, card.center.id, agreed));
   return card;
 }
 

@@ -6,9 +6,9 @@ import subprocess
 
 import pytest
 import raw_case
+from founding import OwnCenter, founded, own_flows, submitted
 from importing import published
 from open_bugs import open_bug, promised
-from test_centers import OwnCenter, founded, own_flows, submitted
 
 from harness.replica import PATIENCE_S
 
@@ -23,7 +23,6 @@ pp.to_json(net, sys.argv[1])
 """
 
 
-@open_bug("curtailed-wind-park-takes-the-slack")
 def test_a_unit_of_fixed_output_keeps_what_a_study_gives_it(program, tmp_path):
     subprocess.run([program.importers_python, "-c", WIND_PARK, tmp_path / "net.json"], check=True, timeout=PATIENCE_S)
     program.succeed("import", tmp_path / "net.json", tmp_path / "study")

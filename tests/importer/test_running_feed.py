@@ -7,9 +7,9 @@ from datetime import UTC, datetime
 import pytest
 import raw_case
 from feeders import edited, write_feeders
+from founding import OwnCenter, founded, own_flows, submitted
 from importing import Watcher
 from open_bugs import open_bug, promised
-from test_centers import OwnCenter, founded, own_flows, submitted
 
 from harness.replica import wait_until
 

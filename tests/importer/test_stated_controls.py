@@ -2,9 +2,9 @@
 
 import raw_case
 from feeders import edited, write_feeders
+from founding import founded, own_flows, submitted
 from importing import areas, published
 from open_bugs import open_bug, promised
-from test_centers import founded, own_flows, submitted
 
 
 def imported_area(program, folder, name, content):
@@ -24,7 +24,6 @@ def replaced(text, old, new):
     return text.replace(old, new)
 
 
-@open_bug("cgmes-tap-on-manual-still-moves")
 def test_a_cgmes_tap_on_manual_does_not_regulate(program, tmp_path):
     file, profiles = write_feeders(program, tmp_path) / "tapped.zip", ("EQ", "TP", "SSH")
     manual = edited(file, profiles, (r"(?<=<cim:TapChanger.controlEnabled>)true", "false"))

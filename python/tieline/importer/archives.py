@@ -6,9 +6,10 @@ import bz2
 import gzip
 import io
 import lzma
+import re
 import zipfile
 import zlib
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from pathlib import Path
 from typing import IO, Any
 
@@ -24,28 +25,34 @@ MOST_GB = 4
 
 
 def members_of(path: Path) -> dict[str, bytes]:
-    """The plain files in a folder or an archive, or the file itself."""
-    files = sorted(file for file in path.rglob("*") if file.is_file()) if path.is_dir() else [path]
+    """The plain files in a folder or an archive, or the file itself. Each has its whole path, made unique."""
+    files = sorted(file for file in path.rglob("[!.]*") if file.is_file()) if path.is_dir() else [path]
+    members: dict[str, bytes] = {}
     try:
-        return {name: content for file in files for name, content in _unpacked(str(file), file.read_bytes()).items()}
+        for file in files:
+            for name, content in _unpacked(str(file.relative_to(path.parent)), file.read_bytes()):
+                members[f"{len(members)}/{name}" if name in members else name] = content
     except (zipfile.BadZipFile, zlib.error, lzma.LZMAError, gzip.BadGzipFile, EOFError, ValueError) as error:
         raise BadInput(f"the archive is cut off or damaged: {error}") from error
+    return members
 
 
-def _unpacked(name: str, content: bytes, depth: int = 0) -> dict[str, bytes]:
+def _unpacked(name: str, content: bytes, depth: int = 0) -> Iterator[tuple[str, bytes]]:
     if depth > MOST_NESTED_ARCHIVES:
         raise BadInput(f"{name} is nested in more than {MOST_NESTED_ARCHIVES} archives")
     for magic, opened in DECOMPRESSORS.items():
         if content.startswith(magic):
-            return _unpacked(name.rpartition(".")[0], _content(name, opened(io.BytesIO(content))), depth + 1)
+            plain_name = re.sub(r"\.\w+$", "", name)
+            yield from _unpacked(plain_name, _content(name, opened(io.BytesIO(content))), depth + 1)
+            return
     if not content.startswith(b"PK"):
-        return {name: content}
-    members: dict[str, bytes] = {}
+        yield name, content
+        return
     with zipfile.ZipFile(io.BytesIO(content)) as archive:
         for member in archive.infolist():
             if not member.is_dir() and not Path(member.filename).name.startswith("."):
-                members |= _unpacked(member.filename, _content(member.filename, archive.open(member)), depth + 1)
-    return members
+                path = f"{name}/{member.filename}"
+                yield from _unpacked(path, _content(path, archive.open(member)), depth + 1)
 
 
 def _content(name: str, stream: IO[bytes]) -> bytes:

@@ -8,9 +8,10 @@ import tempfile
 import time
 import tomllib
 import warnings
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from datetime import UTC, datetime
 from pathlib import Path
+from typing import Any
 
 from tieline.client import Client
 from tieline.importer.center_files import MODEL, OUTAGES, CenterFiles
@@ -33,10 +34,13 @@ class Registered:
     """What the list depends on besides the equipment."""
 
 
-def _cycle_s(center: Path) -> float:
+def _charter(center: Path) -> dict[str, Any]:
     replica = tomllib.loads(min(center.glob("replica-*.toml")).read_text("utf-8-sig"))
-    charter = tomllib.loads((center / replica["federation"]).read_text("utf-8-sig"))
-    return float(charter["settings"]["cycle_s"])
+    return tomllib.loads((center / replica["federation"]).read_text("utf-8-sig"))
+
+
+def _cycle_s(center: Path) -> float:
+    return float(_charter(center)["settings"]["cycle_s"])
 
 
 def _keep_start(earlier: Model, state: Model) -> None:
@@ -54,6 +58,9 @@ class Feed:
             self._admin, self._submitter = Client.from_folder(center, "admin"), Client.from_folder(center)
         except ValueError as error:
             raise BadInput(str(error)) from error
+        options = replace(
+            options, boundaries=frozenset(each["name"] for each in _charter(center).get("boundaries", []))
+        )
         self._options, self._reader = options, Reader(options)
         self._registered: Registered | None = None
         self._said: set[str] = set()

@@ -5,6 +5,7 @@ from __future__ import annotations
 from typing import Any
 
 import numpy as np
+import pandas as pd
 from scipy.sparse import coo_array
 from scipy.sparse.csgraph import connected_components
 
@@ -21,3 +22,21 @@ def joined_by(model: Model, switches: Any) -> Any:
     """The components of the model's buses under a selection of its switches."""
     chosen = model["switch"][switches]
     return components(model.count("bus"), chosen.from_bus, chosen.to_bus)
+
+
+def spread(values: Any, one_end: Any, other_end: Any) -> Any:
+    """Each NaN takes the value of the nearest node that has one, if any does."""
+    values = np.array(values, dtype=float)
+    here, there = np.append(one_end, other_end).astype(int), np.append(other_end, one_end).astype(int)
+    while (takes := np.isnan(values[here]) & ~np.isnan(values[there])).any():
+        np.fmin.at(values, here[takes], values[there[takes]])
+    return values
+
+
+def areas_of(owners: Any, switches: tuple[Any, Any], branches: tuple[Any, Any]) -> Any:
+    """Numbers the owners from 1, in order. A node without one, such as a line's tee, goes with its neighbours."""
+    numbers = pd.factorize(owners, sort=True)[0] + 1
+    joined = components(len(numbers), *switches)
+    known = pd.Series(np.where(numbers > 0, numbers, np.nan)).groupby(joined).min()
+    nearest = spread(known, joined[branches[0]], joined[branches[1]])[joined]
+    return np.where(numbers > 0, numbers, np.nan_to_num(nearest, nan=1)).astype(int)

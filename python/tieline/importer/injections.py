@@ -5,12 +5,24 @@ from __future__ import annotations
 from typing import Any
 
 import numpy as np
+import pandas as pd
 
 from tieline.importer.graph import joined_by
 from tieline.importer.model import NONE, Model
+from tieline.importer.refusal import listed
 
 UNSTATED_PMAX_MW = 1e4
 """For a unit without a PMAX, since the slack is shared in proportion to it."""
+SETPOINTS_PU = 0.5, 2.0
+LEAST_RANGE_MVAR = 1.0
+"""A unit with less holds no voltage. Exports give such a range to units that keep their stated output."""
+FITTED_LOADS = "loads whose exponents became parts of constant power, current and impedance"
+UNUSED_FACTORS = "units with a participation factor, which share the slack by their PMAX like all others"
+
+
+def shares_of_exponent(n: Any) -> tuple[Any, Any]:
+    """Of current and impedance: the parabola with the slope and curvature of V^n at 1 pu, exact for 0, 1 and 2."""
+    return n * (2 - n), n * (n - 1) / 2
 
 
 def add_loads(
@@ -20,12 +32,12 @@ def add_loads(
     model.add("load", name=names, label=labels, bus=bus, p_mw=p_mw, q_mvar=q_mvar, status=status, **constant | shares)
 
 
-def add_units(model: Model, names: Any, labels: Any, bus: Any, status: Any, pg_mw: Any = 0.0, **stated: Any) -> Any:
-    """Unless more is stated, a unit keeps its output: it shares no slack and holds no voltage."""
+def add_units(model: Model, names: Any, labels: Any, bus: Any, status: Any, pg_mw: Any = 0.0, /, **stated: Any) -> Any:
+    """Unless more is stated, a unit keeps its output: it holds no voltage, and a PMAX of 0 shares no slack."""
     fixed = {
         "pg_mw": pg_mw,
-        "pmin_mw": pg_mw,
-        "pmax_mw": pg_mw,
+        "pmin_mw": 0.0,
+        "pmax_mw": 0.0,
         "qg_mvar": 0.0,
         "qmin_mvar": -np.inf,
         "qmax_mvar": np.inf,
@@ -39,6 +51,61 @@ def add_units(model: Model, names: Any, labels: Any, bus: Any, status: Any, pg_m
     return model.add("gen", name=names, label=labels, bus=bus, status=status, **fixed | stated)
 
 
+def active_ranges(mw: Any, low: Any, high: Any, is_on: Any, is_reference: Any, is_whole: bool) -> dict[str, Any]:
+    """An infeed that states no PMAX keeps its output, unless it is the reference or no unit could take the slack."""
+    is_stated = high < 1e30
+    is_needed = is_whole and not (is_on & (is_reference | (is_stated & (mw > 0) & (high > low)))).any()
+    keeps = ~is_stated & ~is_reference & (not is_needed)
+    return {
+        "pmin_mw": np.where(keeps, 0.0, np.where(low > -1e30, low, -np.inf)),
+        "pmax_mw": np.where(keeps, 0.0, np.where(is_stated, high, np.maximum(mw, UNSTATED_PMAX_MW))),
+    }
+
+
+def voltage_regulation(model: Model, names: Any, own: Any, watched: Any, holds: Any, target_kv: Any) -> dict[str, Any]:
+    setpoint = np.asarray(target_kv, dtype=float) / model["bus"].base_kv.to_numpy()[watched]
+    regulates = holds & pd.Series(setpoint).between(*SETPOINTS_PU).to_numpy()
+    model.remarks += listed("units with a senseless setpoint, which keep their Q", names[holds & ~regulates])
+    return {
+        "regulates": regulates,
+        "regulated_bus": np.where(watched == own, NONE, watched),
+        "vg_pu": np.where(regulates, setpoint, 1.0),
+    }
+
+
+def drop_shared_slopes(model: Model) -> None:
+    """The solver has a slope only for a unit that regulates alone."""
+    units = model["gen"]
+    if not units.slope_pu.any():
+        return
+    merged, acts = joined_by(model, model["switch"].status), (units.status & units.regulates).to_numpy(bool)
+    own, watched = merged[units.bus], merged[units.regulated_bus.where(units.regulated_bus != NONE, units.bus)]
+    claimed = [*own[acts], *watched[acts & (watched != own)]]
+    if model.count("dc_terminal"):
+        claimed += [*merged[model["dc_terminal"].query("status and vm_pu > 0").bus]]
+    is_shared = np.bincount(claimed, minlength=len(merged)) > 1
+    lost = acts & (units.slope_pu != 0) & (is_shared[own] | is_shared[watched])
+    model.remarks += listed("slopes of compensators that do not regulate alone, left out", units.name[lost])
+    units.loc[lost, "slope_pu"] = 0.0
+
+
+def add_dc_lines(
+    model: Model, names: Any, labels: Any, buses: Any, sent: Any, received: Any, status: Any, **by_end: Any
+) -> None:
+    """`buses` and the further columns have each line's rectifier and then its inverter."""
+    model.add(
+        "dc_terminal",
+        name=np.repeat(names, 2),
+        label=np.repeat(labels, 2),
+        bus=buses,
+        from_end=np.tile([True, False], len(names)),
+        p_mw=np.column_stack([np.subtract(0.0, sent), received]).ravel(),
+        status=np.repeat(status, 2),
+        loss0_mw=np.subtract(sent, received).repeat(2),
+        **by_end,
+    )
+
+
 def choose_reference(model: Model, stated_buses: Any) -> None:
     """Without a stated bus the largest unit gives the angle, with a rank that yields to a neighbour's stated one."""
     buses, units = model["bus"], model["gen"]
@@ -46,9 +113,10 @@ def choose_reference(model: Model, stated_buses: Any) -> None:
     # Every unit at a reference bus shares the slack, also one that would not otherwise.
     merged = joined_by(model, model["switch"].status)[running.bus]
     running = running.assign(produces=(running.pg_mw > 0).groupby(merged).transform("all"))
+    running = running.assign(has_range=running.pmax_mw > running.pmin_mw)
     chosen = running.bus[running.bus.isin(stated_buses)]
     rank = 0 if len(chosen) else 1
     if not len(chosen):
-        chosen = running.sort_values(["produces", "regulates", "pmax_mw"], kind="stable").bus[-1:]
+        chosen = running.sort_values(["produces", "has_range", "regulates", "pmax_mw"], kind="stable").bus[-1:]
     buses["reference"] = buses.index.isin(chosen)
     buses["reference_rank"] = buses.reference * rank

@@ -118,5 +118,7 @@ def _part_ties(branches: pd.DataFrame) -> tuple[pd.DataFrame, pd.DataFrame]:
     if "boundary" not in branches:
         return branches, branches[:0]
     is_tie = branches.boundary.notna()
-    inner = branches[~is_tie].drop(columns=["boundary", "base_kv", "p_mw", "q_mvar"])
+    inner = branches[~is_tie].drop(
+        columns=["boundary", "former_boundary", "base_kv", "p_mw", "q_mvar"], errors="ignore"
+    )
     return inner, branches[is_tie].drop(columns=["to_bus", "transformer"]).rename(columns={"from_bus": "bus"})

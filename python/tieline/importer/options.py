@@ -11,6 +11,8 @@ class Options:
     """The file is one center's own, so that its boundary points become ties."""
     area: int | None = None
     """The center is only this area of the file."""
+    boundaries: frozenset[str] | None = None
+    """The names of the ties in the charter, if the importer knows that."""
     hold_controls: bool = False
     faults: tuple[str, ...] = ()
     """The kinds of outage that the default list has beyond branches and units."""

@@ -77,16 +77,16 @@ def traced_outages(model: Model, faults: Collection[str]) -> pd.DataFrame:
     A bay is what it reaches within one voltage level, and a zone all that it reaches. A zone is listed if clearing it
     takes more than one element, or opens several breakers of a bay, as in a ring. Breakers count whatever their
     state, so that the list does not change when one is operated. A fault in a breaker, or its failure to open,
-    takes the zones on both its sides.
+    takes the zones on both its sides. No center can open another's breakers, so each side of a tie is a zone.
     """
     if not model.detailed.any():
         return pd.DataFrame()
     switches, terminals = model["switch"], _terminals(model, single_outages(model))
     is_breaker = switches.kind == "breaker"
     bay = joined_by(model, switches.status & ~is_breaker)
-    terminals = terminals.assign(bay=bay[terminals.bus])
+    terminals = terminals.assign(bay=bay[terminals.bus], area=model["bus"].area.to_numpy()[terminals.bus])
     faulted = terminals[terminals.kind.isin(["branch", "generator"])]
-    zone = components(bay.max() + 1, faulted.bay, faulted.groupby(["kind", "id"]).bay.transform("first"))
+    zone = components(bay.max() + 1, faulted.bay, faulted.groupby(["kind", "id", "area"]).bay.transform("first"))
 
     breakers = rows_of(model, "switch", "")[is_breaker]
     one, other = bay[switches.from_bus[is_breaker]], bay[switches.to_bus[is_breaker]]
@@ -101,15 +101,17 @@ def traced_outages(model: Model, faults: Collection[str]) -> pd.DataFrame:
     cleared = pd.concat([terminals[terminals.kind != ""], breakers[~is_lone[breakers.bay]]], ignore_index=True)
     cleared = cleared.assign(zone=zone[cleared.bay]).drop(columns="id")
 
-    sites = [faulted[["id", "bay"]]]
+    is_abroad = faulted.area != faulted.groupby(["kind", "id"]).area.transform("first")
+    where = (" in area " + faulted.area.astype(str)).where(is_abroad, "")
+    sites = [pd.DataFrame({"id": faulted.id + TRACED + where, "bay": faulted.bay})]
     for table in (table for table in ("bus", "load", "shunt") if KINDS[table] in faults):
         rows = model[table].assign(bus=model[table].index)[model[table].busbar] if table == "bus" else model[table]
         rows = rows[model.detailed[rows.bus]]
-        sites.append(pd.DataFrame({"id": rows.name, "bay": bay[rows.bus]}))
+        sites.append(pd.DataFrame({"id": rows.name + TRACED, "bay": bay[rows.bus]}))
     spots = pd.concat(sites)
     spots = spots.assign(zone=zone[spots.bay])[["id", "zone"]].drop_duplicates("zone")
     spots = spots[spots.zone.isin(zone[is_shared])]
     if "switch" in faults:
-        spots = pd.concat([spots, pd.DataFrame({"id": breakers.name, "zone": zone[breakers.bay]})])
-    rows = spots.assign(id=spots.id + TRACED).merge(cleared.reset_index(), on="zone")
+        spots = pd.concat([spots, pd.DataFrame({"id": breakers.name + TRACED, "zone": zone[breakers.bay]})])
+    rows = spots.merge(cleared.reset_index(), on="zone")
     return rows.sort_values(["id", "index"])[["id", "kind", "element", "name"]]

@@ -5,24 +5,28 @@ Neighbours that number the buses alike give such a branch the same name, which s
 
 from __future__ import annotations
 
+import re
 from typing import Any
 
 import numpy as np
 
 from tieline.importer.balance import ratios_and_factors
+from tieline.importer.borders import tie_names
 from tieline.importer.injections import add_units, choose_reference
 from tieline.importer.model import BASE_MVA, NONE, Model
+from tieline.importer.options import Options
 from tieline.importer.refusal import BadInput, listed, refuse
 
 
-def keep_area(model: Model, area: int) -> None:
+def keep_area(model: Model, options: Options) -> None:
+    area = options.area
     inside = (model["bus"].area == area).to_numpy()
     if not inside.any():
         raise BadInput(f"it has no area {area}, only {', '.join(map(str, np.unique(model['bus'].area)))}")
     switches = model["switch"]
     refuse("switches between areas", switches.name[inside[switches.from_bus] != inside[switches.to_bus]])
     _cut_dc_lines(model, inside)
-    _cut_branches(model, inside)
+    _cut_branches(model, inside, options)
     for table in ("shunt", "tap"):
         if model.count(table) and "regulated_bus" in (rows := model[table]):
             abroad = (rows.regulated_bus != NONE) & ~inside[rows.regulated_bus]
@@ -88,7 +92,16 @@ def _midpoint_flow(model: Model) -> Any:
     return BASE_MVA * (near + far) / 2 * np.conj(current)
 
 
-def _cut_branches(model: Model, inside: Any) -> None:
+def _names_of_midpoint(name: str, is_symmetric: bool) -> list[str]:
+    """Neighbours may write a line from either end, so its public name has the lower bus first."""
+    found = re.fullmatch(r"L-(\d+)-(\d+)-(.*)", name)
+    if not found or not is_symmetric:
+        return [name]
+    low, high = sorted(map(int, found.group(1, 2)))
+    return [f"L-{low}-{high}-{found[3]}", f"L-{high}-{low}-{found[3]}", name]
+
+
+def _cut_branches(model: Model, inside: Any, options: Options) -> None:
     """The from end's half has the transformer. Each half has its own end's shunt and limits."""
     branches = model["branch"]
     has_from, has_to = inside[branches.from_bus], inside[branches.to_bus] & (branches.to_bus != NONE)
@@ -110,7 +123,11 @@ def _cut_branches(model: Model, inside: Any) -> None:
         limits.loc[cut[limits.branch], "end"] = "from"
         model.keep("limit", ~is_abroad)
 
-    branches.loc[cut, "boundary"] = branches.name[cut]
+    branches.loc[cut, "boundary"], kv = "", model["bus"].base_kv
+    for tie in branches[cut].itertuples():
+        names = tie_names(_names_of_midpoint(tie.name, kv[tie.from_bus] == kv[tie.to_bus]), options)
+        for column, name in names.items():
+            branches.at[tie.Index, column] = name
     branches.loc[cut, "base_kv"] = model["bus"].base_kv.to_numpy()[branches.to_bus[cut]]
     branches.loc[cut, "p_mw"], branches.loc[cut, "q_mvar"] = flow.real[cut], flow.imag[cut]
     branches.loc[cut, ["r_pu", "x_pu"]] /= 2

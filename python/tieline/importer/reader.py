@@ -12,7 +12,9 @@ import pypowsybl
 
 from tieline.importer.archives import members_of, zipped
 from tieline.importer.balance import unbalanced_buses
-from tieline.importer.cgmes import Cgmes, profiles_of, time_of
+from tieline.importer.cgmes.conversion import convert_export
+from tieline.importer.cgmes.exports import Export
+from tieline.importer.cgmes.files import is_cgmes, profiles_of
 from tieline.importer.controls import Converted, settle_controls
 from tieline.importer.model import Model
 from tieline.importer.options import Options
@@ -35,10 +37,6 @@ from tieline.importer.ucte import Ucte
 FORMATS = "PSS/E RAW, CGMES, UCTE-DEF, IIDM or pandapower's JSON"
 
 
-def is_cgmes(members: dict[str, bytes]) -> bool:
-    return any(re.search(rb"<\w+:RDF\b", content[:4096]) for content in members.values())
-
-
 def _load(name: str, content: bytes) -> pypowsybl.network.Network:
     return pypowsybl.network.load_from_binary_buffer(zipped({name: content}))
 
@@ -56,7 +54,7 @@ class Reader:
 
     def __init__(self, options: Options) -> None:
         self._options = options
-        self._cgmes = Cgmes()
+        self._cgmes: Export | None = None
         self._raw: LoadedRaw | None = None
         self._ucte_outline: list[str] = []
         self.raw_text: str | None = None
@@ -71,7 +69,7 @@ class Reader:
                 source.model.remarks += unbalanced_buses(source.model)
             settle_controls(source, self._options)
             if self._options.area is not None:
-                keep_area(source.model, self._options.area)
+                keep_area(source.model, self._options)
             return source.model
         except (BadInput, pypowsybl.PyPowsyblError, powerio.PowerIOError, ValueError, OverflowError) as error:
             raise BadInput(f"{path}: {error}") from error
@@ -81,20 +79,18 @@ class Reader:
     def _read(self, members: dict[str, bytes]) -> Converted:
         self.raw_text = None
         if is_cgmes(members):
-            self._cgmes = self._cgmes.after(profiles := profiles_of(members))
-            assert self._cgmes.live
-            source = convert(self._cgmes.live.loaded, self._options.own)
-            source.model.time = time_of(profiles)
-            source.model.remarks += self._cgmes.remarks()
-            return source
+            self._cgmes = Export.of(profiles_of(members), self._cgmes)
+            return convert_export(self._cgmes, self._options)
         if len(members) != 1:
             raise BadInput(f"it holds {len(members)} files, and they are not CGMES")
-        [(name, content)] = members.items()
-        start, suffix = _text(content[:4096]).lstrip(), Path(name).suffix.lower()
+        [content] = members.values()
+        start = _text(content[:4096]).lstrip()
         if "powsybl.org/schema/iidm" in start or "itesla_project.eu/schema/iidm" in start:
             return self._read_iidm("case.xiidm", content)
-        if suffix in (".jiidm", ".biidm"):
-            return self._read_iidm(f"case{suffix}", content)
+        if start.startswith("{") and '"caseDate"' in start:
+            return self._read_iidm("case.jiidm", content)
+        if start.startswith("Binary IIDM"):
+            return self._read_iidm("case.biidm", content)
         if "pandapowerNet" in start:
             from tieline.importer import from_pandapower  # It takes a second to import.
 
@@ -110,7 +106,7 @@ class Reader:
     def _read_iidm(self, name: str, content: bytes) -> Converted:
         network = _load(name, content)
         details = Details.of(content) if name.endswith(".xiidm") else export_details(network)
-        source = convert(Loaded(network, details), self._options.own)
+        source = convert(Loaded(network, details), self._options)
         source.model.time = network.case_date
         return source
 
@@ -120,7 +116,7 @@ class Reader:
         self.raw_text = raw.text()
         if not (self._raw and self._raw.take(raw)):
             self._raw = LoadedRaw(raw)
-        source = convert(self._raw.loaded, self._options.own)
+        source = convert(self._raw.loaded, self._options)
         source.model.remarks += raw.remarks
         complete_buses(raw, source.model)
         require_every_record(raw, self._raw.ratings, source.model)
@@ -130,7 +126,7 @@ class Reader:
 
     def _read_ucte(self, content: bytes) -> Converted:
         ucte = Ucte.of(content, self._ucte_outline)
-        source = convert(Loaded(_load("case.uct", ucte.content()), Details()), self._options.own)
+        source = convert(Loaded(_load("case.uct", ucte.content()), Details()), self._options)
         source.model.remarks += ucte.remarks()
         self._ucte_outline = ucte.outline
         return source

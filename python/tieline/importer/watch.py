@@ -9,9 +9,8 @@ from contextlib import suppress
 from pathlib import Path
 
 from tieline.importer.archives import members_of
-from tieline.importer.cgmes import profiles_of
+from tieline.importer.cgmes.files import is_cgmes, profiles_of
 from tieline.importer.feed import Feed
-from tieline.importer.reader import is_cgmes
 from tieline.importer.refusal import BadInput
 from tieline.replicas import TielineError, Unavailable
 

@@ -122,8 +122,9 @@ std::vector<std::string> review(const Grid& model) {
   remark(Table::bus, "Buses that are cut off, and will be de-energised", dark_buses(grid));
   remark(Table::gen, "Generators whose VG gives way to an earlier unit on their bus", overruled_setpoints(grid));
   remark(Table::gen, "Generators whose PG is outside PMIN and PMAX",
-         elements_where(grid.generators, [](const Generator& unit) {
-           return unit.in_service && (unit.pg_mw < unit.pmin_mw || unit.pg_mw > unit.pmax_mw);
+         elements_where(grid.generators, [&](const Generator& unit) {
+           const bool keeps_output = model.equipment && unit.pmin_mw == 0 && unit.pmax_mw == 0;
+           return unit.in_service && !keeps_output && (unit.pg_mw < unit.pmin_mw || unit.pg_mw > unit.pmax_mw);
          }));
   remark(Table::branch, "Branches with no rating, whose overloads cannot be found",
          elements_where(grid.branches, unrated));

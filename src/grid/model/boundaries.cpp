@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <utility>
 
 #include "base/check.hpp"
 #include "grid/model/equipment.hpp"
@@ -16,9 +17,15 @@ Grid with_boundaries(Grid grid, CenterId center, std::span<const Boundary> bound
   }
   const auto equipment = std::make_shared<Equipment>(*grid.equipment);
   grid.equipment = equipment;
+  const auto agreed = [&](std::string_view name) {
+    return std::ranges::find_if(boundaries, [&](const Boundary& each) {
+      return each.name == name && (each.from == center || each.to == center);
+    });
+  };
   for (std::int32_t position = 0; position < std::ssize(grid.ties); ++position) {
     HalfTie& tie = grid.ties[position];
     TieDetail& detail = equipment->ties[position];
+    const std::string former = std::exchange(detail.former_boundary, {});
     if (detail.boundary.empty()) {
       if (const auto taken = std::ranges::find(boundaries, tie.id, &Boundary::tie); taken != boundaries.end()) {
         throw InputError(fmt::format("{} has the id {}, which the federation gives to the boundary {}",
@@ -26,8 +33,12 @@ Grid with_boundaries(Grid grid, CenterId center, std::span<const Boundary> bound
       }
       continue;
     }
-    const auto found = std::ranges::find(boundaries, detail.boundary, &Boundary::name);
-    const bool is_paired = found != boundaries.end() && (found->from == center || found->to == center);
+    if (agreed(detail.boundary) == boundaries.end() && agreed(former) != boundaries.end() &&
+        std::ranges::count(equipment->ties, former, &TieDetail::boundary) == 0) {
+      detail.boundary = former;
+    }
+    const auto found = agreed(detail.boundary);
+    const bool is_paired = found != boundaries.end();
     tie.own_half = true;
     tie.from_end = !is_paired || found->from == center;
     tie.id = is_paired ? found->tie : TieId{};

@@ -9,7 +9,7 @@ namespace tieline::grid {
 
 /// Gives each of the center's ties at a named boundary the ID, peer, end and nominal voltage that the federation has
 /// for it. One that the federation does not list is left without a peer. Throws InputError if a numbered tie has such
-/// an ID.
+/// an ID. A tie takes its `former_boundary` as its name if the federation has only that.
 Grid with_boundaries(Grid grid, CenterId center, std::span<const Boundary> boundaries);
 
 }  // namespace tieline::grid

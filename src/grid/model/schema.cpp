@@ -189,7 +189,8 @@ TableSchema tie_table() {
            field<rows, &HalfTie::peer>(integer("peer", 0, 0)), field<rows, &HalfTie::from_end>(flag("from_end", true)),
            field<rows, &HalfTie::own_half>(flag("own_half", false)),
            field<details, &TieDetail::agreed_kv>(real("agreed_kv", 0, Range::not_negative)),
-           field<details, &TieDetail::transformer>(reference("transformer", Table::transformer, no_row))}));
+           field<details, &TieDetail::transformer>(reference("transformer", Table::transformer, no_row)),
+           field<details, &TieDetail::former_boundary>(text("former_boundary"))}));
 }
 
 TableSchema gen_table() {

@@ -8,15 +8,19 @@ from typing import Any
 import pandas as pd
 from pypowsybl.network import Network
 
+from tieline.importer.borders import cut_borders
+from tieline.importer.circuits import finish_branches
 from tieline.importer.controls import Converted
-from tieline.importer.injections import choose_reference
+from tieline.importer.injections import choose_reference, drop_shared_slopes
+from tieline.importer.limits import keep_strictest
 from tieline.importer.model import Model
+from tieline.importer.options import Options
 from tieline.importer.powsybl.branches import Branches
 from tieline.importer.powsybl.details import Details
 from tieline.importer.powsybl.devices import Devices
 from tieline.importer.powsybl.nodes import Nodes
 from tieline.importer.powsybl.overloads import add_overload_management
-from tieline.importer.powsybl.tables import fetch_equipment
+from tieline.importer.powsybl.tables import fetch_equipment, is_remote
 from tieline.importer.refusal import listed, refuse
 
 
@@ -32,26 +36,27 @@ def export_details(network: Network) -> Details:
     return Details.of(network.save_to_string("XIIDM", {"iidm.export.xml.indent": "false"}).encode())
 
 
-def convert(loaded: Loaded, with_ties: bool) -> Converted:
+def convert(loaded: Loaded, options: Options) -> Converted:
     network, model = loaded.network, Model(remarks=loaded.details.remarks())
     equipment = fetch_equipment(network, loaded.equipment)
     nodes = Nodes(network, equipment, loaded.details, model)
-    Devices(network, equipment, nodes, model).add_all(loaded.details)
-    Branches(network, equipment, nodes, model).add_all(with_ties)
+    is_reference = _are_references(network, equipment["generators"])
+    Devices(network, equipment, nodes, model).add_all(loaded.details, is_reference, is_whole=not options.own)
+    cut_borders(model, Branches(network, equipment, nodes, model).add_all(loaded.details, options.own), options)
+    finish_branches(model)
+    keep_strictest(model)
+    drop_shared_slopes(model)
     model.detailed = nodes.are_detailed()
-    choose_reference(model, _stated_references(network, equipment["generators"], nodes))
+    choose_reference(model, model["gen"].bus[: len(is_reference)][is_reference])
     add_overload_management(network, model)
     _account_for_the_rest(network, model)
     return Converted(model, _held(network, equipment))
 
 
-def _stated_references(network: Network, units: pd.DataFrame, nodes: Nodes) -> Any:
-    """A unit that produces nothing would share the slack only because it stands there."""
-    priority = network.get_extensions("referencePriorities").priority.reindex(units.index)
-    stated = units.bus_id.isin(network.get_extensions("slackTerminal").bus_id)
-    if not stated.any():
-        stated = priority == priority[priority > 0].min()
-    return nodes.of("generators")[stated & ((units.target_p > 0) | (units.target_p <= 0).all())]
+def _are_references(network: Network, units: pd.DataFrame) -> Any:
+    priority = network.get_extensions("referencePriorities").priority.reindex(units.index).where(units.connected)
+    stated = units.bus_id.isin(network.get_extensions("slackTerminal").bus_id) & units.connected
+    return (stated if stated.any() else priority == priority[priority > 0].min()).to_numpy(bool)
 
 
 def _account_for_the_rest(network: Network, model: Model) -> None:
@@ -67,9 +72,12 @@ def _account_for_the_rest(network: Network, model: Model) -> None:
 
 def _held(network: Network, equipment: dict[str, pd.DataFrame]) -> list[str]:
     """Controls that the model has no place for. It has the devices at their schedules."""
-    units, droops = equipment["generators"], network.get_extensions("hvdcAngleDroopActivePowerControl")
-    flow_holders = units.connected & units.regulating & (units.regulation_mode == "REACTIVE_POWER")
+    droops, flow_holders = network.get_extensions("hvdcAngleDroopActivePowerControl"), []
+    for kind in ("generators", "static_var_compensators", "vsc_converter_stations"):
+        table = equipment[kind]
+        holds = (table.connected & table.regulating & (table.regulation_mode == "REACTIVE_POWER")).astype(bool)
+        flow_holders += list(table.index[holds & (is_remote(table) | (kind == "generators"))])
     return [
-        *listed("units that regulate a reactive flow", units.index[flow_holders.astype(bool)]),
+        *listed("units that regulate a reactive flow", flow_holders),
         *listed("DC lines that follow the angle between their ends", droops.index[droops.enabled.astype(bool)]),
     ]

@@ -8,38 +8,33 @@ import numpy as np
 import pandas as pd
 from pypowsybl.network import Network
 
-from tieline.importer.injections import UNSTATED_PMAX_MW, add_loads, add_units
+from tieline.importer.injections import (
+    LEAST_RANGE_MVAR,
+    UNUSED_FACTORS,
+    active_ranges,
+    add_dc_lines,
+    add_loads,
+    add_units,
+    voltage_regulation,
+)
 from tieline.importer.model import BASE_MVA, NONE, Model
 from tieline.importer.powsybl.details import Details
 from tieline.importer.powsybl.nodes import Nodes
-from tieline.importer.powsybl.tables import bounded, names_of
+from tieline.importer.powsybl.tables import bounded, is_remote, names_of
 from tieline.importer.refusal import listed, refuse
-
-SETPOINTS_PU = 0.5, 2.0
-LEAST_RANGE_MVAR = 1.0
-"""A unit with less holds no voltage. Exports give such a range to units that keep their stated output."""
-LEAST_DC_EFFICIENCY = 0.8
-
-
-def _with_stated_losses(sent: Any, received: Any, drawn_mw: Any) -> tuple[Any, Any]:
-    """The stated powers may be mere starting values, so they count only if one end is on its schedule."""
-    stated_sent, stated_received = drawn_mw[::2], -drawn_mw[1::2]
-    on_schedule = np.isclose(stated_sent, sent, rtol=1e-3) | np.isclose(stated_received, received, rtol=1e-3)
-    fits = on_schedule & (LEAST_DC_EFFICIENCY * stated_sent < stated_received) & (stated_received < stated_sent)
-    return np.where(fits, stated_sent, sent), np.where(fits, stated_received, received)
 
 
 class Devices:
     def __init__(self, network: Network, equipment: dict[str, pd.DataFrame], nodes: Nodes, model: Model) -> None:
         self._network, self._equipment, self._nodes, self._model = network, equipment, nodes, model
 
-    def add_all(self, details: Details) -> None:
+    def add_all(self, details: Details, is_reference: Any, is_whole: bool) -> None:
         self._add_loads(details)
         self._add_shunts()
-        self._add_generators()
+        self._add_generators(is_reference, is_whole)
         self._add_compensators()
         self._add_batteries()
-        self._add_dc_lines(details)
+        self._add_dc_lines()
 
     def _placed(self, kind: str) -> tuple[pd.DataFrame, tuple[Any, Any, Any], Any]:
         table = self._equipment[kind]
@@ -89,24 +84,27 @@ class Devices:
         """One whose regulated terminal is disconnected keeps its reactive output."""
         table, own = self._equipment[kind], self._nodes.of(kind)
         watched = own.copy()
-        elsewhere = ((table.regulated_element_id != table.index) & (table.regulated_element_id != "")).to_numpy()
+        elsewhere = is_remote(table)
         watched[elsewhere] = self._nodes.watched(
             table.regulated_element_id[elsewhere], table.regulated_bus_id[elsewhere]
         )
         holds_voltage = table.regulating.astype(bool) & table.regulation_mode.astype(str).str.startswith("VOLTAGE")
         regulates = (holds_voltage & able & (table.regulated_bus_id != "")).to_numpy(bool)
         refuse("devices that regulate a bus that was not found", table.index[regulates & (watched == NONE)])
-        setpoint = table.target_v / self._nodes.kv[watched]
-        senseless = regulates & ~setpoint.between(*SETPOINTS_PU).to_numpy()
-        self._model.remarks += listed("units with a senseless setpoint, which keep their Q", table.index[senseless])
-        regulates = regulates & ~senseless
-        return {
-            "regulates": regulates,
-            "regulated_bus": np.where(watched == own, NONE, watched),
-            "vg_pu": setpoint.where(regulates, 1.0),
-        }
+        blind = table.index[holds_voltage & table.connected.astype(bool) & (table.regulated_bus_id == "")]
+        self._model.remarks += listed("units that regulate a disconnected terminal, which keep their Q", blind)
+        return voltage_regulation(self._model, table.index, own, watched, regulates, table.target_v)
 
-    def _add_generators(self) -> None:
+    def _active_ranges(self, units: pd.DataFrame, is_reference: Any, is_whole: bool) -> dict[str, Any]:
+        """The file may exclude a unit from balancing, or narrow its range for that."""
+        control = self._network.get_extensions("activePowerControl").reindex(units.index)
+        excluded = control.participate.eq(False)
+        low = np.fmax(units.min_p, control.min_target_p).mask(excluded, 0.0)
+        high = np.fmin(units.max_p, control.max_target_p).mask(excluded, 0.0)
+        self._model.remarks += listed(UNUSED_FACTORS, units.index[(control.participation_factor > 0) & ~excluded])
+        return active_ranges(units.target_p, low, high, units.connected.astype(bool), is_reference, is_whole)
+
+    def _add_generators(self, is_reference: Any, is_whole: bool) -> None:
         units, place, connected = self._placed("generators")
         refuse("units without P", units.index[units.target_p.isna()])
         low, high = bounded(units.min_q_at_target_p), bounded(units.max_q_at_target_p)
@@ -117,8 +115,7 @@ class Devices:
             *place,
             connected,
             units.target_p,
-            pmin_mw=bounded(units.min_p),
-            pmax_mw=units.max_p.where(units.max_p < 1e30, np.maximum(units.target_p, UNSTATED_PMAX_MW)),
+            **self._active_ranges(units, is_reference, is_whole),
             qg_mvar=units.target_q.fillna(0),
             qmin_mvar=np.where(curved, np.nan, low),
             qmax_mvar=np.where(curved, np.nan, high),
@@ -131,15 +128,17 @@ class Devices:
         self._model.add("curve", gen=rows[unit], p_mw=points.p, qmin_mvar=points.min_q, qmax_mvar=points.max_q)
 
     def _add_compensators(self) -> None:
-        """Their reactive power counts as a load's does."""
+        """Their reactive power counts as a load's does. One that does not regulate is off."""
         compensators, place, connected = self._placed("static_var_compensators")
         kv = self._nodes.kv[place[2]]
+        holds_flow = compensators.regulation_mode == "REACTIVE_POWER"
+        drawn = compensators.target_q.mask(holds_flow & is_remote(compensators), compensators.local_target_q)
         sloped = compensators.regulation_mode == "VOLTAGE_PER_REACTIVE_POWER"
         add_units(
             self._model,
             *place,
             connected,
-            qg_mvar=0.0 - compensators.target_q.fillna(0),
+            qg_mvar=0.0 - drawn.where(compensators.regulating.astype(bool)).fillna(0),
             qmin_mvar=bounded(compensators.b_min.clip(-1e30, 1e30) * kv**2),
             qmax_mvar=bounded(compensators.b_max.clip(-1e30, 1e30) * kv**2),
             slope_pu=(compensators.slope * BASE_MVA / kv).where(sloped).fillna(0),
@@ -160,13 +159,13 @@ class Devices:
         remote = regulation["regulates"] & (voltage_source.regulated_bus_id != voltage_source.bus_id)
         refuse("converters that regulate another bus, which Tieline does not model", voltage_source.index[remote])
         voltage_source = voltage_source.assign(
-            bus=self._nodes.of(kind), vm_pu=regulation["vg_pu"].where(regulation["regulates"], 0.0), power_factor=1.0
+            bus=self._nodes.of(kind), vm_pu=regulation["vg_pu"] * regulation["regulates"], power_factor=1.0
         )
         line_commutated = self._equipment["lcc_converter_stations"].assign(bus=self._nodes.of("lcc_converter_stations"))
         stations = pd.concat([table for table in (voltage_source, line_commutated) if len(table)])
         return stations.reindex(columns=voltage_source.columns)
 
-    def _add_dc_lines(self, details: Details) -> None:
+    def _add_dc_lines(self) -> None:
         lines = self._network.get_hvdc_lines()
         if lines.empty:
             return
@@ -177,19 +176,12 @@ class Devices:
         sent = lines.target_p.to_numpy()
         direct = sent * kept[::2]
         received = (direct - lines.r.to_numpy() * (direct / lines.nominal_v.to_numpy()) ** 2) * kept[1::2]
-        sent, received = _with_stated_losses(sent, received, ends.index.map(details.converter_mw).to_numpy(float))
-        p_mw = np.column_stack([0.0 - sent, received]).ravel()
-        self._model.add(
-            "dc_terminal",
-            name=names_of(lines.index).repeat(2),
-            label=lines.name.repeat(2),
-            bus=ends.bus,
-            from_end=np.tile([True, False], len(lines)),
-            p_mw=p_mw,
-            q_mvar=ends.target_q.fillna(0) - np.abs(p_mw) * np.tan(np.arccos(ends.power_factor.abs())),
-            status=(lines.connected1 & lines.connected2).repeat(2),
+        mw = np.abs(np.column_stack([sent, received]).ravel())
+        add_dc_lines(
+            self._model,
+            *(names_of(lines.index), lines.name, ends.bus, sent, received, lines.connected1 & lines.connected2),
+            q_mvar=ends.target_q.fillna(0) - mw * np.tan(np.arccos(ends.power_factor.abs())),
             vm_pu=ends.vm_pu.fillna(0),
             qmin_mvar=bounded(ends.min_q_at_target_p.fillna(0)),
             qmax_mvar=bounded(ends.max_q_at_target_p.fillna(0)),
-            loss0_mw=(sent - received).repeat(2),
         )

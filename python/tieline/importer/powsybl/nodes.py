@@ -9,7 +9,7 @@ import numpy as np
 import pandas as pd
 from pypowsybl.network import Network
 
-from tieline.importer.graph import components, joined_by
+from tieline.importer.graph import areas_of, components, joined_by
 from tieline.importer.model import NONE, Model
 from tieline.importer.powsybl.details import Details
 from tieline.importer.powsybl.tables import EQUIPMENT, names_of
@@ -37,6 +37,7 @@ class Nodes:
             for side in EQUIPMENT[kind][0]
         }
         self._add_switches(switches)
+        self._number_areas()
         self._name_busbars()
         self._start_nodes(network)
 
@@ -62,12 +63,6 @@ class Nodes:
         wanted = pd.DataFrame({"element": np.asarray(elements, object), "merged": np.asarray(merged_buses, object)})
         found = self._terminals[self._terminals.element.isin(wanted.element)].drop_duplicates(["element", "merged"])
         return wanted.merge(found, how="left").bus.fillna(NONE).to_numpy(int)
-
-    def add_beside(self, buses: Any, names: Any, **changes: Any) -> Any:
-        """Further buses without limits, in the same voltage levels and areas."""
-        rows = self._model["bus"].iloc[buses]
-        fresh = {"name": names, "label": "", "vmin_pu": 0.0, "vmax_pu": 0.0, "busbar": False} | changes
-        return self._model.add("bus", **({column: rows[column] for column in rows} | fresh))
 
     def voltages(self, network: Network) -> pd.DataFrame:
         """By row of `bus`, the network's present voltage at a terminal that closed switches join it to."""
@@ -108,7 +103,7 @@ class Nodes:
             owners = self._levels.index.map(dict(zip(members.voltage_level_id, members.index, strict=True)))
         else:
             owners = self._levels.substation_id.map(substations.country.where(substations.country != ""))
-        self._areas = np.maximum(pd.factorize(owners, sort=True)[0], 0) + 1
+        self._owners = np.asarray(owners, dtype=object)
 
     def _add(self, names: Any, labels: Any, level: Any, kv: Any = np.nan, degrees: Any = np.nan) -> Any:
         levels = self._levels.iloc[level]
@@ -119,7 +114,7 @@ class Nodes:
             label=labels,
             base_kv=nominal,
             voltage_level=level,
-            area=self._areas[level],
+            area=1,
             vmin_pu=np.nan_to_num(levels.low_voltage_limit / nominal),
             vmax_pu=np.nan_to_num(levels.high_voltage_limit / nominal),
             vm_pu=kv / nominal,
@@ -175,6 +170,12 @@ class Nodes:
             status=~switches.open.astype(bool),
             kind=kinds,
         )
+
+    def _number_areas(self) -> None:
+        buses, switches = self._model["bus"], self._model["switch"]
+        pairs = [(self.of(kind, "1"), self.of(kind, side)) for kind, side in self._at if side in ("2", "3")]
+        one, other = np.hstack(pairs)
+        buses["area"] = areas_of(self._owners[buses.voltage_level], (switches.from_bus, switches.to_bus), (one, other))
 
     def _name_busbars(self) -> None:
         busbars, buses = self._equipment["busbar_sections"], self._model["bus"]

@@ -19,7 +19,7 @@ EQUIPMENT = {
         f"{REGULATION} target_p min_p max_p min_q_at_target_p max_q_at_target_p reactive_limits_kind",
     ),
     "batteries": ([""], "target_p target_q regulating"),
-    "static_var_compensators": ([""], f"{REGULATION} b_min b_max slope"),
+    "static_var_compensators": ([""], f"{REGULATION} b_min b_max slope local_target_q"),
     "loads": ([""], "p0 q0"),
     "shunt_compensators": (
         [""],
@@ -51,6 +51,11 @@ def fetch_equipment(network: Network, known: dict[str, pd.DataFrame]) -> dict[st
 def names_of(ids: Any) -> Any:
     """RAW pads its identifiers with blanks, which no table keeps."""
     return np.array([each.strip() for each in ids], dtype=object)
+
+
+def is_remote(table: pd.DataFrame) -> Any:
+    """Whether each device's control watches another element's terminal."""
+    return ((table.regulated_element_id != table.index) & (table.regulated_element_id != "")).to_numpy()
 
 
 def bounded(values: Any) -> Any:

@@ -1,0 +1,8 @@
+import pytest
+from reading import reader
+
+
+@pytest.fixture(scope="module")
+def read(program, tmp_path_factory):
+    with reader(program, tmp_path_factory.mktemp("exports")) as running:
+        yield running

@@ -1,0 +1,23 @@
+"""Answers each line of JSON with what a reader makes of those files in turn. Runs in the importer's Python."""
+
+import json
+import sys
+from pathlib import Path
+
+from tieline.importer.lists import outage_list
+from tieline.importer.options import Options
+from tieline.importer.reader import Reader
+from tieline.importer.refusal import BadInput
+
+for line in sys.stdin:
+    files, options = json.loads(line)
+    reader = Reader(options := Options(**options))
+    try:
+        model = [reader.read(Path(file)) for file in files][-1]
+        outages = outage_list(None, model, None, options)[0].decode()
+        answer = {"text": model.text(), "said": "\n".join(model.remarks), "outages": outages}
+    except BadInput as error:
+        answer = {"said": str(error)}
+    except Exception as error:
+        answer = {"failure": repr(error)}
+    print(json.dumps(answer), flush=True)
