@@ -212,6 +212,13 @@ def test_each_tap_changer_stands_where_the_ssh_says(read):
     assert model.numbers("shunt", "Cap", "position", "b_mvar") == [1, 40]
 
 
+def test_a_network_may_have_many_transformers(read):
+    case = with_transformer()
+    for index in range(600):
+        case.transformer(f"Bank{index}", "Glen", "Mill")
+    assert len(read(case).rows("branch")) == 603
+
+
 def test_a_tap_table_with_a_gap_is_refused(read):
     case = with_transformer().add("PhaseTapChangerTable", "Table")
     case.tap("Angle", "Bank-end1", 4, "PhaseTapChangerTabular", PhaseTapChangerTable="#Table")

@@ -100,7 +100,7 @@ def passive_of(objects: Objects) -> Passive:
 
 
 class _File:
-    """Every terminal has a node of its own, in one voltage level."""
+    """Every element has a voltage level of its own, since PowSyBl allows a level only a thousand nodes."""
 
     def __init__(self, objects: Objects) -> None:
         self._objects, self._written = objects, set[str]()
@@ -114,8 +114,6 @@ class _File:
         SubElement(header, "md:Model.modelingAuthoritySet").text = "tieline"
         self._add_station("any region", "any", "any")
         self._add("BaseVoltage", "any voltage", {"BaseVoltage.nominalVoltage": "100"})
-        level = {"VoltageLevel.Substation": "#any region station", "VoltageLevel.BaseVoltage": "#any voltage"}
-        self._add("VoltageLevel", "any level", level)
 
     def _add(self, kind: str, name: str, values: dict[str, str], like: str = "") -> None:
         """A value that begins with # refers to an object. The numbers are the object's own, or those of `like`."""
@@ -152,7 +150,10 @@ class _File:
 
     def _add_terminal(self, equipment: str, number: int) -> str:
         name = f"{equipment} terminal {number}"
-        self._add("ConnectivityNode", f"{name} node", {"ConnectivityNode.ConnectivityNodeContainer": "#any level"})
+        level = {"VoltageLevel.Substation": "#any region station", "VoltageLevel.BaseVoltage": "#any voltage"}
+        self._add("VoltageLevel", f"{equipment} level", level)
+        within = {"ConnectivityNode.ConnectivityNodeContainer": f"#{equipment} level"}
+        self._add("ConnectivityNode", f"{name} node", within)
         place = {"Terminal.ConductingEquipment": f"#{equipment}", "Terminal.ConnectivityNode": f"#{name} node"}
         self._add("Terminal", name, place | {"ACDCTerminal.sequenceNumber": str(number)})
         return f"#{name}"
