@@ -121,13 +121,16 @@ class Client:
     def status(self) -> dict[str, Any]:
         return dict(self._replicas.get("/v1/status"))
 
-    def register_model(self, case: File, contingencies: File | None = None) -> Registration:
-        """Gives the model's version. Needs the admin token. Without a list, every single outage is studied."""
+    def register_model(self, case: File, contingencies: File | None = None, *, newest: bool = True) -> Registration:
+        """Gives the model's version. Needs the admin token. Without a list, every single outage is studied.
+
+        With `newest=False` the model is saved and can be used, but takes no other's place as the newest.
+        """
         body = {"case": _case_text(Path(case)), "case_name": Path(case).name}
         if contingencies is not None:
             body |= {"contingencies": _outage_text(Path(contingencies)), "contingencies_name": Path(contingencies).name}
         # Every try has the same rank, so one that is given up and arrives late passes no later registration.
-        place = {"rank": self._next_rank()}
+        place = {"rank": self._next_rank() if newest else None}
         answer = self._replicas.open(
             "POST", "/v1/models", place, body=json.dumps(body).encode(), silence_s=MODEL_SILENCE_S
         )

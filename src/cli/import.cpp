@@ -92,7 +92,7 @@ void add_import(CLI::App& app) {
       ->check(CLI::Range(1, 12))
       ->capture_default_str();
   command.add_option("--watch", options->exports, "Keep running, and submit each export that appears in this folder")
-      ->check(CLI::ExistingDirectory);
+      ->type_name("DIR");
   command.add_flag("--hold-controls", options->hold_controls,
                    "Hold the controls that the solver lacks at their schedules, instead of refusing the file");
   command.callback([options] { run_import(*options); });

@@ -1,9 +1,11 @@
 """What the importer's tests share."""
 
 import json
+import os
 import queue
 import subprocess
 import threading
+import time
 from contextlib import contextmanager
 from pathlib import Path
 
@@ -59,17 +61,21 @@ class Watcher:
     """A running importer, and what it says."""
 
     def __init__(self, program, network, center, exports, *options):
-        self.exports, self.said, self._lines = exports, [], queue.Queue()
+        self.exports, self.said = exports, []
         exports.mkdir(exist_ok=True)
-        command = [program.path, "import", network, center, "--watch", exports, *options]
-        self._process = subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True)
-        threading.Thread(target=self._listen, daemon=True).start()
+        self._start([program.path, "import", network, center, "--watch", exports, *options])
 
-    def _listen(self):
-        with self._process.stdout as lines:
+    def _start(self, command):
+        self._lines = queue.Queue()
+        self._process = subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True)
+        threading.Thread(target=self._listen, args=(self._process, self._lines), daemon=True).start()
+
+    @staticmethod
+    def _listen(process, heard):
+        with process.stdout as lines:
             for line in lines:
-                self._lines.put(line)
-        self._lines.put(None)
+                heard.put(line)
+        heard.put(None)
 
     def __enter__(self):
         return self
@@ -86,9 +92,24 @@ class Watcher:
                 return line
         raise AssertionError(f"the importer ended after: {self.said}")
 
-    def take(self, name, content):
-        """Hands it an export all at once, and gives its verdict."""
+    def restart(self):
+        """With the same command, after a kill."""
+        self.kill()
+        self._start(self._process.args)
+
+    def kill(self):
+        self._process.kill()
+        self._process.wait(PATIENCE_S)
+
+    def hand(self, name, content, ahead_s=0):
+        """An export, all at once."""
         draft = self.exports / f".{name}"
         draft.write_bytes(content)
+        if ahead_s:
+            os.utime(draft, (time.time() + ahead_s,) * 2)
         draft.rename(self.exports / name)
+
+    def take(self, name, content, ahead_s=0):
+        """Hands it an export, and gives its verdict."""
+        self.hand(name, content, ahead_s)
         return self.wait_for("submitted", "refused")

@@ -8,7 +8,7 @@ import pytest
 import raw_case
 from founding import OwnCenter, founded, own_flows, submitted
 from importing import published
-from open_bugs import open_bug, promised
+from open_bugs import promised
 
 from harness.replica import PATIENCE_S
 
@@ -32,7 +32,6 @@ def test_a_unit_of_fixed_output_keeps_what_a_study_gives_it(program, tmp_path):
     promised(made_mw == pytest.approx(50), f"it makes {made_mw} MW")
 
 
-@open_bug("importer-never-registers-a-model-that-a-restore-lost")
 def test_a_running_importer_goes_on_after_a_restore_has_lost_its_model(program, tmp_path):
     (file := tmp_path / "case.raw").write_text(raw_case.raw(33))
     extended = raw_case.raw(33).replace("\n1,3,'B '", "\n1,3,'N',0,0.3\n1,3,'B '").encode()

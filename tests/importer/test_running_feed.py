@@ -9,7 +9,7 @@ import raw_case
 from feeders import edited, write_feeders
 from founding import OwnCenter, founded, own_flows, submitted
 from importing import Watcher
-from open_bugs import open_bug, promised
+from open_bugs import promised
 
 from harness.replica import wait_until
 
@@ -19,7 +19,6 @@ def feeders(program, tmp_path_factory):
     return write_feeders(program, tmp_path_factory.mktemp("feeders")) / "feeders.zip"
 
 
-@open_bug("taken-id-loses-an-exports-topology")
 def test_a_restart_keeps_the_topology_of_the_newest_export(program, feeders, tmp_path):
     more_load = r"(?<=<cim:EnergyConsumer.p>)[^<]+", "320"
     to_the_west = r'(?s)(<cim:Terminal rdf:about="#_?Town[^"]*">.*?resource="#_?)E"', r'\1W"'
@@ -36,7 +35,6 @@ def test_a_restart_keeps_the_topology_of_the_newest_export(program, feeders, tmp
     promised(east_mw == pytest.approx(320, abs=0.1), f"the eastern line carries {east_mw} MW")
 
 
-@open_bug("longer-cycle-ends-all-publishing")
 def test_exports_are_published_after_the_cycle_is_lengthened(program, feeders, tmp_path):
     charter, center = tmp_path / "solo/FED/federation.toml", tmp_path / "solo/FED/centers/solo"
     with founded(program, tmp_path, {"solo": feeders}) as centers:
@@ -56,7 +54,6 @@ def test_exports_are_published_after_the_cycle_is_lengthened(program, feeders, t
     promised(later["state"] == "published", f"the next export is {later['reason']}")
 
 
-@open_bug("remounted-share-replays-every-old-export")
 def test_old_exports_do_not_hold_up_a_new_one_after_the_folder_looked_empty(program, tmp_path):
     (file := tmp_path / "case.raw").write_text(raw_case.raw(33))
     with founded(program, tmp_path, {"solo": file}) as centers:
@@ -76,7 +73,6 @@ def test_old_exports_do_not_hold_up_a_new_one_after_the_folder_looked_empty(prog
     promised(sent[0] >= 3, f"it submitted the snapshots {sent}")
 
 
-@open_bug("importer-ends-when-share-and-center-are-both-away")
 def test_the_importer_outlasts_the_loss_of_its_folder_and_its_center_together(program, tmp_path):
     (file := tmp_path / "case.raw").write_text(raw_case.raw(33))
     federation = OwnCenter(program, tmp_path / "solo/FED")

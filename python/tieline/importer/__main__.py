@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import argparse
 import gc
+import os
 import signal
 import sys
 from pathlib import Path
@@ -11,11 +12,24 @@ from pathlib import Path
 from tieline.importer.feed import Feed
 from tieline.importer.folders import summary, write_folder
 from tieline.importer.options import Options
-from tieline.importer.refusal import BadInput
-from tieline.importer.watch import watch
+from tieline.importer.refusal import BadInput, complain
+from tieline.importer.watch import Watch
 from tieline.replicas import TielineError
 
 FAILURE, BAD_INPUT = 1, 2
+TIDYING_S = 2
+
+
+def stop_at_signals(exit_code: int) -> None:
+    """The exception lets drafts be removed. A finalizer or a library may swallow it, so the process ends anyway."""
+
+    def stop(*_: object) -> None:
+        signal.alarm(TIDYING_S)
+        raise KeyboardInterrupt
+
+    signal.signal(signal.SIGALRM, lambda *_: os._exit(exit_code))
+    for number in (signal.SIGTERM, signal.SIGINT):
+        signal.signal(number, stop)
 
 
 def run(words: argparse.Namespace) -> None:
@@ -27,7 +41,7 @@ def run(words: argparse.Namespace) -> None:
         outage_rating=words.outage_rating,
     )
     if words.watch:
-        watch(Feed(words.folder, words.outages, options), words.network, words.watch)
+        Watch(Feed(words.network, words.folder, words.outages, options), words.watch, words.folder).run()
         return
     model = write_folder(words.program, words.network, words.folder, words.outages, options)
     for remark in model.remarks:
@@ -46,13 +60,13 @@ def main() -> int:
     parser.add_argument("--outage-rating", type=int, required=True)
     words = parser.parse_args()
     gc.set_threshold(100_000)  # A large export is a million lists, which hold no cycles.
-    signal.signal(signal.SIGTERM, signal.default_int_handler)
+    stop_at_signals(when_stopped := 0 if words.watch else FAILURE)
     try:
         run(words)
     except KeyboardInterrupt:
-        return 0 if words.watch else FAILURE
+        return when_stopped
     except (BadInput, OSError, TielineError) as error:
-        print(f"tieline: {error}", file=sys.stderr)
+        complain(error)
         return FAILURE if isinstance(error, TielineError) else BAD_INPUT
     return 0
 

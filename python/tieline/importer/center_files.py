@@ -7,6 +7,7 @@ import tempfile
 from datetime import UTC, datetime
 from pathlib import Path
 
+from tieline.importer.durable import write_durably
 from tieline.importer.refusal import BadInput
 
 MODEL, OUTAGES = "model.csv", "contingencies.csv"
@@ -18,32 +19,40 @@ class CenterFiles:
     def __init__(self, center: Path) -> None:
         self._center, self._note = center, center / ".imported"
 
+    def were_ever_written(self) -> bool:
+        return self._note.exists()
+
     def require_default_list(self, default: bytes) -> None:
         file = self._center / OUTAGES
-        if file.exists() and file.read_bytes() != default and not self._is_noted("default", file):
+        if file.exists() and file.read_bytes() != default and not self._noted("default", file):
             raise BadInput(f"{file} is not the default list; name the center's list with --outages")
 
-    def replace(self, drafts: Path, is_default_list: bool) -> None:
+    def replace(self, contents: dict[str, bytes], is_default_list: bool) -> None:
         """Whatever it has not written itself is moved aside, and never lost."""
+        present = [file for name in (MODEL, "model.m", OUTAGES) if (file := self._center / name).exists()]
         foreign = [
             file
-            for file in (self._center / MODEL, self._center / "model.m", self._center / OUTAGES)
-            if file.exists()
-            and not self._is_noted("written", file)
-            and not ((drafts / file.name).exists() and (drafts / file.name).read_bytes() == file.read_bytes())
+            for file in present
+            if not self._noted("written", file) and contents.get(file.name) != file.read_bytes()
         ]
+        # The note vouches for the old files too, since a kill may leave either.
+        notes = [self._noted(what, file) for what in ("written", "default") for file in present]
+        fresh = [_line("written", content) for content in contents.values()]
+        fresh += [_line("default", contents[OUTAGES])] * is_default_list
+        write_durably(self._note, "".join(notes + fresh).encode())
         if foreign:
             aside = tempfile.mkdtemp(prefix=f"replaced-{datetime.now(UTC):%Y-%m-%d}-", dir=self._center)
             for file in foreign:
                 print(f"Moved {file} to {file.rename(Path(aside, file.name)).parent}.")
-        notes = [_line("written", drafts / name) for name in (MODEL, OUTAGES)]
-        self._note.write_text("".join(notes) + _line("default", drafts / OUTAGES) * is_default_list)
-        for name in (MODEL, OUTAGES):
-            (drafts / name).replace(self._center / name)
+        for name, content in contents.items():
+            write_durably(self._center / name, content)
+        write_durably(self._note, "".join(fresh).encode())
 
-    def _is_noted(self, what: str, file: Path) -> bool:
-        return self._note.exists() and _line(what, file) in self._note.read_text()
+    def _noted(self, what: str, file: Path) -> str:
+        """The note's line on the file, if it has one."""
+        line = _line(what, file.read_bytes())
+        return line if self._note.exists() and line in self._note.read_text() else ""
 
 
-def _line(what: str, file: Path) -> str:
-    return f"{what} {hashlib.sha256(file.read_bytes()).hexdigest()}\n"
+def _line(what: str, content: bytes) -> str:
+    return f"{what} {hashlib.sha256(content).hexdigest()}\n"

@@ -17,7 +17,7 @@ import powerio
 from tieline.importer.con_actions import power_changes, understood
 from tieline.importer.model import Model
 from tieline.importer.outages import list_text, rows_of, single_outages
-from tieline.importer.refusal import BadInput, refuse
+from tieline.importer.refusal import BadInput, listed, refuse
 from tieline.importer.schemes import Action, Scheme, add_schemes
 
 Row = tuple[str, int, str]
@@ -91,6 +91,7 @@ class _Equipment:
 
     def __init__(self, model: Model) -> None:
         self._model = model
+        self.idle: list[str] = []
         self._known: dict[str, list[Row]] = {}
         for rows in (*single_outages(model).values(), *(rows_of(model, t, model[t].name) for t in ("bus", *AT_BUS))):
             for outage, kind, element, name in rows.itertuples(index=False):
@@ -114,7 +115,9 @@ class _Equipment:
             table, letters = INJECTIONS[kind]
             prefix = f"B{action['bus']}-{letters}"
             if "change" in action:
-                return [], power_changes(table, self._all_at(table, prefix), action["change"])
+                if not (changed := self._all_at(table, prefix)).status.any():
+                    self.idle.append(prefix)
+                return [], power_changes(table, changed, action["change"])
             names = [prefix + action["id"]] if "id" in action else self._all_at(table, prefix).name
             return [row for name in names for row in self._first_of([name])], []
         if not (candidates := _candidates(action)):
@@ -159,7 +162,8 @@ def con_list(path: Path, model: Model, raw_text: str | None, by_name: bool) -> t
         refuse("outages with a statement that Tieline cannot carry out", unmodelled)
     except (BadInput, powerio.PowerIOError, UnicodeDecodeError) as error:
         raise BadInput(f"{path}: {error}") from error
+    model.remarks += listed("idle loads and units, which the list's changes of power leave idle", equipment.idle)
     extended = replace(model, tables=dict(model.tables))
     add_schemes(extended, [Scheme(name, actions) for name, actions in schemes.items()])
-    listed = pd.DataFrame(outages, columns=["id", "kind", "element", "name"]).drop_duplicates()
-    return list_text(listed, by_name), extended
+    table = pd.DataFrame(outages, columns=["id", "kind", "element", "name"]).drop_duplicates()
+    return list_text(table, by_name), extended

@@ -7,7 +7,6 @@ from typing import Any
 
 import pandas as pd
 
-from tieline.importer.refusal import BadInput
 from tieline.importer.schemes import Action
 
 _AMOUNT = r"(?P<amount>[-+]?(?:\d+\.?\d*|\.\d+)) (?P<unit>MW|PERCENT)"
@@ -36,15 +35,13 @@ def understood(statement: Any) -> list[Any]:
 
 def power_changes(table: str, rows: pd.DataFrame, change: Any) -> list[Action]:
     """For the loads or units of one bus. They share megawatts as they share its power now, and a load keeps its power
-    factor."""
+    factor. If none is in service, the change has no effect."""
     fields = {"p": "p_mw", "q": "q_mvar"} if table == "load" else {"pg": "pg_mw"}
     amount = -change["amount"] if change["op"] == "decrease" else change["amount"]
     if change["unit"] == "percent" or (change["op"], amount) == ("set", 0):
         factor = amount / 100 + (change["op"] != "set")
         return [Action(table, name, field, factor, "scale") for name in rows.name for field in fields]
-    running = rows[rows.status]
-    if running.empty:
-        raise BadInput(f"no {'load' if table == 'load' else 'unit'} is in service there")
+    running = rows[rows.status] if rows.status.any() else rows.assign(**dict.fromkeys(fields.values(), 0.0))
     (real, column), *_ = fields.items()
     operation, total_mw = "set" if change["op"] == "set" else "add", running[column].sum()
     if total_mw == 0:

@@ -1,156 +1,187 @@
-"""Each export becomes a snapshot at the center, after a new model if the equipment has changed."""
+"""Each export becomes a snapshot at the center, on a new model if the equipment or the outages have changed."""
 
 from __future__ import annotations
 
-import copy
 import re
-import tempfile
 import time
-import tomllib
-import warnings
 from dataclasses import dataclass, replace
 from datetime import UTC, datetime
+from functools import cached_property
 from pathlib import Path
-from typing import Any
+from typing import NamedTuple
 
-from tieline.client import Client
+from tieline.importer.basis import Place
+from tieline.importer.center import Center
 from tieline.importer.center_files import MODEL, OUTAGES, CenterFiles
 from tieline.importer.folders import summary
+from tieline.importer.idle import keep_idle
+from tieline.importer.inbox import Export
 from tieline.importer.lists import outage_list, require_names
 from tieline.importer.model import Model
+from tieline.importer.numbering import number_at, number_in_name
 from tieline.importer.options import Options
-from tieline.importer.outages import traced_outages
-from tieline.importer.reader import Reader
-from tieline.importer.refusal import BadInput
-from tieline.importer.snapshot import changed_equipment, snapshot_text
-from tieline.replicas import Unavailable
+from tieline.importer.refusal import BadInput, complain
+from tieline.importer.series import Reading, Series
+from tieline.importer.snapshot import changed_equipment, has_moved_reference, keep_start, snapshot_text
+from tieline.replicas import Refused, TielineError, Unavailable
+
+LOST_MODEL = re.compile(r"model_version \S+ is unknown|has no model yet")
+TOO_EARLY = "measured_at is in the future"
 
 
-@dataclass(frozen=True)
-class Registered:
+class Receipt(NamedTuple):
+    what: str
+    when: str
+
+
+class _BadList(BadInput):
+    """The fault lies with the center's outage list, and not with the export."""
+
+
+@dataclass
+class _Case:
+    """A model with its outage list."""
+
     model: Model
-    version: str
-    outages: object
-    """What the list depends on besides the equipment."""
+    outages: bytes
+    cause: str
+    version: str | None = None
 
-
-def _charter(center: Path) -> dict[str, Any]:
-    replica = tomllib.loads(min(center.glob("replica-*.toml")).read_text("utf-8-sig"))
-    return tomllib.loads((center / replica["federation"]).read_text("utf-8-sig"))
-
-
-def _cycle_s(center: Path) -> float:
-    return float(_charter(center)["settings"]["cycle_s"])
-
-
-def _keep_start(earlier: Model, state: Model) -> None:
-    """A steady state hypothesis has no voltages, and the solver starts best from some."""
-    buses, start = state["bus"], ["vm_pu", "va_deg"]
-    if not buses.va_deg.any():
-        known = earlier["bus"].set_index("name")[start].reindex(buses.name).reset_index(drop=True)
-        buses[start] = known.fillna(buses[start])
+    @cached_property
+    def contents(self) -> dict[str, bytes]:
+        return {MODEL: self.model.text().encode(), OUTAGES: self.outages}
 
 
 class Feed:
-    def __init__(self, center: Path, outages: Path | None, options: Options) -> None:
-        self._center, self._outages, self._files = center, outages, CenterFiles(center)
-        try:
-            self._admin, self._submitter = Client.from_folder(center, "admin"), Client.from_folder(center)
-        except ValueError as error:
-            raise BadInput(str(error)) from error
-        options = replace(
-            options, boundaries=frozenset(each["name"] for each in _charter(center).get("boundaries", []))
-        )
-        self._options, self._reader = options, Reader(options)
-        self._registered: Registered | None = None
+    def __init__(self, network: Path, center: Path, outages: Path | None, options: Options) -> None:
+        self._center, self._files = Center(center), CenterFiles(center)
+        paired = self._center.charter().get("boundaries", [])
+        options = replace(options, boundaries=frozenset(each["name"] for each in paired))
+        self._network, self._outages, self._options = network, outages, options
+        self._series = Series(network, center, options)
         self._said: set[str] = set()
-
-    def start_from(self, network: Path) -> None:
-        model = self._reader.read(network)
-        if self._outages is None:
-            self._files.require_default_list(outage_list(None, model, None, self._options)[0])
-        self._bring_up_to_date(model, network)
-
-    def pass_through(self, export: Path) -> None:
-        """Later exports may rest on its equipment."""
-        reader = copy.copy(self._reader)
-        self._require_own(reader.read(export), export)
-        self._reader = reader
-
-    def submit(self, export: Path) -> None:
-        before, self._reader = self._reader, copy.copy(self._reader)
+        self._newest = Place()
+        self._in_force: _Case | None = None
+        first, self._misfit = self._series.first, None
         try:
-            self._submit(export)
-        except Unavailable:
-            raise  # The export is good, and later ones may rest on it.
-        except Exception:
-            self._reader = before
+            self._case = self._case_of(first)
+        except _BadList as error:  # It may fit the exports.
+            self._case, self._misfit = _Case(first.model, b"", ""), error
+        self._remark_on(first)
+        if outages is None:
+            self._files.require_default_list(self._case.outages)
+
+    def register_first(self) -> None:
+        """For want of any export."""
+        if self._misfit:
+            raise self._misfit
+        self._register(self._case, self._network)
+        self._put_in_force(self._case)
+
+    def pass_over(self, exports: list[Export]) -> None:
+        self._series.pass_over(exports, self._center.settings()["cycle_s"])
+
+    def save_basis(self) -> None:
+        self._series.save()
+
+    def submit(self, export: Export) -> Receipt:
+        """Later exports rest on this one unless it is itself at fault, whether or not it is saved."""
+        started = time.monotonic()
+        reading = self._series.read(export)
+        is_due = reading.is_due(self._center.settings()["cycle_s"])
+        try:
+            saved = self._save(reading, export)
+        except Refused as refusal:
+            is_early = is_due and TOO_EARLY in str(refusal)
+            if is_early or refusal.error == "conflict" or (is_due and str(refusal).startswith(OUTAGES)):
+                self._series.accept(reading)
+            if is_early:
+                raise Unavailable(TOO_EARLY) from refusal
             raise
+        except (Unavailable, OSError, _BadList):
+            if is_due:
+                self._series.accept(reading)
+            raise
+        self._series.accept(reading)
+        if saved:
+            return Receipt(saved, f"in {time.monotonic() - started:.2f} s")
+        return Receipt(str(export.receipt), "before the restart")
 
-    def _require_own(self, state: Model, export: Path) -> None:
-        """A neighbour's file, or a small part of the network, must not take the model's place."""
-        if self._registered:
-            known = self._registered.model["branch"].name
-            if 2 * (lost := (~known.isin(state["branch"].name)).sum()) > len(known):
-                raise BadInput(
-                    f"{export}: it lacks {lost} of the model's {len(known)} branches. If that is meant, "
-                    "start the importer with it"
-                )
+    def _save(self, reading: Reading, export: Export) -> str | None:
+        """None if an earlier run has saved it, against a model of the same equipment with other readings."""
+        case, state = self._fit(reading)
+        number = number_in_name(export.path.name)
+        if number is None:
+            number = number_at(reading.place.time_s, self._center.settings()["cycle_s"], self._center.latest_solution())
+        measured_at = state.time or datetime.fromtimestamp(export.time_ns / 10**9, UTC)
+        try:
+            self._send(case, export.path, number, snapshot_text(case.model, state), measured_at)
+            saved = f"snapshot {number} on model {case.version}"
+        except Refused as refusal:
+            if refusal.error != "conflict" or export.receipt is None:
+                raise
+            saved = None
+        is_late = reading.place.is_before(self._newest)
+        if not is_late or state.time is None:  # Without a time, it may be the last ID that was a stray.
+            self._newest = reading.place
+        if not is_late:
+            self._case = case
+            try:
+                self._put_in_force(case)
+            except (TielineError, OSError) as error:
+                complain(f"model {case.version} becomes the center's newest with the next export: {error}")
+        return saved
 
-    def _submit(self, export: Path) -> None:
-        started, stamp = time.monotonic(), export.stat()
-        state = self._reader.read(export)
-        if (export.stat().st_size, export.stat().st_mtime_ns) != (stamp.st_size, stamp.st_mtime_ns):
-            raise BadInput(f"{export}: it is still being written")
-        number = self._number_of(export, state)
-        self._require_own(state, export)
-        registered = self._bring_up_to_date(state, export)
-        with tempfile.NamedTemporaryFile("w", suffix=".csv") as readings:
-            readings.write(snapshot_text(registered.model, state))
-            readings.flush()
-            measured_at = state.time or datetime.fromtimestamp(stamp.st_mtime, UTC)
-            self._submitter.submit(number, readings.name, measured_at=measured_at, model_version=registered.version)
-        took_s = time.monotonic() - started
-        print(f"{export.name}: submitted snapshot {number} on model {registered.version} in {took_s:.2f} s")
+    def _send(self, case: _Case, source: Path, number: int, readings: str, measured_at: datetime) -> None:
+        try:
+            self._center.submit(number, readings, measured_at, case.version or self._register(case, source))
+        except Refused as refusal:
+            if not LOST_MODEL.search(str(refusal)):
+                raise
+            case.cause, self._in_force = "the center has lost it", None
+            self._center.submit(number, readings, measured_at, self._register(case, source))
 
-    def _number_of(self, export: Path, state: Model) -> int:
-        """Centers must arrive at the same number without a word between them."""
-        if named := re.fullmatch(r"(\d+)(\..*)?", export.name):
-            return int(named[1])
-        if state.time is None:
-            raise BadInput(f"{export}: its format states no time, so name it by its snapshot, as in 17{export.suffix}")
-        return int(state.time.timestamp() // _cycle_s(self._center))
+    def _fit(self, reading: Reading) -> tuple[_Case, Model]:
+        """The case in use if a snapshot can state all that differs from it, or else a new one. Also gives the state."""
+        known = self._case
+        keep_idle(known.model, reading.model)
+        fresh = self._case_of(reading)
+        self._remark_on(reading)
+        changes = changed_equipment(known.model, fresh.model)
+        if not changes and has_moved_reference(known.model, fresh.model, self._center.settings()["slack"]):
+            changes.append("reference")
+        if fresh.outages != known.outages:
+            changes.append("outages")
+        if not changes:
+            return known, fresh.model
+        keep_start(known.model, fresh.model)
+        fresh.cause = f"of changes in: {', '.join(changes)}"
+        return fresh, fresh.model
 
-    def _bring_up_to_date(self, state: Model, source: Path) -> Registered:
-        for remark in state.remarks:
-            if remark not in self._said:
-                print(f"{source.name}: {remark}")
-        self._said = set(state.remarks)
-        outages = (
-            self._outages.read_bytes()
-            if self._outages
-            else traced_outages(state, self._options.faults).to_numpy().tolist()
-        )
-        cause = "it is the first"
-        if known := self._registered:
-            changes = changed_equipment(known.model, state) + ["outages"] * (outages != known.outages)
-            if not changes:
-                return known
-            _keep_start(known.model, state)
-            cause = f"of changes in: {', '.join(changes)}"
-        self._registered = Registered(state, self._register(state), outages)
-        print(f"{source.name}: registered model {self._registered.version} ({summary(state)}), because {cause}")
-        return self._registered
-
-    def _register(self, model: Model) -> str:
-        with tempfile.TemporaryDirectory(prefix=".import-", dir=self._center) as scratch, warnings.catch_warnings():
-            warnings.simplefilter("ignore")  # The center's remarks are those of `tieline check`.
-            case, outages = Path(scratch, MODEL), Path(scratch, OUTAGES)
-            listed, model = outage_list(self._outages, model, self._reader.raw_text, self._options)
-            case.write_text(model.text(), "utf-8")
-            outages.write_bytes(listed)
+    def _case_of(self, reading: Reading) -> _Case:
+        """A list's rules and shares follow what is in service, so it is worked out for every export."""
+        try:
+            listed, model = outage_list(self._outages, reading.model, reading.reader.raw_text, self._options)
             if self._outages:
                 require_names(self._outages, listed, model)
-            version = self._admin.register_model(case, outages)
-            self._files.replace(Path(scratch), is_default_list=self._outages is None)
-        return str(version)
+        except BadInput as error:
+            raise _BadList(str(error)) from error
+        return _Case(model, listed, "it is the first")
+
+    def _remark_on(self, reading: Reading) -> None:
+        for remark in reading.model.remarks:
+            if remark not in self._said:
+                print(f"{reading.name}: {remark}")
+        self._said = set(reading.model.remarks)
+
+    def _register(self, case: _Case, source: Path) -> str:
+        """It takes no other model's place yet, since its snapshot may be refused."""
+        case.version = self._center.register(case.contents, newest=False)
+        print(f"{source.name}: registered model {case.version} ({summary(case.model)}), because {case.cause}")
+        return case.version
+
+    def _put_in_force(self, case: _Case) -> None:
+        if case is not self._in_force:
+            self._center.register(case.contents, newest=True)
+            self._files.replace(case.contents, is_default_list=self._outages is None)
+            self._in_force = case

@@ -7,6 +7,7 @@ import re
 from pathlib import Path
 
 from tieline.importer.con import con_list
+from tieline.importer.idle import add_listed_idle
 from tieline.importer.model import Model
 from tieline.importer.options import Options
 from tieline.importer.outages import KINDS, default_list
@@ -22,6 +23,7 @@ def outage_list(file: Path | None, model: Model, raw_text: str | None, options: 
     if file.suffix.lower() == ".con" or re.search(rb"^\s*CONTINGENCY\s[^,;]*$", content, re.I | re.M):
         text, extended = con_list(file, model, raw_text, by_name=options.own)
         return text.encode(), extended
+    add_listed_idle(model, content)
     return content, model
 
 

@@ -56,7 +56,6 @@ def _differing(lines: Iterable[tuple[str, str]], readings: Collection[int]) -> t
 
 
 def _without_voltages(buses: list[Record]) -> list[Record]:
-    """They are only the solver's start."""
     return [bus[:7] + bus[9:] for bus in buses]
 
 
@@ -68,7 +67,7 @@ def _column(records: list[Record], field: int) -> Any:
 
 
 class LoadedRaw:
-    """The network of the last export. But for the solver's start, what it gives depends on that file alone."""
+    """The network of the last export. What it gives depends on that file alone."""
 
     def __init__(self, raw: Raw) -> None:
         network = pypowsybl.network.load_from_binary_buffer(zipped({"case.raw": raw.text().encode()}))
@@ -112,6 +111,18 @@ class LoadedRaw:
         for section in changed:
             self.loaded.equipment.pop(TABLES[section][0], None)
             takers[section](raw, list(zip(before.sections[section], raw.sections[section], strict=True)))
+        self._take_voltages([new for old, new in zip(before.buses, raw.buses, strict=True) if old != new])
+
+    def _take_voltages(self, records: list[Record]) -> None:
+        """They give the reference's angle, and the flows to areas that are cut away."""
+        if not records:
+            return
+        buses = self._network.get_bus_breaker_view_buses(attributes=["voltage_level_id", "bus_id"])
+        buses = buses.reindex([f"B{record[0]}" for record in records])
+        _require(buses.voltage_level_id.notna())  # A substation's nodes have other names.
+        kv = buses.voltage_level_id.map(self._network.get_voltage_levels(attributes=["nominal_v"]).nominal_v)
+        live = buses.assign(v_mag=_column(records, 7) * kv, v_angle=_column(records, 8))[buses.bus_id != ""]
+        self._network.update_buses(live.set_index("bus_id")[["v_mag", "v_angle"]].rename_axis("id"))
 
     def _ids_of(self, raw: Raw, section: str, records: list[Record]) -> Any:
         if not self._ids:

@@ -13,7 +13,7 @@ import pypowsybl
 from tieline.importer.archives import members_of, zipped
 from tieline.importer.balance import unbalanced_buses
 from tieline.importer.cgmes.conversion import convert_export
-from tieline.importer.cgmes.exports import Export
+from tieline.importer.cgmes.exports import LASTING, Export
 from tieline.importer.cgmes.files import is_cgmes, profiles_of
 from tieline.importer.controls import Converted, settle_controls
 from tieline.importer.model import Model
@@ -59,6 +59,8 @@ class Reader:
         self._ucte_outline: list[str] = []
         self.raw_text: str | None = None
         """Of the last file, if that was RAW."""
+        self.lasting: set[str] = set()
+        """The kinds of CGMES profile in the last file that later files may leave out."""
 
     def read(self, path: Path, check_balance: bool = False) -> Model:
         try:
@@ -77,9 +79,10 @@ class Reader:
             raise BadInput(f"{path}: {error.strerror or error}") from error
 
     def _read(self, members: dict[str, bytes]) -> Converted:
-        self.raw_text = None
+        self.raw_text, self.lasting = None, set()
         if is_cgmes(members):
-            self._cgmes = Export.of(profiles_of(members), self._cgmes)
+            self._cgmes = Export.of(profiles := profiles_of(members), self._cgmes)
+            self.lasting = {profile.kind for profile in profiles}.intersection(LASTING)
             return convert_export(self._cgmes, self._options)
         if len(members) != 1:
             raise BadInput(f"it holds {len(members)} files, and they are not CGMES")

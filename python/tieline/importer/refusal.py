@@ -2,11 +2,16 @@
 
 from __future__ import annotations
 
+import sys
 from collections.abc import Iterable
 
 
 class BadInput(Exception):
     """A file cannot be taken. Nothing has been written or submitted."""
+
+
+def complain(message: object) -> None:
+    print(f"tieline: {message}", file=sys.stderr)
 
 
 def listed(what: str, names: Iterable[object]) -> list[str]:

@@ -5,6 +5,7 @@ from __future__ import annotations
 import numpy as np
 import pandas as pd
 
+from tieline.importer.graph import joined_by
 from tieline.importer.model import Model
 
 FIELDS = {
@@ -29,22 +30,55 @@ FIELDS = {
 """By table and column, the snapshot's field. Any other column is equipment."""
 
 ALWAYS_STATED = {("load", "p_mw"), ("load", "q_mvar"), ("gen", "pg_mw")}
-STARTING_POINT = ["vm_pu", "va_deg", "reference", "reference_rank"]
+START, REFERENCE = ["vm_pu", "va_deg"], ["reference", "reference_rank"]
+ACTION_DECIMALS = 6
+"""A share that is worked out from other powers differs by its rounding."""
 
 
 def _equipment(model: Model, table: str) -> pd.DataFrame:
-    state = STARTING_POINT if table == "bus" else list(FIELDS.get(table, ()))
-    return model[table].drop(columns=state, errors="ignore")
+    state = START + REFERENCE if table == "bus" else list(FIELDS.get(table, ()))
+    rows = model[table].drop(columns=state, errors="ignore")
+    return rows.round(ACTION_DECIMALS) if table == "action" else rows
 
 
 def changed_equipment(model: Model, later: Model) -> list[str]:
-    """The tables with a difference that no snapshot can state."""
+    """The tables with a difference that no snapshot can state, apart from the reference."""
     return [
         table
         for table in model.tables | later.tables
         if model.count(table) != later.count(table)
         or (model.count(table) and not _equipment(model, table).equals(_equipment(later, table)))
     ]
+
+
+def _stated_reference(model: Model) -> pd.Series:
+    return model["bus"].reference & (model["bus"].reference_rank == 0)
+
+
+def has_moved_reference(model: Model, later: Model, slack: str) -> bool:
+    """One that the importer chose follows the dispatch, and counts only where it decides who takes the slack."""
+    stated, before, now = _stated_reference(later), model["bus"], later["bus"]
+    if not stated.equals(_stated_reference(model)):
+        return True
+    # In CGMES and IIDM, which have a time, its angle is a result and no setting.
+    if later.time is None and not before.va_deg[stated].equals(now.va_deg[stated]):
+        return True
+    if before[REFERENCE].equals(now[REFERENCE]):
+        return False
+    merged, units = joined_by(later, later["switch"].status), later["gen"]
+    sharing_only_there = units.bus[units.status & (units.pg_mw <= 0)]
+    at_either = merged[(before.reference | now.reference).to_numpy()]
+    return slack == "reference" or bool(np.isin(merged[sharing_only_there], at_either).any())
+
+
+def keep_start(earlier: Model, state: Model) -> None:
+    """A steady state hypothesis has no voltages, and the solver starts best from some."""
+    buses = state["bus"]
+    if not buses.va_deg.any():
+        known = earlier["bus"].drop_duplicates("name").set_index("name")[START].reindex(buses.name)
+        buses[START] = known.reset_index(drop=True).fillna(buses[START])
+        if state.time is None and (stated := _stated_reference(state)).any():
+            buses["va_deg"] = (buses.va_deg - buses.va_deg[stated].iloc[0]).mask(stated, 0.0)
 
 
 def snapshot_text(model: Model, later: Model) -> str:

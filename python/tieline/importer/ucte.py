@@ -47,7 +47,10 @@ class Ucte:
         if "##L" not in ucte.outline and "##T" not in ucte.outline:
             raise BadInput("it is cut off: it has neither lines nor transformers")
         if len(ucte.outline) < len(earlier_outline) and ucte.outline == earlier_outline[: len(ucte.outline)]:
-            raise BadInput("it is only the beginning of the file before, so it may be cut off")
+            raise BadInput(
+                "it is only the beginning of the file before, so it may be cut off. If its last records were retired, "
+                "start the importer with it"
+            )
         ucte._check()
         return ucte
 

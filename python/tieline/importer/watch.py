@@ -1,98 +1,100 @@
-"""Watches a folder for exports. It asks the folder in turn, since a network share sends no notice of a change."""
+"""The loop that hands a folder's exports to a feed. No passing fault ends it, and no file does."""
 
 from __future__ import annotations
 
-import os
-import sys
 import time
-from contextlib import suppress
 from pathlib import Path
 
-from tieline.importer.archives import members_of
-from tieline.importer.cgmes.files import is_cgmes, profiles_of
+from tieline.importer.center_files import CenterFiles
 from tieline.importer.feed import Feed
-from tieline.importer.refusal import BadInput
+from tieline.importer.inbox import Export, Inbox
+from tieline.importer.refusal import BadInput, complain
 from tieline.replicas import TielineError, Unavailable
 
 POLL_S = 0.05
-UNFINISHED = (".tmp", ".part", ".filepart", "~")
-
-Stamp = tuple[int, int]
-"""When a file was last written, and its size."""
-
-
-def _listing(folder: Path) -> dict[str, Stamp]:
-    files = {}
-    with os.scandir(folder) as entries:
-        for entry in entries:
-            with suppress(FileNotFoundError):
-                if entry.is_file() and not entry.name.startswith(".") and not entry.name.endswith(UNFINISHED):
-                    files[entry.name] = entry.stat().st_mtime_ns, entry.stat().st_size
-    return files
+RETRY_S = 1
+MOST_BAD_FILES = 5
+"""How far back a backlog is searched for its newest good export."""
 
 
-def _oldest_first(files: dict[str, Stamp]) -> list[str]:
-    return sorted(files, key=lambda name: (files[name][0], name))
+class Watch:
+    def __init__(self, feed: Feed, folder: Path, center: Path) -> None:
+        self._feed, self._folder, self._inbox = feed, folder, Inbox(folder, center)
+        if not (folder.is_dir() or CenterFiles(center).were_ever_written()):
+            raise BadInput(f"{folder} is no folder")
+        self._is_behind = True
+        """At the start and after a fault, only the newest of the waiting exports is submitted."""
+        self._fault = ""
 
-
-def _complain(message: object) -> None:
-    print(f"tieline: {message}", file=sys.stderr)
-
-
-def _bring_equipment(exports: list[Path]) -> list[Path]:
-    """Among earlier exports, the last with CGMES equipment and the last with a topology, which later ones rest on."""
-    needed: dict[str, Path] = {}
-    for export in reversed(exports):
-        with suppress(BadInput, OSError):
-            if not is_cgmes(members := members_of(export)):
+    def run(self) -> None:
+        """Never returns."""
+        while not self._start():
+            time.sleep(RETRY_S)
+        print(f"Watching {self._folder}.")
+        while True:
+            time.sleep(RETRY_S if self._fault else POLL_S)
+            try:
+                waiting = self._inbox.look()
+            except OSError as error:
+                self._hold_on(f"{self._folder}: {error.strerror}; waiting for it")
                 continue
-            for profile in profiles_of(members):
-                if profile.kind in ("EQ", "TP"):
-                    needed.setdefault(profile.kind, export)
-            if "EQ" in needed:
-                break
-    return [export for export in exports if export in needed.values()]
+            fresh = [export for export in waiting if not self._inbox.has_returned(export)]
+            if not waiting:
+                self._is_behind, self._fault = bool(self._fault), ""
+            elif self._is_behind:
+                self._catch_up(fresh or waiting)
+            else:
+                self._take((fresh or waiting)[0])
 
+    def _start(self) -> bool:
+        try:
+            if not self._inbox.resume() and not self._inbox.has_ever_saved():
+                self._feed.register_first()
+        except (OSError, Unavailable) as error:
+            self._hold_on(f"{error}; waiting for it")
+            return False
+        self._fault = ""
+        return True
 
-def watch(feed: Feed, network: Path, folder: Path) -> None:
-    """Of the files that are there at the start, only the newest is submitted. Never returns."""
-    before = _listing(folder)
-    done = {name: before[name] for name in _oldest_first(before)[:-1]}
-    feed.start_from(network)
-    for export in _bring_equipment([folder / name for name in done]):
+    def _hold_on(self, fault: str) -> None:
+        if fault != self._fault:
+            complain(fault)
+        self._is_behind, self._fault = True, fault
+
+    def _catch_up(self, exports: list[Export]) -> None:
         try:
-            feed.pass_through(export)
-        except BadInput as error:
-            _complain(error)
-    print(f"Watching {folder}.")
-    while True:
-        time.sleep(POLL_S)
-        try:
-            files = _listing(folder)
+            self._feed.pass_over(exports[:-1])
         except OSError as error:
-            if before:
-                _complain(f"{folder}: {error.strerror}; waiting for it")
-            before = {}
-            continue
-        done = {name: stamp for name, stamp in done.items() if name in files}
-        ready = {name: stamp for name, stamp in files.items() if before.get(name) == stamp != done.get(name)}
-        for name in _oldest_first(ready):
-            if _take(feed, folder / name) or name != _oldest_first(_listing(folder) | ready)[-1]:
-                done[name] = ready[name]
-        before = files
+            self._hold_on(f"{error}; later exports may rest on it, so make it readable or remove it")
+            return
+        for export in exports[:-1]:
+            self._inbox.finish(export)
+        for export in exports[::-1][: MOST_BAD_FILES + 1]:
+            if self._take(export):
+                break
 
-
-def _take(feed: Feed, export: Path) -> bool:
-    """False if the center was out of reach. That export is tried again for as long as it is the newest."""
-    try:
-        feed.submit(export)
-    except BadInput as error:
-        _complain(f"refused {error}")
-    except Unavailable as error:
-        _complain(f"{export}: not submitted: {error}")
-        return False
-    except (TielineError, OSError) as error:
-        _complain(f"refused {export}: {error}")
-    except Exception as error:  # No one file may end the feed.
-        _complain(f"refused {export}: {error!r}")
-    return True
+    def _take(self, export: Export) -> bool:
+        """False if the file is bad. After a passing fault it goes on waiting."""
+        receipt, is_good = None, True
+        try:
+            receipt = self._feed.submit(export)
+        except (Unavailable, OSError) as error:
+            self._inbox.put_back(export)
+            self._hold_on(f"{export.path}: not submitted: {error}")
+            return True
+        except TielineError as error:
+            complain(f"refused {export.path}: {error}")
+        except Exception as error:
+            complain(f"refused {error}" if isinstance(error, BadInput) else f"refused {export.path}: {error!r}")
+            is_good = False
+        self._is_behind, self._fault = False, ""
+        self._inbox.finish(export)
+        try:
+            self._feed.save_basis()
+            if receipt:
+                self._inbox.note_saved(export, receipt.what)
+        except OSError as error:
+            complain(f"cannot note how far the exports are taken: {error}")
+        if receipt:
+            print(f"{export.path.name}: submitted {receipt.what} {receipt.when}")
+        return is_good

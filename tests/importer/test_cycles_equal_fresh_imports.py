@@ -1,0 +1,126 @@
+"""Whatever came before an export and whatever restarted, its solution is that of a fresh import."""
+
+import random
+import re
+
+import pytest
+from feeders import edited, write_feeders
+from founding import founded, own_flows, submitted
+from importing import flows_in
+from raw_ring import Ring
+
+from harness.federation import now
+
+CON = """SINGLE BRANCH IN SUBSYSTEM 'OWN'
+SINGLE UNIT IN SUBSYSTEM 'OWN'
+CONTINGENCY RUNBACK
+ OPEN LINE FROM BUS 3 TO BUS 4
+ DECREASE BUS 4 GENERATION BY 30 MW
+END
+CONTINGENCY SHEDDING
+ OPEN LINE FROM BUS 1 TO BUS 2
+ DECREASE BUS 2 LOAD BY 20 MW
+END
+END
+"""
+
+
+def assessment(replica, snapshot):
+    """The angles, and the flows in the base case and after each outage."""
+    assert (outcome := replica.outcome(snapshot))["state"] == "published", outcome
+    base = replica.get(path := f"/v1/solutions/{snapshot}/area")
+    states = {"": base} | {
+        each["id"]: replica.get(f"{path}?contingency={each['key']}") for each in base["contingencies"]
+    }
+    return {bus["name"]: bus["va_deg"] for bus in base["buses"]} | {
+        (outage, name, part): power
+        for outage, state in states.items()
+        for name, flow in flows_in([state]).items()
+        for part, power in enumerate(flow)
+    }
+
+
+def changes_of(ring, dice):
+    def toggle(table, name, value):
+        table[name] = 0 if table[name] else value
+
+    return [
+        lambda: ring.loads.update({load: dice.randrange(40, 150) for load in ring.loads}),
+        lambda: toggle(ring.units, dice.choice(["4,'1'", "4,'2'"]), dice.randrange(40, 90)),
+        lambda: ring.units.update({"4,'1'": 0, "4,'2'": 0}),
+        lambda: toggle(ring.lines, dice.choice(["1,2,'2'", "2,3,'2'"]), 1),
+        lambda: ring.lines.update({f"1,3,'{len(ring.lines)}'": 1}),
+        lambda: setattr(ring, "swing", 4 - ring.swing),
+        lambda: setattr(ring, "swing_deg", 0 if ring.swing_deg else dice.randrange(1, 30)),
+        lambda: setattr(ring, "outsider_deg", round(dice.uniform(-3, 1), 3)),
+        lambda: setattr(ring, "ratio", 1 + 0.00625 * dice.randrange(-4, 5)),
+    ]
+
+
+@pytest.mark.parametrize(("seed", "by_area", "has_list"), [(1, True, False), (2, False, True), (3, True, True)])
+def test_raw_exports(program, tmp_path, seed, by_area, has_list):
+    dice, ring = random.Random(seed), Ring()
+    (first := tmp_path / "first.raw").write_bytes(ring.raw())
+    (tmp_path / "list.con").write_text(CON)
+    (tmp_path / "list.sub").write_text("SUBSYSTEM 'OWN'\n AREA 1\nEND\nEND\n")
+    options = ["--outages", tmp_path / "list.con"] * has_list
+    center, changes = tmp_path / "solo/FED/centers/solo", changes_of(ring, dice)
+    with founded(program, tmp_path, {"solo": first}, *options, by_area=by_area) as centers:
+        replica, watcher = centers["solo"]
+        for cycle, change in enumerate(dice.sample(changes, len(changes)), 1):
+            change()
+            export, fresh = watcher.exports / f"{2 * cycle}.raw", tmp_path / f"fresh-{cycle}"
+            if dice.random() < 0.3:
+                assert "cut off" in watcher.take(export.name, ring.raw()[:-90])
+            submitted(watcher.take(export.name, ring.raw()))
+            running = assessment(replica, 2 * cycle)
+            if dice.random() < 0.3:
+                watcher.restart()
+                assert submitted(watcher.wait_for("submitted", "refused"))[0] == 2 * cycle
+            program.succeed("import", export, fresh, "--own", *options, *["--area", 1] * by_area)
+            files = "--model", fresh / "model.csv", "--contingencies", fresh / "contingencies.csv"
+            version = re.search(r"[0-9a-f]{16}", program.succeed("submit", center, *files))[0]
+            replica.submit(2 * cycle + 1, now(), (fresh / "snapshots/1.csv").read_bytes(), f"&model_version={version}")
+            assert running == pytest.approx(assessment(replica, 2 * cycle + 1), abs=0.02), ring
+
+
+@pytest.mark.parametrize("seed", [1, 2])
+def test_cgmes_exports_that_bring_a_topology_only_when_it_changes(program, tmp_path, seed):
+    dice, feeders = random.Random(seed), write_feeders(program, tmp_path) / "feeders.zip"
+
+    def export(mw, side=None, *more):
+        moved = [(r'(?s)(<cim:Terminal rdf:about="#_?Town[^"]*">.*?resource="#_?)E"', rf'\1{side}"')] * bool(side)
+        return edited(feeders, ("TP", "SSH")[not side :], (r"(?<=<cim:EnergyConsumer.p>)[^<]+", str(mw)), *moved, *more)
+
+    events = ["cut off", "tomorrow's", "tidied", "while down", "taken ID", "old one again", "overtaken"]
+    side, other = "E", "W"
+    with founded(program, tmp_path, {"solo": feeders}) as centers:
+        watcher = centers["solo"][1]
+        for cycle, event in enumerate(dice.sample(events, len(events)), 1):
+            first, second, last = (f"{10 * cycle + step}.zip" for step in range(3))
+            side, other = other, side
+            if event == "while down":
+                watcher.kill()
+                watcher.hand(first, export(100, side))
+                watcher.hand(second, export(100, other)[:-30])
+            elif event == "taken ID":
+                submitted(watcher.take(first, export(100)))
+                assert "already submitted" in watcher.take(first, export(110, side))
+            else:
+                if event == "overtaken":
+                    submitted(watcher.take(second, export(100)))
+                submitted(watcher.take(first, export(100, side)))
+            if event == "cut off":
+                assert "cut off" in watcher.take(second, export(100, other, ("</rdf:RDF>", "")))
+            elif event == "tomorrow's":
+                assert "future" in watcher.take(second, export(100, other, (r"(?<=scenarioTime>)\d{4}", "2200")))
+            elif event == "old one again":
+                watcher.take(f"{10 * cycle - 1}.zip", export(100, other))
+            elif event == "tidied":
+                (watcher.exports / first).unlink()
+            if event in events[:4] or dice.random() < 0.5:
+                watcher.restart()
+            watcher.hand(last, export(mw := dice.randrange(200, 300)))
+            submitted(watcher.wait_for(f"{last}: submitted", f"/{last}"))
+            flows = own_flows(centers, 10 * cycle + 2)
+            assert flows["East" if side == "E" else "West"][0] == pytest.approx(mw, abs=0.1), event
