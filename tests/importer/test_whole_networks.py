@@ -266,6 +266,11 @@ def test_the_packing_of_cgmes_files_makes_no_difference(program, networks, tmp_p
     assert (tmp_path / "one/case.csv").read_text() == (tmp_path / "other/case.csv").read_text()
 
 
+def test_binary_iidm_is_known_by_its_content(read, networks):
+    binary, xml = (read((networks / name).read_bytes()) for name in ("nodes.biidm", "nodes.xiidm"))
+    assert binary.rows("branch") == xml.rows("branch")
+
+
 def edited_cgmes(source, target, pattern, replacement):
     with zipfile.ZipFile(source) as archive, zipfile.ZipFile(target, "w") as edited:
         for name in archive.namelist():

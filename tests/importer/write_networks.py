@@ -71,6 +71,7 @@ def whole_networks():
     write("open-ends.xiidm", balanced(ieee))
     write("ieee118.raw", balanced(network.create_ieee118()), "PSS/E")
     write("nodes.xiidm", balanced(network.create_four_substations_node_breaker_network()))
+    network.load(FOLDER / "nodes.xiidm").save(FOLDER / "nodes.biidm", "BIIDM")
     drooping = network.create_four_substations_node_breaker_network()
     drooping.create_extensions("hvdcAngleDroopActivePowerControl", id="HVDC1", droop=0.1, p0=10.0, enabled=True)
     drooping.save(FOLDER / "droop.xiidm", "XIIDM")

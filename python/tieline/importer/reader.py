@@ -35,6 +35,8 @@ from tieline.importer.refusal import BadInput
 from tieline.importer.ucte import Ucte
 
 FORMATS = "PSS/E RAW, CGMES, UCTE-DEF, IIDM or pandapower's JSON"
+ZSTANDARD = b"\x28\xb5\x2f\xfd"
+"""Binary IIDM is compressed so, and no other format here is."""
 
 
 def _load(name: str, content: bytes) -> pypowsybl.network.Network:
@@ -90,9 +92,9 @@ class Reader:
         start = _text(content[:4096]).lstrip()
         if "powsybl.org/schema/iidm" in start or "itesla_project.eu/schema/iidm" in start:
             return self._read_iidm("case.xiidm", content)
-        if start.startswith("{") and '"caseDate"' in start:
+        if start.startswith("{") and ('"caseDate"' in start or '"extensionVersions"' in start):
             return self._read_iidm("case.jiidm", content)
-        if start.startswith("Binary IIDM"):
+        if content.startswith(ZSTANDARD):
             return self._read_iidm("case.biidm", content)
         if "pandapowerNet" in start:
             from tieline.importer import from_pandapower  # It takes a second to import.

@@ -116,7 +116,7 @@ class Export:
     @classmethod
     def of(cls, profiles: list[Profile], earlier: Export | None) -> Export:
         hypotheses = _of(profiles, "SSH")
-        hypothesis, solved = _union(hypotheses), _union(_of(profiles, "SV"))
+        hypothesis = _union(hypotheses)
         lasting, changed = _lasting(profiles, earlier.lasting if earlier else [])
         if not hypotheses:
             raise BadInput("it has no steady state hypothesis (SSH)")
@@ -124,6 +124,8 @@ class Export:
             raise BadInput("it has no equipment (EQ)")
         known = earlier.equipment if earlier and changed <= {"TP"} else None
         equipment = known if known and not changed else Equipment.of(lasting, known)
+        # The voltages are only where the solver starts, and those that came with the equipment serve for that.
+        solved = _union([each for each in _of(profiles, "SV") if changed or not each.is_only_solution()])
         objects = equipment.objects.in_state(solved, hypothesis)
 
         needs = {need for each in hypotheses for need in each.needs}

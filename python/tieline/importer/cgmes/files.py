@@ -64,6 +64,11 @@ class Profile:
         """Spares parsing a large file for its kind alone."""
         return b"ACLineSegment" not in self.content and b"PowerTransformer" not in self.content
 
+    def is_only_solution(self) -> bool:
+        """Of an SV: it is surely whole, and has no value that bears on the flows. That shows without parsing it."""
+        is_whole = self.content[-100:].rstrip().endswith(b"RDF>")
+        return is_whole and b"SvInjection" not in self.content and b"poleLossP" not in self.content
+
     def stated(self, key: str) -> list[str]:
         return self.header.get(key, [])
 
