@@ -147,7 +147,7 @@
 - [Relieved taps bent a settled stage's curve](controls/relieved-taps-bend-the-curve.md)
 - [The trip of a remote plant was called a collapse](controls/remote-plants-trip-called-a-collapse.md)
 - [Scheme closes what the outage took](controls/scheme-closes-what-the-outage-took.md)
-- [Scheme moves only half of a tie's tap](controls/scheme-moves-only-half-of-a-ties-tap.md)
+- [Scheme moves only half of a ties tap](controls/scheme-moves-only-half-of-a-ties-tap.md)
 - [Scheme starts a unit with senseless limits](controls/scheme-starts-a-unit-with-senseless-limits.md)
 - [Scheme takes a unit past its reactive limit](controls/scheme-takes-a-unit-past-its-reactive-limit.md)
 - [Scheme that only trips is not shown](controls/scheme-that-only-trips-is-not-shown.md)
@@ -400,6 +400,7 @@
 - [status hid a sibling's warnings](security/status-hides-misplaced-keys.md)
 - [Some fields that only steer a solve still cross](security/steering-fields-cross-in-every-snapshot.md)
 - [A survey gives away an exact PMAX](security/survey-gives-away-an-exact-pmax.md)
+- [Tap position of a tie crosses](security/tap-position-of-a-tie-crosses.md)
 - [Dropped tokens went on working behind a symbolic link](security/tokens-behind-a-link-are-not-followed.md)
 
 ## Snapshots

@@ -154,15 +154,6 @@ ILLEGAL = {
     "shared slope": with_schemes(STARTS)
     | {"gen": "name,bus,pg_mw,pmax_mw,slope_pu,status; Main,Hill,300,2000,0,1; Standby,Hill,0,0,0.02,0"},
     "cancelling loop": with_schemes(CLOSES_SPARE, branch="Spare,Hill,Vale,0,-0.0501,0"),
-    "far shunt of a tie": with_schemes(
-        "Remedy,tap,Tap,position,1,",
-        tap="name,branch,position; Tap,Tie,0",
-        tap_step="tap,position,b_factor; Tap,0,1; Tap,1,1.5",
-    )
-    | {
-        "branch": "name,from_bus,to_bus,x_pu,b_pu; North,Hill,Vale,0.05,0; South,Hill,Vale,0.05,0;"
-        "Tie,Hill,Coast,0.1,-0.2"
-    },
 }
 
 

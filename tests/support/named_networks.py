@@ -63,9 +63,9 @@ class Solution:
         rows = self.federation.replicas[0].get(f"/v1/solutions/1/contingencies?stage={stage}")["contingencies"]
         return next(row for row in rows if row["key"] == self.keys[outage])
 
-    def verify(self):
+    def verify(self, snapshot=1):
         for settings in self.federation.folder.glob("centers/*/replica-0.toml"):
-            self.federation.program.succeed("verify", "--config", settings, 1, "--outages", 0)
+            self.federation.program.succeed("verify", "--config", settings, snapshot, "--outages", 0)
 
 
 @contextmanager

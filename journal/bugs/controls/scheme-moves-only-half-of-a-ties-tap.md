@@ -1,11 +1,11 @@
-# Scheme moves only half of a tie's tap
+# Scheme moves only half of a ties tap
 
 A model tester of the models found `scheme-moves-only-half-of-a-ties-tap`. A scheme that set a tie's tap left the far
 bus 0.008 pu too high.
 
-**Cause.** The position changed the shunt at both ends, and a center can change only its own.
+**Cause.** The position changed the shunt at both ends, and a center changed only its own.
 
-**Fix.** `grid::is_legal` turns that state down, so the stage is `undetermined`. That is the cost. The owner's half
-could take up the difference exactly, as a T section, but that was not built.
+**Fix.** A first cure made that stage `undetermined`. Then `tap-position-of-a-tie-crosses` needed the from end to make
+up for the whole change, which gives the right state here too.
 
-**Test.** `tests/solver/test_states_that_schemes_lead_to.py`.
+**Test.** `tests/solver/test_taps_of_ties.py`.

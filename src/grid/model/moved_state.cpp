@@ -20,13 +20,6 @@ bool is_legal(const Grid& grid, const Alteration& altered, const Outage& outage,
   bool changes_loops = false;
   for (const auto& [line, circuit] : altered.circuits) {
     const Circuit& before = circuit_at(grid, line);
-    if (const auto place = line - std::ssize(grid.branches); place >= 0) {
-      const HalfTie& tie = grid.ties[place];
-      if (!tie.own_half && circuit.in_service && std::ranges::count(outage.ties, place) == 0 &&
-          circuit.shunt_pu(!tie.from_end) != before.shunt_pu(!tie.from_end)) {
-        return false;
-      }
-    }
     changes_loops = changes_loops || (circuit.in_service && (!before.in_service || circuit.x_pu != before.x_pu));
   }
   const auto reads_new_limits = [&](const auto& moved) {

@@ -9,7 +9,7 @@ namespace tieline::grid {
 void take_out(const Outage& outage, Grid& grid);
 
 /// Whether a snapshot could state what a bus-branch grid has become, once it is altered and has then lost `outage`.
-/// The grid itself must be such a state. No center can alter its neighbour's half of a tie.
+/// The grid itself must be such a state.
 bool is_legal(const Grid& grid, const Alteration& altered, const Outage& outage, Physics physics);
 
 }  // namespace tieline::grid

@@ -76,6 +76,14 @@ void apply_step(const TapStep& step, Circuit& circuit) {
   circuit.b_asym_pu *= step.b_factor;
 }
 
+const Circuit* untapped_circuit(const Grid& grid, const HalfTie& tie) {
+  if (!grid.placement || grid.placement->rules <= Rules::before_0_8) {
+    return nullptr;
+  }
+  const auto found = grid.placement->untapped_ties.find(tie.id);
+  return found == grid.placement->untapped_ties.end() ? nullptr : &found->second;
+}
+
 class Movables::Editor {
  public:
   Editor(const Movables& all, std::span<const Move> moves) : all_(all), equipment_(all.equipment_), moves_(moves) {
@@ -163,7 +171,8 @@ class Movables::Editor {
       apply_step(**step, moved);
     }
     // The neighbour's half of a shared impedance stays as it is, so this half takes the whole change.
-    if (const auto tie = place - std::ssize(all_.grid_.branches); tie >= 0 && !all_.grid_.ties[tie].own_half) {
+    if (const auto tie = place - std::ssize(all_.grid_.branches);
+        tie >= 0 && !all_.grid_.ties[tie].own_half && all_.placement_.rules <= Rules::before_0_8) {
       moved.r_pu += moved.r_pu - all_.grid_.ties[tie].circuit.r_pu;
       moved.x_pu += moved.x_pu - all_.grid_.ties[tie].circuit.x_pu;
     }

@@ -26,6 +26,7 @@ struct Placement {
   std::map<std::int32_t, std::int32_t> branch_of_switch;
   std::vector<Circuit> untapped;  ///< By tap changer: its branch before any position was applied.
   std::vector<ResolvedAction> actions;
+  std::map<TieId, Circuit> untapped_ties;  ///< The same for the ties that have a peer.
 };
 
 /// The rows of a grid that some moves change, with their new values.
@@ -45,6 +46,10 @@ struct Alteration {
 };
 
 void apply_step(const TapStep& step, Circuit& circuit);
+
+/// What peers are told of a tie that has a tap changer, in any position. Null for any other tie. Of a circuit that both
+/// owners share, the to end keeps this one's half, and the from end makes up the difference.
+const Circuit* untapped_circuit(const Grid& grid, const HalfTie& tie);
 
 /// The movable equipment of a bus-branch grid, or of a part of one, in which the rest is passed over.
 class Movables {

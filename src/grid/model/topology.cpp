@@ -239,6 +239,9 @@ class Merger {
   void apply_taps() {
     for (const TapChanger& changer : equipment_.taps) {
       placement_.untapped.push_back(circuit_at(grid_, place_of(changer.branch)));
+      if (const auto tie = place_of(changer.branch) - places_.branch_count; tie >= 0) {
+        placement_.untapped_ties[grid_.ties[tie].id] = grid_.ties[tie].circuit;
+      }
     }
     for (const TapStep& step : equipment_.tap_steps) {
       if (const TapChanger& changer = equipment_.taps[step.tap]; step.position == changer.position) {

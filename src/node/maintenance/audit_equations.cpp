@@ -101,7 +101,8 @@ double audit_ties(const grid::Grid& area, const solver::AreaReport& report, cons
     // An open far end takes no power, and that too follows from the whole line.
     const bool is_whole =
         tie.circuit.in_service && (rules != Rules::before_0_4 || (flow->from_closed() && flow->to_closed()));
-    if (!flow->energised() || !is_whole || tie.own_half) {
+    // Only the from end knows what its tap changer has made of the circuit.
+    if (!flow->energised() || !is_whole || tie.own_half || (!tie.from_end && rules > Rules::before_0_8)) {
       continue;
     }
     const grid::Circuit& circuit = tie.circuit;

@@ -6,7 +6,7 @@
 #include <numbers>
 #include <utility>
 
-#include "grid/model/equipment.hpp"
+#include "grid/model/moves.hpp"
 #include "solver/area/reference_bays.hpp"
 #include "solver/continuation/constants.hpp"
 #include "solver/controls/grouping.hpp"
@@ -83,6 +83,19 @@ Line half_of(const grid::HalfTie& tie, Node x_node, const Network& network, cons
   const Complex series = series_admittance(circuit, network);
   return tie.own_half ? line_of(tie.bus, x_node, circuit, series, circuit.shunt_pu(true), circuit.shunt_pu(false))
                       : line_of(tie.bus, x_node, circuit, 2.0 * series, circuit.shunt_pu(tie.from_end), 0);
+}
+
+/// The half that makes `circuit` when the to end's half of `untapped` follows it. That is a T: the whole impedance,
+/// what the far shunt has gained, and minus the other half's impedance. It is given as its equivalent pi.
+Line remainder_of(const grid::HalfTie& tie, Node x_node, const Network& network, const grid::Circuit& circuit,
+                  const grid::Circuit& untapped) {
+  const Complex near(circuit.r_pu, circuit.x_pu);
+  const Complex far = -Complex(untapped.r_pu, untapped.x_pu) / 2.0;
+  const Complex gained = circuit.shunt_pu(false) - untapped.shunt_pu(false);
+  const Complex twice = 2.0 * (near + far + near * far * gained);
+  const Complex series = 2.0 * series_admittance({.r_pu = twice.real(), .x_pu = twice.imag()}, network);
+  const Complex at_x_node = near == 0.0 && far == 0.0 ? gained : near * gained * series;
+  return line_of(tie.bus, x_node, circuit, series, circuit.shunt_pu(true) + far * gained * series, at_x_node);
 }
 
 void add_unit(Plant& plant, const Unit& unit) {
@@ -210,7 +223,18 @@ Unit unit_of(const grid::Generator& generator, grid::BusType type, double base_m
 Line line_with(const grid::Grid& grid, const Network& network, int line, const grid::Circuit& stated) {
   const grid::Circuit circuit = rebased(stated, grid.base_mva, network.base_mva);
   if (const int tie = line - network.branch_count; tie >= 0) {
-    return half_of(grid.ties[tie], network.bus_count() + tie, network, circuit);
+    const grid::HalfTie& half = grid.ties[tie];
+    const Node x_node = network.bus_count() + tie;
+    const grid::Circuit* const shared = half.own_half ? nullptr : grid::untapped_circuit(grid, half);
+    if (shared == nullptr) {
+      return half_of(half, x_node, network, circuit);
+    }
+    grid::Circuit untapped = rebased(*shared, grid.base_mva, network.base_mva);
+    untapped.in_service = circuit.in_service;
+    untapped.tap = circuit.tap;
+    untapped.shift_deg = circuit.shift_deg;
+    return half.from_end ? remainder_of(half, x_node, network, circuit, untapped)
+                         : half_of(half, x_node, network, untapped);
   }
   const grid::Branch& branch = grid.branches[line];
   Line built = line_of(branch.from, branch.to, circuit, series_admittance(circuit, network), circuit.shunt_pu(true),

@@ -96,9 +96,9 @@ class WatchFinder {
     }
   }
 
-  /// Its steps would change the shunt at the neighbour's end of a tie.
+  /// Its steps would change the shunt at the neighbour's end of a tie, which the earlier rules cannot make up for.
   [[nodiscard]] bool reaches_neighbour(std::int32_t row, int line) const {
-    if (line < network_.branch_count) {
+    if (line < network_.branch_count || follows_states()) {
       return false;
     }
     const grid::HalfTie& tie = grid_.ties[line - network_.branch_count];

@@ -1,4 +1,5 @@
 #include "solver/islands/open_area.hpp"
+#include "grid/model/moves.hpp"
 #include "grid/model/unit_limits.hpp"
 
 #include <algorithm>
@@ -94,14 +95,24 @@ class OpenArea final : public AreaCase {
     half.set_peer(raw(tie.peer));
     half.set_from_end(tie.from_end);
     half.set_base_kv(tie.base_kv);
-    const grid::Circuit circuit = rebased(tie.circuit, whole_.grid->base_mva, usual_base_mva);
+    const grid::Circuit* const untapped = grid::untapped_circuit(*whole_.grid, tie);
+    grid::Circuit circuit =
+        rebased(untapped != nullptr ? *untapped : tie.circuit, whole_.grid->base_mva, usual_base_mva);
+    // The neighbour carries a half that is open. For a tapped one it is told the shunt that this comes to.
+    const Line& line = whole_.network->lines[whole_.network->branch_count + position];
+    const bool is_shunt = untapped != nullptr && !line.live && (tie.own_half || tie.from_end) &&
+                          (circuit.b_pu != 0 || !circuit.has_only_charging());
+    if (is_shunt) {
+      const Complex shunt = (line.y_tt - line.y_tf * line.y_ft / line.y_ff) * whole_.network->base_mva / usual_base_mva;
+      circuit = {.b_pu = shunt.imag(), .ratings = circuit.ratings, .g_pu = shunt.real()};
+    }
     half.set_r_pu(circuit.r_pu);
     half.set_x_pu(circuit.x_pu);
     half.set_b_pu(circuit.b_pu);
     half.set_g_pu(circuit.g_pu);
     half.set_g_asym_pu(circuit.g_asym_pu);
     half.set_b_asym_pu(circuit.b_asym_pu);
-    half.set_own_half(tie.own_half);
+    half.set_own_half(tie.own_half || is_shunt);
     const FlowLimits limits = limits_of(circuit.ratings);
     half.set_base_limit_mva(limits.base_mva);
     half.set_outage_limit_mva(limits.outage_mva);

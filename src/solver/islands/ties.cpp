@@ -16,7 +16,10 @@ struct Declared {
 
 bool same_circuit(const peer::Half& a, const peer::Half& b) {
   if (a.own_half() || b.own_half()) {
-    return a.own_half() == b.own_half();
+    // The open from end of a tapped tie stands for itself.
+    const peer::Half& from = a.from_end() ? a : b;
+    return a.own_half() == b.own_half() ||
+           (from.own_half() && from.breaker() != peer::Half::CLOSED && from.x_pu() == 0);
   }
   using Half = peer::Half;
   return std::ranges::all_of(

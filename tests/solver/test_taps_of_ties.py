@@ -1,0 +1,60 @@
+"""A tap changer on a tie gives what it gives inside a center, though only its owner knows its position."""
+
+import pytest
+from named_networks import VALLEY, extended
+
+
+def transformer(area, **more):
+    steps = (f"Tap,{step},{1 - step / 50},{1 - step / 7},{1 + step / 4},{1 + step}" for step in range(5))
+    return extended(
+        VALLEY,
+        bus=f"Low,220,,{area},,1",
+        load="Works,Low,50,15,1",
+        tap="name,branch,position; Tap,Step,0",
+        tap_step=";".join(["tap,position,ratio,x_factor,b_factor,g_factor", *steps]),
+        **more,
+    ) | {
+        "branch": "name,from_bus,to_bus,x_pu,b_pu,g_pu; North,Hill,Vale,0.05,,; South,Hill,Vale,0.05,,;"
+        "Tie,Hill,Coast,0.03,,; Step,Vale,Low,0.1,-0.2,0.01; Shore,Coast,Low,0.2,,"
+    }
+
+
+def voltages_of(federation, snapshot):
+    areas = [replica.get(f"/v1/solutions/{snapshot}/area") for replica in federation.replicas]
+    return {bus["name"]: bus["vm_pu"] for area in areas for bus in area["buses"]}
+
+
+def with_owners_readings(solution, rows):
+    files = solution.federation.snapshot_files(1)
+    files["area-1"] = files["area-1"].replace(b"end,,,", f"{rows}\nend,,,".encode())
+    publication = solution.federation.publish(2, files)
+    assert publication.solution, publication.outcome
+    solution.verify(2)
+    return voltages_of(solution.federation, 2)
+
+
+@pytest.mark.parametrize("position", [1, 3, 4])
+def test_the_neighbour_need_not_state_the_position(solve_named, position):
+    inside, across = (
+        with_owners_readings(solve_named(transformer(area), "North,branch,North"), f"tap,Tap,position,{position}")
+        for area in (1, 2)
+    )
+    assert across == pytest.approx(inside, abs=1e-5)
+
+
+def test_one_that_is_open_at_its_owner_draws_what_its_position_says(solve_named):
+    tables = extended(transformer(1), bus="Bay,400,,1,,", switch="name,from_bus,to_bus; Breaker,Vale,Bay")
+    inside = solve_named(tables | {"branch": tables["branch"].replace("Step,Vale", "Step,Bay")}, "North,branch,North")
+    across = solve_named(transformer(2), "North,branch,North")
+    expected = with_owners_readings(inside, "tap,Tap,position,3\nswitch,Breaker,status,0")
+    found = with_owners_readings(across, "tap,Tap,position,3\nbranch,Step,status,0")
+    assert found["Low"] == pytest.approx(expected["Low"], abs=1e-5)
+
+
+def test_a_scheme_may_set_it(solve_named):
+    scheme = {"scheme": "name; Boost", "action": "scheme,table,element,field,value; Boost,tap,Tap,position,2"}
+    inside, across = (
+        solve_named(transformer(area, **scheme), "North,branch,North; North,scheme,Boost") for area in (1, 2)
+    )
+    assert across.values("buses", "vm_pu", "North") == pytest.approx(inside.values("buses", "vm_pu", "North"), abs=1e-4)
+    across.verify()
