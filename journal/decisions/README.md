@@ -66,7 +66,8 @@
 ## Files
 
 - [Files that people have, and files that were cut off](files/files-that-people-have.md): What do real exports contain, and how does a cut file show?
-- [Importing operators' files](files/importing-operators-files.md): Which readers, and what do they misread?
+- [Holding the model to the file](files/holding-the-model-to-the-file.md): CGMES is parsed into objects, from which the model is built. PowSyBl keeps the part that takes electrical conventions.
+- [Importing operators' files](files/importing-operators-files.md): Which readers, and what do they misread? *Partly superseded.*
 - [Named models](files/named-models.md): How do names, switches and limits in amperes reach a solver of buses, and at what cost?
 - [Reading users' files without guessing](files/reading-files-without-guessing.md): Which spellings are accepted, and which are refused?
 - [Giving a synthetic network a solved state without a solver](files/synthetic-operating-point.md): How does a drawn network get a solved state without a solver?

@@ -140,6 +140,13 @@ def test_a_converter_makes_the_reactive_power_that_it_is_set_to(read):
     assert float(inverter["q_mvar"]) == pytest.approx(50 + 80 * (200**2 + 50**2) / 400**2)
 
 
+def test_a_converters_senseless_setpoint_does_not_leave_the_last_in_force(read):
+    case = valley().dc_line("Peak", "Glen", 200)
+    first = case.set("Receiver", of("VsConverter", qPccControl="@Kind.voltagePcc", targetUpcc=404)).files()
+    later = read(first, case.set("Receiver", of("VsConverter", targetUpcc=-1)).files("SSH"))
+    assert later == read(case) and later.lists("senseless", "Receiver")
+
+
 def test_an_infeed_without_a_range_keeps_its_output(read):
     case = valley().injection("Embedded", "Glen", -20)
     values, state = of(kind := "PowerElectronicsConnection", minQ=-20, maxQ=30), of(kind, p=-50, q=0)

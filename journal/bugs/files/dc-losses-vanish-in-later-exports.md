@@ -33,4 +33,5 @@ and still fell on either side of a step. A change of source now registers one mo
 - A terminal that was once open keeps the switch that PowSyBl made for it, closed, and in another row. The network is
   the same.
 - A converter's negative voltage target leaves the earlier one in force, where a fresh reader holds no voltage. Neither
-  is what such a file means, and that was left.
+  is what such a file means, and that was left. It ended when [each steady state came to be read
+  afresh](../../decisions/files/holding-the-model-to-the-file.md): such a converter keeps its Q, and is listed.

@@ -2,6 +2,8 @@
 
 > Which readers, and what do they misread?
 
+**Partly superseded** by [Holding the model to the file](holding-the-model-to-the-file.md), for CGMES and for borders.
+
 ## The problem
 
 Tieline read only MATPOWER, and no control room keeps that. Founding four operators from their CGMES files had taken a converter of
