@@ -177,15 +177,59 @@
 
 ## Files
 
+- [Of two ZIPs whose files have the same names, only the last is read](files/archives-with-like-file-names-lose-a-country.md)
+- [Two injections at a boundary point count as none, and a disconnected one counts](files/boundary-injections-are-lost-or-invented.md)
+- [A CGMES 3 boundary file that declares the equipment profile makes every exchange 0 MW](files/boundary-set-under-the-equipment-profile-loses-all-exchanges.md)
 - [A branch into itself wrote past a heap block](files/branch-into-itself-corrupts-the-heap.md)
 - [A branch into itself killed every replica of a center](files/branch-into-itself-kills-a-center.md)
+- [A boundary set with a `dcat:Dataset` header is refused as cut off](files/cgmes-boundary-set-with-a-dataset-header-is-refused.md)
+- [An estimator's `SvInjection` is taken with the wrong sign](files/cgmes-bus-injection-has-the-wrong-sign.md)
+- [A static var compensator from CGMES loses its slope](files/cgmes-compensator-loses-its-slope.md)
+- [A DC converter that holds a power factor makes no reactive power](files/cgmes-converter-at-a-power-factor-makes-no-reactive-power.md)
+- [A CGMES 3 line carries power through its open Cut, and a Clamp feeds nothing](files/cgmes-cuts-and-clamps-are-ignored.md)
+- [A CGMES DC line follows a target that its control mode does not use](files/cgmes-dc-line-ignores-its-control-mode.md)
+- [A DC line that the SSH disconnects goes on carrying its order](files/cgmes-disconnected-dc-line-carries-power.md)
+- [An equivalent branch with another impedance in each direction is made symmetric](files/cgmes-equivalent-branch-is-made-symmetric.md)
+- [Closed fuses and disconnecting circuit breakers vanish from a CGMES 3 network](files/cgmes-fuses-and-disconnecting-breakers-vanish.md)
+- [Equipment that a CGMES 3 SSH takes out of service stays in the solution](files/cgmes-in-service-is-ignored.md)
+- [CGMES limits on a whole transformer, on a breaker, or at a tie's boundary end vanish](files/cgmes-limits-on-transformers-and-breakers-vanish.md)
+- [A CGMES load whose characteristic leaves out its zeros becomes constant power](files/cgmes-load-shares-without-their-zeros-are-dropped.md)
+- [Two neighbours on one CGMES boundary set get no ties if only one exports nodes and breakers](files/cgmes-neighbours-ties-are-not-paired.md)
+- [Taps and capacitors that stand between two steps are rounded](files/cgmes-positions-between-steps-are-rounded.md)
+- [A branch end with two CGMES limit sets gets no limit at all](files/cgmes-second-limit-set-drops-all-limits.md)
+- [Of a transformer's two tap changers, one stays at its normal step whatever the SSH says](files/cgmes-second-tap-changer-never-moves.md)
+- [A CGMES tap changer on manual still moves, and hides a violation](files/cgmes-tap-on-manual-still-moves.md)
+- [A CGMES flag of `true` with blanks round it is read as false](files/cgmes-true-with-blanks-is-read-as-false.md)
+- [A unit or load that the importer says is "taken as idle" runs at its planning figure](files/cgmes-unit-said-to-be-idle-runs.md)
+- [A CGMES unit that states one reactive limit gets neither](files/cgmes-unit-with-one-reactive-limit-has-none.md)
+- [CGMES identifiers written as `urn:uuid:` give a grid with no load, or a false refusal](files/cgmes-urn-identifiers-give-an-empty-grid.md)
+- [CGMES voltage limits move to other busbars, or are lost](files/cgmes-voltage-limits-move-between-busbars.md)
+- [A CGMES archive that also holds a manifest is refused](files/cgmes-with-a-manifest-is-refused.md)
+- [A CGMES 3 DC line carries 0 MW if its converters state only the targets that they follow](files/cgmes3-dc-line-without-unused-targets-carries-nothing.md)
+- [One solar, wind or battery plant gets a CGMES 3 network refused](files/cgmes3-solar-and-battery-plants-are-refused.md)
+- [CGMES 3 voltage limits are dropped unless their type has one particular name](files/cgmes3-voltage-limits-are-dropped.md)
 - [A comma still split a number](files/comma-still-splits-a-number.md)
+- [A compensator that regulates a line's reactive flow is given that flow as its own output](files/compensator-takes-a-flow-target-as-its-output.md)
+- [In a study, an imported unit of fixed output makes up for its own reduction](files/curtailed-wind-park-takes-the-slack.md)
 - [A damaged MAT file took much memory](files/damaged-mat-file-takes-much-memory.md)
 - [A DC line's losses vanished in later CGMES exports](files/dc-losses-vanish-in-later-exports.md)
 - [Ditto marks swallowed rows](files/ditto-marks-swallow-rows.md)
+- [An external grid's setpoint overruled that of the machine beside it](files/equivalent-overrules-a-machines-setpoint.md)
 - [A file cut inside its last number was taken](files/file-cut-inside-its-last-number-is-taken.md)
 - [The first of two joined files was dropped](files/first-of-two-joined-files-dropped.md)
+- [Equivalent injections, and units that the file excludes from balancing, take the slack](files/fixed-injections-take-the-slack.md)
+- [One missing row in a CGMES tap table puts the phase shifter at 0°](files/gap-in-a-tap-table-zeroes-the-phase-shifter.md)
 - [A MAT file of version 7.3 with many names is refused](files/hdf5-mat-file-with-many-names-refused.md)
+- [An IIDM compensator that is off makes its last reactive setpoint](files/iidm-compensator-that-is-off-makes-reactive-power.md)
+- [An IIDM file with limits of the kind LOW is refused](files/iidm-low-limits-are-refused.md)
+- [An IIDM file in JSON is refused if it is named `.json`](files/iidm-named-json-is-refused.md)
+- [Of an IIDM branch's selected limit groups, only the last counts](files/iidm-only-the-last-selected-limit-group-counts.md)
+- [The importer moves the reference away from an external grid that starts at 0 MW](files/import-moves-the-reference-off-the-external-grid.md)
+- [A whole network imports, and `split` then refuses the importer's own outage list](files/imported-network-cannot-be-split.md)
+- [An overload that an IIDM file allows for 60 s is published with 0 s allowed](files/last-step-of-a-limit-ladder-allows-no-time.md)
+- [A breaker that a later SSH opens stays closed, if the model was read as buses and branches](files/later-ssh-opens-a-breaker-that-stays-closed.md)
+- [A later SSH that lacks a control, an exchange or an open terminal is filled with defaults](files/later-ssh-silently-loses-controls-and-injections.md)
+- [Each machine of a CGMES generating unit gets the whole unit's PMAX](files/machines-of-one-unit-each-get-its-whole-pmax.md)
 - [A MAT file of version 7.3 with cells of structures was refused](files/mat-73-with-cells-of-structures-refused.md)
 - [The `order` of a solved case was taken for the case](files/mat-of-loose-tables-with-order-refused.md)
 - [A MAT file was refused for a sparse matrix beside the case](files/mat-refused-for-a-sparse-matrix-beside.md)
@@ -193,12 +237,25 @@
 - [A sound MAT file with a MATLAB string was refused as damaged](files/mat-with-strings-refused-as-damaged.md)
 - [A last table that had lost its name was dropped](files/mat-zeroed-last-table-dropped.md)
 - [Octave's blocks were misread](files/octave-blocks-misread.md)
+- [An open breaker at a boundary point carries power](files/open-breaker-at-a-boundary-carries-power.md)
+- [A cycle's export with a CGMES 3 Operation profile is refused](files/operation-profile-is-taken-for-new-equipment.md)
 - [Outage of a winding leaves the other two](files/outage-of-a-winding-leaves-the-other-two.md)
+- [A phase shifter that is to hold a line's flow holds its own, and steps the wrong way](files/phase-shifter-holds-its-own-flow-for-a-lines.md)
 - [Rows above the header were dropped](files/rows-above-the-header-dropped.md)
 - [Short rows of a model take gigabytes](files/short-rows-of-a-model-take-gigabytes.md)
+- [A center with a second line to one boundary point cannot import its file](files/spare-line-at-a-boundary-point-refuses-the-center.md)
 - [A table was passed over and never named](files/table-passed-over-and-never-named.md)
+- [A tee point inside one country is given to another country's center](files/tee-point-goes-to-another-countrys-center.md)
 - [Thousands comma splits a model's number](files/thousands-comma-splits-a-models-number.md)
 - [1,104.00 MW was read as 1 MW](files/thousands-separator-read-as-comment.md)
+- [In a node-breaker file, a tie that is disconnected at the boundary point carries power](files/tie-open-at-its-boundary-end-carries-power.md)
+- [A tie that is open at the boundary point gives its charging to the wrong country](files/tie-open-at-the-boundary-charges-the-wrong-side.md)
+- [With `--area`, a line that the neighbours write from opposite ends is no tie](files/tie-written-from-its-other-end-is-no-tie.md)
+- [A transformer that ends at a boundary point loses its phase shift and its ratio](files/transformer-at-a-boundary-loses-its-taps.md)
+- [Of two SSHs in one export, one gives the time and the other the readings](files/two-sshs-of-one-owner-are-mixed.md)
+- [A UCTE line to an X-node has all its charging at one end](files/ucte-tie-has-all-its-charging-at-one-end.md)
+- [A UCTE X-node with a second line loses its power, and is no tie](files/ucte-x-node-with-two-lines-loses-its-power.md)
+- [A unit that regulates a busbar stops when one particular line there is switched off](files/unit-stops-regulating-when-a-line-is-switched-off.md)
 
 ## Hard outages
 
@@ -237,66 +294,6 @@
 - [An unbroken curve was not connected](hard-outages/unbroken-curve-is-not-connected.md)
 - [A doubtful margin stood though lockstep had not reached it](hard-outages/undecided-lockstep-leaves-a-wrong-margin.md)
 - [Wrong verdicts on random networks](hard-outages/wrong-verdicts-on-random-networks.md)
-
-## Importer
-
-- [Of two ZIPs whose files have the same names, only the last is read](importer/archives-with-like-file-names-lose-a-country.md)
-- [Two injections at a boundary point count as none, and a disconnected one counts](importer/boundary-injections-are-lost-or-invented.md)
-- [A CGMES 3 boundary file that declares the equipment profile makes every exchange 0 MW](importer/boundary-set-under-the-equipment-profile-loses-all-exchanges.md)
-- [A boundary set with a `dcat:Dataset` header is refused as cut off](importer/cgmes-boundary-set-with-a-dataset-header-is-refused.md)
-- [An estimator's `SvInjection` is taken with the wrong sign](importer/cgmes-bus-injection-has-the-wrong-sign.md)
-- [A static var compensator from CGMES loses its slope](importer/cgmes-compensator-loses-its-slope.md)
-- [A DC converter that holds a power factor makes no reactive power](importer/cgmes-converter-at-a-power-factor-makes-no-reactive-power.md)
-- [A CGMES 3 line carries power through its open Cut, and a Clamp feeds nothing](importer/cgmes-cuts-and-clamps-are-ignored.md)
-- [A CGMES DC line follows a target that its control mode does not use](importer/cgmes-dc-line-ignores-its-control-mode.md)
-- [A DC line that the SSH disconnects goes on carrying its order](importer/cgmes-disconnected-dc-line-carries-power.md)
-- [An equivalent branch with another impedance in each direction is made symmetric](importer/cgmes-equivalent-branch-is-made-symmetric.md)
-- [Closed fuses and disconnecting circuit breakers vanish from a CGMES 3 network](importer/cgmes-fuses-and-disconnecting-breakers-vanish.md)
-- [Equipment that a CGMES 3 SSH takes out of service stays in the solution](importer/cgmes-in-service-is-ignored.md)
-- [CGMES limits on a whole transformer, on a breaker, or at a tie's boundary end vanish](importer/cgmes-limits-on-transformers-and-breakers-vanish.md)
-- [A CGMES load whose characteristic leaves out its zeros becomes constant power](importer/cgmes-load-shares-without-their-zeros-are-dropped.md)
-- [Two neighbours on one CGMES boundary set get no ties if only one exports nodes and breakers](importer/cgmes-neighbours-ties-are-not-paired.md)
-- [Taps and capacitors that stand between two steps are rounded](importer/cgmes-positions-between-steps-are-rounded.md)
-- [A branch end with two CGMES limit sets gets no limit at all](importer/cgmes-second-limit-set-drops-all-limits.md)
-- [Of a transformer's two tap changers, one stays at its normal step whatever the SSH says](importer/cgmes-second-tap-changer-never-moves.md)
-- [A CGMES tap changer on manual still moves, and hides a violation](importer/cgmes-tap-on-manual-still-moves.md)
-- [A CGMES flag of `true` with blanks round it is read as false](importer/cgmes-true-with-blanks-is-read-as-false.md)
-- [A unit or load that the importer says is "taken as idle" runs at its planning figure](importer/cgmes-unit-said-to-be-idle-runs.md)
-- [A CGMES unit that states one reactive limit gets neither](importer/cgmes-unit-with-one-reactive-limit-has-none.md)
-- [CGMES identifiers written as `urn:uuid:` give a grid with no load, or a false refusal](importer/cgmes-urn-identifiers-give-an-empty-grid.md)
-- [CGMES voltage limits move to other busbars, or are lost](importer/cgmes-voltage-limits-move-between-busbars.md)
-- [A CGMES archive that also holds a manifest is refused](importer/cgmes-with-a-manifest-is-refused.md)
-- [A CGMES 3 DC line carries 0 MW if its converters state only the targets that they follow](importer/cgmes3-dc-line-without-unused-targets-carries-nothing.md)
-- [One solar, wind or battery plant gets a CGMES 3 network refused](importer/cgmes3-solar-and-battery-plants-are-refused.md)
-- [CGMES 3 voltage limits are dropped unless their type has one particular name](importer/cgmes3-voltage-limits-are-dropped.md)
-- [A compensator that regulates a line's reactive flow is given that flow as its own output](importer/compensator-takes-a-flow-target-as-its-output.md)
-- [In a study, an imported unit of fixed output makes up for its own reduction](importer/curtailed-wind-park-takes-the-slack.md)
-- [An external grid's setpoint overruled that of the machine beside it](importer/equivalent-overrules-a-machines-setpoint.md)
-- [Equivalent injections, and units that the file excludes from balancing, take the slack](importer/fixed-injections-take-the-slack.md)
-- [One missing row in a CGMES tap table puts the phase shifter at 0°](importer/gap-in-a-tap-table-zeroes-the-phase-shifter.md)
-- [An IIDM compensator that is off makes its last reactive setpoint](importer/iidm-compensator-that-is-off-makes-reactive-power.md)
-- [An IIDM file with limits of the kind LOW is refused](importer/iidm-low-limits-are-refused.md)
-- [An IIDM file in JSON is refused if it is named `.json`](importer/iidm-named-json-is-refused.md)
-- [Of an IIDM branch's selected limit groups, only the last counts](importer/iidm-only-the-last-selected-limit-group-counts.md)
-- [The importer moves the reference away from an external grid that starts at 0 MW](importer/import-moves-the-reference-off-the-external-grid.md)
-- [A whole network imports, and `split` then refuses the importer's own outage list](importer/imported-network-cannot-be-split.md)
-- [An overload that an IIDM file allows for 60 s is published with 0 s allowed](importer/last-step-of-a-limit-ladder-allows-no-time.md)
-- [A breaker that a later SSH opens stays closed, if the model was read as buses and branches](importer/later-ssh-opens-a-breaker-that-stays-closed.md)
-- [A later SSH that lacks a control, an exchange or an open terminal is filled with defaults](importer/later-ssh-silently-loses-controls-and-injections.md)
-- [Each machine of a CGMES generating unit gets the whole unit's PMAX](importer/machines-of-one-unit-each-get-its-whole-pmax.md)
-- [An open breaker at a boundary point carries power](importer/open-breaker-at-a-boundary-carries-power.md)
-- [A cycle's export with a CGMES 3 Operation profile is refused](importer/operation-profile-is-taken-for-new-equipment.md)
-- [A phase shifter that is to hold a line's flow holds its own, and steps the wrong way](importer/phase-shifter-holds-its-own-flow-for-a-lines.md)
-- [A center with a second line to one boundary point cannot import its file](importer/spare-line-at-a-boundary-point-refuses-the-center.md)
-- [A tee point inside one country is given to another country's center](importer/tee-point-goes-to-another-countrys-center.md)
-- [In a node-breaker file, a tie that is disconnected at the boundary point carries power](importer/tie-open-at-its-boundary-end-carries-power.md)
-- [A tie that is open at the boundary point gives its charging to the wrong country](importer/tie-open-at-the-boundary-charges-the-wrong-side.md)
-- [With `--area`, a line that the neighbours write from opposite ends is no tie](importer/tie-written-from-its-other-end-is-no-tie.md)
-- [A transformer that ends at a boundary point loses its phase shift and its ratio](importer/transformer-at-a-boundary-loses-its-taps.md)
-- [Of two SSHs in one export, one gives the time and the other the readings](importer/two-sshs-of-one-owner-are-mixed.md)
-- [A UCTE line to an X-node has all its charging at one end](importer/ucte-tie-has-all-its-charging-at-one-end.md)
-- [A UCTE X-node with a second line loses its power, and is no tie](importer/ucte-x-node-with-two-lines-loses-its-power.md)
-- [A unit that regulates a busbar stops when one particular line there is switched off](importer/unit-stops-regulating-when-a-line-is-switched-off.md)
 
 ## Ledger
 

@@ -20,7 +20,7 @@ importer searched the text for the faults that were known. Agreement with PowSyB
 So PowSyBl sees no steady state, and nothing of one export stays behind in it. Its topology went too: a terminal names its node, and
 PowSyBl's merged levels and renumbered nodes were the cause of three faults.
 
-The two importers were compared column by column on 29 public CGMES archives that both read, and on PowSyBl's own small test files.
+The two importers were compared column by column on 26 archives of public CGMES models that both read, and on PowSyBl's own small test files.
 No impedance or tap step differed away from a border. MicroGrid T2 and ReliCapGrid with its files for single borders were refused before,
 and now import. The CGMES 3 test copy of Svedala is now refused, since it marks every line and load as out of service.
 
