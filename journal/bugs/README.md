@@ -17,11 +17,16 @@
 - [The model in force lived only in the archive](backups/model-in-force-only-in-the-archive.md)
 - [A monitor starved a backup](backups/monitor-starves-a-backup.md)
 - [A backup from before a sibling's move made that sibling wait again](backups/old-backup-revives-a-move.md)
+- [A restore lost a new model without a word](backups/restore-loses-a-new-model-without-a-word.md)
 - [`restore` left missing blobs marked as held](backups/restore-marks-missing-blobs-as-held.md)
+- [`restore` took an earlier federation's backup](backups/restore-takes-an-earlier-federations-backup.md)
 - [A restored center confirmed other readings for a published ID](backups/restored-center-confirms-other-readings.md)
 - [After a restore, every start without a sibling waited](backups/restored-center-waits-at-every-later-start.md)
+- [A share never synced a backup's name](backups/share-never-syncs-a-backups-name.md)
 - [Siblings that archived at the same moment shared one archive](backups/siblings-share-one-archive.md)
+- [What only the archives had saved was never copied again](backups/solutions-that-only-archives-saved-are-never-copied.md)
 - [A stale charter hides why a restore fails](backups/stale-charter-hides-why-a-restore-fails.md)
+- [`verify` passed a backup that `restore` refused](backups/verify-passes-a-backup-that-restore-refuses.md)
 - [A whole backup did not restore](backups/whole-backup-does-not-restore.md)
 
 ## Base case
@@ -62,7 +67,10 @@
 
 ## Clients
 
+- [A year's audit log could not be searched](clients/audit-of-a-year-times-out.md)
+- [Searches of the audit log starved a center](clients/audit-searches-starve-a-center.md)
 - [Leads on the clients](clients/client-leads.md)
+- [The console called an unfinished approval done](clients/console-calls-an-unfinished-approval-done.md)
 - [The console dropped the banner of a refusal](clients/console-drops-the-refusal-banner.md)
 - [The console kept another history's findings](clients/console-keeps-another-historys-findings.md)
 - [The console had no banner for a dark island](clients/console-no-banner-for-dark-island.md)
@@ -74,11 +82,14 @@
 - [A delayed registration puts an old model back](clients/delayed-registration-puts-an-old-model-back.md)
 - [A stream that broke before its first event lost outcomes](clients/event-stream-opens-without-an-id.md)
 - [The event stream went silent at a parted replica](clients/events-stall-at-parted-replica.md)
+- [A late forecast replaced a newer one](clients/late-forecast-replaces-a-newer-one.md)
+- [A long list of outages took gigabytes](clients/long-list-of-outages-in-a-study-exhausts-memory.md)
 - [Too many violations hid the whole area](clients/many-violations-hide-the-whole-area.md)
 - [The metrics misled after a start](clients/metrics-mislead-after-a-start.md)
 - [A scrape of /metrics crashed the replica](clients/metrics-scrape-crashes-replica.md)
 - [A scrape of /metrics tore a solution](clients/metrics-scrape-gives-torn-solution.md)
 - [One read exhausted the memory](clients/one-read-exhausts-memory.md)
+- [One command started over a hundred studies](clients/one-study-command-starts-hundreds.md)
 - [A parted replica refused its old solutions](clients/parted-replica-refuses-old-solutions.md)
 - [A paused replica put an old model back](clients/paused-replica-puts-an-old-model-back.md)
 - [The Python client failed at a structure with no fields](clients/python-client-fails-at-an-empty-struct.md)
@@ -90,6 +101,8 @@
 - [A replica that restarted itself left a client waiting for ever](clients/restart-strands-a-connection.md)
 - [A solution was shown, and healthy siblings denied it](clients/shown-solution-denied-by-healthy-siblings.md)
 - [Six tabs of the console froze](clients/six-console-tabs-freeze.md)
+- [Slow readers of the audit log took gigabytes](clients/slow-readers-of-the-audit-log-exhaust-memory.md)
+- [A study's body of rows wedged a replica](clients/study-body-of-rows-wedges-a-replica.md)
 - [A link with a token does nothing in a tab that is already open](clients/token-link-ignored-by-an-open-tab.md)
 - [A parted replica called a published snapshot pending](clients/wait-stays-pending-at-parted-replica.md)
 - [Waiting reads leaked at a stop](clients/waiting-reads-leak-at-a-stop.md)
@@ -104,10 +117,13 @@
 - [export hid a solution's age, and an island with no solution](commands/export-hides-age-and-unsolved-island.md)
 - [An export with iron losses solved to other voltages](commands/export-with-iron-losses-solves-elsewhere.md)
 - [An export with a zero impedance could not be solved](commands/export-with-zero-impedance-unsolvable.md)
+- [Growth made a majority of one mistyped limit](commands/growth-triples-one-mistyped-retention-limit.md)
 - [Leads in the operator's commands](commands/leads-in-the-operators-commands.md)
 - [Files with another extension were skipped](commands/misnamed-study-files-skipped.md)
+- [`node` as root locked the service out](commands/node-run-as-root-locks-the-service-out.md)
 - [The operator's folder never learned an adopted charter](commands/operators-folder-never-gets-the-charter.md)
 - [Three small faults of pack, split and backup](commands/pack-split-and-backup-leads.md)
+- [A paired boundary stayed a fixed load](commands/paired-boundary-stays-a-fixed-load-unannounced.md)
 - [The commands blamed the healthy centers](commands/replay-blames-the-healthy-centers.md)
 - [Replay gives up on a slow center](commands/replay-gives-up-on-a-slow-center.md)
 - [A running replay kept a replaced model](commands/replay-keeps-the-old-model.md)
@@ -123,6 +139,7 @@
 - [After a restore, `up` put an outdated model over the newest](commands/up-after-a-restore-puts-an-old-model-back.md)
 - [After a restore, `up` made a rollback again that had been undone](commands/up-after-a-restore-revives-an-undone-rollback.md)
 - [`up` passed over changed files](commands/up-passes-over-changed-files.md)
+- [`up` stopped a healthy replica on a full disk](commands/up-stops-a-healthy-replica-on-a-full-disk.md)
 - [`up` stopped a healthy replica over a model that was no longer used](commands/up-stops-a-replica-over-a-stale-model.md)
 - [`up` undoes a rollback that was made over HTTP](commands/up-undoes-a-rollback-over-http.md)
 - [An upgrade gave a center a second model](commands/upgrade-registers-a-second-model.md)
@@ -298,6 +315,7 @@
 ## Ledger
 
 - [A replica that lost its database at an amendment took itself for replaced](ledger/amendment-beside-damage-ends-the-replica.md)
+- [An amendment made half of a center new](ledger/amendment-makes-half-of-a-center-new.md)
 - [An amendment stopped a center whose dead replica had excused both siblings](ledger/amendment-stops-a-center-whose-survivors-were-both-excused.md)
 - [An amendment stopped a center whose dead replica had excused a sibling](ledger/amendment-stops-a-center-with-one-dead-replica.md)
 - [An amendment stopped a federation in which most centers lacked a replica](ledger/amendment-with-a-dead-replica-in-most-centers.md)
@@ -329,11 +347,13 @@
 
 ## Network
 
+- [An amendment ended replicas whose name server was silent](network/amendment-ends-replicas-whose-name-server-is-silent.md)
 - [A busy replica fell behind its sockets](network/busy-replica-falls-behind-its-sockets.md): A busy replica read too few frames, and its center seemed to have no majority
 - [A center that had lost its hubs never returned](network/center-that-misses-a-new-hub-never-returns.md)
 - [A connection stuck when its route became near](network/connection-stuck-when-the-route-becomes-near.md)
 - [A cut to some peers collapsed the pace to all others](network/cut-collapses-the-pace.md)
 - [Packets that the machine's own queue dropped stayed in flight for ever](network/dropped-packets-stay-in-flight.md)
+- [HTTP stayed at the old address](network/http-stays-at-the-old-address.md)
 - [The hubs' clocks passed for the federation's](network/hubs-clocks-pass-for-the-federations.md)
 - [One malformed message stopped every replica that got it](network/malformed-message-stops-replicas.md)
 - [One cut link stalled every exchange](network/one-cut-link-stalls-every-exchange.md)
@@ -378,15 +398,30 @@
 
 ## Security
 
+- [An amendment locked out named admins](security/amendment-locks-out-named-admins.md)
 - [An amendment switched all of a center's tokens at once](security/amendment-switches-all-tokens-at-once.md)
 - [Browsers trust a retired key](security/browsers-trust-a-retired-key.md)
+- [A crash left a change out of the audit log](security/crash-leaves-a-change-out-of-the-audit-log.md)
 - [A replica with a damaged center key was healthy](security/damaged-center-key-goes-unnoticed.md)
 - [A center that missed the new authorities of all others could not rejoin by itself](security/down-center-locked-out-by-new-authorities.md)
 - [A replica that missed a change of authority could never return](security/down-replica-locked-out-by-new-authority.md)
+- [Replicas that had not caught up denied a token](security/emptied-replica-denies-a-confirmed-token.md)
+- [Writes that were refused at the door were not logged](security/forbidden-calls-are-missing-from-the-audit-log.md)
 - [Backups from before a change of authority did not bring the federation back](security/going-back-past-a-new-authority.md)
+- [A grown center answered the studies that it had refused](security/grown-center-answers-studies-it-refused.md)
+- [A head that came in pieces had no limit](security/head-in-pieces-has-no-limit.md)
+- [A late withdrawal ended the name's new token](security/late-withdrawal-ends-the-new-token.md)
+- [The list of named tokens could be open to all](security/list-of-named-tokens-may-be-open-to-all.md)
+- [New replicas' certificates were never extended](security/new-replicas-certificates-are-never-extended.md)
+- [A confirmed token got 401 at a healthy replica](security/new-token-is-401-at-a-healthy-replica.md)
 - [No certificate can be issued while a new authority awaits adoption](security/no-certificate-during-a-change-of-authority.md)
+- [An image from before a growth took a withdrawn token](security/old-image-of-a-grown-center-takes-a-withdrawn-token.md)
 - [Old tokens worked until a restart](security/old-tokens-work-until-a-restart.md)
+- [A padded call hid from the audit log](security/padded-call-hides-from-the-audit-log.md)
+- [A neighbour can read off a private limit on a tie](security/private-tie-limit-is-read-off.md)
+- [`recover` did not name withdrawals](security/recover-brings-a-withdrawn-token-back-unannounced.md)
 - [A renewal shuts out a replica that is still running](security/renewal-shuts-out-a-running-replica.md)
+- [Restored keys brought a withdrawn token back](security/restored-keys-bring-a-withdrawn-token-back.md)
 - [The commands sent the new token to a retired key](security/retired-key-gets-the-new-token.md)
 - [A replica that had missed a retirement let the old key in](security/retired-key-let-in-by-a-returning-replica.md)
 - [A returning replica took a retired key until it heard better](security/retired-key-taken-until-the-news-arrives.md)
@@ -396,9 +431,15 @@
 - [The slack's range gave away a unit](security/slack-range-gives-away-a-unit.md)
 - [status hid a sibling's warnings](security/status-hides-misplaced-keys.md)
 - [Some fields that only steer a solve still cross](security/steering-fields-cross-in-every-snapshot.md)
+- [Studies listed a neighbour's units](security/studies-list-a-neighbours-units.md)
 - [A survey gives away an exact PMAX](security/survey-gives-away-an-exact-pmax.md)
 - [Tap position of a tie crosses](security/tap-position-of-a-tie-crosses.md)
+- [A token that was given for its name landed in the log](security/token-given-for-its-name-lands-in-the-audit-log.md)
 - [Dropped tokens went on working behind a symbolic link](security/tokens-behind-a-link-are-not-followed.md)
+- [Two tokens got one name](security/two-tokens-get-one-name.md)
+- [A withdrawn token finished an open call](security/withdrawn-token-finishes-an-open-call.md)
+- [Withdrawn tokens used up the list](security/withdrawn-tokens-use-up-the-list-for-ever.md)
+- [A token locked out its own withdrawal](security/writer-locks-out-its-own-withdrawal.md)
 
 ## Snapshots
 
@@ -406,6 +447,7 @@
 - [Work for refused snapshots locked out submissions](snapshots/abandoned-work-locks-out-submissions.md)
 - [A backlog of refusals came late](snapshots/backlog-of-refusals-is-late.md)
 - [Batches waited behind hard outages](snapshots/batches-that-waited-behind-hard-outages.md): Large snapshots were late, though their hard outages were cut short
+- [A boundary joined 400 kV to 220 kV](snapshots/boundary-joins-400-kv-to-220-kv.md)
 - [The fixes made `continent-250k` miss its deadline](snapshots/continent-is-late-after-the-fixes.md)
 - [A cut-off center showed an overdue snapshot as pending](snapshots/cut-off-center-stays-pending.md)
 - [Readings that are only somewhat too heavy are refused as `late`](snapshots/heavy-readings-end-as-late.md)
@@ -434,6 +476,7 @@
 - [A study had more than one end](snapshots/restart-gives-a-study-two-results.md)
 - [A restarted center is blamed by centers that wake](snapshots/restarted-center-blamed-by-woken-ones.md)
 - [A restarted replica rejoined a solve late](snapshots/restarted-replica-rejoins-late.md)
+- [A boundary's reused number joined two lines](snapshots/reused-boundary-number-joins-two-different-lines.md)
 - [A seal's request overtook a manifest](snapshots/seal-request-overtakes-a-manifest.md)
 - [A short stall made a refusal forget the dead center](snapshots/short-stall-makes-a-refusal-forget-the-dead-center.md)
 - [A starved replica kept its work](snapshots/slow-replica-keeps-its-work.md)
@@ -447,6 +490,7 @@
 ## Storage
 
 - [A blob took the rows' reserve](storage/a-blob-takes-the-reserve.md)
+- [The audit log ate the reserve of a full disk](storage/audit-log-eats-the-reserve-of-a-full-disk.md)
 - [A start crawled beside a hanging disk](storage/catch-up-crawls-beside-a-hanging-disk.md)
 - [A start went round in circles beside a disk that had just begun to hang](storage/catch-up-loops-beside-a-disk-that-begins-to-hang.md)
 - [Catching up never ended on a slow link](storage/catch-up-never-ends-on-a-slow-link.md)
@@ -457,6 +501,8 @@
 - [An emptied replica copied the ledger of a stray](storage/emptied-replica-copies-a-strays-ledger.md)
 - [A flipped bit in the log left a mixture of pages](storage/flipped-log-bit-after-a-checkpoint-gives-404.md)
 - [A replica whose folder was emptied under it stayed healthy, and empty](storage/folder-emptied-under-a-running-replica.md)
+- [Forecasts were taken on a full disk](storage/forecasts-are-taken-on-a-full-disk.md)
+- [Forecasts used up the reserve of a full disk](storage/forecasts-use-up-the-reserve-of-a-full-disk.md)
 - [Full disks took `latest` away](storage/full-disks-take-latest-away.md)
 - [Disks that filled a snapshot apart never became healthy again](storage/full-disks-that-differ-never-restart.md)
 - [A full replica fetched the same blobs again and again](storage/full-replica-fetches-blobs-again.md)
@@ -482,6 +528,7 @@
 - [A replica restarted into the removal of its folder, and exited](storage/self-restart-trips-over-the-running-rm.md)
 - [Two wrong limits that never met erased a solution](storage/stale-opinion-erases-solutions.md)
 - [A stalled removal left a healthy replica without blobs](storage/stalled-removal-leaves-a-healthy-replica-without-blobs.md)
+- [A start on a full disk left the reserve unused](storage/start-on-a-full-disk-leaves-the-reserve-unused.md)
 - [A stray disk erased its siblings' solutions](storage/stray-disk-poisons-its-siblings.md)
 - [Suspected losses in the store](storage/suspected-losses-in-the-store.md)
 - [A rival that was told "tied" was confirmed afterwards](storage/tied-rival-is-confirmed-afterwards.md)

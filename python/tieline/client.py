@@ -255,7 +255,17 @@ class Client:
         return token
 
     def withdraw_token(self, name: str) -> None:
-        self._replicas.open("DELETE", f"/v1/tokens/{quote(name, safe='')}")
+        # A try that is given up and arrives late must end no later token of that name.
+        self._replicas.open("DELETE", f"/v1/tokens/{quote(name, safe='')}", {"only": self._present_ids(name) or None})
+
+    def _present_ids(self, name: str) -> str:
+        """Empty if the center cannot list its tokens. It is then told to end whichever it has."""
+        try:
+            tokens = self._replicas.open("GET", "/v1/tokens", once=True).json()["tokens"]
+        except Unavailable:
+            return ""
+        named = [token for token in tokens if token["name"] == name.lower() and "id" in token]
+        return ",".join(token["id"] for token in [each for each in named if not each["withdrawn_at"]] or named[-1:])
 
     def tokens(self) -> pd.DataFrame:
         return pd.DataFrame(self._replicas.get("/v1/tokens")["tokens"], columns=COLUMNS["tokens"].split())
@@ -271,8 +281,15 @@ class Client:
     ) -> pd.DataFrame:
         """Every call but reads, newest first. Its `attrs` say whether it is known to be `complete`."""
         end = before.isoformat() if before else None
-        answer = self._replicas.get("/v1/audit", limit=count, name=name, subject=subject, before=end, days=days)
-        entries = pd.DataFrame(answer["entries"], columns=COLUMNS["audit"].split())
+        rows: list[Any] = []
+        answer: dict[str, Any] = {}
+        while not answer or answer.get("resume"):
+            limit, after = count - len(rows), answer.get("resume")
+            answer = self._replicas.get(
+                "/v1/audit", limit=limit, name=name, subject=subject, before=end, days=days, after=after
+            )
+            rows += answer["entries"]
+        entries = pd.DataFrame(rows, columns=COLUMNS["audit"].split())
         entries["time"] = pd.to_datetime(entries["time"], utc=True)
         entries.attrs["complete"] = answer["complete"]
         return entries

@@ -96,11 +96,12 @@ class Replicas:
         headers: Mapping[str, str] | None = None,
         silence_s: float = 5,
         stream: bool = False,
+        once: bool = False,
     ) -> httpx.Response:
         """Tries every replica at least once, starting with the last that answered, until the patience runs out."""
         given = {name: value for name, value in (parameters or {}).items() if value is not None}
         timeout = httpx.Timeout(silence_s, connect=3)
-        deadline = time.monotonic() + self._patience_s
+        deadline = time.monotonic() + (0 if once else self._patience_s)
         while True:
             causes, refusals = [], []
             for url in list(self._urls):

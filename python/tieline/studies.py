@@ -15,7 +15,7 @@ import pandas as pd
 
 from tieline.answers import Area, own_keys, table, with_outage_names
 from tieline.frames import snapshot_text
-from tieline.replicas import Replicas, TielineError
+from tieline.replicas import Refused, Replicas, TielineError
 
 Rows: TypeAlias = str | PathLike[str] | pd.DataFrame
 """A file like a snapshot's, or a DataFrame with its columns. It needs no row `end`."""
@@ -195,15 +195,21 @@ class Studies:
 
     def set_forecast(self, time: datetime, readings: Rows) -> None:
         """Gives this center's readings for a future time to every center's studies. They stay in this center."""
-        self._replicas.open(
-            "PUT", "/v1/forecast", {"for": _time_text(time)}, body=_content(readings), silence_s=SILENCE_S
-        )
+        self._put_in_turn("/v1/forecast", {"for": _time_text(time)}, _content(readings))
 
     def advises_every_cycle(self) -> bool:
         return bool(self._replicas.get("/v1/advisory")["every_cycle"])
 
     def advise_every_cycle(self, wanted: bool = True) -> None:
         """Asks for an advisory study of each snapshot that lacks another center. `recent` lists them."""
-        self._replicas.open(
-            "PUT", "/v1/advisory", body=json.dumps({"every_cycle": wanted}).encode(), silence_s=SILENCE_S
-        )
+        self._put_in_turn("/v1/advisory", {}, json.dumps({"every_cycle": wanted}).encode())
+
+    def _put_in_turn(self, path: str, parameters: dict[str, str], body: bytes) -> None:
+        """Every try has the same rank, so one that is given up and arrives late passes no later write."""
+        try:
+            rank = self._replicas.open("GET", f"{path}/rank", parameters).json()["next_rank"]
+        except Refused as refusal:
+            if refusal.error != "not_found":  # From a replica of 0.7.0.
+                raise
+            rank = None
+        self._replicas.open("PUT", path, {**parameters, "rank": rank}, body=body, silence_s=SILENCE_S)

@@ -1,45 +1,41 @@
 #include "api/access_calls.hpp"
 
 #include <absl/strings/ascii.h>
+#include <absl/strings/str_split.h>
 #include <fmt/format.h>
-#include <spdlog/spdlog.h>
 
 #include <algorithm>
-#include <nlohmann/json.hpp>
+#include <set>
 
 #include "api/json_writer.hpp"
 #include "api/router.hpp"
+#include "api/write_gate.hpp"
 #include "base/check.hpp"
 #include "base/microseconds.hpp"
 #include "node/identity/access.hpp"
-#include "node/identity/impatience.hpp"
+#include "node/service/study_service.hpp"
 #include "node/service/unready_reason.hpp"
 
 namespace tieline::api {
 namespace {
 
 constexpr std::size_t longest_name = 64;
-constexpr std::size_t shortest_token = 32;
-/// With those that were withdrawn. Replicas exchange the whole list.
-constexpr int most_tokens = 2000;
-constexpr std::size_t longest_target = 300;
+constexpr int most_tokens_in_force = 2000;
 constexpr std::uint64_t usual_entries = 100;
 constexpr std::uint64_t most_entries = 10'000;
 constexpr std::uint64_t usual_days = 31;
 constexpr std::uint64_t most_days = 366;
-constexpr unsigned first_refusal = 400;
-constexpr Duration siblings_awaited_for = std::chrono::seconds(1);
+/// They share the protocol thread with snapshots.
+constexpr std::size_t searches_at_once = 2;
+/// Well within the time that clients wait.
+constexpr Duration longest_search = std::chrono::seconds(3);
+constexpr int tries_against_a_rival = 5;
+constexpr Duration pause_for_a_rival = std::chrono::milliseconds(100);
 
 Response without_majority() {
   return failure({node::Obstacle::unavailable,
                   "no majority of this center's replicas has saved its list of tokens; a change may yet take effect, "
                   "so make the same call again"});
-}
-
-Response unrecorded() {
-  return failure({node::Obstacle::unavailable,
-                  "this center's replicas could not save the call in their audit log; it may have taken effect, so "
-                  "make the same call again"});
 }
 
 std::string read_name(const std::string& name) {
@@ -59,14 +55,31 @@ std::string read_name(const std::string& name) {
   return lowered;
 }
 
-center::NamedTokens named(const std::string& name, const node::Access& access) {
-  center::NamedTokens found;
-  for (const center::NamedTokens all = access.tokens().all(); const center::NamedToken& token : all.tokens()) {
-    if (token.name() == name) {
-      *found.add_tokens() = token;
+/// It tells nothing of the token.
+std::string id_of(const center::NamedToken& token) {
+  return Digest::of(token.digest()).hex().substr(0, 16);
+}
+
+bool is_in_force(const center::NamedToken& token) {
+  return token.withdrawn_at_us() == 0;
+}
+
+center::NamedTokens list_of(const center::NamedToken& token) {
+  center::NamedTokens list;
+  *list.add_tokens() = token;
+  return list;
+}
+
+/// The last withdrawal goes along, since that may not have been confirmed.
+center::NamedTokens to_withdraw(const center::NamedTokens& namesakes, const auto& is_meant) {
+  const auto last = std::ranges::max_element(namesakes.tokens(), {}, &center::NamedToken::withdrawn_at_us);
+  center::NamedTokens list;
+  for (const center::NamedToken& token : namesakes.tokens()) {
+    if (is_in_force(token) ? is_meant(token) : token.withdrawn_at_us() == last->withdrawn_at_us()) {
+      *list.add_tokens() = token;
     }
   }
-  return found;
+  return list;
 }
 
 Response render_tokens(center::NamedTokens list) {
@@ -77,6 +90,7 @@ Response render_tokens(center::NamedTokens list) {
   json.object([&] {
     json.objects("tokens", list.tokens(), [&](const center::NamedToken& token) {
       json.field("name", token.name())
+          .field("id", id_of(token))
           .field("role", node::role_names.at(token.role()))
           .field("added_at", time(token.added_at_us()))
           .field("withdrawn_at", time(token.withdrawn_at_us()));
@@ -85,44 +99,24 @@ Response render_tokens(center::NamedTokens list) {
   return {.start = json.take()};
 }
 
-/// A client may send any bytes.
-std::string tidy(std::string target) {
-  target.resize(std::min(target.size(), longest_target));
-  std::ranges::replace_if(target, [](char letter) { return !absl::ascii_isgraph(letter); }, '?');
-  return target;
-}
-
-std::string_view subject_of(std::string_view target) {
-  target.remove_prefix(std::string_view("/v1/").size());
-  return target.substr(0, target.find_first_of("/?"));
-}
-
-/// What an answer says was made, such as "model_version=1a2b".
-std::string result_of(const std::string& body) {
-  const nlohmann::json answer = nlohmann::json::parse(body, nullptr, false);
-  for (const char* name : {"study", "model_version", "revision"}) {
-    if (answer.contains(name)) {
-      return fmt::format("{}={}", name,
-                         answer[name].is_string() ? answer[name].get<std::string>() : answer[name].dump());
-    }
-  }
-  return "";
-}
-
 }  // namespace
 
 AccessCalls::AccessCalls(const Server::Context& context)
     : access_(*context.access),
-      service_(context.service),
       runtime_(context.runtime),
       own_tokens_(context.tokens),
       membership_(context.config.federation.membership),
-      self_(context.config.self) {}
+      searches_(std::make_shared<ReadQueue>(runtime_, searches_at_once)) {}
 
 void AccessCalls::when_in_step(const Respond& respond, Task next) {
-  access_.share_tokens({}, [respond, next = std::move(next)](bool is_shared, const auto& /*untold*/) {
-    is_shared ? next() : respond(without_majority());
-  });
+  access_.share_tokens({},
+                       [&access = access_, respond, next = std::move(next)](bool is_shared, const auto& /*untold*/) {
+                         if (is_shared && access.has_caught_up()) {
+                           next();
+                         } else {
+                           respond(is_shared ? failure(node::not_caught_up()) : without_majority());
+                         }
+                       });
 }
 
 void AccessCalls::list_tokens(Request& /*request*/, const Respond& respond) {
@@ -130,6 +124,9 @@ void AccessCalls::list_tokens(Request& /*request*/, const Respond& respond) {
 }
 
 void AccessCalls::add_token(Request& request, const Respond& respond) {
+  if (own_tokens_->role_of(request.id) || access_.tokens().find(request.id)) {
+    throw InputError("that is a token, and not a name for one");
+  }
   center::NamedToken token;
   token.set_name(read_name(request.id));
   const auto* role = std::ranges::find(node::role_names, request.query.text("role").value_or("read"));
@@ -137,66 +134,115 @@ void AccessCalls::add_token(Request& request, const Respond& respond) {
     throw InputError("role must be read, submit or admin");
   }
   const std::string secret(absl::StripAsciiWhitespace(request.body));
-  if (secret.size() < shortest_token || !std::ranges::all_of(secret, absl::ascii_isgraph)) {
+  if (secret.size() < node::shortest_token || !std::ranges::all_of(secret, absl::ascii_isgraph)) {
     throw InputError(fmt::format("the body must be the new token: one word of {} or more random letters and digits",
-                                 shortest_token));
+                                 node::shortest_token));
   }
   token.set_digest(std::string(Digest::of(secret).bytes()));
   token.set_role(role - node::role_names.begin());
   token.set_added_at_us(microseconds_of(runtime_.wall_time()));
-  when_in_step(respond, [self = shared_from_this(), token, secret, respond] {
+  when_in_step(respond, [self = shared_from_this(), token, secret, timely = request.timely(), respond] {
     const std::optional<center::NamedToken> known = self->access_.tokens().find(secret);
-    const center::NamedTokens namesakes = named(token.name(), self->access_);
+    const center::NamedTokens namesakes = self->access_.tokens().named(token.name());
     if (self->own_tokens_->role_of(secret) ||
         (known && (known->name() != token.name() || known->role() != token.role() || known->withdrawn_at_us() != 0))) {
       respond(failure({node::Obstacle::conflict, "this token has been used before; make a new one"}));
-    } else if (!known && std::ranges::count(namesakes.tokens(), 0, &center::NamedToken::withdrawn_at_us) > 0) {
+    } else if (!known && std::ranges::any_of(namesakes.tokens(), is_in_force)) {
       respond(failure({node::Obstacle::conflict, token.name() + " has a token already; withdraw that first"}));
-    } else if (!known && self->access_.tokens().all().tokens_size() >= most_tokens) {
-      respond(failure({node::Obstacle::too_large, fmt::format("a center can add {} tokens", most_tokens)}));
+    } else if (!known &&
+               std::ranges::count_if(self->access_.tokens().all().tokens(), is_in_force) >= most_tokens_in_force) {
+      respond(failure(
+          {node::Obstacle::too_large, fmt::format("a center can have {} tokens in force", most_tokens_in_force)}));
+    } else if (!timely()) {
+      respond(failure(node::given_up()));
     } else {
-      center::NamedTokens changes;
-      *changes.add_tokens() = known.value_or(token);
-      self->access_.share_tokens(
-          changes,
-          [=](bool is_saved, const auto& /*untold*/) {
-            respond(is_saved ? render_tokens(changes) : without_majority());
-          },
-          true);
+      // An earlier try, or a later one, may have confirmed it.
+      self->confirm_alone(
+          known.value_or(token), [is_new = !known, timely] { return is_new && timely(); }, tries_against_a_rival,
+          respond);
     }
   });
 }
 
+// Of two calls for one name, at least one hears of the other from its majority. The one with the lower digest waits a
+// little for the other to give way.
+void AccessCalls::confirm_alone(const center::NamedToken& token, const std::function<bool()>& may_end, int tries,
+                                const Respond& respond) {
+  const auto judge = [=, self = shared_from_this()](bool is_saved, const auto& /*untold*/) {
+    std::set<std::string> holders;
+    for (const center::NamedTokens all = self->access_.tokens().named(token.name()); const auto& each : all.tokens()) {
+      if (is_in_force(each)) {
+        holders.insert(each.digest());
+      }
+    }
+    const Response taken =
+        failure({node::Obstacle::conflict, "another call has just added or withdrawn a token of " + token.name()});
+    if (holders == std::set{token.digest()}) {
+      respond(is_saved ? render_tokens(list_of(token)) : without_majority());
+    } else if (tries > 1 && !holders.empty() && *holders.begin() == token.digest()) {
+      self->runtime_.after(pause_for_a_rival, [=] { self->confirm_alone(token, may_end, tries - 1, respond); });
+    } else if (may_end()) {
+      center::NamedToken ended = token;
+      ended.set_withdrawn_at_us(microseconds_of(self->runtime_.wall_time()));
+      self->access_.withdraw(list_of(ended), [=](const auto&... /*result*/) { respond(taken); });
+    } else {
+      respond(taken);
+    }
+  };
+  access_.share_tokens(list_of(token), judge, true);
+}
+
 void AccessCalls::withdraw_token(Request& request, const Respond& respond) {
+  if (const std::optional<node::Role> role = own_tokens_->role_of(unescape(request.id))) {
+    throw InputError(
+        fmt::format("that is keys/{}.token, which `tieline renew --tokens` replaces", node::role_names.at(raw(*role))));
+  }
+  // Whoever has found a token in the open need not know its name.
+  const std::optional<center::NamedToken> given = access_.tokens().find(unescape(request.id));
+  const std::string name = given ? given->name() : read_name(request.id);
+  const std::optional<std::string> only = given ? std::optional(id_of(*given)) : request.query.text("only");
+  const std::set<std::string> ids = absl::StrSplit(only.value_or(""), ',');
+  const auto is_meant = [only, ids](const center::NamedToken& token) { return !only || ids.contains(id_of(token)); };
   // Also without a majority, so that the token ends at least here.
-  access_.share_tokens(
-      {}, [self = shared_from_this(), name = read_name(request.id), respond](bool is_shared, const auto& /*untold*/) {
-        const std::int64_t now_us = microseconds_of(self->runtime_.wall_time());
-        center::NamedTokens changes = named(name, self->access_);
-        for (center::NamedToken& token : *changes.mutable_tokens()) {
-          token.set_withdrawn_at_us(token.withdrawn_at_us() == 0 ? now_us : token.withdrawn_at_us());
-        }
-        if (changes.tokens().empty()) {
-          respond(is_shared ? failure({node::Obstacle::not_found, "this center has no token named " + name})
-                            : without_majority());
-          return;
-        }
-        self->access_.withdraw(changes, [=](bool lasts, const std::vector<ReplicaId>& untold) {
-          if (!is_shared) {
-            respond(without_majority());
-          } else if (untold.empty()) {
-            respond(render_tokens(changes));
-          } else {
-            respond(failure(
-                {node::Obstacle::unavailable,
-                 fmt::format(
-                     "the replicas in reach now refuse the token of {}, but {} has not saved that. {}", name,
-                     node::names_of(untold, self->membership_),
-                     lasts ? "If it runs, it takes the token until it reaches a sibling. No replica that starts will"
-                           : "Nor could the center confirm it without, so withdraw the token again")}));
-          }
-        });
-      });
+  access_.share_tokens({}, [self = shared_from_this(), name, is_meant,
+                            may_act = only ? request.allowed : request.timely(),
+                            respond](bool is_shared, const auto& /*untold*/) {
+    if (!may_act()) {
+      respond(failure(node::given_up()));
+      return;
+    }
+    const center::NamedTokens namesakes = self->access_.tokens().named(name);
+    if (std::ranges::none_of(namesakes.tokens(), is_meant)) {
+      const std::string_view which = namesakes.tokens().empty() ? "" : " with that id";
+      respond(
+          !is_shared ? without_majority()
+          : self->access_.has_caught_up()
+              ? failure({node::Obstacle::not_found, fmt::format("this center has no token named {}{}", name, which)})
+              : failure(node::not_caught_up()));
+      return;
+    }
+    center::NamedTokens changes = to_withdraw(namesakes, is_meant);
+    for (center::NamedToken& token : *changes.mutable_tokens()) {
+      if (is_in_force(token)) {
+        token.set_withdrawn_at_us(microseconds_of(self->runtime_.wall_time()));
+      }
+    }
+    self->access_.withdraw(changes, [=](bool lasts, const std::vector<ReplicaId>& untold) {
+      if (!is_shared) {
+        respond(without_majority());
+      } else if (untold.empty()) {
+        respond(render_tokens(changes));
+      } else {
+        respond(failure(
+            {node::Obstacle::unavailable,
+             fmt::format("the replicas in reach now refuse the token of {}, but {} has not saved that. {}", name,
+                         node::names_of(untold, self->membership_),
+                         lasts
+                             ? "If it runs, it takes the token until it reaches a sibling. No replica that starts will"
+                             : "Nor could the center confirm it without, so withdraw the token again")}));
+      }
+    });
+  });
 }
 
 void AccessCalls::audit(Request& request, const Respond& respond) {
@@ -204,74 +250,29 @@ void AccessCalls::audit(Request& request, const Respond& respond) {
   const auto days = std::chrono::days(request.query.bounded_count("days", usual_days, most_days));
   const node::AuditLog::Query query{.from = std::max(before.value_or(runtime_.wall_time()), WallTime(days)) - days,
                                     .before = before.value_or(WallTime::max()),  // A sibling's clock may be ahead.
-                                    .name = absl::AsciiStrToLower(tidy(request.query.text("name").value_or(""))),
-                                    .subject = tidy(request.query.text("subject").value_or("")),
-                                    .limit = request.query.bounded_count("limit", usual_entries, most_entries)};
+                                    .name = absl::AsciiStrToLower(request.query.text("name").value_or("")),
+                                    .subject = request.query.text("subject").value_or(""),
+                                    .limit = request.query.bounded_count("limit", usual_entries, most_entries),
+                                    .after = request.query.text("after").value_or(""),
+                                    .goes_on = [&runtime = runtime_, until = runtime_.now() + longest_search,
+                                                wanted = request.wanted] { return wanted() && runtime.now() < until; }};
+  node::AuditLog::check(query);
   const auto is_recorded = [&](const Route& route) {
     return route.method != "GET" && subject_of(route.path) == query.subject;
   };
   if (!query.subject.empty() && std::ranges::none_of(routes(), is_recorded)) {
     throw InputError("subject must be what follows /v1/ in a call that changes something, such as snapshots or models");
   }
-  access_.log().find(query, [respond](const node::AuditLog::Found& found) {
-    respond({.start =
-                 fmt::format(R"({{"complete":{},"entries":[{}]}})", found.is_complete, fmt::join(found.entries, ","))});
-  });
-}
-
-void AccessCalls::record(const Call& call, const node::AuditLog::Place& place, const Response* response,
-                         store::ReplicatedStore::Done done) {
-  const std::string target = tidy(call.target);
-  const bool has_ended = response != nullptr;
-  JsonWriter json;
-  json.object([&] {
-    json.field("time", node::audit_time(place.time))
-        .field("name", call.caller.name)
-        .field("role", node::role_names.at(raw(call.caller.role)))
-        .field("replica", self_.index)
-        .field("subject", subject_of(target))
-        .field("call", fmt::format("{} {}", call.method, target))
-        .field("status", has_ended ? response->status : 0U)
-        .field("result", has_ended ? result_of(response->start) : "");
-  });
-  if (has_ended) {
-    spdlog::info("event=audit name={} call=\"{} {}\" status={}", call.caller.name, call.method, target,
-                 response->status);
-  }
-  access_.log().record(place, has_ended ? node::AuditLog::Stage::ended : node::AuditLog::Stage::begun, json.take(),
-                       std::move(done));
-}
-
-void AccessCalls::serve_and_record(const Call& call, const std::function<void(const Respond&)>& serve,
-                                   const Respond& respond) {
-  const auto self = shared_from_this();
-  const std::string_view subject = subject_of(call.target);
-  // The last approval ends the store's work under this charter, so the entry goes first.
-  if (subject == "approvals" && service_.healthy()) {
-    const node::AuditLog::Place place = access_.log().next_place();
-    record(call, place, nullptr, [=](store::Saved saved) {
-      const auto answer = [=](Response response) {
-        self->record(call, place, &response, [](store::Saved) {});
-        respond(std::move(response));
-      };
-      saved == store::Saved::yes ? serve(answer) : answer(unrecorded());
+  node::AuditLog& log = access_.log();
+  log.catch_up([&log, searches = searches_, query, wanted = request.wanted, respond](bool has_all) {
+    searches->add(wanted, [&log, query, respond, has_all](const Task& finished) {
+      log.find(query, [respond, has_all, finished](const node::AuditLog::Found& found) {
+        respond({.start =
+                     fmt::format(R"({{"complete":{},"resume":{},"entries":[{}]}})", has_all && found.next.empty(),
+                                 found.next.empty() ? "null" : '"' + found.next + '"', fmt::join(found.entries, ","))});
+        finished();
+      });
     });
-    return;
-  }
-  // These mend a center that has no majority, and so cannot depend on one.
-  const bool needs_center = subject != "recovery" && subject != "certificates";
-  serve([=](const Response& response) {
-    const node::AuditLog::Place place = self->access_.log().next_place();
-    if (response.status >= first_refusal) {
-      self->record(call, place, &response, [](store::Saved) {});
-      respond(response);
-    } else if (needs_center) {
-      self->record(call, place, &response,
-                   [=](store::Saved saved) { respond(saved == store::Saved::yes ? response : unrecorded()); });
-    } else {
-      self->record(call, place, &response,
-                   node::within(siblings_awaited_for, self->runtime_, [=](store::Saved) { respond(response); }));
-    }
   });
 }
 

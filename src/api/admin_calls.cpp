@@ -5,6 +5,8 @@
 #include <nlohmann/json.hpp>
 
 #include "api/calls.hpp"
+#include "api/json_reader.hpp"
+#include "api/newcomers.hpp"
 #include "node/identity/endorsements.hpp"
 #include "node/service/unready_reason.hpp"
 #include "node/settings/charter.hpp"
@@ -12,17 +14,13 @@
 namespace tieline::api {
 namespace {
 
+constexpr Duration look_for_newcomers = std::chrono::milliseconds(500);
+
 node::ModelFiles read_model_files(const std::string& body) {
   using Json = nlohmann::json;
   constexpr const char* form = R"(the body must be JSON of the form {"case": TEXT, "contingencies": TEXT})";
-  const auto flat = [&](int depth, Json::parse_event_t event, Json& /*parsed*/) {
-    if (event == Json::parse_event_t::array_start || (event == Json::parse_event_t::object_start && depth > 0)) {
-      throw InputError(form);
-    }
-    return true;
-  };
-  Json json = Json::parse(body, flat, false);
-  if (!json.is_object() || !json.contains("case")) {
+  Json json = read_json_object(body, 1, form);
+  if (!json.contains("case")) {
     throw InputError(form);
   }
   node::ModelFiles files;
@@ -43,13 +41,7 @@ node::ModelFiles read_model_files(const std::string& body) {
 std::map<std::string, std::uint64_t> read_ranks(const std::string& body) {
   using Json = nlohmann::json;
   constexpr const char* form = R"(the body must be JSON of the form {"ranks": {VERSION: RANK}})";
-  const auto shallow = [&](int depth, Json::parse_event_t /*event*/, Json& /*parsed*/) {
-    if (depth > 2) {
-      throw InputError(form);
-    }
-    return true;
-  };
-  const Json json = Json::parse(body, shallow, false);
+  const Json json = read_json_object(body, 2, form);
   if (!json.contains("ranks") || json.size() != 1 || !json["ranks"].is_object() ||
       !std::all_of(json["ranks"].begin(), json["ranks"].end(), std::mem_fn(&Json::is_number_unsigned))) {
     throw InputError(form);
@@ -85,18 +77,24 @@ void Calls::model_ranks(Request& /*request*/, const Respond& respond) {
 }
 
 void Calls::raise_ranks(Request& request, const Respond& respond) {
-  service_.raise_ranks(read_ranks(request.body),
-                       or_refuse<store::RankedModels>(respond, [respond](const store::RankedModels& models) {
-                         respond({.start = render_ranks(models)});
-                       }));
+  using Ranks = std::map<std::string, std::uint64_t>;
+  const auto raise = [self = shared_from_this(), respond](Ranks ranks) {
+    self->service_.raise_ranks(std::move(ranks),
+                               or_refuse<store::RankedModels>(respond, [respond](const store::RankedModels& models) {
+                                 respond({.start = render_ranks(models)});
+                               }));
+  };
+  node::compute_answer(
+      runtime_, Urgency::read, [body = std::move(request.body)] { return read_ranks(body); },
+      or_refuse<Ranks>(respond, raise));
 }
 
 void Calls::register_model(Request& request, const Respond& respond) {
   auto answer = [respond](const node::Registration& saved) { respond({.start = render_registration(saved)}); };
-  auto save = [self = shared_from_this(), respond, answer, wanted = request.wanted,
+  auto save = [self = shared_from_this(), respond, answer, wanted = request.wanted, allowed = request.allowed,
                rank = request.query.count("rank")](node::ModelFiles files) {
     files.rank = rank;
-    files.wanted = wanted;
+    files.wanted = [=] { return wanted() && allowed(); };
     self->service_.register_model(std::move(files), or_refuse<node::Registration>(respond, answer));
   };
   node::compute_answer(
@@ -105,8 +103,22 @@ void Calls::register_model(Request& request, const Respond& respond) {
 }
 
 void Calls::approve(Request& request, const Respond& respond) {
-  const bool dry_run = request.query.flag("dry_run").value_or(false);
-  const node::FederationConfig next = node::parse_federation(request.body, "the amendment");
+  const auto judge = [self = shared_from_this(), dry_run = request.query.flag("dry_run").value_or(false),
+                      allowed = request.allowed, respond](const node::FederationConfig& next) {
+    try {
+      allowed() ? self->approve_charter(next, dry_run, allowed, respond) : respond(token_ended());
+    } catch (const InputError& error) {
+      respond(failure({node::Obstacle::bad_input, error.what()}));
+    }
+  };
+  node::compute_answer(
+      runtime_, Urgency::read,
+      [body = std::move(request.body)] { return node::parse_federation(body, "the amendment"); },
+      or_refuse<node::FederationConfig>(respond, judge));
+}
+
+void Calls::approve_charter(const node::FederationConfig& next, bool dry_run, const std::function<bool()>& allowed,
+                            const Respond& respond) {
   const Membership& present = federation_.membership;
   // Only then is this replica's charter known to be the ledger's.
   if (!service_.healthy()) {
@@ -126,14 +138,55 @@ void Calls::approve(Request& request, const Respond& respond) {
   const CenterId own = identity_.self.center;
   const Center* after = next.membership.find(own);
   const bool grows = after != nullptr && after->replicas > present.at(own).replicas;
-  service_.approve({.amendment = motion.amendment,
-                    .endorsement = node::endorse(config_, next),
-                    .grows_here = grows,
-                    .dry_run = dry_run,
-                    .physics = next.settings.physics},
-                   or_refuse<std::vector<CenterId>>(respond, [respond, motion, present](const auto& awaited) {
-                     respond({.start = render_approval(motion.amendment.revision(), motion.changes, awaited, present)});
-                   }));
+  node::ApprovalRequest request{.amendment = motion.amendment,
+                                .endorsement = node::endorse(config_, next),
+                                .grows_here = grows,
+                                .dry_run = dry_run,
+                                .physics = next.settings.physics};
+  const auto tell = [respond, motion, present](const std::vector<CenterId>& awaited,
+                                               const std::vector<node::Address>& held_for = {}) {
+    respond({.start = render_approval(motion.amendment.revision(), motion.changes, awaited, present, held_for)});
+  };
+  const std::vector<node::Address> needed = needed_newcomers(own, federation_, next);
+  if (!dry_run) {
+    held_approval_ = nullptr;
+  }
+  if (dry_run || needed.empty()) {
+    service_.approve(request, or_refuse<std::vector<CenterId>>(respond, tell));
+    return;
+  }
+  const auto hold = [=, self = shared_from_this()](const std::vector<CenterId>& awaited) {
+    const auto held = std::make_shared<HeldApproval>(HeldApproval{request, allowed, watch_for_listeners(needed)});
+    self->runtime_.after(look_for_newcomers, [=] {
+      if (*held->newcomers_run || std::ranges::count(awaited, own) == 0) {
+        self->service_.approve(request, or_refuse<std::vector<CenterId>>(respond, tell));
+      } else {
+        self->held_approval_ = held;
+        self->approve_once_they_run(held);
+        tell(awaited, needed);
+      }
+    });
+  };
+  request.dry_run = true;
+  service_.approve(request, or_refuse<std::vector<CenterId>>(respond, hold));
+}
+
+void Calls::approve_once_they_run(const std::weak_ptr<HeldApproval>& approval) {
+  runtime_.after(look_for_newcomers, [self = shared_from_this(), approval] {
+    const auto held = approval.lock();
+    if (!held || !held->allowed()) {
+      return;
+    }
+    if (!*held->newcomers_run) {
+      self->approve_once_they_run(approval);
+      return;
+    }
+    self->service_.approve(held->request, [self, approval](const node::Answer<std::vector<CenterId>>& answer) {
+      if (std::holds_alternative<node::Refusal>(answer)) {
+        self->approve_once_they_run(approval);
+      }
+    });
+  });
 }
 
 void Calls::charter(Request& /*request*/, const Respond& respond) {
@@ -141,7 +194,10 @@ void Calls::charter(Request& /*request*/, const Respond& respond) {
     respond(failure(node::not_caught_up()));
     return;
   }
-  respond(with_only("charter", node::charter_text(federation_)));
+  JsonWriter json;
+  json.object(
+      [&] { json.field("charter", node::charter_text(federation_)).field("settings", config_.shared_settings); });
+  respond({.start = json.take()});
 }
 
 void Calls::retire(Request& request, const Respond& respond) {

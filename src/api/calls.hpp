@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <functional>
 #include <memory>
 #include <string>
@@ -82,6 +83,16 @@ class Calls : public std::enable_shared_from_this<Calls> {
  private:
   using Render = std::function<void(const std::shared_ptr<const node::Solution>&, node::Answered<Text>)>;
 
+  /// An approval that waits for new replicas, without which this center would have no majority.
+  struct HeldApproval {
+    node::ApprovalRequest request;
+    std::function<bool()> allowed;
+    std::shared_ptr<const std::atomic<bool>> newcomers_run;
+  };
+
+  void approve_charter(const node::FederationConfig& next, bool dry_run, const std::function<bool()>& allowed,
+                       const Respond& respond);
+  void approve_once_they_run(const std::weak_ptr<HeldApproval>& approval);
   /// `render(solution, done)` gives the members that follow the age in the answer, up to its closing brace.
   void read(const Request& request, const Respond& respond, Render render);
   Response event_piece(std::string text, ledger::Slot last, bool with_alarms, const node::Wanted& wanted);
@@ -101,6 +112,7 @@ class Calls : public std::enable_shared_from_this<Calls> {
   std::function<std::optional<node::DiskOutlook>()> disk_;
   std::function<std::vector<std::string>()> disputes_;
   std::function<void(const peer::Amendment&)> trust_if_pending_;
+  std::shared_ptr<HeldApproval> held_approval_;
   Identity identity_;
   node::NodeConfig config_;
   const node::FederationConfig& federation_ = config_.federation;

@@ -4,6 +4,7 @@
 #include <absl/time/time.h>
 #include <fcntl.h>
 #include <fmt/format.h>
+#include <netinet/tcp.h>
 #include <poll.h>
 #include <unistd.h>
 
@@ -60,9 +61,22 @@ std::string text_of(const Head& head) {
   return beast::buffers_to_string(http::fields::writer(head, head.version(), head.result_int()).get());
 }
 
+Response out_of_room() {
+  return failure(503, "unavailable",
+                 fmt::format("this replica is at its limit of {} MiB for such calls under way", most_held_bytes >> 20));
+}
+
 bool has_hung_up(int socket) {
   pollfd hung_up{.fd = socket, .events = POLLRDHUP};
   return ::poll(&hung_up, 1, 0) > 0;
+}
+
+/// A request may have waited in the socket while this process was paused.
+Instant last_received_at(int socket) {
+  tcp_info info{};
+  socklen_t size = sizeof info;
+  ::getsockopt(socket, IPPROTO_TCP, TCP_INFO, &info, &size);
+  return std::chrono::steady_clock::now() - std::chrono::milliseconds(info.tcpi_last_data_recv);
 }
 
 /// Asks the socket itself, from any thread: after a pause, a request is served before its connection has looked.
@@ -116,8 +130,51 @@ class Connection : public std::enable_shared_from_this<Connection<Stream>> {
     parser_->body_limit(std::numeric_limits<std::uint64_t>::max());  // Set once the call is known.
     keep_alive_ = false;
     head_only_ = false;
+    target_.clear();
     tcp().expires_after(limit);
-    http::async_read_header(stream_, buffer_, *parser_, resume(&Connection::admit));
+    head_bytes_ = 0;
+    parse_head();
+  }
+
+  // Beast's own limit leaves out the lines that it has taken already.
+  void parse_head() {
+    error_code error = http::error::need_more;
+    if (buffer_.size() > 0) {
+      const std::size_t taken = parser_->put(buffer_.data(), error);
+      buffer_.consume(taken);
+      head_bytes_ += taken;
+    }
+    const bool goes_on = error == http::error::need_more;
+    if (head_bytes_ + (goes_on ? buffer_.size() : 0) > most_header_bytes) {
+      unreadable(http::error::header_limit);
+    } else if (!goes_on) {
+      admit(error);
+    } else {
+      auto take = [self = this->shared_from_this()](error_code failed, std::size_t bytes) {
+        self->buffer_.commit(bytes);
+        if (!failed) {
+          self->parse_head();
+        } else if (failed == asio::error::eof && self->parser_->got_some()) {
+          self->unreadable(http::error::partial_message);
+        }
+      };
+      stream_.async_read_some(buffer_.prepare(beast::read_size(buffer_, read_buffer_bytes)), std::move(take));
+    }
+  }
+
+  [[nodiscard]] Service::Head asked() const {
+    const auto& head = parser_->get();
+    const auto resumed = head.find("Last-Event-ID");
+    return {head_only_ ? "GET" : view(head.method_string()), target_, view(head[http::field::authorization]),
+            resumed == head.end() ? std::nullopt : std::optional(std::string(resumed->value()))};
+  }
+
+  /// For a request that is not served.
+  void answer_at_once(Response response) {
+    if (!target_.empty()) {
+      hub_->service->turned_away(asked(), response.status);
+    }
+    write(std::move(response));
   }
 
   void admit(error_code error) {
@@ -129,18 +186,19 @@ class Connection : public std::enable_shared_from_this<Connection<Stream>> {
     const auto& head = parser_->get();
     head_only_ = head.method() == http::verb::head;
     keep_alive_ = head.keep_alive() && parser_->is_done();  // After a refusal, an unread body is in the way.
+    target_ = origin_form(view(head.target()));
     if (std::optional<Response> refusal = refusal_of(head)) {
       keep_alive_ = false;  // Where its body ends may be unknown.
-      write(std::move(*refusal));
+      answer_at_once(std::move(*refusal));
       return;
     }
-    const std::string target = origin_form(view(head.target()));
-    const auto resumed = head.find("Last-Event-ID");
-    auto verdict = hub_->service->admit(
-        {head_only_ ? "GET" : view(head.method_string()), target, view(head[http::field::authorization]),
-         resumed == head.end() ? std::nullopt : std::optional(std::string(resumed->value()))});
+    Service::Verdict verdict = hub_->service->admit(asked());
     if (auto* response = std::get_if<Response>(&verdict)) {
-      write(std::move(*response));
+      answer_at_once(std::move(*response));
+      return;
+    }
+    if (const auto* refuse = std::get_if<Service::Doubted>(&verdict)) {
+      (*refuse)(await_answer());
       return;
     }
     admitted_ = std::get<Service::Admitted>(std::move(verdict));
@@ -148,10 +206,11 @@ class Connection : public std::enable_shared_from_this<Connection<Stream>> {
       unreadable(http::error::body_limit);
       return;
     }
-    if (const std::optional<CallKind> kind = admitted_.kind; kind && !hub_->connections.begin_call(this, *kind)) {
+    if (const std::optional<CallKind> kind = admitted_.kind;
+        kind && !hub_->connections.begin_call(this, *kind, admitted_.caller)) {
       const Quota quota = hub_->connections.quota(*kind);
-      write(failure(503, "unavailable",
-                    fmt::format("this replica is at its limit of {} {}", quota.most_calls, quota.name)));
+      answer_at_once(failure(503, "unavailable",
+                             fmt::format("this replica is at its limit of {} {}", quota.most_calls, quota.name)));
       return;
     }
     presence_period_ = admitted_.kind == CallKind::read ? read_presence_period : presence_period;
@@ -170,21 +229,32 @@ class Connection : public std::enable_shared_from_this<Connection<Stream>> {
   void read_body(error_code error) {
     if (!error) {
       buffer_.reserve(read_buffer_bytes);  // Beast reads no more at a time than the buffer has room for.
-      http::async_read(stream_, buffer_, *parser_, resume(&Connection::serve));
+      parser_->eager(true);
+      http::async_read_some(stream_, buffer_, *parser_, resume(&Connection::took_body));
+    }
+  }
+
+  void took_body(error_code error) {
+    if (!error && !hub_->connections.hold(this, parser_->get().body().size())) {
+      answer_at_once(out_of_room());
+    } else if (error || parser_->is_done()) {
+      serve(error);
+    } else {
+      read_body({});
     }
   }
 
   void unreadable(error_code error) {
     keep_alive_ = false;
     if (error == http::error::header_limit || error == http::error::buffer_overflow) {
-      write(failure(431, "too_large",
-                    fmt::format("the request's head is over the limit of {} bytes", most_header_bytes)));
+      answer_at_once(failure(431, "too_large",
+                             fmt::format("the request's head is over the limit of {} bytes", most_header_bytes)));
     } else if (error == http::error::body_limit) {
-      write(failure(413, "too_large",
-                    fmt::format("the body is over this call's limit of {} bytes", admitted_.most_body_bytes)));
+      answer_at_once(failure(413, "too_large",
+                             fmt::format("the body is over this call's limit of {} bytes", admitted_.most_body_bytes)));
     } else if (error != http::error::end_of_stream &&
                error.category() == error_code(http::error::bad_method).category()) {
-      write(failure(400, "bad_input", "this is not a whole HTTP/1.1 request: " + error.message()));
+      answer_at_once(failure(400, "bad_input", "this is not a whole HTTP/1.1 request: " + error.message()));
     }
   }
 
@@ -195,14 +265,16 @@ class Connection : public std::enable_shared_from_this<Connection<Stream>> {
     }
     keep_alive_ = parser_->get().keep_alive();
     if (std::optional<Response> refusal = refusal_of_body(parser_->get().body())) {
-      write(std::move(*refusal));
+      answer_at_once(std::move(*refusal));
       return;
     }
     std::function<bool()> wanted = [weak = this->weak_from_this()] { return !weak.expired(); };
     if (admitted_.kind == CallKind::write) {
       wanted = exact_presence(tcp().socket().native_handle(), std::move(wanted));
     }
-    std::exchange(admitted_, {}).serve(std::move(parser_->get().body()), std::move(wanted), await_answer());
+    std::exchange(admitted_, {})
+        .serve(std::move(parser_->get().body()), std::move(wanted), last_received_at(tcp().socket().native_handle()),
+               await_answer());
   }
 
   /// The answer's maker holds the connection only weakly, so a client that hangs up frees its place at once.
@@ -254,7 +326,11 @@ class Connection : public std::enable_shared_from_this<Connection<Stream>> {
     if (!first && !response.more) {
       return;  // A stream that cannot go on breaks off, and its reader resumes at another replica.
     }
-    response_ = std::move(response);
+    std::string().swap(parser_->get().body());  // Of a request that was refused halfway.
+    // What a write has done must be told, and is short.
+    const bool is_read = parser_->is_header_done() && parser_->get().method() == http::verb::get && !response.more;
+    const bool fits = !is_read || hub_->connections.hold(this, response.start.size(), response.rest);
+    response_ = fits ? std::move(response) : out_of_room();
     if (response_.more) {
       keep_alive_ = false;
       chunked_ = parser_->get().version() >= http_1_1;
@@ -268,6 +344,7 @@ class Connection : public std::enable_shared_from_this<Connection<Stream>> {
     } else {
       outgoing_ += response_.start;
     }
+    std::string().swap(response_.start);
     tcp().expires_after(transfer_limit);
     const std::array<asio::const_buffer, 2> pieces{asio::buffer(outgoing_), asio::buffer(rest.data(), rest.size())};
     asio::async_write(stream_, pieces, resume(&Connection::written));
@@ -282,6 +359,7 @@ class Connection : public std::enable_shared_from_this<Connection<Stream>> {
       return;
     }
     response_ = {};
+    std::string().swap(outgoing_);
     hub_->connections.end_call(this);
     if (keep_alive_) {
       read_head(idle_limit);
@@ -305,6 +383,8 @@ class Connection : public std::enable_shared_from_this<Connection<Stream>> {
   asio::steady_timer presence_;  ///< Its wait keeps the connection alive while an answer is in the making.
   beast::flat_buffer buffer_{read_buffer_bytes};
   std::optional<http::request_parser<http::string_body>> parser_;
+  std::size_t head_bytes_ = 0;
+  std::string target_;  ///< Once the head is whole.
   Service::Admitted admitted_;
   Response response_;
   std::string outgoing_;

@@ -18,6 +18,8 @@ struct Quota {
 /// By CallKind. Each kind has its own, so that no kind of client can take another's places.
 inline constexpr std::array<Quota, 4> quotas{
     {{512, "event streams"}, {512, "reads that wait"}, {512, "reads"}, {256, "writes"}}};
+/// Of the bodies and the answers under way, for each kind. A call that is alone may have more.
+inline constexpr std::size_t most_held_bytes = std::size_t{384} << 20;
 /// More than all quotas together, so that some connection can always make way for a new one.
 inline constexpr std::size_t most_connections = 2048;
 /// A write holds a second descriptor of its socket.
@@ -26,6 +28,9 @@ inline constexpr std::size_t most_client_descriptors = most_connections + quotas
 inline constexpr std::size_t least_client_descriptors = most_client_descriptors / 16;
 
 /// A server's open connections, and the call that each is serving.
+///
+/// At the limit on writes or on bytes, the caller that has most gives way to one that has less. So no token can keep
+/// out a snapshot or its own withdrawal.
 class ConnectionTable {
  public:
   using Key = const void*;
@@ -41,7 +46,9 @@ class ConnectionTable {
   void close_all();
 
   /// False if the kind's quota is used up.
-  [[nodiscard]] bool begin_call(Key key, CallKind kind);
+  [[nodiscard]] bool begin_call(Key key, CallKind kind, std::string caller = "");
+  /// Its call now holds so many bytes, and `shared`, which counts once among all. False if there is no room for that.
+  [[nodiscard]] bool hold(Key key, std::size_t bytes, Text shared = nullptr);
   /// The connection is idle from now on, whether or not it had a call.
   void end_call(Key key);
 
@@ -49,9 +56,17 @@ class ConnectionTable {
   struct Entry {
     Task close;
     std::optional<CallKind> call;
+    std::string caller;
+    std::size_t bytes = 0;
+    Text shared;
     Instant idle_since = std::chrono::steady_clock::now();
   };
 
+  using Cost = std::function<std::size_t(const Entry&)>;
+
+  /// Closes the dearest call of the caller whose calls cost most. False if that is the caller of `own`.
+  bool make_way_for(const Entry& own, const Cost& cost);
+  [[nodiscard]] std::size_t held_bytes(CallKind kind) const;
   [[nodiscard]] std::size_t share_of(std::size_t limit) const { return limit * descriptors_ / most_client_descriptors; }
 
   std::size_t descriptors_;

@@ -17,15 +17,6 @@
 namespace tieline::api {
 namespace {
 
-/// A plus sign stays one, since people type a time zone's offset unescaped.
-std::string unescape(const std::string& text) {
-  int size = 0;
-  const std::unique_ptr<char, decltype(&curl_free)> plain(curl_easy_unescape(nullptr, text.c_str(), 0, &size),
-                                                          curl_free);
-  check(plain != nullptr, "there is memory for a parameter");
-  return {plain.get(), static_cast<std::size_t>(size)};
-}
-
 template <typename Number, typename... Format>
 std::optional<Number> parse_number(std::string_view text, Format... format) {
   Number value{};
@@ -40,9 +31,11 @@ std::optional<Number> parse_number(std::string_view text, Format... format) {
 }  // namespace
 
 Response failure(unsigned status, std::string_view error, std::string_view message, bool ask_sibling) {
+  // A message may quote what the client has sent.
+  constexpr std::size_t longest_message = 16 << 10;
   JsonWriter json;
   json.object([&] {
-    json.field("error", error).field("message", message);
+    json.field("error", error).field("message", message.substr(0, longest_message));
     if (ask_sibling) {
       json.field("ask_sibling", true);
     }
@@ -74,6 +67,32 @@ Response failure(const node::Refusal& refusal) {
       break;
   }
   return failure(500, "broken", refusal.message);
+}
+
+Response unauthorized(std::string_view cause) {
+  Response response = failure(401, "unauthorized", cause);
+  response.headers.emplace_back("WWW-Authenticate", "Bearer");
+  return response;
+}
+
+Response token_ended() {
+  return unauthorized("the bearer token has been replaced or withdrawn");
+}
+
+std::function<bool()> Request::timely() const {
+  // A proxy may hold the connection open after its client has left.
+  constexpr Duration longest_wait = std::chrono::seconds(5);
+  return [wanted = wanted, allowed = allowed, until = came_at + longest_wait] {
+    return wanted() && allowed() && std::chrono::steady_clock::now() < until;
+  };
+}
+
+std::string unescape(const std::string& text) {
+  int size = 0;
+  const std::unique_ptr<char, decltype(&curl_free)> plain(curl_easy_unescape(nullptr, text.c_str(), 0, &size),
+                                                          curl_free);
+  check(plain != nullptr, "there is memory for a parameter");
+  return {plain.get(), static_cast<std::size_t>(size)};
 }
 
 Query::Query(std::string_view text, const std::vector<std::string_view>& known) {

@@ -40,6 +40,11 @@ struct Response {
 /// `error` is a fixed word for programs, `message` the cause for people.
 Response failure(unsigned status, std::string_view error, std::string_view message, bool ask_sibling = false);
 Response failure(const node::Refusal& refusal);
+Response unauthorized(std::string_view cause);
+Response token_ended();
+
+/// A plus sign stays one, since people type a time zone's offset unescaped.
+std::string unescape(const std::string& text);
 
 /// The parameters of a URL. Every accessor throws InputError, naming the parameter.
 class Query {
@@ -77,6 +82,12 @@ struct Request {
   std::string body;
   node::Wanted wanted;
   Caller caller;
+  std::function<bool()> allowed = [] { return true; };  ///< Whether its token is still in force.
+  Instant came_at;                                      ///< When its last byte reached this machine.
+
+  /// For a write that does not say where it stands among others: whether its client can have moved on to no later one,
+  /// as far as this replica can tell.
+  [[nodiscard]] std::function<bool()> timely() const;
 };
 
 /// Decimal digits only. Throws InputError, naming `what`.
@@ -101,12 +112,19 @@ class Service {
   struct Admitted {
     std::size_t most_body_bytes = 0;
     std::optional<CallKind> kind;  ///< Absent for a call that is answered at once, and is never refused for load.
-    std::function<void(std::string body, node::Wanted, Respond)> serve;
+    std::string caller;
+    std::function<void(std::string body, node::Wanted, Instant came_at, Respond)> serve;
   };
+
+  /// A refusal whose cause is yet to be found.
+  using Doubted = std::function<void(Respond)>;
+  using Verdict = std::variant<Admitted, Response, Doubted>;
 
   virtual ~Service() = default;
   /// Decides before the body is read, so a stranger can make the replica hold nothing.
-  virtual std::variant<Admitted, Response> admit(const Head& head) = 0;
+  virtual Verdict admit(const Head& head) = 0;
+  /// Hears of each request that was refused without being served.
+  virtual void turned_away(const Head& head, unsigned status) = 0;
 };
 
 }  // namespace tieline::api

@@ -96,6 +96,12 @@ std::vector<std::string> warnings(const node::Overview& overview, const Identity
           version));
     }
   }
+  if (!overview.outdated_boundaries.empty()) {
+    found.push_back(
+        fmt::format("the newest model is from before the amendment that made a tie of the boundary {}, or changed it; "
+                    "register the model again",
+                    fmt::join(overview.outdated_boundaries, ", ")));
+  }
   if (disk) {
     std::ranges::move(disk_warnings(*disk), std::back_inserter(found));
   }
@@ -118,12 +124,16 @@ std::string render_state(const node::SnapshotState& state, const Membership& mem
 }
 
 std::string render_approval(std::uint64_t revision, const std::vector<std::string>& changes,
-                            const std::vector<CenterId>& awaited, const Membership& membership) {
+                            const std::vector<CenterId>& awaited, const Membership& membership,
+                            const std::vector<node::Address>& held_for) {
   JsonWriter json;
   json.object([&] {
     json.field("revision", revision).field("adopted", awaited.empty());
     json.key("changes").array(changes, [&](const std::string& change) { json.value(change); });
     json.key("awaiting").array(awaited, [&](CenterId center) { json.value(membership.name_of(center)); });
+    if (!held_for.empty()) {
+      json.key("held_for").array(held_for, [&](const node::Address& address) { json.value(address.text()); });
+    }
   });
   return json.take();
 }
@@ -182,6 +192,7 @@ std::string render_status(const node::Overview& overview, const Identity& identi
     overview.model_versions ? json.array(*overview.model_versions, write_text) : json.value(std::nullopt);
     json.key("newest_models");
     overview.model_versions ? json.array(overview.newest_models, write_text) : json.value(std::nullopt);
+    json.key("outdated_boundaries").array(overview.outdated_boundaries, write_text);
     json.objects("centers", overview.centers, [&](const node::Overview::Peer& peer) {
       json.field("center", membership.name_of(peer.center)).field("reachable", has_majority(peer, membership));
       json.key("replicas_connected").array(peer.connected, [&](bool connected) { json.value(connected); });

@@ -22,7 +22,8 @@ Identity identity_of(const node::NodeConfig& config);
 
 std::string render_state(const node::SnapshotState& state, const Membership& membership);
 std::string render_approval(std::uint64_t revision, const std::vector<std::string>& changes,
-                            const std::vector<CenterId>& awaited, const Membership& membership);
+                            const std::vector<CenterId>& awaited, const Membership& membership,
+                            const std::vector<node::Address>& held_for = {});
 std::string render_health(const std::optional<node::UnreadyReason>& unready_reason, ledger::Slot position,
                           const Membership& membership);
 std::string render_override(const node::Override& result, bool accepted, const Identity& identity);

@@ -6,6 +6,7 @@
 #include <boost/algorithm/string/predicate.hpp>
 
 #include "api/assets.hpp"
+#include "api/write_gate.hpp"
 #include "base/check.hpp"
 #include "node/identity/access.hpp"
 
@@ -46,8 +47,13 @@ std::string bearer_token(std::string_view authorization) {
   return std::string(boost::istarts_with(authorization, scheme) ? authorization.substr(scheme.size()) : "");
 }
 
-Response unauthorized(std::string_view cause) {
-  return with_header(failure(401, "unauthorized", cause), "WWW-Authenticate", "Bearer");
+/// Whether or not it is still in force.
+std::optional<Caller> holder_of(const std::string& token, const node::Tokens& own, const node::Access* access) {
+  if (const std::optional<Role> role = own.role_of(token)) {
+    return Caller{std::string(node::role_names.at(raw(*role))), *role};
+  }
+  const auto named = access != nullptr ? access->tokens().find(token) : std::nullopt;
+  return named ? std::optional(Caller{named->name(), static_cast<Role>(named->role())}) : std::nullopt;
 }
 
 std::variant<Caller, Response> identify(const std::string& token, const node::Tokens& own, const node::Access* access) {
@@ -60,17 +66,17 @@ std::variant<Caller, Response> identify(const std::string& token, const node::To
   }
   if (!access->knows_withdrawals(static_cast<Role>(named->role()))) {
     return failure({node::Obstacle::unavailable,
-                    "this replica has heard too few of its siblings since it started, so it cannot know whether "
-                    "this token has been withdrawn; those in keys/ work"});
+                    "this replica has not caught up, or heard too few of its siblings, since it started. So it cannot "
+                    "know whether this token has been withdrawn; those in keys/ work"});
   }
   return Caller{named->name(), static_cast<Role>(named->role())};
 }
 
-/// A stream outlasts its admission, and must end with its token.
+/// A read that waits, and a stream, outlast their admission, and must end with their token.
 Respond while_allowed(std::function<bool()> allowed, Respond respond) {
   return [allowed = std::move(allowed), respond = std::move(respond)](Response response) {
-    if (response.more && !allowed()) {
-      response = unauthorized("the bearer token has been replaced or withdrawn");
+    if (!allowed()) {
+      response = token_ended();
     } else if (response.more) {
       response.more = [allowed, more = std::move(response.more)](Respond next) {
         more(while_allowed(allowed, std::move(next)));
@@ -78,6 +84,10 @@ Respond while_allowed(std::function<bool()> allowed, Respond respond) {
     }
     respond(std::move(response));
   };
+}
+
+std::string_view path_of(std::string_view target) {
+  return target.substr(0, target.find('?'));
 }
 
 class Router final : public Service {
@@ -89,13 +99,28 @@ class Router final : public Service {
         study_calls_(context.studies != nullptr ? std::make_shared<StudyCalls>(context, queues_.computed_reads)
                                                 : nullptr),
         access_calls_(context.access != nullptr ? std::make_shared<AccessCalls>(context) : nullptr),
+        gate_(context.access != nullptr ? std::make_shared<WriteGate>(context) : nullptr),
         tokens_(context.tokens),
         access_(context.access) {}
 
-  std::variant<Admitted, Response> admit(const Head& head) override {
-    const std::size_t mark = std::min(head.target.find('?'), head.target.size());
-    const std::string_view path = head.target.substr(0, mark);
-    const std::string_view query = head.target.substr(std::min(mark + 1, head.target.size()));
+  void turned_away(const Head& head, unsigned status) override {
+    if (!gate_ || head.method == "GET") {
+      return;
+    }
+    const auto route = std::ranges::find_if(routes(), [&](const Route& each) {
+      return each.method == head.method && match(each.path, path_of(head.target));
+    });
+    if (const auto caller = holder_of(bearer_token(head.authorization), *tokens_, access_);
+        caller && route != routes().end()) {
+      post_([gate = gate_, call = WriteGate::Call{*caller, route->method, std::string(head.target)}, status] {
+        gate->turn_away(call, status);
+      });
+    }
+  }
+
+  Verdict admit(const Head& head) override {
+    const std::string_view path = path_of(head.target);
+    const std::string_view query = head.target.substr(std::min(path.size() + 1, head.target.size()));
     if (const Asset* asset = find_asset(path); asset != nullptr && head.method == "GET") {
       return Response{.content_type = asset->content_type, .start = std::string(asset->content)};
     }
@@ -117,13 +142,31 @@ class Router final : public Service {
   }
 
  private:
-  std::variant<Admitted, Response> admit(const Route& route, const Head& head, std::string_view id,
-                                         std::string_view query) {
+  /// A sibling may have confirmed it a moment ago, or while this replica was cut off.
+  Doubted doubt(const std::string& token, const Response& refusal) {
+    return [post = post_, access = access_, token, refusal](const Respond& respond) {
+      post([=] {
+        access->look_for_news([=](bool has_all) {
+          respond(has_all && !access->tokens().find(token)
+                      ? refusal
+                      : failure({node::Obstacle::unavailable,
+                                 has_all ? "this replica has only now heard of the bearer token; make the call again"
+                                         : "this replica does not know the bearer token, and cannot find out now "
+                                           "whether its center does"}));
+        });
+      });
+    };
+  }
+
+  Verdict admit(const Route& route, const Head& head, std::string_view id, std::string_view query) {
     const std::string token = bearer_token(head.authorization);
     auto request = std::make_shared<Request>(Request{.id = std::string(id), .last_event_id = head.last_event_id});
     if (route.role) {
       std::variant<Caller, Response> caller = identify(token, *tokens_, access_);
       if (auto* refusal = std::get_if<Response>(&caller)) {
+        if (access_ != nullptr && token.size() >= node::shortest_token && !access_->tokens().find(token)) {
+          return doubt(token, *refusal);
+        }
         return head.authorization.empty() ? unauthorized("this call needs the header \"Authorization: Bearer TOKEN\"")
                                           : std::move(*refusal);
       }
@@ -138,16 +181,25 @@ class Router final : public Service {
     } catch (const InputError& error) {
       return failure({node::Obstacle::bad_input, error.what()});
     }
-    return Admitted{route.most_body_bytes, request->query.text("wait") ? CallKind::waiting_read : route.kind,
-                    [this, &route, request, token, target = std::string(head.target)](
-                        std::string body, node::Wanted wanted, Respond respond) {
-                      request->wanted = std::move(wanted);
-                      request->body = std::move(body);
-                      auto allowed = [tokens = tokens_, access = access_, token] {
-                        return std::holds_alternative<Caller>(identify(token, *tokens, access));
-                      };
-                      dispatch(route, target, request, while_allowed(std::move(allowed), std::move(respond)));
-                    }};
+    if (route.method != "GET" && head.target.size() > longest_write_target) {
+      return failure({node::Obstacle::bad_input,
+                      fmt::format("a write's path and parameters may have {} bytes", longest_write_target)});
+    }
+    if (route.role) {
+      request->allowed = [tokens = tokens_, access = access_, token] {
+        return std::holds_alternative<Caller>(identify(token, *tokens, access));
+      };
+    }
+    return Admitted{
+        route.most_body_bytes, request->query.text("wait") ? CallKind::waiting_read : route.kind, request->caller.name,
+        [this, &route, request, target = std::string(head.target)](std::string body, node::Wanted wanted,
+                                                                   Instant came_at, Respond respond) {
+          request->wanted = std::move(wanted);
+          request->body = std::move(body);
+          request->came_at = came_at;
+          dispatch(route, target, request,
+                   route.method == "GET" ? while_allowed(request->allowed, std::move(respond)) : std::move(respond));
+        }};
   }
 
   void dispatch(const Route& route, const std::string& target, const std::shared_ptr<Request>& request,
@@ -161,14 +213,14 @@ class Router final : public Service {
                 : respond(failure({node::Obstacle::unavailable, "this server was started without that call"}));
       };
       try {
-        std::visit(make, call);
+        request->allowed() ? std::visit(make, call) : respond(token_ended());
       } catch (const InputError& error) {
         respond(failure({node::Obstacle::bad_input, error.what()}));
       }
     };
-    Task task = [serve, answer = std::move(answer), log = route.method == "GET" ? nullptr : access_calls_,
-                 call = AccessCalls::Call{request->caller, route.method, target}] {
-      log ? log->serve_and_record(call, serve, answer) : serve(answer);
+    Task task = [serve, answer = std::move(answer), gate = route.method == "GET" ? nullptr : gate_,
+                 call = WriteGate::Call{request->caller, route.method, target}] {
+      gate ? gate->pass(call, serve, answer) : serve(answer);
     };
     if (route.role == Role::read && route.kind) {
       calls_->post_read(std::move(wanted), std::move(task));
@@ -182,8 +234,9 @@ class Router final : public Service {
   std::shared_ptr<Calls> calls_;
   std::shared_ptr<StudyCalls> study_calls_;
   std::shared_ptr<AccessCalls> access_calls_;
+  std::shared_ptr<WriteGate> gate_;
   std::shared_ptr<const node::Tokens> tokens_;
-  const node::Access* access_;
+  node::Access* access_;
 };
 
 }  // namespace
@@ -198,7 +251,7 @@ const std::vector<Route>& routes() {
       {"POST", "/v1/models/ranks", Role::admin, {}, most_ranks_bytes, &Calls::raise_ranks, CallKind::write},
       {"POST", "/v1/models", Role::admin, {"rank"}, most_model_bytes, &Calls::register_model, CallKind::write},
       {"POST", "/v1/approvals", Role::admin, {"dry_run"}, most_charter_bytes, &Calls::approve, CallKind::write},
-      {"POST", "/v1/recovery", Role::admin, {"accept_loss"}, 0, &Calls::recover},
+      {"POST", "/v1/recovery", Role::admin, {"accept_loss"}, 0, &Calls::recover, CallKind::write},
       {"PUT", "/v1/certificates", Role::admin, {}, most_certificate_bytes, &Calls::extend, CallKind::write},
       {"POST", "/v1/certificates", Role::admin, {}, most_certificate_bytes, &Calls::retire, CallKind::write},
       {"PUT",
@@ -246,8 +299,8 @@ const std::vector<Route>& routes() {
       {"GET", "/v1/events", Role::read, {"alarms"}, 0, &Calls::events, CallKind::stream},
       {"GET", "/v1/tokens", Role::admin, {}, 0, &AccessCalls::list_tokens, CallKind::write},
       {"PUT", "/v1/tokens/{id}", Role::admin, {"role"}, most_setting_bytes, &AccessCalls::add_token, CallKind::write},
-      {"DELETE", "/v1/tokens/{id}", Role::admin, {}, 0, &AccessCalls::withdraw_token, CallKind::write},
-      {"GET", "/v1/audit", Role::read, {"before", "days", "limit", "name", "subject"}, 0, &AccessCalls::audit},
+      {"DELETE", "/v1/tokens/{id}", Role::admin, {"only"}, 0, &AccessCalls::withdraw_token, CallKind::write},
+      {"GET", "/v1/audit", Role::read, {"after", "before", "days", "limit", "name", "subject"}, 0, &AccessCalls::audit},
       {"GET", "/metrics", Role::read, {}, 0, &Calls::metrics, std::nullopt},
       {"POST", "/v1/studies", Role::submit, {}, most_snapshot_bytes, &StudyCalls::start, CallKind::write},
       {"GET", "/v1/studies", Role::read, {"advisory", "limit", "snapshot"}, 0, &StudyCalls::list},
@@ -266,9 +319,17 @@ const std::vector<Route>& routes() {
        0,
        &StudyCalls::area},
       {"GET", "/v1/studies/{id}/differences", Role::read, {"limit", "solution", "stage"}, 0, &StudyCalls::differences},
-      {"PUT", "/v1/forecast", Role::submit, {"for"}, most_forecast_bytes, &StudyCalls::set_forecast, CallKind::write},
+      {"PUT",
+       "/v1/forecast",
+       Role::submit,
+       {"for", "rank"},
+       most_forecast_bytes,
+       &StudyCalls::set_forecast,
+       CallKind::write},
+      {"GET", "/v1/forecast/rank", Role::submit, {"for"}, 0, &StudyCalls::forecast_rank, CallKind::write},
+      {"GET", "/v1/advisory/rank", Role::submit, {}, 0, &StudyCalls::advisory_rank, CallKind::write},
       {"GET", "/v1/advisory", Role::read, {}, 0, &StudyCalls::advisories},
-      {"PUT", "/v1/advisory", Role::submit, {}, most_setting_bytes, &StudyCalls::set_advisories, CallKind::write},
+      {"PUT", "/v1/advisory", Role::submit, {"rank"}, most_setting_bytes, &StudyCalls::set_advisories, CallKind::write},
   };
   return all;
 }

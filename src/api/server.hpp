@@ -46,6 +46,8 @@ class Server {
     std::function<void(const peer::Amendment&)> trust_if_pending = [](const peer::Amendment&) {};
     node::StudyService* studies = nullptr;  ///< Without it, the calls for studies answer 503.
     node::Access* access = nullptr;         ///< Likewise for named tokens and the audit log.
+    /// The `addresses` of the server before it in this process. With them it waits for no name server.
+    std::vector<std::string> addresses;
   };
 
   /// Listens before it returns. Throws std::runtime_error if the address cannot be used.
@@ -56,6 +58,8 @@ class Server {
 
   /// Differs from the configured port if that is 0.
   [[nodiscard]] virtual std::uint16_t port() const = 0;
+  /// Those that its host's name last had. It follows that name.
+  [[nodiscard]] virtual std::vector<std::string> addresses() const = 0;
 };
 
 }  // namespace tieline::api

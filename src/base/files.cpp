@@ -93,14 +93,18 @@ std::string read_file_if_there(const std::filesystem::path& path) {
 }
 
 std::string read_private_file(const std::filesystem::path& path) {
-  using std::filesystem::perms;
   std::string content = read_file(path);
+  require_private(path);
+  return content;
+}
+
+void require_private(const std::filesystem::path& path) {
+  using std::filesystem::perms;
   // The mode of a terminal says nothing about who sees what is typed there.
   if (const auto status = std::filesystem::status(path);
       is_regular_file(status) && (status.permissions() & (perms::group_all | perms::others_all)) != perms::none) {
     throw InputError(fmt::format("{0} is open to other users of this machine; run: chmod 600 {0}", path.string()));
   }
-  return content;
 }
 
 void write_file(const std::filesystem::path& path, std::string_view content, FileMode mode) {

@@ -119,6 +119,13 @@ class Disk {
   [[nodiscard]] virtual std::uint64_t outside_changes() const { return 0; }
   /// Earlier rows failed a check, and are kept for whoever can rescue them.
   [[nodiscard]] virtual bool has_rows_set_aside() const { return false; }
+  /// Whether rows of so many bytes fit without the room that is kept for a full disk.
+  [[nodiscard]] virtual bool has_room(std::size_t /*bytes*/) { return true; }
+  /// Those of the rows that the archive has, if there is one in reach. Without one, `done` may be called at once.
+  virtual void get_archived(const std::vector<std::string>& /*keys*/,
+                            const std::function<void(std::vector<Row>)>& done) {
+    done({});
+  }
 };
 
 }  // namespace tieline

@@ -1,5 +1,6 @@
 // The commands for who may call a center, and who did: token and audit.
 
+#include <absl/strings/ascii.h>
 #include <fmt/format.h>
 
 #include "cli/commands.hpp"
@@ -43,6 +44,23 @@ void print_rows(const Json& rows, std::string_view title, const Table::Row& fiel
   }
 }
 
+/// Names the tokens that are meant, so that a try which is given up and arrives late ends no later one. A center that
+/// cannot list them is told to end whichever it has.
+std::string only_present(ReplicaClient& replica_client, const std::string& name) {
+  const Response listed = replica_client.get("/v1/tokens");
+  std::vector<std::string> in_force;
+  std::string last;
+  for (const Json& token : listed.ok() ? Json(expect(listed).at("tokens")) : Json::array()) {
+    if (token.at("name") == absl::AsciiStrToLower(name) && token.contains("id")) {
+      last = token.at("id");
+      if (token.at("withdrawn_at").is_null()) {
+        in_force.push_back(last);
+      }
+    }
+  }
+  return last.empty() ? "" : "?only=" + (in_force.empty() ? last : fmt::to_string(fmt::join(in_force, ",")));
+}
+
 void token(const AccessOptions& options) {
   ReplicaClient replica_client =
       options.where.replica_client(node::Role::admin, ReplicaDiscovery::Default::only_center);
@@ -50,7 +68,7 @@ void token(const AccessOptions& options) {
     const auto call = [&](Client& client) {
       return client.send(method, path, "text/plain", body, std::chrono::seconds(5));
     };
-    expect(replica_client.insist(call, for_seconds(patience_s)));
+    return expect(replica_client.insist(call, for_seconds(patience_s)));
   };
   if (!options.add.empty()) {
     const std::string secret = node::make_secret();
@@ -58,8 +76,9 @@ void token(const AccessOptions& options) {
     fmt::print(stderr, "This is the {} token of {}. It cannot be shown again.\n", options.role, options.add);
     fmt::print("{}\n", secret);
   } else if (!options.withdraw.empty()) {
-    send("DELETE", "/v1/tokens/" + escape(options.withdraw), "");
-    fmt::print("The token of {} is withdrawn.\n", options.withdraw);
+    const Json ended =
+        send("DELETE", "/v1/tokens/" + escape(options.withdraw) + only_present(replica_client, options.withdraw), "");
+    fmt::print("The token of {} is withdrawn.\n", text_of(ended.at("tokens").at(0).at("name")));
   } else {
     print_rows(expect(replica_client.get("/v1/tokens")).at("tokens"), "Named tokens",
                {"name", "role", "added_at", "withdrawn_at"}, options.json);
@@ -68,12 +87,23 @@ void token(const AccessOptions& options) {
 
 void audit(const AccessOptions& options) {
   ReplicaClient replica_client = options.where.replica_client(node::Role::read, ReplicaDiscovery::Default::only_center);
-  const Json answer = expect(replica_client.get(
-      fmt::format("/v1/audit?limit={}&days={}&name={}&subject={}{}", options.count, options.days, escape(options.name),
-                  escape(options.subject), options.before.empty() ? "" : "&before=" + escape(options.before))));
-  print_rows(answer.at("entries"), "Calls, newest first", {"time", "name", "replica", "status", "call", "result"},
-             options.json);
-  if (!answer.at("complete").get<bool>()) {
+  Json entries = Json::array();
+  Json page;
+  do {
+    const std::string from = page.is_null() ? (options.before.empty() ? "" : "&before=" + escape(options.before))
+                                            : "&after=" + escape(page.at("resume").get<std::string>());
+    page = expect(replica_client.get(fmt::format("/v1/audit?limit={}&days={}&name={}&subject={}{}",
+                                                 options.count - entries.size(), options.days, escape(options.name),
+                                                 escape(options.subject), from)));
+    for (Json entry : page.at("entries")) {
+      if (entry.at("status") == 0 && !options.json) {
+        entry["status"] = "unknown";
+      }
+      entries.push_back(std::move(entry));
+    }
+  } while (!page["resume"].is_null());
+  print_rows(entries, "Calls, newest first", {"time", "name", "replica", "status", "call", "result"}, options.json);
+  if (!page.at("complete").get<bool>()) {
     fmt::print(stderr, "tieline: too few of the center's replicas answer, so the log may have more\n");
   }
 }

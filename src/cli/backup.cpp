@@ -122,6 +122,7 @@ void restore(const BackupOptions& options) {
   require_owner(std::filesystem::absolute(options.config).parent_path());
   clean_up_on_signals();
   report(node::restore(config, options.folder), config.data_dir);
+  fmt::print("Named tokens come only from siblings that have kept their data. If none has, add new ones.\n");
   const std::uint64_t filed = config.federation.membership.revision;
   if (const std::uint64_t stored = node::stored_revision(config); stored < filed) {
     const std::filesystem::path kept = options.folder / std::filesystem::path(store::charter_copy);

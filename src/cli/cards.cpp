@@ -146,9 +146,8 @@ std::string with_ordered_buses(const std::string& name) {
 
 /// The first card's owner has the from end, and gives the nominal voltage.
 void review_boundaries(std::span<const PublicCard> cards, std::span<const Boundary> present, TieReview& review) {
-  // Far above the numbers that owners give, and 380 and 400 kV are one level where 220 and 275 kV are two.
+  // Far above the numbers that owners give.
   constexpr std::uint32_t first_tie = 1'000'001;
-  constexpr double same_level = 1.2;
   std::map<std::string, std::vector<std::pair<const Center*, double>>> declared;
   std::uint32_t next_tie = first_tie;
   for (const PublicCard& card : cards) {
@@ -179,13 +178,15 @@ void review_boundaries(std::span<const PublicCard> cards, std::span<const Bounda
       std::ranges::transform(ends, std::back_inserter(owners), [](const auto& end) { return end.first->name; });
       review.faults.push_back(
           fmt::format("boundary {}: it needs two owners, and has {}", name, fmt::join(owners, ", ")));
-    } else if (std::max(from_kv, to_kv) > same_level * std::min(from_kv, to_kv)) {
+    } else if (!grid::same_voltage_level(from_kv, to_kv)) {
       review.faults.push_back(
           fmt::format("boundary {}: base_kv is {} at {} and {} at {}", name, from_kv, from->name, to_kv, to->name));
     } else {
       const auto known = std::ranges::find(present, name, &Boundary::name);
       const bool stays = known != present.end() && known->from == from->id && known->to == to->id;
-      review.boundaries.push_back(stays ? *known : Boundary{name, TieId{next_tie++}, from->id, to->id, from_kv});
+      Boundary& boundary =
+          review.boundaries.emplace_back(stays ? *known : Boundary{name, TieId{next_tie++}, from->id, to->id, from_kv});
+      boundary.base_kv = grid::same_voltage_level(boundary.base_kv, from_kv) ? boundary.base_kv : from_kv;
       ++review.matched;
     }
   }

@@ -248,6 +248,7 @@ Loaded load_folder_model(ReplicaClient& replica_client, const fs::path& center, 
     last.rank = ranks[last.version];
   }
   const bool is_unchanged = last.files == digest && is_registered(last.version);
+  const auto outdated_boundaries = [&] { return status.value("outdated_boundaries", std::vector<std::string>()); };
   const auto own = is_unchanged || versions.empty() ? std::nullopt : files.version(center_key, versions);
   const bool is_known = own && is_registered(*own);
   // A model that a restore has lost must pass no later one, whichever machine is the first to load its own.
@@ -256,7 +257,16 @@ Loaded load_folder_model(ReplicaClient& replica_client, const fs::path& center, 
       !versions.empty() && !is_known &&
       (was_lost ? ranks[versions.back()] >= last.own_rank : last.files.empty() && !files.are_newer_than(listed.file));
   std::string version;
-  if (is_unchanged) {
+  const auto load = [&](std::optional<std::uint64_t> rank) {
+    version = register_files(replica_client, files, keep_trying, rank);
+    print_change(name, files, version, versions);
+    versions.push_back(version);
+    order = read_order(replica_client, keep_trying);
+    status = read_status(replica_client, keep_trying);
+  };
+  if (is_unchanged && !outdated_boundaries().empty() && last.is_source_of(versions.back(), ranks[versions.back()])) {
+    load(std::nullopt);  // Since an amendment, the same files give another model.
+  } else if (is_unchanged) {
     version = last.version;
   } else if (is_passed_over) {
     version = versions.back();
@@ -271,12 +281,7 @@ Loaded load_folder_model(ReplicaClient& replica_client, const fs::path& center, 
     version = *own;
     keep_newest_in_place_of(own);
   } else {
-    version =
-        register_files(replica_client, files, keep_trying, was_lost ? std::optional(last.own_rank) : std::nullopt);
-    print_change(name, files, version, versions);
-    versions.push_back(version);
-    order = read_order(replica_client, keep_trying);
-    status = read_status(replica_client, keep_trying);
+    load(was_lost ? std::optional(last.own_rank) : std::nullopt);
   }
   // Files that were passed over go below the model that stands in for them.
   const bool stands_in = ranks[version] > 0 && !last.is_source_of(version, ranks[version]) &&
@@ -285,11 +290,21 @@ Loaded load_folder_model(ReplicaClient& replica_client, const fs::path& center, 
   const std::uint64_t newest = ranks[versions.back()];
   Note now{digest, version, std::max(newest, before.rank), own_rank, before.offered_at, before.ranks};
   now.add(order);
-  if (now != before) {
-    now.write(center);
+  Loaded loaded{version};
+  try {
+    if (now != before) {
+      now.write(center);
+    }
+  } catch (const std::runtime_error& error) {
+    loaded.unwritten = error.what();
   }
   const auto noted = has_ranks ? now.lost_above(newest) : std::nullopt;
-  return {version, loss_text(name, noted ? noted : lost_model_in(status), versions.back())};
+  loaded.loss = loss_text(name, noted ? noted : lost_model_in(status), versions.back());
+  if (const std::vector<std::string> outdated = outdated_boundaries(); !loaded.loss && !outdated.empty()) {
+    loaded.loss = fmt::format("the newest model of {} is from before the amendment that paired the boundary {}", name,
+                              fmt::join(outdated, ", "));
+  }
+  return loaded;
 }
 
 bool has_load_note(const fs::path& center) {

@@ -21,6 +21,7 @@ struct Listing {
 struct Loaded {
   std::string version;              ///< The one that stands for the files.
   std::optional<std::string> loss;  ///< Says so, if the center's newest model is gone and is not that of the files.
+  std::optional<std::string> unwritten;  ///< Why the folder has no note of this call.
 };
 
 /// Registers the files if the center has no model, or if they have changed since the last call for this folder. A

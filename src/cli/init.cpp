@@ -10,6 +10,7 @@
 #include "base/files.hpp"
 #include "cli/center_folder.hpp"
 #include "cli/commands.hpp"
+#include "cli/inherited_settings.hpp"
 #include "cli/options.hpp"
 #include "cli/ownership.hpp"
 #include "cli/present_charter.hpp"
@@ -96,7 +97,9 @@ void run_place(const fs::path& folder, std::uint32_t index, const std::string& a
   replicas[index] = {place.host, place.peer_port};
   require_apart(replicas);
   require_adopted_authority(folder, card.center.id);
-  node::provision_replica(folder, card.center, index, place, node::federation_file("../.."));
+  const bool is_new = !fs::exists(node::replica_file(folder, index));
+  node::provision_replica(folder, card.center, index, place, node::federation_file("../.."),
+                          is_new ? inherited_settings(folder, index) : "");
   node::note_retirement(folder, index);
   fmt::print("Wrote {} and its certificate.\n", node::replica_file(folder, index).string());
   publish_card(folder, card);
@@ -132,7 +135,10 @@ void add_init(CLI::App& app) {
 void add_card(CLI::App& app) {
   const auto options = std::make_shared<CenterOptions>();
   add_center_command(app, "card", "Write a center's public card anew, with the ties of its model", options->folder)
-      .callback([options] { publish_card(options->folder, fresh_card(options->folder)); });
+      .callback([options] {
+        require_owner(options->folder);
+        publish_card(options->folder, fresh_card(options->folder));
+      });
 }
 
 void add_place(CLI::App& app) {

@@ -12,6 +12,7 @@
 #include "base/files.hpp"
 #include "cli/center_folder.hpp"
 #include "cli/commands.hpp"
+#include "cli/inherited_settings.hpp"
 #include "cli/ownership.hpp"
 #include "cli/present_charter.hpp"
 #include "cli/replica_discovery.hpp"
@@ -67,6 +68,11 @@ void renew_certificates(const fs::path& folder, std::optional<double> hours) {
 
 /// Gives whether every replica has taken its extension.
 bool extend_certificates(const fs::path& folder) {
+  try {
+    update_charter(folder);
+  } catch (const std::runtime_error& error) {  // The replicas that it knows of must not expire for that.
+    fmt::print(stderr, "tieline: {}\n", error.what());
+  }
   const std::vector<Endpoint> replicas = center_endpoints(folder, node::Role::admin);
   bool all_have_it = true;
   for (std::uint32_t index = 0; index < replicas.size(); ++index) {
@@ -80,6 +86,11 @@ bool extend_certificates(const fs::path& folder) {
       fmt::print(stderr, "tieline: replica {} did not take its extension: {}\n", index, printable(response.message()));
       all_have_it = false;
     }
+  }
+  // Those that `place` has prepared would expire while their amendment awaits approval.
+  for (auto index = static_cast<std::uint32_t>(replicas.size());
+       node::short_lifetime(read_file_if_there(node::certificate_file(node::keys_folder(folder), index))); ++index) {
+    node::extend_in_folder(folder, index);
   }
   return all_have_it;
 }
@@ -170,17 +181,26 @@ void run_renew(const KeyOptions& options) {
   }
 }
 
+/// Empty for the folder's newest. A stolen key cannot wait for that one to be adopted.
+std::string authority_in_force(const fs::path& folder, CenterId center) {
+  if (!is_authority_adopted(folder, center) && fs::exists(node::former_authority_key_file(node::keys_folder(folder)))) {
+    return node::certificates_in(federation_of(folder, center)->cards.at(center).authority_pem).front();
+  }
+  require_adopted_authority(folder, center);
+  return "";
+}
+
 void run_retire(const fs::path& folder, std::uint32_t index) {
   require_owner(folder);
   update_charter(folder, index);
   const PublicCard card = own_card(folder);
   require_replica(card, index);
-  require_adopted_authority(folder, card.center.id);
+  const std::string adopted = authority_in_force(folder, card.center.id);
   const std::vector<Endpoint> replicas = center_endpoints(folder, node::Role::admin);
   if (replicas.size() == 1) {
     throw InputError("this center has no other replica to tell; use renew, and start the replica with its new key");
   }
-  node::renew_certificate(folder, {card.center.id, index}, card.card.replicas[index].host);
+  node::renew_certificate(folder, {card.center.id, index}, card.card.replicas[index].host, {}, adopted);
   node::note_retirement(folder, index);
   const std::string certificate = certificate_of(folder, index);
   std::size_t told = 0;
@@ -211,6 +231,7 @@ void run_pack(const fs::path& folder, std::uint32_t index, const fs::path& out) 
   if (fs::exists(out) && !fs::is_empty(out)) {
     throw InputError(fmt::format("{} is not empty", out.string()));
   }
+  require_present_retention(folder, index);
   const fs::path keys = node::keys_folder("");
   std::map<fs::path, std::string> files;
   for (const fs::path& secret : {node::private_key_file(keys, index), keys / "center.key", keys / "read.token",

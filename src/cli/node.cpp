@@ -13,6 +13,7 @@
 #include "base/check.hpp"
 #include "cli/commands.hpp"
 #include "cli/log_sink.hpp"
+#include "cli/ownership.hpp"
 #include "cli/processes.hpp"
 #include "cli/restart.hpp"
 #include "cli/stop_signals.hpp"
@@ -56,6 +57,8 @@ struct Run {
   std::optional<center::LogCursor> stored_before;  ///< See ReplicatedStore::hand_over.
   bool inherits_seat = false;
   ledger::Lineage lineage;
+  bool has_heard_all_siblings = false;
+  std::vector<std::string> http_addresses;
 };
 
 /// A replica that has restarted itself has run on these settings, and nobody may be there to start it again. So it
@@ -92,6 +95,9 @@ std::optional<Run> serve(Run run, const std::shared_ptr<const node::Tokens>& tok
   if (run.stored_before) {
     node.replica().store().carry_on_from(*run.stored_before);
     node.certificates().vouch_for_all();
+  }
+  if (run.has_heard_all_siblings) {
+    node.access().carry_on_having_heard_all();
   }
   if (run.inherits_seat) {
     node.replica().ledger().inherit_seat();
@@ -143,7 +149,8 @@ std::optional<Run> serve(Run run, const std::shared_ptr<const node::Tokens>& tok
                                           .disputes = [&] { return node.disputes(); },
                                           .trust_if_pending = std::bind_front(&node::Node::trust_if_pending, &node),
                                           .studies = &studies,
-                                          .access = &node.access()});
+                                          .access = &node.access(),
+                                          .addresses = run.http_addresses});
   spdlog::info("event=started pid={} url={} threads={} revision={}", getpid(), node.config().url(),
                node.config().threads, node.config().federation.membership.revision);
   std::optional<std::string> objection;
@@ -165,12 +172,23 @@ std::optional<Run> serve(Run run, const std::shared_ptr<const node::Tokens>& tok
   }
   run.inherits_seat = node.replica().ledger().bequeaths_seat();
   run.lineage = node.replica().ledger().lineage();
+  run.has_heard_all_siblings = node.access().has_heard_all();
+  run.http_addresses = server->addresses();
   run.config = node::under_charter(std::move(run.config), std::move(*next));
   return run;
 }
 
+/// Root can write anywhere, and would leave files that the service cannot read.
+void require_owner_of_data(const node::NodeConfig& config) {
+  std::error_code unreadable;
+  if (geteuid() == 0) {
+    require_owner(exists(config.data_dir, unreadable) ? config.data_dir : config.settings_file.parent_path());
+  }
+}
+
 void run_node(const std::filesystem::path& config_file) {
   node::NodeConfig config = node::read_node_config(config_file);
+  require_owner_of_data(config);
   restart_with_tuned_heap(config_file, config);
   log_to_stderr(config.federation.name_of(config.self));
   allow_all_descriptors();

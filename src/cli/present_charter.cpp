@@ -34,31 +34,50 @@ std::optional<Filed> filed_charter(const fs::path& center) {
   return own == centers.end() ? std::nullopt : std::optional(Filed{federation, own->replicas});
 }
 
+/// By replica, of those that answer.
+std::map<std::uint32_t, Json> ask_for_charters(const fs::path& center, const Filed& filed,
+                                               std::optional<std::uint32_t> passed_over) {
+  const std::vector<Endpoint> replicas = center_endpoints(center, node::Role::read, filed.federation);
+  std::map<std::uint32_t, std::future<Response>> calls;
+  for (std::uint32_t index = 0; index < replicas.size(); ++index) {
+    if (index != passed_over) {
+      calls[index] = std::async(std::launch::async, [&replica = replicas[index]] {
+        return Client(replica).get("/v1/charter", std::chrono::seconds(3));
+      });
+    }
+  }
+  std::map<std::uint32_t, Json> answers;
+  for (auto& [index, call] : calls) {
+    if (const Response response = call.get(); response.ok()) {
+      answers[index] = expect(response);
+    }
+  }
+  return answers;
+}
+
 }  // namespace
+
+std::map<std::uint32_t, std::string> running_settings(const fs::path& center, std::uint32_t passed_over) {
+  std::map<std::uint32_t, std::string> settings;
+  if (const std::optional<Filed> filed = filed_charter(center)) {
+    for (const auto& [index, answer] : ask_for_charters(center, *filed, passed_over)) {
+      if (answer.contains("settings")) {  // 0.7.0 does not tell them.
+        settings[index] = answer.at("settings");
+      }
+    }
+  }
+  return settings;
+}
 
 bool update_charter(const fs::path& center, std::optional<std::uint32_t> passed_over) {
   const std::optional<Filed> filed = filed_charter(center);
   if (!filed) {
     return false;
   }
-  const std::vector<Endpoint> replicas = center_endpoints(center, node::Role::read, filed->federation);
-  std::vector<std::future<Response>> calls;
-  for (std::uint32_t index = 0; index < replicas.size(); ++index) {
-    if (index != passed_over) {
-      calls.push_back(std::async(std::launch::async, [&replica = replicas[index]] {
-        return Client(replica).get("/v1/charter", std::chrono::seconds(3));
-      }));
-    }
-  }
-  bool answered = false;
+  const std::map<std::uint32_t, Json> answers = ask_for_charters(center, *filed, passed_over);
   std::uint64_t revision = filed->federation.membership.revision;
-  for (std::future<Response>& call : calls) {
-    const Response response = call.get();
-    if (!response.ok()) {
-      continue;
-    }
-    answered = true;
-    const std::string text = expect(response).at("charter");
+  for (const auto& [index, answer] : answers) {
+    const std::string text = answer.at("charter");
     if (const auto theirs = node::parse_federation(text, "a replica's charter").membership.revision;
         theirs > revision) {
       revision = theirs;
@@ -66,7 +85,7 @@ bool update_charter(const fs::path& center, std::optional<std::uint32_t> passed_
       fmt::print(stderr, "Brought {} up to revision {}.\n", federation_file_of(center).string(), revision);
     }
   }
-  return answered;
+  return !answers.empty();
 }
 
 bool awaits_growth(const fs::path& center) {

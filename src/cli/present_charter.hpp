@@ -4,7 +4,9 @@
 
 #include <cstdint>
 #include <filesystem>
+#include <map>
 #include <optional>
+#include <string>
 #include <vector>
 
 namespace tieline::cli {
@@ -12,6 +14,9 @@ namespace tieline::cli {
 /// Brings the `federation.toml` of a center's folder up to the revision that its replicas serve under, and says whether
 /// any of them answered. `passed_over` is neither asked nor sent the token.
 bool update_charter(const std::filesystem::path& center, std::optional<std::uint32_t> passed_over = std::nullopt);
+
+/// The shared settings that the replicas run with, of those that answer.
+std::map<std::uint32_t, std::string> running_settings(const std::filesystem::path& center, std::uint32_t passed_over);
 
 /// Whether the folder has the settings of more replicas than its `federation.toml` lists.
 bool awaits_growth(const std::filesystem::path& center);

@@ -38,6 +38,14 @@ Response send(ReplicaClient& replica_client, const char* method, const std::stri
                                for_seconds(patience_s));
 }
 
+/// The parameter that every try of a write has, so that one which is given up and arrives late passes no later write.
+std::string rank_from(ReplicaClient& replica_client, const std::string& path) {
+  constexpr int unknown_call = 404;  // To a replica of 0.7.0.
+  const Response response = replica_client.insist(
+      [&](Client& client) { return client.get(path, std::chrono::seconds(5)); }, for_seconds(patience_s));
+  return response.status == unknown_call ? "" : "rank=" + expect(response).at("next_rank").dump();
+}
+
 /// The replica knows the file only by `remote_name`.
 Json expect_of_file(const Response& response, std::string_view remote_name, const std::string& file) {
   if (response.status == 400 && response.message().starts_with(remote_name)) {
@@ -104,8 +112,10 @@ void add_forecast(CLI::App& app) {
   command.add_option("file", options->file, "Rows as in a snapshot's file")->required();
   command.callback([options] {
     ReplicaClient replica_client = options->where.replica_client(node::Role::submit, Default::only_center);
-    const Response kept = send(replica_client, "PUT", "/v1/forecast?for=" + escape(options->time), "text/csv",
-                               read_table_text(options->file));
+    const std::string rows = read_table_text(options->file);
+    const std::string time = "for=" + escape(options->time);
+    const std::string rank = rank_from(replica_client, "/v1/forecast/rank?" + time);
+    const Response kept = send(replica_client, "PUT", fmt::format("/v1/forecast?{}&{}", time, rank), "text/csv", rows);
     fmt::print("Any center's study for {} now uses these readings.\n",
                text_of(expect_of_file(kept, "the forecast", options->file).at("forecast_for")));
   });
@@ -121,9 +131,10 @@ void run_advisory(const AdvisoryOptions& options) {
   ReplicaClient replica_client =
       options.where.replica_client(options.setting ? node::Role::submit : node::Role::read, Default::only_center);
   const Json wanted{{"every_cycle", options.setting == "on"}};
-  const Json setting =
-      expect(options.setting ? send(replica_client, "PUT", "/v1/advisory", "application/json", wanted.dump())
-                             : replica_client.get("/v1/advisory", Client::usual_timeout));
+  const Json setting = expect(options.setting ? send(replica_client, "PUT",
+                                                     "/v1/advisory?" + rank_from(replica_client, "/v1/advisory/rank"),
+                                                     "application/json", wanted.dump())
+                                              : replica_client.get("/v1/advisory", Client::usual_timeout));
   if (!options.view.json) {
     fmt::print("Advisory studies for every cycle that lacks a center are {}.\n",
                setting.at("every_cycle") == true ? "on" : "off");

@@ -158,24 +158,23 @@ void await_health(const std::vector<Local>& locals, const std::function<bool()>&
   std::ranges::for_each(locals, require_running);
 }
 
-/// Through any of one center's replicas. Gives what it has lost.
-std::optional<std::string> load_model(std::span<Local> replicas, const Listing& listed,
-                                      const std::function<bool()>& keep_trying) {
+/// Through any of one center's replicas.
+Loaded load_model(std::span<Local> replicas, const Listing& listed, const std::function<bool()>& keep_trying) {
   std::vector<Endpoint> endpoints;
   std::ranges::transform(replicas, std::back_inserter(endpoints),
                          [](const Local& each) { return each.endpoint(node::Role::admin); });
   ReplicaClient replica_client(endpoints);
-  const Loaded loaded = load_folder_model(replica_client, replicas.front().folder(), replicas.front().config.center_key,
-                                          listed, keep_trying);
+  Loaded loaded = load_folder_model(replica_client, replicas.front().folder(), replicas.front().config.center_key,
+                                    listed, keep_trying);
   for (Local& each : replicas) {
     each.model_version = loaded.version;
   }
-  return loaded.loss;
+  return loaded;
 }
 
-std::vector<std::string> load_models(std::vector<Local>& locals, const fs::path& file,
-                                     const std::vector<NodeEntry>& earlier, const std::function<bool()>& keep_trying) {
-  std::vector<std::future<std::optional<std::string>>> loads;
+std::vector<Loaded> load_models(std::vector<Local>& locals, const fs::path& file, const std::vector<NodeEntry>& earlier,
+                                const std::function<bool()>& keep_trying) {
+  std::vector<std::future<Loaded>> loads;
   for (auto next = locals.begin(); next != locals.end();) {
     const std::span<Local> replicas = std::ranges::equal_range(
         locals, next->config.self.center, {}, [](const Local& local) { return local.config.self.center; });
@@ -185,13 +184,9 @@ std::vector<std::string> load_models(std::vector<Local>& locals, const fs::path&
     loads.push_back(std::async(std::launch::async, load_model, replicas, listed, keep_trying));
     next += std::ssize(replicas);
   }
-  std::vector<std::string> losses;
-  for (auto& load : loads) {
-    if (std::optional<std::string> loss = load.get()) {
-      losses.push_back(std::move(*loss));
-    }
-  }
-  return losses;
+  std::vector<Loaded> loaded;
+  std::ranges::transform(loads, std::back_inserter(loaded), [](auto& load) { return load.get(); });
+  return loaded;
 }
 
 }  // namespace
@@ -203,7 +198,7 @@ void up(const UpOptions& options) {
   const std::vector<NodeEntry> earlier = read_nodes(options.federation);
   const auto running = running_replicas(options.federation);
   std::vector<Process> started;
-  std::vector<std::string> losses;
+  std::vector<Loaded> loaded;
   try {
     for (Local& local : locals) {
       if (const auto found = running.find(local.config_file); found != running.end()) {
@@ -215,16 +210,32 @@ void up(const UpOptions& options) {
     }
     fmt::print("Replicas started: {}. Already running: {}.\n", started.size(), locals.size() - started.size());
     await_health(locals, keep_trying);
-    losses = load_models(locals, nodes_file(options.federation), earlier, keep_trying);
-    list_nodes(options, locals, earlier);
+    loaded = load_models(locals, nodes_file(options.federation), earlier, keep_trying);
   } catch (...) {
     stop(started);
     throw;
+  }
+  std::vector<std::string> losses;
+  std::optional<std::string> unwritten;
+  for (const Loaded& each : loaded) {
+    if (each.loss) {
+      losses.push_back(*each.loss);
+    }
+    unwritten = unwritten ? unwritten : each.unwritten;
+  }
+  try {
+    list_nodes(options, locals, earlier);
+  } catch (const std::runtime_error& error) {
+    unwritten = error.what();
   }
   if (!losses.empty()) {
     throw std::runtime_error(
         fmt::format("{}. The replicas run, so that you can load the right one with `tieline submit --model`",
                     fmt::join(losses, "; ")));
+  }
+  // A full disk is cured by replicas that run.
+  if (unwritten) {
+    throw std::runtime_error(*unwritten + ". The replicas are healthy and go on; run this again once that is mended");
   }
   fmt::print("All are healthy and have their models, after {:.1f} s. They are listed in {}.\n",
              std::chrono::duration<double>(Clock::now() - began).count(), nodes_file(options.federation).string());

@@ -146,6 +146,13 @@ void require_own_folder(const DataConfig& config) {
   }
 }
 
+bool has_been_started_on(const DataConfig& config) {
+  // One that cannot be read is refused later, with its cause.
+  std::error_code unreadable;
+  return exists(config.data_dir / owner_file, unreadable) || unreadable ||
+         exists(started_with_file(config.data_dir), unreadable);
+}
+
 ledger::Provenance take_ownership(const DataConfig& config, const Disk& disk) {
   const std::optional<bool> own = holds_own_content(config, disk);
   if (own == false) {

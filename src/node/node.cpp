@@ -10,6 +10,7 @@
 #include "node/ledger_greeter.hpp"
 #include "node/maintenance/backup.hpp"
 #include "node/runtime/block_cache.hpp"
+#include "node/settings/layout.hpp"
 
 namespace tieline::node {
 namespace {
@@ -19,6 +20,10 @@ constexpr unsigned reserved_workers = 1;
 
 NodeConfig with_own_folder(NodeConfig config) {
   require_own_folder(config);
+  // The keys may have come from a backup too, and then nothing here knows what has been withdrawn since.
+  if (NamedTokens tokens(named_tokens_file(config.keys_dir, config.self.index)); !has_been_started_on(config)) {
+    tokens.forget_those_in_force();
+  }
   return config;
 }
 
@@ -113,6 +118,10 @@ std::vector<std::string> Node::warnings() {
         fmt::format("this center has lost its part of {}, at every replica. Calls for what is lost answer 503 unless a "
                     "backup or an archive brings it back",
                     which));
+  }
+  if (loss.model) {
+    found.push_back(fmt::format("this center has lost model {}, the last that it added, at every replica",
+                                round::model_version(loss.model->digest)));
   }
   if (loss.files > 0) {
     found.push_back(
@@ -225,7 +234,7 @@ Replica::Observer Node::reporter() {
       .ready =
           [this] {
             spdlog::info("event=ready slot={}", replica_.ledger().position());
-            access_.review();
+            access_.look_for_news([](bool) {});
             retire_absent_keys(std::chrono::seconds(10));
           },
       .decided =

@@ -53,7 +53,7 @@ ModelSolver::ModelSolver(const ModelSolver& original, const ChosenOutages& chose
 }
 
 std::shared_ptr<const AreaCase> ModelSolver::open(const grid::Snapshot& snapshot) const {
-  return open_area(shared_from_this(), grid::with_snapshot(model_.grid, snapshot));
+  return open_area(shared_from_this(), grid::with_snapshot(model_.grid, snapshot), model_.grid);
 }
 
 std::shared_ptr<const Seed> ModelSolver::seed() const {

@@ -45,7 +45,7 @@ SwitchedSolver::SwitchedSolver(const SwitchedSolver& original, const ChosenOutag
 
 std::shared_ptr<const AreaCase> SwitchedSolver::open(const grid::Snapshot& snapshot) const {
   AreaAtSnapshot area = at(snapshot);
-  return open_area(area.solver, std::move(area.grid));
+  return open_area(area.solver, std::move(area.grid), model_.grid);
 }
 
 AreaAtSnapshot SwitchedSolver::at(const grid::Snapshot& snapshot) const {

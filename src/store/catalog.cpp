@@ -159,15 +159,16 @@ Reply Catalog::page_after(const center::LogCursor& cursor) const {
 }
 
 void Catalog::log(Record& record) {
+  const Rows::Sync sync = needs_free_room(record) ? Rows::Sync::if_room : Rows::Sync::always;
   if (record.change() != 0) {
-    rows_.erase(Table::log, sortable(record.change()));
+    rows_.erase(Table::log, sortable(record.change()), sync);
   }
   head_.set_boot(context_.boot);
   head_.set_change(head_.change() + 1);
   record.set_change(head_.change());
   rows_.put(Table::boot, sortable(context_.boot), sortable(head_.change()));
-  rows_.put(Table::log, sortable(record.change()), record.name());
-  rows_.put(table_of(record.name()), record.name(), record.SerializeAsString());
+  rows_.put(Table::log, sortable(record.change()), record.name(), sync);
+  rows_.put(table_of(record.name()), record.name(), record.SerializeAsString(), sync);
 }
 
 void Catalog::index(const Record& before, const Record& after) {

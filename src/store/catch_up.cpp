@@ -89,7 +89,7 @@ void CatchUp::advance() {
 }
 
 Wait CatchUp::wait() const {
-  Wait wait;
+  Wait wait{.needs_room = lacks_room_ || parts_.rows.refused()};
   const Present now = present();
   for (const std::uint32_t sibling : context_.siblings) {
     if (!now.contains(sibling) || now.at(sibling) == 0) {
@@ -208,6 +208,7 @@ void CatchUp::copy(Wants wants, const std::string& survey_after) {
   for (const Want& want : batch) {
     context_.count("blob_copied_before_healthy");
     parts_.finder.copy(want, [this, copied, want](bool met, const Finder::Found& found) {
+      lacks_room_ = lacks_room_ && !met;
       copied(met || can_go_without(want, found));
     });
   }
@@ -217,7 +218,9 @@ void CatchUp::copy(Wants wants, const std::string& survey_after) {
 // rests on this. A file that cannot be read is no such evidence: a crash may have torn it.
 bool CatchUp::can_go_without(const Want& want, const Finder::Found& found) {
   if (found.refused) {
-    return is_left_over(parts_.catalog.get(want.record), want.digest);
+    const bool is_spare = is_left_over(parts_.catalog.get(want.record), want.digest);
+    lacks_room_ = lacks_room_ || !is_spare;
+    return is_spare;
   }
   if (found.archived_at >= context_.center.majority()) {
     return true;

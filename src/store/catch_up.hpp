@@ -69,6 +69,7 @@ class CatchUp {
   Instant watched_at_;
   Stage stage_ = Stage::idle;
   Present present_;
+  bool lacks_room_ = false;
   bool told_of_reach_ = false;
 };
 

@@ -69,7 +69,7 @@ void Follower::take(const Reply& page) {
   catalog_.raise_position(page.position());
   if (page.cursor().SerializeAsString() != cursor_.SerializeAsString()) {
     cursor_ = page.cursor();
-    rows_.put(Table::cursor, sortable(sibling_), cursor_.SerializeAsString());
+    rows_.put(Table::cursor, sortable(sibling_), cursor_.SerializeAsString(), rows_.after_all_others());
   }
   if (cursor_.change() < cursor_.head_change()) {
     rows_.flush([this](bool) { pull(); });

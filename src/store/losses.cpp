@@ -4,6 +4,8 @@
 #include <string_view>
 #include <utility>
 
+#include "store/model_order.hpp"
+
 namespace tieline::store {
 namespace {
 
@@ -87,6 +89,9 @@ void Losses::await_polls(Stretch stretch, const Witness::Holdings& holdings, con
     Record loss;
     loss.set_name(name);
     loss.set_lost(true);
+    if (!snapshot_of(loss)) {
+      loss.set_lost_at_rank(order_models(catalog_.models(), 0).next_rank);
+    }
     catalog_.learn(loss);
     context_.count("loss_recorded");
   }
@@ -94,10 +99,12 @@ void Losses::await_polls(Stretch stretch, const Witness::Holdings& holdings, con
 }
 
 void Losses::move_past(Stretch stretch, const Witness::Holdings& holdings) {
-  lost_.review(holdings.solutions, [this, stretch, slot = holdings.last_slot] {
+  const Task go_on = [this, stretch, slot = holdings.last_slot] {
     context_.runtime.after(stretch == Stretch::older ? background_step_interval : Duration(),
                            [this, stretch, slot] { look_after(stretch, slot); });
-  });
+  };
+  lost_.review_models(holdings.models, holdings.last_slot,
+                      [this, solutions = holdings.solutions, go_on] { lost_.review(solutions, go_on); });
 }
 
 void Losses::report_accounted() {

@@ -1,6 +1,7 @@
 #include "store/lost_solutions.hpp"
 
 #include <algorithm>
+#include <ranges>
 #include <utility>
 #include <vector>
 
@@ -13,15 +14,68 @@ constexpr std::size_t solutions_per_review = 64;
 }  // namespace
 
 void LostSolutions::review(std::span<const Witness::Solution> solutions, const Task& done) {
+  std::map<std::string, Digest> seals;
+  for (const Witness::Solution& solution : solutions) {
+    if (lacks_record(solution)) {
+      seals.emplace(name_of(solution.snapshot), solution.seal);
+    }
+  }
+  take_from_archive(seals, [this, all = std::vector(solutions.begin(), solutions.end()), done] { judge(all, done); });
+}
+
+void LostSolutions::review_models(std::span<const Digest> models, std::uint64_t slot, Task done) {
+  if (!models.empty() && (!last_model_ || last_model_->first < slot)) {
+    last_model_ = {slot, models.back()};
+  }
+  std::map<std::string, Digest> lost;
+  for (const Digest& model : models) {
+    if (const Record record = catalog_.get(name_of(model)); record.lost() && !record.has_content()) {
+      lost.emplace(record.name(), model);
+    }
+  }
+  take_from_archive(lost, std::move(done));
+}
+
+void LostSolutions::take_from_archive(const std::map<std::string, Digest>& blobs, Task done) {
+  if (blobs.empty()) {
+    done();
+    return;
+  }
+  const auto learn = [this, done = std::move(done)](const std::vector<Disk::Row>& rows) {
+    for (const auto& [key, value] : rows) {
+      auto record = parse_row<Record>(value);
+      record.clear_submitted_at_ms();
+      catalog_.learn(record);
+    }
+    done();
+  };
+  const auto digests = blobs | std::views::values;
+  disk_.look_for_blobs({digests.begin(), digests.end()},
+                       [this, blobs, learn](const std::vector<Disk::Presence>& found) {
+                         std::vector<std::string> keys;
+                         for (auto presence = found.begin(); const auto& [name, digest] : blobs) {
+                           if (*presence++ == Disk::Presence::present) {
+                             keys.push_back(full_key(Table::record, name));
+                           }
+                         }
+                         disk_.get_archived(keys, learn);
+                       });
+}
+
+bool LostSolutions::lacks_record(const Witness::Solution& solution) const {
+  const Record record = catalog_.get(name_of(solution.snapshot));
+  return record.lost() && lacks_seal(record, solution.seal);
+}
+
+void LostSolutions::judge(const std::vector<Witness::Solution>& solutions, const Task& done) {
   std::vector<Witness::Solution> unrecorded;
   std::vector<Digest> seals;
   for (const Witness::Solution& solution : solutions) {
-    if (const Record record = catalog_.get(name_of(solution.snapshot));
-        record.lost() && lacks_seal(record, solution.seal)) {
+    if (lacks_record(solution)) {
       unrecorded.push_back(solution);
       seals.push_back(solution.seal);
     } else {
-      list(solution, lacks_a_lost_blob(record));
+      list(solution, lacks_a_lost_blob(catalog_.get(name_of(solution.snapshot))));
     }
   }
   if (seals.empty()) {
@@ -53,7 +107,13 @@ void LostSolutions::changed(const Record& record) {
 }
 
 Loss LostSolutions::summary() const {
-  return seals_.empty() ? Loss() : Loss{seals_.size(), seals_.begin()->first, seals_.rbegin()->first};
+  Loss loss = lost_.empty() ? Loss() : Loss{lost_.size(), *lost_.begin(), *lost_.rbegin()};
+  if (last_model_) {
+    if (const Record record = catalog_.get(name_of(last_model_->second)); record.lost() && !record.has_content()) {
+      loss.model = {last_model_->second, {.rank = record.lost_at_rank()}};
+    }
+  }
+  return loss;
 }
 
 bool LostSolutions::lacks_a_lost_blob(const Record& record) const {
@@ -63,7 +123,13 @@ bool LostSolutions::lacks_a_lost_blob(const Record& record) const {
 }
 
 void LostSolutions::list(const Witness::Solution& solution, bool is_lost) {
-  if (!is_lost) {
+  if (is_lost) {
+    lost_.insert(solution.snapshot);
+  } else {
+    lost_.erase(solution.snapshot);
+  }
+  // Nothing else looks after files that no record names.
+  if (!is_lost && !lacks_record(solution)) {
     seals_.erase(solution.snapshot);
     return;
   }

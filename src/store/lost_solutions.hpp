@@ -1,6 +1,8 @@
 #pragma once
 
 #include <map>
+#include <optional>
+#include <set>
 #include <span>
 
 #include "store/catalog.hpp"
@@ -11,6 +13,9 @@ namespace tieline::store {
 
 /// The published solutions that this center cannot serve whole, since their record or a blob was lost at every replica.
 /// Operators and readers are told of them. One leaves the list when a disk, a backup or an archive brings it back.
+///
+/// An archive may be newer than the backup that a replica was restored from. Its records are then taken in, so that the
+/// siblings copy those blobs and all look after them.
 class LostSolutions {
  public:
   LostSolutions(const Context& context, Catalog& catalog, BlobIndex& blob_index, Disk& disk, Finder& finder)
@@ -18,13 +23,19 @@ class LostSolutions {
 
   /// Lists those of them that are lost, and no others.
   void review(std::span<const Witness::Solution> solutions, const Task& done);
+  /// Of the models that the ledger names up to `slot`, in its order.
+  void review_models(std::span<const Digest> models, std::uint64_t slot, Task done);
   /// A sibling may tell of a lost blob at any time.
   void changed(const Record& record);
-  [[nodiscard]] bool contains(SnapshotId snapshot) const { return seals_.contains(snapshot); }
+  [[nodiscard]] bool contains(SnapshotId snapshot) const { return lost_.contains(snapshot); }
   [[nodiscard]] Loss summary() const;
 
  private:
   [[nodiscard]] bool lacks_a_lost_blob(const Record& record) const;
+  /// `blobs` has, by the name of a record, the blob that must be there for the record to be of use.
+  void take_from_archive(const std::map<std::string, Digest>& blobs, Task done);
+  void judge(const std::vector<Witness::Solution>& solutions, const Task& done);
+  [[nodiscard]] bool lacks_record(const Witness::Solution& solution) const;
   void list(const Witness::Solution& solution, bool is_lost);
   void review_again_from(SnapshotId first);
 
@@ -33,7 +44,9 @@ class LostSolutions {
   BlobIndex& blob_index_;
   Disk& disk_;
   Finder& finder_;
-  std::map<SnapshotId, Digest> seals_;
+  std::map<SnapshotId, Digest> seals_;  ///< Of those that are lost, or have no record.
+  std::set<SnapshotId> lost_;
+  std::optional<std::pair<std::uint64_t, Digest>> last_model_;  ///< With its slot.
   bool reviewing_ = false;
 };
 

@@ -41,7 +41,9 @@ void Notes::changed(const Record& record) const {
 void Notes::drop_value(std::string_view key) {
   if (auto record = rows_.read<Record>(Table::note, name_of_note(key)); record.has_note()) {
     record.mutable_note()->clear_value();
-    rows_.put(Table::note, record.name(), record.SerializeAsString());
+    // One that waits for room must not pass its row in the log.
+    rows_.put(Table::note, record.name(), record.SerializeAsString(),
+              rows_.synced(Table::note, record.name()) ? Rows::Sync::always : Rows::Sync::if_room);
   }
 }
 

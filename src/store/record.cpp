@@ -6,6 +6,7 @@
 #include <tuple>
 
 #include "base/check.hpp"
+#include "store/replicated_store.hpp"
 #include "store/rows.hpp"
 
 namespace tieline::store {
@@ -62,6 +63,10 @@ bool is_note(const Record& record) {
   return record.name().starts_with(note_letter);
 }
 
+bool needs_free_room(const Record& record) {
+  return is_note(record) && !record.name().starts_with(name_of_note(urgent_notes));
+}
+
 std::optional<SnapshotId> snapshot_of(const Record& record) {
   if (!record.name().starts_with(snapshot_letter)) {
     return std::nullopt;
@@ -107,6 +112,9 @@ void merge(Record& record, const Record& facts, std::uint64_t voting_boot) {
   }
   record.set_expired(std::max(record.expired(), facts.expired()));
   record.set_lost(record.lost() || facts.lost());
+  if (facts.lost_at_rank() != 0 && (record.lost_at_rank() == 0 || facts.lost_at_rank() < record.lost_at_rank())) {
+    record.set_lost_at_rank(facts.lost_at_rank());
+  }
   for (const std::string& blob : facts.lost_blobs()) {
     if (std::ranges::count(record.lost_blobs(), blob) == 0) {
       record.add_lost_blobs(blob);

@@ -27,6 +27,9 @@ std::string name_of(SnapshotId snapshot);
 std::string name_of(const Digest& model);
 std::string name_of_note(std::string_view key);
 bool is_note(const Record& record);
+/// Notes come from clients without end, so they get none of the room that a full disk keeps for reading and erasing.
+/// Those that are urgent do.
+bool needs_free_room(const Record& record);
 /// Nothing for a model or a note.
 std::optional<SnapshotId> snapshot_of(const Record& record);
 

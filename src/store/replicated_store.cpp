@@ -41,6 +41,13 @@ Context make_context(ReplicaId self, Center center, Runtime& runtime, Witness& w
   return context;
 }
 
+Record record_of(std::string_view key, center::Note note) {
+  Record record;
+  record.set_name(name_of_note(key));
+  *record.mutable_note() = std::move(note);
+  return record;
+}
+
 class StoreOfThree final : public ReplicatedStore {
  public:
   StoreOfThree(Context context, Retention retention, Disk& disk, Link<center::StoreMessage>& link, Events events)
@@ -201,19 +208,29 @@ class StoreOfThree final : public ReplicatedStore {
   }
 
   void write_note(std::string_view key, center::Note note, Done done) override {
-    Record record;
-    record.set_name(name_of_note(key));
-    *record.mutable_note() = std::move(note);
-    if (!rows_.overflowing()) {
+    const Record record = record_of(key, std::move(note));
+    const bool fits = !needs_free_room(record) || rows_.has_room(record.note().value().size());
+    if (fits && !rows_.overflowing()) {
       catalog_.learn(record);
     }
     if (context_.healthy) {
       majority_.write_note(record, std::move(done));
     } else {
-      rows_.flush([this, done = std::move(done)](bool synced) {
-        context_.runtime.after({}, [done, synced] { done(synced ? Saved::unavailable : Saved::disk_full); });
-      });
+      sync_note(key, [done = std::move(done)](bool synced) { done(synced ? Saved::unavailable : Saved::disk_full); });
     }
+  }
+
+  void keep_note(std::string_view key, center::Note note) override {
+    if (!rows_.overflowing()) {
+      catalog_.learn(record_of(key, std::move(note)));
+    }
+  }
+
+  void sync_note(std::string_view key, Disk::Synced done) override {
+    const auto answer = [this, done = std::move(done)](bool synced) {
+      context_.runtime.after({}, [done, synced] { done(synced); });
+    };
+    note(key).version() == 0 ? answer(false) : rows_.flush_all(answer);
   }
 
   [[nodiscard]] center::Note note(std::string_view key) const override {
@@ -253,7 +270,7 @@ class StoreOfThree final : public ReplicatedStore {
 
   void await_polls(const Polls& polls, Duration waited, Done done) {
     if (context_.healthy && polls.finished_while_healthy() + 1 >= context_.center.majority()) {
-      rows_.flush([done = std::move(done)](bool synced) { done(synced ? Saved::yes : Saved::disk_full); });
+      rows_.flush_all([done = std::move(done)](bool synced) { done(synced ? Saved::yes : Saved::disk_full); });
     } else if (waited >= context_.patience) {
       done(Saved::unavailable);
     } else {

@@ -42,10 +42,14 @@ using Rebuilt = std::function<void(const std::shared_ptr<const Bundle>&)>;
 /// A key, and what the center keeps under it.
 using KeyedNote = std::pair<std::string, center::Note>;
 
+/// The keys of the notes that even a full disk takes begin with this. They end tokens.
+inline constexpr std::string_view urgent_notes = "withdrawn/";
+
 /// Why a replica has not caught up.
 struct Wait {
-  Indices absent;        ///< The siblings that do not answer.
-  std::string obstacle;  ///< Why it cannot do without them, if it has found that.
+  Indices absent;           ///< The siblings that do not answer.
+  std::string obstacle;     ///< Why it cannot do without them, if it has found that.
+  bool needs_room = false;  ///< Its disk has refused what it must store first.
 };
 
 /// The published solutions of which a center has lost its part at every replica.
@@ -54,6 +58,8 @@ struct Loss {
   SnapshotId first{};
   SnapshotId last{};
   std::uint64_t files = 0;  ///< Blobs that this replica held, and now finds at none. They may be of other solutions.
+  /// The last model that the ledger names, if that is lost. It was the newest, unless another has reached this rank.
+  std::optional<RankedModel> model;
 };
 
 struct Retention {
@@ -164,8 +170,12 @@ class ReplicatedStore {
   virtual void settle(SnapshotId snapshot, std::optional<Digest> seal) = 0;
 
   /// Confirms a note as it does a submission. Whatever the answer, this replica keeps it unless it has a higher
-  /// version, and the siblings copy it in time. Nothing removes a note.
+  /// version or no room, and the siblings copy it in time. Nothing removes a note.
   virtual void write_note(std::string_view key, center::Note note, Done done) = 0;
+  /// Keeps a note at this replica, if need be in memory until its disk has room.
+  virtual void keep_note(std::string_view key, center::Note note) = 0;
+  /// Says whether this replica's own disk has a note that was just written.
+  virtual void sync_note(std::string_view key, Disk::Synced done) = 0;
   /// This replica's, of version 0 if it has none. After `sync_with_siblings` it is no older than any confirmed before.
   [[nodiscard]] virtual center::Note note(std::string_view key) const = 0;
   /// Likewise, up to `limit` with `after < key < end`, in order.

@@ -12,6 +12,7 @@ using namespace std::chrono_literals;
 /// Most changes that nobody waits for ride along with a commit that somebody does.
 constexpr Duration flush_delay = 1s;
 constexpr std::size_t most_refused_rows = 10'000;
+constexpr std::size_t most_optional_bytes = std::size_t{128} << 20;
 
 }  // namespace
 
@@ -62,8 +63,12 @@ std::vector<Disk::Row> Rows::scan(Table table, std::string_view after, std::size
   return rows;
 }
 
-void Rows::put(Table table, std::string_view key, std::optional<std::string> value) {
-  unsynced_[full_key(table, key)] = {std::move(value), ++serial_};
+void Rows::put(Table table, std::string_view key, std::optional<std::string> value, Sync sync) {
+  const std::string full = full_key(table, key);
+  const std::size_t bytes = sync == Sync::if_room ? full.size() + (value ? value->size() : 0) : 0;
+  Change& change = unsynced_[full];
+  optional_bytes_ = optional_bytes_ - change.optional_bytes + bytes;
+  change = {std::move(value), ++serial_, bytes};
   flush_later();
 }
 
@@ -78,12 +83,17 @@ void Rows::flush(Disk::Synced done) {
   }
 }
 
+void Rows::flush_all(Disk::Synced done) {
+  flush([this, done = std::move(done)](bool synced) { done(synced && !(left_some_ && optional_bytes_ > 0)); });
+}
+
 bool Rows::synced(Table table, std::string_view key) const {
   return !unsynced_.contains(full_key(table, key));
 }
 
 bool Rows::overflowing() const {
-  return (refused_ && unsynced_.size() > most_refused_rows) || hangs();
+  return (refused_ && unsynced_.size() > most_refused_rows) || (left_some_ && optional_bytes_ > most_optional_bytes) ||
+         hangs();
 }
 
 void Rows::flush_later() {
@@ -98,19 +108,29 @@ void Rows::flush_later() {
 void Rows::commit() {
   std::vector<Disk::Write> writes;
   writes.reserve(unsynced_.size());
+  const bool leaves_some = optional_bytes_ > 0 && !has_room(0);
   for (const auto& [key, change] : unsynced_) {
-    writes.push_back({key, change.value});
+    if (!leaves_some || change.optional_bytes == 0) {
+      writes.push_back({key, change.value});
+    }
   }
   committing_ = serial_;
   commit_began_at_ = runtime_.now();
-  disk_.commit(std::move(writes), [this](bool synced) { committed(synced); });
+  disk_.commit(std::move(writes), [this, leaves_some](bool synced) { committed(synced, leaves_some); });
 }
 
-void Rows::committed(bool synced) {
+void Rows::committed(bool synced, bool leaves_some) {
   refused_ = !synced;
+  left_some_ = leaves_some;
   if (synced) {
-    std::erase_if(unsynced_, [this](const auto& row) { return row.second.serial <= *committing_; });
-  } else {
+    std::erase_if(unsynced_, [&](const auto& row) {
+      const Change& change = row.second;
+      const bool is_synced = change.serial <= *committing_ && (!leaves_some || change.optional_bytes == 0);
+      optional_bytes_ -= is_synced ? change.optional_bytes : 0;
+      return is_synced;
+    });
+  }
+  if (!synced || leaves_some) {
     flush_later();
   }
   committing_.reset();

@@ -28,6 +28,8 @@ Message parse_row(const std::string& value) {
 
 /// The store's rows, each in a table. A change is visible at once and reaches the disk soon. The disk always holds
 /// the state at some earlier moment, so rows that change in one step stay consistent through a crash.
+///
+/// The exception is a change that is put only `if_room`. On a full disk it waits in memory while the others go on.
 class Rows {
  public:
   /// The letters are part of the storage format.
@@ -48,6 +50,8 @@ class Rows {
     note = 'n',
   };
 
+  enum class Sync : std::uint8_t { always, if_room };
+
   Rows(Runtime& runtime, Disk& disk) : runtime_(runtime), disk_(disk) {}
 
   [[nodiscard]] std::optional<std::string> get(Table table, std::string_view key) const;
@@ -59,11 +63,17 @@ class Rows {
   /// Up to `limit` rows with keys above `after`, and below `before` if that is given.
   [[nodiscard]] std::vector<Disk::Row> scan(Table table, std::string_view after, std::size_t limit,
                                             std::string_view before = {}) const;
-  void put(Table table, std::string_view key, std::optional<std::string> value = "");
-  void erase(Table table, std::string_view key) { put(table, key, std::nullopt); }
+  void put(Table table, std::string_view key, std::optional<std::string> value = "", Sync sync = Sync::always);
+  void erase(Table table, std::string_view key, Sync sync = Sync::always) { put(table, key, std::nullopt, sync); }
 
-  /// Syncs every change so far. With none, `done` is called at once.
+  /// Syncs every change so far, but for those that wait for room. With none, `done` is called at once.
   void flush(Disk::Synced done);
+  /// The same, but it fails if some wait for room.
+  void flush_all(Disk::Synced done);
+  /// For so many bytes more that are put `if_room`.
+  [[nodiscard]] bool has_room(std::size_t bytes) const { return disk_.has_room(optional_bytes_ + bytes); }
+  /// For a change that must not reach the disk before any of those so far.
+  [[nodiscard]] Sync after_all_others() const { return optional_bytes_ > 0 ? Sync::if_room : Sync::always; }
   [[nodiscard]] bool synced(Table table, std::string_view key) const;
   /// The disk refused the last commit.
   [[nodiscard]] bool refused() const { return refused_; }
@@ -75,11 +85,12 @@ class Rows {
   struct Change {
     std::optional<std::string> value;
     std::uint64_t serial = 0;
+    std::size_t optional_bytes = 0;  ///< Its size, if it was put `if_room`.
   };
 
   void flush_later();
   void commit();
-  void committed(bool synced);
+  void committed(bool synced, bool leaves_some);
 
   Runtime& runtime_;
   Disk& disk_;
@@ -89,6 +100,8 @@ class Rows {
   Instant commit_began_at_;
   std::vector<Disk::Synced> waiting_;
   std::vector<Disk::Synced> waiting_for_next_;
+  std::size_t optional_bytes_ = 0;
+  bool left_some_ = false;  ///< The last commit had no room for them.
   bool timer_set_ = false;
   bool refused_ = false;
 };

@@ -62,6 +62,10 @@ void Server::serve(std::uint32_t from, const Request& request, const std::vector
 }
 
 void Server::write(std::uint32_t from, const Record& proposal, const std::vector<Blob>& blobs, const Respond& respond) {
+  if (needs_free_room(proposal) && !rows_.has_room(proposal.note().value().size())) {
+    respond(with_verdict(Reply::DISK_FULL));
+    return;
+  }
   if (!rows_.refused()) {
     accept(from, proposal, blobs, respond);
     return;
@@ -103,7 +107,7 @@ void Server::accept(std::uint32_t from, const Record& proposal, const std::vecto
       blob_index_.await(digest, synced);
     }
   }
-  rows_.flush(synced);
+  needs_free_room(proposal) ? rows_.flush_all(synced) : rows_.flush(synced);
 }
 
 void Server::raise_position(std::uint64_t known, const Respond& respond) {

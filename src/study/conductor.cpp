@@ -59,6 +59,9 @@ center::StudyOutcome failed(peer::StudyFailure failure, const std::set<CenterId>
 Conductor::Conductor(const Context& context, Runtime& runtime, Order order, Instant deadline, int lost_attempts,
                      Events events)
     : context_(context),
+      runtime_(runtime),
+      deadline_(deadline),
+      lost_attempts_(lost_attempts),
       order_(std::move(order)),
       events_(std::move(events)),
       lost_([this] {
@@ -248,7 +251,7 @@ void Conductor::spread(const peer::BaseResult& result) {
   if (own == nullptr) {
     return;
   }
-  own->collect(delegates_.scope().guard([this](center::StudyOutcome outcome) { finish(std::move(outcome)); }));
+  own->collect(delegates_.scope().guard([this](center::StudyOutcome outcome) { check_slack(std::move(outcome)); }));
   std::vector<const peer::Outline*> outlines;
   outlines.reserve(outlines_.size());
   for (const auto& [center, outline] : outlines_) {
@@ -271,6 +274,58 @@ void Conductor::spread(const peer::BaseResult& result) {
   delegates_.gather(std::move(requests), [](const Delegates::Responses&) {});
 }
 
+// An outage after some switching may rightly split the network, and switches are too coarse to probe with.
+void Conductor::check_slack(center::StudyOutcome outcome) {
+  const bool has_forecast = inputs_.forecasts_given_at_us().count(raw(host_.self.center)) > 0;
+  if (context_.settings.physics.slack != SlackRule::shared || (order_->changes().empty() && !has_forecast)) {
+    finish(std::move(outcome));
+    return;
+  }
+  std::vector<const peer::JoinedStudy*> others;
+  for (const auto& [center, joined] : joined_) {
+    if (center != host_.self.center) {
+      others.push_back(joined.get());
+    }
+  }
+  plain_ = plain_span(others);
+  const auto done = std::make_shared<center::StudyOutcome>(std::move(outcome));
+  delegates_.scope().compute(
+      Urgency::long_chain,
+      [done, with_outages = has_forecast || !order_->only_switches()] { return slack_reach(done, with_outages); },
+      [this, done](const SlackReach& reach) {
+        reach.is_near({}, plain_) ? finish(std::move(*done)) : compare_with_unchanged(done, reach);
+      },
+      host_.refusing("a study's results", lost_));
+}
+
+void Conductor::compare_with_unchanged(const std::shared_ptr<center::StudyOutcome>& outcome, const SlackReach& reach) {
+  if (!end()) {
+    return;
+  }
+  state_ = State::comparing;
+  const bool with_outages = !reach.outages.is_near({}, plain_);
+  const auto judge = [this, outcome, reach](const SlackReach& usual) {
+    center::StudyOutcome refusal = failed(peer::STUDY_FAILURE_RATE_LIMITED);
+    refusal.set_moves_slack_too_far(true);
+    finish(reach.is_near(usual, plain_) ? std::move(*outcome) : std::move(refusal));
+  };
+  Events events = events_;
+  events.finished = [this, judge, with_outages](center::StudyOutcome usual) {
+    if (usual.failure() == peer::STUDY_FAILURE_NO_BASE_CASE) {
+      judge({});
+    } else if (usual.failure() != peer::STUDY_FAILURE_NONE) {
+      finish(std::move(usual));
+    } else {
+      delegates_.scope().compute(
+          Urgency::long_chain,
+          [done = share(std::move(usual)), with_outages] { return slack_reach(done, with_outages); }, judge,
+          host_.refusing("a study's results", lost_));
+    }
+  };
+  unchanged_ = std::make_unique<Conductor>(context_, runtime_, without_own_changes(*order_, with_outages), deadline_,
+                                           lost_attempts_, std::move(events));
+}
+
 Participant* Conductor::enter(State state) {
   Participant* own = events_.participant(stamp());
   if (state_ == State::ended || own == nullptr || own->has_ended()) {
@@ -282,10 +337,15 @@ Participant* Conductor::enter(State state) {
 }
 
 void Conductor::serve(const Duty& duty) {
-  state_ == State::ended ? respond(host_, duty) : awaiting_end_.push_back(duty);
+  Conductor& current = unchanged_ ? *unchanged_ : *this;
+  current.state_ == State::ended ? respond(host_, duty) : current.awaiting_end_.push_back(duty);
 }
 
 void Conductor::tick() {
+  if (unchanged_) {
+    unchanged_->tick();
+    return;
+  }
   const Instant now = host_.runtime.now();
   const bool has_waited = now - probed_at_ >= host_.liveness.stretched(slow_to_join);
   probed_at_ = has_waited ? now : probed_at_;
@@ -315,6 +375,9 @@ void Conductor::finish(center::StudyOutcome outcome) {
 }
 
 bool Conductor::end() {
+  if (unchanged_) {
+    unchanged_->end();
+  }
   for (const Duty& duty : std::exchange(awaiting_end_, {})) {
     respond(host_, duty);
   }

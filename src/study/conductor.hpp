@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "study/participant.hpp"
+#include "study/slack_bound.hpp"
 
 namespace tieline::study {
 
@@ -28,8 +29,8 @@ class Conductor {
   Conductor(const Conductor&) = delete;
   Conductor& operator=(const Conductor&) = delete;
 
-  [[nodiscard]] const peer::Stamp& stamp() const { return delegates_.stamp(); }
-  [[nodiscard]] const Order& order() const { return order_; }
+  [[nodiscard]] const peer::Stamp& stamp() const { return (unchanged_ ? *unchanged_ : *this).delegates_.stamp(); }
+  [[nodiscard]] const Order& order() const { return (unchanged_ ? *unchanged_ : *this).order_; }
   /// A delegate's request to hear of the end.
   void serve(const Duty& duty);
   void tick();
@@ -37,7 +38,7 @@ class Conductor {
   bool end();
 
  private:
-  enum class State : std::uint8_t { joining, standing_in, base_case, outages, ended };
+  enum class State : std::uint8_t { joining, standing_in, base_case, outages, comparing, ended };
 
   [[nodiscard]] std::uint32_t delegate_in(const Center& center, int lost_attempts) const;
   void invite(ReplicaId delegate, Instant deadline);
@@ -48,6 +49,8 @@ class Conductor {
   void solve_base_case();
   void spread(const peer::BaseResult& result);
   void refuse(const peer::BaseResult& result);
+  void check_slack(center::StudyOutcome outcome);
+  void compare_with_unchanged(const std::shared_ptr<center::StudyOutcome>& outcome, const SlackReach& reach);
   void finish(center::StudyOutcome outcome);
   /// Null if the attempt has ended, or is lost with this replica's participant.
   Participant* enter(State state);
@@ -55,6 +58,9 @@ class Conductor {
   const Context& context_;
   Physics physics_ = context_.model_cache.physics();  ///< An attempt keeps the rules that it began under.
   round::SolveHost& host_ = context_.host;
+  Runtime& runtime_;
+  Instant deadline_;
+  int lost_attempts_;
   Order order_;
   Events events_;
   State state_ = State::joining;
@@ -67,6 +73,9 @@ class Conductor {
   Delegates::Responses last_equivalents_;
   peer::StudyInputs inputs_;
   std::vector<Duty> awaiting_end_;
+  SlackReach::Span plain_;
+  /// Once it is there, it stands for this one. See slack_bound.hpp.
+  std::unique_ptr<Conductor> unchanged_;
   Delegates delegates_;
 };
 

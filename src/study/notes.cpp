@@ -12,6 +12,8 @@ constexpr const char* advisory_key = "study/advisory";
 constexpr std::size_t most_forecasts = 1000;
 constexpr std::size_t most_forecast_bytes = std::size_t{64} << 20;
 constexpr Duration forecasts_outlast_their_time_by = std::chrono::hours(1);
+/// Far beyond any clock, and far below where a JSON number stops being exact.
+constexpr std::uint64_t highest_rank = std::uint64_t{1} << 52;
 
 /// Keys sort as their times do.
 std::string forecast_key(std::int64_t time_us) {
@@ -55,8 +57,8 @@ bool Notes::has_room(std::int64_t time_us, std::size_t bytes) const {
   return count <= most_forecasts && bytes <= most_forecast_bytes;
 }
 
-void Notes::write_forecast(std::int64_t time_us, std::string rows, Written done) {
-  write(forecast_key(time_us), std::move(rows), std::move(done));
+void Notes::write_forecast(std::int64_t time_us, std::string rows, Turn turn, Written done) {
+  write(forecast_key(time_us), std::move(rows), std::move(turn), std::move(done));
 }
 
 void Notes::read_forecast(std::int64_t time_us, std::function<void(Forecast, bool)> done) {
@@ -76,8 +78,8 @@ void Notes::drop_past_forecasts() {
   }
 }
 
-void Notes::write_advisories(bool wanted, Written done) {
-  write(advisory_key, wanted ? "wanted" : "", std::move(done));
+void Notes::write_advisories(bool wanted, Turn turn, Written done) {
+  write(advisory_key, wanted ? "wanted" : "", std::move(turn), std::move(done));
 }
 
 void Notes::read_advisories(std::function<void(std::optional<bool>)> done) {
@@ -86,17 +88,39 @@ void Notes::read_advisories(std::function<void(std::optional<bool>)> done) {
   });
 }
 
-void Notes::write(std::string key, std::string value, Written done) {
-  store_.sync_with_siblings([this, key = std::move(key), value = std::move(value),
+std::uint64_t Notes::rank_after(const center::Note& last) const {
+  return std::max<std::uint64_t>(last.version() + 1, microseconds_of(runtime_.wall_time()));
+}
+
+void Notes::next_rank(std::optional<WallTime> forecast_for, std::function<void(std::optional<std::uint64_t>)> done) {
+  const std::string key = forecast_for ? forecast_key(microseconds_of(*forecast_for)) : advisory_key;
+  store_.sync_with_siblings([this, key, done = std::move(done)](store::Saved synced) {
+    done(is_in_step(synced) ? std::optional(rank_after(store_.note(key))) : std::nullopt);
+  });
+}
+
+void Notes::write(std::string key, std::string value, Turn turn, Written done) {
+  store_.sync_with_siblings([this, key = std::move(key), value = std::move(value), turn = std::move(turn),
                              done = std::move(done)](store::Saved synced) {
-    if (!is_in_step(synced)) {
-      done(false);
-      return;
-    }
+    const center::Note last = store_.note(key);
     center::Note note;
-    note.set_version(std::max<std::uint64_t>(store_.note(key).version() + 1, microseconds_of(runtime_.wall_time())));
+    note.set_version(turn.rank.value_or(rank_after(last)));
     note.set_value(value);
-    store_.write_note(key, std::move(note), [done](store::Saved saved) { done(saved == store::Saved::yes); });
+    if (!is_in_step(synced)) {
+      done(Kept::no_majority);
+    } else if (note.version() == 0 || note.version() > std::max(highest_rank, rank_after(last))) {
+      done(Kept::bad_rank);
+    } else if (note.version() <= last.version() && value != last.value()) {
+      done(Kept::overtaken);
+    } else if (!turn.may_act()) {
+      done(Kept::given_up);
+    } else {
+      store_.write_note(key, std::move(note), [done](store::Saved saved) {
+        done(saved == store::Saved::yes         ? Kept::yes
+             : saved == store::Saved::disk_full ? Kept::disk_full
+                                                : Kept::no_majority);
+      });
+    }
   });
 }
 

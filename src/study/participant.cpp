@@ -4,6 +4,7 @@
 
 #include "base/check.hpp"
 #include "solver/switched_solver.hpp"
+#include "study/slack_bound.hpp"
 
 namespace tieline::study {
 namespace {
@@ -46,7 +47,8 @@ Participant::Participant(const Context& context, Runtime& runtime, Notes& foreca
       order_(std::move(order)),
       delegates_(host_, runtime, join->common().stamp(), lost_) {
   await_end();
-  if (const peer::JoinStudy& asked = join->common().study().join(); asked.has_forecast_for_us()) {
+  if (const peer::JoinStudy& asked = join->common().study().join();
+      asked.has_forecast_for_us() && !(order_ && order_->without_own_forecast())) {
     forecasts.read_forecast(asked.forecast_for_us(),
                             delegates_.scope().guard([this, join](const Notes::Forecast& note, bool is_known) {
                               if (is_known) {
@@ -97,7 +99,9 @@ void Participant::open(const Duty& join, const Notes::Forecast& forecast) {
       }
       inputs.solver = solver::fork(*inputs.solver, chosen_in(order));
       auto area_case = inputs.solver->open(inputs.readings);
-      return Opened{share(std::move(inputs)), std::move(area_case)};
+      peer::JoinedStudy content;
+      declare_plain_span(grid::with_readings(inputs.solver->model().grid, inputs.readings), content);
+      return Opened{share(std::move(inputs)), std::move(area_case), std::move(content)};
     };
     delegates_.scope().compute(
         Urgency::long_chain, prepare,
@@ -131,7 +135,7 @@ void Participant::joined(const Duty& join, Opened opened, const Notes::Forecast&
   state_ = State::base_case;
   inputs_ = std::move(opened.inputs);
   peer::StudyResponse response;
-  peer::JoinedStudy& content = *response.mutable_joined();
+  peer::JoinedStudy& content = *response.mutable_joined() = std::move(opened.joined);
   *content.mutable_outline() = opened.area_case->outline();
   *content.mutable_inputs() = inputs_->names;
   content.set_collects(collected_ != nullptr);

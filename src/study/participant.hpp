@@ -47,6 +47,7 @@ class Participant {
   struct Opened {
     std::shared_ptr<const Inputs> inputs;
     std::shared_ptr<const solver::AreaCase> area_case;  ///< Null if the readings do not fit the model.
+    peer::JoinedStudy joined;                           ///< With only what takes long to find.
   };
 
   void open(const Duty& join, const Notes::Forecast& forecast);

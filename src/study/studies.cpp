@@ -17,10 +17,6 @@ constexpr Duration pause_without_majority = std::chrono::milliseconds(250);
 constexpr Duration advisory_review_period = std::chrono::milliseconds(100);
 constexpr int reviewed_in_a_period = 256;
 
-Studies::Kept kept_if(bool by_majority) {
-  return by_majority ? Studies::Kept::yes : Studies::Kept::no_majority;
-}
-
 class ReplicaStudies final : public Studies {
  public:
   explicit ReplicaStudies(const Setup& setup)
@@ -89,10 +85,10 @@ class ReplicaStudies final : public Studies {
   void list(std::function<void(std::optional<std::vector<Study>>)> done) override { lookup_.list(done); }
   [[nodiscard]] std::vector<Study> newest_first() const override { return jobs_.newest_first(); }
 
-  void set_forecast(WallTime time, std::string rows, std::function<void(Kept)> done) override {
+  void set_forecast(WallTime time, std::string rows, Turn turn, std::function<void(Kept)> done) override {
     notes_.drop_past_forecasts();
     if (notes_.has_room(microseconds_of(time), rows.size())) {
-      notes_.write_forecast(microseconds_of(time), std::move(rows), [done](bool saved) { done(kept_if(saved)); });
+      notes_.write_forecast(microseconds_of(time), std::move(rows), std::move(turn), std::move(done));
     } else {
       done(Kept::no_room);
     }
@@ -100,8 +96,13 @@ class ReplicaStudies final : public Studies {
 
   void advisories(std::function<void(std::optional<bool>)> done) override { notes_.read_advisories(std::move(done)); }
 
-  void set_advisories(bool wanted, std::function<void(Kept)> done) override {
-    notes_.write_advisories(wanted, [done](bool saved) { done(kept_if(saved)); });
+  void set_advisories(bool wanted, Turn turn, std::function<void(Kept)> done) override {
+    notes_.write_advisories(wanted, std::move(turn), std::move(done));
+  }
+
+  void next_rank(std::optional<WallTime> forecast_for,
+                 std::function<void(std::optional<std::uint64_t>)> done) override {
+    notes_.next_rank(forecast_for, std::move(done));
   }
 
  private:

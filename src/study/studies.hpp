@@ -35,7 +35,7 @@ class Studies {
     Disk& disk;
   };
 
-  enum class Kept : std::uint8_t { yes, no_majority, no_room };
+  using Kept = study::Kept;
 
   static std::unique_ptr<Studies> create(const Setup& setup);
 
@@ -56,10 +56,17 @@ class Studies {
   [[nodiscard]] virtual std::vector<Study> newest_first() const = 0;
 
   /// `rows` are laid over the snapshot in any center's study for that time.
-  virtual void set_forecast(WallTime time, std::string rows, std::function<void(Kept)> done) = 0;
+  virtual void set_forecast(WallTime time, std::string rows, Turn turn, std::function<void(Kept)> done) = 0;
+  void set_forecast(WallTime time, std::string rows, std::function<void(Kept)> done) {
+    set_forecast(time, std::move(rows), {}, std::move(done));
+  }
   /// Whether there is an advisory study in every cycle that lacks a center. Nothing without a majority.
   virtual void advisories(std::function<void(std::optional<bool>)> done) = 0;
-  virtual void set_advisories(bool wanted, std::function<void(Kept)> done) = 0;
+  virtual void set_advisories(bool wanted, Turn turn, std::function<void(Kept)> done) = 0;
+  void set_advisories(bool wanted, std::function<void(Kept)> done) { set_advisories(wanted, {}, std::move(done)); }
+  /// For the forecast of that time, or else for that setting. Nothing without a majority.
+  virtual void next_rank(std::optional<WallTime> forecast_for,
+                         std::function<void(std::optional<std::uint64_t>)> done) = 0;
 };
 
 }  // namespace tieline::study

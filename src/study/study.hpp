@@ -3,7 +3,9 @@
 #include <algorithm>
 #include <chrono>
 #include <cstdint>
+#include <functional>
 #include <memory>
+#include <optional>
 
 #include "base/microseconds.hpp"
 #include "base/ports.hpp"
@@ -26,6 +28,16 @@ struct Study {
   [[nodiscard]] bool is_done() const { return outcome && !has_failed(); }
   [[nodiscard]] bool has_failed() const { return outcome && outcome->failure() != peer::STUDY_FAILURE_NONE; }
 };
+
+/// Where a forecast or a setting stands among the others for its key, however late its call arrives.
+struct Turn {
+  /// What its client was given before the first try. Without one, it goes after all that have come so far.
+  std::optional<std::uint64_t> rank;
+  /// Is asked last, when the place is settled.
+  std::function<bool()> may_act = [] { return true; };
+};
+
+enum class Kept : std::uint8_t { yes, no_majority, no_room, disk_full, given_up, overtaken, bad_rank };
 
 /// What one replica spends on studies.
 struct Limits {

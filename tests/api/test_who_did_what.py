@@ -2,14 +2,18 @@
 
 import json
 import shutil
+import subprocess
 from contextlib import closing
 from http.client import IncompleteRead
 from pathlib import Path
 
 import pytest
+from amendments import approve, await_adoption, draft_command, write_cards
 from deployment import Deployment
+from raw_calls import bearer, begin
 from selenium.webdriver.common.by import By
 from selenium.webdriver.common.keys import Keys
+from studying import counted
 from test_console import browser, see, text  # noqa: F401
 from tiny import Network
 
@@ -31,10 +35,6 @@ def federation(program, tmp_path):
 @pytest.fixture
 def center(federation):
     return federation.center_folder("area-1")
-
-
-def bearer(token):
-    return {"Authorization": f"Bearer {token}"}
 
 
 def status_for(token, replica):
@@ -122,7 +122,7 @@ def test_a_named_token_waits_for_a_sibling_that_alone_may_know_of_its_withdrawal
     old_data.rename(rolled_back.data_dir)
     federation.start([absent, rolled_back])
     wait_until(lambda: status_for(absent.token, absent) == 200, "it answers")
-    assert absent.get("/v1/tokens")["tokens"][0]["withdrawn_at"] is None
+    assert absent.call("GET", "/v1/tokens").status == 503
     assert status_for(anna, absent) == 503
     federation.start([witness])
     await_status(anna, [absent, rolled_back], 401)
@@ -140,6 +140,84 @@ def test_a_withdrawal_outlasts_old_lists_and_a_dead_machine_stops_no_other_token
     federation.restart(others)
     await_status(feed, others, 200)
     assert [status_for(anna, each) for each in others] == [401, 401]
+
+
+def test_a_restore_of_the_keys_too_brings_no_withdrawn_token_back(program, federation, center):
+    replicas = federation.centers["area-1"]
+    anna = program.succeed("token", center, "--add", "anna", "--role", "admin").strip()
+    await_status(anna, replicas, 200)
+    for replica in replicas:
+        program.succeed("backup", "--config", replica.settings, replica.folder / "backup")
+        shutil.copytree(replica.folder / "keys", replica.folder / "old-keys")
+    program.succeed("token", center, "--withdraw", "anna")
+    federation.wipe(*replicas)
+    for replica in replicas:
+        shutil.copytree(replica.folder / "old-keys", replica.folder / "keys", dirs_exist_ok=True)
+        program.succeed("restore", "--config", replica.settings, replica.folder / "backup")
+    federation.restart(replicas)
+    assert 200 not in {status_for(anna, each) for each in replicas}
+    assert replicas[0].get("/v1/tokens") == {"tokens": []}
+
+
+def test_a_token_outlasts_the_replacement_of_every_data_folder_in_turn(program, federation, center):
+    anna = program.succeed("token", center, "--add", "anna").strip()
+    for replica in federation.centers["area-1"]:
+        federation.wipe(replica)
+        federation.restart([replica])
+    await_status(anna, federation.centers["area-1"], 200)
+
+
+def test_replicas_that_may_have_missed_a_token_do_not_deny_it(program, federation, center):
+    holder, emptied, absent = federation.centers["area-1"]
+    federation.kill(absent)
+    anna = program.succeed("token", center, "--add", "anna").strip()
+    federation.kill(holder)
+    federation.wipe(emptied)
+    (emptied.folder / "keys/replica-1.named-tokens").unlink()
+    federation.start([emptied, absent])
+    await_status(absent.token, [absent], 200)
+    wait_until(
+        lambda: "event=connected peer=area-1/1" in federation.log(absent).split("event=started")[-1], "they meet"
+    )
+    assert [absent.call(*call).status for call in [("GET", "/v1/tokens"), ("DELETE", "/v1/tokens/anna")]] == [503] * 2
+    assert status_for(anna, absent) == 503
+    assert "withdrawn token could" in program.succeed("recover", center)
+    federation.start([holder])
+    await_status(anna, [emptied, absent], 200)
+
+
+def test_a_list_of_tokens_that_others_can_write_is_refused(program, federation, center):
+    replica = federation.replicas[0]
+    await_status(program.succeed("token", center, "--add", "anna").strip(), [replica], 200)
+    replica.get("/v1/tokens")
+    federation.kill(replica)
+    (replica.folder / "keys/replica-0.named-tokens").chmod(0o666)
+    result = subprocess.run(replica.command, capture_output=True, text=True, timeout=30, check=False)
+    assert (result.returncode, "named-tokens is open to other users" in result.stderr) == (2, True)
+
+
+def test_a_lone_replica_takes_no_named_token_until_the_ledger_says_that_it_is_alone(program, tmp_path):
+    with Deployment(program, Network().write(tmp_path / "study"), tmp_path, "--replicas", 1).running() as federation:
+        lone, other = federation.replicas
+        lone.succeed("PUT", "/v1/tokens/anna?role=admin", SECRET)
+        federation.kill(lone, other)
+        federation.start([lone])
+        await_status(lone.token, [lone], 200)
+        assert status_for(SECRET.decode(), lone) == 503
+        federation.start([other])
+        await_status(SECRET.decode(), [lone], 200)
+
+
+def test_a_named_admin_outlasts_an_amendment_beside_a_dead_replica(program, federation, center, tmp_path):
+    *alive, dead = federation.centers["area-1"]
+    anna = program.succeed("token", center, "--add", "anna", "--role", "admin").strip()
+    await_status(anna, alive, 200)
+    federation.kill(dead)
+    draft = tmp_path / "next.toml"
+    program.succeed(*draft_command(federation, write_cards(federation), draft, "--deadline", 20))
+    assert [approve(federation, each, draft).returncode for each in federation.centers] == [0, 0]
+    await_adoption(draft, alive)
+    await_status(anna, alive, 200)
 
 
 def confirmed_calls(replica):
@@ -253,6 +331,21 @@ def test_a_call_whose_entry_only_one_disk_has_is_not_confirmed(federation):
     federation.kill(*siblings)
     answer = replica.call("POST", "/v1/studies", b'{"snapshot": 1, "outages": []}')
     assert (answer.status, "audit log" in answer.json().get("message", "")) == (503, True)
+    assert counted(replica, "study_conducted") == 0
+
+
+def test_the_console_calls_no_call_done_whose_end_is_unknown(program, federation, browser, tmp_path):  # noqa: F811
+    replica, draft = federation.replicas[0], tmp_path / "next.toml"
+    program.succeed(*draft_command(federation, write_cards(federation), draft, "--deadline", 20))
+    federation.kill(*federation.centers["area-2"])
+    with begin(federation.replicas[1], "POST /v1/approvals", replica.token, draft.stat().st_size) as link:
+        link.sendall(draft.read_bytes())
+        wait_until(lambda: replica.get("/v1/audit?subject=approvals")["entries"], "the call has begun")
+        federation.kill(federation.replicas[1])
+    browser.get(f"{replica.url}/#token={replica.token}")
+    see(browser, "nav", "Who did what")
+    browser.find_element(By.ID, "open-access").send_keys(Keys.ENTER)
+    see(browser, "#audit-list", "POST /v1/approvals unknown")
 
 
 def test_the_console_adds_and_withdraws_a_token_and_shows_who_did(federation, browser):  # noqa: F811

@@ -3,6 +3,7 @@
 import json
 import os
 import shutil
+import subprocess
 import threading
 from contextlib import closing, contextmanager
 from dataclasses import replace
@@ -13,12 +14,26 @@ from urllib.parse import urlsplit
 import pytest
 from deployment import Deployment
 from open_bugs import promised, within
+from shims import build_shim
 from tiny import Bus, Line, Network
 
 import tieline
 from harness.case import REFERENCE
 from harness.federation import split
 from harness.replica import Refused
+
+NO_ROOM_FOR = r"""
+#include <errno.h>
+#include <fcntl.h>
+#include <stdio.h>
+#include <stdlib.h>
+#include <string.h>
+
+int rename(const char* from, const char* to) {
+  errno = ENOSPC;
+  return strstr(to, getenv("NO_ROOM_FOR")) ? -1 : renameat(AT_FDCWD, from, AT_FDCWD, to);
+}
+"""
 
 
 def test_they_are_found_running_and_are_stopped(program, tmp_path):
@@ -33,6 +48,29 @@ def test_they_are_found_running_and_are_stopped(program, tmp_path):
         promised("Replicas started: 0." in again.stdout, again.stdout)
         program.succeed("down", federation.folder)
         promised(within(10, lambda: all(each.has_ended() for each in federation.replicas)), "some run on")
+
+
+@pytest.mark.parametrize("unwritable", ["nodes.json", "last-up"])
+def test_healthy_replicas_go_on_if_up_cannot_write_its_notes(program, tmp_path, unwritable):
+    federation = Deployment(program, Network().write(tmp_path / "study"), tmp_path, "--replicas", 1)
+    environment = os.environ | {"LD_PRELOAD": str(build_shim(NO_ROOM_FOR, tmp_path)), "NO_ROOM_FOR": unwritable}
+    try:
+        command = [program.path, "up", federation.folder]
+        result = subprocess.run(command, env=environment, capture_output=True, text=True, check=False)
+        assert (result.returncode, unwritable in result.stderr) == (1, True)
+        assert all(replica.is_healthy() for replica in federation.replicas)
+    finally:
+        federation.down()
+        program.run("down", federation.folder)
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="only root can write in another user's folder")
+def test_root_runs_no_replica_in_another_users_folder(program, tmp_path):
+    replica = Deployment(program, Network().write(tmp_path / "study"), tmp_path).replicas[0]
+    os.chown(replica.folder, 65534, 65534)
+    result = subprocess.run(replica.command, capture_output=True, text=True, timeout=30, check=False)
+    assert (result.returncode, "belongs to" in result.stderr) == (2, True)
+    assert not (replica.folder / "data").exists()
 
 
 # The newest of the models that a restore has lost comes back in force, whichever machine runs `up` first.

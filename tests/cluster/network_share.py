@@ -63,6 +63,14 @@ int close(int file) {
   return lost ? -1 : result;
 }
 
+int rename(const char* from, const char* to) {
+  struct stat status;
+  if (lstat(from, &status) == 0) {
+    note("rename", &status);
+  }
+  return renameat(AT_FDCWD, from, AT_FDCWD, to);
+}
+
 int remove(const char* path) {
   struct stat status;
   if (lstat(path, &status) != 0) {
@@ -87,6 +95,11 @@ class Share:
         environment = os.environ | settings | {"LD_PRELOAD": str(self._shim)}
         command = [str(word) for word in (self._program.path, *words)]
         return subprocess.run(command, env=environment, stdout=stdout, stderr=subprocess.PIPE, text=True, check=False)
+
+    def synced_after_the_last_rename(self):
+        """Their inodes."""
+        calls = self._log.read_text().rpartition("rename")[2].splitlines()[1:]
+        return {int(inode) for call, inode, *_ in map(str.split, calls) if call == "sync"}
 
     def unsynced(self, paths, before_removing=frozenset()):
         """Those that the last command did not sync as they are now, by its end or before it removed such an inode."""

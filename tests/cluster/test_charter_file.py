@@ -5,7 +5,7 @@ from contextlib import ExitStack, suppress
 
 from amendments import amend, await_adoption, draft_command, write_cards
 from control_room import free_addresses
-from deployment import Deployment, Installed
+from deployment import Deployment
 from interconnection import Interconnection, ring
 
 from harness.replica import wait_until
@@ -29,8 +29,8 @@ def test_a_folder_from_before_the_center_grew_gives_no_old_latest(program, study
         program.succeed(*draft_command(federation, cards, draft))
         for center in federation.centers:
             program.succeed("approve", federation.center_folder(center), draft)
-        wait_until(lambda: federation.charter.read_text() == draft.read_text(), "the charter is saved")
-        federation.replicas.append(Installed(program, first.folder / "replica-1.toml"))
+        federation.replicas.append(federation.pack("area-1", 1, tmp_path / "new"))
+        (tmp_path / "new/federation.toml").write_text(draft.read_text())
         federation.start(federation.replicas[-1:])
         await_adoption(draft, federation.replicas)
         federation.must_publish(2)

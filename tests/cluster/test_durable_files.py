@@ -67,6 +67,14 @@ def test_a_copy_is_synced_file_by_file(program, federation, share, command):
     assert not share.unsynced([*files, *{file.parent for file in files}, share.folder])
 
 
+@pytest.mark.parametrize("is_there", [False, True])
+def test_a_backups_name_is_synced_on_a_share_that_passes_on_no_sync_of_a_folder(program, federation, share, is_there):
+    if is_there:
+        (share.folder / "monday").mkdir()
+    assert share.run(*copying("backup", program, federation, share)).returncode == 0
+    assert share.synced_after_the_last_rename() & {file.stat().st_ino for file in files_in(share.folder)}
+
+
 @pytest.mark.parametrize("moment", MOMENTS)
 @pytest.mark.parametrize("lost", COPIED)
 def test_nothing_leaves_for_an_archive_that_the_share_has_cut(federation, share, lost, moment):

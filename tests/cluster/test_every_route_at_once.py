@@ -51,6 +51,8 @@ def calls_for(folder, snapshot, key, study):
             for view in ("", "/area", "/contingencies", "/differences")
         ),
         ("PUT", "/v1/forecast", "", f"for={studying.tomorrow()}", b"table,element,field,value\n"),
+        ("GET", "/v1/forecast/rank", "", f"for={studying.tomorrow()}", None),
+        ("GET", "/v1/advisory/rank", "", "", None),
         ("PUT", "/v1/advisory", "", "", b'{"every_cycle": false}'),
     ]
 

@@ -52,6 +52,8 @@ def a_start_fails_until_archive_has_made_room(federation, disk):
         replica = federation.replicas[0]
         first, *_ = [publish(federation, number, 1 + number % 4) for number in range(1, 41)]
         program.succeed("backup", "--config", replica.command[-1], "it has them all")
+    for reserve in disk.glob("data/*reserve"):
+        reserve.unlink()
     fill(disk)
     for _ in range(2):
         result = program.run(*replica.command[1:])

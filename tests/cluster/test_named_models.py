@@ -8,6 +8,7 @@ from contextlib import ExitStack
 from pathlib import Path
 
 import pytest
+from amendments import await_adoption
 from control_room import ControlRoom, free_addresses
 from jsonschema import Draft202012Validator
 from steps import publish
@@ -154,7 +155,7 @@ class Owner(ControlRoom):
         own.write_text(model)
         identity = "--name", self.name, "--id", self.number
         self.program.succeed("init", self.folder, *identity, "--model", own, "--replica", next(self.addresses))
-        assert "Own" not in self.card.read_text() and "To X" not in self.card.read_text()
+        assert "Own " not in self.card.read_text() and "To X" not in self.card.read_text()
 
     def submit(self, snapshot, rows=""):
         version = f"&model_version={self.model_version}" if self.model_version else ""
@@ -227,6 +228,63 @@ def test_a_boundary_becomes_a_tie_when_its_other_owner_joins(program, owners):
     published = assessed(owners, 2)
     assert tie_numbers(published.areas[0]) == before | tie_numbers(published.areas[2])
     assert 380 * published.areas[2]["buses"][0]["vm_pu"] == pytest.approx(far_voltage_kv(1, 70 + 30j), abs=0.04)
+
+
+def give_model(owner, model):
+    (owner.center / "model.csv").write_text(model)
+    owner.program.succeed("card", owner.center)
+
+
+def amend_and_reload(program, pair, draft):
+    program.succeed("federate", *(each.card for each in pair), "--amend", pair[0].charter, "--out", draft)
+    for owner in pair:
+        owner.approve(draft)
+    await_adoption(draft, [owner.replicas[0] for owner in pair])
+    reload(*pair)
+
+
+def reload(*some):
+    for owner in some:
+        owner.start()
+        owner.model_version = owner.replicas[0].get("/v1/status")["newest_models"][-1]
+
+
+def end_of(pair, snapshot):
+    for owner in pair:
+        owner.submit(snapshot)
+    outcome = pair[0].replicas[0].outcome(snapshot)
+    return outcome["reason"] or outcome["state"]
+
+
+def test_a_boundary_joins_no_two_voltage_levels(owners):
+    high, low, _ = owners
+    give_model(low, (low.center / "model.csv").read_text().replace(",1,380,XA", ",1,220,XA"))
+    reload(low)
+    assert end_of([high, low], 1) == "tie_disagreement"
+    give_model(high, (high.center / "model.csv").read_text().replace(",1,400,XA", ",1,225,XA"))
+    reload(high)
+    assert end_of([high, low], 2) == "published"
+
+
+def test_up_makes_a_tie_of_a_boundary_that_an_amendment_has_paired(program, owners, tmp_path):
+    pair = high, low = owners[:2]
+    give_model(low, owners_model(380, False, 150, [("XB", 0), ("XA", 0), ("Abroad", 0)]))
+    reload(low)
+    amend_and_reload(program, pair, tmp_path / "next.toml")
+    assert end_of(pair, 1) == "published"
+    assert tie_numbers(high.replicas[0].get("/v1/solutions/1/area")).keys() == {"XA", "XB", "Abroad"}
+
+
+def test_an_old_models_boundary_is_not_joined_to_one_that_has_its_number_now(program, owners, tmp_path):
+    pair = high, low = owners[:2]
+    [founding] = high.replicas[0].get("/v1/status")["model_versions"]
+    for ties in [("XA", 0)], [("XA", 0), ("XC", 0)]:
+        give_model(high, owners_model(400, True, 10, ties))
+        give_model(low, owners_model(380, False, 150, ties))
+        amend_and_reload(program, pair, tmp_path / f"next-{len(ties)}.toml")
+    assert end_of(pair, 1) == "published"
+    high.model_version = founding
+    assert end_of(pair, 2) == "tie_disagreement"
 
 
 def test_a_model_that_was_stored_without_its_bus_names_keeps_its_version(program, start):

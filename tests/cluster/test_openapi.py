@@ -84,6 +84,8 @@ def test_every_answer_fits_the_document(program, study, tmp_path):
         check("get", "/v1/studies")
         check("put", "/v1/advisory", body=b'{"every_cycle": false}')
         check("get", "/v1/advisory")
+        check("get", "/v1/advisory/rank")
+        check("get", "/v1/forecast/rank", query=f"for={evening}")
         check("put", "/v1/certificates", body=(folder / "keys/replica-0.pem").read_bytes())
         check("post", "/v1/certificates", body=(folder / "keys/replica-1.pem").read_bytes())
         check("post", "/v1/models", body=json.dumps({"case": (folder / "model.m").read_text()}).encode())

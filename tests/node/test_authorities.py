@@ -5,6 +5,9 @@ import shutil
 from amendments import amend, approve, await_adoption, change_authority, draft_command, write_cards
 from deployment import Deployment, synth
 from open_bugs import promised, within
+from tiny import Network
+
+from harness.replica import wait_until
 
 # Every replica takes a new charter by itself, also if its whole center was down.
 
@@ -129,3 +132,16 @@ def test_retire_and_renew_work_once_the_new_authority_is_adopted(program, study,
 
         results = [program.run("retire", center, 1), program.run("renew", center)]
         promised(all(result.returncode == 0 for result in results), [result.stderr for result in results])
+
+
+def test_a_key_is_retired_while_a_new_authority_awaits_adoption(program, tmp_path):
+    federation = Deployment(program, Network().write(tmp_path / "study"), tmp_path)
+    federation.move_to_own_folders("area-1")
+    center, (sibling, stolen, _) = federation.center_folder("area-1"), federation.centers["area-1"]
+    with federation.running():
+        program.succeed("renew", center, "--authority")
+        program.succeed("retire", center, 1)
+        wait_until(lambda: not sibling.get("/v1/status")["centers"][0]["replicas_connected"][1], "it is cut off")
+        federation.kill(stolen)
+        federation.replicas[1] = federation.pack("area-1", 1, tmp_path / "spare")
+        federation.restart([federation.replicas[1]])

@@ -2,14 +2,17 @@
 
 import os
 import shutil
+import sqlite3
 import time
+from contextlib import closing
 from pathlib import Path
 
 import pytest
 from deployment import Deployment, synth
-from namespaces import in_namespaces, mount_disk
+from namespaces import fill_disks, in_namespaces, mount_disk
 from open_bugs import promised, within
 from stalled_ledger import stall_ledger
+from studying import HEADER, counted, tomorrow
 
 from harness.federation import now
 from harness.replica import PATIENCE_S, wait_until
@@ -34,6 +37,62 @@ def test_a_full_replica_starts_without_what_only_one_sibling_had_room_for(progra
         federation.kill(first)
         federation.start([first])
         promised(within(PATIENCE_S, first.is_healthy), "the full replica does not become healthy")
+
+
+def on_small_disks(program, study, folder):
+    federation = Deployment(program, study, folder)
+    federation.keep_data_in_memory()
+    return federation, [mount_disk(Path(each.data_dir), "size=16m") for each in federation.centers["area-1"]]
+
+
+def room_on(disk):
+    return shutil.disk_usage(disk).free + sum(file.stat().st_size for file in disk.glob("*reserve"))
+
+
+@in_namespaces
+def test_no_write_takes_the_reserve_of_a_full_disk(program, study, tmp_path):
+    """Not even through a sibling that has room, and whose log the others copy."""
+    federation, disks = on_small_disks(program, study, tmp_path)
+    *full, roomy = federation.centers["area-1"]
+    with federation.running():
+        federation.must_publish(1)
+        fill_disks(disks[:2])
+        forecast = f"/v1/forecast?for={tomorrow()}"
+        for turn in range(100):
+            for call in [
+                ("PUT", forecast, (HEADER + "\n" * (20_000 + turn)).encode()),
+                ("PUT", "/v1/advisory", b'{"every_cycle": true}'),
+                ("PUT", "/v1/tokens/anna", b"a" * 32),
+                ("POST", "/v1/studies", b'{"snapshot": 1}'),
+            ]:
+                assert [each.call(*call).status for each in (full[0], roomy)] == [507, 507], call[1]
+            for _ in range(30):
+                roomy.call("PUT", f"/v1/snapshots/0?model_version={'0' * 250}")
+        assert sum(counted(each, "study_conducted") for each in (*full, roomy)) == 0
+        for replica in full:
+            federation.kill(replica)
+            federation.restart([replica])
+            assert len(replica.get("/v1/audit?limit=3000")["entries"]) == 3000
+        assert all(room_on(disk) > 1.5 * 2**20 for disk in disks[:2])
+
+
+@in_namespaces
+def test_replicas_whose_reserve_is_gone_still_start_and_erase(program, study, tmp_path):
+    federation, disks = on_small_disks(program, study, tmp_path)
+    replicas = federation.centers["area-1"]
+    with federation.running():
+        for snapshot in range(1, 6):
+            federation.must_publish(snapshot)
+        for replica, disk in zip(replicas, disks, strict=True):
+            federation.kill(replica)
+            with closing(sqlite3.connect(disk / "rows.db")) as rows:  # As a clean stop does, it removes the log.
+                rows.execute("pragma wal_checkpoint(truncate)")
+            (disk / "reserve").unlink()
+            fill_disks([disk])
+            replica.settings.write_text(replica.settings.read_text() + "\n[retention]\nsolution_hours = 0.0001\n")
+            federation.restart([replica])
+        wait_until(lambda: {each.call("GET", "/v1/solutions/4/area").status for each in replicas} == {410}, "4 is gone")
+        assert {each.get("/v1/solutions/latest/area")["snapshot"] for each in replicas} == {5}
 
 
 # A disk is also full when it has no inodes left. At a small center they run out before the bytes.

@@ -35,6 +35,6 @@ A second pass with `verify` would read the copy back too, but would say nothing 
 
 **Wrong guess.** A comment in the old code said that a sync for each small blob would take minutes. Side by side they share the journal's commits.
 
-**Limit.** sshfs passes on no sync of a folder. A power cut at its server just after a backup can therefore leave that under its draft's name.
+**Limit.** sshfs passes on no sync of a folder, so [a file is synced after the last renaming](../../bugs/backups/share-never-syncs-a-backups-name.md).
 
 **Tests.** `tests/cluster/test_durable_files.py` loses half of a file at the sync, at the close, or silently. 48 of its 59 cases fail on the program before.

@@ -7,6 +7,25 @@ import { Table } from "./table.js";
 const form = byId("token-form").elements;
 const pathOf = (name) => `/v1/tokens/${encodeURIComponent(name)}`;
 
+function resultOf({ status, result }) {
+  if (status === 0) {
+    return "unknown";
+  }
+  return status < 300 ? result || "done" : html("span", { class: "alarm-text" }, `✕ ${status} ${result}`.trim());
+}
+
+async function readLog(subject) {
+  const entries = [];
+  for (let after = ""; ;) {
+    const page = await get(`/v1/audit?${new URLSearchParams({ limit: 1000 - entries.length, subject, after })}`);
+    entries.push(...page.entries);
+    if (!page.resume) {
+      return { entries, complete: page.complete };
+    }
+    after = page.resume;
+  }
+}
+
 const log = new Table(byId("audit-list"), {
   title: "The last 1,000 calls within a month",
   columns: [
@@ -15,7 +34,7 @@ const log = new Table(byId("audit-list"), {
     { title: "Call", value: (entry) => entry.call,
       cell: ({ call }) => html("span", { title: call }, call.replace(/\?measured_at=[^&]*$/, "")) },
     { title: "Result", value: (entry) => entry.status,
-      cell: ({ status, result }) => (status < 300 ? result || "done" : html("span", { class: "alarm-text" }, `✕ ${status}`)) },
+      cell: resultOf },
   ],
   sortBy: 0, pageSize: 10, text: (entry) => `${entry.name} ${entry.call} ${entry.result}`, none: "None.",
 });
@@ -27,8 +46,8 @@ const tokens = new Table(byId("token-list"), {
     { title: "Role", value: (token) => token.role },
     { title: "Added, UTC", value: (token) => dateAndClock(token.added_at) },
     { title: "Withdrawn", value: (token) => token.withdrawn_at ?? "",
-      cell: ({ name, withdrawn_at: time }) => (time ? dateAndClock(time)
-        : html("button", { class: "link", onclick: () => withdraw(name) }, "Withdraw")) },
+      cell: ({ name, id, withdrawn_at: time }) => (time ? dateAndClock(time)
+        : html("button", { class: "link", onclick: () => withdraw(name, id) }, "Withdraw")) },
   ],
   sortBy: 3, pageSize: 5, text: (token) => token.name, none: "None.",
 });
@@ -39,7 +58,7 @@ async function show(action = () => "") {
   state.textContent = "";
   try {
     state.textContent = await action();
-    const { entries, complete } = await get(`/v1/audit?limit=1000&subject=${byId("audit-subject").value}`);
+    const { entries, complete } = await readLog(byId("audit-subject").value);
     log.show(entries);
     state.append(complete ? "" : " Too few of this center's replicas answer, so the log may have more.");
     tokens.show((await get("/v1/tokens")).tokens);
@@ -50,9 +69,9 @@ async function show(action = () => "") {
   }
 }
 
-function withdraw(name) {
+function withdraw(name, id) {
   if (confirm(`End the token of ${name} for good?`)) {
-    show(() => send("DELETE", pathOf(name)).then(() => `The token of ${name} is withdrawn.`));
+    show(() => send("DELETE", `${pathOf(name)}?only=${id}`).then(() => `The token of ${name} is withdrawn.`));
   }
 }
 

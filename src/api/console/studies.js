@@ -101,7 +101,8 @@ fields.everyCycle.addEventListener("click", (event) => {
   const body = JSON.stringify({ every_cycle: fields.everyCycle.checked });
   event.preventDefault(); // The box shows only what the center has confirmed.
   attempt(async () => {
-    fields.everyCycle.checked = (await send("PUT", "/v1/advisory", body, fields.token.value)).every_cycle;
+    const { next_rank: rank } = await send("GET", "/v1/advisory/rank", undefined, fields.token.value);
+    fields.everyCycle.checked = (await send("PUT", `/v1/advisory?rank=${rank}`, body, fields.token.value)).every_cycle;
   });
 });
 

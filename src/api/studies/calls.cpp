@@ -16,6 +16,23 @@ namespace {
 
 constexpr std::uint64_t usually_listed = 100;
 
+WallTime forecast_time(const Request& request) {
+  const std::optional<WallTime> time = request.query.time("for");
+  if (!time) {
+    throw InputError("for is required: the time that the readings are forecast for, such as 2026-01-31T18:00:00Z");
+  }
+  return *time;
+}
+
+study::Turn turn_of(const Request& request) {
+  const std::optional<std::uint64_t> rank = request.query.count("rank");
+  return {rank, rank ? request.allowed : request.timely()};
+}
+
+node::Answered<std::uint64_t> tell_rank(const Respond& respond) {
+  return or_refuse<std::uint64_t>(respond, [respond](std::uint64_t rank) { respond(with_only("next_rank", rank)); });
+}
+
 }  // namespace
 
 StudyCalls::StudyCalls(const Server::Context& context, std::weak_ptr<ReadQueue> computed_reads)
@@ -37,7 +54,11 @@ void StudyCalls::start(Request& request, const Respond& respond) {
   };
   node::compute_answer(
       runtime_, Urgency::read,
-      [self = shared_from_this(), body = std::move(request.body)] {
+      [self = shared_from_this(), body = std::move(request.body),
+       wanted = request.wanted]() -> node::Answer<node::StudyRequest> {
+        if (!wanted()) {
+          return node::given_up();
+        }
         return read_study_request(body, self->membership_, self->center_);
       },
       or_refuse<node::StudyRequest>(respond, std::move(start)));
@@ -192,13 +213,18 @@ void StudyCalls::differences(Request& request, const Respond& respond) {
 }
 
 void StudyCalls::set_forecast(Request& request, const Respond& respond) {
-  const std::optional<WallTime> time = request.query.time("for");
-  if (!time) {
-    throw InputError("for is required: the time that the readings are forecast for, such as 2026-01-31T18:00:00Z");
-  }
-  studies_.set_forecast(*time, std::move(request.body), or_refuse<std::monostate>(respond, [respond, time](auto) {
-    respond(with_only("forecast_for", format_time(*time)));
-  }));
+  const WallTime time = forecast_time(request);
+  studies_.set_forecast(time, std::move(request.body), turn_of(request),
+                        or_refuse<std::monostate>(
+                            respond, [respond, time](auto) { respond(with_only("forecast_for", format_time(time))); }));
+}
+
+void StudyCalls::forecast_rank(Request& request, const Respond& respond) {
+  studies_.next_rank(forecast_time(request), tell_rank(respond));
+}
+
+void StudyCalls::advisory_rank(Request& /*request*/, const Respond& respond) {
+  studies_.next_rank(std::nullopt, tell_rank(respond));
 }
 
 void StudyCalls::advisories(Request& /*request*/, const Respond& respond) {
@@ -207,8 +233,9 @@ void StudyCalls::advisories(Request& /*request*/, const Respond& respond) {
 
 void StudyCalls::set_advisories(Request& request, const Respond& respond) {
   const bool wanted = read_advisory_setting(request.body);
-  studies_.set_advisories(wanted, or_refuse<std::monostate>(
-                                      respond, [respond, wanted](auto) { respond(with_only("every_cycle", wanted)); }));
+  studies_.set_advisories(wanted, turn_of(request), or_refuse<std::monostate>(respond, [respond, wanted](auto) {
+                            respond(with_only("every_cycle", wanted));
+                          }));
 }
 
 }  // namespace tieline::api

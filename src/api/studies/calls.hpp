@@ -27,6 +27,8 @@ class StudyCalls : public std::enable_shared_from_this<StudyCalls> {
   void set_forecast(Request& request, const Respond& respond);
   void advisories(Request& request, const Respond& respond);
   void set_advisories(Request& request, const Respond& respond);
+  void forecast_rank(Request& request, const Respond& respond);
+  void advisory_rank(Request& request, const Respond& respond);
 
  private:
   using SharedResult = std::shared_ptr<const node::StudyResult>;

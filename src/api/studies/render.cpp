@@ -43,7 +43,7 @@ std::optional<std::string_view> failure_name(const center::StudyOutcome& outcome
     case peer::STUDY_FAILURE_CENTER_LEFT:
       return "center_left";
     case peer::STUDY_FAILURE_RATE_LIMITED:
-      return "rate_limited";
+      return outcome.moves_slack_too_far() ? "unbalanced" : "rate_limited";
     case peer::STUDY_FAILURE_NO_EQUIVALENT:
       return "no_equivalent";
     case peer::STUDY_FAILURE_NO_BASE_CASE:
@@ -76,6 +76,10 @@ std::string describe_lack(const study::Study& study, const Membership& membershi
       return fmt::format("snapshot {} has ties to {}, which has left the federation since; study a later snapshot",
                          study.order->snapshot(), centers);
     case peer::STUDY_FAILURE_RATE_LIMITED:
+      if (outcome.moves_slack_too_far()) {
+        return "this center's changes or forecast move the shared slack by over 1/16 of the units' PMAX, which would "
+               "show the neighbours' limits; make up for them with this center's own units";
+      }
       return fmt::format("{} takes part in no more of this center's studies in this minute", centers);
     case peer::STUDY_FAILURE_NO_EQUIVALENT:
       return fmt::format("no replica that was asked has an equivalent of {} for every island that it shares",

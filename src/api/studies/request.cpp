@@ -7,6 +7,7 @@
 #include <nlohmann/json.hpp>
 
 #include "api/http.hpp"
+#include "api/json_reader.hpp"
 
 namespace tieline::api {
 namespace {
@@ -16,16 +17,7 @@ using Json = nlohmann::json;
 /// A member that is null counts as left out.
 Json read_object(const std::string& body, std::initializer_list<std::string_view> members) {
   const std::string form = fmt::format("the body must be a JSON object with {}", fmt::join(members, ", "));
-  const auto shallow = [&](int depth, Json::parse_event_t /*event*/, Json& /*parsed*/) {
-    if (depth > 2) {
-      throw InputError(form);
-    }
-    return true;
-  };
-  Json json = Json::parse(body, shallow, false);
-  if (!json.is_object()) {
-    throw InputError(form);
-  }
+  Json json = read_json_object(body, 2, form);
   Json given = Json::object();
   for (const auto& [name, value] : json.items()) {
     if (std::ranges::count(members, name) == 0) {
@@ -86,7 +78,7 @@ node::StudyRequest read_study_request(const std::string& body, const Membership&
     // Unlike a file, a JSON text cannot have been cut off inside its last number.
     request.changes += request.changes.empty() || request.changes.ends_with('\n') ? "" : "\n";
   }
-  if (json.value("outages", Json("all")) != "all") {
+  if (json.contains("outages") && json["outages"] != "all") {
     request.outages = texts_in(json, "outages", "\"all\", or a list of this center's outage IDs as text");
   }
   if (json.contains("absent")) {

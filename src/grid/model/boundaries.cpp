@@ -48,4 +48,19 @@ Grid with_boundaries(Grid grid, CenterId center, std::span<const Boundary> bound
   return grid;
 }
 
+std::vector<std::string> outdated_boundaries(const Grid& model, CenterId center, std::span<const Boundary> boundaries) {
+  std::vector<std::string> names;
+  for (std::size_t row = 0; model.equipment && row < model.ties.size(); ++row) {
+    const HalfTie& tie = model.ties[row];
+    const TieDetail& detail = model.equipment->ties[row];
+    const Boundary registered{detail.boundary, tie.id, tie.from_end ? center : tie.peer,
+                              tie.from_end ? tie.peer : center, detail.agreed_kv > 0 ? detail.agreed_kv : tie.base_kv};
+    const auto found = std::ranges::find(boundaries, detail.boundary, &Boundary::name);
+    if (found != boundaries.end() && (found->from == center || found->to == center) && *found != registered) {
+      names.push_back(detail.boundary);
+    }
+  }
+  return names;
+}
+
 }  // namespace tieline::grid

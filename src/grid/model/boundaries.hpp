@@ -1,6 +1,8 @@
 #pragma once
 
 #include <span>
+#include <string>
+#include <vector>
 
 #include "base/federation.hpp"
 #include "grid/model/model.hpp"
@@ -11,5 +13,8 @@ namespace tieline::grid {
 /// for it. One that the federation does not list is left without a peer. Throws InputError if a numbered tie has such
 /// an ID. A tie takes its `former_boundary` as its name if the federation has only that.
 Grid with_boundaries(Grid grid, CenterId center, std::span<const Boundary> boundaries);
+
+/// The names of the boundaries that the federation pairs otherwise than it did when this model was registered.
+std::vector<std::string> outdated_boundaries(const Grid& model, CenterId center, std::span<const Boundary> boundaries);
 
 }  // namespace tieline::grid

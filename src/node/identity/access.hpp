@@ -20,20 +20,29 @@ namespace tieline::node {
 /// replica. A note in the store reaches a replica that was away, whatever disks have gone back since. So a replica that
 /// starts takes no named token until it has heard all its siblings, or has heard a majority and its store has caught
 /// up. Admin tokens can afford to wait for all, so they end even if the store could not confirm the withdrawal.
+/// In any case it waits for the ledger, which alone says whether those are all its siblings. A replica with a new or
+/// restored data folder has only the tokens in force that its siblings give it.
 class Access {
  public:
   Access(const NodeConfig& config, Runtime& runtime, store::ReplicatedStore& store, SiblingPoll::Send send);
 
   void receive(ReplicaId from, const std::string& bytes);
 
-  /// For when the store may have caught up.
-  void review();
-
   /// Any thread may call these two.
   [[nodiscard]] const NamedTokens& tokens() const { return tokens_; }
   [[nodiscard]] bool knows_withdrawals(Role role) const {
-    return has_heard_all_ || (role != Role::admin && has_caught_up_);
+    return has_caught_up_ && (has_heard_all_ || role != Role::admin);
   }
+
+  /// Until then, a majority's lists may lack a confirmed token.
+  [[nodiscard]] bool has_caught_up() const { return has_caught_up_; }
+  /// What one run hands on to the next in the same process, which has forgotten nothing.
+  [[nodiscard]] bool has_heard_all() const { return has_heard_all_ && tokens_.failure().empty(); }
+  void carry_on_having_heard_all() { has_heard_all_ = true; }
+
+  /// Asks for tokens that this replica has missed, and says whether it then has all that were confirmed before. Any
+  /// number of callers share one question at a time.
+  void look_for_news(std::function<void(bool)> done);
 
   /// The second argument has the replicas that are not known to have saved it.
   using Shared = std::function<void(bool by_majority, const std::vector<ReplicaId>&)>;
@@ -48,6 +57,10 @@ class Access {
  private:
   /// For a sibling that was cut off, or has lost its list.
   void keep_sharing();
+  void ask_for_news();
+  void review();
+  /// Sends only the digest of this replica's list. A sibling answers with its own if that differs.
+  void compare_lists(std::size_t enough, std::function<void(const SiblingPoll::Answers&)> done);
 
   ReplicaId self_;
   std::size_t majority_;
@@ -57,6 +70,8 @@ class Access {
   NamedTokens tokens_;
   bool has_heard_majority_ = false;
   std::set<ReplicaId> heard_;
+  std::vector<std::function<void(bool)>> awaiting_news_;
+  bool is_asking_ = false;
   std::atomic<bool> has_heard_all_ = false;
   std::atomic<bool> has_caught_up_ = false;
   AuditLog log_{runtime_, store_};

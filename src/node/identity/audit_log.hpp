@@ -20,11 +20,14 @@ class AuditLog {
     std::string name;  ///< Empty for any, like the next.
     std::string subject;
     std::size_t limit = 0;
+    std::string after;  ///< The `next` of an earlier search, in place of both times.
+    /// Once this says no, the search ends with the first step that it has taken.
+    std::function<bool()> goes_on;
   };
 
   struct Found {
     std::vector<std::string> entries;  ///< Newest first.
-    bool is_complete = false;          ///< Otherwise too few siblings have answered, and they may have more.
+    std::string next;                  ///< Unless it is empty, the search has ended early, and can go on from here.
   };
 
   /// Where a call stands in the log.
@@ -36,14 +39,29 @@ class AuditLog {
   /// An entry replaces one of an earlier stage in its place.
   enum class Stage : std::uint8_t { begun = 1, ended };
 
+  struct Entry {
+    Place place;
+    Stage stage{};
+    std::string text;
+  };
+
   AuditLog(Runtime& runtime, store::ReplicatedStore& store) : runtime_(runtime), store_(store) {}
 
   [[nodiscard]] Place next_place();
-  void record(const Place& place, Stage stage, std::string entry, store::ReplicatedStore::Done done);
+  /// These three are as the store's write_note, keep_note and sync_note.
+  void record(const Entry& entry, store::ReplicatedStore::Done done);
+  void keep(const Entry& entry);
+  void sync(const Place& place, Disk::Synced done) { store_.sync_note(place.key, std::move(done)); }
+
+  /// Says whether this replica has all that was confirmed before.
+  void catch_up(std::function<void(bool)> done);
+  /// Throws InputError for an `after` that no search has given.
+  static void check(const Query& query);
   void find(const Query& query, std::function<void(Found)> done);
 
  private:
-  void search(const Query& query, const std::string& after, Found found, std::function<void(Found)> done);
+  void search(const Query& query, const std::string& after, const std::string& end, Found found,
+              std::function<void(Found)> done);
 
   Runtime& runtime_;
   store::ReplicatedStore& store_;

@@ -10,6 +10,10 @@
 namespace tieline::node {
 
 NamedTokens::NamedTokens(std::filesystem::path file) : file_(std::move(file)) {
+  // Whoever could write here could add an admin. To go on without the list could lose a center's only one.
+  if (std::error_code unreadable; is_regular_file(file_, unreadable)) {
+    require_private(file_);
+  }
   try {
     const std::string content = read_file_if_there(file_);
     const std::string list = content.substr(std::min(content.size(), sizeof(Digest)));
@@ -18,6 +22,7 @@ NamedTokens::NamedTokens(std::filesystem::path file) : file_(std::move(file)) {
       throw InputError(file_.string() + " is damaged");
     }
     take(stored);
+    digest_ = Digest::of(list);
   } catch (const InputError& error) {
     failure_ = error.what();
   }
@@ -37,6 +42,29 @@ center::NamedTokens NamedTokens::all() const {
     *list.add_tokens() = token;
   }
   return list;
+}
+
+center::NamedTokens NamedTokens::named(const std::string& name) const {
+  center::NamedTokens list;
+  const std::scoped_lock lock(mutex_);
+  for (const auto& [digest, token] : by_digest_) {
+    if (token.name() == name) {
+      *list.add_tokens() = token;
+    }
+  }
+  return list;
+}
+
+void NamedTokens::forget_those_in_force() {
+  if (std::erase_if(by_digest_, [](const auto& each) { return each.second.withdrawn_at_us() == 0; }) > 0) {
+    save();
+  }
+}
+
+void NamedTokens::save() {
+  const std::string list = all().SerializeAsString();
+  digest_ = Digest::of(list);
+  replace_file(file_, std::string(digest_.bytes()) + list, FileMode::owner_only);
 }
 
 bool NamedTokens::take(const center::NamedTokens& others) {
@@ -61,8 +89,7 @@ bool NamedTokens::take(const center::NamedTokens& others) {
 bool NamedTokens::merge(const center::NamedTokens& others) {
   if (take(others) || (!failure_.empty() && !by_digest_.empty())) {
     try {
-      const std::string list = all().SerializeAsString();
-      replace_file(file_, std::string(Digest::of(list).bytes()) + list, FileMode::owner_only);
+      save();
       failure_.clear();
     } catch (const std::exception& error) {
       failure_ = error.what();

@@ -58,20 +58,20 @@ void write_credential(const fs::path& stem, const Credential& credential) {
 }
 
 /// Waits for the `turn`, or an extension could write back the certificate that `retire` has just replaced.
-Credential take_authority(const fs::path& folder, const File& turn) {
+Credential take_authority(const fs::path& folder, const File& turn, const std::string& former = "") {
   while (turn.is_open() && !turn.lock() && errno == EWOULDBLOCK) {
     std::this_thread::sleep_for(std::chrono::milliseconds(10));
   }
-  const fs::path key_file = authority_key_file(keys_folder(folder));
-  Credential authority{read_file(authority_file(folder)), read_private_file(key_file)};
+  const fs::path key_file = (former.empty() ? authority_key_file : former_authority_key_file)(keys_folder(folder));
+  Credential authority{former.empty() ? read_file(authority_file(folder)) : former, read_private_file(key_file)};
   if (!key_matches(authority)) {
     throw InputError(fmt::format("{} is not the key of this center's authority", key_file.string()));
   }
   return authority;
 }
 
-std::string replica_settings(const Center& center, std::uint32_t index, const Place& place,
-                             const fs::path& federation) {
+std::string replica_settings(const Center& center, std::uint32_t index, const Place& place, const fs::path& federation,
+                             const std::string& shared) {
   return fmt::format(R"(# One replica's private settings. Paths are relative to this file.
 format = {format}
 federation = {federation}
@@ -83,7 +83,7 @@ certificate = "keys/{name}.pem"
 private_key = "keys/{name}.key"
 center_key = "keys/center.key"
 address = {address}
-
+{shared}
 [tokens]
 read = "keys/read.token"
 submit = "keys/submit.token"
@@ -91,7 +91,7 @@ admin = "keys/admin.token"
 )",
                      fmt::arg("format", config_format), fmt::arg("federation", in_quotes(federation.string())),
                      fmt::arg("center", in_quotes(center.name)), fmt::arg("index", index),
-                     fmt::arg("name", replica_name(index)),
+                     fmt::arg("name", replica_name(index)), fmt::arg("shared", shared),
                      fmt::arg("address", in_quotes(Address{place.host, place.peer_port}.text())),
                      fmt::arg("http", in_quotes(Address{place.host, place.http_port}.text())));
 }
@@ -103,20 +103,6 @@ std::string moved_settings(const fs::path& file, const Place& place) {
   settings.insert_or_assign("address", Address{place.host, place.peer_port}.text());
   settings.insert_or_assign("http", Address{place.host, place.http_port}.text());
   return (std::ostringstream() << settings << '\n').str();
-}
-
-/// That of the first replica whose settings are here. New replicas may be a majority, and the defaults would then erase
-/// what the center has meant to keep.
-std::string retention_of_siblings(const fs::path& folder, std::uint32_t index) {
-  for (std::uint32_t sibling = 0; sibling < index; ++sibling) {
-    if (const fs::path file = replica_file(folder, sibling); fs::exists(file)) {
-      TomlTable::read(file);  // Names the line of a mistake.
-      const toml::table settings = toml::parse(read_file(file));
-      const toml::table* limits = settings["retention"].as_table();
-      return limits == nullptr ? "" : (std::ostringstream() << "\n[retention]\n" << *limits << '\n').str();
-    }
-  }
-  return "";
 }
 
 }  // namespace
@@ -192,20 +178,19 @@ Card provision_center(const fs::path& folder, const Center& center, std::span<co
 }
 
 void provision_replica(const fs::path& folder, const Center& center, std::uint32_t index, const Place& place,
-                       const fs::path& federation) {
+                       const fs::path& federation, const std::string& shared) {
   const fs::path file = replica_file(folder, index);
   const std::string settings =
-      fs::exists(file) ? moved_settings(file, place)
-                       : replica_settings(center, index, place, federation) + retention_of_siblings(folder, index);
+      fs::exists(file) ? moved_settings(file, place) : replica_settings(center, index, place, federation, shared);
   renew_certificate(folder, {center.id, index}, place.host);
   replace_file(file, settings);
 }
 
 void renew_certificate(const fs::path& folder, ReplicaId replica, const std::string& host,
-                       std::optional<std::chrono::seconds> lifetime) {
+                       std::optional<std::chrono::seconds> lifetime, const std::string& former) {
   const fs::path keys = keys_folder(folder);
   const File turn(keys, O_RDONLY);
-  const Credential authority = take_authority(folder, turn);
+  const Credential authority = take_authority(folder, turn, former);
   const std::string replaced = read_file_if_there(certificate_file(keys, replica.index));
   const ShortLifetime chosen = !lifetime               ? short_lifetime(read_file_if_there(certificate_file(keys, 0)))
                                : lifetime->count() > 0 ? lifetime
@@ -230,6 +215,10 @@ std::string extend_in_folder(const fs::path& folder, std::uint32_t index) {
 std::string add_authority(const fs::path& folder, CenterId center, const std::string& trusted_pem) {
   Credential authority = make_authority(center, read_file_if_there(authority_file(folder)));
   authority.certificate_pem += trusted_pem;
+  if (const std::string key = read_file_if_there(authority_key_file(keys_folder(folder)));
+      key_matches({trusted_pem, key})) {
+    replace_file(former_authority_key_file(keys_folder(folder)), key, FileMode::owner_only);
+  }
   write_credential(keys_folder(folder) / "authority", authority);
   return authority.certificate_pem;
 }
@@ -240,6 +229,7 @@ std::string drop_old_authorities(const fs::path& folder) {
     throw InputError(fmt::format("{} holds no old authority", authority_file(folder).string()));
   }
   replace_file(authority_file(folder), authorities.front());
+  fs::remove(former_authority_key_file(keys_folder(folder)));
   return authorities.front();
 }
 

@@ -56,11 +56,13 @@ Card provision_center(const std::filesystem::path& folder, const Center& center,
                       const std::filesystem::path& federation);
 
 /// Writes one replica's certificate and settings anew. Like the next, it needs the key of the center's authority.
+/// New settings also get the `shared` ones, as shared_settings.hpp gives them.
 void provision_replica(const std::filesystem::path& folder, const Center& center, std::uint32_t index,
-                       const Place& place, const std::filesystem::path& federation);
-/// Without a `lifetime`, it is as short-lived as the center's others. Zero makes an ordinary one.
+                       const Place& place, const std::filesystem::path& federation, const std::string& shared = "");
+/// Without a `lifetime`, it is as short-lived as the center's others. Zero makes an ordinary one. With its
+/// certificate, the `former` authority signs.
 void renew_certificate(const std::filesystem::path& folder, ReplicaId replica, const std::string& host,
-                       std::optional<std::chrono::seconds> lifetime = {});
+                       std::optional<std::chrono::seconds> lifetime = {}, const std::string& former = "");
 /// Gives the replica's short-lived certificate a new lifetime, and returns it. Throws InputError for an ordinary one.
 std::string extend_in_folder(const std::filesystem::path& folder, std::uint32_t index);
 /// Tells the folder's clients to refuse all but this replica's present certificate and later ones.

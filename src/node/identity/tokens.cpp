@@ -13,6 +13,20 @@ namespace {
 
 constexpr auto token_period = std::chrono::milliseconds(500);
 
+/// A list that others can write keeps no token alive.
+std::string read_outgoing(const std::filesystem::path& keys, std::string& failure) {
+  std::string digests = read_file_if_there(outgoing_tokens_file(keys));
+  try {
+    if (!digests.empty()) {
+      require_private(outgoing_tokens_file(keys));
+    }
+  } catch (const InputError& error) {
+    failure = std::string("the old tokens are refused: ") + error.what();
+    digests.clear();
+  }
+  return digests;
+}
+
 }  // namespace
 
 Tokens::Tokens(const NodeConfig& config) : files_(config.token_files) {
@@ -45,7 +59,7 @@ std::vector<std::string> Tokens::warnings() const {
     found.emplace_back("the old tokens still work; once all programs have the new ones, run renew --drop-old-tokens");
   }
   if (!failure_.empty()) {
-    found.push_back("a token stays as it was, and a restart would fail: " + failure_);
+    found.push_back(failure_);
   }
   return found;
 }
@@ -67,11 +81,11 @@ void Tokens::read_files() {
     // A file that is being copied, or cannot be read, must lock nobody out.
     try {
       const Digest token = Digest::of(read_secret_file(file));
-      outgoing = read_file_if_there(outgoing_tokens_file(std::filesystem::canonical(file).parent_path()));
+      outgoing = read_outgoing(std::filesystem::canonical(file).parent_path(), failure);
       present_[role] = token;
       ever_taken_.emplace(role, token);
     } catch (const std::exception& error) {
-      failure = error.what();
+      failure = std::string("a token stays as it was, and a restart would fail: ") + error.what();
       const std::scoped_lock lock(mutex_);
       for (const Grant& grant : taken_) {
         outgoing += grant.second.hex();

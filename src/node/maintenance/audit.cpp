@@ -13,6 +13,7 @@
 #include "node/maintenance/backup.hpp"
 #include "node/maintenance/stored_ledger.hpp"
 #include "node/service/archive.hpp"
+#include "node/settings/layout.hpp"
 #include "proto/stored.pb.h"
 #include "round/model_cache.hpp"
 #include "solver/results/packed_results.hpp"
@@ -214,7 +215,10 @@ class Audit {
 
   /// Whoever names no solution asks whether the backup will restore.
   void check_rest_of_backup() const {
-    if (!request_.snapshot && store::is_backup(config_.data_dir)) {
+    // A data folder may lie beside a charter, but only it has been started on.
+    const bool has_lost_its_mark =
+        exists(config_.data_dir / store::charter_copy) && !exists(started_with_file(config_.data_dir));
+    if (!request_.snapshot && (store::is_backup(config_.data_dir) || has_lost_its_mark)) {
       const store::Copied found = check_backup(config_, config_.data_dir);
       require(found.incomplete.empty(), "the backup is not whole: " + store::describe_incomplete(found));
       passed_(fmt::format("The backup has the records and blobs of all {} solutions, but for what has expired",

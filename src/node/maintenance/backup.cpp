@@ -1,8 +1,10 @@
 #include "node/maintenance/backup.hpp"
 
 #include <fmt/format.h>
+#include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <ranges>
 
 #include "base/files.hpp"
 #include "ledger/ledger.hpp"
@@ -57,6 +59,46 @@ void require_same_ledger(store::Database& archived, store::Database& present) {
   }
 }
 
+/// Whether amendments can have led from one to the other. A center that leaves stays listed as a former one.
+bool may_precede(const FederationConfig& earlier, const FederationConfig& later) {
+  const Membership& members = later.membership;
+  if (earlier.membership.revision == members.revision) {
+    // The same centers may all have made new authorities, to start from their backups and center keys alone.
+    const auto kept = std::ranges::count_if(earlier.cards, [&](const auto& each) {
+      return later.cards.contains(each.first) && later.cards.at(each.first).fingerprint() == each.second.fingerprint();
+    });
+    return std::ranges::equal(std::views::keys(earlier.cards), std::views::keys(later.cards)) &&
+           (kept == 0 || kept == std::ssize(later.cards));
+  }
+  return earlier.membership.revision < members.revision &&
+         std::ranges::all_of(
+             earlier.membership.centers,
+             [&](const Center& center) {
+               return members.find(center.id) != nullptr ||
+                      std::ranges::count(members.former, center.id, &Center::id) > 0;
+             });
+}
+
+/// Nothing for a backup by an early release, which kept none.
+std::optional<FederationConfig> charter_in(const std::filesystem::path& backup) {
+  const std::filesystem::path file = backup / store::charter_copy;
+  return exists(file) ? std::optional(read_federation(file)) : std::nullopt;
+}
+
+/// A center may have kept its keys from an earlier federation, such as a trial.
+void require_same_federation(const DataConfig& config, const std::filesystem::path& backup) {
+  std::optional<FederationConfig> kept;
+  try {
+    kept = charter_in(backup);
+  } catch (const InputError& damage) {  // The rest is still worth having.
+    spdlog::warn("the backup's charter is damaged, so nothing shows which federation it is of: {}", damage.what());
+  }
+  if (kept && !may_precede(*kept, config.federation) && !may_precede(config.federation, *kept)) {
+    throw InputError(fmt::format("{} is a backup of another federation: its {} has other members than {}",
+                                 backup.string(), store::charter_copy, config.federation_file.string()));
+  }
+}
+
 }  // namespace
 
 // The center's key tells apart federations whose centers have the same names.
@@ -83,6 +125,13 @@ std::uint64_t stored_revision(const DataConfig& config) {
 }
 
 store::Copied check_backup(const DataConfig& config, const std::filesystem::path& backup) {
+  try {
+    store::require_backup_of(backup, owner_of(config));
+    charter_in(backup);
+    require_same_federation(config, backup);
+  } catch (const InputError& flaw) {
+    throw std::runtime_error(fmt::format("the backup is not fit for a restore: {}", flaw.what()));
+  }
   return store::check_whole(backup, parts_published_by(config.self.center));
 }
 
@@ -93,6 +142,8 @@ store::Copied back_up(const DataConfig& config, const std::filesystem::path& bac
 }
 
 store::Copied restore(const DataConfig& config, const std::filesystem::path& backup) {
+  store::require_backup_of(backup, owner_of(config));
+  require_same_federation(config, backup);
   return store::restore(backup, folders_of(config), owner_of(config), parts_published_by(config.self.center));
 }
 

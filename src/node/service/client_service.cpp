@@ -4,8 +4,10 @@
 
 #include <algorithm>
 #include <deque>
+#include <map>
 #include <ranges>
 
+#include "grid/model/boundaries.hpp"
 #include "node/replica.hpp"
 #include "node/service/answers.hpp"
 #include "node/service/approval.hpp"
@@ -133,10 +135,15 @@ class ReplicaService final : public ClientService {
       std::ranges::transform(models->digests(), std::back_inserter(overview.model_versions.emplace()),
                              round::model_version);
       std::ranges::transform(models->newest(), std::back_inserter(overview.newest_models), round::model_version);
-      if (const std::optional<Digest> lost = lost_model_in_use(context_.self.center, solved, *models)) {
-        overview.newest_models.push_back(round::model_version(*lost));
+      for (const Digest& lost : lost_newest_models(context_, solved, *models)) {
+        overview.newest_models.push_back(round::model_version(lost));
       }
-      const auto tell = [this, done](Overview checked) { diagnose_refusal(std::move(checked), done); };
+      const auto tell = [this, done, newest = models->newest()](Overview checked) {
+        find_outdated_boundaries(newest, [this, done, checked = std::move(checked)](auto names) mutable {
+          checked.outdated_boundaries = std::move(names).value_or(std::vector<std::string>());
+          diagnose_refusal(std::move(checked), done);
+        });
+      };
       watermark_.before_showing(overview.latest ? *overview.latest->slot : 0,
                                 then<ledger::Slot>(unsure, [=, this](ledger::Slot) {
                                   leave_out_refused(overview, then<Overview>(unsure, tell));
@@ -295,6 +302,26 @@ class ReplicaService final : public ClientService {
   }
 
  private:
+  /// Gives nothing if the model cannot be read in time.
+  void find_outdated_boundaries(const std::vector<Digest>& newest,
+                                std::function<void(std::optional<std::vector<std::string>>)> done) {
+    if (newest.empty() || context_.membership.boundaries.empty()) {
+      done(std::vector<std::string>());
+    } else if (const auto known = outdated_boundaries_.find(newest.back()); known != outdated_boundaries_.end()) {
+      done(known->second);
+    } else {
+      const auto answer =
+          or_nothing_after<std::vector<std::string>>(context_.runtime, watermark_.patience(), std::move(done));
+      context_.model_cache.load_to_read(newest.back(), [this, answer, model = newest.back()](const auto& solver) {
+        if (solver) {
+          outdated_boundaries_[model] =
+              grid::outdated_boundaries(solver->model().grid, context_.self.center, context_.membership.boundaries);
+        }
+        answer(solver ? std::optional(outdated_boundaries_[model]) : std::nullopt);
+      });
+    }
+  }
+
   template <typename Value>
   bool serving(const Answered<Value>& done) const {
     if (!healthy()) {
@@ -573,6 +600,7 @@ class ReplicaService final : public ClientService {
   }
 
   Context context_;
+  std::map<Digest, std::vector<std::string>> outdated_boundaries_;  ///< By model.
   Intake intake_;
   Archive archive_;
   Diagnoses diagnoses_;

@@ -198,6 +198,7 @@ struct Overview {
   std::optional<SnapshotState> refusal;                    ///< The last one of a snapshot that is newer than `latest`.
   std::optional<std::vector<std::string>> model_versions;  ///< As in RankedModels. Absent without a majority.
   std::vector<std::string> newest_models;
+  std::vector<std::string> outdated_boundaries;  ///< Of the newest model. See grid::outdated_boundaries.
 };
 
 struct ApprovalRequest {

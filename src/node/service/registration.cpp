@@ -249,6 +249,21 @@ void raise_each(const ClientService::Context& context, std::vector<store::Ranked
                            });
 }
 
+std::optional<Digest> lost_model_in_use(CenterId center, const std::optional<ledger::Entry>& latest,
+                                        const store::RankedModels& models) {
+  if (!latest) {
+    return std::nullopt;
+  }
+  const auto& areas = latest->record.published().areas();
+  const auto own = std::ranges::find(areas, raw(center), &peer::SealedArea::center);
+  // A rank is a time in microseconds.
+  const auto accounts_for_it = [&](const store::RankedModel& model) {
+    return model.digest.bytes() == own->model() || std::cmp_greater(model.placing.rank, own->measured_at_us());
+  };
+  return own == areas.end() || std::ranges::any_of(models.all, accounts_for_it) ? std::nullopt
+                                                                                : Digest::from_bytes(own->model());
+}
+
 }  // namespace
 
 void save_model(const ClientService::Context& context, ModelFiles files, Answered<Registration> done) {
@@ -282,19 +297,19 @@ void raise_ranks(const ClientService::Context& context, std::map<std::string, st
   read_ranks(context, then<store::RankedModels>(std::move(done), std::move(raise)));
 }
 
-std::optional<Digest> lost_model_in_use(CenterId center, const std::optional<ledger::Entry>& latest,
-                                        const store::RankedModels& models) {
-  if (!latest) {
-    return std::nullopt;
+std::set<Digest> lost_newest_models(const ClientService::Context& context, const std::optional<ledger::Entry>& latest,
+                                    const store::RankedModels& models) {
+  std::set<Digest> lost;
+  if (const std::optional<Digest> in_use = lost_model_in_use(context.self.center, latest, models)) {
+    lost.insert(*in_use);
   }
-  const auto& areas = latest->record.published().areas();
-  const auto own = std::ranges::find(areas, raw(center), &peer::SealedArea::center);
-  // A rank is a time in microseconds.
-  const auto accounts_for_it = [&](const store::RankedModel& model) {
-    return model.digest.bytes() == own->model() || std::cmp_greater(model.placing.rank, own->measured_at_us());
-  };
-  return own == areas.end() || std::ranges::any_of(models.all, accounts_for_it) ? std::nullopt
-                                                                                : Digest::from_bytes(own->model());
+  if (const std::optional<store::RankedModel> last = context.store.loss().model;
+      last && std::ranges::all_of(models.all, [&](const store::RankedModel& model) {
+        return std::max(model.placing.rank, model.placing.offered_at) < last->placing.rank;
+      })) {
+    lost.insert(last->digest);
+  }
+  return lost;
 }
 
 std::string version_of(std::string_view center_key, const grid::Model& model, std::span<const std::string> registered) {

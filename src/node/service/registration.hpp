@@ -1,5 +1,6 @@
 #pragma once
 
+#include <set>
 #include <span>
 #include "node/service/client_service.hpp"
 
@@ -13,10 +14,9 @@ void read_ranks(const ClientService::Context& context, Answered<store::RankedMod
 void raise_ranks(const ClientService::Context& context, std::map<std::string, std::uint64_t> ranks,
                  Answered<store::RankedModels> done);
 
-/// The model of the latest solution, if the center has lost it, as by a restore, and none was registered since that
-/// solution's readings were taken. The ledger outlasts the center's disks. `models` must be read after `latest`.
-std::optional<Digest> lost_model_in_use(CenterId center, const std::optional<ledger::Entry>& latest,
-                                        const store::RankedModels& models);
+/// The model of the `latest` solution, and the last that was registered, if they are lost and none has come since.
+std::set<Digest> lost_newest_models(const ClientService::Context& context, const std::optional<ledger::Entry>& latest,
+                                    const store::RankedModels& models);
 
 /// What a registration of `model` would answer.
 std::string version_of(std::string_view center_key, const grid::Model& model,

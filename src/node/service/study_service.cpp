@@ -32,9 +32,18 @@ std::set<solver::OutageKey> keys_of(const std::vector<std::string>& ids, const s
   return keys;
 }
 
+bool only_switches(const std::vector<grid::Reading>& before, const std::vector<grid::Reading>& after) {
+  const auto whole = [](const grid::Reading& each) { return std::tuple(each.field, each.index, each.value); };
+  std::vector<grid::Reading> changed;
+  std::ranges::set_difference(after, before, std::back_inserter(changed), {}, whole, whole);
+  return std::ranges::all_of(changed, [](const grid::Reading& each) { return each.value == 0 || each.value == 1; });
+}
+
 center::StudyOrder order_for(const StudyRequest& request, study::Inputs inputs) {
+  const std::vector<grid::Reading> before = inputs.readings.readings;
   inputs.apply(request.changes, "changes");
   center::StudyOrder order;
+  order.set_only_switches(only_switches(before, inputs.readings.readings));
   order.set_snapshot(raw(request.snapshot));
   if (request.forecast_for) {
     order.set_forecast_for_us(microseconds_of(*request.forecast_for));
@@ -53,19 +62,36 @@ center::StudyOrder order_for(const StudyRequest& request, study::Inputs inputs) 
 
 std::function<void(study::Studies::Kept)> receipt(std::string_view what, Answered<std::monostate> done) {
   return [what, done = std::move(done)](study::Studies::Kept kept) {
-    if (kept == study::Studies::Kept::yes) {
-      done(std::monostate());
-    } else if (kept == study::Studies::Kept::no_room) {
-      done(
-          Refusal{Obstacle::too_large, "this center holds too many forecasts; each is dropped an hour after its time"});
-    } else {
-      done(Refusal{Obstacle::unavailable,
-                   fmt::format("this center's replicas could not confirm {}; send it again", what)});
+    switch (kept) {
+      case study::Kept::yes:
+        return done(std::monostate());
+      case study::Kept::no_room:
+        return done(Refusal{Obstacle::too_large,
+                            "this center holds too many forecasts; each is dropped an hour after its time"});
+      case study::Kept::disk_full:
+        return done(Refusal{Obstacle::disk_full,
+                            fmt::format("{} is not confirmed: a replica's disk is full; send it again", what)});
+      case study::Kept::given_up:
+        return done(given_up());
+      case study::Kept::overtaken:
+        return done(Refusal{Obstacle::conflict,
+                            fmt::format("{} was not saved: another has come since this call got its rank", what)});
+      case study::Kept::bad_rank:
+        return done(Refusal{Obstacle::bad_input, "rank must be a next_rank that this center has given"});
+      case study::Kept::no_majority:
+        return done(Refusal{Obstacle::unavailable,
+                            fmt::format("this center's replicas could not confirm {}; send it again", what)});
     }
   };
 }
 
 }  // namespace
+
+Refusal given_up() {
+  return {Obstacle::unavailable,
+          "nothing was changed: this call has waited too long here, or its client has closed its side of the "
+          "connection, or its token has ended; send it again"};
+}
 
 std::string study_name(study::StudyId id) {
   return fmt::format("{:016x}", raw(id));
@@ -106,10 +132,11 @@ void StudyService::start(StudyRequest request, const Answered<study::Study>& don
     });
   };
   const SnapshotId snapshot = request.snapshot;
-  inputs(snapshot, then<SharedInputs>(done, [this, request = std::move(request), start, done](SharedInputs inputs) {
+  inputs(snapshot, then<SharedInputs>(done, [this, request = std::make_shared<const StudyRequest>(std::move(request)),
+                                             start, done](SharedInputs inputs) {
            compute_answer(
                replica_.runtime(), Urgency::read,
-               [request, inputs = std::move(inputs)] { return order_for(request, *inputs); },
+               [request, inputs = std::move(inputs)] { return order_for(*request, *inputs); },
                then<center::StudyOrder>(done, start));
          }));
 }
@@ -192,7 +219,8 @@ void StudyService::area(SharedResult result, std::optional<solver::OutageKey> ou
   compute_answer(replica_.runtime(), Urgency::read, std::move(report), std::move(done));
 }
 
-void StudyService::set_forecast(WallTime time, std::string rows, const Answered<std::monostate>& done) {
+void StudyService::set_forecast(WallTime time, std::string rows, const study::Turn& turn,
+                                const Answered<std::monostate>& done) {
   const std::optional<ledger::Entry> latest = replica_.ledger().latest_published();
   if (!service_.healthy()) {
     done(not_caught_up());
@@ -206,8 +234,8 @@ void StudyService::set_forecast(WallTime time, std::string rows, const Answered<
   } else if (!latest) {
     done(Refusal{Obstacle::conflict, "a forecast is laid over a snapshot, and none has been published yet"});
   } else {
-    const auto keep = [this, time, done](std::string checked) {
-      replica_.studies().set_forecast(time, std::move(checked), receipt("the forecast", done));
+    const auto keep = [this, time, turn, done](std::string checked) {
+      replica_.studies().set_forecast(time, std::move(checked), turn, receipt("the forecast", done));
     };
     const auto check = [this, rows = std::move(rows), keep, done](const SharedInputs& inputs) {
       const auto checked = [rows, inputs] {
@@ -230,8 +258,19 @@ void StudyService::advisories(const Answered<bool>& done) {
   });
 }
 
-void StudyService::set_advisories(bool wanted, const Answered<std::monostate>& done) {
-  service_.healthy() ? replica_.studies().set_advisories(wanted, receipt("the setting", done)) : done(not_caught_up());
+void StudyService::set_advisories(bool wanted, const study::Turn& turn, const Answered<std::monostate>& done) {
+  service_.healthy() ? replica_.studies().set_advisories(wanted, turn, receipt("the setting", done))
+                     : done(not_caught_up());
+}
+
+void StudyService::next_rank(std::optional<WallTime> forecast_for, const Answered<std::uint64_t>& done) {
+  if (!service_.healthy()) {
+    done(not_caught_up());
+    return;
+  }
+  replica_.studies().next_rank(forecast_for, [done](std::optional<std::uint64_t> rank) {
+    rank ? done(*rank) : done(Refusal{Obstacle::unavailable, "no majority of this center's replicas answered"});
+  });
 }
 
 }  // namespace tieline::node

@@ -51,9 +51,11 @@ class StudyService {
             Answered<AreaRead> done);
 
   /// The rows are checked against the model of the latest solution.
-  void set_forecast(WallTime time, std::string rows, const Answered<std::monostate>& done);
+  void set_forecast(WallTime time, std::string rows, const study::Turn& turn, const Answered<std::monostate>& done);
   void advisories(const Answered<bool>& done);
-  void set_advisories(bool wanted, const Answered<std::monostate>& done);
+  void set_advisories(bool wanted, const study::Turn& turn, const Answered<std::monostate>& done);
+  /// For the forecast of that time, or else for the setting.
+  void next_rank(std::optional<WallTime> forecast_for, const Answered<std::uint64_t>& done);
 
  private:
   using SharedInputs = std::shared_ptr<const study::Inputs>;
@@ -64,6 +66,9 @@ class StudyService {
   const ClientService& service_;
   AnswerCache<study::StudyId, StudyResult> results_;
 };
+
+/// For a write that has waited so long that a later one may have been confirmed, or whose token has ended.
+Refusal given_up();
 
 /// As clients see it.
 std::string study_name(study::StudyId id);

@@ -37,6 +37,13 @@ std::string charter_ahead(const ClientService::Context& context) {
       context.membership.revision, adopted);
 }
 
+/// Likewise.
+std::string lack_of_room(const ClientService::Context& context) {
+  return !context.store.healthy() && context.store.wait().needs_room
+             ? ". Its disk is full or refuses writes, and it must store more before it can serve"
+             : "";
+}
+
 }  // namespace
 
 std::string names_of(const std::vector<ReplicaId>& replicas, const Membership& membership) {
@@ -69,7 +76,7 @@ UnreadyReason unready_reason_of(const ClientService::Context& context) {
                          [&](ReplicaId replica) { return replica.center != context.self.center; });
   }
   if (unready_reason.awaited.empty()) {
-    unready_reason.message += charter_ahead(context);
+    unready_reason.message += lack_of_room(context) + charter_ahead(context);
     return unready_reason;
   }
   unready_reason.message = "this replica has not caught up since it started, and waits for " +
@@ -85,7 +92,7 @@ UnreadyReason unready_reason_of(const ClientService::Context& context) {
   if (std::holds_alternative<Override>(override_wait(context, true))) {
     unready_reason.message += ". If this center's absent replicas are gone for good, run `tieline recover`";
   }
-  unready_reason.message += charter_ahead(context);
+  unready_reason.message += lack_of_room(context) + charter_ahead(context);
   return unready_reason;
 }
 
@@ -124,6 +131,9 @@ Answer<Override> override_wait(const ClientService::Context& context, bool dry_r
         "still runs beside them, "
         "they would go on giving an old solution as the latest.",
         absent));
+    result.risks.emplace_back(
+        "So would forecasts, the advisory setting, entries of the audit log, new tokens and withdrawals. A withdrawn "
+        "token could then work again, so check the list of `tieline token` afterwards.");
     if (const std::string obstacle = context.store.wait().obstacle; !obstacle.empty()) {
       result.risks.push_back(fmt::format("What is known: {}.", obstacle));
     }

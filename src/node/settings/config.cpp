@@ -13,6 +13,7 @@
 #include "node/identity/certificates.hpp"
 #include "node/runtime/cpu_quota.hpp"
 #include "node/settings/layout.hpp"
+#include "node/settings/shared_settings.hpp"
 #include "node/settings/toml_table.hpp"
 
 namespace tieline::node {
@@ -174,6 +175,7 @@ std::vector<fs::path> misplaced_keys(const NodeConfig& config) {
   }
   if (!files.empty()) {
     files.push_back(authority_key_file(config.keys_dir));
+    files.push_back(former_authority_key_file(config.keys_dir));
   }
   std::erase_if(files, [](const fs::path& file) {
     std::error_code unreadable;
@@ -237,6 +239,7 @@ NodeConfig read_node_config(const fs::path& file, std::optional<FederationConfig
   if (table.has("retention")) {
     config.retention = read_retention(table.table("retention"));
   }
+  config.shared_settings = shared_settings_in(file);
   return config;
 }
 

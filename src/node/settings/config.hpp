@@ -54,6 +54,7 @@ struct NodeConfig : DataConfig {
   int studies_per_minute = 120;  ///< Of each other center.
   std::chrono::milliseconds grace = std::chrono::seconds(10);
   store::Retention retention;
+  std::string shared_settings;  ///< See shared_settings.hpp.
   /// The program's, up to the setting `newest_protocol`.
   ledger::ProtocolRange protocols = ledger::supported_protocols();
 

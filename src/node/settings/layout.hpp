@@ -34,6 +34,10 @@ inline std::filesystem::path authority_file(const std::filesystem::path& center)
 inline std::filesystem::path authority_key_file(const std::filesystem::path& keys) {
   return keys / "authority.key";
 }
+/// While the authority changes.
+inline std::filesystem::path former_authority_key_file(const std::filesystem::path& keys) {
+  return keys / "former-authority.key";
+}
 inline std::filesystem::path certificate_file(const std::filesystem::path& keys, std::uint32_t index) {
   return keys / (replica_name(index) + ".pem");
 }

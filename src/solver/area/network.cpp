@@ -8,6 +8,7 @@
 
 #include "grid/model/moves.hpp"
 #include "solver/area/reference_bays.hpp"
+#include "solver/area/slack_weight.hpp"
 #include "solver/continuation/constants.hpp"
 #include "solver/controls/grouping.hpp"
 
@@ -20,8 +21,6 @@ constexpr double least_impedance_pu = 1e-7;
 /// The same impedance is less in pu of a smaller base, down to this.
 constexpr double least_impedance_on_any_base_pu = 1e-8;
 constexpr std::uint32_t most_base_decades = 5;
-/// A unit with no PMAX shares the slack as one of this size does.
-constexpr double unlimited_unit_mw = 10'000;
 /// Files also write "no limit" as the largest number there is. A unit of this weight takes all of the slack just as
 /// well, and the sums of such weights stay within single precision.
 constexpr double greatest_weight_pu = 1e18;

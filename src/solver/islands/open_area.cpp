@@ -3,7 +3,10 @@
 #include "grid/model/unit_limits.hpp"
 
 #include <algorithm>
+#include <boost/endian/conversion.hpp>
 
+#include "base/digest.hpp"
+#include "grid/model/equipment.hpp"
 #include "solver/area/violations.hpp"
 #include "solver/continuation/island_base.hpp"
 #include "solver/islands/dc_lines.hpp"
@@ -37,7 +40,7 @@ State share_of(const State& whole, const IslandModel& model) {
 
 class OpenArea final : public AreaCase {
  public:
-  OpenArea(const std::shared_ptr<const ModelSolver>& solver, grid::Grid at_snapshot)
+  OpenArea(const std::shared_ptr<const ModelSolver>& solver, grid::Grid at_snapshot, const grid::Grid& registered)
       : division_(std::make_shared<const Division>(solver, std::move(at_snapshot), 0)),
         whole_(division_->whole()),
         stored_(stored_state(*whole_.grid, *whole_.network)),
@@ -51,6 +54,9 @@ class OpenArea final : public AreaCase {
           seed->energised[whole_.grid->ties[tie].bus] != 0) {
         outline_.set_rejoins(true);
       }
+    }
+    if (solver->physics().rules > Rules::before_0_8) {
+      declare_boundaries(registered);
     }
     outline_.set_is_senseless(grid::find_contradiction(*whole_.grid, solver->physics()).has_value());
     outline_.set_may_resonate(grid::may_resonate(*whole_.grid));
@@ -124,6 +130,20 @@ class OpenArea final : public AreaCase {
     outline_.add_seeded_voltages(seeded_.vm[node]);
     outline_.add_stored_voltages(stored_.va[node]);
     outline_.add_stored_voltages(stored_.vm[node]);
+  }
+
+  /// A model keeps the number and the voltage that a boundary had in the charter when it was registered. Another
+  /// boundary may have that number by now.
+  void declare_boundaries(const grid::Grid& model) {
+    auto& halves = *outline_.mutable_halves();
+    for (std::size_t row = 0; model.equipment && row < model.ties.size(); ++row) {
+      const std::string& name = model.equipment->ties[row].boundary;
+      const auto half = std::ranges::find(halves, raw(model.ties[row].id), &peer::Half::id);
+      if (!name.empty() && model.ties[row].peer != CenterId{} && half != halves.end()) {
+        half->set_boundary(boost::endian::load_big_u64(Digest::of(name).value.data()));
+        half->set_declared_kv(model.ties[row].base_kv);
+      }
+    }
   }
 
   [[nodiscard]] Reply answer_one(const peer::Question& question, AnswerId id) const {
@@ -254,8 +274,9 @@ class OpenArea final : public AreaCase {
 
 }  // namespace
 
-std::shared_ptr<const AreaCase> open_area(const std::shared_ptr<const ModelSolver>& solver, grid::Grid at_snapshot) {
-  return std::make_shared<const OpenArea>(solver, std::move(at_snapshot));
+std::shared_ptr<const AreaCase> open_area(const std::shared_ptr<const ModelSolver>& solver, grid::Grid at_snapshot,
+                                          const grid::Grid& registered) {
+  return std::make_shared<const OpenArea>(solver, std::move(at_snapshot), registered);
 }
 
 }  // namespace tieline::solver

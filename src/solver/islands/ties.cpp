@@ -40,13 +40,18 @@ peer::Scope::OpenEnd open_end(const peer::Half& open) {
   return end;
 }
 
+bool same_boundary(const peer::Half& a, const peer::Half& b) {
+  return a.boundary() == 0 || b.boundary() == 0 ||
+         (a.boundary() == b.boundary() && grid::same_voltage_level(a.declared_kv(), b.declared_kv()));
+}
+
 bool agree(std::span<const Declared> ends) {
   if (ends.size() != 2) {
     return false;
   }
   const auto& [a, b] = std::tie(ends[0], ends[1]);
   return a.half->peer() == b.center && b.half->peer() == a.center && a.half->from_end() != b.half->from_end() &&
-         a.half->base_kv() == b.half->base_kv() && same_circuit(*a.half, *b.half);
+         a.half->base_kv() == b.half->base_kv() && same_circuit(*a.half, *b.half) && same_boundary(*a.half, *b.half);
 }
 
 peer::TieFlow tie_of(std::span<const Declared> ends) {

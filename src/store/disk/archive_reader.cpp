@@ -16,6 +16,7 @@
 
 #include "store/disk/archive.hpp"
 #include "store/disk/blob_files.hpp"
+#include "store/disk/data_folder.hpp"
 #include "store/disk/file.hpp"
 #include "store/disk/rest.hpp"
 
@@ -105,6 +106,21 @@ struct ArchiveReader::State {
     }
     return found;
   }
+
+  [[nodiscard]] std::vector<Disk::Row> get(const std::vector<std::string>& keys) const try {
+    std::vector<Disk::Row> found;
+    if (probe()) {
+      const std::unique_ptr<Database> rows = read_rows(link);
+      for (const std::string& key : keys) {
+        if (std::optional<std::string> value = rows->get(key)) {
+          found.emplace_back(key, std::move(*value));
+        }
+      }
+    }
+    return found;
+  } catch (const std::runtime_error&) {
+    return {};  // The store asks again.
+  }
 };
 
 struct ArchiveReader::Threads {
@@ -166,6 +182,15 @@ void ArchiveReader::look_for(std::vector<Digest> digests, std::function<void(std
   ask<std::vector<Disk::Presence>>(
       [digests = std::move(digests)](const State& state) { return state.look_for(digests); },
       std::vector(count, Disk::Presence::unknown), std::move(done));
+}
+
+void ArchiveReader::get(std::vector<std::string> keys, std::function<void(std::vector<Disk::Row>)> done) {
+  if (keys.empty() || !state_->is_linked()) {
+    done({});
+    return;
+  }
+  ask<std::vector<Disk::Row>>([keys = std::move(keys)](const State& state) { return state.get(keys); }, {},
+                              std::move(done));
 }
 
 std::uint64_t ArchiveReader::changes() const {

@@ -24,6 +24,8 @@ class ArchiveReader {
   void read(const Digest& digest, std::function<void(Disk::Read)> done);
   /// Likewise. Without an archive every blob is absent, and with one out of reach each is unknown.
   void look_for(std::vector<Digest> digests, std::function<void(std::vector<Disk::Presence>)> done);
+  /// Likewise, for Disk::get_archived.
+  void get(std::vector<std::string> keys, std::function<void(std::vector<Disk::Row>)> done);
   /// Its part of Disk::outside_changes. Any thread may ask.
   [[nodiscard]] std::uint64_t changes() const;
   /// False if there is an archive, and it has just failed to answer, or proved to be another's. Any thread may ask.

@@ -55,6 +55,7 @@ Copied copy_whole(const CopyPlan& plan, const fs::path& destination,
       move_up(draft, {"blobs", charter_copy, owner_file, "rows.db", "format"});
     } else {
       rename_synced(draft, to);
+      sync_through(to / "format");
     }
     return copied;
   } catch (...) {
@@ -86,13 +87,20 @@ Copied back_up(const Folders& folders, const fs::path& backup, std::string_view 
   });
 }
 
-Copied restore(const fs::path& backup, const Folders& folders, std::string_view owner, const ReadLedger& read_ledger) {
+void require_backup_of(const fs::path& backup, std::string_view owner) {
   if (!is_backup(backup)) {
-    throw InputError(fmt::format("{} is not a folder that `tieline backup` made", backup.string()));
+    throw InputError(
+        fmt::format("{} is not a folder that `tieline backup` made: it has no {}", backup.string(), owner_file));
   }
   if (const std::string stated = read_file(backup / owner_file); stated != owner) {
-    throw InputError(fmt::format("{} is a backup of {}, and this is {}", backup.string(), stated, owner));
+    throw InputError(stated.empty()
+                         ? fmt::format("{} is empty", (backup / owner_file).string())
+                         : fmt::format("{} is a backup of {}, and this is {}", backup.string(), stated, owner));
   }
+}
+
+Copied restore(const fs::path& backup, const Folders& folders, std::string_view owner, const ReadLedger& read_ledger) {
+  require_backup_of(backup, owner);
   const CopyPlan plan{.from = {.data = backup},
                       .already_archived = is_archive_of(folders.archive, owner) ? folders.archive : fs::path(),
                       .read_ledger = read_ledger};

@@ -17,6 +17,7 @@ namespace tieline::store {
 constexpr std::string_view charter_copy = "federation.toml";
 
 bool is_backup(const std::filesystem::path& folder);
+void require_backup_of(const std::filesystem::path& backup, std::string_view owner);
 /// Copies a data folder and its archive, also while their replica runs. Throws std::runtime_error, and leaves no
 /// backup, if more than `allowed_incomplete` snapshots or models lack a blob.
 Copied back_up(const Folders& folders, const std::filesystem::path& backup, std::string_view owner,

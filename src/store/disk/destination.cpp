@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/check.hpp"
+#include "base/file_batch.hpp"
 #include "store/disk/file.hpp"
 
 namespace tieline::store {
@@ -31,6 +32,13 @@ void move_up(const fs::path& draft, std::initializer_list<std::string_view> name
     }
   }
   fs::remove_all(draft);
+  sync_through(folder / "format");
+}
+
+void sync_through(const fs::path& file) {
+  FileBatch files(FileMode::owner_only);
+  files.write_again(file, read_file(file));
+  files.finish();
 }
 
 }  // namespace tieline::store

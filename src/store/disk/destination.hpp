@@ -17,5 +17,8 @@ bool is_vacant(const std::filesystem::path& folder);
 void require_outside(const std::filesystem::path& destination, const std::filesystem::path& source);
 /// Moves those of `names` that the draft has to the folder above, each synced before the next, and removes the draft.
 void move_up(const std::filesystem::path& draft, std::initializer_list<std::string_view> names);
+/// For a file of a copy that has just got its name. A share such as sshfs passes on no sync of a folder, but it does
+/// pass on a file's, and its server's journal then commits the renaming that came before.
+void sync_through(const std::filesystem::path& file);
 
 }  // namespace tieline::store

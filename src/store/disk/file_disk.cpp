@@ -21,6 +21,7 @@
 #include "store/disk/database_scrub.hpp"
 #include "store/disk/file_watch.hpp"
 #include "store/disk/reserve.hpp"
+#include "store/rows.hpp"
 
 namespace tieline::store {
 namespace {
@@ -31,6 +32,17 @@ namespace fs = std::filesystem;
 /// They mostly wait for the disk. There are enough for all blobs of a seal to share one journal commit.
 constexpr std::size_t blob_threads = 8;
 
+/// A start may use the rest of the last reserve, so that this much stays for erasing.
+constexpr double kept_for_erasing = 0.5;
+constexpr Duration longest_start = std::chrono::seconds(60);
+/// For the pages that a commit touches besides those of its values.
+constexpr std::size_t room_for_a_commit = 128 << 10;
+
+bool erases_blobs(std::span<const Disk::Write> writes) {
+  return std::ranges::any_of(
+      writes, [trash = full_key(Table::trash, "")](const Disk::Write& write) { return write.key.starts_with(trash); });
+}
+
 class FileDisk final : public Disk {
  public:
   FileDisk(const fs::path& folder, std::function<void(Task)> post, ArchiveReader* archive,
@@ -40,12 +52,13 @@ class FileDisk final : public Disk {
         post_(std::move(post)),
         archive_(archive),
         lock_(claim_folder(folder)),
-        writer_(open_rows(folder)),
+        reserve_(folder / "reserve"),
+        last_reserve_(folder / "last-reserve"),
+        writer_(open_writer()),
         files_(folder / "blobs", folder / "damaged"),
         watch_(watch_folder()),
         blob_watch_(folder / "blobs"),
         reader_(folder / "rows.db", Database::Access::read),
-        reserve_(folder / "reserve"),
         database_scrub_(folder / "rows.db", [this](const Damaged& damage) { stop(damage); }, database_scrub_interval) {
     require(sync_path(folder), folder);
     for (int first_byte = 0; first_byte < 256; ++first_byte) {
@@ -140,6 +153,16 @@ class FileDisk final : public Disk {
   }
   bool has_rows_set_aside() const override { return store::has_rows_set_aside(folder_); }
 
+  // A row is written twice: to the log, and then to its place.
+  bool has_room(std::size_t bytes) override { return reserve_.leaves_free(2 * bytes + room_for_a_commit); }
+
+  void get_archived(const std::vector<std::string>& keys, const std::function<void(std::vector<Row>)>& done) override {
+    const auto answer = [post = post_, done](std::vector<Row> rows) {
+      post([done, rows = std::move(rows)] { done(rows); });
+    };
+    archive_ == nullptr ? answer({}) : archive_->get(keys, answer);
+  }
+
  private:
   using Strand = asio::strand<asio::thread_pool::executor_type>;
 
@@ -192,15 +215,46 @@ class FileDisk final : public Disk {
     return stored;
   }
 
+  /// The database's other files need room too.
+  std::unique_ptr<Database> open_writer() {
+    const auto open_if_room = [this]() -> std::unique_ptr<Database> {
+      try {
+        return open_rows(folder_);
+      } catch (const std::system_error& error) {
+        if (error.code().value() != ENOSPC && error.code().value() != EDQUOT) {
+          throw;
+        }
+        return nullptr;
+      }
+    };
+    std::unique_ptr<Database> rows = open_if_room();
+    if (!rows && reserve_.give_up()) {
+      rows = open_if_room();
+    }
+    if (!rows) {
+      last_reserve_.lend(0, [&] { rows = open_rows(folder_); });
+    }
+    return rows;
+  }
+
   bool commit_rows(std::span<const Write> writes) {
-    if (writer_->commit(writes)) {
-      return true;
+    bool synced = writer_->commit(writes);
+    const auto try_again = [&] {
+      writer_->checkpoint();
+      synced = writer_->commit(writes);
+    };
+    if (!synced && reserve_.give_up()) {
+      try_again();
     }
-    if (!reserve_.give_up()) {
-      return false;
+    if (!synced && erases_blobs(writes)) {
+      last_reserve_.lend(0, try_again);
+    } else if (!synced && std::chrono::steady_clock::now() < opened_at_ + longest_start) {
+      last_reserve_.lend(kept_for_erasing, try_again);
     }
-    writer_->checkpoint();
-    return writer_->commit(writes);
+    if (std::exchange(has_borrowed_, reserve_.given_up()) && !has_borrowed_) {
+      last_reserve_.refill();
+    }
+    return synced;
   }
 
   Group take_group() {
@@ -227,13 +281,17 @@ class FileDisk final : public Disk {
   std::function<void(Task)> post_;
   ArchiveReader* archive_;
   std::unique_ptr<File> lock_;
+  Reserve reserve_;
+  /// The records of refused snapshots use up any reserve in time. This one is only lent, to start and to erase.
+  Reserve last_reserve_;
+  Instant opened_at_ = std::chrono::steady_clock::now();
+  bool has_borrowed_ = true;  ///< An earlier run may have.
   std::unique_ptr<Database> writer_;
   BlobFiles files_;
   std::unique_ptr<FileWatch> watch_;
   BlobWatch blob_watch_;
   mutable std::mutex reader_mutex_;
   mutable Database reader_;
-  Reserve reserve_;
   DatabaseScrub database_scrub_;
   std::mutex group_mutex_;
   Group group_;

@@ -4,6 +4,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <tuple>
 #include <utility>
 
 #include "store/disk/file.hpp"
@@ -17,12 +18,13 @@ namespace fs = std::filesystem;
 constexpr std::uintmax_t most_bytes = 4 << 20;
 constexpr std::uintmax_t shares_of_a_small_disk = 16;
 
+std::uintmax_t size_on(const fs::space_info& disk) {
+  return std::min(most_bytes, disk.capacity / shares_of_a_small_disk);
+}
+
 }  // namespace
 
-Reserve::Reserve(fs::path file) : file_(std::move(file)) {
-  std::error_code absent;
-  const std::uintmax_t size = fs::file_size(file_, absent);
-  kept_ = !absent && size > 0;
+Reserve::Reserve(fs::path file) : file_(std::move(file)), kept_(held_bytes() > 0) {
   keep();
 }
 
@@ -39,12 +41,46 @@ bool Reserve::keep() {
     return true;
   }
   // Merely trying would take the last room from a commit.
-  const std::uintmax_t bytes = std::min(most_bytes, space.capacity / shares_of_a_small_disk);
+  const std::uintmax_t bytes = size_on(space);
   kept_ = space.available >= bytes && File(file_, O_WRONLY | O_CREAT).allocate(bytes);
   if (!kept_) {
     fs::remove(file_, failure);
   }
   return kept_;
+}
+
+bool Reserve::leaves_free(std::uintmax_t bytes) {
+  std::error_code failure;
+  const fs::space_info space = fs::space(file_.parent_path(), failure);
+  return (failure || space.capacity == 0 || space.available >= bytes + (kept_ ? 0 : size_on(space))) && keep();
+}
+
+void Reserve::lend(double kept_share, const std::function<void()>& work) {
+  std::error_code failure;
+  const std::uintmax_t whole = size_on(fs::space(file_.parent_path(), failure));
+  const auto kept = std::min(static_cast<std::uintmax_t>(kept_share * static_cast<double>(whole)), held_bytes());
+  fs::resize_file(file_, kept, failure);
+  try {
+    work();
+  } catch (...) {
+    refill();
+    throw;
+  }
+  refill();
+}
+
+void Reserve::refill() {
+  std::error_code failure;
+  const fs::space_info space = fs::space(file_.parent_path(), failure);
+  if (const std::uintmax_t held = held_bytes(); !failure && held < size_on(space) && space.available > 0) {
+    std::ignore = File(file_, O_WRONLY | O_CREAT).allocate(std::min(size_on(space), held + space.available));
+  }
+}
+
+std::uintmax_t Reserve::held_bytes() const {
+  std::error_code absent;
+  const std::uintmax_t size = fs::file_size(file_, absent);
+  return absent ? 0 : size;
 }
 
 bool Reserve::give_up() {

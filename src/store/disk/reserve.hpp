@@ -1,7 +1,9 @@
 #pragma once
 
 #include <atomic>
+#include <cstdint>
 #include <filesystem>
+#include <functional>
 #include <mutex>
 #include <shared_mutex>
 
@@ -20,8 +22,16 @@ class Reserve {
   /// Waits for those who hold it. False if it has been given up already.
   bool give_up();
   [[nodiscard]] bool given_up() const { return !kept_; }
+  /// Whether the disk has so many bytes free beside it.
+  bool leaves_free(std::uintmax_t bytes);
+  /// Frees all but `kept_share` of the room while `work` runs, and then takes back what is left of it.
+  void lend(double kept_share, const std::function<void()>& work);
+  /// Takes back as much of what was lent as there is room for.
+  void refill();
 
  private:
+  [[nodiscard]] std::uintmax_t held_bytes() const;
+
   std::filesystem::path file_;
   std::shared_mutex holders_;
   std::mutex mutex_;

@@ -165,9 +165,11 @@ class Copy {
 
   /// A solution that has lost its record is still read from its files, by the digests in the ledger and the seal.
   void copy_unnamed_blobs() {
-    for (int group = 0; group < Disk::blob_groups; ++group) {
-      for (const Digest& digest : list_blob_files(plan_.from.data / "blobs", group)) {
-        copy_blob(digest);
+    for (const fs::path& folder : {plan_.from.data, plan_.from.archive}) {
+      for (int group = 0; !folder.empty() && group < Disk::blob_groups; ++group) {
+        for (const Digest& digest : list_blob_files(folder / "blobs", group)) {
+          copy_blob(digest);
+        }
       }
     }
   }

@@ -1,0 +1,94 @@
+"""What a center's new replicas take over, and what it does while they are late."""
+
+import shutil
+import tomllib
+
+import pytest
+from amendments import approve, await_adoption, draft_command, write_cards
+from control_room import free_addresses
+from deployment import Deployment
+from tiny import Network
+
+
+@pytest.fixture
+def federation(program, tmp_path):
+    """Not yet started."""
+    return Deployment(program, Network().write(tmp_path / "study"), tmp_path)
+
+
+def limit(replica, gigabytes):
+    replica.settings.write_text(f"{replica.settings.read_text()}\n[retention]\nsolution_gb = {gigabytes}\n")
+
+
+def place(federation, index):
+    return federation.program.run("place", federation.center_folder("area-1"), index, next(free_addresses()))
+
+
+def settings_of_a_new_replica(federation):
+    assert place(federation, 3).returncode == 0
+    return tomllib.loads((federation.center_folder("area-1") / "replica-3.toml").read_text())
+
+
+def test_a_new_replica_takes_the_settings_that_most_have(federation):
+    for replica, gigabytes in zip(federation.centers["area-1"], [0.000005, 5000, 5000], strict=True):
+        replica.set("studies_per_minute", 0)
+        limit(replica, gigabytes)
+    settings = settings_of_a_new_replica(federation)
+    assert (settings["retention"], settings["studies_per_minute"]) == ({"solution_gb": 5000}, 0)
+
+
+def test_no_replica_is_added_while_no_limit_has_a_majority(federation):
+    limit(federation.replicas[0], 1)
+    limit(federation.replicas[1], 2)
+    result = place(federation, 3)
+    assert (result.returncode, "retention.solution_gb" in result.stderr) == (2, True)
+
+
+def test_the_limits_that_the_machines_run_with_count_and_not_the_operators_copies(program, federation, tmp_path):
+    copies = federation.centers["area-1"]
+    federation.move_to_own_folders("area-1")
+    for copy, running in zip(copies, federation.centers["area-1"], strict=True):
+        limit(copy, 1)
+        limit(running, 500)
+    with federation.running():
+        assert settings_of_a_new_replica(federation)["retention"] == {"solution_gb": 500}
+        result = program.run("pack", federation.center_folder("area-1"), 1, tmp_path / "spare")
+        assert (result.returncode, "retention.solution_gb" in result.stderr) == (2, True)
+
+
+def grow(federation, index, draft):
+    cards = write_cards(federation)
+    assert place(federation, index).returncode == 0
+    federation.program.succeed(*draft_command(federation, cards, draft))
+
+
+def start_new_replica(federation, index, draft):
+    new = federation.pack("area-1", index, draft.with_name("new"))
+    shutil.copy(draft, draft.with_name("new") / "federation.toml")
+    federation.replicas.append(new)
+    federation.start([new])
+
+
+def test_a_center_that_would_be_half_new_waits_for_its_new_replica(program, tmp_path):
+    draft = tmp_path / "next.toml"
+    with Deployment(program, Network().write(tmp_path / "study"), tmp_path, "--replicas", 1).running() as federation:
+        grow(federation, 1, draft)
+        assert "once that runs" in approve(federation, "area-1", draft).stdout
+        assert "awaits area-1" in approve(federation, "area-2", draft).stdout
+        federation.must_publish(1)
+        start_new_replica(federation, 1, draft)
+        await_adoption(draft, federation.replicas)
+        federation.must_publish(2)
+
+
+def test_a_new_replicas_certificate_is_extended_from_a_folder_with_the_old_charter(program, federation, tmp_path):
+    center, draft = federation.center_folder("area-1"), tmp_path / "next.toml"
+    program.succeed("renew", center, "--hours", 1)
+    federation.move_to_own_folders(*federation.centers)
+    with federation.running():
+        grow(federation, 3, draft)
+        start_new_replica(federation, 3, draft)
+        for replica in federation.one_per_center():
+            replica.succeed("POST", "/v1/approvals", draft.read_bytes())
+        await_adoption(draft, federation.replicas)
+        assert "Replica 3 is good until" in program.succeed("renew", center, "--extend")
