@@ -468,6 +468,7 @@
 - [A new disk took a paused replica's late deadline](snapshots/paused-replica-and-a-new-disk-extend-the-deadline.md)
 - [A paused replica gave a snapshot a new deadline](snapshots/paused-replica-extends-the-deadline.md)
 - [A cut-off center called an overtaken snapshot unreachable](snapshots/refusal-changes-its-reason.md)
+- [A refusal that one replica had shown was pending at its siblings](snapshots/refusal-is-pending-at-a-sibling.md)
 - [A center whose replicas had lost each other was not named](snapshots/refusal-leaves-out-a-center-without-a-majority.md)
 - [A center that was cut off got the healthy ones named](snapshots/refusal-names-healthy-centers.md)
 - [A refusal named nobody after restarts](snapshots/refusal-names-nobody-after-restarts.md)
@@ -477,6 +478,7 @@
 - [A restarted center is blamed by centers that wake](snapshots/restarted-center-blamed-by-woken-ones.md)
 - [A restarted replica rejoined a solve late](snapshots/restarted-replica-rejoins-late.md)
 - [A boundary's reused number joined two lines](snapshots/reused-boundary-number-joins-two-different-lines.md)
+- [A restart in each of 100 centers got a snapshot refused](snapshots/restarts-among-100-members-refuse-a-snapshot.md)
 - [A seal's request overtook a manifest](snapshots/seal-request-overtakes-a-manifest.md)
 - [A short stall made a refusal forget the dead center](snapshots/short-stall-makes-a-refusal-forget-the-dead-center.md)
 - [A starved replica kept its work](snapshots/slow-replica-keeps-its-work.md)
@@ -485,6 +487,7 @@
 - [Submissions waited behind a snapshot that was too much work](snapshots/submissions-wait-behind-too-much-work.md)
 - [A crowd's survey blamed healthy centers, or was skipped](snapshots/survey-among-100-members-blames-healthy-centers.md)
 - [Where to look missed a mistake in a model](snapshots/where-to-look-misses-a-mistake-in-the-model.md)
+- [A woken replica passed its late deadline on](snapshots/woken-replica-passes-its-late-deadline-on.md)
 - [A wrong clock at the hub erased the others' forecasts](snapshots/wrong-clock-at-the-hub-erases-forecasts.md)
 
 ## Storage

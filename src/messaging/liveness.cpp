@@ -338,7 +338,7 @@ void Liveness::heard(ReplicaId replica) {
   const Instant answerable = peer.heard_at - round_trips_.at(replica.center).least;
   std::erase_if(peer.following, [&](Instant sent_at) { return sent_at <= answerable || silent(replica); });
   peer.waiting_since = peer.following.empty() ? std::nullopt : std::optional(peer.following.front());
-  peer.reported = false;
+  peer.reported = peer.starting = false;
   if (silent_.erase(replica) > 0) {
     peer.revived_at = peer.heard_at;
     take_stock();
@@ -374,6 +374,7 @@ bool Liveness::reported_silent(ReplicaId replica) {
 }
 
 bool Liveness::starting(ReplicaId replica) {
+  peers_.at(replica).starting = true;
   if (!mark_silent(replica)) {
     return false;
   }
@@ -403,6 +404,7 @@ void Liveness::announce_change_if_due() {
 void Liveness::changed(ReplicaId replica, const peer::Probe& news) {
   peers_.at(replica).isolated |= news.isolated();
   peers_.at(replica).parted &= news.parted();
+  peers_.at(replica).starting = false;
   in_doubt_.insert(replica);
   if (silent(replica)) {
     probe(replica, {});
@@ -579,6 +581,14 @@ void Liveness::rest() {
   }
 }
 
+// One that is starting will say when it is ready. Among many centers probes only hold it up, so they are kept for the
+// case that its word is lost, unless its center cannot do without it.
+Duration Liveness::period_while_silent(ReplicaId replica) const {
+  const bool can_wait = context_.has_many_centers() && peers_.at(replica).starting &&
+                        replica.center != context_.self.center && reachable(context_.membership.at(replica.center));
+  return std::max(stretched(silent_probe_period), can_wait ? context_.deadline / 2 : Duration());
+}
+
 void Liveness::review(ReplicaId replica, Peer& peer) {
   if (!peer.waiting_since && !silent(replica)) {
     if (peer.isolated && context_.runtime.now() - peer.probed_at > stretched(silent_probe_period)) {
@@ -598,7 +608,7 @@ void Liveness::review(ReplicaId replica, Peer& peer) {
     mark_silent(replica);
     outbox_.count("silent_replica");
   }
-  if (now - peer.probed_at > (silent(replica) ? stretched(silent_probe_period) : limit / 2)) {
+  if (now - peer.probed_at > (silent(replica) ? period_while_silent(replica) : limit / 2)) {
     probe(replica, {});
   }
 }

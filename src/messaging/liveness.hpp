@@ -126,6 +126,7 @@ class Liveness {
     bool reported = false;  ///< As silent, by a sibling that hears a majority of its center.
     bool isolated = false;
     bool parted = false;
+    bool starting = false;
     bool held_up = false;  ///< A sibling, by its own word.
   };
 
@@ -165,6 +166,7 @@ class Liveness {
   void look_for_strain(ReplicaId replica, Duration waited);
   void look_for_loss(CenterId center, Duration waited);
   void review(ReplicaId replica, Peer& peer);
+  [[nodiscard]] Duration period_while_silent(ReplicaId replica) const;
 
   const Context& context_;
   Outbox& outbox_;

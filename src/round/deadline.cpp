@@ -253,7 +253,22 @@ void Deadline::survey(bool may_inquire) {
   }
 }
 
+// The store may learn from a sibling that the submission is older than it seemed.
+void Deadline::follow_age() {
+  const Instant now = site_.runtime.now();
+  if (over() || now - age_read_at_ < std::max(alone_after, (now - began_at_) / 4)) {
+    return;
+  }
+  age_read_at_ = now;
+  if (const Instant due_at = now + site_.settings.deadline - site_.store.counted_age_of(snapshot_);
+      due_at + as_good_as_due < due_at_) {
+    due_at_ = due_at;
+    at_ = std::min(at_, std::max(due_at, now));
+  }
+}
+
 void Deadline::tick(Outlook outlook) {
+  follow_age();
   const Instant now = site_.runtime.now();
   if (now >= at()) {
     end();

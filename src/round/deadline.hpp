@@ -64,6 +64,7 @@ class Deadline {
   [[nodiscard]] bool awaits_reconnection() const;
   [[nodiscard]] bool has_just_woken() const;
   void end();
+  void follow_age();
   void survey(bool may_inquire);
   void inquire();
   void conclude();
@@ -80,6 +81,7 @@ class Deadline {
   Instant due_at_;
   Instant at_;           ///< The same, but not before this replica heard of the snapshot.
   bool refused_before_;  ///< By this center, before this run heard of the snapshot.
+  Instant age_read_at_ = began_at_;
   bool submitted_ = false;
   peer::Stage stage_ = peer::STAGE_SUBMISSIONS;
   std::optional<store::Saved> seal_;

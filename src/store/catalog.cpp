@@ -62,9 +62,11 @@ Record Catalog::learn(const Record& facts) {
   }
   merge(after, facts, context_.healthy ? context_.boot : 0);
   // The sibling that a starting replica asked first may itself have heard of the submission late. An age with which
-  // this replica has once caught up is kept, or one wrong clock could shorten the deadline at the whole center.
+  // this replica has once caught up gives way only to one that was counted, or one wrong clock could shorten the
+  // deadline at the whole center. A write that lay unread during a pause has the age 0.
   const Duration age = -milliseconds(facts.submitted_at_ms());
-  const bool is_older = before.age_may_grow() && is_undecided(before) && age > age_of(before) + same_age;
+  const bool is_older =
+      (before.age_may_grow() || facts.age_is_counted()) && is_undecided(before) && age > age_of(before) + same_age;
   if (!is_older && after.SerializeAsString() == before.SerializeAsString()) {
     return after;
   }
@@ -75,9 +77,15 @@ Record Catalog::learn(const Record& facts) {
     after.set_submitted_at_ms(wall_clock_ms() + facts.submitted_at_ms());
     after.set_age_may_grow(!context_.healthy);
     submitted_at_[after.name()] = context_.runtime.now() - age;
+    if (facts.age_is_counted() || age == Duration::zero()) {
+      counted_ages_.insert(after.name());
+    } else {
+      counted_ages_.erase(after.name());
+    }
   } else if (after.decided()) {
     after.clear_age_may_grow();
     submitted_at_.erase(after.name());
+    counted_ages_.erase(after.name());
   }
   log(after);
   index(before, after);
@@ -147,6 +155,7 @@ Reply Catalog::page_after(const center::LogCursor& cursor) const {
   for (const auto& [change, name] : rows_.scan(Table::log, sortable(next.change()), page_records)) {
     Record& record = *page.add_records() = get(name);
     record.set_submitted_at_ms(-std::chrono::duration_cast<milliseconds>(age_of(record)).count());
+    record.set_age_is_counted(counted_ages_.contains(name));
     next.set_change(from_sortable(change));
     note_bytes += record.note().value().size();
     if (note_bytes >= page_note_bytes) {
@@ -207,6 +216,10 @@ Duration Catalog::age_of(const Record& record) const {
   }
   const bool known = is_undecided(record) && record.submitted_at_ms() != 0;
   return milliseconds(known ? std::max<std::int64_t>(wall_clock_ms() - record.submitted_at_ms(), 0) : 0);
+}
+
+Duration Catalog::counted_age_of(const std::string& name) const {
+  return counted_ages_.contains(name) ? context_.runtime.now() - submitted_at_.at(name) : Duration();
 }
 
 void Catalog::save_head() {

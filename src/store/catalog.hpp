@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <functional>
 #include <map>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -42,6 +43,7 @@ class Catalog {
   /// How long an undecided snapshot has had a submission, downtime included. Across a restart it rests on the wall
   /// clock.
   [[nodiscard]] Duration age_of(const Record& record) const;
+  [[nodiscard]] Duration counted_age_of(const std::string& name) const;
   /// For when this replica has caught up. Until then it takes the oldest age that any sibling gives.
   void keep_ages();
 
@@ -64,6 +66,7 @@ class Catalog {
   std::uint64_t position_;
   /// Of the undecided records that this run has learnt. Its wall clock may have been wrong then.
   std::map<std::string, Instant> submitted_at_;
+  std::set<std::string> counted_ages_;  ///< Those of them in which no wall clock had a part.
 };
 
 }  // namespace tieline::store

@@ -207,6 +207,19 @@ void Majority::find_refusals(std::vector<SnapshotId> snapshots,
   });
 }
 
+void Majority::find_decision(SnapshotId snapshot, std::function<void(std::optional<Share>)> done) {
+  Request request;
+  request.mutable_refusals()->add_records(name_of(snapshot));
+  ask(std::move(request), [done = std::move(done)](const Replies& replies) {
+    std::set<bool> told;  // Release 0.7.0 tells nothing.
+    for (const auto& [replica, reply] : replies) {
+      told.insert(reply.decided().begin(), reply.decided().end());
+    }
+    const Share short_of_all = told.contains(true) ? Share::some : Share::none;
+    done(replies.empty() ? std::nullopt : std::optional(told == std::set{true} ? Share::all : short_of_all));
+  });
+}
+
 void Majority::read_position(std::uint64_t known, Position done) {
   Request request;
   request.set_raise_position(known);

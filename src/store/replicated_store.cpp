@@ -195,6 +195,14 @@ class StoreOfThree final : public ReplicatedStore {
     majority_.find_refusals(std::move(snapshots), std::move(done));
   }
 
+  [[nodiscard]] Duration counted_age_of(SnapshotId snapshot) const override {
+    return catalog_.counted_age_of(name_of(snapshot));
+  }
+
+  void find_decision(SnapshotId snapshot, std::function<void(std::optional<Share>)> done) override {
+    majority_.find_decision(snapshot, std::move(done));
+  }
+
   void settle(SnapshotId snapshot, std::optional<Digest> seal) override {
     Record decision;
     decision.set_name(name_of(snapshot));

@@ -25,6 +25,9 @@ enum class Saved {
   disk_full,
 };
 
+/// How many, of a majority that has answered.
+enum class Share : std::uint8_t { none, some, all };
+
 /// The blobs of one attempt at a snapshot.
 struct Bundle {
   Blob seal;  ///< Its digest is the one that the ledger may name.
@@ -154,6 +157,8 @@ class ReplicatedStore {
   [[nodiscard]] virtual std::optional<Digest> submission_of(SnapshotId snapshot) const = 0;
   /// How long this center has had a submission of an undecided snapshot, by the wall clock.
   [[nodiscard]] virtual Duration age_of(SnapshotId snapshot) const = 0;
+  /// The same if no wall clock had a part in it, and otherwise zero.
+  [[nodiscard]] virtual Duration counted_age_of(SnapshotId snapshot) const = 0;
   /// Syncs the bundle and the mark `sealed`. A conflict means that the ID is marked `refused`. An attempt that the
   /// ledger has already passed over is `unavailable`.
   virtual void seal(SnapshotId snapshot, Bundle bundle, Done done) = 0;
@@ -165,6 +170,8 @@ class ReplicatedStore {
   /// replica has been told yes. Nothing without a majority.
   virtual void find_refusals(std::vector<SnapshotId> snapshots,
                              std::function<void(std::optional<std::set<SnapshotId>>)> done) = 0;
+  /// How many know that the ledger has decided the snapshot. Nothing without a majority.
+  virtual void find_decision(SnapshotId snapshot, std::function<void(std::optional<Share>)> done) = 0;
   /// The ledger has decided. `seal` names the bundle to keep, if the snapshot was published; the others may go.
   /// It is harmless to say this again.
   virtual void settle(SnapshotId snapshot, std::optional<Digest> seal) = 0;

@@ -132,7 +132,9 @@ void Server::list_models(const Respond& respond) const {
 void Server::list_refusals(const Request::Names& asked, const Respond& respond) const {
   Reply reply = with_verdict(Reply::YES);
   for (const std::string& name : asked.records()) {
-    const center::WriteOnce mark = catalog_.get(name).mark();
+    const Record record = catalog_.get(name);
+    const center::WriteOnce& mark = record.mark();
+    reply.add_decided(record.decided());
     reply.add_held(mark.confirmed() == "refused" || std::ranges::count(mark.seen(), "refused") > 0);
   }
   respond(std::move(reply));

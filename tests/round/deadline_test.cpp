@@ -78,6 +78,21 @@ TEST(Deadline, NorIfThatIsRestartedBeforeItHasCaughtUp) {
   expect_no_extension_by_the_sleeper(true);
 }
 
+TEST(Deadline, IsTakenFromItsSiblingsByAReplicaThatWakesToAnOldWrite) {
+  Federation federation(1, {});
+  federation.publish(1);
+  const ReplicaId sleeper{first, 2};
+  federation.machine(sleeper).pause();
+  federation.submit(3, first);
+  federation.world().run_for(5s);
+  federation.machine(sleeper).resume();
+  federation.world().run_for(2s);
+  EXPECT_GT(federation.replica(sleeper)->store().age_of(SnapshotId{3}), 6500ms);
+  federation.cut_off(first);
+  federation.world().run_for(3200ms);
+  EXPECT_TRUE(federation.replica(sleeper)->rounds().pending(SnapshotId{3}).value_or(Pending()).overdue);
+}
+
 TEST(Deadline, IsNotCutShortByReplicasThatStartWithAFastClock) {
   Federation federation(1, {.centers = 5});
   federation.publish(1);

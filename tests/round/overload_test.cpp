@@ -223,6 +223,27 @@ TEST(Crowding, ACenterThatFreezesBetweenTwoCloseDeadlinesIsNamedAfterFewProbes) 
   EXPECT_LT(probes, replicas * replicas / 3);
 }
 
+TEST(Crowding, AReplicaThatIsSlowToStartIsLeftAloneUntilItSaysThatItIsReady) {
+  constexpr int centers = 22;
+  const ReplicaId starter{CenterId{2}, 2};
+  const ReplicaId other{CenterId{3}, 1};
+  Federation federation(1, {.centers = centers, .buses = 20 * centers, .ties_per_center = 2, .deadline = 30s});
+  int probes = 0;
+  federation.peers().drop_if([&](ReplicaId, ReplicaId to, const auto& envelope) {
+    probes += envelope.round().has_probe() && to == starter ? 1 : 0;
+    return to == starter && envelope.has_ledger();
+  });
+  federation.machine(starter).restart();
+  federation.submit(1, CenterId{1});
+  federation.world().run_for(8s);
+  EXPECT_TRUE(federation.replica(other)->rounds().seems_silent(starter));
+  EXPECT_LE(probes, 2 * 3 * centers);
+  federation.peers().drop_if({});
+  ASSERT_TRUE(federation.await_ready(5s));
+  federation.world().run_for(100ms);
+  EXPECT_FALSE(federation.replica(other)->rounds().seems_silent(starter));
+}
+
 TEST(Overload, OneCentersStrayIdsLeaveTheLiveSnapshotsTheirTime) {
   constexpr int centers = 22;
   constexpr int strays = 300;

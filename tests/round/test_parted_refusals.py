@@ -1,7 +1,6 @@
 """A refusal that one replica has shown holds for its whole center."""
 
 from namespaces import in_namespaces
-from open_bugs import open_bug, promised
 from wide_area import WideArea
 
 from harness.replica import wait_until
@@ -11,7 +10,6 @@ def answer_at(replica, wait_s=0):
     return replica.call("GET", f"/v1/snapshots/1?wait={wait_s}").json()
 
 
-@open_bug("refusal-is-pending-at-a-sibling")
 @in_namespaces
 def test_a_refusal_shown_by_a_parted_replica_is_not_pending_at_its_siblings(program, study, tmp_path):
     with WideArea(program, study, tmp_path, "--deadline", 300).running() as federation:
@@ -26,4 +24,4 @@ def test_a_refusal_shown_by_a_parted_replica_is_not_pending_at_its_siblings(prog
         federation.submit(1, [third], "2020-01-01T00:00:00Z")
         assert third.outcome(1)["reason"] == "measurements_apart"
         states = [answer_at(parted, 60).get("state"), *(answer_at(each).get("state") for each in siblings)]
-        promised(states[0] != "incomplete" or "pending" not in states, states)
+        assert states[0] != "incomplete" or "pending" not in states, states

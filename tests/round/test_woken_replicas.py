@@ -3,12 +3,10 @@
 import time
 
 from deployment import Deployment
-from open_bugs import open_bug, promised
 
 from harness.federation import now
 
 
-@open_bug("woken-replica-passes-its-late-deadline-on", is_race=True)
 def test_a_new_disk_that_catches_up_from_the_sleeper_extends_no_deadline(program, study, tmp_path):
     """The bug shows only if the restarts are over before the deadline."""
     deadline_s, sleep_s, late_s = 20, 8, 2
@@ -33,4 +31,4 @@ def test_a_new_disk_that_catches_up_from_the_sleeper_extends_no_deadline(program
 
         time.sleep(max(0, due_s + late_s - time.monotonic()))
         federation.submit(2, federation.one_per_center()[1:], measured_at)
-        promised(emptied.outcome(2)["state"] != "published", "submissions 2 s late were published")
+        assert emptied.outcome(2)["state"] != "published", "submissions 2 s late were published"

@@ -406,7 +406,8 @@ class ReplicaService final : public ClientService {
 
   void show(SnapshotState state, const Answered<SnapshotState>& done) {
     if (state.stage != Stage::published) {
-      diagnose(std::move(state), done);
+      watermark_.before_showing_refusal(state.slot.value_or(0), state.snapshot,
+                                        then<ledger::Slot>(done, [=, this](ledger::Slot) { diagnose(state, done); }));
       return;
     }
     // Whoever waited for the newest solution reads it next, so it is loaded while the siblings sync.
@@ -430,9 +431,7 @@ class ReplicaService final : public ClientService {
       } else if (ended()) {
         show(*state_of(snapshot), done);
       } else {
-        watermark_.confirm_refusal(snapshot, [=, this](const Answer<bool>& refused) {
-          ended() ? show(*state_of(snapshot), done) : show_undecided(snapshot, refused, done);
-        });
+        show_unless_a_sibling_knows_more(snapshot, ended, done);
       }
     };
     const Duration wait = std::min(until - context_.runtime.now(), longest_unchecked_wait);
@@ -447,6 +446,16 @@ class ReplicaService final : public ClientService {
             watermark_.reach(go_on);
           }
         });
+  }
+
+  void show_unless_a_sibling_knows_more(SnapshotId snapshot, const std::function<bool()>& ended,
+                                        const Answered<SnapshotState>& done) {
+    const auto conclude = [=, this](const Answer<bool>& refused) {
+      ended() ? show(*state_of(snapshot), done) : show_undecided(snapshot, refused, done);
+    };
+    watermark_.confirm_refusal(snapshot, then<bool>(Answered<bool>(conclude), [=, this](bool refused) {
+                                 refused ? conclude(true) : watermark_.rule_out_decision(snapshot, ended, conclude);
+                               }));
   }
 
   void show_undecided(SnapshotId snapshot, const Answer<bool>& refused, const Answered<SnapshotState>& done) {

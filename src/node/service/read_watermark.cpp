@@ -25,6 +25,10 @@ constexpr Duration redial_limit = std::chrono::milliseconds(500);
 /// Twice the HTTP server's limit on connections, which bounds the callers that still wait.
 constexpr std::size_t most_held = 4096;
 
+Refusal behind_siblings() {
+  return {Obstacle::unavailable, "this replica is behind its siblings, and is catching up"};
+}
+
 }  // namespace
 
 Refusal out_of_touch() {
@@ -106,6 +110,44 @@ void ReadWatermark::before_showing(ledger::Slot slot, const Answered<ledger::Slo
   }
 }
 
+void ReadWatermark::find_decision(SnapshotId snapshot, const Answered<store::Share>& done) {
+  const auto answer = [done](std::optional<store::Share> share) { share ? done(*share) : done(out_of_touch()); };
+  context_.store.find_decision(snapshot, or_nothing_after<store::Share>(context_.runtime, majority_limit, answer));
+}
+
+void ReadWatermark::before_showing_refusal(ledger::Slot slot, SnapshotId snapshot, const Answered<ledger::Slot>& done,
+                                           Duration waited) {
+  if (slot <= std::max(confirmed_, shown_refusal_)) {
+    done(slot);
+    return;
+  }
+  const auto go_on = [=, this, began_at = context_.runtime.now() - waited](store::Share share) {
+    const Duration so_far = context_.runtime.now() - began_at;
+    if (share == store::Share::all) {
+      shown_refusal_ = std::max(shown_refusal_, slot);
+      done(slot);
+    } else if (so_far >= catch_up_limit) {
+      done(Refusal{Obstacle::unavailable, "most of this center's replicas have yet to learn this snapshot's outcome"});
+    } else {
+      const Duration pause = so_far / 4 + std::chrono::milliseconds(2);
+      context_.runtime.after(pause, [=, this] { before_showing_refusal(slot, snapshot, done, so_far + pause); });
+    }
+  };
+  find_decision(snapshot, then<store::Share>(done, go_on));
+}
+
+void ReadWatermark::rule_out_decision(SnapshotId snapshot, const std::function<bool()>& ended,
+                                      const Answered<bool>& done) {
+  find_decision(snapshot, then<store::Share>(done, [=, this](store::Share share) {
+                  if (share == store::Share::none) {
+                    done(false);
+                    return;
+                  }
+                  context_.ledger.catch_up();
+                  hold(catch_up_limit, ended, [done] { done(behind_siblings()); });
+                }));
+}
+
 void ReadWatermark::find_refusals(std::vector<SnapshotId> snapshots, const Answered<std::set<SnapshotId>>& done) {
   using Found = std::set<SnapshotId>;
   if (snapshots.empty()) {
@@ -165,7 +207,7 @@ void ReadWatermark::reach(const Answered<ledger::Slot>& done) {
             if (reached()) {
               done(position);
             } else {
-              done(Refusal{Obstacle::unavailable, "this replica is behind its siblings, and is catching up"});
+              done(behind_siblings());
             }
           });
         }));

@@ -33,6 +33,13 @@ class ReadWatermark {
   /// Raises the read position to this replica's newest solution, and gives it once this replica has reached it.
   void reach(const Answered<ledger::Slot>& done);
 
+  /// Gives `slot` once a majority knows of the ledger's refusal there, so that no sibling calls the snapshot pending
+  /// afterwards. The read position stays, or a center could lose `latest` with the only holder of a refusal.
+  void before_showing_refusal(ledger::Slot slot, SnapshotId snapshot, const Answered<ledger::Slot>& done,
+                              Duration waited = {});
+  /// Gives false if no sibling can have shown an outcome of the ledger's. Otherwise it refuses, once the snapshot has
+  /// `ended` here too or the wait for that is over.
+  void rule_out_decision(SnapshotId snapshot, const std::function<bool()>& ended, const Answered<bool>& done);
   /// Those of these undecided snapshots that a sibling may have shown as refused by this center alone.
   void find_refusals(std::vector<SnapshotId> snapshots, const Answered<std::set<SnapshotId>>& done);
   /// False if no sibling can have shown that. Otherwise it sees the refusal through, since its writer may be gone.
@@ -48,6 +55,7 @@ class ReadWatermark {
   };
 
   void release(std::uint64_t ticket);
+  void find_decision(SnapshotId snapshot, const Answered<store::Share>& done);
   /// No wait at all unless this replica and the siblings that `may_answer` are a majority.
   [[nodiscard]] Duration patience_for(const std::function<bool(ReplicaId)>& may_answer) const;
   [[nodiscard]] ledger::Slot newest_solution() const;
@@ -58,6 +66,7 @@ class ReadWatermark {
   std::map<std::uint64_t, Held> held_;
   std::uint64_t next_ticket_ = 0;
   ledger::Slot confirmed_ = 0;  ///< The highest read position that a majority is known to have.
+  ledger::Slot shown_refusal_ = 0;
   bool keeping_up_ = false;
 };
 
