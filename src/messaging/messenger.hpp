@@ -37,6 +37,7 @@ class Messenger : public Context {
   void start();
   /// Ticks go on until there is no work, so an idle replica sleeps.
   void wake();
+  [[nodiscard]] bool is_awake() const { return tick_due_at_.has_value(); }
   void receive(ReplicaId from, peer::RoundMessage message);
   void receive(ReplicaId from, center::IntraCenterMessage message);
   void tell_decided(ReplicaId replica, SnapshotId snapshot);

@@ -1,5 +1,7 @@
 #include "study/context.hpp"
 
+#include <algorithm>
+
 namespace tieline::study {
 namespace {
 
@@ -19,9 +21,11 @@ void respond(round::SolveHost& host, const Duty& duty, center::SiblingStudyRespo
   host.outbox.respond(duty, std::move(response));
 }
 
-void ask_siblings(round::SolveHost& host, const Scope& scope, const center::SiblingStudyRequest& request,
-                  std::function<void(std::vector<Result>)> done,
-                  std::function<bool(const std::vector<Result>&)> enough) {
+namespace {
+
+void poll_siblings(round::SolveHost& host, const Scope& scope, const center::SiblingStudyRequest& request,
+                   std::function<void(std::vector<Result>)> done,
+                   std::function<bool(const std::vector<Result>&)> enough) {
   struct Poll {
     std::function<void(std::vector<Result>)> done;
     std::function<bool(const std::vector<Result>&)> enough;
@@ -54,6 +58,24 @@ void ask_siblings(round::SolveHost& host, const Scope& scope, const center::Sibl
   }
   scope.after(poll->open == 0 ? Duration() : siblings_awaited_for, [poll] { poll->close(); });
   host.stay_awake_for(siblings_awaited_for);
+}
+
+}  // namespace
+
+// An idle replica keeps its last opinion of its siblings, and a call would pass one over that has long been well.
+void ask_siblings(round::SolveHost& host, const Scope& scope, const center::SiblingStudyRequest& request,
+                  std::function<void(std::vector<Result>)> done,
+                  std::function<bool(const std::vector<Result>&)> enough) {
+  const auto is_doubted = [&](ReplicaId each) { return host.outbox.connected(each) && !host.liveness.fit(each); };
+  if (host.is_awake() || std::ranges::none_of(host.outbox.siblings(), is_doubted)) {
+    poll_siblings(host, scope, request, std::move(done), std::move(enough));
+    return;
+  }
+  host.stay_awake_for(siblings_awaited_for);
+  scope.after(host.liveness.patience(host.self.center),
+              [&host, &scope, request, done = std::move(done), enough = std::move(enough)] {
+                poll_siblings(host, scope, request, done, enough);
+              });
 }
 
 }  // namespace tieline::study

@@ -26,7 +26,7 @@ struct Context {
   round::ModelCache& model_cache;
   std::function<std::uint64_t()> last_solved;  ///< As in peer::JoinedStudy.
   std::function<void(const Study&)> finished;
-  Task missed;  ///< Siblings know of a study that this replica did not.
+  Task missed;  ///< Siblings may know more of some study than this replica does.
 };
 
 void respond(round::SolveHost& host, const Duty& duty, peer::StudyResponse content = {});

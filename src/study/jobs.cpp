@@ -178,6 +178,7 @@ void Jobs::serve(const Duty& duty) {
     if (request.has_results()) {
       propose(job.study.id(), share(request.results()));
     } else if (request.has_proposed() && !job.study.outcome) {
+      job.proposed_at = job.proposals.empty() ? runtime_.now() : job.proposed_at;
       job.proposals[request.proposed().tag()] = share(request.proposed());
       response.set_holds_proposed(true);
     }
@@ -375,6 +376,7 @@ void Jobs::choose_end(Job& job, const Outcome& outcome) {
       return;
     }
     host_.outbox.count("study_end_tried_again");
+    context_.missed();
     const Duration pause = std::min<Duration>(3 * (runtime_.now() - began_at), 10 * end_told_within) + next_pause(job);
     job.ending_scope->after(pause, [this, &job, outcome] { choose_end(job, outcome); });
   };
@@ -452,6 +454,9 @@ void Jobs::tick() {
       if (job.state == State::queued || runtime_.now() - *job.end_written_at >= end_told_within) {
         propose(job.study.id(), nullptr);
       }
+    } else if (!job.proposals.empty() &&
+               runtime_.now() >= std::min(job.proposed_at + end_told_within, job.deadline + turn)) {
+      propose(job.study.id(), job.proposals.begin()->second);  // Its author's disk may be full.
     } else if (job.state < State::ending && runtime_.now() >= job.deadline + turn) {
       propose(job.study.id(), share(failed(peer::STUDY_FAILURE_LATE)));
     } else if (job.state == State::conducting) {

@@ -68,6 +68,7 @@ class Jobs {
     State state = State::following;
     Instant not_before = Instant::min();
     std::optional<Instant> end_written_at;
+    Instant proposed_at;  ///< The first time, by a sibling.
     std::map<EndTag, Outcome> proposals;
     std::set<std::pair<ReplicaId, EndTag>> holders;  ///< Of this replica's proposal.
     int attempts = 0;

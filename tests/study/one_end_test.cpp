@@ -28,6 +28,7 @@ void restart(StudiedFederation& federation, ReplicaId id) {
 
 std::vector<StudyId> listed(StudiedFederation& federation, ReplicaId id) {
   const auto all = federation.await<List>([&](const auto& done) { federation.at(id).list(done); });
+  EXPECT_TRUE(all) << "no majority answered";
   std::vector<StudyId> ids;
   std::ranges::transform(all.value_or(std::vector<Study>()), std::back_inserter(ids), &Study::id);
   return ids;
@@ -117,6 +118,17 @@ TEST(OneEnd, ComesAtTheDeadlineThoughTheHomeHasRestarted) {
   for (const ReplicaId reader : {asker, sibling, last}) {
     EXPECT_EQ(federation.ended(reader, id).outcome->failure(), peer::STUDY_FAILURE_LATE);
   }
+}
+
+TEST(OneEnd, IsChosenByASiblingOfAHomeWhoseDiskIsFull) {
+  StudiedFederation federation;
+  const StudyId id = federation.start(asker, of_all_outages(1));
+  federation.machine(asker).disk().set_full(true);
+  const Duration began = federation.world().elapsed();
+  for (const ReplicaId reader : {asker, sibling, last}) {
+    EXPECT_TRUE(federation.ended(reader, id).is_done());
+  }
+  EXPECT_LT(federation.world().elapsed() - began, 15s);
 }
 
 /// Reads a study at every replica again and again, and expects that an end, once told, is all that is told.
