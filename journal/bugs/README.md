@@ -323,9 +323,11 @@
 - [An amendment made a confirmed submission invalid](ledger/confirmed-submission-refused-after-amendment.md)
 - [A replaced machine that systemd starts again ousts its successor](ledger/crashed-old-machine-ousts-its-successor.md)
 - [A tenure that a start could not learn was never ended](ledger/forgotten-tenure-makes-a-move-again.md)
+- [Founders could differ in addresses without a word](ledger/founders-may-differ-in-addresses.md)
 - [Founders with different charters looked healthy](ledger/founders-with-other-settings-look-healthy.md)
 - [Replicas that could not store an amendment got every snapshot refused](ledger/full-minority-stalls-all-after-an-amendment.md)
 - [A replaced machine with a full disk never exits](ledger/full-old-machine-never-exits.md)
+- [A growth stopped a center until its history was copied](ledger/growth-stops-a-center-until-its-history-is-copied.md)
 - [A growth waited for one dead replica](ledger/growth-waits-for-one-dead-replica.md)
 - [Leads on starts and health that were ruled out](ledger/leads-on-starts-and-health.md)
 - [A center that had left went on serving](ledger/leaver-goes-on-serving.md)
@@ -477,9 +479,10 @@
 - [A study had more than one end](snapshots/restart-gives-a-study-two-results.md)
 - [A restarted center is blamed by centers that wake](snapshots/restarted-center-blamed-by-woken-ones.md)
 - [A restarted replica rejoined a solve late](snapshots/restarted-replica-rejoins-late.md)
-- [A boundary's reused number joined two lines](snapshots/reused-boundary-number-joins-two-different-lines.md)
 - [A restart in each of 100 centers got a snapshot refused](snapshots/restarts-among-100-members-refuse-a-snapshot.md)
+- [A boundary's reused number joined two lines](snapshots/reused-boundary-number-joins-two-different-lines.md)
 - [A seal's request overtook a manifest](snapshots/seal-request-overtakes-a-manifest.md)
+- [A senseless file was taken after the refusal](snapshots/senseless-file-is-taken-after-the-refusal.md)
 - [A short stall made a refusal forget the dead center](snapshots/short-stall-makes-a-refusal-forget-the-dead-center.md)
 - [A starved replica kept its work](snapshots/slow-replica-keeps-its-work.md)
 - [A stand-in finds no base case](snapshots/stand-in-finds-no-base-case.md)

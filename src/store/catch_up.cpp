@@ -15,6 +15,10 @@ constexpr Duration absent_after = std::chrono::seconds(2);
 constexpr Duration retry_interval = std::chrono::milliseconds(500);
 constexpr std::size_t wants_per_survey = 512;
 constexpr std::size_t copies_at_once = 8;
+/// The snapshot in flight needs the link too.
+constexpr std::size_t copies_while_voting = 2;
+/// The ledger takes a newcomer for caught up once it votes, so this row tells its next start that it had not finished.
+constexpr std::string_view newcomer_key = "newcomer";
 
 /// A model or a submission that is not confirmed, and can be only by new votes. Disks that fill one after another leave
 /// such blobs on a minority, and a start that waited for room for them would never get as far as erasing anything.
@@ -24,7 +28,7 @@ bool is_left_over(const Record& record, const Digest& blob) {
 
 }  // namespace
 
-CatchUp::CatchUp(const Context& context, Parts parts, Task done)
+CatchUp::CatchUp(const Context& context, Parts parts, Done done)
     : context_(context),
       parts_(parts),
       done_(std::move(done)),
@@ -44,7 +48,7 @@ void CatchUp::watch() {
   }
   watched_at_ = context_.runtime.now();
   advance();
-  if (!context_.healthy) {
+  if (!context_.healthy || context_.owes_history) {
     context_.runtime.after(watch_interval, [this] { watch(); });
   }
 }
@@ -157,6 +161,12 @@ void CatchUp::survey(const std::string& after) {
     finish();
     return;
   }
+  const std::string last = wants.back().key();
+  std::erase_if(wants, [this](const Want& want) { return defers_history_ && is_history(want); });
+  if (wants.empty()) {
+    context_.runtime.after({}, [this, last] { survey(last); });
+    return;
+  }
   Calls::Call call;
   std::ranges::copy(std::views::keys(present_), std::back_inserter(call.targets));
   for (const Want& want : wants) {
@@ -164,12 +174,19 @@ void CatchUp::survey(const std::string& after) {
     asked.set_record(want.record);
     asked.set_digest(want.digest.bytes());
   }
-  call.done = [this, wants = std::move(wants)](const Replies& replies) {
+  call.done = [this, last, wants = std::move(wants)](const Replies& replies) {
     if (replies.size() < present_.size()) {
       begin_again(watch_interval);
-    } else {
-      copy(scarce(wants, replies), wants.back().key());
+      return;
     }
+    Wants needed = scarce(wants, replies);
+    const auto is_decided = std::bind_front(&CatchUp::is_history, this);
+    if (is_newcomer() && 2 * std::ranges::count_if(needed, is_decided) > std::ranges::count_if(wants, is_decided)) {
+      context_.count("history_deferred");
+      defers_history_ = true;
+      std::erase_if(needed, is_decided);
+    }
+    copy(std::move(needed), last);
   };
   parts_.calls.start(std::move(call));
 }
@@ -178,11 +195,20 @@ CatchUp::Wants CatchUp::scarce(const Wants& wants, const Replies& replies) const
   Wants found;
   for (int place = 0; place < std::ssize(wants); ++place) {
     const auto holders = std::ranges::count_if(replies, [&](const auto& reply) { return reply.second.held(place); });
-    if (holders < context_.center.majority() || !parts_.catalog.get(wants[place].record).decided()) {
+    if (holders < context_.center.majority() || !is_history(wants[place])) {
       found.push_back(wants[place]);
     }
   }
   return found;
+}
+
+bool CatchUp::is_history(const Want& want) const {
+  return parts_.catalog.get(want.record).decided();
+}
+
+bool CatchUp::is_newcomer() const {
+  return !context_.healthy &&
+         (!context_.witness.caught_up_once(context_.self.index) || parts_.rows.get(Table::position, newcomer_key));
 }
 
 void CatchUp::copy(Wants wants, const std::string& survey_after) {
@@ -195,7 +221,7 @@ void CatchUp::copy(Wants wants, const std::string& survey_after) {
     begin_again(watch_interval);
     return;
   }
-  const std::size_t count = std::min(wants.size(), copies_at_once);
+  const std::size_t count = std::min(wants.size(), context_.healthy ? copies_while_voting : copies_at_once);
   const Wants batch(wants.end() - count, wants.end());
   wants.resize(wants.size() - count);
   const auto copied = after_all(count, [this, wants = std::move(wants), survey_after](bool settled) {
@@ -238,11 +264,19 @@ void CatchUp::finish() {
     return;
   }
   proof_.conclude();
+  if (defers_history_) {
+    parts_.rows.put(Table::position, newcomer_key);
+  } else if (parts_.rows.get(Table::position, newcomer_key)) {
+    parts_.rows.erase(Table::position, newcomer_key);
+  }
   parts_.rows.flush([this](bool synced) {
-    if (synced) {
-      done_();
-    } else {
+    if (!synced) {
       begin_again(std::chrono::seconds(1));
+      return;
+    }
+    done_(defers_history_);
+    if (std::exchange(defers_history_, false)) {
+      poll(Stage::first_poll);
     }
   });
 }

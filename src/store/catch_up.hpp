@@ -19,6 +19,9 @@ namespace tieline::store {
 /// the second finds every finished one. It then copies each blob that is undecided or that fewer than a majority hold.
 /// If any sibling restarts meanwhile it begins again, since it might otherwise read each holder while that was empty.
 ///
+/// A center that has grown may have its whole history on too few, and no majority without its newcomers. Such a replica
+/// first leaves out what is decided, and then goes through all this again while it votes.
+///
 /// Silence only decides whom it polls. Whether those are enough is for the Proof to say.
 class CatchUp {
  public:
@@ -31,7 +34,10 @@ class CatchUp {
     std::deque<Follower>& followers;
   };
 
-  CatchUp(const Context& context, Parts parts, Task done);
+  /// If it `owes_history`, a second call follows.
+  using Done = std::function<void(bool owes_history)>;
+
+  CatchUp(const Context& context, Parts parts, Done done);
 
   void start();
   /// Takes the next step if the poll under way has ended.
@@ -57,18 +63,21 @@ class CatchUp {
   void check_holdings();
   void survey(const std::string& after);
   [[nodiscard]] Wants scarce(const Wants& wants, const Replies& replies) const;
+  [[nodiscard]] bool is_history(const Want& want) const;
+  [[nodiscard]] bool is_newcomer() const;
   void copy(Wants wants, const std::string& survey_after);
   [[nodiscard]] bool can_go_without(const Want& want, const Finder::Found& found);
   void finish();
 
   const Context& context_;
   Parts parts_;
-  Task done_;
+  Done done_;
   Proof proof_;
   std::vector<Duration> silence_;  ///< By replica.
   Instant watched_at_;
   Stage stage_ = Stage::idle;
   Present present_;
+  bool defers_history_ = false;
   bool lacks_room_ = false;
   bool told_of_reach_ = false;
 };

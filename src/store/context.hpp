@@ -30,6 +30,8 @@ struct Context {
   std::function<void(std::string_view what)> count;
   std::function<bool(std::uint32_t sibling)> seems_silent;
   bool healthy = false;
+  /// It is new to the center, and counts as healthy, but has yet to copy old solutions that too few others hold.
+  bool owes_history = false;
   /// It was healthy in this process, under an earlier charter, and its disk has lost nothing since.
   bool carries_on = false;
 };

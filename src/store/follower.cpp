@@ -92,7 +92,8 @@ void Follower::take(const Reply& page) {
 
 void Follower::rest() {
   pulling_ = false;
-  context_.runtime.after(context_.healthy && !excused_ ? idle_interval : urgent_interval, [this, sent = sent_] {
+  const bool is_idle = context_.healthy && !context_.owes_history && !excused_;
+  context_.runtime.after(is_idle ? idle_interval : urgent_interval, [this, sent = sent_] {
     if (sent == sent_) {
       pull();
     }

@@ -70,6 +70,9 @@ bool Proof::suffices(const Polled& polled) {
   if (overridden_) {
     return rests_on(Ground::operator_override);
   }
+  if (context_.healthy) {  // It only copies old solutions, and has every record.
+    return rests_on(Ground::healthy_majority);
+  }
   if (polled.has_moved) {
     return fails(
         "it last ran on another machine or in another folder, and that process may still be serving with the absent "

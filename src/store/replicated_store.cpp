@@ -78,7 +78,8 @@ class StoreOfThree final : public ReplicatedStore {
         scrub_(context_, rows_, blob_index_),
         garbage_collector_(context_, rows_, blob_index_, disk),
         expiry_(context_, retention, rows_, catalog_, calls_),
-        catch_up_(context_, {rows_, blob_index_, catalog_, calls_, finder_, followers_}, [this] { become_healthy(); }),
+        catch_up_(context_, {rows_, blob_index_, catalog_, calls_, finder_, followers_},
+                  std::bind_front(&StoreOfThree::caught_up, this)),
         lost_solutions_(context_, catalog_, blob_index_, disk, finder_) {
     for (const std::uint32_t sibling : context_.siblings) {
       followers_.emplace_back(context_, sibling, rows_, catalog_, hosts_, calls_, [this] { catch_up_.advance(); });
@@ -115,7 +116,8 @@ class StoreOfThree final : public ReplicatedStore {
     });
   }
 
-  [[nodiscard]] bool healthy() const override { return context_.healthy; }
+  [[nodiscard]] bool serves() const override { return context_.healthy; }
+  [[nodiscard]] bool healthy() const override { return serves() && !context_.owes_history; }
   [[nodiscard]] bool ready() const override { return losses_.accounted(); }
   [[nodiscard]] Wait wait() const override { return catch_up_.wait(); }
   [[nodiscard]] std::optional<std::string> ailment() const override {
@@ -124,6 +126,9 @@ class StoreOfThree final : public ReplicatedStore {
     }
     if (repair_.mending()) {
       return "this replica has lost stored files, and is copying them from its siblings; replace no other disk yet";
+    }
+    if (serves() && !healthy()) {
+      return "this new replica serves, but is still copying solutions that too few others hold; replace no disk yet";
     }
     return std::nullopt;
   }
@@ -322,6 +327,13 @@ class StoreOfThree final : public ReplicatedStore {
       const bool same = bundle && bundle->seal.digest.bytes() == request.write().attempts(0).seal();
       server_.serve(from, request, same ? blobs_of(*bundle) : std::vector<Blob>(), respond);
     });
+  }
+
+  void caught_up(bool owes_history) {
+    context_.owes_history = owes_history;
+    if (!context_.healthy) {
+      become_healthy();
+    }
   }
 
   void become_healthy() {

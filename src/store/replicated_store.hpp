@@ -121,11 +121,13 @@ class ReplicatedStore {
   virtual void receive(ReplicaId from, const center::StoreMessage& message) = 0;
   /// The witness has news.
   virtual void witnessed() = 0;
-  /// This replica has caught up with its siblings.
+  /// This replica knows all that its center has confirmed, so it votes and answers.
+  [[nodiscard]] virtual bool serves() const = 0;
+  /// It also holds every blob that too few siblings do. Only a replica that is new to its center serves before that.
   [[nodiscard]] virtual bool healthy() const = 0;
-  /// Besides, the ledger has enrolled, and whatever it names that no replica holds is synced as lost.
+  /// It serves, the ledger has enrolled, and whatever it names that no replica holds is synced as lost.
   [[nodiscard]] virtual bool ready() const = 0;
-  /// While it is not healthy.
+  /// While it does not serve.
   [[nodiscard]] virtual Wait wait() const = 0;
   /// Why a replica that has caught up, and serves, must not be counted on as one of the center's copies now.
   [[nodiscard]] virtual std::optional<std::string> ailment() const = 0;

@@ -3,12 +3,11 @@
 import re
 
 from deployment import Deployment
-from open_bugs import open_bug, promised
+from open_bugs import promised
 
 from harness.federation import now
 
 
-@open_bug("senseless-file-is-taken-after-the-refusal")
 def test_senseless_limits_are_refused_also_after_the_deadline(program, study, tmp_path):
     with Deployment(program, study, tmp_path, "--replicas", 1, "--deadline", 2).running() as federation:
         late, *others = federation.replicas
@@ -21,3 +20,4 @@ def test_senseless_limits_are_refused_also_after_the_deadline(program, study, tm
         assert late.try_submit(2, now(), senseless, 60) == 400
         status = late.try_submit(1, now(), senseless, 60)
         promised(status == 400, f"it got {status}")
+        assert late.try_submit(1, now(), sound, 60) == 200

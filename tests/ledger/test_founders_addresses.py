@@ -3,11 +3,12 @@
 import tomllib
 
 from deployment import Deployment
-from open_bugs import open_bug, promised, within
+from open_bugs import promised, within
 from tiny import Network
 
+from harness.replica import PATIENCE_S
 
-@open_bug("founders-may-differ-in-addresses")
+
 def test_status_tells_of_a_charter_with_another_address(program, tmp_path):
     federation = Deployment(program, Network().write(tmp_path / "study"), tmp_path)
     federation.move_to_own_folders("area-2")
@@ -20,5 +21,7 @@ def test_status_tells_of_a_charter_with_another_address(program, tmp_path):
     try:
         is_told = within(8, lambda: "differs" in program.run("status", federation.replicas[-1].folder).stdout)
         promised(is_told, "status does not say that the charters differ")
+        assert federation.is_healthy_within(PATIENCE_S)
+        assert "(the addresses of area-1)" in program.run("status", federation.replicas[-1].folder).stdout
     finally:
         federation.down()

@@ -1,26 +1,35 @@
 """A center grows when its history takes long to copy."""
 
 import shutil
-import subprocess
 
 from amendments import approve, draft_command, write_cards
 from control_room import free_addresses
-from deployment import Deployment, synth
-from namespaces import in_namespaces
-from open_bugs import open_bug, promised, within
-from wide_area import limit_rate
+from deployment import Deployment
+from open_bugs import promised, within
+from tiny import Network
 
 from harness.replica import PATIENCE_S, wait_until
 
 
-@open_bug("growth-stops-a-center-until-its-history-is-copied", is_race=True)
-@in_namespaces
+def serves_as_one_of_five(replica):
+    """It restarts its work to adopt the amendment."""
+    try:
+        return replica.call("GET", "/v1/status").json().get("revision") == 1 and replica.is_healthy()
+    except OSError:
+        return False
+
+
 def test_four_of_five_serve_before_the_history_is_copied(program, tmp_path):
-    study = synth(program, tmp_path, "--areas 2 --buses 1000 --ties 4 --contingencies 4")
-    with Deployment(program, study, tmp_path).running() as federation:
-        first, dead, _ = federation.centers["area-1"]
-        for snapshot in range(1, 61):
+    """The copying takes as long as the archives are out of reach."""
+    with Deployment(program, Network().write(tmp_path / "study"), tmp_path).running() as federation:
+        first, dead, last = federation.centers["area-1"]
+        for snapshot in range(1, 11):
             federation.must_publish(snapshot)
+        archives = [tmp_path / f"archive-{each.replica}" for each in (first, last)]
+        for replica, archive in zip((first, last), archives, strict=True):
+            wait_until(lambda replica=replica: replica.call("GET", "/v1/health?synced=true").status == 200, "synced")
+            program.succeed("archive", "--config", replica.settings, archive, "--keep", 1)
+        stored = {path.name for archive in archives for path in archive.glob("blobs/*/*")}
         cards, draft, addresses = write_cards(federation), tmp_path / "next.toml", free_addresses()
         for index in (3, 4):
             program.succeed("place", federation.center_folder("area-1"), index, next(addresses))
@@ -31,12 +40,19 @@ def test_four_of_five_serve_before_the_history_is_copied(program, tmp_path):
             shutil.copy(draft, replica.folder.parents[1] / "federation.toml")
         federation.replicas += new
 
-        subprocess.run(["ip", "link", "set", "lo", "mtu", "1500"], check=True)
-        limit_rate("lo", 10)
         federation.kill(dead)
+        for archive in archives:
+            archive.rename(archive.with_suffix(".away"))
         federation.start(new)
         assert approve(federation, "area-2", draft).returncode == 0
 
-        wait_until(lambda: any(each.is_healthy() for each in new), "the center has a majority again")
-        copied = max(len(each.blobs()) for each in new)
-        promised(copied < len(first.blobs()), "the center had no majority until its whole history was copied")
+        has_majority = within(PATIENCE_S, lambda: serves_as_one_of_five(first))
+        promised(has_majority, "the center has no majority until its whole history is copied")
+        federation.must_publish(11)
+        assert not any(each.is_healthy() for each in new)
+
+        for archive in archives:
+            archive.with_suffix(".away").rename(archive)
+        for replica in new:
+            wait_until(replica.is_healthy, "the history is on a majority")
+        assert {path.name for each in new for path in each.blobs()} >= stored

@@ -335,7 +335,7 @@ class ReplicaService final : public ClientService {
   /// many a reader must have. So they go on while the other centers are down.
   template <typename Value>
   bool readable(const Answered<Value>& done) const {
-    return (context_.store.healthy() && !context_.ledger.forked() && !context_.ledger.superseded() &&
+    return (context_.store.serves() && !context_.ledger.forked() && !context_.ledger.superseded() &&
             context_.welcome() != Welcome::withdrawn) ||
            serving(done);
   }

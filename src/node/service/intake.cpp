@@ -161,15 +161,16 @@ void Intake::store_snapshot(std::shared_ptr<const SnapshotFile> file, const Dige
 }
 
 void Intake::admit_repeat(SnapshotId snapshot, const Blob& submission, Refusal refusal, Answered<Blob> done) {
-  // No power flow reads the limits of a decided snapshot, and its first submission's blob may have expired.
-  if (context_.ledger.outcome(snapshot)) {
+  // The first submission's blob may have expired. Where there is one, the store takes no other.
+  if (const std::optional<ledger::Entry> outcome = context_.ledger.outcome(snapshot);
+      outcome && (outcome->record.has_published() || context_.store.submission_of(snapshot))) {
     done(submission);
     return;
   }
-  context_.store.fetch(submission.digest, [this, refusal = std::move(refusal),
+  context_.store.fetch(submission.digest, [this, submission, refusal = std::move(refusal),
                                            done = std::move(done)](const store::ReplicatedStore::Fetched& fetched) {
-    if (fetched.blob) {
-      done(*fetched.blob);
+    if (fetched.blob || fetched.expired) {
+      done(submission);
       return;
     }
     // Only a majority can say that it was never confirmed.

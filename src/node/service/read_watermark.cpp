@@ -188,7 +188,7 @@ void ReadWatermark::keep_up() {
       keep_up();
     });
   };
-  if (!context_.store.healthy()) {
+  if (!context_.store.serves()) {
     again(start_poll);
     return;
   }

@@ -13,7 +13,7 @@ namespace {
 /// The siblings that its storage or its ledger waits for.
 std::vector<ReplicaId> absent_siblings(const ClientService::Context& context) {
   std::set<ReplicaId> absent;
-  if (!context.store.healthy()) {
+  if (!context.store.serves()) {
     for (const std::uint32_t index : context.store.wait().absent) {
       absent.insert({context.self.center, index});
     }
@@ -39,7 +39,7 @@ std::string charter_ahead(const ClientService::Context& context) {
 
 /// Likewise.
 std::string lack_of_room(const ClientService::Context& context) {
-  return !context.store.healthy() && context.store.wait().needs_room
+  return !context.store.serves() && context.store.wait().needs_room
              ? ". Its disk is full or refuses writes, and it must store more before it can serve"
              : "";
 }
@@ -81,7 +81,7 @@ UnreadyReason unready_reason_of(const ClientService::Context& context) {
   }
   unready_reason.message = "this replica has not caught up since it started, and waits for " +
                            names_of(unready_reason.awaited, context.membership);
-  if (context.store.healthy()) {
+  if (context.store.serves()) {
     unready_reason.message += fmt::format(
         ": too few replicas answer to show that its ledger is whole. It serves the solutions that its "
         "center has shown{}, and takes no submission",
@@ -124,7 +124,7 @@ Answer<Override> override_wait(const ClientService::Context& context, bool dry_r
                                                    "them, with empty data folders if their disks are lost",
                                                    absent)};
   }
-  if (!context.store.healthy()) {
+  if (!context.store.serves()) {
     result.risks.push_back(fmt::format(
         "Models, submissions and this center's part of solutions that only {} still holds would be lost, and a "
         "second content could be confirmed for such a snapshot ID. If this replica has moved, and its old machine "

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <cstdint>
 #include <map>
 #include <optional>
 #include <string>
@@ -16,6 +17,8 @@ std::map<std::string, std::string> names_by_difference(const std::map<ReplicaId,
 
 /// The ledger has every charter but the first, so replicas compare that one as they greet. With other settings they
 /// could solve nothing together, and with other members they would count quorums that need not meet.
+///
+/// Other addresses are told of, and part nobody: a certificate says who a peer is, and the route to it may differ.
 class Founding {
  public:
   /// `federation` must outlive it.
@@ -28,8 +31,12 @@ class Founding {
   [[nodiscard]] std::vector<std::string> disputes() const;
 
  private:
+  void compare_addresses(ReplicaId peer, const wire::Greeting& greeting);
+
   const FederationConfig& federation_;
   std::vector<std::string> terms_;
+  std::vector<std::uint32_t> addresses_;  ///< A fingerprint for each center.
+  std::map<ReplicaId, std::string> other_addresses_;
   std::map<ReplicaId, std::string> differences_;
 };
 
