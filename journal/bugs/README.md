@@ -195,6 +195,7 @@
 ## Files
 
 - [Of two ZIPs whose files have the same names, only the last is read](files/archives-with-like-file-names-lose-a-country.md)
+- [The flow to a non-member stayed that of the first RAW export](files/area-import-freezes-the-flow-to-outsiders.md)
 - [Two injections at a boundary point count as none, and a disconnected one counts](files/boundary-injections-are-lost-or-invented.md)
 - [A CGMES 3 boundary file that declares the equipment profile makes every exchange 0 MW](files/boundary-set-under-the-equipment-profile-loses-all-exchanges.md)
 - [A branch into itself wrote past a heap block](files/branch-into-itself-corrupts-the-heap.md)
@@ -227,25 +228,37 @@
 - [CGMES 3 voltage limits are dropped unless their type has one particular name](files/cgmes3-voltage-limits-are-dropped.md)
 - [A comma still split a number](files/comma-still-splits-a-number.md)
 - [A compensator that regulates a line's reactive flow is given that flow as its own output](files/compensator-takes-a-flow-target-as-its-output.md)
+- [A `.con` list stayed as it was worked out for the first export](files/con-list-stays-as-in-the-first-export.md)
 - [In a study, an imported unit of fixed output makes up for its own reduction](files/curtailed-wind-park-takes-the-slack.md)
 - [A damaged MAT file took much memory](files/damaged-mat-file-takes-much-memory.md)
+- [An export named by its date became snapshot 2027](files/dated-file-name-becomes-the-snapshot-id.md)
 - [A DC line's losses vanished in later CGMES exports](files/dc-losses-vanish-in-later-exports.md)
 - [Ditto marks swallowed rows](files/ditto-marks-swallow-rows.md)
 - [An external grid's setpoint overruled that of the machine beside it](files/equivalent-overrules-a-machines-setpoint.md)
+- [An export from a fast clock was never submitted](files/export-from-a-fast-clock-is-never-submitted.md)
 - [A file cut inside its last number was taken](files/file-cut-inside-its-last-number-is-taken.md)
 - [The first of two joined files was dropped](files/first-of-two-joined-files-dropped.md)
 - [Equivalent injections, and units that the file excludes from balancing, take the slack](files/fixed-injections-take-the-slack.md)
 - [One missing row in a CGMES tap table puts the phase shifter at 0°](files/gap-in-a-tap-table-zeroes-the-phase-shifter.md)
 - [A MAT file of version 7.3 with many names is refused](files/hdf5-mat-file-with-many-names-refused.md)
+- [A unit that stood still got every export refused](files/idle-unit-gets-every-export-refused.md)
 - [An IIDM compensator that is off makes its last reactive setpoint](files/iidm-compensator-that-is-off-makes-reactive-power.md)
 - [An IIDM file with limits of the kind LOW is refused](files/iidm-low-limits-are-refused.md)
 - [An IIDM file in JSON is refused if it is named `.json`](files/iidm-named-json-is-refused.md)
 - [Of an IIDM branch's selected limit groups, only the last counts](files/iidm-only-the-last-selected-limit-group-counts.md)
 - [The importer moves the reference away from an external grid that starts at 0 MW](files/import-moves-the-reference-off-the-external-grid.md)
 - [A whole network imports, and `split` then refuses the importer's own outage list](files/imported-network-cannot-be-split.md)
+- [The importer could not restart once its list named later equipment](files/importer-cannot-restart-once-the-list-has-grown.md)
+- [The importer ended if its center was down at the start](files/importer-ends-if-its-center-is-down-at-the-start.md)
+- [The importer ended if its folder and its center were away together](files/importer-ends-when-share-and-center-are-both-away.md)
+- [A running importer never took renewed tokens](files/importer-keeps-its-old-tokens.md)
+- [An importer that was killed at a new model could not restart](files/importer-killed-at-a-new-model-cannot-restart.md)
+- [After a restore, a running importer had every export refused](files/importer-never-registers-a-model-that-a-restore-lost.md)
+- [The importer outlived SIGTERM](files/importer-outlives-sigterm.md)
 - [An overload that an IIDM file allows for 60 s is published with 0 s allowed](files/last-step-of-a-limit-ladder-allows-no-time.md)
 - [A breaker that a later SSH opens stays closed, if the model was read as buses and branches](files/later-ssh-opens-a-breaker-that-stays-closed.md)
 - [A later SSH that lacks a control, an exchange or an open terminal is filled with defaults](files/later-ssh-silently-loses-controls-and-injections.md)
+- [A longer cycle ended all publishing of exports that are numbered by time](files/longer-cycle-ends-all-publishing.md)
 - [Each machine of a CGMES generating unit gets the whole unit's PMAX](files/machines-of-one-unit-each-get-its-whole-pmax.md)
 - [A MAT file of version 7.3 with cells of structures was refused](files/mat-73-with-cells-of-structures-refused.md)
 - [The `order` of a solved case was taken for the case](files/mat-of-loose-tables-with-order-refused.md)
@@ -253,15 +266,23 @@
 - [A MATLAB `table` in a case was read as empty](files/mat-table-object-read-as-empty.md)
 - [A sound MAT file with a MATLAB string was refused as damaged](files/mat-with-strings-refused-as-damaged.md)
 - [A last table that had lost its name was dropped](files/mat-zeroed-last-table-dropped.md)
+- [An export that moved the swing bus was solved with the old one](files/moved-swing-bus-is-ignored-by-the-watch.md)
+- [An ordinary move of a RAW tap registered a new model](files/moving-a-tap-registers-a-new-model.md)
 - [Octave's blocks were misread](files/octave-blocks-misread.md)
 - [An open breaker at a boundary point carries power](files/open-breaker-at-a-boundary-carries-power.md)
+- [Opening one end of a line registers a new model](files/opening-one-end-registers-a-new-model.md)
 - [A cycle's export with a CGMES 3 Operation profile is refused](files/operation-profile-is-taken-for-new-equipment.md)
 - [Outage of a winding leaves the other two](files/outage-of-a-winding-leaves-the-other-two.md)
 - [A phase shifter that is to hold a line's flow holds its own, and steps the wrong way](files/phase-shifter-holds-its-own-flow-for-a-lines.md)
+- [A refused export replaced the center's model](files/refused-export-replaces-the-model.md)
+- [A folder that looked empty for a moment had all old exports submitted again](files/remounted-share-replays-every-old-export.md)
+- [A restarted importer went by a refused export](files/restart-of-the-watch-goes-back-to-an-old-topology.md)
+- [Retiring the last record of a UCTE file got every export refused](files/retired-ucte-line-gets-every-export-refused.md)
 - [Rows above the header were dropped](files/rows-above-the-header-dropped.md)
 - [Short rows of a model take gigabytes](files/short-rows-of-a-model-take-gigabytes.md)
 - [A center with a second line to one boundary point cannot import its file](files/spare-line-at-a-boundary-point-refuses-the-center.md)
 - [A table was passed over and never named](files/table-passed-over-and-never-named.md)
+- [An export whose ID was taken lost its topology](files/taken-id-loses-an-exports-topology.md)
 - [A tee point inside one country is given to another country's center](files/tee-point-goes-to-another-countrys-center.md)
 - [Thousands comma splits a model's number](files/thousands-comma-splits-a-models-number.md)
 - [1,104.00 MW was read as 1 MW](files/thousands-separator-read-as-comment.md)

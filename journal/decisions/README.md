@@ -65,6 +65,7 @@
 
 ## Files
 
+- [A cycle equals a fresh import](files/a-cycle-equals-a-fresh-import.md): Every export gives its own model and outage list, and what a restart needs is kept in the center's folder.
 - [Files that people have, and files that were cut off](files/files-that-people-have.md): What do real exports contain, and how does a cut file show?
 - [Holding the model to the file](files/holding-the-model-to-the-file.md): CGMES is parsed into objects, from which the model is built. PowSyBl keeps the part that takes electrical conventions.
 - [Importing operators' files](files/importing-operators-files.md): Which readers, and what do they misread? *Partly superseded.*

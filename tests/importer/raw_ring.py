@@ -11,6 +11,7 @@ class Ring:
     swing_deg: float = 0
     outsider_deg: float = -1
     ratio: float = 1
+    shift_deg: float = 0
     lines: dict = field(default_factory=lambda: dict.fromkeys(LINES, 1))
     loads: dict = field(default_factory=lambda: {"2,'1'": 150, "2,'2'": 50, "3,'1'": 80})
     units: dict = field(default_factory=lambda: {"1,'1'": 100, "3,'1'": 100, "4,'1'": 60, "4,'2'": 60})
@@ -27,7 +28,16 @@ class Ring:
             [],
             (f"{unit},{mw},0,300,-300,1.02,0,100,0,1,0,0,1,{int(mw > 0)},100,600,0" for unit, mw in self.units.items()),
             (f"{line},0.005,0.05,0.02,100,0,0,0,0,0,0,{status}" for line, status in self.lines.items()),
-            ["4,2,0,'T',1,1,1,0,0,2,' ',1", "0,0.1,100", f"{self.ratio},0,0,0,0,0,0,0,1.1,0.9,1.1,0.9,33,0", "1.0,0"],
+            [
+                "4,2,0,'T',1,1,1,0,0,2,' ',1",
+                "0,0.1,100",
+                f"{self.ratio},0,0,0,0,0,0,0,1.1,0.9,1.1,0.9,33,0",
+                "1.0,0",
+                "1,2,0,'P',1,1,1,0.001,-0.005,2,' ',1",
+                "0,0.1,100",
+                f"1,0,{self.shift_deg},0,0,0,3,1,10,-10,90,10,31,0",
+                "1.0,0",
+            ],
             ["1,0,0,10,'OWN'", "2,0,0,10,'OTHER'"],
             *[[]] * 12,
         ]

@@ -7,6 +7,7 @@ import pytest
 from feeders import edited, write_feeders
 from founding import founded, own_flows, submitted
 from importing import flows_in
+from open_bugs import open_bug, promised
 from raw_ring import Ring
 
 from harness.federation import now
@@ -40,6 +41,16 @@ def assessment(replica, snapshot):
     }
 
 
+def fresh_assessment(program, folder, replica, export, *options):
+    """Of the export imported by itself, under the next ID."""
+    snapshot, fresh = int(export.stem) + 1, folder / f"fresh-{export.stem}"
+    program.succeed("import", export, fresh, "--own", *options)
+    files = "--model", fresh / "model.csv", "--contingencies", fresh / "contingencies.csv"
+    version = re.search(r"[0-9a-f]{16}", program.succeed("submit", folder / "solo/FED/centers/solo", *files))[0]
+    replica.submit(snapshot, now(), (fresh / "snapshots/1.csv").read_bytes(), f"&model_version={version}")
+    return assessment(replica, snapshot)
+
+
 def changes_of(ring, dice):
     def toggle(table, name, value):
         table[name] = 0 if table[name] else value
@@ -54,6 +65,7 @@ def changes_of(ring, dice):
         lambda: setattr(ring, "swing_deg", 0 if ring.swing_deg else dice.randrange(1, 30)),
         lambda: setattr(ring, "outsider_deg", round(dice.uniform(-3, 1), 3)),
         lambda: setattr(ring, "ratio", 1 + 0.00625 * dice.randrange(-4, 5)),
+        lambda: setattr(ring, "shift_deg", round(dice.choice([-2, -1, 1, 2]) * 2 / 3, 3)),
     ]
 
 
@@ -64,12 +76,12 @@ def test_raw_exports(program, tmp_path, seed, by_area, has_list):
     (tmp_path / "list.con").write_text(CON)
     (tmp_path / "list.sub").write_text("SUBSYSTEM 'OWN'\n AREA 1\nEND\nEND\n")
     options = ["--outages", tmp_path / "list.con"] * has_list
-    center, changes = tmp_path / "solo/FED/centers/solo", changes_of(ring, dice)
+    changes = changes_of(ring, dice)
     with founded(program, tmp_path, {"solo": first}, *options, by_area=by_area) as centers:
         replica, watcher = centers["solo"]
         for cycle, change in enumerate(dice.sample(changes, len(changes)), 1):
             change()
-            export, fresh = watcher.exports / f"{2 * cycle}.raw", tmp_path / f"fresh-{cycle}"
+            export = watcher.exports / f"{2 * cycle}.raw"
             if dice.random() < 0.3:
                 assert "cut off" in watcher.take(export.name, ring.raw()[:-90])
             submitted(watcher.take(export.name, ring.raw()))
@@ -77,11 +89,34 @@ def test_raw_exports(program, tmp_path, seed, by_area, has_list):
             if dice.random() < 0.3:
                 watcher.restart()
                 assert submitted(watcher.wait_for("submitted", "refused"))[0] == 2 * cycle
-            program.succeed("import", export, fresh, "--own", *options, *["--area", 1] * by_area)
-            files = "--model", fresh / "model.csv", "--contingencies", fresh / "contingencies.csv"
-            version = re.search(r"[0-9a-f]{16}", program.succeed("submit", center, *files))[0]
-            replica.submit(2 * cycle + 1, now(), (fresh / "snapshots/1.csv").read_bytes(), f"&model_version={version}")
-            assert running == pytest.approx(assessment(replica, 2 * cycle + 1), abs=0.02), ring
+            fresh = fresh_assessment(program, tmp_path, replica, export, *options, *["--area", 1] * by_area)
+            assert running == pytest.approx(fresh, abs=0.02), ring
+
+
+def test_taps_move_without_a_new_model(program, tmp_path):
+    (first := tmp_path / "first.raw").write_bytes(Ring(ratio=1.0125, shift_deg=1.333).raw())
+    versions = set()
+    with founded(program, tmp_path, {"solo": first}) as centers:
+        replica, watcher = centers["solo"]
+        for cycle, (ratio, shift_deg) in enumerate([(1.0125, 1.333), (1.01875, 0.667), (1, 0), (0.95, -2.67)], 1):
+            export = watcher.exports / f"{2 * cycle}.raw"
+            versions.add(submitted(watcher.take(export.name, Ring(ratio=ratio, shift_deg=shift_deg).raw()))[1])
+            running = assessment(replica, 2 * cycle)
+            assert running == pytest.approx(fresh_assessment(program, tmp_path, replica, export), abs=0.02)
+    assert len(versions) == 1
+
+
+@open_bug("opening-one-end-registers-a-new-model")
+def test_a_line_opens_at_one_end_without_a_new_model(program, tmp_path):
+    network = write_feeders(program, tmp_path) / "tapped.zip"
+    one_end = (
+        r'(?s)\A(.*?<cim:Terminal rdf:about="#_?NHV1_NHV2_1[^"]*">\s*<cim:ACDCTerminal.connected>)true',
+        r"\1false",
+    )
+    with founded(program, tmp_path, {"solo": network}) as centers:
+        _, closed = submitted(centers["solo"][1].take("1.zip", edited(network, "SSH")))
+        _, opened = submitted(centers["solo"][1].take("2.zip", edited(network, "SSH", one_end)))
+    promised(opened == closed, "it has registered a model")
 
 
 @pytest.mark.parametrize("seed", [1, 2])

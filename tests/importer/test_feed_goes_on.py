@@ -69,6 +69,22 @@ def test_the_importer_waits_for_a_center_and_a_share_that_start_after_it(program
             watcher.wait_for("submitted snapshot 1")
 
 
+def test_of_a_share_that_is_mounted_late_only_the_newest_export_is_submitted(program, tmp_path):
+    with fed(program, tmp_path, with_circuits()) as (_, watcher):
+        for name in ("1.raw", "2.raw"):
+            submitted(watcher.take(name, with_circuits()))
+        watcher.kill()
+        for name in ("3.raw", "4.raw"):
+            watcher.hand(name, with_circuits())
+        share = watcher.exports.rename(tmp_path / "share")
+        watcher.exports.mkdir()
+        watcher.restart()
+        watcher.wait_for("Watching")
+        share.rename(watcher.exports)
+        assert submitted(watcher.wait_for("submitted", "refused"))[0] == 4
+        assert submitted(watcher.take("5.raw", with_circuits()))[0] == 5
+
+
 def test_a_mistyped_folder_is_refused_at_the_first_start(program, tmp_path):
     with fed(program, tmp_path, with_circuits()):
         (tmp_path / CENTER / ".imported").unlink()
@@ -109,6 +125,7 @@ def test_neither_a_refused_nor_a_late_export_replaces_the_model(program, tmp_pat
     with fed(program, tmp_path, with_circuits()) as (replica, watcher):
         submitted(watcher.take("2.raw", with_circuits()))
         _, version = submitted(watcher.take("3.raw", with_circuits("N")))
+        assert replica.outcome(3)["state"] == "published"
         assert "already submitted" in watcher.take("2.raw", with_circuits())
         submitted(watcher.take("1.raw", with_circuits()))
         admin = {"Authorization": f"Bearer {(tmp_path / CENTER / 'keys/admin.token').read_text().strip()}"}

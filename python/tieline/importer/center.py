@@ -34,7 +34,8 @@ class Center:
         return self.charter()["settings"]
 
     def charter(self) -> dict[str, Any]:
-        replica = tomllib.loads(min(self._folder.glob("replica-*.toml")).read_text("utf-8-sig"))
+        file = min(self._folder.glob("replica-*.toml"), default=self._folder / "replica-0.toml")
+        replica = tomllib.loads(file.read_text("utf-8-sig"))
         return tomllib.loads((self._folder / replica["federation"]).read_text("utf-8-sig"))
 
     def latest_solution(self) -> int:

@@ -23,6 +23,7 @@ from tieline.importer.options import Options
 from tieline.importer.refusal import BadInput, complain
 from tieline.importer.series import Reading, Series
 from tieline.importer.snapshot import changed_equipment, has_moved_reference, keep_start, snapshot_text
+from tieline.importer.tap_moves import on_known_steps
 from tieline.replicas import Refused, TielineError, Unavailable
 
 LOST_MODEL = re.compile(r"model_version \S+ is unknown|has no model yet")
@@ -121,15 +122,15 @@ class Feed:
             if refusal.error != "conflict" or export.receipt is None:
                 raise
             saved = None
-        is_late = reading.place.is_before(self._newest)
-        if not is_late or state.time is None:  # Without a time, it may be the last ID that was a stray.
-            self._newest = reading.place
-        if not is_late:
-            self._case = case
-            try:
+        try:
+            # Where no time tells, it may be the higher ID that was a stray.
+            if not reading.place.is_before(self._newest) or (
+                not state.time and number > self._center.latest_solution()
+            ):
+                self._case, self._newest = case, reading.place
                 self._put_in_force(case)
-            except (TielineError, OSError) as error:
-                complain(f"model {case.version} becomes the center's newest with the next export: {error}")
+        except (TielineError, OSError) as error:
+            complain(f"the center's newest model is brought up to date with the next export: {error}")
         return saved
 
     def _send(self, case: _Case, source: Path, number: int, readings: str, measured_at: datetime) -> None:
@@ -147,13 +148,14 @@ class Feed:
         keep_idle(known.model, reading.model)
         fresh = self._case_of(reading)
         self._remark_on(reading)
-        changes = changed_equipment(known.model, fresh.model)
-        if not changes and has_moved_reference(known.model, fresh.model, self._center.settings()["slack"]):
+        state = on_known_steps(known.model, fresh.model)
+        changes = changed_equipment(known.model, state)
+        if not changes and has_moved_reference(known.model, state, self._center.settings()["slack"]):
             changes.append("reference")
         if fresh.outages != known.outages:
             changes.append("outages")
         if not changes:
-            return known, fresh.model
+            return known, state
         keep_start(known.model, fresh.model)
         fresh.cause = f"of changes in: {', '.join(changes)}"
         return fresh, fresh.model

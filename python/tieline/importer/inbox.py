@@ -52,6 +52,8 @@ class Inbox:
         self._earlier_ns = self._reached_ns
         self._earlier = {name: Stamp(*stamp) for name, stamp in note.get("beyond", {}).items()}
         """Earlier runs dealt with all files before `_earlier_ns`, and with these."""
+        self.is_back = False
+        """The last look found old files in a folder that had been empty, as when a share is mounted."""
 
     def has_ever_saved(self) -> bool:
         return self._last is not None
@@ -60,6 +62,10 @@ class Inbox:
         """Oldest first, the files that wait and have not changed since the last look."""
         before, self._files = self._files, {}
         self._files = _listing(self._folder)
+        self.is_back = not before and any(
+            self._done.get(name) == stamp or self._is_of_an_earlier_run(name, stamp)
+            for name, stamp in self._files.items()
+        )
         if len(self._done) > len(self._files) + MOST_ABSENT and self._files:
             self._done = {name: stamp for name, stamp in self._done.items() if name in self._files}
         waiting = (file for file in self._files.items() if self._done.get(file[0]) != file[1])
@@ -71,15 +77,16 @@ class Inbox:
         """Leaves the files that have come since the last run, or else the last one. False if the folder is empty."""
         self.look()
         exports = self._waiting()
-        old = sorted(filter(self._is_of_an_earlier_run, exports), key=lambda export: export.receipt is not None)
+        old = [export for export in exports if self._is_of_an_earlier_run(export.path.name, export.stamp)]
+        old.sort(key=lambda export: export.receipt is not None)
         for export in old[:-1] if len(old) == len(exports) else old:
             self.finish(export)
         return bool(exports)
 
     def has_returned(self, export: Export) -> bool:
-        """Whether it looks like an old one, from a share that was mounted late or a folder that was copied back."""
+        """Whether it looks like an old one, as in a folder that was copied back."""
         done = self._done.get(export.path.name)
-        return done.size == export.stamp.size if done else self._is_of_an_earlier_run(export)
+        return done.size == export.stamp.size if done else self._is_of_an_earlier_run(export.path.name, export.stamp)
 
     def finish(self, export: Export) -> None:
         self._done[export.path.name] = export.stamp
@@ -94,8 +101,8 @@ class Inbox:
         last = {"last": export.path.name, "stamp": export.stamp, "receipt": receipt}
         write_durably(self._note, json.dumps(last | {"reached_ns": self._reached_ns, "beyond": beyond}).encode())
 
-    def _is_of_an_earlier_run(self, export: Export) -> bool:
-        return export.stamp.written_ns < self._earlier_ns or self._earlier.get(export.path.name) == export.stamp
+    def _is_of_an_earlier_run(self, name: str, stamp: Stamp) -> bool:
+        return stamp.written_ns < self._earlier_ns or self._earlier.get(name) == stamp
 
     def _waiting(self) -> list[Export]:
         exports = [

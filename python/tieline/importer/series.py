@@ -70,6 +70,13 @@ class Series:
                 f"{path}: it lacks {lost} of the model's {len(self._branches)} branches. If that is meant, "
                 "start the importer with it"
             )
+        if (
+            export.receipt
+            and reader.lasting
+            and not self._basis.kept
+            and reading.place.time_s < self.first.place.time_s
+        ):
+            raise BadInput(f"{path}: it was submitted before, and {self.first.name} has taken its place")
         for kept in self._basis.kept:
             if reading.place.is_before(kept.place) and (newer := sorted(set(kept.kinds) - reader.lasting)):
                 raise BadInput(f"{path}: it is older than {kept.name}, whose {' and '.join(newer)} it would rest on")

@@ -6,7 +6,7 @@ import numpy as np
 import pandas as pd
 
 from tieline.importer.graph import joined_by
-from tieline.importer.model import Model
+from tieline.importer.model import NONE, Model
 
 FIELDS = {
     "switch": {"status": "status"},
@@ -23,7 +23,7 @@ FIELDS = {
         "regulates": "regulates",
         "status": "status",
     },
-    "branch": {"status": "status", "p_mw": "p", "q_mvar": "q"},
+    "branch": {"status": "status", "p_mw": "p", "q_mvar": "q", "tap": "tap", "shift_deg": "shift"},
     "tap": {"position": "position"},
     "limit": {"value": "value"},
 }
@@ -38,6 +38,8 @@ ACTION_DECIMALS = 6
 def _equipment(model: Model, table: str) -> pd.DataFrame:
     state = START + REFERENCE if table == "bus" else list(FIELDS.get(table, ()))
     rows = model[table].drop(columns=state, errors="ignore")
+    if table == "branch":  # Only one of a tie's owners may state these.
+        rows = rows.join(model[table][["tap", "shift_deg"]][rows.to_bus == NONE])
     return rows.round(ACTION_DECIMALS) if table == "action" else rows
 
 
@@ -94,7 +96,7 @@ def snapshot_text(model: Model, later: Model) -> str:
             if not stated.any():
                 continue
             numbers = model.numbers(table) if numbers is None else numbers
-            kind = "boundary" if table == "branch" and column != "status" else table
+            kind = "boundary" if table == "branch" and column in ("p_mw", "q_mvar") else table
             rows = zip(numbers[stated].tolist(), now[stated].tolist(), strict=True)
             lines += [f"{kind},{number},{fields[column]},{repr(value).removesuffix('.0')}" for number, value in rows]
     return "\n".join([*lines, "end,,,", ""])

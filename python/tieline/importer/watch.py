@@ -35,6 +35,9 @@ class Watch:
             time.sleep(RETRY_S if self._fault else POLL_S)
             try:
                 waiting = self._inbox.look()
+                if self._inbox.is_back:
+                    self._is_behind = self._inbox.resume()
+                    continue
             except OSError as error:
                 self._hold_on(f"{self._folder}: {error.strerror}; waiting for it")
                 continue
