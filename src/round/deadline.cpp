@@ -66,7 +66,7 @@ Pending Deadline::pending() const {
           .refused = refused,
           .in_doubt = over() && now >= at() && !refused && now - quorum_seen_at_ > 2 * alone_after,
           .superseded = superseded_,
-          .missing = superseded_ ? std::vector<CenterId>() : std::move(centers)};
+          .missing = refused && superseded_ ? std::vector<CenterId>() : std::move(centers)};
 }
 
 // Others may have given up their connections during a long pause, or have started meanwhile.

@@ -325,7 +325,11 @@ TEST(Refusal, OfAnOvertakenSnapshotNamesNobodyAtACutOffCenterEither) {
   federation.publish(10);
   federation.cut_off(absent);
   federation.submit(5, absent);
-  federation.world().run_for(15s);
+  federation.world().run_for(1s);
+  EXPECT_THAT(federation.replica({absent, 0})->rounds().pending(SnapshotId{5}).value_or(Pending()).missing,
+              ::testing::IsSupersetOf({CenterId{1}, CenterId{3}}))
+      << "while it is pending, those that have not submitted are listed";
+  federation.world().run_for(14s);
   for (const ReplicaId id : federation.membership().replicas_of(absent)) {
     const Pending pending = federation.replica(id)->rounds().pending(SnapshotId{5}).value_or(Pending());
     EXPECT_TRUE(pending.refused && pending.superseded);

@@ -9,6 +9,9 @@ cut.
 
 **Fix.** The round says that it was superseded, and names nobody.
 
+**What failed.** At first it named nobody while it was still pending either. A check of clients' records under faults
+caught that.
+
 **What is left.** For other IDs a cut-off center cannot know what the others saw. Its `overdue` refusal still gives way
 to the ledger's.
 
