@@ -28,3 +28,12 @@ For ACTIVSg10k, in processor time over three runs:
 | Setting all voltages of a RAW export | 0.09 to 0.11 |
 | Working out the default list | 0.02 to 0.03 |
 | Expanding a `.con` rule to 12,706 outages | 0.41 to 0.53 |
+
+`bench.importing.speed` gave these medians in seconds, from arrival to saving. The two versions ran alternately on a
+machine that was overloaded, so the ranges overlap and show only that the cost is a few tenths of a second at most.
+
+| Export | Before | After | Worst before | Worst after |
+|---|---|---|--:|--:|
+| CGMES | 1.60, 1.84, 2.36 | 1.94, 2.20, 2.22 | 2.55 | 2.42 |
+| IIDM | 1.69, 1.96, 2.04 | 1.85, 1.98, 2.08 | 2.66 | 2.35 |
+| RAW | 0.93, 1.01, 1.09 | 0.94, 1.13, 1.42 | 4.65 | 4.90 |
