@@ -166,8 +166,9 @@ def test_the_connected_injections_at_a_point_add_up(read):
             '<Dataset xmlns="http://www.w3.org/ns/dcat#"><keyword>BD</keyword></Dataset>',
         ),
         ("<md:FullModel.*</md:FullModel>", ""),
+        ("BoundaryPoint.Conn", "CommonResponsibilityPoint.Conn"),
     ],
-    ids=["equipment", "dataset", "none"],
+    ids=["equipment", "dataset", "none", "newer class"],
 )
 def test_a_boundary_set_is_one_under_any_header(read, old, new):
     west = linked()[0]

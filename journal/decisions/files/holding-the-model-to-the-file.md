@@ -60,4 +60,6 @@ A changed TP has the terminals placed anew, also in a network with nodes. That w
   have only a thousand nodes.
 - The parser first let a later value replace an earlier one. One of PowSyBl's test files gives four limits one identifier, and three vanished.
   Such a file is now refused.
+- ReliCapGrid's present boundary sets imported, but with no ties. The account named the attribute by which they now give a point's node.
+  That is read too, and a point without a node is refused. Nordic44 and Telemark-120 import and publish as they are distributed.
 - Binary IIDM was taken to begin with its magic number. That lies inside a compressed stream.

@@ -21,7 +21,8 @@ HARMLESS = {
         (Hydro|Thermal|Wind|Solar|Nuclear)(GeneratingUnit|PowerPlant|Pump).* EnergySource.EnergySchedulingType
         DCConverterUnit.* DCNode.* DCTopologicalNode.* ACDCConverterDCTerminal.polarity AuxiliaryEquipment.*
         Switch.(retained|locked) RegulatingControl.discrete Curve.(curveStyle|[xy].?Unit) TapChanger.ltcFlag
-        RatioTapChanger.tculControlMode SynchronousMachine.operatingMode
+        RatioTapChanger.tculControlMode SynchronousMachine.operatingMode BoundaryPoint(Border|.party|.Bound).*
+        BasePower.*
     """,
     "nameplates, which are not operational limits": r"""
         .*\.rated[A-Z].* TapChanger.neutralU ShuntCompensator.(nomU|aVRDelay|voltageSensitivity|switchOn.*)

@@ -24,6 +24,9 @@ EARTHING = "Ground", "GroundingImpedance", "PetersenCoil"
 MARKERS = "BusbarSection", "Junction", *EARTHING
 """They have a terminal, and carry nothing."""
 
+POINT_NODE = "BoundaryPoint.ConnectivityNode CommonResponsibilityPoint.ConnectivityNode"
+"""Newer boundary sets state it through the class that a boundary point is a kind of."""
+
 TERMINAL_COUNTS = dict.fromkeys((*SWITCHES, *LINES), 2) | dict.fromkeys(
     (*LOADS, *UNITS, *STEPPED_SHUNTS, *CONVERTERS, "EquivalentShunt", "StaticVarCompensator"), 1
 )

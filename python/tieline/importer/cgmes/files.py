@@ -10,6 +10,7 @@ from datetime import UTC, datetime
 from functools import cached_property
 from xml.etree import ElementTree
 
+from tieline.importer.cgmes.classes import POINT_NODE
 from tieline.importer.cgmes.objects import ABOUT, HEADERS, RDF, RESOURCE, Objects, identifier, local
 from tieline.importer.refusal import BadInput
 
@@ -28,8 +29,7 @@ BY_CONTENT = {
     "SSH": "ACDCTerminal.connected EnergyConsumer.p RotatingMachine.p Switch.open",
     "TP": "Terminal.TopologicalNode",
     "SV": "SvVoltage.v",
-    "boundary": "BoundaryPoint.ConnectivityNode ConnectivityNode.boundaryPoint TopologicalNode.boundaryPoint "
-    "BaseVoltage.nominalVoltage",
+    "boundary": f"{POINT_NODE} ConnectivityNode.boundaryPoint TopologicalNode.boundaryPoint BaseVoltage.nominalVoltage",
 }
 """For a file whose header names no profile."""
 

@@ -8,7 +8,7 @@ from typing import Any
 import numpy as np
 import pandas as pd
 
-from tieline.importer.cgmes.classes import LINES, MARKERS, SWITCHES, TERMINAL_COUNTS
+from tieline.importer.cgmes.classes import LINES, MARKERS, POINT_NODE, SWITCHES, TERMINAL_COUNTS
 from tieline.importer.cgmes.objects import Objects
 from tieline.importer.graph import areas_of, components, spread
 from tieline.importer.model import NONE
@@ -160,7 +160,8 @@ class Layout:
 
     def _name_points(self) -> dict[str, tuple[list[str], bool]]:
         """Neighbours must arrive at one name, whichever of a point's two nodes their files use."""
-        objects, stated = self._objects, self._objects["BoundaryPoint.ConnectivityNode"]
+        objects, stated = self._objects, self._objects[POINT_NODE]
+        refuse("boundary points without a node", (each for each in objects.of("BoundaryPoint") if each not in stated))
         flag = "ConnectivityNode.boundaryPoint TopologicalNode.boundaryPoint"
         marked = np.array(list(objects[flag]), dtype=object)
         flagged = set(marked[objects.flags(flag, marked)])
