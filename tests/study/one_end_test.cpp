@@ -52,9 +52,9 @@ TEST(OneEnd, IsKeptWhenAReplicaThatMissedItCallsTheRestartedHome) {
   const WallTime time = federation.machine(asker).wall_time() + 2h;
   const StudyId id = federation.start(asker, for_time(time));
   isolate(federation, last);
+  federation.machine(last).pause();
   const std::string end = end_of(federation.ended(asker, id));
   federation.set_forecast(asker, time, 2);
-  federation.machine(last).pause();
   federation.world().heal();
   restart(federation, asker);
   federation.machine(last).resume();
