@@ -33,6 +33,7 @@
 
 - [A weak feeder magnifies the base case's last step](base-case/a-weak-feeder-magnifies-the-last-step.md)
 - [Models whose angles had different references could be refused](base-case/areas-on-references-of-their-own-refused.md)
+- [One cut got a solvable feeder refused](base-case/borders-get-a-solvable-feeder-refused.md)
 - [A series capacitor across the border got a snapshot refused](base-case/capacitor-across-the-border-refused-again.md)
 - [`case145` with less than its load was refused](base-case/case145-at-light-load-refused.md)
 - [A state with power circulating round a ring was published](base-case/circulating-flow-published.md)
@@ -40,12 +41,13 @@
 - [One snapshot still chose between two sound roots](base-case/earlier-snapshot-still-chooses-the-root.md)
 - [A flat model with a vector group and a phase shifter was refused](base-case/flat-model-with-a-dy5-transformer-refused.md)
 - [A search that the clock had ended passed for a whole one](base-case/haste-publishes-a-solvable-island-as-unsolved.md)
-- [Idle buses get a base case refused](base-case/idle-buses-get-a-base-case-refused.md)
+- [Idle buses got a base case refused](base-case/idle-buses-get-a-base-case-refused.md)
 - [An idle bus hid the lower branch](base-case/idle-midpoint-hides-the-lower-branch.md)
 - [The search from the last solution could restart the fresh one](base-case/last-solution-restarts-the-fresh-search.md)
 - [One rule for accepting a root](base-case/low-root-published-and-kept.md)
 - [A low root with every plant at QMAX](base-case/low-root-with-every-plant-at-qmax.md)
 - [A lower root was published short of a right angle](base-case/lower-root-short-of-a-right-angle.md)
+- [Many breakers at a busbar got a snapshot refused](base-case/many-breakers-at-a-busbar-get-a-snapshot-refused.md)
 - [A minor island on the lower branch](base-case/minor-island-published-on-the-lower-branch.md)
 - [A feeder near its nose hid another's lower root](base-case/near-nose-feeder-hides-a-lower-root.md)
 - [Making up a shunt's draw hid a lower root](base-case/negative-conductance-publishes-a-lower-root.md)
@@ -54,6 +56,7 @@
 - [Unequal halves of a tie got a snapshot refused](base-case/own-half-of-a-compensated-tie-refused.md)
 - [A low bus that a plant props up was taken for the lower branch](base-case/propped-up-low-bus-refused.md)
 - [The reason for a refusal depended on earlier snapshots](base-case/refusal-reason-depends-on-earlier-snapshots.md)
+- [A refusal suspected only healthy centers](base-case/refusal-suspects-only-healthy-centers.md)
 - [A weak resistive branch beside a shifter got a snapshot refused](base-case/resistive-branch-beside-a-shifter-refuses-snapshot.md)
 - [A ring bus of resistive breakers is refused](base-case/ring-of-resistive-breakers-refused.md)
 - [A series-compensated line was taken for the lower branch](base-case/series-compensated-line-taken-for-the-lower-branch.md)
@@ -62,6 +65,7 @@
 - [Sound snapshots refused for ever](base-case/sound-snapshots-refused-for-ever.md)
 - [Any negative reactance let an idle bus hide the lower branch](base-case/star-point-hides-the-lower-branch-again.md)
 - [The signs of the lower branch, checked under less load](base-case/tapped-series-compensated-line-refused.md)
+- [Two feeders were published on the lower branch](base-case/two-feeders-are-published-on-the-lower-branch.md)
 - [A minor island with no solution made the whole snapshot late](base-case/unsolvable-minor-island-refuses-the-snapshot.md)
 - [A weak feeder hid the lower branch of a whole grid](base-case/weak-feeder-hides-the-lower-branch.md)
 
@@ -177,6 +181,7 @@
 
 - [A coupler on a feeder of kilowatts](fast-path/a-coupler-on-a-feeder.md): A state that was stored whole kept the error of a coupler's rounding
 - [An outage was called connected past a dip that only its middle has](fast-path/connected-past-a-dip-in-the-lanes.md)
+- [The fast path passed a wide turn](fast-path/connected-past-a-wide-turn.md)
 - [A feeder with a coupler of no impedance on one of its own buses is inexact](fast-path/coupler-on-the-feeder-still-inexact.md)
 - [A coupler of no impedance widened the tolerance of a feeder](fast-path/coupler-widens-a-feeders-tolerance.md)
 - [A stray switch turned the narrow tolerances off](fast-path/debug-switch-turns-the-tolerances-off.md)
@@ -299,13 +304,18 @@
 
 - [A nose hides in a dip between two limits](hard-outages/a-nose-hides-in-a-dip.md)
 - [A turn on another piece of the curve](hard-outages/a-turn-on-another-piece-of-the-curve.md)
+- [The borders leave a public outage undetermined](hard-outages/borders-leave-a-public-outage-undetermined.md)
 - [A collapse that no center names](hard-outages/collapse-that-no-center-names.md)
 - [A verdict depended on the other outages in the list](hard-outages/collapse-though-a-solution-lies-beyond.md)
+- [A flat start was never tried beyond a turn](hard-outages/collapse-though-an-ordinary-state-exists.md)
+- [The end of the headroom was called a collapse](hard-outages/collapse-where-the-headroom-ends.md)
 - [Nothing bounded the work of a snapshot's hard outages](hard-outages/collapses-flood-the-links-of-a-small-network.md)
+- [A link passed a small turn](hard-outages/connected-past-a-small-turn.md)
 - [A slight outage was connected past its last plant's limit](hard-outages/connected-within-a-limits-tolerance.md)
 - [Most collapses of a large network were searched for a root beyond](hard-outages/every-collapse-seeks-a-root-beyond.md)
 - [Three mistakes in what a faint fall of voltage shows](hard-outages/faint-falls-of-voltage.md)
 - [A nose is probed before it counts](hard-outages/false-collapse-depends-on-earlier-snapshots.md)
+- [Faults that are left among random feeders](hard-outages/faults-left-among-random-feeders.md)
 - [The loss of the last regulating unit, in long steps](hard-outages/last-regulating-unit-lost-in-large-areas.md)
 - [Losing the last regulating unit still left outages unsolved](hard-outages/last-regulating-unit-lost-still-unsolved.md)
 - [The loss of the last unit that holds a voltage](hard-outages/last-regulating-unit-lost.md)
@@ -321,6 +331,8 @@
 - [A false collapse where the search of limit states ended too soon](hard-outages/nose-at-a-flat-curve-is-a-switchback.md)
 - [A margin named the share at which a voltage reached 0.05 pu](hard-outages/nose-at-a-voltage-too-low-to-follow.md)
 - [The first long step crossed to another branch, and that passed for a nose](hard-outages/nose-rests-on-the-first-long-step.md)
+- [One outage among small units made a snapshot late](hard-outages/one-outage-among-small-units-makes-a-snapshot-late.md)
+- [The outage of two feeders was connected on the lower branch](hard-outages/outage-of-two-feeders-is-connected-on-the-lower-branch.md)
 - [A neighbour's bus was rough beside its nose](hard-outages/rough-beside-a-neighbours-nose.md)
 - [Two wrong verdicts on curves that are all but vertical](hard-outages/rounding-on-a-vertical-curve.md)
 - [Wide groups lose collapses, and double the memory](hard-outages/side-searches-spend-the-snapshots-budget.md)
@@ -331,6 +343,7 @@
 - [Two noses change no sign](hard-outages/two-noses-change-no-sign.md)
 - [An unbroken curve was not connected](hard-outages/unbroken-curve-is-not-connected.md)
 - [A doubtful margin stood though lockstep had not reached it](hard-outages/undecided-lockstep-leaves-a-wrong-margin.md)
+- [Two verdicts that the oracle disputed](hard-outages/verdicts-that-the-oracle-disputes.md)
 - [Wrong verdicts on random networks](hard-outages/wrong-verdicts-on-random-networks.md)
 
 ## Ledger
@@ -407,6 +420,7 @@
 - [Outages could not be read beside a dummy branch](results/outage-unreadable-beside-a-dummy-branch.md)
 - [An outage's view lost the buses that gave way](results/outage-view-loses-gave-way.md)
 - [Scheme that splits a bus hides a violation](results/scheme-that-splits-a-bus-hides-a-violation.md)
+- [Settled states could not be read back](results/settled-states-unreadable.md)
 - [Short limit alone is never judged](results/short-limit-alone-is-never-judged.md)
 - [Solutions were not in full precision](results/solutions-lost-digits.md)
 - [After an upgrade, an outage read back on a twin root](results/upgrade-reads-an-old-outage-on-a-twin-root.md)

@@ -3,10 +3,9 @@
 import re
 
 from deployment import Deployment, synth
-from open_bugs import open_bug, promised
+from open_bugs import promised
 
 
-@open_bug("refusal-suspects-only-healthy-centers")
 def test_a_reading_that_drives_voltages_up_suspects_its_own_center(program, tmp_path):
     study = synth(program, tmp_path, "--areas 4 --buses 400 --ties 16 --contingencies 4 --seed 3")
     with Deployment(program, study, tmp_path, "--replicas", 1, "--deadline", 300).running() as federation:

@@ -465,8 +465,8 @@ BUGS = (
     Bug(
         "areas-signs-left-out",
         "src/solver/continuation/upper_branch.cpp",
-        "area[index].sign",
-        "std::abs(area[index].sign)",
+        "area.blends[index].sign",
+        "std::abs(area.blends[index].sign)",
         (gtest("solver", "solver", "TheStartOfAnOutage.*"),),
     ),
     Bug(
@@ -479,29 +479,29 @@ BUGS = (
     Bug(
         "two-noses-at-a-neighbour",
         "src/solver/continuation/upper_branch.cpp",
-        "tested.any(&Answer::hides_two_noses) ||",
-        "",
+        "answer.hides_two_noses()",
+        "false",
         (gtest("solver", "solver", "TwoLowFeeders.*"),),
     ),
     Bug(
         "two-noses-at-the-owner",
         "src/solver/continuation/upper_branch.cpp",
-        "|| hides_two_noses(*own)",
+        "own.hides_two_noses = hides_two_noses(area, own.blends);",
         "",
         (gtest("solver", "solver", "TwoLowFeeders.*"),),
     ),
     Bug(
         "two-noses-in-the-boundary",
         "src/solver/continuation/upper_branch.cpp",
-        "system && has_reversed_mode",
-        "size < 0 && has_reversed_mode",
-        (gtest("solver", "solver", "ARootPastTwoNoses.*"),),
+        "(!has_noses && std::ranges::none_of",
+        "((has_noses || true) && std::ranges::none_of",
+        (gtest("solver", "solver", "TwinFeeders.*"),),
     ),
     Bug(
         "two-noses-that-cancel",
         "src/solver/continuation/upper_branch.cpp",
-        "area[half].sign != area.back().sign",
-        "area.empty()",
+        " || has_turned(area.blends)",
+        "",
         (gtest("solver", "solver", "TwoLowFeeders.*"),),
     ),
     Bug(
@@ -514,8 +514,8 @@ BUGS = (
     Bug(
         "owners-pocket-unseen",
         "src/solver/continuation/upper_branch.cpp",
-        "blend.sign * GaugedLu(closed(blend.jacobian, outside)).sign()",
-        "GaugedLu(closed(blend.jacobian, outside)).sign()",
+        "blend.jacobian = closed(std::move(blend.jacobian), outside).jacobian;",
+        "blend = {1, closed(std::move(blend.jacobian), outside).jacobian};",
         (gtest("solver", "solver", "TheStartOfAnOutage.*"),),
     ),
     Bug(

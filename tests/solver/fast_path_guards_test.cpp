@@ -5,6 +5,7 @@
 #include <set>
 
 #include "solver/small_grids.hpp"
+#include "solver_support/feeders.hpp"
 #include "solver_support/kept_case.hpp"
 #include "solver_support/random_grids.hpp"
 
@@ -37,6 +38,18 @@ TEST(FastPath, HandsOnADistantStateWithOtherLimitsBehindASeriesCapacitor) {
   const RandomStudy study = random_study(712'000'016);
   EXPECT_TRUE(
       Federation(study.grid, std::vector{unit_outage(1)}, study.conditions).solve()->hard_outages.contains("unit-1"));
+}
+
+// Each curve turns back, or ends at another root than the one that the base factors lead to.
+TEST(FastPath, PassesNoWideTurnOfAResistiveFeeder) {
+  for (const auto& [seed, id] :
+       {std::pair(1366, "branch-4"), {4234, "branch-4"}, {4747, "generator-5"}, {5917, "branch-3"}}) {
+    RandomStudy study = feeder_study(seed);
+    std::erase_if(study.outages, [wanted = id](const grid::Outage& outage) { return outage.id != wanted; });
+    const auto run = Federation(study.grid, study.outages, study.conditions).solve();
+    EXPECT_TRUE(run->hard_outages.contains(id)) << seed;
+    EXPECT_THAT(survey(*run, study.grid, study.outages, study.conditions).faults, ::testing::IsEmpty()) << seed;
+  }
 }
 
 TEST(FastPath, HandsOnTheSameWhateverIdleBusesThereAre) {

@@ -297,12 +297,10 @@ def test_an_area_that_resonates_by_itself_is_not_past_two_noses(program):
     audit(program, 713009205, "--only", "generator-1")
 
 
-@open_bug("idle-buses-get-a-base-case-refused")
 def test_a_base_case_is_solved_with_idle_buses_as_without(program):
     audit(program, 742001801, "--idle-buses", "8000", "--outages", "0")
 
 
-@open_bug("harmless-dips-leave-the-fast-path")
 def test_harmless_dips_make_no_outage_hard(program):
     """Without the guard against shallow dips, 8 of these outages take the general path."""
     options = ["--load-factor", "1.03", "--areas", "8", "--audit", "none", "--threads", "1", "--outages", "500"]
@@ -311,22 +309,31 @@ def test_harmless_dips_make_no_outage_hard(program):
     promised(hard <= 8, f"{hard} solvable outages took the general path")
 
 
-@open_bug("connected-past-a-small-turn")
 def test_the_fast_path_passes_no_turn_among_narrow_ranges(program):
     """The curve turns at 0.876."""
     audit(program, 724001337, "--narrow-ranges", "--only", "branch-1")
 
 
-@open_bug("collapse-where-the-headroom-ends")
 def test_the_end_of_the_headroom_is_no_collapse(program):
     """The headroom ends at 0.324, and the oracle's curve turns only at 0.675."""
     audit(program, 713015038, "--only", "busbar-101")
 
 
-@open_bug("verdicts-that-the-oracle-disputes")
 @pytest.mark.parametrize("outage", ["branch-24", "branch-36"])
 def test_the_branch_and_the_headroom_are_judged_as_by_the_oracle(program, outage):
     audit(program, 713017712, "--only", outage)
+
+
+@open_bug("feeder-lies-just-past-the-tolerance")
+@pytest.mark.parametrize(("seed", "outage"), [(2673, "generator-7"), (3851, "generator-10")])
+def test_a_resistive_feeder_is_exact_across_a_border(program, seed, outage):
+    audit(program, seed, "--feeders", "--only", outage)
+
+
+@open_bug("false-collapse-on-a-resistive-feeder")
+@pytest.mark.parametrize(("seed", "outage"), [(2677, "branch-3"), (4747, "branch-19")])
+def test_a_resistive_feeders_curve_is_followed_to_its_end(program, seed, outage):
+    audit(program, seed, "--feeders", "--only", outage)
 
 
 @open_bug("unbroken-curve-is-not-connected")

@@ -13,6 +13,7 @@
 #include "grid/split/split.hpp"
 #include "solver_support/audit.hpp"
 #include "solver_support/controlled_flow.hpp"
+#include "solver_support/feeders.hpp"
 #include "solver_support/kept_case.hpp"
 #include "solver_support/narrow_ranges.hpp"
 #include "solver_support/other_cuts.hpp"
@@ -41,6 +42,7 @@ struct Options {
   std::pair<int, int> drifts;  ///< The first, and how many.
   bool flat = false;
   bool narrow_ranges = false;
+  bool feeders = false;
   std::string controls;
   bool each_hard_outage = false;
   std::uint64_t cut_seed = 0;
@@ -197,10 +199,17 @@ int run_each(std::size_t count, const Options& options, const std::function<Audi
   return print(total) == 0 ? 0 : 1;
 }
 
+RandomStudy draw_study(int seed, const Options& options) {
+  if (options.feeders) {
+    return feeder_study(seed);
+  }
+  return options.narrow_ranges ? narrow_range_study(seed) : random_study(seed, options.more_buses);
+}
+
 int run_random(const Options& options) {
   return run_each(options.seeds.second, options, [&](std::size_t index) {
     const int seed = options.seeds.first + static_cast<int>(index);
-    RandomStudy study = options.narrow_ranges ? narrow_range_study(seed) : random_study(seed, options.more_buses);
+    RandomStudy study = draw_study(seed, options);
     if (!options.write.empty()) {
       write_study_folder(study, options.write / std::to_string(seed));
     }
@@ -331,6 +340,9 @@ int main(int argc, char** argv) try {
                  "Hang this many unloaded buses on each, so that it counts as large");
   app.add_flag("--narrow-ranges", options.narrow_ranges,
                "Draw networks of a few units with little reactive range, and try all their limit states");
+  app.add_flag("--feeders", options.feeders,
+               "Draw weak and resistive feeders, some as twins or with wrong stored voltages")
+      ->excludes("--narrow-ranges");
   app.add_option("--controls", options.controls,
                  "Add remote regulation, compensators and loads that depend on the voltage. A tame random network has "
                  "no series capacitor or stiff link")

@@ -19,3 +19,4 @@ All 29 have a whole chain, in two or three exchanges. But they alone, of about 4
 shown independently for the last four. The oracle's audit of the first 25 was given up after seven minutes, so whether an upper state lies elsewhere is not known.
 
 **Still open.** In 421132588, `branch-12`, the chain is whole, but the five signs take both its ends for the lower branch, and the oracle does not.
+The sign turns between the weights 0.003 and 0.01, so J₀ is all but singular there. Starting at a later weight would pass it, but an island in which little or no voltage is held needs the weight 0.

@@ -2,6 +2,7 @@
 
 #include <Eigen/Cholesky>
 #include <Eigen/Eigenvalues>
+#include <Eigen/QR>
 
 #include "solver/algebra/dense.hpp"
 
@@ -19,24 +20,31 @@ Eigen::MatrixXd symmetric_part(const Matrix& matrix) {
   return (whole + whole.transpose()) / 2;
 }
 
-/// Turns the rows of `mixtures` among themselves, to the principal axes of the sums with those `products`. It keeps the
-/// `most` of greatest weight, in falling order.
-Eigen::MatrixXd principal(const Eigen::MatrixXd& mixtures, const Eigen::MatrixXd& products, Eigen::Index most) {
-  if (mixtures.rows() < 2) {
-    return mixtures;
+/// Turns the rows of `sums` among themselves, to their principal axes. It keeps the `most` of greatest weight, in
+/// falling order, and that is no less than its columns.
+Eigen::MatrixXd principal(Eigen::MatrixXd sums, Eigen::Index most) {
+  if (sums.rows() > most) {
+    const Eigen::HouseholderQR<Eigen::MatrixXd> turned(sums);
+    sums = turned.matrixQR().topRows(most).triangularView<Eigen::Upper>();
   }
-  const Eigen::SelfAdjointEigenSolver<Eigen::MatrixXd> axes(-mixtures * products * mixtures.transpose());
-  return axes.eigenvectors().leftCols(std::min(most, mixtures.rows())).transpose() * mixtures;
+  if (sums.rows() < 2) {
+    return sums;
+  }
+  const Eigen::SelfAdjointEigenSolver<Eigen::MatrixXd> axes(-sums * sums.transpose());
+  return axes.eigenvectors().transpose() * sums;
 }
 
-/// Of each row with each.
-Eigen::MatrixXd products_of(const Matrix& rows) {
-  Matrix turned(rows.columns(), rows.rows());
-  Eigen::Map<RowMajor>(turned[0], turned.rows(), turned.columns()) =
-      Eigen::Map<const RowMajor>(rows[0], rows.rows(), rows.columns()).transpose();
-  Matrix products(rows.rows(), rows.rows());
-  multiply_add(products.view(), 1, rows.view(), turned.view());
-  return copy_of(products);
+/// Takes `sums` to coordinates in which `form` is diagonal, and gives that diagonal.
+Eigen::VectorXd diagonalise(const Eigen::MatrixXd& form, Eigen::MatrixXd& sums) {
+  // It is many times as fast for a large form, and nearly all are definite.
+  if (const Eigen::LLT<Eigen::MatrixXd> definite(form); definite.info() == Eigen::Success) {
+    definite.matrixL().solveInPlace(sums);
+    return Eigen::VectorXd::Ones(form.rows());
+  }
+  const Eigen::LDLT<Eigen::MatrixXd> factors(form);
+  sums = factors.transpositionsP() * sums;
+  factors.matrixL().solveInPlace(sums);
+  return factors.vectorD();
 }
 
 /// Scaled to a unit diagonal, the rest has a Frobenius norm under 1. No eigenvalue is further than that from 1.
@@ -57,26 +65,22 @@ bool is_positive_definite(const Matrix& matrix) {
 }
 
 NormalForm normal_form(const Matrix& matrix, const Matrix& sums) {
-  const Eigen::LDLT<Eigen::MatrixXd> factors(symmetric_part(matrix));
-  Eigen::MatrixXd rows = factors.transpositionsP() * Eigen::MatrixXd::Identity(matrix.rows(), matrix.rows());
-  factors.matrixL().solveInPlace(rows);
+  Eigen::MatrixXd rows = copy_of(sums);
+  const Eigen::VectorXd pivots = diagonalise(symmetric_part(matrix), rows);
   std::vector<int> positive;
   std::vector<int> negative;
   for (int row = 0; row < matrix.rows(); ++row) {
-    const double pivot = factors.vectorD()(row);
-    rows.row(row) /= std::sqrt(std::abs(pivot));
-    (pivot > 0 ? positive : negative).push_back(row);
+    rows.row(row) /= std::sqrt(std::abs(pivots(row)));
+    (pivots(row) > 0 ? positive : negative).push_back(row);
   }
-  const Eigen::MatrixXd products = products_of(sums);
   // One negative coordinate that no sum reads stands for all such.
-  const Eigen::MatrixXd below = principal(rows(negative, Eigen::all), products, sums.columns() + 1);
-  const Eigen::MatrixXd above = principal(rows(positive, Eigen::all), products, sums.columns());
-  Matrix mixtures(static_cast<int>(below.rows() + above.rows()), matrix.rows());
-  Eigen::Map<RowMajor> all(mixtures[0], mixtures.rows(), mixtures.columns());
+  const Eigen::MatrixXd below = principal(rows(negative, Eigen::all), sums.columns() + 1);
+  const Eigen::MatrixXd above = principal(rows(positive, Eigen::all), sums.columns());
+  NormalForm form{Matrix(static_cast<int>(below.rows() + above.rows()), sums.columns()),
+                  static_cast<int>(below.rows())};
+  Eigen::Map<RowMajor> all(form.sums[0], form.sums.rows(), form.sums.columns());
   all.topRows(below.rows()) = below;
   all.bottomRows(above.rows()) = above;
-  NormalForm form{Matrix(mixtures.rows(), sums.columns()), static_cast<int>(below.rows())};
-  multiply_add(form.sums.view(), 1, mixtures.view(), sums.view());
   return form;
 }
 

@@ -85,6 +85,18 @@ class BlendedMatrices {
     flat_.modes = area.state().modes;
   }
 
+  /// An X-node that is held can take a group's bus out of its reach. This holds its members' buses in its place.
+  void dissolve_groups() {
+    has_groups_ = false;
+    for (const VoltageGroup& group : area_.network().groups) {
+      if (std::exchange(flat_.modes[group.controller], Mode::scheduled) == Mode::holding) {
+        for (const GroupMember& member : group.members) {
+          flat_.modes[member.bus] = Mode::holding;
+        }
+      }
+    }
+  }
+
   [[nodiscard]] BorderedLu factors(double weight) const {
     return {area_.problem().layout->pattern, filler(admittances_.blended(weight), weight)};
   }
@@ -104,13 +116,14 @@ class BlendedMatrices {
   [[nodiscard]] BorderedLu::RowFiller filler(const AdmittanceRows& rows, double weight) const {
     const Problem& problem = area_.problem();
     return with_terms(jacobian_rows(*problem.layout, area_.network(), rows, flat_, ones_, problem.anchor),
-                      *problem.layout->pattern, blended_terms(area_, weight));
+                      *problem.layout->pattern, has_groups_ ? blended_terms(area_, weight) : nullptr);
   }
 
   const Interior& area_;
   Admittances admittances_;
   State flat_;
   std::vector<Complex> ones_;
+  bool has_groups_ = true;
 };
 
 /// By node. `step` has two values for each bus.
@@ -164,35 +177,38 @@ std::vector<Blend> blends_of(const Interior& area) {
 }
 
 // The Cayley transform I - 2 (1 - t) B^-1 J0 takes just the left half-plane outside the unit circle, so only such a
-// mode grows under its powers.
-bool has_reversed_mode(int size, const std::function<std::vector<double>(std::span<const double>)>& ratio) {
-  constexpr int steps = 48;
-  constexpr double least_growth = 4;  // Over the second half of them.
+// mode grows under its powers. One that is near its nose does so slowly, and only then are all the steps taken.
+LastingMode lasting_mode(int size, const std::function<std::vector<double>(std::span<const double>)>& ratio) {
+  constexpr int most_steps = 200;
+  constexpr double least_growth = 1.5;  // Over the second half of them.
   constexpr double faded = 1e-4;
+  constexpr double grown = 1e6;
   std::minstd_rand random;
   std::vector<double> mode(size);
   std::ranges::generate(mode, [&] { return static_cast<double>(random()) / std::minstd_rand::max(); });
   double length = 1;
   double halfway = 0;
-  for (int step = 1; step <= steps && length > faded; ++step) {
+  for (int step = 1; step <= most_steps && length > faded && length < grown; ++step) {
     std::ranges::transform(mode, ratio(mode), mode.begin(),
                            [](double own, double by) { return own - 2 * (1 - probed_weight) * by; });
     length = std::sqrt(dot(mode, mode));
-    halfway = step <= steps / 2 ? length : halfway;
+    halfway = step == most_steps / 2 ? length : halfway;
   }
-  return length > least_growth * halfway;
+  return length > faded ? LastingMode{std::move(mode), length > least_growth * halfway} : LastingMode();
 }
 
-bool hides_two_noses(const Interior& area) {
-  const BlendedMatrices matrices(area);
+bool hides_two_noses(const Interior& area, std::span<const Blend> blends) {
   // One nose is for the determinants to judge. It may be only the anchor's, which here takes the imbalance alone.
-  if (matrices.factors(0).sign() != matrices.factors(1).sign()) {
+  BlendedMatrices matrices(area);
+  matrices.dissolve_groups();
+  const bool has_other_signs = area.problem().anchor || area.groups() != nullptr;
+  if (has_turned(blends) || (has_other_signs && matrices.factors(0).sign() != matrices.factors(1).sign())) {
     return false;
   }
   const int bus_count = area.network().bus_count();
   const BorderedLu factors = matrices.factors(probed_weight);
   const std::vector<Block> unloaded = matrices.blocks(0);
-  return has_reversed_mode(2 * bus_count, [&](std::span<const double> mode) {
+  const auto ratio = [&](std::span<const double> mode) {
     std::vector<Pair> side = interior_product(factors.pattern(), unloaded, mode);
     factors.forward(side);
     std::fill(side.begin() + bus_count, side.end(), Pair{});
@@ -203,7 +219,8 @@ bool hides_two_noses(const Interior& area) {
       step.insert(step.end(), {each.p, each.q});
     }
     return step;
-  });
+  };
+  return lasting_mode(2 * bus_count, ratio).is_reversed;
 }
 
 void tell_blends(const std::vector<Blend>& blends, peer::PathAnswer& answer) {

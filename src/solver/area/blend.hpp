@@ -28,15 +28,26 @@ struct Blend {
 /// One for each weight. `area` is evaluated.
 std::vector<Blend> blends_of(const Interior& area);
 
-/// The weight at which `has_reversed_mode` looks.
+/// The area's own determinant has another sign at the root than with no load.
+inline bool has_turned(std::span<const Blend> blends) {
+  return blends.front().sign != blends.back().sign;
+}
+
+/// The weight at which `lasting_mode` looks.
 inline constexpr double probed_weight = 0.8;
 
-/// Past two noses, two eigenvalues of J0^-1 J can be a complex pair with a negative real part, and then no determinant
-/// changes its sign at any t. `ratio` multiplies a vector of that `size` by B^-1 J0, where B is that blend.
-bool has_reversed_mode(int size, const std::function<std::vector<double>(std::span<const double>)>& ratio);
+struct LastingMode {
+  std::vector<double> direction;  ///< Empty if every eigenvalue is positive, and far from both zero and infinity.
+  bool is_reversed = false;
+};
 
-/// The same for an area's buses, with its X-nodes held.
-bool hides_two_noses(const Interior& area);
+/// Signs count noses only modulo two, and past two of them the eigenvalues of J0^-1 J can even be a complex pair. This
+/// seeks a direction in which that matrix has a negative real part. `ratio` multiplies a vector of that `size` by
+/// B^-1 J0, where B is that blend.
+LastingMode lasting_mode(int size, const std::function<std::vector<double>(std::span<const double>)>& ratio);
+
+/// With its X-nodes held, the area has such a direction, though the signs of its `blends` do not show it.
+bool hides_two_noses(const Interior& area, std::span<const Blend> blends);
 
 void tell_blends(const std::vector<Blend>& blends, peer::PathAnswer& answer);
 /// Of an area with that many live halves.

@@ -241,6 +241,17 @@ void Interior::find_residuals() {
   for (const Node bus : packed.dark_buses) {
     residuals_[bus] = {};
   }
+  // No voltages can state a link's flow more closely, so within that it is taken to balance its bay. Like bays are all
+  // rounded the same way, and their busbar would be left with the sum.
+  for (const auto& [node, busbar, rounding_pu] : packed.bays) {
+    const Complex error(
+        std::clamp(residuals_[node].p, -rounding_pu, rounding_pu),
+        network_->buses[node].plant.regulates ? 0 : std::clamp(residuals_[node].q, -rounding_pu, rounding_pu));
+    for (const auto& [end, added] : {std::pair(node, -error), {busbar, error}}) {
+      powers_[end] += added;
+      residuals_[end] = {residuals_[end].p + added.real(), residuals_[end].q + added.imag()};
+    }
+  }
   residual_pu_ = 0;
   for (const auto& [bus, end_coupling, load, plant] : packed.regulators) {
     Pair& residual = residuals_[bus];

@@ -2,6 +2,9 @@
 
 #include <algorithm>
 #include <cmath>
+#include <numeric>
+#include <set>
+#include <utility>
 
 #include "solver/batch/constants.hpp"
 
@@ -39,26 +42,55 @@ Matrix x_node_magnifications(std::span<const AreaWeakness> areas, int x_count,
   return rises;
 }
 
-}  // namespace
-
-double largest_magnification(const Interior& area) {
+/// By node, where the X-nodes rise by one, and so do the setpoints of the holding plants that `follow`.
+std::vector<Pair> rises_of(const Interior& area, const std::function<bool(Node)>& follow) {
   const Network& network = area.network();
   std::vector<Pair> rises(network.node_count());
   for (const PackedNetwork::Regulator& regulator : area.packed().regulators) {
-    rises[regulator.bus].q = is_held(area.state(), regulator.bus) ? 1 : 0;
+    rises[regulator.bus].q = is_held(area.state(), regulator.bus) && follow(regulator.bus) ? 1 : 0;
   }
   area.tangent().factors->forward(rises);
   std::fill(rises.begin() + network.bus_count(), rises.end(), Pair{0, 1});
   area.tangent().factors->backward(rises);
+  return rises;
+}
+
+std::vector<Pair> magnifications_of(const Interior& area) {
+  return rises_of(area, [](Node /*bus*/) { return true; });
+}
+
+double frailty_of(const Interior& area) {
+  std::set<Node> yielding;
+  std::vector<Pair> exposures;
+  for (bool has_grown = true; std::exchange(has_grown, false);) {
+    exposures = rises_of(area, [&](Node bus) { return yielding.contains(bus); });
+    const std::vector<double> after = area.reactive_after(exposures, 0);
+    for (const auto& [bus, end_coupling, load, plant] : area.packed().regulators) {
+      if (is_held(area.state(), bus) && yields(after[bus] - area.reactive(bus), plant.q_max - area.reactive(bus))) {
+        has_grown = yielding.insert(bus).second || has_grown;
+      }
+    }
+  }
+  const std::vector<Pair> magnifications = magnifications_of(area);
+  return std::transform_reduce(
+      exposures.begin(), exposures.end(), magnifications.begin(), 0.0, std::ranges::max,
+      [](Pair exposure, Pair magnification) { return std::abs(exposure.q * magnification.q); });
+}
+
+}  // namespace
+
+double largest_magnification(const Interior& area) {
   double largest = 0;
-  for (const Pair rise : rises) {
+  for (const Pair rise : magnifications_of(area)) {
     largest = std::max(largest, std::abs(rise.q));
   }
   return largest;
 }
 
-bool has_bus_near_nose(const Interior& area) {
-  return largest_magnification(area) > batch::weak_magnification;
+bool has_bus_near_nose(const Interior& area, double own_dip_pu) {
+  const double magnification = largest_magnification(area);
+  return magnification > batch::weak_magnification &&
+         (is_harmful(own_dip_pu, magnification * magnification) || is_harmful(most_dip_at_x_node_pu, frailty_of(area)));
 }
 
 std::vector<bool> reaches_a_nose(std::span<const AreaWeakness> areas, int x_count,

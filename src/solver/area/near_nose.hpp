@@ -4,7 +4,8 @@
 // its nose. So each area says whether its voltages dip, and whether it has such a bus, and neither says by how much.
 //
 // A voltage's *magnification* m is how far it follows a rise of all setpoints. Its nose lies about 0.125 / m^2 below
-// them.
+// them. Its *frailty* is m times how far it follows a dip of the X-nodes, from which plants may shield it. A dip of
+// 0.125 pu over that takes it to its nose.
 
 #include <functional>
 #include <span>
@@ -17,13 +18,29 @@ namespace tieline::solver {
 
 /// No voltage of a result is more exact.
 inline constexpr double least_dip_pu = 1e-4;
+/// A deeper dip always counts.
+inline constexpr double most_dip_at_x_node_pu = 0.004;
 /// A neighbour's plant may hide a dip from the equivalent, by making up for it past its limit. So a reactive flow
 /// counts as the dip that it would cause across this.
 inline constexpr double hidden_impedance_pu = 0.08;
 
 /// With the X-nodes counted among the setpoints. `area` has factors.
 double largest_magnification(const Interior& area);
-bool has_bus_near_nose(const Interior& area);
+
+/// Such a dip takes a bus of that frailty over a quarter of the way to its nose.
+inline bool is_harmful(double dip_pu, double frailty) {
+  constexpr double harmless_pu = 0.03;
+  return dip_pu * frailty > harmless_pu;
+}
+
+/// A plant shields the buses behind it only as far as its reserve goes. One that a shallow dip would take halfway to
+/// QMAX passes the dip on. `slope_pu` is how its output follows the X-nodes.
+inline bool yields(double slope_pu, double reserve_pu) {
+  return 2 * std::abs(slope_pu) * most_dip_at_x_node_pu > reserve_pu;
+}
+
+/// Whether some weak bus must fear a shallow dip of the X-nodes, or one of `own_dip_pu` inside the area.
+bool has_bus_near_nose(const Interior& area, double own_dip_pu);
 
 struct AreaWeakness {
   const BoundaryPart* part = nullptr;

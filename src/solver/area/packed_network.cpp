@@ -1,7 +1,9 @@
 #include "solver/area/packed_network.hpp"
 
 #include <cmath>
+#include <limits>
 #include <numbers>
+#include <ranges>
 
 namespace tieline::solver {
 namespace {
@@ -17,6 +19,8 @@ void add_lines(const Network& network, PackedNetwork& packed) {
       }
       packed.own[line.from] += line.y_ff;
       packed.own[line.to] += line.y_tt;
+      packed.to_ground[line.from] += line.y_ff + line.y_ft;
+      packed.to_ground[line.to] += line.y_tt + line.y_ft;
       largest_square = std::max(largest_square, std::norm(line.y_tt));
       if (std::abs(line.shift_rad) > std::numbers::pi / 4) {
         packed.shifting_lines.push_back(index);
@@ -26,10 +30,32 @@ void add_lines(const Network& network, PackedNetwork& packed) {
   packed.largest_admittance_pu = std::sqrt(largest_square);
 }
 
+void add_bays(const Network& network, PackedNetwork& packed) {
+  constexpr double stiff_pu = 1e5;
+  constexpr int fewest_bays = 32;
+  const auto is_stiff = [](const Line& line) { return line.live && std::norm(line.y_ft) > stiff_pu * stiff_pu; };
+  if (packed.largest_admittance_pu < stiff_pu) {
+    return;
+  }
+  auto links = std::span(network.lines).first(network.branch_count) | std::views::filter(is_stiff);
+  std::vector<int> counts(network.bus_count());
+  for (const Line& link : links) {
+    ++counts[link.from];
+    ++counts[link.to];
+  }
+  for (const Line& link : links) {
+    const auto [node, busbar] = std::minmax(link.from, link.to, [&](Node a, Node b) { return counts[a] < counts[b]; });
+    if (counts[busbar] >= fewest_bays) {
+      packed.bays.push_back({node, busbar, 4 * std::numeric_limits<double>::epsilon() * std::abs(link.y_ft)});
+    }
+  }
+}
+
 void add_buses(const Layout& layout, const Network& network, PackedNetwork& packed) {
   for (Node bus = 0; bus < network.bus_count(); ++bus) {
     const Bus& given = network.buses[bus];
     packed.own[bus] += given.shunt;
+    packed.to_ground[bus] += given.shunt;
     packed.demand[bus] = given.load - Complex(0, given.plant.scheduled.imag());
     if (given.current != 0.0) {
       packed.currents.resize(network.node_count());
@@ -60,9 +86,11 @@ PackedNetwork::PackedNetwork(const Layout& layout, const Network& network)
     : AdmittanceRows{.own = std::vector<Complex>(network.node_count())},
       ends(network.lines.size()),
       y_ft(ends.size()),
+      to_ground(own.size()),
       demand(network.bus_count()),
       impedance(network) {
   add_lines(network, *this);
+  add_bays(network, *this);
   couplings.reserve(layout.ends.size());
   std::vector<Complex> y_tf = y_ft;
   for (const auto& [line, difference] : asymmetries) {
@@ -77,24 +105,18 @@ PackedNetwork::PackedNetwork(const Layout& layout, const Network& network)
 
 std::vector<Complex> PackedNetwork::node_powers(std::span<const Complex> voltages) const {
   std::vector<Complex> sums(own.size());
-  const auto add = [&](std::size_t line) {
-    const auto [from, to] = ends[line];
-    sums[from] += y_ft[line] * voltages[to];
-    sums[to] += y_ft[line] * voltages[from];
-  };
-  // Each term that follows a stiff link's is rounded as coarsely as that. At a bus with many lines, the errors would
-  // add up to more than any tolerance.
-  constexpr double stiff_pu = 1e5;
-  std::vector<std::size_t> stiff_lines;
+  // A stiff link's admittance times a whole voltage would be rounded by more than a bus with many lines can bear.
   for (std::size_t line = 0; line < ends.size(); ++line) {
-    std::abs(y_ft[line].real()) + std::abs(y_ft[line].imag()) < stiff_pu ? add(line) : stiff_lines.push_back(line);
+    const auto [from, to] = ends[line];
+    const Complex through = y_ft[line] * (voltages[to] - voltages[from]);
+    sums[from] += through;
+    sums[to] -= through;
   }
-  std::ranges::for_each(stiff_lines, add);
   for (const auto& [line, difference] : asymmetries) {
     sums[ends[line].to] += difference * voltages[ends[line].from];
   }
   for (std::size_t node = 0; node < own.size(); ++node) {
-    sums[node] = voltages[node] * std::conj(sums[node] + own[node] * voltages[node]);
+    sums[node] = voltages[node] * std::conj(sums[node] + to_ground[node] * voltages[node]);
   }
   for (std::size_t node = 0; node < currents.size(); ++node) {
     sums[node] += currents[node] * std::sqrt(std::norm(voltages[node]));

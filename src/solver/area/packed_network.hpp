@@ -42,6 +42,13 @@ struct PackedNetwork : AdmittanceRows {
     Plant plant;
   };
 
+  /// One of many nodes that links of almost no impedance join to one bus.
+  struct Bay {
+    Node node = 0;
+    Node busbar = 0;
+    double rounding_pu = 0;  ///< The flow that the last bits of their voltages drive.
+  };
+
   PackedNetwork(const Layout& layout, const Network& network);
 
   /// S, by node.
@@ -49,6 +56,7 @@ struct PackedNetwork : AdmittanceRows {
 
   std::vector<Ends> ends;  ///< By line, as is the next.
   std::vector<Complex> y_ft;
+  std::vector<Complex> to_ground;  ///< By node: `own`, without what its lines have in series.
   /// The lines that shift the phase, with y_tf - y_ft. For all others that is 0.
   std::vector<std::pair<int, Complex>> asymmetries;
   std::vector<Complex> demand;  ///< By bus: its load, less what its units are scheduled to make.
@@ -56,6 +64,7 @@ struct PackedNetwork : AdmittanceRows {
   std::vector<Coupling> regulators_couplings;
   std::vector<Unit> sharing_units;  ///< Those that the slack can move.
   std::vector<Node> dark_buses;
+  std::vector<Bay> bays;
   /// The lines that turn the voltage by over 45 degrees with no load.
   std::vector<int> shifting_lines;
   double largest_admittance_pu = 1;

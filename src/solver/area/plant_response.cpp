@@ -19,6 +19,8 @@ namespace {
 constexpr double largest_sum = 1e6;
 /// A plant whose output changes by less has not moved.
 constexpr double rounding_pu = 1e-10;
+/// Their algebra is dense, and no deadline can stop it. This many take about a second, and 200 MB.
+constexpr std::size_t most_plants = 2048;
 
 using Weights = std::vector<std::pair<Node, Pair>>;
 
@@ -310,13 +312,16 @@ void add_neighbours_dip(const Interior& from, const Interior& to, const std::arr
 
 }  // namespace
 
-SwitchingPlants plants_switching(const Interior& from, const Interior& to, std::span<const Pair> step_from,
-                                 std::span<const Pair> step_to) {
+std::optional<SwitchingPlants> plants_switching(const Interior& from, const Interior& to,
+                                                std::span<const Pair> step_from, std::span<const Pair> step_to) {
   std::vector<Node> switched;
   for (const PackedNetwork::Regulator& regulator : from.packed().regulators) {
     if (from.state().modes[regulator.bus] != to.state().modes[regulator.bus]) {
       switched.push_back(regulator.bus);
     }
+  }
+  if (switched.size() > most_plants) {
+    return std::nullopt;
   }
   std::array inputs{UnitInputs(from), UnitInputs(to)};
   std::vector<Node> plants = switched;
@@ -330,9 +335,12 @@ SwitchingPlants plants_switching(const Interior& from, const Interior& to, std::
     return plant.q_min >= plant.q_max;
   });
   sort_unique(plants);
+  if (plants.size() > most_plants) {
+    return std::nullopt;
+  }
   Detours detours = detours_of(from, to, ahead, behind);
   add_neighbours_dip(from, to, ends, switched, inputs, detours);
-  return {plants, {inputs[0].response_of(plants), inputs[1].response_of(plants)}, detours};
+  return SwitchingPlants{plants, {inputs[0].response_of(plants), inputs[1].response_of(plants)}, detours};
 }
 
 HeldResponse held_response(const Interior& area, std::span<const Node> plants) {

@@ -50,9 +50,9 @@ struct SwitchingPlants {
 /// Those whose limit states differ between two states, and those that may touch a limit on the way, with their
 /// responses at both ends. A plant that is left out must stay clear of its limits in whichever order the others switch,
 /// or the curve may take it to another legal state. Each step is by node, along the tangent, toward the other
-/// state. Both are evaluated and have factors.
-SwitchingPlants plants_switching(const Interior& from, const Interior& to, std::span<const Pair> step_from,
-                                 std::span<const Pair> step_to);
+/// state. Both are evaluated and have factors. Nothing if they are too many to be tested at once.
+std::optional<SwitchingPlants> plants_switching(const Interior& from, const Interior& to,
+                                                std::span<const Pair> step_from, std::span<const Pair> step_to);
 
 struct Fineness {
   int bits = 10;                ///< That the sums keep of the largest.

@@ -75,7 +75,7 @@ class BatchAnswerer {
       is_plain_.at(assumed.outage()) = false;
     }
     answer_.set_without_prediction(question.equivalent() != area.prediction.fingerprint());
-    answer_.set_near_nose(is_near_nose(area.tables));
+    answer_.set_near_nose(is_near_nose(area.tables, area.owner().get()));
     answer_.mutable_reference_turns_rad()->Resize(area.base->reference ? count_ : 0, 0);
   }
 

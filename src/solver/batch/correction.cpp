@@ -1,5 +1,6 @@
 #include "solver/batch/correction.hpp"
 
+#include <Eigen/LU>
 #include <algorithm>
 #include <cmath>
 
@@ -411,6 +412,21 @@ double Correction::strain() {
     most = std::max(most, (has_two_ends ? std::abs(across) : 0) + 2 * std::abs(magnitude));
   }
   return most;
+}
+
+double Correction::voltage_stiffness_kept() const {
+  const auto size = std::ssize(cuts_);
+  Eigen::MatrixXd kept = Eigen::MatrixXd::Identity(size, size);
+  std::vector<int> active;
+  for (int row = 0; row < size; ++row) {
+    for (int column = 0; column < size; ++column) {
+      kept(row, column) -= cuts_[row].flow_of(cuts_[column].response);
+    }
+    if (raw(cuts_[row].row) % 2 == 0) {
+      active.push_back(row);
+    }
+  }
+  return active.empty() ? 1 : kept.determinant() / std::pow(kept(active, active).determinant(), 2);
 }
 
 double Correction::added_impedance_pu(std::span<const int> positions) {

@@ -112,6 +112,9 @@ class Correction {
   /// After `strain` or a solve: by how much more than in the base case a unit of power at a lost line's end moves any
   /// of these watched positions. That bounds how much weaker the outage leaves them.
   [[nodiscard]] double added_impedance_pu(std::span<const int> positions);
+  /// The part of their stiffness that the lost lines leave the magnitudes, over the part that they leave the angles. In
+  /// a passive network that is 1, and plants raise it. The case has been solved, and has no dark bus.
+  [[nodiscard]] double voltage_stiffness_kept() const;
 
   /// After a solve: adds the w that corrects any further small step in `linear`, with the modes as they are.
   void respond(const LinearLanes& linear, int lane, std::vector<Side>& sides);

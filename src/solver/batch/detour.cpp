@@ -11,9 +11,6 @@
 namespace tieline::solver {
 namespace {
 
-/// A neighbour's bus with a magnification m has its nose about 0.125 / m^2 below its X-nodes, and sound ones have m
-/// < 4.
-constexpr double most_dip_at_x_node_pu = 0.004;
 /// A linear step goes half of the way to a nose.
 constexpr double linear_share_of_sag = 0.5;
 
@@ -88,6 +85,32 @@ class CornerState {
   std::function<double(Node)> end_vm_;
 };
 
+/// Where several other areas hold theirs firmly, one area's last plant is not the island's.
+bool others_hold_the_voltage(const Owner& owner) {
+  constexpr int several = 4;
+  const auto is_firm = [&](const Owner::Party& party) {
+    const Matrix& jacobian = owner.interconnection->parts.at(party.center).jacobian;
+    double stiffness_pu = 0;
+    for (int row = 1; row < jacobian.rows(); row += 2) {
+      for (int column = 1; column < jacobian.rows(); column += 2) {
+        stiffness_pu += jacobian[row][column];
+      }
+    }
+    return stiffness_pu * hidden_impedance_pu > 1;
+  };
+  return std::ranges::distance(owner.others | std::views::filter(is_firm) | std::views::take(several)) == several;
+}
+
+/// Its steps show by how much the base case understates both factors of the frailty. An area that has only lost its
+/// plants' support is weak in another sense.
+bool ends_near_a_nose(const Tables& tables, const LaneCase& own) {
+  const double steps = own.weakness.of_steps();
+  return steps > batch::weak_steps ||
+         (own.weakness.is_here() && own.correction.lost_support() <= batch::weak_loss_of_support &&
+          (own.accuracy.weak_move_pu > batch::felt_pu ||
+           is_harmful(most_dip_at_x_node_pu, tables.frailty * steps * steps)));
+}
+
 }  // namespace
 
 void fail_where_the_curve_dips(const LaneArea& area, const LinearModel& model, std::span<LaneCase* const> cases,
@@ -129,22 +152,21 @@ void fail_where_the_curve_dips(const LaneArea& area, const LinearModel& model, s
   }
 }
 
-bool is_near_nose(const Tables& tables) {
+bool is_near_nose(const Tables& tables, const Owner* owner) {
   double reserve_pu = 0;
   for (int plant = 0; const Tables::Regulator& regulator : tables.regulators) {
     reserve_pu += regulator.mode == Mode::holding ? tables.highest[plant] - regulator.base_output : 0;
     ++plant;
   }
-  return !tables.weak_arrivals.empty() ||
-         (tables.holding_count > 0 && reserve_pu * hidden_impedance_pu < most_dip_at_x_node_pu);
+  return (!tables.weak_arrivals.empty() && is_harmful(most_dip_at_x_node_pu, tables.frailty)) ||
+         (tables.holding_count > 0 && reserve_pu * hidden_impedance_pu < most_dip_at_x_node_pu &&
+          (owner == nullptr || !others_hold_the_voltage(*owner)));
 }
 
 void fail_where_a_dip_reaches_a_nose(const Owner& owner, const PerCenter<peer::Answer>& answers, Attempts attempts) {
   for (const auto& attempt : attempts) {
     const LaneCase& own = attempt->own;
-    // An area that has only lost its plants' support is weak in another sense.
-    const bool nears_a_nose = attempt->weakens_another_area || own.weakness.of_steps() > batch::weak_steps ||
-                              (own.weakness.is_here() && own.correction.lost_support() <= batch::weak_loss_of_support);
+    const bool nears_a_nose = attempt->weakens_another_area || ends_near_a_nose(owner.area->tables, own);
     const auto is_near = [&](CenterId center) {
       return nears_a_nose || owner.areas_near_a_nose(answers).contains(center);
     };

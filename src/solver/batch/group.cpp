@@ -12,11 +12,18 @@
 #include "solver/batch/detour.hpp"
 #include "solver/batch/kept_voltages.hpp"
 #include "solver/batch/overlay.hpp"
-
 #include "solver/results/constants.hpp"
+#include "solver/results/rebuild.hpp"
 
 namespace tieline::solver {
 namespace {
+
+/// With the angle weighed by the line's share of resistance. A case that the base factors solve in the second number of
+/// iterations has turned none so far.
+constexpr double far_across_resistance_rad = 0.1;
+constexpr int straight_iterations = 4;
+/// Sound networks keep nine tenths or more in nearly every outage.
+constexpr double least_voltage_stiffness_kept = 0.6;
 
 bool must_give_up(const LaneCase& each) {
   return each.weakness.is_too_much() || each.correction.is_exhausted() || each.regroups;
@@ -151,10 +158,14 @@ class Group {
     });
   }
 
-  /// Behind a series capacitor the limits can allow several states, far apart, and the base voltages show too little of
-  /// a distant one. An area with few plants can afford the general path for that.
+  /// Near a nose or behind a series capacitor the limits can allow several states, far apart, and the base voltages
+  /// show too little of a distant one. An area with few plants can afford the general path for that.
   [[nodiscard]] bool may_have_left_curve(int lane) const {
     const LaneCase& each = *cases_[lane];
+    if (tables_.has_few_plants() && each.weakness.of_steps() > batch::weak_steps &&
+        !each.correction.ever_switched().empty()) {
+      return true;
+    }
     if (!tables_.has_few_plants() || !tables_.has_series_capacitor || each.correction.switches().empty()) {
       return false;
     }
@@ -172,6 +183,32 @@ class Group {
              std::abs(std::abs(voltages[tables_.evaluation.arrival_of[bus]]) - area_.base->state.vm[bus]) >
                  batch::far_among_limits_pu;
     });
+  }
+
+  /// Across a resistance the angle drives reactive power. Where it has turned far, as behind a unit that exports at a
+  /// held voltage, the base voltages no longer show which way the limits work.
+  [[nodiscard]] bool twists_a_resistive_line(int lane) const {
+    const LaneCase& each = *cases_[lane];
+    const Network& network = area_.base->network;
+    const auto turn_of = [&](Node node) {
+      return voltage_at(node, lane) * std::conj(tables_.voltages[area_.position_of(node)]);
+    };
+    const auto is_twisted = [&](int index) {
+      const Line& line = network.lines[index];
+      const Complex twist = turn_of(line.from) * std::conj(turn_of(line.to));
+      return line.live && std::abs(twist.imag()) > far_across_resistance_rad * twist.real() &&
+             std::abs(std::arg(twist)) * std::cos(std::arg(series_admittance(line))) > far_across_resistance_rad &&
+             !each.is_dark(area_.position_of(line.from)) && std::ranges::count(each.cut_lines, index) == 0;
+    };
+    return each.iterations > straight_iterations &&
+           std::ranges::any_of(std::views::iota(0, static_cast<int>(network.lines.size())), is_twisted);
+  }
+
+  /// The outage takes the magnitudes toward a nose or a series resonance, where only the blends tell the branch.
+  /// A group that loses its path to its bus would look the same.
+  [[nodiscard]] bool loosens_voltages(const LaneCase& each) const {
+    return is_owner() && each.dark.empty() && area_.base->network.groups.empty() && each.change.moves.empty() &&
+           each.correction.voltage_stiffness_kept() < least_voltage_stiffness_kept;
   }
 
   /// No step shows where the curve leads between the base case and the solution. It may touch the limit of any plant
@@ -306,7 +343,22 @@ class Group {
     return each.correction.is_past_fold() || each.weakness.is_repelled() ||
            (each.correction.loses_all_control() && !relies_on_others && !each.darkens_all(area_)) ||
            must_give_up(each) || !encodable(each.flow_changes_pu) || may_have_left_curve(lane) ||
-           switches_opposed_members(area_, model_, each);
+           switches_opposed_members(area_, model_, each) || twists_a_resistive_line(lane) || loosens_voltages(each);
+  }
+
+  [[nodiscard]] bool needs_trial_read(const LaneCase& each) const {
+    const Network& network = area_.base->network;
+    // Within the lanes' reach, a group's level is in doubt only where a stiff link pins the voltage of its bus.
+    constexpr double pinned_pu = 5e3;
+    const auto has_switched = [&](Node bus) {
+      const int plant = tables_.plant_at[area_.position_of(bus)];
+      return plant >= 0 && tables_.regulators[plant].stiffness > pinned_pu &&
+             std::ranges::count(each.correction.switches(), plant, &Correction::Switch::plant) > 0;
+    };
+    return each.keeps_voltages || each.weakness.of_steps() > batch::weak_steps ||
+           (area_.base->resonates && (is_owner() || each.iterations > reading::few_iterations)) ||
+           (is_owner() && is_small(network)) || (area_.live_ties.empty() && is_modest(network)) ||
+           changes_controls(network, each.change, has_switched);
   }
 
   /// A lane that has stopped keeps its voltages, so the last evaluation holds for all.
@@ -330,11 +382,7 @@ class Group {
         const int bus = tables_.evaluation.arrival_of[*reference];
         each.reference_turn_rad = border_.turn_rad(lane) + std::arg(voltages_.ratio(bus, lane));
       }
-      const bool needs_trial_read =
-          each.keeps_voltages || each.weakness.of_steps() > batch::weak_steps ||
-          (area_.base->resonates && (is_owner() || each.iterations > reading::few_iterations)) ||
-          (is_owner() && is_small(area_.base->network)) || (area_.live_ties.empty() && is_modest(area_.base->network));
-      each.trial_voltages = needs_trial_read ? voltages_of(lane) : std::vector<Complex>();
+      each.trial_voltages = needs_trial_read(each) ? voltages_of(lane) : std::vector<Complex>();
       each.last_lane = lane;
       each.last_turn_rad = border_.turn_rad(lane);
     }

@@ -191,7 +191,7 @@ const std::set<CenterId>& Owner::areas_near_a_nose(const PerCenter<peer::Answer>
     std::vector<AreaWeakness> areas;
     for (const auto& [center, part] : interconnection->parts) {
       const bool is_own = center == area->base->solver->center();
-      areas.push_back({&part, is_own ? is_near_nose(area->tables) : answers.at(center).batch().near_nose()});
+      areas.push_back({&part, is_own ? is_near_nose(area->tables, this) : answers.at(center).batch().near_nose()});
     }
     const std::vector<bool> reaches =
         reaches_a_nose(areas, static_cast<int>(halves.size()), [this](Matrix& sides) { solve_boundary(*this, sides); });

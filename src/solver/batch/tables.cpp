@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "base/check.hpp"
+#include "solver/area/near_nose.hpp"
 #include "solver/batch/constants.hpp"
 #include "solver/batch/kernels.hpp"
 #include "solver/continuation/constants.hpp"
@@ -62,7 +63,9 @@ std::vector<double> grips_of_x_nodes(const Network& network) {
 /// then its *magnification*, which is near 1 in a sound area.
 constexpr int with_set_points = 0;
 constexpr int x_nodes_alone = 1;
-LinearLanes rises_of(const Tables& tables) {
+/// In a third, only the setpoints of the `yielding` plants do.
+constexpr int with_yielding = 2;
+LinearLanes rises_of(const Tables& tables, std::span<const int> yielding) {
   const Kernels& kernels = kernels_for(fewest_lanes);
   LinearLanes linear(tables, fewest_lanes);
   linear.halfway.clear_from(0);
@@ -70,13 +73,37 @@ LinearLanes rises_of(const Tables& tables) {
   for (const Tables::Regulator& regulator : tables.regulators) {
     linear.halfway(regulator.position, 1, with_set_points) = regulator.mode == Mode::holding ? 1 : 0;
   }
+  for (const int plant : yielding) {
+    linear.halfway(tables.regulators[plant].position, 1, with_yielding) = 1;
+  }
   for (int x_node = tables.bus_count; x_node < tables.node_count; ++x_node) {
-    linear.steps(x_node, 1, with_set_points) = linear.steps(x_node, 1, x_nodes_alone) = 1;
+    for (const int lane : {with_set_points, x_nodes_alone, with_yielding}) {
+      linear.steps(x_node, 1, lane) = 1;
+    }
   }
   kernels.forward(tables, linear);
   kernels.backward(tables, 0, tables.bus_count, linear);
   kernels.predict(tables, nullptr, linear);
   return linear;
+}
+
+/// Each plant that yields to a dip passes it on to the next.
+LinearLanes rises_of(const Tables& tables) {
+  for (std::vector<int> yielding;;) {
+    LinearLanes rises = rises_of(tables, yielding);
+    const std::size_t known = yielding.size();
+    for (int plant = 0; const Tables::Regulator& regulator : tables.regulators) {
+      if (regulator.mode == Mode::holding &&
+          yields(rises.outputs(plant, 0, with_yielding), tables.highest[plant] - regulator.base_output) &&
+          std::ranges::count(yielding, plant) == 0) {
+        yielding.push_back(plant);
+      }
+      ++plant;
+    }
+    if (yielding.size() == known) {
+      return rises;
+    }
+  }
 }
 
 }  // namespace
@@ -168,6 +195,8 @@ void Tables::add_voltage_bounds(const LinearLanes& rises) {
     if (base.network.energised[bus] != 0) {
       const double vm = base.state.vm[bus];
       const double magnification = std::abs(rises.steps(solves.position_of[bus], 1, with_set_points));
+      const double exposure = std::abs(rises.steps(solves.position_of[bus], 1, with_yielding));
+      frailty = std::max(frailty, magnification * exposure);
       const double sag_pu =
           magnification > batch::weak_magnification ? batch::weak_sag_toward_nose_pu : batch::sag_toward_nose_pu;
       lowest_vm[bus] =

@@ -6,7 +6,6 @@
 #include "solver/continuation/relaxation.hpp"
 #include "solver/continuation/switching.hpp"
 #include "solver/continuation/upper_branch.hpp"
-#include "solver/sort_unique.hpp"
 
 namespace tieline::solver {
 namespace {
@@ -16,6 +15,9 @@ using Start = peer::PathStart;
 
 /// A weak bus in another area magnifies the X-nodes' error, and a base case must be ten times as exact as an outage.
 constexpr Tolerance base_tolerance{continuation::base_tie_tolerance_pu, continuation::last_boundary_step / 10};
+
+/// A curve that gets this far may have been ended by tangled limits, and not by the load.
+constexpr double nearly_whole_share = 0.9;
 
 double rank_as_base_case(const Candidate& candidate) {
   const float sag = sag_of(candidate.point);
@@ -56,8 +58,7 @@ bool is_overwhelmed(const CheckedPoint& unloaded, const Candidate& end) {
 /// The voltages run away well before the full load. Pivoting finds the states that tangled limits hide, and takes a
 /// hundred exchanges to find none here.
 bool is_plain_collapse(const Candidate& end) {
-  constexpr double most_share = 0.9;
-  return !end.is_root() && end.reason != peer::REASON_UNDETERMINED && end.margin < most_share && end.point &&
+  return !end.is_root() && end.reason != peer::REASON_UNDETERMINED && end.margin < nearly_whole_share && end.point &&
          end.point->top_speed() > continuation::steep_tangent;
 }
 
@@ -310,6 +311,7 @@ class BaseCase {
     origin_ = start;
     const Candidate candidate = co_await follow_from(origin_);
     folded_ = candidate.folded;
+    has_come_near_ = !candidate.is_root() && candidate.margin >= nearly_whole_share;
     consider(candidate);
     if (!is_done()) {
       consider(co_await relaxed(origin_));
@@ -332,8 +334,8 @@ class BaseCase {
       co_return true;
     }
     const Candidate loaded = co_await follow_curve(coordinator_, unloaded, rough_tolerance);
-    is_overwhelmed_ = is_overwhelmed(unloaded, loaded);
-    has_collapsed_ = is_plain_collapse(loaded);
+    is_overwhelmed_ = !has_come_near_ && is_overwhelmed(unloaded, loaded);
+    has_collapsed_ = !has_come_near_ && is_plain_collapse(loaded);
     if (loaded.is_root()) {
       loaded_ = co_await begin(loaded.point->at, true);
       consider(co_await follow_from(loaded_, true), Standing::implausible);
@@ -420,11 +422,10 @@ class BaseCase {
     if (origin_) {
       candidate.suspects = most_changed(*problem_.parties, origin_, ran_out_);
     }
-    if (!ran_out_ && !folded_.empty()) {
-      // An area may also fold because its neighbour drags it down, so those whose own data moved come first.
-      std::erase_if(candidate.suspects, [this](CenterId center) { return std::ranges::count(folded_, center) == 0; });
-      candidate.suspects = candidate.suspects.empty() ? folded_ : candidate.suspects;
-      sort_unique(candidate.suspects);
+    // An area may also fold because its neighbour drags it along, so a fold only chooses among those whose data moved.
+    const auto has_folded = [this](CenterId center) { return std::ranges::count(folded_, center) > 0; };
+    if (!ran_out_ && std::ranges::any_of(candidate.suspects, has_folded)) {
+      std::erase_if(candidate.suspects, std::not_fn(has_folded));
     }
     return candidate;
   }
@@ -442,6 +443,7 @@ class BaseCase {
   bool has_begun_from_flat_ = false;
   bool was_warm_search_cut_short_ = false;
   bool ran_out_ = false;
+  bool has_come_near_ = false;  ///< On the curve from the given voltages. Then the one from no load proves nothing.
   bool is_overwhelmed_ = false;
   bool has_collapsed_ = false;
   bool is_hopeless_ = false;

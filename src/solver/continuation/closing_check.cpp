@@ -22,11 +22,14 @@ constexpr double widest_turn_pu = 0.01;
 /// sees the buses that give way cannot steer so well.
 constexpr double roughest_turn = 0.01;
 
-/// Units that start at one end of their range pass it by rounding, though the outage moves them toward the other.
+/// Units that start at one end of their range pass it by rounding, though the outage moves them toward the other. A
+/// turn that the end of the headroom makes is found just short of that.
 bool has_no_headroom(const CheckedPoint& last, const CheckedPoint& turn) {
   const SlackRange& range = turn->at.area.value().slack_range();
-  return range.least == range.most || turn.any(&Answer::overdrawn) ||
-         range.excess(turn->at.boundary.rbegin()[1]) * last->tangent.boundary.rbegin()[1] > 0;
+  const double speed = last->tangent.boundary.rbegin()[1];
+  const double slack = turn->at.boundary.rbegin()[1];
+  const double doubt = 2 * continuation::largest_turn_error * std::clamp(speed, -std::abs(slack), std::abs(slack));
+  return range.least == range.most || turn.any(&Answer::overdrawn) || range.excess(slack + doubt) * speed > 0;
 }
 
 /// At most, or 1 if it cannot be told. A voltage that falls ever faster is gone before its tangent says.
@@ -111,7 +114,8 @@ Verdict ClosingCheck::judge(const Candidate& own, const CurveEnd& end, const Can
   if (is_connected) {
     return Verdict(peer::REASON_NONE, own.point, true);
   }
-  if (chain_.passes_headroom() || is_ordinary_root(other)) {
+  // A chain that reaches the whole outage within the headroom shows that there is enough, on whichever branch it lies.
+  if (chain_.passes_headroom() || (is_ordinary_root(other) && !own.is_root())) {
     return Verdict(peer::REASON_SHORTFALL);
   }
   if (holds(chain_.end()) && shows_turn(chain_.end(), end)) {

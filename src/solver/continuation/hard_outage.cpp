@@ -151,6 +151,15 @@ class SearchOffCurve {
         });
       });
     }
+    if (effort_ == Effort::exhaustive) {
+      jobs.emplace_back([this](Coordinator& each) { return try_flat_start(each); });
+    } else if (effort_ == Effort::thorough) {
+      jobs.emplace_back([this](Coordinator& each) { return solve_alone_first(each, solve_from_flat); });
+    }
+    if (is_below && effort_ != Effort::sparing) {
+      jobs.emplace_back(
+          [this](Coordinator& each) { return solve_from_above(each, end_.last, start_, outage_tolerance); });
+    }
     return jobs;
   }
 
@@ -235,13 +244,27 @@ class SearchOffCurve {
     co_return co_await switch_between_solves(coordinator, search);
   }
 
+  /// It has the extent of one attempt of the search beside it.
+  Task<Candidate> try_flat_start(Coordinator& coordinator) const {
+    coordinator.set_budget(coordinator.exchanges() + continuation::brief_search_exchanges);
+    const auto [buses, bytes] = continuation::search_extent;
+    coordinator.limit_search({buses / 2 / continuation::switching_attempts, bytes / continuation::switching_attempts});
+    return solve_from_flat(coordinator, start_, outage_tolerance);
+  }
+
   /// Where a large network has hardly felt the whole curve, the owner searches alone, and has only a root checked.
   Task<Candidate> solve_from_start(Coordinator& coordinator, decltype(&relax) solve) const {
-    coordinator.set_budget(coordinator.exchanges() + continuation::brief_search_exchanges);
-    if (effort_ != Effort::sparing || is_felt_elsewhere(start_->at, end_.last->at) ||
-        !end_.furthest().own.holds_voltage()) {
-      co_return co_await solve(coordinator, start_, outage_tolerance);
+    if (effort_ == Effort::sparing && !is_felt_elsewhere(start_->at, end_.last->at) &&
+        end_.furthest().own.holds_voltage()) {
+      return solve_alone_first(coordinator, solve);
     }
+    coordinator.set_budget(coordinator.exchanges() + continuation::brief_search_exchanges);
+    return solve(coordinator, start_, outage_tolerance);
+  }
+
+  /// It takes no exchange unless the other areas' equivalents leave the owner a root.
+  Task<Candidate> solve_alone_first(Coordinator& coordinator, decltype(&relax) solve) const {
+    coordinator.set_budget(coordinator.exchanges() + continuation::brief_search_exchanges);
     const auto with = [](Position position, std::shared_ptr<const BoundaryCondition> others) {
       position.condition = std::move(others);
       return std::make_shared<const Linearisation>(std::move(position));

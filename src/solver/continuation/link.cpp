@@ -139,18 +139,26 @@ struct Responses {
   std::array<peer::PlantResponse, 2> plants;
   bool dips = false;  ///< Limits may take the voltages on a shallow detour.
   bool eases = false;
+  bool is_near_nose = false;
 };
 
 /// Gives both ends' responses of the plants that switch. Each step is by node, along the tangent to the other end.
-/// Nothing if limits may take the voltages on a deep detour. A step back that `stops_short` cannot rule one out.
+/// Nothing if limits may take the voltages on a deep detour, or too many plants switch. A step back that `stops_short`
+/// cannot rule one out.
 std::optional<Responses> responses_of(const Interior& from, const Interior& to, std::span<const Pair> step_from,
                                       std::span<const Pair> step_to, bool stops_short = false) {
+  const auto is_near_nose = [&](double dip_pu) {
+    return has_bus_near_nose(from, dip_pu) || has_bus_near_nose(to, dip_pu);
+  };
   // Plants with no impedance between them hand over all at once, and their limit states make no difference.
   if (std::abs(to.ramp() - from.ramp()) < same_state && from.distance_from(to.state()) < same_state) {
-    return Responses();
+    return Responses{.is_near_nose = is_near_nose(0)};
   }
-  const SwitchingPlants switching = plants_switching(from, to, step_from, step_to);
-  const Detours& detours = switching.detours;
+  const std::optional<SwitchingPlants> switching = plants_switching(from, to, step_from, step_to);
+  if (!switching) {
+    return std::nullopt;
+  }
+  const Detours& detours = switching->detours;
   const double detour_pu = std::max(stops_short ? detours.stray_ahead_pu : detours.stray_pu, detours.dip_pu);
   const std::array away{steps_away(from.state(), to.state(), step_from), steps_away(to.state(), from.state(), step_to)};
   const double fall_pu = -std::min(away[0].min, away[1].min);
@@ -159,12 +167,14 @@ std::optional<Responses> responses_of(const Interior& from, const Interior& to, 
   }
   // If these are all that hold a voltage, the level may be all but free between them, and its sign lost in rounding.
   const auto holds_throughout = [&](const PackedNetwork::Regulator& each) {
-    return is_held(from.state(), each.bus) && !std::ranges::binary_search(switching.plants, each.bus);
+    return is_held(from.state(), each.bus) && !std::ranges::binary_search(switching->plants, each.bus);
   };
   const Fineness fineness = std::ranges::any_of(from.packed().regulators, holds_throughout) ? Fineness{} : Fineness{18};
-  return Responses{{told(switching.responses[0], fineness), told(switching.responses[1], fineness)},
+  const double dip_pu = std::max({detours.dip_pu, detours.recovery_pu, fall_pu});
+  return Responses{{told(switching->responses[0], fineness), told(switching->responses[1], fineness)},
                    detours.dip_pu > least_dip_pu || fall_pu > least_step_away_pu,
-                   detours.recovery_pu > least_dip_pu};
+                   detours.recovery_pu > least_dip_pu,
+                   is_near_nose(dip_pu)};
 }
 
 /// Whether that step from the last state would ease a plant that is in the same limit state `beyond` the turn.
@@ -251,7 +261,7 @@ class Link {
         {ends_[0].part(), ends_[1].part()},
         responses->dips,
         responses->eases,
-        has_bus_near_nose(from.at.area.value()) || has_bus_near_nose(to.at.area.value())};
+        responses->is_near_nose};
   }
 
  private:
@@ -262,6 +272,14 @@ class Link {
   double allowed_;
   std::array<End, 2> ends_;
 };
+
+/// Ends that lie much further apart have an all but vertical stretch between them, where plants hand over. The limits'
+/// test is to first order, and cannot tell whether that leans forward or back.
+bool tangents_explain_distance(const Linearisation& from, const Linearisation& to) {
+  constexpr double most_steepening = 4;
+  const double along_pu = std::max(from.top_speed(), to.top_speed()) * (to.at.parameter - from.at.parameter);
+  return distance_between(from.at, to.at) <= std::max(largest_miss_pu, most_steepening * along_pu);
+}
 
 bool is_straight(std::span<const peer::LinkAnswer> answers) {
   return std::ranges::none_of(answers, &peer::LinkAnswer::bends);
@@ -318,7 +336,7 @@ bool OwnLink::dips_near_a_nose(const Parties& parties, std::span<const peer::Lin
 
 std::optional<OwnLink> link_in_own_area(const Parties& parties, const Linearisation& from, const Linearisation& to,
                                         double part) {
-  std::optional<OwnLink> link = Link(from, to).own_part(part);
+  std::optional<OwnLink> link = tangents_explain_distance(from, to) ? Link(from, to).own_part(part) : std::nullopt;
   return link && link->limits_allow_one_state(parties, {}) ? std::move(link) : std::nullopt;
 }
 
@@ -370,7 +388,7 @@ Task<bool> is_near_curve_elsewhere(Coordinator& coordinator, CheckedPoint state)
 }
 
 Task<bool> are_linked(Coordinator& coordinator, CheckedPoint from, CheckedPoint to) {
-  if (from->sign != to->sign) {
+  if (from->sign != to->sign || !tangents_explain_distance(*from.point, *to.point)) {
     co_return false;
   }
   Link link(*from.point, *to.point);
@@ -453,7 +471,7 @@ peer::LinkAnswer answer_link(const Interior& from, const Interior& to, const pee
     }
     answer.set_dips(responses && responses->dips);
     answer.set_eases(responses && responses->eases);
-    answer.set_near_nose(has_bus_near_nose(from) || has_bus_near_nose(to));
+    answer.set_near_nose(responses && responses->is_near_nose);
   }
   return answer;
 }

@@ -2,7 +2,7 @@
 
 // Whether the curve joins two legal states with no turn between them. They are *linked* if, at both ends:
 //
-// 1. The determinant has the same sign.
+// 1. The determinant has the same sign, and the tangents explain their distance.
 // 2. The way is all but straight. With r the second-order part of the change of the powers from one end to the other,
 //    a Newton step toward that end misses it by J^-1 r. That is at most half their distance, and 0.01 pu.
 // 3. The limits of the plants that switch, or that may touch a limit on the way, allow one state only: see

@@ -130,7 +130,8 @@ class SwitchingTrial {
   int number_;
   int kind_;
   CheckedPoint closest_;  ///< Where Newton's method last made progress.
-  double longest_step_ = (1 + (number_ + 1) % 4) * continuation::longest_step;
+  double longest_step_ =
+      search_.takes_whole_steps ? longest_stride : (1 + (number_ + 1) % 4) * continuation::longest_step;
 };
 
 Task<Candidate> attempt(Coordinator& coordinator, const Search& search, int number) {
@@ -177,6 +178,15 @@ Task<Candidate> solve_as_central_solver(Coordinator& coordinator, CheckedPoint s
                       .tolerance = tolerance,
                       .rank = std::move(rank),
                       .tries_flat_start = true};
+  co_return co_await switch_between_solves(coordinator, search);
+}
+
+Task<Candidate> solve_from_flat(Coordinator& coordinator, CheckedPoint start, Tolerance tolerance) {
+  const Search search{.starts = {std::move(start)},
+                      .tolerance = tolerance,
+                      .rank = [](const Candidate&) { return 1.0; },
+                      .tries_flat_start = true,
+                      .takes_whole_steps = true};
   co_return co_await switch_between_solves(coordinator, search);
 }
 

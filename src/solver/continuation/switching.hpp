@@ -27,6 +27,7 @@ struct Search {
   int drawing_exchanges = 0;
   bool tries_flat_start = false;  ///< The last attempt does, since the base case may itself lie on a lower branch.
   bool raises = false;  ///< Every attempt starts from the highest plausible voltages, at the angles of its start.
+  bool takes_whole_steps = false;  ///< As long as any that can be trusted. Shorter ones lead to other roots from afar.
 };
 
 /// Of the X-nodes and the driver's own buses. It takes in 1 pu.
@@ -38,6 +39,9 @@ Task<Candidate> switch_between_solves(Coordinator& coordinator, const Search& se
 /// Only the attempts that a central solver would make, the last from flat voltages.
 Task<Candidate> solve_as_central_solver(Coordinator& coordinator, CheckedPoint start, Tolerance tolerance,
                                         std::function<double(const Candidate&)> rank);
+
+/// Newton's method from flat voltages, with every plant holding its own.
+Task<Candidate> solve_from_flat(Coordinator& coordinator, CheckedPoint start, Tolerance tolerance);
 
 /// A root on the lower branch may have a twin across its nose, to which Newton's method comes down from above. This
 /// tries the angles of that root and of `start`, with a budget of its own.

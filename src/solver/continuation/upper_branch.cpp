@@ -24,26 +24,46 @@ using Signs = std::array<int, blend_weights.size()>;
 constexpr double hardly_felt = 0.5;
 /// Two solves of one root differ by less.
 constexpr double same_root = 1e-5;
+constexpr std::size_t half = 1;
+static_assert(blend_weights[half] == 0.5);
 
 bool are_alike(const Signs& signs) {
   return std::ranges::count(signs, signs.front()) == std::ssize(signs);
 }
 
+/// One area's side of the test.
+struct AreaBlends {
+  std::vector<int> x_nodes;
+  std::vector<Blend> blends;
+  bool hides_two_noses = false;
+};
+
+AreaBlends own_blends(const Interior& area, std::vector<int> x_nodes) {
+  AreaBlends own{std::move(x_nodes), blends_of(area)};
+  own.hides_two_noses = hides_two_noses(area, own.blends);
+  return own;
+}
+
 class IslandBlends {
  public:
-  /// `tested` has the other areas' blends.
-  IslandBlends(const Parties& parties, const CheckedPoint& tested)
-      : parties_(parties), blends_(parties.others.size() + (tested->at.area ? 1 : 0)) {
-    for_each_index(
-        static_cast<int>(blends_.size()),
-        [&](int area) {
-          blends_[area] = area < std::ssize(parties.others)
-                              ? blends_in(tested.others()[area]->answer, static_cast<int>(x_nodes_of(area).size()))
-                              : blends_of(tested->at.area.value());
-        },
-        is_large());
+  IslandBlends(std::vector<AreaBlends> areas, int x_count) : areas_(std::move(areas)), x_count_(x_count) {}
+
+  /// Held at its X-nodes, an area can be past a nose that the island lacks, as when a neighbour has the series
+  /// capacitor of its line. Its equivalent has a pole there, which turns a mode of the boundary system round as well.
+  /// At a true nose that mode has passed through zero first, and the pole turns it back.
+  ///
+  /// Near a series resonance, two modes of the boundary system also turn aside as a complex pair, but at a light load.
+  [[nodiscard]] bool is_upper() const {
+    if (!have_one_sign()) {
+      return false;
+    }
+    const auto [mode, is_reversed] = boundary_mode_from(0);
+    const auto is_past_a_nose = [](const AreaBlends& area) { return area.hides_two_noses || has_turned(area.blends); };
+    const bool has_noses = is_reversed && (turns_straight_round(mode) || boundary_mode_from(half).is_reversed);
+    return (!has_noses && std::ranges::none_of(areas_, is_past_a_nose)) || (!mode.empty() && passes_a_pole(mode));
   }
 
+ private:
   [[nodiscard]] bool have_one_sign() const {
     Signs signs{};
     for_each_index(
@@ -51,28 +71,17 @@ class IslandBlends {
         [&](int index) {
           const std::optional<BoundaryLu> system = factored(parts_at(index));
           signs[index] = system ? system->sign() : 1;
-          for (const std::vector<Blend>& area : blends_) {
-            signs[index] *= area[index].sign;
+          for (const AreaBlends& area : areas_) {
+            signs[index] *= area.blends[index].sign;
           }
         },
-        is_large());
+        x_count_ >= least_shared_rows);
     return are_alike(signs);
   }
 
-  /// One in an area and one in the boundary system, or both there. Below half the load an area can resonate by itself,
-  /// which no equivalent tells from a nose, so this looks only beyond.
-  [[nodiscard]] bool may_hide_two_noses(const Position& root) const {
-    constexpr int half = 1;
-    static_assert(blend_weights[half] == 0.5);
-    const auto turned =
-        std::ranges::count_if(blends_, [](const auto& area) { return area[half].sign != area.back().sign; });
-    if (turned > 0) {
-      // The boundary system's sign also turns at a pole of that area's equivalent, but then no voltage sags.
-      constexpr double sagging_pu = 0.95;
-      return turned > 1 || voltage_range_of(root).min < sagging_pu;
-    }
+  [[nodiscard]] LastingMode boundary_mode_from(std::size_t index) const {
     // An equivalent is not linear in the weight, so its two ends are blended anew.
-    const std::vector<BoundaryPart> lighter = parts_at(half);
+    const std::vector<BoundaryPart> lighter = parts_at(index);
     std::vector<BoundaryPart> probed = parts_at(blend_weights.size() - 1);
     for (std::size_t part = 0; part < probed.size(); ++part) {
       Matrix& matrix = probed[part].jacobian;
@@ -80,32 +89,55 @@ class IslandBlends {
                      [](double full, double light) { return std::lerp(light, full, probed_weight); });
     }
     const std::optional<BoundaryLu> system = factored(probed);
-    const int size = 2 * parties_.x_count + 1;
     const auto ratio = [&](std::span<const double> mode) {
-      Matrix side(size, 1);
-      for (const BoundaryPart& part : lighter) {
-        for (int place = 0; const double flow : part.change_of_flows(mode)) {
-          side[row_of(part.x_nodes, place++)][0] += flow;
-        }
-      }
+      Matrix side(size(), 1);
+      std::ranges::copy(flows_of(lighter, mode), side[0]);
       system.value().solve(side);
-      return std::vector(side[0], side[size]);
+      return std::vector(side[0], side[size()]);
     };
-    return system && has_reversed_mode(size, ratio);
+    return system ? lasting_mode(size(), ratio) : LastingMode();
   }
 
- private:
-  [[nodiscard]] bool is_large() const { return parties_.x_count >= least_shared_rows; }
+  /// The stiffness along the mode falls all the way through a nose. On both sides of a pole it rises. No
+  /// load is so far past its nose as to have reached it at half the weight, so only a resonance turns a mode there.
+  [[nodiscard]] bool passes_a_pole(std::span<const double> mode) const {
+    const std::vector<double> unloaded = flows_of(parts_at(0), mode);
+    double stiffness = dot(unloaded, unloaded);
+    std::size_t rises = 0;
+    for (std::size_t index = 1; index < blend_weights.size(); ++index) {
+      const double before = std::exchange(stiffness, dot(unloaded, flows_of(parts_at(index), mode)));
+      if (index <= half && stiffness < 0) {
+        return true;
+      }
+      rises += stiffness > before ? 1 : 0;
+    }
+    return 2 * rises >= blend_weights.size();
+  }
 
-  [[nodiscard]] const std::vector<int>& x_nodes_of(std::size_t area) const {
-    return area < parties_.others.size() ? parties_.others[area].x_nodes : parties_.own_x_nodes;
+  [[nodiscard]] bool turns_straight_round(std::span<const double> mode) const {
+    constexpr double cosine = -0.8;
+    const std::vector<double> unloaded = flows_of(parts_at(0), mode);
+    const std::vector<double> loaded = flows_of(parts_at(blend_weights.size() - 1), mode);
+    return dot(unloaded, loaded) < cosine * std::sqrt(dot(unloaded, unloaded) * dot(loaded, loaded));
+  }
+
+  [[nodiscard]] int size() const { return 2 * x_count_ + 1; }
+
+  [[nodiscard]] std::vector<double> flows_of(std::span<const BoundaryPart> parts, std::span<const double> step) const {
+    std::vector<double> flows(size());
+    for (const BoundaryPart& part : parts) {
+      for (int place = 0; const double flow : part.change_of_flows(step)) {
+        flows[row_of(part.x_nodes, place++)] += flow;
+      }
+    }
+    return flows;
   }
 
   [[nodiscard]] std::vector<BoundaryPart> parts_at(std::size_t index) const {
     std::vector<BoundaryPart> parts;
-    for (std::size_t area = 0; area < blends_.size(); ++area) {
-      if (!x_nodes_of(area).empty()) {
-        parts.emplace_back(x_nodes_of(area), blends_[area][index].jacobian);
+    for (const AreaBlends& area : areas_) {
+      if (!area.x_nodes.empty()) {
+        parts.emplace_back(area.x_nodes, area.blends[index].jacobian);
       }
     }
     return parts;
@@ -115,22 +147,29 @@ class IslandBlends {
   [[nodiscard]] std::optional<BoundaryLu> factored(const std::vector<BoundaryPart>& parts) const {
     std::vector<const BoundaryPart*> tied(parts.size());
     std::iota(tied.begin(), tied.end(), parts.data());
-    return tied.empty() ? std::nullopt : std::optional(BoundaryLu(tied, parties_.x_count));
+    return tied.empty() ? std::nullopt : std::optional(BoundaryLu(tied, x_count_));
   }
 
-  const Parties& parties_;
-  std::vector<std::vector<Blend>> blends_;  ///< By party, and then the driver's own.
+  std::vector<AreaBlends> areas_;
+  int x_count_;
 };
 
+/// `tested` has the other areas' blends.
 bool passes_test(const Parties& parties, const CheckedPoint& tested) {
-  const IslandBlends blends(parties, tested);
-  if (!blends.have_one_sign()) {
-    return false;
-  }
-  // The search for an outage's other states sets out from beyond one nose, and can stray past a second.
-  const std::optional<Interior>& own = tested->at.area;
-  return !own || tested->at.parameter != 1 ||
-         !(tested.any(&Answer::hides_two_noses) || blends.may_hide_two_noses(tested->at) || hides_two_noses(*own));
+  std::vector<AreaBlends> areas(parties.others.size() + (tested->at.area ? 1 : 0));
+  const auto told_by = [&](int party) {
+    const Answer& answer = tested.others()[party]->answer;
+    const std::vector<int>& x_nodes = parties.others[party].x_nodes;
+    return AreaBlends{x_nodes, blends_in(answer, static_cast<int>(x_nodes.size())), answer.hides_two_noses()};
+  };
+  for_each_index(
+      static_cast<int>(areas.size()),
+      [&](int area) {
+        areas[area] = area < std::ssize(parties.others) ? told_by(area)
+                                                        : own_blends(tested->at.area.value(), parties.own_x_nodes);
+      },
+      parties.x_count >= least_shared_rows);
+  return IslandBlends(std::move(areas), parties.x_count).is_upper();
 }
 
 /// The owner's X-nodes, numbered from 0, with its own Jacobian and that of all other areas.
@@ -174,16 +213,16 @@ std::optional<bool> is_upper_for_owner(const Parties& parties, const CheckedPoin
       before[row][column] *= boundary[column];
     }
   }
-  const std::vector<Blend> blends = blends_of(own);
+  std::vector<Blend> blends = blends_of(own);
   const BoundaryPart after = closed(blends.back().jacobian, outside);
   if (!is_hardly_felt({after.x_nodes, std::move(before)}, after)) {
     return std::nullopt;
   }
-  Signs signs{};
-  std::ranges::transform(blends, signs.begin(), [&](const Blend& blend) {
-    return blend.sign * GaugedLu(closed(blend.jacobian, outside)).sign();
-  });
-  return are_alike(signs);
+  for (Blend& blend : blends) {
+    blend.jacobian = closed(std::move(blend.jacobian), outside).jacobian;
+  }
+  const AreaBlends whole{after.x_nodes, blends, hides_two_noses(own, blends)};
+  return IslandBlends({whole}, static_cast<int>(whole.x_nodes.size())).is_upper();
 }
 
 std::vector<double> place_of(const Position& root) {
@@ -218,14 +257,14 @@ bool circulates_through_ties(const Parties& parties, const CheckedPoint& tested)
 }  // namespace
 
 void test_branch(const Interior& area, bool is_base_case, Answer& answer) {
-  tell_blends(blends_of(area), answer);
+  const std::vector<Blend> blends = blends_of(area);
+  tell_blends(blends, answer);
   if (is_base_case) {
     Rings rings = rings_of(area.network(), area.state());
     const std::vector<int> turns = quarter_turns_of(area.network(), area.state(), rings);
     answer.mutable_quarter_turns()->Assign(turns.begin(), turns.end());
-  } else if (area.ramp() == 1) {
-    answer.set_hides_two_noses(hides_two_noses(area));
   }
+  answer.set_hides_two_noses(hides_two_noses(area, blends));
 }
 
 Task<bool> is_upper(Coordinator& coordinator, CheckedPoint point) {
