@@ -76,7 +76,7 @@ def list_check(sound: Path) -> Check:
 
     def check(file: Path) -> bool:
         try:
-            outage_list(file, model, reader.raw_text, OPTIONS)[1].text()
+            outage_list(file, model, reader.raw_case, OPTIONS)[1].text()
         except BadInput:
             return False
         return True

@@ -11,10 +11,11 @@ from tieline.importer.refusal import BadInput
 
 for line in sys.stdin:
     files, options = json.loads(line)
+    listed = options.pop("outages", None)
     reader = Reader(options := Options(**options))
     try:
         model = [reader.read(Path(file)) for file in files][-1]
-        outages = outage_list(None, model, None, options)[0].decode()
+        outages = outage_list(listed and Path(listed), model, reader.raw_case, options)[0].decode()
         answer = {"text": model.text(), "said": "\n".join(model.remarks), "outages": outages}
     except BadInput as error:
         answer = {"said": str(error)}

@@ -3,7 +3,6 @@
 import json
 
 import pytest
-from open_bugs import open_bug, promised
 
 
 def table(fields, *rows):
@@ -24,10 +23,9 @@ NOT_MODELLED = {
 }
 
 
-@open_bug("rawx-drops-what-raw-refuses")
 @pytest.mark.parametrize("cause", NOT_MODELLED)
 def test_equipment_that_is_not_modelled_is_refused(program, tmp_path, cause):
     (file := tmp_path / "case.rawx").write_text(json.dumps({"network": NETWORK | NOT_MODELLED[cause]}))
     result = program.run("import", file, tmp_path / "study")
-    promised(result.returncode != 0, "the file is imported without it")
+    assert result.returncode != 0, "the file is imported without it"
     assert cause in result.stderr.replace(str(file), "")

@@ -4,7 +4,6 @@ import raw_case
 from feeders import edited, write_feeders
 from founding import founded, own_flows, submitted
 from importing import areas, published
-from open_bugs import open_bug, promised
 
 
 def imported_area(program, folder, name, content):
@@ -29,30 +28,27 @@ def test_a_cgmes_tap_on_manual_does_not_regulate(program, tmp_path):
     manual = edited(file, profiles, (r"(?<=<cim:TapChanger.controlEnabled>)true", "false"))
     assert regulating_taps(imported_area(program, tmp_path, "automatic.zip", edited(file, profiles))[1])
     taps = regulating_taps(imported_area(program, tmp_path, "manual.zip", manual)[1])
-    promised(not taps, f"{taps} regulate")
+    assert not taps, f"{taps} regulate"
 
 
-@open_bug("raw-tap-with-a-negative-cont-never-moves")
 def test_a_raw_tap_regulates_a_bus_on_its_own_side(program, tmp_path):
     def taps(cont):
         text = replaced(raw_case.raw(33), "1.05,0,0,500,0,0,0,0,", f"1.05,0,0,500,0,0,1,{cont},")
         return regulating_taps(imported_area(program, tmp_path, f"cont{cont}.raw", text.encode())[1])
 
     assert taps(4)
-    promised(taps(-3), "the tap does not regulate")
+    assert taps(-3), "the tap does not regulate"
 
 
-@open_bug("raw-36-breaker-loses-its-rating")
 def test_a_switching_device_has_its_rating_set(program, tmp_path):
     last_unit = "200,0,0,1,1.0\r\n0 / END OF DATA\r\n"
     text = replaced(raw_case.raw(36), last_unit, f"{last_unit}'SMALL',1{',0' * 11}\r\n")
     text = replaced(text, "0.0001,' '", "0.0001,'SMALL'")
     said, area = imported_area(program, tmp_path, "case.raw", text.encode())
     overloaded = {violation["name"] for violation in area["violations"]}
-    promised("L-2-3-@1" in overloaded or "2-3-@1" in said, "its overload is not listed, and nothing names it")
+    assert "L-2-3-@1" in overloaded or "2-3-@1" in said, "its overload is not listed, and nothing names it"
 
 
-@open_bug("neighbours-transformer-is-lost-by-one-winding")
 def test_an_outage_named_after_a_transformer_takes_all_its_windings(program, tmp_path):
     """Only its third winding is in the east."""
     winding = "1.0,0,0,0,0,0,0,0,1.1,0.9,1.1,0.9,33,0,0,0,0\n"
@@ -67,4 +63,4 @@ def test_an_outage_named_after_a_transformer_takes_all_its_windings(program, tmp
         states = [centers["west"][0].get(f"/v1/solutions/1/area?contingency={key}") for key in keys]
     flows = [each["p_from_mw"] for state in states for each in state["branches"] if "winding" in each["name"]]
     assert flows
-    promised(not any(flows), f"its western windings carry {flows} MW")
+    assert not any(flows), f"its western windings carry {flows} MW"

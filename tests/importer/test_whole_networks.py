@@ -107,7 +107,7 @@ def test_a_record_that_powsybl_would_pass_over_is_refused(program, tmp_path, old
     [
         ("\r\n1.0,0\r\n", "\r\n", "transformer 3-4-0-1 lacks"),
         ("3,4,0,'1 ',1,1,1,0,0,2,'T',1,1,1.0", "3,4", "transformer 3-4 lacks"),
-        ("1,0.9,0.5,0,1.0,1.0,0,1.1,1.5,0,0,0,0", "1", "without a table (1): 3-4-0-1"),
+        ("1,0.9,0.5,0,1.0,1.0,0,1.1,1.5,0,0,0,0", "1", "without a table (1): T-3-4-1"),
         (", 35,", ", inf,", "infinity"),
     ],
     ids=["three lines", "no circuit", "no points", "no revision"],

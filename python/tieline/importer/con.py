@@ -14,9 +14,11 @@ from typing import Any
 import pandas as pd
 import powerio
 
-from tieline.importer.con_actions import power_changes, understood
+from tieline.importer.con_actions import for_powerio, power_changes, understood
+from tieline.importer.con_rules import expanded, statements_in
 from tieline.importer.model import Model
 from tieline.importer.outages import list_text, rows_of, single_outages
+from tieline.importer.raw_case import Case
 from tieline.importer.refusal import BadInput, listed, refuse
 from tieline.importer.schemes import Action, Scheme, add_schemes
 
@@ -46,6 +48,9 @@ def _candidates(action: Any) -> list[str]:
             return [f"{kind}-{one}-{other}-{action['circuit']}" for one, other in ends for kind in "LT"]
         case "open_three_winding":
             return [f"T-{a}-{b}-{c}-{action['circuit']}" for a, b, c in permutations(action["buses"])]
+        case "open_winding":
+            orders, bus = permutations(action["buses"]), action["buses"][0]
+            return [f"T-{a}-{b}-{c}-{action['circuit']} winding {(a, b, c).index(bus) + 1}" for a, b, c in orders]
         case "remove_machine" | "add_machine":
             return [f"B{action['bus']}-G{action['id']}"]
         case "disconnect_bus":
@@ -57,43 +62,34 @@ def _key(name: str) -> str:
     return name.replace(" ", "").upper()
 
 
-def _expanded(path: Path, text: str, raw_text: str | None) -> str:
-    subsystems = path.with_suffix(".SUB" if path.suffix.isupper() else ".sub")
-    if raw_text is None or not subsystems.exists():
-        raise BadInput(f"it states outages by subsystem, which needs a RAW file and {subsystems}")
-    network = powerio.parse(io.StringIO(raw_text), format="psse").value
-    return str(network.expand_contingencies(text, subsystems.read_text("utf-8-sig"))[0])
-
-
-def _cases(path: Path, raw_text: str | None) -> list[Any]:
-    text = path.read_text("utf-8-sig")
-    statements = [words for line in text.splitlines() if (words := line.partition("/")[0].upper().split())]
-    statements = [words for words in statements if words[0] != "COM"]
-    parsed = _parsed(text)
-    if parsed["value"]["data"].get("automatic"):
-        parsed = _parsed(_expanded(path, text, raw_text))
-        refuse(
-            "subsystems that were not found",
-            (rule["subsystem"] for rule in parsed["value"]["data"].get("automatic", [])),
-        )
+def _cases(path: Path, raw_case: Case | None) -> tuple[list[Any], list[str]]:
+    """Also gives remarks."""
+    lines = statements_in(path)
+    parsed = _parsed("".join(f"{for_powerio(line)}\n" for line in lines))
+    data = parsed["value"]["data"]
     # Those inside an outage are judged with it.
-    cases = list(parsed["value"]["data"].get("cases", []))
+    cases = list(data.get("cases", []))
     inner = tuple(each["text"].splitlines()[0] for case in cases for each in case.get("actions", []) if "text" in each)
     findings = (finding["message"] for finding in parsed.get("diagnostics", []))
     refuse("statements that were not understood", (finding for finding in findings if not finding.endswith(inner)))
+    statements = [line.upper().split() for line in lines if line]
     if sum(words == ["END"] for words in statements) <= sum(words[0] == "CONTINGENCY" for words in statements):
         raise BadInput("it lacks the END that closes the file, so it may be cut off")
-    return cases
+    if not data.get("automatic"):
+        return cases, []
+    further, empty = expanded(path, data["automatic"], data.get("skips", []), raw_case)
+    return cases + further, empty
 
 
 class _Equipment:
     """Finds what statements name."""
 
-    def __init__(self, model: Model) -> None:
-        self._model = model
+    def __init__(self, model: Model, nodes: dict[int, list[str]]) -> None:
+        self._model, self._nodes = model, nodes
         self.idle: list[str] = []
         self._known: dict[str, list[Row]] = {}
-        for rows in (*single_outages(model).values(), *(rows_of(model, t, model[t].name) for t in ("bus", *AT_BUS))):
+        by_name = (rows_of(model, table, model[table].name) for table in ("bus", "branch", *AT_BUS))
+        for rows in (*single_outages(model).values(), *by_name):
             for outage, kind, element, name in rows.itertuples(index=False):
                 if (kind, element, name) not in self._known.setdefault(_key(outage), []):
                     self._known[_key(outage)].append((kind, element, name))
@@ -120,6 +116,8 @@ class _Equipment:
                 return [], power_changes(table, changed, action["change"])
             names = [prefix + action["id"]] if "id" in action else self._all_at(table, prefix).name
             return [row for name in names for row in self._first_of([name])], []
+        if kind == "disconnect_bus" and action["bus"] in self._nodes:
+            return [row for name in self._nodes[action["bus"]] for row in self._first_of([name])], []
         if not (candidates := _candidates(action)):
             raise BadInput(action.get("text", kind).splitlines()[0])
         rows = self._first_of(candidates)
@@ -134,11 +132,11 @@ class _Equipment:
         raise LookupError(names[0])
 
 
-def con_list(path: Path, model: Model, raw_text: str | None, by_name: bool) -> tuple[str, Model]:
+def con_list(path: Path, model: Model, raw_case: Case | None, by_name: bool) -> tuple[str, Model]:
     """An outage that does more than take equipment out lists a scheme of its own name, which joins the model."""
-    equipment = _Equipment(model)
+    equipment = _Equipment(model, raw_case.nodes if raw_case else {})
     try:
-        cases = _cases(path, raw_text)
+        cases, remarks = _cases(path, raw_case)
         refuse(
             "names that several outages have", (name for name, n in Counter(c["name"] for c in cases).items() if n > 1)
         )
@@ -160,9 +158,10 @@ def con_list(path: Path, model: Model, raw_text: str | None, by_name: bool) -> t
                         outages.append((case["name"], "scheme", case["name"] + SCHEME, case["name"] + SCHEME))
         refuse("outages of equipment that the network lacks", unknown)
         refuse("outages with a statement that Tieline cannot carry out", unmodelled)
-    except (BadInput, powerio.PowerIOError, UnicodeDecodeError) as error:
+    except (BadInput, powerio.PowerIOError) as error:
         raise BadInput(f"{path}: {error}") from error
     model.remarks += listed("idle loads and units, which the list's changes of power leave idle", equipment.idle)
+    model.remarks += remarks
     extended = replace(model, tables=dict(model.tables))
     add_schemes(extended, [Scheme(name, actions) for name, actions in schemes.items()])
     table = pd.DataFrame(outages, columns=["id", "kind", "element", "name"]).drop_duplicates()

@@ -11,9 +11,18 @@ from tieline.importer.schemes import Action
 
 _AMOUNT = r"(?P<amount>[-+]?(?:\d+\.?\d*|\.\d+)) (?P<unit>MW|PERCENT)"
 _WHAT = r"(?P<what>LOAD|GENERATION)"
-_CLOSE = re.compile(r"CLOSE (?:BRANCH|LINE) FROM BUS (\d+) TO BUS (\d+)(?: (?:CKT|CIRCUIT) ['\"]? ?(\w+) ?['\"]?)?")
+_CIRCUIT = r"(?: (?:CKT|CIRCUIT) ['\"]? ?([^\s'\"]+) ?['\"]?)?"
+_OPEN = r"^(?:OPEN|TRIP|DISCONNECT)\s+"
+_CLOSE = re.compile(rf"CLOSE (?:BRANCH|LINE) FROM BUS (\d+) TO BUS (\d+){_CIRCUIT}")
+_WINDING = re.compile(rf"OPEN WINDING AT BUS (\d+) TO BUS (\d+) TO BUS (\d+){_CIRCUIT}")
 _CHANGE = re.compile(rf"(?:CHANGE|ALTER|MODIFY) BUS (?P<bus>\d+) {_WHAT} BY {_AMOUNT}")
 _MOVE = re.compile(rf"MOVE {_AMOUNT} {_WHAT} FROM BUS (?P<bus>\d+) TO BUS (?P<other>\d+)")
+
+
+def for_powerio(line: str) -> str:
+    """It knows one verb for a bus, and would take the statement that opens one winding for all three."""
+    line = re.sub(rf"{_OPEN}BUS\b", "DISCONNECT BUS", line, flags=re.I)
+    return re.sub(rf"{_OPEN}THREEWINDING\s+AT\b", "OPEN WINDING AT", line, flags=re.I)
 
 
 def understood(statement: Any) -> list[Any]:
@@ -23,6 +32,8 @@ def understood(statement: Any) -> list[Any]:
     text = " ".join(statement["text"].upper().split())
     if closing := _CLOSE.fullmatch(text):
         return [{"kind": "close_branch", "from": closing[1], "to": closing[2], "circuit": closing[3] or "1"}]
+    if winding := _WINDING.fullmatch(text):
+        return [{"kind": "open_winding", "buses": winding.group(1, 2, 3), "circuit": winding[4] or "1"}]
     found = _CHANGE.fullmatch(text) or _MOVE.fullmatch(text)
     # A share of one bus's power is no fixed amount at the other.
     if not found or (found.re is _MOVE and found["unit"] != "MW"):

@@ -163,7 +163,7 @@ class Feed:
     def _case_of(self, reading: Reading) -> _Case:
         """A list's rules and shares follow what is in service, so it is worked out for every export."""
         try:
-            listed, model = outage_list(self._outages, reading.model, reading.reader.raw_text, self._options)
+            listed, model = outage_list(self._outages, reading.model, reading.reader.raw_case, self._options)
             if self._outages:
                 require_names(self._outages, listed, model)
         except BadInput as error:

@@ -25,7 +25,7 @@ def write_folder(program: Path, network: Path, folder: Path, outages: Path | Non
         raise BadInput(f"{folder} exists, and is not replaced")
     reader = Reader(options)
     model = reader.read(network, check_balance=True)
-    listed_outages, model = outage_list(outages, model, reader.raw_text, options)
+    listed_outages, model = outage_list(outages, model, reader.raw_case, options)
     folder.parent.mkdir(parents=True, exist_ok=True)
     with tempfile.TemporaryDirectory(prefix=".import-", dir=folder.parent) as scratch:
         draft = Path(scratch) / "draft"

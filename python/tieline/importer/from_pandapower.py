@@ -8,10 +8,12 @@ from typing import Any
 import numpy as np
 import pandapower
 import pandas as pd
+from pandapower.build_branch import ALPHA_TDPF
 from pandapower.converter.pypower import to_ppc
 from pandapower.pypower import idx_brch
 
 from tieline.importer.controls import Converted
+from tieline.importer.graph import spread
 from tieline.importer.injections import UNSTATED_PMAX_MW, add_loads, add_units, choose_reference
 from tieline.importer.model import BASE_MVA, NONE, Model
 from tieline.importer.refusal import BadInput, listed, refuse
@@ -23,6 +25,17 @@ BRANCH_ENDS = {
     "impedance": ("", "from_bus", "to_bus"),
 }
 """The kind of switch that may stand at an end, and the ends."""
+READ_OPTIONS = "consider_line_temperature voltage_depend_loads trafo_model"
+HARMLESS_OPTIONS = """
+    algorithm check_connectivity copy_constraints_to_ppc init init_results init_va_degree init_vm_pu lightsim2grid
+    max_iteration numba only_v_results permc_spec recycle switch_rx_ratio tolerance_mva use_umfpack v_debug
+"""
+ASSUMED_OPTIONS = {
+    **dict.fromkeys(("ac", "calculate_voltage_angles", "enforce_q_lims"), True),
+    **dict.fromkeys(("distributed_slack", "enforce_p_lims", "neglect_open_switch_branches", "tdpf"), False),
+    **{"run_control": False, "mode": "pf", "trafo3w_losses": "hv", "trafo_loading": "current"},
+}
+"""A file may store options for its power flow. Any other option or value than these is listed."""
 
 
 def convert(text: str) -> Converted:
@@ -49,9 +62,22 @@ def _column(table: pd.DataFrame, name: str, default: Any) -> Any:
     return np.where(np.isnan(values), default, values)
 
 
+def _areas(buses: pd.DataFrame, links: Any) -> tuple[Any, list[str]]:
+    """Zones keep their numbers if all have one from 1 up. A bus without a zone goes with its neighbours."""
+    zones = buses.zone.where(buses.zone.notna() & (buses.zone.astype(str) != "")).reset_index(drop=True).dropna()
+    numbers, remarks = pd.to_numeric(zones, errors="coerce"), []
+    if not ((numbers % 1 == 0) & numbers.between(1, 1e9)).all():
+        codes, names = pd.factorize(numbers if numbers.notna().all() else zones.astype(str), sort=True)
+        numbers = pd.Series(codes + 1, zones.index)
+        pairs = (f"zone {str(name).removesuffix('.0')} is area {area}" for area, name in enumerate(names, 1))
+        remarks = listed("zones that were given numbers", pairs)
+    return np.nan_to_num(spread(numbers.reindex(range(len(buses))), *links), nan=1).astype(int), remarks
+
+
 class _Conversion:
     def __init__(self, net: Any) -> None:
         self._net, self._model = net, Model()
+        self._options = net.get("user_pf_options") or {}
 
     def run(self) -> Converted:
         net, model = self._net, self._model
@@ -59,6 +85,11 @@ class _Conversion:
             if kind in net and len(net[kind]):
                 refuse("equipment that Tieline does not model", _names(kind, net[kind][net[kind].in_service]))
         model.remarks += listed("controllers, left out", _names("controller", net.controller))
+        known = f"{READ_OPTIONS} {HARMLESS_OPTIONS}".split()
+        others = (
+            f"{k}={value}" for k, value in self._options.items() if k not in known and value != ASSUMED_OPTIONS.get(k)
+        )
+        model.remarks += listed("stored options of the power flow, left out", others)
         self._add_buses()
         self._add_loads_and_shunts()
         self._add_units()
@@ -78,14 +109,24 @@ class _Conversion:
         table = self._net[kind]
         return _names(kind, table), _labels(table), self._rows(table.bus)
 
+    def _links(self) -> Any:
+        """The rows of the buses that equipment joins, as two arrays."""
+        net = self._net
+        pairs = [net[kind][ends] for kind, (_, *ends) in BRANCH_ENDS.items()]
+        pairs += [net.trafo3w[["hv_bus", end]] for end in ("mv_bus", "lv_bus")]
+        pairs.append(net.switch.loc[net.switch.et == "b", ["bus", "element"]])
+        return [self._rows(ends) for ends in np.vstack(pairs).T]
+
     def _add_buses(self) -> None:
+        areas, remarks = _areas(self._net.bus, self._links())
+        self._model.remarks += remarks
         buses, stored = self._net.bus, self._net.res_bus.reindex(self._net.bus.index)
         self._model.add(
             "bus",
             name=_names("bus", buses),
             label=_labels(buses),
             base_kv=buses.vn_kv.astype(float),
-            area=pd.factorize(buses.zone.astype(str), sort=True)[0] + 1 if buses.zone.notna().all() else 1,
+            area=areas,
             vmin_pu=_column(buses, "min_vm_pu", 0),
             vmax_pu=_column(buses, "max_vm_pu", 0),
             vm_pu=_column(stored, "vm_pu", 1),
@@ -110,9 +151,9 @@ class _Conversion:
             kind=np.where(switches.type == "CB", "breaker", "disconnector"),
         )
 
-    def _add_beside(self, buses: Any, names: Any, hidden: bool) -> Any:
+    def _add_beside(self, buses: Any, names: Any, hidden: bool, **changes: Any) -> Any:
         rows = self._model["bus"].iloc[buses].assign(name=names, label="", vmin_pu=0.0, vmax_pu=0.0, hidden=hidden)
-        return self._model.add("bus", **rows)
+        return self._model.add("bus", **rows.assign(**changes))
 
     def _add_loads_and_shunts(self) -> None:
         net, model = self._net, self._model
@@ -121,6 +162,7 @@ class _Conversion:
             f"{power}_{part}": _column(load, f"const_{letter}_{power}_percent", 0) / 100
             for power in "pq"
             for part, letter in (("current", "i"), ("impedance", "z"))
+            if self._options.get("voltage_depend_loads", True)
         }
         add_loads(
             model, *self._place("load"), load.p_mw * load.scaling, load.q_mvar * load.scaling, load.in_service, **shares
@@ -161,7 +203,9 @@ class _Conversion:
             model.remarks += listed(what, _names("ext_grid", net.ext_grid))
 
     def _add_regulating(self, kind: str, pg_mw: Any, least_mw: float) -> None:
+        """pandapower's power flow never holds a slack to its reactive limits."""
         table = self._net[kind]
+        is_slack = _column(table, "slack", kind == "ext_grid") > 0
         add_units(
             self._model,
             *self._place(kind),
@@ -169,8 +213,8 @@ class _Conversion:
             pg_mw,
             pmin_mw=_column(table, "min_p_mw", least_mw),
             pmax_mw=_column(table, "max_p_mw", UNSTATED_PMAX_MW),
-            qmin_mvar=_column(table, "min_q_mvar", -np.inf),
-            qmax_mvar=_column(table, "max_q_mvar", np.inf),
+            qmin_mvar=np.where(is_slack, -np.inf, _column(table, "min_q_mvar", -np.inf)),
+            qmax_mvar=np.where(is_slack, np.inf, _column(table, "max_q_mvar", np.inf)),
             vg_pu=table.vm_pu,
             regulates=True,
         )
@@ -207,7 +251,11 @@ class _Conversion:
         for kind in ("bus", "trafo3w", "xward", *BRANCH_ENDS):
             net[kind]["in_service"] = True
         pandapower.create_ext_grid(net, net.bus.index[0])
-        case = to_ppc(net, init="flat", check_connectivity=False, mode="pf")
+        if self._options.get("consider_line_temperature"):
+            alpha = _column(net.line, "alpha", 0 if "alpha" in net.line else ALPHA_TDPF)
+            net.line["r_ohm_per_km"] *= 1 + alpha * (_column(net.line, "temperature_degree_celsius", 20) - 20)
+        circuit = self._options.get("trafo_model", "t")
+        case = to_ppc(net, trafo_model=circuit, init="flat", check_connectivity=False, mode="pf")
         columns = {"r_pu": idx_brch.BR_R, "x_pu": idx_brch.BR_X, "b_pu": idx_brch.BR_B, "tap": idx_brch.TAP}
         table = pd.DataFrame(
             {name: case["branch"][:, at].real for name, at in (columns | {"shift_deg": idx_brch.SHIFT}).items()}
@@ -227,6 +275,14 @@ class _Conversion:
             nodes = self._add_beside(buses[elements], _names("behind switch", layer), hidden=False)
             self._add_switches(layer, nodes, buses[elements])
             buses[elements] = nodes
+        if kind == "line":  # At a bus that is out of service it stays live from its other end.
+            is_on = self._model["bus"].status.to_numpy()
+            hangs = ~is_on[buses] & (is_on[self._rows(table.from_bus)] | is_on[self._rows(table.to_bus)])
+            names = _names(kind, table)[hangs] + " end"
+            nodes = self._add_beside(buses[hangs], names, hidden=True, status=True)
+            link = {"name": names, "label": "", "status": False, "kind": "link"}
+            self._model.add("switch", from_bus=buses[hangs], to_bus=nodes, **link)
+            buses[hangs] = nodes
         return buses
 
     def _add(self, kind: str, parameters: pd.DataFrame, ends: list[Any], suffix: str = "", whole: Any = NONE) -> Any:
@@ -262,7 +318,7 @@ class _Conversion:
 
         triples, names = net.trafo3w, _names("trafo3w", net.trafo3w)
         whole = self._model.add("transformer", name=names, label=_labels(triples))
-        star = self._add_beside(self._rows(triples.hv_bus), names + " star", hidden=True)
+        star = self._add_beside(self._rows(triples.hv_bus), names + " star", hidden=True, status=True)
         for index, side in enumerate(("hv", "mv", "lv")):
             ends = [self._behind_switches("trafo3w", "t3", f"{side}_bus"), star]
             own = parameters["trafo3w"][index * len(triples) : (index + 1) * len(triples)]

@@ -11,17 +11,18 @@ from tieline.importer.idle import add_listed_idle
 from tieline.importer.model import Model
 from tieline.importer.options import Options
 from tieline.importer.outages import KINDS, default_list
+from tieline.importer.raw_case import Case
 from tieline.importer.refusal import BadInput, refuse
 
 
-def outage_list(file: Path | None, model: Model, raw_text: str | None, options: Options) -> tuple[bytes, Model]:
+def outage_list(file: Path | None, model: Model, raw_case: Case | None, options: Options) -> tuple[bytes, Model]:
     """Also gives the model with the schemes that the list brings. A list in Tieline's own form names elements as the
     file does, and Tieline checks it."""
     if file is None:
         return default_list(model, options.faults, by_name=options.own).encode(), model
     content = file.read_bytes()
     if file.suffix.lower() == ".con" or re.search(rb"^\s*CONTINGENCY\s[^,;]*$", content, re.I | re.M):
-        text, extended = con_list(file, model, raw_text, by_name=options.own)
+        text, extended = con_list(file, model, raw_case, by_name=options.own)
         return text.encode(), extended
     add_listed_idle(model, content)
     return content, model

@@ -46,6 +46,8 @@ class Model:
     """When the state was measured, if the format says."""
     detailed: Any = None
     """By bus, whether the breakers around it are among the switches."""
+    outage_ids: dict[str, str] = field(default_factory=dict)
+    """By unit, the ID of its outage in the default list, where its own name would mislead."""
 
     def __getitem__(self, table: str) -> pd.DataFrame:
         return self.tables[table]

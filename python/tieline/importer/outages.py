@@ -37,7 +37,8 @@ def single_outages(model: Model) -> dict[str, pd.DataFrame]:
     """By table, a row for each element. A three-winding transformer's branches share its name."""
     branches = model["branch"]
     whole = np.append(model["transformer"].name.to_numpy(), "")[branches.transformer]
-    ids = {"branch": np.where(branches.transformer == NONE, branches.name, whole), "gen": model["gen"].name}
+    units = [model.outage_ids.get(name, name) for name in model["gen"].name]
+    ids = {"branch": np.where(branches.transformer == NONE, branches.name, whole), "gen": units}
     if model.count("dc_terminal"):
         ids["dc_terminal"] = model["dc_terminal"].name
     return {table: rows_of(model, table, names) for table, names in ids.items()}

@@ -10,12 +10,12 @@ from typing import Any
 
 import numpy as np
 
-from tieline.importer.balance import ratios_and_factors
 from tieline.importer.borders import tie_names
 from tieline.importer.injections import add_units, choose_reference
-from tieline.importer.model import BASE_MVA, NONE, Model
+from tieline.importer.model import NONE, Model
 from tieline.importer.options import Options
 from tieline.importer.refusal import BadInput, listed, refuse
+from tieline.importer.stated_flows import midpoint_flows
 
 
 def keep_area(model: Model, options: Options) -> None:
@@ -39,13 +39,23 @@ def keep_area(model: Model, options: Options) -> None:
     refuse("units that regulate a bus of another area", units.name[abroad & acts_at_home])
     units.loc[abroad, "regulated_bus"] = NONE
     model.keep("bus", inside)
-    for table, owner in (("transformer", "branch"), ("voltage_level", "bus"), ("substation", "voltage_level")):
+    _drop_transformers_abroad(model)
+    for table, owner in (("voltage_level", "bus"), ("substation", "voltage_level")):
         if model.count(table):
             model.keep(table, np.isin(np.arange(model.count(table)), model[owner][table]))
     _drop_schemes_abroad(model)
     model.detailed = model.detailed[inside]
     if not model["bus"].reference.any():
         choose_reference(model, [])
+
+
+def _drop_transformers_abroad(model: Model) -> None:
+    """Only the center that has the star point can open all three windings. Here the others are plain ties."""
+    branches, wholes = model["branch"], model["transformer"]
+    is_here = (wholes.name + " star").isin(model["bus"].name)
+    what = "transformers whose star point is in another area, so that only that center can list their outage"
+    model.remarks += listed(what, wholes.name[~is_here & wholes.index.isin(branches.transformer)])
+    model.keep("transformer", is_here)
 
 
 def _drop_schemes_abroad(model: Model) -> None:
@@ -76,20 +86,9 @@ def _cut_dc_lines(model: Model, inside: Any) -> None:
         vg_pu=ends.vm_pu.where(ends.vm_pu > 0, 1.0),
     )
     model.keep("dc_terminal", ~alone)
-    model.remarks += listed("DC lines to other areas, taken as units at this end", ends.name)
-
-
-def _midpoint_flow(model: Model) -> Any:
-    """From the from end's half into the other, at the file's voltages. It stands in for an absent neighbour."""
-    buses, branches = model["bus"], model["branch"]
-    voltage = (buses.vm_pu * np.exp(1j * np.radians(buses.va_deg))).to_numpy()
-    ratio, _ = ratios_and_factors(model)
-    near = voltage[branches.from_bus] / ratio
-    far, impedance = voltage[branches.to_bus], (branches.r_pu + 1j * branches.x_pu).to_numpy()
-    current = np.divide(
-        near - far, impedance, out=np.zeros_like(near), where=branches.status.to_numpy() & (impedance != 0)
-    )
-    return BASE_MVA * (near + far) / 2 * np.conj(current)
+    model.outage_ids = {name: f"{name} at this end only" for name in ends.name}
+    what = "DC lines to other areas, taken as units at this end, so that no outage takes both ends"
+    model.remarks += listed(what, ends.name)
 
 
 def _names_of_midpoint(name: str, is_symmetric: bool) -> list[str]:
@@ -107,7 +106,10 @@ def _cut_branches(model: Model, inside: Any, options: Options) -> None:
     has_from, has_to = inside[branches.from_bus], inside[branches.to_bus] & (branches.to_bus != NONE)
     leaves, arrives = (has_from & ~has_to & (branches.to_bus != NONE)).to_numpy(), (has_to & ~has_from).to_numpy()
     cut = leaves | arrives
-    flow = _midpoint_flow(model)
+    flow = midpoint_flows(model)
+    if not model["bus"].va_deg.any():
+        what = "ties that carry no real flow unless a member has their other half, since the file holds no solution"
+        model.remarks += listed(what, branches.name[cut & branches.status])
     flow = np.where(arrives, -flow, flow)
     if model.count("tap"):
         taps, steps = model["tap"], model["tap_step"]

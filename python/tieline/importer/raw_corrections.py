@@ -1,152 +1,190 @@
-"""Where PowSyBl reads a RAW record otherwise than PSS/E means it, the record is restated first."""
+"""Checks a case, fills in the defaults that depend on other fields, and restates records in their plainest form."""
 
 from __future__ import annotations
 
-import functools
-import math
-import re
-from collections import Counter
-
 import numpy as np
+import pandas as pd
 
-from tieline.importer.raw import Raw, Record, number_in, title_of
-from tieline.importer.refusal import listed, refuse
+from tieline.importer.raw_case import BUS_FIELDS, LOAD_BUS, PLANT_BUS, RATES, TITLES, Case, key_of
+from tieline.importer.raw_fields import fields_read
+from tieline.importer.refusal import BadInput, listed, refuse
 
 LEAST_LOAD_MW = 1e-5
-ENDS_AND_CIRCUIT = re.compile(r"""\s*(\d+)\s*[\s,]\s*(\d+)\s*[\s,]\s*('[^']*'|"[^"]*"|[^\s,]+)""")
 POWER_CONTROL = 2
 """The TYPE of the voltage source converter that sets a line's flow."""
+CODES = {
+    "bus": {"ide": range(1, 5)},
+    **{kind: {"stat": range(2)} for kind in ("load", "fixshunt", "acline", "subnode")},
+    "generator": {"stat": range(2), "wmod": range(5)},
+    "swshunt": {"stat": range(2), "modsw": range(7), "adjm": range(2)} | {f"n{n}": range(1000) for n in range(1, 9)},
+    "transformer": {"stat": range(5)}
+    | {f"cod{side}": range(-5, 6) for side in "123"}
+    | {f"ntp{side}": range(10_000) for side in "123"},
+    "twotermdc": {"mdc": range(3)},
+    "vscdc": {"mdc": range(2), "type1": range(3), "type2": range(3)},
+    "facts": {"mode": range(9)},
+}
+"""For each table whose records go into the model, the values that its codes may have."""
 
 
-def correct(raw: Raw) -> None:
-    _restate_loads(raw)
-    _drop_empty_shunts(raw)
-    _restate_units(raw)
-    _restate_switching_devices(raw)
-    _drop_marks_of_metered_ends(raw)
-    _tell_circuits_apart(raw)
-    _restate_vsc_lines(raw)
-    _correct_impedances(raw)
+def correct(case: Case) -> None:
+    if not case.base_mva > 0:
+        raise BadInput(f"its SBASE is {case.base_mva:g}")
+    refuse("bus numbers that are used twice", case["bus"].ibus[case["bus"].ibus.duplicated()].astype(int))
+    for kind in ("acline", "sysswd", "msline"):  # A minus marks the metered end.
+        case[kind][["ibus", "jbus"]] = case[kind][["ibus", "jbus"]].abs()
+    _restate_switching_devices(case)
+    for kind in TITLES:
+        case.name_records(kind)
+    _tell_circuits_apart(case)
+    _check_records(case)
+    if case.revision < 34:  # Its lines have no names.
+        lines = case["acline"]
+        ends = case.of_buses("name", lines.ibus) + "_" + case.of_buses("name", lines.jbus)
+        lines["name"] = (ends + "_" + lines.ckt).where(ends != "_", "")
+    _account_for_what_is_not_modelled(case)
+    case.keep("fixshunt", (case["fixshunt"].gl != 0) | (case["fixshunt"].bl != 0))
+    _restate_loads(case["load"])
+    _restate_units(case)
+    _restate_vsc_lines(case)
+    _complete_transformers(case)
+    _correct_impedances(case)
 
 
-def _drop_empty_shunts(raw: Raw) -> None:
-    """PowSyBl does so too, and they are not to be missed."""
-    shunts = zip(raw.sections["fixed shunt"], raw.records("fixed shunt"), strict=True)
-    raw.sections["fixed shunt"] = [line for line, shunt in shunts if number_in(shunt, 3) or number_in(shunt, 4)]
+def _restate_switching_devices(case: Case) -> None:
+    """Each gets the ratings of its set. Those between buses become the branches that they are in the power flow."""
+    sets = case["ratingset"].drop_duplicates("name").set_index("name")
+    for kind in ("sysswd", "subswd"):
+        devices = case[kind]
+        rates = sets.reindex(devices.rsetnam).reset_index(drop=True)
+        devices[RATES] = rates.fillna(devices.reindex(columns=RATES, fill_value=0.0))
+        case.remarks += listed("rating sets that the file lacks", sorted({*devices.rsetnam} - {*sets.index, "", "0"}))
+    if len(devices := case["sysswd"]):
+        devices = devices.assign(stat=(devices.stat != 0) * 1.0).reindex(columns=case["acline"].columns, fill_value=0.0)
+        case.tables["acline"] = pd.concat([case["acline"], devices], ignore_index=True)
 
 
-def _restate_units(raw: Raw) -> None:
-    """A wind unit's limits may follow from its power factor. One without a range makes what its limits say."""
-    mode_at = 28 if raw.revision >= 35 else 26
-
-    @functools.cache
-    def load_buses() -> set[str]:
-        return {bus[0] for bus in raw.buses if number_in(bus, 3, 1) == 1}
-
-    def restate(unit: Record) -> Record:
-        mode, factor = number_in(unit, mode_at), number_in(unit, mode_at + 1, 1)
-        if mode in (2, 3):
-            refuse("wind units without a power factor", [title_of(unit, 2)] * (not 0 < abs(factor) <= 1))
-            mvar = number_in(unit, 2) * math.tan(math.acos(factor))
-            unit[4:6] = map(repr, (abs(mvar), -abs(mvar)) if mode == 2 else (mvar, mvar))
-        if number_in(unit, 4, math.inf) == number_in(unit, 5, -math.inf) != number_in(unit, 3) and (
-            mode == 3 or unit[0] not in load_buses()
-        ):
-            unit[3] = unit[4]
-        return unit
-
-    raw.edit("generator", restate)
+def _tell_circuits_apart(case: Case) -> None:
+    """Converted cases give parallel branches one circuit identifier."""
+    lines = case["acline"]
+    ends = [np.minimum(lines.ibus, lines.jbus), np.maximum(lines.ibus, lines.jbus)]
+    earlier = lines.groupby([*ends, lines.ckt.map(str.strip)]).cumcount()
+    if (repeats := earlier > 0).any():
+        lines.loc[repeats, "ckt"] = lines.ckt[repeats].str.strip() + "#" + (earlier[repeats] + 1).astype(str)
+        case.name_records("acline")
+        case.remark("parallel branches that repeat a circuit identifier, kept as", lines[repeats])
 
 
-def _drop_marks_of_metered_ends(raw: Raw) -> None:
-    """PowSyBl takes the minus for a part of the bus's number."""
-    mark = re.compile(r"^(\s*\d+[\s,]+)-")
-    raw.sections["branch"] = [mark.sub(r"\1", line) for line in raw.sections["branch"]]
+def _check_records(case: Case) -> None:
+    for kind, codes in CODES.items():
+        rows = case[kind]
+        refuse("records that repeat an identifier", rows.title[rows.title.map(key_of).duplicated()])
+        for end in (end for end in BUS_FIELDS if end in rows):
+            is_unused = (rows[end] == 0) & ((kind, end) in (("transformer", "kbus"), ("facts", "jbus")))
+            refuse("records at a bus that the file lacks", rows.title[~rows[end].isin(case["bus"].ibus) & ~is_unused])
+        for code, values in codes.items():
+            what = f"records whose {code.upper()} is not one of {values[0]} to {values[-1]}"
+            case.refuse(what, rows[~rows[code].isin(values)])
+    pairs = case["transformer"][case["transformer"].kbus == 0]
+    case.refuse("transformers of two windings whose STAT is neither 0 nor 1", pairs[pairs.stat > 1])
 
 
-def _tell_circuits_apart(raw: Raw) -> None:
-    """Converted cases give parallel branches one circuit identifier, and PowSyBl would keep only one of them."""
-    lines, seen, renamed = raw.sections["branch"], Counter[tuple[str, ...]](), []
-    for index, line in enumerate(lines):
-        if start := ENDS_AND_CIRCUIT.match(line):
-            circuit = start[3].strip("'\" ")
-            seen[key := (*sorted([start[1], start[2]]), circuit)] += 1
-            if seen[key] > 1:
-                lines[index] = f"{start[1]},{start[2]},'{circuit}#{seen[key]}'{line[start.end() :]}"
-                renamed.append(f"L-{start[1]}-{start[2]}-{circuit}#{seen[key]}")
-    raw.remarks += listed("parallel branches that repeat a circuit identifier, kept as", renamed)
+def _account_for_what_is_not_modelled(case: Case) -> None:
+    for what, kind, which in (
+        ("induction machines", "indmach", case["indmach"].stat != 0),
+        ("FACTS devices in series", "facts", (case["facts"].jbus != 0) & (case["facts"]["mode"] != 0)),
+        ("multi-terminal DC data", "ntermdcconv", slice(None)),
+        ("GNE data", "gne", slice(None)),
+        ("voltage droop control data", "droop", case["droop"].stat != 0),
+        ("bypassed branches", "acline", (case["acline"].bp != 0) & (case["acline"].stat != 0)),
+    ):
+        case.refuse(f"{what}, which Tieline does not model", case[kind][which])
+    case.keep("facts", case["facts"].jbus == 0)
+    units, idle = case["generator"], case["droop"].name[case["droop"].stat == 0]
+    drooping = units[~units.droopname.isin(["", *idle]) & (units.stat != 0)]
+    case.refuse("units under voltage droop control, which Tieline does not model", drooping)
+    case.remark("multi-section lines, left out", case["msline"])
+    case.remark("interfaces, left out", case["interface"])
+    buses = case["bus"]
+    differ = ((buses.evhi != buses.nvhi) & (buses.evhi != 1.1)) | ((buses.evlo != buses.nvlo) & (buses.evlo != 0.9))
+    case.remark("buses whose EVHI and EVLO are left out, so that NVHI and NVLO hold after an outage", buses[differ])
+    for kind in CODES:
+        for field in (field for field in fields_read(kind) if field.mark == "!"):
+            stated = case[kind][~case[kind][field.name].isin([0, field.default])]
+            case.remark(f"records whose {field.name.upper()} is left out", stated)
 
 
-def _restate_vsc_lines(raw: Raw) -> None:
-    """PowSyBl finds the direction of the flow only if the first converter sets it."""
-    lines, records = raw.sections["VSC DC"], raw.records("VSC DC")
-    for second in range(2, len(lines), 3):
-        if number_in(records[second], 1) == POWER_CONTROL:
-            lines[second - 1], lines[second] = lines[second], lines[second - 1]
-
-
-def _restate_loads(raw: Raw) -> None:
+def _restate_loads(loads: pd.DataFrame) -> None:
     """PowSyBl adds YQ to the load, though a positive one is capacitive, and passes over a load's generation."""
-
-    def restate(load: Record) -> Record:
-        if number_in(load, 10):
-            load[10] = repr(-number_in(load, 10))
-        if raw.revision >= 34 and number_in(load, 16):
-            load[5], load[6] = (repr(number_in(load, at) - number_in(load, at + 9)) for at in (5, 6))
-            load[14:17] = "000"
-        for constant in (5, 6):  # Its parts become shares of their sum, which so must not vanish.
-            parts = [number_in(load, constant + step) for step in (0, 2, 4)]
-            if any(parts[1:]) and abs(sum(parts)) < LEAST_LOAD_MW / 2:
-                load[constant] = repr(parts[0] + LEAST_LOAD_MW)
-        return load
-
-    raw.edit("load", restate)
+    loads["yq"] = 0.0 - loads.yq
+    for part in "pq":
+        constant = loads[f"{part}l"] - loads[f"dgen{part}"] * (loads.dgenm != 0)
+        following = loads[[f"i{part}", f"y{part}"]]
+        # Its parts become shares of their sum, which so must not vanish.
+        vanishes = following.any(axis=1) & ((constant + following.sum(axis=1)).abs() < LEAST_LOAD_MW / 2)
+        loads[f"{part}l"] = constant + LEAST_LOAD_MW * vanishes
+    loads[["dgenp", "dgenq", "dgenm"]] = 0.0
 
 
-def _restate_switching_devices(raw: Raw) -> None:
-    """As the branches that they are in the power flow."""
-    for device in raw.records("switching device"):
-        ratings, status = (device[4:16] + ["0"] * 12)[:12], str(int(number_in(device, 16, 1) != 0))
-        raw.sections["branch"].append(",".join([*device[:3], "0", device[3], "0", "' '", *ratings, *"0000", status]))
-    raw.sections["switching device"] = []
+def _restate_units(case: Case) -> None:
+    """A wind unit's limits may follow from its power factor. One without a range makes what its limits say."""
+    units = case["generator"]
+    units["mbase"] = units.mbase.where(units.mbase > 0, case.base_mva)
+    follows, has_factor = units.wmod.isin([2, 3]), units.wpf.abs().between(0, 1, inclusive="right")
+    case.refuse("wind units without a power factor", units[follows & ~has_factor])
+    mvar = units.pg * np.tan(np.arccos(units.wpf.where(has_factor, 1.0)))
+    units["qt"] = units.qt.mask(follows, mvar.where(units.wmod == 3, mvar.abs()))
+    units["qb"] = units.qb.mask(follows, mvar.where(units.wmod == 3, -mvar.abs()))
+    at_load_bus = case.of_buses("ide", units.ibus) == LOAD_BUS
+    units["qg"] = units.qg.mask((units.qt == units.qb) & ((units.wmod == 3) | ~at_load_bus), units.qt)
+    what = "units at a bus of type 1, which make their PG and QG here, though PSS/E may leave them out"
+    case.remark(what, units[at_load_bus & (units.stat != 0)])
 
 
-def _correction_tables(raw: Raw) -> dict[int, tuple[list[float], list[complex]]]:
-    width, tables, rest = 3 if raw.revision >= 34 else 2, {}, []
-    for record in raw.records("impedance correction"):
-        rest += [number_in(record, index) for index in range(len(record))]
-        points = np.reshape(rest[1 : 1 + (len(rest) - 1) // width * width], (-1, width))
-        # From revision 34 a table goes on until a point of zeros.
-        if width == 2 or (len(points) and not points[-1].any()):
-            points = points[points[:, 1:].any(axis=1)]
-            tables[int(rest[0])] = points[:, 0].tolist(), (points[:, 1:] @ [1, 1j][: width - 1]).tolist()
-            rest = []
-    return tables
+def _restate_vsc_lines(case: Case) -> None:
+    """A line needs both converters. PowSyBl finds the direction of the flow only if the first one sets it."""
+    lines = case["vscdc"]
+    lines["mdc"] *= (lines.type1 != 0) & (lines.type2 != 0)
+    for side in "12":
+        watched = lines[f"vsreg{side}"]
+        is_remote = (watched != lines[f"ibus{side}"]) & np.isin(case.of_buses("ide", watched), [LOAD_BUS, PLANT_BUS])
+        acts = (lines.mdc != 0) & (lines[f"mode{side}"] == 1)
+        case.refuse("converters that regulate another bus, which Tieline does not model", lines[is_remote & acts])
+    first = [name for name in lines if name.endswith("1")]
+    second, turned = [f"{name[:-1]}2" for name in first], lines.type2 == POWER_CONTROL
+    lines.loc[turned, first + second] = lines.loc[turned, second + first].to_numpy()
 
 
-def _correct_impedances(raw: Raw) -> None:
+def _complete_transformers(case: Case) -> None:
+    rows = case["transformer"]
+    others = ["x2_3", "x3_1"]
+    refuse("transformers that lack an impedance", rows.title[(rows.kbus != 0) & rows[others].isna().any(axis=1)])
+    rows[others] = rows[others].fillna(0.0)
+    for side, bus, pair in zip("123", ("ibus", "jbus", "kbus"), ("1_2", "2_3", "3_1"), strict=True):
+        rows[f"sbase{pair}"] = rows[f"sbase{pair}"].fillna(case.base_mva)
+        nominal = pd.Series(np.where(rows.cw == 2, case.of_buses("baskv", rows[bus]), 1.0)).fillna(1.0)
+        for name, share in (("windv", 1.0), ("rma", 1.1), ("rmi", 0.9)):
+            rows[name + side] = rows[name + side].fillna(share * nominal)
+
+
+def _correct_impedances(case: Case) -> None:
     """PowSyBl passes over the tables. The factor at the present ratio or angle goes into the impedance."""
-    if not raw.sections["impedance correction"]:
+    rows, points = case["transformer"], case["impcor"]
+    if points.empty and not rows.tab1.any():
         return
-    tables = _correction_tables(raw)
-    code_at, table_at = (15, 23) if raw.revision >= 34 else (6, 13)
+    points = points.assign(factor=points.refact + 1j * points.imfact).sort_values("tap", kind="stable")
+    tables = dict(list(points[points.factor != 0].groupby("itable")))
     corrected, beyond = [], []
-    for start, (first, impedance, *windings) in raw.transformers():
-        if any(number_in(winding, table_at) for winding in windings):
-            table = tables.get(int(number_in(windings[0], table_at)))
-            by_angle = abs(number_in(windings[0], code_at)) in (3, 5)
-            if (
-                len(windings) == 3
-                or not table
-                or number_in(first, 5, 1) == 3
-                or (number_in(first, 4, 1) == 2 and not by_angle)
-            ):
-                beyond.append(title_of(first, 4))
-            else:
-                factor = np.interp(number_in(windings[0], 2) if by_angle else number_in(windings[0], 0, 1), *table)
-                value = complex(number_in(impedance, 0), number_in(impedance, 1)) * complex(factor)
-                raw.sections["transformer"][start + 1] = ",".join([repr(value.real), repr(value.imag), *impedance[2:]])
-                corrected.append(title_of(first, 4))
-    refuse("impedance corrections of three windings, with CW 2 or CZ 3, or without a table", beyond)
-    raw.remarks += listed("transformers whose impedance correction is that of the present position", corrected)
-    raw.sections["impedance correction"] = []
+    for row in rows[(rows.tab1 != 0) | ((rows.kbus != 0) & rows[["tab2", "tab3"]].any(axis=1))].itertuples():
+        table = tables.get(row.tab1)
+        by_angle = table is not None and (table.tap.min() < 0.5 or table.tap.max() > 1.5)
+        in_kv = table is not None and row.cw == 2 and table.tap.min() >= 0.5 and abs(row.cod1) not in (3, 5)
+        if table is None or row.kbus or row.cz == 3 or in_kv or (row.cw == 2 and not by_angle):
+            beyond.append(row.Index)
+            continue
+        factor = np.interp(row.ang1 if by_angle else row.windv1, table.tap, table.factor)
+        impedance = complex(row.r1_2, row.x1_2) * factor
+        rows.loc[row.Index, ["r1_2", "x1_2"]] = impedance.real, impedance.imag
+        corrected.append(row.Index)
+    case.refuse("impedance corrections of three windings, with CW 2 or CZ 3, or without a table", rows.loc[beyond])
+    case.remark("transformers whose impedance correction is that of the present position", rows.loc[corrected])

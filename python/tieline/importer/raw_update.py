@@ -15,14 +15,14 @@ from tieline.importer.archives import zipped
 from tieline.importer.powsybl.conversion import Loaded, export_details
 from tieline.importer.powsybl.details import Details
 from tieline.importer.powsybl.tables import fetch_equipment
-from tieline.importer.raw import Raw, Record, fields_of, number_in
-from tieline.importer.raw_extras import key_of, name_of, ratings_of
+from tieline.importer.raw import Raw, Record, fields_of, number_in, title_of
+from tieline.importer.raw_case import TITLES, key_of
+from tieline.importer.raw_fields import KIND_OF_SECTION, fields_of_lines
 
 TABLES = {
     "load": ("loads", ["connected"]),
     "generator": ("generators", ["connected"]),
     "fixed shunt": ("shunt_compensators", ["connected"]),
-    "switched shunt": ("shunt_compensators", ["connected"]),
     "branch": ("lines", ["connected1", "connected2"]),
     "transformer": ("2_windings_transformers", ["connected1", "connected2"]),
 }
@@ -55,6 +55,12 @@ def _differing(lines: Iterable[tuple[str, str]], readings: Collection[int]) -> t
     return before, now
 
 
+def _name_of(section: str, record: Record) -> str:
+    kind = KIND_OF_SECTION[section]
+    values = zip(fields_of_lines(kind, 35)[0], record[:4], strict=False)
+    return TITLES[kind].format_map({field.name: title_of([value], 1) for field, value in values})
+
+
 def _without_voltages(buses: list[Record]) -> list[Record]:
     return [bus[:7] + bus[9:] for bus in buses]
 
@@ -74,7 +80,6 @@ class LoadedRaw:
         has_shares = any(float(value or 0) for load in raw.records("load") for value in load[7:11])
         details = export_details(network) if has_shares or any(raw.substations) else Details()
         self.loaded = Loaded(network, details, fetch_equipment(network, {}))
-        self.ratings = list(ratings_of(raw))
         self._network, self._ids = network, dict[str, str]()
         self._transformers = [(start, len(records)) for start, records in raw.transformers()]
         self._raw: Raw | None = raw
@@ -101,7 +106,6 @@ class LoadedRaw:
             "load": self._take_loads,
             "generator": self._take_units,
             "fixed shunt": self._take_fixed_shunts,
-            "switched shunt": self._take_switched_shunts,
             "branch": self._take_lines,
             "transformer": self._take_transformers,
         }
@@ -129,7 +133,7 @@ class LoadedRaw:
             ids = self._network.get_identifiables(attributes=[]).index
             self._ids = {key_of(each): each for each in ids}
             _require(len(self._ids) == len(ids))
-        found = [self._ids.get(key_of(name_of(raw, section, record))) for record in records]
+        found = [self._ids.get(key_of(_name_of(section, record))) for record in records]
         _require(None not in found)
         return np.array(found, dtype=object)
 
@@ -188,23 +192,6 @@ class LoadedRaw:
 
     def _take_fixed_shunts(self, raw: Raw, lines: list[tuple[str, str]]) -> None:
         self._take_status(raw, "fixed shunt", *_differing(lines, [2]), 2)
-
-    def _take_switched_shunts(self, raw: Raw, lines: list[tuple[str, str]]) -> None:
-        mode, status, present = (2, 4, 11) if raw.revision >= 35 else (1, 3, 9)
-        before, now = _differing(lines, (status, present))
-        self._take_status(raw, "switched shunt", before, now, status)
-        now = [new for old, new in zip(before, now, strict=True) if old[present:] != new[present:]]
-        if now:
-            _require(_column(now, mode) != 0)  # A locked one has no other step than its present value.
-            ids = self._ids_of(raw, "switched shunt", now)
-            levels = self._network.get_shunt_compensators(id=ids, attributes=["voltage_level_id"]).voltage_level_id
-            kv = self._network.get_voltage_levels(attributes=["nominal_v"]).nominal_v[levels].to_numpy()
-            siemens = pd.Series(_column(now, present) / kv**2, ids)
-            steps = self._network.get_non_linear_shunt_compensator_sections().b
-            steps = steps[steps.index.get_level_values(0).isin(ids)]
-            nearest = dict(steps.sub(siemens, level=0).abs().groupby(level=0).idxmin().tolist())
-            _require(len(nearest) == len(ids))
-            self._network.update_shunt_compensators(id=list(nearest), section_count=list(nearest.values()))
 
     def _take_lines(self, raw: Raw, lines: list[tuple[str, str]]) -> None:
         status = 23 if raw.revision >= 35 else 13

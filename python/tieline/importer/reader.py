@@ -4,10 +4,8 @@ from __future__ import annotations
 
 import io
 import re
-from dataclasses import replace
 from pathlib import Path
 
-import powerio
 import pypowsybl
 
 from tieline.importer.archives import members_of, zipped
@@ -21,15 +19,10 @@ from tieline.importer.options import Options
 from tieline.importer.own_area import keep_area
 from tieline.importer.powsybl.conversion import Loaded, convert, export_details
 from tieline.importer.powsybl.details import Details
-from tieline.importer.raw import Raw, from_rawx
+from tieline.importer.raw_case import Case
+from tieline.importer.raw_conversion import convert_case, plain_raw
 from tieline.importer.raw_corrections import correct
-from tieline.importer.raw_extras import (
-    add_outage_ratings,
-    complete_buses,
-    complete_shunts,
-    estimated_dc_lines,
-    require_every_record,
-)
+from tieline.importer.raw_reading import case_of_raw, case_of_rawx
 from tieline.importer.raw_update import LoadedRaw
 from tieline.importer.refusal import BadInput
 from tieline.importer.ucte import Ucte
@@ -59,7 +52,7 @@ class Reader:
         self._cgmes: Export | None = None
         self._raw: LoadedRaw | None = None
         self._ucte_outline: list[str] = []
-        self.raw_text: str | None = None
+        self.raw_case: Case | None = None
         """Of the last file, if that was RAW."""
         self.lasting: set[str] = set()
         """The kinds of CGMES profile in the last file that later files may leave out."""
@@ -75,13 +68,13 @@ class Reader:
             if self._options.area is not None:
                 keep_area(source.model, self._options)
             return source.model
-        except (BadInput, pypowsybl.PyPowsyblError, powerio.PowerIOError, ValueError, OverflowError) as error:
+        except (BadInput, pypowsybl.PyPowsyblError, ValueError, OverflowError) as error:
             raise BadInput(f"{path}: {error}") from error
         except OSError as error:
             raise BadInput(f"{path}: {error.strerror or error}") from error
 
     def _read(self, members: dict[str, bytes]) -> Converted:
-        self.raw_text, self.lasting = None, set()
+        self.raw_case, self.lasting = None, set()
         if is_cgmes(members):
             self._cgmes = Export.of(profiles := profiles_of(members), self._cgmes)
             self.lasting = {profile.kind for profile in profiles}.intersection(LASTING)
@@ -103,9 +96,9 @@ class Reader:
         if start.startswith("##C"):
             return self._read_ucte(content)
         if start.startswith("{") and '"caseid"' in start:
-            return self._read_raw(from_rawx(_text(content)))
+            return self._read_raw(case_of_rawx(_text(content), self._options.area))
         if re.match(r"(@!.*\n\s*)*[01]\s*[,\s]\s*[\d.,]", start):
-            return self._read_raw(_text(content))
+            return self._read_raw(case_of_raw(_text(content), self._options.area))
         raise BadInput(f"it is not {FORMATS}" if content else "it is empty")
 
     def _read_iidm(self, name: str, content: bytes) -> Converted:
@@ -115,23 +108,16 @@ class Reader:
         source.model.time = network.case_date
         return source
 
-    def _read_raw(self, text: str) -> Converted:
-        raw = Raw.of(text)
-        correct(raw)
-        self.raw_text = raw.text()
-        if not (self._raw and self._raw.take(raw)):
-            self._raw = LoadedRaw(raw)
-        source = convert(self._raw.loaded, self._options)
-        source.model.remarks += raw.remarks
-        complete_buses(raw, source.model)
-        require_every_record(raw, self._raw.ratings, source.model)
-        complete_shunts(raw, source.model)
-        add_outage_ratings(raw, self._raw.ratings, source.model, self._options.outage_rating)
-        return replace(source, other_controls=[*source.other_controls, *estimated_dc_lines(raw)])
+    def _read_raw(self, case: Case) -> Converted:
+        correct(case)
+        self.raw_case, plain = case, plain_raw(case)
+        if not (self._raw and self._raw.take(plain)):
+            self._raw = LoadedRaw(plain)
+        return convert_case(case, self._raw.loaded, self._options)
 
     def _read_ucte(self, content: bytes) -> Converted:
         ucte = Ucte.of(content, self._ucte_outline)
         source = convert(Loaded(_load("case.uct", ucte.content()), Details()), self._options)
-        source.model.remarks += ucte.remarks()
+        ucte.complete(source.model)
         self._ucte_outline = ucte.outline
         return source

@@ -5,6 +5,10 @@ from __future__ import annotations
 from collections import Counter, defaultdict
 from dataclasses import dataclass
 
+import pandas as pd
+
+from tieline.importer.injections import LEAST_RANGE_MVAR
+from tieline.importer.model import Model
 from tieline.importer.refusal import BadInput, listed, refuse
 
 NODE, ELEMENT = slice(0, 8), slice(0, 19)
@@ -15,6 +19,9 @@ NODE_TYPE, SETPOINT, LOAD, OUTPUT, MOST_OUTPUT = (
     slice(49, 56),
     slice(73, 80),
 )
+LEAST_OUTPUT, LEAST_MVAR, MOST_MVAR = slice(65, 72), slice(81, 88), slice(89, 96)
+LINE_LIMIT, TARGET_MW = slice(45, 51), slice(58, 63)
+LABELS = {"##Z": slice(9, 21), "##L": slice(52, 64), "##T": slice(77, 89)}
 GAPS = {
     "##Z": (8, 21, 23, 25, 32, 40, 48, 56),
     "##L": (8, 17, 19, 21, 28, 35, 44, 51),
@@ -87,11 +94,64 @@ class Ucte:
         regulating = (line for line in own if line[NODE_TYPE] in ("2", "3"))
         refuse("regulating nodes without a voltage", (line[NODE] for line in regulating if not _number(line[SETPOINT])))
 
-    def remarks(self) -> list[str]:
+    def complete(self, model: Model) -> None:
+        """Sets what PowSyBl has changed or passed over."""
+        self._set_labels(model)
+        self._set_limits_of_units(model)
+        self._set_phase_controls(model)
+        is_rated = self._numbers("##L", LINE_LIMIT, model["switch"].name) > 0
+        model.remarks += listed("current limits of busbar couplers, left out", model["switch"].name[is_rated])
         unlimited = (
             line[NODE] for line in self.blocks["##Z"] if _number(line[OUTPUT]) < 0 and not line[MOST_OUTPUT].strip()
         )
-        return listed("units without a PMAX, which share the slack as if it were 9999 MW", unlimited)
+        model.remarks += listed("units without a PMAX, which share the slack as if it were 9999 MW", unlimited)
+
+    def _texts(self, block: str, field: slice, codes: pd.Series) -> pd.Series:
+        """That field of the records with those codes, or NaN."""
+        code = NODE if block == "##Z" else ELEMENT
+        stated = {line[code].strip(): text for line in self.blocks[block] if (text := line[field].strip())}
+        return codes.map(str.strip).map(stated)
+
+    def _numbers(self, block: str, field: slice, codes: pd.Series) -> pd.Series:
+        return self._texts(block, field, codes).astype(float)
+
+    def _set_labels(self, model: Model) -> None:
+        for table, block in (("bus", "##Z"), ("switch", "##L"), ("branch", "##L"), ("branch", "##T")):
+            labels = self._texts(block, LABELS[block], model[table].name)
+            model[table]["label"] = model[table].label.where(labels.isna(), labels)
+
+    def _set_limits_of_units(self, model: Model) -> None:
+        """PowSyBl drops limits that are equal, and moves a limit out to the output. Generation is negative."""
+        units = model["gen"]
+        nodes = units.name.map(lambda name: name.removesuffix("_generator"))
+
+        def stated(*fields: slice) -> tuple[pd.Series, pd.Series]:
+            both = 0.0 - pd.concat([self._numbers("##Z", field, nodes) for field in fields], axis=1)
+            return both.min(axis=1).where(both.iloc[:, 0].notna()), both.max(axis=1).where(both.iloc[:, 1].notna())
+
+        low, high = stated(LEAST_MVAR, MOST_MVAR)
+        holds = units.regulates.astype(bool)
+        units["qmin_mvar"] = low.where(holds).fillna(units.qmin_mvar)
+        units["qmax_mvar"] = high.where(holds).fillna(units.qmax_mvar)
+        is_fixed = holds & (high - low < LEAST_RANGE_MVAR)
+        units["regulates"], units["vg_pu"] = holds & ~is_fixed, units.vg_pu.mask(is_fixed, 1.0)
+        beyond = ~units.regulates & ((units.qg_mvar < low) | (units.qg_mvar > high))
+        model.remarks += listed("units that keep a reactive output beyond their limits", units.name[beyond])
+        low, high = stated(LEAST_OUTPUT, MOST_OUTPUT)
+        beyond = (units.pg_mw < low) | (units.pg_mw > high)
+        model.remarks += listed("units whose active limits were moved out to their output", units.name[beyond])
+        is_fixed = (low == high) & ~model["bus"].reference.to_numpy()[units.bus]
+        units["pmin_mw"] = units.pmin_mw.mask(is_fixed, low.clip(upper=units.pg_mw))
+        units["pmax_mw"] = units.pmax_mw.mask(is_fixed, high.clip(lower=units.pg_mw))
+
+    def _set_phase_controls(self, model: Model) -> None:
+        """The target counts as generation does, at the regulated winding, which is the branch's from end."""
+        if not model.count("tap"):
+            return
+        taps = model["tap"]
+        target = 0.0 - self._numbers("##R", TARGET_MW, taps.name.str.removesuffix(" phase"))
+        taps.loc[target.notna(), ["regulates", "controls", "end"]] = True, "power", "from"
+        taps["low"], taps["high"] = target.fillna(taps.low), target.fillna(taps.high)
 
     def content(self) -> bytes:
         return "\n".join(self.lines).encode("latin-1")

@@ -1,0 +1,89 @@
+"""What a case's taps, units and compensators regulate."""
+
+from __future__ import annotations
+
+from typing import Any
+
+import numpy as np
+import pandas as pd
+
+from tieline.importer.circuits import add_hidden_buses
+from tieline.importer.injections import LEAST_RANGE_MVAR, SETPOINTS_PU, choose_reference
+from tieline.importer.model import BASE_MVA, NONE, Model
+from tieline.importer.raw_case import LOAD_BUS, PLANT_BUS, SWING_BUS, Case, rows_in
+from tieline.importer.raw_nodes import Nodes, add_impedances
+
+MOVES_RATIO, MOVES_ANGLE = [1, 2], [3, 5]
+"""Values of COD. A negative one has the same steps, and does not regulate."""
+HOLDS_VOLTAGE, ASYMMETRIC = 1, 5
+
+
+def complete_taps(case: Case, windings: pd.DataFrame, nodes: Nodes, model: Model) -> None:
+    windings = windings[windings.cod != 0]
+    branches = rows_in(model, "branch", windings.title)
+    model["branch"].loc[branches, "shift_deg"] = windings.ang.where(windings.cod.abs().isin(MOVES_RATIO), 0).to_numpy()
+    # The sign of CONT tells on which side the bus lies, which the solver finds out itself.
+    watched, holds_power = nodes.at(windings.cont.abs(), windings.node), windings.cod.isin(MOVES_ANGLE)
+    taps = pd.Index(model["tap"].branch if model.count("tap") else []).get_indexer(branches)
+    acts = (windings.cod > 0) & (windings.ntp > 1) & (windings.rma != windings.rmi)
+    has_aim = holds_power | ((windings.cod == HOLDS_VOLTAGE) & (watched != NONE) & (windings.vma > 0))
+    regulates = (acts & has_aim & (windings.vma >= windings.vmi) & (taps != NONE)).to_numpy()
+    case.remark("tap controls without a band for a bus's voltage or for MW, left out", windings[acts & ~regulates])
+    skewed = windings[regulates & (windings.cod == ASYMMETRIC) & (windings.cnxa != 0)]
+    case.remark("asymmetric phase shifters, whose steps keep the present ratio", skewed)
+    if model.count("tap"):
+        model["tap"][["regulates", "regulated_bus", "end", "low", "high"]] = False, NONE, "from", np.nan, np.nan
+        stated = {"regulates": regulates, "low": windings.vmi, "high": windings.vma}
+        for column, values in (stated | {"regulated_bus": np.where(holds_power, NONE, watched)}).items():
+            model["tap"].loc[taps[regulates], column] = np.asarray(values)[regulates]
+
+
+def _regulators(case: Case) -> pd.DataFrame:
+    """Units and compensators. One holds its own bus unless it names another of type 1 or 2."""
+    units, devices = case["generator"], case["facts"]
+    able = np.isin(case.of_buses("ide", units.ibus), [PLANT_BUS, SWING_BUS]) & (units.qt - units.qb >= LEAST_RANGE_MVAR)
+    devices = devices.rename(columns={"fcreg": "ireg", "vset": "vs", "mode": "stat"}).assign(able=True)
+    rows = pd.concat([units.assign(able=able), devices], join="inner", ignore_index=True)
+    is_valid = np.isin(case.of_buses("ide", rows.ireg), [LOAD_BUS, PLANT_BUS])
+    is_sane = rows.vs.between(*SETPOINTS_PU)
+    case.remark("units with a senseless setpoint, which keep their Q", rows[rows.able & ~is_sane & (rows.stat != 0)])
+    lacking = rows[(rows.ireg != 0) & ~rows.ireg.isin(case["bus"].ibus)]
+    case.remark("units that name a bus that the file lacks, and so hold their own", lacking)
+    return rows.assign(ireg=rows.ireg.where(is_valid, rows.ibus), nreg=rows.nreg * is_valid, able=rows.able & is_sane)
+
+
+def _keys(rows: pd.DataFrame) -> Any:
+    """RMPCT is the share of a whole plant, while the solver adds up the keys of a plant's running units."""
+    able = rows[rows.able]
+    plants = able.assign(runs=able.stat != 0).groupby("ibus")
+    keys = plants.rmpct.transform("first").clip(lower=0) / plants.runs.transform("sum").clip(lower=1)
+    is_shared = able.groupby("ireg").ibus.transform("nunique") > 1
+    return keys[is_shared].reindex(rows.index, fill_value=0.0).to_numpy(float)
+
+
+def complete_units(case: Case, nodes: Nodes, model: Model) -> None:
+    stated, units = _regulators(case), model["gen"]
+    rows = rows_in(model, "gen", stated.title)
+    is_local = (stated.ireg == stated.ibus) & (stated.nreg == 0)
+    watched = np.where(is_local, units.bus[rows], nodes.at(stated.ireg, stated.nreg))
+    _add_step_up_transformers(case, model)
+    units.loc[rows, "regulates"] = stated.able.to_numpy(bool)
+    units.loc[rows, "vg_pu"] = stated.vs.where(stated.able, 1.0).to_numpy()
+    units.loc[rows, "regulated_bus"] = np.where(watched == units.bus[rows], NONE, watched)
+    units.loc[rows, "key"] = _keys(stated)
+    at_swing = units.loc[rows[case.of_buses("ide", stated.ibus) == SWING_BUS]]
+    choose_reference(model, at_swing.bus[~at_swing.compensator.astype(bool)])
+
+
+def _add_step_up_transformers(case: Case, model: Model) -> None:
+    """A unit's record may hold one. The unit then stands behind it, and goes on holding the same bus."""
+    stated = case["generator"][(case["generator"].rt != 0) | (case["generator"].xt != 0)]
+    if stated.empty:
+        return
+    rows = rows_in(model, "gen", stated.title)
+    units = model["gen"].loc[rows]
+    terminals = add_hidden_buses(model, units.bus, units.name + " terminals")
+    impedance = (stated.rt + 1j * stated.xt) * BASE_MVA / stated.mbase
+    ratio = stated.gtap.where(stated.gtap > 0, 1.0)
+    add_impedances(model, units.name + " step-up", units.bus, terminals, impedance.to_numpy(), tap=ratio, status=True)
+    model["gen"].loc[rows, "bus"] = terminals

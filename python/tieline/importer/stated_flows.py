@@ -1,0 +1,59 @@
+"""The flows that a file's own voltages give. They stand in for neighbours that are no members."""
+
+from __future__ import annotations
+
+from typing import Any
+
+import numpy as np
+from scipy.sparse import coo_array, identity
+from scipy.sparse.linalg import spsolve
+
+from tieline.importer.balance import ratios_and_factors
+from tieline.importer.graph import joined_by
+from tieline.importer.model import BASE_MVA, NONE, Model
+
+LEAST_IMPEDANCE_PU = 1e-7j
+LEAK_PU = 1e-9
+"""To earth, so that a node that nothing feeds has a voltage too."""
+
+
+def _are_unstated(model: Model, merged: Any, branch_ends: Any) -> Any:
+    """By merged bus, whether the file has no voltage for it: it is a star point, or the open end of a branch."""
+
+    def count(nodes: Any) -> Any:
+        return np.bincount(merged[np.asarray(nodes, int)], minlength=len(merged))
+
+    opened = model["switch"][~model["switch"].status.astype(bool)]
+    is_open_end = (count(branch_ends) == 1) & (count([*opened.from_bus, *opened.to_bus]) > 0)
+    is_hidden = count(np.flatnonzero(~model["bus"].hidden)) == 0
+    tables = [model[table] for table in ("load", "gen", "shunt", "dc_terminal") if model.count(table)]
+    return (is_open_end | is_hidden) & (count([at for rows in tables for at in rows.bus[rows.status]]) == 0)
+
+
+def midpoint_flows(model: Model) -> Any:
+    """By branch, the power from its from end's half into the other."""
+    buses, rows, (ratio, factor) = model["bus"], model["branch"], ratios_and_factors(model)
+    merged, is_on = joined_by(model, model["switch"].status), buses.status.to_numpy(bool)
+    one, other = merged[rows.from_bus], merged[rows.to_bus]
+    live = (rows.status & (rows.to_bus != NONE)).to_numpy(bool) & is_on[rows.from_bus] & is_on[rows.to_bus]
+    unstated = _are_unstated(model, merged, [*rows.from_bus[live], *rows.to_bus[live]])
+
+    impedance = (rows.r_pu * factor["r"] + 1j * rows.x_pu * factor["x"]).to_numpy()
+    impedance = np.where((impedance == 0) & (unstated[one] | unstated[other]), LEAST_IMPEDANCE_PU, impedance)
+    series = np.divide(1, impedance, out=np.zeros_like(impedance), where=live & (impedance != 0))
+    near = series + live * (rows.g_pu * factor["g"] + 1j * rows.b_pu * factor["b"]).to_numpy() / 2
+    far = near + live * (rows.g_asym_pu * factor["g"] + 1j * rows.b_asym_pu * factor["b"]).to_numpy() / 2
+
+    voltage = np.zeros(len(merged), complex)
+    stated = (buses.vm_pu * np.exp(1j * np.radians(buses.va_deg))).to_numpy()
+    for nodes in (buses.hidden, ~buses.hidden):
+        voltage[merged[nodes]] = stated[nodes]
+    voltage[unstated] = 0
+    if unstated.any():  # No current leaves the network there.
+        entries = np.concatenate([near / np.abs(ratio) ** 2, -series / np.conj(ratio), -series / ratio, far])
+        places = np.concatenate([one, one, other, other]), np.concatenate([one, other, one, other])
+        admittance = coo_array((entries, places), (len(merged), len(merged))).tocsr()[unstated]
+        among = admittance[:, unstated] + LEAK_PU * identity(unstated.sum())
+        voltage[unstated] = spsolve(among.tocsc(), -(admittance @ voltage))
+    start, end = voltage[one] / ratio, voltage[other]
+    return BASE_MVA * (start + end) / 2 * np.conj(series * (start - end))
