@@ -40,5 +40,6 @@ When a decision replaces an older one, keep the older entry. Under its question,
 | `runtime` | Threads, memory, clocks and signals |
 | `security` | Keys, tokens and privacy |
 | `clients` | The HTTP API, alarms, the console and the Python client |
+| `studies` | What-if, look-ahead and advisory studies |
 | `commands` | The command line |
 | `testing` | The tests, the oracles, and the repository itself |

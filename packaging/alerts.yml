@@ -76,7 +76,7 @@ groups:
         for: 2m
         labels: {severity: warning}
         annotations: {summary: "The clock of {{ $labels.instance }} is {{ $value }} s from the other replicas'."}
-  # For the control room. Every replica has the same figures, so each rule takes one of them.
+  # For the control room. Every replica that serves has the same figures, and the others have none.
   - name: tieline-grid
     rules:
       - alert: TielineViolationNow
@@ -84,11 +84,15 @@ groups:
         labels: {severity: critical}
         annotations: {summary: "{{ $value }} limits are passed here in the base case. `tieline alarms` lists them."}
       - alert: TielineNewlyViolatedElements
-        expr: max(max_over_time(tieline_newly_violated_elements[2m])) > 0
+        expr: >-
+          max(max_over_time(tieline_newly_violated_elements[2m])) > 0
+          or round(max(increase(tieline_element_alarms_total[5m]))) > 0
         labels: {severity: warning}
         annotations: {summary: "{{ $value }} elements here have a violation, and had none. `tieline alarms` lists them."}
       - alert: TielineOutagesNewlyLosingLoad
-        expr: max(max_over_time(tieline_outages_newly_losing_load[2m])) > 0
+        expr: >-
+          max(max_over_time(tieline_outages_newly_losing_load[2m])) > 0
+          or round(max(increase(tieline_loss_alarms_total[5m]))) > 0
         labels: {severity: warning}
         annotations: {summary: "{{ $value }} outages would lose load here that they did not before."}
       - alert: TielineHeavyOverloadAfterAnOutage
@@ -101,6 +105,14 @@ groups:
         for: 1m
         labels: {severity: warning}
         annotations: {summary: "{{ $value }} of this center's outages have no solution. `tieline show` lists them."}
+      - alert: TielineGridInTroubleNow
+        expr: max by (kind) (tieline_cautions{level="alarm",kind!="unbalanced"}) > 0
+        labels: {severity: critical}
+        annotations: {summary: "The present state is bad, or not all assessed: {{ $labels.kind }}. See `tieline alarms`."}
+      - alert: TielineCaution
+        expr: max by (kind) (tieline_cautions{level="caution",kind!="differs"}) > 0
+        labels: {severity: warning}
+        annotations: {summary: "The grid is not known to be secure: {{ $labels.kind }}. See `tieline alarms`."}
       - alert: TielineSmallMargin
         expr: min(tieline_own_smallest_margin_ratio) < 0.8
         labels: {severity: critical}

@@ -5,10 +5,12 @@ from __future__ import annotations
 import os
 from contextlib import ExitStack
 from pathlib import Path
+from types import SimpleNamespace
 
 import pytest
 from built import TIELINE
 from named_networks import published
+from scene import Scene, write_study
 
 from harness.federation import Program, split
 
@@ -57,3 +59,14 @@ def start(program, tmp_path_factory):
             return stack.enter_context(federation.running())
 
         yield run
+
+
+@pytest.fixture
+def stage(start):
+    """The same for a `Scene`."""
+
+    def run(model, outages, *options):
+        network = SimpleNamespace(write=lambda folder: write_study(folder, model, outages))
+        return Scene(start(network, "--replicas", 1, *options))
+
+    return run

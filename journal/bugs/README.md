@@ -73,12 +73,23 @@
 
 - [A year's audit log could not be searched](clients/audit-of-a-year-times-out.md)
 - [Searches of the audit log starved a center](clients/audit-searches-starve-a-center.md)
+- [A blackout raised no alarm](clients/blackout-raises-no-alarm.md)
+- [Buses of one name shared their alarms](clients/buses-of-one-name-share-their-alarms.md)
+- [A center named `next` broke the console's studies](clients/center-named-next-breaks-console-studies.md)
 - [Leads on the clients](clients/client-leads.md)
+- [Closing a coupler cleared a low voltage](clients/closing-a-coupler-clears-a-low-voltage.md)
+- [A collapse after settling raised no alert](clients/collapse-after-settling-raises-no-alert.md)
+- [The console buried the smallest margin](clients/console-buries-the-smallest-margin.md)
 - [The console called an unfinished approval done](clients/console-calls-an-unfinished-approval-done.md)
 - [The console dropped the banner of a refusal](clients/console-drops-the-refusal-banner.md)
+- [The console hid the load that a scheme sheds](clients/console-hides-load-that-a-scheme-sheds.md)
 - [The console kept another history's findings](clients/console-keeps-another-historys-findings.md)
+- [The map left out DC lines](clients/console-map-leaves-out-dc-lines.md)
 - [The console had no banner for a dark island](clients/console-no-banner-for-dark-island.md)
+- [The console's search missed numbered names](clients/console-search-misses-numbered-names.md)
 - [The console withheld a solution for the one before](clients/console-withholds-a-solution-for-the-one-before.md)
+- [A cut-off replica kept a critical alert firing](clients/cut-off-replica-keeps-a-critical-alert-firing.md)
+- [A DataFrame changed the wrong load](clients/dataframe-changes-the-wrong-load.md)
 - [A DataFrame's end row was not judged as documented](clients/dataframe-end-row-not-as-documented.md)
 - [A DataFrame turned 1,104 into 1](clients/dataframe-reads-1104-as-1.md)
 - [A DataFrame with rows after its end was taken](clients/dataframe-rows-after-end.md)
@@ -86,44 +97,73 @@
 - [A delayed registration puts an old model back](clients/delayed-registration-puts-an-old-model-back.md)
 - [A stream that broke before its first event lost outcomes](clients/event-stream-opens-without-an-id.md)
 - [The event stream went silent at a parted replica](clients/events-stall-at-parted-replica.md)
+- [An expired solution kept its figures at one replica](clients/expired-solution-keeps-figures-at-one-replica.md)
+- [An island inside a center got no caution](clients/island-inside-a-center-gets-no-caution.md)
 - [A late forecast replaced a newer one](clients/late-forecast-replaces-a-newer-one.md)
 - [A long list of outages took gigabytes](clients/long-list-of-outages-in-a-study-exhausts-memory.md)
 - [Too many violations hid the whole area](clients/many-violations-hide-the-whole-area.md)
 - [The metrics misled after a start](clients/metrics-mislead-after-a-start.md)
 - [A scrape of /metrics crashed the replica](clients/metrics-scrape-crashes-replica.md)
 - [A scrape of /metrics tore a solution](clients/metrics-scrape-gives-torn-solution.md)
+- [A neighbour's error made a sound center unbalanced](clients/neighbours-error-makes-a-sound-center-unbalanced.md)
+- [A new overload was standing after the rows had shifted](clients/new-overload-is-standing-after-rows-shift.md)
+- [A new violation between two scrapes raised no alert](clients/new-violation-between-two-scrapes-raises-no-alert.md)
 - [One read exhausted the memory](clients/one-read-exhausts-memory.md)
 - [One command started over a hundred studies](clients/one-study-command-starts-hundreds.md)
+- [An outage's view was silent on its settled collapse](clients/outage-view-is-silent-on-its-settled-collapse.md)
+- [Over a million violations ended the alerts](clients/over-a-million-violations-end-the-alerts.md)
+- [An alert ended when a neighbour's outage began to collapse](clients/overload-alert-ends-when-the-outage-collapses.md)
+- [An overload was cleared as it got worse](clients/overload-clears-as-it-gets-worse.md)
+- [An overload was cleared because the outage darkened a neighbour](clients/overload-clears-because-the-outage-darkens-a-neighbour.md)
+- [An overloaded tie was shown as unrated](clients/overloaded-tie-shown-as-unrated.md)
 - [A parted replica refused its old solutions](clients/parted-replica-refuses-old-solutions.md)
 - [A paused replica put an old model back](clients/paused-replica-puts-an-old-model-back.md)
 - [The Python client failed at a structure with no fields](clients/python-client-fails-at-an-empty-struct.md)
 - [A case with an odd `bus` gave way to another in the same file](clients/python-client-registers-the-other-case.md)
 - [The Python client wrote out an unused full matrix](clients/python-client-spells-out-a-dense-matrix.md)
 - [The Python client wrote out every cell of a sparse matrix](clients/python-client-spells-out-unused-matrices.md)
+- [Python's history rounded large IDs](clients/python-history-rounds-large-ids.md)
 - [The Python client dropped a MAT file's fields](clients/python-mat-drops-fields.md)
 - [The Python client blamed the healthy centers](clients/python-wait-blames-the-healthy-centers.md)
+- [A rating of 0 cleared an overload](clients/rating-of-zero-clears-an-overload.md)
+- [Renaming a line cleared its overload](clients/renaming-a-line-clears-its-overload.md)
 - [A replica that restarted itself left a client waiting for ever](clients/restart-strands-a-connection.md)
 - [A solution was shown, and healthy siblings denied it](clients/shown-solution-denied-by-healthy-siblings.md)
 - [Six tabs of the console froze](clients/six-console-tabs-freeze.md)
 - [Slow readers of the audit log took gigabytes](clients/slow-readers-of-the-audit-log-exhaust-memory.md)
 - [A study's body of rows wedged a replica](clients/study-body-of-rows-wedges-a-replica.md)
+- [A study's clients missed a collapse once settled](clients/study-clients-miss-a-collapse-once-settled.md)
+- [A study did not say that an outage is not connected](clients/study-does-not-say-not-connected.md)
+- [A study hid a split and a neighbour's blackout](clients/study-hides-a-split-and-a-neighbours-blackout.md)
+- [A what-if that darkens a neighbour read as a remedy](clients/study-hides-that-it-blacks-out-a-neighbour.md)
+- [A study hid that readings were partial](clients/study-hides-that-readings-are-partial.md)
 - [A link with a token does nothing in a tab that is already open](clients/token-link-ignored-by-an-open-tab.md)
+- [A trend joined two different lines](clients/trend-joins-two-different-lines.md)
+- [The trend of a retired line was not found](clients/trend-of-retired-equipment-is-not-found.md)
+- [`until` skipped solutions that were measured out of order](clients/until-skips-solutions-measured-out-of-order.md)
 - [A parted replica called a published snapshot pending](clients/wait-stays-pending-at-parted-replica.md)
 - [Waiting reads leaked at a stop](clients/waiting-reads-leak-at-a-stop.md)
 - [`watch` skipped outcomes after every center was restored](clients/watch-skips-outcomes-after-a-restore.md)
 - [A quiet `watch` still skips outcomes after every center is restored](clients/watch-still-skips-after-a-restore.md)
+- [The wrong center was told that its loads add up](clients/wrong-center-is-told-that-its-loads-add-up.md)
 
 ## Commands
 
 - [A card carried no DC lines](commands/card-carries-no-dc-lines.md)
+- [Commands waited a cycle at a paused replica](commands/commands-wait-a-cycle-at-a-paused-replica.md)
+- [`export --csv` changed names in the middle](commands/csv-export-changes-names-in-the-middle.md)
+- [`export --csv` dropped DC lines and the misfit](commands/csv-export-drops-dc-lines-and-the-misfit.md)
 - [`down` left running the replicas of a center whose folder is a link](commands/down-misses-a-linked-center.md)
 - [export gave the wrong exit codes](commands/export-exit-codes.md)
 - [export hid a solution's age, and an island with no solution](commands/export-hides-age-and-unsolved-island.md)
 - [An export with iron losses solved to other voltages](commands/export-with-iron-losses-solves-elsewhere.md)
 - [An export with a zero impedance could not be solved](commands/export-with-zero-impedance-unsolvable.md)
+- [An exported case lost its limits](commands/exported-case-loses-the-limits.md)
 - [Growth made a majority of one mistyped limit](commands/growth-triples-one-mistyped-retention-limit.md)
+- [`history` gave an own outage to another center](commands/history-gives-an-own-outage-to-another-center.md)
 - [Leads in the operator's commands](commands/leads-in-the-operators-commands.md)
 - [Files with another extension were skipped](commands/misnamed-study-files-skipped.md)
+- [Names sent control codes to the terminal](commands/names-send-control-codes-to-the-terminal.md)
 - [`node` as root locked the service out](commands/node-run-as-root-locks-the-service-out.md)
 - [The operator's folder never learned an adopted charter](commands/operators-folder-never-gets-the-charter.md)
 - [Three small faults of pack, split and backup](commands/pack-split-and-backup-leads.md)
@@ -147,6 +187,7 @@
 - [`up` stopped a healthy replica over a model that was no longer used](commands/up-stops-a-replica-over-a-stale-model.md)
 - [`up` undoes a rollback that was made over HTTP](commands/up-undoes-a-rollback-over-http.md)
 - [An upgrade gave a center a second model](commands/upgrade-registers-a-second-model.md)
+- [`watch` said that no replica was serving](commands/watch-says-no-replica-is-serving.md)
 
 ## Controls
 
@@ -576,6 +617,25 @@
 - [A rival that was told "tied" was confirmed afterwards](storage/tied-rival-is-confirmed-afterwards.md)
 - [`verify` passed a lost blob](storage/verify-passes-a-lost-blob.md)
 - [A sound replica restarted itself on an overlay](storage/watch-trips-on-an-overlay.md)
+
+## Studies
+
+- [`tieline advisory` showed a what-if as the estimate](studies/advisory-command-shows-a-what-if-as-the-estimate.md)
+- [A half-open tie between absent centers failed every advisory study](studies/advisory-fails-on-a-tie-between-absent-centers.md)
+- [An advisory study forgot the absent owner's rating](studies/advisory-forgets-the-absent-owners-rating.md)
+- [An advisory study froze units that stood at a limit](studies/advisory-freezes-units-that-stood-at-a-limit.md)
+- [An advisory study hid the blackout after a tie's outage](studies/advisory-hides-the-blackout-after-a-tie-outage.md)
+- [An advisory study invented a shortfall](studies/advisory-invents-a-shortfall.md)
+- [An advisory study moved the slack to another unit](studies/advisory-moves-the-slack-to-another-unit.md)
+- [An advisory study revived a dead DC line](studies/advisory-revives-a-dead-dc-line.md)
+- [An advisory study turned a tie round](studies/advisory-turns-a-tie-round.md)
+- [A forecast changed another load in a new model](studies/forecast-changes-the-wrong-load-in-a-new-model.md)
+- [A forecast without rows counted as one](studies/forecast-without-rows-counts-as-a-forecast.md)
+- [A study credited its changes with what an amendment did](studies/study-after-an-amendment-clears-violations.md)
+- [A study judged changes by the curve](studies/study-judges-changes-by-the-curve-and-not-the-snapshot.md)
+- [A study said that an unassessed outage had a solution](studies/study-says-an-unassessed-outage-had-a-solution.md)
+- [A study took a file that was cut off](studies/study-takes-a-cut-off-file.md)
+- [A study took a file that was cut inside a number](studies/study-takes-a-file-cut-inside-a-number.md)
 
 ## Testing
 

@@ -1,7 +1,7 @@
 """Submit snapshots to a Tieline control center, and read its solutions as DataFrames."""
 
 from tieline.alarms import Alarms, Causes
-from tieline.answers import AlarmSummary, Area, Fit, LastState, Outcome, Registration, Solution
+from tieline.answers import AlarmSummary, Area, Caution, Fit, LastState, Outcome, Registration, Solution
 from tieline.client import Client
 from tieline.replicas import Refused, TielineError, Unavailable
 from tieline.studies import Differences, Study, StudyArea, StudyFailed
@@ -11,6 +11,7 @@ __all__ = [
     "Alarms",
     "Area",
     "Causes",
+    "Caution",
     "Client",
     "Differences",
     "Fit",

@@ -7,12 +7,12 @@ from typing import Any
 
 import pandas as pd
 
-from tieline.answers import AlarmSummary, table, with_outage_names
+from tieline.answers import AlarmSummary, Caution, table, with_outage_names
 
 _COUNTS = ["new", "standing", "cleared", "unknown", "worst_loading_percent"]
 _ALARM_COLUMNS = [
     *(f"{part}_{count}" for part in ("base_case", "after_outages") for count in _COUNTS),
-    *("compared_with", "new_elements", "new_losses", "no_solution", "smallest_margin"),
+    *("compared_with", "new_elements", "new_losses", "no_solution", "smallest_margin", "fit_status", "cautions"),
 ]
 
 
@@ -45,6 +45,8 @@ class Causes:
     """Each with its worst violation here, the load that it darkens, and the `margin` if buses here collapse."""
     notices: dict[str, str]
     """By center, a text for its staff. Nothing sends it."""
+    cautions: tuple[Caution, ...] | None
+    """They tell of outages without a solution, whose effect here is not known."""
 
     @classmethod
     def of(cls, answer: Any, area: Any) -> Causes:
@@ -60,6 +62,7 @@ class Causes:
             table("owners", causes).set_index("center"),
             with_outage_names(table("effects", effects), area),
             {cause["center"]: cause["notice"] for cause in causes if cause["notice"]},
+            Caution.all_of(answer),
         )
 
 
@@ -70,9 +73,12 @@ def _by_snapshot(rows: pd.DataFrame, columns: list[str]) -> pd.DataFrame:
 
 def solution_table(rows: list[Any], with_alarms: bool) -> pd.DataFrame:
     flat = pd.json_normalize([row | (row.get("alarms") or {}) for row in rows], sep="_")
+    summaries = [row.get("alarms") or {} for row in rows]
+    flat["compared_with"] = pd.array([summary.get("compared_with") for summary in summaries], dtype="Int64")
+    flat["cautions"] = pd.Series([Caution.all_of(summary) for summary in summaries], dtype=object)
     return _by_snapshot(flat, ["age_s", "digest", "model_version", "partial", *(_ALARM_COLUMNS * with_alarms)])
 
 
 def trend_table(rows: list[Any]) -> pd.DataFrame:
-    frame = _by_snapshot(pd.DataFrame(rows), ["read", "value", "after_outage", "contingency"])
+    frame = _by_snapshot(pd.DataFrame(rows), ["read", "value", "after_outage", "contingency", "center", "in_model"])
     return frame.astype({"value": float, "after_outage": float})

@@ -18,10 +18,10 @@ COLUMNS = {
     "generators": "element p_mw q_mvar name label",
     "branches": f"element p_from_mw q_from_mvar p_to_mw q_to_mvar {_BRANCH} limit unit loading_percent",
     "ties": f"id p_mw q_mvar element {_BRANCH} limit unit loading_percent",
-    "dc_terminals": "line bus running p_mw q_mvar name label",
+    "dc_terminals": "line bus running p_mw q_mvar name label peer",
     "islands": "centers status reason ties",
     "violations": f"contingency center kind element value base_value limit standing unit {_BRANCH} "
-    "end limit_name limit_duration_s allowed_s",
+    "end limit_name limit_duration_s allowed_s limit_element limit_label voltage_level substation",
     "losses": "contingency center lost_load_mw dark_buses lost_generation_mw",
     "no_solution": "contingency center reason margin unstudied",
     "unconnected": "contingency center",
@@ -37,7 +37,8 @@ COLUMNS = {
 COLUMNS["alarms"] = f"{COLUMNS['violations']} alarm why"
 
 
-_NAMES = {"name", "label", "voltage_level", "substation", "from_name", "to_name", "limit_name"}
+_NAMES = {"name", "label", "voltage_level", "substation", "from_name", "to_name"}
+_NAMES |= {"limit_name", "limit_element", "limit_label"}
 """Columns that a table has only if the model fills them."""
 
 
@@ -45,6 +46,15 @@ def table(kind: str, rows: list[Any]) -> pd.DataFrame:
     columns = [name for name in COLUMNS[kind].split() if name not in _NAMES or any(name in row for row in rows)]
     frame = pd.DataFrame(rows, columns=columns)
     return frame.astype({"margin": float}) if "margin" in frame else frame
+
+
+def outage_table(rows: list[Any]) -> pd.DataFrame:
+    """By key. Where the answer has both stages, the settled verdict stands beside the instant one."""
+    outages = table("outages", rows)
+    if any("settled" in row for row in rows):
+        settled = table("outages", [row.get("settled", row) for row in rows])
+        outages = outages.join(settled[["status", "reason", "margin"]].add_prefix("settled_"))
+    return outages.set_index("key")
 
 
 def own_keys(area: Any) -> dict[str, str]:
@@ -66,6 +76,23 @@ class Fit:
     @classmethod
     def of(cls, answer: Any) -> Fit:
         return cls(*(answer["fit"][each.name] for each in fields(cls))) if "fit" in answer else cls()
+
+
+@dataclass(frozen=True)
+class Caution:
+    """Something that is wrong besides the listed violations, in either stage."""
+
+    kind: str
+    level: Literal["alarm", "caution"]
+    count: int
+    message: str
+
+    @classmethod
+    def all_of(cls, answer: Any) -> tuple[Caution, ...] | None:
+        """None from a center that runs a release before 0.8.0."""
+        if "cautions" not in answer:
+            return None
+        return tuple(cls(*(row[each.name] for each in fields(cls))) for row in answer["cautions"])
 
 
 @dataclass(frozen=True)
@@ -92,6 +119,7 @@ class AlarmSummary:
     """Of its own outages."""
     smallest_margin: float | None
     fit: Fit
+    cautions: tuple[Caution, ...] | None
 
     @classmethod
     def of(cls, answer: Any) -> AlarmSummary:
@@ -99,7 +127,8 @@ class AlarmSummary:
             part: AlarmCounts(*(answer[part][each.name] for each in fields(AlarmCounts)))
             for part in ("base_case", "after_outages")
         }
-        return cls(*((answer | parts | {"fit": Fit.of(answer)})[each.name] for each in fields(cls)))
+        members = answer | parts | {"fit": Fit.of(answer), "cautions": Caution.all_of(answer)}
+        return cls(*(members[each.name] for each in fields(cls)))
 
 
 @dataclass(frozen=True)
@@ -264,6 +293,7 @@ class Area:
     fit: Fit
     measurements: pd.DataFrame
     """The snapshot's, against the base case. The furthest come first."""
+    cautions: tuple[Caution, ...] | None
 
     @classmethod
     def of(cls, answer: Any) -> Area:
@@ -286,6 +316,7 @@ class Area:
             dc_terminals=table("dc_terminals", answer["dc_terminals"]),
             devices=table("devices", answer["devices"]),
             fit=Fit.of(answer),
+            cautions=Caution.all_of(answer),
             measurements=table("measurements", answer.get("measurements", [])),
             unsolved_buses=tuple(row["bus"] for row in answer["unsolved_buses"]),
         )
@@ -304,8 +335,10 @@ class LastState:
     branches: pd.DataFrame
     ties: pd.DataFrame
     gave_way: pd.DataFrame
+    dc_terminals: pd.DataFrame
 
     @classmethod
     def of(cls, answer: Any) -> LastState:
         tables = _state_tables(answer) | _outage_tables(answer, "gave_way")
+        tables["dc_terminals"] = table("dc_terminals", answer["dc_terminals"])
         return cls(answer["snapshot"], answer["age_s"], answer["share"], **tables)

@@ -17,7 +17,7 @@ import pandas as pd
 
 from tieline import mat_file
 from tieline.alarms import Alarms, Causes, solution_table, trend_table
-from tieline.answers import COLUMNS, Area, LastState, Outcome, Registration, Solution, own_keys, table
+from tieline.answers import COLUMNS, Area, LastState, Outcome, Registration, Solution, outage_table, own_keys
 from tieline.frames import snapshot_text
 from tieline.replicas import PAUSE_S, Refused, Replicas, Unavailable, is_loopback
 from tieline.studies import Studies
@@ -204,7 +204,7 @@ class Client:
     def contingencies(self, snapshot: SolutionId = "latest", *, settled: bool = False) -> pd.DataFrame:
         """Every center's outages, by key. Its `attrs` have the solution's `snapshot` and `age_s`."""
         answer = self._replicas.get(f"/v1/solutions/{snapshot}/contingencies", **_stage(settled))
-        outages = table("outages", answer["contingencies"]).set_index("key")
+        outages = outage_table(answer["contingencies"])
         outages.attrs.update(snapshot=answer["snapshot"], age_s=answer["age_s"])
         return outages
 
@@ -246,7 +246,11 @@ class Client:
         until: datetime | None = None,
     ) -> pd.DataFrame:
         """A branch's loading in percent, or a bus's voltage in pu, in the solutions that `solutions` would list."""
-        return trend_table(self._pages("/v1/trend", "points", count, before, until, branch=branch, bus=bus))
+        points = self._pages("/v1/trend", "points", count, before, until, branch=branch, bus=bus)
+        if {point.get("in_model") for point in points} - {None} == {False}:
+            element = f'branch "{branch}"' if bus is None else f'bus "{bus}"'
+            raise Refused(404, "not_found", f"this center has no {element} in these {len(points)} solutions")
+        return trend_table(points)
 
     def add_token(self, name: str, role: Literal["read", "submit", "admin"] = "read") -> str:
         """Gives a new token, which cannot be shown again. Like the next two, it needs the admin token."""

@@ -16,6 +16,11 @@ def _says_nothing(column: str, readings: pd.DataFrame) -> bool:
 
 def _element_cell(element: object) -> object:
     """The end marker's empty cell makes pandas read a file's elements as floats. Text is for the center to judge."""
+    if isinstance(element, float) and element % 1 > 0:
+        raise ValueError(
+            f"the element {element} is a name that pandas has read as a number, so it may have lost its last zeros; "
+            'read the file with dtype={"element": str}'
+        )
     return int(element) if isinstance(element, float) and element.is_integer() else element
 
 

@@ -13,7 +13,7 @@ from urllib.parse import quote
 
 import pandas as pd
 
-from tieline.answers import Area, own_keys, table, with_outage_names
+from tieline.answers import Area, Caution, outage_table, own_keys, table, with_outage_names
 from tieline.frames import snapshot_text
 from tieline.replicas import Refused, Replicas, TielineError
 
@@ -21,7 +21,7 @@ Rows: TypeAlias = str | PathLike[str] | pd.DataFrame
 """A file like a snapshot's, or a DataFrame with its columns. It needs no row `end`."""
 
 SILENCE_S = 15
-LISTED = "study asked_at snapshot state reason advisory absent equivalent_age_s forecast_for automatic"
+LISTED = "study asked_at snapshot state reason advisory absent equivalent_age_s forecast_for automatic has_changes"
 
 
 class StudyFailed(TielineError):
@@ -67,6 +67,10 @@ class Differences(Marks):
     branches: pd.DataFrame
     """The changes in the base case, the greatest first, as in `buses`. Both are empty if the models differ."""
     buses: pd.DataFrame
+    losses: pd.DataFrame
+    """The outages that lose more or less load here."""
+    cautions: tuple[Caution, ...] | None
+    """The study's."""
 
 
 def _frame(rows: list[Any], columns: str) -> pd.DataFrame:
@@ -85,7 +89,15 @@ class Study(Marks):
     ties: pd.DataFrame
     without_forecast: tuple[str, ...]
     """In a look-ahead, the centers that stand as in the snapshot."""
+    islands: pd.DataFrame
+    """As a solution's, like the next three."""
+    areas: pd.DataFrame
+    settled_counts: dict[str, int | None] | None
+    smallest_margin: float | None
     _replicas: Replicas = field(repr=False)
+
+    def cautions(self) -> tuple[Caution, ...] | None:
+        return Caution.all_of(self._read("area", False, lists="no_solution"))
 
     def area(self, contingency: str | None = None, *, settled: bool = False) -> StudyArea:
         """As `Client.area`."""
@@ -97,7 +109,7 @@ class Study(Marks):
     def contingencies(self, *, settled: bool = False) -> pd.DataFrame:
         """Those that were studied, by key. Its `attrs` have the marks."""
         answer = self._read("contingencies", settled)
-        outages = table("outages", answer["contingencies"]).set_index("key")
+        outages = outage_table(answer["contingencies"])
         outages.attrs.update(_marks(answer).items())
         return outages
 
@@ -112,7 +124,9 @@ class Study(Marks):
             compared_with=answer["compared_with"],
             violations=with_outage_names(table("violations", rows).join(more), outline),
             unlisted=answer["unlisted"],
-            outages=_frame(answer["outages"], "key center status reason published_reason"),
+            outages=_frame(answer["outages"], "key center status reason published_reason was_assessed"),
+            losses=_frame(answer.get("losses", []), "key center lost_load_mw published_lost_load_mw"),
+            cautions=Caution.all_of(outline),
             branches=_frame(
                 answer.get("branches", []), "element p_mw published_p_mw loading_percent published_loading_percent"
             ),
@@ -161,14 +175,17 @@ class Studies:
         """
         if snapshot == "latest":
             snapshot = self._replicas.get("/v1/solutions/latest")["solution"]["snapshot"]
+        text = None if changes is None else _content(changes).decode()
         order = {
             "snapshot": int(snapshot),
-            "changes": None if changes is None else _content(changes).decode(),
+            "changes": text,
             "outages": "all" if isinstance(outages, str) and outages == "all" else _listed(outages),
             "absent": _listed(absent),
             "forecast_for": forecast_for and _time_text(forecast_for),
             "deadline_s": deadline_s,
         }
+        if text is not None and not text.endswith("\n"):
+            order["changes_from_file"] = True
         answer = self._replicas.open("POST", "/v1/studies", body=json.dumps(order).encode(), silence_s=SILENCE_S)
         return self.get(answer.json()["study"])
 
@@ -185,6 +202,10 @@ class Studies:
             contingency_counts=answer["contingencies"],
             ties=table("tie_flows", answer["ties"]).set_index("id"),
             without_forecast=tuple(answer["without_forecast"]),
+            islands=table("islands", answer["islands"]),
+            areas=table("areas", answer["areas"]),
+            settled_counts=answer.get("settled"),
+            smallest_margin=answer["smallest_margin"],
             _replicas=self._replicas,
         )
 

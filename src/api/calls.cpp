@@ -81,7 +81,8 @@ void Calls::metrics(Request& /*request*/, const Respond& respond) {
   service_.check_health([self = shared_from_this(), respond](const std::optional<node::UnreadyReason>& unready_reason) {
     self->service_.newest_known(
         [self, respond, healthy = !unready_reason](const node::Answer<node::SolutionRead>& answer) {
-          const auto* read = std::get_if<node::SolutionRead>(&answer);
+          // The rules take the worst of all replicas, so one that is left behind would keep an alert firing.
+          const auto* read = healthy ? std::get_if<node::SolutionRead>(&answer) : nullptr;
           const std::string verdicts = read != nullptr ? render_verdict_metrics(read->solution->assessment) : "";
           const auto send = [=](const std::string& alarms) {
             respond({.content_type = "text/plain; version=0.0.4; charset=utf-8",

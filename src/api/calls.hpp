@@ -120,7 +120,7 @@ class Calls : public std::enable_shared_from_this<Calls> {
   std::weak_ptr<ReadQueue> computed_reads_;
   node::AnswerCache<Digest, std::string> solutions_;
   node::AnswerCache<Digest, std::string> areas_;
-  std::shared_ptr<History> history_ = std::make_shared<History>(service_, runtime_);
+  std::shared_ptr<History> history_ = std::make_shared<History>(service_, runtime_, identity_.membership);
 };
 
 }  // namespace tieline::api

@@ -11,7 +11,7 @@
 #include <unordered_map>
 #include <unordered_set>
 
-#include "api/alarms/fit.hpp"
+#include "api/alarms/cautions.hpp"
 #include "api/equipment_names.hpp"
 #include "api/names.hpp"
 #include "api/verdicts.hpp"
@@ -41,6 +41,7 @@ class AreaWriter {
         readings_(*area.readings),
         settled_(choice.stage == Stage::settled ? settled_outages(solution.assessment) : peer::Assessment()),
         assessment_(choice.stage == Stage::settled ? settled_ : solution.assessment),
+        both_stages_(*area.report),
         staged_(solver::by_true_buses(in_stage(area.report, choice.stage, solution.assessment), *area.solver,
                                       *area.readings)),
         report_(*staged_),
@@ -71,9 +72,9 @@ class AreaWriter {
     write_unsolved();
     write_unconnected();
     write_devices();
-    if (!choice_.outage && choice_.provenance == Provenance::published) {
-      write_measurements();
-    }
+    const Fit fit = !choice_.outage && choice_.is_as_measured ? write_measurements() : Fit();
+    const auto stored = stored_key(choice_.outage, choice_.stage, solution_.assessment);
+    write_cautions(json_, cautions_of(solution_, both_stages_, stored, fit, membership_));
     return json_.take() + '}';
   }
 
@@ -134,6 +135,8 @@ class AreaWriter {
       json_.field("line", terminal.line);
       names_.write_name(Table::dcline, position);
       json_.field("bus", model.buses[model.dc_terminals[position].bus].number).field("running", terminal.running);
+      const CenterId peer = model.dc_terminals[position].peer;
+      json_.field("peer", peer == CenterId{} ? std::nullopt : std::optional(membership_.name_of(peer)));
       power("p_mw", "q_mvar", terminal.power_mva, terminal.unsolved);
     });
     const auto is_unsolved = [&](grid::BusIndex node) { return report_.buses[names_.bus_of(node)].unsolved; };
@@ -187,11 +190,13 @@ class AreaWriter {
          });
   }
 
-  void write_measurements() {
+  Fit write_measurements() {
     const grid::Grid& model = solver_.model().grid;
     const std::vector<Measurement> measurements = measurements_in(model, readings_, report_, names_);
-    write_fit(json_, fit_of(measurements, model, report_));
+    Fit fit = fit_of(measurements, model, readings_, report_);
+    write_fit(json_, fit);
     list("measurements", measurements, [&](const Measurement& each) { write_measurement(json_, each, model, names_); });
+    return fit;
   }
 
   void write_names() {
@@ -299,6 +304,7 @@ class AreaWriter {
   const grid::Snapshot& readings_;
   peer::Assessment settled_;
   const peer::Assessment& assessment_;  ///< Its outages are those of the chosen stage, as is the report.
+  const solver::AreaReport& both_stages_;
   std::shared_ptr<const solver::AreaReport> staged_;
   const solver::AreaReport& report_;
   std::optional<double> share_;
@@ -349,9 +355,10 @@ std::string render_case(const node::Solution& solution, const node::AreaRead& ar
                                   solution.record.snapshot(), outage ? ", after outage " + key_name(raw(*outage)) : "");
   title += outage && choice.stage == Stage::settled ? " Its devices have settled." : "";
   title += fmt::format("\nMeasured at {}.", format_time(node::oldest_measurement(solution.record)));
-  if (const auto unsolved = std::ranges::count_if(area.report->buses, &solver::BusReport::unsolved); unsolved > 0) {
-    title += fmt::format("\nNOT ASSESSED: {} buses are in an island that has no solution, and stand here as isolated.",
-                         unsolved);
+  for (const Caution& caution :
+       cautions_of(solution, *area.report, stored_key(outage, choice.stage, solution.assessment), Fit(), membership)) {
+    title += fmt::format("\n{}{}.", caution.message,
+                         caution.kind == Caution::Kind::unsolved_here ? ", and stand as isolated" : "");
   }
   JsonWriter json;
   json.field("snapshot", solution.record.snapshot())

@@ -17,6 +17,7 @@ struct AreaChoice {
   std::optional<std::vector<std::string>> lists;  ///< Absent for all of them.
   Stage stage = Stage::instant;
   Provenance provenance = Provenance::published;
+  bool is_as_measured = true;  ///< No change or forecast lies over the readings.
 
   [[nodiscard]] bool has(std::string_view list) const;
 };

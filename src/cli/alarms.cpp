@@ -27,10 +27,7 @@ void print_alarms(const Json& answer, const Names& names, std::size_t rows) {
              summary.at("compared_with").is_null() ? "with no earlier one to compare"
                                                    : "against solution " + text_of(summary.at("compared_with")),
              alarms_line(summary));
-  if (answer.at("unlisted") != 0) {
-    fmt::print("\nONLY THE BASE CASE'S VIOLATIONS ARE LISTED: there are {} after outages\n",
-               text_of(answer.at("unlisted")));
-  }
+  fmt::print("{}", caution_lines(summary));
   Json::array_t violations = answer.at("violations");
   std::ranges::stable_partition(violations, [](const Json& each) { return each.at("contingency").is_null(); });
   const auto total = [&](const char* state) {

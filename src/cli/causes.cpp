@@ -26,6 +26,7 @@ void print_causes(const Json& answer, const Names& names, std::size_t rows) {
   fmt::print("{} in solution {}, measured {} ago. Violations in the base case, which no outage causes: {}\n",
              text_of(answer.at("center")), text_of(answer.at("snapshot")), age_text(answer.at("age_s")),
              text_of(answer.at("base_violations")));
+  fmt::print("{}", caution_lines(answer));
   bool has_notices = false;
   for (const Json& cause : answer.at("causes")) {
     Table table({"outage", ">violations", "the worst", ">value", ">limit", "unit", ">lost MW"});
@@ -48,6 +49,8 @@ void print_causes(const Json& answer, const Names& names, std::size_t rows) {
   }
   if (has_notices) {
     fmt::print("\nThose centers cannot see this. --notice CENTER writes a text that you can send.\n");
+  } else if (!caution_lines(answer).empty()) {
+    fmt::print("\nNo other center's outage is listed, but that does not cover the cautions above.\n");
   } else {
     fmt::print("\nNo other center's outage is known to endanger this one.\n");
   }

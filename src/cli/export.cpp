@@ -34,6 +34,11 @@ const std::map<std::string, Columns>& tables() {
       {"solution",
        {"snapshot", "center", "contingency", "name", "measured_at", "age_s", "partial", "lost_load_mw",
         "lost_generation_mw", "unsolved_load_mw", "slack_mw", "unrated_branches", "connected", "stage"}},
+      {"cautions", {"kind", "level", "count", "message"}},
+      {"contingencies", {"id", "key"}},
+      {"dc_terminals", {"line", "bus", "running", "p_mw", "q_mvar", "peer", "name", "label"}},
+      {"measurements",
+       {"table", "element", "field", "measured", "solved", "difference", "tolerance", "unit", "fits", "name", "label"}},
       {"unsolved_buses", {"bus", "name", "label", "voltage_level", "substation"}},
       {"buses", {"bus", "vm_pu", "va_deg", "name", "label", "voltage_level", "substation"}},
       {"generators", {"element", "p_mw", "q_mvar", "name", "label"}},
@@ -43,10 +48,10 @@ const std::map<std::string, Columns>& tables() {
       {"ties",
        {"id", "p_mw", "q_mvar", "element", "name", "label", "from_bus", "to_bus", "from_name", "to_name", "limit",
         "unit", "loading_percent"}},
-      {"violations",
-       {"contingency", "name",       "center",           "kind",     "element",  "value",  "base_value", "limit",
-        "standing",    "unit",       "element_name",     "label",    "from_bus", "to_bus", "from_name",  "to_name",
-        "end",         "limit_name", "limit_duration_s", "allowed_s"}},
+      {"violations", {"contingency",      "name",      "center",        "kind",        "element",       "value",
+                      "base_value",       "limit",     "standing",      "unit",        "element_name",  "label",
+                      "from_bus",         "to_bus",    "from_name",     "to_name",     "end",           "limit_name",
+                      "limit_duration_s", "allowed_s", "limit_element", "limit_label", "voltage_level", "substation"}},
       {"losses", {"contingency", "name", "center", "lost_load_mw", "dark_buses", "lost_generation_mw"}},
       {"no_solution", {"contingency", "name", "center", "reason", "margin", "unstudied"}},
       {"devices",
@@ -65,15 +70,15 @@ std::string cell(const Json& value) {
   if (!value.is_string()) {
     return value.is_null() ? "" : value.dump();
   }
-  std::string marked;
-  bool starts_cell = true;
-  for (const char letter : value.get_ref<const std::string&>()) {
-    if (starts_cell && std::string_view("=+-@\t\r\n .'\"0123456789").find(letter) != std::string_view::npos) {
-      marked += '\'';
-    }
-    marked += letter;
+  const std::string_view text = value.get_ref<const std::string&>();
+  std::string marked = text.find_first_of("=+-@\t\r\n .'\"0123456789") == 0 ? "'" : "";
+  for (std::size_t at = 0; at < text.size(); ++at) {
+    marked += text[at];
     // A spreadsheet that splits at one of these sees our quotes in the middle of a cell, where they protect nothing.
-    starts_cell = letter == ';' || letter == '\t' || letter == '|';
+    if (text[at] == ';' || text[at] == '\t' || text[at] == '|') {
+      const std::size_t next = text.find_first_not_of("\t\r\n \"", at + 1);
+      marked += next != std::string_view::npos && text.find_first_of("=+-@", next) == next ? "'" : "";
+    }
   }
   const std::string written = grid::csv_cell(marked);
   return written == marked && marked.find_first_of(";\t|") != std::string::npos ? '"' + marked + '"' : written;
@@ -95,8 +100,8 @@ void add_outage_names(Json& rows, const Names& names) {
 Columns without_unused_names(Columns columns, const Json& rows) {
   const bool has_outages = std::ranges::count(columns, "contingency") > 0;
   std::erase_if(columns, [&](const std::string& column) {
-    const bool is_of_model = column.ends_with("_name") || column == "label" || column == "voltage_level" ||
-                             column == "substation" || (column == "name" && !has_outages);
+    const bool is_of_model = column.ends_with("_name") || column.ends_with("label") || column == "limit_element" ||
+                             column == "voltage_level" || column == "substation" || (column == "name" && !has_outages);
     return is_of_model && std::none_of(rows.begin(), rows.end(), [&](const Json& row) { return row.contains(column); });
   });
   return columns;
@@ -135,7 +140,7 @@ void write_tables(Json area, const Json& solution, const fs::path& folder) {
     }
   };
   for (const auto& [table, all_columns] : tables()) {
-    add_outage_names(area.at(table), names);
+    add_outage_names(area[table], names);  // An outage's state has no measurements.
     const Columns columns = without_unused_names(all_columns, area.at(table));
     // Without a byte-order mark, Excel reads names in the system's own encoding.
     std::string text = fmt::format("\xEF\xBB\xBF{}\r\n", fmt::join(columns, ","));
@@ -154,12 +159,12 @@ void write_tables(Json area, const Json& solution, const fs::path& folder) {
 void export_solution(const ExportOptions& options) {
   const node::Role role = options.case_file.empty() ? node::Role::read : node::Role::admin;
   ReplicaClient replica_client = options.where.replica_client(role, ReplicaDiscovery::Default::only_center);
-  const Json outline = read_solution(replica_client, options.snapshot, "/area?lists=contingencies,unsolved_buses",
-                                     Client::usual_timeout);
+  const Json outline =
+      read_solution(replica_client, options.snapshot, "/area?lists=contingencies", Client::usual_timeout);
   const std::string id = text_of(outline.at("snapshot"));
   const Json solution =
       expect(replica_client.get(solution_path(outline.at("snapshot")), Client::usual_timeout)).at("solution");
-  fmt::print(stderr, "{}{}", unsolved_line(outline), partial_lines(solution));
+  fmt::print(stderr, "{}", caution_lines(outline));
   const std::string query =
       (options.settled ? "?stage=settled" : "?stage=instant") +
       (options.contingency.empty() ? "" : "&contingency=" + key_of(options.contingency, names_in(outline)));
@@ -167,7 +172,8 @@ void export_solution(const ExportOptions& options) {
   if (options.case_file.empty()) {
     const Json area = read_area(
         replica_client, path_of("area"),
-        "contingencies,buses,generators,branches,ties,losses,no_solution,unconnected,unsolved_buses,devices,moves");
+        "contingencies,buses,generators,branches,ties,losses,no_solution,unconnected,unsolved_buses,devices,moves,"
+        "dc_terminals,measurements");
     write_tables(area, solution, options.csv_folder);
     if (area.contains("unlisted")) {
       throw std::runtime_error("the tables are written, but violations.csv has the base case's alone: " +

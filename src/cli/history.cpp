@@ -37,14 +37,21 @@ Json read_pages(ReplicaClient& replica_client, const std::string& path, const ch
   return rows;
 }
 
+std::string cautions_cell(const Json& alarms) {
+  const auto unknown = [&](const char* part) { return alarms.at(part).at("unknown").get<std::size_t>(); };
+  const std::size_t count = unknown("base_case") + unknown("after_outages");
+  const std::string words = caution_words(alarms);
+  return count == 0 ? words : fmt::format("{} not known to be gone{}{}", count, words.empty() ? "" : ", ", words);
+}
+
 void print_solutions(const Json& solutions) {
   Table table({">solution", "measured at", "model", ">violations now", ">after outages", ">new", ">cleared",
-               ">own unsolved", ">margin", "measurements"});
+               ">own unsolved", ">margin", "measurements", "cautions"});
   for (const Json& solution : solutions) {
     Table::Row row = {text_of(solution.at("snapshot")), text_of(solution.at("measured_at")),
                       text_of(solution.at("model_version"))};
     if (const Json& alarms = solution.at("alarms"); alarms.is_null()) {
-      row.insert(row.end(), {"not readable", "", "", "", "", "", ""});
+      row.insert(row.end(), {"not readable", "", "", "", "", "", "", ""});
     } else {
       const Json& base = alarms.at("base_case");
       const Json& after = alarms.at("after_outages");
@@ -52,11 +59,45 @@ void print_solutions(const Json& solutions) {
       row.insert(row.end(), {sum(base.at("new"), base.at("standing")), sum(after.at("new"), after.at("standing")),
                              sum(base.at("new"), after.at("new")), sum(base.at("cleared"), after.at("cleared")),
                              text_of(alarms.at("no_solution")), fixed(alarms.at("smallest_margin"), 2),
-                             text_of(alarms.at("fit").at("status"))});
+                             text_of(alarms.at("fit").at("status")), cautions_cell(alarms)});
     }
     table.add(std::move(row));
   }
   table.print("Solutions, newest first", 0);
+}
+
+/// An outage may have left the list since, so each is looked up in a solution that had it.
+Names names_in_trend(ReplicaClient& replica_client, const Json& points) {
+  Names names;
+  Json own_center;
+  for (const Json& point : points) {
+    const Json& key = point.at("contingency");
+    if (key.is_null() || names.contains(key) ||
+        (!own_center.is_null() && point.value("center", Json()) != own_center)) {
+      continue;
+    }
+    const Response read =
+        replica_client.get(solution_path(point.at("snapshot")) + "/area?lists=contingencies", Client::usual_timeout);
+    if (read.ok()) {
+      const Json area = expect(read);
+      own_center = area.at("center");
+      names.merge(names_in(area));
+    }
+  }
+  return names;
+}
+
+/// One page cannot tell, since the next may have it.
+void refuse_unknown_element(const Json& points, const HistoryOptions& options) {
+  const auto some_say = [&](bool is_there) {
+    return std::any_of(points.begin(), points.end(),
+                       [&](const Json& each) { return each.value("in_model", Json()) == is_there; });
+  };
+  if (some_say(false) && !some_say(true)) {
+    throw std::runtime_error(fmt::format("this center has no {} \"{}\" in these {} solutions",
+                                         options.bus.empty() ? "branch" : "bus",
+                                         printable(options.branch + options.bus), points.size()));
+  }
 }
 
 void print_trend(const Json& points, const HistoryOptions& options, const Names& names) {
@@ -68,7 +109,7 @@ void print_trend(const Json& points, const HistoryOptions& options, const Names&
     table.add({text_of(point.at("snapshot")), text_of(point.at("measured_at")),
                point.at("read") == true ? fixed(point.at("value"), decimals) : "not readable",
                fixed(point.at("after_outage"), decimals),
-               outage.is_null() ? "" : outage_text(outage, "another center", names)});
+               outage.is_null() ? "" : outage_text(outage, point.value("center", Json()), names)});
   }
   table.print(is_branch ? fmt::format("Loading of branch {} in percent", printable(options.branch))
                         : fmt::format("Voltage of bus {} in pu", printable(options.bus)),
@@ -82,13 +123,13 @@ void history(const HistoryOptions& options) {
   const std::string element = options.bus.empty() ? "branch=" + escape(options.branch) : "bus=" + escape(options.bus);
   const Json rows = is_trend ? read_pages(replica_client, "/v1/trend?" + element, "points", options)
                              : read_pages(replica_client, "/v1/solutions?alarms=true", "solutions", options);
+  refuse_unknown_element(rows, options);
   if (options.json) {
     for (const Json& row : rows) {
       fmt::print("{}\n", row.dump());
     }
   } else if (is_trend) {
-    const Response own = replica_client.get(solution_path(0) + "/area?lists=contingencies", Client::usual_timeout);
-    print_trend(rows, options, own.ok() ? names_in(expect(own)) : Names());
+    print_trend(rows, options, names_in_trend(replica_client, rows));
   } else {
     print_solutions(rows);
   }

@@ -43,6 +43,7 @@ ReplicaClient::ReplicaClient(const std::vector<Endpoint>& replicas) : clients_(r
 }
 
 Response ReplicaClient::ask(const std::function<Response(Client&)>& call) {
+  has_asked_ = true;
   Response best;
   for (std::size_t tries = 0; tries < clients_.size(); ++tries) {
     Response response = call(clients_[current_]);
@@ -73,7 +74,16 @@ Response ReplicaClient::insist(const std::function<Response(Client&)>& call, con
   return response;
 }
 
+void ReplicaClient::find_one_that_answers() {
+  if (!has_asked_ && clients_.size() > 1) {
+    get("/v1/health");
+  }
+}
+
 Response ReplicaClient::get(const std::string& path, Client::Timeout timeout) {
+  if (timeout > short_timeout) {
+    find_one_that_answers();
+  }
   return ask([&](Client& client) { return client.get(path, timeout); });
 }
 

@@ -25,15 +25,21 @@ class ReplicaClient {
   /// `ask`, round after round for as long as `keep_trying` says.
   Response insist(const std::function<Response(Client&)>& call, const std::function<bool()>& keep_trying);
 
+  /// Before a call that may take long, so that a paused replica costs only a short one. Only the first use asks.
+  void find_one_that_answers();
+
   /// The usual timeout is a little over the longest that a replica waits for its siblings.
-  Response get(const std::string& path, Client::Timeout timeout = std::chrono::seconds(5));
+  Response get(const std::string& path, Client::Timeout timeout = short_timeout);
   /// Waits at a sibling too, so that a replica which pauses does not hold back the news of a solution.
   Response await_outcome(std::uint64_t snapshot, const std::function<bool()>& keep_trying);
 
   [[nodiscard]] const std::string& url() const { return clients_[current_].endpoint().url; }
 
  private:
+  static constexpr Client::Timeout short_timeout = std::chrono::seconds(5);
+
   std::vector<Client> clients_;
+  bool has_asked_ = false;
   std::size_t current_ = 0;
 };
 

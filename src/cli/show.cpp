@@ -9,6 +9,7 @@
 #include "cli/findings_text.hpp"
 #include "cli/options.hpp"
 #include "cli/outage_names.hpp"
+#include "cli/outages_text.hpp"
 #include "cli/replica_discovery.hpp"
 #include "cli/table.hpp"
 #include "cli/wording.hpp"
@@ -43,51 +44,6 @@ std::vector<const Json*> worst_first(const Json& list, const Weight& weight) {
   return items;
 }
 
-/// Such as "collapse, margin 0.62".
-std::string verdict_text(const Json& outage) {
-  if (const Json& unstudied = outage.at("unstudied"); !unstudied.is_null()) {
-    return unstudied == "de_energised" ? "not studied, in a dark part" : "not studied, in an island with no solution";
-  }
-  const Json& margin = outage.at("margin");
-  return text_of(outage.at("reason")) + (margin.is_null() ? "" : ", margin " + fixed(margin, 2));
-}
-
-void print_verdicts(const Json& solution) {
-  const Json& counts = solution.at("contingencies");
-  if (counts.at("collapse") != 0) {
-    fmt::print("  {} COLLAPSE: of the worst, the network carries a share of {}\n", text_of(counts.at("collapse")),
-               fixed(solution.at("smallest_margin"), 2));
-  }
-  if (counts.at("shortfall") != 0) {
-    fmt::print("  {} SHORTFALL: the units lack the headroom\n", text_of(counts.at("shortfall")));
-  }
-  if (const int searched = counts.at("undetermined").get<int>() - counts.at("unstudied").get<int>(); searched != 0) {
-    fmt::print("  {} UNDETERMINED: the search found neither a solution nor a collapse\n", searched);
-  }
-  if (counts.at("unconnected") > 0) {
-    fmt::print("  {} solved, but NOT CONNECTED to the base case: other legal states may exist\n",
-               text_of(counts.at("unconnected")));
-  }
-  if (counts.at("unstudied") != 0) {
-    fmt::print("  {} NOT STUDIED: they lie in a part that is dark or has no solution\n",
-               text_of(counts.at("unstudied")));
-  }
-}
-
-void print_islands(const Json& islands) {
-  if (islands.size() < 2) {
-    return;
-  }
-  fmt::print("The interconnection is SPLIT into {} islands\n", islands.size());
-  for (const Json& island : islands) {
-    const Json& status = island.at("status");
-    fmt::print("  {}: {}\n", text_of(island.at("centers")),
-               status == "solved"         ? "solved"
-               : status == "de_energised" ? "DE-ENERGISED"
-                                          : "NO SOLUTION, " + text_of(island.at("reason")));
-  }
-}
-
 void print_heading(const Json& read) {
   const Json& solution = read.at("solution");
   const Json& counts = solution.at("contingencies");
@@ -99,14 +55,7 @@ void print_heading(const Json& read) {
   fmt::print("{} outages: {} solved, {} without a solution; {} darken buses, {} overload a tie\n",
              text_of(counts.at("total")), text_of(counts.at("solved")), text_of(counts.at("no_solution")),
              text_of(counts.at("islanding")), text_of(counts.at("overloading")));
-  print_verdicts(solution);
-  if (solution.contains("settled")) {
-    const Json& settled = solution.at("settled");
-    fmt::print("{} outages move devices. Once those have settled: {} without a solution, {} overload a tie\n",
-               text_of(settled.at("moving")), text_of(settled.at("no_solution")), text_of(settled.at("overloading")));
-  }
-  print_islands(solution.at("islands"));
-  fmt::print("{}", partial_lines(solution));
+  print_settled_counts(solution);
 }
 
 void print_violations(const Json& area, const Names& names, std::size_t rows) {
@@ -116,35 +65,6 @@ void print_violations(const Json& area, const Names& names, std::size_t rows) {
     return found.at("kind") == "flow" ? excess / found.at("limit").get<double>() / 0.02 : excess / 0.005;
   };
   violation_table(worst_first(area.at("violations"), severity), names, rows).print("Violations, worst first", rows);
-}
-
-void print_unsolved(const Json& area, const Names& names, std::size_t rows) {
-  constexpr std::size_t most_buses = 4;
-  Table table({"outage", "reason", ">margin", "buses here that gave way"});
-  for (const Json& entry : area.at("no_solution")) {
-    std::vector<std::string> buses;
-    for (const Json& weak : entry.at("gave_way")) {
-      if (buses.size() == most_buses) {
-        buses.emplace_back("...");
-        break;
-      }
-      buses.push_back(with_name(weak, "bus"));
-    }
-    table.add({outage_text(entry.at("contingency"), entry.at("center"), names),
-               entry.at("unstudied").is_null() ? text_of(entry.at("reason")) : verdict_text(entry),
-               fixed(entry.at("margin"), 2), fmt::format("{}", fmt::join(buses, ", "))});
-  }
-  table.print("Outages without a solution, the smallest margin first", rows);
-}
-
-void print_unconnected(const Json& area, const Names& names, std::size_t rows) {
-  Table table({"outage"});
-  for (const Json& entry : area.at("unconnected")) {
-    table.add({outage_text(entry.at("contingency"), entry.at("center"), names)});
-  }
-  if (!area.at("unconnected").empty()) {
-    table.print("Solved outages that may end in another legal state", rows);
-  }
 }
 
 void print_devices(const Json& area, const Names& names, std::size_t rows) {
@@ -203,20 +123,8 @@ void print_findings(const Json& area, std::size_t rows) {
   if (area.at("lost_generation_mw") != 0) {
     fmt::print("Lost generation: {} MW\n", fixed(area.at("lost_generation_mw"), 1));
   }
-  fmt::print("{}{}", unsolved_line(area), fit_line(area));
-  if (area.at("connected") == false) {
-    fmt::print("This state is NOT CONNECTED to the base case: it is legal, but the grid may end in another\n");
-  }
   if (outage.is_null()) {
-    print_unsolved(area, names, rows);
-    print_unconnected(area, names, rows);
-    Table losses({"outage", ">lost MW", ">dark buses", ">lost generation MW"});
-    for (const Json* loss : worst_first(
-             area.at("losses"), [](const Json& each) { return std::abs(each.at("lost_load_mw").get<double>()); })) {
-      losses.add({outage_text(loss->at("contingency"), loss->at("center"), names), fixed(loss->at("lost_load_mw"), 1),
-                  text_of(loss->at("dark_buses")), fixed(loss->at("lost_generation_mw"), 1)});
-    }
-    losses.print("Outages that darken buses here", rows);
+    print_troubled_outages(area, rows);
   }
   print_devices(area, names, rows);
   print_measurements(area, rows);
@@ -281,8 +189,14 @@ void print_state(const Json& area, std::size_t rows) {
   print_list(area.at("branches"), "Branches", {"element", "p_from_mw", "q_from_mvar", "p_to_mw", "q_to_mvar"}, rows);
 }
 
-void print_ties(const Json& solution, std::size_t rows) {
-  const auto loading = [](const Json& tie) {
+/// Only ratings are public. Limits at an end are known for this center's own ties.
+void print_ties(const Json& solution, const Json& area, std::size_t rows) {
+  std::map<std::uint32_t, double> own;
+  for (const Json& tie : area.at("ties")) {
+    const Json& percent = tie.at("loading_percent");
+    own[tie.at("id")] = percent.is_null() ? -1 : percent.get<double>();
+  }
+  const auto public_loading = [](const Json& tie) {
     const auto mva = [&](const char* p, const char* q) {
       return std::hypot(tie.at(p).get<double>(), tie.at(q).get<double>());
     };
@@ -291,13 +205,17 @@ void print_ties(const Json& solution, std::size_t rows) {
                ? -1
                : 100 * std::max(mva("p_from_mw", "q_from_mvar"), mva("p_to_mw", "q_to_mvar")) / limit.get<double>();
   };
+  const auto loading = [&](const Json& tie) {
+    const auto found = own.find(tie.at("id"));
+    return std::max(public_loading(tie), found == own.end() ? -1 : found->second);
+  };
   Table table({">tie", "from", "to", ">MW", ">MVAr", ">loading", "breakers"});
   for (const Json* tie : worst_first(solution.at("ties"), loading)) {
     const int closed = (tie->at("from_closed") == true ? 1 : 0) + (tie->at("to_closed") == true ? 1 : 0);
     table.add({text_of(tie->at("id")), text_of(tie->at("from_center")), text_of(tie->at("to_center")),
                fixed(tie->at("p_from_mw"), 1), fixed(tie->at("q_from_mvar"), 1),
                tie->at("unsolved") == true ? "unsolved"
-               : loading(*tie) < 0         ? "unrated"
+               : loading(*tie) < 0         ? (own.contains(tie->at("id")) ? "unrated" : "not public")
                                            : fmt::format("{:.0f}%", loading(*tie)),
                std::array{"open", "OPEN AT ONE END", "closed"}.at(closed)});
   }
@@ -305,8 +223,11 @@ void print_ties(const Json& solution, std::size_t rows) {
 }
 
 void print_outages(const Json& outages, const Names& names, std::size_t rows) {
-  const auto gravity = [](const Json& outage) {
-    return outage.at("status") != "solved"
+  const auto is_unsettled = [](const Json& outage) {
+    return outage.contains("settled") && outage.at("settled").at("status") != "solved";
+  };
+  const auto gravity = [&](const Json& outage) {
+    return outage.at("status") != "solved" || is_unsettled(outage)
                ? HUGE_VAL
                : static_cast<double>(outage.at("overloaded_ties").size()) +
                      (outage.at("islanding") == true ? 0.25 : 0) + (outage.at("connected") == false ? 0.5 : 0);
@@ -317,8 +238,9 @@ void print_outages(const Json& outages, const Names& names, std::size_t rows) {
       continue;
     }
     table.add({outage_text(outage->at("key"), outage->at("center"), names),
-               outage->at("status") != "solved"
-                   ? "NO SOLUTION: " + verdict_text(*outage)
+               outage->at("status") != "solved" ? "NO SOLUTION: " + verdict_text(*outage)
+               : is_unsettled(*outage)
+                   ? "NO SOLUTION once settled: " + verdict_text(outage->at("settled"))
                    : fmt::format("solved{}{}", outage->at("connected") == false ? ", NOT CONNECTED" : "",
                                  outage->at("islanding") == true ? ", darkens buses" : ""),
                text_of(outage->at("overloaded_ties"))});
@@ -367,20 +289,20 @@ void show(const ShowOptions& options) {
     return;
   }
   print_heading(read);
-  if (options.ties) {
-    print_ties(read.at("solution"), options.rows);
-  } else if (options.contingencies) {
-    print_outages(get("contingencies?order=margin&" + stage).at("contingencies"), own_names(), options.rows);
+  if (options.ties || options.contingencies) {
+    const Json own = get("area?lists=contingencies,ties");
+    fmt::print("{}", caution_lines(own));
+    options.ties
+        ? print_ties(read.at("solution"), own, options.rows)
+        : print_outages(get("contingencies?order=margin&" + stage).at("contingencies"), names_in(own), options.rows);
   } else {
-    const Json state = read_area(
-        replica_client,
-        fmt::format("{}/{}&allow_stale={}", solution_path(read.at("solution").at("snapshot")), area,
-                    options.allow_stale),
-        fmt::format("contingencies,losses,no_solution,unconnected,unsolved_buses,devices,moves,measurements{}",
-                    options.area ? ",buses,generators,branches,ties,dc_terminals" : ""));
-    if (state.contains("unlisted")) {
-      fmt::print("\nONLY THE BASE CASE'S VIOLATIONS ARE LISTED: {}\n", text_of(state.at("unlisted")));
-    }
+    const Json state =
+        read_area(replica_client,
+                  fmt::format("{}/{}&allow_stale={}", solution_path(read.at("solution").at("snapshot")), area,
+                              options.allow_stale),
+                  fmt::format("contingencies,losses,no_solution,unconnected,devices,moves,measurements{}",
+                              options.area ? ",buses,generators,branches,ties,dc_terminals" : ""));
+    fmt::print("{}", caution_lines(state));
     (options.last_state ? print_last_state : print_findings)(state, options.rows);
     if (options.area) {
       print_state(state, options.rows);

@@ -34,6 +34,7 @@ struct StudyOptions {
 
 Response send(ReplicaClient& replica_client, const char* method, const std::string& path, const char* content_type,
               const std::string& body) {
+  replica_client.find_one_that_answers();
   return replica_client.insist([&](Client& client) { return client.send(method, path, content_type, body); },
                                for_seconds(patience_s));
 }
@@ -57,7 +58,11 @@ Json expect_of_file(const Response& response, std::string_view remote_name, cons
 std::string order_of(const StudyOptions& options, std::uint64_t snapshot) {
   Json order{{"snapshot", snapshot}, {"absent", options.absent}};
   if (options.file) {
-    order["changes"] = read_table_text(*options.file);
+    const std::string text = read_table_text(*options.file);
+    order["changes"] = text;
+    if (!text.ends_with('\n')) {
+      order["changes_from_file"] = true;
+    }
   } else if (!options.rows.empty()) {
     order["changes"] = fmt::format("table,element,field,value\n{}\n", fmt::join(options.rows, "\n"));
   }
@@ -127,6 +132,27 @@ struct AdvisoryOptions {
   StudyView view;
 };
 
+/// The advisory study of the newest readings as they are, with every outage. Null if there is none.
+Json newest_estimate(ReplicaClient& replica_client) {
+  Json::array_t studies = expect(replica_client.get("/v1/studies?advisory=true&limit=1000")).at("studies");
+  std::erase_if(studies, [](const Json& study) {
+    return study.at("has_changes") == true || !study.at("forecast_for").is_null() ||
+           !study.at("chosen_outages").is_null();
+  });
+  Json newest;
+  for (const Json& study : studies) {  // The last that was asked for comes first, but may be of an old snapshot.
+    const auto is_older = [&] {
+      return study.at("age_s").is_null() || (!newest.at("age_s").is_null() && study.at("age_s") > newest.at("age_s"));
+    };
+    if (newest.is_null() || (study.at("snapshot") > newest.at("snapshot") && !is_older()) ||
+        (study.at("snapshot") == newest.at("snapshot") && study.at("automatic") > newest.at("automatic") &&
+         study.at("state") != "failed")) {
+      newest = study;
+    }
+  }
+  return newest;
+}
+
 void run_advisory(const AdvisoryOptions& options) {
   ReplicaClient replica_client =
       options.where.replica_client(options.setting ? node::Role::submit : node::Role::read, Default::only_center);
@@ -139,10 +165,8 @@ void run_advisory(const AdvisoryOptions& options) {
     fmt::print("Advisory studies for every cycle that lacks a center are {}.\n",
                setting.at("every_cycle") == true ? "on" : "off");
   }
-  const Json newest =
-      options.setting ? Json::array() : expect(replica_client.get("/v1/studies?advisory=true&limit=1")).at("studies");
-  if (!newest.empty()) {
-    report_study(replica_client, newest.front().at("study"), options.view);
+  if (const Json newest = options.setting ? Json() : newest_estimate(replica_client); !newest.is_null()) {
+    report_study(replica_client, newest.at("study"), options.view);
   } else if (options.view.json) {
     fmt::print("{}\n", setting.dump());
   }

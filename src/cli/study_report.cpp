@@ -1,5 +1,6 @@
 #include "cli/study_report.hpp"
 
+#include <absl/strings/str_split.h>
 #include <fmt/format.h>
 
 #include <algorithm>
@@ -7,6 +8,7 @@
 #include "cli/commands.hpp"
 #include "cli/findings_text.hpp"
 #include "cli/options.hpp"
+#include "cli/outages_text.hpp"
 #include "cli/wording.hpp"
 
 namespace tieline::cli {
@@ -15,6 +17,7 @@ namespace {
 constexpr double patience_s = 10;
 
 Response read(ReplicaClient& replica_client, const std::string& path, Client::Timeout timeout = Client::usual_timeout) {
+  replica_client.find_one_that_answers();
   return replica_client.insist([&](Client& client) { return client.get(path, timeout); }, for_seconds(patience_s));
 }
 
@@ -27,7 +30,18 @@ Json await_end(ReplicaClient& replica_client, const std::string& path) {
   return study;
 }
 
-void print_heading(const Json& study) {
+void print_changes(const std::string& text) {
+  constexpr std::size_t most_rows = 6;
+  const std::vector<std::string> lines = absl::StrSplit(text, absl::ByAnyChar("\r\n"), absl::SkipWhitespace());
+  if (!lines.empty()) {
+    const auto rows = std::span(lines).subspan(1);
+    const std::string shown = fmt::format("{}", fmt::join(rows.first(std::min(rows.size(), most_rows)), "; "));
+    fmt::print("With changes: {}{}.\n", rows.empty() ? "NONE, but for a header" : printable(shown),
+               rows.size() > most_rows ? fmt::format("; and {} more", rows.size() - most_rows) : "");
+  }
+}
+
+void print_heading(const Json& study, bool is_settled) {
   fmt::print("{} {} of snapshot {}. It is not a solution.\n", study.at("advisory") == true ? "ADVISORY study" : "Study",
              text_of(study.at("study")), text_of(study.at("snapshot")));
   for (const auto& [center, age_s] : study.at("equivalent_age_s").items()) {
@@ -45,37 +59,21 @@ void print_heading(const Json& study) {
     fmt::print("It has failed: {}.\n", text_of(study.at("message")));
     return;
   }
-  const Json& counts = study.at("contingencies");
+  print_changes(study.at("changes"));
+  const Json& counts = study.at(is_settled ? "settled" : "contingencies");
   const char* status = study.at("advisory") == true ? "estimated" : "solved";
-  fmt::print("Measured {} ago. Outages: {} {}, {} without a solution.\n", age_text(study.at("age_s")),
-             text_of(counts.at(status)), status, text_of(counts.at("no_solution")));
+  fmt::print("Measured {} ago. Outages{}: {} {}, {} without a solution.\n", age_text(study.at("age_s")),
+             is_settled ? ", once settled" : "", text_of(counts.at(status)), status, text_of(counts.at("no_solution")));
+  if (!is_settled) {
+    print_settled_counts(study);
+  }
 }
 
-void print_area(const Json& area, std::size_t rows) {
-  const Names names = names_in(area);
-  if (area.at("lost_load_mw") != 0 || area.at("lost_generation_mw") != 0) {
-    fmt::print("DE-ENERGISED HERE: {} MW of load and {} MW of generation.\n", fixed(area.at("lost_load_mw"), 1),
-               fixed(area.at("lost_generation_mw"), 1));
-  }
-  fmt::print("{}", unsolved_line(area));
-  Table unsolved({"outage", "reason", ">margin"});
-  for (const Json& outage : area.at("no_solution")) {
-    unsolved.add({outage_text(outage.at("contingency"), outage.at("center"), names), text_of(outage.at("reason")),
-                  fixed(outage.at("margin"), 2)});
-  }
-  if (!area.at("no_solution").empty()) {
-    unsolved.print("Outages without a solution", rows);
-  }
-  std::vector<Json> losses = area.at("losses");
-  std::ranges::stable_sort(losses, std::greater{},
-                           [](const Json& loss) { return loss.at("lost_load_mw").get<double>(); });
-  Table darkening({"outage", ">load MW", ">generation MW", ">dark buses"});
-  for (const Json& loss : losses) {
-    darkening.add({outage_text(loss.at("contingency"), loss.at("center"), names), fixed(loss.at("lost_load_mw"), 1),
-                   fixed(loss.at("lost_generation_mw"), 1), text_of(loss.at("dark_buses"))});
-  }
-  if (!losses.empty()) {
-    darkening.print("Outages that darken buses here", rows);
+void print_area(const Json& study, const Json& area, const StudyView& view) {
+  print_heading(study, view.settled);
+  fmt::print("{}", caution_lines(area));
+  if (!view.contingency) {
+    print_troubled_outages(area, view.rows);
   }
 }
 
@@ -93,9 +91,9 @@ void print_violations(const Json& area, std::size_t rows) {
 void print_differences(const Json& differences, const Names& names, std::size_t rows) {
   fmt::print("\n{} against solution {}:\n", text_of(differences.at("center")),
              text_of(differences.at("compared_with")));
-  if (differences.at("unlisted") != 0) {
-    fmt::print("ONLY THE BASE CASE'S VIOLATIONS ARE LISTED: there are {} after outages\n",
-               text_of(differences.at("unlisted")));
+  if (!differences.value("same_settings", true)) {
+    fmt::print(
+        "That was solved under OTHER SETTINGS of the slack or the reactive limits, which may cause all of this.\n");
   }
   const auto total = [&](const char* state) { return differences.at("violation_counts").at(state).get<std::size_t>(); };
   print_compared(differences.at("violations"),
@@ -112,8 +110,15 @@ void print_differences(const Json& differences, const Names& names, std::size_t 
   print("outages", "Outages with another verdict", Table({"outage", "study", "published"}), [&](const Json& row) {
     return Table::Row{outage_text(row.at("key"), row.at("center"), names),
                       text_of(row.at(row.at("reason").is_null() ? "status" : "reason")),
-                      row.at("published_reason").is_null() ? "had a solution" : text_of(row.at("published_reason"))};
+                      !row.value("was_assessed", true)       ? "not assessed"
+                      : row.at("published_reason").is_null() ? "had a solution"
+                                                             : text_of(row.at("published_reason"))};
   });
+  print("losses", "Outages that lose more or less load here", Table({"outage", ">MW", ">published"}),
+        [&](const Json& row) {
+          return Table::Row{outage_text(row.at("key"), row.at("center"), names), fixed(row.at("lost_load_mw"), 1),
+                            fixed(row.at("published_lost_load_mw"), 1)};
+        });
   print("branches", "Greatest changes of flow in the base case",
         Table({"branch", ">MW", ">published", ">loading %", ">published", "ends"}), [](const Json& row) {
           return Table::Row{with_name(row, "element"),
@@ -142,14 +147,14 @@ void report_study(ReplicaClient& replica_client, const std::string& id, const St
   const std::string path = "/v1/studies/" + escape(id);
   Json study = await_end(replica_client, path);
   if (study.at("state") == "failed") {
-    view.json ? fmt::print("{}\n", study.dump()) : print_heading(study);
+    view.json ? fmt::print("{}\n", study.dump()) : print_heading(study, view.settled);
     throw Exit{ExitCode::incomplete};
   }
   const char* stage = view.settled ? "settled" : "instant";
   const auto read_area = [&](const std::string& more) {
     return expect(read(replica_client, fmt::format("{}/area?stage={}{}", path, stage, more)));
   };
-  const Json outline = read_area("&lists=contingencies,losses,no_solution,unsolved_buses");
+  const Json outline = read_area("&lists=contingencies,losses,no_solution,unconnected");
   const std::string outage = view.contingency ? "&contingency=" + key_of(*view.contingency, names_in(outline)) : "";
   const std::size_t limit = view.json || view.rows == 0 ? INT64_MAX : view.rows;
   const Response compared = read(replica_client, fmt::format("{}/differences?stage={}&limit={}", path, stage, limit));
@@ -159,13 +164,11 @@ void report_study(ReplicaClient& replica_client, const std::string& id, const St
     study["differences"] = differences;
     fmt::print("{}\n", study.dump());
   } else if (view.contingency || differences.is_null()) {
-    const Json area = read_area(outage + "&lists=contingencies,losses,no_solution,unsolved_buses,violations");
-    print_heading(study);
-    print_area(area, view.rows);
+    const Json area = read_area(outage + "&lists=contingencies,losses,no_solution,unconnected,violations");
+    print_area(study, area, view);
     print_violations(area, view.rows);
   } else {
-    print_heading(study);
-    print_area(outline, view.rows);
+    print_area(study, outline, view);
     print_differences(differences, names_in(outline), view.rows);
   }
 }
@@ -178,7 +181,8 @@ void print_study_list(const Json& studies, std::size_t rows) {
                                                                   : "ahead to " + text_of(study.at("forecast_for"));
     table.add({text_of(study.at("study")), text_of(study.at("asked_at")), text_of(study.at("snapshot")),
                text_of(study.at("state")) + (study.at("reason").is_null() ? "" : ": " + text_of(study.at("reason"))),
-               study.at("chosen_outages").is_null() ? "all" : text_of(study.at("chosen_outages")), kind});
+               study.at("chosen_outages").is_null() ? "all" : text_of(study.at("chosen_outages")),
+               kind + (study.at("has_changes") == true ? ", with changes" : "")});
   }
   table.print("Studies", rows);
 }

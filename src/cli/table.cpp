@@ -6,6 +6,14 @@
 #include <span>
 
 namespace tieline::cli {
+namespace {
+
+/// In letters. The bytes of UTF-8 that continue one begin with the bits 10.
+std::size_t width_of(std::string_view text) {
+  return std::ranges::count_if(text, [](unsigned char byte) { return byte >> 6 != 2; });
+}
+
+}  // namespace
 
 void Table::print(std::string_view title, std::size_t most_rows) const {
   if (rows_.empty()) {
@@ -19,7 +27,7 @@ void Table::print(std::string_view title, std::size_t most_rows) const {
   for (std::size_t column = 0; column < headings_.size(); ++column) {
     widths.push_back(names.emplace_back(headings_[column].substr(holds_numbers(column) ? 1 : 0)).size());
     for (const Row& row : shown) {
-      widths[column] = std::max(widths[column], row[column].size());
+      widths[column] = std::max(widths[column], width_of(row[column]));
     }
   }
   const std::size_t count = rows_.size() + skipped_;
@@ -29,7 +37,7 @@ void Table::print(std::string_view title, std::size_t most_rows) const {
                   shown.size() < count ? fmt::format(" (the first {}; --rows 0 lists all)", shown.size()) : "");
   const auto add_line = [&](const Row& row) {
     for (std::size_t column = 0; column < row.size(); ++column) {
-      const std::size_t gap = widths[column] - row[column].size();
+      const std::size_t gap = widths[column] - width_of(row[column]);
       const std::size_t before = holds_numbers(column) ? gap : 0;
       text.append(2 + before, ' ').append(row[column]).append(gap - before, ' ');
     }

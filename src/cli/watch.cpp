@@ -40,6 +40,7 @@ class Watcher {
       return client.follow("/v1/events?alarms=true", after_, [&](std::string_view line) { return take(line); });
     };
     while (options_.count == 0 || printed_ < options_.count) {
+      has_heard_ = false;
       const Response response = replica_client.ask(follow);
       if (response.status == 409) {
         throw std::runtime_error(
@@ -56,7 +57,7 @@ class Watcher {
         expect(response);
       }
       // The cause may change, as when the replicas return with a shorter ledger.
-      if (!said_lately_ || !said_lately_()) {
+      if (!has_heard_ && (!said_lately_ || !said_lately_())) {
         said_lately_ = for_seconds(60);
         fmt::print(stderr, "tieline: no replica is serving; trying until one is ({})\n", printable(response.message()));
       }
@@ -67,6 +68,7 @@ class Watcher {
  private:
   bool take(std::string_view line) {
     said_lately_ = nullptr;
+    has_heard_ = true;
     if (line.starts_with("id: ")) {
       coming_id_ = line.substr(4);
     } else if (line.starts_with(':')) {
@@ -91,6 +93,7 @@ class Watcher {
   std::string coming_id_;
   std::size_t printed_ = 0;
   std::size_t heartbeats_ = 0;         ///< In this stream.
+  bool has_heard_ = false;             ///< In this round of the replicas, so those that failed early in it may be back.
   std::function<bool()> said_lately_;  ///< That no replica is serving.
 };
 

@@ -1,10 +1,10 @@
 #include "cli/wording.hpp"
 
-#include <absl/strings/ascii.h>
 #include <absl/strings/str_replace.h>
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <boost/locale/encoding_utf.hpp>
 #include <vector>
 
 namespace tieline::cli {
@@ -19,12 +19,19 @@ std::string unfinished_text(const Json& unfinished) {
                      whose.empty() ? "" : " at " + whose);
 }
 
+/// The last ranges break a line, or turn its direction.
+bool is_control(char32_t letter) {
+  return (letter < U' ' && letter != U'\n') || (letter >= 0x7f && letter <= 0x9f) ||
+         (letter >= 0x2028 && letter <= 0x202e) || (letter >= 0x2066 && letter <= 0x2069);
+}
+
 }  // namespace
 
 std::string printable(std::string_view text) {
-  std::string safe(text);
-  std::ranges::replace_if(safe, [](char letter) { return letter != '\n' && absl::ascii_iscntrl(letter); }, '?');
-  return safe;
+  using boost::locale::conv::utf_to_utf;
+  std::u32string letters = utf_to_utf<char32_t>(text.data(), text.data() + text.size());
+  std::ranges::replace_if(letters, is_control, U'?');
+  return utf_to_utf<char>(letters);
 }
 
 std::string text_of(const Json& value) {
@@ -116,11 +123,12 @@ std::string alarms_line(const Json& alarms) {
   };
   const Json& margin = alarms.at("smallest_margin");
   return fmt::format(
-      "violations now: {}; after outages: {}; own outages without a solution: {}{}{}{}", counts("base_case"),
+      "violations now: {}; after outages: {}; own outages without a solution: {}{}{}{}{}", counts("base_case"),
       counts("after_outages"), text_of(alarms.at("no_solution")),
       margin.is_null() ? "" : fmt::format("; smallest margin {:.2f}", margin.get<double>()),
       alarms.at("new_losses") == 0 ? "" : "; outages that NEWLY LOSE LOAD: " + text_of(alarms.at("new_losses")),
-      fit_line(alarms).empty() ? "" : "; DATA DO NOT FIT");
+      fit_line(alarms).empty() ? "" : "; DATA DO NOT FIT",
+      caution_words(alarms).empty() ? "" : "; CAUTIONS: " + caution_words(alarms));
 }
 
 std::string fit_line(const Json& area) {
@@ -128,20 +136,21 @@ std::string fit_line(const Json& area) {
   return warning.is_null() ? "" : fmt::format("DATA DO NOT FIT: {}\n", text_of(warning));
 }
 
-std::string unsolved_line(const Json& area) {
-  const std::size_t unsolved = area.at("unsolved_buses").size();
-  return unsolved == 0
-             ? ""
-             : fmt::format("NOT ASSESSED: {} buses with {:.1f} MW of load are in an island that has no solution\n",
-                           unsolved, area.at("unsolved_load_mw").get<double>());
+std::string caution_words(const Json& answer) {
+  std::vector<std::string> words;
+  for (const Json& caution : answer.value("cautions", Json::array())) {
+    words.push_back(absl::StrReplaceAll(text_of(caution.at("kind")), {{"_", " "}}));
+  }
+  return fmt::format("{}", fmt::join(words, ", "));
 }
 
-std::string partial_lines(const Json& solution) {
+std::string caution_lines(const Json& answer) {
+  if (!answer.contains("cautions")) {
+    return "CAUTIONS ARE LEFT OUT, such as dark and unsolved parts: this replica runs an earlier release\n";
+  }
   std::string lines;
-  for (const Json& area : solution.at("areas")) {
-    if (area.at("partial") == true) {
-      lines += text_of(area.at("center")) + " submitted a PARTIAL snapshot: some of its values are its model's\n";
-    }
+  for (const Json& caution : answer.at("cautions")) {
+    lines += text_of(caution.at("message")) + '\n';
   }
   return lines;
 }

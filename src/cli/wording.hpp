@@ -33,8 +33,10 @@ std::string alarms_line(const Json& alarms);
 bool is_own_verdict(const Json& state);
 
 /// Each ends its lines, and is empty if there is nothing to warn of.
-std::string unsolved_line(const Json& area);
 std::string fit_line(const Json& area);
-std::string partial_lines(const Json& solution);
+/// Of an area, a summary of alarms, or causes.
+std::string caution_lines(const Json& answer);
+/// The same in a word each, on no line of their own.
+std::string caution_words(const Json& answer);
 
 }  // namespace tieline::cli

@@ -138,6 +138,9 @@ class StoreOfThree final : public ReplicatedStore {
     return loss;
   }
   [[nodiscard]] bool has_lost(SnapshotId snapshot) const override { return lost_solutions_.contains(snapshot); }
+  [[nodiscard]] bool has_expired(SnapshotId snapshot) const override {
+    return catalog_.get(name_of(snapshot)).expired() == Record::EVERYTHING;
+  }
   void override_wait() override { catch_up_.override_wait(); }
 
   void hand_over(std::function<void(std::optional<center::LogCursor>)> done) override {

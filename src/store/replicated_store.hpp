@@ -134,6 +134,7 @@ class ReplicatedStore {
   /// These two are known soon after it has caught up.
   [[nodiscard]] virtual Loss loss() const = 0;
   [[nodiscard]] virtual bool has_lost(SnapshotId snapshot) const = 0;
+  [[nodiscard]] virtual bool has_expired(SnapshotId snapshot) const = 0;
   /// An operator accepts the loss of what only the absent siblings hold. Any majority is then enough for this start.
   virtual void override_wait() = 0;
   /// For a run that another follows in the same process. Gives the end of its log of changes once that is synced, or

@@ -5,6 +5,7 @@
 
 #include "round/base_summary.hpp"
 #include "round/suspects.hpp"
+#include "study/last_solution.hpp"
 #include "study/stand_in.hpp"
 
 namespace tieline::study {
@@ -167,7 +168,10 @@ void Conductor::fetch_last_equivalent(CenterId absent, std::size_t holder) {
     }
     last_equivalents_[absent] = result.keep(result->common().study());
     if (joined_.size() + last_equivalents_.size() == host_.membership.centers.size()) {
-      stand_in(std::exchange(last_equivalents_, {}));
+      const auto go_on = [this](const auto& solution) {
+        stand_in(std::exchange(last_equivalents_, {}), {solution, &solution->assessment});
+      };
+      load_last_solution(context_, delegates_.scope(), go_on, lost_);
     }
   };
   Calls::Call call{
@@ -179,19 +183,20 @@ void Conductor::fetch_last_equivalent(CenterId absent, std::size_t holder) {
   host_.calls.start(delegates_.scope(), stamp(), std::move(call));
 }
 
-void Conductor::stand_in(const Delegates::Responses& last) {
+void Conductor::stand_in(const Delegates::Responses& last, std::shared_ptr<const peer::Assessment> solution) {
   for (const auto& [center, response] : last) {
     peer::StudyInputs::StandIn& named = *inputs_.add_stand_ins();
     named.set_center(raw(center));
     named.set_snapshot(response->last_equivalent().snapshot());
     named.set_measured_at_us(response->last_equivalent().measured_at_us());
   }
-  const auto build = [last, present = outlines_, physics = physics_] {
+  const auto build = [last, known = Hindsight{std::move(solution), ran_without_reference_unit(host_.last_solve)},
+                      present = outlines_, physics = physics_] {
     solver::PerCenter<peer::LastEquivalent> absent;
     for (const auto& [center, response] : last) {
       absent[center] = response->last_equivalent();
     }
-    return stand_ins(absent, present, physics);
+    return stand_ins(absent, present, known, physics);
   };
   const auto install = [this](solver::PerCenter<StandIn> built) {
     if (Participant* own = enter(State::standing_in)) {

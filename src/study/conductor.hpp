@@ -45,7 +45,7 @@ class Conductor {
   void take(const Result& joined);
   void fetch_last_equivalents();
   void fetch_last_equivalent(CenterId absent, std::size_t holder);
-  void stand_in(const Delegates::Responses& last);
+  void stand_in(const Delegates::Responses& last, std::shared_ptr<const peer::Assessment> solution);
   void solve_base_case();
   void spread(const peer::BaseResult& result);
   void refuse(const peer::BaseResult& result);

@@ -24,7 +24,8 @@ struct Context {
   std::function<std::string()> settings_digest;
   store::ReplicatedStore& store;
   round::ModelCache& model_cache;
-  std::function<std::uint64_t()> last_solved;  ///< As in peer::JoinedStudy.
+  std::function<std::uint64_t()> last_solved;       ///< As in peer::JoinedStudy.
+  std::function<peer::Published()> last_published;  ///< Empty before the first solution.
   std::function<void(const Study&)> finished;
   Task missed;  ///< Siblings may know more of some study than this replica does.
 };

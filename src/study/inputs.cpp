@@ -7,12 +7,17 @@
 namespace tieline::study {
 
 void Inputs::apply(std::string_view rows, std::string_view file_name) {
-  if (rows.empty()) {
-    return;
+  const grid::Grid& model = solver->model().grid;
+  if (!rows.empty()) {
+    lay_over(grid::read_changes(rows, file_name, model));
   }
-  // A row is judged against the snapshot, as when it lowers a PMAX below that snapshot's PMIN.
-  const grid::Snapshot changes = grid::read_snapshot(
-      rows, file_name, grid::with_readings(solver->model().grid, readings), grid::Coverage::study, solver->physics());
+  if (is_changed) {
+    grid::judge_state(model, readings, file_name, solver->physics());
+  }
+}
+
+void Inputs::lay_over(const grid::Snapshot& changes) {
+  is_changed = true;
   const auto place = [](const grid::Reading& reading) { return std::pair(reading.field, reading.index); };
   std::vector<grid::Reading> merged;
   std::ranges::set_union(changes.readings, readings.readings, std::back_inserter(merged), {}, place, place);

@@ -13,8 +13,11 @@ struct Inputs {
   std::shared_ptr<const solver::AreaSolver> solver;
   grid::Snapshot readings;
   peer::SealedArea names;  ///< Of the stored submission, as a solution gives them.
+  bool is_changed = false;
 
-  /// Lays rows of a snapshot's file over the readings. Throws InputError, naming `file_name` and the line.
+  void lay_over(const grid::Snapshot& changes);
+  /// The same for rows of a snapshot's file, and all the readings are then judged together. Throws InputError, naming
+  /// `file_name` and the line.
   void apply(std::string_view rows, std::string_view file_name);
 };
 

@@ -3,7 +3,9 @@
 #include <algorithm>
 
 #include "base/check.hpp"
+#include "solver/islands/area_owner.hpp"
 #include "solver/switched_solver.hpp"
+#include "study/forecast.hpp"
 #include "study/slack_bound.hpp"
 
 namespace tieline::study {
@@ -89,26 +91,40 @@ void Participant::open(const Duty& join, const Notes::Forecast& forecast) {
       excuse(join, Lack::other);
       return;
     }
-    const auto prepare = [stored, forecast, order = order_] {
-      Inputs inputs = *stored;
-      try {
-        inputs.apply(forecast ? forecast->value() : "", "the forecast");
-        inputs.apply(order ? order->changes() : "", "changes");
-      } catch (const InputError&) {
-        return Opened();
-      }
-      inputs.solver = solver::fork(*inputs.solver, chosen_in(order));
-      auto area_case = inputs.solver->open(inputs.readings);
-      peer::JoinedStudy content;
-      declare_plain_span(grid::with_readings(inputs.solver->model().grid, inputs.readings), content);
-      return Opened{share(std::move(inputs)), std::move(area_case), std::move(content)};
-    };
-    delegates_.scope().compute(
-        Urgency::long_chain, prepare,
-        [this, join, forecast](Opened opened) { joined(join, std::move(opened), forecast); },
-        host_.refusing("a stored submission", lost_));
+    const std::optional<Digest> model = forecast ? StoredForecast::decode(forecast->value()).model : std::nullopt;
+    if (!model || model->bytes() == stored->names.model()) {
+      prepare(join, forecast, stored, stored->solver);
+      return;
+    }
+    context_.model_cache.load_to_read(*model, delegates_.scope().guard([=, this](auto solver) {
+      solver ? prepare(join, forecast, stored, std::move(solver)) : excuse(join, Lack::other);
+    }));
   };
   load_inputs(context_, delegates_.scope(), snapshot, compute);
+}
+
+void Participant::prepare(const Duty& join, const Notes::Forecast& forecast, std::shared_ptr<const Inputs> stored,
+                          std::shared_ptr<const solver::AreaSolver> forecast_model) {
+  const auto work = [stored = std::move(stored), forecast, forecast_model = std::move(forecast_model), order = order_] {
+    Inputs inputs = *stored;
+    try {
+      if (forecast) {
+        inputs.lay_over(read_forecast(StoredForecast::decode(forecast->value()).rows, forecast_model->model().grid,
+                                      inputs.solver->model().grid));
+      }
+      inputs.apply(order ? order->changes() : "", "changes");
+    } catch (const InputError&) {
+      return Opened();
+    }
+    inputs.solver = solver::fork(*inputs.solver, chosen_in(order));
+    auto area_case = inputs.solver->open(inputs.readings);
+    peer::JoinedStudy content;
+    declare_plain_span(grid::with_readings(inputs.solver->model().grid, inputs.readings), content);
+    return Opened{share(std::move(inputs)), std::move(area_case), std::move(content)};
+  };
+  delegates_.scope().compute(
+      Urgency::long_chain, work, [this, join, forecast](Opened opened) { joined(join, std::move(opened), forecast); },
+      host_.refusing("a stored submission", lost_));
 }
 
 void Participant::excuse(const Duty& join, Lack lack) {
@@ -184,6 +200,18 @@ void Participant::take_base(const Duty& duty) {
   if (!base.all_outages() && !order_) {
     return;
   }
+  if (base.delegates().size() == host_.membership.centers.size()) {
+    begin_outages(base);
+    return;
+  }
+  const auto go_on = [this, kept = duty.keep(base)](auto last) {
+    last_ = std::move(last);
+    begin_outages(*kept);
+  };
+  load_last_solution(context_, delegates_.scope(), go_on, lost_);
+}
+
+void Participant::begin_outages(const peer::StudyBase& base) {
   solver::PerCenter<peer::StudyRequest> for_equivalents;
   solver::PerCenter<peer::StudyRequest> for_manifests;
   for (const Center& center : host_.membership.centers) {
@@ -211,12 +239,16 @@ void Participant::own(const Delegates::Responses& equivalents) {
   own_area().when_settled([this, equivalents](const auto& settled) {
     delegates_.scope().compute(
         Urgency::long_chain,
-        [settled, equivalents, cancellation = cancellation()] {
+        [settled, equivalents, last = last_, base = base_, cancellation = cancellation()] {
           solver::PerCenter<peer::Equivalent> others;
           for (const auto& [center, response] : equivalents) {
             others[center] = response->equivalent();
           }
-          return settled->own(others, cancellation);
+          auto owner = settled->own(others, cancellation);
+          if (last && last->has_same_ties_as(*base)) {
+            dynamic_cast<const solver::AreaOwner&>(*owner).recall(last->dark_buses);
+          }
+          return owner;
         },
         [this](auto owner) {
           owner_ = std::move(owner);
@@ -275,7 +307,7 @@ void Participant::serve_manifest(const Duty& duty) {
 void Participant::assess(Delegates::Responses responses) {
   delegates_.scope().compute(
       Urgency::long_chain,
-      [center = host_.self.center, inputs = inputs_, base = base_, responses = std::move(responses),
+      [center = host_.self.center, inputs = inputs_, base = base_, responses = std::move(responses), last = last_,
        find = own_area().details()] {
         std::vector<const peer::Manifest*> manifests;
         manifests.reserve(responses.size());
@@ -285,6 +317,9 @@ void Participant::assess(Delegates::Responses responses) {
         solver::AreaRecord record = solver::collect(center, *base, manifests, find);
         peer::Assessment assessment = solver::assess({}, *base, manifests);
         assessment.set_is_settled(inputs->solver->physics().settles);
+        if (last) {
+          withhold_estimates(last->assessment, assessment, record.results);
+        }
         center::StudyOutcome outcome;
         outcome.set_rules(raw(inputs->solver->physics().rules));
         outcome.set_readings(grid::encode(inputs->readings));

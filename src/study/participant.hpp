@@ -7,6 +7,7 @@
 #include "round/cancellation_timer.hpp"
 #include "study/delegates.hpp"
 #include "study/inputs.hpp"
+#include "study/last_solution.hpp"
 #include "study/notes.hpp"
 #include "study/studied_area.hpp"
 
@@ -51,10 +52,13 @@ class Participant {
   };
 
   void open(const Duty& join, const Notes::Forecast& forecast);
+  void prepare(const Duty& join, const Notes::Forecast& forecast, std::shared_ptr<const Inputs> stored,
+               std::shared_ptr<const solver::AreaSolver> forecast_model);
   void joined(const Duty& join, Opened opened, const Notes::Forecast& forecast);
   void excuse(const Duty& join, Lack lack);
   void await_end();
   void take_base(const Duty& duty);
+  void begin_outages(const peer::StudyBase& base);
   void own(const Delegates::Responses& equivalents);
   void start_drivers();
   void drive(std::shared_ptr<solver::SolveDriver> driver);
@@ -81,6 +85,7 @@ class Participant {
   solver::PerCenter<StudiedArea> areas_;
   std::shared_ptr<const peer::BaseResult> base_;
   peer::StudyInputs study_inputs_;
+  std::shared_ptr<const LastSolution> last_;  ///< If the study is advisory.
   std::shared_ptr<const solver::OutageOwner> owner_;
   std::size_t next_batch_ = 0;
   std::deque<std::shared_ptr<solver::SolveDriver>> waiting_;  ///< Hard outages.

@@ -1,30 +1,66 @@
 #include "study/stand_in.hpp"
 
 #include <algorithm>
+#include <limits>
 #include <optional>
+#include <ranges>
 
+#include "base/malformed.hpp"
 #include "solver/area/network.hpp"
+#include "solver/islands/parts.hpp"
 #include "study/ward_equivalent.hpp"
 
 namespace tieline::study {
 namespace {
 
-grid::Grid network_of(const peer::LastEquivalent& last, SlackRule slack) {
+constexpr double unlimited = std::numeric_limits<double>::infinity();
+
+std::vector<const peer::Equivalent*> islands_of(const peer::LastEquivalent& last) {
+  std::vector<const peer::Equivalent*> islands{&last.equivalent()};
+  for (const peer::Equivalent& island : last.equivalent().other_islands()) {
+    islands.push_back(&island);
+  }
+  return islands;
+}
+
+/// `restated` are the ties that the present centers declare.
+grid::Grid network_of(const peer::LastEquivalent& last, SlackRule slack, const std::set<std::uint32_t>& restated) {
   grid::Grid grid{.base_mva = solver::base_mva_at(last.base().base_decades())};
-  const auto add = [&](const peer::Equivalent& island) {
-    if (island.has_island() && !island.outline().halves().empty()) {
-      const double rotation_rad = last.base().islands().at(static_cast<int>(island.island())).rotation_rad();
-      add_ward_equivalent(island, rotation_rad, slack, grid);
+  for (const peer::Equivalent* island : islands_of(last)) {
+    if (island->has_island() && !island->outline().halves().empty()) {
+      const double rotation_rad = last.base().islands().at(static_cast<int>(island->island())).rotation_rad();
+      add_ward_equivalent(*island, rotation_rad, slack, restated, grid);
     }
-  };
-  add(last.equivalent());
-  std::ranges::for_each(last.equivalent().other_islands(), add);
+  }
   return grid;
 }
 
-/// Gives the grid the far end of every tie and DC line that the neighbours have to it. A tie that was not live in the
-/// equivalent stays open. An equivalent does not say where a DC line ends, so that end takes whatever flows.
-void join_to_present(CenterId center, const solver::PerCenter<peer::Outline>& present, grid::Grid& grid) {
+/// A tie that was not live in the equivalent stays open.
+grid::HalfTie& half_of(std::uint32_t id, grid::Grid& grid) {
+  const auto tie = std::ranges::find(grid.ties, TieId{id}, &grid::HalfTie::id);
+  if (tie != grid.ties.end()) {
+    return *tie;
+  }
+  const auto live =
+      std::ranges::find_if(grid.buses, [](const auto& bus) { return bus.type != grid::BusType::isolated; });
+  const auto bus =
+      live == grid.buses.end() ? add_infinite_bus(grid) : static_cast<grid::BusIndex>(live - grid.buses.begin());
+  return grid.ties.emplace_back(
+      grid::HalfTie{.id = TieId{id}, .bus = bus, .circuit = {.x_pu = 1, .in_service = false}, .own_half = true});
+}
+
+bool has_run(const peer::LastEquivalent& last, CenterId neighbour, std::uint32_t line) {
+  const auto is_it = [&](const peer::DcEnd& end) { return end.line() == line && CenterId{end.peer()} == neighbour; };
+  return std::ranges::any_of(last.equivalent().untied_dc_ends(), is_it) ||
+         std::ranges::any_of(islands_of(last), [&](const peer::Equivalent* island) {
+           return std::ranges::any_of(island->outline().dc_ends(), is_it);
+         });
+}
+
+/// Gives the grid the far end of every tie and DC line that the neighbours have to it. An equivalent does not say where
+/// a DC line ends, so an end that ran takes whatever flows, and any other stays dark.
+void join_to_present(CenterId center, const peer::LastEquivalent& last, const solver::PerCenter<peer::Outline>& present,
+                     grid::Grid& grid) {
   std::optional<grid::BusIndex> apart;
   const auto bus_apart = [&] { return apart ? *apart : apart.emplace(add_infinite_bus(grid)); };
   for (const auto& [neighbour, outline] : present) {
@@ -32,21 +68,15 @@ void join_to_present(CenterId center, const solver::PerCenter<peer::Outline>& pr
       if (CenterId{half.peer()} != center) {
         continue;
       }
-      auto tie = std::ranges::find(grid.ties, TieId{half.id()}, &grid::HalfTie::id);
-      if (tie == grid.ties.end()) {
-        tie = grid.ties.insert(tie, {.id = TieId{half.id()},
-                                     .bus = bus_apart(),
-                                     .circuit = {.x_pu = 1, .in_service = false},
-                                     .own_half = true});
-      }
-      tie->peer = neighbour;
-      tie->from_end = !half.from_end();
-      tie->base_kv = half.base_kv();
+      grid::HalfTie& tie = half_of(half.id(), grid);
+      tie.peer = neighbour;
+      tie.from_end = !half.from_end();
+      tie.base_kv = half.base_kv();
     }
     for (const peer::DcEnd& end : outline.dc_ends()) {
       if (CenterId{end.peer()} == center) {
         grid.dc_terminals.push_back({.element = static_cast<std::int32_t>(end.line()),
-                                     .bus = bus_apart(),
+                                     .bus = has_run(last, neighbour, end.line()) ? bus_apart() : add_dark_bus(grid),
                                      .in_service = end.in_service(),
                                      .peer = neighbour,
                                      .end = end.from_end() ? grid::DcEnd::to : grid::DcEnd::from});
@@ -56,7 +86,7 @@ void join_to_present(CenterId center, const solver::PerCenter<peer::Outline>& pr
   }
 }
 
-void join_to_each_other(solver::PerCenter<grid::Grid>& grids) {
+void join_to_each_other(const peer::Assessment& last, solver::PerCenter<grid::Grid>& grids) {
   std::map<TieId, std::pair<CenterId, grid::HalfTie*>> first_ends;
   for (auto& [center, grid] : grids) {
     for (grid::HalfTie& tie : grid.ties) {
@@ -67,6 +97,51 @@ void join_to_each_other(solver::PerCenter<grid::Grid>& grids) {
         tie.from_end = false;
       }
     }
+  }
+  for (const peer::TieFlow& tie : last.ties()) {
+    const CenterId from{tie.from_center()};
+    const CenterId to{tie.to_center()};
+    if (!grids.contains(from) || !grids.contains(to)) {
+      continue;
+    }
+    for (const auto& [center, other] : {std::pair(from, to), std::pair(to, from)}) {
+      grid::HalfTie& half = half_of(tie.id(), grids.at(center));
+      half.peer = other;
+      half.from_end = center == from;
+    }
+  }
+}
+
+/// The absent owner's own rating is not known, but it was no lower than the agreed one.
+void rate_as_agreed(const google::protobuf::RepeatedPtrField<peer::TieFlow>& agreed, grid::HalfTie& tie) {
+  const auto found = std::ranges::lower_bound(agreed, raw(tie.id), {}, &peer::TieFlow::id);
+  if (found != agreed.end() && TieId{found->id()} == tie.id) {
+    tie.circuit.ratings = {.a_mva = found->base_limit_mva(),
+                           .c_mva = found->outage_limit_mva() > 0 ? found->outage_limit_mva() : unlimited};
+  }
+}
+
+/// With no reference unit, the largest takes the slack. It is known only whether a stand-in had the largest before.
+void require_a_known_taker(const solver::PerCenter<peer::LastEquivalent>& absent,
+                           const solver::PerCenter<peer::Outline>& outlines, const Hindsight& known) {
+  for (const solver::Part& part : solver::parts_of(outlines, {})) {
+    std::set<CenterId> with_units;
+    bool is_known = known.ran_without_reference_unit;
+    for (const CenterId center : part.pieces | std::views::keys) {
+      for (const peer::Half& half : outlines.at(center).halves()) {
+        if (half.breaker() == peer::Half::CLOSED && part.holds(center, half.piece()) && half.reaches_unit()) {
+          with_units.insert(center);
+          is_known = is_known || half.reaches_reference_unit();
+        }
+      }
+      is_known = is_known ||
+                 (absent.contains(center) && std::ranges::any_of(islands_of(absent.at(center)), [](const auto* island) {
+                    return had_largest_unit(*island);
+                  }));
+    }
+    const auto is_absent = [&](CenterId center) { return absent.contains(center); };
+    require(is_known || with_units.size() < 2 || std::ranges::none_of(with_units, is_absent),
+            "the equivalents tell which unit takes the slack");
   }
 }
 
@@ -98,28 +173,63 @@ bool can_stand_in(CenterId absent, const peer::LastEquivalent& last) {
 }
 
 solver::PerCenter<StandIn> stand_ins(const solver::PerCenter<peer::LastEquivalent>& absent,
-                                     const solver::PerCenter<peer::Outline>& present, Physics physics) {
+                                     const solver::PerCenter<peer::Outline>& present, const Hindsight& known,
+                                     Physics physics) {
+  std::set<std::uint32_t> restated;
+  for (const peer::Outline& outline : present | std::views::values) {
+    std::ranges::transform(outline.halves(), std::inserter(restated, restated.end()), &peer::Half::id);
+  }
   solver::PerCenter<grid::Grid> grids;
   for (const auto& [center, last] : absent) {
-    join_to_present(center, present, grids[center] = network_of(last, physics.slack));
+    join_to_present(center, last, present, grids[center] = network_of(last, physics.slack, restated));
   }
-  join_to_each_other(grids);
+  join_to_each_other(*known.solution, grids);
+  solver::PerCenter<peer::Outline> outlines = present;
   solver::PerCenter<StandIn> built;
   for (auto& [center, grid] : grids) {
     if (grid.buses.empty()) {
       add_infinite_bus(grid);
     }
+    // A neighbour's new model may have dropped a tie.
+    std::erase_if(grid.ties, [](const grid::HalfTie& tie) { return tie.peer == CenterId{}; });
     std::ranges::sort(grid.ties, {}, &grid::HalfTie::id);
     std::ranges::sort(grid.dc_terminals, {}, &grid::DcTerminal::element);
     for (auto element = static_cast<std::int32_t>(grid.branches.size()); grid::HalfTie & tie : grid.ties) {
       tie.element = ++element;
+      rate_as_agreed(known.solution->ties(), tie);
+      rate_as_agreed(absent.at(center).base().ties(), tie);
     }
     StandIn& stand_in = built[center];
     stand_in.area_case = solver::AreaSolver::create(center, {std::move(grid)}, {}, physics)->open({});
     stand_in.outline = stand_in.area_case->outline();
     state_as_neighbours_do(present, stand_in.outline);
+    outlines[center] = stand_in.outline;
+  }
+  if (physics.slack == SlackRule::reference) {
+    require_a_known_taker(absent, outlines, known);
   }
   return built;
+}
+
+bool ran_without_reference_unit(const round::LastSolve& last) {
+  const auto has_one = [](const peer::Equivalent& island) {
+    return std::ranges::any_of(island.outline().halves(), &peer::Half::reaches_reference_unit);
+  };
+  return last.had_reference_unit == false && std::ranges::none_of(last.equivalents, [&](const auto& each) {
+           return has_one(*each.second) || std::ranges::any_of(each.second->other_islands(), has_one);
+         });
+}
+
+void open_survey_bounds(const peer::Question& question, peer::Answer& answer) {
+  for (int place = 0; place < std::min(question.several().each_size(), answer.several().each_size()); ++place) {
+    open_survey_bounds(question.several().each(place), *answer.mutable_several()->mutable_each(place));
+  }
+  const peer::SurveyQuestion::Quantity quantity = question.survey().quantity();
+  if (answer.has_survey() && quantity != peer::SurveyQuestion::REFERENCE_RANK) {
+    std::ranges::fill(*answer.mutable_survey()->mutable_lows(),
+                      quantity == peer::SurveyQuestion::LOAD ? 0 : -unlimited);
+    std::ranges::fill(*answer.mutable_survey()->mutable_highs(), unlimited);
+  }
 }
 
 }  // namespace tieline::study

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "round/base_summary.hpp"
+#include "study/stand_in.hpp"
 
 namespace tieline::study {
 namespace {
@@ -35,8 +36,11 @@ void StudiedArea::answer(const Duty& duty, const peer::Question& question, std::
   const solver::AnswerId id{host_.runtime.random()};
   scope_.compute(
       question.batch().keys_size() > few_outages ? Urgency::background : Urgency::long_chain,
-      [area = std::move(area), asked = duty.keep(question), id] {
+      [area = std::move(area), asked = duty.keep(question), id, is_stand_in = center_ != host_.self.center] {
         solver::Reply reply = area->answer(*asked, id);
+        if (is_stand_in && std::is_same_v<Area, solver::AreaBase>) {
+          open_survey_bounds(*asked, reply.answer);
+        }
         peer::StudyResponse response;
         *response.mutable_answer() = std::move(reply.answer);
         return std::pair(std::move(response),

@@ -116,6 +116,11 @@ class ReplicaStudies final : public Studies {
             .store = setup.store,
             .model_cache = setup.model_cache,
             .last_solved = [this] { return equivalents_.newest_snapshot(); },
+            .last_published =
+                [&ledger = setup.ledger] {
+                  const std::optional<ledger::Entry> latest = ledger.latest_published();
+                  return latest ? latest->record.published() : peer::Published();
+                },
             .finished = [this](const Study& study) { tell_readers(study); },
             .missed = [this] { lookup_.catch_up_soon(); }};
   }

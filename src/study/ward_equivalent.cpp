@@ -11,6 +11,7 @@
 #include "base/malformed.hpp"
 #include "solver/algebra/dense.hpp"
 #include "solver/area/jacobian.hpp"
+#include "solver/area/network.hpp"
 
 namespace tieline::study {
 namespace {
@@ -68,8 +69,9 @@ void add_line(grid::Grid& grid, BusIndex from, BusIndex to, Complex stiffness) {
 
 class WardEquivalent {
  public:
-  WardEquivalent(const peer::Equivalent& equivalent, grid::Grid& grid)
+  WardEquivalent(const peer::Equivalent& equivalent, const std::set<std::uint32_t>& restated, grid::Grid& grid)
       : equivalent_(equivalent),
+        restated_(restated),
         grid_(grid),
         ties_(equivalent.outline().halves_size()),
         first_bus_(static_cast<BusIndex>(grid.buses.size())) {
@@ -77,6 +79,10 @@ class WardEquivalent {
                 equivalent.admittances_pu_size() == ties_,
             "an equivalent has a voltage, a flow and an admittance for every half");
     jacobian_ = solver::unpack(equivalent.jacobian(), ties_);
+    require(equivalent.kink().empty() || equivalent.kink_size() == 2 * ties_, "a kink is of every half");
+    for (int row = 0; row < equivalent.kink_size(); ++row) {
+      kink_[row][0] = equivalent.kink(row);
+    }
   }
 
   void add(double rotation_rad, SlackRule slack) {
@@ -89,6 +95,8 @@ class WardEquivalent {
     move_behind(reactances_pu);
     for (const auto& [name, ties] : pieces) {
       if (half(ties.front()).reaches_unit()) {
+        // Its load is not known, so no other piece may take it for a minor part.
+        grid_.buses[first_bus_ + ties.front()].impedance_load_mw = unlimited;
         add_condensers(ties);
         slack == SlackRule::shared ? add_sharing_units(ties) : add_slack_unit(ties);
       }
@@ -107,13 +115,14 @@ class WardEquivalent {
     const Complex flow(equivalent_.flows(2 * tie), equivalent_.flows(2 * tie + 1));
     const auto& ends = equivalent_.scope().open_ends();
     const auto end = std::ranges::find(ends, half(tie).id(), &peer::Scope::OpenEnd::tie);
-    if (end == ends.end()) {
+    if (end == ends.end() || !restated_.contains(end->tie())) {
       return flow;
     }
     const double vm_pu = equivalent_.voltages(2 * tie + 1);
-    jacobian_[2 * tie][2 * tie + 1] -= 2 * vm_pu * end->g_pu();
-    jacobian_[2 * tie + 1][2 * tie + 1] += 2 * vm_pu * end->b_pu();
-    return flow - vm_pu * vm_pu * Complex(end->g_pu(), -end->b_pu());
+    const Complex shunt = Complex(end->g_pu(), -end->b_pu()) * solver::usual_base_mva / grid_.base_mva;
+    jacobian_[2 * tie][2 * tie + 1] -= 2 * vm_pu * shunt.real();
+    jacobian_[2 * tie + 1][2 * tie + 1] -= 2 * vm_pu * shunt.imag();
+    return flow - vm_pu * vm_pu * shunt;
   }
 
   /// Gives its reactance.
@@ -143,7 +152,9 @@ class WardEquivalent {
         series[row][column] = (row == column ? 1 : 0) - jacobian_[row][column] * compliance;
       }
     }
-    solver::DenseLu(std::move(series)).solve(jacobian_.view());
+    const solver::DenseLu factors(std::move(series));
+    factors.solve(jacobian_.view());
+    factors.solve(kink_.view());
     require(std::all_of(jacobian_[0], jacobian_[jacobian_.rows()], [](double entry) { return std::isfinite(entry); }),
             "an equivalent has numbers");
   }
@@ -170,19 +181,38 @@ class WardEquivalent {
     }
   }
 
+  /// It moves while the slack is from `least` to `most`.
+  void add_sharing_unit(int tie, double share, double least, double most) {
+    grid::Generator& unit = add_unit(grid_, first_bus_ + tie, false);
+    unit.pmax_mw = share * grid_.base_mva;
+    unit.pg_mw = (1 - most) * unit.pmax_mw;
+    unit.pmin_mw = unit.pg_mw + (share > 0 ? least * unit.pmax_mw : 0);
+    grid_.buses[unit.bus].pd_mw += unit.pg_mw + std::clamp(equivalent_.slack(), least, most) * unit.pmax_mw;
+  }
+
+  /// `told` is where the freest unit's headroom ends, rounded down to a power of two, so only twice that proves a
+  /// shortfall. Past `told`, as few go on as can give that much.
+  void add_sharing_side(int tie, double share, double told) {
+    constexpr double farthest = 1 - least_output_of_a_unit;
+    const auto add = [&](double part, double end) {
+      add_sharing_unit(tie, part * share, std::min(end, 0.0), std::clamp(end, 0.0, farthest));
+    };
+    if (const double near = std::abs(told); 2 * near < farthest) {
+      const double going_on = near / (farthest - near);
+      add(1 - going_on, told);
+      add(going_on, std::copysign(farthest, told));
+    } else {
+      add(1, 2 * told);
+    }
+  }
+
   void add_sharing_units(std::span<const int> ties) {
     const peer::SlackRange& range = equivalent_.slack_range();
-    const double most = std::clamp(range.most(), 0.0, 0.5);
-    const double least = std::min(range.least(), 0.0);
-    // Both ends are told rounded down to a power of two. The output matters when an outage cuts the area off, since
-    // the load that balances it then decides which part survives.
-    const double output = std::clamp(-1.5 * least, std::max(1 - 2 * most, least_output_of_a_unit), 1 - most);
+    const bool was_upward = equivalent_.slack() > 0;
     for (const int tie : ties) {
-      grid::Generator& unit = add_unit(grid_, first_bus_ + tie, false);
-      unit.pmax_mw = slack_share(tie) * grid_.base_mva;
-      unit.pg_mw = output * unit.pmax_mw;
-      unit.pmin_mw = unit.pg_mw + least * unit.pmax_mw;
-      grid_.buses[unit.bus].pd_mw += unit.pg_mw + std::clamp(equivalent_.slack(), least, most) * unit.pmax_mw;
+      const double past_zero = std::max(0.0, -jacobian_[2 * tie][2 * ties_] - kink_[2 * tie][0]);
+      add_sharing_side(tie, was_upward ? slack_share(tie) : past_zero, std::max(range.most(), 0.0));
+      add_sharing_side(tie, was_upward ? past_zero : slack_share(tie), std::min(range.least(), 0.0));
     }
     mark_reference(half(ties.front()), first_bus_ + ties.front());
   }
@@ -215,7 +245,7 @@ class WardEquivalent {
       }
     }
     grid::Generator& unit = add_unit(grid_, bus, false);
-    unit.pmax_mw = grid_.base_mva;
+    unit.pmax_mw = had_largest_unit(equivalent_) && !arms.empty() ? unlimited : 0;
     grid_.buses[bus].pd_mw += arms.empty() ? 0 : equivalent_.slack() * grid_.base_mva;
     mark_reference(half(ties.front()), bus);
   }
@@ -237,16 +267,28 @@ class WardEquivalent {
   }
 
   const peer::Equivalent& equivalent_;
+  const std::set<std::uint32_t>& restated_;
   grid::Grid& grid_;
   int ties_;
   BusIndex first_bus_;
   Matrix jacobian_;
+  Matrix kink_{2 * ties_, 1};
 };
 
 }  // namespace
 
-void add_ward_equivalent(const peer::Equivalent& equivalent, double rotation_rad, SlackRule slack, grid::Grid& grid) {
-  WardEquivalent(equivalent, grid).add(rotation_rad, slack);
+void add_ward_equivalent(const peer::Equivalent& equivalent, double rotation_rad, SlackRule slack,
+                         const std::set<std::uint32_t>& restated, grid::Grid& grid) {
+  WardEquivalent(equivalent, restated, grid).add(rotation_rad, slack);
+}
+
+bool had_largest_unit(const peer::Equivalent& equivalent) {
+  return equivalent.scope().takes_slack() &&
+         std::ranges::none_of(equivalent.outline().halves(), &peer::Half::reaches_reference_unit);
+}
+
+BusIndex add_dark_bus(grid::Grid& grid) {
+  return add_bus(grid, 1, 0, grid::BusType::isolated);
 }
 
 BusIndex add_infinite_bus(grid::Grid& grid) {

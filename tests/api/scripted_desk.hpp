@@ -31,6 +31,7 @@ class ScriptedService : public node::ClientService {
   MOCK_METHOD(void, latest, (bool, Answered<node::SolutionRead>), (override));
   MOCK_METHOD(void, solution, (SnapshotId, bool, Answered<node::SolutionRead>), (override));
   MOCK_METHOD(void, list_solutions, (node::SolutionRange, Answered<std::vector<node::ListedSolution>>), (override));
+  MOCK_METHOD(bool, has_expired, (SnapshotId), (const, override));
   MOCK_METHOD(void, area,
               (std::shared_ptr<const node::Solution>, std::optional<solver::OutageKey>, Answered<node::AreaRead>),
               (override));

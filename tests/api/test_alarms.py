@@ -212,7 +212,7 @@ def test_the_commands(program, federation):
     assert re.search(r"\n +40  \S+Z +\w+ +1 +2 +2 +0 +0 +-  unchecked\n", program.succeed("history", center))
     lines = program.succeed("history", center, "--branch", RATED, "--before", 40, "--count", 2, "--json").splitlines()
     assert [json.loads(line)["snapshot"] for line in lines] == [30, 20]
-    assert "of another center" in program.succeed("history", center, "--bus", 3)
+    assert "of area-1" in program.succeed("history", center, "--bus", 3)
     watched = program.succeed("watch", center, "--from-start", "--count", 2)
     assert "At area-2, violations now: none; after outages: 1 new" in watched
 

@@ -52,6 +52,7 @@ def test_a_solution_with_millions_of_violations_is_read_in_bounded_memory(progra
 
         base = largest.get("/v1/solutions/1/area?lists=base_violations")["base_violations"]
         assert {each["contingency"] for each in base} == {None}
+        assert largest.get("/v1/solutions/1/alarms?limit=0")["alarms"]["after_outages"]["worst_loading_percent"] > 120
         assert "ONLY THE BASE CASE'S" in program.succeed("show", largest.folder)
         exported = program.run("export", largest.folder, "--csv", tmp_path / "tables")
         assert (exported.returncode, "the base case's alone" in exported.stderr) == (1, True)

@@ -57,6 +57,8 @@ def test_the_commands(program, federation, outage, tmp_path):
     assert "1 solved, but NOT CONNECTED" in shown
     assert OUTAGE in shown.partition("may end in another legal state")[2].splitlines()[2]
     assert "This state is NOT CONNECTED" in program.succeed("show", folder, "--contingency", OUTAGE)
+    assert "1 solved, but NOT CONNECTED" in program.succeed("study", folder)
+    assert "This state is NOT CONNECTED" in program.succeed("study", folder, "--contingency", OUTAGE)
     (row,) = (
         line
         for line in program.succeed("show", folder, "--contingencies", "--rows", 0).splitlines()

@@ -136,7 +136,7 @@ def test_a_look_ahead_uses_every_centers_forecast(program, federation, tmp_path)
     forecasts = federation.snapshot_files(2)
     del forecasts["area-3"]
     for center, file in forecasts.items():
-        federation.centers[center][0].succeed("PUT", f"/v1/forecast?for={time}", HEADER.encode())
+        federation.centers[center][0].succeed("PUT", f"/v1/forecast?for={time}", federation.snapshot_files(1)[center])
         federation.centers[center][2].succeed("PUT", f"/v1/forecast?for={time}", file)
     program.succeed("backup", "--config", federation.centers["area-2"][0].command[-1], tmp_path / "backup")
     for replica in federation.centers["area-2"]:

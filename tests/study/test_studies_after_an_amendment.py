@@ -2,13 +2,11 @@
 
 from amendments import approve, await_adoption, draft_command, write_cards
 from deployment import Deployment
-from open_bugs import open_bug, promised
 from tiny import Bus, Line, Network, Unit
 
 from harness.case import PV, REFERENCE
 
 
-@open_bug("study-after-an-amendment-clears-violations")
 def test_a_study_without_changes_clears_no_violation(program, tmp_path):
     buses = [Bus(1, REFERENCE), Bus(2, PV, pd=100, qd=120)]
     network = Network(buses, [Unit(1, 90), Unit(2, 10, qmax=10)], [Line()])
@@ -22,4 +20,5 @@ def test_a_study_without_changes_clears_no_violation(program, tmp_path):
         await_adoption(draft, federation.replicas)
 
         told = program.run("study", federation.center_folder("area-2"), 1).stdout
-        promised("Cleared violations: 1" not in told or "setting" in told, told)
+        assert "Cleared violations: none" in told
+        assert "OTHER SETTINGS" in told

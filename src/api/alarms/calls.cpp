@@ -90,30 +90,38 @@ struct Gathering : std::enable_shared_from_this<Gathering<Value>> {
   Values values;
 };
 
-node::Answer<Text> render_trend(const Listed& listed, const std::vector<Shared<Profile>>& profiles, grid::Table table,
-                                const std::string& element, bool is_first_page) {
-  const bool is_branch = table == grid::Table::branch;
-  bool is_known = false;
-  bool is_lacked = false;
+struct TrendChoice {
+  grid::Table table{};
+  std::string element;
+  bool is_first_page = false;
+};
+
+node::Answer<Text> render_trend(const Listed& listed, const std::vector<Shared<Profile>>& profiles,
+                                const Profile* numbering, const TrendChoice& choice, const Membership& membership) {
+  const bool is_branch = choice.table == grid::Table::branch;
+  const auto samples = trend_of(choice.table, choice.element, numbering, profiles);
+  const bool is_known = std::ranges::any_of(samples, [](const auto& sample) { return sample.has_value(); });
+  const bool is_read = std::ranges::any_of(profiles, [](const auto& profile) { return profile != nullptr; });
+  if (choice.is_first_page && profiles.size() == listed.size() && is_read && !is_known) {
+    return node::Refusal{node::Obstacle::not_found,
+                         fmt::format("this center has no {} \"{}\"", is_branch ? "branch" : "bus", choice.element)};
+  }
   JsonWriter json;
   json.object([&] {
     json.field("unit", is_branch ? "percent" : "pu");
     write_page(json, "points", listed, profiles.size(), [&](std::size_t at) {
-      const auto found = profiles[at] ? profiles[at]->find(table, element) : std::nullopt;
-      const Profile::Sample sample = found.value_or(Profile::Sample{.value = NAN, .after_outage = NAN});
-      is_known = is_known || found;
-      is_lacked = is_lacked || (profiles[at] && !found);
+      const Profile::Sample sample = samples[at].value_or(Profile::Sample());
+      const auto if_violated = [&](std::string text) {
+        return std::isnan(sample.after_outage) ? std::nullopt : std::optional(std::move(text));
+      };
       json.field("read", profiles[at] != nullptr)
+          .field("in_model", profiles[at] ? std::optional(samples[at].has_value()) : std::nullopt)
           .field("value", sample.value)
           .field("after_outage", sample.after_outage)
-          .field("contingency",
-                 std::isnan(sample.after_outage) ? std::nullopt : std::optional(key_name(raw(sample.outage))));
+          .field("contingency", if_violated(key_name(raw(sample.outage))))
+          .field("center", if_violated(membership.name_of(sample.owner)));
     });
   });
-  if (is_first_page && is_lacked && !is_known) {
-    return node::Refusal{node::Obstacle::not_found,
-                         fmt::format("this center has no {} \"{}\"", is_branch ? "branch" : "bus", element)};
-  }
   return share(json.take());
 }
 
@@ -204,26 +212,47 @@ void Calls::trend(Request& request, const Respond& respond) {
   if (branch.has_value() == bus.has_value()) {
     throw InputError("a trend needs either branch or bus, by its number or name");
   }
-  auto answer = [=, self = shared_from_this(), wanted = request.wanted](const Listed& listed) {
+  const TrendChoice choice{branch ? grid::Table::branch : grid::Table::bus, branch ? *branch : *bus, !range.before};
+  const auto answer = [=, self = shared_from_this(), wanted = request.wanted](
+                          const Listed& listed, const std::vector<SnapshotId>& numbered_as) {
     const auto send = or_refuse<Text>(respond, [respond](Text text) { respond({.rest = std::move(text)}); });
+    const auto gather = [self](std::vector<SnapshotId> snapshots, auto done) {
+      Gathering<Profile>::start(self->runtime_, std::move(snapshots),
+                                std::bind_front(&History::profile, self->history_), std::move(done));
+    };
     compute_in_turn(self->computed_reads_, wanted, send, [=](const node::Answered<Text>& done) {
-      Gathering<Profile>::start(self->runtime_, page_of(listed, range),
-                                std::bind_front(&History::profile, self->history_), [=](const auto& profiles) {
-                                  done(render_trend(listed, profiles, branch ? grid::Table::branch : grid::Table::bus,
-                                                    branch ? *branch : *bus, !range.before));
-                                });
+      gather(numbered_as, [=](const std::vector<Shared<Profile>>& named) {
+        gather(page_of(listed, range), [=](const std::vector<Shared<Profile>>& profiles) {
+          auto work = [=] {
+            return render_trend(listed, profiles, named.empty() ? nullptr : named.front().get(), choice,
+                                self->identity_.membership);
+          };
+          node::compute_answer(self->runtime_, Urgency::read, std::move(work), done);
+        });
+      });
     });
   };
-  service_.list_solutions(range, or_refuse<Listed>(respond, std::move(answer)));
+  // Every page of a trend must take a number for the same element.
+  auto find_numbering = [=, self = shared_from_this(),
+                         given = request.query.count("numbered_as")](const Listed& listed) {
+    if (given) {
+      answer(listed, {SnapshotId{*given}});
+      return;
+    }
+    const node::SolutionRange newest{.limit = 2, .allow_stale = true};
+    self->service_.list_solutions(
+        newest, or_refuse<Listed>(respond, [=](const Listed& found) { answer(listed, page_of(found, newest)); }));
+  };
+  service_.list_solutions(range, or_refuse<Listed>(respond, std::move(find_numbering)));
 }
 
 void Calls::alarm_metrics(const node::Solution& newest, std::function<void(std::string)> done) {
-  const auto render = [history = history_, done = std::move(done)](const auto& /*answer*/) {
+  const auto render = [history = history_, done = std::move(done)](std::optional<bool> /*is_counted*/) {
     const Shared<AlarmSummary> summary = history->newest_summary();
-    done(summary ? render_alarm_metrics(*summary) : "");
+    done(summary ? render_alarm_metrics(*summary, history->totals()) : "");
   };
-  history_->summary(SnapshotId{newest.record.snapshot()},
-                    node::or_nothing_after<node::Answer<Shared<AlarmSummary>>>(runtime_, longest_scrape, render));
+  history_->count_up_to(SnapshotId{newest.record.snapshot()},
+                        std::bind_front(node::or_nothing_after<bool>(runtime_, longest_scrape, render), true));
 }
 
 }  // namespace tieline::api

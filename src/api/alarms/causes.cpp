@@ -146,6 +146,7 @@ std::string render_causes(const Findings& findings, const CauseChoice& choice, c
       .field("center", membership.name_of(own))
       .field("base_violations",
              std::ranges::count_if(findings.violations(), [](const auto* violation) { return !violation->outage; }));
+  write_cautions(json, findings.cautions(membership));
   json.objects("causes", causes_in(findings, choice.owners), [&](const Cause& cause) {
     const std::string owner = membership.name_of(cause.owner);
     json.field("center", owner)

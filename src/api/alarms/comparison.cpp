@@ -4,184 +4,300 @@
 #include <absl/container/flat_hash_set.h>
 
 #include <algorithm>
+#include <ranges>
 #include <tuple>
 
 #include "api/equipment_names.hpp"
 #include "api/verdicts.hpp"
+#include "grid/model/counterparts.hpp"
 #include "grid/model/equipment.hpp"
 
 namespace tieline::api {
 namespace {
 
+using grid::Table;
+using grid::TableRow;
 using solver::ViolationReport;
 
-/// Whether it is a branch, and its name or else its number: a new model may number named equipment anew.
-using Element = std::tuple<bool, std::string_view, std::int64_t>;
-/// With the side of a voltage's band, or the end and unit of a flow's limit.
-using Quantity = std::tuple<Element, center::ViolationKind, int>;
-/// With whether it is after an outage, and which.
-using Identity = std::tuple<Quantity, bool, solver::OutageKey>;
+const grid::Grid& model_of(const Findings& findings) {
+  return findings.area().solver->model().grid;
+}
 
-/// Finds one solution's violations and equipment by what another calls them.
+/// By node, with the closed switches that the solver keeps as branches.
+std::vector<grid::BusIndex> true_buses_of(const grid::Grid& model, const grid::Snapshot& readings) {
+  if (!model.equipment) {
+    const auto nodes = std::views::iota(0, static_cast<grid::BusIndex>(model.buses.size()));
+    return {nodes.begin(), nodes.end()};
+  }
+  std::vector<grid::NodePair> links;
+  const std::vector<bool> closed = grid::closed_switches(model, readings);
+  for (std::size_t row = 0; row < closed.size(); ++row) {
+    if (const grid::Switch& each = model.equipment->switches[row]; closed[row] && grid::conducts(model, each)) {
+      links.emplace_back(each.from, each.to);
+    }
+  }
+  return grid::topology_of(model, links).bus_of;
+}
+
+/// What one solution says of the rows of its model. The violations that it is asked about may be another solution's.
 class Index {
  public:
   explicit Index(const Findings& findings)
-      : findings_(findings), names_(*findings.area().solver, *findings.area().readings, unused_) {
-    identities_.reserve(findings.violations().size());
-    listed_.reserve(findings.violations().size());
-    for (const ViolationReport* violation : findings.violations()) {
-      const bool is_flow = violation->kind == center::VIOLATION_KIND_FLOW;
-      const Element element = element_of(is_flow ? grid::Table::branch : grid::Table::bus, violation->element);
-      const auto& passed = violation->passed;
-      const Quantity quantity{element, violation->kind,
-                              passed ? 2 * static_cast<int>(passed->unit) + (passed->at_to_end ? 1 : 0) : -1};
-      listed_.insert(identities_.emplace_back(quantity, violation->outage.has_value(),
-                                              violation->outage.value_or(solver::OutageKey{})));
-      violated_.insert(element);
-    }
-    for (const grid::BusIndex node : names_.shown_nodes()) {
-      if (!findings.report().buses[names_.bus_of(node)].energised) {
-        unsolved_.insert(element_of(grid::Table::bus, model().buses[node].number));
+      : findings_(findings),
+        names_(*findings.area().solver, *findings.area().readings, unused_),
+        lines_(grid::table_size(model_, Table::branch)) {
+    for (const auto* list : {&report_.violations, &findings.by_pieces().violations, &report_.past_outage_limits}) {
+      for (const ViolationReport& violation : *list) {
+        listed_.insert(identity(piece_at(row_of(violation)), violation, violation.outage));
       }
     }
-    for (std::int32_t branch = 0; branch < grid::table_size(model(), grid::Table::branch); ++branch) {
-      const auto is_dark = [&](bool at_to_end) {
-        return !findings.report().buses[names_.bus_of(grid::bus_at_end(model(), branch, at_to_end))].energised;
-      };
-      if (is_dark(false) || is_dark(true)) {
-        unsolved_.insert(element_of(grid::Table::branch, grid::number_at(model(), grid::Table::branch, branch)));
+    for (const auto* list : {&findings.both_stages().violations, &report_.worst_unlisted}) {
+      for (const ViolationReport& violation : *list) {
+        const TableRow row = row_of(violation);
+        violated_.try_emplace(whole_at(row), row);
       }
     }
-    for (const solver::LossReport& loss : findings.report().losses) {
+    for (const solver::BranchReport& branch : report_.branches) {
+      if (const auto position = names_.position_of(Table::branch, branch.element)) {
+        lines_[*position] = {branch.rated, branch.from_mva != 0.0};
+      }
+    }
+    for (const solver::TieReport& tie : report_.ties) {
+      lines_[names_.position_of(tie.id)] = {tie.rated, tie.power_mva != 0.0};
+    }
+    for (const solver::LossReport& loss : findings.both_stages().losses) {
       losses_[loss.outage] = loss;
     }
   }
 
-  /// By position in the violations.
-  [[nodiscard]] const Identity& identity(std::size_t position) const { return identities_[position]; }
-  [[nodiscard]] bool lists(const Identity& identity) const { return listed_.contains(identity); }
-  [[nodiscard]] const absl::flat_hash_set<Element>& violated() const { return violated_; }
-
-  [[nodiscard]] solver::LossReport loss_of(solver::OutageKey key) const {
-    const auto found = losses_.find(key);
-    const peer::OutageResult* outage = findings_.outage(key);
-    const bool is_solved = outage != nullptr && findings_.staged(*outage).no_solution() == peer::REASON_NONE;
-    return found != losses_.end() && is_solved ? found->second : solver::LossReport();
+  /// Of one of its own.
+  TableRow row_of(const ViolationReport& violation) {
+    const Table table = violation.kind == center::VIOLATION_KIND_FLOW ? Table::branch : Table::bus;
+    return {table, names_.position_of(table, violation.element).value()};
   }
 
-  /// About a violation that `earlier` lists, and it does not.
-  [[nodiscard]] std::optional<Doubt> doubt(const Identity& identity, const Index& earlier) const {
-    const auto& [quantity, is_after_outage, key] = identity;
-    if (unsolved_.contains(std::get<Element>(quantity))) {
-      return Doubt::not_solved_here;
-    }
-    if (!is_after_outage) {
-      return std::nullopt;
-    }
+  [[nodiscard]] bool lists(TableRow row, const ViolationReport& like) const {
+    return listed_.contains(identity(piece_at(row), like, like.outage));
+  }
+  [[nodiscard]] bool is_violated(TableRow row) const { return violated_.contains(whole_at(row)); }
+  [[nodiscard]] const auto& violated() const { return violated_; }
+
+  /// Notes that an earlier solution had the violation too.
+  void carry_over(TableRow row, const ViolationReport& like) {
+    carried_.insert(identity(whole_at(row), like, like.outage));
+    carriers_.insert(whole_at(row));
+  }
+  [[nodiscard]] bool is_carried_over(TableRow row, const ViolationReport& like) const {
+    return carried_.contains(identity(whole_at(row), like, like.outage));
+  }
+  [[nodiscard]] bool has_carried_over(TableRow row) const { return carriers_.contains(whole_at(row)); }
+
+  /// In the stage in which it is greater.
+  [[nodiscard]] solver::LossReport worst_loss_of(solver::OutageKey key) const {
     const peer::OutageResult* outage = findings_.outage(key);
     if (outage == nullptr) {
-      return Doubt::outage_removed;
+      return {};
     }
-    if (findings_.staged(*outage).no_solution() != peer::REASON_NONE) {
-      return Doubt::no_solution;
+    return std::ranges::max(loss_in(*outage), loss_in(outage->has_settled() ? outage->settled() : *outage), {},
+                            &solver::LossReport::lost_load_mw);
+  }
+
+  /// About a violation that it does not list. There is none only if that limit was judged again, and holds.
+  [[nodiscard]] std::optional<Doubt> doubt(TableRow row, const ViolationReport& earlier) const {
+    if (!is_energised(row)) {
+      return Doubt::not_solved_here;
     }
-    // Only the outage's own state, which is slow to rebuild and expires, says whether the element is among those buses.
-    const peer::OutageResult* before = earlier.findings_.outage(key);
-    const bool was_islanding = before != nullptr && earlier.findings_.staged(*before).islanding();
-    if (loss_of(key).dark_buses > 0 || (findings_.staged(*outage).islanding() && !was_islanding)) {
-      return Doubt::darkens_buses;
+    if (lacks_limit(row, earlier)) {
+      return Doubt::limit_removed;
     }
-    if (findings_.report().unlisted_violations > 0) {
-      return Doubt::too_many;
+    if (earlier.outage) {
+      const peer::OutageResult* outage = findings_.outage(*earlier.outage);
+      if (outage == nullptr) {
+        return Doubt::outage_removed;
+      }
+      const peer::OutageResult& result = findings_.staged(*outage);
+      if (result.no_solution() != peer::REASON_NONE) {
+        return Doubt::no_solution;
+      }
+      // Only the outage's own state says which buses those are, and only to their owner.
+      if (result.islanding() || loss_in(result).dark_buses > 0) {
+        return Doubt::darkens_buses;
+      }
+      if (report_.unlisted_violations > 0) {
+        return Doubt::too_many;
+      }
     }
-    return lists({quantity, false, {}}) ? std::optional(Doubt::in_base_case) : std::nullopt;
+    return listed_.contains(identity(piece_at(row), earlier, std::nullopt)) ? std::optional(Doubt::in_base_case)
+                                                                            : std::nullopt;
   }
 
  private:
-  [[nodiscard]] const grid::Grid& model() const { return findings_.area().solver->model().grid; }
+  /// A branch, or the bus that a node belongs to.
+  using Element = std::pair<Table, std::int32_t>;
+  using Identity = std::tuple<Element, center::ViolationKind, std::uint8_t, bool, solver::OutageKey>;
 
-  Element element_of(grid::Table table, std::int64_t number) {
-    const auto position = model().names ? names_.position_of(table, number) : std::nullopt;
-    const std::string_view name = position ? grid::name_at(model(), table, *position) : "";
-    return {table == grid::Table::branch, name, name.empty() ? number : 0};
+  struct Line {
+    solver::Rated rated;
+    bool carries_power = false;
+  };
+
+  [[nodiscard]] Element piece_at(TableRow row) const {
+    return {row.table, row.table == Table::bus ? names_.bus_of(row.position) : row.position};
+  }
+
+  [[nodiscard]] Element whole_at(TableRow row) const {
+    return {row.table, row.table == Table::bus ? true_buses_[row.position] : row.position};
+  }
+
+  static Identity identity(Element element, const ViolationReport& like, std::optional<solver::OutageKey> outage) {
+    return {element, like.kind, std::get<std::uint8_t>(limit_of(like)), outage.has_value(),
+            outage.value_or(solver::OutageKey{})};
+  }
+
+  [[nodiscard]] const solver::BusReport& bus_at(grid::BusIndex node) const {
+    return report_.buses[names_.bus_of(node)];
+  }
+
+  [[nodiscard]] bool is_energised(TableRow row) const {
+    return row.table == Table::bus ? bus_at(row.position).energised
+                                   : bus_at(grid::bus_at_end(model_, row.position, false)).energised &&
+                                         bus_at(grid::bus_at_end(model_, row.position, true)).energised;
+  }
+
+  [[nodiscard]] bool lacks_limit(TableRow row, const ViolationReport& like) const {
+    if (row.table == Table::bus) {
+      const solver::BusReport& bus = bus_at(row.position);
+      return !(like.kind == center::VIOLATION_KIND_LOW_VOLTAGE ? bus.has_lower_limit : bus.has_upper_limit);
+    }
+    const auto& [rated, carries_power] = lines_[row.position];
+    const std::uint8_t limits = like.outage ? rated.after_outage : rated.in_base_case;
+    return (carries_power || like.outage) && (limits & std::get<std::uint8_t>(limit_of(like))) == 0;
+  }
+
+  [[nodiscard]] solver::LossReport loss_in(const peer::OutageResult& result) const {
+    const auto found = losses_.find(solver::OutageKey{result.key()});
+    return found != losses_.end() && result.no_solution() == peer::REASON_NONE ? found->second : solver::LossReport();
   }
 
   const Findings& findings_;
+  const solver::AreaReport& report_ = findings_.report();
+  const grid::Grid& model_ = model_of(findings_);
+  std::vector<grid::BusIndex> true_buses_ = true_buses_of(model_, *findings_.area().readings);
   JsonWriter unused_;
   EquipmentNames names_;
-  std::vector<Identity> identities_;
+  std::vector<Line> lines_;  ///< By position in Table::branch.
   absl::flat_hash_set<Identity> listed_;
-  absl::flat_hash_set<Element> violated_;
-  absl::flat_hash_set<Element> unsolved_;  ///< With what is dark.
-  absl::flat_hash_map<solver::OutageKey, solver::LossReport> losses_;
+  absl::flat_hash_set<Identity> carried_;
+  absl::flat_hash_set<Element> carriers_;
+  absl::flat_hash_map<Element, TableRow> violated_;                    ///< In either stage.
+  absl::flat_hash_map<solver::OutageKey, solver::LossReport> losses_;  ///< By stored key.
 };
 
-void summarise(const Findings& now, const std::vector<Alarm>& alarms, AlarmSummary& summary) {
-  const auto raise = [](AlarmSummary::Counts& counts, double share) {
-    counts.worst_loading = std::max(counts.worst_loading.value_or(0), share);
+std::optional<TableRow> moved(grid::Counterparts& counterparts, TableRow row) {
+  const auto position = counterparts.find(row.table, row.position);
+  return position ? std::optional(TableRow{row.table, *position}) : std::nullopt;
+}
+
+/// Where nodes have been joined, a bus's violation may stand under another of them.
+void add_earlier(Comparison& result, Index& present, Index& earlier) {
+  grid::Counterparts forward(model_of(*result.before), model_of(*result.now));
+  for (const ViolationReport* violation : result.before->violations()) {
+    const std::optional<TableRow> row = moved(forward, earlier.row_of(*violation));
+    if (row && present.lists(*row, *violation)) {
+      present.carry_over(*row, *violation);
+    } else {
+      const std::optional<Doubt> doubt = row ? present.doubt(*row, *violation) : Doubt::element_removed;
+      result.alarms.push_back({violation, doubt ? AlarmState::unknown : AlarmState::cleared, doubt});
+    }
+  }
+  grid::Counterparts back(model_of(*result.now), model_of(*result.before));
+  for (Alarm& alarm : std::span(result.alarms).first(result.now->violations().size())) {
+    const TableRow row = present.row_of(*alarm.violation);
+    const std::optional<TableRow> before = moved(back, row);
+    if (present.is_carried_over(row, *alarm.violation) || (before && earlier.lists(*before, *alarm.violation))) {
+      alarm.state = AlarmState::standing;
+    }
+  }
+  result.summary.new_elements = std::ranges::count_if(present.violated(), [&](const auto& entry) {
+    const std::optional<TableRow> before = moved(back, entry.second);
+    return !present.has_carried_over(entry.second) && !(before && earlier.is_violated(*before));
+  });
+}
+
+void count_alarms(const Findings& now, const std::vector<Alarm>& alarms, AlarmSummary& summary) {
+  const auto raise = [](std::optional<double>& worst, const ViolationReport& violation) {
+    if (violation.kind == center::VIOLATION_KIND_FLOW) {
+      worst = std::max(worst.value_or(0), violation.value / violation.limit);
+    }
   };
-  summary.snapshot = SnapshotId{now.solution().record.snapshot()};
   summary.after_outages.by_state[raw(AlarmState::raised)] = now.report().unlisted_violations;
   for (const Alarm& alarm : alarms) {
     AlarmSummary::Counts& counts = alarm.violation->outage ? summary.after_outages : summary.base_case;
     ++counts.by_state[raw(alarm.state)];
-    if (alarm.is_present() && alarm.violation->kind == center::VIOLATION_KIND_FLOW) {
-      raise(counts, alarm.violation->value / alarm.violation->limit);
+    if (alarm.is_present()) {
+      raise(counts.worst_loading, *alarm.violation);
     }
   }
-  const auto add_loadings = [&](const auto& lines) {
+  for (const ViolationReport& violation : now.report().worst_unlisted) {
+    raise(summary.after_outages.worst_loading, violation);
+  }
+  std::optional<double> in_either_stage = summary.after_outages.worst_loading;
+  for (const ViolationReport& violation : now.both_stages().violations) {
+    if (violation.outage) {
+      raise(in_either_stage, violation);
+    }
+  }
+  summary.worst_loading_after_outages = in_either_stage.value_or(0);
+  const auto add_loadings = [&worst = summary.base_case.worst_loading](const auto& lines) {
     for (const auto& line : lines) {
       if (line.loading.limit > 0) {
-        raise(summary.base_case, line.loading.share);
+        worst = std::max(worst.value_or(0), line.loading.share);
       }
     }
   };
   add_loadings(now.report().branches);
   add_loadings(now.report().ties);
-  summary.fit = now.fit();
-  summary.center = now.area().solver->center();
+}
+
+void count_outages(const Findings& now, const Index& present, const std::optional<Index>& earlier,
+                   AlarmSummary& summary) {
   for (const peer::OutageResult& outage : now.solution().assessment.outages()) {
-    const peer::OutageResult& verdict = now.staged(outage);
+    const peer::OutageResult& last = outage.has_settled() ? outage.settled() : outage;
     const bool is_own = CenterId{outage.center()} == summary.center;
-    summary.own_no_solution += is_own && verdict.no_solution() != peer::REASON_NONE ? 1 : 0;
-    if (const std::optional<float> margin = margin_of(verdict);
-        margin && (is_own || now.report().gave_way.contains(solver::OutageKey{outage.key()}))) {
+    summary.own_no_solution += is_own && last.no_solution() != peer::REASON_NONE ? 1 : 0;
+    if (const std::optional<float> margin = margin_of(last);
+        margin && (is_own || now.both_stages().gave_way.contains(solver::OutageKey{last.key()}))) {
       summary.own_smallest_margin = std::min(*margin, summary.own_smallest_margin.value_or(1));
+    }
+    const solver::OutageKey key{outage.key()};
+    if (const solver::LossReport loss = present.worst_loss_of(key); loss.lost_load_mw > 0) {
+      const solver::LossReport known = earlier ? earlier->worst_loss_of(key) : solver::LossReport();
+      summary.new_losses += known.lost_load_mw <= 0 || loss.dark_buses > known.dark_buses ? 1 : 0;
     }
   }
 }
 
 }  // namespace
 
-Comparison compare(std::shared_ptr<const Findings> now, std::shared_ptr<const Findings> before) {
+Comparison compare(std::shared_ptr<const Findings> now, std::shared_ptr<const Findings> before,
+                   const Membership& membership) {
   Comparison result{std::move(now), std::move(before)};
-  const Index present(*result.now);
+  Index present(*result.now);
+  result.summary = {.snapshot = SnapshotId{result.now->solution().record.snapshot()},
+                    .center = result.now->area().solver->center(),
+                    .new_elements = present.violated().size(),
+                    .fit = result.now->fit(),
+                    .cautions = result.now->cautions(membership)};
+  for (const ViolationReport* violation : result.now->violations()) {
+    result.alarms.push_back({violation, AlarmState::raised});
+  }
   std::optional<Index> earlier;
   if (result.before) {
-    earlier.emplace(*result.before);
     result.summary.compared_with = SnapshotId{result.before->solution().record.snapshot()};
+    add_earlier(result, present, earlier.emplace(*result.before));
   }
-  for (std::size_t at = 0; at < result.now->violations().size(); ++at) {
-    const bool stands = earlier && earlier->lists(present.identity(at));
-    result.alarms.push_back({result.now->violations()[at], stands ? AlarmState::standing : AlarmState::raised});
-  }
-  for (std::size_t at = 0; earlier && at < result.before->violations().size(); ++at) {
-    if (const Identity& identity = earlier->identity(at); !present.lists(identity)) {
-      const std::optional<Doubt> doubt = present.doubt(identity, *earlier);
-      result.alarms.push_back(
-          {result.before->violations()[at], doubt ? AlarmState::unknown : AlarmState::cleared, doubt});
-    }
-  }
-  for (const Element& element : present.violated()) {
-    result.summary.new_elements += earlier && earlier->violated().contains(element) ? 0 : 1;
-  }
-  for (const solver::LossReport& each : result.now->report().losses) {
-    const solver::LossReport loss = present.loss_of(each.outage);
-    const solver::LossReport known = earlier ? earlier->loss_of(each.outage) : solver::LossReport();
-    result.summary.new_losses +=
-        loss.lost_load_mw > 0 && (known.lost_load_mw <= 0 || loss.dark_buses > known.dark_buses) ? 1 : 0;
-  }
-  summarise(*result.now, result.alarms, result.summary);
+  count_alarms(*result.now, result.alarms, result.summary);
+  count_outages(*result.now, present, earlier, result.summary);
   return result;
 }
 

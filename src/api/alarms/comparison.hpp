@@ -18,9 +18,20 @@ enum class AlarmState : std::uint8_t { raised, standing, cleared, unknown };
 inline constexpr std::array<std::string_view, 4> alarm_state_names = {"new", "standing", "cleared", "unknown"};
 
 /// Why a violation that is no longer listed has not been shown to be gone.
-enum class Doubt : std::uint8_t { no_solution, outage_removed, not_solved_here, in_base_case, too_many, darkens_buses };
-inline constexpr std::array<std::string_view, 6> doubt_names = {"no_solution",  "outage_removed", "not_solved_here",
-                                                                "in_base_case", "too_many",       "darkens_buses"};
+enum class Doubt : std::uint8_t {
+  no_solution,
+  outage_removed,
+  not_solved_here,
+  in_base_case,
+  too_many,
+  darkens_buses,
+  element_removed,
+  limit_removed,
+  other_settings
+};
+inline constexpr std::array<std::string_view, 9> doubt_names = {"no_solution",     "outage_removed", "not_solved_here",
+                                                                "in_base_case",    "too_many",       "darkens_buses",
+                                                                "element_removed", "limit_removed",  "other_settings"};
 
 struct Alarm {
   const solver::ViolationReport* violation = nullptr;  ///< The earlier solution's, if it is cleared or unknown.
@@ -41,11 +52,20 @@ struct AlarmSummary {
   std::optional<SnapshotId> compared_with;
   Counts base_case;
   Counts after_outages;
+  // The rest is of both stages.
+  double worst_loading_after_outages = 0;
   std::size_t new_elements = 0;  ///< They have a violation, and had none.
   std::size_t new_losses = 0;    ///< Outages that lose load here, and lost none or darkened fewer buses.
   std::size_t own_no_solution = 0;
   std::optional<float> own_smallest_margin;
   Fit fit;
+  std::vector<Caution> cautions;
+};
+
+/// Sums over many summaries.
+struct AlarmTotals {
+  std::size_t new_elements = 0;
+  std::size_t new_losses = 0;
 };
 
 struct Comparison {
@@ -56,6 +76,7 @@ struct Comparison {
 };
 
 /// What cannot be compared is new, as everything is if `before` is null.
-Comparison compare(std::shared_ptr<const Findings> now, std::shared_ptr<const Findings> before);
+Comparison compare(std::shared_ptr<const Findings> now, std::shared_ptr<const Findings> before,
+                   const Membership& membership);
 
 }  // namespace tieline::api

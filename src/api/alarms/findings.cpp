@@ -12,14 +12,20 @@ double severity(const solver::ViolationReport& violation) {
   return violation.kind == center::VIOLATION_KIND_FLOW ? excess / violation.limit / 0.02 : excess / 0.005;
 }
 
+LimitName limit_of(const solver::ViolationReport& violation) {
+  const auto& passed = violation.passed;
+  return {violation.element, violation.kind,
+          passed ? solver::Rated::bit_of(passed->unit, passed->at_to_end) : solver::Rated::rating};
+}
+
 Findings::Findings(std::shared_ptr<const node::Solution> solution, node::AreaRead area, Stage stage)
     : solution_(std::move(solution)), area_(std::move(area)), stage_(stage) {
-  area_.report =
-      solver::by_true_buses(in_stage(area_.report, stage, solution_->assessment), *area_.solver, *area_.readings);
+  by_pieces_ = in_stage(area_.report, stage, solution_->assessment);
+  area_.report = solver::by_true_buses(by_pieces_, *area_.solver, *area_.readings);
   JsonWriter unused;
   EquipmentNames names(*area_.solver, *area_.readings, unused);
   const grid::Grid& model = area_.solver->model().grid;
-  fit_ = fit_of(measurements_in(model, *area_.readings, report(), names), model, report());
+  fit_ = fit_of(measurements_in(model, *area_.readings, report(), names), model, *area_.readings, report());
   for (const solver::ViolationReport& violation : report().violations) {
     violations_.push_back(&violation);
   }
@@ -29,6 +35,10 @@ Findings::Findings(std::shared_ptr<const node::Solution> solution, node::AreaRea
     by_key_.emplace_back(solver::OutageKey{each.key()}, &each);
   }
   std::ranges::sort(by_key_);
+}
+
+const std::string& Findings::model_digest() const {
+  return std::ranges::find(solution_->record.areas(), raw(area_.solver->center()), &peer::SealedArea::center)->model();
 }
 
 const peer::OutageResult* Findings::outage(solver::OutageKey key) const {

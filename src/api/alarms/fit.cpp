@@ -50,7 +50,32 @@ std::vector<std::array<std::complex<double>, 2>> flows_in(const grid::Grid& mode
 struct Balance {
   double imbalance_mw = 0;
   double tolerance_mw = 0;
+  double trifle_mw = 0;  ///< So much explains no difference on a tie.
 };
+
+/// How much of an imbalance the solution may have made, by changing the powers that the readings state.
+double solutions_part_mw(const std::vector<Measurement>& measurements, const grid::Grid& stated,
+                         const solver::AreaReport& report, bool is_surplus) {
+  double measured_error_pu = 0;
+  for (const Measurement& each : measurements) {
+    if (each.measured.field == Field::bus_vm_measured && each.solved > 0) {
+      measured_error_pu = std::max(measured_error_pu, std::abs(each.solved - each.measured.value));
+    }
+  }
+  double part_mw = is_surplus ? report.lost_load_mw : report.lost_generation_mw;
+  for (std::size_t index = 0; index < report.buses.size(); ++index) {
+    const grid::Bus& bus = stated.buses.at(index);
+    if (const double vm_pu = report.buses[index].vm_pu; report.buses[index].energised) {
+      const double error_pu = std::max({std::abs(vm_pu - 1), std::abs(vm_pu - bus.vm_pu), measured_error_pu});
+      part_mw += error_pu * (std::abs(bus.current_load_mva.real()) + (2 * vm_pu + error_pu) * std::abs(bus.gs_mw));
+    }
+  }
+  for (std::size_t index = 0; index < report.dc_terminals.size(); ++index) {
+    const grid::DcTerminal& terminal = stated.dc_terminals.at(index);
+    part_mw += terminal.in_service && !report.dc_terminals[index].running ? std::abs(terminal.p_mw) : 0;
+  }
+  return part_mw;
+}
 
 std::optional<Balance> balance_of(const std::vector<Measurement>& measurements, const grid::Grid& model,
                                   const solver::AreaReport& report) {
@@ -84,7 +109,24 @@ std::optional<Balance> balance_of(const std::vector<Measurement>& measurements, 
   // The meters' errors are independent, and count where much flows through a center with little load.
   const double tolerance_mw = least_tolerance_mw + load_tolerance * std::abs(load_mw) + transit_tolerance * transit_mw +
                               flow_tolerance / 2 * std::sqrt(squares_mw2);
-  return measured_mw.empty() ? std::nullopt : std::optional(Balance{imbalance_mw, tolerance_mw});
+  const Balance balance{imbalance_mw, tolerance_mw, least_tolerance_mw + transit_mw / 2};
+  return measured_mw.empty() ? std::nullopt : std::optional(balance);
+}
+
+std::string export_text(const Balance& balance) {
+  return fmt::format("this center's loads and outputs would export {:.0f} MW {} than it measures on its ties",
+                     std::abs(balance.imbalance_mw), balance.imbalance_mw > 0 ? "more" : "less");
+}
+
+std::string advice_text(const std::optional<Balance>& balance) {
+  if (!balance) {
+    return "With p_measured for every tie, it would say whether this center's data add up";
+  }
+  return std::abs(balance->imbalance_mw) > balance->trifle_mw
+             ? fmt::format("As solved, {}, which is too little to blame them, but may be the cause",
+                           export_text(*balance))
+             : "This center's loads and outputs add up, so look at its switching and setpoints, or ask whether a "
+               "neighbour's data fit";
 }
 
 std::string differences_text(const Fit& fit, const Measurement& worst, const grid::Grid& model) {
@@ -124,7 +166,8 @@ std::vector<Measurement> measurements_in(const grid::Grid& model, const grid::Sn
   return found;
 }
 
-Fit fit_of(const std::vector<Measurement>& measurements, const grid::Grid& model, const solver::AreaReport& report) {
+Fit fit_of(const std::vector<Measurement>& measurements, const grid::Grid& model, const grid::Snapshot& readings,
+           const solver::AreaReport& report) {
   Fit fit{.measurements = measurements.size()};
   if (measurements.empty()) {
     return fit;
@@ -133,20 +176,17 @@ Fit fit_of(const std::vector<Measurement>& measurements, const grid::Grid& model
   fit.differing = measurements.size() - std::ranges::count_if(measurements, &Measurement::fits);
   const std::optional<Balance> balance = balance_of(measurements, model, report);
   fit.imbalance_mw = balance ? std::optional(balance->imbalance_mw) : std::nullopt;
-  if (balance && std::abs(balance->imbalance_mw) > balance->tolerance_mw) {
-    const bool is_surplus = balance->imbalance_mw > 0;
+  const bool is_surplus = fit.imbalance_mw > 0.0;
+  const double excess_mw = balance ? std::abs(balance->imbalance_mw) - balance->tolerance_mw : 0;
+  if (balance && excess_mw > 0 &&
+      excess_mw > solutions_part_mw(measurements, grid::with_snapshot(model, readings), report, is_surplus)) {
     fit.status = Fit::Status::unbalanced;
     fit.warning = fmt::format(
-        "this center's loads and outputs would export {:.0f} MW {} than it measures on its ties, which distorts every "
-        "center's results. Look for too {} load, too {} output, or a wrong measurement",
-        std::abs(balance->imbalance_mw), is_surplus ? "more" : "less", is_surplus ? "little" : "much",
-        is_surplus ? "much" : "little");
+        "{}, which distorts every center's results. Look for too {} load, too {} output, or a wrong measurement",
+        export_text(*balance), is_surplus ? "little" : "much", is_surplus ? "much" : "little");
   } else if (fit.differing > 0) {
     fit.status = Fit::Status::differs;
-    fit.warning = differences_text(fit, measurements.front(), model) +
-                  (balance ? ". This center's loads and outputs add up, so look at its switching and setpoints, or ask "
-                             "whether a neighbour's data fit"
-                           : ". With p_measured for every tie, it would say whether this center's data add up");
+    fit.warning = differences_text(fit, measurements.front(), model) + ". " + advice_text(balance);
   }
   return fit;
 }

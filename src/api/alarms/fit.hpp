@@ -7,7 +7,8 @@
 //
 //   imbalance = sum over its ties of (solved - measured) - slack
 //
-// Another center's error changes both terms alike, but for the losses of what it sends through this one.
+// Another center's error changes both terms alike, but for the losses of what it sends through this one, and for what
+// it darkens here or has drawn at another voltage.
 
 #include <array>
 #include <cstdint>
@@ -42,7 +43,8 @@ struct Fit {
 /// `report` is the base case's. Those furthest past their tolerance come first.
 std::vector<Measurement> measurements_in(const grid::Grid& model, const grid::Snapshot& readings,
                                          const solver::AreaReport& report, EquipmentNames& names);
-Fit fit_of(const std::vector<Measurement>& measurements, const grid::Grid& model, const solver::AreaReport& report);
+Fit fit_of(const std::vector<Measurement>& measurements, const grid::Grid& model, const grid::Snapshot& readings,
+           const solver::AreaReport& report);
 
 /// The member `fit`.
 void write_fit(JsonWriter& json, const Fit& fit);

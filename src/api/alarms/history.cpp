@@ -1,5 +1,7 @@
 #include "api/alarms/history.hpp"
 
+#include <fmt/core.h>
+
 namespace tieline::api {
 namespace {
 
@@ -7,15 +9,26 @@ using node::then;
 
 /// A day's, with a snapshot every 30 s.
 constexpr std::size_t most_summaries = 2880;
+/// Of the solutions between two scrapes.
+constexpr int most_counted = 300;
 /// An hour and a half of an area of 5,000 buses.
 constexpr std::size_t most_profile_bytes = 64 << 20;
 /// Long enough for an operator to go from one element's trend to the next.
 constexpr Duration profile_lifetime = std::chrono::minutes(10);
 
+node::Refusal expiry_of(SnapshotId snapshot) {
+  return {node::Obstacle::expired,
+          fmt::format("solution {} has expired under this center's retention limits", raw(snapshot))};
+}
+
 }  // namespace
 
-History::History(node::ClientService& service, Runtime& runtime)
-    : service_(service), runtime_(runtime), findings_(runtime, 3), recent_summaries_(runtime, 1) {}
+History::History(node::ClientService& service, Runtime& runtime, Membership membership)
+    : service_(service),
+      runtime_(runtime),
+      membership_(std::move(membership)),
+      findings_(runtime, 3),
+      recent_summaries_(runtime, 1) {}
 
 void History::findings(const Shared<node::Solution>& solution, Stage stage, node::Answered<Shared<Findings>> done) {
   if (auto lack = lack_of(stage, *solution)) {
@@ -34,6 +47,11 @@ void History::findings(const Shared<node::Solution>& solution, Stage stage, node
 }
 
 void History::findings_of(SnapshotId snapshot, Stage stage, const node::Answered<Shared<Findings>>& done) {
+  // What was read a moment ago is still in memory here, but not at the siblings.
+  if (service_.has_expired(snapshot)) {
+    done(expiry_of(snapshot));
+    return;
+  }
   service_.solution(snapshot, true,
                     then<node::SolutionRead>(done, [self = shared_from_this(), stage, done](const auto& read) {
                       self->findings(read.solution, stage, done);
@@ -55,8 +73,8 @@ void History::comparison(const Shared<node::Solution>& solution, std::optional<S
   auto with_earlier = [self = shared_from_this(), since, stage, done](const Shared<Findings>& now) {
     const auto finish = [=](const Shared<Findings>& before) {
       node::compute_answer(
-          self->runtime_, Urgency::read, [=] { return std::make_shared<const Comparison>(compare(now, before)); },
-          done);
+          self->runtime_, Urgency::read,
+          [=] { return std::make_shared<const Comparison>(compare(now, before, self->membership_)); }, done);
     };
     since ? self->findings_of(*since, stage, then<Shared<Findings>>(done, finish))
           : self->findings_before(SnapshotId{now->solution().record.snapshot()}, stage, finish);
@@ -65,7 +83,13 @@ void History::comparison(const Shared<node::Solution>& solution, std::optional<S
 }
 
 void History::summary(SnapshotId snapshot, const node::Answered<Shared<AlarmSummary>>& done) {
-  if (const auto kept = summaries_.find(snapshot); kept != summaries_.end()) {
+  if (service_.has_expired(snapshot)) {
+    done(expiry_of(snapshot));
+    return;
+  }
+  const auto kept = summaries_.find(snapshot);
+  const bool is_outdated = kept != summaries_.end() && service_.has_expired(kept->second->compared_with.value());
+  if (kept != summaries_.end() && !is_outdated) {
     done(kept->second);
     return;
   }
@@ -80,18 +104,44 @@ void History::summary(SnapshotId snapshot, const node::Answered<Shared<AlarmSumm
                                          then<Shared<Comparison>>(loaded, finish));
                       }));
   };
-  recent_summaries_.get(snapshot, load, done);
+  is_outdated ? load(done) : recent_summaries_.get(snapshot, load, done);
+}
+
+void History::count_up_to(SnapshotId newest, const Task& done) {
+  summary(newest, [self = shared_from_this(), newest, done](const node::Answer<Shared<AlarmSummary>>& answer) {
+    if (std::holds_alternative<node::Refusal>(answer) || self->counted_ >= newest) {
+      done();
+    } else {
+      self->count_back(newest, std::exchange(self->counted_, newest), most_counted, done);
+    }
+  });
+}
+
+void History::count_back(SnapshotId snapshot, std::optional<SnapshotId> counted, int most, const Task& done) {
+  auto add = [=, self = shared_from_this()](const Shared<AlarmSummary>& found) {
+    self->totals_.new_elements += found->new_elements;
+    self->totals_.new_losses += found->new_losses;
+    if (const auto earlier = found->compared_with; earlier && counted && *earlier > *counted && most > 1) {
+      self->runtime_.after({}, [=] { self->count_back(*earlier, counted, most - 1, done); });
+    } else {
+      done();
+    }
+  };
+  summary(snapshot, then<Shared<AlarmSummary>>([done](const node::Refusal& /*why*/) { done(); }, std::move(add)));
 }
 
 void History::profile(SnapshotId snapshot, const node::Answered<Shared<Profile>>& done) {
-  if (const auto kept = profiles_.find(snapshot); kept != profiles_.end()) {
+  if (const auto kept = profiles_.find(snapshot); kept != profiles_.end() && !service_.has_expired(snapshot)) {
     done(kept->second);
     return;
   }
   auto reduce = [self = shared_from_this(), snapshot, done](const Shared<Findings>& findings) {
+    std::erase_if(self->models_, [](const auto& entry) { return entry.second.expired(); });
+    const Shared<grid::Grid> model = self->models_[findings->model_digest()].lock();
     node::compute_answer(
-        self->runtime_, Urgency::read, [findings] { return std::make_shared<const Profile>(*findings); },
+        self->runtime_, Urgency::read, [findings, model] { return std::make_shared<const Profile>(*findings, model); },
         then<Shared<Profile>>(done, [=](const Shared<Profile>& profile) {
+          self->models_[findings->model_digest()] = profile->model();
           self->keep(snapshot, profile);
           done(profile);
         }));

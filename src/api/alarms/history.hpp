@@ -17,7 +17,7 @@ class History : public std::enable_shared_from_this<History> {
   template <typename Value>
   using Shared = std::shared_ptr<const Value>;
 
-  History(node::ClientService& service, Runtime& runtime);
+  History(node::ClientService& service, Runtime& runtime, Membership membership);
 
   void findings(const Shared<node::Solution>& solution, Stage stage, node::Answered<Shared<Findings>> done);
   /// With the solution `since`, or else with the one before, if that can be read.
@@ -28,6 +28,9 @@ class History : public std::enable_shared_from_this<History> {
   void summary(SnapshotId snapshot, const node::Answered<Shared<AlarmSummary>>& done);
   void profile(SnapshotId snapshot, const node::Answered<Shared<Profile>>& done);
 
+  /// Adds to the totals each solution since the one of the last call, so that no scrape misses what was new in it.
+  void count_up_to(SnapshotId newest, const Task& done);
+  [[nodiscard]] const AlarmTotals& totals() const { return totals_; }
   /// The newest that has been made, or null.
   [[nodiscard]] Shared<AlarmSummary> newest_summary() const { return newest_summary_; }
 
@@ -35,16 +38,21 @@ class History : public std::enable_shared_from_this<History> {
   void findings_of(SnapshotId snapshot, Stage stage, const node::Answered<Shared<Findings>>& done);
   /// Gives null if there is none, or if it cannot be read.
   void findings_before(SnapshotId snapshot, Stage stage, const std::function<void(Shared<Findings>)>& done);
+  void count_back(SnapshotId snapshot, std::optional<SnapshotId> counted, int most, const Task& done);
   void keep(const Shared<AlarmSummary>& summary);
   void keep(SnapshotId snapshot, const Shared<Profile>& profile);
 
   node::ClientService& service_;
   Runtime& runtime_;
+  Membership membership_;
   node::AnswerCache<std::pair<Digest, Stage>, Findings> findings_;
   node::AnswerCache<SnapshotId, AlarmSummary> recent_summaries_;
   std::map<SnapshotId, Shared<AlarmSummary>> summaries_;  ///< Those that were compared with the solution before.
   Shared<AlarmSummary> newest_summary_;
+  AlarmTotals totals_;
+  std::optional<SnapshotId> counted_;
   std::map<SnapshotId, Shared<Profile>> profiles_;
+  std::map<std::string, std::weak_ptr<const grid::Grid>, std::less<>> models_;  ///< Of the profiles, by digest.
   std::size_t profile_bytes_ = 0;
 };
 

@@ -1,29 +1,32 @@
 #include "api/alarms/profile.hpp"
 
+#include <fmt/format.h>
+
 #include <algorithm>
-#include <cmath>
+#include <map>
 
 #include "api/equipment_names.hpp"
+#include "base/check.hpp"
 #include "grid/formats/csv_numbers.hpp"
+#include "grid/model/counterparts.hpp"
+#include "grid/model/fields.hpp"
 
 namespace tieline::api {
 
 using grid::Table;
 
-Profile::Profile(const Findings& findings) {
-  const grid::Grid& model = findings.area().solver->model().grid;
-  const solver::AreaReport& report = findings.report();
+Profile::Profile(const Findings& findings, std::shared_ptr<const grid::Grid> model)
+    : owns_model_(!model),
+      model_(model ? std::move(model) : std::make_shared<const grid::Grid>(findings.area().solver->model().grid)) {
+  const solver::AreaReport& report = findings.by_pieces();
   JsonWriter unused;
   EquipmentNames equipment(*findings.area().solver, *findings.area().readings, unused);
-  first_tie_ = static_cast<std::int32_t>(model.branches.size());
-  names_ = model.names;
-  for (grid::BusIndex node = 0; node < std::ssize(model.buses); ++node) {
-    const solver::BusReport& bus = report.buses[equipment.bus_of(node)];
-    buses_.push_back({model.buses[node].number, bus.energised ? bus.vm_pu : NAN, NAN});
+  std::vector<Sample> joined;  // By the report's buses.
+  joined.reserve(report.buses.size());
+  for (const solver::BusReport& bus : report.buses) {
+    joined.push_back({bus.energised ? bus.vm_pu : NAN});
   }
-  for (std::int32_t position = 0; position < grid::table_size(model, Table::branch); ++position) {
-    branches_.push_back({grid::number_at(model, Table::branch, position), NAN, NAN});
-  }
+  branches_.resize(grid::table_size(*model_, Table::branch));
   const auto load = [&](std::optional<std::int32_t> position, const solver::Loading& loading) {
     if (position && loading.limit > 0) {
       branches_[*position].value = 100 * loading.share;
@@ -35,36 +38,73 @@ Profile::Profile(const Findings& findings) {
   for (const solver::TieReport& tie : report.ties) {
     load(equipment.position_of(tie.id), tie.loading);
   }
-  for (const solver::ViolationReport* violation : findings.violations()) {
-    const bool is_flow = violation->kind == center::VIOLATION_KIND_FLOW;
-    const auto position = equipment.position_of(is_flow ? Table::branch : Table::bus, violation->element);
-    Sample& sample = (is_flow ? branches_ : buses_)[position.value()];
-    if (violation->outage && std::isnan(sample.after_outage)) {
-      sample.after_outage = is_flow ? 100 * violation->value / violation->limit : violation->value;
-      sample.outage = *violation->outage;
+  std::map<const Sample*, double> severities;
+  for (const solver::ViolationReport& violation : report.violations) {
+    const peer::OutageResult* outage = violation.outage ? findings.outage(*violation.outage) : nullptr;
+    const bool is_flow = violation.kind == center::VIOLATION_KIND_FLOW;
+    const std::int32_t position =
+        equipment.position_of(is_flow ? Table::branch : Table::bus, violation.element).value();
+    Sample& sample = is_flow ? branches_[position] : joined[equipment.bus_of(position)];
+    if (outage != nullptr && severity(violation) > severities.try_emplace(&sample, -1).first->second) {
+      severities[&sample] = severity(violation);
+      sample = {sample.value, is_flow ? 100 * violation.value / violation.limit : violation.value,
+                solver::OutageKey{outage->key()}, CenterId{outage->center()}};
     }
   }
-  branches_.shrink_to_fit();
-  buses_.shrink_to_fit();
+  buses_.reserve(model_->buses.size());
+  for (grid::BusIndex node = 0; node < std::ssize(model_->buses); ++node) {
+    buses_.push_back(joined[equipment.bus_of(node)]);
+  }
 }
 
-std::optional<Profile::Sample> Profile::find(Table table, const std::string& element) const {
-  const std::vector<Sample>& samples = table == Table::branch ? branches_ : buses_;
-  if (const auto number = grid::parse_whole_number(element)) {
-    if (const auto found = std::ranges::find(samples, *number, &Sample::element); found != samples.end()) {
-      return *found;
-    }
+std::optional<std::int32_t> Profile::find(Table table, const std::string& element) const {
+  const auto number = grid::parse_whole_number(element);
+  if (const auto position = number ? grid::Numbering(*model_, table).find(*number) : std::nullopt) {
+    return position;
   }
-  const auto named = [&](Table list) { return names_ ? names_->identifiers[raw(list)].find(element) : std::nullopt; };
-  if (const auto position = named(table)) {
-    return samples.at(*position);
+  const std::vector<std::int32_t> rows = grid::rows_named(*model_, table, element);
+  if (rows.size() > 1) {
+    throw InputError(fmt::format("more than one {} has the name \"{}\"; give its number", grid::name(table), element));
   }
-  const auto tie = table == Table::branch ? named(Table::tie) : std::nullopt;
-  return tie ? std::optional(samples.at(first_tie_ + *tie)) : std::nullopt;
+  return rows.empty() ? std::nullopt : std::optional(rows.front());
 }
 
 std::size_t Profile::bytes() const {
-  return (branches_.size() + buses_.size()) * sizeof(Sample);
+  const std::size_t of_model = branches_.size() * sizeof(grid::Branch) + buses_.size() * sizeof(grid::Bus);
+  return (branches_.size() + buses_.size()) * sizeof(Sample) + (owns_model_ ? of_model : 0);
+}
+
+std::vector<std::optional<Profile::Sample>> trend_of(Table table, const std::string& element, const Profile* numbering,
+                                                     const std::vector<std::shared_ptr<const Profile>>& profiles) {
+  std::map<const grid::Grid*, std::optional<std::int32_t>> positions;
+  const grid::Grid* origin = nullptr;
+  const auto look_up = [&](const Profile* profile) {
+    if (origin == nullptr && profile != nullptr && !positions.contains(profile->model().get())) {
+      const auto found = positions[profile->model().get()] = profile->find(table, element);
+      origin = found ? profile->model().get() : nullptr;
+    }
+  };
+  look_up(numbering);
+  for (const auto& profile : profiles) {
+    look_up(profile.get());
+  }
+  // A later model may have it under another name.
+  std::erase_if(positions, [](const auto& entry) { return !entry.second; });
+  std::vector<std::optional<Profile::Sample>> samples(profiles.size());
+  for (std::size_t at = 0; origin != nullptr && at < profiles.size(); ++at) {
+    if (!profiles[at]) {
+      continue;
+    }
+    const auto [entry, is_new] = positions.try_emplace(profiles[at]->model().get());
+    std::optional<std::int32_t>& position = entry->second;
+    if (is_new) {
+      position = grid::Counterparts(*origin, *entry->first).find(table, positions.at(origin).value());
+    }
+    if (position) {
+      samples[at] = profiles[at]->at(table, *position);
+    }
+  }
+  return samples;
 }
 
 }  // namespace tieline::api

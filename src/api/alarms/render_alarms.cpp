@@ -2,6 +2,7 @@
 
 #include <absl/strings/str_split.h>
 #include <fmt/format.h>
+#include <prometheus/counter.h>
 #include <prometheus/gauge.h>
 #include <prometheus/registry.h>
 #include <prometheus/text_serializer.h>
@@ -57,6 +58,7 @@ void write_summary(JsonWriter& json, const AlarmSummary* summary, const Membersh
         .field("no_solution", summary->own_no_solution)
         .field("smallest_margin", summary->own_smallest_margin);
     write_fit(json, summary->fit);
+    write_cautions(json, summary->cautions);
   });
 }
 
@@ -95,7 +97,7 @@ std::string render_alarms(const Comparison& comparison, const AlarmChoice& choic
   return json.take() + '}';
 }
 
-std::string render_alarm_metrics(const AlarmSummary& summary) {
+std::string render_alarm_metrics(const AlarmSummary& summary, const AlarmTotals& totals) {
   prometheus::Registry registry;
   const auto gauges = [&](const std::string& name, const std::string& help) -> auto& {
     return prometheus::BuildGauge().Name("tieline_" + name).Help(help).Register(registry);
@@ -112,8 +114,28 @@ std::string render_alarm_metrics(const AlarmSummary& summary) {
       violations.Add({{"case", name}, {"alarm", std::string(alarm_state_names[state])}})
           .Set(static_cast<double>(counts.by_state[state]));
     }
-    loading.Add({{"case", name}}).Set(counts.worst_loading.value_or(0));
   }
+  loading.Add({{"case", "base_case"}}).Set(summary.base_case.worst_loading.value_or(0));
+  loading.Add({{"case", "after_outages"}}).Set(summary.worst_loading_after_outages);
+  auto& cautions = gauges("cautions", "What is wrong besides the violations, in either stage.");
+  const auto set = [&](const Caution& each) {
+    cautions.Add({{"kind", std::string(each.name())}, {"level", std::string(each.level())}})
+        .Set(static_cast<double>(each.count));
+  };
+  for (std::size_t kind = 0; kind < Caution::kind_names.size(); ++kind) {
+    set({static_cast<Caution::Kind>(kind)});
+  }
+  std::ranges::for_each(summary.cautions, set);
+  const auto counter = [&](const std::string& name, const std::string& help, std::size_t value) {
+    prometheus::BuildCounter()
+        .Name("tieline_" + name)
+        .Help(help)
+        .Register(registry)
+        .Add({})
+        .Increment(static_cast<double>(value));
+  };
+  counter("element_alarms_total", "The newly violated elements of all solutions.", totals.new_elements);
+  counter("loss_alarms_total", "The outages newly losing load of all solutions.", totals.new_losses);
   gauge("newly_violated_elements", "They have a violation, and had none in the solution before.", summary.new_elements);
   gauge("outages_newly_losing_load", "They lose load here that they did not in the solution before.",
         summary.new_losses);

@@ -30,6 +30,6 @@ void write_alarm(JsonWriter& json, std::string_view state_field, const Alarm& al
 std::string render_alarms(const Comparison& comparison, const AlarmChoice& choice, const Membership& membership);
 
 /// Prometheus text.
-std::string render_alarm_metrics(const AlarmSummary& summary);
+std::string render_alarm_metrics(const AlarmSummary& summary, const AlarmTotals& totals);
 
 }  // namespace tieline::api

@@ -1,37 +1,14 @@
 // The banners that say when the page is not to be trusted as the present state of the grid.
 
-import { byId, count, fixed, html, some, words } from "./dom.js";
+import { byId, html, some } from "./dom.js";
 import { link } from "./links.js";
 import { explain, presentFailure } from "./snapshots.js";
-import { lostPower } from "./verdicts.js";
 
 /** A solution is normally replaced when it is one cycle old, plus the time that the next one takes. */
 export const staleAfterS = (status) => 1.5 * status.cycle_s;
 
-/** That get a banner each. */
-const mostIslands = 3;
-
-function* islandAlarms({ solution: { islands }, area }) {
-  const centers = (island) => some(island.centers);
-  if (islands.length > 1) {
-    yield ["caution", `SPLIT into ${islands.length} islands: ${some(islands.map(centers), " | ")}.`];
-  }
-  const unsolved = islands.filter(({ status }) => status !== "solved");
-  if (unsolved.length > mostIslands) {
-    yield ["alarm", `NOT ASSESSED: ${unsolved.length} islands, of ${some(unsolved.map(centers), " | ")}.`];
-  }
-  for (const island of unsolved.length > mostIslands ? [] : unsolved) {
-    const fate = island.status === "de_energised" ? "is de-energised" : `has no solution (${words(island.reason)})`;
-    yield ["alarm", `NOT ASSESSED: an island of ${centers(island)} ${fate}.`];
-  }
-  if (area.lost_load_mw || area.lost_generation_mw) {
-    yield ["alarm", `DE-ENERGISED HERE: buses with ${lostPower(area)}.`];
-  }
-  if (area.unsolved_buses.length) {
-    const load = `${fixed(area.unsolved_load_mw, 1)} MW`;
-    yield ["alarm", `NOT ASSESSED HERE: ${area.unsolved_buses.length} buses, with ${load} of load, have no solution.`];
-  }
-}
+export const cautionBanners = (cautions) =>
+  cautions.map(({ level, message }) => html("p", { class: level }, `⚠ ${message}.`));
 
 /** What the map shows anyway must not push out a warning about this replica's disk or keys. */
 const ownFirst = (a, b) => a.includes("replicas in reach") - b.includes("replicas in reach");
@@ -64,21 +41,8 @@ function* alarms({ status, latest, past, problem }, ageS) {
     const present = now ? ` The latest is ${latest.solution.snapshot}; violations now: ${now.new + now.standing}.` : "";
     yield ["held", `NOT LIVE: this page is held at solution ${past.solution.snapshot}.${present}`];
   }
-  const shown = past ?? latest;
-  if (shown) {
-    yield* islandAlarms(shown);
-  }
-  if (shown?.area.fit.warning) {
-    const { status: verdict, warning } = shown.area.fit;
-    yield [verdict === "unbalanced" ? "alarm" : "caution", `DATA DO NOT FIT: ${warning}.`];
-  }
-  if (shown?.area.unlisted) {
-    yield ["alarm", `VIOLATIONS AFTER OUTAGES ARE NOT LISTED: there are ${count(shown.area.unlisted)}. `
-      + "Check the units of the ratings and voltage limits."];
-  }
-  const partial = shown?.solution.areas.filter((area) => area.partial).map((area) => area.center) ?? [];
-  if (partial.length) {
-    yield ["caution", `Partial snapshot from ${some(partial)}: some values are the model's, not measured.`];
+  for (const { level, message } of (past ?? latest)?.area.cautions ?? []) {
+    yield [level, `${message}.`];
   }
   if (status.warnings.length) {
     yield ["caution", `Warning: ${some(status.warnings.toSorted(ownFirst), "; ")}.`];

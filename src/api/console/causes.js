@@ -3,6 +3,7 @@
 import { byId, count, fixed, html } from "./dom.js";
 import { link } from "./links.js";
 import { get } from "./replica.js";
+import { stageNote } from "./stages.js";
 import { Table } from "./table.js";
 import { percent } from "./verdicts.js";
 import { elementName, excessText } from "./violations.js";
@@ -17,7 +18,7 @@ async function writeNotice() {
   notice.value = "";
   byId("notice-state").textContent = "";
   try {
-    const { causes } = await get(`/v1/solutions/${asked.snapshot}/causes?${query}`);
+    const { causes } = await get(`/v1/solutions/${asked.snapshot}/causes?${query}&stage=${asked.isSettled ? "settled" : "instant"}`);
     notice.value = asked === subject ? causes[0].notice : notice.value;
   } catch (error) {
     byId("notice-state").textContent = `It cannot be written: ${error.message}.`;
@@ -47,7 +48,7 @@ const table = new Table(byId("causes"), {
     { title: "Outages", number: true, value: (cause) => cause.outages, cell: (cause) => count(cause.outages) },
     { title: "Violations here", number: true, value: (cause) => cause.violations, cell: (cause) => count(cause.violations) },
     { title: "The gravest", value: (cause) => cause.rank,
-      cell: (cause) => link(gravest(cause), { outage: cause.effects[0].contingency }) },
+      cell: (cause) => link(gravest(cause) + stageNote(cause), { outage: cause.effects[0].contingency }) },
     { title: "Tell them", value: (cause) => (cause.notice ? 0 : 1),
       cell: (cause) => (cause.notice
         ? html("button", { class: "link", "data-focus": cause.center, onclick: () => openNotice(cause) }, "Write a notice")
@@ -57,8 +58,10 @@ const table = new Table(byId("causes"), {
 });
 
 /** `causes` is null if they could not be read. */
-export function showCauses({ solution: { snapshot }, causes }) {
-  table.show(causes?.map((cause, rank) => ({ ...cause, rank, snapshot })) ?? [], causes ? undefined : "NOT LISTED.");
+export function showCauses({ solution: { snapshot, contingencies, settled }, causes }) {
+  const unsolved = (settled ?? contingencies).no_solution;
+  const none = unsolved ? `None is listed, but NOTHING IS KNOWN of ${count(unsolved)} outages without a solution.` : undefined;
+  table.show(causes?.map((cause, rank) => ({ ...cause, rank, snapshot })) ?? [], causes ? none : "NOT LISTED.");
 }
 
 table.show([], "No solution has been read yet.");

@@ -3,6 +3,7 @@
 import { deviceColumns, deviceName, moveColumns } from "./devices.js";
 import { byId, count, fixed, html, redraw } from "./dom.js";
 import { openOutage } from "./outage.js";
+import { asSettled, lossesOf, stageNote, unconnectedOutages, unsolvedOutages } from "./stages.js";
 import { Table } from "./table.js";
 import { lossColumns, percent, verdict, weakBuses } from "./verdicts.js";
 import { elementName, placeOf, violationColumns, worstOfEachOutage } from "./violations.js";
@@ -18,17 +19,17 @@ const searchText = (row) => `${label(row)} ${row.contingency ?? ""} ${row.center
 const identity = (found) => `${found.contingency} ${found.kind} ${found.element} ${found.end} ${found.unit}`;
 const isPresent = (found) => found.alarm === "new" || found.alarm === "standing";
 const present = (violations) => violations.filter(isPresent);
-const asSettled = (row) => ({ ...row, isSettled: true });
 
 function outageCell(row, text = label(row)) {
   if (row.contingency === null) {
     return html("span", { class: "alarm-text" }, "base case");
   }
-  const onclick = () => openOutage(row.contingency, label(row), row.isSettled ? { ...reading, area: settledArea } : reading);
+  const onclick = () => openOutage(row.contingency, label(row), reading, row.isSettled);
   return html("button", { class: "link", "data-focus": identity(row), onclick }, text);
 }
 
 const outageColumn = { title: "Outage", value: label, cell: outageCell };
+const stagedOutageColumn = { ...outageColumn, cell: (row) => [outageCell(row), stageNote(row)] };
 const tables = {
   violations: new Table(byId("violations"), {
     title: "Violations here", columns: [...violationColumns, outageColumn], sortBy: 0, pageSize: 14,
@@ -48,7 +49,7 @@ const tables = {
       { ...outageColumn, cell: (row) => outageCell(row, names.get(row.contingency) ?? row.contingency) },
       { title: "Owner", value: (row) => (isOwn(row) ? "" : row.center),
         cell: (row) => (isOwn(row) ? html("strong", {}, "this center") : row.center) },
-      { title: "Verdict", value: (row) => row.rank, cell: (row) => [verdict(row), row.isSettled ? ", once settled" : ""].flat() },
+      { title: "Verdict", value: (row) => row.rank, cell: (row) => verdict(row) + stageNote(row) },
       { title: "Buses here that gave way", value: weakBuses },
     ],
     sortBy: 2, pageSize: 5,
@@ -57,12 +58,12 @@ const tables = {
   }),
   losses: new Table(byId("losses"), {
     title: "Outages that darken buses here",
-    columns: [outageColumn, ...lossColumns],
+    columns: [stagedOutageColumn, ...lossColumns],
     sortBy: 1, pageSize: 5, text: searchText, none: "None.",
   }),
   unconnected: new Table(byId("unconnected"), {
     title: "Solved, but not connected to the base case: other legal states may exist",
-    columns: [outageColumn, { title: "Owner", value: (row) => row.center }],
+    columns: [stagedOutageColumn, { title: "Owner", value: (row) => row.center }],
     sortBy: 0, pageSize: 5, text: searchText, none: "None.",
   }),
   moves: new Table(byId("moves"), {
@@ -91,16 +92,18 @@ function tile(title, figure, level, note, onclick) {
     html("dt", {}, heading), html("dd", { class: "figure" }, count(figure)), html("dd", { class: "note" }, note));
 }
 
-function showTiles({ solution, area }) {
+function showTiles({ solution, area }, unsolved, losses) {
   const { base_case: now, after_outages: after, compared_with: earlier } = area.alarms;
   const fresh = earlier === null ? "No earlier solution to compare with"
     : `${count(after.new)} new since solution ${earlier}, ${count(after.cleared)} cleared`
       + (after.unknown ? `, ${count(after.unknown)} not known` : "");
   // In a solution of version 0.6.0 or earlier, the figure is net of negative load, and can be below zero.
-  const shedding = area.losses.filter((loss) => loss.contingency !== null && loss.lost_load_mw !== 0);
+  const shedding = losses.filter((loss) => loss.contingency !== null && loss.lost_load_mw !== 0);
   const worstMw = shedding.reduce((worst, loss) => Math.max(worst, Math.abs(loss.lost_load_mw)), 0);
   const counts = solution.contingencies;
-  const margin = solution.smallest_margin === null ? "" : `; smallest margin ${percent(solution.smallest_margin)}`;
+  const marginNote = (share = null) => (share === null ? "" : `; smallest margin ${percent(share)}`);
+  const margin = marginNote(solution.smallest_margin);
+  const settledMargin = marginNote(unsolved.find((row) => row.isSettled)?.margin);
   redraw(byId("tiles"), [
     tile("Violations now", now.new + now.standing, "alarm",
       `${count(area.unrated_branches)} branches have no rating`, () => tables.violations.visit("Now")),
@@ -114,8 +117,8 @@ function showTiles({ solution, area }) {
       () => tables.unsolved.visit()),
     ...(solution.settled
       ? [tile("Without a solution once settled", solution.settled.no_solution - counts.no_solution, "alarm",
-        `${count(solution.settled.moving)} outages move a device`, () => tables.unsolved.visit())] : []),
-    tile("Outages that lose load here", shedding.length, "caution",
+        `${count(solution.settled.moving)} outages move a device${settledMargin}`, () => tables.unsolved.visit())] : []),
+    tile("Outages that lose load here", new Set(shedding.map((loss) => loss.contingency)).size, "caution",
       `At worst ${fixed(worstMw, 1)} MW${earlier === null ? "" : `; ${count(area.alarms.new_losses)} new`}`,
       () => tables.losses.visit()),
   ]);
@@ -140,17 +143,17 @@ export function showFindings(shown) {
   names = new Map(area.contingencies.map((own) => [own.key, own.id]));
   for (const found of area.violations) {
     found.isNew = area.alarms.compared_with !== null && found.alarm === "new";
+    found.numberedAs = isPresent(found) ? undefined : area.alarms.compared_with;
   }
-  showTiles(shown);
+  const [unsolved, losses, unconnected] = [unsolvedOutages, lossesOf, unconnectedOutages].map((list) => list(area, settled));
+  showTiles(shown, unsolved, losses);
   tables.violations.show(area.violations);
   byId("violations").classList.toggle("partial", area.mayHaveMore);
-  const unsolved = new Set(area.no_solution.map((row) => row.contingency));
-  const unsettled = settled?.no_solution.filter((row) => !unsolved.has(row.contingency)).map(asSettled) ?? [];
-  tables.unsolved.show([...area.no_solution, ...unsettled].map((row, rank) => ({ ...row, rank }))); // They come by margin.
-  tables.losses.show(area.losses);
+  tables.unsolved.show(unsolved);
+  tables.losses.show(losses);
   showDevices(area);
-  tables.unconnected.show(area.unconnected);
-  byId("unconnected").hidden = area.unconnected.length === 0;
+  tables.unconnected.show(unconnected);
+  byId("unconnected").hidden = unconnected.length === 0;
   tables.own.show(area.contingencies.map((own, rank) => ({ contingency: own.key, center: area.center, rank })));
 }
 

@@ -1,6 +1,6 @@
 // The dialog that lists past solutions.
 
-import { byId, count, dateAndClock } from "./dom.js";
+import { byId, count, dateAndClock, html, words } from "./dom.js";
 import { solutionLink } from "./links.js";
 import { pages } from "./replica.js";
 import { Table } from "./table.js";
@@ -8,6 +8,8 @@ import { percent } from "./verdicts.js";
 
 const pageSize = 12;
 const both = ({ base_case: now, after_outages: after }, state) => now[state] + after[state];
+
+const cautionWords = (row) => row.alarms?.cautions.map(({ kind }) => words(kind)).join(", ") ?? "";
 
 function figure(title, read, format = count) {
   const value = (row) => (row.alarms ? read(row.alarms) : null);
@@ -26,6 +28,8 @@ const table = new Table(byId("history-list"), {
     figure("Own unsolved", (alarms) => alarms.no_solution),
     figure("Margin", (alarms) => alarms.smallest_margin, percent),
     { title: "Data", value: (row) => row.alarms?.fit.status ?? "" },
+    figure("Not known", (alarms) => both(alarms, "unknown")),
+    { title: "Cautions", value: cautionWords, cell: (row) => html("span", { class: "caution-text" }, cautionWords(row)) },
   ],
   sortBy: 0, pageSize, none: "None.",
 });

@@ -133,7 +133,7 @@ async function openSolution(id) {
 
 /** Opens what the last link has asked for. */
 async function obeyLink() {
-  const { solution, outage, branch, bus } = asked ?? {};
+  const { solution, outage, branch, bus, numbered_as: numberedAs } = asked ?? {};
   asked = null;
   try {
     if (solution) {
@@ -143,7 +143,7 @@ async function obeyLink() {
       openOutageNamed(outage);
     }
     if (branch || bus) {
-      openTrend(branch ? "branch" : "bus", branch ?? bus, view.past);
+      openTrend(branch ? "branch" : "bus", branch ?? bus, view, numberedAs);
     }
   } catch (error) {
     openHistory(`Solution ${solution} cannot be shown: ${error.message}.`);
@@ -239,7 +239,7 @@ function followLink() {
 }
 
 byId("open-history").addEventListener("click", () => openHistory());
-byId("open-trend").addEventListener("click", () => openTrend("branch", "", view.past));
+byId("open-trend").addEventListener("click", () => openTrend("branch", "", view));
 
 followLink();
 addEventListener("hashchange", followLink);

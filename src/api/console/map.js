@@ -14,10 +14,27 @@ const mostCenters = 20;
 const mostNeighbours = 12;
 let chosen = null;
 
-/** Percent of the base-case limit at the worse end, or -1 for an unrated or unsolved tie. */
+/** Percent of the public rating at the worse end, or of this center's own limit. It is -1 if neither is known. */
 function loading(tie) {
   const mva = Math.max(Math.hypot(tie.p_from_mw, tie.q_from_mvar), Math.hypot(tie.p_to_mw, tie.q_to_mvar));
-  return tie.base_limit_mva === null || tie.unsolved ? -1 : (100 * mva) / tie.base_limit_mva;
+  const rated = tie.base_limit_mva === null || tie.unsolved ? -1 : (100 * mva) / tie.base_limit_mva;
+  return Math.max(rated, tie.own?.loading_percent ?? -1);
+}
+
+const withoutLoading = (isOwn) => (isOwn ? "unrated" : "not public");
+
+/** This center's have their row of its area as `own`. */
+function tiesOf({ solution, area }) {
+  const own = new Map(area.ties.map((tie) => [tie.id, tie]));
+  return solution.ties.map((tie) => ({ ...tie, own: own.get(tie.id) }));
+}
+
+/** This center's, in the form of ties. */
+function dcLinesOf({ area }) {
+  return area.dc_terminals.filter((end) => end.peer).map((end) => ({
+    isDc: true, own: end, from_center: area.center, to_center: end.peer, p_from_mw: -end.p_mw, p_to_mw: end.p_mw,
+    base_limit_mva: null, unsolved: end.p_mw === null,
+  }));
 }
 
 const levelOf = (percent) => (percent > 100 ? "alarm" : percent >= 90 ? "caution" : "");
@@ -29,7 +46,7 @@ const table = new Table(byId("ties"), {
     {
       title: "Loading", number: true, value: loading,
       cell: (tie) => html("span", { class: `${levelOf(loading(tie))}-text` },
-        tie.unsolved ? "unsolved" : loading(tie) < 0 ? "unrated" : `${fixed(loading(tie), 1)}%`),
+        tie.unsolved ? "unsolved" : loading(tie) < 0 ? withoutLoading(tie.own) : `${fixed(loading(tie), 1)}%`),
     },
     { title: "Tie", value: (tie) => `${tie.id}` },
     { title: "From", value: (tie) => tie.from_center },
@@ -73,8 +90,10 @@ function corridorsOf(ties, names) {
     const [from, to] = [names.indexOf(tie.from_center), names.indexOf(tie.to_center)];
     if (from >= 0 && to >= 0) {
       const ends = from < to ? [from, to] : [to, from];
-      const corridor = corridors.get(`${ends}`) ?? { ends, mw: 0, loading: -1, ties: 0, unsolved: 0 };
-      corridor.mw += ((from < to ? 1 : -1) * (tie.p_from_mw - tie.p_to_mw)) / 2;
+      const corridor = corridors.get(`${ends}`) ?? { ends, mw: 0, loading: -1, ties: 0, unsolved: 0, own: tie.own };
+      const mw = ((from < to ? 1 : -1) * (tie.p_from_mw - tie.p_to_mw)) / 2;
+      corridor.mw += mw;
+      corridor.dcMw = tie.isDc ? (corridor.dcMw ?? 0) + mw : corridor.dcMw;
       corridor.loading = Math.max(corridor.loading, loading(tie));
       corridor.ties += 1;
       corridor.unsolved += tie.unsolved ? 1 : 0;
@@ -102,7 +121,8 @@ function drawCorridor(corridor, { points, names, heaviestMw, taken }) {
   const flow = corridor.unsolved ? `${corridor.unsolved} unsolved of` : `${mw} MW over`;
   const route = ends.map((index) => names[index]).join(" to ");
   const level = levelOf(corridor.loading);
-  const worst = corridor.loading < 0 ? "unrated" : `${fixed(corridor.loading, 0)}%`;
+  const worst = corridor.loading < 0 ? withoutLoading(corridor.own) : `${fixed(corridor.loading, 0)}%`;
+  const byDc = corridor.dcMw === undefined ? "" : `; ${fixed(corridor.mw >= 0 ? corridor.dcMw : -corridor.dcMw, 0)} MW by DC`;
   const arrow = freePlace(from, to, taken);
   const turn = `translate(${arrow.x} ${arrow.y}) rotate(${(angle * 180) / Math.PI})`;
   const beside = (text, side) => {
@@ -113,7 +133,7 @@ function drawCorridor(corridor, { points, names, heaviestMw, taken }) {
   };
   return {
     line: svg("g", { class: `corridor ${level}` },
-      svg("title", {}, `${route}: ${flow} ${corridor.ties} ties, the most loaded ${worst}`),
+      svg("title", {}, `${route}: ${flow} ${corridor.ties} ties, the most loaded ${worst}${byDc}`),
       svg("line", { x1: from.x, y1: from.y, x2: to.x, y2: to.y,
         "stroke-width": 1 + (3.5 * Math.abs(corridor.mw)) / heaviestMw }),
       svg("polygon", { points: corridor.unsolved ? "" : "7,0 -5,6 -5,-6", transform: turn })),
@@ -172,9 +192,11 @@ function neighbourhood(status, ties) {
 
 export function showMap(view) {
   const { status } = view;
-  const ties = (view.past ?? view.latest)?.solution.ties ?? [];
+  const shown = view.past ?? view.latest;
+  const ties = shown ? tiesOf(shown) : [];
+  const links = shown ? [...ties, ...dcLinesOf(shown)] : [];
   const isLarge = status.centers.length > mostCenters;
-  const part = isLarge ? neighbourhood(status, ties) : { centers: status.centers, ties };
+  const part = isLarge ? neighbourhood(status, links) : { centers: status.centers, ties: links };
   const names = part.centers.map((center) => center.center);
   const corridors = corridorsOf(part.ties, names);
   byId("centers").hidden = !isLarge;

@@ -1,5 +1,6 @@
 // The dialog for one outage: this center before and after it.
 
+import { cautionBanners } from "./alarms.js";
 import { moveColumns } from "./devices.js";
 import { byId, count, fixed, signed, withName } from "./dom.js";
 import { get } from "./replica.js";
@@ -53,9 +54,12 @@ function showTies(after, { solution, area }) {
   const peers =
     new Map(solution.ties.map((tie) => [tie.id, tie.from_center === area.center ? tie.to_center : tie.from_center]));
   const unsolved = new Set(solution.ties.filter((tie) => tie.unsolved).map((tie) => tie.id));
-  ties.show(after.ties.filter((tie) => !unsolved.has(tie.id)).map((tie) => ({
-    ...tie, peer: peers.get(tie.id) ?? "–", before: before.get(tie.id), change: tie.p_mw - before.get(tie.id).p_mw,
-  })));
+  const rows = after.ties.filter((tie) => !unsolved.has(tie.id))
+    .map((tie) => ({ ...tie, peer: peers.get(tie.id) ?? "–", before: before.get(tie.id) }));
+  const asExport = (end) => ({ ...end, id: `DC ${end.line}`, p_mw: -end.p_mw, q_mvar: -end.q_mvar });
+  const dcLines = after.dc_terminals.map((end, index) => ({ ...asExport(end), before: asExport(area.dc_terminals[index]) }))
+    .filter((end, index) => end.peer && area.dc_terminals[index].p_mw !== null);
+  ties.show([...rows, ...dcLines].map((tie) => ({ ...tie, change: tie.p_mw - tie.before.p_mw })));
 }
 
 function showState(after, reading) {
@@ -73,13 +77,17 @@ function showState(after, reading) {
 }
 
 /** `reading` is the solution and area that were on the page, so that before and after belong to one snapshot. */
-export async function openOutage(key, label, reading) {
+export async function openOutage(key, label, reading, isSettled = false) {
   const ticket = ++opened;
   const snapshot = reading.solution.snapshot;
   const summary = byId("outage-summary");
-  const isSettled = reading.area.stage === "settled";
+  const otherStage = byId("outage-stage");
+  otherStage.hidden = !reading.settled || reading.area.no_solution.some((entry) => entry.contingency === key);
+  otherStage.textContent = isSettled ? "Show it before devices move" : "Show it once settled";
+  otherStage.onclick = () => openOutage(key, label, reading, !isSettled);
+  byId("outage-cautions").replaceChildren();
   byId("outage-title").textContent = `Outage ${label}${isSettled ? ", settled" : ""}`;
-  const unsolved = reading.area.no_solution.find((entry) => entry.contingency === key);
+  const unsolved = (isSettled ? reading.settled : reading.area).no_solution.find((entry) => entry.contingency === key);
   const finding = unsolved ? `NO SOLUTION (${unsolved.reason}): ${meaning(unsolved)}. ` : "";
   const collapses = unsolved?.reason === "collapse";
   const say = (text, ...shown) => {
@@ -95,13 +103,17 @@ export async function openOutage(key, label, reading) {
   }
   say("Reading…");
   try {
-    const wanted = collapses ? "last_state=true&lists=ties" : "lists=ties,violations,losses,moves";
+    const wanted = collapses ? "last_state=true&lists=ties,dc_terminals" : "lists=ties,dc_terminals,violations,losses,moves";
     const stage = isSettled ? "&stage=settled" : "";
     const state = await get(`/v1/solutions/${snapshot}/area?contingency=${encodeURIComponent(key)}&${wanted}${stage}`);
-    if (ticket === opened && collapses) {
+    if (ticket !== opened) {
+      return;
+    }
+    byId("outage-cautions").replaceChildren(...cautionBanners(state.cautions));
+    if (collapses) {
       showTies(state, reading);
       say(`Below is the last state that held, with ${percent(state.share)} of the outage.`, sections.ties);
-    } else if (ticket === opened) {
+    } else {
       say(showState(state, reading), sections.violations, sections.ties, state.moves.length > 0 && sections.moves);
     }
   } catch (error) {

@@ -1,8 +1,9 @@
 // Reads what the page shows of one solution.
 
 import { get } from "./replica.js";
+import { bothStages } from "./stages.js";
 
-const areaLists = "ties,contingencies,no_solution,unconnected,losses,unsolved_buses,devices,moves,measurements";
+const areaLists = "ties,dc_terminals,contingencies,no_solution,unconnected,losses,devices,moves,measurements";
 /** Of each kind of alarm. When somebody waits, the worst are shown at once, and the rest follow. */
 const firstRows = 500;
 
@@ -17,9 +18,14 @@ async function readArea(snapshot, stage, isHurried) {
 }
 
 /** Null if there are too many violations to list. */
-async function readCauses(snapshot) {
+async function readCauses(snapshot, hasSettled) {
+  const read = async (stage) => (await get(`/v1/solutions/${snapshot}/causes?allow_stale=true&limit=1&stage=${stage}`)).causes;
+  const figures = ({ outages, violations, effects }) => JSON.stringify([outages, violations, effects]);
+  const margin = (cause) => cause.effects[0].margin ?? 2;
   try {
-    return (await get(`/v1/solutions/${snapshot}/causes?allow_stale=true&limit=1`)).causes;
+    const [instant, settled] = await Promise.all([read("instant"), hasSettled ? read("settled") : []]);
+    return bothStages(instant, settled, (a, b) => figures(a) === figures(b), (cause) => cause.center)
+      .sort((a, b) => margin(a) - margin(b));
   } catch (error) {
     if (error.status === 413) {
       return null;
@@ -32,7 +38,7 @@ async function readCauses(snapshot) {
 export async function withAreas(answer, isHurried = true) {
   const { snapshot, settled: hasSettled } = answer.solution;
   const [area, settled, causes] = await Promise.all([readArea(snapshot, "instant", isHurried),
-    hasSettled ? readArea(snapshot, "settled", isHurried) : null, readCauses(snapshot)]);
+    hasSettled ? readArea(snapshot, "settled", isHurried) : null, readCauses(snapshot, hasSettled)]);
   return { ...answer, area, settled, causes };
 }
 

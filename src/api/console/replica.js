@@ -26,15 +26,18 @@ async function open(path, signal, { bearer, ...request } = {}) {
 }
 
 const idNames = ["snapshot", "compared_with", "next"];
-const idPattern = new RegExp(`"(${idNames.join("|")})":(\\d+)`, "g");
+const idPattern = new RegExp(`"(${idNames.join("|")})":(\\d{16,})(?=[,}])`, "g");
+/** Their keys are centers' names, which may be any word. */
+const byCenter = ["equivalent_age_s", "forecast_given_at"];
 
 /** A reviver would take several times as long as the parsing. */
 function reviveIds(value) {
-  for (const name of idNames.filter((each) => typeof value[each] === "string")) {
+  for (const name of idNames.filter((each) => (value[each] ?? null) !== null)) {
     value[name] = BigInt(value[name]);
   }
-  for (const part of Object.values(value)) {
-    if (part !== null && typeof part === "object") {
+  for (const name in value) {
+    const part = value[name];
+    if (part !== null && typeof part === "object" && !byCenter.includes(name)) {
       reviveIds(part);
     }
   }

@@ -32,7 +32,8 @@ async function open(id) {
 
 function kindOf(study) {
   if (study.advisory) {
-    return `ADVISORY, without ${some(study.absent)}`;
+    return `ADVISORY, without ${some(study.absent)}${study.has_changes ? ", with changes" : ""}`
+      + (study.forecast_for ? ", look-ahead" : "");
   }
   return study.forecast_for ? "look-ahead" : "what-if";
 }
@@ -115,7 +116,7 @@ export async function showStudies(latest) {
   // The age keeps a mistyped ID from staying the newest for ever.
   const isNewer = (study) => !latest || (study.snapshot > latestSnapshot && study.age_s < latest.age_s);
   const newest = studies.find((study) =>
-    study.state === "done" && isNewer(study) && !study.has_changes && !study.forecast_for);
+    study.state === "done" && isNewer(study) && !study.has_changes && !study.forecast_for && study.chosen_outages === null);
   redraw(byId("advisory"), newest ? [
     html("strong", {}, "ADVISORY: "),
     `there is an estimate for snapshot ${newest.snapshot}, in which ${absenceText(newest)}. `,

@@ -1,9 +1,11 @@
 // One study's results, against the published ones.
 
-import { age, byId, count, dateAndClock, fixed, html, some, withName, words } from "./dom.js";
+import { cautionBanners } from "./alarms.js";
+import { age, byId, count, dateAndClock, fixed, html, some, withName } from "./dom.js";
 import { get } from "./replica.js";
+import { bothStages, lossesOf, stageNote, unconnectedOutages, unsolvedOutages } from "./stages.js";
 import { Table } from "./table.js";
-import { lossColumns, lostPower } from "./verdicts.js";
+import { lossColumns, verdict } from "./verdicts.js";
 import { elementName, violationColumns } from "./violations.js";
 
 const mostRows = 1000;
@@ -12,7 +14,8 @@ const pageSize = 8;
 /** This center's outages' names, by key. */
 let names = new Map();
 const outageName = (key, center) => (key === null ? "base case" : (names.get(key) ?? `${key} of ${center}`));
-const outageColumn = { title: "Outage", value: (row) => outageName(row.contingency, row.center) };
+const outageColumn = { title: "Outage", value: (row) => outageName(row.contingency, row.center) + stageNote(row) };
+const reasonText = (row) => verdict({ ...row, margin: null });
 
 export function absenceText({ equivalent_age_s: ages }, sinceS = 0) {
   return some(Object.entries(ages).map(([center, seconds]) =>
@@ -54,11 +57,19 @@ const unsolved = new Table(byId("study-unsolved"), {
   title: "Outages without a solution",
   columns: [
     outageColumn,
-    { title: "Reason", value: (row) => words(row.reason),
-      cell: (row) => [words(row.reason), ...(row.isNew ? [html("span", { class: "badge" }, "NEW")] : [])] },
+    { title: "Reason", value: reasonText,
+      cell: (row) => [reasonText(row), ...(row.isNew ? [html("span", { class: "badge" }, "NEW")] : [])] },
     { title: "Margin", number: true, value: (row) => -(row.margin ?? 2), cell: (row) => fixed(row.margin, 2) },
   ],
   sortBy: 2,
+  pageSize,
+  none: "None.",
+});
+
+const unconnected = new Table(byId("study-unconnected"), {
+  title: "Solved, but not connected to the base case: other legal states may exist",
+  columns: [outageColumn],
+  sortBy: 0,
   pageSize,
   none: "None.",
 });
@@ -88,11 +99,12 @@ const buses = new Table(byId("study-buses"), {
   none: "None.",
 });
 
-function* summary(study, area, differences) {
+function* summary(study, differences) {
   const { contingencies: counts } = study;
   const status = study.advisory ? "estimated" : "solved";
   yield `Measured ${dateAndClock(study.measured_at)} UTC. Outages: ${count(counts[status])} ${status}, `
     + `${count(counts.no_solution)} without a solution. `
+    + (study.settled ? `Once settled: ${count(study.settled.no_solution)} without a solution. ` : "")
     + (differences.compared_with ? `Compared with solution ${differences.compared_with}.` : "No solution to compare with.");
   if (study.changes) {
     yield `Changes: ${some(study.changes.trim().split("\n").slice(1), "; ")}.`;
@@ -101,29 +113,32 @@ function* summary(study, area, differences) {
     const without = study.without_forecast.length ? `, with NO FORECAST from ${some(study.without_forecast)}` : "";
     yield `It looks ahead to ${dateAndClock(study.forecast_for)} UTC${without}.`;
   }
-  if (area.lost_load_mw || area.lost_generation_mw) {
-    yield `DE-ENERGISED HERE: buses with ${lostPower(area)}.`;
+  if (differences.same_settings === false) {
+    yield "That solution was solved under OTHER SETTINGS of the slack or the reactive limits, which may cause all changes.";
   }
-  if (area.unsolved_buses.length) {
-    yield `NOT ASSESSED HERE: ${count(area.unsolved_buses.length)} buses have no solution.`;
-  }
-  if (differences.unlisted) {
-    yield `VIOLATIONS AFTER OUTAGES ARE NOT LISTED: there are ${count(differences.unlisted)}.`;
-  } else if (["new", ...Object.keys(changeWords)].some((kind) => differences.violation_counts?.[kind] > mostRows)) {
+  if (["new", ...Object.keys(changeWords)].some((kind) => differences.violation_counts?.[kind] > mostRows)) {
     yield `Only the worst ${count(mostRows)} violations of each kind are listed.`;
   }
 }
 
-async function readDifferences(path) {
+async function readDifferences(path, stage) {
   try {
-    return await get(`${path}/differences?limit=${mostRows}`);
+    return await get(`${path}/differences?stage=${stage}&limit=${mostRows}`);
   } catch (error) {
     if (![404, 410].includes(error.status)) {
       throw error;
     }
-    const area = await get(`${path}/area?lists=violations`);
+    const area = await get(`${path}/area?stage=${stage}&lists=violations`);
     return { violations: area.violations.map((row) => ({ ...row, change: "new" })), outages: [] };
   }
+}
+
+const readStage = (path, stage) => Promise.all(
+  [get(`${path}/area?stage=${stage}&lists=contingencies,losses,no_solution,unconnected`), readDifferences(path, stage)]);
+
+function showIfAny(table, section, rows) {
+  table.show(rows);
+  byId(section).hidden = rows.length === 0;
 }
 
 let shownId = null;
@@ -151,8 +166,8 @@ export async function showStudy(id) {
     byId("study-summary").textContent = "It is being solved. Live snapshots go first.";
     study = await get(`${path}?wait=5`);
   }
-  const areaPath = `${path}/area?lists=contingencies,losses,no_solution,unsolved_buses`;
-  const [area, differences] = study.state === "done" ? await Promise.all([get(areaPath), readDifferences(path)]) : [];
+  const [[area, differences], [settled, settledDifferences]] = await Promise.all(
+    [study.state === "done" ? readStage(path, "instant") : [], study.settled ? readStage(path, "settled") : []]);
   if (shownId !== id) {
     return;
   }
@@ -162,15 +177,17 @@ export async function showStudy(id) {
     return;
   }
   names = new Map(area.contingencies.map((outage) => [outage.key, outage.id]));
-  const newlyUnsolved = new Set(differences.outages.map((outage) => outage.key));
+  const newlyUnsolved = new Set([...differences.outages, ...(settledDifferences?.outages ?? [])].map((outage) => outage.key));
   const incomparable = differences.same_model ? undefined : "There is no solution of the same model to compare with.";
-  byId("study-summary").textContent = [...summary(study, area, differences)].join("\n");
-  violations.show(differences.violations);
-  unsolved.show(area.no_solution.map((row) => ({ ...row, isNew: newlyUnsolved.has(row.contingency) })));
-  losses.show(area.losses);
+  byId("study-summary").textContent = [...summary(study, differences)].join("\n");
+  byId("study-cautions").replaceChildren(...cautionBanners(area.cautions));
+  violations.show(bothStages(differences.violations, settledDifferences?.violations, (a, b) => a.value === b.value,
+    (row) => `${row.contingency} ${row.kind} ${row.element} ${row.end} ${row.unit} ${row.change}`));
+  showIfAny(unsolved, "study-unsolved",
+    unsolvedOutages(area, settled).map((row) => ({ ...row, isNew: newlyUnsolved.has(row.contingency) })));
+  showIfAny(unconnected, "study-unconnected", unconnectedOutages(area, settled));
+  showIfAny(losses, "study-losses", lossesOf(area, settled));
   branches.show(differences.branches ?? [], incomparable);
   buses.show(differences.buses ?? [], incomparable);
-  byId("study-unsolved").hidden = !area.no_solution.length;
-  byId("study-losses").hidden = !area.losses.length;
   byId("study-result").hidden = false;
 }

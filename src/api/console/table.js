@@ -6,9 +6,10 @@ const compare = (a, b) => (typeof a === "string" ? collator.compare(a, b) : Numb
 /** A number matches only as a whole, so that "area-1" does not find area-12, nor "12" a key with those digits. */
 function pattern(word) {
   const literal = word.replace(/\W/g, "\\$&");
-  const before = /^\d/.test(word) ? "(?<![\\da-f])" : "";
-  const after = /\d$/.test(word) ? "(?![\\da-f])" : "";
-  return new RegExp(before + literal + after, "i");
+  const apartFrom = (digit) =>
+    new RegExp((/^\d/.test(word) ? `(?<!${digit})` : "") + literal + (/\d$/.test(word) ? `(?!${digit})` : ""), "i");
+  const [inKeys, inNames] = ["[\\da-f]", "\\d"].map(apartFrom);
+  return { test: (text) => inNames.test(text) && (inKeys.test(text) || inNames.test(text.replace(/\b[\da-f]{16}\b/g, " "))) };
 }
 
 /**

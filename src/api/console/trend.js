@@ -43,9 +43,10 @@ async function fill(own) {
   const known = own.points;
   const fresh = [];
   const end = own.past?.solution.snapshot < highestId ? { before: own.past.solution.snapshot + 1n } : {};
+  const numbering = own.numberedAs ? { numbered_as: own.numberedAs } : {};
   own.isReading = true;
   try {
-    for await (const page of pages("/v1/trend", "points", own.span, { [own.kind]: own.element, ...end })) {
+    for await (const page of pages("/v1/trend", "points", own.span, { [own.kind]: own.element, ...end, ...numbering })) {
       if (own !== trend || !dialog.open) {
         return;
       }
@@ -70,7 +71,7 @@ async function fill(own) {
 
 function plot() {
   const [kind, element] = [form.kind.value, form.element.value.trim()];
-  trend = { kind, element, span: Number(form.span.value), past: trend.past, points: [] };
+  trend = { kind, element, span: Number(form.span.value), past: trend.past, numberedAs: trend.numberedAs, points: [] };
   byId("trend-title").textContent = element ? `Trend of ${kind} ${element}` : "Trend";
   show(element ? "Reading…" : "Give a number or a name.");
   if (element) {
@@ -78,7 +79,9 @@ function plot() {
   }
 }
 
-export function openTrend(kind, element, past) {
+/** A number is that of the solution `numberedAs`, whatever the models before and after it call the element. */
+export function openTrend(kind, element, { past, latest }, numberedAs = (past ?? latest)?.solution.snapshot) {
+  trend.numberedAs = numberedAs;
   [form.kind.value, form.element.value, trend.past] = [kind, element, past];
   dialog.showModal();
   plot();

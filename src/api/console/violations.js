@@ -52,6 +52,8 @@ const doubts = {
   in_base_case: "it is violated in the base case",
   darkens_buses: "the outage darkens buses",
   too_many: "too many to list",
+  element_removed: "the model no longer has it",
+  limit_removed: "it no longer has that limit",
 };
 
 export const violationColumns = [
@@ -60,7 +62,8 @@ export const violationColumns = [
     title: "Element",
     value: elementName,
     cell: (found) => [
-      link(elementName(found), { [isFlow(found) ? "branch" : "bus"]: found.element }),
+      link(elementName(found), { [isFlow(found) ? "branch" : "bus"]: found.element,
+        ...(found.numberedAs && { numbered_as: found.numberedAs }) }),
       ...(found.isNew ? [html("span", { class: "badge" }, "NEW")] : []),
       ...(found.alarm === "cleared" ? [html("span", { class: "quiet" }, " (cleared)")] : []),
       ...(found.why ? [html("span", { class: "caution-text" }, ` (not known: ${doubts[found.why]})`)] : []),

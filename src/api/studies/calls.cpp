@@ -151,6 +151,7 @@ void StudyCalls::area(Request& request, const Respond& respond) {
     }
     AreaChoice choice = asked;
     choice.provenance = provenance_of(result->study);
+    choice.is_as_measured = result->study.order->changes().empty() && !result->study.order->has_forecast_for_us();
     const auto render = [self, result, choice, done](const node::AreaRead& area) {
       if (area.report->unlisted_violations > 0 && choice.has("violations")) {
         done(node::Refusal{

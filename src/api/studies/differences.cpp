@@ -26,9 +26,20 @@ struct Flow {
   [[nodiscard]] double loading_percent() const { return unsolved || loading.limit <= 0 ? NAN : 100 * loading.share; }
 };
 
-std::string_view model_of(const Findings& findings) {
-  const auto& areas = findings.solution().record.areas();
-  return std::ranges::find(areas, raw(findings.area().solver->center()), &peer::SealedArea::center)->model();
+/// By outage.
+std::map<std::uint64_t, double> lost_loads_mw(const Findings& findings) {
+  std::map<std::uint64_t, double> lost_mw;
+  for (const solver::LossReport& loss : findings.report().losses) {
+    lost_mw[raw(loss.outage)] = loss.lost_load_mw;
+  }
+  return lost_mw;
+}
+
+/// A study is solved by today's, and an amendment may have changed them.
+bool has_same_settings(const Comparison& comparison) {
+  const Physics now = comparison.now->area().solver->physics();
+  const Physics before = comparison.before->area().solver->physics();
+  return now.slack == before.slack && now.q_limits == before.q_limits;
 }
 
 auto subject_of(const solver::ViolationReport& violation) {
@@ -46,9 +57,11 @@ class DifferenceWriter {
         .field("center", membership_.name_of(study_.area().solver->center()))
         .field("compared_with", published_.solution().record.snapshot())
         .field("same_model", has_same_model_)
+        .field("same_settings", has_same_settings(comparison_))
         .field("unlisted", study_.report().unlisted_violations);
     write_violations();
     write_outages(provenance);
+    write_losses();
     if (has_same_model_) {
       write_branches();
       write_buses();
@@ -113,9 +126,37 @@ class DifferenceWriter {
               .field("center", membership_.name_of(CenterId{outage.center()}))
               .field("status", status_name(now == peer::REASON_NONE, provenance))
               .field("reason", reason_name(now))
-              .field("published_reason", reason_name(before));
+              .field("published_reason", reason_name(before))
+              .field("was_assessed", published != nullptr);
         });
       }
+    });
+  }
+
+  /// Of the outages that have a solution in both.
+  void write_losses() {
+    std::map<std::uint64_t, double> now_mw = lost_loads_mw(study_);
+    std::map<std::uint64_t, double> before_mw = lost_loads_mw(published_);
+    std::map<std::uint64_t, double> either = now_mw;
+    either.insert(before_mw.begin(), before_mw.end());
+    std::vector<const peer::OutageResult*> outages;
+    std::vector<double> changes;
+    for (const auto& [key, lost_mw] : either) {
+      const auto solved = [key = solver::OutageKey{key}](const Findings& findings) {
+        const peer::OutageResult* outage = findings.outage(key);
+        return outage != nullptr && findings.staged(*outage).no_solution() == peer::REASON_NONE ? outage : nullptr;
+      };
+      if (solved(study_) != nullptr && solved(published_) != nullptr) {
+        outages.push_back(solved(study_));
+        changes.push_back(std::abs(now_mw[key] - before_mw[key]));
+      }
+    }
+    json_.objects("losses", greatest(changes, least_change_mva), [&](std::size_t at) {
+      const std::uint64_t key = outages[at]->key();
+      json_.field("key", key_name(key))
+          .field("center", membership_.name_of(CenterId{outages[at]->center()}))
+          .field("lost_load_mw", now_mw[key])
+          .field("published_lost_load_mw", before_mw[key]);
     });
   }
 
@@ -172,7 +213,7 @@ class DifferenceWriter {
   const Findings& study_ = *comparison_.now;
   const Findings& published_ = *comparison_.before;
   const grid::Grid& model_ = study_.area().solver->model().grid;
-  bool has_same_model_ = model_of(study_) == model_of(published_);
+  bool has_same_model_ = study_.model_digest() == published_.model_digest();
   JsonWriter json_;
   EquipmentNames names_{*study_.area().solver, *study_.area().readings, json_};
   EquipmentNames published_names_{*published_.area().solver, *published_.area().readings, json_};
@@ -182,7 +223,12 @@ class DifferenceWriter {
 
 std::string render_differences(std::shared_ptr<const Findings> study, std::shared_ptr<const Findings> published,
                                Provenance provenance, std::uint64_t limit, const Membership& membership) {
-  const Comparison comparison = compare(std::move(study), std::move(published));
+  Comparison comparison = compare(std::move(study), std::move(published), membership);
+  for (Alarm& alarm : comparison.alarms) {
+    if (alarm.state == AlarmState::cleared && !has_same_settings(comparison)) {
+      alarm = {alarm.violation, AlarmState::unknown, Doubt::other_settings};
+    }
+  }
   return DifferenceWriter(comparison, limit, membership).write(provenance);
 }
 

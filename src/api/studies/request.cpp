@@ -68,15 +68,25 @@ std::chrono::milliseconds deadline_in(const Json& seconds) {
 }  // namespace
 
 node::StudyRequest read_study_request(const std::string& body, const Membership& membership, CenterId own) {
-  const Json json = read_object(body, {"snapshot", "changes", "outages", "absent", "forecast_for", "deadline_s"});
+  const Json json = read_object(
+      body, {"snapshot", "changes", "changes_from_file", "outages", "absent", "forecast_for", "deadline_s"});
   if (!json.contains("snapshot")) {
     throw InputError("snapshot is required: the ID of the snapshot that the study starts from");
   }
   node::StudyRequest request{.snapshot = parse_snapshot_id(json["snapshot"].dump())};
   if (json.contains("changes")) {
     request.changes = text_in(json, "changes", "text: rows as in a snapshot's file, with the header");
-    // Unlike a file, a JSON text cannot have been cut off inside its last number.
-    request.changes += request.changes.empty() || request.changes.ends_with('\n') ? "" : "\n";
+  }
+  const Json from_file = json.value("changes_from_file", Json(false));
+  if (!from_file.is_boolean()) {
+    throw InputError("changes_from_file must be true or false");
+  }
+  if (from_file == true && request.changes.empty()) {
+    throw InputError("changes: the file is empty; it needs the header table,element,field,value and its rows");
+  }
+  // Unlike a file, what was typed cannot have been cut off inside its last number.
+  if (from_file == false && !request.changes.empty() && !request.changes.ends_with('\n')) {
+    request.changes += '\n';
   }
   if (json.contains("outages") && json["outages"] != "all") {
     request.outages = texts_in(json, "outages", "\"all\", or a list of this center's outage IDs as text");

@@ -28,7 +28,8 @@ class SnapshotReader {
         coverage_(coverage),
         readings_(grid) {}
 
-  Snapshot read(Physics physics) {
+  /// Without `physics`, the state is not judged.
+  Snapshot read(std::optional<Physics> physics) {
     if (!read_rows() && coverage_ != Coverage::study) {
       const std::string missing = describe_missing();
       csv_.fail(fmt::format("the file stops without its last row 'end,,,', so it may be cut off{}{}",
@@ -39,8 +40,8 @@ class SnapshotReader {
                                    file_name_, missing));
     }
     Snapshot snapshot = readings_.snapshot();
-    if (const std::optional<Flaw> flaw = find_flaw_in_state(with_readings(grid_, snapshot), physics)) {
-      throw InputError(fmt::format("{}: with this snapshot, {}", file_name_, describe(*flaw, grid_)));
+    if (physics) {
+      judge_state(grid_, snapshot, file_name_, *physics);
     }
     if (!unended_.empty()) {
       csv_.fail(
@@ -169,6 +170,16 @@ class SnapshotReader {
 Snapshot read_snapshot(std::string_view text, std::string_view file_name, const Grid& grid, Coverage coverage,
                        Physics physics) {
   return SnapshotReader(text, file_name, grid, coverage).read(physics);
+}
+
+Snapshot read_changes(std::string_view text, std::string_view file_name, const Grid& grid) {
+  return SnapshotReader(text, file_name, grid, Coverage::study).read(std::nullopt);
+}
+
+void judge_state(const Grid& grid, const Snapshot& snapshot, std::string_view file_name, Physics physics) {
+  if (const std::optional<Flaw> flaw = find_flaw_in_state(with_readings(grid, snapshot), physics)) {
+    throw InputError(fmt::format("{}: with this snapshot, {}", file_name, describe(*flaw, grid)));
+  }
 }
 
 std::string write_snapshot(const Snapshot& snapshot, const Grid& grid, Coverage coverage) {

@@ -75,6 +75,10 @@ enum class Coverage {
 /// Throws InputError, naming `file_name`, the line and the cause. `physics` says which limits are in use.
 Snapshot read_snapshot(std::string_view text, std::string_view file_name, const Grid& grid, Coverage coverage,
                        Physics physics = {});
+/// Rows to lay over a snapshot. They are read as for Coverage::study, but the state that they give is not judged.
+Snapshot read_changes(std::string_view text, std::string_view file_name, const Grid& grid);
+/// Throws InputError, naming `file_name`, if `grid` makes no sense with those readings.
+void judge_state(const Grid& grid, const Snapshot& snapshot, std::string_view file_name, Physics physics);
 std::string write_snapshot(const Snapshot& snapshot, const Grid& grid, Coverage coverage);
 
 /// `grid` with the snapshot's values in place of its own.

@@ -273,7 +273,9 @@ class ReplicaService final : public ClientService {
     if (!readable(done)) {
       return;
     }
-    const auto list = [this, range, done](ledger::Slot last) { node::list_solutions(context_, last, range, done); };
+    const auto list = [this, range, done](ledger::Slot last) {
+      node::list_solutions(context_, oldest_times_, last, range, done);
+    };
     if (range.allow_stale) {
       list(position());
       return;
@@ -286,6 +288,8 @@ class ReplicaService final : public ClientService {
       }
     });
   }
+
+  [[nodiscard]] bool has_expired(SnapshotId solution) const override { return context_.store.has_expired(solution); }
 
   void area(std::shared_ptr<const Solution> solution, std::optional<solver::OutageKey> outage,
             Answered<AreaRead> done) override {
@@ -611,6 +615,7 @@ class ReplicaService final : public ClientService {
   Context context_;
   std::map<Digest, std::vector<std::string>> outdated_boundaries_;  ///< By model.
   Intake intake_;
+  OldestTimes oldest_times_;
   Archive archive_;
   Diagnoses diagnoses_;
   ReadWatermark watermark_;

@@ -279,6 +279,7 @@ class ClientService {
   virtual void solution(SnapshotId snapshot, bool allow_stale, Answered<SolutionRead> done) = 0;
   /// Newest first, back to when this center joined. Some may have expired.
   virtual void list_solutions(SolutionRange range, Answered<std::vector<ListedSolution>> done) = 0;
+  [[nodiscard]] virtual bool has_expired(SnapshotId solution) const = 0;
   /// This center's base case, or its state after any center's outage.
   virtual void area(std::shared_ptr<const Solution> solution, std::optional<solver::OutageKey> outage,
                     Answered<AreaRead> done) = 0;

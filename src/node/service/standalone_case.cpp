@@ -2,11 +2,48 @@
 
 #include <fmt/format.h>
 
+#include <map>
+#include <numbers>
+
 #include "grid/formats/matpower/matpower.hpp"
 #include "grid/model/names.hpp"
+#include "solver/area/violations.hpp"
 #include "solver/results/solved_case.hpp"
 
 namespace tieline::node {
+namespace {
+
+/// The tightest of each branch's limits that may last so long, in MVA at the nominal voltage, or 0.
+std::vector<double> limits_mva(const grid::Grid& grid, double lasting_s) {
+  std::map<solver::Gauge, double> highest;
+  for (const grid::FlowLimit& limit : grid.limits) {
+    if (limit.branch < std::ssize(grid.branches) && std::isfinite(limit.value) && limit.duration_s >= lasting_s) {
+      const grid::Branch& branch = grid.branches[limit.branch];
+      const double kv = grid.buses[limit.at_to_end ? branch.to : branch.from].base_kv;
+      double& mva = highest[{limit.branch, limit.at_to_end, limit.unit}];
+      mva = std::max(mva, limit.value * (limit.unit == grid::FlowUnit::ampere ? std::numbers::sqrt3 * kv / 1000 : 1));
+    }
+  }
+  std::vector<double> tightest(grid.branches.size());
+  for (const auto& [gauge, mva] : highest) {
+    tightest[gauge.line] = solver::lower_limit(tightest[gauge.line], mva);
+  }
+  return tightest;
+}
+
+void rate_by_limits(grid::Grid& grid) {
+  const std::vector<double> permanent = limits_mva(grid, solver::for_ever_s);
+  const std::vector<double> temporary = limits_mva(grid, solver::relief_time_s);
+  for (std::size_t branch = 0; branch < grid.branches.size(); ++branch) {
+    if (grid::Ratings& ratings = grid.branches[branch].circuit.ratings; temporary[branch] > 0) {
+      const solver::FlowLimits stated = solver::limits_of(ratings);
+      ratings.a_mva = solver::lower_limit(stated.base_mva, permanent[branch]);
+      ratings.c_mva = solver::lower_limit(stated.outage_mva, temporary[branch]);
+    }
+  }
+}
+
+}  // namespace
 
 std::string standalone_case(const AreaRead& area, std::optional<solver::OutageKey> outage, std::string title) {
   const grid::Grid& model = area.solver->model().grid;
@@ -18,6 +55,18 @@ std::string standalone_case(const AreaRead& area, std::optional<solver::OutageKe
     title += fmt::format("\nRow {} of mpc.gen is the power from DC line {}.", ++row, terminal.element);
   }
   grid::Grid solved = solver::solved_case(*area.solver, *area.readings, *area.report, outage);
+  if (!solved.limits.empty()) {
+    rate_by_limits(solved);
+    title += "\nRATE_A and RATE_C include the model's limits, as MVA at the nominal voltage.";
+  }
+  grid::Numbering own(model, grid::Table::bus);
+  for (const grid::Bus& bus : solved.buses) {
+    if (!own.find(bus.number)) {
+      title += fmt::format(
+          "\nThe buses from {} on are not the model's, but hold its switched loads, shunts or boundaries.", bus.number);
+      break;
+    }
+  }
   solved.names = grid::names_of_buses(solved, model);
   return grid::write_matpower(solved, title);
 }

@@ -8,6 +8,7 @@
 
 #include "node/replica.hpp"
 #include "node/service/area_read.hpp"
+#include "study/forecast.hpp"
 #include "study/inputs.hpp"
 
 namespace tieline::node {
@@ -238,14 +239,39 @@ void StudyService::set_forecast(WallTime time, std::string rows, const study::Tu
       replica_.studies().set_forecast(time, std::move(checked), turn, receipt("the forecast", done));
     };
     const auto check = [this, rows = std::move(rows), keep, done](const SharedInputs& inputs) {
-      const auto checked = [rows, inputs] {
-        study::Inputs(*inputs).apply(rows, "the forecast");
-        return rows;
-      };
-      compute_answer(replica_.runtime(), Urgency::read, checked, then<std::string>(done, keep));
+      check_forecast(rows, inputs, then<std::string>(done, keep));
     };
     inputs(SnapshotId{latest->record.published().snapshot()}, then<SharedInputs>(done, check));
   }
+}
+
+void StudyService::check_forecast(std::string rows, const SharedInputs& latest, const Answered<std::string>& done) {
+  const std::optional<Digest> in_use = Digest::from_bytes(latest->names.model());
+  const auto check = [this, rows = std::move(rows), latest, in_use,
+                      done](std::shared_ptr<const solver::AreaSolver> newest) {
+    const auto model = replica_.ledger().protocol() >= ledger::protocol_0_8 ? in_use : std::nullopt;
+    const auto work = [rows, latest, model, newest = std::move(newest)] {
+      const grid::Grid& grid = latest->solver->model().grid;
+      study::Inputs inputs = *latest;
+      inputs.lay_over(study::read_forecast(rows, grid, grid));
+      inputs.apply("", "the forecast");
+      if (newest) {
+        study::refuse_ambiguous_forecast(rows, grid, newest->model().grid);
+      }
+      return study::StoredForecast{model, rows}.encode();
+    };
+    compute_answer(replica_.runtime(), Urgency::read, work, done);
+  };
+  replica_.store().rank_models([this, check, in_use, done](const std::optional<store::RankedModels>& models) {
+    const std::vector<Digest> newest = models ? models->newest() : std::vector<Digest>();
+    if (!models) {
+      done(Refusal{Obstacle::unavailable, "this center's replicas could not confirm the forecast; send it again"});
+    } else if (newest.empty() || newest.back() == in_use) {
+      check(nullptr);
+    } else {
+      replica_.model_cache().load_to_read(newest.back(), check);
+    }
+  });
 }
 
 void StudyService::advisories(const Answered<bool>& done) {

@@ -60,6 +60,8 @@ class StudyService {
  private:
   using SharedInputs = std::shared_ptr<const study::Inputs>;
 
+  /// Gives the form in which it is kept.
+  void check_forecast(std::string rows, const SharedInputs& latest, const Answered<std::string>& done);
   void inputs(SnapshotId snapshot, const Answered<SharedInputs>& done);
 
   Replica& replica_;

@@ -20,6 +20,9 @@ class AreaOwner final : public OutageOwner, public std::enable_shared_from_this<
   /// By the general path, whatever the outage.
   [[nodiscard]] std::shared_ptr<SolveDriver> conduct_alone(int outage) const;
 
+  /// See IslandMap.
+  void recall(std::map<OutageKey, std::size_t> dark_buses) const { map_->last_dark_buses = std::move(dark_buses); }
+
  private:
   struct Batch {
     std::vector<std::pair<std::uint32_t, std::size_t>> in_lanes;  ///< An island, and one of its own batches.

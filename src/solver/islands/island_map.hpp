@@ -39,6 +39,10 @@ class IslandMap {
   /// The live ends that other areas have of a line.
   [[nodiscard]] std::span<const FarEnd> far_ends(const DcLineId& line) const;
 
+  /// For an advisory study, and set before any outage is conducted: how many own buses each darkened in the last
+  /// solution. That tells which part survives, where only the absent centers' loads could.
+  mutable std::map<OutageKey, std::size_t> last_dark_buses;
+
  private:
   void note(CenterId center, const peer::Equivalent& equivalent);
 

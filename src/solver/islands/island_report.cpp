@@ -80,6 +80,37 @@ void IslandReport::add_base(AreaReport& report) const {
   for (const center::Violation& violation : found.violations()) {
     add_violation(violation, std::nullopt, report);
   }
+  note_limits(report);
+}
+
+void IslandReport::note_limits(AreaReport& report) const {
+  const IslandModel& model = island_.model;
+  for (Node bus = 0; bus < network_.bus_count(); ++bus) {
+    if (network_.energised[bus] != 0) {
+      BusReport& row = report.buses[model.in_area(&Selection::buses, bus)];
+      row.has_lower_limit = in_base_case_.vm_low[bus] > 0;
+      row.has_upper_limit = std::isfinite(in_base_case_.vm_high[bus]);
+    }
+  }
+  for (int line = 0; line < std::ssize(limits_); ++line) {
+    const auto bits = [line](const Thresholds& thresholds) {
+      std::uint8_t all = std::isfinite(thresholds.flow_pu[line]) ? Rated::rating : 0;
+      for (const EndLimit& limit : limits_on(thresholds.ends, line)) {
+        all |= Rated::bit_of(limit.gauge.unit, limit.gauge.at_to_end);
+      }
+      return all;
+    };
+    const int tie = line - network_.branch_count;
+    Rated& rated = tie < 0 ? report.branches[model.in_area(&Selection::branches, line)].rated
+                           : report.ties[model.in_area(&Selection::ties, tie)].rated;
+    rated = {bits(in_base_case_), bits(after_outage_)};
+  }
+  AreaReport passed;
+  add_violations(find_violations(network_, state_, voltages_, after_outage_), passed);
+  for (ViolationReport& violation : passed.violations) {
+    violation.outage.reset();
+    report.past_outage_limits.push_back(violation);
+  }
 }
 
 void IslandReport::add_outage(const peer::OutageResult& outage, const Settled* area, const center::OutageState* state,

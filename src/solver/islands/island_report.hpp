@@ -31,6 +31,7 @@ class IslandReport {
   void add_weak_buses(const center::OutageFindings& findings, AreaReport& report) const;
 
  private:
+  void note_limits(AreaReport& report) const;
   void describe(const Network& network, const State& state, double rotation_rad, const Thresholds& limits,
                 AreaReport& report, std::span<const Complex> stand_ins = {}) const;
   [[nodiscard]] Loading loading_of(const Network& network, int line, std::span<const Complex> voltages,

@@ -6,6 +6,7 @@
 #include <algorithm>
 
 #include "grid/model/dc_lines.hpp"
+#include "solver/area/violations.hpp"
 #include "solver/continuation/constants.hpp"
 #include "solver/continuation/island_outage.hpp"
 #include "solver/sort_unique.hpp"
@@ -22,6 +23,8 @@ struct Effect {
   Part survivor;
   Island main;
   PerCenter<const peer::Outline*> rewired;  ///< By their schemes, in place of their equivalents' outlines.
+  std::optional<std::size_t> last_dark_buses;
+  bool is_guessed = false;  ///< The survivor, or the unit that takes its slack.
 };
 
 /// What is solved in one go: an island that the owner conducts, or another center's islands with no tie.
@@ -55,6 +58,24 @@ std::optional<CenterId> standing_largest(const Effect& effect, const Network& af
   return std::nullopt;
 }
 
+/// The only part whose survival darkens as many own buses as in the last solution.
+std::optional<std::size_t> last_survivor(const Effect& effect, const std::vector<Part>& parts, const Pieces& own) {
+  const BaseSolution& base = *effect.view->area->base();
+  const auto fits = [&](const Part& part) {
+    std::vector<Node> dark;
+    for (Node bus = 0; bus < base.network.bus_count(); ++bus) {
+      if (base.network.energised[bus] != 0 && !part.holds(base.solver->center(), own.piece_of(bus))) {
+        dark.push_back(bus);
+      }
+    }
+    return effect.last_dark_buses == count_shown(base.network, dark);
+  };
+  if (std::ranges::count_if(parts, fits) != 1) {
+    return std::nullopt;
+  }
+  return std::ranges::find_if(parts, fits) - parts.begin();
+}
+
 /// Sets the survivor and the scopes. False if no part has a running unit.
 Task<bool> find_survivor(Channel& channel, Effect& effect, const TieSet& lost_ties,
                          std::span<const CenterId> precedence) {
@@ -79,9 +100,13 @@ Task<bool> find_survivor(Channel& channel, Effect& effect, const TieSet& lost_ti
   }
   Survey survey(channel, precedence, owner, pieces);
   const std::size_t main = co_await main_part(survey, parts);
-  effect.survivor = std::move(parts[main]);
+  const std::optional<std::size_t> as_before = survey.has_guessed() ? last_survivor(effect, parts, pieces) : main;
+  effect.survivor = std::move(parts[as_before.value_or(main)]);
   const std::optional<CenterId> largest = standing_largest(effect, network, pieces);
-  effect.main = co_await scope_out(survey, effect.survivor, outlines, area.base()->solver->physics(), largest);
+  const Physics physics = area.base()->solver->physics();
+  Survey of_units(channel, precedence, owner, pieces);
+  effect.main = co_await scope_out(of_units, effect.survivor, outlines, physics, largest);
+  effect.is_guessed = !as_before || (physics.slack == SlackRule::reference && of_units.has_guessed());
   co_return true;
 }
 
@@ -115,6 +140,10 @@ class OutageStudy {
       if (!controls->can_solve(moves_, area_.whole().solver->keys()[outage])) {
         co_return no_solution(peer::REASON_UNDETERMINED);
       }
+    }
+    if (const auto last = map_.last_dark_buses.find(area_.whole().solver->keys()[outage]);
+        last != map_.last_dark_buses.end()) {
+      last_dark_buses_ = last->second;
     }
     const IslandMap::Reach reach = map_.reach_of(outage);
     if (reach.islands.empty()) {
@@ -167,7 +196,7 @@ class OutageStudy {
       co_return true;
     }
     change.moves = area_.find(number) != nullptr ? moves_ : Moves();
-    effect->second = {map_.view_of(number), std::move(change)};
+    effect->second = {.view = map_.view_of(number), .change = std::move(change), .last_dark_buses = last_dark_buses_};
     for (const auto& [center, stepping] : stepped_) {
       for (const peer::Stepping::Rewired& rewired : stepping.rewired()) {
         if (rewired.island() == number) {
@@ -250,6 +279,9 @@ class OutageStudy {
   /// Where one island collapses, the others are solved again at the share of its last state, and may collapse sooner.
   Task<Step> solve() {
     co_await take_out_dc_lines();
+    if (std::ranges::any_of(effects_, [](const auto& each) { return each.second.is_guessed; })) {
+      co_return no_solution(peer::REASON_UNDETERMINED);
+    }
     std::vector<Target> targets;
     targets.reserve(effects_.size() + far_untied_lines_.size());
     for (const auto& [number, effect] : effects_) {
@@ -385,6 +417,7 @@ class OutageStudy {
   Moves moves_;  ///< This area's.
   PerCenter<peer::Stepping> stepped_;
   TieSet lost_ties_;
+  std::optional<std::size_t> last_dark_buses_;
   std::map<std::uint32_t, Effect> effects_;  ///< By island, as are the next two.
   std::map<std::uint32_t, std::vector<int>> own_terminals_;
   std::map<std::uint32_t, PerCenter<std::set<DcLineId>>> far_lines_;
@@ -441,7 +474,7 @@ Task<std::optional<TieId>> tie_of_main_part(Channel& channel, std::shared_ptr<co
   Effect effect{view, view->area->elements_of(outage, {})};
   co_await find_survivor(channel, effect, lost_ties, precedence);
   const TieSet& ties = effect.survivor.ties;
-  co_return ties.empty() ? std::nullopt : std::optional(TieId{*ties.begin()});
+  co_return ties.empty() || effect.is_guessed ? std::nullopt : std::optional(TieId{*ties.begin()});
 }
 
 peer::OutageResult result_without_solve(const SettledArea& area, int outage, peer::OutageResult::Unstudied unstudied) {

@@ -110,6 +110,13 @@ class Comparison {
     co_return true;
   }
 
+  [[nodiscard]] bool has_unbounded_rival() const {
+    return std::ranges::any_of(open_, [this](std::size_t rival) {
+      const Bounds sum = total(rival);
+      return sum.high == unlimited && sum.low != unlimited;
+    });
+  }
+
  private:
   [[nodiscard]] Bounds total(std::size_t rival) const {
     const bool adds = quantity_ == Question::LOAD;
@@ -193,6 +200,7 @@ Task<std::size_t> Survey::greatest(const std::vector<PieceNames>& rivals, Questi
         co_await comparison.refine(channel_, stage.precision, stage.most_of_widest);
       }
     }
+    has_guessed_ = has_guessed_ || (!is_settled() && comparison.has_unbounded_rival());
   }
   const std::size_t winner = co_await choose(entrants, std::move(open), quantity);
   co_return owners[winner];

@@ -30,6 +30,9 @@ class Survey {
   /// The position of the greatest by `first`, and among equals by the quantities after it.
   Task<std::size_t> greatest(const std::vector<PieceNames>& rivals, peer::SurveyQuestion::Quantity first);
 
+  /// A choice was arbitrary, since the stand-in of an absent center could give no bounds.
+  [[nodiscard]] bool has_guessed() const { return has_guessed_; }
+
  private:
   /// Of the centers in the open rivals, the first in order chooses among those that it has a part in.
   Task<std::size_t> choose(const std::vector<PieceNames>& rivals, std::vector<std::size_t> open,
@@ -39,6 +42,7 @@ class Survey {
   std::span<const CenterId> precedence_;
   std::optional<CenterId> self_;
   const Pieces* own_ = nullptr;
+  bool has_guessed_ = false;
 };
 
 }  // namespace tieline::solver

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/malformed.hpp"
+#include "solver/island.hpp"
 #include "solver/islands/island_report.hpp"
 #include "solver/results/device_report.hpp"
 #include "solver/switched_solver.hpp"
@@ -37,6 +38,8 @@ class Baseline {
     }
     for (AreaIsland& island : found.all) {
       if (const std::uint32_t number = island.number; island.saved != nullptr) {
+        ++blank_.solved_islands;
+        blank_.untied_islands += number >= first_untied_island ? 1 : 0;
         blank_.unrated_branches += islands.try_emplace(number, std::move(island)).first->second.unrated_branches();
       }
     }
@@ -111,6 +114,38 @@ class Baseline {
   AreaReport blank_;  ///< With nothing energised.
 };
 
+std::vector<ViolationReport> worst_for_each_limit(const Baseline& base, const center::AreaResults& results) {
+  using Found = std::pair<std::uint64_t, const center::Violation*>;
+  std::map<std::tuple<std::uint32_t, center::ViolationKind, std::uint32_t>, Found> worst;
+  for (const center::OutageFindings& findings : results.findings()) {
+    for (const center::Violation& each : findings.violations()) {
+      Found& kept = worst[{findings.island(), each.kind(), each.index()}];
+      const double sign = each.kind() == center::VIOLATION_KIND_LOW_VOLTAGE ? -1 : 1;
+      if (kept.second == nullptr || sign * each.value_pu() > sign * kept.second->value_pu()) {
+        kept = {findings.key(), &each};
+      }
+    }
+  }
+  AreaReport report;
+  for (const auto& [limit, found] : worst) {
+    center::OutageFindings findings;
+    findings.set_key(found.first);
+    *findings.add_violations() = *found.second;
+    base.islands.at(std::get<0>(limit)).add_violations(findings, report);
+  }
+  return std::move(report.violations);
+}
+
+SettledEffect effect_of(const peer::OutageResult& settled, const center::AreaResults& results) {
+  SettledEffect effect;
+  for (const center::OutageFindings& findings :
+       std::ranges::equal_range(results.findings(), settled.key(), {}, &center::OutageFindings::key)) {
+    effect.violations += findings.violations_size();
+    effect.lost_load_mw += findings.lost_load_mw();
+  }
+  return effect;
+}
+
 }  // namespace
 
 AreaReport report_base(const AreaSolver& solver, const grid::Snapshot& snapshot, const center::AreaResults& results,
@@ -127,6 +162,9 @@ AreaReport report_base(const AreaSolver& solver, const grid::Snapshot& snapshot,
       base.islands.at(findings.island()).add_violations(findings, report);
     }
     add_losses(findings, report);
+  }
+  if (report.unlisted_violations > 0) {
+    report.worst_unlisted = worst_for_each_limit(base, results);
   }
   base.add_moved(results.findings(), report);
   return report;
@@ -158,6 +196,9 @@ OutageReporter outage_reporter(const AreaSolver& solver, const grid::Snapshot& s
     });
     base->add_moved(all_findings, whole);
     move_devices(whole);
+    if (outage.has_settled()) {
+      whole.once_settled = effect_of(outage.settled(), results);
+    }
     return whole;
   };
 }

@@ -20,6 +20,8 @@ struct BusReport {
   double vm_pu = 0;
   double va_deg = 0;
   bool unsolved = false;  ///< It has no voltage because its island has no solution.
+  bool has_lower_limit = false;
+  bool has_upper_limit = false;
 };
 
 // An element is `unsolved` if it is in service in an island that has no solution. Its powers are then unknown.
@@ -39,12 +41,22 @@ struct Loading {
   double share = 0;
 };
 
+/// Which of a line's quantities have a limit, each as its `bit_of`.
+struct Rated {
+  std::uint8_t in_base_case = 0;
+  std::uint8_t after_outage = 0;
+
+  static constexpr std::uint8_t rating = 1;
+  static std::uint8_t bit_of(grid::FlowUnit unit, bool at_to_end) { return (at_to_end ? 4 : 2) << (2 * raw(unit)); }
+};
+
 struct BranchReport {
   std::int32_t element = 0;
   std::complex<double> from_mva;
   std::complex<double> to_mva;
   bool unsolved = false;
   Loading loading;
+  Rated rated;  ///< Only in the report of a base case.
 };
 
 struct TieReport {
@@ -52,6 +64,7 @@ struct TieReport {
   std::complex<double> power_mva;  ///< Into the tie at this center's end.
   bool unsolved = false;
   Loading loading;
+  Rated rated;
 };
 
 struct DcTerminalReport {
@@ -122,6 +135,12 @@ struct MoveReport {
   std::int32_t turn = 0;  ///< A scheme with a higher one fired later.
 };
 
+/// What an outage does to the area once the devices have moved.
+struct SettledEffect {
+  std::size_t violations = 0;
+  double lost_load_mw = 0;
+};
+
 struct AreaReport {
   std::vector<BusReport> buses;
   std::vector<GeneratorReport> generators;
@@ -130,6 +149,12 @@ struct AreaReport {
   std::vector<DcTerminalReport> dc_terminals;
   std::vector<ViolationReport> violations;
   std::size_t unlisted_violations = 0;
+  std::vector<ViolationReport> worst_unlisted;  ///< For each limit that those pass.
+  /// Where the base case passes a limit for outages. An outage is listed there only if it makes that worse.
+  std::vector<ViolationReport> past_outage_limits;
+  SettledEffect once_settled;      ///< Of an outage's instant state.
+  std::size_t untied_islands = 0;  ///< The solved ones.
+  std::size_t solved_islands = 0;
   std::vector<LossReport> losses;
   std::map<grid::TableRow, DeviceReport> devices;
   std::vector<MoveReport> moved;

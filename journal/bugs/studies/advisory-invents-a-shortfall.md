@@ -1,0 +1,16 @@
+# An advisory study invented a shortfall
+
+`advisory-invents-a-shortfall`, found by a model tester of studies and alarms.
+
+**How it showed.** An advisory study takes rounded headroom for exact, calls a solvable outage a shortfall, and fails once that unit really trips.
+
+**Cause.** The headroom is told rounded down to a power of two, and was taken for exact.
+
+**Fix.** The stand-in has twice that. Giving it to all its units put a tie 16 MW out in an existing test, so past the told range only as small a share
+goes on as can give it. An outage that had no solution in the latest solution is never estimated, and another new verdict is withheld while no tie's
+flow has changed.
+
+**Cost and limits.** A new shortfall within the rounding can be missed. In 2 of 117 random federations, a solved outage was still estimated to
+collapse. That was not traced.
+
+**Test.** `tests/study/test_stand_ins.py`, which fails with 0.7.0.

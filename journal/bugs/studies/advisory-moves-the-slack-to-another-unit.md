@@ -1,0 +1,15 @@
+# An advisory study moved the slack to another unit
+
+`advisory-moves-the-slack-to-another-unit`, found by a model tester of studies and alarms.
+
+**How it showed.** With the reference unit off under --slack reference, an advisory study moves the slack, so an overloaded tie shows 0 MW.
+
+**Cause.** The largest unit was chosen again, with an invented size for the stand-in's.
+
+**Fix.** A stand-in wins that choice just if it won it before. If the reference unit is lost since, nobody knows: the outage is `undetermined`, and a
+base case `no_equivalent`.
+
+**Cost and limits.** If a present center had the largest unit, the conducting replica must remember the last solve. That this unit has tripped since
+is not noticed.
+
+**Test.** `tests/study/test_stand_ins.py`, which fails with 0.7.0.

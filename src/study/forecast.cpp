@@ -1,0 +1,81 @@
+#include "study/forecast.hpp"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <tuple>
+
+#include "base/check.hpp"
+#include "grid/model/counterparts.hpp"
+#include "grid/model/fields.hpp"
+#include "grid/model/names.hpp"
+
+namespace tieline::study {
+namespace {
+
+constexpr std::string_view file_name = "the forecast";
+/// No text begins with it. The model's digest follows.
+constexpr char model_mark = '\0';
+
+/// Equipment with another name may have been renamed, but may also have taken the place of what was meant.
+bool can_take(const grid::Reading& reading, const grid::Grid& given_for, const grid::Grid& studied, std::int32_t row) {
+  const grid::Field field = reading.field;
+  const grid::Table table = grid::info(field).table;
+  const std::string_view meant = grid::name_at(given_for, table, reading.index);
+  const std::string_view found = grid::name_at(studied, table, row);
+  return (meant == found || meant.empty() || found.empty()) && (studied.equipment || !grid::is_of_equipment(field)) &&
+         grid::belongs_to_peer(studied, field, row) == grid::belongs_to_peer(given_for, field, reading.index) &&
+         !grid::is_at_far_end(studied, field, row) &&
+         (table != grid::Table::dcline || grid::has_dc_end(studied, field, row));
+}
+
+}  // namespace
+
+StoredForecast StoredForecast::decode(std::string_view value) {
+  const std::size_t digest_size = Digest().bytes().size();
+  if (!value.starts_with(model_mark) || value.size() <= digest_size) {
+    return {.rows = value};
+  }
+  return {Digest::from_bytes(value.substr(1, digest_size)), value.substr(1 + digest_size)};
+}
+
+std::string StoredForecast::encode() const {
+  return (model ? model_mark + model->bytes() : "").append(rows);
+}
+
+grid::Snapshot read_forecast(std::string_view rows, const grid::Grid& given_for, const grid::Grid& studied) {
+  const grid::Snapshot given = grid::read_changes(rows, file_name, given_for);
+  if (given.readings.empty()) {
+    throw InputError(fmt::format("{} has no rows, so it may be cut off", file_name));
+  }
+  grid::Counterparts counterparts(given_for, studied);
+  grid::Readings moved(studied);
+  for (const grid::Reading& reading : given.readings) {
+    const grid::Table table = grid::info(reading.field).table;
+    const std::optional<std::int32_t> row = counterparts.find(table, reading.index);
+    if (!row || !can_take(reading, given_for, studied, *row)) {
+      throw InputError(
+          fmt::format("{}: the model has no {}", file_name, grid::designation(given_for, table, reading.index)));
+    }
+    moved.add({reading.field, *row, reading.value});
+  }
+  return moved.snapshot();
+}
+
+void refuse_ambiguous_forecast(std::string_view rows, const grid::Grid& in_use, const grid::Grid& newest) {
+  const auto meaning_in = [&](const grid::Grid& model) -> std::optional<std::string> {
+    try {
+      return grid::write_snapshot(read_forecast(rows, model, newest), newest, grid::Coverage::study);
+    } catch (const InputError&) {
+      return std::nullopt;
+    }
+  };
+  if (const auto as_newest = meaning_in(newest); as_newest && as_newest != meaning_in(in_use)) {
+    throw InputError(
+        fmt::format("{}: its numbers are other equipment in the newest model than in the latest solution's; give "
+                    "names, or send it once the newest model has a solution",
+                    file_name));
+  }
+}
+
+}  // namespace tieline::study

@@ -1,0 +1,31 @@
+#pragma once
+
+// A forecast's rows are those of the model that it was given for. A study may be of another, in which the same numbers
+// are other equipment.
+
+#include <optional>
+#include <string>
+#include <string_view>
+
+#include "base/digest.hpp"
+#include "grid/model/snapshot.hpp"
+
+namespace tieline::study {
+
+/// As a note holds it.
+struct StoredForecast {
+  std::optional<Digest> model;  ///< Kept since protocol 9.
+  std::string_view rows;
+
+  static StoredForecast decode(std::string_view value);
+  [[nodiscard]] std::string encode() const;
+};
+
+/// The readings for the same equipment in the `studied` model. Throws InputError if there are none, or if that model
+/// lacks some of it.
+grid::Snapshot read_forecast(std::string_view rows, const grid::Grid& given_for, const grid::Grid& studied);
+
+/// Throws InputError if the rows fit both models, but as different equipment.
+void refuse_ambiguous_forecast(std::string_view rows, const grid::Grid& in_use, const grid::Grid& newest);
+
+}  // namespace tieline::study

@@ -1,0 +1,138 @@
+#include "study/last_solution.hpp"
+
+#include <algorithm>
+#include <cmath>
+#include <map>
+#include <set>
+
+#include "proto/stored.pb.h"
+#include "solver/results/packed_results.hpp"
+
+namespace tieline::study {
+namespace {
+
+bool is_solved(const peer::OutageResult& outage) {
+  return outage.no_solution() == peer::REASON_NONE;
+}
+
+/// It keeps its keys, by which the states are stored.
+void leave_undetermined(peer::OutageResult& outage, std::set<std::uint64_t>& keys) {
+  keys.insert(outage.key());
+  outage.set_no_solution(peer::REASON_UNDETERMINED);
+  outage.clear_islanding();
+  outage.clear_margin();
+  outage.clear_overloaded_ties();
+  outage.clear_max_tie_mismatch_pu();
+  outage.clear_connected();
+  if (outage.has_settled()) {
+    leave_undetermined(*outage.mutable_settled(), keys);
+  }
+}
+
+/// An absent center's end of a tie does not show the flow at its bus, so one end must do.
+bool has_same_flows(const peer::Assessment& last, const peer::Assessment& estimate) {
+  constexpr double least_change_mva = 1;
+  return std::ranges::equal(last.ties(), estimate.ties(), [](const peer::TieFlow& a, const peer::TieFlow& b) {
+    const double from_mva = std::hypot(a.p_from_mw() - b.p_from_mw(), a.q_from_mvar() - b.q_from_mvar());
+    const double to_mva = std::hypot(a.p_to_mw() - b.p_to_mw(), a.q_to_mvar() - b.q_to_mvar());
+    return std::min(from_mva, to_mva) < least_change_mva;
+  });
+}
+
+LastSolution unpack(CenterId self, const Blob& assessment, const Blob& roster, const Blob& own) {
+  LastSolution last;
+  solver::unpack(*assessment.content, *roster.content, last.assessment);
+  for (const peer::OutageResult& outage : last.assessment.outages()) {
+    if (outage.islanding() && CenterId{outage.center()} == self) {
+      last.dark_buses[solver::OutageKey{outage.key()}] = 0;
+    }
+  }
+  center::AreaResults results;
+  solver::unpack(*own.content, last.assessment, results);
+  for (const center::OutageFindings& findings : results.findings()) {
+    if (const auto found = last.dark_buses.find(solver::OutageKey{findings.key()}); found != last.dark_buses.end()) {
+      found->second += findings.dark_buses();
+    }
+  }
+  return last;
+}
+
+}  // namespace
+
+bool LastSolution::has_same_ties_as(const peer::BaseResult& base) const {
+  const auto ties_in = [](const auto& islands) {
+    std::set<std::vector<std::uint32_t>> all;
+    for (const peer::Island& island : islands) {
+      if (!island.de_energised() && !island.ties().empty()) {
+        all.emplace(island.ties().begin(), island.ties().end());
+      }
+    }
+    return all;
+  };
+  return ties_in(assessment.islands()) == ties_in(base.islands());
+}
+
+void load_last_solution(const Context& context, const Scope& scope,
+                        const std::function<void(std::shared_ptr<const LastSolution>)>& done, const Task& lost) {
+  const auto fetch = [&context, &scope, done, lost](const std::string& name, const std::function<void(Blob)>& next) {
+    const auto take = [done, lost, next](const store::ReplicatedStore::Fetched& got) {
+      if (got.blob) {
+        next(*got.blob);
+      } else {
+        got.expired || got.lost ? done(share(LastSolution())) : lost();
+      }
+    };
+    const std::optional<Digest> digest = Digest::from_bytes(name);
+    digest ? context.store.fetch(*digest, scope.guard(take)) : next(Blob::of(""));
+  };
+  const peer::Published record = context.last_published();
+  const CenterId self = context.host.self.center;
+  const auto own = std::ranges::find(record.areas(), raw(self), &peer::SealedArea::center);
+  if (own == record.areas().end()) {
+    done(share(LastSolution()));
+    return;
+  }
+  const auto with_results = [=, &context, &scope, name = record.assessment()](const Blob& results) {
+    fetch(name, [=, &context, &scope](const Blob& assessment) {
+      fetch(solver::roster_of(*assessment.content).value_or(""), [=, &context, &scope](const Blob& roster) {
+        scope.compute(
+            Urgency::long_chain, [=] { return share(unpack(self, assessment, roster, results)); }, done,
+            context.host.refusing("a stored solution", lost));
+      });
+    });
+  };
+  fetch(own->seal(), [=](const Blob& stored) {
+    center::Seal seal;
+    seal.ParseFromString(*stored.content) ? fetch(seal.results(), with_results) : lost();
+  });
+}
+
+void withhold_estimates(const peer::Assessment& last, peer::Assessment& estimate, center::AreaResults& results) {
+  std::map<std::uint64_t, const peer::OutageResult*> by_key;
+  for (const peer::OutageResult& outage : last.outages()) {
+    by_key[outage.key()] = &outage;
+  }
+  const auto contradicts = [is_unchanged = has_same_flows(last, estimate)](const auto& now, const auto& before) {
+    return now.no_solution() != before.no_solution() && (is_solved(now) || is_unchanged);
+  };
+  std::set<std::uint64_t> withheld;
+  for (peer::OutageResult& outage : *estimate.mutable_outages()) {
+    const auto found = by_key.find(outage.key());
+    if (found == by_key.end()) {
+      continue;
+    }
+    const peer::OutageResult& before = *found->second;
+    peer::OutageResult& settled = outage.has_settled() ? *outage.mutable_settled() : outage;
+    if (contradicts(outage, before)) {
+      leave_undetermined(outage, withheld);
+    } else if (is_solved(outage) && contradicts(settled, before.has_settled() ? before.settled() : before)) {
+      leave_undetermined(settled, withheld);
+    }
+  }
+  auto& findings = *results.mutable_findings();
+  findings.erase(std::remove_if(findings.begin(), findings.end(),
+                                [&](const center::OutageFindings& each) { return withheld.contains(each.key()); }),
+                 findings.end());
+}
+
+}  // namespace tieline::study

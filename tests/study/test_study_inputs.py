@@ -1,0 +1,85 @@
+"""What a study makes of forecasts and changes, and what it says of them."""
+
+import pandas as pd
+import pytest
+from scene import TOWN, rows_text, with_table
+from studying import tomorrow
+
+import tieline
+
+HEADER, HOMES, BARN = TOWN["load"]
+
+
+@pytest.fixture
+def town(stage):
+    scene = stage(TOWN, ["Lane,branch,Lane"])
+    scene.publish()
+    return scene
+
+
+def forecast(scene, time, *rows):
+    return scene[2].call("PUT", f"/v1/forecast?for={time}", rows_text(*rows).encode())
+
+
+def flows_mw(study):
+    return {branch["name"]: round(branch["p_from_mw"]) for branch in study["area"]["branches"]}
+
+
+def test_a_forecast_stays_with_its_load_in_another_model(town):
+    evening = tomorrow()
+    assert forecast(town, evening, "load,2,p,70").status == 200
+    town.revise(2, with_table("load", [HEADER, "Mill,Vale,1,0", HOMES, BARN]))
+    assert "other equipment" in forecast(town, evening, "load,2,p,60").json()["message"]
+    town.publish()
+    for snapshot in (1, 2):
+        assert flows_mw(town.study(2, snapshot=snapshot, forecast_for=evening)) == {
+            "North": 40,
+            "South": 40,
+            "Lane": 70,
+        }
+    town.revise(2, with_table("load", [HEADER, HOMES, "Silo,Farm,20,0"]))
+    town.publish()
+    assert town.study(1, forecast_for=evening)["reason"] == "bad_readings"
+
+
+def test_a_forecast_needs_rows(town):
+    assert "no rows" in forecast(town, tomorrow()).json()["message"]
+
+
+@pytest.mark.parametrize("text", ["", rows_text("load,1,p,450")[:-2]])
+def test_a_file_of_changes_that_is_cut_off_is_refused(town, tmp_path, text):
+    file = tmp_path / "changes.csv"
+    file.write_text(text)
+    assert town.command("study", 2, "--changes", file).returncode == 2
+    with town.client(2) as client:
+        with pytest.raises(tieline.Refused, match=r"empty|cut off"):
+            client.studies.run(1, file)
+        file.write_text(rows_text("branch,North,status,0").strip())
+        assert client.studies.run(1, file).area().branches["p_from_mw"].iloc[0] == 0
+
+
+def test_a_name_that_pandas_has_read_as_a_fraction_is_refused(town):
+    changes = pd.DataFrame([["load", 7.10, "p", 50]], columns=["table", "element", "field", "value"])
+    with town.client(2) as client, pytest.raises(ValueError, match="dtype"):
+        client.studies.run(1, changes)
+
+
+def test_changes_are_judged_together_with_the_snapshots_limits(stage):
+    units = [*TOWN["gen"], "Small,Town,20,100"]
+    curve = ["gen,p_mw,qmin_mvar,qmax_mvar", "Small,0,-50,50", "Small,100,-30,30"]
+    scene = stage(TOWN | {"gen": units, "curve": curve}, [])
+    scene.publish({2: ["gen,2,qmax,100"]})
+    assert scene.command("study", 2, "--set", "gen,2,qmin,60").returncode == 0
+    scene.publish({2: ["gen,2,qmax,10"]})
+    assert "QMIN is above QMAX" in scene.command("study", 2, "--set", "gen,2,qmin,20").stderr
+
+
+def test_differences_tell_of_lost_load_and_of_outages_that_were_not_assessed(town):
+    (loss,) = town.study(2, changes=rows_text("load,2,p,45"))["differences"]["losses"]
+    assert (loss["lost_load_mw"], loss["published_lost_load_mw"]) == (45, 20)
+    town.revise(2, outages=["North,branch,North"])
+    town.last += 1
+    town.submit(2, ["load,1,q,2000"])
+    printed = town.command("study", 2, 2, "--absent", "area-1").stdout
+    assert "not assessed" in printed
+    assert "had a solution" not in printed
