@@ -13,9 +13,11 @@
 - [A backup of a read-only disk was called whole](backups/backup-of-a-replica-that-cannot-write.md)
 - [`backup` took a replica that gave no answer for a stopped one](backups/backup-takes-a-running-replica-for-stopped.md)
 - [Backups from before an amendment never started](backups/backups-before-an-amendment-never-start.md)
+- [A replica was healthy just after losing its archive](backups/healthy-just-after-losing-its-archive.md)
 - [A lost archive still counted as held](backups/lost-archive-still-counted-as-held.md)
 - [The model in force lived only in the archive](backups/model-in-force-only-in-the-archive.md)
 - [A monitor starved a backup](backups/monitor-starves-a-backup.md)
+- [The newest backup was useless if it started last](backups/newest-backup-that-starts-last-is-useless.md)
 - [A backup from before a sibling's move made that sibling wait again](backups/old-backup-revives-a-move.md)
 - [A restore lost a new model without a word](backups/restore-loses-a-new-model-without-a-word.md)
 - [`restore` left missing blobs marked as held](backups/restore-marks-missing-blobs-as-held.md)
@@ -24,6 +26,7 @@
 - [After a restore, every start without a sibling waited](backups/restored-center-waits-at-every-later-start.md)
 - [A share never synced a backup's name](backups/share-never-syncs-a-backups-name.md)
 - [Siblings that archived at the same moment shared one archive](backups/siblings-share-one-archive.md)
+- [A limit dropped archived solutions from backups](backups/size-limit-drops-archived-solutions-from-backups.md)
 - [What only the archives had saved was never copied again](backups/solutions-that-only-archives-saved-are-never-copied.md)
 - [A stale charter hides why a restore fails](backups/stale-charter-hides-why-a-restore-fails.md)
 - [`verify` passed a backup that `restore` refused](backups/verify-passes-a-backup-that-restore-refuses.md)
@@ -187,6 +190,7 @@
 - [`up` stopped a healthy replica over a model that was no longer used](commands/up-stops-a-replica-over-a-stale-model.md)
 - [`up` undoes a rollback that was made over HTTP](commands/up-undoes-a-rollback-over-http.md)
 - [An upgrade gave a center a second model](commands/upgrade-registers-a-second-model.md)
+- [`verify` denied a solution that had just been published](commands/verify-denies-a-solution-just-published.md)
 - [`watch` said that no replica was serving](commands/watch-says-no-replica-is-serving.md)
 
 ## Controls
@@ -598,10 +602,12 @@
 - [A new federation adopted the history of one leftover disk](storage/new-federation-adopts-a-leftover-disk.md)
 - [No warning of a filling disk](storage/no-warning-of-a-filling-disk.md)
 - [A submission that was told "not saved" was published](storage/not-saved-submission-is-published.md)
+- [A passed-over disk kept a second submission](storage/passed-over-disk-keeps-a-second-submission.md)
 - [A passed-over disk wedged its siblings, and made them abort](storage/passed-over-disk-wedges-and-aborts-siblings.md)
 - [A passed-over disk displaced a submission that was published later](storage/passed-over-disk-with-the-same-ledger.md)
 - [One failed read at a start erased the store](storage/read-error-at-a-start-erases-the-store.md)
 - [A second of read errors set every blob aside](storage/read-error-sets-every-blob-aside.md)
+- [Refusals alone used up the reserve of a full disk](storage/refusals-use-up-the-reserve-of-a-full-disk.md)
 - [A model that got 507 kept full replicas from starting](storage/refused-model-keeps-full-replicas-from-starting.md)
 - [Retention could not free a full disk](storage/retention-cannot-free-a-full-disk.md)
 - [Two retention limits erased solutions that fitted both](storage/retention-erases-solutions-that-fit.md)
@@ -613,6 +619,8 @@
 - [A stalled removal left a healthy replica without blobs](storage/stalled-removal-leaves-a-healthy-replica-without-blobs.md)
 - [A start on a full disk left the reserve unused](storage/start-on-a-full-disk-leaves-the-reserve-unused.md)
 - [A stray disk erased its siblings' solutions](storage/stray-disk-poisons-its-siblings.md)
+- [Stray high IDs pushed out newer solutions](storage/stray-high-ids-push-out-newer-solutions.md)
+- [Stray low IDs stopped all expiry by age](storage/stray-low-ids-stop-all-expiry-by-age.md)
 - [Suspected losses in the store](storage/suspected-losses-in-the-store.md)
 - [A rival that was told "tied" was confirmed afterwards](storage/tied-rival-is-confirmed-afterwards.md)
 - [`verify` passed a lost blob](storage/verify-passes-a-lost-blob.md)

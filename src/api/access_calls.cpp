@@ -221,27 +221,29 @@ void AccessCalls::withdraw_token(Request& request, const Respond& respond) {
               : failure(node::not_caught_up()));
       return;
     }
-    center::NamedTokens changes = to_withdraw(namesakes, is_meant);
-    for (center::NamedToken& token : *changes.mutable_tokens()) {
-      if (is_in_force(token)) {
-        token.set_withdrawn_at_us(microseconds_of(self->runtime_.wall_time()));
-      }
+    self->withdraw(to_withdraw(namesakes, is_meant), is_shared, respond);
+  });
+}
+
+void AccessCalls::withdraw(center::NamedTokens tokens, bool by_majority, const Respond& respond) {
+  for (center::NamedToken& token : *tokens.mutable_tokens()) {
+    if (is_in_force(token)) {
+      token.set_withdrawn_at_us(microseconds_of(runtime_.wall_time()));
     }
-    self->access_.withdraw(changes, [=](bool lasts, const std::vector<ReplicaId>& untold) {
-      if (!is_shared) {
-        respond(without_majority());
-      } else if (untold.empty()) {
-        respond(render_tokens(changes));
-      } else {
-        respond(failure(
-            {node::Obstacle::unavailable,
-             fmt::format("the replicas in reach now refuse the token of {}, but {} has not saved that. {}", name,
-                         node::names_of(untold, self->membership_),
-                         lasts
-                             ? "If it runs, it takes the token until it reaches a sibling. No replica that starts will"
+  }
+  access_.withdraw(tokens, [=, self = shared_from_this()](bool lasts, const std::vector<ReplicaId>& untold) {
+    if (!by_majority) {
+      respond(without_majority());
+    } else if (untold.empty()) {
+      respond(render_tokens(tokens));
+    } else {
+      respond(failure(
+          {node::Obstacle::unavailable,
+           fmt::format("the replicas in reach now refuse the token of {}, but {} has not saved that. {}",
+                       tokens.tokens(0).name(), node::names_of(untold, self->membership_),
+                       lasts ? "If it runs, it takes the token until it reaches a sibling. No replica that starts will"
                              : "Nor could the center confirm it without, so withdraw the token again")}));
-      }
-    });
+    }
   });
 }
 

@@ -26,6 +26,8 @@ class AccessCalls : public std::enable_shared_from_this<AccessCalls> {
   /// Confirms a token unless another call has given its name away meanwhile. It is then withdrawn if it `may_end`.
   void confirm_alone(const center::NamedToken& token, const std::function<bool()>& may_end, int tries,
                      const Respond& respond);
+  /// `by_majority` says whether the list that they come from was in step.
+  void withdraw(center::NamedTokens tokens, bool by_majority, const Respond& respond);
 
   node::Access& access_;
   Runtime& runtime_;

@@ -44,7 +44,7 @@ bool ConnectionTable::begin_call(Key key, CallKind kind, std::string caller) {
   found->second.call = kind;
   found->second.caller = std::move(caller);
   if (++calls_.at(raw(kind)) > quota(kind).most_calls &&
-      !(kind == CallKind::write && make_way_for(found->second, [](const Entry&) { return 1; }))) {
+      (kind != CallKind::write || !make_way_for(found->second, [](const Entry&) { return 1; }))) {
     end_call(key);
     return false;
   }

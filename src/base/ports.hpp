@@ -117,6 +117,8 @@ class Disk {
   /// Rises whenever somebody else takes or adds blobs' files, and when the archive comes into reach, is given up, or is
   /// replaced by another.
   [[nodiscard]] virtual std::uint64_t outside_changes() const { return 0; }
+  /// Rises the moment that the link to an archive is removed, or leads elsewhere.
+  [[nodiscard]] virtual std::uint64_t archives_given_up() const { return 0; }
   /// Earlier rows failed a check, and are kept for whoever can rescue them.
   [[nodiscard]] virtual bool has_rows_set_aside() const { return false; }
   /// Whether rows of so many bytes fit without the room that is kept for a full disk.

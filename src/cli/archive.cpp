@@ -1,9 +1,13 @@
 #include <fmt/format.h>
 #include <sys/stat.h>
 
+#include <tuple>
+
 #include "cli/commands.hpp"
+#include "cli/own_replica.hpp"
 #include "cli/ownership.hpp"
 #include "node/maintenance/backup.hpp"
+#include "store/disk/data_folder.hpp"
 #include "store/disk/file.hpp"
 
 namespace tieline::cli {
@@ -25,6 +29,10 @@ void archive(const ArchiveOptions& options) {
   const node::DataConfig config = node::read_data_config(options.config);
   require_owner(config.data_dir);
   const store::Archived moved = node::move_to_archive(config, options.folder, options.keep);
+  if (store::is_in_use(config.data_dir)) {
+    // Health looks at the link, so the replica will notice its removal however soon that follows.
+    std::ignore = Client(own_replica(options.config, config)).get("/v1/health", std::chrono::seconds(3));
+  }
   fmt::print(
       "Moved {} snapshots to {}: {} blobs, {:.1f} MB, each read back and checked. The newest {} solutions stay.\n",
       moved.snapshots, options.folder, moved.blobs, static_cast<double>(moved.bytes) / 1e6, options.keep);

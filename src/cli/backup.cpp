@@ -8,9 +8,9 @@
 
 #include "cli/client.hpp"
 #include "cli/commands.hpp"
+#include "cli/own_replica.hpp"
 #include "cli/ownership.hpp"
 #include "cli/replica_client.hpp"
-#include "node/settings/toml_table.hpp"
 #include "store/disk/data_folder.hpp"
 #include "store/disk/whole_copy.hpp"
 
@@ -36,12 +36,6 @@ void report(const store::Copied& copied, const std::filesystem::path& to) {
   fmt::print("Copied the records of {} solutions and {} blobs to {}\n", copied.solutions, copied.blobs, to.string());
 }
 
-std::string url_of(const std::filesystem::path& file, const node::DataConfig& config) {
-  const node::TomlTable settings = node::read_replica_settings(file);
-  return node::parse_address(settings, "http", settings.text("http"))
-      .url_for(config.card().replicas.at(config.self.index));
-}
-
 /// Silence does not show that a replica has stopped: it may be starting, paused or out of reach.
 bool runs_unhealthy(const Response& health, const node::DataConfig& config) {
   return health.status == unavailable || (!health.ok() && store::is_in_use(config.data_dir));
@@ -60,18 +54,15 @@ Response await_health(Client& client, const node::DataConfig& config) {
   }
 }
 
-/// Health speaks of a replica's memory. One whose disk takes no writes serves on from there.
+/// A replica whose disk takes no writes serves on from its memory.
 void await_sync(const node::DataConfig& config, const Response& health) {
   const auto known = expect(health).value("position", std::uint64_t{0});
-  for (const auto patient = for_seconds(10); node::stored_position(config) < known;
-       std::this_thread::sleep_for(100ms)) {
-    if (!patient()) {
-      throw std::runtime_error(
-          fmt::format("no backup was made, since this replica's disk has only {} of the {} ledger records that it "
-                      "knows: the disk may "
-                      "be full, read-only or hung. Back up a sibling. If there is none, pass --allow-behind",
-                      node::stored_position(config), known));
-    }
+  if (!await_stored(config, known)) {
+    throw std::runtime_error(
+        fmt::format("no backup was made, since this replica's disk has only {} of the {} ledger records that it "
+                    "knows: the disk may "
+                    "be full, read-only or hung. Back up a sibling. If there is none, pass --allow-behind",
+                    node::stored_position(config), known));
   }
 }
 
@@ -101,7 +92,7 @@ void clean_up_on_signals() {
 
 void back_up(const BackupOptions& options) {
   const node::DataConfig config = node::read_data_config(options.config);
-  Client client({.url = url_of(options.config, config), .authority_pem = config.card().authority_pem});
+  Client client(own_replica(options.config, config));
   const Response health = await_health(client, config);
   if (runs_unhealthy(health, config) && !options.allow_behind) {
     throw may_be_behind(health);

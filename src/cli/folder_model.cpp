@@ -116,6 +116,16 @@ struct Note {
     }
     node::replace_file(center / note_file, text);
   }
+  /// Writes it if it differs, and says why if that fails.
+  [[nodiscard]] std::optional<std::string> replace(const Note& before, const fs::path& center) const try {
+    if (*this != before) {
+      write(center);
+    }
+    return std::nullopt;
+  } catch (const std::runtime_error& error) {
+    return error.what();
+  }
+
   void add(const std::string& model, std::uint64_t its_rank) { ranks[model] = std::max(ranks[model], its_rank); }
   void add(const Order& order) {
     for (const auto& [model, its_rank] : order.ranks) {
@@ -290,14 +300,7 @@ Loaded load_folder_model(ReplicaClient& replica_client, const fs::path& center, 
   const std::uint64_t newest = ranks[versions.back()];
   Note now{digest, version, std::max(newest, before.rank), own_rank, before.offered_at, before.ranks};
   now.add(order);
-  Loaded loaded{version};
-  try {
-    if (now != before) {
-      now.write(center);
-    }
-  } catch (const std::runtime_error& error) {
-    loaded.unwritten = error.what();
-  }
+  Loaded loaded{.version = version, .unwritten = now.replace(before, center)};
   const auto noted = has_ranks ? now.lost_above(newest) : std::nullopt;
   loaded.loss = loss_text(name, noted ? noted : lost_model_in(status), versions.back());
   if (const std::vector<std::string> outdated = outdated_boundaries(); !loaded.loss && !outdated.empty()) {

@@ -3,7 +3,10 @@
 
 #include "cli/commands.hpp"
 #include "cli/options.hpp"
+#include "cli/own_replica.hpp"
+#include "cli/replica_client.hpp"
 #include "node/maintenance/audit.hpp"
+#include "store/disk/data_folder.hpp"
 
 namespace tieline::cli {
 namespace {
@@ -20,6 +23,13 @@ void verify(VerifyOptions options) {
   if (!options.data.empty()) {
     config.data_dir = options.data;
     config.archive_link.clear();
+  } else if (store::is_in_use(config.data_dir)) {
+    Client client(own_replica(options.config, config));
+    const Response health = client.get("/v1/health", std::chrono::seconds(3));
+    if (health.ok() && (!await_stored(config, expect(health).value("position", std::uint64_t{0})) ||
+                        !client.get("/v1/health?synced=true").ok())) {
+      fmt::print(stderr, "tieline: this replica's disk is behind what it serves, and may lack the newest solutions\n");
+    }
   }
   if (options.snapshot != 0) {
     options.request.snapshot = SnapshotId{options.snapshot};

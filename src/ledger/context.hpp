@@ -38,6 +38,8 @@ struct Context {
   bool ended = false;
   /// See Ledger::inherit_seat.
   bool heir = false;
+  /// See Ledger::come_from_a_backup.
+  bool from_a_backup = false;
 
   [[nodiscard]] Standing standing() const;
   /// The version of this run's ballots and votes.
@@ -53,6 +55,7 @@ struct Context {
   [[nodiscard]] bool inherits_seat() const { return heir && in_force() && log.seat(self).boot == BootId{}; }
   /// An operator's override serves for this start only.
   [[nodiscard]] bool overridden() const { return override_given && !seated(); }
+  [[nodiscard]] bool restored() const { return from_a_backup && !override_given && !seated(); }
 
   [[nodiscard]] std::vector<ReplicaId> others() const;
   /// Without this replica, and without those of a charter that it has yet to learn.

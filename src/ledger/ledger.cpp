@@ -104,6 +104,8 @@ class Replica final : public Ledger {
   }
   void override_wait() override { context_.override_given = true; }
   void inherit_seat() override { context_.heir = true; }
+  void come_from_a_backup() override { context_.from_a_backup = true; }
+  [[nodiscard]] bool is_from_a_backup() const override { return context_.from_a_backup; }
   void descend_from(Lineage lineage) override {
     lineage_ = std::move(lineage);
     if (!lineage_.boots.empty()) {

@@ -99,6 +99,10 @@ class Ledger {
   virtual void override_wait() = 0;
   /// Before any message: the run before this one, in the same process, bequeaths its seat.
   virtual void inherit_seat() = 0;
+  /// Before any message. Another center may be restoring a newer backup, so this disk counts in a cold start only once
+  /// every center answers, or after an override.
+  virtual void come_from_a_backup() = 0;
+  [[nodiscard]] virtual bool is_from_a_backup() const = 0;
   /// Before any message: the `lineage` of the run before this one. Any other boot that has taken the seat since
   /// displaces this.
   virtual void descend_from(Lineage lineage) = 0;

@@ -118,6 +118,7 @@ peer::LedgerMessage Survey::hello(bool asks, bool answers) const {
   message.mutable_hello()->set_asks_all(asks && asking_all_);
   message.mutable_hello()->set_answers(answers);
   message.mutable_hello()->set_overridden(context_.overridden());
+  message.mutable_hello()->set_restored(context_.restored());
   message.mutable_hello()->set_inherits_seat(context_.inherits_seat());
   return message;
 }
@@ -136,6 +137,7 @@ void Survey::hear(ReplicaId from, const peer::LedgerMessage& message) {
   if (polling_ && message.hello().answers()) {
     peer.answered_at = peer.heard_at;
     peer.overridden = message.hello().overridden();
+    peer.restored = message.hello().restored();
     peer.inherits_seat = message.hello().inherits_seat() && message.position() >= context_.log.amended_slot();
     peer.asked = false;
     peer.unanswered = {};
@@ -161,9 +163,25 @@ bool Survey::finds_running_quorum() const {
   });
 }
 
-bool Survey::finds_cold_quorum() const {
-  return is_cold_quorum(context_.membership, [this](ReplicaId replica) {
+bool Survey::is_back(const Center& center) const {
+  std::uint32_t answers = 0;
+  bool has_acted = false;
+  for (const ReplicaId replica : context_.membership.replicas_of(center.id)) {
     if (const Peer& peer = peers_.at(replica); present(peer)) {
+      ++answers;
+      has_acted = has_acted || peer.restored || peer.overridden;
+    }
+  }
+  return answers >= (has_acted ? center.majority() : center.replicas);
+}
+
+bool Survey::finds_cold_quorum() const {
+  const bool all_are_back = std::ranges::all_of(context_.membership.centers, std::bind_front(&Survey::is_back, this));
+  return is_cold_quorum(context_.membership, [&](ReplicaId replica) {
+    if (const Peer& peer = peers_.at(replica); present(peer)) {
+      if (peer.restored && !all_are_back) {
+        return Heard::nothing_for_the_grace;
+      }
       return peer.overridden ? Heard::overridden_answer : Heard::answer;
     }
     return is_silent(replica) ? Heard::nothing_for_the_grace : Heard::nothing_yet;

@@ -49,6 +49,7 @@ class Survey {
     Instant asked_all_at = Instant::min();
     std::optional<Instant> answered_at;  ///< By this boot, in this poll.
     bool overridden = false;
+    bool restored = false;
     bool inherits_seat = false;
     bool asked = false;
     /// Summed over the polling intervals, not read from the clock: a pause here must not make the others seem silent.
@@ -58,6 +59,8 @@ class Survey {
   [[nodiscard]] bool present(const Peer& peer) const;
   [[nodiscard]] bool is_rival(ReplicaId replica) const;
   [[nodiscard]] bool should_ask_all() const;
+  /// With all its replicas, or with a majority that has restored what there is to restore.
+  [[nodiscard]] bool is_back(const Center& center) const;
   void begin_polls();
   void poll(Duration interval);
   [[nodiscard]] peer::LedgerMessage hello(bool asks, bool answers) const;

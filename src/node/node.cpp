@@ -11,6 +11,7 @@
 #include "node/maintenance/backup.hpp"
 #include "node/runtime/block_cache.hpp"
 #include "node/settings/layout.hpp"
+#include "store/disk/backup.hpp"
 
 namespace tieline::node {
 namespace {
@@ -85,6 +86,9 @@ Node::Node(NodeConfig config, store::RowsFailed rows_failed)
   };
   record_certificate(config_.self);
   certificates_.subscribe(record_certificate);
+  if (std::error_code unreadable; exists(config_.data_dir / store::restored_mark, unreadable)) {
+    replica_.ledger().come_from_a_backup();
+  }
   watch_lifetimes();
   metrics_.record_position(replica_.ledger());
   replica_.subscribe(reporter());
@@ -234,6 +238,8 @@ Replica::Observer Node::reporter() {
       .ready =
           [this] {
             spdlog::info("event=ready slot={}", replica_.ledger().position());
+            std::error_code stays;  // It then only makes a later cold start wait for more centers.
+            std::filesystem::remove(config_.data_dir / store::restored_mark, stays);
             access_.look_for_news([](bool) {});
             retire_absent_keys(std::chrono::seconds(10));
           },

@@ -56,6 +56,7 @@ class BlobIndex {
   void confirm(const std::vector<Digest>& digests, Task done);
   [[nodiscard]] bool hangs() const;
   [[nodiscard]] std::uint64_t outside_changes() const { return disk_.outside_changes(); }
+  [[nodiscard]] std::uint64_t archives_given_up() const { return disk_.archives_given_up(); }
 
   /// Up to `limit` wants with keys above `after`.
   [[nodiscard]] std::vector<Want> wants(std::string_view after, std::size_t limit) const;

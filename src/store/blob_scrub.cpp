@@ -63,8 +63,12 @@ void BlobScrub::take_stock(const std::string& after, const std::shared_ptr<std::
 
 void BlobScrub::watch_files(std::uint64_t changes) {
   context_.runtime.after(watch_interval, [this, changes] {
-    const Task go_on = [this, now = blob_index_.outside_changes()] { watch_files(now); };
-    blob_index_.outside_changes() == changes ? go_on() : take_stock("", std::make_shared<std::vector<Digest>>(), go_on);
+    const Task go_on = [this, now = blob_index_.outside_changes(), given_up = blob_index_.archives_given_up()] {
+      given_up_ = given_up;
+      watch_files(now);
+    };
+    const bool is_unchanged = blob_index_.outside_changes() == changes && !may_have_lost_its_archive();
+    is_unchanged ? go_on() : take_stock("", std::make_shared<std::vector<Digest>>(), go_on);
   });
 }
 

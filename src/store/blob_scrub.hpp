@@ -21,6 +21,8 @@ class BlobScrub {
   /// `checked` is called once every file is found and the newest are sound, or else once all blobs have been read.
   void start(Task checked);
   void on_damage();
+  /// Until it has taken stock since then.
+  [[nodiscard]] bool may_have_lost_its_archive() const { return blob_index_.archives_given_up() != given_up_; }
 
  private:
   /// `held` has been gathered up to `after`, and not yet sought.
@@ -35,6 +37,7 @@ class BlobScrub {
   Rows& rows_;
   BlobIndex& blob_index_;
   Task checked_;
+  std::uint64_t given_up_ = 0;
   bool hurrying_ = false;
 };
 

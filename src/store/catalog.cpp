@@ -24,7 +24,8 @@ bool is_undecided(const Record& record) {
   return record.has_content() && !record.decided();
 }
 
-/// A disk that an operator's override passed over may have confirmed another submission than the one published since.
+/// A disk that an operator's override passed over may have confirmed another submission than the one since. The one
+/// that is published wins, and for a refused snapshot the later.
 bool is_overruled(const Record& record, const Record& facts, const Witness& witness) {
   const std::string& own = record.content().confirmed();
   const std::string& other = facts.content().confirmed();
@@ -32,8 +33,14 @@ bool is_overruled(const Record& record, const Record& facts, const Witness& witn
     return false;
   }
   const std::optional<SnapshotId> snapshot = snapshot_of(record);
-  return snapshot && witness.published_without(*snapshot, to_digest(own)) &&
-         !witness.published_without(*snapshot, to_digest(other));
+  if (!snapshot) {
+    return false;
+  }
+  const bool own_lost = witness.published_without(*snapshot, to_digest(own));
+  const bool other_lost = witness.published_without(*snapshot, to_digest(other));
+  return own_lost != other_lost ? own_lost
+                                : (is_refused(record) || is_refused(facts)) &&
+                                      facts.confirmed_after_slot() > record.confirmed_after_slot();
 }
 
 }  // namespace

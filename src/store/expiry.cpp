@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <chrono>
 #include <map>
+#include <ranges>
 #include <utility>
 
 namespace tieline::store {
@@ -11,36 +12,11 @@ namespace {
 /// Bounds how long one call holds the protocol thread.
 constexpr std::size_t most_steps = 128;
 
-struct Limit {
-  Table queue;
-  Record::Expiry expiry;
-  std::optional<Duration> age;
-  std::optional<std::uint64_t> bytes;
-  std::optional<std::uint64_t> (*bytes_of)(const Record&);
-};
+constexpr std::size_t rows_per_search = 1024;
 
-/// The records that would change, by name.
-using Changes = std::map<std::string, Record>;
-
-/// Goes on from `changes` as if they had been made. Gives what is left of `bytes`.
-std::uint64_t apply(const Limit& limit, std::uint64_t bytes, const Rows& rows, const Catalog& catalog,
-                    Changes& changes) {
-  if (!limit.age && !limit.bytes) {
-    return bytes;
-  }
-  for (const auto& [key, value] : rows.scan(limit.queue, "", most_steps)) {
-    const std::string name = name_of(SnapshotId{from_sortable(key)});
-    Record record = changes.contains(name) ? changes.at(name) : catalog.get(name);
-    const std::chrono::milliseconds age(catalog.service_clock_ms() - record.decided_at_ms());
-    if (from_sortable(key) >= catalog.head().latest_published() ||
-        (age <= limit.age.value_or(age) && bytes <= limit.bytes.value_or(bytes))) {
-      break;
-    }
-    bytes -= limit.bytes_of(record).value_or(0);
-    record.set_expired(limit.expiry);
-    changes[name] = std::move(record);
-  }
-  return bytes;
+bool is_past(std::optional<Duration> most_age, std::optional<std::uint64_t> most_bytes, std::uint64_t age_ms,
+             std::uint64_t bytes) {
+  return (most_age && std::chrono::milliseconds(age_ms) > *most_age) || (most_bytes && bytes > *most_bytes);
 }
 
 Record expiry_of(const std::string& name, Record::Expiry expiry) {
@@ -54,11 +30,175 @@ Record expiry_of(const std::string& name, Record::Expiry expiry) {
 
 void Expiry::step() {
   // Siblings take an expiry on this replica's word. With a seat, a copy of the center that runs apart has another
-  // history by then, and they will not listen.
-  if (asking_ || !context_.witness.enrolled() || rows_.overflowing() || past_limits().records().empty()) {
+  // history by then, and they will not listen. But a full disk may have to erase before it can take a seat.
+  if (asking_ || (!context_.witness.enrolled() && rows_.has_room(0)) || rows_.overflowing()) {
     return;
   }
   asking_ = true;
+  if (limits_solutions() && find_refused()) {
+    step_again();
+  } else {
+    spare_archived(due_snapshots());
+  }
+}
+
+void Expiry::step_again() {
+  context_.runtime.after(std::chrono::milliseconds(10), [this] {
+    asking_ = false;
+    step();
+  });
+}
+
+void Expiry::changed(const Record& before, const Record& after) {
+  const std::optional<SnapshotId> snapshot = snapshot_of(after);
+  if (!limits_solutions() || !snapshot || !after.decided()) {
+    return;
+  }
+  const std::optional<std::uint64_t> bytes = solution_bytes(after);
+  if (is_refused(after) && bytes) {
+    refused_[{after.decided_at_ms(), *snapshot}] = *bytes;
+  } else if (is_refused(after)) {
+    refused_.erase({after.decided_at_ms(), *snapshot});
+  } else if (*snapshot <= passed_ && solution_bytes(before)) {
+    archived_bytes_ = archived_bytes_ - *solution_bytes(before) + bytes.value_or(0);
+  } else if (*snapshot <= passed_ && bytes) {
+    passed_ = {};
+    archived_bytes_ = 0;
+  }
+}
+
+bool Expiry::find_refused() {
+  const auto pass = [this](SnapshotId& cursor) {
+    const auto page = rows_.scan(Table::solution, sortable(raw(cursor)), rows_per_search);
+    for (const auto& [key, value] : page) {
+      const Record record = catalog_.get(name_of(SnapshotId{from_sortable(key)}));
+      if (!is_refused(record)) {
+        return false;
+      }
+      changed(record, record);
+      cursor = SnapshotId{from_sortable(key)};
+    }
+    return page.size() == rows_per_search;
+  };
+  if (unseen_after_) {
+    unseen_after_ = std::max(*unseen_after_, SnapshotId{catalog_.head().latest_published()});
+    if (pass(*unseen_after_)) {
+      return true;
+    }
+    unseen_after_.reset();
+  }
+  return pass(passed_);
+}
+
+Expiry::Changes Expiry::due_details() const {
+  std::uint64_t freed_bytes = 0;
+  Changes changes;
+  for (const auto& [key, value] : rows_.scan(Table::detail, "", most_steps)) {
+    Record record = catalog_.get(name_of(SnapshotId{from_sortable(key)}));
+    if (from_sortable(key) >= catalog_.head().latest_published() ||
+        !is_past(retention_.detail_age, retention_.detail_bytes, catalog_.service_clock_ms() - record.decided_at_ms(),
+                 catalog_.head().detail_bytes() - freed_bytes)) {
+      break;
+    }
+    freed_bytes += detail_bytes(record).value_or(0);
+    record.set_expired(Record::DETAILS);
+    changes[record.name()] = record;
+  }
+  return changes;
+}
+
+std::vector<Record> Expiry::due_snapshots() const {
+  if (!limits_solutions() || unseen_after_) {
+    return {};
+  }
+  const Changes details = due_details();
+  std::uint64_t bytes = catalog_.head().solution_bytes() - archived_bytes_;
+  for (const auto& [name, record] : details) {
+    bytes -= *snapshot_of(record) > passed_ ? detail_bytes(catalog_.get(name)).value_or(0) : 0;
+  }
+  // While more details are due to go than one step takes, it is not known whether the solutions will fit.
+  const bool is_size_known = details.size() < most_steps;
+  const auto is_due = [&](std::uint64_t decided_at_ms) {
+    return is_past(retention_.solution_age, retention_.solution_bytes, catalog_.service_clock_ms() - decided_at_ms,
+                   is_size_known ? bytes : 0);
+  };
+  std::vector<Record> due;
+  std::set<SnapshotId> refused;
+  auto next = refused_.begin();
+  bool reached_latest = false;
+  for (const auto& [key, value] : rows_.scan(Table::solution, sortable(raw(passed_)), most_steps)) {
+    const std::string name = name_of(SnapshotId{from_sortable(key)});
+    const Record record = details.contains(name) ? details.at(name) : catalog_.get(name);
+    // The latest solution bounds these too, so that a snapshot which has just been refused can still be studied.
+    for (; !is_refused(record) && next != refused_.end() &&
+           next->first < Age(record.decided_at_ms(), *snapshot_of(record)) && is_due(next->first.first);
+         ++next) {
+      refused.insert(next->first.second);
+      bytes -= next->second;
+    }
+    reached_latest = from_sortable(key) >= catalog_.head().latest_published();
+    if (reached_latest || (!is_refused(record) && !is_due(record.decided_at_ms()))) {
+      break;
+    }
+    if (!is_refused(record)) {
+      bytes -= solution_bytes(record).value_or(0);
+      due.push_back(record);
+    } else if (!refused_.contains({record.decided_at_ms(), *snapshot_of(record)})) {
+      break;  // It is found once the solutions before it have gone.
+    }
+  }
+  // Those below the latest solution need not wait for a solution as young.
+  for (; next != refused_.end() && reached_latest && is_due(next->first.first); ++next) {
+    if (raw(next->first.second) < catalog_.head().latest_published()) {
+      refused.insert(next->first.second);
+      bytes -= next->second;
+    }
+  }
+  // Replicas may differ on the ages, but must name the same ones.
+  for (const SnapshotId snapshot : refused | std::views::take(most_steps)) {
+    due.push_back(catalog_.get(name_of(snapshot)));
+  }
+  return due;
+}
+
+void Expiry::spare_archived(const std::vector<Record>& due) {
+  using Source = Disk::Read::Source;
+  const auto count = static_cast<std::size_t>(std::ranges::count_if(due, std::not_fn(is_refused)));
+  const auto sources = std::make_shared<std::map<SnapshotId, Source>>();
+  const auto judge = [this, sources](bool /*unused*/) {
+    unarchived_.clear();
+    bool has_moved_on = false;
+    for (const auto& [snapshot, source] : *sources) {
+      const auto first = rows_.scan(Table::solution, sortable(raw(passed_)), 1);
+      if (source == Source::archive && !first.empty() && from_sortable(first.front().first) == raw(snapshot)) {
+        passed_ = snapshot;
+        archived_bytes_ += solution_bytes(catalog_.get(name_of(snapshot))).value_or(0);
+        has_moved_on = true;
+      } else if (source != Source::archive && source != Source::out_of_reach) {
+        unarchived_.insert(name_of(snapshot));
+      }
+    }
+    has_moved_on ? step_again() : ask();
+  };
+  if (count == 0) {
+    judge(true);
+    return;
+  }
+  const auto looked = after_all(count, judge);
+  for (const Record& record : due | std::views::take(count)) {
+    disk_.get_blob(
+        to_digest(record.named_seal()), [sources, looked, snapshot = *snapshot_of(record)](const Disk::Read& read) {
+          sources->emplace(snapshot, read.source == Source::archive && !read.blob ? Source::data_folder : read.source);
+          looked(true);
+        });
+  }
+}
+
+void Expiry::ask() {
+  asking_ = !past_limits().records().empty();
+  if (!asking_) {
+    return;
+  }
   Calls::Call call;
   call.request.set_past_limits(true);
   call.enough = [this](const Replies& replies) { return !agreed(replies).empty(); };
@@ -77,15 +217,12 @@ void Expiry::step() {
 }
 
 Reply Expiry::past_limits() const {
-  const center::StoreHead& head = catalog_.head();
-  Changes changes;
-  const std::uint64_t details_left =
-      apply({Table::detail, Record::DETAILS, retention_.detail_age, retention_.detail_bytes, detail_bytes},
-            head.detail_bytes(), rows_, catalog_, changes);
-  // While more details are due to go than one step takes, it is not known whether the solutions will fit.
-  const auto room = changes.size() < most_steps ? retention_.solution_bytes : std::nullopt;
-  apply({Table::solution, Record::EVERYTHING, retention_.solution_age, room, solution_bytes},
-        head.solution_bytes() - (head.detail_bytes() - details_left), rows_, catalog_, changes);
+  Changes changes = due_details();
+  for (const Record& record : due_snapshots()) {
+    if (is_refused(record) || unarchived_.contains(record.name())) {
+      changes[record.name()].set_expired(Record::EVERYTHING);
+    }
+  }
   Reply reply;
   for (const auto& [name, record] : changes) {
     *reply.add_records() = expiry_of(name, record.expired());

@@ -127,6 +127,7 @@ void Majority::write_once(const ContentWrite& content, bool repeat, Written done
   proposal.mutable_content()->add_seen(content.blob.digest.bytes());
   fact.mutable_content()->set_confirmed(content.blob.digest.bytes());
   fact.set_rank(content.placing.rank);
+  fact.set_confirmed_after_slot(snapshot_of(fact) ? context_.witness.position() : 0);
   fact.set_first_offered_at(content.placing.offered_at);
   fact.set_last_offered_at(content.placing.offered_at);
   write_to_all(std::move(proposal), {.blobs = {content.blob}, .blobs_only_if_asked = repeat}, fact,

@@ -81,6 +81,9 @@ Digest to_digest(std::string_view bytes) {
 }
 
 void merge(Record& record, const Record& facts, std::uint64_t voting_boot) {
+  if (record.content().confirmed().empty()) {
+    record.set_confirmed_after_slot(facts.confirmed_after_slot());
+  }
   if (facts.has_content()) {
     merge_value(*record.mutable_content(), facts.content(), voting_boot);
   }
@@ -140,6 +143,10 @@ Reply::Verdict judge(const center::WriteOnce& value, const center::WriteOnce& pr
     return *vote == proposed.seen(0) ? Reply::YES : Reply::NO;
   }
   return value.seen().empty() ? Reply::YES : Reply::ABSTAINED;
+}
+
+bool is_refused(const Record& record) {
+  return record.decided() && record.named_seal().empty();
 }
 
 bool is_tied(const Record& record) {

@@ -33,6 +33,9 @@ bool needs_free_room(const Record& record);
 /// Nothing for a model or a note.
 std::optional<SnapshotId> snapshot_of(const Record& record);
 
+/// The ledger has decided its snapshot, and has published nothing.
+bool is_refused(const Record& record);
+
 /// For a digest that a store has written.
 Digest to_digest(std::string_view bytes);
 

@@ -60,6 +60,7 @@ class StoreOfThree final : public ReplicatedStore {
                    split_votes_.changed(before, after);
                    lost_solutions_.changed(after);
                    notes_.changed(after);
+                   expiry_.changed(before, after);
                    changed(before, after);
                  }),
         hosts_(context_, rows_),
@@ -77,7 +78,7 @@ class StoreOfThree final : public ReplicatedStore {
         repair_(context_, blob_index_, finder_),
         scrub_(context_, rows_, blob_index_),
         garbage_collector_(context_, rows_, blob_index_, disk),
-        expiry_(context_, retention, rows_, catalog_, calls_),
+        expiry_(context_, retention, rows_, catalog_, calls_, disk),
         catch_up_(context_, {rows_, blob_index_, catalog_, calls_, finder_, followers_},
                   std::bind_front(&StoreOfThree::caught_up, this)),
         lost_solutions_(context_, catalog_, blob_index_, disk, finder_) {
@@ -123,6 +124,9 @@ class StoreOfThree final : public ReplicatedStore {
   [[nodiscard]] std::optional<std::string> ailment() const override {
     if (server_.disk_hangs()) {
       return "this replica's disk has not finished a write, and seems to hang";
+    }
+    if (scrub_.may_have_lost_its_archive()) {
+      return "this replica's archive is gone or has moved, and it is looking what it lacks; replace no other disk yet";
     }
     if (repair_.mending()) {
       return "this replica has lost stored files, and is copying them from its siblings; replace no other disk yet";
@@ -217,7 +221,9 @@ class StoreOfThree final : public ReplicatedStore {
     decision.set_decided(true);
     decision.set_named_seal(seal ? seal->bytes() : "");
     // A replica whose disk has long been full learns the decision from its siblings later.
-    if (!rows_.overflowing()) {
+    // Refusals go on while disks are full, and one of which it holds nothing is not worth their last room.
+    const bool is_idle = !seal && !catalog_.get(decision.name()).has_content() && !rows_.has_room(0);
+    if (!rows_.overflowing() && !is_idle) {
       catalog_.learn(decision);
       losses_.keep_up();
     }

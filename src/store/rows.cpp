@@ -11,13 +11,18 @@ using namespace std::chrono_literals;
 
 /// Most changes that nobody waits for ride along with a commit that somebody does.
 constexpr Duration flush_delay = 1s;
+constexpr std::string_view key_prefix = "vault/";
 constexpr std::size_t most_refused_rows = 10'000;
 constexpr std::size_t most_optional_bytes = std::size_t{128} << 20;
 
 }  // namespace
 
 std::string full_key(Table table, std::string_view key) {
-  return (std::string("vault/") + static_cast<char>(table) + '/').append(key);
+  return (std::string(key_prefix) + static_cast<char>(table) + '/').append(key);
+}
+
+bool is_stores_key(std::string_view key) {
+  return key.starts_with(key_prefix);
 }
 
 std::string sortable(std::uint64_t number) {
@@ -84,7 +89,7 @@ void Rows::flush(Disk::Synced done) {
 }
 
 void Rows::flush_all(Disk::Synced done) {
-  flush([this, done = std::move(done)](bool synced) { done(synced && !(left_some_ && optional_bytes_ > 0)); });
+  flush([this, done = std::move(done)](bool synced) { done(synced && (!left_some_ || optional_bytes_ == 0)); });
 }
 
 bool Rows::synced(Table table, std::string_view key) const {

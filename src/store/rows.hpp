@@ -110,5 +110,6 @@ using Table = Rows::Table;
 
 /// A row's key on the disk.
 std::string full_key(Table table, std::string_view key);
+bool is_stores_key(std::string_view key);
 
 }  // namespace tieline::store

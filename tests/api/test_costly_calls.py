@@ -35,6 +35,9 @@ def first_answered(links):
 
 def test_a_head_that_comes_in_pieces_has_the_same_limit(federation):
     link = link_to(federation.replicas[0])
+    # After a long head, the connection reads each piece at once.
+    link.sendall(b"GET /v1/health HTTP/1.1\r\nHost: replica\r\nX-Long: " + b"a" * 16000 + b"\r\n\r\n")
+    assert json.loads(body_on(link.dup()))["healthy"]
     link.sendall(b"GET /v1/health HTTP/1.1\r\nHost: replica\r\nX")
     for _ in range(10):
         time.sleep(0.05)

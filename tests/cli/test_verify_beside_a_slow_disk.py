@@ -3,7 +3,7 @@
 import os
 
 from deployment import Deployment
-from open_bugs import open_bug, promised
+from open_bugs import promised
 from shims import build_shim
 from tiny import Network
 
@@ -16,7 +16,6 @@ int fdatasync(int file) { wait_if_slow(); return syscall(SYS_fdatasync, file); }
 """
 
 
-@open_bug("verify-denies-a-solution-just-published", is_race=True)
 def test_a_solution_that_the_replica_has_shown_is_not_denied(program, tmp_path):
     switch = tmp_path / "slow"
     shim = build_shim(SLOW_SYNCS.replace("SWITCH", str(switch)), tmp_path)

@@ -4,7 +4,7 @@ from pathlib import Path
 
 from deployment import Deployment
 from namespaces import fill_disks, in_namespaces, mount_disk
-from open_bugs import open_bug, promised, within
+from open_bugs import promised, within
 
 from harness.federation import now
 from harness.replica import at_once
@@ -13,7 +13,6 @@ LATEST = 100_000
 NO_READINGS = b"table,element,field,value\nend,,,\n"
 
 
-@open_bug("refusals-use-up-the-reserve-of-a-full-disk", is_race=True)
 @in_namespaces
 def test_retention_frees_a_full_disk_after_any_number_of_refusals(program, study, tmp_path):
     federation = Deployment(program, study, tmp_path, "--replicas", 1)

@@ -1,13 +1,12 @@
 """A disk that `recover` has passed over does no harm if it comes back."""
 
 from deployment import Deployment
-from open_bugs import open_bug, promised, within
+from open_bugs import promised, within
 
 from harness.federation import now
 from harness.replica import wait_until
 
 
-@open_bug("passed-over-disk-keeps-a-second-submission")
 def test_a_submission_confirmed_after_the_recovery_stays_confirmed(program, study, tmp_path):
     with Deployment(program, study, tmp_path, "--deadline", 2).running() as federation:
         passed_over, emptied, behind = center = federation.centers["area-1"]

@@ -3,7 +3,7 @@
 import shutil
 
 from deployment import Deployment
-from open_bugs import open_bug, promised, within
+from open_bugs import promised, within
 from tiny import Network
 
 from harness.replica import wait_until
@@ -23,7 +23,6 @@ def holds(program, replica, snapshot, *options):
     return program.run("verify", "--config", replica.settings, snapshot, *options).returncode == 0
 
 
-@open_bug("healthy-just-after-losing-its-archive", is_race=True)
 def test_a_replica_without_its_archive_is_healthy_only_with_its_history(program, tmp_path):
     with Deployment(program, Network().write(tmp_path / "study"), tmp_path).running() as federation:
         center = federation.centers["area-1"]
@@ -40,7 +39,6 @@ def test_a_replica_without_its_archive_is_healthy_only_with_its_history(program,
         promised(any(holds(program, each, 1) for each in center), "a solution is lost, though each was healthy in turn")
 
 
-@open_bug("size-limit-drops-archived-solutions-from-backups", is_race=True)
 def test_a_backup_has_the_archived_solutions_that_are_served(program, tmp_path):
     federation = Deployment(program, Network().write(tmp_path / "study"), tmp_path, "--replicas", 1)
     replica = federation.replicas[0]

@@ -1,10 +1,9 @@
 """Every center loses its disks, and each restores its own backup in its own time."""
 
 from deployment import Deployment
-from open_bugs import open_bug, promised, within
+from open_bugs import promised, within
 
 
-@open_bug("newest-backup-that-starts-last-is-useless", is_race=True)
 def test_the_center_with_the_newest_backup_may_start_last(program, study, tmp_path):
     federation = Deployment(program, study, tmp_path, "--replicas", 1)
     for replica in federation.replicas:

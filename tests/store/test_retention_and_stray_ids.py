@@ -1,7 +1,7 @@
 """IDs that are far from the live ones do not change what retention erases."""
 
 from deployment import Deployment
-from open_bugs import open_bug, promised, within
+from open_bugs import promised, within
 from tiny import Network
 
 from harness.federation import now
@@ -22,7 +22,6 @@ def is_stored(program, replica, snapshot):
     return "expired" not in program.run("verify", "--config", replica.settings, snapshot).stderr
 
 
-@open_bug("stray-high-ids-push-out-newer-solutions", is_race=True)
 def test_refused_readings_are_erased_before_a_later_solution(program, tmp_path):
     with with_limit(program, tmp_path, "solution_gb = 0.000005", "--deadline", 3).running() as federation:
         replica = federation.replicas[0]
@@ -37,7 +36,6 @@ def test_refused_readings_are_erased_before_a_later_solution(program, tmp_path):
         promised(not is_erased, "a new solution is erased, and older refused readings stay")
 
 
-@open_bug("stray-low-ids-stop-all-expiry-by-age", is_race=True)
 def test_a_neighbours_low_ids_keep_no_solution_past_its_age(program, tmp_path):
     with with_limit(program, tmp_path, "solution_hours = 0.0008").running() as federation:
         replica, neighbour = federation.replicas

@@ -90,7 +90,8 @@ UnreadyReason unready_reason_of(const ClientService::Context& context) {
     unready_reason.message += ": " + obstacle;
   }
   if (std::holds_alternative<Override>(override_wait(context, true))) {
-    unready_reason.message += ". If this center's absent replicas are gone for good, run `tieline recover`";
+    unready_reason.message += fmt::format(". If {} absent replicas are gone for good, run `tieline recover`",
+                                          context.ledger.is_from_a_backup() ? "the" : "this center's");
   }
   unready_reason.message += lack_of_room(context) + charter_ahead(context);
   return unready_reason;
@@ -113,6 +114,15 @@ Answer<Override> override_wait(const ClientService::Context& context, bool dry_r
     result.risks.push_back(
         fmt::format("{} would be let in, although no other replica has said that its key is not retired.",
                     names_of(unvouched, context.membership)));
+  }
+  if (result.passed_over.empty() && unvouched.empty() && context.ledger.is_from_a_backup() &&
+      !context.ledger.enrolled() && !context.ledger.absent().empty()) {
+    if (!dry_run) {
+      context.ledger.override_wait();
+    }
+    return Override{.passed_over = context.ledger.absent(),
+                    .risks = {"This replica was restored. If an absent center has a newer backup, that would be of a "
+                              "different history, and the center could not start from it."}};
   }
   if (result.passed_over.empty()) {
     return Refusal{Obstacle::conflict, "this replica waits for no replica of its own center"};

@@ -197,6 +197,12 @@ std::uint64_t ArchiveReader::changes() const {
   return state_->changes;
 }
 
+std::uint64_t ArchiveReader::given_up() {
+  std::error_code absent;
+  const std::filesystem::path before = std::exchange(last_target_, read_symlink(state_->link, absent));
+  return given_up_ += !before.empty() && before != last_target_ ? 1 : 0;
+}
+
 bool ArchiveReader::in_reach() const {
   return !state_->probe_failed && state_->answers();
 }

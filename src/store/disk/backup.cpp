@@ -52,7 +52,7 @@ Copied copy_whole(const CopyPlan& plan, const fs::path& destination,
     finish(draft, copied);
     if (in_place) {
       // Without `format` it is no backup, and without rows it is an empty disk.
-      move_up(draft, {"blobs", charter_copy, owner_file, "rows.db", "format"});
+      move_up(draft, {"blobs", charter_copy, owner_file, restored_mark, "rows.db", "format"});
     } else {
       rename_synced(draft, to);
       sync_through(to / "format");
@@ -104,7 +104,9 @@ Copied restore(const fs::path& backup, const Folders& folders, std::string_view 
   const CopyPlan plan{.from = {.data = backup},
                       .already_archived = is_archive_of(folders.archive, owner) ? folders.archive : fs::path(),
                       .read_ledger = read_ledger};
-  return copy_whole(plan, folders.data, [](const fs::path&, const Copied&) {});
+  return copy_whole(plan, folders.data, [](const fs::path& copy, const Copied&) {
+    write_file(copy / restored_mark, "", FileMode::owner_only);
+  });
 }
 
 }  // namespace tieline::store

@@ -16,6 +16,9 @@ namespace tieline::store {
 /// A backup's copy of the charter that it was given. The first one is in no record.
 constexpr std::string_view charter_copy = "federation.toml";
 
+/// `restore` leaves it in the data folder, and the replica removes it once it has served.
+constexpr std::string_view restored_mark = "restored";
+
 bool is_backup(const std::filesystem::path& folder);
 void require_backup_of(const std::filesystem::path& backup, std::string_view owner);
 /// Copies a data folder and its archive, also while their replica runs. Throws std::runtime_error, and leaves no

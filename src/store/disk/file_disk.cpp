@@ -32,15 +32,16 @@ namespace fs = std::filesystem;
 /// They mostly wait for the disk. There are enough for all blobs of a seal to share one journal commit.
 constexpr std::size_t blob_threads = 8;
 
-/// A start may use the rest of the last reserve, so that this much stays for erasing.
-constexpr double kept_for_erasing = 0.5;
+/// At a start, the ledger leaves this much of the last reserve to the store, and that this much for erasing.
+constexpr double kept_for_the_store = 0.5;
+constexpr double kept_for_erasing = 0.25;
 constexpr Duration longest_start = std::chrono::seconds(60);
 /// For the pages that a commit touches besides those of its values.
 constexpr std::size_t room_for_a_commit = 128 << 10;
 
-bool erases_blobs(std::span<const Disk::Write> writes) {
+bool touches(Table table, std::span<const Disk::Write> writes) {
   return std::ranges::any_of(
-      writes, [trash = full_key(Table::trash, "")](const Disk::Write& write) { return write.key.starts_with(trash); });
+      writes, [prefix = full_key(table, "")](const Disk::Write& write) { return write.key.starts_with(prefix); });
 }
 
 class FileDisk final : public Disk {
@@ -151,6 +152,8 @@ class FileDisk final : public Disk {
   std::uint64_t outside_changes() const override {
     return blob_watch_.surprises() + (archive_ == nullptr ? 0 : archive_->changes());
   }
+  std::uint64_t archives_given_up() const override { return archive_ == nullptr ? 0 : archive_->given_up(); }
+
   bool has_rows_set_aside() const override { return store::has_rows_set_aside(folder_); }
 
   // A row is written twice: to the log, and then to its place.
@@ -246,13 +249,16 @@ class FileDisk final : public Disk {
     if (!synced && reserve_.give_up()) {
       try_again();
     }
-    if (!synced && erases_blobs(writes)) {
-      last_reserve_.lend(0, try_again);
-    } else if (!synced && std::chrono::steady_clock::now() < opened_at_ + longest_start) {
-      last_reserve_.lend(kept_for_erasing, try_again);
+    const bool erases = !synced && touches(Table::trash, writes);
+    if (erases || (!synced && std::chrono::steady_clock::now() < opened_at_ + longest_start)) {
+      const double at_a_start =
+          std::ranges::all_of(writes, is_stores_key, &Disk::Write::key) ? kept_for_erasing : kept_for_the_store;
+      const auto no_blobs = reserve_.keep_holders_out();
+      last_reserve_.lend(erases ? 0 : at_a_start, try_again);
     }
-    if (std::exchange(has_borrowed_, reserve_.given_up()) && !has_borrowed_) {
-      last_reserve_.refill();
+    reserve_.top_up();
+    if (!reserve_.given_up() && (!last_reserve_.given_up() || last_reserve_.leaves_free(room_for_a_commit))) {
+      last_reserve_.top_up();
     }
     return synced;
   }
@@ -285,7 +291,6 @@ class FileDisk final : public Disk {
   /// The records of refused snapshots use up any reserve in time. This one is only lent, to start and to erase.
   Reserve last_reserve_;
   Instant opened_at_ = std::chrono::steady_clock::now();
-  bool has_borrowed_ = true;  ///< An earlier run may have.
   std::unique_ptr<Database> writer_;
   BlobFiles files_;
   std::unique_ptr<FileWatch> watch_;

@@ -41,7 +41,10 @@ bool Reserve::keep() {
     return true;
   }
   // Merely trying would take the last room from a commit.
-  const std::uintmax_t bytes = size_on(space);
+  least_free_ = std::min(least_free_, space.available);
+  const bool makes_do = space.available < size_on(space) && space.available >= least_free_ + size_on(space) / 4;
+  const std::uintmax_t bytes = makes_do ? (space.available + least_free_) / 2 : size_on(space);
+  may_be_short_ = true;
   kept_ = space.available >= bytes && File(file_, O_WRONLY | O_CREAT).allocate(bytes);
   if (!kept_) {
     fs::remove(file_, failure);
@@ -50,8 +53,13 @@ bool Reserve::keep() {
 }
 
 bool Reserve::leaves_free(std::uintmax_t bytes) {
+  std::unique_lock guard(mutex_, std::try_to_lock);
   std::error_code failure;
   const fs::space_info space = fs::space(file_.parent_path(), failure);
+  if (guard) {
+    least_free_ = std::min(least_free_, space.available);
+    guard.unlock();
+  }
   return (failure || space.capacity == 0 || space.available >= bytes + (kept_ ? 0 : size_on(space))) && keep();
 }
 
@@ -60,6 +68,7 @@ void Reserve::lend(double kept_share, const std::function<void()>& work) {
   const std::uintmax_t whole = size_on(fs::space(file_.parent_path(), failure));
   const auto kept = std::min(static_cast<std::uintmax_t>(kept_share * static_cast<double>(whole)), held_bytes());
   fs::resize_file(file_, kept, failure);
+  may_be_short_ = true;
   try {
     work();
   } catch (...) {
@@ -67,6 +76,17 @@ void Reserve::lend(double kept_share, const std::function<void()>& work) {
     throw;
   }
   refill();
+}
+
+void Reserve::top_up() {
+  if (!kept_ || !may_be_short_) {
+    return;
+  }
+  std::error_code failure;
+  if (const fs::space_info space = fs::space(file_.parent_path(), failure); space.available >= 2 * size_on(space)) {
+    refill();
+    may_be_short_ = false;
+  }
 }
 
 void Reserve::refill() {
@@ -90,6 +110,7 @@ bool Reserve::give_up() {
   if (!kept_.exchange(false) || !fs::remove(file_, failure)) {
     return false;
   }
+  least_free_ = UINTMAX_MAX;
   spdlog::warn("{} is given up to the rows, and no blob is stored until there is room for it again", file_.string());
   return true;
 }

@@ -16,6 +16,7 @@ class Reserve {
   explicit Reserve(std::filesystem::path file);
 
   /// Takes the room again if it has been given up. False while there is too little, which must then go to no blob.
+  /// The rows may have used it up for good. So once some room has been made, it makes do with half of that.
   bool keep();
   /// It is not given up while the result lives, so that a blob which is being written cannot take its room.
   [[nodiscard]] std::shared_lock<std::shared_mutex> hold() { return std::shared_lock(holders_); }
@@ -26,16 +27,22 @@ class Reserve {
   bool leaves_free(std::uintmax_t bytes);
   /// Frees all but `kept_share` of the room while `work` runs, and then takes back what is left of it.
   void lend(double kept_share, const std::function<void()>& work);
-  /// Takes back as much of what was lent as there is room for.
-  void refill();
+  /// Makes it whole again if it is kept but short, and the disk has plenty of room.
+  void top_up();
+  /// Nobody holds it while the result lives.
+  [[nodiscard]] std::unique_lock<std::shared_mutex> keep_holders_out() { return std::unique_lock(holders_); }
 
  private:
+  /// Takes back as much of what was lent as there is room for.
+  void refill();
   [[nodiscard]] std::uintmax_t held_bytes() const;
 
   std::filesystem::path file_;
   std::shared_mutex holders_;
   std::mutex mutex_;
   std::atomic<bool> kept_ = false;
+  std::atomic<bool> may_be_short_ = true;
+  std::uintmax_t least_free_ = UINTMAX_MAX;  ///< Since it was given up.
 };
 
 }  // namespace tieline::store
