@@ -14,6 +14,10 @@ nothing in service refused the whole list.
 unit would have added an outage per node to the default list. A change of power leaves idle equipment idle, and the
 importer lists it.
 
+## What remains
+
+A RAW fixed shunt whose GL and BL are both 0 is still left out of the model, so a list that names it is refused.
+
 ## Test
 
 `test_an_idle_ucte_unit_or_load_is_a_reading`, in `tests/importer/test_feed_goes_on.py`. `test_raw_exports`, in
