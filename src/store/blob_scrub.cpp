@@ -27,6 +27,7 @@ constexpr Duration slow_pace = 250ms;
 
 void BlobScrub::start(Task checked) {
   checked_ = std::move(checked);
+  given_up_ = blob_index_.archives_given_up();
   take_stock("", std::make_shared<std::vector<Digest>>(), [this, changes = blob_index_.outside_changes()] {
     check_newest("", newest_records, newest_bytes);
     watch_files(changes);

@@ -130,8 +130,9 @@ std::vector<Record> Expiry::due_snapshots() const {
     const std::string name = name_of(SnapshotId{from_sortable(key)});
     const Record record = details.contains(name) ? details.at(name) : catalog_.get(name);
     // The latest solution bounds these too, so that a snapshot which has just been refused can still be studied.
-    for (; !is_refused(record) && next != refused_.end() &&
-           next->first < Age(record.decided_at_ms(), *snapshot_of(record)) && is_due(next->first.first);
+    // A new disk learns many decisions in one instant, and the refused among those go first.
+    for (; !is_refused(record) && next != refused_.end() && next->first.first <= record.decided_at_ms() &&
+           is_due(next->first.first);
          ++next) {
       refused.insert(next->first.second);
       bytes -= next->second;

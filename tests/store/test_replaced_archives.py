@@ -2,6 +2,7 @@
 
 import shutil
 
+import pytest
 from deployment import Deployment
 from open_bugs import promised, within
 from tiny import Network
@@ -56,3 +57,46 @@ def test_a_backup_has_the_archived_solutions_that_are_served(program, tmp_path):
         program.succeed("backup", "--config", replica.settings, tmp_path / "backup")
         is_in_backup = holds(program, replica, 1, "--data", tmp_path / "backup")
         promised(is_in_backup or not is_served, "a whole backup lacks a solution that its replica serves")
+
+
+def sync(replica):
+    wait_until(lambda: replica.call("GET", "/v1/health?synced=true").status == 200, "its records are on disk")
+
+
+@pytest.mark.parametrize("replaced", [False, True], ids=["given up at once", "made anew at once"])
+def test_no_change_of_an_archive_is_too_quick_for_health(program, tmp_path, replaced):
+    with Deployment(program, Network().write(tmp_path / "study"), tmp_path).running() as federation:
+        replica = federation.centers["area-1"][0]
+        for snapshot in (1, 2):
+            federation.must_publish(snapshot)
+        wait_until(lambda: holds(program, replica, 1) and holds(program, replica, 2), "it holds both")
+        for _ in range(3):
+            sync(replica)
+            archive(program, replica, tmp_path)
+            stored = {path.name for path in tmp_path.glob("archive-0/blobs/*/*")}
+            if replaced:
+                wait_until(replica.is_healthy, "it has seen its archive")
+            give_up_archive(replica)
+            if replaced:
+                archive(program, replica, tmp_path)
+            wait_until(replica.is_healthy, "the next disk may be replaced")
+            assert {path.name for path in (*replica.blobs(), *tmp_path.glob("archive-0/blobs/*/*"))} >= stored
+
+
+def test_a_backup_has_what_only_its_own_archive_has_saved_from_expiry(program, tmp_path):
+    with Deployment(program, Network().write(tmp_path / "study"), tmp_path).running() as federation:
+        replica, *siblings = federation.centers["area-1"]
+        for snapshot in (1, 2):
+            federation.must_publish(snapshot)
+        wait_until(lambda: holds(program, replica, 1) and holds(program, replica, 2), "it holds both")
+        sync(replica)
+        archive(program, replica, tmp_path)
+        for sibling in siblings:
+            wait_until(lambda sibling=sibling: holds(program, sibling, 1), "it holds the first")
+            federation.kill(sibling)
+            sibling.settings.write_text(f"{sibling.settings.read_text()}[retention]\nsolution_hours = 0.0001\n")
+            federation.restart([sibling])
+        wait_until(lambda: not any(holds(program, each, 1) for each in siblings), "a majority have erased it")
+
+        program.succeed("backup", "--config", replica.settings, tmp_path / "backup")
+        assert holds(program, replica, 1, "--data", tmp_path / "backup")

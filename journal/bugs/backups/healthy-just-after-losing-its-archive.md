@@ -11,6 +11,10 @@ lost.
 
 That missed a link which came and went within a second, so `archive` ends with a call of health.
 
+The first version compared only where the link led. It missed a new archive at the same path within a second, and
+could miss a link that came and went between two looks. It now compares the link's inode and time, and `archive` touches
+the data folder's `format` once it has made the link.
+
 **Cost.** Moving an archive makes the replica unhealthy for a moment.
 
 **Test.** `tests/store/test_replaced_archives.py`.

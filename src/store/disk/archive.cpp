@@ -52,6 +52,8 @@ void link(const Folders& folders, const fs::path& archive) {
     fs::create_directory_symlink(archive, draft);
     fs::rename(draft, folders.archive);
   }
+  // A running replica may never see a link that is removed at once. See ArchiveReader::given_up.
+  fs::last_write_time(folders.data / "format", fs::file_time_type::clock::now());
   require(sync_path(fs::absolute(folders.archive).parent_path()), folders.archive);
 }
 

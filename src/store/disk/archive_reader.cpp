@@ -31,6 +31,14 @@ constexpr Duration probe_interval = 1s;
 constexpr Duration patience = 5s;
 constexpr std::size_t reading_threads = 4;
 
+/// Empty if there is no such file. A link at the end of the path is not followed.
+std::string version_of(const std::filesystem::path& file) {
+  struct stat status{};
+  return ::lstat(file.c_str(), &status) == 0
+             ? fmt::format("{} {} {}", status.st_ino, status.st_mtim.tv_sec, status.st_mtim.tv_nsec)
+             : "";
+}
+
 }  // namespace
 
 struct ArchiveReader::State {
@@ -197,10 +205,15 @@ std::uint64_t ArchiveReader::changes() const {
   return state_->changes;
 }
 
-std::uint64_t ArchiveReader::given_up() {
-  std::error_code absent;
-  const std::filesystem::path before = std::exchange(last_target_, read_symlink(state_->link, absent));
-  return given_up_ += !before.empty() && before != last_target_ ? 1 : 0;
+std::uint64_t ArchiveReader::given_up(const std::filesystem::path& data) {
+  // In this order, no link that is being made passes for one that has gone.
+  const std::string run = version_of(data / "format");
+  const std::string link = version_of(state_->link);
+  const bool has_come_and_gone = link.empty() && !last_run_.empty() && run != last_run_;
+  given_up_ += has_come_and_gone || (!last_link_.empty() && link != last_link_) ? 1 : 0;
+  last_run_ = run;
+  last_link_ = link;
+  return given_up_;
 }
 
 bool ArchiveReader::in_reach() const {

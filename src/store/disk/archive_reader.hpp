@@ -28,8 +28,8 @@ class ArchiveReader {
   void get(std::vector<std::string> keys, std::function<void(std::vector<Disk::Row>)> done);
   /// Its part of Disk::outside_changes. Any thread may ask.
   [[nodiscard]] std::uint64_t changes() const;
-  /// For Disk::archives_given_up. It looks only at the link.
-  [[nodiscard]] std::uint64_t given_up();
+  /// For Disk::archives_given_up. It looks only at the link, and at a file in `data` that each archiving touches.
+  [[nodiscard]] std::uint64_t given_up(const std::filesystem::path& data);
   /// False if there is an archive, and it has just failed to answer, or proved to be another's. Any thread may ask.
   [[nodiscard]] bool in_reach() const;
 
@@ -43,7 +43,8 @@ class ArchiveReader {
 
   std::shared_ptr<State> state_;  ///< Shared with the threads, any of which may hang for ever.
   std::unique_ptr<Threads> threads_;
-  std::filesystem::path last_target_;
+  std::string last_link_;
+  std::string last_run_;
   std::uint64_t given_up_ = 0;
 };
 

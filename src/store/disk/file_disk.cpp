@@ -152,7 +152,7 @@ class FileDisk final : public Disk {
   std::uint64_t outside_changes() const override {
     return blob_watch_.surprises() + (archive_ == nullptr ? 0 : archive_->changes());
   }
-  std::uint64_t archives_given_up() const override { return archive_ == nullptr ? 0 : archive_->given_up(); }
+  std::uint64_t archives_given_up() const override { return archive_ == nullptr ? 0 : archive_->given_up(folder_); }
 
   bool has_rows_set_aside() const override { return store::has_rows_set_aside(folder_); }
 

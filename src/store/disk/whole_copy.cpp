@@ -125,6 +125,7 @@ class Copy {
     if (!open.empty()) {
       copy_unnamed_blobs();
     }
+    copy_expired_from_archive();
     files_.finish();
     copied_.incomplete = describe(open);
     return copied_;
@@ -174,13 +175,29 @@ class Copy {
     }
   }
 
+  /// Nothing is erased from an archive, so the replica still serves these, and no sibling need have them.
+  void copy_expired_from_archive() {
+    if (std::error_code absent; !fs::is_symlink(plan_.from.archive, absent)) {
+      return;
+    }
+    for (int group = 0; group < Disk::blob_groups; ++group) {
+      for (const Digest& digest : list_blob_files(plan_.from.archive / "blobs", group)) {
+        if (state_of(digest).expired()) {
+          copy_blob(digest);
+        }
+      }
+    }
+  }
+
+  center::BlobState state_of(const Digest& digest) {
+    return parse_row<center::BlobState>(rows_->get(full_key(Table::blob, digest.bytes())).value_or(""));
+  }
+
   std::function<bool(const Digest&)> copier() { return std::bind_front(&Copy::copy_blob, this); }
 
   bool is_left_in_archive(const Digest& digest) {
     return !plan_.already_archived.empty() &&
-           !outlasts_its_snapshot(
-               parse_row<center::BlobState>(rows_->get(full_key(Table::blob, digest.bytes())).value_or("")),
-               read_record(*rows_, name_of(digest)).has_content()) &&
+           !outlasts_its_snapshot(state_of(digest), read_record(*rows_, name_of(digest)).has_content()) &&
            read_packed(plan_.already_archived, digest);
   }
 
