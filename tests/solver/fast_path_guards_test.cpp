@@ -149,6 +149,15 @@ TEST(FastPath, HandsOnAnOutageWhoseVoltagesDipAndComeBack) {
       << "one area sees that the plant shields the weak feeder";
 }
 
+TEST(FastPath, KeepsAShallowDipFromWhichANeighboursPlantShieldsItsWeakFeeder) {
+  const std::vector<grid::Outage> both{{.id = "both", .generators = {3, 4}}};
+  SmallGrid grid = with_a_dip(3000, -197, true);
+  grid.set_areas({1, 1, 1, 1, 1, 2, 2});
+  EXPECT_THAT(solve(grid, both)->hard_outages, ::testing::IsEmpty());
+  grid.generators[1].qmax_mvar = 300;
+  EXPECT_TRUE(solve(grid, both)->hard_outages.contains("both")) << "beside so short a tie, that reserve is no shield";
+}
+
 TEST(FastPath, HandsOnAStateAboveThePlausibleVoltages) {
   for (const double bs_mvar : {305.0, 345.0}) {
     SmallGrid grid = one_line(10);

@@ -336,6 +336,12 @@ def test_a_resistive_feeders_curve_is_followed_to_its_end(program, seed, outage)
     audit(program, seed, "--feeders", "--only", outage)
 
 
+@open_bug("oracle-disputes-a-feeders-high-root")
+@pytest.mark.parametrize(("seed", "outage"), [(20413, "branch-5"), (21653, "branch-7")])
+def test_a_root_from_a_flat_start_is_upper_for_the_oracle_too(program, seed, outage):
+    audit(program, seed, "--feeders", "--only", outage)
+
+
 @open_bug("unbroken-curve-is-not-connected")
 def test_a_curve_counts_whose_ends_only_the_five_signs_take_for_lower(program):
     """The chain reaches the whole outage, and the oracle finds its end upper."""

@@ -2,8 +2,12 @@
 
 Bug `refusal-suspects-only-healthy-centers`, found by a model tester who tried bad readings. One center's reactive load read -9999, and the refusal named a neighbour.
 
-**Cause.** Areas that had met a nose of their own replaced those whose ties the snapshot moved most. A reading that drives voltages up folds the neighbour, and not its own area.
+**Cause.** The suspects were the areas that met a nose, or else those whose ties the first tangent moves most. Voltages that are driven up meet no nose, and that tangent moved the neighbour's ties eight times as far.
 
-**Fix.** A fold now only chooses among the areas whose ties moved.
+**Fix.** An area whose voltages become implausible on the curve counts as one that has met a nose.
+
+**Still open** for readings of -1e20 and beyond. Suspecting the area that fails to take its step still named neighbours there, and was taken out.
+
+**Wrong guess.** I first took a neighbour's fold for the cause, and let folds only choose among the areas that moved. No area folds in this case.
 
 **Test.** `test_a_reading_that_drives_voltages_up_suspects_its_own_center`.

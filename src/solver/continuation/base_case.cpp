@@ -6,6 +6,7 @@
 #include "solver/continuation/relaxation.hpp"
 #include "solver/continuation/switching.hpp"
 #include "solver/continuation/upper_branch.hpp"
+#include "solver/sort_unique.hpp"
 
 namespace tieline::solver {
 namespace {
@@ -422,10 +423,11 @@ class BaseCase {
     if (origin_) {
       candidate.suspects = most_changed(*problem_.parties, origin_, ran_out_);
     }
-    // An area may also fold because its neighbour drags it along, so a fold only chooses among those whose data moved.
-    const auto has_folded = [this](CenterId center) { return std::ranges::count(folded_, center) > 0; };
-    if (!ran_out_ && std::ranges::any_of(candidate.suspects, has_folded)) {
-      std::erase_if(candidate.suspects, std::not_fn(has_folded));
+    if (!ran_out_ && !folded_.empty()) {
+      // An area may also fold because its neighbour drags it down, so those whose own data moved come first.
+      std::erase_if(candidate.suspects, [this](CenterId center) { return std::ranges::count(folded_, center) == 0; });
+      candidate.suspects = candidate.suspects.empty() ? folded_ : candidate.suspects;
+      sort_unique(candidate.suspects);
     }
     return candidate;
   }

@@ -28,7 +28,7 @@ bool has_no_headroom(const CheckedPoint& last, const CheckedPoint& turn) {
   const SlackRange& range = turn->at.area.value().slack_range();
   const double speed = last->tangent.boundary.rbegin()[1];
   const double slack = turn->at.boundary.rbegin()[1];
-  const double doubt = 2 * continuation::largest_turn_error * std::clamp(speed, -std::abs(slack), std::abs(slack));
+  const double doubt = continuation::largest_turn_error * std::clamp(speed, -std::abs(slack), std::abs(slack));
   return range.least == range.most || turn.any(&Answer::overdrawn) || range.excess(slack + doubt) * speed > 0;
 }
 

@@ -150,8 +150,12 @@ class Continuation {
   std::optional<double> note_folds(const CheckedPoint& checked) {
     std::optional<double> least;
     for (std::size_t party = 0; party < checked.others().size(); ++party) {
-      if (const Answer& answer = checked.others()[party]->answer; answer.has_nose()) {
+      const Answer& answer = checked.others()[party]->answer;
+      if (answer.has_nose()) {
         least = std::min<double>(least.value_or(1), answer.nose());
+      }
+      // Voltages that are driven up meet no nose, but give way all the same.
+      if (answer.has_nose() || (answer.implausible() && !here_.others()[party]->answer.implausible())) {
         folded_.push_back(coordinator_->parties()->others[party].center);
       }
     }

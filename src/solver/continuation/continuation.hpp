@@ -22,7 +22,7 @@ struct Candidate {
   /// The solution or, before a nose, the last state that held.
   CheckedPoint point;
   double margin = 0;
-  std::vector<CenterId> folded;  ///< The other areas that met a nose of their own on the way.
+  std::vector<CenterId> folded;  ///< The other areas that met a nose of their own, or otherwise gave way.
   std::vector<CenterId> suspects;
   int exchanges = 0;  ///< That a search has taken which ran ahead.
   Standing standing = Standing::untested;
