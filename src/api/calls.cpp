@@ -105,18 +105,23 @@ void Calls::status(Request& /*request*/, const Respond& respond) {
   });
 }
 
-void Calls::submit(Request& request, const Respond& respond) {
+node::SnapshotFile submission_in(const Request& request) {
   const SnapshotId snapshot = parse_snapshot_id(request.id);
   const std::optional<WallTime> measured_at = request.query.time("measured_at");
   if (!measured_at) {
     throw InputError("measured_at is required: when the readings were taken, such as 2026-01-31T12:00:00Z");
   }
-  service_.submit({.snapshot = snapshot,
-                   .measured_at = *measured_at,
-                   .model_version = request.query.text("model_version"),
-                   .partial = request.query.flag("partial").value_or(false),
-                   .text = std::move(request.body)},
-                  or_refuse<std::string>(respond, [respond, snapshot](const std::string& version) {
+  return {.snapshot = snapshot,
+          .measured_at = *measured_at,
+          .model_version = request.query.text("model_version"),
+          .partial = request.query.flag("partial").value_or(false)};
+}
+
+void Calls::submit(Request& request, const Respond& respond) {
+  node::SnapshotFile file = submission_in(request);
+  const SnapshotId snapshot = file.snapshot;
+  file.text = std::move(request.body);
+  service_.submit(std::move(file), or_refuse<std::string>(respond, [respond, snapshot](const std::string& version) {
                     JsonWriter json;
                     json.object([&] { json.field("snapshot", raw(snapshot)).field("model_version", version); });
                     respond({.start = json.take()});

@@ -37,6 +37,9 @@ Response with_only(std::string_view name, const auto& value) {
 void compute_in_turn(const std::weak_ptr<ReadQueue>& reads, node::Wanted wanted, node::Answered<Text> done,
                      std::function<void(node::Answered<Text>)> compute);
 
+/// All but its text.
+node::SnapshotFile submission_in(const Request& request);
+
 node::Refusal too_many_violations(std::size_t count);
 
 /// Turns each HTTP call into a call of the client service, and its answer into JSON. A call throws InputError for a bad

@@ -218,9 +218,22 @@ class Router final : public Service {
         respond(failure({node::Obstacle::bad_input, error.what()}));
       }
     };
-    Task task = [serve, answer = std::move(answer), gate = route.method == "GET" ? nullptr : gate_,
+    Task task = [&route, request, serve, answer = std::move(answer), gate = route.method == "GET" ? nullptr : gate_,
                  call = WriteGate::Call{request->caller, route.method, target}] {
-      gate ? gate->pass(call, serve, answer) : serve(answer);
+      if (!gate) {
+        serve(answer);
+        return;
+      }
+      try {
+        route.check(*request);
+      } catch (const InputError& error) {
+        const Response refusal =
+            request->allowed() ? failure({node::Obstacle::bad_input, error.what()}) : token_ended();
+        gate->refuse(call, refusal);
+        answer(refusal);
+        return;
+      }
+      gate->pass(call, serve, answer);
     };
     if (route.role == Role::read && route.kind) {
       calls_->post_read(std::move(wanted), std::move(task));
@@ -260,7 +273,8 @@ const std::vector<Route>& routes() {
        {"measured_at", "model_version", "partial"},
        most_snapshot_bytes,
        &Calls::submit,
-       CallKind::write},
+       CallKind::write,
+       submission_in},
       {"GET", "/v1/snapshots/{id}", Role::read, {"wait"}, 0, &Calls::snapshot},
       {"GET", "/v1/solutions/{id}", Role::read, {"allow_stale"}, 0, &Calls::solution},
       {"GET",

@@ -25,6 +25,8 @@ struct Route {
   std::size_t most_body_bytes = 0;
   std::variant<Call<Calls>, Call<StudyCalls>, Call<AccessCalls>> call;  ///< It runs on the protocol thread.
   std::optional<CallKind> kind = CallKind::read;                        ///< As in Service::Admitted.
+  /// Throws InputError for parameters that the call would refuse. Such a write need not wait for the audit log.
+  std::function<void(const Request&)> check = [](const Request&) {};
 };
 
 const std::vector<Route>& routes();

@@ -151,6 +151,10 @@ void WriteGate::act_once_recorded(const Call& call, const Serve& serve, const Re
   log_.record(entry(call, place), [=](Saved saved) { saved == Saved::yes ? serve(answer) : answer(not_begun(saved)); });
 }
 
+void WriteGate::refuse(const Call& call, const Response& refusal) {
+  complete({call.caller, call.method, fit_for_the_log(call.method, call.target)}, log_.next_place(), refusal);
+}
+
 void WriteGate::turn_away(Call call, unsigned status) {
   call.target = fit_for_the_log(call.method, call.target);
   Refusals& refusals = refusals_[call.caller.name];

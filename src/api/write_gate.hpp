@@ -27,6 +27,8 @@ class WriteGate : public std::enable_shared_from_this<WriteGate> {
   explicit WriteGate(const Server::Context& context);
 
   void pass(Call call, const Serve& serve, const Respond& respond);
+  /// For a call that its token may make, but that is flawed.
+  void refuse(const Call& call, const Response& refusal);
   /// For a call that was refused before it got here.
   void turn_away(Call call, unsigned status);
 
