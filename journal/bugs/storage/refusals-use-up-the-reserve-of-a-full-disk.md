@@ -10,7 +10,7 @@
 ledger's. A full disk erases without a seat, and stores no record for a refusal of which it holds nothing.
 
 The ledger keeps what it has taken, so erasing may not free a whole reserve. Half of the room that is made then goes to
-blobs, and the reserve grows back later.
+blobs, and the reserve grows back later. Erasing also gives back the room of the database's log.
 
 **Tried or weighed.** The last reserve alone failed: the ledger's backlog has no bound, and a seat needs all of it on
 disk.

@@ -204,6 +204,13 @@ void Database::checkpoint() {
   }
 }
 
+void Database::shrink_log() {
+  checkpoint();
+  sqlite3_busy_timeout(connection_.get(), 0);
+  execute("PRAGMA wal_checkpoint(TRUNCATE)");
+  sqlite3_busy_timeout(connection_.get(), busy_timeout_ms);
+}
+
 bool Database::checkpoint_due() const {
   return log_pages_ >= checkpoint_pages;
 }

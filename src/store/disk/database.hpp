@@ -45,6 +45,8 @@ class Database {
   [[nodiscard]] bool commit(std::span<const Disk::Write> writes);
   /// Syncs the write-ahead log, and moves it into the database. Until the first call, closing leaves both as they are.
   void checkpoint();
+  /// The same, and gives the log's room back to the disk, unless somebody is reading.
+  void shrink_log();
   /// SQLite would see to this inside a commit that someone waits for.
   [[nodiscard]] bool checkpoint_due() const;
   [[nodiscard]] std::optional<std::string> get(std::string_view key);

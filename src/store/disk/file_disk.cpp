@@ -250,7 +250,7 @@ class FileDisk final : public Disk {
       try_again();
     }
     const bool erases = !synced && touches(Table::trash, writes);
-    if (erases || (!synced && std::chrono::steady_clock::now() < opened_at_ + longest_start)) {
+    if (erases || (!synced && std::chrono::steady_clock::now() < start_ends_at_)) {
       const double at_a_start =
           std::ranges::all_of(writes, is_stores_key, &Disk::Write::key) ? kept_for_erasing : kept_for_the_store;
       const auto no_blobs = reserve_.keep_holders_out();
@@ -277,7 +277,9 @@ class FileDisk final : public Disk {
       }
     });
     // A log that is emptied at once does not grow, which leaves the reserve to the rows themselves.
-    if (writer_->checkpoint_due() || reserve_.given_up()) {
+    if (synced && reserve_.given_up() && touches(Table::trash, group.writes)) {
+      or_stop([&] { writer_->shrink_log(); });  // It may have grown by the whole reserve.
+    } else if (writer_->checkpoint_due() || reserve_.given_up()) {
       or_stop([&] { writer_->checkpoint(); });
     }
   }
@@ -290,7 +292,9 @@ class FileDisk final : public Disk {
   Reserve reserve_;
   /// The records of refused snapshots use up any reserve in time. This one is only lent, to start and to erase.
   Reserve last_reserve_;
-  Instant opened_at_ = std::chrono::steady_clock::now();
+  /// A replica that starts on a full disk may borrow until then.
+  Instant start_ends_at_ =
+      std::chrono::steady_clock::now() + (reserve_.leaves_free(room_for_a_commit) ? Duration() : longest_start);
   std::unique_ptr<Database> writer_;
   BlobFiles files_;
   std::unique_ptr<FileWatch> watch_;
