@@ -110,8 +110,9 @@ class Account {
         count_with(peer::REASON_UNDETERMINED, assessment_) + count_with(peer::REASON_DIVERGED, assessment_) - unstudied,
         "Outages: {} UNDETERMINED: neither a solution nor a collapse was shown");
     add(Kind::unstudied, unstudied, "Outages: {} NOT STUDIED: they lie in a part that is dark or has no solution");
-    add(Kind::unconnected,
-        count([](const auto& each) { return connected_of(each) == false || connected_of(each.settled()) == false; }),
+    add(Kind::unconnected, count([](const auto& each) {
+          return !connected_of(each).value_or(true) || !connected_of(each.settled()).value_or(true);
+        }),
         "Outages: {} solved, but NOT CONNECTED to the base case: other legal states may exist");
   }
 

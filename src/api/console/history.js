@@ -9,6 +9,7 @@ import { percent } from "./verdicts.js";
 const pageSize = 12;
 const both = ({ base_case: now, after_outages: after }, state) => now[state] + after[state];
 
+const measured = (row) => dateAndClock(row.measured_at) + (row.alarms ? "" : " (not readable)");
 const cautionWords = (row) => row.alarms?.cautions.map(({ kind }) => words(kind)).join(", ") ?? "";
 
 function figure(title, read, format = count) {
@@ -20,7 +21,8 @@ const table = new Table(byId("history-list"), {
   title: "This center in each",
   columns: [
     { title: "Solution", number: true, value: (row) => row.snapshot, cell: (row) => solutionLink(row.snapshot) },
-    { title: "Measured, UTC", value: (row) => dateAndClock(row.measured_at) + (row.alarms ? "" : " (not readable)") },
+    { title: "Measured, UTC", value: measured,
+      cell: (row) => [measured(row), html("div", { class: "caution-text" }, cautionWords(row))] },
     figure("Violations then", ({ base_case: now }) => now.new + now.standing),
     figure("After an outage", ({ after_outages: after }) => after.new + after.standing),
     figure("New", (alarms) => both(alarms, "new")),
@@ -29,7 +31,6 @@ const table = new Table(byId("history-list"), {
     figure("Margin", (alarms) => alarms.smallest_margin, percent),
     { title: "Data", value: (row) => row.alarms?.fit.status ?? "" },
     figure("Not known", (alarms) => both(alarms, "unknown")),
-    { title: "Cautions", value: cautionWords, cell: (row) => html("span", { class: "caution-text" }, cautionWords(row)) },
   ],
   sortBy: 0, pageSize, none: "None.",
 });
