@@ -190,7 +190,9 @@ bool Survey::finds_cold_quorum() const {
 
 bool Survey::is_silent(ReplicaId replica) const {
   const Duration unanswered = peers_.at(replica).unanswered;
-  return unanswered > Duration::zero() && unanswered >= grace_;
+  // After an amendment, a process that has run through it has no power cut to allow for.
+  const Duration grace = context_.inherits_seat() ? std::min(grace_, context_.crowd() * presumed_gone) : grace_;
+  return unanswered > Duration::zero() && unanswered >= grace;
 }
 
 std::vector<ReplicaId> Survey::absent() const {

@@ -13,6 +13,10 @@ be lost. So a replica that has never caught up, and finds most of a stretch of h
 decided, begins to serve, and runs the whole catch-up again. Until that ends its health is 503, so it still counts as a
 lost disk. The row `vault/p/newcomer` carries this over a restart. 0.7.0 ignores it, and copies first.
 
+That left 11.5 s, of which 10 were the ledger's: the two survivors are no quorum there either, so a cold ballot waited
+out `grace_s`. The grace is a margin that adds nothing to the proof, so a process that has kept its seat through the
+amendment now waits 2 s. The script then took 8 s on a busy machine, and its control 2 s.
+
 **Weighed.** Calling the newcomer healthy at once, as the tester's first test asked, would let operators replace the only
 two disks that hold the history. Holding up the adoption does not help if the replica dies just after it. Leaving the
 rest to the background repair would wait for every blob, even after the dead replica has returned. An old replica with a
