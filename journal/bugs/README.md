@@ -244,8 +244,11 @@
 
 ## Files
 
+- [An apostrophe in a name moves a RAW bus out of its area](files/apostrophe-in-a-name-moves-a-bus-out-of-its-area.md)
 - [Of two ZIPs whose files have the same names, only the last is read](files/archives-with-like-file-names-lose-a-country.md)
 - [The flow to a non-member stayed that of the first RAW export](files/area-import-freezes-the-flow-to-outsiders.md)
+- [`--area` is refused for a neighbour's equipment](files/area-import-is-refused-for-a-neighbours-equipment.md)
+- [`--area` misjudges the flow through three windings](files/area-import-misjudges-the-flow-through-three-windings.md)
 - [Two injections at a boundary point count as none, and a disconnected one counts](files/boundary-injections-are-lost-or-invented.md)
 - [A CGMES 3 boundary file that declares the equipment profile makes every exchange 0 MW](files/boundary-set-under-the-equipment-profile-loses-all-exchanges.md)
 - [A branch into itself wrote past a heap block](files/branch-into-itself-corrupts-the-heap.md)
@@ -279,9 +282,11 @@
 - [A comma still split a number](files/comma-still-splits-a-number.md)
 - [A compensator that regulates a line's reactive flow is given that flow as its own output](files/compensator-takes-a-flow-target-as-its-output.md)
 - [A `.con` list stayed as it was worked out for the first export](files/con-list-stays-as-in-the-first-export.md)
+- [`DISCONNECT THREEWINDING AT BUS` opens all windings](files/con-opens-all-windings-for-one.md)
 - [In a study, an imported unit of fixed output makes up for its own reduction](files/curtailed-wind-park-takes-the-slack.md)
 - [A damaged MAT file took much memory](files/damaged-mat-file-takes-much-memory.md)
 - [An export named by its date became snapshot 2027](files/dated-file-name-becomes-the-snapshot-id.md)
+- [With `--area`, a DC line is lost at one end only](files/dc-line-between-members-is-lost-at-one-end-only.md)
 - [A DC line's losses vanished in later CGMES exports](files/dc-losses-vanish-in-later-exports.md)
 - [Ditto marks swallowed rows](files/ditto-marks-swallow-rows.md)
 - [An external grid's setpoint overruled that of the machine beside it](files/equivalent-overrules-a-machines-setpoint.md)
@@ -308,6 +313,7 @@
 - [An overload that an IIDM file allows for 60 s is published with 0 s allowed](files/last-step-of-a-limit-ladder-allows-no-time.md)
 - [A breaker that a later SSH opens stays closed, if the model was read as buses and branches](files/later-ssh-opens-a-breaker-that-stays-closed.md)
 - [A later SSH that lacks a control, an exchange or an open terminal is filled with defaults](files/later-ssh-silently-loses-controls-and-injections.md)
+- [Legal forms of RAW are refused or misnamed](files/legal-forms-of-raw-are-refused.md)
 - [A longer cycle ended all publishing of exports that are numbered by time](files/longer-cycle-ends-all-publishing.md)
 - [Each machine of a CGMES generating unit gets the whole unit's PMAX](files/machines-of-one-unit-each-get-its-whole-pmax.md)
 - [A MAT file of version 7.3 with cells of structures was refused](files/mat-73-with-cells-of-structures-refused.md)
@@ -318,12 +324,34 @@
 - [A last table that had lost its name was dropped](files/mat-zeroed-last-table-dropped.md)
 - [An export that moved the swing bus was solved with the old one](files/moved-swing-bus-is-ignored-by-the-watch.md)
 - [An ordinary move of a RAW tap registered a new model](files/moving-a-tap-registers-a-new-model.md)
+- [With `--area`, a neighbour's transformer is lost by one winding](files/neighbours-transformer-is-lost-by-one-winding.md)
 - [Octave's blocks were misread](files/octave-blocks-misread.md)
 - [An open breaker at a boundary point carries power](files/open-breaker-at-a-boundary-carries-power.md)
 - [Opening one end of a line registers a new model](files/opening-one-end-registers-a-new-model.md)
 - [A cycle's export with a CGMES 3 Operation profile is refused](files/operation-profile-is-taken-for-new-equipment.md)
+- [Ordinary `.con` files are refused](files/ordinary-con-files-are-refused.md)
 - [Outage of a winding leaves the other two](files/outage-of-a-winding-leaves-the-other-two.md)
+- [`--area 2` keeps pandapower's zone 10](files/pandapower-area-is-another-zone.md)
+- [A pandapower line to an idle bus loses its charging](files/pandapower-line-to-an-idle-bus-loses-its-charging.md)
+- [pandapower's external grid does not hold its voltage](files/pandapower-slack-does-not-hold-its-voltage.md)
+- [A pandapower file's stored options are ignored](files/pandapower-stored-options-are-ignored.md)
 - [A phase shifter that is to hold a line's flow holds its own, and steps the wrong way](files/phase-shifter-holds-its-own-flow-for-a-lines.md)
+- [The limit of a busbar coupler is dropped without a word](files/ratings-of-couplers-are-dropped.md)
+- [A breaker of RAW 36 loses its rating set](files/raw-36-breaker-loses-its-rating.md)
+- [A RAW DC line runs with a converter that is off](files/raw-dc-line-runs-with-a-converter-that-is-off.md)
+- [RAW equipment with STAT 0 runs in a substation](files/raw-equipment-that-is-off-runs-in-a-substation.md)
+- [RAW nodes take the limits of another bus](files/raw-nodes-take-the-limits-of-another-bus.md)
+- [RAW of another layout gets a traceback or a false cause](files/raw-of-another-layout-gets-a-traceback-or-a-false-cause.md)
+- [RAW's RMPCT is dropped](files/raw-shares-of-remote-regulation-are-dropped.md)
+- [A step-up transformer in a RAW unit's record is dropped](files/raw-step-up-transformer-of-a-unit-is-dropped.md)
+- [A RAW substation that runs split loses its switches](files/raw-substation-that-runs-split-loses-its-switches.md)
+- [A RAW switched shunt with reactors gets wrong steps](files/raw-switched-shunt-with-reactors-gets-wrong-steps.md)
+- [An impedance table by angle is read at the ratio](files/raw-table-by-angle-is-read-at-the-ratio.md)
+- [A RAW tap with a negative CONT never moves](files/raw-tap-with-a-negative-cont-never-moves.md)
+- [A RAW tap with a negative COD moves](files/raw-tap-with-its-control-off-still-moves.md)
+- [A RAW unit at a bus of type 1 runs with no remark](files/raw-unit-at-a-load-bus-runs.md)
+- [A RAW unit stops regulating when its remote bus is out](files/raw-unit-stops-regulating-when-its-remote-bus-is-out.md)
+- [RAWX drops what RAW refuses](files/rawx-drops-what-raw-refuses.md)
 - [A refused export replaced the center's model](files/refused-export-replaces-the-model.md)
 - [A folder that looked empty for a moment had all old exports submitted again](files/remounted-share-replays-every-old-export.md)
 - [A restarted importer went by a refused export](files/restart-of-the-watch-goes-back-to-an-old-topology.md)
@@ -331,8 +359,11 @@
 - [Rows above the header were dropped](files/rows-above-the-header-dropped.md)
 - [Short rows of a model take gigabytes](files/short-rows-of-a-model-take-gigabytes.md)
 - [A center with a second line to one boundary point cannot import its file](files/spare-line-at-a-boundary-point-refuses-the-center.md)
+- [An unknown `.sub` line drops a rule's outages](files/subsystem-that-is-not-understood-drops-its-outages.md)
+- [A subsystem's records are intersected](files/subsystems-records-are-intersected.md)
 - [A table was passed over and never named](files/table-passed-over-and-never-named.md)
 - [An export whose ID was taken lost its topology](files/taken-id-loses-an-exports-topology.md)
+- [Ordinary controls of phase shifters and taps are dropped](files/tap-controls-are-dropped-without-a-word.md)
 - [A tee point inside one country is given to another country's center](files/tee-point-goes-to-another-countrys-center.md)
 - [Thousands comma splits a model's number](files/thousands-comma-splits-a-models-number.md)
 - [1,104.00 MW was read as 1 MW](files/thousands-separator-read-as-comment.md)
@@ -341,6 +372,8 @@
 - [With `--area`, a line that the neighbours write from opposite ends is no tie](files/tie-written-from-its-other-end-is-no-tie.md)
 - [A transformer that ends at a boundary point loses its phase shift and its ratio](files/transformer-at-a-boundary-loses-its-taps.md)
 - [Of two SSHs in one export, one gives the time and the other the readings](files/two-sshs-of-one-owner-are-mixed.md)
+- [UCTE's names are not kept as labels](files/ucte-names-are-not-kept-as-labels.md)
+- [A UCTE unit with equal reactive limits has none](files/ucte-reactive-limits-are-widened.md)
 - [A UCTE line to an X-node has all its charging at one end](files/ucte-tie-has-all-its-charging-at-one-end.md)
 - [A UCTE X-node with a second line loses its power, and is no tie](files/ucte-x-node-with-two-lines-loses-its-power.md)
 - [A unit that regulates a busbar stops when one particular line there is switched off](files/unit-stops-regulating-when-a-line-is-switched-off.md)

@@ -90,6 +90,8 @@ class _Conversion:
             f"{k}={value}" for k, value in self._options.items() if k not in known and value != ASSUMED_OPTIONS.get(k)
         )
         model.remarks += listed("stored options of the power flow, left out", others)
+        rated = net.switch[_column(net.switch, "in_ka", 0) > 0]
+        model.remarks += listed("ratings of switches, left out", _names("switch", rated))
         self._add_buses()
         self._add_loads_and_shunts()
         self._add_units()

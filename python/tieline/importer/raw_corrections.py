@@ -145,6 +145,7 @@ def _restate_vsc_lines(case: Case) -> None:
     """A line needs both converters. PowSyBl finds the direction of the flow only if the first one sets it."""
     lines = case["vscdc"]
     lines["mdc"] *= (lines.type1 != 0) & (lines.type2 != 0)
+    case.refuse("DC lines whose converters have the same TYPE", lines[(lines.mdc != 0) & (lines.type1 == lines.type2)])
     for side in "12":
         watched = lines[f"vsreg{side}"]
         is_remote = (watched != lines[f"ibus{side}"]) & np.isin(case.of_buses("ide", watched), [LOAD_BUS, PLANT_BUS])
@@ -170,8 +171,6 @@ def _complete_transformers(case: Case) -> None:
 def _correct_impedances(case: Case) -> None:
     """PowSyBl passes over the tables. The factor at the present ratio or angle goes into the impedance."""
     rows, points = case["transformer"], case["impcor"]
-    if points.empty and not rows.tab1.any():
-        return
     points = points.assign(factor=points.refact + 1j * points.imfact).sort_values("tap", kind="stable")
     tables = dict(list(points[points.factor != 0].groupby("itable")))
     corrected, beyond = [], []

@@ -8,6 +8,8 @@ A field is carried into the model, unless it has a mark:
 
 - `~` is harmless: no power flow depends on it. It is not even read.
 - `!` has no place in the model, so a record in which it is neither 0 nor the default is listed.
+
+A line-commutated DC line is only estimated from its fields, and so is named as a whole.
 """
 
 from __future__ import annotations

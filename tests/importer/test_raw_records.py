@@ -1,0 +1,146 @@
+"""RAW's records mean in the model what they mean to PSS/E."""
+
+import pytest
+from raw_records import LINK, PLAIN, SPLIT, changed, network, raw
+
+UNCOUPLED = SPLIT | {"subswd": SPLIT["subswd"][:-1]}
+BAND = "vma1=1.0 vmi1=0.97"
+
+
+def control(model, tap):
+    row = model.row("tap", tap)
+    watched = row["regulated_bus"] and model.name("bus", row["regulated_bus"])
+    return row["regulates"] == "1" and (watched or row["end"], float(row["low"]), float(row["high"]))
+
+
+@pytest.mark.parametrize(
+    ("kind", "table", "name"),
+    [
+        ("load", "load", "B2-L1"),
+        ("generator", "gen", "B2-G1"),
+        ("fixshunt", "shunt", "B2-SH1"),
+        ("swshunt", "shunt", "B2-SwSH1"),
+        ("acline", "branch", "L-1-2-1"),
+        ("transformer", "branch", "T-2-4-1"),
+    ],
+)
+def test_equipment_that_is_off_stays_off_in_a_substation(read, kind, table, name):
+    for status in "01":
+        assert read(raw(changed(UNCOUPLED, kind, f"stat={status}"))).row(table, name)["status"] == status
+
+
+@pytest.mark.parametrize(("code", "statuses"), [(0, "000"), (2, "101"), (3, "110"), (4, "011")])
+def test_one_winding_may_be_off_in_a_substation(read, code, statuses):
+    model = read(raw(changed(UNCOUPLED, "transformer", f"stat={code}", row=0)))
+    assert "".join(model.row("branch", f"T-3-4-5-1 winding {side}")["status"] for side in "123") == statuses
+
+
+@pytest.mark.parametrize("revision", [34, 35, 36])
+def test_a_substation_that_runs_split_keeps_its_switches(read, revision):
+    model = read(raw(SPLIT, revision))
+    assert model.said == "" and model.row("switch", "VL2-Sw-1-4-1")["status"] == "0"
+    assert model.name("bus", model.row("branch", "T-3-4-5-1 winding 1")["from_bus"]) == "VL2:5"
+    assert "L-1-2-1 to breakers" in model.outage_ids()
+
+
+def test_equipment_without_a_terminal_is_named(read):
+    model = read(raw(SPLIT | {"subterm": SPLIT["subterm"][1:]}))
+    assert model.lists("terminal", "B2-L1") and len(model.rows("switch")) == 4
+
+
+def test_a_node_has_the_limits_and_the_area_of_its_own_bus(read):
+    case = changed(SPLIT, "bus", "nvlo=0.98 area=2", row=2)
+    model = read(raw(case | {"subswd": SPLIT["subswd"][:-1]}))
+    assert model.numbers("bus", "VL2-3:2", "vmin_pu", "area") == [0.9, 1]
+    assert model.numbers("bus", "VL2-3:5", "vmin_pu", "area") == [0.98, 2]
+    assert read(raw(case), own=True, area=1).row("tie", "VL2-Sw-1-4-1")["status"] == "0"
+
+
+@pytest.mark.parametrize(
+    ("fields", "tap", "expected"),
+    [
+        (f"cod1=-1 cont1=4 {BAND}", "ratio", False),
+        (f"cod1=1 cont1=-2 {BAND}", "ratio", ("B2", 0.97, 1)),
+        (f"cod1=1 cont1=4 ang1=30 {BAND}", "ratio", ("B4", 0.97, 1)),
+        ("cod1=-3 cont1=2 rma1=16 rmi1=-16 vma1=110 vmi1=90", "phase", False),
+        *(
+            (f"{mode} rma1=16 rmi1=-16 vma1=110 vmi1=90", "phase", ("from", 90, 110))
+            for mode in ("cod1=3", "cod1=3 cont1=4", "cod1=5")
+        ),
+    ],
+)
+def test_a_tap_regulates_as_its_code_says(read, fields, tap, expected):
+    model = read(raw(changed(PLAIN, "transformer", fields)))
+    assert control(model, f"T-2-4-1 {tap}") == expected
+    assert len(model.rows("tap_step")) == 33 and model.said == ""
+    assert model.numbers("branch", "T-2-4-1", "shift_deg") == [30 * ("ang1" in fields)]
+
+
+def test_controls_that_the_model_lacks_are_named(read):
+    assert read(raw(changed(PLAIN, "transformer", "cod1=2"))).lists("left out", "T-2-4-1")
+    assert read(raw(changed(PLAIN, "swshunt", "modsw=3"))).lists("left out", "B2-SwSH1")
+    assert read(raw(changed(SPLIT, "subswd", "rate1=100"))).lists("left out", "VL2-Sw-1-4-1")
+
+
+@pytest.mark.parametrize(
+    ("fields", "steps"),
+    [("adjm=0", [-60, -30, 0, 20, 40, 60]), ("s1=0", [0, 20, 40, 60]), ("adjm=1 n1=1 n2=1", [-30, -10, 0, 20])],
+)
+def test_a_switched_shunt_has_the_steps_of_its_blocks(read, fields, steps):
+    model = read(raw(changed(PLAIN | {"fixshunt": []}, "swshunt", f"{fields} binit=20")))
+    assert [float(step["b_mvar"]) for step in model.rows("shunt_step")] == steps
+    assert model.numbers("shunt", "B2-SwSH1", "position", "b_mvar") == [steps.index(20) + 1, 0]
+
+
+@pytest.mark.parametrize("converter", "12")
+def test_a_dc_line_needs_both_converters(read, converter):
+    model = read(raw(changed(PLAIN | LINK, "vscdc", f"type{converter}=0")))
+    assert [end["status"] for end in model.rows("dc_terminal")] == ["0", "0"]
+
+
+def test_plants_share_by_rmpct_however_many_units_run(read):
+    units = [
+        "ibus=1",
+        "ibus=2 ireg=3 rmpct=80",
+        *(f"ibus=5 machid='{n}' ireg=3 rmpct=20 stat={n % 2}" for n in (1, 2, 3)),
+    ]
+    model = read(raw(changed(PLAIN, "bus", "ide=2") | network(generator=units)))
+    assert [float(unit["key"]) for unit in model.rows("gen") if unit["status"] == "1"] == [0, 80, 10, 10]
+
+
+def test_a_unit_stands_behind_the_transformer_of_its_record(read):
+    model = read(raw(changed(PLAIN, "generator", "mbase=300 xt=0.15 gtap=1.05")))
+    unit, branch = model.row("gen", "B2-G1"), model.row("branch", "B2-G1 step-up")
+    assert model.numbers("branch", "B2-G1 step-up", "x_pu", "tap") == [0.05, 1.05]
+    assert (unit["regulated_bus"], unit["bus"]) == (branch["from_bus"], branch["to_bus"])
+
+
+@pytest.mark.parametrize("bus", [1, 5])
+def test_a_unit_holds_its_own_bus_in_place_of_a_swing_or_isolated_one(read, bus):
+    unit = read(raw(changed(changed(PLAIN, "bus", "ide=4"), "generator", f"ireg={bus}"))).row("gen", "B2-G1")
+    assert (unit["regulates"], unit["regulated_bus"], unit["vg_pu"]) == ("1", "", "1.04")
+
+
+def test_a_unit_at_a_load_bus_is_named(read):
+    assert read(raw(changed(PLAIN, "generator", "ibus=3"))).lists("type 1", "B3-G1")
+
+
+@pytest.mark.parametrize(("points", "code"), [("-30,2;0,1;30,2", 0), ("0.9,1;1.1,2", -3)])
+def test_a_correction_table_says_by_its_range_what_it_goes_by(read, points, code):
+    case = changed(PLAIN, "transformer", f"ang1=15 tab1=1 cod1={code}") | network(impcor=[f"points={points}"])
+    assert read(raw(case)).numbers("branch", "T-2-4-1", "x_pu") == [0.15]
+
+
+@pytest.mark.parametrize("revision", [33, 34, 35])
+def test_legal_forms_give_the_same_model(read, revision):
+    case = changed(changed(PLAIN, "bus", "name='O'HARE'"), "acline", "ckt='1'")
+    model = read(raw(case, revision))
+    assert model.row("bus", "B5")["label"] == "O'HARE" and model.numbers("bus", "B5", "base_kv", "area") == [20, 1]
+    for kind, form in (("bus", 'name="O\'HARE"'), ("acline", 'ckt="1"'), ("acline", "ckt="), ("acline", "jbus=-2")):
+        assert read(raw(changed(case, kind, form), revision)) == model
+
+
+def test_another_layout_is_refused_with_its_cause(read):
+    assert read(b"0, 100.0\n\n\n1,'A',230,3,0,0,1,1,1.0,0.0,1\n" + b"0\n" * 16).refuses("revision 30")
+    text = raw(changed(PLAIN, "transformer", "ckt='T'"))
+    assert read(text.replace(b"\n0\n0\n3,4,5", b"\n0\n3,4,5")).refuses("section before it is missing")
