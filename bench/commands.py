@@ -242,6 +242,7 @@ class Tour:
         base_case = b'{"snapshot": 1, "outages": []}'
         yield Step("POST /v1/studies", lambda _: self.call("POST", "/v1/studies", base_case), before=await_all)
         yield Step("forecast", lambda _: self.run("forecast", self.center, ahead, file), before=await_all)
+        yield from map(self.get, (f"/v1/forecast/rank?for={ahead}", "/v1/advisory/rank"))
         yield Step("PUT /v1/forecast", lambda _: self.call("PUT", f"/v1/forecast?for={ahead}", file.read_bytes()))
         yield Step("advisory", lambda _: self.run("advisory", self.center, "off"))
         yield Step("PUT /v1/advisory", lambda _: self.call("PUT", "/v1/advisory", b'{"every_cycle": false}'))

@@ -13,7 +13,7 @@ find_path(HDF5_HEADERS hdf5.h PATH_SUFFIXES hdf5/serial REQUIRED)
 file(GLOB_RECURSE sources CONFIGURE_DEPENDS *.cpp ../src/base/*.cpp ../src/grid/formats/*.cpp ../src/grid/model/*.cpp
      ../src/grid/stored/*.cpp ../src/solver/codec/*.cpp)
 add_executable(fuzz ${sources} ../src/grid/diagnosis/review.cpp ../src/api/event_id.cpp ../src/api/http.cpp
-               ../src/api/json_writer.cpp ../src/api/studies/request.cpp)
+               ../src/api/json_reader.cpp ../src/api/json_writer.cpp ../src/api/studies/request.cpp)
 target_include_directories(fuzz PRIVATE ../src ../build)
 target_include_directories(fuzz SYSTEM PRIVATE ${HDF5_HEADERS})
 target_compile_options(fuzz PRIVATE -O1 -g1 -fsanitize=fuzzer,address,undefined -fno-sanitize-recover=all)

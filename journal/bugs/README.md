@@ -195,6 +195,7 @@
 
 ## Controls
 
+- [Activation refuses a tapped tie](controls/activation-refuses-a-tapped-tie.md)
 - [Outages ignored a DC setpoint that only the snapshot gave](controls/converter-starts-to-hold-voltage.md)
 - [A unit with a huge PMAX lost its room to go down](controls/huge-pmax-loses-its-room-down.md)
 - [Iron losses stayed when a transformer opened](controls/iron-losses-stay-when-a-transformer-opens.md)
@@ -207,12 +208,14 @@
 - [Listing a load changes what others lose](controls/listing-a-load-changes-what-others-lose.md)
 - [Negative load offsets shed load](controls/negative-load-offsets-shed-load.md)
 - [Negative scale sheds more than the load](controls/negative-scale-sheds-more-than-the-load.md)
+- [Neighbours relay leaves the wrong part lit](controls/neighbours-relay-leaves-the-wrong-part-lit.md)
 - [Groups that work against each other](controls/opposed-groups.md)
 - [Outage of an open line fires its scheme](controls/outage-of-an-open-line-fires-its-scheme.md)
 - [Pump that a scheme sheds is not lost load](controls/pump-that-a-scheme-sheds-is-not-lost-load.md)
 - [Relieved taps bent a settled stage's curve](controls/relieved-taps-bend-the-curve.md)
 - [The trip of a remote plant was called a collapse](controls/remote-plants-trip-called-a-collapse.md)
 - [Scheme closes what the outage took](controls/scheme-closes-what-the-outage-took.md)
+- [Scheme listed first fires for an open switch](controls/scheme-listed-first-fires-for-an-open-switch.md)
 - [Scheme moves only half of a ties tap](controls/scheme-moves-only-half-of-a-ties-tap.md)
 - [Scheme starts a unit with senseless limits](controls/scheme-starts-a-unit-with-senseless-limits.md)
 - [Scheme takes a unit past its reactive limit](controls/scheme-takes-a-unit-past-its-reactive-limit.md)
@@ -501,6 +504,7 @@
 - [Settled states could not be read back](results/settled-states-unreadable.md)
 - [Short limit alone is never judged](results/short-limit-alone-is-never-judged.md)
 - [Solutions were not in full precision](results/solutions-lost-digits.md)
+- [Upgrade hides a published violation](results/upgrade-hides-a-published-violation.md)
 - [After an upgrade, an outage read back on a twin root](results/upgrade-reads-an-old-outage-on-a-twin-root.md)
 - [Losses left out what is lost at units](results/what-is-lost-at-units.md)
 

@@ -270,4 +270,4 @@ def test_a_large_federation_is_shown_around_one_center(start, browser):  # noqa:
     for area in range(16, size + 1):
         run.kill(run.centers[f"area-{area}"][0])
     see(browser, "#centers tbody tr", "area-16 CUT OFF")
-    see(browser, "#alarms", "and 3 more")
+    see(browser, "#alarms", "too few to publish; and 3 more")

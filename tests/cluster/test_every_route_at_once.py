@@ -50,7 +50,7 @@ def calls_for(folder, snapshot, key, study):
             ("GET", "/v1/studies/{id}" + view, study, "", None)
             for view in ("", "/area", "/contingencies", "/differences")
         ),
-        ("PUT", "/v1/forecast", "", f"for={studying.tomorrow()}", b"table,element,field,value\n"),
+        ("PUT", "/v1/forecast", "", f"for={studying.tomorrow()}", (folder / "snapshots/1.csv").read_bytes()),
         ("GET", "/v1/forecast/rank", "", f"for={studying.tomorrow()}", None),
         ("GET", "/v1/advisory/rank", "", "", None),
         ("PUT", "/v1/advisory", "", "", b'{"every_cycle": false}'),

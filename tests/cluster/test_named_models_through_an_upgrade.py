@@ -10,7 +10,6 @@ from harness.federation import split
 from harness.replica import wait_until
 
 
-@open_bug("upgrade-hides-a-published-violation")
 def test_a_violation_beside_a_tripped_bay_stays_listed(program, released, tmp_path):  # noqa: F811
     tables = extended(
         VALLEY,
@@ -24,7 +23,7 @@ def test_a_violation_beside_a_tripped_bay_stays_listed(program, released, tmp_pa
         assert before == pytest.approx([0.9326], abs=1e-3)
         install(solution.federation, solution.federation.centers["area-1"][0], program)
         after = [row["value"] for row in solution.listed("violations", "North")]
-        promised(after == before, f"the solution listed {before}, and now lists {after}")
+        assert after == before
 
 
 @open_bug("activation-refuses-a-tapped-tie")

@@ -1,7 +1,6 @@
 """What a scheme does depends neither on the borders nor on the order of an outage's rows."""
 
 from named_networks import VALLEY, extended
-from open_bugs import open_bug, promised
 
 
 def isle_in(area):
@@ -15,7 +14,6 @@ def isle_in(area):
     }
 
 
-@open_bug("neighbours-relay-leaves-the-wrong-part-lit")
 def test_the_part_that_a_neighbours_relay_cuts_off_may_survive(solve_named):
     inside, across = (
         solve_named(isle_in(area), "Fault,branch,North; Fault,generator,Main", "--settle") for area in (1, 2)
@@ -23,10 +21,9 @@ def test_the_part_that_a_neighbours_relay_cuts_off_may_survive(solve_named):
     assert inside.lost_mw("Fault", "settled") == [70, 70]
     if across.verdict("Fault", "settled")["reason"] != "undetermined":
         lost_mw = across.lost_mw("Fault", "settled")
-        promised(lost_mw == [70, 70], f"{lost_mw[0]} MW are lost, and 70 without the border")
+        assert lost_mw == [70, 70], f"{lost_mw[0]} MW are lost, and 70 without the border"
 
 
-@open_bug("scheme-listed-first-fires-for-an-open-switch")
 def test_an_open_switch_fires_no_scheme_in_either_order(solve_named):
     tables = extended(
         VALLEY,
@@ -37,4 +34,4 @@ def test_an_open_switch_fires_no_scheme_in_either_order(solve_named):
     )
     solution = solve_named(tables, "Last,switch,Breaker; Last,scheme,Relief; First,scheme,Relief; First,switch,Breaker")
     assert solution.lost_mw("Last") == [0, 0]
-    promised(solution.lost_mw("First") == [0, 0], "the outage of an open switch sheds load")
+    assert solution.lost_mw("First") == [0, 0], "the outage of an open switch sheds load"

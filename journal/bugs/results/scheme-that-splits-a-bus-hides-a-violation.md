@@ -5,7 +5,6 @@ coupler, only the milder half's low voltage was listed.
 
 **Cause.** The rows of one bus were merged by the snapshot's and the outage's switches, with no moves.
 
-**Fix.** `by_true_buses` joins pieces by the snapshot, the schemes in their order, and last the outage. It works on
-stored results, so older solutions gain the row too.
+**Fix.** `by_true_buses` joins pieces by the snapshot, the schemes in their order, and last the outage.
 
 **Test.** `tests/solver/test_states_that_schemes_lead_to.py`.

@@ -505,6 +505,7 @@ std::vector<Outage> bus_branch_outages(const Model& model, Rules rules) {
         const auto place = places.of_switch.find({table, position});
         require(place != places.of_switch.end(), "an outage takes only what the solver can");
         outage.branches.push_back(place->second);
+        std::erase(outage.tripped, TableRow{Table::branch, place->second});
       }
     }
   }

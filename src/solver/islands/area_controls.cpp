@@ -152,7 +152,7 @@ void AreaControls::add_outlines(const Moves& moves, peer::Stepping& stepping) co
                                !std::ranges::equal(outline.dc_ends(), base.equivalent().outline().dc_ends(), {},
                                                    &peer::DcEnd::SerializeAsString, &peer::DcEnd::SerializeAsString);
     stepping.set_unsolvable(stepping.unsolvable() || tied_excess_w < 0 || loses_dc_line);
-    outline.clear_has_untied_piece();
+    outline.set_has_untied_piece(outline.has_untied_piece() && network.rules > Rules::before_0_8);
     if (outline.SerializeAsString() != base.equivalent().outline().SerializeAsString()) {
       peer::Stepping::Rewired& rewired = *stepping.add_rewired();
       rewired.set_island(island.number);

@@ -95,7 +95,14 @@ Task<bool> find_survivor(Channel& channel, Effect& effect, const TieSet& lost_ti
   if (outlines[owner].has_untied_piece()) {
     parts.push_back({.pieces = {{owner, {static_cast<std::uint32_t>(network.tie_count())}}}, .has_unit = true});
   }
+  // A center whose scheme cuts a unit off has weighed that piece against all that it keeps tied. It is the lesser part
+  // only if all of that survives.
+  const auto may_outweigh = [&effect](const auto& rewired) {
+    const auto survives = [&](const peer::Half& half) { return effect.survivor.holds(rewired.first, half.piece()); };
+    return rewired.second->has_untied_piece() && !std::ranges::all_of(rewired.second->halves(), survives);
+  };
   if (parts.empty()) {
+    effect.is_guessed = std::ranges::any_of(effect.rewired, may_outweigh);
     co_return false;
   }
   Survey survey(channel, precedence, owner, pieces);
@@ -106,7 +113,8 @@ Task<bool> find_survivor(Channel& channel, Effect& effect, const TieSet& lost_ti
   const Physics physics = area.base()->solver->physics();
   Survey of_units(channel, precedence, owner, pieces);
   effect.main = co_await scope_out(of_units, effect.survivor, outlines, physics, largest);
-  effect.is_guessed = !as_before || (physics.slack == SlackRule::reference && of_units.has_guessed());
+  effect.is_guessed = !as_before || (physics.slack == SlackRule::reference && of_units.has_guessed()) ||
+                      std::ranges::any_of(effect.rewired, may_outweigh);
   co_return true;
 }
 
@@ -157,7 +165,7 @@ class OutageStudy {
     for (const std::uint32_t number : reach.islands) {
       const bool survives = co_await touch(number, elements_in(number, outage));
       if (!survives) {
-        co_return no_solution(peer::REASON_SHORTFALL);
+        co_return no_solution(effects_.at(number).is_guessed ? peer::REASON_UNDETERMINED : peer::REASON_SHORTFALL);
       }
     }
     for (const std::uint32_t number : reach.islands) {

@@ -31,7 +31,8 @@ void add_readings(const Watches& watches, Band Watch::* band, const grid::Grid& 
                   std::span<const Complex> voltages, AreaReport& report) {
   const StateProbe probe = probe_of(network, voltages);
   for (const Watch& watch : watches.all()) {
-    if (watches.sense_in(watch, probe, report.moves) != 0) {
+    if (watches.sense_in(watch, probe,
+                         network.rules > Rules::before_0_8 ? report.moves : std::span<const grid::Move>()) != 0) {
       const bool is_blind = !watch.gauge && network.energised[watch.bus] == 0;
       const double value = is_blind ? 0 : watch.value(network, voltages);
       const double scale = watch.gauge ? watch.gauge->scale(grid, network) : 1;

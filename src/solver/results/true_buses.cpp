@@ -25,8 +25,10 @@ class TrueBuses {
         closed_(grid::closed_switches(model_, readings)),
         lowest_pu_(topology_.node_of.size(), 0),
         highest_pu_(topology_.node_of.size(), std::numeric_limits<double>::infinity()) {
+    const bool is_of_0_7 = solver.physics().rules <= Rules::before_0_8;
     for (std::int32_t row = 0; row < std::ssize(closed_); ++row) {
-      if (const grid::Switch& each = model_.equipment->switches[row]; each.retained && grid::conducts(model_, each)) {
+      if (const grid::Switch& each = model_.equipment->switches[row];
+          each.retained && (is_of_0_7 || grid::conducts(model_, each))) {
         links_.emplace(topology_.bus_of[each.from], std::pair(row, topology_.bus_of[each.to]));
         links_.emplace(topology_.bus_of[each.to], std::pair(row, topology_.bus_of[each.from]));
       }
@@ -41,7 +43,7 @@ class TrueBuses {
     for (std::size_t outage = 0; !links_.empty() && outage < solver.keys().size(); ++outage) {
       own_outages_[solver.keys()[outage]] = &solver.model().outages[outage];
     }
-    fire_schemes(report.moved);
+    is_of_0_7 ? fold_trips() : fire_schemes(report.moved);
   }
 
   /// Those of the bus with that number, the one that names it first. None for a bus that the topology step has added.
@@ -71,6 +73,22 @@ class TrueBuses {
   }
 
  private:
+  /// The rules of 0.7.0 know only what an outage's own schemes trip at once.
+  void fold_trips() {
+    const std::vector<grid::ResolvedAction> actions = grid::resolved_actions(model_);
+    for (const auto& [state, outage] : own_outages_) {
+      for (const auto& [table, row] : outage->further) {
+        const bool fires = table == Table::scheme && !model_.equipment->schemes[row].has_trigger();
+        for (const grid::ResolvedAction& action :
+             std::ranges::equal_range(actions, fires ? row : grid::no_row, {}, &grid::ResolvedAction::scheme)) {
+          if (action.field == grid::Field::switch_status && action.trips()) {
+            worked_[{state, action.row}] = false;
+          }
+        }
+      }
+    }
+  }
+
   void fire_schemes(std::vector<MoveReport> moved) {
     std::erase_if(moved, [](const MoveReport& each) { return each.device.table != Table::scheme; });
     std::ranges::sort(moved, {}, &MoveReport::turn);
@@ -156,6 +174,23 @@ void merge_violations(TrueBuses& buses, std::vector<ViolationReport>& rows) {
   }
 }
 
+/// As 0.7.0 published them: one piece's row stands for its bus.
+void pick_violations(TrueBuses& buses, std::vector<ViolationReport>& rows) {
+  std::map<std::tuple<StateKey, center::ViolationKind, std::int64_t>, std::size_t> places;
+  for (const ViolationReport& row : std::exchange(rows, {})) {
+    if (row.kind == center::VIOLATION_KIND_FLOW) {
+      rows.push_back(row);
+      continue;
+    }
+    const std::int64_t first = buses.node_of(buses.pieces(row.element, row.outage).front()).number;
+    if (const auto [place, is_new] = places.try_emplace({row.outage, row.kind, first}, rows.size()); is_new) {
+      rows.push_back(row);
+    } else if (std::pair(!row.standing, row.element == first) > std::pair(!rows[place->second].standing, false)) {
+      rows[place->second] = row;
+    }
+  }
+}
+
 void merge_weak_buses(TrueBuses& buses, OutageKey outage, std::vector<WeakBusReport>& rows) {
   for (const WeakBusReport& row : std::exchange(rows, {})) {
     if (const std::vector<BusIndex> pieces = buses.pieces(row.bus, outage); !pieces.empty()) {
@@ -178,6 +213,10 @@ std::shared_ptr<const AreaReport> by_true_buses(std::shared_ptr<const AreaReport
   }
   TrueBuses buses(*report, solver, readings);
   const auto merged = std::make_shared<AreaReport>(*report);
+  if (solver.physics().rules <= Rules::before_0_8) {
+    pick_violations(buses, merged->violations);
+    return merged;
+  }
   if (has_pieces) {
     merge_violations(buses, merged->violations);
   }
