@@ -55,3 +55,12 @@ def test_a_subsystem_may_have_participation_factors(read, tmp_path):
     rule = each_branch(tmp_path, OWN_AREA + "SUBSYSTEM 'EXPORT'\nBUS 1\nPARTICIPATE\nBUS 1 100\nEND\nEND\n")
     model = read(Ring().raw(), outages=rule)
     promised(model.text, model.said)
+
+
+@open_bug("area-import-loses-the-flow-over-a-border-breaker")
+def test_a_tie_of_no_impedance_carries_an_outsiders_load(read):
+    """A solved case has one voltage at both its ends."""
+    ring = Ring(swing_deg=5, outsider_deg=0)
+    ring.loads["5,'1'"] = 40
+    model = read(ring.raw().replace(b"2,5,'1',0.005,0.05,0.02", b"2,5,'1',0,0.0001,0"), own=True, area=1)
+    promised(float(model.row("tie", "L-2-5-1")["p_mw"]) or "L-2-5-1" in model.said, "it carries nothing")
