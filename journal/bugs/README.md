@@ -289,11 +289,14 @@
 - [In a study, an imported unit of fixed output makes up for its own reduction](files/curtailed-wind-park-takes-the-slack.md)
 - [A damaged MAT file took much memory](files/damaged-mat-file-takes-much-memory.md)
 - [An export named by its date became snapshot 2027](files/dated-file-name-becomes-the-snapshot-id.md)
+- [A DC point between two owners was joined as AC](files/dc-boundary-point-becomes-an-ac-line.md)
 - [With `--area`, a DC line is lost at one end only](files/dc-line-between-members-is-lost-at-one-end-only.md)
 - [A DC line's losses vanished in later CGMES exports](files/dc-losses-vanish-in-later-exports.md)
 - [Ditto marks swallowed rows](files/ditto-marks-swallow-rows.md)
+- [An equivalent branch at a border acted as a transformer](files/equivalent-branch-at-a-border-gets-a-false-ratio.md)
 - [An external grid's setpoint overruled that of the machine beside it](files/equivalent-overrules-a-machines-setpoint.md)
 - [An export from a fast clock was never submitted](files/export-from-a-fast-clock-is-never-submitted.md)
+- [An export from before the first file brought its topology back](files/export-older-than-the-first-file-brings-its-topology-back.md)
 - [A file cut inside its last number was taken](files/file-cut-inside-its-last-number-is-taken.md)
 - [The first of two joined files was dropped](files/first-of-two-joined-files-dropped.md)
 - [Equivalent injections, and units that the file excludes from balancing, take the slack](files/fixed-injections-take-the-slack.md)
@@ -304,6 +307,7 @@
 - [An IIDM file with limits of the kind LOW is refused](files/iidm-low-limits-are-refused.md)
 - [An IIDM file in JSON is refused if it is named `.json`](files/iidm-named-json-is-refused.md)
 - [Of an IIDM branch's selected limit groups, only the last counts](files/iidm-only-the-last-selected-limit-group-counts.md)
+- [An IIDM tie line was named by its halves](files/iidm-tie-line-loses-its-identifier.md)
 - [The importer moves the reference away from an external grid that starts at 0 MW](files/import-moves-the-reference-off-the-external-grid.md)
 - [A whole network imports, and `split` then refuses the importer's own outage list](files/imported-network-cannot-be-split.md)
 - [The importer could not restart once its list named later equipment](files/importer-cannot-restart-once-the-list-has-grown.md)
@@ -345,6 +349,7 @@
 - [RAW equipment with STAT 0 runs in a substation](files/raw-equipment-that-is-off-runs-in-a-substation.md)
 - [RAW nodes take the limits of another bus](files/raw-nodes-take-the-limits-of-another-bus.md)
 - [RAW of another layout gets a traceback or a false cause](files/raw-of-another-layout-gets-a-traceback-or-a-false-cause.md)
+- [A RAW phase shifter took its band in MW for amperes](files/raw-phase-shifter-holds-amperes-for-megawatts.md)
 - [RAW's RMPCT is dropped](files/raw-shares-of-remote-regulation-are-dropped.md)
 - [A step-up transformer in a RAW unit's record is dropped](files/raw-step-up-transformer-of-a-unit-is-dropped.md)
 - [A RAW substation that runs split loses its switches](files/raw-substation-that-runs-split-loses-its-switches.md)

@@ -144,3 +144,9 @@ def test_another_layout_is_refused_with_its_cause(read):
     assert read(b"0, 100.0\n\n\n1,'A',230,3,0,0,1,1,1.0,0.0,1\n" + b"0\n" * 16).refuses("revision 30")
     text = raw(changed(PLAIN, "transformer", "ckt='T'"))
     assert read(text.replace(b"\n0\n0\n3,4,5", b"\n0\n3,4,5")).refuses("section before it is missing")
+
+
+@pytest.mark.parametrize("code", [3, 5])
+def test_a_phase_shifters_band_is_one_of_power(read, code):
+    model = read(raw(changed(PLAIN, "transformer", f"cod1={code} rma1=30 rmi1=-30 vma1=170 vmi1=50")))
+    assert model.row("tap", "T-2-4-1 phase")["controls"] == "power"

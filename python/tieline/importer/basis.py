@@ -35,6 +35,8 @@ class Kept:
     digest: str
     kinds: list[str]
     place: Place
+    is_bygone: bool = False
+    """It is older than the file that the importer was started with, so only exports before that file rest on it."""
 
     @property
     def copy(self) -> str:
@@ -70,12 +72,16 @@ class Basis:
             if note["network"] == self._network or time_s < kept[-1].place.time_s:
                 self.kept = kept
 
-    def add(self, name: str, content: bytes, kinds: Collection[str], place: Place) -> None:
-        new = Kept(name, hashlib.sha256(content).hexdigest(), sorted(kinds), place)
+    def add(self, name: str, content: bytes, kinds: Collection[str], place: Place, is_bygone: bool) -> None:
+        new = Kept(name, hashlib.sha256(content).hexdigest(), sorted(kinds), place, is_bygone)
         if [new] != self.kept[-1:]:
             self.kept = list(still_needed([*self.kept, new], lambda each: each.kinds))[::-1]
             unsaved = self._unsaved | {new.copy: content}
             self._unsaved = {each.copy: unsaved[each.copy] for each in self.kept if each.copy in unsaved}
+
+    def forget(self) -> None:
+        """The folder keeps them until another export is added."""
+        self.kept, self._unsaved = [], {}
 
     def save(self) -> None:
         if not self._unsaved:

@@ -21,6 +21,14 @@ from tieline.importer.refusal import listed
 
 
 @dataclass(frozen=True)
+class TieLine:
+    name: str
+    label: str
+    first: int
+    """The half at its first end."""
+
+
+@dataclass(frozen=True)
 class Point:
     bus: int
     names: Sequence[str]
@@ -32,6 +40,8 @@ class Point:
     is_dc: bool = False
     holder: dict[str, float] | None = None
     """If what lies beyond holds the voltage, the columns of a unit that does so. Its output is part of `drawn`."""
+    line: TieLine | None = None
+    """What the two halves make, if the file says."""
 
 
 def tie_names(names: Sequence[str], options: Options) -> dict[str, str]:
@@ -59,7 +69,8 @@ class _Borders:
         for point in self._points:
             lines = self._lines.get(point.bus, [])
             lines = self._live(lines) if len(lines) > 1 + point.is_paired else lines
-            if point.is_paired and len(lines) == 2 and not point.drawn and not point.holder and self._join(*lines):
+            is_bare = point.is_paired and len(lines) == 2 and not point.drawn and not point.holder
+            if is_bare and self._join(lines, point.line):
                 self._spent_buses.append(point.bus)
             elif options.own and point.names[0] and not point.is_paired and not point.is_dc:
                 names = [point.names[0], *(name for name in point.names[1:] if uses[name] == 1)]
@@ -109,8 +120,9 @@ class _Borders:
         for column, value in columns.items():
             self._model["branch"].at[branch, column] = value
 
-    def _join(self, first: int, second: int) -> bool:
+    def _join(self, halves: list[int], line: TieLine | None) -> bool:
         """Eliminates the point from the two pi sections. That cannot be done if a live half is open there."""
+        first, second = halves[::-1] if line and line.first == halves[1] else halves
         one, other = (self._model["branch"].loc[row].copy() for row in (first, second))
         if any(half.from_closed and not half.to_closed for half in (one, other)):
             return False
@@ -121,8 +133,8 @@ class _Borders:
         ohms = series + one.ohms * other.ohms * middle
         self._set(
             first,
-            name=f"{one['name']} + {other['name']}",
-            label=" + ".join(sorted({one.label, other.label} - {""})),
+            name=line.name if line else f"{one['name']} + {other['name']}",
+            label=line.label if line else " + ".join(sorted({one.label, other.label} - {""})),
             to_bus=other.from_bus,
             to_closed=other.from_closed,
             ohms=ohms,

@@ -33,6 +33,7 @@ def complete_taps(case: Case, windings: pd.DataFrame, nodes: Nodes, model: Model
     case.remark("asymmetric phase shifters, whose steps keep the present ratio", skewed)
     if model.count("tap"):
         model["tap"][["regulates", "regulated_bus", "end", "low", "high"]] = False, NONE, "from", np.nan, np.nan
+        model["tap"]["controls"] = np.where(model["tap"].controls == "voltage", "voltage", "power")
         stated = {"regulates": regulates, "low": windings.vmi, "high": windings.vma}
         for column, values in (stated | {"regulated_bus": np.where(holds_power, NONE, watched)}).items():
             model["tap"].loc[taps[regulates], column] = np.asarray(values)[regulates]

@@ -5,7 +5,7 @@ from __future__ import annotations
 import copy
 import functools
 import time
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from pathlib import Path
 
 from tieline.importer.basis import Basis, Place, lasting_in, still_needed
@@ -16,6 +16,8 @@ from tieline.importer.options import Options
 from tieline.importer.reader import Reader
 from tieline.importer.refusal import BadInput, complain
 
+FAST_CLOCK_S = 60
+
 
 @dataclass(frozen=True)
 class Reading:
@@ -25,6 +27,8 @@ class Reading:
     """As it is after this file."""
     content: bytes = b""
     """The file, if later ones may rest on it."""
+    is_on_first: bool = False
+    """It rests on the file that the importer was started with, and on none of the bygone exports."""
 
     @property
     def place(self) -> Place:
@@ -53,13 +57,8 @@ class Series:
 
     def read(self, export: Export) -> Reading:
         """It counts only once it is accepted. Raises OSError if the fault lies with the disk or the share."""
-        reader, path = copy.copy(self._reader), export.path
-        try:
-            model = reader.read(path)
-        except BadInput as error:
-            _raise_if_passing(error.__cause__)
-            raise
-        reading = Reading(path.name, model, reader, path.read_bytes() if reader.lasting else b"")
+        reading = self._read_in_place(path := export.path)
+        model, reader = reading.model, reading.reader
         if Stamp.of(path) != export.stamp:
             raise BadInput(f"{path}: it is still being written")
         if model.time is None and number_in_name(path.name) is None:
@@ -82,12 +81,30 @@ class Series:
                 raise BadInput(f"{path}: it is older than {kept.name}, whose {' and '.join(newer)} it would rest on")
         return reading
 
+    def _read_in_place(self, path: Path) -> Reading:
+        """Only the file's time tells what it rests on, and only reading it tells that."""
+        since, kept = self.first.place.time_s, self._basis.kept
+        if not (kept and kept[-1].is_bygone and kept[-1].place.time_s < since):
+            return _read_on(self._reader, path)
+        try:
+            reading = _read_on(self.first.reader, path)
+        except BadInput:
+            if (reading := _read_on(self._reader, path)).place.time_s >= since:
+                raise
+            return reading
+        return replace(reading, is_on_first=True) if reading.place.time_s >= since else _read_on(self._reader, path)
+
     def accept(self, reading: Reading) -> None:
         """An old export that comes again does not bring its topology back."""
+        if reading.is_on_first:
+            self._basis.forget()
         if not any(reading.place.is_before(kept.place) for kept in self._basis.kept):
             self._reader, self._branches = reading.reader, reading.model["branch"].name
             if reading.content:
-                self._basis.add(reading.name, reading.content, reading.reader.lasting, reading.place)
+                # A first file whose time is yet to come is a forecast, and any export takes its place.
+                is_bygone = 0 < reading.place.time_s < self.first.place.time_s <= time.time() + FAST_CLOCK_S
+                is_bygone &= all(kept.is_bygone for kept in self._basis.kept)
+                self._basis.add(reading.name, reading.content, reading.reader.lasting, reading.place, is_bygone)
 
     def save(self) -> None:
         self._basis.save()
@@ -127,6 +144,16 @@ class Series:
                 exports = exports[exports.index(export) + 1 :]
             else:
                 return
+
+
+def _read_on(last: Reader, path: Path) -> Reading:
+    reader = copy.copy(last)
+    try:
+        model = reader.read(path)
+    except BadInput as error:
+        _raise_if_passing(error.__cause__)
+        raise
+    return Reading(path.name, model, reader, path.read_bytes() if reader.lasting else b"")
 
 
 def _raise_if_passing(error: BaseException | None) -> None:

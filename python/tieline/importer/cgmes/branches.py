@@ -60,7 +60,9 @@ class Branches:
             skewed = names[(back != 0) & ~np.isclose(back, ohms, rtol=1e-4, atol=0)]
             refuse("equivalent branches with an impedance for each direction, which Tieline does not model", skewed)
             # It has the ratio of its ends' nominal voltages, and its ohms are those at its own base voltage.
-            one_kv, other_kv = (self._layout.kv[each] for each in buses)
+            # As half of a tie it has none, like any other half.
+            one_kv, other_kv = (self._layout.stated_kv[each] for each in buses)
+            other_kv = np.where(self._layout.is_point[buses].any(axis=0), one_kv, other_kv)
             base = objects.texts("ConductingEquipment.BaseVoltage", names)
             rho, base_kv = other_kv / one_kv, objects.numbers("BaseVoltage.nominalVoltage", base, one_kv)
             ohms = np.where(rho == 1, ohms, ohms * (other_kv / base_kv) ** 2)

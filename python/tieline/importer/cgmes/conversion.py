@@ -42,7 +42,7 @@ def convert_export(export: Export, options: Options) -> Converted:
     add_flow_limits(objects, layout, model, branches.end_at)
     DcLinks(objects, layout, model, devices, branches.end_at).add_all(equipment.passive.dc_links)
 
-    cut_borders(model, points_of(equipment, objects, devices), options)
+    cut_borders(model, points_of(equipment, objects, devices, model), options)
     finish_branches(model)
     keep_strictest(model)
     drop_shared_slopes(model)

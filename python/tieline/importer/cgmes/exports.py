@@ -13,6 +13,7 @@ from tieline.importer.cgmes.files import Profile
 from tieline.importer.cgmes.layout import Layout
 from tieline.importer.cgmes.objects import FLAGS, Objects
 from tieline.importer.cgmes.passive import Passive, passive_of
+from tieline.importer.model import NONE
 from tieline.importer.refusal import BadInput, listed, refuse
 
 LASTING = "boundary", "EQ", "nodes", "TP"
@@ -76,6 +77,9 @@ class Equipment:
     layout: Layout
     owners: list[dict[str, str]]
     """What each EQ file defines."""
+
+    def file_of(self, name: str) -> int:
+        return next((index for index, own in enumerate(self.owners) if name in own), NONE)
 
     @classmethod
     def of(cls, lasting: list[Profile], known: Equipment | None) -> Equipment:

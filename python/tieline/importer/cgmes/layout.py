@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 from collections import Counter
+from functools import cached_property
 from typing import Any
 
 import numpy as np
@@ -74,6 +75,20 @@ class Layout:
         inner = ~self.is_point[one] & ~self.is_point[other]
         self.kv = self._nominal_kv(components(len(self.nodes), one[inner], other[inner]))
         self.areas = self._areas(countries, (one[inner], other[inner]))
+
+    @cached_property
+    def parts(self) -> Any:
+        """By bus, a label of what can hang together without passing a boundary point."""
+        one, other = self._links(*SWITCHES, *LINES, "PowerTransformer")
+        inner = ~self.is_point[one] & ~self.is_point[other]
+        return components(len(self.nodes), one[inner], other[inner])
+
+    @cached_property
+    def stated_kv(self) -> Any:
+        """By bus, its own nominal voltage, where `kv` is a neighbour's of the same class, such as 380 for 400."""
+        own = self._base_kv("VoltageLevel.BaseVoltage", self.levels)
+        own = np.where(np.isnan(own), self._base_kv("TopologicalNode.BaseVoltage", self.nodes), own)
+        return np.where(np.isclose(own, self.kv, rtol=0.2), own, self.kv)
 
     def ends(self, equipment: Any, side: int = 0) -> Any:
         """The terminal of each."""

@@ -8,7 +8,7 @@ import numpy as np
 import pandas as pd
 from pypowsybl.network import Network
 
-from tieline.importer.borders import Point
+from tieline.importer.borders import Point, TieLine
 from tieline.importer.circuits import add_branches, add_hidden_buses, complex_of
 from tieline.importer.model import Model
 from tieline.importer.powsybl.nodes import Nodes
@@ -40,6 +40,9 @@ def add_boundary_lines(
     drawn, areas = complex_of(lines, "p0", "q0") - made, model["bus"].area.to_numpy()[near]
     is_dc = lines.reindex(columns=["isHvdc"]).isHvdc.to_numpy() == "true"
     paired, connected, points = lines.paired.to_numpy(bool), lines.connected.to_numpy(bool), []
+    pairs = network.get_tie_lines()[: 0 if is_ucte else None]
+    halves = rows[lines.index.get_indexer(pairs.boundary_line1_id)]
+    whole = dict(zip(pairs.index, map(TieLine, names_of(pairs.index), pairs.name, halves), strict=True))
     for index, (bus, line) in enumerate(zip(far, first, strict=True)):
         here = np.flatnonzero(meeting == index)
         is_paired = len(set(areas[here])) > 1 if is_ucte else paired[line]
@@ -48,7 +51,8 @@ def add_boundary_lines(
         holder = None
         for each in counted[holds[counted]][:1]:
             holder = {"vg_pu": sources.target_v.iloc[each] / nodes.kv[bus], "qg_mvar": made[each].imag}
-        points.append(Point(bus, [keys[line]], drawn[counted].sum(), is_paired, is_dc[line], holder))
+        tie_line = whole.get(lines.tie_line_id.iloc[line])
+        points.append(Point(bus, [keys[line]], drawn[counted].sum(), is_paired, is_dc[line], holder, tie_line))
     held = (point.names[0] or names[line] for point, line in zip(points, first, strict=True) if point.holder)
     model.remarks += listed("reactive limits of units at boundary points, left out", held)
     return rows, points
