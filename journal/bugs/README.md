@@ -603,6 +603,7 @@
 - [A restarted center is blamed by centers that wake](snapshots/restarted-center-blamed-by-woken-ones.md)
 - [A restarted replica rejoined a solve late](snapshots/restarted-replica-rejoins-late.md)
 - [A restart in each of 100 centers got a snapshot refused](snapshots/restarts-among-100-members-refuse-a-snapshot.md)
+- [A center that had been away never showed a refusal](snapshots/returning-center-never-shows-a-refusal.md)
 - [A boundary's reused number joined two lines](snapshots/reused-boundary-number-joins-two-different-lines.md)
 - [A seal's request overtook a manifest](snapshots/seal-request-overtakes-a-manifest.md)
 - [A senseless file was taken after the refusal](snapshots/senseless-file-is-taken-after-the-refusal.md)

@@ -41,6 +41,10 @@ bool LedgerWitness::published_without(SnapshotId snapshot, const Digest& submiss
          });
 }
 
+bool LedgerWitness::has_decided(SnapshotId snapshot) const {
+  return ledger_.outcome(snapshot).has_value();
+}
+
 store::Witness::Holdings LedgerWitness::holdings(std::uint64_t after) const {
   Holdings holdings{.last_slot = after};
   for (const ledger::Entry& entry : ledger_.entries(after, entries_per_step)) {

@@ -20,6 +20,7 @@ class LedgerWitness final : public store::Witness {
   }
   [[nodiscard]] std::optional<Declaration> declaring() const override;
   [[nodiscard]] bool published_without(SnapshotId snapshot, const Digest& submission) const override;
+  [[nodiscard]] bool has_decided(SnapshotId snapshot) const override;
   [[nodiscard]] Holdings holdings(std::uint64_t after) const override;
   void declare(const Declaration& declaration) override;
 

@@ -134,7 +134,9 @@ void Server::list_refusals(const Request::Names& asked, const Respond& respond) 
   for (const std::string& name : asked.records()) {
     const Record record = catalog_.get(name);
     const center::WriteOnce& mark = record.mark();
-    reply.add_decided(record.decided());
+    // The store has no record of a refusal that came while this center was away, or while its disks were full.
+    const std::optional<SnapshotId> snapshot = snapshot_of(record);
+    reply.add_decided(record.decided() || (snapshot && context_.witness.has_decided(*snapshot)));
     reply.add_held(mark.confirmed() == "refused" || std::ranges::count(mark.seen(), "refused") > 0);
   }
   respond(std::move(reply));

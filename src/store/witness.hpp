@@ -52,6 +52,7 @@ class Witness {
   [[nodiscard]] virtual std::optional<Declaration> declaring() const = 0;
   /// Whether the snapshot was published with anything but this submission from this center, or without the center.
   [[nodiscard]] virtual bool published_without(SnapshotId snapshot, const Digest& submission) const = 0;
+  [[nodiscard]] virtual bool has_decided(SnapshotId snapshot) const = 0;
   /// Of a few slots after `after`.
   [[nodiscard]] virtual Holdings holdings(std::uint64_t after) const = 0;
 

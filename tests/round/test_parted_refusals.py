@@ -1,5 +1,6 @@
 """A refusal that one replica has shown holds for its whole center."""
 
+from deployment import Deployment
 from namespaces import in_namespaces
 from wide_area import WideArea
 
@@ -25,3 +26,16 @@ def test_a_refusal_shown_by_a_parted_replica_is_not_pending_at_its_siblings(prog
         assert third.outcome(1)["reason"] == "measurements_apart"
         states = [answer_at(parted, 60).get("state"), *(answer_at(each).get("state") for each in siblings)]
         assert states[0] != "incomplete" or "pending" not in states, states
+
+
+def test_a_center_shows_a_refusal_that_came_while_it_was_away(program, study, tmp_path):
+    with Deployment(program, study, tmp_path, "--deadline", 2).running() as federation:
+        *present, _ = federation.one_per_center()
+        away = federation.centers["area-3"]
+        for replica in away:
+            federation.kill(replica)
+        federation.submit(1, present)
+        assert present[0].outcome(1)["state"] == "incomplete"
+        wait_until(lambda: present[0].get("/v1/status")["recent"], "the ledger has the refusal")
+        federation.restart(away)
+        assert [replica.outcome(1)["state"] for replica in away] == ["incomplete"] * 3

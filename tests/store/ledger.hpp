@@ -40,6 +40,7 @@ class SimulatedLedger {
     }
     [[nodiscard]] std::optional<Declaration> declaring() const override { return declaring_; }
     [[nodiscard]] bool published_without(SnapshotId snapshot, const Digest& submission) const override;
+    [[nodiscard]] bool has_decided(SnapshotId snapshot) const override { return published_without(snapshot, {}); }
     [[nodiscard]] Holdings holdings(std::uint64_t after) const override;
     void declare(const Declaration& declaration) override;
 
