@@ -4,7 +4,7 @@ import shutil
 
 import pytest
 from deployment import Deployment
-from open_bugs import promised, within
+from open_bugs import open_bug, promised, within
 from tiny import Network
 
 from harness.replica import wait_until
@@ -83,7 +83,9 @@ def test_no_change_of_an_archive_is_too_quick_for_health(program, tmp_path, repl
             assert {path.name for path in (*replica.blobs(), *tmp_path.glob("archive-0/blobs/*/*"))} >= stored
 
 
-def test_a_backup_has_what_only_its_own_archive_has_saved_from_expiry(program, tmp_path):
+@pytest.fixture
+def outvoted(program, tmp_path):
+    """The first replica has archived solution 1 and made a backup. Its siblings have let that solution expire."""
     with Deployment(program, Network().write(tmp_path / "study"), tmp_path).running() as federation:
         replica, *siblings = federation.centers["area-1"]
         for snapshot in (1, 2):
@@ -99,4 +101,20 @@ def test_a_backup_has_what_only_its_own_archive_has_saved_from_expiry(program, t
         wait_until(lambda: not any(holds(program, each, 1) for each in siblings), "a majority have erased it")
 
         program.succeed("backup", "--config", replica.settings, tmp_path / "backup")
-        assert holds(program, replica, 1, "--data", tmp_path / "backup")
+        yield federation
+
+
+def test_a_backup_has_what_only_its_own_archive_has_saved_from_expiry(program, outvoted, tmp_path):
+    assert holds(program, outvoted.replicas[0], 1, "--data", tmp_path / "backup")
+
+
+@open_bug("expired-archive-is-not-copied-back")
+def test_a_restore_brings_back_what_only_the_archive_had(program, outvoted, tmp_path):
+    replica = outvoted.replicas[0]
+    replica.get("/v1/solutions/1/area")
+    outvoted.wipe(replica)
+    give_up_archive(replica)
+    program.succeed("restore", "--config", replica.settings, tmp_path / "backup")
+    outvoted.restart([replica])
+    answer = replica.call("GET", "/v1/solutions/1/area")
+    promised(answer.status == 200, f"a solution that was served and backed up gets {answer.status}")
