@@ -140,6 +140,7 @@
 - [A study hid a split and a neighbour's blackout](clients/study-hides-a-split-and-a-neighbours-blackout.md)
 - [A what-if that darkens a neighbour read as a remedy](clients/study-hides-that-it-blacks-out-a-neighbour.md)
 - [A study hid that readings were partial](clients/study-hides-that-readings-are-partial.md)
+- [Swapped rows cleared an overload](clients/swapped-rows-clear-an-overload.md)
 - [A link with a token does nothing in a tab that is already open](clients/token-link-ignored-by-an-open-tab.md)
 - [A trend joined two different lines](clients/trend-joins-two-different-lines.md)
 - [The trend of a retired line was not found](clients/trend-of-retired-equipment-is-not-found.md)
@@ -148,6 +149,7 @@
 - [Waiting reads leaked at a stop](clients/waiting-reads-leak-at-a-stop.md)
 - [`watch` skipped outcomes after every center was restored](clients/watch-skips-outcomes-after-a-restore.md)
 - [A quiet `watch` still skips outcomes after every center is restored](clients/watch-still-skips-after-a-restore.md)
+- [A wide allowance hid a wrong load](clients/wide-allowance-hides-a-wrong-load.md)
 - [The wrong center was told that its loads add up](clients/wrong-center-is-told-that-its-loads-add-up.md)
 
 ## Commands
@@ -161,6 +163,7 @@
 - [export hid a solution's age, and an island with no solution](commands/export-hides-age-and-unsolved-island.md)
 - [An export with iron losses solved to other voltages](commands/export-with-iron-losses-solves-elsewhere.md)
 - [An export with a zero impedance could not be solved](commands/export-with-zero-impedance-unsolvable.md)
+- [An exported case had a looser limit](commands/exported-case-has-a-looser-limit.md)
 - [An exported case lost its limits](commands/exported-case-loses-the-limits.md)
 - [Growth made a majority of one mistyped limit](commands/growth-triples-one-mistyped-retention-limit.md)
 - [`history` gave an own outage to another center](commands/history-gives-an-own-outage-to-another-center.md)
@@ -676,17 +679,22 @@
 - [An advisory study forgot the absent owner's rating](studies/advisory-forgets-the-absent-owners-rating.md)
 - [An advisory study froze units that stood at a limit](studies/advisory-freezes-units-that-stood-at-a-limit.md)
 - [An advisory study hid the blackout after a tie's outage](studies/advisory-hides-the-blackout-after-a-tie-outage.md)
+- [An advisory study invented a collapse](studies/advisory-invents-a-collapse.md)
 - [An advisory study invented a shortfall](studies/advisory-invents-a-shortfall.md)
+- [An advisory study kept the last survivor](studies/advisory-keeps-the-last-survivor.md)
 - [An advisory study moved the slack to another unit](studies/advisory-moves-the-slack-to-another-unit.md)
 - [An advisory study revived a dead DC line](studies/advisory-revives-a-dead-dc-line.md)
 - [An advisory study turned a tie round](studies/advisory-turns-a-tie-round.md)
+- [An advisory study withheld the asker's own collapse](studies/advisory-withholds-the-askers-own-collapse.md)
 - [A forecast changed another load in a new model](studies/forecast-changes-the-wrong-load-in-a-new-model.md)
 - [A forecast without rows counted as one](studies/forecast-without-rows-counts-as-a-forecast.md)
+- [New clients sent an unknown field](studies/new-clients-send-an-unknown-field.md)
 - [A study credited its changes with what an amendment did](studies/study-after-an-amendment-clears-violations.md)
 - [A study judged changes by the curve](studies/study-judges-changes-by-the-curve-and-not-the-snapshot.md)
 - [A study said that an unassessed outage had a solution](studies/study-says-an-unassessed-outage-had-a-solution.md)
 - [A study took a file that was cut off](studies/study-takes-a-cut-off-file.md)
 - [A study took a file that was cut inside a number](studies/study-takes-a-file-cut-inside-a-number.md)
+- [An upgrade turned an empty forecast into failures](studies/upgrade-turns-an-empty-forecast-into-failures.md)
 
 ## Testing
 

@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import json
+import re
 from collections.abc import Sequence
 from dataclasses import dataclass, field
 from datetime import datetime
@@ -186,8 +187,20 @@ class Studies:
         }
         if text is not None and not text.endswith("\n"):
             order["changes_from_file"] = True
-        answer = self._replicas.open("POST", "/v1/studies", body=json.dumps(order).encode(), silence_s=SILENCE_S)
-        return self.get(answer.json()["study"])
+        return self.get(self._start(order))
+
+    def _start(self, order: dict[str, Any]) -> str:
+        try:
+            answer = self._replicas.open("POST", "/v1/studies", body=json.dumps(order).encode(), silence_s=SILENCE_S)
+        except Refused as refusal:
+            if '"changes_from_file" is unknown' not in str(refusal) or not order.pop("changes_from_file", False):
+                raise
+            # A replica of 0.7.0 cannot judge the file. It gets one whose last cell cannot be half a number.
+            if not re.search(r'(?i)(\b(status|regulates)\W+[01]|inf|[,;"\s])$', order["changes"]):
+                message = "the file of changes has no last line end, so it may be cut off; if it is whole, end the line"
+                raise Refused(refusal.status, refusal.error, message) from None
+            return self._start(order)
+        return str(answer.json()["study"])
 
     def get(self, study: str) -> Study:
         """Waits for one that has been started, at most until its own deadline. Raises `StudyFailed`."""

@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <regex>
+
 #include "base/check.hpp"
 #include "cli/commands.hpp"
 #include "cli/options.hpp"
@@ -82,6 +84,23 @@ std::string order_of(const StudyOptions& options, std::uint64_t snapshot) {
   }
 }
 
+/// A replica of 0.7.0 cannot be asked whether a file is cut off. It gets one whose last cell cannot be half a number.
+Response start_study(ReplicaClient& replica_client, const std::string& order) {
+  Response response = send(replica_client, "POST", "/v1/studies", "application/json", order);
+  if (response.status != 400 || response.message().find("\"changes_from_file\" is unknown") == std::string::npos) {
+    return response;
+  }
+  Json older = Json::parse(order);
+  older.erase("changes_from_file");
+  const std::string text = older.at("changes");
+  const std::regex whole(R"((\b(status|regulates)\W+[01]|inf|[,;"\s])$)", std::regex::icase);
+  constexpr std::size_t tail = 40;
+  if (!std::regex_search(text.substr(text.size() - std::min(tail, text.size())), whole)) {
+    throw InputError("the file of changes has no last line end, so it may be cut off; if it is whole, end the line");
+  }
+  return send(replica_client, "POST", "/v1/studies", "application/json", older.dump());
+}
+
 void run_study(const StudyOptions& options) {
   const bool only_reads = options.list || options.earlier;
   ReplicaClient replica_client =
@@ -97,8 +116,7 @@ void run_study(const StudyOptions& options) {
                                                                .at("solution")
                                                                .at("snapshot")
                                                                .get<std::uint64_t>();
-    const Response started =
-        send(replica_client, "POST", "/v1/studies", "application/json", order_of(options, snapshot));
+    const Response started = start_study(replica_client, order_of(options, snapshot));
     report_study(replica_client, expect_of_file(started, "changes", options.file.value_or("changes")).at("study"),
                  options.view);
   }

@@ -6,6 +6,7 @@
 #include <tuple>
 
 #include "base/check.hpp"
+#include "grid/formats/csv.hpp"
 #include "grid/model/counterparts.hpp"
 #include "grid/model/fields.hpp"
 #include "grid/model/names.hpp"
@@ -45,9 +46,6 @@ std::string StoredForecast::encode() const {
 
 grid::Snapshot read_forecast(std::string_view rows, const grid::Grid& given_for, const grid::Grid& studied) {
   const grid::Snapshot given = grid::read_changes(rows, file_name, given_for);
-  if (given.readings.empty()) {
-    throw InputError(fmt::format("{} has no rows, so it may be cut off", file_name));
-  }
   grid::Counterparts counterparts(given_for, studied);
   grid::Readings moved(studied);
   for (const grid::Reading& reading : given.readings) {
@@ -60,6 +58,13 @@ grid::Snapshot read_forecast(std::string_view rows, const grid::Grid& given_for,
     moved.add({reading.field, *row, reading.value});
   }
   return moved.snapshot();
+}
+
+void refuse_bare_header(std::string_view rows) {
+  if (!grid::CsvReader(rows, file_name, {"table", "element", "field", "value"}).next()) {
+    throw InputError(
+        fmt::format("{} has no rows, so it may be cut off; to take one back, send only the row 'end,,,'", file_name));
+  }
 }
 
 void refuse_ambiguous_forecast(std::string_view rows, const grid::Grid& in_use, const grid::Grid& newest) {

@@ -21,9 +21,11 @@ struct StoredForecast {
   [[nodiscard]] std::string encode() const;
 };
 
-/// The readings for the same equipment in the `studied` model. Throws InputError if there are none, or if that model
-/// lacks some of it.
+/// The readings for the same equipment in the `studied` model. Throws InputError if that model lacks some of it.
 grid::Snapshot read_forecast(std::string_view rows, const grid::Grid& given_for, const grid::Grid& studied);
+
+/// Throws InputError if the file lacks even the row `end`, which alone takes a forecast back.
+void refuse_bare_header(std::string_view rows);
 
 /// Throws InputError if the rows fit both models, but as different equipment.
 void refuse_ambiguous_forecast(std::string_view rows, const grid::Grid& in_use, const grid::Grid& newest);

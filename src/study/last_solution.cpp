@@ -5,7 +5,10 @@
 #include <map>
 #include <set>
 
+#include "grid/model/fields.hpp"
 #include "proto/stored.pb.h"
+#include "solver/area/pieces.hpp"
+#include "solver/area/violations.hpp"
 #include "solver/results/packed_results.hpp"
 
 namespace tieline::study {
@@ -39,19 +42,47 @@ bool has_same_flows(const peer::Assessment& last, const peer::Assessment& estima
   });
 }
 
-LastSolution unpack(CenterId self, const Blob& assessment, const Blob& roster, const Blob& own) {
-  LastSolution last;
+bool are_alike(const Inputs& last, const Inputs& now) {
+  constexpr double least_change = 1e-3;
+  const auto solved_with = [](const Inputs& inputs) {
+    std::vector<grid::Reading> readings = inputs.readings.readings;
+    std::erase_if(readings, [](const grid::Reading& reading) { return grid::is_measurement(reading.field); });
+    return readings;
+  };
+  const auto agree = [](const grid::Reading& a, const grid::Reading& b) {
+    return a.field == b.field && a.index == b.index &&
+           (a.value == b.value || std::abs(a.value - b.value) < least_change * std::abs(a.value));
+  };
+  return last.names.model() == now.names.model() && std::ranges::equal(solved_with(last), solved_with(now), agree);
+}
+
+/// Of the buses that reach a tie.
+double tied_load_mw(const Inputs& inputs) {
+  const solver::Network network = solver::build_network(
+      grid::with_snapshot(inputs.solver->model().grid, inputs.readings), inputs.solver->physics());
+  const solver::Pieces pieces(network);
+  std::vector<solver::Node> tied;
+  for (solver::Node bus = 0; bus < network.bus_count(); ++bus) {
+    if (const int piece = pieces.piece_of(bus); piece >= 0 && piece < network.tie_count()) {
+      tied.push_back(bus);
+    }
+  }
+  return solver::stake_at(network, tied).load_mw;
+}
+
+LastSolution unpack(LastSolution last, CenterId self, const Blob& assessment, const Blob& roster, const Blob& own) {
   solver::unpack(*assessment.content, *roster.content, last.assessment);
   for (const peer::OutageResult& outage : last.assessment.outages()) {
     if (outage.islanding() && CenterId{outage.center()} == self) {
-      last.dark_buses[solver::OutageKey{outage.key()}] = 0;
+      last.splits[solver::OutageKey{outage.key()}] = {};
     }
   }
   center::AreaResults results;
   solver::unpack(*own.content, last.assessment, results);
   for (const center::OutageFindings& findings : results.findings()) {
-    if (const auto found = last.dark_buses.find(solver::OutageKey{findings.key()}); found != last.dark_buses.end()) {
-      found->second += findings.dark_buses();
+    if (const auto found = last.splits.find(solver::OutageKey{findings.key()}); found != last.splits.end()) {
+      found->second.dark_buses += findings.dark_buses();
+      found->second.most_lost_mw += findings.lost_load_mw();
     }
   }
   return last;
@@ -70,6 +101,32 @@ bool LastSolution::has_same_ties_as(const peer::BaseResult& base) const {
     return all;
   };
   return ties_in(assessment.islands()) == ties_in(base.islands());
+}
+
+// The survivor's lead over the dark buses is the whole load less twice theirs. It must not have shrunk by more than the
+// step in which centers compare loads.
+std::map<solver::OutageKey, solver::IslandMap::LastSplit> LastSolution::splits_for(const Inputs& now) const {
+  constexpr double load_step = 1.0 / 64;
+  if (!inputs || splits.empty()) {
+    return {};
+  }
+  const double growth_mw = tied_load_mw(now) - (1 - load_step) * tied_load_mw(*inputs);
+  auto allowed = splits;
+  for (auto& [key, split] : allowed) {
+    split.most_lost_mw += growth_mw / 2;
+  }
+  return allowed;
+}
+
+bool LastSolution::is_unchanged_in(const Inputs& own, const peer::StudyInputs& all,
+                                   const peer::Assessment& estimate) const {
+  const auto was_published = [&](const peer::SealedArea& area) {
+    return area.submission() == own.names.submission() ||
+           std::ranges::count(record.areas(), area.submission(), &peer::SealedArea::submission) > 0;
+  };
+  return inputs && are_alike(*inputs, own) &&
+         ((all.forecasts_given_at_us().empty() && std::ranges::all_of(all.areas(), was_published)) ||
+          has_same_flows(assessment, estimate));
 }
 
 void load_last_solution(const Context& context, const Scope& scope,
@@ -95,9 +152,12 @@ void load_last_solution(const Context& context, const Scope& scope,
   const auto with_results = [=, &context, &scope, name = record.assessment()](const Blob& results) {
     fetch(name, [=, &context, &scope](const Blob& assessment) {
       fetch(solver::roster_of(*assessment.content).value_or(""), [=, &context, &scope](const Blob& roster) {
-        scope.compute(
-            Urgency::long_chain, [=] { return share(unpack(self, assessment, roster, results)); }, done,
-            context.host.refusing("a stored solution", lost));
+        load_inputs(context, scope, SnapshotId{record.snapshot()}, [=, &context, &scope](const auto& inputs) {
+          const auto work = [=] {
+            return share(unpack({.record = record, .inputs = inputs}, self, assessment, roster, results));
+          };
+          scope.compute(Urgency::long_chain, work, done, context.host.refusing("a stored solution", lost));
+        });
       });
     });
   };
@@ -107,12 +167,13 @@ void load_last_solution(const Context& context, const Scope& scope,
   });
 }
 
-void withhold_estimates(const peer::Assessment& last, peer::Assessment& estimate, center::AreaResults& results) {
+void withhold_estimates(const peer::Assessment& last, bool is_unchanged, peer::Assessment& estimate,
+                        center::AreaResults& results) {
   std::map<std::uint64_t, const peer::OutageResult*> by_key;
   for (const peer::OutageResult& outage : last.outages()) {
     by_key[outage.key()] = &outage;
   }
-  const auto contradicts = [is_unchanged = has_same_flows(last, estimate)](const auto& now, const auto& before) {
+  const auto contradicts = [is_unchanged](const auto& now, const auto& before) {
     return now.no_solution() != before.no_solution() && (is_solved(now) || is_unchanged);
   };
   std::set<std::uint64_t> withheld;

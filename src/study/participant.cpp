@@ -107,10 +107,15 @@ void Participant::prepare(const Duty& join, const Notes::Forecast& forecast, std
                           std::shared_ptr<const solver::AreaSolver> forecast_model) {
   const auto work = [stored = std::move(stored), forecast, forecast_model = std::move(forecast_model), order = order_] {
     Inputs inputs = *stored;
+    peer::JoinedStudy content;
     try {
-      if (forecast) {
-        inputs.lay_over(read_forecast(StoredForecast::decode(forecast->value()).rows, forecast_model->model().grid,
-                                      inputs.solver->model().grid));
+      const grid::Snapshot expected = forecast
+                                          ? read_forecast(StoredForecast::decode(forecast->value()).rows,
+                                                          forecast_model->model().grid, inputs.solver->model().grid)
+                                          : grid::Snapshot();
+      if (!expected.readings.empty()) {
+        inputs.lay_over(expected);
+        content.set_forecast_given_at_us(static_cast<std::int64_t>(forecast->version()));
       }
       inputs.apply(order ? order->changes() : "", "changes");
     } catch (const InputError&) {
@@ -118,12 +123,11 @@ void Participant::prepare(const Duty& join, const Notes::Forecast& forecast, std
     }
     inputs.solver = solver::fork(*inputs.solver, chosen_in(order));
     auto area_case = inputs.solver->open(inputs.readings);
-    peer::JoinedStudy content;
     declare_plain_span(grid::with_readings(inputs.solver->model().grid, inputs.readings), content);
     return Opened{share(std::move(inputs)), std::move(area_case), std::move(content)};
   };
   delegates_.scope().compute(
-      Urgency::long_chain, work, [this, join, forecast](Opened opened) { joined(join, std::move(opened), forecast); },
+      Urgency::long_chain, work, [this, join](Opened opened) { joined(join, std::move(opened)); },
       host_.refusing("a stored submission", lost_));
 }
 
@@ -139,7 +143,7 @@ void Participant::excuse(const Duty& join, Lack lack) {
   end();
 }
 
-void Participant::joined(const Duty& join, Opened opened, const Notes::Forecast& forecast) {
+void Participant::joined(const Duty& join, Opened opened) {
   if (has_ended()) {
     return;
   }
@@ -155,9 +159,6 @@ void Participant::joined(const Duty& join, Opened opened, const Notes::Forecast&
   *content.mutable_outline() = opened.area_case->outline();
   *content.mutable_inputs() = inputs_->names;
   content.set_collects(collected_ != nullptr);
-  if (forecast) {
-    content.set_forecast_given_at_us(static_cast<std::int64_t>(forecast->version()));
-  }
   content.set_last_solved(context_.last_solved());
   answer_for(host_.self.center, opened.area_case);
   joined_.set(share(std::move(response)));
@@ -239,14 +240,14 @@ void Participant::own(const Delegates::Responses& equivalents) {
   own_area().when_settled([this, equivalents](const auto& settled) {
     delegates_.scope().compute(
         Urgency::long_chain,
-        [settled, equivalents, last = last_, base = base_, cancellation = cancellation()] {
+        [settled, equivalents, inputs = inputs_, last = last_, base = base_, cancellation = cancellation()] {
           solver::PerCenter<peer::Equivalent> others;
           for (const auto& [center, response] : equivalents) {
             others[center] = response->equivalent();
           }
           auto owner = settled->own(others, cancellation);
           if (last && last->has_same_ties_as(*base)) {
-            dynamic_cast<const solver::AreaOwner&>(*owner).recall(last->dark_buses);
+            dynamic_cast<const solver::AreaOwner&>(*owner).recall(last->splits_for(*inputs));
           }
           return owner;
         },
@@ -308,7 +309,7 @@ void Participant::assess(Delegates::Responses responses) {
   delegates_.scope().compute(
       Urgency::long_chain,
       [center = host_.self.center, inputs = inputs_, base = base_, responses = std::move(responses), last = last_,
-       find = own_area().details()] {
+       all = study_inputs_, find = own_area().details()] {
         std::vector<const peer::Manifest*> manifests;
         manifests.reserve(responses.size());
         for (const auto& [owner, response] : responses) {
@@ -318,7 +319,8 @@ void Participant::assess(Delegates::Responses responses) {
         peer::Assessment assessment = solver::assess({}, *base, manifests);
         assessment.set_is_settled(inputs->solver->physics().settles);
         if (last) {
-          withhold_estimates(last->assessment, assessment, record.results);
+          withhold_estimates(last->assessment, last->is_unchanged_in(*inputs, all, assessment), assessment,
+                             record.results);
         }
         center::StudyOutcome outcome;
         outcome.set_rules(raw(inputs->solver->physics().rules));

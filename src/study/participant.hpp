@@ -54,7 +54,7 @@ class Participant {
   void open(const Duty& join, const Notes::Forecast& forecast);
   void prepare(const Duty& join, const Notes::Forecast& forecast, std::shared_ptr<const Inputs> stored,
                std::shared_ptr<const solver::AreaSolver> forecast_model);
-  void joined(const Duty& join, Opened opened, const Notes::Forecast& forecast);
+  void joined(const Duty& join, Opened opened);
   void excuse(const Duty& join, Lack lack);
   void await_end();
   void take_base(const Duty& duty);

@@ -1,11 +1,9 @@
 """Wrong data and overloads that a view passes over."""
 
 import pytest
-from open_bugs import open_bug, promised
 from scene import TOWN, with_table
 
 
-@open_bug("wide-allowance-hides-a-wrong-load")
 @pytest.mark.parametrize(
     ("vg_pu", "rows"), [(1, ["load,1,p,2000", "bus,Farm,vm_measured,0"]), (1.05, ["load,1,p,1130"])]
 )
@@ -18,10 +16,9 @@ def test_a_wrong_load_that_follows_the_voltage_is_unbalanced(stage, vg_pu, rows)
     measured = [f"branch,{tie['name']},p_measured,{tie['p_mw']}" for tie in scene.read(2)["ties"]]
     scene.publish(setpoint | {2: [*measured, *rows]})
     fit = scene.read(2)["fit"]
-    promised(fit["status"] == "unbalanced", fit)
+    assert fit["status"] == "unbalanced", fit
 
 
-@open_bug("swapped-rows-clear-an-overload")
 def test_an_overload_is_not_cleared_when_unnamed_parallel_lines_swap_rows(stage):
     scene = stage(TOWN, ["Tie,branch,Tie 1"])
     for first_pu, second_pu in ((0.01, 0.04), (0.04, 0.01)):
@@ -29,10 +26,9 @@ def test_an_overload_is_not_cleared_when_unnamed_parallel_lines_swap_rows(stage)
         scene.revise(2, with_table("branch", ["number,from_bus,to_bus,x_pu,rate_a_mva", *rows]))
         scene.publish({2: ["load,1,p,200"]})
     alarms = [each["alarm"] for each in scene.read(2, "alarms")["violations"]]
-    promised("cleared" not in alarms, alarms)
+    assert "cleared" not in alarms, alarms
 
 
-@open_bug("exported-case-has-a-looser-limit")
 @pytest.mark.parametrize("limits", [["North,from,MVA,30,", "North,from,MVA,90,"], ["North,from,MVA,30,60"]])
 def test_an_overloaded_line_is_exported_with_the_limit_that_it_passes(stage, tmp_path, limits):
     scene = stage(TOWN | {"limit": ["branch,end,unit,value,duration_s", *limits]}, ["Lane,branch,Lane"])
@@ -40,4 +36,4 @@ def test_an_overloaded_line_is_exported_with_the_limit_that_it_passes(stage, tmp
     assert [each["limit"] for each in scene.read(2)["violations"]] == [30]
     assert scene.command("export", 2, "--matpower", tmp_path / "area.m").returncode == 0
     rate_a = float((tmp_path / "area.m").read_text().partition("mpc.branch = [")[2].split()[5])
-    promised(rate_a == 30, f"RATE_A is {rate_a}")
+    assert rate_a == 30, f"RATE_A is {rate_a}"

@@ -42,6 +42,15 @@ def test_a_forecast_stays_with_its_load_in_another_model(town):
     assert town.study(1, forecast_for=evening)["reason"] == "bad_readings"
 
 
+def test_the_end_row_alone_takes_a_forecast_back(town):
+    evening = tomorrow()
+    assert forecast(town, evening, "load,2,p,70").status == 200
+    assert forecast(town, evening, "end,,,").status == 200
+    study = town.study(2, forecast_for=evening)
+    assert "area-2" in study["without_forecast"]
+    assert flows_mw(study)["Lane"] == 20
+
+
 def test_a_forecast_needs_rows(town):
     assert "no rows" in forecast(town, tomorrow()).json()["message"]
 

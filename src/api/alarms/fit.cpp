@@ -22,6 +22,10 @@ constexpr double reactive_leeway = 2;
 /// Of the center's load, and of the flow through it that others' errors cause, for its losses.
 constexpr double load_tolerance = 0.01;
 constexpr double transit_tolerance = 0.1;
+/// A voltmeter on a live bus that reads further from 1 pu is broken.
+constexpr double credible_range_pu = 0.2;
+/// Grids are run from 1 pu up to this.
+constexpr double highest_usual_pu = 1.05;
 
 bool is_reactive(Field field) {
   return field == Field::branch_q_measured || field == Field::branch_q_to_measured;
@@ -53,21 +57,49 @@ struct Balance {
   double trifle_mw = 0;  ///< So much explains no difference on a tie.
 };
 
+/// What the measurements say of the true voltages.
+class Voltmeters {
+ public:
+  explicit Voltmeters(const std::vector<Measurement>& measurements) {
+    std::vector<double> errors_pu;
+    for (const auto& [measured, solved, tolerance] : measurements) {
+      if (measured.field == Field::bus_vm_measured && solved > 0 && std::abs(measured.value - 1) < credible_range_pu) {
+        by_solved_[solved] = measured.value;
+        errors_pu.push_back(solved - measured.value);
+      }
+    }
+    std::ranges::sort(errors_pu);
+    median_error_pu_ = errors_pu.empty() ? 0 : errors_pu[errors_pu.size() / 2];
+  }
+
+  /// The voltages that a bus may truly have. With no meter, a solved one that is usual gives no cause for doubt.
+  [[nodiscard]] std::vector<double> candidates_pu(const grid::Bus& bus, double solved_pu) const {
+    if (const auto own = by_solved_.find(solved_pu); own != by_solved_.end()) {
+      return {own->second};
+    }
+    const double usual_pu = std::clamp(solved_pu, 1.0, highest_usual_pu);
+    return {usual_pu, bus.vm_pu == 1 ? usual_pu : bus.vm_pu, solved_pu - median_error_pu_};
+  }
+
+ private:
+  std::map<double, double> by_solved_;  ///< Buses that switches join have one voltage, and so share a meter.
+  double median_error_pu_ = 0;
+};
+
 /// How much of an imbalance the solution may have made, by changing the powers that the readings state.
 double solutions_part_mw(const std::vector<Measurement>& measurements, const grid::Grid& stated,
                          const solver::AreaReport& report, bool is_surplus) {
-  double measured_error_pu = 0;
-  for (const Measurement& each : measurements) {
-    if (each.measured.field == Field::bus_vm_measured && each.solved > 0) {
-      measured_error_pu = std::max(measured_error_pu, std::abs(each.solved - each.measured.value));
-    }
-  }
+  const Voltmeters voltmeters(measurements);
   double part_mw = is_surplus ? report.lost_load_mw : report.lost_generation_mw;
   for (std::size_t index = 0; index < report.buses.size(); ++index) {
     const grid::Bus& bus = stated.buses.at(index);
-    if (const double vm_pu = report.buses[index].vm_pu; report.buses[index].energised) {
-      const double error_pu = std::max({std::abs(vm_pu - 1), std::abs(vm_pu - bus.vm_pu), measured_error_pu});
-      part_mw += error_pu * (std::abs(bus.current_load_mva.real()) + (2 * vm_pu + error_pu) * std::abs(bus.gs_mw));
+    const auto drawn_mw = [&bus](double vm_pu) { return (bus.current_load_mva.real() + bus.gs_mw * vm_pu) * vm_pu; };
+    if (const double solved_pu = report.buses[index].vm_pu; report.buses[index].energised) {
+      double most_mw = 0;
+      for (const double true_pu : voltmeters.candidates_pu(bus, solved_pu)) {
+        most_mw = std::max(most_mw, (is_surplus ? 1 : -1) * (drawn_mw(true_pu) - drawn_mw(solved_pu)));
+      }
+      part_mw += most_mw;
     }
   }
   for (std::size_t index = 0; index < report.dc_terminals.size(); ++index) {
@@ -121,6 +153,11 @@ std::string export_text(const Balance& balance) {
 std::string advice_text(const std::optional<Balance>& balance) {
   if (!balance) {
     return "With p_measured for every tie, it would say whether this center's data add up";
+  }
+  if (std::abs(balance->imbalance_mw) > balance->tolerance_mw) {
+    return fmt::format(
+        "As solved, {}. Dark equipment or wrong voltages can explain that, so check the switching here and next door",
+        export_text(*balance));
   }
   return std::abs(balance->imbalance_mw) > balance->trifle_mw
              ? fmt::format("As solved, {}, which is too little to blame them, but may be the cause",

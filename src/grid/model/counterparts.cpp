@@ -127,7 +127,14 @@ std::optional<std::int32_t> Counterparts::among(Rivals rivals, Table table, std:
     }
     return all;
   };
-  if (numbers(from_, rivals.from) != numbers(to_, rivals.to)) {
+  const auto sizes = [table](const Grid& grid, const std::vector<std::int32_t>& rows) {
+    std::multiset<double> all;
+    for (const std::int32_t row : rows) {
+      all.insert(site_of(grid, table, row).size);
+    }
+    return all;
+  };
+  if (numbers(from_, rivals.from) != numbers(to_, rivals.to) || sizes(from_, rivals.from) == sizes(to_, rivals.to)) {
     const double size = site_of(from_, table, position).size;
     std::erase_if(rivals.from, [&](std::int32_t row) { return site_of(from_, table, row).size != size; });
     std::erase_if(rivals.to, [&](std::int32_t row) { return site_of(to_, table, row).size != size; });

@@ -2,9 +2,6 @@
 
 #include <fmt/format.h>
 
-#include <map>
-#include <numbers>
-
 #include "grid/formats/matpower/matpower.hpp"
 #include "grid/model/names.hpp"
 #include "solver/area/violations.hpp"
@@ -13,27 +10,22 @@
 namespace tieline::node {
 namespace {
 
-/// The tightest of each branch's limits that may last so long, in MVA at the nominal voltage, or 0.
-std::vector<double> limits_mva(const grid::Grid& grid, double lasting_s) {
-  std::map<solver::Gauge, double> highest;
-  for (const grid::FlowLimit& limit : grid.limits) {
-    if (limit.branch < std::ssize(grid.branches) && std::isfinite(limit.value) && limit.duration_s >= lasting_s) {
-      const grid::Branch& branch = grid.branches[limit.branch];
-      const double kv = grid.buses[limit.at_to_end ? branch.to : branch.from].base_kv;
-      double& mva = highest[{limit.branch, limit.at_to_end, limit.unit}];
-      mva = std::max(mva, limit.value * (limit.unit == grid::FlowUnit::ampere ? std::numbers::sqrt3 * kv / 1000 : 1));
-    }
-  }
+/// The tightest of the limits by which each branch is judged for so long, in MVA at the nominal voltage, or 0.
+std::vector<double> limits_mva(const grid::Grid& grid, const solver::Network& network, double lasting_s) {
   std::vector<double> tightest(grid.branches.size());
-  for (const auto& [gauge, mva] : highest) {
-    tightest[gauge.line] = solver::lower_limit(tightest[gauge.line], mva);
+  for (const solver::EndLimit& judged : solver::end_limits(grid, network, lasting_s)) {
+    const grid::FlowLimit& limit = grid.limits[judged.position];
+    const double mva = limit.unit == grid::FlowUnit::ampere ? judged.threshold_pu * network.base_mva : limit.value;
+    tightest[limit.branch] = solver::lower_limit(tightest[limit.branch], mva);
   }
   return tightest;
 }
 
-void rate_by_limits(grid::Grid& grid) {
-  const std::vector<double> permanent = limits_mva(grid, solver::for_ever_s);
-  const std::vector<double> temporary = limits_mva(grid, solver::relief_time_s);
+void rate_by_limits(grid::Grid& grid, Physics physics) {
+  std::erase_if(grid.limits, [&](const grid::FlowLimit& limit) { return limit.branch >= std::ssize(grid.branches); });
+  const solver::Network network = solver::build_network(grid, physics);
+  const std::vector<double> permanent = limits_mva(grid, network, solver::for_ever_s);
+  const std::vector<double> temporary = limits_mva(grid, network, solver::relief_time_s);
   for (std::size_t branch = 0; branch < grid.branches.size(); ++branch) {
     if (grid::Ratings& ratings = grid.branches[branch].circuit.ratings; temporary[branch] > 0) {
       const solver::FlowLimits stated = solver::limits_of(ratings);
@@ -56,7 +48,7 @@ std::string standalone_case(const AreaRead& area, std::optional<solver::OutageKe
   }
   grid::Grid solved = solver::solved_case(*area.solver, *area.readings, *area.report, outage);
   if (!solved.limits.empty()) {
-    rate_by_limits(solved);
+    rate_by_limits(solved, area.solver->physics());
     title += "\nRATE_A and RATE_C include the model's limits, as MVA at the nominal voltage.";
   }
   grid::Numbering own(model, grid::Table::bus);

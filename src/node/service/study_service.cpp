@@ -253,6 +253,7 @@ void StudyService::check_forecast(std::string rows, const SharedInputs& latest, 
     const auto work = [rows, latest, model, newest = std::move(newest)] {
       const grid::Grid& grid = latest->solver->model().grid;
       study::Inputs inputs = *latest;
+      study::refuse_bare_header(rows);
       inputs.lay_over(study::read_forecast(rows, grid, grid));
       inputs.apply("", "the forecast");
       if (newest) {

@@ -39,9 +39,14 @@ class IslandMap {
   /// The live ends that other areas have of a line.
   [[nodiscard]] std::span<const FarEnd> far_ends(const DcLineId& line) const;
 
-  /// For an advisory study, and set before any outage is conducted: how many own buses each darkened in the last
-  /// solution. That tells which part survives, where only the absent centers' loads could.
-  mutable std::map<OutageKey, std::size_t> last_dark_buses;
+  /// How an outage split this area in the last solution.
+  struct LastSplit {
+    std::size_t dark_buses = 0;
+    double most_lost_mw = 0;  ///< With more load at those buses now, they may outweigh the part that survived.
+  };
+  /// For an advisory study, and set before any outage is conducted. They tell which part survives, where only the
+  /// absent centers' loads could.
+  mutable std::map<OutageKey, LastSplit> last_splits;
 
  private:
   void note(CenterId center, const peer::Equivalent& equivalent);

@@ -23,7 +23,7 @@ struct Effect {
   Part survivor;
   Island main;
   PerCenter<const peer::Outline*> rewired;  ///< By their schemes, in place of their equivalents' outlines.
-  std::optional<std::size_t> last_dark_buses;
+  std::optional<IslandMap::LastSplit> last_split;
   bool is_guessed = false;  ///< The survivor, or the unit that takes its slack.
 };
 
@@ -58,7 +58,7 @@ std::optional<CenterId> standing_largest(const Effect& effect, const Network& af
   return std::nullopt;
 }
 
-/// The only part whose survival darkens as many own buses as in the last solution.
+/// The only part whose survival darkens as many own buses as in the last solution, if it has kept its lead.
 std::optional<std::size_t> last_survivor(const Effect& effect, const std::vector<Part>& parts, const Pieces& own) {
   const BaseSolution& base = *effect.view->area->base();
   const auto fits = [&](const Part& part) {
@@ -68,7 +68,8 @@ std::optional<std::size_t> last_survivor(const Effect& effect, const std::vector
         dark.push_back(bus);
       }
     }
-    return effect.last_dark_buses == count_shown(base.network, dark);
+    return effect.last_split && effect.last_split->dark_buses == count_shown(base.network, dark) &&
+           stake_at(base.network, dark).load_mw <= effect.last_split->most_lost_mw;
   };
   if (std::ranges::count_if(parts, fits) != 1) {
     return std::nullopt;
@@ -149,9 +150,8 @@ class OutageStudy {
         co_return no_solution(peer::REASON_UNDETERMINED);
       }
     }
-    if (const auto last = map_.last_dark_buses.find(area_.whole().solver->keys()[outage]);
-        last != map_.last_dark_buses.end()) {
-      last_dark_buses_ = last->second;
+    if (const auto last = map_.last_splits.find(area_.whole().solver->keys()[outage]); last != map_.last_splits.end()) {
+      last_split_ = last->second;
     }
     const IslandMap::Reach reach = map_.reach_of(outage);
     if (reach.islands.empty()) {
@@ -204,7 +204,7 @@ class OutageStudy {
       co_return true;
     }
     change.moves = area_.find(number) != nullptr ? moves_ : Moves();
-    effect->second = {.view = map_.view_of(number), .change = std::move(change), .last_dark_buses = last_dark_buses_};
+    effect->second = {.view = map_.view_of(number), .change = std::move(change), .last_split = last_split_};
     for (const auto& [center, stepping] : stepped_) {
       for (const peer::Stepping::Rewired& rewired : stepping.rewired()) {
         if (rewired.island() == number) {
@@ -425,7 +425,7 @@ class OutageStudy {
   Moves moves_;  ///< This area's.
   PerCenter<peer::Stepping> stepped_;
   TieSet lost_ties_;
-  std::optional<std::size_t> last_dark_buses_;
+  std::optional<IslandMap::LastSplit> last_split_;
   std::map<std::uint32_t, Effect> effects_;  ///< By island, as are the next two.
   std::map<std::uint32_t, std::vector<int>> own_terminals_;
   std::map<std::uint32_t, PerCenter<std::set<DcLineId>>> far_lines_;
