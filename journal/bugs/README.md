@@ -410,6 +410,7 @@
 - [The loss of the last unit that holds a voltage](hard-outages/last-regulating-unit-lost.md)
 - [At light load, an outage that raises the voltages was called a collapse](hard-outages/light-load-outage-called-a-collapse.md)
 - [Lockstep at doubtful noses fills the cycle](hard-outages/lockstep-at-noses-fills-the-cycle.md)
+- [Lost tie hides two noses](hard-outages/lost-tie-hides-two-noses.md)
 - [A lower root was published after a unit tripped](hard-outages/lower-branch-published-after-a-unit-trips.md)
 - [A margin of 0 for 0.41](hard-outages/margin-depends-on-the-last-snapshot.md)
 - [A large network's long steps can pass over a turn](hard-outages/margin-of-a-large-network-passes-a-turn.md)

@@ -19,14 +19,13 @@ def base_areas(federation):
     return [replica.get("/v1/solutions/1/area") for replica in federation.replicas]
 
 
-@open_bug("lost-tie-hides-two-noses")
 def test_the_loss_of_a_tie_leaves_both_feeders_on_the_upper_branch(program, tmp_path):
     branches = [(1, 2, 0, 0.02, 0)] * 2 + FEEDERS
     with deploy(program, tmp_path, BUSES, UNITS, branches, outage="branch-1").running() as federation:
         assessment = publish(federation, 1)
         assert lowest_feeder_pu(base_areas(federation)) > ABOVE_THE_NOSES_PU
         lowest_pu = lowest_feeder_pu(assessment.areas_after("branch-1"))
-        promised(lowest_pu > ABOVE_THE_NOSES_PU, lowest_pu)
+        assert lowest_pu > ABOVE_THE_NOSES_PU
 
 
 @open_bug("series-capacitor-hides-two-noses")

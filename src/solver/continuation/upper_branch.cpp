@@ -89,11 +89,27 @@ class IslandBlends {
                      [](double full, double light) { return std::lerp(light, full, probed_weight); });
     }
     const std::optional<BoundaryLu> system = factored(probed);
+    std::vector<bool> is_live(x_count_);
+    for (const AreaBlends& area : areas_) {
+      std::ranges::for_each(area.x_nodes, [&](int x_node) { is_live[x_node] = true; });
+    }
     const auto ratio = [&](std::span<const double> mode) {
       Matrix side(size(), 1);
       std::ranges::copy(flows_of(lighter, mode), side[0]);
       system.value().solve(side);
-      return std::vector(side[0], side[size()]);
+      std::vector<double> step(side[0], side[size()]);
+      // Neither the X-node of a lost tie nor a turn of all angles moves any flow. Both must fade as a stiff mode does,
+      // or they would outlast the true ones.
+      std::optional<double> turn;
+      for (int row = 0; row < 2 * x_count_; ++row) {
+        if (!is_live[row / 2]) {
+          step[row] = mode[row];
+        } else if (row % 2 == 0) {
+          turn = turn.value_or(mode[row] - step[row]);
+          step[row] += *turn;
+        }
+      }
+      return step;
     };
     return system ? lasting_mode(size(), ratio) : LastingMode();
   }
