@@ -7,9 +7,11 @@ from open_bugs import open_bug, promised, within
 from raw_calls import bearer
 from scene import TOWN, rows_text
 from studying import tomorrow
+from test_late_registrations import proxy_that_holds_writes
 from tiny import Network
 from wide_area import WideArea
 
+import tieline
 from harness.replica import wait_until
 
 
@@ -47,3 +49,16 @@ def test_a_replica_that_is_cut_off_takes_no_withdrawn_token(program, tmp_path):
         first.call("DELETE", "/v1/tokens/anna")
         wait_until(lambda: status_at(first) == status_at(second) == 401, "a majority refuse the token")
         promised(within(2, lambda: status_at(cut_off) != 200), "it still takes the token")
+
+
+@open_bug("repeated-try-starts-a-second-study")
+def test_two_tries_of_one_call_start_one_study(stage):
+    scene = stage(TOWN, ["Line,branch,1"])
+    scene.publish()
+    with (
+        proxy_that_holds_writes(scene[2]) as (url, held),
+        tieline.Client([url, scene[2].url], scene[2].token) as client,
+    ):
+        study = client.studies.run(1).study
+    (first_try,) = held
+    promised(scene[2].succeed("POST", *first_try).json()["study"] == study, "each try has started a study")

@@ -1,9 +1,11 @@
 """Equipment that is imported, but with less than its file says."""
 
 import pytest
+from founding import founded, submitted
 from importing import areas, published
 from open_bugs import open_bug, promised
 from raw_records import LINK, PLAIN, changed, network, raw
+from raw_ring import Ring
 from test_ucte_columns import COUPLER, ucte
 
 
@@ -68,3 +70,18 @@ def test_a_list_may_name_a_fixed_shunt_of_no_size(read, tmp_path):
     assert sized.outage_ids() == {"BANK"}, sized.said
     assert empty.text or empty.refuses("B2-SH1"), empty.said
     promised(empty.outage_ids() == {"BANK"}, empty.said)
+
+
+@open_bug("tap-between-steps-registers-a-new-model")
+def test_a_tap_moves_without_a_new_model_though_its_transformer_is_magnetised(program, tmp_path):
+    def export(ratio):
+        return Ring(ratio=ratio).raw().replace(b"'T',1,1,1,0,0", b"'T',1,1,1,0.001,-0.005")
+
+    (first := tmp_path / "first.raw").write_bytes(export(1.0125))
+    with founded(program, tmp_path, {"solo": first}) as centers:
+        before, still, moved = (
+            submitted(centers["solo"][1].take(f"{cycle}.raw", export(ratio)))[1]
+            for cycle, ratio in enumerate((1.0125, 1.0125, 1.02), 1)
+        )
+    assert still == before
+    promised(moved == before, "it has registered a model")
