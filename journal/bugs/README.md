@@ -254,6 +254,7 @@
 - [Of two ZIPs whose files have the same names, only the last is read](files/archives-with-like-file-names-lose-a-country.md)
 - [The flow to a non-member stayed that of the first RAW export](files/area-import-freezes-the-flow-to-outsiders.md)
 - [`--area` is refused for a neighbour's equipment](files/area-import-is-refused-for-a-neighbours-equipment.md)
+- [A breaker to an outsider carried nothing](files/area-import-loses-the-flow-over-a-border-breaker.md)
 - [`--area` misjudges the flow through three windings](files/area-import-misjudges-the-flow-through-three-windings.md)
 - [Two injections at a boundary point count as none, and a disconnected one counts](files/boundary-injections-are-lost-or-invented.md)
 - [A CGMES 3 boundary file that declares the equipment profile makes every exchange 0 MW](files/boundary-set-under-the-equipment-profile-loses-all-exchanges.md)
@@ -289,6 +290,7 @@
 - [A compensator that regulates a line's reactive flow is given that flow as its own output](files/compensator-takes-a-flow-target-as-its-output.md)
 - [A `.con` list stayed as it was worked out for the first export](files/con-list-stays-as-in-the-first-export.md)
 - [`DISCONNECT THREEWINDING AT BUS` opens all windings](files/con-opens-all-windings-for-one.md)
+- [A rule skipped a transformer with a line's buses and circuit](files/con-rule-skips-a-transformer-beside-a-line.md)
 - [In a study, an imported unit of fixed output makes up for its own reduction](files/curtailed-wind-park-takes-the-slack.md)
 - [A damaged MAT file took much memory](files/damaged-mat-file-takes-much-memory.md)
 - [An export named by its date became snapshot 2027](files/dated-file-name-becomes-the-snapshot-id.md)
@@ -347,13 +349,16 @@
 - [A pandapower file's stored options are ignored](files/pandapower-stored-options-are-ignored.md)
 - [A phase shifter that is to hold a line's flow holds its own, and steps the wrong way](files/phase-shifter-holds-its-own-flow-for-a-lines.md)
 - [The limit of a busbar coupler is dropped without a word](files/ratings-of-couplers-are-dropped.md)
+- [Names from RAW 34 and RAWX gained a blank](files/raw-34-names-gain-a-blank.md)
 - [A breaker of RAW 36 loses its rating set](files/raw-36-breaker-loses-its-rating.md)
 - [A RAW DC line runs with a converter that is off](files/raw-dc-line-runs-with-a-converter-that-is-off.md)
 - [RAW equipment with STAT 0 runs in a substation](files/raw-equipment-that-is-off-runs-in-a-substation.md)
+- [A tap without a range got a RAW file refused](files/raw-idle-tap-range-gets-the-file-refused.md)
 - [RAW nodes take the limits of another bus](files/raw-nodes-take-the-limits-of-another-bus.md)
 - [RAW of another layout gets a traceback or a false cause](files/raw-of-another-layout-gets-a-traceback-or-a-false-cause.md)
 - [A RAW phase shifter took its band in MW for amperes](files/raw-phase-shifter-holds-amperes-for-megawatts.md)
 - [RAW's RMPCT is dropped](files/raw-shares-of-remote-regulation-are-dropped.md)
+- [A step-up transformer turned every angle](files/raw-step-up-moves-the-reference-off-the-swing-bus.md)
 - [A step-up transformer in a RAW unit's record is dropped](files/raw-step-up-transformer-of-a-unit-is-dropped.md)
 - [A RAW substation that runs split loses its switches](files/raw-substation-that-runs-split-loses-its-switches.md)
 - [A RAW switched shunt with reactors gets wrong steps](files/raw-switched-shunt-with-reactors-gets-wrong-steps.md)
@@ -370,6 +375,7 @@
 - [Rows above the header were dropped](files/rows-above-the-header-dropped.md)
 - [Short rows of a model take gigabytes](files/short-rows-of-a-model-take-gigabytes.md)
 - [A center with a second line to one boundary point cannot import its file](files/spare-line-at-a-boundary-point-refuses-the-center.md)
+- [A .sub file for transfer studies was refused](files/sub-file-with-participation-is-refused.md)
 - [An unknown `.sub` line drops a rule's outages](files/subsystem-that-is-not-understood-drops-its-outages.md)
 - [A subsystem's records are intersected](files/subsystems-records-are-intersected.md)
 - [A table was passed over and never named](files/table-passed-over-and-never-named.md)

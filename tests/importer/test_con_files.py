@@ -23,6 +23,7 @@ def listing(read, tmp_path):
     ("selectors", "outages"),
     [
         ("KV 230", LINES),
+        ("KV 230 # The grid\nSCALE ALL FOR EXPORT", LINES),
         ("AREA 1\nSKIP BUS 3", {"L_1_2_1"}),
         ("AREA 1\nZONE 7", LINES | {"L_2_4_1"}),
         ("BUSES 3 4\nOWNER 9", {"T_3_4_5_1"}),

@@ -44,7 +44,7 @@ def _guessed(model: Model) -> Any:
 
 def _drawn(model: Model, voltage: Any) -> tuple[Any, Any, Any]:
     """By node: the power that leaves it, the admittance of its branches, and whether a far end's voltage is unknown."""
-    drawn, stiffness, unsure = np.zeros(len(voltage), complex), np.zeros(len(voltage)), _guessed(model)
+    drawn, stiffness, unsure = consumed(model, voltage), np.zeros(len(voltage)), _guessed(model)
     rows, (ratio, factor) = model["branch"], ratios_and_factors(model)
     one, other = rows.from_bus.to_numpy(), rows.to_bus.to_numpy()
     impedance = (rows.r_pu * factor["r"] + 1j * rows.x_pu * factor["x"]).to_numpy()
@@ -57,7 +57,15 @@ def _drawn(model: Model, voltage: Any) -> tuple[Any, Any, Any]:
         g, b = ((rows[f"{part}_pu"] + is_far * rows[f"{part}_asym_pu"]).to_numpy() * factor[part] for part in "gb")
         np.add.at(drawn, node, live * BASE_MVA * here * np.conj(series * (here - there) + (g + 1j * b) / 2 * here))
         np.add.at(stiffness, node, np.abs(series))
+    for table in ("gen", "dc_terminal"):  # A schedule need not be what was solved.
+        if model.count(table):
+            unsure[model[table].bus[model[table].status.astype(bool)]] = True
+    return drawn, stiffness, unsure
 
+
+def consumed(model: Model, voltage: Any) -> Any:
+    """By node, the power that its loads and shunts take."""
+    drawn = np.zeros(len(voltage), complex)
     loads = model["load"][model["load"].status.astype(bool)]
     at = np.abs(voltage[loads.bus])
     for part, power in (("p", loads.p_mw), ("q", 1j * loads.q_mvar)):
@@ -73,10 +81,7 @@ def _drawn(model: Model, voltage: Any) -> tuple[Any, Any, Any]:
     np.add.at(
         drawn, shunts.bus.to_numpy(), shunts.status.to_numpy(bool) * admittance * np.abs(voltage[shunts.bus]) ** 2
     )
-    for table in ("gen", "dc_terminal"):  # A schedule need not be what was solved.
-        if model.count(table):
-            unsure[model[table].bus[model[table].status.astype(bool)]] = True
-    return drawn, stiffness, unsure
+    return drawn
 
 
 def unbalanced_buses(model: Model) -> list[str]:

@@ -44,8 +44,8 @@ def _candidates(action: Any) -> list[str]:
     """The names that PowSyBl may have given to what the action switches."""
     match action["kind"]:
         case "open_branch" | "close_branch":
-            ends = permutations([action["from"], action["to"]])
-            return [f"{kind}-{one}-{other}-{action['circuit']}" for one, other in ends for kind in "LT"]
+            ends, kinds = permutations([action["from"], action["to"]]), action.get("letter", "LT")
+            return [f"{kind}-{one}-{other}-{action['circuit']}" for one, other in ends for kind in kinds]
         case "open_three_winding":
             return [f"T-{a}-{b}-{c}-{action['circuit']}" for a, b, c in permutations(action["buses"])]
         case "open_winding":

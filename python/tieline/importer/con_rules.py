@@ -4,7 +4,7 @@ from __future__ import annotations
 
 import re
 from collections.abc import Iterator
-from itertools import combinations
+from itertools import combinations, takewhile
 from pathlib import Path
 from typing import Any
 
@@ -33,6 +33,7 @@ class _SubFile:
     def __init__(self, path: Path, buses: pd.DataFrame) -> None:
         self._path, self._buses, self._lines, self._line = path, buses, statements_in(path), 0
         words = (re.findall(r"""'[^']*'|"[^"]*"|[^\s,]+""", line) for line in self._lines)
+        words = (list(takewhile(lambda word: not word.startswith("#"), line)) for line in words)
         self._rest = [(index, word.upper()) for index, line in enumerate(words) for word in line][::-1]
 
     def _next(self) -> str:
@@ -75,6 +76,12 @@ class _SubFile:
         while (word := self._next()) != "END":
             if word == "JOIN":
                 chosen |= self._join()
+            elif word == "PARTICIPATE":  # This and SCALE share out a transfer, and select no bus.
+                while self._next() != "END":
+                    pass
+            elif word == "SCALE":
+                while self._rest and self._rest[-1][0] == self._line and self._rest[-1][1] != "END":
+                    self._next()
             elif word == "SKIP":
                 self._select(self._next(), skipped)
             else:
@@ -107,7 +114,9 @@ def _singles(rule: Any, inside: set[float], skips: list[Any], case: Case) -> Ite
         return
     skipped = {(*sorted([skip["from"], skip["to"]]), skip["circuit"].strip().upper()) for skip in skips}
     kv = dict(zip(case["bus"].ibus, case["bus"].baskv, strict=True))
-    for rows in (case["acline"].assign(kbus=0), case["transformer"]):
+    lines = case["acline"]
+    taken = {(*sorted(ends), ckt.strip().upper()) for *ends, ckt in zip(lines.ibus, lines.jbus, lines.ckt, strict=True)}
+    for letter, rows in (("L", lines.assign(kbus=0)), ("T", case["transformer"])):
         is_star_abroad = (rows.kbus != 0) & (case.of_buses("area", rows.ibus) != case.area) & (case.area is not None)
         chosen = rows[["ibus", "jbus", "kbus", "ckt"]].assign(is_own=rows.is_own & ~is_star_abroad)[rows.stat != 0]
         for *ends, stated, is_own in chosen.itertuples(index=False):
@@ -119,13 +128,14 @@ def _singles(rule: Any, inside: set[float], skips: list[Any], case: Case) -> Ite
                 is_covered = min(buses, key=kv.__getitem__) in inside
             else:
                 is_covered = count == len(buses)
-            if not is_covered or (*sorted(buses), circuit.upper()) in skipped:
+            if not is_covered or (place := (*sorted(buses), circuit.upper())) in skipped:
                 continue
             name = "_".join(map(str, [*buses, circuit]))
             if len(buses) == 3:
                 yield f"T_{name}", {"kind": "open_three_winding", "buses": buses, "circuit": circuit}, is_own
             else:
-                yield f"L_{name}", {"kind": "open_branch", "from": buses[0], "to": buses[1], "circuit": circuit}, is_own
+                action = {"kind": "open_branch", "from": buses[0], "to": buses[1], "circuit": circuit, "letter": letter}
+                yield f"{letter if place in taken else 'L'}_{name}", action, is_own
 
 
 def expanded(path: Path, rules: list[Any], skips: list[Any], case: Case | None) -> tuple[list[Any], list[str]]:

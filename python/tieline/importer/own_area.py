@@ -106,7 +106,7 @@ def _cut_branches(model: Model, inside: Any, options: Options) -> None:
     has_from, has_to = inside[branches.from_bus], inside[branches.to_bus] & (branches.to_bus != NONE)
     leaves, arrives = (has_from & ~has_to & (branches.to_bus != NONE)).to_numpy(), (has_to & ~has_from).to_numpy()
     cut = leaves | arrives
-    flow = midpoint_flows(model)
+    flow = midpoint_flows(model, inside)
     if not model["bus"].va_deg.any():
         what = "ties that carry no real flow unless a member has their other half, since the file holds no solution"
         model.remarks += listed(what, branches.name[cut & branches.status])

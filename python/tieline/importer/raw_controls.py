@@ -67,6 +67,7 @@ def complete_units(case: Case, nodes: Nodes, model: Model) -> None:
     rows = rows_in(model, "gen", stated.title)
     is_local = (stated.ireg == stated.ibus) & (stated.nreg == 0)
     watched = np.where(is_local, units.bus[rows], nodes.at(stated.ireg, stated.nreg))
+    connected_at = units.bus.copy()
     _add_step_up_transformers(case, model)
     units.loc[rows, "regulates"] = stated.able.to_numpy(bool)
     units.loc[rows, "vg_pu"] = stated.vs.where(stated.able, 1.0).to_numpy()
@@ -74,6 +75,10 @@ def complete_units(case: Case, nodes: Nodes, model: Model) -> None:
     units.loc[rows, "key"] = _keys(stated)
     at_swing = units.loc[rows[case.of_buses("ide", stated.ibus) == SWING_BUS]]
     choose_reference(model, at_swing.bus[~at_swing.compensator.astype(bool)])
+    # The swing bus comes first, and so keeps its angle, while the unit behind its transformer takes the slack.
+    buses = model["bus"]
+    is_behind = buses.reference.to_numpy()[at_swing.bus] & ~buses.reference_rank.any()
+    buses.loc[connected_at[at_swing.index][is_behind], "reference"] = True
 
 
 def _add_step_up_transformers(case: Case, model: Model) -> None:

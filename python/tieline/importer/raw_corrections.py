@@ -6,6 +6,7 @@ import numpy as np
 import pandas as pd
 
 from tieline.importer.raw_case import BUS_FIELDS, LOAD_BUS, PLANT_BUS, RATES, TITLES, Case, key_of
+from tieline.importer.raw_controls import MOVES_RATIO
 from tieline.importer.raw_fields import fields_read
 from tieline.importer.refusal import BadInput, listed, refuse
 
@@ -49,6 +50,7 @@ def correct(case: Case) -> None:
     _restate_vsc_lines(case)
     _complete_transformers(case)
     _correct_impedances(case)
+    _fix_taps_without_a_range(case)
 
 
 def _restate_switching_devices(case: Case) -> None:
@@ -166,6 +168,15 @@ def _complete_transformers(case: Case) -> None:
         nominal = pd.Series(np.where(rows.cw == 2, case.of_buses("baskv", rows[bus]), 1.0)).fillna(1.0)
         for name, share in (("windv", 1.0), ("rma", 1.1), ("rmi", 0.9)):
             rows[name + side] = rows[name + side].fillna(share * nominal)
+
+
+def _fix_taps_without_a_range(case: Case) -> None:
+    rows = case["transformer"]
+    for side in "123":
+        code, low, high = (rows[name + side] for name in ("cod", "rmi", "rma"))
+        has_none = (high < low) | (code.abs().isin(MOVES_RATIO) & (low <= 0))
+        case.remark("tap controls whose RMA and RMI are no range, left out", rows[has_none & (code > 0)])
+        rows[f"cod{side}"] = code.mask(has_none, 0.0)
 
 
 def _correct_impedances(case: Case) -> None:

@@ -18,15 +18,17 @@ from tieline.importer.refusal import BadInput, listed
 
 Columns = dict[str, Sequence[str]]
 QUOTES = "'", '"'
+STRIPPED_REVISION = 34
+"""Its names, like those of RAWX, have no leading blanks. Charters and lists hold the others' with theirs."""
 
 
-def _value(field: Field, text: str) -> float | str:
+def _value(field: Field, text: str, keeps_blanks: bool) -> float | str:
     if isinstance(field.default, str):
         if text.startswith(QUOTES):
             if len(text) < 2 or text[-1] != text[0]:
                 raise ValueError
             text = text[1:-1]
-        return text.rstrip() or field.default
+        return (text.rstrip() if keeps_blanks else text.strip()) or field.default
     if not text and field.default is not None:
         return field.default
     if not math.isfinite(number := float(text)):
@@ -34,14 +36,14 @@ def _value(field: Field, text: str) -> float | str:
     return number
 
 
-def _table(kind: str, columns: Columns) -> pd.DataFrame:
+def _table(kind: str, columns: Columns, keeps_blanks: bool = False) -> pd.DataFrame:
     count, table = max(map(len, columns.values()), default=0), {}
     for field in fields_read(kind):
         codes, texts = pd.factorize(np.array(columns.get(field.name, [""] * count), dtype=object))
         values = []
         for text in texts:
             try:
-                values.append(_value(field, text))
+                values.append(_value(field, text, keeps_blanks))
             except ValueError:
                 row = int(np.argmax(codes == len(values)))
                 start = title_of([column[row] for column in columns.values()], 3)
@@ -103,7 +105,7 @@ def _substation_records(raw: Raw) -> Iterator[tuple[str, Record]]:
 def case_of_raw(text: str, area: int | None) -> Case:
     raw = Raw.of(text)
     loose: dict[str, list[list[Record]]] = {kind: [] for kind in LAYOUTS if kind not in KIND_OF_SECTION.values()}
-    tables = {}
+    tables, keeps_blanks = {}, raw.revision != STRIPPED_REVISION
     for section, kind in KIND_OF_SECTION.items():
         if kind == "transformer":
             records = [lines for _, lines in raw.transformers()]
@@ -115,11 +117,13 @@ def case_of_raw(text: str, area: int | None) -> Case:
                 first.insert(24, "")
             if kind == "ratingset" and len(first) > 1 and first[1] and not first[1].startswith(QUOTES):
                 first.insert(1, "")
-        tables[kind] = _table(kind, _columns(kind, raw.revision, records))
+        tables[kind] = _table(kind, _columns(kind, raw.revision, records), keeps_blanks)
     loose["impcor"] = [[point] for point in _correction_points(raw)]
     for kind, record in (*_terminals_of_the_unmodelled(raw), *_substation_records(raw)):
         loose[kind].append([record])
-    tables |= {kind: _table(kind, _columns(kind, raw.revision, records)) for kind, records in loose.items()}
+    tables |= {
+        kind: _table(kind, _columns(kind, raw.revision, records), keeps_blanks) for kind, records in loose.items()
+    }
     return Case(raw.revision, number_in(raw.heading, 1, 100), tables, area)
 
 

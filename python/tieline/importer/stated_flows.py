@@ -8,13 +8,15 @@ import numpy as np
 from scipy.sparse import coo_array, identity
 from scipy.sparse.linalg import spsolve
 
-from tieline.importer.balance import ratios_and_factors
+from tieline.importer.balance import consumed, ratios_and_factors
 from tieline.importer.graph import joined_by
 from tieline.importer.model import BASE_MVA, NONE, Model
 
 LEAST_IMPEDANCE_PU = 1e-7j
 LEAK_PU = 1e-9
 """To earth, so that a node that nothing feeds has a voltage too."""
+JUMPER_PU = 1e-3
+"""A solver may have merged the ends of a branch that is shorter, so that their voltages do not tell its flow."""
 
 
 def _are_unstated(model: Model, merged: Any, branch_ends: Any) -> Any:
@@ -30,8 +32,28 @@ def _are_unstated(model: Model, merged: Any, branch_ends: Any) -> Any:
     return (is_open_end | is_hidden) & (count([at for rows in tables for at in rows.bus[rows.status]]) == 0)
 
 
-def midpoint_flows(model: Model) -> Any:
-    """By branch, the power from its from end's half into the other."""
+def _surplus(model: Model, voltage: Any) -> Any:
+    """By node, the power that is left for its branches."""
+    surplus = -consumed(model, voltage)
+    for table, parts in (("gen", ["pg_mw", "qg_mvar"]), ("dc_terminal", ["p_mw", "q_mvar"])):
+        if model.count(table):
+            rows = model[table][model[table].status.astype(bool)]
+            np.add.at(surplus, rows.bus.to_numpy(), rows.reindex(columns=parts).fillna(0).to_numpy(float) @ [1, 1j])
+    return surplus
+
+
+def _carried_out(surplus: Any, is_inside: Any, one: Any, other: Any, weight: Any) -> Any:
+    """The flows of those branches that balance each of their ends that is inside."""
+    branches, signs = np.tile(np.arange(len(one)), 2), np.repeat([1.0, -1.0], len(one))
+    ends = np.append(one, other)
+    nodes = np.unique(ends[is_inside[ends]])
+    leaving = coo_array((signs, (branches, ends)), (len(one), len(surplus))).tocsc()[:, nodes]
+    weighed = leaving.multiply(weight[:, None]).tocsc()
+    return weighed @ spsolve((leaving.T @ weighed + LEAK_PU * identity(len(nodes))).tocsc(), surplus[nodes])
+
+
+def midpoint_flows(model: Model, inside: Any) -> Any:
+    """By branch, the power from its from end's half into the other. `inside` marks the center's buses."""
     buses, rows, (ratio, factor) = model["bus"], model["branch"], ratios_and_factors(model)
     merged, is_on = joined_by(model, model["switch"].status), buses.status.to_numpy(bool)
     one, other = merged[rows.from_bus], merged[rows.to_bus]
@@ -56,4 +78,14 @@ def midpoint_flows(model: Model) -> Any:
         among = admittance[:, unstated] + LEAK_PU * identity(unstated.sum())
         voltage[unstated] = spsolve(among.tocsc(), -(admittance @ voltage))
     start, end = voltage[one] / ratio, voltage[other]
-    return BASE_MVA * (start + end) / 2 * np.conj(series * (start - end))
+    flow = BASE_MVA * (start + end) / 2 * np.conj(series * (start - end))
+
+    jumpers = live & (np.abs(impedance) <= JUMPER_PU) & (start == end) & (one != other) & buses.va_deg.any()
+    if (jumpers & (inside[rows.from_bus] != inside[rows.to_bus])).any():
+        surplus, is_inside = np.zeros(len(merged), complex), np.isin(np.arange(len(merged)), merged[inside])
+        np.add.at(surplus, merged, _surplus(model, voltage[merged]))
+        np.subtract.at(surplus, one, BASE_MVA * start * np.conj(near * start - series * end))
+        np.subtract.at(surplus, other, BASE_MVA * end * np.conj(far * end - series * start))
+        weight = JUMPER_PU / np.maximum(np.abs(impedance[jumpers]), abs(LEAST_IMPEDANCE_PU))
+        flow[jumpers] = _carried_out(surplus, is_inside, one[jumpers], other[jumpers], weight)
+    return flow
