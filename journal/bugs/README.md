@@ -37,6 +37,7 @@
 - [A weak feeder magnifies the base case's last step](base-case/a-weak-feeder-magnifies-the-last-step.md)
 - [Models whose angles had different references could be refused](base-case/areas-on-references-of-their-own-refused.md)
 - [One cut got a solvable feeder refused](base-case/borders-get-a-solvable-feeder-refused.md)
+- [Boundless unit fails the branch test](base-case/boundless-unit-fails-the-branch-test.md)
 - [A series capacitor across the border got a snapshot refused](base-case/capacitor-across-the-border-refused-again.md)
 - [`case145` with less than its load was refused](base-case/case145-at-light-load-refused.md)
 - [A state with power circulating round a ring was published](base-case/circulating-flow-published.md)

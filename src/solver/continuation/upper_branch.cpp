@@ -44,9 +44,29 @@ AreaBlends own_blends(const Interior& area, std::vector<int> x_nodes) {
   return own;
 }
 
+/// Beside a PMAX that stands for no limit, one unit of slack would swamp every mode. Its scale changes no sign.
+void rescale_slack(std::span<AreaBlends> areas) {
+  constexpr double largest_usual_pu = 1e4;
+  std::vector<double*> entries;
+  double largest_pu = 0;
+  for (AreaBlends& area : areas) {
+    for (Blend& blend : area.blends) {
+      for (int row = 0; row < blend.jacobian.rows(); ++row) {
+        entries.push_back(&blend.jacobian[row][blend.jacobian.columns() - 1]);
+        largest_pu = std::max(largest_pu, std::abs(*entries.back()));
+      }
+    }
+  }
+  for (double* entry : entries) {
+    *entry /= largest_pu > largest_usual_pu ? largest_pu : 1;
+  }
+}
+
 class IslandBlends {
  public:
-  IslandBlends(std::vector<AreaBlends> areas, int x_count) : areas_(std::move(areas)), x_count_(x_count) {}
+  IslandBlends(std::vector<AreaBlends> areas, int x_count) : areas_(std::move(areas)), x_count_(x_count) {
+    rescale_slack(areas_);
+  }
 
   /// Held at its X-nodes, an area can be past a nose that the island lacks, as when a neighbour has the series
   /// capacitor of its line. Its equivalent has a pole there, which turns a mode of the boundary system round as well.
