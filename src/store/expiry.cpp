@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <chrono>
+#include <iterator>
 #include <map>
 #include <ranges>
 #include <utility>
@@ -35,7 +36,7 @@ void Expiry::step() {
     return;
   }
   asking_ = true;
-  if (limits_solutions() && find_refused()) {
+  if (limits_solutions() && (find_refused() || skip())) {
     step_again();
   } else {
     spare_archived(due_snapshots());
@@ -55,15 +56,21 @@ void Expiry::changed(const Record& before, const Record& after) {
     return;
   }
   const std::optional<std::uint64_t> bytes = solution_bytes(after);
+  const auto recount = [&](SnapshotId& cursor, std::uint64_t& bytes_before) {
+    if (*snapshot <= cursor && solution_bytes(before)) {
+      bytes_before = bytes_before - *solution_bytes(before) + bytes.value_or(0);
+    } else if (*snapshot <= cursor && bytes) {
+      cursor = {};
+      bytes_before = 0;
+    }
+  };
   if (is_refused(after) && bytes) {
     refused_[{after.decided_at_ms(), *snapshot}] = *bytes;
   } else if (is_refused(after)) {
     refused_.erase({after.decided_at_ms(), *snapshot});
-  } else if (*snapshot <= passed_ && solution_bytes(before)) {
-    archived_bytes_ = archived_bytes_ - *solution_bytes(before) + bytes.value_or(0);
-  } else if (*snapshot <= passed_ && bytes) {
-    passed_ = {};
-    archived_bytes_ = 0;
+  } else {
+    recount(passed_, archived_bytes_);
+    recount(skipped_, skipped_bytes_);
   }
 }
 
@@ -90,6 +97,48 @@ bool Expiry::find_refused() {
   return pass(passed_);
 }
 
+void Expiry::meet(const Replies& replies) {
+  std::set<SnapshotId> named;
+  for (const auto& [replica, reply] : replies) {
+    for (const Record& opinion : reply.records()) {
+      if (replica == context_.self.index || opinion.expired() != Record::EVERYTHING) {
+        continue;
+      }
+      const Record record = catalog_.get(opinion.name());
+      if (snapshot_of(record) > passed_ && !is_refused(record) && solution_bytes(record)) {
+        named.insert(*snapshot_of(record));
+      }
+    }
+  }
+  if (named.empty()) {
+    return;
+  }
+  siblings_first_ = *named.begin();
+  if (siblings_first_ <= skipped_) {
+    skipped_ = {};
+    skipped_bytes_ = 0;
+  }
+}
+
+bool Expiry::skip() {
+  if (siblings_first_ <= passed_) {
+    return false;
+  }
+  const auto page = rows_.scan(Table::solution, sortable(raw(skipped_)), rows_per_search);
+  for (const auto& [key, value] : page) {
+    const SnapshotId snapshot{from_sortable(key)};
+    if (const Record record = catalog_.get(name_of(snapshot)); is_refused(record)) {
+      changed(record, record);
+    } else if (snapshot < siblings_first_) {
+      skipped_bytes_ += solution_bytes(record).value_or(0);
+    } else {
+      return false;
+    }
+    skipped_ = snapshot;
+  }
+  return page.size() == rows_per_search;
+}
+
 Expiry::Changes Expiry::due_details() const {
   std::uint64_t freed_bytes = 0;
   Changes changes;
@@ -111,10 +160,21 @@ std::vector<Record> Expiry::due_snapshots() const {
   if (!limits_solutions() || unseen_after_) {
     return {};
   }
+  std::vector<Record> due = due_after(passed_, archived_bytes_);
+  if (skipped_ > passed_ && !due.empty()) {
+    std::ranges::move(due_after(skipped_, skipped_bytes_), std::back_inserter(due));
+    const auto place = [](const Record& record) { return std::pair(is_refused(record), snapshot_of(record)); };
+    std::ranges::sort(due, {}, place);
+    due.erase(std::ranges::unique(due, {}, place).begin(), due.end());
+  }
+  return due;
+}
+
+std::vector<Record> Expiry::due_after(SnapshotId after, std::uint64_t bytes_before) const {
   const Changes details = due_details();
-  std::uint64_t bytes = catalog_.head().solution_bytes() - archived_bytes_;
+  std::uint64_t bytes = catalog_.head().solution_bytes() - bytes_before;
   for (const auto& [name, record] : details) {
-    bytes -= *snapshot_of(record) > passed_ ? detail_bytes(catalog_.get(name)).value_or(0) : 0;
+    bytes -= *snapshot_of(record) > after ? detail_bytes(catalog_.get(name)).value_or(0) : 0;
   }
   // While more details are due to go than one step takes, it is not known whether the solutions will fit.
   const bool is_size_known = details.size() < most_steps;
@@ -126,7 +186,7 @@ std::vector<Record> Expiry::due_snapshots() const {
   std::set<SnapshotId> refused;
   auto next = refused_.begin();
   bool reached_latest = false;
-  for (const auto& [key, value] : rows_.scan(Table::solution, sortable(raw(passed_)), most_steps)) {
+  for (const auto& [key, value] : rows_.scan(Table::solution, sortable(raw(after)), most_steps)) {
     const std::string name = name_of(SnapshotId{from_sortable(key)});
     const Record record = details.contains(name) ? details.at(name) : catalog_.get(name);
     // The latest solution bounds these too, so that a snapshot which has just been refused can still be studied.
@@ -213,6 +273,7 @@ void Expiry::ask() {
       catalog_.learn(facts);
       context_.count(facts.expired() == Record::DETAILS ? "details_expired" : "solution_expired");
     }
+    meet(replies);
   };
   calls_.start_all(std::move(call));
 }

@@ -16,7 +16,8 @@ namespace tieline::store {
 /// solution. Opinions are asked for and not stored, so a limit that was wrong for a while leaves no trace.
 ///
 /// Solutions are decided in the order of their IDs. A refused ID may be any, so those are ordered by age apart. What
-/// this replica has archived neither counts toward its limits nor passes them.
+/// this replica has archived neither counts toward its limits nor passes them. Archives may end far apart, so it
+/// gives its opinion both of its oldest solutions and of those at which its siblings begin.
 class Expiry {
  public:
   Expiry(const Context& context, Retention retention, const Rows& rows, Catalog& catalog, Calls& calls, Disk& disk)
@@ -37,6 +38,10 @@ class Expiry {
   [[nodiscard]] bool limits_solutions() const { return retention_.solution_age || retention_.solution_bytes; }
   /// Finds some more of the refused snapshots before the first solution and after the last. False once it has all.
   bool find_refused();
+  /// Notes where the siblings' opinions begin.
+  void meet(const Replies& replies);
+  /// Moves some way toward there. False once it has arrived.
+  bool skip();
   /// Looks where the solutions that are due lie, and then asks the center.
   void spare_archived(const std::vector<Record>& due);
   void ask();
@@ -44,6 +49,8 @@ class Expiry {
   [[nodiscard]] Changes due_details() const;
   /// The solutions among them are in order.
   [[nodiscard]] std::vector<Record> due_snapshots() const;
+  /// As if the solutions up to `after`, which have `bytes_before`, were gone.
+  [[nodiscard]] std::vector<Record> due_after(SnapshotId after, std::uint64_t bytes_before) const;
   [[nodiscard]] std::vector<Record> agreed(const Replies& replies) const;
 
   const Context& context_;
@@ -55,6 +62,9 @@ class Expiry {
   std::map<Age, std::uint64_t> refused_;  ///< The bytes of each.
   SnapshotId passed_{};                   ///< All up to here are archived, or among the refused.
   std::uint64_t archived_bytes_ = 0;
+  SnapshotId siblings_first_{};  ///< The first solution after `passed_` that a sibling would erase.
+  SnapshotId skipped_{};         ///< On the way there.
+  std::uint64_t skipped_bytes_ = 0;
   std::optional<SnapshotId> unseen_after_ = SnapshotId{};  ///< Of the refused ones beyond the latest solution.
   std::set<std::string> unarchived_;                       ///< By the last look.
   bool asking_ = false;

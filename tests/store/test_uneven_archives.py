@@ -1,7 +1,7 @@
 """Retention goes on wherever the siblings' archives end."""
 
 from deployment import Deployment
-from open_bugs import open_bug, promised, within
+from open_bugs import promised, within
 from tiny import Network
 
 from harness.replica import wait_until
@@ -15,7 +15,6 @@ def is_erased(program, replica, snapshot):
     return "expired" in program.run("verify", "--config", replica.settings, snapshot).stderr
 
 
-@open_bug("uneven-archives-stop-all-expiry")
 def test_a_solution_in_no_archive_is_erased_once_it_is_past_every_limit(program, tmp_path):
     with Deployment(program, Network().write(tmp_path / "study"), tmp_path).running() as federation:
         center = federation.centers["area-1"]
