@@ -112,13 +112,21 @@ void Survey::poll(Duration interval) {
   });
 }
 
+bool Survey::may_copy_a_backup() const {
+  const auto any_sibling = [this](bool Peer::* is) {
+    return std::ranges::any_of(
+        peers_, [&](const auto& each) { return each.first.center == context_.self.center && each.second.*is; });
+  };
+  return began_empty_ && !context_.seated() && any_sibling(&Peer::restored) && !any_sibling(&Peer::overridden);
+}
+
 peer::LedgerMessage Survey::hello(bool asks, bool answers) const {
   peer::LedgerMessage message;
   message.mutable_hello()->set_asks(asks);
   message.mutable_hello()->set_asks_all(asks && asking_all_);
   message.mutable_hello()->set_answers(answers);
   message.mutable_hello()->set_overridden(context_.overridden());
-  message.mutable_hello()->set_restored(context_.restored());
+  message.mutable_hello()->set_restored(context_.restored() || may_copy_a_backup());
   message.mutable_hello()->set_inherits_seat(context_.inherits_seat());
   return message;
 }
@@ -138,6 +146,7 @@ void Survey::hear(ReplicaId from, const peer::LedgerMessage& message) {
     peer.answered_at = peer.heard_at;
     peer.overridden = message.hello().overridden();
     peer.restored = message.hello().restored();
+    peer.answered_position = message.position();
     peer.inherits_seat = message.hello().inherits_seat() && message.position() >= context_.log.amended_slot();
     peer.asked = false;
     peer.unanswered = {};
@@ -177,9 +186,18 @@ bool Survey::is_back(const Center& center) const {
 
 bool Survey::finds_cold_quorum() const {
   const bool all_are_back = std::ranges::all_of(context_.membership.centers, std::bind_front(&Survey::is_back, this));
+  // Where most of its center have all that its backup has, a restored disk is no worse than an empty one.
+  const auto is_covered = [this](ReplicaId restored) {
+    const auto covers = [&](ReplicaId sibling) {
+      const Peer& peer = peers_.at(sibling);
+      return present(peer) && !peer.restored && peer.answered_position >= peers_.at(restored).position;
+    };
+    return std::ranges::count_if(context_.membership.replicas_of(restored.center), covers) >=
+           context_.membership.at(restored.center).majority();
+  };
   return is_cold_quorum(context_.membership, [&](ReplicaId replica) {
     if (const Peer& peer = peers_.at(replica); present(peer)) {
-      if (peer.restored && !all_are_back) {
+      if (peer.restored && !all_are_back && !is_covered(replica)) {
         return Heard::nothing_for_the_grace;
       }
       return peer.overridden ? Heard::overridden_answer : Heard::answer;

@@ -50,6 +50,7 @@ class Survey {
     std::optional<Instant> answered_at;  ///< By this boot, in this poll.
     bool overridden = false;
     bool restored = false;
+    Slot answered_position = 0;
     bool inherits_seat = false;
     bool asked = false;
     /// Summed over the polling intervals, not read from the clock: a pause here must not make the others seem silent.
@@ -61,6 +62,8 @@ class Survey {
   [[nodiscard]] bool should_ask_all() const;
   /// With all its replicas, or with a majority that has restored what there is to restore.
   [[nodiscard]] bool is_back(const Center& center) const;
+  /// This disk was empty, and may have copied all that it has from a sibling's backup.
+  [[nodiscard]] bool may_copy_a_backup() const;
   void begin_polls();
   void poll(Duration interval);
   [[nodiscard]] peer::LedgerMessage hello(bool asks, bool answers) const;
@@ -69,6 +72,7 @@ class Survey {
   Duration grace_;
   Task changed_;
   std::map<ReplicaId, Peer> peers_;
+  bool began_empty_ = context_.log.position() == 0;
   bool polling_ = false;
   bool asking_all_ = false;
   bool met_seated_boot_ = false;
