@@ -282,7 +282,8 @@ void Conductor::spread(const peer::BaseResult& result) {
 // An outage after some switching may rightly split the network, and switches are too coarse to probe with.
 void Conductor::check_slack(center::StudyOutcome outcome) {
   const bool has_forecast = inputs_.forecasts_given_at_us().count(raw(host_.self.center)) > 0;
-  if (context_.settings.physics.slack != SlackRule::shared || (order_->changes().empty() && !has_forecast)) {
+  if (context_.settings.physics.slack != SlackRule::shared || !context_.bounds_slack() ||
+      (order_->changes().empty() && !has_forecast)) {
     finish(std::move(outcome));
     return;
   }

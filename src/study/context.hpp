@@ -22,6 +22,8 @@ struct Context {
   Settings settings;
   /// As in an announcement. It changes with the active protocol version.
   std::function<std::string()> settings_digest;
+  /// Only once no replica can run release 0.7.0, which neither declares its room nor knows that failure.
+  std::function<bool()> bounds_slack;
   store::ReplicatedStore& store;
   round::ModelCache& model_cache;
   std::function<std::uint64_t()> last_solved;       ///< As in peer::JoinedStudy.

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <ranges>
 
+#include "base/digest.hpp"
+
 namespace tieline::study {
 namespace {
 
@@ -30,6 +32,20 @@ std::uint64_t rank_of(const center::StudyOrder& order) {
 
 auto place(const center::StudyOrder& order) {
   return std::tuple(rank_of(order), order.id(), order.home());
+}
+
+/// Release 0.7.0 gives no tag, and keeps none that is proposed to it. So its outcome gets the same one each time.
+Outcome tagged(const Outcome& of_a_sibling) {
+  if (of_a_sibling->tag() != 0) {
+    return of_a_sibling;
+  }
+  EndTag tag = 0;
+  for (const char byte : Digest::of(of_a_sibling->SerializeAsString()).bytes()) {
+    tag = tag << 8 | static_cast<unsigned char>(byte);
+  }
+  center::StudyOutcome outcome = *of_a_sibling;
+  outcome.set_tag(tag | 1);
+  return share(std::move(outcome));
 }
 
 }  // namespace
@@ -176,7 +192,7 @@ void Jobs::serve(const Duty& duty) {
   if (request.has_keep_order()) {
     Job& job = adopt(request.keep_order(), request.keep_order().home());
     if (request.has_results()) {
-      propose(job.study.id(), share(request.results()));
+      propose(job.study.id(), tagged(share(request.results())));
     } else if (request.has_proposed() && !job.study.outcome) {
       job.proposed_at = job.proposals.empty() ? runtime_.now() : job.proposed_at;
       job.proposals[request.proposed().tag()] = share(request.proposed());
@@ -316,7 +332,7 @@ void Jobs::take_outcome(StudyId id, const Result& reply) {
   if (told.chosen() != 0) {
     told.has_outcome() ? finish(*job, told.chosen(), reply.keep(told.outcome())) : conclude(*job, told.chosen());
   } else if (told.has_outcome()) {
-    propose(id, reply.keep(told.outcome()));
+    propose(id, tagged(reply.keep(told.outcome())));
   }
 }
 
@@ -340,9 +356,9 @@ void Jobs::propose(StudyId id, Outcome outcome) {
     return;
   }
   if (outcome->tag() == 0) {
-    center::StudyOutcome tagged = *outcome;
-    tagged.set_tag(runtime_.random() | 1);
-    outcome = share(std::move(tagged));
+    center::StudyOutcome own = *outcome;
+    own.set_tag(runtime_.random() | 1);
+    outcome = share(std::move(own));
   }
   job->proposals[outcome->tag()] = outcome;
   spread_proposal(*job, outcome);
@@ -393,12 +409,19 @@ void Jobs::conclude(Job& job, EndTag chosen) {
   request.set_find_order(job.study.order->id());
   request.set_chosen(chosen);
   ask_siblings(host_, *job.ending_scope, request, [this, &job, chosen](const std::vector<Result>& replies) {
-    const auto holder =
-        std::ranges::find(replies, chosen, [](const Result& reply) { return reply->study().outcome().tag(); });
-    if (holder == replies.end() && replies.size() < host_.outbox.siblings().size()) {
+    for (const Result& reply : replies) {
+      if (!reply->study().has_outcome()) {
+        continue;
+      }
+      if (const Outcome held = tagged(reply.keep(reply->study().outcome())); held->tag() == chosen) {
+        finish(job, chosen, held);
+        return;
+      }
+    }
+    if (replies.size() < host_.outbox.siblings().size()) {
       context_.missed();
     }
-    finish(job, chosen, holder == replies.end() ? nullptr : holder->keep((*holder)->study().outcome()));
+    finish(job, chosen, nullptr);
   });
 }
 

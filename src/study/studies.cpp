@@ -113,6 +113,7 @@ class ReplicaStudies final : public Studies {
                 [this, &ledger = setup.ledger] {
                   return round::settings_digest(host_.membership, context_.settings, ledger.protocol());
                 },
+            .bounds_slack = [&ledger = setup.ledger] { return ledger.protocol() >= ledger::protocol_0_8; },
             .store = setup.store,
             .model_cache = setup.model_cache,
             .last_solved = [this] { return equivalents_.newest_snapshot(); },

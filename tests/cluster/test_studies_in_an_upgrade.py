@@ -1,6 +1,6 @@
 """Studies go on while some replicas run the last release."""
 
-from open_bugs import open_bug, promised
+from open_bugs import promised
 from studying import HEADER, ask, done, outcome
 from test_upgrade import install
 from test_upgrade_from_release import released  # noqa: F401
@@ -8,7 +8,6 @@ from test_upgrade_from_release import released  # noqa: F401
 from harness.federation import split
 
 
-@open_bug("upgraded-replica-denies-a-done-study")
 def test_a_study_outlasts_the_restart_of_the_only_upgraded_replica(program, released, study, tmp_path):  # noqa: F811
     with split(released, study, tmp_path / "federation").running() as federation:
         home, _, upgraded = federation.centers["area-1"]
@@ -22,7 +21,6 @@ def test_a_study_outlasts_the_restart_of_the_only_upgraded_replica(program, rele
         promised(answer.json().get("state") == "done", f"it answers {answer.status}")
 
 
-@open_bug("old-neighbour-gets-sound-studies-refused")
 def test_a_change_that_both_releases_study_is_studied_by_a_mix(program, released, tmp_path):  # noqa: F811
     study = tmp_path / "study"
     released.succeed("synth", study, "--areas", 3, "--buses", 90, "--ties", 9, "--contingencies", 9)
