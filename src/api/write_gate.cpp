@@ -18,6 +18,8 @@ using store::Saved;
 
 constexpr unsigned first_refusal = 400;
 constexpr Duration siblings_awaited_for = std::chrono::seconds(1);
+constexpr Duration start_awaited_for = std::chrono::seconds(3);
+constexpr Duration start_poll = std::chrono::milliseconds(50);
 /// Further ones share an entry, so that a token which may write nothing cannot fill the disks.
 constexpr int most_refusals = 20;
 constexpr Duration refusals_period = std::chrono::minutes(1);
@@ -78,15 +80,31 @@ void WriteGate::pass(Call call, const Serve& serve, const Respond& respond) {
 void WriteGate::mend(const Call& call, const Serve& serve, const Respond& respond) {
   const node::AuditLog::Place place = log_.next_place();
   const auto answer = [=, self = shared_from_this()](const Response& response) {
-    self->complete(call, place, response,
-                   node::within(response.status < first_refusal ? siblings_awaited_for : Duration(), self->runtime_,
-                                [=](Saved) { respond(response); }));
+    const bool is_done = response.status < first_refusal;
+    const bool insists = is_done && call.method == "DELETE" && !self->service_.healthy();
+    const Duration wait = is_done ? siblings_awaited_for : Duration();
+    self->record_soon(
+        self->entry(call, place, response.status, result_of(response.start)),
+        self->runtime_.now() + (insists ? start_awaited_for : Duration()),
+        node::within(insists ? start_awaited_for : wait, self->runtime_, [=](Saved) { respond(response); }));
   };
   const node::AuditLog::Entry begun = entry(call, place);
   log_.keep(begun);
   log_.record(begun, [](Saved) {});
   const auto act = node::within(siblings_awaited_for, runtime_, [=](Saved) { serve(answer); });
   log_.sync(place, [act](bool) { act(Saved::yes); });
+}
+
+// A store that is starting gives up at once, though its siblings may be running.
+void WriteGate::record_soon(const node::AuditLog::Entry& ended, Instant until,
+                            const store::ReplicatedStore::Done& done) {
+  log_.record(ended, [=, self = shared_from_this()](Saved saved) {
+    if (saved == Saved::unavailable && self->runtime_.now() < until) {
+      self->runtime_.after(start_poll, [=] { self->record_soon(ended, until, done); });
+    } else {
+      done(saved);
+    }
+  });
 }
 
 // The entry goes to each sibling ahead of what the call stores there, and by the same way. So a snapshot need not wait

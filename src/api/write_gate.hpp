@@ -41,6 +41,7 @@ class WriteGate : public std::enable_shared_from_this<WriteGate> {
   };
 
   void mend(const Call& call, const Serve& serve, const Respond& respond);
+  void record_soon(const node::AuditLog::Entry& ended, Instant until, const store::ReplicatedStore::Done& done);
   void save(const Call& call, const Serve& serve, const Respond& respond);
   void act_once_recorded(const Call& call, const Serve& serve, const Respond& respond);
 
