@@ -19,6 +19,7 @@
 - [A monitor starved a backup](backups/monitor-starves-a-backup.md)
 - [The newest backup was useless if it started last](backups/newest-backup-that-starts-last-is-useless.md)
 - [A backup from before a sibling's move made that sibling wait again](backups/old-backup-revives-a-move.md)
+- [One restored replica blocked a cold start](backups/one-restored-replica-blocks-a-cold-start.md)
 - [A restore lost a new model without a word](backups/restore-loses-a-new-model-without-a-word.md)
 - [`restore` left missing blobs marked as held](backups/restore-marks-missing-blobs-as-held.md)
 - [`restore` took an earlier federation's backup](backups/restore-takes-an-earlier-federations-backup.md)
@@ -572,6 +573,7 @@
 - [A token that was given for its name landed in the log](security/token-given-for-its-name-lands-in-the-audit-log.md)
 - [Dropped tokens went on working behind a symbolic link](security/tokens-behind-a-link-are-not-followed.md)
 - [Two tokens got one name](security/two-tokens-get-one-name.md)
+- [A withdrawal at a starting replica could vanish from the audit log](security/withdrawal-at-a-start-is-not-logged.md)
 - [A withdrawn token finished an open call](security/withdrawn-token-finishes-an-open-call.md)
 - [Withdrawn tokens used up the list](security/withdrawn-tokens-use-up-the-list-for-ever.md)
 - [A token locked out its own withdrawal](security/writer-locks-out-its-own-withdrawal.md)
@@ -677,6 +679,7 @@
 - [Stray low IDs stopped all expiry by age](storage/stray-low-ids-stop-all-expiry-by-age.md)
 - [Suspected losses in the store](storage/suspected-losses-in-the-store.md)
 - [A rival that was told "tied" was confirmed afterwards](storage/tied-rival-is-confirmed-afterwards.md)
+- [Uneven archives stopped all expiry](storage/uneven-archives-stop-all-expiry.md)
 - [`verify` passed a lost blob](storage/verify-passes-a-lost-blob.md)
 - [A sound replica restarted itself on an overlay](storage/watch-trips-on-an-overlay.md)
 
@@ -697,12 +700,14 @@
 - [A forecast changed another load in a new model](studies/forecast-changes-the-wrong-load-in-a-new-model.md)
 - [A forecast without rows counted as one](studies/forecast-without-rows-counts-as-a-forecast.md)
 - [New clients sent an unknown field](studies/new-clients-send-an-unknown-field.md)
+- [Sound studies failed beside a neighbour on 0.7.0](studies/old-neighbour-gets-sound-studies-refused.md)
 - [A study credited its changes with what an amendment did](studies/study-after-an-amendment-clears-violations.md)
 - [A study judged changes by the curve](studies/study-judges-changes-by-the-curve-and-not-the-snapshot.md)
 - [A study said that an unassessed outage had a solution](studies/study-says-an-unassessed-outage-had-a-solution.md)
 - [A study took a file that was cut off](studies/study-takes-a-cut-off-file.md)
 - [A study took a file that was cut inside a number](studies/study-takes-a-file-cut-inside-a-number.md)
 - [An upgrade turned an empty forecast into failures](studies/upgrade-turns-an-empty-forecast-into-failures.md)
+- [A restart in a mixed center lost a study](studies/upgraded-replica-denies-a-done-study.md)
 
 ## Testing
 
