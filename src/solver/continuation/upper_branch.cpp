@@ -46,19 +46,23 @@ AreaBlends own_blends(const Interior& area, std::vector<int> x_nodes) {
 
 /// Beside a PMAX that stands for no limit, one unit of slack would swamp every mode. Its scale changes no sign.
 void rescale_slack(std::span<AreaBlends> areas) {
-  constexpr double largest_usual_pu = 1e4;
+  constexpr double largest_usual_ratio = 1e3;  // To the other entries, which a resonance makes huge as well.
   std::vector<double*> entries;
   double largest_pu = 0;
+  double stiffest_pu = 1;
   for (AreaBlends& area : areas) {
     for (Blend& blend : area.blends) {
       for (int row = 0; row < blend.jacobian.rows(); ++row) {
         entries.push_back(&blend.jacobian[row][blend.jacobian.columns() - 1]);
         largest_pu = std::max(largest_pu, std::abs(*entries.back()));
+        for (const double other_pu : std::span(blend.jacobian[row], entries.back())) {
+          stiffest_pu = std::max(stiffest_pu, std::abs(other_pu));
+        }
       }
     }
   }
   for (double* entry : entries) {
-    *entry /= largest_pu > largest_usual_pu ? largest_pu : 1;
+    *entry /= largest_pu > largest_usual_ratio * stiffest_pu ? largest_pu : 1;
   }
 }
 
