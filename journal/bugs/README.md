@@ -646,6 +646,7 @@
 - [A replica whose folder was emptied under it stayed healthy, and empty](storage/folder-emptied-under-a-running-replica.md)
 - [Forecasts were taken on a full disk](storage/forecasts-are-taken-on-a-full-disk.md)
 - [Forecasts used up the reserve of a full disk](storage/forecasts-use-up-the-reserve-of-a-full-disk.md)
+- [Full disk hides a flawed submission](storage/full-disk-hides-a-flawed-submission.md)
 - [Full disks took `latest` away](storage/full-disks-take-latest-away.md)
 - [Disks that filled a snapshot apart never became healthy again](storage/full-disks-that-differ-never-restart.md)
 - [A full replica fetched the same blobs again and again](storage/full-replica-fetches-blobs-again.md)

@@ -139,7 +139,8 @@ void WriteGate::save(const Call& call, const Serve& serve, const Respond& respon
   };
   log_.record(entry(call, place), [=](Saved saved) {
     progress->recorded = saved;
-    go_on(saved == Saved::yes);
+    // Full disks refuse what the call would store too, and by then it has been told of any flaw in its input.
+    go_on(saved == Saved::yes || saved == Saved::disk_full);
   });
   log_.sync(place, [=](bool synced) {
     progress->is_off_this_disk = !synced;
