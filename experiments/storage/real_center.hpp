@@ -65,6 +65,7 @@ class RealCenter {
     [[nodiscard]] bool published_without(SnapshotId /*snapshot*/, const Digest& /*submission*/) const override {
       return false;
     }
+    [[nodiscard]] bool has_decided(SnapshotId /*snapshot*/) const override { return false; }
     [[nodiscard]] Holdings holdings(std::uint64_t /*after*/) const override { return {}; }
     void declare(const Declaration& /*declaration*/) override {}
   };
