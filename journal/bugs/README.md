@@ -202,10 +202,12 @@
 
 - [Activation refuses a tapped tie](controls/activation-refuses-a-tapped-tie.md)
 - [Outages ignored a DC setpoint that only the snapshot gave](controls/converter-starts-to-hold-voltage.md)
+- [A dead tie fired its scheme](controls/dead-tie-fires-its-scheme.md)
 - [A unit with a huge PMAX lost its room to go down](controls/huge-pmax-loses-its-room-down.md)
 - [Iron losses stayed when a transformer opened](controls/iron-losses-stay-when-a-transformer-opens.md)
 - [A huge PMAX got the snapshot refused](controls/largest-number-as-pmax.md)
 - [A huge reactive limit gave a unit 0 MVAr](controls/largest-number-as-reactive-limit.md)
+- [Listing a switch changed the base case's start](controls/listed-switch-changes-the-start.md)
 - [Listed switches moved other states](controls/listed-switches-move-other-states.md)
 - [Listing a breaker changes reactive shares](controls/listing-a-breaker-changes-reactive-shares.md)
 - [Listing a breaker loses the setpoint](controls/listing-a-breaker-loses-the-setpoint.md)
@@ -214,6 +216,7 @@
 - [Negative load offsets shed load](controls/negative-load-offsets-shed-load.md)
 - [Negative scale sheds more than the load](controls/negative-scale-sheds-more-than-the-load.md)
 - [Neighbours relay leaves the wrong part lit](controls/neighbours-relay-leaves-the-wrong-part-lit.md)
+- [One scheme offset another's shedding](controls/one-scheme-offsets-anothers-shedding.md)
 - [Groups that work against each other](controls/opposed-groups.md)
 - [Outage of an open line fires its scheme](controls/outage-of-an-open-line-fires-its-scheme.md)
 - [Pump that a scheme sheds is not lost load](controls/pump-that-a-scheme-sheds-is-not-lost-load.md)

@@ -173,6 +173,7 @@
 
 - [A continuation as the oracle](testing/a-continuation-as-the-oracle.md): Which root is the connected one, and where does a curve end? *Superseded.*
 - [An oracle from limit to limit](testing/an-oracle-from-limit-to-limit.md): How are verdicts judged with none of the solver's rules, and what did the closing run find?
+- [Auditing named models](testing/auditing-named-models.md): How are switches, ladders of limits and schemes audited at random, when the oracle knows none of them?
 - [Comparing with other solvers](testing/comparing-with-other-solvers.md): When two solvers differ, which is right?
 - [Cost of the cures of 0.8.0](testing/cost-of-the-cures-of-0.8.0.md): How much speed did the fixes of 0.8.0 cost, taken together?
 - [Earlier speed across a wide area](testing/earlier-speed-across-a-wide-area.md): How fast was version 0.4.0 on separate machines, with and without faults, and what limited it?

@@ -104,6 +104,19 @@ grid::Grid feeders_through(int switches, double load_mw) {
       "case.csv", {});
 }
 
+TEST(Switches, ListingOneKeepsTheOrderOfEqualReferences) {
+  const grid::Grid grid = grid::read_named_text(
+      "tieline model,1\nbase_mva,100\n[bus]\nname,base_kv,reference,va_deg\nHill,400,0,0\nVale,400,1,5\nBay,400,1,9\n"
+      "[switch]\nfrom_bus,to_bus\nHill,Bay\n[branch]\nfrom_bus,to_bus,x_pu\nHill,Vale,0.05\n"
+      "[gen]\nbus,pg_mw,pmax_mw\nHill,50,200\n[load]\nbus,p_mw\nVale,50\n[end]\n",
+      "case.csv", {});
+  const grid::Outage opening{.id = "Bay", .further = {{grid::Table::switchgear, 0}}};
+  for (const std::vector<grid::Outage>& outages : {std::vector<grid::Outage>(), {opening}}) {
+    const PerCenter<grid::Model> models{{CenterId{1}, {grid, outages}}};
+    EXPECT_NEAR(Federation(models).solve()->report().buses.front().va_deg, 9, 1e-4) << outages.size();
+  }
+}
+
 TEST(Switches, ListingThemAsOutagesChangesNoOtherState) {
   for (const auto& [switches, load_mw] : {std::pair(6, 1150.0), {30, 900}}) {
     const grid::Grid grid = feeders_through(switches, load_mw);

@@ -1,5 +1,6 @@
 """What a scheme does depends neither on the borders nor on the order of an outage's rows."""
 
+import pytest
 from named_networks import VALLEY, extended
 
 
@@ -35,3 +36,31 @@ def test_an_open_switch_fires_no_scheme_in_either_order(solve_named):
     solution = solve_named(tables, "Last,switch,Breaker; Last,scheme,Relief; First,scheme,Relief; First,switch,Breaker")
     assert solution.lost_mw("Last") == [0, 0]
     assert solution.lost_mw("First") == [0, 0], "the outage of an open switch sheds load"
+
+
+def test_one_scheme_does_not_offset_what_another_sheds(solve_named):
+    tables = extended(
+        VALLEY,
+        load="Boiler,Hill,30,0,0; Works,Vale,50,0,1",
+        scheme="name; Relief; Brake; Restore",
+        action="scheme,table,element,field,value; Relief,load,Works,status,0; Brake,load,Boiler,status,1;"
+        "Restore,load,Works,status,1",
+    )
+    outages = "; ".join(
+        f"{name},branch,North; {name},scheme,Relief; {name},scheme,{name}" for name in ("Brake", "Restore")
+    )
+    solution = solve_named(tables, outages)
+    assert solution.lost_mw("Brake") == [50, 0]
+    assert solution.lost_mw("Restore") == [0, 0]
+
+
+@pytest.mark.parametrize("taken", ["branch,Spur", "dcline,Link"])
+def test_a_line_that_is_dead_for_its_far_end_fires_no_scheme(solve_named, taken):
+    tables = extended(
+        VALLEY,
+        branch="Spur,Hill,Yard,0,0.05,1",
+        dc_terminal="number,name,bus,p_mw,from_end; 1,Link,Hill,-20,1; 1,Link,Yard,20,0",
+        scheme="name; Relief",
+        action="scheme,table,element,field,value; Relief,load,Town,p,200",
+    ) | {"bus": "name,base_kv,reference,area,status; Hill,400,1,1,1; Vale,400,,1,1; Coast,400,,2,1; Yard,400,,2,0"}
+    assert solve_named(tables, f"Out,{taken}; Out,scheme,Relief").lost_mw("Out") == [0, 0]

@@ -10,6 +10,7 @@
 
 #include "base/files.hpp"
 #include "grid/formats/matpower/matpower.hpp"
+#include "grid/formats/named_text.hpp"
 #include "grid/model/outages.hpp"
 
 namespace tieline::solver::testing {
@@ -87,7 +88,8 @@ void write_study_folder(const RandomStudy& study, const fs::path& folder) {
                   conditions.replicas, conditions.threads, conditions.lanes,
                   fmt::join(study.outages | std::views::transform(&grid::Outage::id), " "));
   fs::create_directories(folder);
-  write_file(folder / "case.m", grid::write_matpower(study.grid, head));
+  study.grid.equipment ? write_file(folder / "case.csv", grid::write_named_text(study.grid))
+                       : write_file(folder / "case.m", grid::write_matpower(study.grid, head));
   write_file(folder / "contingencies.csv", grid::write_outages(study.outages, study.grid));
 }
 

@@ -15,6 +15,8 @@
 #include "solver_support/controlled_flow.hpp"
 #include "solver_support/feeders.hpp"
 #include "solver_support/kept_case.hpp"
+#include "solver_support/named_audit.hpp"
+#include "solver_support/named_models.hpp"
 #include "solver_support/narrow_ranges.hpp"
 #include "solver_support/other_cuts.hpp"
 #include "solver_support/parallel.hpp"
@@ -43,6 +45,7 @@ struct Options {
   bool flat = false;
   bool narrow_ranges = false;
   bool feeders = false;
+  bool named = false;
   std::string controls;
   bool each_hard_outage = false;
   std::uint64_t cut_seed = 0;
@@ -170,6 +173,9 @@ Audit survey_small(const std::string& label, RandomStudy study, const Options& o
   study.conditions.threads = 1;
   study.conditions.lanes = study.conditions.lanes && options.conditions.lanes;
   study.conditions.groups = options.conditions.groups;
+  if (options.named) {
+    return audit_named(study);
+  }
   if (options.other_cuts > 0) {
     return {.faults = differences_among_cuts({whole, study.outages, study.conditions}, options.other_cuts)};
   }
@@ -200,6 +206,9 @@ int run_each(std::size_t count, const Options& options, const std::function<Audi
 }
 
 RandomStudy draw_study(int seed, const Options& options) {
+  if (options.named) {
+    return named_study(seed);
+  }
   if (options.feeders) {
     return feeder_study(seed);
   }
@@ -343,6 +352,8 @@ int main(int argc, char** argv) try {
   app.add_flag("--feeders", options.feeders,
                "Draw weak and resistive feeders, some as twins or with wrong stored voltages")
       ->excludes("--narrow-ranges");
+  app.add_flag("--named", options.named, "Draw named models with switches, ladders of limits, taps and schemes")
+      ->excludes("--narrow-ranges", "--feeders");
   app.add_option("--controls", options.controls,
                  "Add remote regulation, compensators and loads that depend on the voltage. A tame random network has "
                  "no series capacitor or stiff link")

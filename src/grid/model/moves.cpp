@@ -127,6 +127,10 @@ class Movables::Editor {
     } else {
       Load& load = loads_.try_emplace(action.row, equipment_.loads[action.row]).first->second;
       work(action, all_.placement_.rules, load);
+      const std::int32_t earlier = groups_.try_emplace(action.row, action.scheme).first->second;
+      for (auto& [row, group] : groups_) {
+        group = group == earlier ? action.scheme : group;
+      }
     }
   }
 
@@ -138,7 +142,7 @@ class Movables::Editor {
       }
       return load.in_service ? load.p_mw : 0;
     };
-    altered.loads.push_back({place, add(equipment_.loads[row], -1), add(now, 1)});
+    altered.loads.push_back({place, add(equipment_.loads[row], -1), add(now, 1), groups_.at(row)});
   }
 
   void place_shunt(std::int32_t row) {
@@ -186,6 +190,7 @@ class Movables::Editor {
   std::set<std::int32_t> taps_;
   std::set<std::int32_t> shunts_;
   std::map<std::int32_t, Load> loads_;
+  std::map<std::int32_t, std::int32_t> groups_;  ///< By load: the last scheme of its group.
 };
 
 Movables::Movables(const Grid& grid)

@@ -39,6 +39,7 @@ struct Alteration {
     BusIndex bus = 0;
     double before_mw = 0;
     double after_mw = 0;
+    std::int32_t group = 0;  ///< Shared by the loads of one scheme, and so by schemes with a load in common.
   };
   std::vector<LoadChange> loads;  ///< One by one. `buses` has their sums.
 

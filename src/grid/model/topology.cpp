@@ -14,13 +14,13 @@
 namespace tieline::grid {
 namespace {
 
-Topology join_nodes(const Grid& grid, const auto& is_closed) {
+Topology join_nodes(const Grid& grid, const auto& joins) {
   const std::vector<Switch>& switches = grid.equipment->switches;
   std::vector<NodePair> links;
   links.reserve(switches.size());
   for (std::size_t position = 0; position < switches.size(); ++position) {
     const Switch& each = switches[position];
-    if (is_closed(position) && !each.retained && conducts(grid, each)) {
+    if (joins(position) && conducts(grid, each)) {
       links.emplace_back(each.from, each.to);
     }
   }
@@ -65,12 +65,38 @@ double lower_of(double a, double b) {
   return a != 0 && b != 0 ? std::min(a, b) : a + b;
 }
 
+/// With their numbers, stored voltages and references, but no loads, shunts or limits.
+std::vector<Bus> bare_buses(const Grid& stated, const Topology& topology) {
+  std::vector<Bus> buses;
+  buses.reserve(topology.node_of.size());
+  for (const BusIndex node : topology.node_of) {
+    Bus& bus = buses.emplace_back(stated.buses[node]);
+    bus.pd_mw = bus.qd_mvar = bus.gs_mw = bus.bs_mvar = bus.vmin_pu = bus.vmax_pu = 0;
+    // Exports give dead nodes 0 pu, from which no iteration can start.
+    bus.vm_pu = bus.vm_pu == 0 ? 1 : bus.vm_pu;
+    bus.va_deg = usable_angle_deg(bus.va_deg);
+  }
+  for (std::size_t position = 0; position < stated.buses.size(); ++position) {
+    const Bus& node = stated.buses[position];
+    if (Bus& bus = buses[topology.bus_of[position]];
+        node.type == BusType::reference && (bus.type != node.type || node.reference_rank < bus.reference_rank)) {
+      bus.type = node.type;
+      bus.reference_rank = node.reference_rank;
+      bus.va_deg = usable_angle_deg(node.va_deg);
+    }
+  }
+  return buses;
+}
+
 class Merger {
  public:
   Merger(const Grid& stated, const Topology& topology, Rules rules)
       : rules_(rules), stated_(stated), equipment_(*stated.equipment), bus_of_(topology.bus_of), places_(stated) {
     grid_.base_mva = stated.base_mva;
     merge_nodes(topology);
+    if (rules > Rules::before_0_8) {
+      start_as_true_buses();
+    }
     add_branches();
     add_ties();
     add_switches();
@@ -94,13 +120,7 @@ class Merger {
   }
 
   void merge_nodes(const Topology& topology) {
-    grid_.buses.reserve(topology.node_of.size());
-    for (const BusIndex node : topology.node_of) {
-      Bus& bus = grid_.buses.emplace_back(stated_.buses[node]);
-      bus.pd_mw = bus.qd_mvar = bus.gs_mw = bus.bs_mvar = bus.vmin_pu = bus.vmax_pu = 0;
-      // Exports give dead nodes 0 pu, from which no iteration can start.
-      bus.vm_pu = bus.vm_pu == 0 ? 1 : bus.vm_pu;
-    }
+    grid_.buses = bare_buses(stated_, topology);
     for (std::size_t position = 0; position < stated_.buses.size(); ++position) {
       const Bus& node = stated_.buses[position];
       Bus& bus = grid_.buses[bus_of_[position]];
@@ -114,14 +134,20 @@ class Merger {
         bus.vmin_pu = std::max(bus.vmin_pu, node.vmin_pu);
         bus.vmax_pu = lower_of(bus.vmax_pu, node.vmax_pu);
       }
-      if (node.type == BusType::reference && (bus.type != node.type || node.reference_rank < bus.reference_rank)) {
-        bus.type = node.type;
-        bus.reference_rank = node.reference_rank;
-        bus.va_deg = node.va_deg;
-      }
     }
-    for (Bus& bus : grid_.buses) {
-      bus.va_deg = usable_angle_deg(bus.va_deg);
+  }
+
+  /// The pieces of a bus get the stored voltage that it would have if no switch were kept. A reference keeps its angle.
+  void start_as_true_buses() {
+    if (std::ranges::none_of(equipment_.switches, &Switch::retained)) {
+      return;
+    }
+    const Topology whole = join_nodes(stated_, [this](std::size_t row) { return equipment_.switches[row].closed; });
+    const std::vector<Bus> buses = bare_buses(stated_, whole);
+    for (std::size_t node = 0; node < bus_of_.size(); ++node) {
+      Bus& piece = grid_.buses[bus_of_[node]];
+      piece.vm_pu = buses[whole.bus_of[node]].vm_pu;
+      piece.va_deg = piece.type == BusType::reference ? piece.va_deg : buses[whole.bus_of[node]].va_deg;
     }
   }
 
@@ -410,12 +436,13 @@ Topology topology_of(const Grid& model, const std::vector<NodePair>& links) {
 }
 
 Topology topology_of(const Grid& stated) {
-  return join_nodes(stated, [&](std::size_t position) { return stated.equipment->switches[position].closed; });
+  return topology_of(stated, Snapshot());
 }
 
 Topology topology_of(const Grid& model, const Snapshot& snapshot) {
   const std::vector<bool> closed = closed_switches(model, snapshot);
-  return join_nodes(model, [&](std::size_t position) { return closed[position]; });
+  return join_nodes(
+      model, [&](std::size_t position) { return closed[position] && !model.equipment->switches[position].retained; });
 }
 
 void add_load(const Load& load, Bus& bus, double times) {

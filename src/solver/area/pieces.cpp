@@ -14,6 +14,18 @@ using Survey = peer::SurveyQuestion;
 
 constexpr double unlimited = std::numeric_limits<double>::infinity();
 
+/// Equal ranks go by the order of the true buses, which keeping a switch as a branch does not change.
+Node first_reference(const Network& network, std::span<const Node> references) {
+  DisjointSets buses(network.bus_count());
+  for (const Line& line : network.lines) {
+    if (line.is_switch && line.live && network.rules > Rules::before_0_8) {
+      buses.join(line.from, line.to);
+    }
+  }
+  return std::ranges::min(references, {},
+                          [&](Node bus) { return std::pair(network.buses[bus].reference_rank, buses.find(bus)); });
+}
+
 void lower(std::optional<std::int32_t>& rank, std::optional<std::int32_t> other) {
   rank = other && (!rank || *other < *rank) ? other : rank;
 }
@@ -232,15 +244,14 @@ std::optional<int> largest_unit(const Network& network) {
 }
 
 std::optional<Node> reference_bus(const Network& network) {
-  std::optional<Node> first;
+  std::vector<Node> references;
   for (Node bus = 0; bus < network.bus_count(); ++bus) {
-    if (network.buses[bus].is_reference && network.energised[bus] != 0 &&
-        (!first || network.buses[bus].reference_rank < network.buses[*first].reference_rank)) {
-      first = bus;
+    if (network.buses[bus].is_reference && network.energised[bus] != 0) {
+      references.push_back(bus);
     }
   }
-  if (first) {
-    return first;
+  if (!references.empty()) {
+    return references.size() == 1 ? references.front() : first_reference(network, references);
   }
   const auto largest = largest_unit(network);
   return largest ? std::optional(network.units[*largest].bus) : std::nullopt;

@@ -139,14 +139,18 @@ Stake Devices::shed(const std::function<bool(Node)>& is_lit, const Change& chang
   const auto fall = [](double before, double after) { return std::max(before, 0.0) - std::max(after, 0.0); };
   const auto if_any = [](double mw) { return mw > least_shed_mw ? mw : 0; };
   const grid::Alteration altered = altered_by(change.moves);
-  Stake sum;
-  for (const auto& [bus, before_mw, after_mw] : altered.loads) {
-    if (is_lit(bus)) {
-      sum.load_mw += by_sign ? fall(before_mw, after_mw) : before_mw - after_mw;
-      sum.generation_mw += by_sign ? fall(-before_mw, -after_mw) : 0;
+  std::map<std::int32_t, Stake> nets;
+  for (const auto& [bus, before_mw, after_mw, group] : altered.loads) {
+    if (Stake& net = nets[by_sign ? group : 0]; is_lit(bus)) {
+      net.load_mw += by_sign ? fall(before_mw, after_mw) : before_mw - after_mw;
+      net.generation_mw += by_sign ? fall(-before_mw, -after_mw) : 0;
     }
   }
-  sum = {if_any(sum.load_mw), if_any(sum.generation_mw)};
+  Stake sum;
+  for (const auto& [group, net] : nets) {
+    sum.load_mw += if_any(net.load_mw);
+    sum.generation_mw += if_any(net.generation_mw);
+  }
   const auto output_mw = [](const grid::Generator& unit) { return unit.in_service ? unit.pg_mw : 0; };
   for (const auto& [index, unit] : altered.generators) {
     const bool is_the_outage = std::ranges::count(change.units, index) > std::ranges::count(change.shed_units, index);

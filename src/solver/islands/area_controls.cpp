@@ -36,11 +36,26 @@ bool AreaControls::takes_anything(const grid::Outage& named) const {
   const auto any = [](const auto& positions, const auto& rows, const auto& is_live) {
     return std::ranges::any_of(positions, [&](std::int32_t position) { return is_live(rows[position]); });
   };
+  // A tie or a DC line also depends on its far end, which only the solved island knows.
+  const auto in_solved_island = [this](Node bus, const auto& is_live) {
+    const SettledArea::OwnIsland* island = area_.island_at(bus);
+    return island != nullptr && island->base && is_live(*island);
+  };
+  const auto is_charged = [&](int tie) {
+    return in_solved_island(grid.ties[tie].bus, [tie](const SettledArea::OwnIsland& island) {
+      const std::optional<int> place = island.model.in_island(&grid::Selection::ties, tie);
+      return place && island.network().lines[island.network().branch_count + *place].live;
+    });
+  };
+  const auto carries = [&](int terminal) {
+    return in_solved_island(grid.dc_terminals[terminal].bus,
+                            [terminal](const SettledArea::OwnIsland& island) { return island.runs(terminal); });
+  };
   const auto runs = [&](const auto& unit) { return unit.in_service && is_lit(unit.bus); };
-  return any(named.generators, grid.generators, runs) || any(terminals_of(grid, named), grid.dc_terminals, runs) ||
-         any(named.ties, grid.ties, [&](const auto& tie) { return tie.circuit.in_service && is_lit(tie.bus); }) ||
-         any(named.branches, grid.branches,
-             [&](const auto& line) { return line.circuit.in_service && is_lit(line.from) && is_lit(line.to); });
+  return any(named.generators, grid.generators, runs) || std::ranges::any_of(terminals_of(grid, named), carries) ||
+         std::ranges::any_of(named.ties, is_charged) || any(named.branches, grid.branches, [&](const auto& line) {
+           return line.circuit.in_service && is_lit(line.from) && is_lit(line.to);
+         });
 }
 
 Moves AreaControls::schemes_of(int outage) const {
