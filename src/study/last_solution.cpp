@@ -10,6 +10,7 @@
 #include "solver/area/pieces.hpp"
 #include "solver/area/violations.hpp"
 #include "solver/results/packed_results.hpp"
+#include "solver/results/results.hpp"
 
 namespace tieline::study {
 namespace {
@@ -79,7 +80,7 @@ LastSolution unpack(LastSolution last, CenterId self, const Blob& assessment, co
   }
   center::AreaResults results;
   solver::unpack(*own.content, last.assessment, results);
-  for (const center::OutageFindings& findings : results.findings()) {
+  for (const center::OutageFindings& findings : solver::all_findings(results)) {
     if (const auto found = last.splits.find(solver::OutageKey{findings.key()}); found != last.splits.end()) {
       found->second.dark_buses += findings.dark_buses();
       found->second.most_lost_mw += findings.lost_load_mw();
@@ -191,9 +192,10 @@ void withhold_estimates(const peer::Assessment& last, bool is_unchanged, peer::A
     }
   }
   auto& findings = *results.mutable_findings();
-  findings.erase(std::remove_if(findings.begin(), findings.end(),
-                                [&](const center::OutageFindings& each) { return withheld.contains(each.key()); }),
-                 findings.end());
+  findings.erase(
+      std::remove_if(findings.begin(), findings.end(),
+                     [&](const std::string& each) { return withheld.contains(solver::parse_findings(each).key()); }),
+      findings.end());
 }
 
 }  // namespace tieline::study

@@ -9,8 +9,8 @@ from open_bugs import promised
 from harness.browser import chromium
 from harness.replica import wait_until
 
-MOST_BYTES = 2**29
-"""A quarter of the machine that the docs ask for. The replica is killed when it has grown by so much."""
+MOST_BYTES = 192 << 20
+"""Its three million violations take 45 MB as they are stored, and 140 MB for each copy that is parsed."""
 RATINGS = slice(5, 8)
 
 

@@ -59,7 +59,7 @@ TEST(PackedResults, AnAreasResultsComeBackWithTheTiesFromTheAssessment) {
     islands { buses: 0 state { vm: [1.04, 0.99] va: [-1.2345678901234567e-9, 0.3] modes: "\001" slack: 0.1 } }
     islands { island: 5 buses: 1 }
     islands { island: 6 buses: 2 state { vm: 1.01 va: 0 } }
-    findings { key: 40 violations { index: 2 value_pu: 1.1 } })");
+    findings: "kept as it is")");
   results.set_base_result(
       stable_bytes(from_text<peer::BaseResult>(ties + "islands { members { center: 1 pieces: 0 } ties: [3, 9] }")));
   center::AreaResults back;

@@ -44,12 +44,11 @@ void add_readings(const Watches& watches, Band Watch::* band, const grid::Grid& 
   }
 }
 
-void add_moved(const grid::Movables& movables, std::span<const center::OutageFindings* const> findings,
-               AreaReport& report) {
+void add_moved(const grid::Movables& movables, std::span<const center::OutageFindings> findings, AreaReport& report) {
   if (findings.empty()) {
     return;
   }
-  const Moves moves = load_moves(findings.front()->moves());
+  const Moves moves = load_moves(findings.front().moves());
   std::map<grid::TableRow, bool> is_hunting;
   for (const grid::Move& move : moves) {
     is_hunting[move.device] = false;
@@ -60,14 +59,14 @@ void add_moved(const grid::Movables& movables, std::span<const center::OutageFin
       }
     }
   }
-  for (const center::OutageFindings* each : findings) {
-    for (const center::Device& device : each->hunting()) {
+  for (const center::OutageFindings& each : findings) {
+    for (const center::Device& device : each.hunting()) {
       is_hunting[load_device(device)] = true;
     }
   }
   for (const auto& [device, hunts] : is_hunting) {
     require(movables.has(device), "a stored device is one of the model's");
-    MoveReport& row = report.moved.emplace_back(OutageKey{findings.front()->key()}, device);
+    MoveReport& row = report.moved.emplace_back(OutageKey{findings.front().key()}, device);
     row.is_hunting = hunts;
     row.turn = static_cast<std::int32_t>(std::ranges::find(moves, device, &grid::Move::device) - moves.begin());
     if (const Field field = device.table == Table::tap ? Field::tap_position : Field::shunt_position;

@@ -16,8 +16,7 @@ void add_readings(const Watches& watches, Band Watch::* band, const grid::Grid& 
                   std::span<const Complex> voltages, AreaReport& report);
 
 /// `findings` are those of one outage, in all islands.
-void add_moved(const grid::Movables& movables, std::span<const center::OutageFindings* const> findings,
-               AreaReport& report);
+void add_moved(const grid::Movables& movables, std::span<const center::OutageFindings> findings, AreaReport& report);
 
 /// For the report of one outage, once it has its `moved`.
 void move_devices(AreaReport& report);

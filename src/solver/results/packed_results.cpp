@@ -268,8 +268,13 @@ void unpack(std::string_view stored, const peer::Assessment& assessment, center:
     return;
   }
   center::PackedResults packed;
-  parse(stored, packed);
-  results = std::move(*packed.mutable_rest());
+  // Straight into `results`, since a move onto its arena would be a copy.
+  packed.unsafe_arena_set_allocated_rest(&results);
+  google::protobuf::io::CodedInputStream reader(reinterpret_cast<const std::uint8_t*>(stored.data()),
+                                                static_cast<int>(stored.size()));
+  const bool is_whole = packed.MergeFromCodedStream(&reader) && reader.ConsumedEntireMessage();
+  packed.unsafe_arena_release_rest();
+  require(is_whole);
   edit_base(results, [&](peer::BaseResult& base) {
     require(base.islands_size() == assessment.islands_size());
     *base.mutable_ties() = assessment.ties();

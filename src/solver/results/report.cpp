@@ -6,6 +6,7 @@
 #include "solver/island.hpp"
 #include "solver/islands/island_report.hpp"
 #include "solver/results/device_report.hpp"
+#include "solver/results/results.hpp"
 #include "solver/switched_solver.hpp"
 
 namespace tieline::solver {
@@ -43,8 +44,9 @@ class Baseline {
         blank_.unrated_branches += islands.try_emplace(number, std::move(island)).first->second.unrated_branches();
       }
     }
-    for (const center::OutageFindings& findings : results.findings()) {
+    for (const center::OutageFindings& findings : all_findings(results)) {
       islands.at(findings.island()).add_weak_buses(findings, blank_);
+      violations_after_outages += findings.violations_size();
     }
   }
 
@@ -68,22 +70,14 @@ class Baseline {
     return report;
   }
 
-  /// Of the outages that have some of `findings`, which are in order of key.
-  void add_moved(const auto& findings, AreaReport& report) const {
-    if (!movables_) {
-      return;
+  void add_moved(const std::vector<center::OutageFindings>& of_one_outage, AreaReport& report) const {
+    if (movables_) {
+      solver::add_moved(*movables_, of_one_outage, report);
     }
-    std::vector<const center::OutageFindings*> of_one;
-    for (const center::OutageFindings& each : findings) {
-      if (!of_one.empty() && of_one.front()->key() != each.key()) {
-        solver::add_moved(*movables_, std::exchange(of_one, {}), report);
-      }
-      of_one.push_back(&each);
-    }
-    solver::add_moved(*movables_, of_one, report);
   }
 
   std::map<std::uint32_t, IslandReport> islands;  ///< The solved ones, by number.
+  std::size_t violations_after_outages = 0;
 
  private:
   void list_elements(const auto& is_unsolved) {
@@ -115,14 +109,15 @@ class Baseline {
 };
 
 std::vector<ViolationReport> worst_for_each_limit(const Baseline& base, const center::AreaResults& results) {
-  using Found = std::pair<std::uint64_t, const center::Violation*>;
+  using Found = std::pair<std::uint64_t, center::Violation>;
   std::map<std::tuple<std::uint32_t, center::ViolationKind, std::uint32_t>, Found> worst;
-  for (const center::OutageFindings& findings : results.findings()) {
+  for (const center::OutageFindings& findings : all_findings(results)) {
     for (const center::Violation& each : findings.violations()) {
-      Found& kept = worst[{findings.island(), each.kind(), each.index()}];
+      Found& kept =
+          worst.try_emplace({findings.island(), each.kind(), each.index()}, findings.key(), each).first->second;
       const double sign = each.kind() == center::VIOLATION_KIND_LOW_VOLTAGE ? -1 : 1;
-      if (kept.second == nullptr || sign * each.value_pu() > sign * kept.second->value_pu()) {
-        kept = {findings.key(), &each};
+      if (sign * each.value_pu() > sign * kept.second.value_pu()) {
+        kept = {findings.key(), each};
       }
     }
   }
@@ -130,7 +125,7 @@ std::vector<ViolationReport> worst_for_each_limit(const Baseline& base, const ce
   for (const auto& [limit, found] : worst) {
     center::OutageFindings findings;
     findings.set_key(found.first);
-    *findings.add_violations() = *found.second;
+    *findings.add_violations() = found.second;
     base.islands.at(std::get<0>(limit)).add_violations(findings, report);
   }
   return std::move(report.violations);
@@ -138,8 +133,7 @@ std::vector<ViolationReport> worst_for_each_limit(const Baseline& base, const ce
 
 SettledEffect effect_of(const peer::OutageResult& settled, const center::AreaResults& results) {
   SettledEffect effect;
-  for (const center::OutageFindings& findings :
-       std::ranges::equal_range(results.findings(), settled.key(), {}, &center::OutageFindings::key)) {
+  for (const center::OutageFindings& findings : findings_of(results, settled.key())) {
     effect.violations += findings.violations_size();
     effect.lost_load_mw += findings.lost_load_mw();
   }
@@ -152,21 +146,22 @@ AreaReport report_base(const AreaSolver& solver, const grid::Snapshot& snapshot,
                        std::size_t most_violations) {
   const Baseline base(solver, snapshot, results);
   AreaReport report = base.report([](const IslandReport& island, AreaReport& rows) { island.add_base(rows); });
-  std::size_t count = 0;
-  for (const center::OutageFindings& findings : results.findings()) {
-    count += findings.violations_size();
-  }
-  report.unlisted_violations = count > most_violations ? count : 0;
-  for (const center::OutageFindings& findings : results.findings()) {
+  report.unlisted_violations = base.violations_after_outages > most_violations ? base.violations_after_outages : 0;
+  std::vector<center::OutageFindings> of_one_outage;
+  for (center::OutageFindings findings : all_findings(results)) {
     if (report.unlisted_violations == 0) {
       base.islands.at(findings.island()).add_violations(findings, report);
     }
     add_losses(findings, report);
+    if (!of_one_outage.empty() && of_one_outage.front().key() != findings.key()) {
+      base.add_moved(std::exchange(of_one_outage, {}), report);
+    }
+    of_one_outage.push_back(std::move(findings));
   }
+  base.add_moved(of_one_outage, report);
   if (report.unlisted_violations > 0) {
     report.worst_unlisted = worst_for_each_limit(base, results);
   }
-  base.add_moved(results.findings(), report);
   return report;
 }
 
@@ -184,17 +179,16 @@ OutageReporter outage_reporter(const AreaSolver& solver, const grid::Snapshot& s
   }
   return [base, areas = std::move(areas), &results](const peer::OutageResult& outage,
                                                     std::span<const center::OutageState> states) {
-    const auto all_findings =
-        std::ranges::equal_range(results.findings(), outage.key(), {}, &center::OutageFindings::key);
+    const std::vector<center::OutageFindings> own = findings_of(results, outage.key());
     AreaReport whole = base->report([&](const IslandReport& island, AreaReport& report) {
       const auto state = std::ranges::find(states, island.number(), &center::OutageState::island);
-      const auto found = std::ranges::find(all_findings, island.number(), &center::OutageFindings::island);
-      center::OutageFindings findings = found == all_findings.end() ? center::OutageFindings() : *found;
+      const auto found = std::ranges::find(own, island.number(), &center::OutageFindings::island);
+      center::OutageFindings findings = found == own.end() ? center::OutageFindings() : *found;
       findings.set_key(outage.key());
       island.add_outage(outage, areas.at(island.number()).get(), state == states.end() ? nullptr : &*state, findings,
                         report);
     });
-    base->add_moved(all_findings, whole);
+    base->add_moved(own, whole);
     move_devices(whole);
     if (outage.has_settled()) {
       whole.once_settled = effect_of(outage.settled(), results);

@@ -111,13 +111,15 @@ class Picked {
     }
     saved.AppendToString(&record.states);
     pack_groups().AppendToString(&record.states);
-    std::vector<center::OutageFindings> findings(findings_.size());
+    std::vector<std::string> findings(findings_.size());
     for_each_block(static_cast<int>(findings.size()), findings_per_task, [&](int first, int count) {
       for (int index = first; index < first + count; ++index) {
-        findings[index] = parse<center::OutageFindings>(findings_[index].bytes);
+        findings[index] = parse_findings(findings_[index].bytes).SerializeAsString();
       }
     });
-    record.results.mutable_findings()->Add(std::move_iterator(findings.begin()), std::move_iterator(findings.end()));
+    for (std::string& each : findings) {
+      record.results.add_findings(std::move(each));
+    }
     return record;
   }
 
@@ -377,6 +379,17 @@ AreaRecord collect(CenterId center, const peer::BaseResult& base, std::span<cons
   record.results.set_negative_load_generates(true);
   record.results.mutable_islands()->Swap(base_detail(center, base, find).mutable_islands());
   return record;
+}
+
+center::OutageFindings parse_findings(std::string_view bytes) {
+  return parse<center::OutageFindings>(bytes);
+}
+
+std::vector<center::OutageFindings> findings_of(const center::AreaResults& results, std::uint64_t key) {
+  std::vector<center::OutageFindings> found;
+  std::ranges::transform(std::ranges::equal_range(results.findings(), key, {}, key_of), std::back_inserter(found),
+                         parse_findings);
+  return found;
 }
 
 StateIndex::StateIndex(std::shared_ptr<const std::string> states,

@@ -3,6 +3,7 @@
 // Turns the manifests of a finished solve into what is stored.
 
 #include <functional>
+#include <ranges>
 #include <span>
 #include <string>
 #include <string_view>
@@ -43,6 +44,14 @@ struct AreaRecord {
 /// gives must last until this returns.
 AreaRecord collect(CenterId center, const peer::BaseResult& base, std::span<const peer::Manifest* const> manifests,
                    const FindDetail& find);
+
+center::OutageFindings parse_findings(std::string_view bytes);
+/// Each is parsed as it is reached.
+inline auto all_findings(const center::AreaResults& results) {
+  return std::views::transform(results.findings(), parse_findings);
+}
+/// One for each island in which the outage has any.
+std::vector<center::OutageFindings> findings_of(const center::AreaResults& results, std::uint64_t key);
 
 /// A serialised OutageState or OutageFindings. Most are only copied, and parsing them would take far longer.
 struct SerialisedItem {
