@@ -1,5 +1,6 @@
 #include "node/ledger_greeter.hpp"
 
+#include <algorithm>
 #include <ranges>
 
 namespace tieline::node {
@@ -10,6 +11,12 @@ void LedgerGreeter::introduce(wire::Greeting& own) const {
   const ledger::SeatClaim claim = ledger_().seat_claim();
   own.set_boot(claim.boot);
   own.set_seated_at(claim.seated_at);
+  own.set_is_founding(!has_taken_part(config_.self.center));
+}
+
+bool LedgerGreeter::has_taken_part(CenterId center) const {
+  return std::ranges::any_of(config_.federation.membership.replicas_of(center),
+                             [this](ReplicaId replica) { return ledger_().caught_up_once(replica); });
 }
 
 // The sibling needs to hear only one other center. If one of these has no endorsement, it can hear that one as it is.

@@ -20,6 +20,7 @@ class LedgerGreeter final : public Greeter {
       : config_(config), ledger_(std::move(ledger)) {}
 
   void introduce(wire::Greeting& own) const override;
+  [[nodiscard]] bool has_taken_part(CenterId center) const override;
   void add_endorsements(wire::Greeting& own) override;
   std::optional<Objection> examine(ReplicaId caller, const wire::Greeting& greeting) override;
   void found_incompatible(ReplicaId peer, const wire::Greeting& greeting) override;

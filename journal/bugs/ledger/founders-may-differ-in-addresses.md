@@ -10,9 +10,7 @@ named no difference.
 **Fix.** At revision 0, a greeting has a fingerprint of each center's addresses. `status` names the replicas that
 differ, and the centers whose addresses do. 0.7.0 ignores the field and sends none.
 
-**What remains.** They do not refuse each other, though the manual said that of any difference. A federation that runs
-with such charters would be parted by the upgrade. Nothing rests on an address either: a certificate says who a peer
-is, and quorums go by the list of members, which is compared as before.
+[A later cure](founders-with-other-addresses-are-not-refused.md) has them refuse each other.
 
 **Cost.** Four bytes for each center in each greeting, until the first amendment.
 

@@ -55,7 +55,7 @@ std::optional<std::string> Authentication::compare(ReplicaId peer, const Connect
   const ledger::ProtocolRange theirs{greeting.protocol(), greeting.protocol() + greeting.later_protocols()};
   if (config_.protocols.overlaps(theirs)) {
     other_protocols_.erase(peer);
-    return founding_.compare(peer, greeting);
+    return founding_.compare(peer, greeting, *greeter_);
   }
   other_protocols_[peer] = theirs.text();
   if (is_trusted(peer, connection)) {

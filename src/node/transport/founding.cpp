@@ -44,15 +44,23 @@ void Founding::declare(wire::Greeting& greeting) const {
   greeting.mutable_founding_addresses()->Assign(addresses_.begin(), addresses_.end());
 }
 
-std::optional<std::string> Founding::compare(ReplicaId peer, const wire::Greeting& greeting) {
+std::optional<std::string> Founding::compare(ReplicaId peer, const wire::Greeting& greeting, const Greeter& greeter) {
   constexpr std::size_t longest_term = 80;
   const auto& theirs = greeting.founding_terms();
   const auto [here, there] = std::mismatch(terms_.begin(), terms_.end(), theirs.begin(), theirs.end());
   other_addresses_.erase(peer);
   if (here == terms_.end() || there == theirs.end()) {
     differences_.erase(peer);
-    compare_addresses(peer, greeting);
-    return std::nullopt;
+    const std::string addresses = compare_addresses(greeting);
+    if (addresses.empty()) {
+      return std::nullopt;
+    }
+    if (!greeting.is_founding() || greeter.has_taken_part(peer.center)) {
+      other_addresses_[peer] = addresses;
+      return std::nullopt;
+    }
+    differences_[peer] = addresses;
+    return "the two have another federation.toml: they differ in " + addresses;
   }
   const std::string other = there->substr(0, longest_term);
   differences_[peer] = fmt::format("{} there, {} here", other, *here);
@@ -60,16 +68,14 @@ std::optional<std::string> Founding::compare(ReplicaId peer, const wire::Greetin
                      *here);
 }
 
-void Founding::compare_addresses(ReplicaId peer, const wire::Greeting& greeting) {
+std::string Founding::compare_addresses(const wire::Greeting& greeting) const {
   std::vector<std::string> centers;
   for (int place = 0; place < greeting.founding_addresses_size() && place < std::ssize(addresses_); ++place) {
     if (greeting.founding_addresses(place) != addresses_[place]) {
       centers.push_back(federation_.membership.centers[place].name);
     }
   }
-  if (!centers.empty()) {
-    other_addresses_[peer] = fmt::format("the addresses of {}", fmt::join(centers, ", "));
-  }
+  return centers.empty() ? "" : fmt::format("the addresses of {}", fmt::join(centers, ", "));
 }
 
 std::vector<std::string> Founding::disputes() const {

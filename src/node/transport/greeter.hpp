@@ -20,6 +20,8 @@ class Greeter {
 
   virtual void introduce(wire::Greeting& /*own*/) const {}
   virtual void add_endorsements(wire::Greeting& /*own*/) {}
+  /// Whether a replica of that center is known to have served.
+  [[nodiscard]] virtual bool has_taken_part(CenterId /*center*/) const { return true; }
   /// Why a caller, whose certificate and settings are in order, gets no connection.
   virtual std::optional<Objection> examine(ReplicaId /*caller*/, const wire::Greeting& /*greeting*/) {
     return std::nullopt;
