@@ -119,6 +119,12 @@ class Disk {
   [[nodiscard]] virtual std::uint64_t outside_changes() const { return 0; }
   /// Rises the moment that the link to an archive is removed, or leads elsewhere.
   [[nodiscard]] virtual std::uint64_t archives_given_up() const { return 0; }
+  [[nodiscard]] virtual bool has_archive() const { return false; }
+  /// Those of the blobs that the archive has, if there is one in reach. Without one, `done` may be called at once.
+  virtual void find_archived(const std::vector<Digest>& /*digests*/,
+                             const std::function<void(const std::vector<Digest>&)>& done) {
+    done({});
+  }
   /// Earlier rows failed a check, and are kept for whoever can rescue them.
   [[nodiscard]] virtual bool has_rows_set_aside() const { return false; }
   /// Whether rows of so many bytes fit without the room that is kept for a full disk.

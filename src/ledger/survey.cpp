@@ -117,7 +117,8 @@ bool Survey::may_copy_a_backup() const {
     return std::ranges::any_of(
         peers_, [&](const auto& each) { return each.first.center == context_.self.center && each.second.*is; });
   };
-  return began_empty_ && !context_.seated() && any_sibling(&Peer::restored) && !any_sibling(&Peer::overridden);
+  return context_.log.own_seat_slot() == 0 && !context_.seated() && any_sibling(&Peer::restored) &&
+         !any_sibling(&Peer::overridden);
 }
 
 peer::LedgerMessage Survey::hello(bool asks, bool answers) const {

@@ -62,7 +62,7 @@ class Survey {
   [[nodiscard]] bool should_ask_all() const;
   /// With all its replicas, or with a majority that has restored what there is to restore.
   [[nodiscard]] bool is_back(const Center& center) const;
-  /// This disk was empty, and may have copied all that it has from a sibling's backup.
+  /// No run on this disk has had a seat, so it may have copied all that it has from a sibling's backup.
   [[nodiscard]] bool may_copy_a_backup() const;
   void begin_polls();
   void poll(Duration interval);
@@ -72,7 +72,6 @@ class Survey {
   Duration grace_;
   Task changed_;
   std::map<ReplicaId, Peer> peers_;
-  bool began_empty_ = context_.log.position() == 0;
   bool polling_ = false;
   bool asking_all_ = false;
   bool met_seated_boot_ = false;

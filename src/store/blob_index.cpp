@@ -7,6 +7,16 @@ constexpr std::size_t erasures_per_sweep = 256;
 
 }  // namespace
 
+bool spare(center::BlobState& blob) {
+  if (!blob.expired() || blob.references() > 0) {
+    return false;
+  }
+  blob.set_spared(true);
+  blob.set_references(1);
+  blob.set_held(true);
+  return true;
+}
+
 void BlobIndex::relink(const std::string& record, const References& before, const References& after) {
   for (const Digest& digest : after.live) {
     if (!before.live.contains(digest)) {
@@ -105,6 +115,31 @@ bool BlobIndex::hangs() const {
       storing_, [this](const auto& each) { return context_.runtime.now() - each.second.began_at > longest_write; });
 }
 
+void BlobIndex::spare_if_archived(std::vector<Digest> digests, const Task& done) {
+  std::erase_if(digests, [this](const Digest& digest) { return !expired(digest); });
+  disk_.find_archived(digests, [this, done](const std::vector<Digest>& found) {
+    for (const Digest& digest : found) {
+      if (auto blob = state(digest); spare(blob)) {
+        save(digest, blob);
+        rows_.erase(Table::trash, digest.bytes());
+        context_.count("blob_spared");
+      }
+    }
+    done();
+  });
+}
+
+bool BlobIndex::let_expire(const Want& want) {
+  auto blob = state(want.digest);
+  if (!is_only_spared(blob)) {
+    return false;
+  }
+  blob.clear_spared();
+  save(want.digest, blob);
+  release(want);
+  return true;
+}
+
 std::vector<Want> BlobIndex::wants(std::string_view after, std::size_t limit) const {
   std::vector<Want> found;
   for (const auto& [key, value] : rows_.scan(Table::want, after, limit)) {
@@ -130,13 +165,18 @@ void BlobIndex::discard_if_unused(const Digest& digest) {
 }
 
 void BlobIndex::empty_trash() {
+  std::vector<Digest> erased;
   for (const auto& [key, value] : rows_.scan(Table::trash, "", erasures_per_sweep)) {
     // Until the release is synced, a crash would bring back a row that calls the blob held.
     if (const Digest digest = to_digest(key); rows_.synced(Table::trash, key) && !storing_.contains(digest)) {
       disk_.erase_blob(digest);
       rows_.erase(Table::trash, key);
       context_.count("blob_collected");
+      erased.push_back(digest);
     }
+  }
+  if (!erased.empty() && has_archive()) {
+    spare_if_archived(std::move(erased));
   }
 }
 

@@ -26,6 +26,14 @@ inline bool outlasts_its_snapshot(const center::BlobState& blob, bool is_model) 
   return is_model || blob.references() > 1;
 }
 
+/// Nothing is erased from an archive, so a blob that expires there is still served. From then on it is looked after
+/// like one that a record names. False if this one has not expired.
+bool spare(center::BlobState& blob);
+
+inline bool is_only_spared(const center::BlobState& blob) {
+  return blob.spared() && blob.references() == 1;
+}
+
 /// The blobs of this replica: which it needs, which it holds, and which may go. Records may share a blob, so
 /// references are counted.
 class BlobIndex {
@@ -57,6 +65,11 @@ class BlobIndex {
   [[nodiscard]] bool hangs() const;
   [[nodiscard]] std::uint64_t outside_changes() const { return disk_.outside_changes(); }
   [[nodiscard]] std::uint64_t archives_given_up() const { return disk_.archives_given_up(); }
+  [[nodiscard]] bool has_archive() const { return disk_.has_archive(); }
+  /// Spares those that the archive has.
+  void spare_if_archived(std::vector<Digest> digests, const Task& done = [] {});
+  /// A blob that was only spared has expired after all, once no replica has it. False for any other.
+  bool let_expire(const Want& want);
 
   /// Up to `limit` wants with keys above `after`.
   [[nodiscard]] std::vector<Want> wants(std::string_view after, std::size_t limit) const;

@@ -18,6 +18,9 @@ constexpr std::size_t rows_per_step = 1024;
 /// A look lists whole folders, so it ends only where a folder does. This many digests take 4 MB.
 constexpr std::size_t least_blobs_per_look = 1 << 17;
 constexpr Duration watch_interval = 1s;
+/// On a network share each costs a round trip.
+constexpr std::size_t rows_per_look_in_archive = 256;
+constexpr Duration archive_pace = 50ms;
 
 constexpr Duration first_pass_delay = 10min;
 constexpr Duration pass_interval = 24h;
@@ -32,6 +35,7 @@ void BlobScrub::start(Task checked) {
     check_newest("", newest_records, newest_bytes);
     watch_files(changes);
   });
+  review_archive();
   context_.runtime.after(first_pass_delay, [this] { check_all("", false); });
 }
 
@@ -69,8 +73,41 @@ void BlobScrub::watch_files(std::uint64_t changes) {
       watch_files(now);
     };
     const bool is_unchanged = blob_index_.outside_changes() == changes && !may_have_lost_its_archive();
+    if (!is_unchanged) {
+      review_archive();
+    }
     is_unchanged ? go_on() : take_stock("", std::make_shared<std::vector<Digest>>(), go_on);
   });
+}
+
+void BlobScrub::review_archive() {
+  archive_has_changed_ = true;
+  if (blob_index_.has_archive() && !std::exchange(reviewing_archive_, true)) {
+    archive_has_changed_ = false;
+    spare_archived("");
+  }
+}
+
+void BlobScrub::spare_archived(const std::string& after) {
+  const std::vector<Digest> digests = digests_after(after, rows_per_look_in_archive);
+  if (digests.empty()) {
+    reviewing_archive_ = false;
+    if (archive_has_changed_) {
+      review_archive();
+    }
+    return;
+  }
+  blob_index_.spare_if_archived(digests, [this, last = digests.back().bytes()] {
+    context_.runtime.after(archive_pace, [this, last] { spare_archived(last); });
+  });
+}
+
+std::vector<Digest> BlobScrub::digests_after(const std::string& after, std::size_t limit) const {
+  std::vector<Digest> digests;
+  for (const auto& [key, value] : rows_.scan(Table::blob, after, limit)) {
+    digests.push_back(to_digest(key));
+  }
+  return digests;
 }
 
 void BlobScrub::check_newest(const std::string& after, std::size_t records_left, std::int64_t bytes_left) {
@@ -92,17 +129,12 @@ void BlobScrub::check_newest(const std::string& after, std::size_t records_left,
 }
 
 void BlobScrub::check_all(const std::string& after, bool hurried) {
-  const auto rows = rows_.scan(Table::blob, after, hurried ? 4 : 1);
-  if (rows.empty()) {
+  const std::vector<Digest> digests = digests_after(after, hurried ? 4 : 1);
+  if (digests.empty()) {
     end_pass(hurried);
     return;
   }
-  std::vector<Digest> digests;
-  digests.reserve(rows.size());
-  for (const auto& [key, value] : rows) {
-    digests.push_back(to_digest(key));
-  }
-  check(digests, [this, hurried, last = rows.back().first](std::size_t bytes) {
+  check(digests, [this, hurried, last = digests.back().bytes()](std::size_t bytes) {
     context_.runtime.after(hurried || bytes == 0 ? Duration() : slow_pace, [=, this] { check_all(last, hurried); });
   });
 }

@@ -28,6 +28,10 @@ class BlobScrub {
   /// `held` has been gathered up to `after`, and not yet sought.
   void take_stock(const std::string& after, const std::shared_ptr<std::vector<Digest>>& held, const Task& done);
   void watch_files(std::uint64_t changes);
+  /// For what has expired there while the archive was out of reach, or under an earlier release.
+  void review_archive();
+  void spare_archived(const std::string& after);
+  [[nodiscard]] std::vector<Digest> digests_after(const std::string& after, std::size_t limit) const;
   void check_newest(const std::string& after, std::size_t records_left, std::int64_t bytes_left);
   void check_all(const std::string& after, bool hurried);
   void end_pass(bool hurried);
@@ -39,6 +43,8 @@ class BlobScrub {
   Task checked_;
   std::uint64_t given_up_ = 0;
   bool hurrying_ = false;
+  bool reviewing_archive_ = false;
+  bool archive_has_changed_ = false;  ///< Since that review began.
 };
 
 }  // namespace tieline::store

@@ -169,6 +169,10 @@ Reply Catalog::page_after(const center::LogCursor& cursor) const {
       break;
     }
   }
+  // The last changes may have been notes that found no room before a stop.
+  if (page.records().empty()) {
+    next.set_change(head_.change());
+  }
   page.set_position(position_);
   page.set_healthy(context_.healthy);
   return page;

@@ -243,10 +243,17 @@ void CatchUp::copy(Wants wants, const std::string& survey_after) {
 // A copy that cannot be read now may yet be the last, so it is waited for. If a majority have archived one, none
 // rests on this. A file that cannot be read is no such evidence: a crash may have torn it.
 bool CatchUp::can_go_without(const Want& want, const Finder::Found& found) {
+  if (is_only_spared(parts_.blob_index.state(want.digest))) {
+    return true;  // No vote rests on it, and the repair goes on looking.
+  }
   if (found.refused) {
-    const bool is_spare = is_left_over(parts_.catalog.get(want.record), want.digest);
-    lacks_room_ = lacks_room_ || !is_spare;
-    return is_spare;
+    if (is_left_over(parts_.catalog.get(want.record), want.digest)) {
+      return true;
+    }
+    // Its center may need it to read, and to erase. So it serves like a newcomer, and is healthy once it has had room.
+    lacks_room_ = true;
+    defers_history_ = !context_.healthy;
+    return defers_history_;
   }
   if (found.archived_at >= context_.center.majority()) {
     return true;

@@ -98,22 +98,26 @@ bool Expiry::find_refused() {
 }
 
 void Expiry::meet(const Replies& replies) {
-  std::set<SnapshotId> named;
+  std::vector<SnapshotId> firsts;
   for (const auto& [replica, reply] : replies) {
+    std::set<SnapshotId> named;
     for (const Record& opinion : reply.records()) {
-      if (replica == context_.self.index || opinion.expired() != Record::EVERYTHING) {
+      if (opinion.expired() != Record::EVERYTHING) {
         continue;
       }
-      const Record record = catalog_.get(opinion.name());
-      if (snapshot_of(record) > passed_ && !is_refused(record) && solution_bytes(record)) {
+      if (const Record record = catalog_.get(opinion.name()); !is_refused(record) && solution_bytes(record)) {
         named.insert(*snapshot_of(record));
       }
     }
+    if (!named.empty()) {
+      firsts.push_back(*named.begin());
+    }
   }
-  if (named.empty()) {
+  if (firsts.size() < context_.center.majority()) {
     return;
   }
-  siblings_first_ = *named.begin();
+  std::ranges::sort(firsts);
+  siblings_first_ = firsts[context_.center.majority() - 1];
   if (siblings_first_ <= skipped_) {
     skipped_ = {};
     skipped_bytes_ = 0;

@@ -38,7 +38,7 @@ class Expiry {
   [[nodiscard]] bool limits_solutions() const { return retention_.solution_age || retention_.solution_bytes; }
   /// Finds some more of the refused snapshots before the first solution and after the last. False once it has all.
   bool find_refused();
-  /// Notes where the siblings' opinions begin.
+  /// Notes where the opinions of a majority begin.
   void meet(const Replies& replies);
   /// Moves some way toward there. False once it has arrived.
   bool skip();
@@ -62,7 +62,7 @@ class Expiry {
   std::map<Age, std::uint64_t> refused_;  ///< The bytes of each.
   SnapshotId passed_{};                   ///< All up to here are archived, or among the refused.
   std::uint64_t archived_bytes_ = 0;
-  SnapshotId siblings_first_{};  ///< The first solution after `passed_` that a sibling would erase.
+  SnapshotId siblings_first_{};  ///< The first solution that a majority has not archived.
   SnapshotId skipped_{};         ///< On the way there.
   std::uint64_t skipped_bytes_ = 0;
   std::optional<SnapshotId> unseen_after_ = SnapshotId{};  ///< Of the refused ones beyond the latest solution.

@@ -98,7 +98,7 @@ void Finder::copy(const Want& want, std::function<void(bool, const Found&)> done
     if (found.blob && !blob_index_.close(want)) {
       store(want, *found.blob, done);
     } else {
-      done(blob_index_.close(want), found);
+      done(blob_index_.close(want) || (found.lost && blob_index_.let_expire(want)), found);
     }
   });
 }

@@ -29,11 +29,17 @@ void LostSolutions::review_models(std::span<const Digest> models, std::uint64_t 
   }
   std::map<std::string, Digest> lost;
   for (const Digest& model : models) {
-    if (const Record record = catalog_.get(name_of(model)); record.lost() && !record.has_content()) {
-      lost.emplace(record.name(), model);
+    if (lacks_model(model) && lost_models_.emplace(name_of(model), model).second) {
+      lost.emplace(name_of(model), model);
+      keep_reviewing();
     }
   }
   take_from_archive(lost, std::move(done));
+}
+
+bool LostSolutions::lacks_model(const Digest& model) const {
+  const Record record = catalog_.get(name_of(model));
+  return record.lost() && !record.has_content();
 }
 
 void LostSolutions::take_from_archive(const std::map<std::string, Digest>& blobs, Task done) {
@@ -108,10 +114,8 @@ void LostSolutions::changed(const Record& record) {
 
 Loss LostSolutions::summary() const {
   Loss loss = lost_.empty() ? Loss() : Loss{lost_.size(), *lost_.begin(), *lost_.rbegin()};
-  if (last_model_) {
-    if (const Record record = catalog_.get(name_of(last_model_->second)); record.lost() && !record.has_content()) {
-      loss.model = {last_model_->second, {.rank = record.lost_at_rank()}};
-    }
+  if (last_model_ && lacks_model(last_model_->second)) {
+    loss.model = {last_model_->second, {.rank = catalog_.get(name_of(last_model_->second)).lost_at_rank()}};
   }
   return loss;
 }
@@ -134,6 +138,10 @@ void LostSolutions::list(const Witness::Solution& solution, bool is_lost) {
     return;
   }
   seals_.emplace(solution.snapshot, solution.seal);
+  keep_reviewing();
+}
+
+void LostSolutions::keep_reviewing() {
   if (!std::exchange(reviewing_, true)) {
     review_again_from({});
   }
@@ -146,7 +154,10 @@ void LostSolutions::review_again_from(SnapshotId first) {
     for (; next != seals_.end() && some.size() < solutions_per_review; ++next) {
       some.push_back({.snapshot = next->first, .seal = next->second});
     }
-    review(some, [this, rest = next == seals_.end() ? SnapshotId{} : next->first] { review_again_from(rest); });
+    review(some, [this, rest = next == seals_.end() ? SnapshotId{} : next->first] {
+      std::erase_if(lost_models_, [this](const auto& each) { return !lacks_model(each.second); });
+      take_from_archive(lost_models_, [this, rest] { review_again_from(rest); });
+    });
   });
 }
 

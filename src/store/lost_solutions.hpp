@@ -37,6 +37,8 @@ class LostSolutions {
   void judge(const std::vector<Witness::Solution>& solutions, const Task& done);
   [[nodiscard]] bool lacks_record(const Witness::Solution& solution) const;
   void list(const Witness::Solution& solution, bool is_lost);
+  [[nodiscard]] bool lacks_model(const Digest& model) const;
+  void keep_reviewing();
   void review_again_from(SnapshotId first);
 
   const Context& context_;
@@ -46,6 +48,7 @@ class LostSolutions {
   Finder& finder_;
   std::map<SnapshotId, Digest> seals_;  ///< Of those that are lost, or have no record.
   std::set<SnapshotId> lost_;
+  std::map<std::string, Digest> lost_models_;                   ///< By the record's name.
   std::optional<std::pair<std::uint64_t, Digest>> last_model_;  ///< With its slot.
   bool reviewing_ = false;
 };

@@ -132,7 +132,10 @@ class StoreOfThree final : public ReplicatedStore {
       return "this replica has lost stored files, and is copying them from its siblings; replace no other disk yet";
     }
     if (serves() && !healthy()) {
-      return "this new replica serves, but is still copying solutions that too few others hold; replace no disk yet";
+      return catch_up_.wait().needs_room ? "this replica serves, but its disk is too full for files that too few "
+                                           "others hold; make room, and replace no disk yet"
+                                         : "this new replica serves, but is still copying solutions that too few "
+                                           "others hold; replace no disk yet";
     }
     return std::nullopt;
   }

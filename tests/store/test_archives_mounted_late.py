@@ -4,7 +4,7 @@ import json
 import shutil
 
 from deployment import Deployment
-from open_bugs import open_bug, promised, within
+from open_bugs import promised, within
 
 from harness.federation import now
 from harness.replica import wait_until
@@ -17,7 +17,6 @@ def register_another_model(replica):
     return replica.succeed("POST", path, json.dumps(files).encode()).json()["model_version"]
 
 
-@open_bug("late-archive-gives-no-model-back")
 def test_the_siblings_copy_the_model_of_a_solution_that_the_archive_brings_back(program, study, tmp_path):
     with Deployment(program, study, tmp_path).running() as federation:
         replica, sibling, _ = center = federation.centers["area-1"]

@@ -2,7 +2,7 @@
 
 from deployment import Deployment
 from namespaces import in_namespaces
-from open_bugs import open_bug, promised, within
+from open_bugs import promised, within
 from tiny import Network
 
 from harness.replica import wait_until
@@ -11,7 +11,6 @@ ENDS = (130, 130, 260)
 LAST = 263
 
 
-@open_bug("uneven-archives-stop-retention-among-five")
 @in_namespaces
 def test_five_replicas_erase_a_solution_that_is_in_no_archive_and_past_every_limit(program, tmp_path):
     federation = Deployment(program, Network().write(tmp_path / "study"), tmp_path, "--replicas", 5)

@@ -4,9 +4,11 @@ import shutil
 
 import pytest
 from deployment import Deployment
-from open_bugs import open_bug, promised, within
-from tiny import Network
+from open_bugs import promised, within
+from studying import HEADER, counted
+from tiny import Line, Network
 
+from harness.federation import now
 from harness.replica import wait_until
 
 
@@ -59,6 +61,14 @@ def test_a_backup_has_the_archived_solutions_that_are_served(program, tmp_path):
         promised(is_in_backup or not is_served, "a whole backup lacks a solution that its replica serves")
 
 
+def submit_other_readings(federation, snapshot):
+    """So that its detail is not the first one's."""
+    measured_at = now()
+    for replica, rows in zip(federation.one_per_center(), ["", "bus,2,pd,77\n"], strict=True):
+        body = f"{HEADER}{rows}end,,,\n".encode()
+        replica.succeed("PUT", f"/v1/snapshots/{snapshot}?measured_at={measured_at}&partial=true", body)
+
+
 def sync(replica):
     wait_until(lambda: replica.call("GET", "/v1/health?synced=true").status == 200, "its records are on disk")
 
@@ -108,7 +118,6 @@ def test_a_backup_has_what_only_its_own_archive_has_saved_from_expiry(program, o
     assert holds(program, outvoted.replicas[0], 1, "--data", tmp_path / "backup")
 
 
-@open_bug("expired-archive-is-not-copied-back")
 def test_a_restore_brings_back_what_only_the_archive_had(program, outvoted, tmp_path):
     replica = outvoted.replicas[0]
     replica.get("/v1/solutions/1/area")
@@ -118,3 +127,38 @@ def test_a_restore_brings_back_what_only_the_archive_had(program, outvoted, tmp_
     outvoted.restart([replica])
     answer = replica.call("GET", "/v1/solutions/1/area")
     promised(answer.status == 200, f"a solution that was served and backed up gets {answer.status}")
+
+    program.succeed("backup", "--config", replica.settings, tmp_path / "next-backup")
+    assert holds(program, replica, 1, "--data", tmp_path / "next-backup")
+    restored = {path.name for path in replica.blobs()}
+    archive(program, replica, tmp_path)
+    assert {path.name for path in replica.blobs()} < restored
+    assert replica.call("GET", "/v1/solutions/1/area").status == 200
+
+
+@pytest.mark.parametrize("in_reach", [True, False], ids=["expired in reach", "expired out of reach"])
+def test_expired_detail_outlasts_the_replacement_of_every_archive_in_turn(program, tmp_path, in_reach):
+    network = Network(lines=[Line(), Line()], outages=["branch-1"])
+    with Deployment(program, network.write(tmp_path / "study"), tmp_path).running() as federation:
+        center = federation.centers["area-1"]
+        federation.must_publish(1)
+        key = center[0].get("/v1/solutions/1/contingencies?status=solved")["contingencies"][0]["key"]
+        submit_other_readings(federation, 2)
+        wait_until(lambda: all(holds(program, each, 1) and holds(program, each, 2) for each in center), "all hold both")
+        for replica in center:
+            sync(replica)
+            archive(program, replica, tmp_path / "share")
+            replica.settings.write_text(f"{replica.settings.read_text()}[retention]\ndetail_hours = 0.0001\n")
+        stored = {path.name for path in tmp_path.glob("share/archive-0/blobs/*/*")}
+        share = (tmp_path / "share").rename(tmp_path / ("share" if in_reach else "unmounted"))
+        federation.kill(*center)
+        federation.restart(center)
+        wait_until(lambda: all(counted(each, "blob_collected") for each in center), "the detail has expired")
+        share.rename(tmp_path / "share")
+        promised(within(30, lambda: all(counted(each, "blob_spared") for each in center)), "nobody looks after it")
+
+        for replica in center:
+            give_up_archive(replica)
+            wait_until(replica.is_healthy, "the next disk may be replaced")
+            assert {path.name for path in replica.blobs()} >= stored
+        assert center[0].get(f"/v1/solutions/1/area?contingency={key}")["buses"]

@@ -1,7 +1,7 @@
 """Every center restores one replica, and those that wait for the last center are restarted."""
 
 from deployment import Deployment
-from open_bugs import open_bug, promised, within
+from open_bugs import promised, within
 
 from harness.replica import wait_until
 
@@ -13,7 +13,6 @@ def position(replica):
         return 0
 
 
-@open_bug("restart-ends-the-wait-for-the-newest-backup")
 def test_restarted_centers_still_wait_for_the_newest_backup(program, study, tmp_path):
     federation = Deployment(program, study, tmp_path)
     for replica in federation.replicas:

@@ -16,7 +16,7 @@ over and no longer counted. With the archive out of reach, it gives no opinion o
 
 **What remains.** Outage detail still expires in an archive, what 0.7.0 has marked as expired stays so, and siblings
 without an archive can outvote one that has. Such files are still served, so a backup now has them, and `verify` reads
-them there. Neither `restore` nor a sibling copies them back. Answering 410 would have taken from an upgraded center
+them there. [A later cure](expired-archive-is-not-copied-back.md) copies them back. Answering 410 would have taken from an upgraded center
 solutions that it reads today. Sparing archived detail would make every start, by default, look at every archived
 solution before any detail could go.
 

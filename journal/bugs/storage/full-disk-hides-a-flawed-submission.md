@@ -5,7 +5,7 @@ its 400. The cure of `crash-leaves-a-change-out-of-the-audit-log` had caused it.
 
 **Cause.** A call whose audit entry found no room was refused before its input was read.
 
-**Fix.** A snapshot or model then goes on, and the store refuses it if it is sound. Cost: if room is made in between and
-the replica then dies, that one call has no entry.
+**Fix.** A snapshot or model is then checked, and gets 507 if it is sound. Leaving that refusal to the store
+[was wrong](../security/full-disks-change-the-newest-model-unlogged.md).
 
-**Test.** `tests/history/test_mishaps.py`, which meets it only now and then.
+**Test.** `tests/store/test_full_disks.py`.

@@ -15,7 +15,7 @@ confirmed. It copies it later, when there is room. With room, a start copies all
 The cost: such a submission could still be confirmed by a writer that had its votes before this replica lost its disk.
 It would then have one copy too few until there is room. Its snapshot is refused, so no solution rests on it.
 
-What remains: a full replica still waits for room if it lacks a confirmed blob that fewer than a majority of its
-siblings have at hand, as when one of them is down. Its health does not name the disk.
+A full replica still waited for room if it lacked a confirmed blob while a sibling was down, and its center then served
+nothing. It now serves as a new replica does: with all records, and with 503 for its health until it has the blobs.
 
 Test: `tests/store/test_full_disks.py`.

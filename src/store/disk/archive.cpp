@@ -9,6 +9,7 @@
 
 #include "base/check.hpp"
 #include "base/files.hpp"
+#include "store/blob_index.hpp"
 #include "store/disk/blob_files.hpp"
 #include "store/disk/data_folder.hpp"
 #include "store/disk/destination.hpp"
@@ -151,6 +152,7 @@ class Move {
         finish_batch();
       }
     });
+    move_spared();
     finish_batch();
     return moved_;
   }
@@ -159,6 +161,17 @@ class Move {
   [[nodiscard]] bool are_rows_outdated() const { return outdated_; }
 
  private:
+  /// An earlier archive had them, and no record names them any more.
+  void move_spared() {
+    for (int group = 0; group < Disk::blob_groups; ++group) {
+      for (const Digest& digest : list_blob_files(data_ / "blobs", group)) {
+        if (is_only_spared(read_blob_state(*present_, digest)) && copy(digest) && batch_.size() >= blobs_per_batch) {
+          finish_batch();
+        }
+      }
+    }
+  }
+
   /// A file is erased only after its record says so.
   bool has_expired_since(const Record& record, const Digest& digest) {
     return read_record(*present_, record.name()).expired() > record.expired() &&

@@ -216,6 +216,10 @@ std::uint64_t ArchiveReader::given_up(const std::filesystem::path& data) {
   return given_up_;
 }
 
+bool ArchiveReader::is_linked() const {
+  return state_->is_linked();
+}
+
 bool ArchiveReader::in_reach() const {
   return !state_->probe_failed && state_->answers();
 }

@@ -30,6 +30,7 @@ class ArchiveReader {
   [[nodiscard]] std::uint64_t changes() const;
   /// For Disk::archives_given_up. It looks only at the link, and at a file in `data` that each archiving touches.
   [[nodiscard]] std::uint64_t given_up(const std::filesystem::path& data);
+  [[nodiscard]] bool is_linked() const;
   /// False if there is an archive, and it has just failed to answer, or proved to be another's. Any thread may ask.
   [[nodiscard]] bool in_reach() const;
 

@@ -154,6 +154,22 @@ class FileDisk final : public Disk {
   }
   std::uint64_t archives_given_up() const override { return archive_ == nullptr ? 0 : archive_->given_up(folder_); }
 
+  bool has_archive() const override { return archive_ != nullptr && archive_->is_linked(); }
+
+  void find_archived(const std::vector<Digest>& digests,
+                     const std::function<void(const std::vector<Digest>&)>& done) override {
+    const auto answer = [post = post_, digests, done](const std::vector<Presence>& there) {
+      std::vector<Digest> found;
+      for (std::size_t place = 0; place < there.size(); ++place) {
+        if (there[place] == Presence::present) {
+          found.push_back(digests[place]);
+        }
+      }
+      post([done, found = std::move(found)] { done(found); });
+    };
+    archive_ == nullptr ? answer({}) : archive_->look_for(digests, answer);
+  }
+
   bool has_rows_set_aside() const override { return store::has_rows_set_aside(folder_); }
 
   // A row is written twice: to the log, and then to its place.

@@ -49,6 +49,10 @@ Record read_record(Database& rows, const std::string& name) {
   return record;
 }
 
+center::BlobState read_blob_state(Database& rows, const Digest& digest) {
+  return parse_row<center::BlobState>(rows.get(full_key(Table::blob, digest.bytes())).value_or(""));
+}
+
 void for_each_record(Database& rows, const std::function<void(const Record&)>& visit) {
   constexpr std::size_t page_rows = 1024;
   const std::string end = full_key(Table::record, "\xff");

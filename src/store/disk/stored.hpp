@@ -33,6 +33,7 @@ std::unique_ptr<Database> copy_rows(const std::filesystem::path& from, const std
 std::unique_ptr<Database> read_back_rows(const std::filesystem::path& folder);
 /// An empty record, if there is none.
 Record read_record(Database& rows, const std::string& name);
+center::BlobState read_blob_state(Database& rows, const Digest& digest);
 /// The models first, and then the snapshots from the highest ID down.
 void for_each_record(Database& rows, const std::function<void(const Record&)>& visit);
 

@@ -125,8 +125,9 @@ class Copy {
     if (!open.empty()) {
       copy_unnamed_blobs();
     }
-    copy_expired_from_archive();
+    const std::vector<Disk::Write> spared = copy_expired();
     files_.finish();
+    amend_rows(spared);
     copied_.incomplete = describe(open);
     return copied_;
   }
@@ -175,29 +176,42 @@ class Copy {
     }
   }
 
-  /// Nothing is erased from an archive, so the replica still serves these, and no sibling need have them.
-  void copy_expired_from_archive() {
-    if (std::error_code absent; !fs::is_symlink(plan_.from.archive, absent)) {
-      return;
-    }
-    for (int group = 0; group < Disk::blob_groups; ++group) {
-      for (const Digest& digest : list_blob_files(plan_.from.archive / "blobs", group)) {
-        if (state_of(digest).expired()) {
-          copy_blob(digest);
+  /// The replica still serves what has expired in its archive, and no sibling need have it. Gives the rows that keep
+  /// it.
+  std::vector<Disk::Write> copy_expired() {
+    std::vector<Disk::Write> writes;
+    for (const fs::path& folder : {plan_.from.data, plan_.from.archive}) {
+      const bool erases = folder == plan_.from.data;
+      for (int group = 0; !folder.empty() && group < Disk::blob_groups; ++group) {
+        for (const Digest& digest : list_blob_files(folder / "blobs", group)) {
+          center::BlobState blob = read_blob_state(*rows_, digest);
+          if ((erases ? blob.spared() : blob.expired()) && copy_blob(digest) && spare(blob)) {
+            writes.push_back({full_key(Table::blob, digest.bytes()), blob.SerializeAsString()});
+            writes.push_back({full_key(Table::trash, digest.bytes()), std::nullopt});
+          }
         }
       }
     }
+    return writes;
   }
 
-  center::BlobState state_of(const Digest& digest) {
-    return parse_row<center::BlobState>(rows_->get(full_key(Table::blob, digest.bytes())).value_or(""));
+  void amend_rows(const std::vector<Disk::Write>& writes) {
+    if (writes.empty()) {
+      return;
+    }
+    rows_.reset();
+    if (!Database(to_ / "rows.db", Database::Access::amend).commit(writes)) {
+      throw std::runtime_error("the copy's records cannot be written");
+    }
+    rows_ = read_back_rows(to_);
   }
 
   std::function<bool(const Digest&)> copier() { return std::bind_front(&Copy::copy_blob, this); }
 
   bool is_left_in_archive(const Digest& digest) {
     return !plan_.already_archived.empty() &&
-           !outlasts_its_snapshot(state_of(digest), read_record(*rows_, name_of(digest)).has_content()) &&
+           !outlasts_its_snapshot(read_blob_state(*rows_, digest),
+                                  read_record(*rows_, name_of(digest)).has_content()) &&
            read_packed(plan_.already_archived, digest);
   }
 
