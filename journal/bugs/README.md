@@ -13,13 +13,16 @@
 - [A backup of a read-only disk was called whole](backups/backup-of-a-replica-that-cannot-write.md)
 - [`backup` took a replica that gave no answer for a stopped one](backups/backup-takes-a-running-replica-for-stopped.md)
 - [Backups from before an amendment never started](backups/backups-before-an-amendment-never-start.md)
+- [What had expired in an archive was not brought back](backups/expired-archive-is-not-copied-back.md)
 - [A replica was healthy just after losing its archive](backups/healthy-just-after-losing-its-archive.md)
+- [An archive that was mounted late gave no model back](backups/late-archive-gives-no-model-back.md)
 - [A lost archive still counted as held](backups/lost-archive-still-counted-as-held.md)
 - [The model in force lived only in the archive](backups/model-in-force-only-in-the-archive.md)
 - [A monitor starved a backup](backups/monitor-starves-a-backup.md)
 - [The newest backup was useless if it started last](backups/newest-backup-that-starts-last-is-useless.md)
 - [A backup from before a sibling's move made that sibling wait again](backups/old-backup-revives-a-move.md)
 - [One restored replica blocked a cold start](backups/one-restored-replica-blocks-a-cold-start.md)
+- [A restart ended the wait for the newest backup](backups/restart-ends-the-wait-for-the-newest-backup.md)
 - [A restore lost a new model without a word](backups/restore-loses-a-new-model-without-a-word.md)
 - [`restore` left missing blobs marked as held](backups/restore-marks-missing-blobs-as-held.md)
 - [`restore` took an earlier federation's backup](backups/restore-takes-an-earlier-federations-backup.md)
@@ -103,7 +106,9 @@
 - [A stream that broke before its first event lost outcomes](clients/event-stream-opens-without-an-id.md)
 - [The event stream went silent at a parted replica](clients/events-stall-at-parted-replica.md)
 - [An expired solution kept its figures at one replica](clients/expired-solution-keeps-figures-at-one-replica.md)
+- [A held-back call without a rank acts late](clients/held-back-call-without-a-rank-acts-late.md)
 - [An island inside a center got no caution](clients/island-inside-a-center-gets-no-caution.md)
+- [A model within the limit on bytes took gigabytes](clients/large-model-takes-gigabytes.md)
 - [A late forecast replaced a newer one](clients/late-forecast-replaces-a-newer-one.md)
 - [A long list of outages took gigabytes](clients/long-list-of-outages-in-a-study-exhausts-memory.md)
 - [Too many violations hid the whole area](clients/many-violations-hide-the-whole-area.md)
@@ -111,6 +116,7 @@
 - [A scrape of /metrics crashed the replica](clients/metrics-scrape-crashes-replica.md)
 - [A scrape of /metrics tore a solution](clients/metrics-scrape-gives-torn-solution.md)
 - [A neighbour's error made a sound center unbalanced](clients/neighbours-error-makes-a-sound-center-unbalanced.md)
+- [New clients got 400 on failing over to a replica of 0.7.0](clients/new-clients-fail-over-to-an-old-replica.md)
 - [A new overload was standing after the rows had shifted](clients/new-overload-is-standing-after-rows-shift.md)
 - [A new violation between two scrapes raised no alert](clients/new-violation-between-two-scrapes-raises-no-alert.md)
 - [One read exhausted the memory](clients/one-read-exhausts-memory.md)
@@ -132,6 +138,7 @@
 - [The Python client blamed the healthy centers](clients/python-wait-blames-the-healthy-centers.md)
 - [A rating of 0 cleared an overload](clients/rating-of-zero-clears-an-overload.md)
 - [Renaming a line cleared its overload](clients/renaming-a-line-clears-its-overload.md)
+- [A repeated try started a second study](clients/repeated-try-starts-a-second-study.md)
 - [A replica that restarted itself left a client waiting for ever](clients/restart-strands-a-connection.md)
 - [A solution was shown, and healthy siblings denied it](clients/shown-solution-denied-by-healthy-siblings.md)
 - [Six tabs of the console froze](clients/six-console-tabs-freeze.md)
@@ -187,6 +194,7 @@
 - [A restore lost a rollback, and `up` did not make it again](commands/restore-loses-a-rollback.md)
 - [A rollback at an upgrade was passed over](commands/rollback-at-an-upgrade-is-passed-over.md)
 - [A rollback beside an earlier release's replicas was passed over](commands/rollback-beside-old-replicas-is-passed-over.md)
+- [A charter that root fetched became root's](commands/root-takes-over-a-fetched-charter.md)
 - [A folder named `Snapshots` is passed over](commands/snapshots-folder-with-a-capital-passed-over.md)
 - [After a restore, `up` put an outdated model over the newest](commands/up-after-a-restore-puts-an-old-model-back.md)
 - [After a restore, `up` made a rollback again that had been undone](commands/up-after-a-restore-revives-an-undone-rollback.md)
@@ -459,11 +467,13 @@
 - [A replaced machine that systemd starts again ousts its successor](ledger/crashed-old-machine-ousts-its-successor.md)
 - [A tenure that a start could not learn was never ended](ledger/forgotten-tenure-makes-a-move-again.md)
 - [Founders could differ in addresses without a word](ledger/founders-may-differ-in-addresses.md)
+- [Founders with other addresses were not refused](ledger/founders-with-other-addresses-are-not-refused.md)
 - [Founders with different charters looked healthy](ledger/founders-with-other-settings-look-healthy.md)
 - [Replicas that could not store an amendment got every snapshot refused](ledger/full-minority-stalls-all-after-an-amendment.md)
 - [A replaced machine with a full disk never exits](ledger/full-old-machine-never-exits.md)
 - [A growth stopped a center until its history was copied](ledger/growth-stops-a-center-until-its-history-is-copied.md)
 - [A growth waited for one dead replica](ledger/growth-waits-for-one-dead-replica.md)
+- [A held approval waited for a replica that could not start](ledger/held-approval-waits-for-a-replica-that-cannot-start.md)
 - [Leads on starts and health that were ruled out](ledger/leads-on-starts-and-health.md)
 - [A center that had left went on serving](ledger/leaver-goes-on-serving.md)
 - [A center that was down when it left went on serving](ledger/leaver-that-was-down-goes-on-serving.md)
@@ -533,6 +543,7 @@
 - [An absent sibling seconds a fast clock](runtime/absent-sibling-seconds-a-fast-clock.md)
 - [A replica that was told to stop restarted itself](runtime/damage-undoes-a-stop.md)
 - [One slow clock refused a snapshot](runtime/one-slow-clock-refuses-a-snapshot.md)
+- [SIGHUP ended a replica without a word](runtime/sighup-ends-a-replica-without-a-word.md)
 - [A SIGTERM was lost at an amendment](runtime/sigterm-lost-at-an-amendment.md)
 
 ## Security
@@ -541,11 +552,15 @@
 - [An amendment switched all of a center's tokens at once](security/amendment-switches-all-tokens-at-once.md)
 - [Browsers trust a retired key](security/browsers-trust-a-retired-key.md)
 - [A crash left a change out of the audit log](security/crash-leaves-a-change-out-of-the-audit-log.md)
+- [A cut-off replica took a withdrawn token](security/cut-off-replica-takes-a-withdrawn-token.md)
 - [A replica with a damaged center key was healthy](security/damaged-center-key-goes-unnoticed.md)
 - [A center that missed the new authorities of all others could not rejoin by itself](security/down-center-locked-out-by-new-authorities.md)
 - [A replica that missed a change of authority could never return](security/down-replica-locked-out-by-new-authority.md)
 - [Replicas that had not caught up denied a token](security/emptied-replica-denies-a-confirmed-token.md)
+- [An emptied replica helped a sibling to deny a confirmed token](security/emptied-sibling-helps-to-deny-a-token.md)
 - [Writes that were refused at the door were not logged](security/forbidden-calls-are-missing-from-the-audit-log.md)
+- [On full disks a call changed the newest model, with no audit entry](security/full-disks-change-the-newest-model-unlogged.md)
+- [Full disks confirmed no withdrawal](security/full-disks-confirm-no-withdrawal.md)
 - [Backups from before a change of authority did not bring the federation back](security/going-back-past-a-new-authority.md)
 - [A grown center answered the studies that it had refused](security/grown-center-answers-studies-it-refused.md)
 - [A head that came in pieces had no limit](security/head-in-pieces-has-no-limit.md)
@@ -684,6 +699,8 @@
 - [Suspected losses in the store](storage/suspected-losses-in-the-store.md)
 - [A rival that was told "tied" was confirmed afterwards](storage/tied-rival-is-confirmed-afterwards.md)
 - [Uneven archives stopped all expiry](storage/uneven-archives-stop-all-expiry.md)
+- [Uneven archives stopped retention among five replicas](storage/uneven-archives-stop-retention-among-five.md)
+- [An audit entry without room stopped a center's next start](storage/unsaved-audit-entry-stops-a-centers-start.md)
 - [`verify` passed a lost blob](storage/verify-passes-a-lost-blob.md)
 - [A sound replica restarted itself on an overlay](storage/watch-trips-on-an-overlay.md)
 

@@ -7,6 +7,7 @@ import time
 import tomllib
 import warnings
 from collections.abc import Iterator, Sequence
+from contextlib import suppress
 from datetime import datetime
 from os import PathLike
 from pathlib import Path
@@ -19,7 +20,7 @@ from tieline import mat_file
 from tieline.alarms import Alarms, Causes, solution_table, trend_table
 from tieline.answers import COLUMNS, Area, LastState, Outcome, Registration, Solution, outage_table, own_keys
 from tieline.frames import snapshot_text
-from tieline.replicas import PAUSE_S, Refused, Replicas, Unavailable, is_loopback
+from tieline.replicas import PAUSE_S, Refused, Replicas, TielineError, Unavailable, is_loopback
 from tieline.studies import Studies
 
 File = str | PathLike[str]
@@ -259,17 +260,27 @@ class Client:
         return token
 
     def withdraw_token(self, name: str) -> None:
-        # A try that is given up and arrives late must end no later token of that name.
-        self._replicas.open("DELETE", f"/v1/tokens/{quote(name, safe='')}", {"only": self._present_ids(name) or None})
+        # Every try names the tokens that are meant, so one that is given up and arrives late ends no later token.
+        path, give_up = f"/v1/tokens/{quote(name, safe='')}", time.monotonic() + self._replicas.patience_s
+        ids, possibly_stale = self._present_ids(name)
+        while possibly_stale:
+            with suppress(TielineError):  # It ends at least at the replicas in reach.
+                self._replicas.open("DELETE", path, {"only": ids}, once=True, optional="only")
+            if time.monotonic() > give_up:
+                raise Unavailable("no majority of this center's replicas has saved the withdrawal; make it again")
+            time.sleep(PAUSE_S)
+            self._replicas.turn_to_sibling()
+            ids, possibly_stale = self._present_ids(name)
+        self._replicas.open("DELETE", path, {"only": ids}, optional="only")
 
-    def _present_ids(self, name: str) -> str:
-        """Empty if the center cannot list its tokens. It is then told to end whichever it has."""
-        try:
-            tokens = self._replicas.open("GET", "/v1/tokens", once=True).json()["tokens"]
-        except Unavailable:
-            return ""
-        named = [token for token in tokens if token["name"] == name.lower() and "id" in token]
-        return ",".join(token["id"] for token in [each for each in named if not each["withdrawn_at"]] or named[-1:])
+    def _present_ids(self, name: str) -> tuple[str | None, bool]:
+        """Also whether the list may be stale. A replica of 0.7.0 gives no IDs."""
+        listed = self._replicas.open("GET", "/v1/tokens", {"allow_stale": "true"}, optional="allow_stale").json()
+        if "possibly_stale" not in listed:
+            return None, False
+        named = [token for token in listed["tokens"] if token["name"] == name.lower()]
+        meant = [token for token in named if not token["withdrawn_at"]] or named[-1:]
+        return ",".join(token["id"] for token in meant), listed["possibly_stale"]
 
     def tokens(self) -> pd.DataFrame:
         return pd.DataFrame(self._replicas.get("/v1/tokens")["tokens"], columns=COLUMNS["tokens"].split())

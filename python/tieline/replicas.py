@@ -75,7 +75,7 @@ class Replicas:
         if not urls:
             raise ValueError("a center has at least one replica")
         self._urls = [_checked(url) for url in urls]
-        self._patience_s = patience_s
+        self.patience_s = patience_s
         # A proxy from the environment would see the token and the model.
         self._http = httpx.Client(
             headers={"Authorization": f"Bearer {token.strip()}"},
@@ -97,19 +97,29 @@ class Replicas:
         silence_s: float = 5,
         stream: bool = False,
         once: bool = False,
+        optional: str = "",
     ) -> httpx.Response:
-        """Tries every replica at least once, starting with the last that answered, until the patience runs out."""
+        """Tries every replica at least once, starting with the last that answered, until the patience runs out.
+
+        A replica that does not know the parameter `optional` gets the call without it.
+        """
         given = {name: value for name, value in (parameters or {}).items() if value is not None}
         timeout = httpx.Timeout(silence_s, connect=3)
-        deadline = time.monotonic() + (0 if once else self._patience_s)
+        deadline = time.monotonic() + (0 if once else self.patience_s)
+
+        def send(url: str, sent: Mapping[str, str | float]) -> httpx.Response:
+            request = self._http.build_request(
+                method, url + path, params=sent, content=body, headers=headers, timeout=timeout
+            )
+            return self._http.send(request, stream=stream)
+
         while True:
             causes, refusals = [], []
             for url in list(self._urls):
-                request = self._http.build_request(
-                    method, url + path, params=given, content=body, headers=headers, timeout=timeout
-                )
                 try:
-                    response = self._http.send(request, stream=stream)
+                    response = send(url, given)
+                    if optional and str(_refusal(response)).startswith(f'unknown parameter "{optional}"'):
+                        response = send(url, {name: value for name, value in given.items() if name != optional})
                     if response.is_success:
                         return response
                     response.read()

@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import json
 import re
+import secrets
 from collections.abc import Sequence
 from dataclasses import dataclass, field
 from datetime import datetime
@@ -190,8 +191,9 @@ class Studies:
         return self.get(self._start(order))
 
     def _start(self, order: dict[str, Any]) -> str:
+        key, body = {"key": secrets.token_hex(12)}, json.dumps(order).encode()  # So all tries give one study.
         try:
-            answer = self._replicas.open("POST", "/v1/studies", body=json.dumps(order).encode(), silence_s=SILENCE_S)
+            answer = self._replicas.open("POST", "/v1/studies", key, body=body, silence_s=SILENCE_S, optional="key")
         except Refused as refusal:
             if '"changes_from_file" is unknown' not in str(refusal) or not order.pop("changes_from_file", False):
                 raise
@@ -246,4 +248,4 @@ class Studies:
             if refusal.error != "not_found":  # From a replica of 0.7.0.
                 raise
             rank = None
-        self._replicas.open("PUT", path, {**parameters, "rank": rank}, body=body, silence_s=SILENCE_S)
+        self._replicas.open("PUT", path, {**parameters, "rank": rank}, body=body, silence_s=SILENCE_S, optional="rank")

@@ -82,12 +82,15 @@ center::NamedTokens to_withdraw(const center::NamedTokens& namesakes, const auto
   return list;
 }
 
-Response render_tokens(center::NamedTokens list) {
+Response render_tokens(center::NamedTokens list, std::optional<bool> possibly_stale = std::nullopt) {
   std::ranges::sort(*list.mutable_tokens(), {},
                     [](const center::NamedToken& token) { return std::pair(token.name(), token.added_at_us()); });
   const auto time = [](std::int64_t us) { return us == 0 ? std::nullopt : std::optional(format_time(time_at(us))); };
   JsonWriter json;
   json.object([&] {
+    if (possibly_stale) {
+      json.field("possibly_stale", *possibly_stale);
+    }
     json.objects("tokens", list.tokens(), [&](const center::NamedToken& token) {
       json.field("name", token.name())
           .field("id", id_of(token))
@@ -109,18 +112,21 @@ AccessCalls::AccessCalls(const Server::Context& context)
       searches_(std::make_shared<ReadQueue>(runtime_, searches_at_once)) {}
 
 void AccessCalls::when_in_step(const Respond& respond, Task next) {
-  access_.share_tokens({},
-                       [&access = access_, respond, next = std::move(next)](bool is_shared, const auto& /*untold*/) {
-                         if (is_shared && access.has_caught_up()) {
-                           next();
-                         } else {
-                           respond(is_shared ? failure(node::not_caught_up()) : without_majority());
-                         }
-                       });
+  const auto go_on = [respond, next = std::move(next)](bool has_all) {
+    has_all ? next() : respond(failure(node::not_caught_up()));
+  };
+  access_.share_tokens({}, [&access = access_, respond, go_on](bool is_shared, const auto& /*untold*/) {
+    is_shared ? access.look_for_news(go_on) : respond(without_majority());
+  });
 }
 
-void AccessCalls::list_tokens(Request& /*request*/, const Respond& respond) {
-  when_in_step(respond, [&access = access_, respond] { respond(render_tokens(access.tokens().all())); });
+void AccessCalls::list_tokens(Request& request, const Respond& respond) {
+  const bool allow_stale = request.query.flag("allow_stale").value_or(false);
+  const auto list = [&access = access_, allow_stale, respond](bool possibly_stale) {
+    respond(render_tokens(access.tokens().all(), allow_stale ? std::optional(possibly_stale) : std::nullopt));
+  };
+  const Respond list_anyway = [list](const Response& /*refusal*/) { list(true); };
+  when_in_step(allow_stale ? list_anyway : respond, [list] { list(false); });
 }
 
 void AccessCalls::add_token(Request& request, const Respond& respond) {
@@ -203,25 +209,23 @@ void AccessCalls::withdraw_token(Request& request, const Respond& respond) {
   const std::optional<std::string> only = given ? std::optional(id_of(*given)) : request.query.text("only");
   const std::set<std::string> ids = absl::StrSplit(only.value_or(""), ',');
   const auto is_meant = [only, ids](const center::NamedToken& token) { return !only || ids.contains(id_of(token)); };
-  // Also without a majority, so that the token ends at least here.
-  access_.share_tokens({}, [self = shared_from_this(), name, is_meant,
-                            may_act = only ? request.allowed : request.timely(),
-                            respond](bool is_shared, const auto& /*untold*/) {
+  const auto end = [self = shared_from_this(), name, is_meant, may_act = only ? request.allowed : request.timely(),
+                    respond](bool is_shared) {
+    const center::NamedTokens namesakes = self->access_.tokens().named(name);
     if (!may_act()) {
       respond(failure(node::given_up()));
-      return;
-    }
-    const center::NamedTokens namesakes = self->access_.tokens().named(name);
-    if (std::ranges::none_of(namesakes.tokens(), is_meant)) {
+    } else if (std::ranges::none_of(namesakes.tokens(), is_meant)) {
       const std::string_view which = namesakes.tokens().empty() ? "" : " with that id";
-      respond(
-          !is_shared ? without_majority()
-          : self->access_.has_caught_up()
-              ? failure({node::Obstacle::not_found, fmt::format("this center has no token named {}{}", name, which)})
-              : failure(node::not_caught_up()));
-      return;
+      respond(failure({node::Obstacle::not_found, fmt::format("this center has no token named {}{}", name, which)}));
+    } else {
+      self->withdraw(to_withdraw(namesakes, is_meant), is_shared, respond);
     }
-    self->withdraw(to_withdraw(namesakes, is_meant), is_shared, respond);
+  };
+  // Also without a majority, so that the token ends at least here. But only a majority can say that there is none.
+  access_.share_tokens({}, [=, self = shared_from_this()](bool is_shared, const auto& /*untold*/) {
+    std::ranges::any_of(self->access_.tokens().named(name).tokens(), is_meant)
+        ? end(is_shared)
+        : self->when_in_step(respond, [end] { end(true); });
   });
 }
 

@@ -1,4 +1,4 @@
-// The calls that change a center's models, charter and certificates, or end a start's wait.
+// The calls that change a center's models and certificates, or end a start's wait.
 
 #include <fmt/format.h>
 #include <spdlog/spdlog.h>
@@ -6,15 +6,13 @@
 
 #include "api/calls.hpp"
 #include "api/json_reader.hpp"
-#include "api/newcomers.hpp"
-#include "node/identity/endorsements.hpp"
 #include "node/service/unready_reason.hpp"
-#include "node/settings/charter.hpp"
 
 namespace tieline::api {
 namespace {
 
-constexpr Duration look_for_newcomers = std::chrono::milliseconds(500);
+/// Reading takes several times a model's size, so larger ones take turns.
+constexpr std::size_t large_model_bytes = 8 << 20;
 
 node::ModelFiles read_model_files(const std::string& body) {
   using Json = nlohmann::json;
@@ -49,15 +47,6 @@ std::map<std::string, std::uint64_t> read_ranks(const std::string& body) {
   return json["ranks"];
 }
 
-std::optional<peer::Amendment> lawful_amendment(const node::FederationConfig& present,
-                                                const node::FederationConfig& next) {
-  try {
-    return node::move_to(present, next).amendment;
-  } catch (const InputError&) {
-    return std::nullopt;
-  }
-}
-
 }  // namespace
 
 void Calls::recover(Request& request, const Respond& respond) {
@@ -90,114 +79,31 @@ void Calls::raise_ranks(Request& request, const Respond& respond) {
 }
 
 void Calls::register_model(Request& request, const Respond& respond) {
-  auto answer = [respond](const node::Registration& saved) { respond({.start = render_registration(saved)}); };
-  auto save = [self = shared_from_this(), respond, answer, wanted = request.wanted, allowed = request.allowed,
-               rank = request.query.count("rank")](node::ModelFiles files) {
-    files.rank = rank;
-    files.wanted = [=] { return wanted() && allowed(); };
-    self->service_.register_model(std::move(files), or_refuse<node::Registration>(respond, answer));
+  const bool is_large = request.body.size() > large_model_bytes;
+  const std::optional<std::uint64_t> rank = request.query.count("rank");
+  const auto body = std::make_shared<std::string>(std::move(request.body));
+  const auto start = [self = shared_from_this(), respond, body, rank, wanted = request.wanted,
+                      allowed = request.allowed, lacks_room = request.lacks_room](const Task& finished) {
+    const Respond end = [respond, finished](Response response) {
+      respond(std::move(response));
+      finished();
+    };
+    const auto answer = [end](const node::Registration& saved) { end({.start = render_registration(saved)}); };
+    const auto save = [=](node::ModelFiles files) {
+      files.rank = rank;
+      files.wanted = [=] { return wanted() && allowed(); };
+      files.lacks_room = lacks_room;
+      self->service_.register_model(std::move(files), or_refuse<node::Registration>(end, answer));
+    };
+    node::compute_answer(
+        self->runtime_, Urgency::read, [body] { return read_model_files(std::exchange(*body, {})); },
+        or_refuse<node::ModelFiles>(end, save));
   };
-  node::compute_answer(
-      runtime_, Urgency::read, [body = std::move(request.body)] { return read_model_files(body); },
-      or_refuse<node::ModelFiles>(respond, std::move(save)));
-}
-
-void Calls::approve(Request& request, const Respond& respond) {
-  const auto judge = [self = shared_from_this(), dry_run = request.query.flag("dry_run").value_or(false),
-                      allowed = request.allowed, respond](const node::FederationConfig& next) {
-    try {
-      allowed() ? self->approve_charter(next, dry_run, allowed, respond) : respond(token_ended());
-    } catch (const InputError& error) {
-      respond(failure({node::Obstacle::bad_input, error.what()}));
-    }
-  };
-  node::compute_answer(
-      runtime_, Urgency::read,
-      [body = std::move(request.body)] { return node::parse_federation(body, "the amendment"); },
-      or_refuse<node::FederationConfig>(respond, judge));
-}
-
-void Calls::approve_charter(const node::FederationConfig& next, bool dry_run, const std::function<bool()>& allowed,
-                            const Respond& respond) {
-  const Membership& present = federation_.membership;
-  // Only then is this replica's charter known to be the ledger's.
-  if (!service_.healthy()) {
-    // The centers that it waits for may have their certificates from the very authorities that this brings.
-    if (const auto amendment = lawful_amendment(federation_, next); amendment && !dry_run) {
-      trust_if_pending_(*amendment);
-    }
-    respond(failure(node::not_caught_up()));
-    return;
+  if (const auto queue = large_models_.lock(); queue && is_large) {
+    queue->add(request.wanted, start);
+  } else {
+    start([] {});
   }
-  if (node::charter_text(next) == node::charter_text(federation_)) {
-    respond({.start = render_approval(present.revision, {}, {}, present)});
-    return;
-  }
-  const node::Motion motion = node::move_to(federation_, next);
-  certificates_.require_valid_under(next);
-  const CenterId own = identity_.self.center;
-  const Center* after = next.membership.find(own);
-  const bool grows = after != nullptr && after->replicas > present.at(own).replicas;
-  node::ApprovalRequest request{.amendment = motion.amendment,
-                                .endorsement = node::endorse(config_, next),
-                                .grows_here = grows,
-                                .dry_run = dry_run,
-                                .physics = next.settings.physics};
-  const auto tell = [respond, motion, present](const std::vector<CenterId>& awaited,
-                                               const std::vector<node::Address>& held_for = {}) {
-    respond({.start = render_approval(motion.amendment.revision(), motion.changes, awaited, present, held_for)});
-  };
-  const std::vector<node::Address> needed = needed_newcomers(own, federation_, next);
-  if (!dry_run) {
-    held_approval_ = nullptr;
-  }
-  if (dry_run || needed.empty()) {
-    service_.approve(request, or_refuse<std::vector<CenterId>>(respond, tell));
-    return;
-  }
-  const auto hold = [=, self = shared_from_this()](const std::vector<CenterId>& awaited) {
-    const auto held = std::make_shared<HeldApproval>(HeldApproval{request, allowed, watch_for_listeners(needed)});
-    self->runtime_.after(look_for_newcomers, [=] {
-      if (*held->newcomers_run || std::ranges::count(awaited, own) == 0) {
-        self->service_.approve(request, or_refuse<std::vector<CenterId>>(respond, tell));
-      } else {
-        self->held_approval_ = held;
-        self->approve_once_they_run(held);
-        tell(awaited, needed);
-      }
-    });
-  };
-  request.dry_run = true;
-  service_.approve(request, or_refuse<std::vector<CenterId>>(respond, hold));
-}
-
-void Calls::approve_once_they_run(const std::weak_ptr<HeldApproval>& approval) {
-  runtime_.after(look_for_newcomers, [self = shared_from_this(), approval] {
-    const auto held = approval.lock();
-    if (!held || !held->allowed()) {
-      return;
-    }
-    if (!*held->newcomers_run) {
-      self->approve_once_they_run(approval);
-      return;
-    }
-    self->service_.approve(held->request, [self, approval](const node::Answer<std::vector<CenterId>>& answer) {
-      if (std::holds_alternative<node::Refusal>(answer)) {
-        self->approve_once_they_run(approval);
-      }
-    });
-  });
-}
-
-void Calls::charter(Request& /*request*/, const Respond& respond) {
-  if (!service_.healthy()) {
-    respond(failure(node::not_caught_up()));
-    return;
-  }
-  JsonWriter json;
-  json.object(
-      [&] { json.field("charter", node::charter_text(federation_)).field("settings", config_.shared_settings); });
-  respond({.start = json.take()});
 }
 
 void Calls::retire(Request& request, const Respond& respond) {

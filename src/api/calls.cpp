@@ -17,7 +17,8 @@ constexpr std::size_t spare_reads = 2;
 
 Calls::Queues::Queues(const Server::Context& context)
     : reader_tasks(std::make_shared<ReadQueue>(context.runtime, 1)),
-      computed_reads(std::make_shared<ReadQueue>(context.runtime, context.config.threads + spare_reads)) {}
+      computed_reads(std::make_shared<ReadQueue>(context.runtime, context.config.threads + spare_reads)),
+      large_models(std::make_shared<ReadQueue>(context.runtime, 1)) {}
 
 Calls::Calls(const Server::Context& context, const Queues& queues)
     : service_(context.service),
@@ -28,11 +29,11 @@ Calls::Calls(const Server::Context& context, const Queues& queues)
       machine_warnings_(context.machine_warnings),
       disk_(context.disk),
       disputes_(context.disputes),
-      trust_if_pending_(context.trust_if_pending),
       identity_(identity_of(context.config)),
       config_(context.config),
       reader_tasks_(queues.reader_tasks),
       computed_reads_(queues.computed_reads),
+      large_models_(queues.large_models),
       solutions_(runtime_, 3),
       areas_(runtime_, 1) {}
 
@@ -121,6 +122,7 @@ void Calls::submit(Request& request, const Respond& respond) {
   node::SnapshotFile file = submission_in(request);
   const SnapshotId snapshot = file.snapshot;
   file.text = std::move(request.body);
+  file.lacks_room = request.lacks_room;
   service_.submit(std::move(file), or_refuse<std::string>(respond, [respond, snapshot](const std::string& version) {
                     JsonWriter json;
                     json.object([&] { json.field("snapshot", raw(snapshot)).field("model_version", version); });

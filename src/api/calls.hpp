@@ -1,6 +1,5 @@
 #pragma once
 
-#include <atomic>
 #include <functional>
 #include <memory>
 #include <string>
@@ -52,6 +51,7 @@ class Calls : public std::enable_shared_from_this<Calls> {
 
     std::shared_ptr<ReadQueue> reader_tasks;
     std::shared_ptr<ReadQueue> computed_reads;
+    std::shared_ptr<ReadQueue> large_models;
   };
 
   Calls(const Server::Context& context, const Queues& queues);
@@ -62,8 +62,6 @@ class Calls : public std::enable_shared_from_this<Calls> {
   void raise_ranks(Request& request, const Respond& respond);
   void register_model(Request& request, const Respond& respond);
   void recover(Request& request, const Respond& respond);
-  void approve(Request& request, const Respond& respond);
-  void charter(Request& request, const Respond& respond);
   void retire(Request& request, const Respond& respond);
   void extend(Request& request, const Respond& respond);
   void submit(Request& request, const Respond& respond);
@@ -86,16 +84,6 @@ class Calls : public std::enable_shared_from_this<Calls> {
  private:
   using Render = std::function<void(const std::shared_ptr<const node::Solution>&, node::Answered<Text>)>;
 
-  /// An approval that waits for new replicas, without which this center would have no majority.
-  struct HeldApproval {
-    node::ApprovalRequest request;
-    std::function<bool()> allowed;
-    std::shared_ptr<const std::atomic<bool>> newcomers_run;
-  };
-
-  void approve_charter(const node::FederationConfig& next, bool dry_run, const std::function<bool()>& allowed,
-                       const Respond& respond);
-  void approve_once_they_run(const std::weak_ptr<HeldApproval>& approval);
   /// `render(solution, done)` gives the members that follow the age in the answer, up to its closing brace.
   void read(const Request& request, const Respond& respond, Render render);
   Response event_piece(std::string text, ledger::Slot last, bool with_alarms, const node::Wanted& wanted);
@@ -114,13 +102,12 @@ class Calls : public std::enable_shared_from_this<Calls> {
   std::function<std::vector<std::string>()> machine_warnings_;
   std::function<std::optional<node::DiskOutlook>()> disk_;
   std::function<std::vector<std::string>()> disputes_;
-  std::function<void(const peer::Amendment&)> trust_if_pending_;
-  std::shared_ptr<HeldApproval> held_approval_;
   Identity identity_;
   node::NodeConfig config_;
   const node::FederationConfig& federation_ = config_.federation;
   std::weak_ptr<ReadQueue> reader_tasks_;
   std::weak_ptr<ReadQueue> computed_reads_;
+  std::weak_ptr<ReadQueue> large_models_;
   node::AnswerCache<Digest, std::string> solutions_;
   node::AnswerCache<Digest, std::string> areas_;
   std::shared_ptr<History> history_ = std::make_shared<History>(service_, runtime_, identity_.membership);

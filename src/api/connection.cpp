@@ -192,13 +192,26 @@ class Connection : public std::enable_shared_from_this<Connection<Stream>> {
       answer_at_once(std::move(*refusal));
       return;
     }
-    Service::Verdict verdict = hub_->service->admit(asked());
+    follow(hub_->service->admit(asked()));
+  }
+
+  void end_doubt(Response response) {
+    if (http::to_status_class(response.status) != http::status_class::successful) {
+      answer_at_once(std::move(response));
+      return;
+    }
+    Service::Head head = asked();
+    head.was_doubted = true;
+    follow(hub_->service->admit(head));
+  }
+
+  void follow(Service::Verdict verdict) {
     if (auto* response = std::get_if<Response>(&verdict)) {
       answer_at_once(std::move(*response));
       return;
     }
-    if (const auto* refuse = std::get_if<Service::Doubted>(&verdict)) {
-      (*refuse)(await_answer());
+    if (const auto* ask = std::get_if<Service::Doubted>(&verdict)) {
+      (*ask)(await_answer(&Connection::end_doubt));
       return;
     }
     admitted_ = std::get<Service::Admitted>(std::move(verdict));
@@ -218,7 +231,7 @@ class Connection : public std::enable_shared_from_this<Connection<Stream>> {
     tcp().expires_after(transfer_limit);
     if (parser_->is_done()) {
       serve({});
-    } else if (beast::iequals(head[http::field::expect], "100-continue")) {
+    } else if (beast::iequals(parser_->get()[http::field::expect], "100-continue")) {
       outgoing_ = text_of(Head(http::status::continue_, http_1_1));
       asio::async_write(stream_, asio::buffer(outgoing_), resume(&Connection::read_body));
     } else {
@@ -278,15 +291,15 @@ class Connection : public std::enable_shared_from_this<Connection<Stream>> {
   }
 
   /// The answer's maker holds the connection only weakly, so a client that hangs up frees its place at once.
-  Respond await_answer() {
+  Respond await_answer(void (Connection::*next)(Response) = &Connection::write) {
     awaiting_ = true;
     check_presence();
-    return [loop = hub_->loop.lock(), weak = this->weak_from_this()](Response response) {
-      asio::post(*loop, [weak, response = std::move(response)]() mutable {
+    return [loop = hub_->loop.lock(), weak = this->weak_from_this(), next](Response response) {
+      asio::post(*loop, [weak, next, response = std::move(response)]() mutable {
         if (const auto self = weak.lock()) {
           self->awaiting_ = false;
-          self->write(std::move(response));
           self->presence_.cancel();
+          ((*self).*next)(std::move(response));
         }
       });
     };

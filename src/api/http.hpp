@@ -84,6 +84,7 @@ struct Request {
   Caller caller;
   std::function<bool()> allowed = [] { return true; };  ///< Whether its token is still in force.
   Instant came_at;                                      ///< When its last byte reached this machine.
+  bool lacks_room = false;  ///< For its entry in the audit log. It is then told of its flaws, and must not act.
 
   /// For a write that does not say where it stands among others: whether its client can have moved on to no later one,
   /// as far as this replica can tell.
@@ -106,6 +107,7 @@ class Service {
     std::string_view target;
     std::string_view authorization;
     std::optional<std::string> last_event_id;
+    bool was_doubted = false;
   };
 
   /// A request that is known and allowed, and waits only for its body.
@@ -116,7 +118,7 @@ class Service {
     std::function<void(std::string body, node::Wanted, Instant came_at, Respond)> serve;
   };
 
-  /// A refusal whose cause is yet to be found.
+  /// A request whose token the siblings must be asked about. Unless this answers with a refusal, it is admitted anew.
   using Doubted = std::function<void(Respond)>;
   using Verdict = std::variant<Admitted, Response, Doubted>;
 

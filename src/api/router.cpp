@@ -96,12 +96,15 @@ class Router final : public Service {
       : post_(context.post),
         queues_(context),
         calls_(std::make_shared<Calls>(context, queues_)),
+        charter_calls_(std::make_shared<CharterCalls>(context)),
         study_calls_(context.studies != nullptr ? std::make_shared<StudyCalls>(context, queues_.computed_reads)
                                                 : nullptr),
         access_calls_(context.access != nullptr ? std::make_shared<AccessCalls>(context) : nullptr),
         gate_(context.access != nullptr ? std::make_shared<WriteGate>(context) : nullptr),
         tokens_(context.tokens),
-        access_(context.access) {}
+        access_(context.access) {
+    charter_calls_->follow_held_approvals();
+  }
 
   void turned_away(const Head& head, unsigned status) override {
     if (!gate_ || head.method == "GET") {
@@ -142,17 +145,25 @@ class Router final : public Service {
   }
 
  private:
-  /// A sibling may have confirmed it a moment ago, or while this replica was cut off.
-  Doubted doubt(const std::string& token, const Response& refusal) {
-    return [post = post_, access = access_, token, refusal](const Respond& respond) {
+  /// A sibling may have added or withdrawn it a moment ago, or while this replica was cut off.
+  [[nodiscard]] bool is_in_doubt(const std::string& token) const {
+    if (access_ == nullptr || token.size() < node::shortest_token || tokens_->role_of(token)) {
+      return false;
+    }
+    const std::optional<center::NamedToken> named = access_->tokens().find(token);
+    return !named || (named->withdrawn_at_us() == 0 && !(access_->has_caught_up() && access_->has_fresh_news()));
+  }
+
+  Doubted doubt(const std::string& token) {
+    return [post = post_, access = access_, token](const Respond& respond) {
       post([=] {
         access->look_for_news([=](bool has_all) {
-          respond(has_all && !access->tokens().find(token)
-                      ? refusal
+          const std::optional<center::NamedToken> named = access->tokens().find(token);
+          respond(has_all || (named && named->withdrawn_at_us() != 0)
+                      ? Response()
                       : failure({node::Obstacle::unavailable,
-                                 has_all ? "this replica has only now heard of the bearer token; make the call again"
-                                         : "this replica does not know the bearer token, and cannot find out now "
-                                           "whether its center does"}));
+                                 "this replica has not caught up, or hears too few of its siblings. So it cannot find "
+                                 "out whether the bearer token is in force; those in keys/ work"}));
         });
       });
     };
@@ -162,11 +173,11 @@ class Router final : public Service {
     const std::string token = bearer_token(head.authorization);
     auto request = std::make_shared<Request>(Request{.id = std::string(id), .last_event_id = head.last_event_id});
     if (route.role) {
+      if (!head.was_doubted && is_in_doubt(token)) {
+        return doubt(token);
+      }
       std::variant<Caller, Response> caller = identify(token, *tokens_, access_);
       if (auto* refusal = std::get_if<Response>(&caller)) {
-        if (access_ != nullptr && token.size() >= node::shortest_token && !access_->tokens().find(token)) {
-          return doubt(token, *refusal);
-        }
         return head.authorization.empty() ? unauthorized("this call needs the header \"Authorization: Bearer TOKEN\"")
                                           : std::move(*refusal);
       }
@@ -205,8 +216,9 @@ class Router final : public Service {
   void dispatch(const Route& route, const std::string& target, const std::shared_ptr<Request>& request,
                 Respond answer) {
     node::Wanted wanted = request->wanted;
-    const auto serve = [handlers = std::tuple(calls_, study_calls_, access_calls_), call = route.call,
-                        request](const Respond& respond) {
+    const auto serve = [handlers = std::tuple(calls_, charter_calls_, study_calls_, access_calls_), call = route.call,
+                        request](const Respond& respond, bool lacks_room) {
+      request->lacks_room = lacks_room;
       const auto make = [&]<typename Handler>(Route::Call<Handler> member) {
         const auto& handler = std::get<std::shared_ptr<Handler>>(handlers);
         handler ? std::invoke(member, handler, *request, respond)
@@ -221,7 +233,7 @@ class Router final : public Service {
     Task task = [&route, request, serve, answer = std::move(answer), gate = route.method == "GET" ? nullptr : gate_,
                  call = WriteGate::Call{request->caller, route.method, target}] {
       if (!gate) {
-        serve(answer);
+        serve(answer, false);
         return;
       }
       try {
@@ -245,6 +257,7 @@ class Router final : public Service {
   std::function<void(Task)> post_;
   Calls::Queues queues_;
   std::shared_ptr<Calls> calls_;
+  std::shared_ptr<CharterCalls> charter_calls_;
   std::shared_ptr<StudyCalls> study_calls_;
   std::shared_ptr<AccessCalls> access_calls_;
   std::shared_ptr<WriteGate> gate_;
@@ -258,12 +271,12 @@ const std::vector<Route>& routes() {
   static const std::vector<Route> all = {
       {"GET", "/v1/health", std::nullopt, {"synced"}, 0, &Calls::health, std::nullopt},
       {"GET", "/v1/status", Role::read, {}, 0, &Calls::status},
-      {"GET", "/v1/charter", Role::read, {}, 0, &Calls::charter},
+      {"GET", "/v1/charter", Role::read, {"allow_stale"}, 0, &CharterCalls::charter},
       // A registration's first step, which readers must not crowd out.
       {"GET", "/v1/models/ranks", Role::admin, {}, 0, &Calls::model_ranks, CallKind::write},
       {"POST", "/v1/models/ranks", Role::admin, {}, most_ranks_bytes, &Calls::raise_ranks, CallKind::write},
       {"POST", "/v1/models", Role::admin, {"rank"}, most_model_bytes, &Calls::register_model, CallKind::write},
-      {"POST", "/v1/approvals", Role::admin, {"dry_run"}, most_charter_bytes, &Calls::approve, CallKind::write},
+      {"POST", "/v1/approvals", Role::admin, {"dry_run"}, most_charter_bytes, &CharterCalls::approve, CallKind::write},
       {"POST", "/v1/recovery", Role::admin, {"accept_loss"}, 0, &Calls::recover, CallKind::write},
       {"PUT", "/v1/certificates", Role::admin, {}, most_certificate_bytes, &Calls::extend, CallKind::write},
       {"POST", "/v1/certificates", Role::admin, {}, most_certificate_bytes, &Calls::retire, CallKind::write},
@@ -316,12 +329,12 @@ const std::vector<Route>& routes() {
        0,
        &Calls::trend},
       {"GET", "/v1/events", Role::read, {"alarms"}, 0, &Calls::events, CallKind::stream},
-      {"GET", "/v1/tokens", Role::admin, {}, 0, &AccessCalls::list_tokens, CallKind::write},
+      {"GET", "/v1/tokens", Role::admin, {"allow_stale"}, 0, &AccessCalls::list_tokens, CallKind::write},
       {"PUT", "/v1/tokens/{id}", Role::admin, {"role"}, most_setting_bytes, &AccessCalls::add_token, CallKind::write},
       {"DELETE", "/v1/tokens/{id}", Role::admin, {"only"}, 0, &AccessCalls::withdraw_token, CallKind::write},
       {"GET", "/v1/audit", Role::read, {"after", "before", "days", "limit", "name", "subject"}, 0, &AccessCalls::audit},
       {"GET", "/metrics", Role::read, {}, 0, &Calls::metrics, std::nullopt},
-      {"POST", "/v1/studies", Role::submit, {}, most_snapshot_bytes, &StudyCalls::start, CallKind::write},
+      {"POST", "/v1/studies", Role::submit, {"key"}, most_snapshot_bytes, &StudyCalls::start, CallKind::write},
       {"GET", "/v1/studies", Role::read, {"advisory", "limit", "snapshot"}, 0, &StudyCalls::list},
       {"GET", "/v1/studies/{id}", Role::read, {"wait"}, 0, &StudyCalls::state},
       {"GET",

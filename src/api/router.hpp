@@ -8,6 +8,7 @@
 
 #include "api/access_calls.hpp"
 #include "api/calls.hpp"
+#include "api/charter_calls.hpp"
 #include "api/http.hpp"
 #include "api/server.hpp"
 #include "api/studies/calls.hpp"
@@ -23,8 +24,9 @@ struct Route {
   std::optional<node::Role> role;  ///< Absent if it needs no token.
   std::vector<std::string_view> parameters;
   std::size_t most_body_bytes = 0;
-  std::variant<Call<Calls>, Call<StudyCalls>, Call<AccessCalls>> call;  ///< It runs on the protocol thread.
-  std::optional<CallKind> kind = CallKind::read;                        ///< As in Service::Admitted.
+  std::variant<Call<Calls>, Call<CharterCalls>, Call<StudyCalls>, Call<AccessCalls>>
+      call;                                       ///< It runs on the protocol thread.
+  std::optional<CallKind> kind = CallKind::read;  ///< As in Service::Admitted.
   /// Throws InputError for parameters that the call would refuse. Such a write need not wait for the audit log.
   std::function<void(const Request&)> check = [](const Request&) {};
 };

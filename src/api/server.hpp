@@ -44,8 +44,9 @@ class Server {
     std::function<std::vector<std::string>()> disputes = [] { return std::vector<std::string>(); };
     /// See Node::trust_if_pending.
     std::function<void(const peer::Amendment&)> trust_if_pending = [](const peer::Amendment&) {};
-    node::StudyService* studies = nullptr;  ///< Without it, the calls for studies answer 503.
-    node::Access* access = nullptr;         ///< Likewise for named tokens and the audit log.
+    node::StudyService* studies = nullptr;    ///< Without it, the calls for studies answer 503.
+    node::Access* access = nullptr;           ///< Likewise for named tokens and the audit log.
+    store::ReplicatedStore* store = nullptr;  ///< For approvals that are held.
     /// The `addresses` of the server before it in this process. With them it waits for no name server.
     std::vector<std::string> addresses;
   };

@@ -69,7 +69,7 @@ void WriteGate::pass(Call call, const Serve& serve, const Respond& respond) {
   if (subject == "recovery" || subject == "certificates" || call.method == "DELETE" ||
       (subject == "approvals" && !service_.healthy())) {
     mend(call, serve, respond);
-  } else if (subject == "snapshots" || subject == "models") {
+  } else if (subject == "snapshots" || (subject == "models" && !call.target.starts_with("/v1/models/ranks"))) {
     save(call, serve, respond);
   } else {
     act_once_recorded(call, serve, respond);
@@ -91,7 +91,7 @@ void WriteGate::mend(const Call& call, const Serve& serve, const Respond& respon
   const node::AuditLog::Entry begun = entry(call, place);
   log_.keep(begun);
   log_.record(begun, [](Saved) {});
-  const auto act = node::within(siblings_awaited_for, runtime_, [=](Saved) { serve(answer); });
+  const auto act = node::within(siblings_awaited_for, runtime_, [=](Saved) { serve(answer, false); });
   log_.sync(place, [act](bool) { act(Saved::yes); });
 }
 
@@ -131,16 +131,16 @@ void WriteGate::save(const Call& call, const Serve& serve, const Respond& respon
     });
   };
   const auto go_on = [=](bool is_saved) {
-    if (is_saved && !std::exchange(progress->has_begun, true)) {
-      serve(answer);
+    const bool lacks_room = progress->is_off_this_disk && progress->recorded == Saved::disk_full;
+    if ((is_saved || lacks_room) && !std::exchange(progress->has_begun, true)) {
+      serve(answer, lacks_room);
     } else if (!progress->has_begun && progress->is_off_this_disk && progress->recorded) {
       answer(not_begun(*progress->recorded));
     }
   };
   log_.record(entry(call, place), [=](Saved saved) {
     progress->recorded = saved;
-    // Full disks refuse what the call would store too, and by then it has been told of any flaw in its input.
-    go_on(saved == Saved::yes || saved == Saved::disk_full);
+    go_on(saved == Saved::yes);
   });
   log_.sync(place, [=](bool synced) {
     progress->is_off_this_disk = !synced;
@@ -167,7 +167,8 @@ void WriteGate::act_once_recorded(const Call& call, const Serve& serve, const Re
     answer(failure(node::not_caught_up()));
     return;
   }
-  log_.record(entry(call, place), [=](Saved saved) { saved == Saved::yes ? serve(answer) : answer(not_begun(saved)); });
+  log_.record(entry(call, place),
+              [=](Saved saved) { saved == Saved::yes ? serve(answer, false) : answer(not_begun(saved)); });
 }
 
 void WriteGate::refuse(const Call& call, const Response& refusal) {

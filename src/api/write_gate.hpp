@@ -22,7 +22,8 @@ class WriteGate : public std::enable_shared_from_this<WriteGate> {
     std::string_view method;
     std::string target;
   };
-  using Serve = std::function<void(const Respond&)>;
+  /// See Request::lacks_room.
+  using Serve = std::function<void(const Respond&, bool lacks_room)>;
 
   explicit WriteGate(const Server::Context& context);
 

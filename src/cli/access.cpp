@@ -13,6 +13,7 @@ namespace tieline::cli {
 namespace {
 
 constexpr double patience_s = 10;
+constexpr std::chrono::seconds call_timeout(5);
 
 struct AccessOptions {
   ReplicaDiscovery where;
@@ -44,13 +45,11 @@ void print_rows(const Json& rows, std::string_view title, const Table::Row& fiel
   }
 }
 
-/// Names the tokens that are meant, so that a try which is given up and arrives late ends no later one. A center that
-/// cannot list them is told to end whichever it has.
-std::string only_present(ReplicaClient& replica_client, const std::string& name) {
-  const Response listed = replica_client.get("/v1/tokens");
+/// The IDs of that name's tokens in force, or else of its last.
+std::string ids_of(const std::string& name, const Json& tokens) {
   std::vector<std::string> in_force;
   std::string last;
-  for (const Json& token : listed.ok() ? Json(expect(listed).at("tokens")) : Json::array()) {
+  for (const Json& token : tokens) {
     if (token.at("name") == absl::AsciiStrToLower(name) && token.contains("id")) {
       last = token.at("id");
       if (token.at("withdrawn_at").is_null()) {
@@ -58,26 +57,46 @@ std::string only_present(ReplicaClient& replica_client, const std::string& name)
       }
     }
   }
-  return last.empty() ? "" : "?only=" + (in_force.empty() ? last : fmt::to_string(fmt::join(in_force, ",")));
+  return in_force.empty() ? last : fmt::to_string(fmt::join(in_force, ","));
+}
+
+/// Every try names the tokens that are meant, so one that is given up and arrives late ends no later token. Until a
+/// majority has listed them, each replica ends those that it knows of, and that confirms nothing.
+Json withdraw(ReplicaClient& replica_client, const std::string& name) {
+  std::optional<std::string> meant;
+  const auto call = [&](Client& client) {
+    const auto end = [&](const std::string& ids) {
+      return client.send_with("only=" + ids, "DELETE", "/v1/tokens/" + escape(name), "text/plain", "", call_timeout);
+    };
+    if (!meant) {
+      Response listed = client.get("/v1/tokens?allow_stale=true", call_timeout);
+      if (!listed.ok()) {
+        return listed.status == 400 ? end("") : listed;  // A replica of 0.7.0 knows neither parameter.
+      }
+      const Json list = expect(listed);
+      if (list.at("possibly_stale")) {
+        const Response ended = end(ids_of(name, list.at("tokens")));
+        return ended.transient() ? ended : Response{0, client.endpoint().url + " had no majority"};
+      }
+      meant = ids_of(name, list.at("tokens"));
+    }
+    return end(*meant);
+  };
+  return expect(replica_client.insist(call, for_seconds(patience_s)));
 }
 
 void token(const AccessOptions& options) {
   ReplicaClient replica_client =
       options.where.replica_client(node::Role::admin, ReplicaDiscovery::Default::only_center);
-  const auto send = [&](const char* method, const std::string& path, const std::string& body) {
-    const auto call = [&](Client& client) {
-      return client.send(method, path, "text/plain", body, std::chrono::seconds(5));
-    };
-    return expect(replica_client.insist(call, for_seconds(patience_s)));
-  };
   if (!options.add.empty()) {
     const std::string secret = node::make_secret();
-    send("PUT", fmt::format("/v1/tokens/{}?role={}", escape(options.add), escape(options.role)), secret);
+    const std::string path = fmt::format("/v1/tokens/{}?role={}", escape(options.add), escape(options.role));
+    const auto add = [&](Client& client) { return client.send("PUT", path, "text/plain", secret, call_timeout); };
+    expect(replica_client.insist(add, for_seconds(patience_s)));
     fmt::print(stderr, "This is the {} token of {}. It cannot be shown again.\n", options.role, options.add);
     fmt::print("{}\n", secret);
   } else if (!options.withdraw.empty()) {
-    const Json ended =
-        send("DELETE", "/v1/tokens/" + escape(options.withdraw) + only_present(replica_client, options.withdraw), "");
+    const Json ended = withdraw(replica_client, options.withdraw);
     fmt::print("The token of {} is withdrawn.\n", text_of(ended.at("tokens").at(0).at("name")));
   } else {
     print_rows(expect(replica_client.get("/v1/tokens")).at("tokens"), "Named tokens",

@@ -13,6 +13,7 @@
 #include "base/check.hpp"
 #include "cli/commands.hpp"
 #include "cli/log_sink.hpp"
+#include "cli/newcomer.hpp"
 #include "cli/ownership.hpp"
 #include "cli/processes.hpp"
 #include "cli/restart.hpp"
@@ -150,6 +151,7 @@ std::optional<Run> serve(Run run, const std::shared_ptr<const node::Tokens>& tok
                                           .trust_if_pending = std::bind_front(&node::Node::trust_if_pending, &node),
                                           .studies = &studies,
                                           .access = &node.access(),
+                                          .store = &node.replica().store(),
                                           .addresses = run.http_addresses});
   spdlog::info("event=started pid={} url={} threads={} revision={}", getpid(), node.config().url(),
                node.config().threads, node.config().federation.membership.revision);
@@ -187,6 +189,9 @@ void require_owner_of_data(const node::NodeConfig& config) {
 }
 
 void run_node(const std::filesystem::path& config_file) {
+  if (!await_own_charter(config_file)) {
+    return;
+  }
   node::NodeConfig config = node::read_node_config(config_file);
   require_owner_of_data(config);
   restart_with_tuned_heap(config_file, config);

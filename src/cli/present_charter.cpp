@@ -36,13 +36,14 @@ std::optional<Filed> filed_charter(const fs::path& center) {
 
 /// By replica, of those that answer.
 std::map<std::uint32_t, Json> ask_for_charters(const fs::path& center, const Filed& filed,
-                                               std::optional<std::uint32_t> passed_over) {
+                                               std::optional<std::uint32_t> passed_over, bool allow_stale = false) {
   const std::vector<Endpoint> replicas = center_endpoints(center, node::Role::read, filed.federation);
   std::map<std::uint32_t, std::future<Response>> calls;
   for (std::uint32_t index = 0; index < replicas.size(); ++index) {
     if (index != passed_over) {
-      calls[index] = std::async(std::launch::async, [&replica = replicas[index]] {
-        return Client(replica).get("/v1/charter", std::chrono::seconds(3));
+      calls[index] = std::async(std::launch::async, [&replica = replicas[index], allow_stale] {
+        return Client(replica).get(allow_stale ? "/v1/charter?allow_stale=true" : "/v1/charter",
+                                   std::chrono::seconds(3));
       });
     }
   }
@@ -69,12 +70,12 @@ std::map<std::uint32_t, std::string> running_settings(const fs::path& center, st
   return settings;
 }
 
-bool update_charter(const fs::path& center, std::optional<std::uint32_t> passed_over) {
+bool update_charter(const fs::path& center, std::optional<std::uint32_t> passed_over, bool allow_stale) {
   const std::optional<Filed> filed = filed_charter(center);
   if (!filed) {
     return false;
   }
-  const std::map<std::uint32_t, Json> answers = ask_for_charters(center, *filed, passed_over);
+  const std::map<std::uint32_t, Json> answers = ask_for_charters(center, *filed, passed_over, allow_stale);
   std::uint64_t revision = filed->federation.membership.revision;
   for (const auto& [index, answer] : answers) {
     const std::string text = answer.at("charter");
@@ -91,6 +92,17 @@ bool update_charter(const fs::path& center, std::optional<std::uint32_t> passed_
 bool awaits_growth(const fs::path& center) {
   const std::optional<Filed> filed = fs::exists(card_file(center)) ? filed_charter(center) : std::nullopt;
   return filed && fs::exists(node::replica_file(center, filed->replicas));
+}
+
+std::optional<node::FederationConfig> held_charter(const fs::path& center) {
+  if (const std::optional<Filed> filed = filed_charter(center)) {
+    for (const auto& [index, answer] : ask_for_charters(center, *filed, std::nullopt)) {
+      if (answer.contains("held")) {
+        return node::parse_federation(answer.at("held").get<std::string>(), "a replica's held amendment");
+      }
+    }
+  }
+  return std::nullopt;
 }
 
 std::vector<fs::path> centers_in(const fs::path& federation) {

@@ -18,6 +18,14 @@ void note_signal(int /*number*/) {
   eventfd_write(event, 1);
 }
 
+void handle_stops(void (*handler)(int)) {
+  std::signal(SIGINT, handler);
+  std::signal(SIGTERM, handler);
+  if (struct sigaction present{}; sigaction(SIGHUP, nullptr, &present) == 0 && present.sa_handler != SIG_IGN) {
+    std::signal(SIGHUP, handler);
+  }
+}
+
 }  // namespace
 
 StopSignals::StopSignals(boost::asio::io_context& loop, std::function<void()> stop) : caught_(loop) {
@@ -31,13 +39,11 @@ StopSignals::StopSignals(boost::asio::io_context& loop, std::function<void()> st
                          stop();
                        }
                      });
-  std::signal(SIGINT, note_signal);
-  std::signal(SIGTERM, note_signal);
+  handle_stops(note_signal);
 }
 
 bool StopSignals::release() {
-  std::signal(SIGINT, SIG_DFL);
-  std::signal(SIGTERM, SIG_DFL);
+  handle_stops(SIG_DFL);
   return is_signalled;
 }
 

@@ -8,7 +8,8 @@
 
 namespace tieline::cli {
 
-/// Catches SIGINT and SIGTERM. Unlike Asio's `signal_set`, it loses none that comes as its loop ends.
+/// Catches SIGINT, SIGTERM and, except under nohup, SIGHUP. Unlike Asio's `signal_set`, it loses none that comes as its
+/// loop ends.
 class StopSignals {
  public:
   /// `stop` is called on the loop.

@@ -11,6 +11,7 @@
 #include "cli/study_report.hpp"
 #include "cli/user_tables.hpp"
 #include "cli/wording.hpp"
+#include "node/identity/certificates.hpp"
 
 namespace tieline::cli {
 namespace {
@@ -34,11 +35,13 @@ struct StudyOptions {
   StudyView view;
 };
 
-Response send(ReplicaClient& replica_client, const char* method, const std::string& path, const char* content_type,
-              const std::string& body) {
+/// `place` is the parameter that tells this call from all others.
+Response send(ReplicaClient& replica_client, const char* method, const std::string& path, const std::string& place,
+              const char* content_type, const std::string& body) {
   replica_client.find_one_that_answers();
-  return replica_client.insist([&](Client& client) { return client.send(method, path, content_type, body); },
-                               for_seconds(patience_s));
+  return replica_client.insist(
+      [&](Client& client) { return client.send_with(place, method, path, content_type, body); },
+      for_seconds(patience_s));
 }
 
 /// The parameter that every try of a write has, so that one which is given up and arrives late passes no later write.
@@ -86,7 +89,8 @@ std::string order_of(const StudyOptions& options, std::uint64_t snapshot) {
 
 /// A replica of 0.7.0 cannot be asked whether a file is cut off. It gets one whose last cell cannot be half a number.
 Response start_study(ReplicaClient& replica_client, const std::string& order) {
-  Response response = send(replica_client, "POST", "/v1/studies", "application/json", order);
+  const std::string key = "key=" + node::make_secret().substr(0, 24);
+  Response response = send(replica_client, "POST", "/v1/studies", key, "application/json", order);
   if (response.status != 400 || response.message().find("\"changes_from_file\" is unknown") == std::string::npos) {
     return response;
   }
@@ -98,7 +102,7 @@ Response start_study(ReplicaClient& replica_client, const std::string& order) {
   if (!std::regex_search(text.substr(text.size() - std::min(tail, text.size())), whole)) {
     throw InputError("the file of changes has no last line end, so it may be cut off; if it is whole, end the line");
   }
-  return send(replica_client, "POST", "/v1/studies", "application/json", older.dump());
+  return send(replica_client, "POST", "/v1/studies", key, "application/json", older.dump());
 }
 
 void run_study(const StudyOptions& options) {
@@ -138,7 +142,7 @@ void add_forecast(CLI::App& app) {
     const std::string rows = read_table_text(options->file);
     const std::string time = "for=" + escape(options->time);
     const std::string rank = rank_from(replica_client, "/v1/forecast/rank?" + time);
-    const Response kept = send(replica_client, "PUT", fmt::format("/v1/forecast?{}&{}", time, rank), "text/csv", rows);
+    const Response kept = send(replica_client, "PUT", "/v1/forecast?" + time, rank, "text/csv", rows);
     fmt::print("Any center's study for {} now uses these readings.\n",
                text_of(expect_of_file(kept, "the forecast", options->file).at("forecast_for")));
   });
@@ -175,10 +179,10 @@ void run_advisory(const AdvisoryOptions& options) {
   ReplicaClient replica_client =
       options.where.replica_client(options.setting ? node::Role::submit : node::Role::read, Default::only_center);
   const Json wanted{{"every_cycle", options.setting == "on"}};
-  const Json setting = expect(options.setting ? send(replica_client, "PUT",
-                                                     "/v1/advisory?" + rank_from(replica_client, "/v1/advisory/rank"),
-                                                     "application/json", wanted.dump())
-                                              : replica_client.get("/v1/advisory", Client::usual_timeout));
+  const Json setting =
+      expect(options.setting ? send(replica_client, "PUT", "/v1/advisory",
+                                    rank_from(replica_client, "/v1/advisory/rank"), "application/json", wanted.dump())
+                             : replica_client.get("/v1/advisory", Client::usual_timeout));
   if (!options.view.json) {
     fmt::print("Advisory studies for every cycle that lacks a center are {}.\n",
                setting.at("every_cycle") == true ? "on" : "off");

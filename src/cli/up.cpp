@@ -16,6 +16,7 @@
 #include "cli/nodes_file.hpp"
 #include "cli/options.hpp"
 #include "cli/ownership.hpp"
+#include "cli/present_charter.hpp"
 #include "node/settings/config.hpp"
 #include "node/settings/layout.hpp"
 
@@ -77,7 +78,13 @@ std::vector<ReplicaId> choose(const node::FederationConfig& federation, const st
 }
 
 std::vector<Local> read_locals(const UpOptions& options) {
-  const node::FederationConfig federation = node::read_federation(node::federation_file(options.federation));
+  node::FederationConfig federation = node::read_federation(node::federation_file(options.federation));
+  for (const Center& center : std::vector(federation.membership.centers)) {
+    const fs::path folder = node::center_folder(options.federation, center.name);
+    if (std::error_code unreadable; fs::exists(node::replica_file(folder, center.replicas), unreadable)) {
+      federation = held_charter(folder).value_or(federation);
+    }
+  }
   std::vector<Local> locals;
   for (const ReplicaId replica : choose(federation, options.only)) {
     const fs::path folder = node::center_folder(options.federation, federation.membership.at(replica.center).name);

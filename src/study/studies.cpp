@@ -52,11 +52,11 @@ class ReplicaStudies final : public Studies {
   }
 
   void start(center::StudyOrder order, std::function<void(std::optional<StudyId>)> done) override {
-    if (!jobs_.has_room()) {
+    if (!jobs_.knows(StudyId{order.id()}) && !jobs_.has_room()) {
       done(std::nullopt);
       return;
     }
-    const StudyId id{runtime_.random()};
+    const StudyId id{order.id() != 0 ? order.id() : runtime_.random()};
     order.set_id(raw(id));
     jobs_.start(std::move(order), [id, done = std::move(done)] { done(id); });
   }

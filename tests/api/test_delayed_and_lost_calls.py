@@ -1,18 +1,21 @@
 """Calls that the network holds back, or keeps from one replica."""
 
+import re
 import secrets
 
+import pytest
+from deployment import Deployment
 from namespaces import in_namespaces
 from open_bugs import open_bug, promised, within
 from raw_calls import bearer
 from scene import TOWN, rows_text
-from studying import tomorrow
+from studying import outcome, tomorrow
 from test_late_registrations import proxy_that_holds_writes
 from tiny import Network
 from wide_area import WideArea
 
 import tieline
-from harness.replica import wait_until
+from harness.replica import at_once, wait_until
 
 
 @open_bug("held-back-call-without-a-rank-acts-late")
@@ -32,7 +35,6 @@ def test_a_plain_forecast_that_a_proxy_delivers_late_replaces_no_newer_one(stage
     promised(imported_mw() == 110, "studies use the older forecast again")
 
 
-@open_bug("cut-off-replica-takes-a-withdrawn-token")
 @in_namespaces
 def test_a_replica_that_is_cut_off_takes_no_withdrawn_token(program, tmp_path):
     with WideArea(program, Network().write(tmp_path / "study"), tmp_path).running() as federation:
@@ -49,9 +51,9 @@ def test_a_replica_that_is_cut_off_takes_no_withdrawn_token(program, tmp_path):
         first.call("DELETE", "/v1/tokens/anna")
         wait_until(lambda: status_at(first) == status_at(second) == 401, "a majority refuse the token")
         promised(within(2, lambda: status_at(cut_off) != 200), "it still takes the token")
+        assert cut_off.call("GET", "/metrics").status == 200
 
 
-@open_bug("repeated-try-starts-a-second-study")
 def test_two_tries_of_one_call_start_one_study(stage):
     scene = stage(TOWN, ["Line,branch,1"])
     scene.publish()
@@ -62,3 +64,38 @@ def test_two_tries_of_one_call_start_one_study(stage):
         study = client.studies.run(1).study
     (first_try,) = held
     promised(scene[2].succeed("POST", *first_try).json()["study"] == study, "each try has started a study")
+
+
+def test_tries_at_several_replicas_start_one_study(program, tmp_path):
+    with Deployment(program, Network().write(tmp_path / "study"), tmp_path).running() as federation:
+        federation.must_publish(1)
+        center = federation.centers["area-1"]
+
+        def start(replica, key="a", body=b'{"snapshot": 1}'):
+            return replica.succeed("POST", f"/v1/studies?key={key}", body).json()["study"]
+
+        (study,) = set(at_once(center, start))
+        assert {outcome(each, study)["state"] for each in center} == {"done"}
+        assert start(center[1]) == study
+        assert len({study, start(center[0], "b"), start(center[0], "a", b'{"snapshot": 1, "outages": []}')}) == 3
+        assert len(center[2].get("/v1/studies")["studies"]) == 3
+        program.succeed("study", center[0].folder, 1)
+        assert "?key=" in center[0].get("/v1/audit?name=submit")["entries"][0]["call"]
+
+
+@pytest.mark.parametrize("through", ["command", "python"])
+def test_a_withdrawal_without_a_majority_names_its_token_and_ends_it_in_reach(program, tmp_path, through):
+    with Deployment(program, Network().write(tmp_path / "study"), tmp_path).running() as federation:
+        replica, *siblings = federation.centers["area-1"]
+        token = secrets.token_hex(32)
+        (added,) = replica.succeed("PUT", "/v1/tokens/anna", token.encode()).json()["tokens"]
+        federation.kill(*siblings)
+        if through == "command":
+            assert program.run("token", replica.folder, "--withdraw", "anna").returncode == 1
+        else:
+            with tieline.Client(replica.url, replica.token, patience_s=0) as client, pytest.raises(tieline.Unavailable):
+                client.withdraw_token("anna")
+        assert replica.call("GET", "/metrics", headers=bearer(token)).status == 401
+        assert set(re.findall(r'call="DELETE (\S+)"', federation.log(replica))) == {
+            f"/v1/tokens/anna?only={added['id']}"
+        }

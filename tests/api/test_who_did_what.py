@@ -98,9 +98,22 @@ def test_a_replica_that_missed_a_withdrawal_never_takes_the_token(program, feder
     wait_until(lambda: status_for(absent.token, absent) == 200, "it answers")
     assert status_for(anna, absent) == 503
     federation.start([second])
-    await_status(anna, [absent], 401)
+
+    def is_refused():
+        status = status_for(anna, absent)
+        assert status != 200
+        return status == 401
+
+    wait_until(is_refused, "it has heard of the withdrawal")
+    # Had the second disk gone back, the first alone could know that bert is withdrawn too.
+    assert status_for(bert, absent) == 503
+    federation.kill(absent)
     federation.start([first])
-    await_status(bert, [second, absent], 200)
+    await_status(bert, [first, second], 200)
+    federation.start([absent])
+    wait_until(lambda: is_refused() and status_for(bert, absent) == 200, "the sound token works")
+    federation.kill(first)
+    assert [status_for(token, each) for each in (second, absent) for token in (bert, anna)] == [200, 401] * 2
 
 
 @pytest.mark.parametrize("role", ["read", "submit", "admin"])
@@ -312,7 +325,7 @@ def test_the_log_names_who_did_what_and_outlasts_a_machine(program, federation, 
     federation.start([third])
     with tieline.Client(third.url, third.token) as client:
         wait_until(lambda: client.audit().attrs["complete"], "the two are connected")
-        entries = client.audit().query("status != 503")  # Those were repeated.
+        entries = client.audit()
         assert [(row.name, row.subject, row.status < 300, row.result) for row in entries.itertuples()] == expected
         assert list(client.audit(1, before=entries["time"].iloc[2])["status"]) == [200]
         assert {(row.name, row.subject) for row in client.audit(name="Anna", subject="models").itertuples()} == {

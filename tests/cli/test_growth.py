@@ -1,12 +1,14 @@
 """What a center's new replicas take over, and what it does while they are late."""
 
+import os
 import shutil
 import tomllib
+from contextlib import ExitStack
 
 import pytest
 from amendments import approve, await_adoption, draft_command, write_cards
 from control_room import free_addresses
-from deployment import Deployment
+from deployment import Deployment, Installed
 from tiny import Network
 
 
@@ -81,6 +83,34 @@ def test_a_center_that_would_be_half_new_waits_for_its_new_replica(program, tmp_
         federation.must_publish(2)
 
 
+@pytest.mark.parametrize("start", ["node", "packed", "up"])
+def test_a_new_replica_may_start_last_with_the_old_charter_and_after_a_restart(program, tmp_path, start):
+    draft = tmp_path / "next.toml"
+    with Deployment(program, Network().write(tmp_path / "study"), tmp_path, "--replicas", 1).running() as federation:
+        lone = federation.replicas[0]
+        grow(federation, 1, draft)
+        assert [approve(federation, each, draft).returncode for each in federation.centers] == [0, 0]
+        federation.kill(lone)
+        federation.restart([lone])
+        federation.must_publish(1)
+
+        machine = tmp_path / "new"
+        new = (
+            Installed(program, lone.folder / "replica-1.toml")
+            if start == "node"
+            else federation.pack("area-1", 1, machine)
+        )
+        with ExitStack() as stack:
+            if start == "up":
+                stack.callback(program.run, "down", machine)
+                program.succeed("up", machine, "--only", "area-1/1")
+            else:
+                federation.replicas.append(new)
+                federation.start([new])
+            await_adoption(draft, [*federation.replicas, new])
+            federation.must_publish(2)
+
+
 def test_a_new_replicas_certificate_is_extended_from_a_folder_with_the_old_charter(program, federation, tmp_path):
     center, draft = federation.center_folder("area-1"), tmp_path / "next.toml"
     program.succeed("renew", center, "--hours", 1)
@@ -92,3 +122,17 @@ def test_a_new_replicas_certificate_is_extended_from_a_folder_with_the_old_chart
             replica.succeed("POST", "/v1/approvals", draft.read_bytes())
         await_adoption(draft, federation.replicas)
         assert "Replica 3 is good until" in program.succeed("renew", center, "--extend")
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="only root can write another user's files")
+def test_a_charter_that_root_fetches_stays_its_owners(program, federation, tmp_path):
+    draft, owner = tmp_path / "next.toml", 4321
+    federation.move_to_own_folders(*federation.centers)
+    with federation.running():
+        grow(federation, 3, draft)
+        for replica in federation.one_per_center():
+            replica.succeed("POST", "/v1/approvals", draft.read_bytes())
+        await_adoption(draft, federation.replicas)
+        os.chown(federation.charter, owner, owner)
+        assert "up to revision 1" in program.run("status", federation.center_folder("area-1")).stderr
+        assert federation.charter.stat().st_uid == owner

@@ -1,7 +1,9 @@
 """A replica stops, starts or restarts itself at a bad moment."""
 
 import os
+import signal
 import socket
+import subprocess
 from pathlib import Path
 from urllib.parse import urlsplit
 
@@ -141,3 +143,13 @@ def test_a_signal_that_comes_as_the_charter_is_saved_stops_the_replica(program, 
             assert approve(federation, center, draft).returncode == 0
         assert within(30, lambda: "event=amended" in federation.log(replica))
         promised(within(20, lambda: not replica.is_running()), "it runs on")
+
+
+def test_a_hangup_stops_a_replica_as_sigterm_does(program, study, tmp_path):
+    with Deployment(program, study, tmp_path, "--replicas", 1).running() as federation:
+        replica = federation.replicas[0]
+        federation.kill(replica)
+        with subprocess.Popen(["env", "--default-signal=HUP", *replica.command], stderr=subprocess.PIPE) as process:
+            assert within(60, replica.is_healthy)
+            process.send_signal(signal.SIGHUP)
+            assert (b"event=stopping" in process.communicate()[1], process.returncode) == (True, 0)

@@ -1,1 +1,1 @@
-tieline_tests(store tieline_store tieline_simulation)
+tieline_tests(store tieline_node tieline_simulation)

@@ -39,6 +39,7 @@ std::shared_ptr<SimulatedCenter::Replica> SimulatedCenter::boot(std::uint32_t in
                                         std::move(events), hosts_[index]);
   network.listen(id(index), [told](ReplicaId from, const auto& message) { told->store->receive(from, message); });
   lives_[index] = life;
+  life->user = start_user ? start_user(index, *life->store) : nullptr;
   return life;
 }
 

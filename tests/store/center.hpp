@@ -27,6 +27,7 @@ class SimulatedCenter {
     std::unique_ptr<ReplicatedStore> store;
     std::map<SnapshotId, Digest> confirmed;
     std::set<Digest> models;
+    std::shared_ptr<void> user;
   };
 
   struct Options {
@@ -88,6 +89,8 @@ class SimulatedCenter {
   SimulatedLedger ledger{world};
   /// Every submission that any replica was ever told is confirmed.
   std::map<SnapshotId, std::set<Digest>> ever_confirmed;
+  /// Starts what uses the store in each life.
+  std::function<std::shared_ptr<void>(std::uint32_t, ReplicatedStore&)> start_user;
 
  private:
   std::shared_ptr<Replica> boot(std::uint32_t index);

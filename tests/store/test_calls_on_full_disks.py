@@ -5,7 +5,7 @@ from pathlib import Path
 
 from deployment import Deployment, with_rows
 from namespaces import fill_disks, in_namespaces, mount_disk
-from open_bugs import open_bug, promised, within
+from open_bugs import promised, within
 
 
 def add_a_megawatt(buses):
@@ -22,7 +22,6 @@ def publish_many(federation):
         federation.must_publish(snapshot)
 
 
-@open_bug("full-disks-change-the-newest-model-unlogged")
 @in_namespaces
 def test_no_model_becomes_the_newest_without_an_audit_entry(program, study, tmp_path):
     federation = Deployment(program, study, tmp_path)
@@ -41,7 +40,6 @@ def test_no_model_becomes_the_newest_without_an_audit_entry(program, study, tmp_
         promised(is_logged or not has_acted, f"a call that got {answer.status} has acted, and has no entry")
 
 
-@open_bug("unsaved-audit-entry-stops-a-centers-start")
 @in_namespaces
 def test_a_center_starts_though_its_last_audit_entry_found_no_room(program, study, tmp_path):
     federation = Deployment(program, study, tmp_path)
@@ -61,7 +59,6 @@ def test_a_center_starts_though_its_last_audit_entry_found_no_room(program, stud
         promised(federation.is_healthy_within(30), "the center does not start, though all its replicas run with room")
 
 
-@open_bug("full-disks-confirm-no-withdrawal")
 @in_namespaces
 def test_a_token_is_withdrawn_though_the_keys_share_the_full_disks(program, study, tmp_path):
     federation = Deployment(program, study, tmp_path)

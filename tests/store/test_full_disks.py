@@ -4,7 +4,7 @@ import os
 import shutil
 import sqlite3
 import time
-from contextlib import closing
+from contextlib import closing, suppress
 from pathlib import Path
 
 import pytest
@@ -93,6 +93,45 @@ def test_replicas_whose_reserve_is_gone_still_start_and_erase(program, study, tm
             federation.restart([replica])
         wait_until(lambda: {each.call("GET", "/v1/solutions/4/area").status for each in replicas} == {410}, "4 is gone")
         assert {each.get("/v1/solutions/latest/area")["snapshot"] for each in replicas} == {5}
+
+
+@in_namespaces
+def test_a_flawed_submission_is_told_its_flaw_on_full_disks(program, study, tmp_path):
+    federation, disks = on_small_disks(program, study, tmp_path)
+    replica, readings = federation.replicas[0], federation.readings("area-1")
+    with federation.running():
+        fill_disks(disks)
+        wait_until(lambda: replica.call("PUT", "/v1/advisory", b'{"every_cycle": true}').status == 507, "all are full")
+        assert replica.try_submit(1, now(), readings, PATIENCE_S, "&model_version=unknown") == 400
+        assert replica.try_submit(1, now(), b"nonsense", PATIENCE_S) == 400
+        assert replica.try_submit(1, now(), readings, PATIENCE_S) == 507
+
+
+@in_namespaces
+def test_a_full_replica_that_lacks_solutions_serves_beside_a_dead_sibling(program, study, tmp_path):
+    federation, disks = on_small_disks(program, study, tmp_path)
+    sound, dead, full = federation.centers["area-1"]
+    with federation.running():
+        federation.must_publish(1)
+        federation.await_in_step("area-1")
+        before = set(disks[2].iterdir())
+        fill_disks(disks[2:])
+        ballast = set(disks[2].iterdir()) - before
+        federation.must_publish(2)
+        wait_until(lambda: full.call("GET", "/v1/solutions/2/area").status == 200, "it knows of the solution")
+        federation.kill(dead, full)
+        federation.start([full])
+
+        def serves():
+            with suppress(OSError):
+                return {each.call("GET", "/v1/solutions/latest/area").status for each in (sound, full)} == {200}
+
+        promised(within(30, serves), "the center serves nothing until the disk has room")
+        assert "full" in full.call("GET", "/v1/health").json()["message"]
+        for file in ballast:
+            file.unlink()
+        wait_until(full.is_healthy, "it has copied the rest")
+        assert len(full.blobs()) == len(sound.blobs())
 
 
 # A disk is also full when it has no inodes left. At a small center they run out before the bytes.

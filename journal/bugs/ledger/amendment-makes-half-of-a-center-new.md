@@ -13,6 +13,6 @@ answer. The answer says so, and lists the center as awaited.
 **Tried or weighed.** Refusing the amendment would keep a lone replica from ever growing. Refusing the approval would
 break the documented order, in which new replicas start just before the last one.
 
-**Cost.** A held approval is lost if that replica restarts.
+**Cost.** It broke [another order of steps](held-approval-waits-for-a-replica-that-cannot-start.md) at first.
 
 **Test.** `tests/cli/test_growth.py`.

@@ -14,7 +14,6 @@ timely as [a forecast](../clients/late-forecast-replaces-a-newer-one.md) must.
 
 **Cost.** One more call for each withdrawal.
 
-**What remains.** A center without a majority cannot list its tokens, so clients then send no `only`. Shutting somebody
-out matters more there.
+**What remains.** [Programs that send no `only`](../clients/held-back-call-without-a-rank-acts-late.md).
 
 **Test.** `tests/api/test_write_gate.py`.

@@ -7,6 +7,12 @@ loading.
 
 **Cause.** Whether a tie is overloaded is public, and so is its flow.
 
-**What remains.** All of it. Any true answer to whether the tie is overloaded at a flow halves the range of its limit,
-so only hiding overloads would end this. `docs/privacy.md` says so. A notice is sent by its owner's own choice, and is
-unchanged.
+**Fix.** A notice has no figure for an outage that overloads a tie. Such outages stand in the order of their keys, since
+a place between two other loadings would bracket the limit too. Rounding fails as well: many notices find the step.
+
+**What remains, and why.** `overloaded_ties` must name every tie with a listed violation, and the tie's flow is public.
+So the answer at a flow F is whether the limit is below F. Two limits give other answers at any flow between them, and a
+neighbour can choose the flow by its own load, in studies or in live snapshots. Only a false answer about an overload
+would end that. `docs/named-models.md` and `docs/privacy.md` say so.
+
+**Test.** `tests/privacy/test_private_tie_limits.py`. That of the studies is expected to fail.

@@ -13,4 +13,4 @@ entry was missing in 5 tries of 10.
 
 **Cost.** Such a replica confirms a withdrawal up to 3 s later. After that it answers without a majority, as before.
 
-**Test.** None in the repository. It shows only by a race, between siblings that are some way apart.
+**Test.** `tests/api/test_withdrawal_at_a_start.py`.

@@ -25,6 +25,7 @@ struct Effect {
   const solver::ViolationReport* worst = nullptr;
   std::size_t violations = 0;
   double lost_load_mw = 0;
+  bool overloads_a_tie = false;
 };
 
 struct Cause {
@@ -55,6 +56,7 @@ std::vector<Effect> effects_in(const Findings& findings) {
     effect.outage = findings.outage(key);
     if (effect.outage != nullptr) {
       effect.margin = margin_of(findings.staged(*effect.outage));
+      effect.overloads_a_tie = !findings.staged(*effect.outage).overloaded_ties().empty();
       effects.push_back(effect);
     }
   }
@@ -82,6 +84,15 @@ std::vector<Cause> causes_in(const Findings& findings, const std::vector<CenterI
   return causes;
 }
 
+/// A tie's flow is public, so its loading would give away a private limit, and so would its place among other loadings.
+/// Outages that overload a tie therefore follow the collapses in the order of their keys, and get no figure.
+std::vector<Effect> in_order_of_notice(std::vector<Effect> effects) {
+  std::ranges::stable_sort(effects, {}, [](const Effect& effect) {
+    return std::tuple(!effect.margin, !effect.overloads_a_tie, effect.overloads_a_tie ? effect.outage->key() : 0);
+  });
+  return effects;
+}
+
 std::string violation_text(const solver::ViolationReport& violation, const grid::Grid& model, bool with_names) {
   const bool is_flow = violation.kind == center::VIOLATION_KIND_FLOW;
   const std::string kind = is_flow ? "branch" : "bus";
@@ -98,7 +109,10 @@ std::string effect_text(const Effect& effect, const grid::Grid& model, bool with
   if (effect.margin) {
     parts.push_back(fmt::format("our voltages collapse at {:.0f}% of the outage", 100 * *effect.margin));
   }
-  if (effect.worst != nullptr) {
+  if (effect.worst != nullptr && effect.overloads_a_tie) {
+    parts.push_back(fmt::format("a tie is overloaded, and we have {} violation{}", effect.violations,
+                                effect.violations > 1 ? "s" : ""));
+  } else if (effect.worst != nullptr) {
     parts.push_back(violation_text(*effect.worst, model, with_names) +
                     (effect.violations > 1 ? fmt::format(", the worst of {} violations", effect.violations) : ""));
   }
@@ -118,12 +132,13 @@ std::string notice_of(const Cause& cause, const Findings& findings, const CauseC
                   membership.name_of(solver.center()), membership.name_of(cause.owner), record.snapshot(),
                   format_time(std::chrono::floor<std::chrono::seconds>(node::oldest_measurement(record))),
                   cause.effects.size(), is_settled ? " once taps, shunts and schemes have acted" : "");
-  for (const Effect& effect : std::span(cause.effects).first(std::min(most_noticed, cause.effects.size()))) {
+  const std::vector<Effect> effects = in_order_of_notice(cause.effects);
+  for (const Effect& effect : std::span(effects).first(std::min(most_noticed, effects.size()))) {
     text += fmt::format("  {}  {}\n", key_name(effect.outage->key()),
                         effect_text(effect, solver.model().grid, choice.with_names));
   }
   if (cause.effects.size() > most_noticed) {
-    text += fmt::format("  and {} milder ones\n", cause.effects.size() - most_noticed);
+    text += fmt::format("  and {} more\n", cause.effects.size() - most_noticed);
   }
   return text + fmt::format(
                     "\nYour own results cannot show this. To see which outage a key is, enter it in your console, or "

@@ -29,6 +29,12 @@ study::Turn turn_of(const Request& request) {
   return {rank, rank ? request.allowed : request.timely()};
 }
 
+/// Other centers see it, and must not be able to confirm a guess at the changes.
+study::StudyId id_of_call(const std::string& center_key, const std::string& key, const std::string& body) {
+  const Digest digest = Digest::keyed(center_key, "study " + Digest::of(body).bytes() + key);
+  return parse_study_id(digest.hex().substr(0, 2 * sizeof(study::StudyId)));
+}
+
 node::Answered<std::uint64_t> tell_rank(const Respond& respond) {
   return or_refuse<std::uint64_t>(respond, [respond](std::uint64_t rank) { respond(with_only("next_rank", rank)); });
 }
@@ -40,6 +46,7 @@ StudyCalls::StudyCalls(const Server::Context& context, std::weak_ptr<ReadQueue> 
       service_(context.service),
       runtime_(context.runtime),
       center_(context.config.self.center),
+      center_key_(context.config.center_key),
       membership_(context.config.federation.membership),
       computed_reads_(std::move(computed_reads)) {}
 
@@ -54,12 +61,16 @@ void StudyCalls::start(Request& request, const Respond& respond) {
   };
   node::compute_answer(
       runtime_, Urgency::read,
-      [self = shared_from_this(), body = std::move(request.body),
+      [self = shared_from_this(), body = std::move(request.body), key = request.query.text("key"),
        wanted = request.wanted]() -> node::Answer<node::StudyRequest> {
         if (!wanted()) {
           return node::given_up();
         }
-        return read_study_request(body, self->membership_, self->center_);
+        node::StudyRequest asked = read_study_request(body, self->membership_, self->center_);
+        if (key) {
+          asked.id = id_of_call(self->center_key_, *key, body);
+        }
+        return asked;
       },
       or_refuse<node::StudyRequest>(respond, std::move(start)));
 }

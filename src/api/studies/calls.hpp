@@ -45,6 +45,7 @@ class StudyCalls : public std::enable_shared_from_this<StudyCalls> {
   node::ClientService& service_;
   Runtime& runtime_;
   CenterId center_;
+  std::string center_key_;
   Membership membership_;
   std::weak_ptr<ReadQueue> computed_reads_;
 };

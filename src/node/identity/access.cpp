@@ -11,6 +11,7 @@ namespace {
 constexpr Duration sharing_period = std::chrono::seconds(2);
 constexpr Duration store_awaited_for = std::chrono::seconds(2);
 constexpr Duration first_sharing_period = std::chrono::milliseconds(200);
+constexpr Duration news_are_fresh_for = std::chrono::seconds(1);
 constexpr Duration pause_between_questions = std::chrono::milliseconds(5);
 
 std::vector<ReplicaId> siblings_of(const NodeConfig& config) {
@@ -46,9 +47,12 @@ void Access::receive(ReplicaId from, const std::string& bytes) {
   if (message.has_tokens() && heard_.insert(from).second) {
     has_heard_all_ = has_heard_all_ || heard_.size() == poll_.siblings().size();
   }
+  review();
   if (message.is_answer()) {
     poll_.take_answer(from, std::move(message));
-  } else if (has_saved_tokens) {
+  } else if (!message.list_digest().empty() && !has_caught_up_) {
+    poll_.answer(from, message, {});                                // Its list may have gone with its disk.
+  } else if (has_saved_tokens || !message.list_digest().empty()) {  // A comparison gives it nothing to save.
     center::AccessMessage answer;
     answer.set_list_digest(tokens_.digest().bytes());
     *answer.mutable_tokens() = message.list_digest() == answer.list_digest() ? center::NamedTokens() : tokens_.all();
@@ -108,16 +112,19 @@ void Access::ask_for_news() {
   if (!is_asking_) {
     return;
   }
-  compare_lists(majority_ - 1,
-                [this, waiting = std::exchange(awaiting_news_, {})](const SiblingPoll::Answers& answers) {
-                  const bool by_majority = answers.size() + 1 >= majority_;
-                  has_heard_majority_ = has_heard_majority_ || by_majority;
-                  review();
-                  for (const auto& done : waiting) {
-                    done(by_majority && has_caught_up_);
-                  }
-                  runtime_.after(pause_between_questions, [this] { ask_for_news(); });
-                });
+  compare_lists(majority_ - 1, [this, asked_at = runtime_.now(),
+                                waiting = std::exchange(awaiting_news_, {})](const SiblingPoll::Answers& answers) {
+    const bool by_majority = answers.size() + 1 >= majority_;
+    has_heard_majority_ = has_heard_majority_ || by_majority;
+    review();
+    if (by_majority) {
+      fresh_until_ = asked_at + news_are_fresh_for;
+    }
+    for (const auto& done : waiting) {
+      done(by_majority && has_caught_up_);
+    }
+    runtime_.after(pause_between_questions, [this] { ask_for_news(); });
+  });
 }
 
 void Access::review() {

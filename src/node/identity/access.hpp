@@ -28,11 +28,13 @@ class Access {
 
   void receive(ReplicaId from, const std::string& bytes);
 
-  /// Any thread may call these two.
+  /// Any thread may call these three.
   [[nodiscard]] const NamedTokens& tokens() const { return tokens_; }
   [[nodiscard]] bool knows_withdrawals(Role role) const {
     return has_caught_up_ && (has_heard_all_ || role != Role::admin);
   }
+  /// Whether a majority has lately shown its lists. A replica that is cut off must take no token that they have ended.
+  [[nodiscard]] bool has_fresh_news() const { return runtime_.now() < fresh_until_.load(); }
 
   /// Until then, a majority's lists may lack a confirmed token.
   [[nodiscard]] bool has_caught_up() const { return has_caught_up_; }
@@ -74,6 +76,7 @@ class Access {
   bool is_asking_ = false;
   std::atomic<bool> has_heard_all_ = false;
   std::atomic<bool> has_caught_up_ = false;
+  std::atomic<Instant> fresh_until_ = Instant::min();
   AuditLog log_{runtime_, store_};
 };
 

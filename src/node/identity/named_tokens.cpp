@@ -1,5 +1,7 @@
 #include "node/identity/named_tokens.hpp"
 
+#include <spdlog/spdlog.h>
+
 #include <tuple>
 
 #include "base/check.hpp"
@@ -8,6 +10,26 @@
 #include "node/settings/config.hpp"
 
 namespace tieline::node {
+namespace {
+
+/// It holds room for the next list, so that a full disk still takes a withdrawal.
+std::filesystem::path reserve_of(const std::filesystem::path& file) {
+  return file.string() + "-reserve";
+}
+
+void keep_reserve(const std::filesystem::path& file, std::size_t list_bytes) {
+  constexpr std::size_t block_bytes = 4096;
+  std::error_code absent;
+  if (list_bytes > 0 && (std::filesystem::file_size(reserve_of(file), absent) < list_bytes + block_bytes || absent)) {
+    try {
+      write_file(reserve_of(file), std::string(2 * list_bytes + 8 * block_bytes, ' '), FileMode::owner_only);
+    } catch (const std::exception& error) {  // It keeps what room there was.
+      spdlog::debug("{}", error.what());
+    }
+  }
+}
+
+}  // namespace
 
 NamedTokens::NamedTokens(std::filesystem::path file) : file_(std::move(file)) {
   // Whoever could write here could add an admin. To go on without the list could lose a center's only one.
@@ -23,6 +45,7 @@ NamedTokens::NamedTokens(std::filesystem::path file) : file_(std::move(file)) {
     }
     take(stored);
     digest_ = Digest::of(list);
+    keep_reserve(file_, content.size());
   } catch (const InputError& error) {
     failure_ = error.what();
   }
@@ -64,7 +87,14 @@ void NamedTokens::forget_those_in_force() {
 void NamedTokens::save() {
   const std::string list = all().SerializeAsString();
   digest_ = Digest::of(list);
-  replace_file(file_, std::string(digest_.bytes()) + list, FileMode::owner_only);
+  const std::string content = std::string(digest_.bytes()) + list;
+  try {
+    replace_file(file_, content, FileMode::owner_only);
+  } catch (const std::exception&) {
+    std::filesystem::remove(reserve_of(file_));
+    replace_file(file_, content, FileMode::owner_only);
+  }
+  keep_reserve(file_, content.size());
 }
 
 bool NamedTokens::take(const center::NamedTokens& others) {

@@ -14,9 +14,10 @@ void SiblingPoll::ask(center::AccessMessage question, std::size_t enough, std::f
   constexpr Duration patience = std::chrono::seconds(2);
   const std::uint64_t id = runtime_.random() | 1;
   question.set_question(id);
-  const std::size_t asked = std::ranges::count_if(siblings_, [&](ReplicaId each) { return send_(each, question); });
-  open_[id] = {std::min(enough, asked), std::move(done)};
-  runtime_.after(open_[id].enough == 0 ? Duration() : patience, [this, id] { close(id); });
+  Open& open = open_[id] = {enough, std::move(done)};
+  std::ranges::copy_if(siblings_, std::inserter(open.awaited, open.awaited.end()),
+                       [&](ReplicaId each) { return send_(each, question); });
+  runtime_.after(enough == 0 || open.awaited.empty() ? Duration() : patience, [this, id] { close(id); });
 }
 
 void SiblingPoll::answer(ReplicaId asker, const center::AccessMessage& question, center::AccessMessage answer) const {
@@ -27,8 +28,11 @@ void SiblingPoll::answer(ReplicaId asker, const center::AccessMessage& question,
 
 void SiblingPoll::take_answer(ReplicaId from, center::AccessMessage answer) {
   if (const auto open = open_.find(answer.question()); open != open_.end()) {
-    open->second.answers[from] = std::move(answer);
-    if (open->second.answers.size() >= open->second.enough) {
+    open->second.awaited.erase(from);
+    if (answer.has_tokens()) {
+      open->second.answers[from] = std::move(answer);
+    }
+    if (open->second.answers.size() >= open->second.enough || open->second.awaited.empty()) {
       close(open->first);
     }
   }

@@ -2,6 +2,7 @@
 
 #include <functional>
 #include <map>
+#include <set>
 #include <vector>
 
 #include "base/ports.hpp"
@@ -22,6 +23,7 @@ class SiblingPoll {
   [[nodiscard]] const std::vector<ReplicaId>& siblings() const { return siblings_; }
   void tell(const center::AccessMessage& message) const;
   /// Gives the answers once they are `enough`, or all that are connected have answered, or two seconds have passed.
+  /// An answer without a list is an abstention.
   void ask(center::AccessMessage question, std::size_t enough, std::function<void(const Answers&)> done);
   void answer(ReplicaId asker, const center::AccessMessage& question, center::AccessMessage answer) const;
   void take_answer(ReplicaId from, center::AccessMessage answer);
@@ -31,6 +33,7 @@ class SiblingPoll {
     std::size_t enough = 0;
     std::function<void(const Answers&)> done;
     Answers answers;
+    std::set<ReplicaId> awaited;
   };
 
   void close(std::uint64_t question);

@@ -60,6 +60,7 @@ struct ModelFiles {
   std::string outages_name = "contingencies";
   std::optional<std::uint64_t> rank;  ///< The `next_rank` of when its client began. Without it, nothing is reordered.
   Wanted wanted = [] { return true; };
+  bool lacks_room = false;  ///< It is then only checked.
 };
 
 struct Registration {
@@ -77,6 +78,7 @@ struct SnapshotFile {
   std::optional<std::string> model_version;
   bool partial = false;
   std::string text;
+  bool lacks_room = false;  ///< It is then only checked.
 };
 
 /// Where in its own data this center should look for the cause of a refusal. It never leaves the center.

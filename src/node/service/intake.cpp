@@ -140,6 +140,10 @@ void Intake::store_snapshot(std::shared_ptr<const SnapshotFile> file, const Dige
       }
     };
     auto save = [this, file, model, format, name, done](Blob submission) {
+      if (file->lacks_room && !context_.store.submission_of(file->snapshot)) {
+        done(receipt(store::Saved::disk_full, name, model));
+        return;
+      }
       context_.store.submit(file->snapshot, std::move(submission), [=, this](store::Saved saved) {
         if (saved == store::Saved::conflict && format == grid::SnapshotFormat::packed) {
           // It may be the same submission, as an earlier version stored it.

@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "grid/formats/matpower/matpower.hpp"
+#include "grid/formats/named_text.hpp"
 #include "grid/model/boundaries.hpp"
 #include "grid/model/outages.hpp"
 #include "grid/model/resonance.hpp"
@@ -20,6 +21,8 @@ namespace {
 constexpr std::uint64_t most_rank_lead_us = 60'000'000;
 /// Far beyond any clock, and far below where a JSON number stops being exact.
 constexpr std::uint64_t highest_rank = std::uint64_t{1} << 52;
+constexpr std::size_t most_rows = 2'000'000;
+constexpr std::size_t most_values = 30'000'000;
 
 /// Releases up to 0.6 passed over a MATPOWER case's bus_name. Nothing if that makes no difference.
 std::optional<grid::Model> as_releases_read_it(const grid::Model& model) {
@@ -29,6 +32,25 @@ std::optional<grid::Model> as_releases_read_it(const grid::Model& model) {
   grid::Model unnamed = model;
   unnamed.grid.names = nullptr;
   return unnamed;
+}
+
+/// Reading takes memory by the row and the value, however few bytes those have.
+void refuse_too_many_rows(std::string_view text, std::string_view file_name, bool is_matlab) {
+  std::size_t rows = 0;
+  std::size_t values = 0;
+  bool is_in_row = false;
+  for (bool is_in_value = false; const char letter : text) {
+    const bool ends_row = letter == '\n' || letter == '\r' || (is_matlab && letter == ';');
+    const bool parts = ends_row || letter == ' ' || letter == '\t' || letter == ',';
+    rows += !parts && !is_in_row ? 1 : 0;
+    values += !parts && !is_in_value ? 1 : 0;
+    is_in_row = !ends_row && (is_in_row || !parts);
+    is_in_value = !parts;
+    if (rows > most_rows || values > most_values) {
+      throw InputError(
+          fmt::format("{}: a center's file may have {} rows and {} values", file_name, most_rows, most_values));
+    }
+  }
 }
 
 class Registering : public std::enable_shared_from_this<Registering> {
@@ -55,7 +77,11 @@ class Registering : public std::enable_shared_from_this<Registering> {
   };
 
   Blob read_files(CenterId center, std::string_view center_key, Physics physics, std::span<const Boundary> boundaries) {
-    case_ = grid::read_case_text(files_.case_text, files_.case_name, physics);
+    refuse_too_many_rows(files_.case_text, files_.case_name, !grid::is_named_text(files_.case_text));
+    if (files_.outages_text) {
+      refuse_too_many_rows(*files_.outages_text, files_.outages_name, false);
+    }
+    case_ = grid::read_case_text(std::exchange(files_.case_text, {}), files_.case_name, physics);
     case_.grid = grid::with_boundaries(std::move(case_.grid), center, boundaries);
     for (const grid::HalfTie& tie : case_.grid.ties) {
       if (tie.peer == center) {
@@ -209,6 +235,10 @@ class Registering : public std::enable_shared_from_this<Registering> {
   void save(const Registration& registration) {
     if (!files_.wanted()) {
       done_(Refusal{Obstacle::unavailable, "the client closed its side of the connection, so nothing was saved"});
+      return;
+    }
+    if (files_.lacks_room) {
+      done_(std::get<Refusal>(receipt(store::Saved::disk_full, "the model", blob_.digest)));
       return;
     }
     const auto answer = [done = done_, registration](const std::string& /*version*/) { done(registration); };

@@ -45,6 +45,7 @@ center::StudyOrder order_for(const StudyRequest& request, study::Inputs inputs) 
   inputs.apply(request.changes, "changes");
   center::StudyOrder order;
   order.set_only_switches(only_switches(before, inputs.readings.readings));
+  order.set_id(raw(request.id.value_or(study::StudyId{})));
   order.set_snapshot(raw(request.snapshot));
   if (request.forecast_for) {
     order.set_forecast_for_us(microseconds_of(*request.forecast_for));

@@ -20,6 +20,7 @@ struct StudyRequest {
   std::optional<std::vector<std::string>> outages;  ///< This center's IDs. Without it, those of every center.
   std::vector<CenterId> absent;
   std::chrono::milliseconds deadline = study::usual_deadline;
+  std::optional<study::StudyId> id;  ///< Of every try of this call. Without it, the study gets a new one.
 };
 
 /// A study that is done, in the form in which a published solution is read.

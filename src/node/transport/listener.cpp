@@ -16,7 +16,13 @@ using boost::system::error_code;
 constexpr int most_ticks_unknown = 3;
 constexpr std::size_t most_unknown = 1024;
 
-Tcp::acceptor listen(asio::io_context& loop, const Address& address) {
+std::string caller_of(const Connection& connection) {
+  return "address=" + connection.peer_address();
+}
+
+}  // namespace
+
+Tcp::acceptor listen_for_peers(asio::io_context& loop, const Address& address) {
   if (address.is_loopback()) {
     return {loop, *Tcp::resolver(loop).resolve(address.host, std::to_string(address.port), {}).begin()};
   }
@@ -32,12 +38,6 @@ Tcp::acceptor listen(asio::io_context& loop, const Address& address) {
   return acceptor;
 }
 
-std::string caller_of(const Connection& connection) {
-  return "address=" + connection.peer_address();
-}
-
-}  // namespace
-
 Listener::Listener(asio::io_context& loop, Authentication& authentication, const NodeConfig& config, Admitted admitted,
                    Knocked knocked)
     : loop_(loop),
@@ -51,7 +51,7 @@ Listener::Listener(asio::io_context& loop, Authentication& authentication, const
       gate_(loop, HandshakeGate::width_for(peers_)) {
   const Address& address = config.card().replicas.at(config.self.index);
   try {
-    acceptor_ = listen(loop, address);
+    acceptor_ = listen_for_peers(loop, address);
   } catch (const boost::system::system_error& error) {
     throw std::runtime_error(
         fmt::format("cannot listen for peers on {} ({}); is the port in use?", address.text(), error.code().message()));

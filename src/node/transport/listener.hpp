@@ -14,6 +14,9 @@
 
 namespace tieline::node {
 
+/// Throws boost::system::system_error.
+Tcp::acceptor listen_for_peers(boost::asio::io_context& loop, const Address& address);
+
 /// Takes peers' connections, and decides by its certificate alone who is at the other end of each.
 class Listener {
  public:

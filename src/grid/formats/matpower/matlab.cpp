@@ -14,6 +14,7 @@ namespace tieline::grid {
 namespace {
 
 constexpr auto none = std::string_view::npos;
+constexpr std::size_t most_names = 10'000;
 
 std::string_view trimmed(std::string_view text) {
   const std::size_t first = text.find_first_not_of(" \t\r\n");
@@ -236,6 +237,9 @@ class ScriptReader {
         forget_capitals();
       } else if (!turns_dc_lines_on(code)) {
         read_assignment(*statement);
+      }
+      if (variables_.size() + structure_.passed_over.size() > most_names) {
+        reject(file_name_, statement->line, fmt::format("the file has over {} variables and fields", most_names));
       }
     }
     return std::move(structure_);
