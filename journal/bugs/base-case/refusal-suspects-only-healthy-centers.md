@@ -6,7 +6,8 @@ Bug `refusal-suspects-only-healthy-centers`, found by a model tester who tried b
 
 **Fix.** An area whose voltages become implausible on the curve counts as one that has met a nose.
 
-**Still open** for readings of -1e20 and beyond. Suspecting the area that fails to take its step still named neighbours there, and was taken out.
+From about -1e7 on, at a plant's bus, the area cannot follow its curve at all, and stays with that plant past its limit. If no area folds, one that has no legal state on the curve is now the suspect.
+Suspecting the area that fails to take its step was tried first, but none fails.
 
 **Wrong guess.** I first took a neighbour's fold for the cause, and let folds only choose among the areas that moved. No area folds in this case.
 

@@ -25,3 +25,6 @@ undoing it would bring back two wrong answers. A remedy must weigh each dip's de
 **Limits.** A weak bus right beside a tie still makes every shallow dip count.
 
 **Test.** `test_harmless_dips_make_no_outage_hard`.
+
+**The slow snapshots that remain** were traced with the benchmark's fifth snapshot, at seeds 1 and 3. There dozens of buses of area 11 have a magnification near 6, and follow their ties by up to 3.
+A dip of 0.002 pu would matter, so that alarm is true. It makes about 190 more outages hard, at 13 exchanges each. One bit cannot tell a neighbour that dips of 0.0001 pu are still harmless, and a second would let more cross.

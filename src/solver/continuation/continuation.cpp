@@ -38,7 +38,7 @@ class Continuation {
       candidate = {held_.any(&Answer::overdrawn) ? peer::REASON_SHORTFALL : peer::REASON_COLLAPSE, held_,
                    std::clamp(nose().middle(), 0.0, 1.0)};
     }
-    candidate.folded = std::move(folded_);
+    candidate.folded = std::move(folded_.empty() && !candidate.is_root() ? unsettled_ : folded_);
     co_return candidate;
   }
 
@@ -157,6 +157,8 @@ class Continuation {
       // Voltages that are driven up meet no nose, but give way all the same.
       if (answer.has_nose() || (answer.implausible() && !here_.others()[party]->answer.implausible())) {
         folded_.push_back(coordinator_->parties()->others[party].center);
+      } else if (answer.wants_switching() && checked->distance < continuation::same_place) {
+        unsettled_.push_back(coordinator_->parties()->others[party].center);
       }
     }
     return least;
@@ -330,6 +332,8 @@ class Continuation {
   double radius_ = continuation::longest_step;
   double longest_share_ = 1;
   std::vector<CenterId> folded_;
+  /// They had no legal state on the curve, as when a plant's absurd load takes it past its limit at once.
+  std::vector<CenterId> unsettled_;
 };
 
 }  // namespace
