@@ -1,7 +1,7 @@
 """What ordinary files state of limits, outages and borders reaches the solution."""
 
 import raw_records
-from cgmes_case import valley
+from cgmes_case import Case, valley
 from importing import areas, published
 from open_bugs import open_bug, promised
 from raw_records import PLAIN, changed, network
@@ -131,3 +131,34 @@ def test_a_converter_holds_its_voltage_while_the_far_one_is_disconnected(read):
     model = read(iidm(far, near, rest=link))
     runs = any(row["status"] == "1" for table in ("gen", "dc_terminal") for row in model.rows(table))
     promised(runs or model.lists("Near") or model.lists("Link"), "it is off, and is not named")
+
+
+@open_bug("neighbours-idle-unit-gets-the-raw-file-refused")
+def test_an_idle_unit_of_another_area_needs_no_setpoint(read):
+    case = changed(FEEDERS, "bus", "area=2 ide=2")
+    case["generator"].append(raw_records.record("ibus=3 stat=0"))
+    assert read(raw_records.raw(case), own=True, area=1).text
+    model = read(raw_records.raw(changed(case, "generator", "vs=0")), own=True, area=1)
+    promised(model.text, model.said)
+
+
+@open_bug("con-change-is-shared-with-units-that-are-off")
+def test_a_unit_that_an_outage_starts_takes_the_whole_change(program, tmp_path):
+    """The line is overloaded if the unit makes 300 MW, and not with half of that."""
+    case = changed(FEEDERS, "acline", "rate1=150", 0)
+    case["generator"] += [raw_records.record(f"ibus=2 machid='{unit}' stat=0 pt=400 pb=0") for unit in "12"]
+    case = changed(case, "generator", "pb=-2000", 0)
+    area = assessed(program, tmp_path, case, "ADD MACHINE 1 TO BUS 2\nSET BUS 2 GENERATION TO 300 MW")
+    promised(any(row["contingency"] for row in area["violations"]), "the overload is not listed")
+
+
+@open_bug("fault-spreads-through-a-disconnected-line")
+def test_no_fault_is_traced_through_a_disconnected_line(read):
+    case = Case().place("Peak").place("Glen")
+    for line in ("Upper", "Lower"):
+        for busbar in ("Peak", "Glen"):
+            case.place(line + busbar, beside=busbar, busbar=False).switch(f"{line}-{busbar}", line + busbar, busbar)
+        case.line(line, f"{line}Peak", f"{line}Glen")
+    model = read(case.line("Spare", "UpperPeak", "LowerGlen").disconnect("Spare-1", "Spare-2"))
+    row = f"Upper to breakers,branch,{model.row('branch', 'Lower')['number']}"
+    promised(row not in model.outages.splitlines(), "a fault on one line takes the other")
