@@ -64,3 +64,28 @@ def test_a_line_that_is_dead_for_its_far_end_fires_no_scheme(solve_named, taken)
         action="scheme,table,element,field,value; Relief,load,Town,p,200",
     ) | {"bus": "name,base_kv,reference,area,status; Hill,400,1,1,1; Vale,400,,1,1; Coast,400,,2,1; Yard,400,,2,0"}
     assert solve_named(tables, f"Out,{taken}; Out,scheme,Relief").lost_mw("Out") == [0, 0]
+
+
+@pytest.mark.parametrize("areas", ["1111", "1122", "2211", "1222", "2122", "1213"])
+@pytest.mark.parametrize("cut_by_relay", [False, True])
+def test_shedding_in_the_survivor_does_not_light_the_other_part(solve_named, areas, cut_by_relay):
+    buses = "; ".join(f"{name},400,{area}" for name, area in zip(("Hill", "Vale", "Coast", "Isle"), areas, strict=True))
+    tables = {
+        "bus": f"name,base_kv,area; {buses}",
+        "branch": "name,from_bus,to_bus,x_pu; North,Hill,Vale,0.03; Link,Vale,Coast,0.04; Twin,Vale,Coast,0.04;"
+        "Cable,Coast,Isle,0.03",
+        "gen": "name,bus,pg_mw,pmax_mw; Main,Hill,130,500; Diesel,Isle,60,300",
+        "load": "name,bus,p_mw; Town,Vale,90; Port,Coast,70; Works,Isle,30",
+        "scheme": "name,watched_branch,end,high; Relief,Cable,to,50",
+        "action": "scheme,table,element,field,value; Relief,load,Works,status,0",
+    }
+    if cut_by_relay:
+        tables = extended(tables, bus=f"Bay,400,{areas[1]}", scheme="Relay,Twin,from,30")
+        tables = extended(
+            tables, switch="name,from_bus,to_bus; Breaker,Vale,Bay", action="Relay,switch,Breaker,status,0"
+        )
+        tables["branch"] = tables["branch"].replace("Twin,Vale", "Twin,Bay")
+    solution = solve_named(tables, "Split,branch,Link" + ("" if cut_by_relay else "; Split,branch,Twin"), "--settle")
+    voltages = solution.values("buses", "vm_pu", "Split", "settled")
+    assert {name for name, vm_pu in voltages.items() if vm_pu} == {"Coast", "Isle"} | ({"Bay"} & set(voltages))
+    assert solution.lost_mw("Split", "settled") == [120, 130]

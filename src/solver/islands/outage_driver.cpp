@@ -9,6 +9,7 @@
 #include "solver/area/violations.hpp"
 #include "solver/continuation/constants.hpp"
 #include "solver/continuation/island_outage.hpp"
+#include "solver/islands/remnant.hpp"
 #include "solver/sort_unique.hpp"
 
 namespace tieline::solver {
@@ -24,7 +25,8 @@ struct Effect {
   Island main;
   PerCenter<const peer::Outline*> rewired;  ///< By their schemes, in place of their equivalents' outlines.
   std::optional<IslandMap::LastSplit> last_split;
-  bool is_guessed = false;  ///< The survivor, or the unit that takes its slack.
+  std::shared_ptr<const Remnant> lit;  ///< In the round before, if any, until the survivor is found.
+  bool is_guessed = false;             ///< The survivor, or the unit that takes its slack.
 };
 
 /// What is solved in one go: an island that the owner conducts, or another center's islands with no tie.
@@ -92,9 +94,15 @@ Task<bool> find_survivor(Channel& channel, Effect& effect, const TieSet& lost_ti
     outlines.at(center) = *outline;
   }
   std::vector<Part> parts = parts_of(outlines, lost_ties);
-  std::erase_if(parts, [](const Part& part) { return !part.has_unit; });
-  if (outlines[owner].has_untied_piece()) {
-    parts.push_back({.pieces = {{owner, {static_cast<std::uint32_t>(network.tie_count())}}}, .has_unit = true});
+  const auto remnant_of = [&](const Part& part) { return Remnant(part, outlines, owner, pieces, network.bus_count()); };
+  const auto was_lit = [&](const Part& part) { return !effect.lit || effect.lit->overlaps(remnant_of(part)); };
+  std::erase_if(parts, [&](const Part& part) { return !part.has_unit || !was_lit(part); });
+  // Those without a tie are in order of their claims.
+  for (auto piece = pieces.all().lower_bound(network.tie_count()); piece != pieces.all().end(); ++piece) {
+    if (Part part{.pieces = {{owner, {static_cast<std::uint32_t>(piece->first)}}}, .has_unit = true}; was_lit(part)) {
+      parts.push_back(std::move(part));
+      break;
+    }
   }
   // A center whose scheme cuts a unit off has weighed that piece against all that it keeps tied. It is the lesser part
   // only if all of that survives.
@@ -110,6 +118,9 @@ Task<bool> find_survivor(Channel& channel, Effect& effect, const TieSet& lost_ti
   const std::size_t main = co_await main_part(survey, parts);
   const std::optional<std::size_t> as_before = survey.has_guessed() ? last_survivor(effect, parts, pieces) : main;
   effect.survivor = std::move(parts[as_before.value_or(main)]);
+  if (area.base()->solver->physics().settles) {
+    effect.lit = std::make_shared<const Remnant>(remnant_of(effect.survivor));
+  }
   const std::optional<CenterId> largest = standing_largest(effect, network, pieces);
   const Physics physics = area.base()->solver->physics();
   Survey of_units(channel, precedence, owner, pieces);
@@ -121,8 +132,8 @@ Task<bool> find_survivor(Channel& channel, Effect& effect, const TieSet& lost_ti
 
 class OutageStudy {
  public:
-  /// `asked` is kept at the number of the island that the channel's questions are about.
-  OutageStudy(const IslandMap& map, OutageKey key, const Handover& handover, Channel& channel, std::uint32_t& asked)
+  /// `asked` is kept at what the channel's questions are about.
+  OutageStudy(const IslandMap& map, OutageKey key, const Handover& handover, Channel& channel, Topic& asked)
       : map_(map),
         area_(map.area()),
         self_(area_.whole().solver->center()),
@@ -163,7 +174,12 @@ class OutageStudy {
       lost_ties_.insert(raw(model.grid.ties[tie].id));
     }
     for (const std::uint32_t number : reach.islands) {
-      const bool survives = co_await touch(number, elements_in(number, outage));
+      std::shared_ptr<const Remnant>& lit = (*round.remnants)[number];
+      if (!lit && !stepped_.empty() && area_.whole().solver->physics().rules > Rules::before_0_8) {
+        lit = co_await lit_at_once(number, outage);
+      }
+      const bool survives = co_await touch(number, elements_in(number, outage, moves_), lit);
+      lit = lit ? effects_.at(number).lit : nullptr;
       if (!survives) {
         co_return no_solution(effects_.at(number).is_guessed ? peer::REASON_UNDETERMINED : peer::REASON_SHORTFALL);
       }
@@ -192,19 +208,31 @@ class OutageStudy {
  private:
   peer::OutageResult& result() { return *step_.finished.mutable_outages(0); }
 
-  [[nodiscard]] Change elements_in(std::uint32_t number, int outage) const {
+  [[nodiscard]] Change elements_in(std::uint32_t number, int outage, const Moves& moves) const {
     const OwnIsland* island = area_.find(number);
     const auto there = island != nullptr ? island->model.in_island(&grid::Selection::outages, outage) : std::nullopt;
-    return there ? island->base->area()->elements_of(*there, moves_) : Change();
+    return there ? island->base->area()->elements_of(*there, moves) : Change();
   }
 
-  Task<bool> touch(std::uint32_t number, Change change) {
+  Task<std::shared_ptr<const Remnant>> lit_at_once(std::uint32_t number, int outage) {
+    const bool has_devices = area_.controls() != nullptr && area_.find(number) != nullptr;
+    const Moves schemes = has_devices ? area_.controls()->schemes_of(outage) : Moves();
+    Effect instant{
+        .view = map_.view_of(number), .change = elements_in(number, outage, schemes), .last_split = last_split_};
+    instant.change.moves = schemes;
+    asked_ = {number, true};
+    co_await find_survivor(channel_, instant, lost_ties_, area_.precedence());
+    co_return instant.lit;
+  }
+
+  Task<bool> touch(std::uint32_t number, Change change, std::shared_ptr<const Remnant> lit) {
     const auto [effect, is_new] = effects_.try_emplace(number);
     if (!is_new) {
       co_return true;
     }
     change.moves = area_.find(number) != nullptr ? moves_ : Moves();
     effect->second = {.view = map_.view_of(number), .change = std::move(change), .last_split = last_split_};
+    effect->second.lit = std::move(lit);
     for (const auto& [center, stepping] : stepped_) {
       for (const peer::Stepping::Rewired& rewired : stepping.rewired()) {
         if (rewired.island() == number) {
@@ -212,7 +240,7 @@ class OutageStudy {
         }
       }
     }
-    asked_ = number;
+    asked_ = {number};
     co_return co_await find_survivor(channel_, effect->second, lost_ties_, area_.precedence());
   }
 
@@ -268,13 +296,13 @@ class OutageStudy {
 
   Task<bool> take_out_dc_lines() {
     for (const auto& [number, units] : own_terminals_) {
-      co_await touch(number, {});
+      co_await touch(number, {}, nullptr);
       std::vector<int>& lost = effects_.at(number).change.units;
       lost.insert(lost.end(), units.begin(), units.end());
       sort_unique(lost);
     }
     for (const auto& [number, centers] : far_lines_) {
-      co_await touch(number, {});
+      co_await touch(number, {}, nullptr);
       for (const auto& [center, lines] : centers) {
         for (const DcLineId& line : lines) {
           *effects_.at(number).main.scopes.at(center).add_dead_dc_lines() = name_at(center, line);
@@ -320,7 +348,7 @@ class OutageStudy {
         scope.set_round(raw(key_));
       }
     }
-    asked_ = number;
+    asked_ = {number};
     IslandOutcome outcome =
         co_await solve_island_outage(channel_, *effect.view, key_, effect.change, effect.main, share_, handover_);
     mark_island(outcome.step.detail, number);
@@ -369,7 +397,7 @@ class OutageStudy {
   }
 
   Task<IslandOutcome> ask_untied(CenterId center) {
-    asked_ = 0;
+    asked_ = {};
     peer::UntiedQuestion& question = *channel_.questions[center].mutable_untied();
     question.set_outage(raw(key_));
     if (share_ < 1) {
@@ -421,7 +449,7 @@ class OutageStudy {
   OutageKey key_;
   const Handover& handover_;
   Channel& channel_;
-  std::uint32_t& asked_;
+  Topic& asked_;
   Moves moves_;  ///< This area's.
   PerCenter<peer::Stepping> stepped_;
   TieSet lost_ties_;
@@ -435,7 +463,7 @@ class OutageStudy {
 };
 
 Task<Step> study(const IslandMap& map, const OutageRound& round, const Handover& handover, Channel& channel,
-                 std::uint32_t& asked) {
+                 Topic& asked) {
   OutageStudy study(map, round.key, handover, channel, asked);
   co_return co_await study.own(round);
 }
@@ -450,12 +478,12 @@ OutageDriver::OutageDriver(std::shared_ptr<const IslandMap> map, OutageRound rou
 
 Step OutageDriver::advance(const PerCenter<peer::Answer>& answers, AnswerId own_id) {
   if (has_given_up_) {
-    return OutageStudy(*map_, round_.key, handover_, script_.channel, island_).no_solution(peer::REASON_UNDETERMINED);
+    return OutageStudy(*map_, round_.key, handover_, script_.channel, topic_).no_solution(peer::REASON_UNDETERMINED);
   }
   has_asked_ = true;
   script_.channel.own_id = own_id;
   std::optional<Step> last =
-      script_.advance(answers, [this] { return study(*map_, round_, handover_, script_.channel, island_); });
+      script_.advance(answers, [this] { return study(*map_, round_, handover_, script_.channel, topic_); });
   if (last) {
     return std::move(*last);
   }
@@ -463,8 +491,8 @@ Step OutageDriver::advance(const PerCenter<peer::Answer>& answers, AnswerId own_
   for (auto& [center, question] : step.questions) {
     const bool has_stepped = round_.stepped.contains(center);
     for_each_question(question, [&](peer::Question& each) {
-      each.set_island(island_);
-      if (has_stepped && each.has_survey()) {
+      each.set_island(topic_.island);
+      if (has_stepped && !topic_.is_instant && each.has_survey()) {
         each.mutable_survey()->set_round(raw(round_.key));
       }
     });
@@ -503,7 +531,7 @@ peer::OutageResult result_without_solve(const SettledArea& area, int outage, pee
 Reply answer_untied_outage(std::shared_ptr<const SettledArea> area, const peer::UntiedQuestion& question, AnswerId id) {
   const IslandMap map(std::move(area), {});
   Script<Step> script;
-  std::uint32_t asked = 0;
+  Topic asked;
   const Handover handover;
   OutageStudy study(map, OutageKey{question.outage()}, handover, script.channel, asked);
   Step step = script.advance({}, [&] { return study.untied(question); }).value();

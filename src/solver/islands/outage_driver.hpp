@@ -8,6 +8,12 @@
 
 namespace tieline::solver {
 
+/// What an outage's questions are about.
+struct Topic {
+  std::uint32_t island = 0;
+  bool is_instant = false;  ///< The state before any round, though a round asks.
+};
+
 /// Takes any one outage to the end, in every island that it touches.
 class OutageDriver final : public SolveDriver {
  public:
@@ -23,7 +29,7 @@ class OutageDriver final : public SolveDriver {
   std::shared_ptr<const IslandMap> map_;
   OutageRound round_;
   Handover handover_;
-  std::uint32_t island_ = 0;  ///< The one that is being asked about.
+  Topic topic_;
   Script<Step> script_;
   bool has_asked_ = false;
   bool has_given_up_ = false;

@@ -10,12 +10,18 @@
 
 namespace tieline::solver {
 
+class Remnant;
+/// By island.
+using Remnants = std::map<std::uint32_t, std::shared_ptr<const Remnant>>;
+
 /// One of the owner's outages, to be solved again after some devices have moved.
 struct OutageRound {
   int outage = 0;
   OutageKey key{};  ///< Of this round alone.
   int number = 0;
   PerCenter<peer::Stepping> stepped;  ///< Every area in which one has moved so far, with the last that it said.
+  /// The outage's rounds share them, and each that takes the general path brings them up to date.
+  std::shared_ptr<Remnants> remnants = std::make_shared<Remnants>();
 };
 
 struct SettlingOwner {
