@@ -309,27 +309,44 @@ void Conductor::compare_with_unchanged(const std::shared_ptr<center::StudyOutcom
     return;
   }
   state_ = State::comparing;
-  const bool with_outages = !reach.outages.is_near({}, plain_);
-  const auto judge = [this, outcome, reach](const SlackReach& usual) {
-    center::StudyOutcome refusal = failed(peer::STUDY_FAILURE_RATE_LIMITED);
-    refusal.set_moves_slack_too_far(true);
-    finish(reach.is_near(usual, plain_) ? std::move(*outcome) : std::move(refusal));
+  compare(outcome, reach, without_own_changes(*order_, !reach.outages.is_near({}, plain_)));
+}
+
+void Conductor::compare(const std::shared_ptr<center::StudyOutcome>& outcome, const SlackReach& reach,
+                        const Order& usual_order) {
+  // The changes may be what mends a snapshot, or balances a neighbour's forecast. The asker has seen the latest
+  // solution.
+  const std::uint64_t latest = context_.last_published().snapshot();
+  const bool is_last = unchanged_ || latest == 0 || (latest == order_->snapshot() && !order_->has_forecast_for_us());
+  const auto judge = [=, this](const SlackReach& usual) {
+    if (reach.is_near(usual, plain_)) {
+      finish(std::move(*outcome));
+    } else if (is_last) {
+      center::StudyOutcome refusal = failed(peer::STUDY_FAILURE_RATE_LIMITED);
+      refusal.set_moves_slack_too_far(true);
+      finish(std::move(refusal));
+    } else {
+      auto published = std::make_shared<center::StudyOrder>(*usual_order);
+      published->set_snapshot(latest);
+      published->clear_forecast_for_us();
+      delegates_.scope().after({}, [=, this] { compare(outcome, reach, published); });
+    }
   };
   Events events = events_;
-  events.finished = [this, judge, with_outages](center::StudyOutcome usual) {
-    if (usual.failure() == peer::STUDY_FAILURE_NO_BASE_CASE) {
-      judge({});
-    } else if (usual.failure() != peer::STUDY_FAILURE_NONE) {
-      finish(std::move(usual));
-    } else {
+  events.finished = [this, judge, with_outages = !reach.outages.is_near({}, plain_)](center::StudyOutcome usual) {
+    if (usual.failure() == peer::STUDY_FAILURE_NONE) {
       delegates_.scope().compute(
           Urgency::long_chain,
           [done = share(std::move(usual)), with_outages] { return slack_reach(done, with_outages); }, judge,
           host_.refusing("a study's results", lost_));
+    } else if (usual.failure() != peer::STUDY_FAILURE_NO_BASE_CASE) {
+      finish(std::move(usual));
+    } else {
+      judge({});
     }
   };
-  unchanged_ = std::make_unique<Conductor>(context_, runtime_, without_own_changes(*order_, with_outages), deadline_,
-                                           lost_attempts_, std::move(events));
+  unchanged_ =
+      std::make_unique<Conductor>(context_, runtime_, usual_order, deadline_, lost_attempts_, std::move(events));
 }
 
 Participant* Conductor::enter(State state) {

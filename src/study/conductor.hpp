@@ -51,6 +51,7 @@ class Conductor {
   void refuse(const peer::BaseResult& result);
   void check_slack(center::StudyOutcome outcome);
   void compare_with_unchanged(const std::shared_ptr<center::StudyOutcome>& outcome, const SlackReach& reach);
+  void compare(const std::shared_ptr<center::StudyOutcome>& outcome, const SlackReach& reach, const Order& usual_order);
   void finish(center::StudyOutcome outcome);
   /// Null if the attempt has ended, or is lost with this replica's participant.
   Participant* enter(State state);

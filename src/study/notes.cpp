@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include "base/microseconds.hpp"
+#include "study/forecast.hpp"
 
 namespace tieline::study {
 namespace {
@@ -105,12 +106,15 @@ void Notes::write(std::string key, std::string value, Turn turn, Written done) {
     const center::Note last = store_.note(key);
     center::Note note;
     note.set_version(turn.rank.value_or(rank_after(last)));
-    note.set_value(value);
+    // Another model may have come into use between two tries of one forecast.
+    const bool is_repeat = note.version() <= last.version() && key != advisory_key &&
+                           StoredForecast::decode(value).rows == StoredForecast::decode(last.value()).rows;
+    note.set_value(is_repeat ? last.value() : value);
     if (!is_in_step(synced)) {
       done(Kept::no_majority);
     } else if (note.version() == 0 || note.version() > std::max(highest_rank, rank_after(last))) {
       done(Kept::bad_rank);
-    } else if (note.version() <= last.version() && value != last.value()) {
+    } else if (note.version() <= last.version() && note.value() != last.value()) {
       done(Kept::overtaken);
     } else if (!turn.may_act()) {
       done(Kept::given_up);

@@ -1,13 +1,12 @@
 """A study can try the correction of a snapshot that was refused."""
 
-from open_bugs import open_bug, promised
+from open_bugs import promised
 from studying import HEADER, ask, outcome, with_rows
 from test_slack_bound import NETWORK
 
 from harness.federation import now
 
 
-@open_bug("correction-study-fails-as-unbalanced")
 def test_a_study_puts_back_the_reading_that_was_last_published(start):
     federation = start(NETWORK, "--replicas", 1)
     asker, files = federation.replicas[0], federation.snapshot_files(1)

@@ -1,14 +1,13 @@
 """A client that got no answer sends its forecast again."""
 
 from deployment import Deployment
-from open_bugs import open_bug, promised
+from open_bugs import promised
 from studying import HEADER, tomorrow
 from tiny import Network
 
 from harness.federation import now
 
 
-@open_bug("repeated-forecast-is-called-overtaken")
 def test_a_second_try_is_confirmed_after_a_new_model(program, tmp_path):
     with Deployment(program, Network().write(tmp_path / "study"), tmp_path, "--replicas", 1).running() as federation:
         federation.must_publish(1)

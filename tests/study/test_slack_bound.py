@@ -2,10 +2,12 @@
 
 import pytest
 from deployment import Deployment
+from open_bugs import open_bug, promised
 from studying import HEADER, ask, outcome, tomorrow
 from tiny import Bus, Line, Network, Unit
 
 from harness.case import PV, REFERENCE
+from harness.federation import now
 
 # With 1,600 MW in all, the slack may take up 100 MW more. The last unit has a tenth of its PMAX left, and no other
 # of the neighbour's reaches a limit before the slack has given back 500 MW.
@@ -57,3 +59,31 @@ def test_only_the_askers_own_forecast_counts_against_it(federation):
         return end_of(federation, forecast_for=tomorrow())
 
     assert [end_with(350), end_with(450)] == ["done", "unbalanced"]
+
+
+def test_two_forecasts_that_balance_are_studied_at_both_centers(federation):
+    for replica, row in zip(federation.replicas, ["bus,1,pd,400", "gen,3,pg,382"], strict=True):
+        replica.succeed("PUT", f"/v1/forecast?for={tomorrow()}", f"{HEADER}{row}\n".encode())
+    assert end_of(federation, forecast_for=tomorrow()) == "done"
+
+
+def test_a_correction_may_go_as_far_as_the_latest_solution(federation):
+    asker, measured_at = federation.replicas[0], now()
+    for replica, rows in zip(federation.replicas, ["bus,1,pd,3000\n", ""], strict=True):
+        replica.submit(2, measured_at, f"{HEADER}{rows}end,,,\n".encode(), "&partial=true")
+    assert asker.outcome(2)["state"] == "incomplete"
+    ends = [outcome(asker, ask(asker, snapshot=2, changes=f"{HEADER}bus,1,pd,{mw}")) for mw in (300, 410)]
+    assert [end["reason"] or end["state"] for end in ends] == ["done", "unbalanced"]
+
+
+@open_bug("outage-after-switching-has-no-bound")
+def test_switching_takes_an_outages_slack_no_further_than_other_changes(program, tmp_path):
+    """Two lines lead to the asker's plant. With one open, the other's outage moves the slack by a fifth."""
+    buses = [Bus(1, PV, pd=300), Bus(2, REFERENCE, pd=300), Bus(1, PV)]
+    units = [Unit(3, 150, 400), Unit(3, 150, 400), *NETWORK.units[2:]]
+    lines = [*NETWORK.lines, Line(1, 3, x=0.02), Line(1, 3, x=0.02)]
+    network = Network(buses, units, lines, ["branch-3"])
+    with Deployment(program, network.write(tmp_path / "study"), tmp_path, "--replicas", 1).running() as federation:
+        federation.must_publish(1)
+        assert end_of(federation, changes=f"{HEADER}branch,4,status,0\nbus,1,pd,301") == "unbalanced"
+        promised(end_of(federation, changes=f"{HEADER}branch,4,status,0") != "done", "the study shows that state")
