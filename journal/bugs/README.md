@@ -8,11 +8,14 @@
 - [`archive` replaced its ledger with a shorter one](backups/archive-ledger-goes-back.md)
 - [A sibling's archive counted as a replica's own copy](backups/archive-of-a-sibling-counts-as-a-copy.md)
 - [archive took solutions away from a replica that still ran 0.3.0](backups/archive-under-an-old-replica.md)
+- [An archiving that was cut short still counted toward the limit](backups/archiving-cut-short-still-counts-toward-the-limit.md)
 - [A backup lacked a model that had just been confirmed](backups/backup-lacks-a-just-confirmed-model.md)
 - [A backup of a parted replica was called whole](backups/backup-of-a-parted-replica-is-called-whole.md)
 - [A backup of a read-only disk was called whole](backups/backup-of-a-replica-that-cannot-write.md)
 - [`backup` took a replica that gave no answer for a stopped one](backups/backup-takes-a-running-replica-for-stopped.md)
 - [Backups from before an amendment never started](backups/backups-before-an-amendment-never-start.md)
+- [Empty disks that started first passed for sound ones](backups/copied-ledgers-pass-for-sound-disks.md)
+- [Empty disks ended the wait for their sibling's backup](backups/empty-disks-end-the-wait-for-their-backup.md)
 - [What had expired in an archive was not brought back](backups/expired-archive-is-not-copied-back.md)
 - [A replica was healthy just after losing its archive](backups/healthy-just-after-losing-its-archive.md)
 - [An archive that was mounted late gave no model back](backups/late-archive-gives-no-model-back.md)
@@ -572,6 +575,7 @@
 - [No certificate can be issued while a new authority awaits adoption](security/no-certificate-during-a-change-of-authority.md)
 - [An image from before a growth took a withdrawn token](security/old-image-of-a-grown-center-takes-a-withdrawn-token.md)
 - [Old tokens worked until a restart](security/old-tokens-work-until-a-restart.md)
+- [An outage after switching has no bound](security/outage-after-switching-has-no-bound.md)
 - [A padded call hid from the audit log](security/padded-call-hides-from-the-audit-log.md)
 - [A neighbour can read off a private limit on a tie](security/private-tie-limit-is-read-off.md)
 - [`recover` did not name withdrawals](security/recover-brings-a-withdrawn-token-back-unannounced.md)
@@ -673,6 +677,7 @@
 - [A replica whose disk hung never answered a read](storage/hung-disk-stays-healthy-and-never-answers.md)
 - [The disk ran out of inodes unseen](storage/inodes-run-out-unseen.md)
 - [A large database voted before it was checked](storage/large-database-votes-unchecked.md)
+- [Leads on storage and tools](storage/leads-on-storage-and-tools.md)
 - [Disks that stayed full got snapshots refused](storage/long-full-minority-refuses-snapshots.md)
 - [A replica ran on another center's data folder](storage/neighbours-disk-is-taken-for-own.md)
 - [A new federation adopted the history of one leftover disk](storage/new-federation-adopts-a-leftover-disk.md)
@@ -698,6 +703,7 @@
 - [Stray high IDs pushed out newer solutions](storage/stray-high-ids-push-out-newer-solutions.md)
 - [Stray low IDs stopped all expiry by age](storage/stray-low-ids-stop-all-expiry-by-age.md)
 - [Suspected losses in the store](storage/suspected-losses-in-the-store.md)
+- [A tie was confirmed by a writer whose store heard of the refusal late](storage/tie-is-confirmed-by-a-writer-that-hears-late.md)
 - [A rival that was told "tied" was confirmed afterwards](storage/tied-rival-is-confirmed-afterwards.md)
 - [Uneven archives stopped all expiry](storage/uneven-archives-stop-all-expiry.md)
 - [Uneven archives stopped retention among five replicas](storage/uneven-archives-stop-retention-among-five.md)
@@ -719,10 +725,12 @@
 - [An advisory study revived a dead DC line](studies/advisory-revives-a-dead-dc-line.md)
 - [An advisory study turned a tie round](studies/advisory-turns-a-tie-round.md)
 - [An advisory study withheld the asker's own collapse](studies/advisory-withholds-the-askers-own-collapse.md)
+- [A study that corrected a refused snapshot failed as unbalanced](studies/correction-study-fails-as-unbalanced.md)
 - [A forecast changed another load in a new model](studies/forecast-changes-the-wrong-load-in-a-new-model.md)
 - [A forecast without rows counted as one](studies/forecast-without-rows-counts-as-a-forecast.md)
 - [New clients sent an unknown field](studies/new-clients-send-an-unknown-field.md)
 - [Sound studies failed beside a neighbour on 0.7.0](studies/old-neighbour-gets-sound-studies-refused.md)
+- [A forecast's own second try was called overtaken](studies/repeated-forecast-is-called-overtaken.md)
 - [A study credited its changes with what an amendment did](studies/study-after-an-amendment-clears-violations.md)
 - [A study judged changes by the curve](studies/study-judges-changes-by-the-curve-and-not-the-snapshot.md)
 - [A study said that an unassessed outage had a solution](studies/study-says-an-unassessed-outage-had-a-solution.md)

@@ -112,22 +112,14 @@ void Survey::poll(Duration interval) {
   });
 }
 
-bool Survey::may_copy_a_backup() const {
-  const auto any_sibling = [this](bool Peer::* is) {
-    return std::ranges::any_of(
-        peers_, [&](const auto& each) { return each.first.center == context_.self.center && each.second.*is; });
-  };
-  return context_.log.own_seat_slot() == 0 && !context_.seated() && any_sibling(&Peer::restored) &&
-         !any_sibling(&Peer::overridden);
-}
-
 peer::LedgerMessage Survey::hello(bool asks, bool answers) const {
   peer::LedgerMessage message;
   message.mutable_hello()->set_asks(asks);
   message.mutable_hello()->set_asks_all(asks && asking_all_);
   message.mutable_hello()->set_answers(answers);
   message.mutable_hello()->set_overridden(context_.overridden());
-  message.mutable_hello()->set_restored(context_.restored() || may_copy_a_backup());
+  message.mutable_hello()->set_restored(context_.restored());
+  message.mutable_hello()->set_never_seated(context_.log.own_seat_slot() == 0);
   message.mutable_hello()->set_inherits_seat(context_.inherits_seat());
   return message;
 }
@@ -147,6 +139,7 @@ void Survey::hear(ReplicaId from, const peer::LedgerMessage& message) {
     peer.answered_at = peer.heard_at;
     peer.overridden = message.hello().overridden();
     peer.restored = message.hello().restored();
+    peer.never_seated = message.hello().never_seated();
     peer.answered_position = message.position();
     peer.inherits_seat = message.hello().inherits_seat() && message.position() >= context_.log.amended_slot();
     peer.asked = false;
@@ -178,6 +171,9 @@ bool Survey::is_back(const Center& center) const {
   bool has_acted = false;
   for (const ReplicaId replica : context_.membership.replicas_of(center.id)) {
     if (const Peer& peer = peers_.at(replica); present(peer)) {
+      if (peer.restored && peer.answered_position > context_.log.position()) {
+        return false;
+      }
       ++answers;
       has_acted = has_acted || peer.restored || peer.overridden;
     }
@@ -191,7 +187,8 @@ bool Survey::finds_cold_quorum() const {
   const auto is_covered = [this](ReplicaId restored) {
     const auto covers = [&](ReplicaId sibling) {
       const Peer& peer = peers_.at(sibling);
-      return present(peer) && !peer.restored && peer.answered_position >= peers_.at(restored).position;
+      return present(peer) && !peer.restored && !peer.never_seated &&
+             peer.answered_position >= peers_.at(restored).position;
     };
     return std::ranges::count_if(context_.membership.replicas_of(restored.center), covers) >=
            context_.membership.at(restored.center).majority();

@@ -50,6 +50,7 @@ class Survey {
     std::optional<Instant> answered_at;  ///< By this boot, in this poll.
     bool overridden = false;
     bool restored = false;
+    bool never_seated = false;  ///< So it may have copied all that it has from a backup.
     Slot answered_position = 0;
     bool inherits_seat = false;
     bool asked = false;
@@ -60,10 +61,9 @@ class Survey {
   [[nodiscard]] bool present(const Peer& peer) const;
   [[nodiscard]] bool is_rival(ReplicaId replica) const;
   [[nodiscard]] bool should_ask_all() const;
-  /// With all its replicas, or with a majority that has restored what there is to restore.
+  /// With all its replicas, or with a majority that has restored what there is to restore. This replica
+  /// has copied the ledger of its backups.
   [[nodiscard]] bool is_back(const Center& center) const;
-  /// No run on this disk has had a seat, so it may have copied all that it has from a sibling's backup.
-  [[nodiscard]] bool may_copy_a_backup() const;
   void begin_polls();
   void poll(Duration interval);
   [[nodiscard]] peer::LedgerMessage hello(bool asks, bool answers) const;

@@ -272,8 +272,13 @@ void Majority::write_to_all(Record proposal, Calls::Call call, Record fact, Writ
   // Those that have voted may since have told a client that the ID is tied. They would not if this writer had an excuse
   // by then, and its own record shows whether it has said so itself.
   const auto may_be_tied = [this, excused = context_.witness.declared(context_.self.index).excused](const Record& own) {
-    return is_tied(own) ||
-           (ended_unconfirmed(own) && context_.witness.declared(context_.self.index).excused != excused);
+    if (is_tied(own) || context_.witness.declared(context_.self.index).excused == excused) {
+      return is_tied(own);
+    }
+    // The store may hear of a decision later than of the excuse that follows it in the ledger.
+    const std::optional<SnapshotId> snapshot = snapshot_of(own);
+    return own.content().confirmed().empty() &&
+           (own.decided() || (snapshot && context_.witness.has_decided(*snapshot)));
   };
   call.goes_on = [=, this, name = proposal.name()](const Replies& replies) {
     const Record own = is_vote ? catalog_.get(name) : Record();

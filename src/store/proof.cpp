@@ -111,7 +111,9 @@ bool Proof::suffices(const Polled& polled) {
 }
 
 Proof::Holdings Proof::check_holdings() {
-  if (ground_ == Ground::ledger && only_unproven_ && has_history_) {
+  // Whoever has caught up may have confirmed what the ledger does not name.
+  const bool may_have_saved = has_history_ || unproven_.size() < context_.center.replicas;
+  if (ground_ == Ground::ledger && only_unproven_ && may_have_saved) {
     fails("a replica that is present has not been known to catch up, so the absent ones may be the only holders");
     return Holdings::lacking;
   }

@@ -151,6 +151,8 @@ def test_the_most_extreme_parameters(federation, value):
     study = replica.succeed("POST", "/v1/studies", b'{"snapshot": 1}').json()["study"]
     assert replica.get(f"/v1/studies/{study}?wait=60")["state"] == "done"
     for route, call in ROUTES.items():
+        if route == "GET /v1/events":  # Its answer has no end, and its one parameter is a flag.
+            continue
         method, path = route.replace("{id}", study if "studies" in route else "1").split()
         taken = replica.call(method, f"{path}?unknown=1").body.decode().partition("this call takes ")[2]
         for name in re.findall(r"\w+", taken.split('"')[0]):

@@ -6,9 +6,10 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
 from datetime import datetime
+from itertools import count
 
 import pytest
-from deployment import Deployment
+from deployment import Deployment, with_rows
 from raw_calls import bearer, begin, status_on
 from studying import HEADER, done, tomorrow
 from tiny import Network
@@ -176,3 +177,59 @@ def test_of_two_calls_for_one_name_one_gets_it(federation):
             assert list(pool.map(add, [first, second], [f"anna-{turn}"] * 2)).count(200) < 2
     names = [token["name"] for token in first.get("/v1/tokens")["tokens"] if not token["withdrawn_at"]]
     assert 0 < len(names) == len(set(names))
+
+
+def test_no_write_acts_without_its_entry_whenever_its_replica_dies(federation):
+    """Each write's replica is killed ever later, until the call gets its answer."""
+    replica, witness, _ = federation.centers["area-2"]
+
+    def model(load_mw):
+        return replica.post_model(with_rows(replica.model(), "bus", lambda rows: rows[0].__setitem__(2, str(load_mw))))
+
+    def ranks():
+        return witness.get("/v1/models/ranks")
+
+    def readings(turn):
+        return (
+            "PUT",
+            f"/v1/snapshots/{turn}?measured_at={now()}&model_version={version}",
+            federation.readings("area-2"),
+        )
+
+    version = federation.model_versions["area-2"]
+    writes = [
+        (readings, lambda turn: witness.call("GET", f"/v1/snapshots/{turn}").status == 200),
+        (
+            lambda turn: ("PUT", f"/v1/forecast?for={tomorrow()}", forecast(turn)),
+            lambda _: studied_load(witness),
+        ),
+        (
+            lambda _: (
+                "PUT",
+                "/v1/advisory",
+                json.dumps({k: not v for k, v in witness.get("/v1/advisory").items()}).encode(),
+            ),
+            lambda _: witness.get("/v1/advisory"),
+        ),
+        (lambda _: ("POST", "/v1/studies", b'{"snapshot": 1}'), lambda _: len(witness.get("/v1/studies")["studies"])),
+        (lambda turn: ("PUT", f"/v1/tokens/t{turn}", b"%032d" % turn), lambda _: witness.get("/v1/tokens")),
+        (model, lambda _: ranks()["ranks"]),
+        (
+            lambda _: ("POST", "/v1/models/ranks", json.dumps({"ranks": {version: ranks()["next_rank"]}}).encode()),
+            lambda _: ranks()["ranks"],
+        ),
+    ]
+    anna, turns = add_token(replica, "anna", "admin"), count(50)
+    witness.succeed("PUT", f"/v1/forecast?for={tomorrow()}", forecast(40))
+    for call_of, effect in writes:
+        turn = next(turns)
+        (method, path, body), before, logged = call_of(turn), effect(turn), len(entries(replica, "anna"))
+        for delay_s in (0, 0.002, 0.01, 0.05, None):
+            wait_until(lambda: replica.call("GET", "/metrics", headers=bearer(anna)).status == 200, "the token works")
+            with begin(replica, f"{method} {path}", anna, len(body)) as link:
+                link.sendall(body)
+                link.recv(1) if delay_s is None else time.sleep(delay_s)
+                federation.kill(replica)
+            federation.restart([replica])
+            assert effect(turn) == before or len(entries(replica, "anna")) > logged, (path, delay_s)
+        assert len(entries(replica, "anna")) > logged, path

@@ -245,10 +245,11 @@ def test_every_folder_finds_the_replicas_after_a_move_and_a_growth(program, guid
 
     guide.federation.kill(guide.own[0], guide.own[2])
     guide.publish(through=3)
-    program.succeed("show", machine)
+    for command in ("status", "show", "alarms", "causes", "history", "study", "advisory", "token", "audit"):
+        for folder in (machine, guide.center):
+            program.succeed(command, folder)
     with tieline.Client.from_folder(machine) as client:
         assert client.status()["healthy"]
-    program.succeed("show", guide.center)
     packed = guide.federation.pack("area-1", 0, guide.new_path())
     assert "revision = 2" in (packed.folder.parents[1] / "federation.toml").read_text()
 

@@ -66,6 +66,26 @@ TEST_F(Growth, AlsoIfTheyRestartMeanwhile) {
   EXPECT_FALSE(center.healthy(3) || center.healthy(4));
 }
 
+TEST(GrowthBesideLostDisks, ANewcomerMakesNoMajorityForThem) {
+  SimulatedCenter center({});
+  ASSERT_TRUE(center.start_all());
+  const Blob model = blob_of("model", 1);
+  ASSERT_EQ(center.add_model(0, model), Saved::yes);
+  center.world.run_for(1s);
+  center.grow_to(5);
+  for (const std::uint32_t index : {0, 1, 2}) {
+    center.adopt_size(index);
+    center.machine(index).crash();
+  }
+  for (const std::uint32_t index : {0, 1, 3}) {
+    center.restart_with(index, {});
+  }
+  center.world.run_for(1min);
+  EXPECT_FALSE(center.store(3).serves());
+  ASSERT_TRUE(center.start_all(10s));
+  EXPECT_EQ(center.list_models(3), std::vector{model.digest});
+}
+
 TEST_F(Growth, AnOldReplicaThatLosesItsDiskStillCopiesFirst) {
   center.restart_with(2, {});
   center.world.run_for(1min);

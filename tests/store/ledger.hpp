@@ -40,7 +40,10 @@ class SimulatedLedger {
     }
     [[nodiscard]] std::optional<Declaration> declaring() const override { return declaring_; }
     [[nodiscard]] bool published_without(SnapshotId snapshot, const Digest& submission) const override;
-    [[nodiscard]] bool has_decided(SnapshotId snapshot) const override { return published_without(snapshot, {}); }
+    [[nodiscard]] bool has_decided(SnapshotId snapshot) const override {
+      return published_without(snapshot, {}) ||
+             (ledger_.refused_after_.contains(snapshot) && ledger_.refused_after_.at(snapshot) < position_);
+    }
     [[nodiscard]] Holdings holdings(std::uint64_t after) const override;
     void declare(const Declaration& declaration) override;
 
@@ -62,6 +65,8 @@ class SimulatedLedger {
   explicit SimulatedLedger(simulation::World& world) : world_(world) {}
 
   void publish(const Witness::Solution& solution) { append().solution = solution; }
+  /// Whoever learns of a later slot knows of it.
+  void refuse(SnapshotId snapshot) { refused_after_.emplace(snapshot, slots_.size() - 1); }
   /// No read position is above what the ledger has published.
   void allow_read_position(std::uint64_t position) { highest_read_ = std::max(highest_read_, position); }
   [[nodiscard]] std::uint64_t recovered_slot() const { return slots_.back().recovered_slot; }
@@ -75,6 +80,7 @@ class SimulatedLedger {
 
   simulation::World& world_;
   std::vector<State> slots_{1};
+  std::map<SnapshotId, std::uint64_t> refused_after_;
   std::uint64_t highest_read_ = 0;
 };
 

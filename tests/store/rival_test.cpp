@@ -138,6 +138,25 @@ TEST_F(Rivals, ThatAreTiedStaySoWhenAWriterWakesWithAMajority) {
   EXPECT_EQ(center.submit(0, 1, first), Saved::conflict);
 }
 
+TEST_F(Rivals, ATieStaysThoughTheWokenWritersStoreHearsOfTheRefusalLate) {
+  center.world.cut(center.id(2), center.id(1));
+  send(2, first);
+  center.machine(2).pause();
+  center.world.run_for(20ms);
+  send(1, second);
+  center.ledger.refuse(SnapshotId{1});
+  center.network.drop_if(
+      [](ReplicaId from, ReplicaId, const auto& message) { return from.index == 2 && message.request().has_pull(); });
+  for (const std::uint32_t index : {0, 1}) {
+    center.machine(index).run([this, index] { center.store(index).settle(SnapshotId{1}, std::nullopt); });
+  }
+  center.world.run_for(4s);
+  ASSERT_EQ(center.submit(0, 1, first), Saved::conflict);
+  center.machine(2).resume();
+  center.world.run_for(5s);
+  EXPECT_NE(center.submit(0, 1, first), Saved::yes);
+}
+
 TEST_F(Rivals, AreNotCalledTiedWhileAnAbsentWriterCanConfirmOne) {
   center.world.cut(center.id(2), center.id(1));
   ASSERT_EQ(center.submit(2, 9, submission_of(9)), Saved::yes);

@@ -2,14 +2,13 @@
 
 from deployment import Deployment
 from namespaces import in_namespaces, mount_disk
-from open_bugs import open_bug, promised, within
+from open_bugs import promised, within
 from tiny import Network
 
 LIMIT_GB = 0.00042
 """About 430 solutions."""
 
 
-@open_bug("archiving-cut-short-still-counts-toward-the-limit")
 @in_namespaces
 def test_archived_solutions_get_no_older_one_erased(program, tmp_path):
     federation = Deployment(program, Network().write(tmp_path / "study"), tmp_path, "--replicas", 1)

@@ -2,7 +2,7 @@
 
 import pytest
 from deployment import Deployment
-from open_bugs import open_bug, promised, within
+from open_bugs import promised, within
 
 from harness.replica import wait_until
 
@@ -30,7 +30,6 @@ def awaited_by(replica):
         return set()
 
 
-@open_bug("empty-disks-end-the-wait-for-their-backup", is_race=True)
 def test_the_centers_wait_for_the_replica_that_has_the_newest_backup(restored):
     newest, empty, _ = restored.centers["area-3"]
     restored.start(first := [restored.replicas[0], newest, empty])
@@ -46,7 +45,6 @@ def test_the_centers_wait_for_the_replica_that_has_the_newest_backup(restored):
     assert restored.is_healthy_within(60)
 
 
-@open_bug("copied-ledgers-pass-for-sound-disks", is_race=True)
 def test_the_centers_wait_in_whatever_order_their_replicas_restart(restored):
     early = restored.replicas[:6]
     for _ in range(4):

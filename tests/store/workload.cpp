@@ -96,6 +96,9 @@ void Workload::settle(std::uint32_t at, std::uint64_t snapshot) {
                             bundle_of(snapshot, *known.named).seal.digest});
     latest_published_ = std::max(latest_published_, snapshot);
   }
+  if (!known.named) {
+    center_.ledger.refuse(SnapshotId{snapshot});
+  }
   const auto seal = known.named ? std::optional(bundle_of(snapshot, *known.named).seal.digest) : std::nullopt;
   center_.store(at).settle(SnapshotId{snapshot}, seal);
 }

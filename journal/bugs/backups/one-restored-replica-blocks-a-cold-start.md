@@ -8,9 +8,6 @@ Bug `one-restored-replica-blocks-a-cold-start`, found by a model tester of the s
 
 **Fix.** It counts at once if most of its center are not restored, and have as much of the ledger.
 
-An empty disk beside a restored sibling calls itself restored too, since it may copy the ledger from it.
-
-**What remains.** Empty disks that start before their restored sibling may copy another center's backup, and pass for
-sound ones for a second after it starts. That was reasoned, not seen.
+An empty disk [does not count](copied-ledgers-pass-for-sound-disks.md) for that, since it may have copied the backup's ledger.
 
 **Test.** `tests/store/test_restoring_one_replica.py`.

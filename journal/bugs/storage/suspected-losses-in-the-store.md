@@ -60,4 +60,5 @@ Test: `test_a_replica_that_is_added_gets_its_centers_retention`.
 | A false 410 from a sibling's plain refusal; read errors on `format` or in the archive; exit code 2 for an error that passes | All were real, and are cured with [the read errors](read-error-at-a-start-erases-the-store.md) and [the false 410](reused-roster-gives-false-410.md). |
 
 One seed of `ThreeReplicasBecomeFiveWithLongSilences` in about 2,000 lost a model. There a disk was lost just as two newcomers arrived, which makes
-three of five, beyond P6. The real ledger names the model, so such a start waits. The simulator's stand-in names only solutions.
+three of five, beyond P6. Such a start waited only if the ledger named something of the center's, and a model is named a moment after it is
+confirmed. It now waits if any replica is known to have caught up. `tests/store/growth_test.cpp` shows it, and 5,300 fresh seeds lost no model.

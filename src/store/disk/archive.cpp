@@ -5,6 +5,7 @@
 #include <spdlog/spdlog.h>
 
 #include <cerrno>
+#include <ranges>
 #include <set>
 
 #include "base/check.hpp"
@@ -126,32 +127,23 @@ class Move {
         present_(read_rows(data_)) {}
 
   Archived run(std::uint64_t keep) {
-    for_each_record(*read_rows(archive_), [&](const Record& record) {
-      const std::set<Digest> blobs = references_of(record).live;
-      const bool model = !snapshot_of(record);
-      if (model || keep > 0 || !record.decided()) {
-        staying_.insert(blobs.begin(), blobs.end());
-        keep -= keep > 0 && !record.named_seal().empty() ? 1 : 0;
-        if (!model) {
-          return;
-        }
+    const std::unique_ptr<Database> rows = read_rows(archive_);
+    std::vector<std::string> moving;
+    for_each_record(*rows, [&](const Record& record) {
+      if (snapshot_of(record) && keep == 0 && record.decided()) {
+        moving.push_back(record.name());
+        return;
       }
-      bool is_moving = false;
-      for (const Digest& digest : blobs) {
-        // The archive must be whole by itself, so it also gets what it shares with the snapshots that stay.
-        if (!staying_.contains(digest)) {
-          const bool is_copied = copy(digest);
-          is_moving = is_moving || is_copied;
-          outdated_ = outdated_ || (!is_copied && has_expired_since(record, digest));
-        } else if (in_both_.insert(digest).second) {
-          copy(digest);
-        }
-      }
-      moved_.snapshots += is_moving ? 1 : 0;
-      if (batch_.size() >= blobs_per_batch) {
-        finish_batch();
+      staying_.merge(references_of(record).live);
+      keep -= keep > 0 && !record.named_seal().empty() ? 1 : 0;
+      if (!snapshot_of(record)) {
+        move(record);
       }
     });
+    // Retention passes over archived solutions only from the oldest on, so a run that is cut short must leave no gap.
+    for (const std::string& name : moving | std::views::reverse) {
+      move(read_record(*rows, name));
+    }
     move_spared();
     finish_batch();
     return moved_;
@@ -161,6 +153,24 @@ class Move {
   [[nodiscard]] bool are_rows_outdated() const { return outdated_; }
 
  private:
+  void move(const Record& record) {
+    bool is_moving = false;
+    for (const Digest& digest : references_of(record).live) {
+      // The archive must be whole by itself, so it also gets what it shares with the snapshots that stay.
+      if (!staying_.contains(digest)) {
+        const bool is_copied = copy(digest);
+        is_moving = is_moving || is_copied;
+        outdated_ = outdated_ || (!is_copied && has_expired_since(record, digest));
+      } else if (in_both_.insert(digest).second) {
+        copy(digest);
+      }
+    }
+    moved_.snapshots += is_moving ? 1 : 0;
+    if (batch_.size() >= blobs_per_batch) {
+      finish_batch();
+    }
+  }
+
   /// An earlier archive had them, and no record names them any more.
   void move_spared() {
     for (int group = 0; group < Disk::blob_groups; ++group) {
