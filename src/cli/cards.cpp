@@ -1,5 +1,6 @@
 #include "cli/cards.hpp"
 
+#include <absl/strings/ascii.h>
 #include <fmt/format.h>
 
 #include <algorithm>
@@ -132,16 +133,16 @@ BoundaryEnd read_boundary(const node::TomlTable& table) {
   return end;
 }
 
-/// A branch of a RAW file, such as `T-3-2-1` or `T-1-3-2-1 winding 2`, with its buses in order. Other names stay.
+/// A branch of a RAW file, such as `T-3-2-1` or `T-1-3-2-1 winding 2`, in one order and spelling. Other names stay.
 std::string with_ordered_buses(const std::string& name) {
-  static const std::regex branch(R"(([LT])-(\d+)-(\d+)(?:-(\d+))?-([^-]+?) *(?: winding \d)?)");
+  static const std::regex branch(R"(([LT])-(\d+)-(\d+)(?:-(\d+))?- *([^-]+?) *(?: winding \d)?)");
   std::smatch parts;
   if (name.size() > 64 || !std::regex_match(name, parts, branch)) {
     return name;
   }
   std::array buses = {parts.str(2), parts.str(3), parts.str(4)};
   std::ranges::sort(buses);
-  return fmt::format("{}-{}-{}", parts.str(1), fmt::join(buses, "-"), parts.str(5));
+  return fmt::format("{}-{}-{}", parts.str(1), fmt::join(buses, "-"), absl::AsciiStrToUpper(parts.str(5)));
 }
 
 /// The first card's owner has the from end, and gives the nominal voltage.
@@ -170,7 +171,8 @@ void review_boundaries(std::span<const PublicCard> cards, std::span<const Bounda
       const auto& [other_name, other] = unpaired.try_emplace(with_ordered_buses(name), name, from).first->second;
       if (other != from) {
         review.faults.push_back(
-            fmt::format("boundary {} of {} is {} of {}: both files must give that branch's buses in the same order",
+            fmt::format("boundary {} of {} is {} of {}: both files must give that branch's buses in the same order, "
+                        "and spell its circuit alike",
                         name, from->name, other_name, other->name));
       }
     } else if (ends.size() > 2 || from == to) {

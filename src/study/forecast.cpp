@@ -26,7 +26,7 @@ bool can_take(const grid::Reading& reading, const grid::Grid& given_for, const g
   const std::string_view found = grid::name_at(studied, table, row);
   return (meant == found || meant.empty() || found.empty()) && (studied.equipment || !grid::is_of_equipment(field)) &&
          grid::belongs_to_peer(studied, field, row) == grid::belongs_to_peer(given_for, field, reading.index) &&
-         !grid::is_at_far_end(studied, field, row) &&
+         !grid::is_at_far_end(studied, field, row) && !grid::is_fixed_on_tie(studied, field, row) &&
          (table != grid::Table::dcline || grid::has_dc_end(studied, field, row));
 }
 

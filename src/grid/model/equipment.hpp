@@ -26,8 +26,11 @@ struct NodeDetail {
   bool busbar = false;
 };
 
+enum class OpenEnd : std::uint8_t { none, from, to };
+
 struct BranchDetail {
   std::int32_t transformer = no_row;
+  OpenEnd open_end = OpenEnd::none;  ///< Not stored. Only a snapshot states it.
 };
 
 struct TieDetail {

@@ -92,8 +92,17 @@ void put(Grid& grid, Equipment& equipment, const Reading& reading) {
     case Field::limit_value:
       grid.limits[index].value = value;
       break;
-    default:
+    case Field::tie_p:
+    case Field::tie_q:
       (field == Field::tie_p ? equipment.ties[index].p_mw : equipment.ties[index].q_mvar) = value;
+      break;
+    case Field::branch_open_end:
+      equipment.branches[index].open_end = value == 1 ? OpenEnd::from : value == 2 ? OpenEnd::to : OpenEnd::none;
+      break;
+    default:
+      static constexpr std::array parts = {&Circuit::r_pu, &Circuit::x_pu,      &Circuit::g_pu,
+                                           &Circuit::b_pu, &Circuit::g_asym_pu, &Circuit::b_asym_pu};
+      circuit_at(grid, index).*parts[raw(field) - raw(Field::branch_r)] = value;
   }
 }
 
@@ -136,6 +145,14 @@ bool is_at_far_end(const Grid& grid, Field field, std::int32_t index) {
          index >= grid.branches.size();
 }
 
+bool is_fixed_on_tie(const Grid& grid, Field field, std::int32_t index) {
+  if (field < Field::branch_open_end || field > Field::branch_b_asym || index < grid.branches.size()) {
+    return false;
+  }
+  return field == Field::branch_open_end || !grid.equipment ||
+         grid.equipment->ties[index - grid.branches.size()].boundary.empty();
+}
+
 bool has_dc_end(const Grid& grid, Field field, std::int32_t index) {
   return std::ranges::any_of(ends_of(grid, index),
                              [&](std::int32_t end) { return concerns(field, grid.dc_terminals[end]); });
@@ -146,7 +163,8 @@ Grid with_readings(Grid grid, const Snapshot& snapshot) {
   grid.equipment = equipment;
   for (const auto& [field, index, value] : snapshot.readings) {
     const Table table = info(field).table;
-    require(index >= 0 && index < table_size(grid, table) && (equipment || !is_of_equipment(field)),
+    require(index >= 0 && index < table_size(grid, table) && (equipment || !is_of_equipment(field)) &&
+                !is_fixed_on_tie(grid, field, index),
             "a snapshot is applied to the model it was read against");
     if (is_measurement(field)) {
       continue;

@@ -26,7 +26,7 @@ inline constexpr std::array<std::string_view, table_count> table_names = {
     "load", "shunt", "shunt_step", "curve",  "limit", "tap",        "tap_step",      "scheme",      "action"};
 
 /// By Field.
-inline constexpr std::array<FieldInfo, 40> field_infos = {{
+inline constexpr std::array<FieldInfo, 47> field_infos = {{
     {Table::bus, "pd", Range::finite},
     {Table::bus, "qd", Range::finite},
     {Table::bus, "gs", Range::finite},
@@ -67,6 +67,13 @@ inline constexpr std::array<FieldInfo, 40> field_infos = {{
     {Table::branch, "q_measured", Range::finite},
     {Table::branch, "p_to_measured", Range::finite},
     {Table::branch, "q_to_measured", Range::finite},
+    {Table::branch, "open_end", Range::whole},
+    {Table::branch, "r", Range::finite},
+    {Table::branch, "x", Range::finite},
+    {Table::branch, "g", Range::finite},
+    {Table::branch, "b", Range::finite},
+    {Table::branch, "g_asym", Range::finite},
+    {Table::branch, "b_asym", Range::finite},
 }};
 
 constexpr const FieldInfo& info(Field field) {
@@ -104,6 +111,13 @@ constexpr bool is_measurement(Field field) {
 
 /// A measurement at the to end of a tie, of which a center has only its own end.
 bool is_at_far_end(const Grid& grid, Field field, std::int32_t index);
+
+constexpr bool is_unknown_to_0_7(Field field) {
+  return field >= Field::branch_open_end;
+}
+
+/// A tie has no open end, and its impedance and admittance are this center's own only up to a named boundary.
+bool is_fixed_on_tie(const Grid& grid, Field field, std::int32_t index);
 
 /// Only a named model has these.
 constexpr bool is_of_equipment(Field field) {

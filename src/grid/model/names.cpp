@@ -123,6 +123,10 @@ std::string number_and_name(const Grid& grid, Table table, std::int64_t number) 
   return fmt::format("{}{}", number, position ? in_brackets(grid, table, *position) : "");
 }
 
+bool is_plain_number(std::string_view cell) {
+  return !cell.starts_with('0') && std::ranges::all_of(cell, [](char each) { return each >= '0' && each <= '9'; });
+}
+
 bool is_one_line(std::string_view text) {
   bool is_ascii = true;
   for (const unsigned char letter : text) {
@@ -147,11 +151,15 @@ std::optional<std::string_view> longer_name(const Grid& grid, Table table, std::
 
 std::optional<std::int32_t> RowFinder::find(Table table, std::string_view cell) {
   const std::optional<std::int64_t> number = parse_whole_number(cell);
-  if (const auto position = number ? by_number(table, *number) : std::nullopt) {
-    return position;
+  const auto numbered = number ? by_number(table, *number) : std::nullopt;
+  if (numbered && (!grid_.equipment || is_plain_number(cell))) {
+    return numbered;
   }
-  const auto position = grid_.names && !cell.empty() ? by_name(table, cell) : std::nullopt;
-  return position && table == Table::dcline ? by_number(table, number_at(grid_, table, *position)) : position;
+  const auto named = grid_.names && !cell.empty() ? by_name(table, cell) : std::nullopt;
+  if (!named) {
+    return numbered;
+  }
+  return table == Table::dcline ? by_number(table, number_at(grid_, table, *named)) : named;
 }
 
 std::optional<std::int32_t> RowFinder::by_name(Table table, std::string_view name) {

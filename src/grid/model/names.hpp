@@ -67,6 +67,8 @@ std::string designation(const Grid& grid, Table table, std::int32_t position);
 /// The same without the table, by the number that results give.
 std::string number_and_name(const Grid& grid, Table table, std::int64_t number);
 
+/// In a named model, a cell such as 007 or 7.0 is a name if any row has it, while 7 is a number first.
+bool is_plain_number(std::string_view cell);
 /// Whether it is one line of UTF-8.
 bool is_one_line(std::string_view text);
 
@@ -82,14 +84,13 @@ class RowFinder {
     std::optional<Numbering>& numbering = numberings_[raw(table)];
     return (numbering ? *numbering : numbering.emplace(grid_, table)).find(number);
   }
-  /// Nothing if several rows have the name.
+  /// The grid has names. Nothing if several rows have this one, here and in `find`.
+  std::optional<std::int32_t> by_name(Table table, std::string_view name);
   std::optional<std::int32_t> find(Table table, std::string_view cell);
   /// Why `find` gave nothing.
   [[nodiscard]] std::string why_not(Table table, std::string_view cell, std::string_view called) const;
 
  private:
-  std::optional<std::int32_t> by_name(Table table, std::string_view name);
-
   const Grid& grid_;
   std::array<std::optional<Numbering>, table_count> numberings_;  ///< Each is built when a row needs it.
   std::array<std::int32_t, table_count> last_named_{};

@@ -207,7 +207,7 @@ TableSchema gen_table() {
        field<rows, &Generator::vg_pu>(real("vg_pu", 1)), field<rows, &Generator::in_service>(flag("status", true)),
        field<rows, &Generator::regulates>(flag("regulates", true)),
        field<details, &UnitControl::regulated_bus>(reference("regulated_bus", Table::bus, no_row)),
-       field<details, &UnitControl::key>(real("key", 0, Range::not_negative)),
+       field<details, &UnitControl::key>(real("key")),
        field<details, &UnitControl::slope_pu>(real("slope_pu", 0, Range::not_negative)),
        field<details, &UnitControl::compensator>(flag("compensator", false))});
 }

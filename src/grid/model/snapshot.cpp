@@ -10,6 +10,7 @@
 #include "base/check.hpp"
 #include "grid/formats/csv.hpp"
 #include "grid/formats/text.hpp"
+#include "grid/model/bus_cells.hpp"
 #include "grid/model/fields.hpp"
 #include "grid/model/names.hpp"
 #include "grid/model/validation.hpp"
@@ -35,6 +36,7 @@ class SnapshotReader {
       csv_.fail(fmt::format("the file stops without its last row 'end,,,', so it may be cut off{}{}",
                             missing.empty() ? "" : "; it also lacks ", missing));
     }
+    bus_cells_.require_one_meaning(file_name_);
     if (const std::string missing = describe_missing(); !missing.empty()) {
       throw InputError(fmt::format("{}: the file lacks {}; state every load and running unit, or submit it as partial",
                                    file_name_, missing));
@@ -83,6 +85,9 @@ class SnapshotReader {
     if (!index) {
       csv_.fail(finder_.why_not(table, csv_.text(element_column), name(table)));
     }
+    if (table == Table::bus) {
+      bus_cells_.take(csv_.text(element_column));
+    }
     const auto element = [&] { return designation(grid_, info(field).table, *index); };
     const double written = csv_.number(value_column);
     note_cut_cell(field, written);
@@ -96,6 +101,12 @@ class SnapshotReader {
     if (is_at_far_end(grid_, field, *index)) {
       csv_.fail(fmt::format("{} is a tie; give the flow into it at this center's end, as p_measured and q_measured",
                             element()));
+    }
+    if (is_fixed_on_tie(grid_, field, *index)) {
+      csv_.fail(fmt::format("{} is a tie, whose {} no snapshot can state", element(), field_name));
+    }
+    if (field == Field::branch_open_end && (value < 0 || value > 2)) {
+      csv_.fail(fmt::format("open_end of {} is {}; it must be 0, 1 or 2", element(), value));
     }
     if (table == Table::dcline && !has_dc_end(grid_, field, *index)) {
       csv_.fail(fmt::format("{} of {} is for an end that the model lacks, or does not mark with FROM_END", field_name,
@@ -163,6 +174,7 @@ class SnapshotReader {
   Readings readings_;
   std::string_view unended_;  ///< The last cell, if a cut could have shortened it.
   RowFinder finder_{grid_};
+  BusCells bus_cells_{grid_};
 };
 
 }  // namespace
@@ -184,10 +196,12 @@ void judge_state(const Grid& grid, const Snapshot& snapshot, std::string_view fi
 
 std::string write_snapshot(const Snapshot& snapshot, const Grid& grid, Coverage coverage) {
   fmt::memory_buffer rows;
+  BusCells bus_cells(grid);
   for (const auto& [field, index, value] : snapshot.readings) {
     const Table table = info(field).table;
-    fmt::format_to(fmt::appender(rows), FMT_COMPILE("{},{},{},{}\n"), name(table), number_at(grid, table, index),
-                   info(field).name, value);
+    const std::string_view sign = table == Table::bus && bus_cells.needs_sign(index) ? "+" : "";
+    fmt::format_to(fmt::appender(rows), FMT_COMPILE("{},{}{},{},{}\n"), name(table), sign,
+                   number_at(grid, table, index), info(field).name, value);
   }
   return "table,element,field,value\n" + fmt::to_string(rows) + (coverage == Coverage::study ? "" : "end,,,\n");
 }

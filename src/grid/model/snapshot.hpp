@@ -52,6 +52,13 @@ enum class Field : std::uint8_t {
   branch_q_measured,
   branch_p_to_measured,
   branch_q_to_measured,
+  branch_open_end,  ///< 0.7.0 knows no field from here on.
+  branch_r,
+  branch_x,
+  branch_g,
+  branch_b,
+  branch_g_asym,
+  branch_b_asym,
 };
 
 struct Reading {

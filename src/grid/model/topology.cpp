@@ -102,6 +102,7 @@ class Merger {
     add_switches();
     add_loads();
     add_shunts();
+    open_ends(topology);
     convert_boundaries();
     apply_taps();
     add_units();
@@ -215,6 +216,23 @@ class Merger {
     for (const Branch& branch : stated_.branches) {
       last_branch_number_ = std::max<std::int64_t>(last_branch_number_, branch.element);
       grid_.branches.push_back({branch.element, bus_of_[branch.from], bus_of_[branch.to], branch.circuit});
+      grid_.branches.back().circuit.is_switch = is_part_of_switch(static_cast<std::int32_t>(grid_.branches.size() - 1));
+    }
+  }
+
+  /// It stands in series with the switch of its name, and bears that one's limits.
+  [[nodiscard]] bool is_part_of_switch(std::int32_t branch) const {
+    const Circuit& circuit = stated_.branches[branch].circuit;
+    return circuit.x_pu == 0 && circuit == Circuit{.ratings = circuit.ratings, .in_service = circuit.in_service} &&
+           rules_ > Rules::before_0_8 && has_names(stated_, Table::switchgear) &&
+           stated_.names->identifiers[raw(Table::switchgear)].find(name_at(stated_, Table::branch, branch));
+  }
+
+  void open_ends(const Topology& topology) {
+    for (const auto& [position, end] : topology.open_ends) {
+      BusIndex& bus = end == OpenEnd::from ? grid_.branches[position].from : grid_.branches[position].to;
+      bus = add_bus(bus);
+      grid_.buses[bus].hidden = true;
     }
   }
 
@@ -436,7 +454,14 @@ Topology topology_of(const Grid& model, const std::vector<NodePair>& links) {
 }
 
 Topology topology_of(const Grid& stated) {
-  return topology_of(stated, Snapshot());
+  const Equipment& equipment = *stated.equipment;
+  Topology topology = topology_of(stated, Snapshot());
+  for (std::int32_t branch = 0; branch < std::ssize(equipment.branches); ++branch) {
+    if (const OpenEnd end = equipment.branches[branch].open_end; end != OpenEnd::none) {
+      topology.open_ends[branch] = end;
+    }
+  }
+  return topology;
 }
 
 Topology topology_of(const Grid& model, const Snapshot& snapshot) {

@@ -23,6 +23,8 @@ struct Topology {
   std::vector<BusIndex> bus_of;  ///< By node. Buses are in the order of their first nodes.
   /// By bus, the node that gives it its number: its first busbar, or else its first node that is not hidden.
   std::vector<BusIndex> node_of;
+  /// By branch. Each such end gets a hidden bus, after all others.
+  std::map<std::int32_t, OpenEnd> open_ends;
 
   bool operator==(const Topology&) const = default;
 };

@@ -191,6 +191,10 @@ Snapshot split_snapshot(const Grid& whole, const Snapshot& snapshot, const Grid&
   for (const auto& [field, index, value] : snapshot.readings) {
     const Table table = info(field).table;
     const auto local = finder.by_number(table, number_at(whole, table, index));
+    if (local && is_fixed_on_tie(part, field, *local)) {
+      throw InputError(fmt::format("{} becomes a tie, whose {} no snapshot can state", designation(whole, table, index),
+                                   info(field).name));
+    }
     if (local && table == Table::branch && is_measurement(field) && *local >= std::ssize(part.branches)) {
       const bool is_active = field == Field::branch_p_measured || field == Field::branch_p_to_measured;
       if (part.ties[*local - part.branches.size()].from_end != is_at_far_end(part, field, *local)) {

@@ -124,7 +124,8 @@ class EquipmentSplitter {
 
   [[nodiscard]] bool must_watch(Table table, std::int32_t row) const {
     if (table == Table::tap) {
-      return equipment_.taps[row].regulates && holds_end(equipment_.taps[row].branch, false);
+      const TapChanger& changer = equipment_.taps[row];
+      return changer.regulates && holds_end(changer.branch, false) && holds_end(changer.branch, true);
     }
     return table != Table::shunt || equipment_.shunts[row].regulates;
   }
@@ -192,6 +193,14 @@ class EquipmentSplitter {
     }
     for (Scheme& scheme : draft_.equipment->schemes) {
       scheme.at_to_end = scheme.at_to_end && scheme.watched_branch < std::ssize(part.branches);
+    }
+    for (const std::int32_t row : sources_[raw(Table::tap)]) {
+      // One that watches a bus abroad is left to watch the far end of its tie, and so is held.
+      if (const TapChanger& changer = equipment_.taps[row];
+          changer.regulates && changer.controls == TapControl::voltage && changer.regulated_bus != no_row &&
+          !is_here(Table::bus, changer.regulated_bus) && holds_end(changer.branch, false)) {
+        draft_.equipment->taps[local(Table::tap, row)].at_to_end = true;
+      }
     }
     for (TapStep& step : draft_.equipment->tap_steps) {
       if (TapChanger& changer = draft_.equipment->taps[step.tap];

@@ -11,6 +11,7 @@
 #include "grid/model/outages.hpp"
 #include "grid/model/resonance.hpp"
 #include "grid/model/revision.hpp"
+#include "grid/model/unit_limits.hpp"
 #include "node/service/answers.hpp"
 #include "node/service/intake.hpp"
 
@@ -60,7 +61,8 @@ class Registering : public std::enable_shared_from_this<Registering> {
 
   void start() {
     auto read = [self = shared_from_this(), center = context_.self.center, key = context_.center_key,
-                 physics = context_.physics, boundaries = context_.membership.boundaries] {
+                 physics = ledger::physics_under(context_.ledger.protocol(), context_.physics),
+                 boundaries = context_.membership.boundaries] {
       return self->read_files(center, key, physics, boundaries);
     };
     compute_answer(context_.runtime, Urgency::read, std::move(read),
@@ -83,6 +85,9 @@ class Registering : public std::enable_shared_from_this<Registering> {
     }
     case_ = grid::read_case_text(std::exchange(files_.case_text, {}), files_.case_name, physics);
     case_.grid = grid::with_boundaries(std::move(case_.grid), center, boundaries);
+    if (physics.rules <= Rules::before_0_8) {
+      case_.grid = grid::with_keys_by_unit(std::move(case_.grid));
+    }
     for (const grid::HalfTie& tie : case_.grid.ties) {
       if (tie.peer == center) {
         throw InputError(fmt::format("{}: tie {} leads to this center itself, so this is a neighbour's model",

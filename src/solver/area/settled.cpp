@@ -144,6 +144,9 @@ Settled::Settled(std::shared_ptr<const AreaSolver> solver, std::shared_ptr<const
   const std::optional<Node> reference = scope.gives_reference() ? reference_bus(network) : std::nullopt;
   const auto devices =
       has_devices(grid, solver->physics()) ? std::make_shared<Devices>(grid, scope, solver->physics()) : nullptr;
+  if (devices) {
+    devices->note_lit_buses(network);
+  }
   if (purpose == Purpose::reading) {
     std::vector<int> x_nodes = number_x_nodes(grid, network, result);
     base_ = std::make_shared<BaseSolution>(BaseSolution{.solver = std::move(solver),

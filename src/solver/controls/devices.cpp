@@ -140,15 +140,18 @@ Stake Devices::shed(const std::function<bool(Node)>& is_lit, const Change& chang
   const auto if_any = [](double mw) { return mw > least_shed_mw ? mw : 0; };
   const grid::Alteration altered = altered_by(change.moves);
   std::map<std::int32_t, Stake> nets;
+  std::map<std::int32_t, double> off_dark_mw;  // Load that is moved off a dark bus is not lost with it.
   for (const auto& [bus, before_mw, after_mw, group] : altered.loads) {
     if (Stake& net = nets[by_sign ? group : 0]; is_lit(bus)) {
       net.load_mw += by_sign ? fall(before_mw, after_mw) : before_mw - after_mw;
       net.generation_mw += by_sign ? fall(-before_mw, -after_mw) : 0;
+    } else if (by_sign && bus < std::ssize(was_lit_) && was_lit_[bus]) {
+      off_dark_mw[group] += fall(before_mw, after_mw);
     }
   }
   Stake sum;
   for (const auto& [group, net] : nets) {
-    sum.load_mw += if_any(net.load_mw);
+    sum.load_mw += if_any(net.load_mw) - if_any(std::min(off_dark_mw[group], -net.load_mw));
     sum.generation_mw += if_any(net.generation_mw);
   }
   const auto output_mw = [](const grid::Generator& unit) { return unit.in_service ? unit.pg_mw : 0; };
@@ -164,8 +167,9 @@ Stake Devices::shed(const std::function<bool(Node)>& is_lit, const Change& chang
 
 void Devices::add_shed_load(const std::function<bool(Node)>& is_lit, const Change& change,
                             center::OutageFindings& findings) const {
-  if (const Stake sum = shed(is_lit, change); sum.load_mw > 0 || sum.generation_mw > 0) {
-    findings.set_lost_load_mw(findings.lost_load_mw() + sum.load_mw);
+  if (const Stake sum = shed(is_lit, change); sum.load_mw != 0 || sum.generation_mw > 0) {
+    const double lost_mw = findings.lost_load_mw() + sum.load_mw;
+    findings.set_lost_load_mw(sum.load_mw < 0 && lost_mw < least_shed_mw ? 0 : lost_mw);
     findings.set_lost_generation_mw(findings.lost_generation_mw() + sum.generation_mw);
   }
 }

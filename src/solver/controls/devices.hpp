@@ -35,6 +35,8 @@ class Devices {
   Devices(const Devices&) = delete;
   Devices& operator=(const Devices&) = delete;
 
+  /// Before any outage.
+  void note_lit_buses(const Network& base) { was_lit_.assign(base.energised.begin(), base.energised.end()); }
   /// Draws the thresholds in to the devices' bands. Whatever finds or rules out violations then does so for those.
   void watch(const Network& base, std::span<const Complex> voltages, Thresholds& thresholds);
   /// Null for one that is held.
@@ -71,6 +73,7 @@ class Devices {
   std::multimap<Node, int> switches_;  ///< The lines that are switches, by their ends.
   std::vector<double> vm_low_;         ///< The thresholds of violations, like the next.
   std::vector<double> vm_high_;
+  std::vector<bool> was_lit_;  ///< By bus, in the base case.
 };
 
 }  // namespace tieline::solver

@@ -35,19 +35,23 @@ struct SwitchedPlant {
     }
     return sum;
   }
+  /// A negative one is that of the whole plant.
+  [[nodiscard]] double key() const {
+    const double least = std::ranges::min(units, {}, &Regulation::key)->key;
+    return least < 0 ? -least : sum(&Regulation::key);
+  }
 };
 
 /// The stated ones if every plant has one, or else the reactive ranges, or else the numbers of units.
 std::vector<double> keys_of(std::span<const SwitchedPlant* const> plants) {
-  const bool are_stated =
-      std::ranges::all_of(plants, [](const SwitchedPlant* plant) { return plant->sum(&Regulation::key) > 0; });
+  const bool are_stated = std::ranges::all_of(plants, [](const SwitchedPlant* plant) { return plant->key() > 0; });
   const bool have_ranges = std::ranges::all_of(plants, [](const SwitchedPlant* plant) {
     return plant->sum(&Regulation::range_mvar) > 0 &&
            std::ranges::max(plant->units, {}, &Regulation::range_mvar)->range_mvar <= widest_range_mvar;
   });
   std::vector<double> keys;
   for (const SwitchedPlant* plant : plants) {
-    keys.push_back(are_stated    ? plant->sum(&Regulation::key)
+    keys.push_back(are_stated    ? plant->key()
                    : have_ranges ? plant->sum(&Regulation::range_mvar)
                                  : static_cast<double>(plant->units.size()));
   }

@@ -27,12 +27,12 @@ double rotation_of(const peer::OutageResult& outage, std::uint32_t island) {
 Stake shed_in(const Interior& state, const BaseSolution& base, const center::OutageFindings& findings,
               const Moves& moves) {
   const Network& network = *state.problem().network;
+  const Stake whole = base.devices->shed(probe_of(network, {}).is_lit, {.moves = moves});
   if (state.ramp() < 1 || base.network.rules <= Rules::before_0_8) {
-    const Stake whole = base.devices->shed(probe_of(network, {}).is_lit, {.moves = moves});
-    return {state.ramp() * whole.load_mw, state.ramp() * whole.generation_mw};
+    return {state.ramp() * std::max(whole.load_mw, 0.0), state.ramp() * whole.generation_mw};
   }
   const Stake dark = stake_at(base.network, darkened_buses(base.network, network));
-  return {std::max(findings.lost_load_mw() - dark.load_mw, 0.0),
+  return {std::max(findings.lost_load_mw() - dark.load_mw, std::min(whole.load_mw, 0.0)),
           std::max(findings.lost_generation_mw() - dark.generation_mw, 0.0)};
 }
 

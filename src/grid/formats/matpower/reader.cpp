@@ -288,8 +288,8 @@ class CaseReader {
     for (BusIndex bus = 0; bus < std::ssize(names); ++bus) {
       if (finder.find(Table::bus, names[bus]).value_or(bus) != bus) {
         file.remarks.push_back(
-            fmt::format("bus_name calls bus {} '{}', which is another bus's number, and means that bus in any file; "
-                        "give this case's buses by their numbers",
+            fmt::format("bus_name calls bus {} '{}', which is another bus's number; "
+                        "give this case's buses by their numbers, with a plus sign",
                         file.grid.buses[bus].number, names[bus]));
         break;
       }
