@@ -269,6 +269,7 @@
 
 - [An apostrophe in a name moves a RAW bus out of its area](files/apostrophe-in-a-name-moves-a-bus-out-of-its-area.md)
 - [Of two ZIPs whose files have the same names, only the last is read](files/archives-with-like-file-names-lose-a-country.md)
+- [`--area` dropped the rating of a winding that feeds an outsider](files/area-import-drops-the-rating-of-an-own-winding.md)
 - [The flow to a non-member stayed that of the first RAW export](files/area-import-freezes-the-flow-to-outsiders.md)
 - [`--area` is refused for a neighbour's equipment](files/area-import-is-refused-for-a-neighbours-equipment.md)
 - [A breaker to an outsider carried nothing](files/area-import-loses-the-flow-over-a-border-breaker.md)
@@ -277,6 +278,7 @@
 - [A CGMES 3 boundary file that declares the equipment profile makes every exchange 0 MW](files/boundary-set-under-the-equipment-profile-loses-all-exchanges.md)
 - [A branch into itself wrote past a heap block](files/branch-into-itself-corrupts-the-heap.md)
 - [A branch into itself killed every replica of a center](files/branch-into-itself-kills-a-center.md)
+- [A bus name that is another bus's number moved a load](files/bus-name-that-is-a-number-moves-a-load.md)
 - [A boundary set with a `dcat:Dataset` header is refused as cut off](files/cgmes-boundary-set-with-a-dataset-header-is-refused.md)
 - [An estimator's `SvInjection` is taken with the wrong sign](files/cgmes-bus-injection-has-the-wrong-sign.md)
 - [A static var compensator from CGMES loses its slope](files/cgmes-compensator-loses-its-slope.md)
@@ -286,6 +288,7 @@
 - [A DC line that the SSH disconnects goes on carrying its order](files/cgmes-disconnected-dc-line-carries-power.md)
 - [An equivalent branch with another impedance in each direction is made symmetric](files/cgmes-equivalent-branch-is-made-symmetric.md)
 - [Closed fuses and disconnecting circuit breakers vanish from a CGMES 3 network](files/cgmes-fuses-and-disconnecting-breakers-vanish.md)
+- [CGMES identifiers that differ by a blank were merged](files/cgmes-identifiers-that-differ-by-a-blank-are-merged.md)
 - [Equipment that a CGMES 3 SSH takes out of service stays in the solution](files/cgmes-in-service-is-ignored.md)
 - [CGMES limits on a whole transformer, on a breaker, or at a tie's boundary end vanish](files/cgmes-limits-on-transformers-and-breakers-vanish.md)
 - [A CGMES load whose characteristic leaves out its zeros becomes constant power](files/cgmes-load-shares-without-their-zeros-are-dropped.md)
@@ -303,29 +306,39 @@
 - [A CGMES 3 DC line carries 0 MW if its converters state only the targets that they follow](files/cgmes3-dc-line-without-unused-targets-carries-nothing.md)
 - [One solar, wind or battery plant gets a CGMES 3 network refused](files/cgmes3-solar-and-battery-plants-are-refused.md)
 - [CGMES 3 voltage limits are dropped unless their type has one particular name](files/cgmes3-voltage-limits-are-dropped.md)
+- [CGMES 3 without breakers got an outage of everything](files/cgmes3-without-breakers-gets-a-blackout-outage.md)
 - [A comma still split a number](files/comma-still-splits-a-number.md)
 - [A compensator that regulates a line's reactive flow is given that flow as its own output](files/compensator-takes-a-flow-target-as-its-output.md)
+- [A change in MW was shared with units that are off](files/con-change-is-shared-with-units-that-are-off.md)
+- [A plant that a list set to 0 MW stayed at its PMIN](files/con-generation-set-to-zero-stays-at-pmin.md)
 - [A `.con` list stayed as it was worked out for the first export](files/con-list-stays-as-in-the-first-export.md)
+- [`MOVE` lost the load's reactive power](files/con-move-loses-the-reactive-load.md)
 - [`DISCONNECT THREEWINDING AT BUS` opens all windings](files/con-opens-all-windings-for-one.md)
 - [A rule skipped a transformer with a line's buses and circuit](files/con-rule-skips-a-transformer-beside-a-line.md)
+- [A statement that fits a line and a transformer took one in silence](files/con-statement-fits-a-line-and-a-transformer.md)
+- [A converter that ran alone was switched off](files/converter-that-runs-alone-is-switched-off.md)
 - [In a study, an imported unit of fixed output makes up for its own reduction](files/curtailed-wind-park-takes-the-slack.md)
 - [A damaged MAT file took much memory](files/damaged-mat-file-takes-much-memory.md)
 - [An export named by its date became snapshot 2027](files/dated-file-name-becomes-the-snapshot-id.md)
 - [A DC point between two owners was joined as AC](files/dc-boundary-point-becomes-an-ac-line.md)
 - [With `--area`, a DC line is lost at one end only](files/dc-line-between-members-is-lost-at-one-end-only.md)
+- [No center studies the loss of a whole DC line between members](files/dc-line-between-members-is-never-lost-whole.md)
 - [A DC line's losses vanished in later CGMES exports](files/dc-losses-vanish-in-later-exports.md)
 - [Ditto marks swallowed rows](files/ditto-marks-swallow-rows.md)
 - [An equivalent branch at a border acted as a transformer](files/equivalent-branch-at-a-border-gets-a-false-ratio.md)
 - [An external grid's setpoint overruled that of the machine beside it](files/equivalent-overrules-a-machines-setpoint.md)
 - [An export from a fast clock was never submitted](files/export-from-a-fast-clock-is-never-submitted.md)
 - [An export from before the first file brought its topology back](files/export-older-than-the-first-file-brings-its-topology-back.md)
+- [A fault was traced through a disconnected line](files/fault-spreads-through-a-disconnected-line.md)
 - [A file cut inside its last number was taken](files/file-cut-inside-its-last-number-is-taken.md)
 - [The first of two joined files was dropped](files/first-of-two-joined-files-dropped.md)
 - [Equivalent injections, and units that the file excludes from balancing, take the slack](files/fixed-injections-take-the-slack.md)
 - [One missing row in a CGMES tap table puts the phase shifter at 0°](files/gap-in-a-tap-table-zeroes-the-phase-shifter.md)
 - [A MAT file of version 7.3 with many names is refused](files/hdf5-mat-file-with-many-names-refused.md)
+- [The identifiers 007 and 7 collided](files/identifiers-007-and-7-collide.md)
 - [A unit that stood still got every export refused](files/idle-unit-gets-every-export-refused.md)
 - [An IIDM compensator that is off makes its last reactive setpoint](files/iidm-compensator-that-is-off-makes-reactive-power.md)
+- [An IIDM limit without a duration hid the permanent one](files/iidm-limit-without-a-duration-hides-the-permanent-one.md)
 - [An IIDM file with limits of the kind LOW is refused](files/iidm-low-limits-are-refused.md)
 - [An IIDM file in JSON is refused if it is named `.json`](files/iidm-named-json-is-refused.md)
 - [Of an IIDM branch's selected limit groups, only the last counts](files/iidm-only-the-last-selected-limit-group-counts.md)
@@ -342,8 +355,11 @@
 - [An overload that an IIDM file allows for 60 s is published with 0 s allowed](files/last-step-of-a-limit-ladder-allows-no-time.md)
 - [A breaker that a later SSH opens stays closed, if the model was read as buses and branches](files/later-ssh-opens-a-breaker-that-stays-closed.md)
 - [A later SSH that lacks a control, an exchange or an open terminal is filled with defaults](files/later-ssh-silently-loses-controls-and-injections.md)
+- [Leads on the importer that are no bugs](files/leads-on-the-importer-that-are-no-bugs.md)
 - [Legal forms of RAW are refused or misnamed](files/legal-forms-of-raw-are-refused.md)
+- [Load that was thrown over counted as lost](files/load-that-is-thrown-over-counts-as-lost.md)
 - [A longer cycle ended all publishing of exports that are numbered by time](files/longer-cycle-ends-all-publishing.md)
+- [A lower `--outage-rating` was ignored](files/lower-outage-rating-is-ignored.md)
 - [Each machine of a CGMES generating unit gets the whole unit's PMAX](files/machines-of-one-unit-each-get-its-whole-pmax.md)
 - [A MAT file of version 7.3 with cells of structures was refused](files/mat-73-with-cells-of-structures-refused.md)
 - [The `order` of a solved case was taken for the case](files/mat-of-loose-tables-with-order-refused.md)
@@ -353,13 +369,17 @@
 - [A last table that had lost its name was dropped](files/mat-zeroed-last-table-dropped.md)
 - [An export that moved the swing bus was solved with the old one](files/moved-swing-bus-is-ignored-by-the-watch.md)
 - [An ordinary move of a RAW tap registered a new model](files/moving-a-tap-registers-a-new-model.md)
+- [A neighbour's equipment got files other than RAW refused](files/neighbours-equipment-refuses-other-formats.md)
+- [A neighbour's idle unit got a RAW file refused](files/neighbours-idle-unit-gets-the-raw-file-refused.md)
 - [With `--area`, a neighbour's transformer is lost by one winding](files/neighbours-transformer-is-lost-by-one-winding.md)
 - [Octave's blocks were misread](files/octave-blocks-misread.md)
 - [An open breaker at a boundary point carries power](files/open-breaker-at-a-boundary-carries-power.md)
 - [Opening one end of a line registers a new model](files/opening-one-end-registers-a-new-model.md)
 - [A cycle's export with a CGMES 3 Operation profile is refused](files/operation-profile-is-taken-for-new-equipment.md)
 - [Ordinary `.con` files are refused](files/ordinary-con-files-are-refused.md)
+- [The outage of a unit lowered its plant's RMPCT](files/outage-of-a-unit-lowers-its-plants-share.md)
 - [Outage of a winding leaves the other two](files/outage-of-a-winding-leaves-the-other-two.md)
+- [The overload of a coupler was no violation](files/overload-of-a-coupler-is-not-judged.md)
 - [`--area 2` keeps pandapower's zone 10](files/pandapower-area-is-another-zone.md)
 - [A pandapower line to an idle bus loses its charging](files/pandapower-line-to-an-idle-bus-loses-its-charging.md)
 - [pandapower's external grid does not hold its voltage](files/pandapower-slack-does-not-hold-its-voltage.md)
@@ -368,6 +388,7 @@
 - [The limit of a busbar coupler is dropped without a word](files/ratings-of-couplers-are-dropped.md)
 - [Names from RAW 34 and RAWX gained a blank](files/raw-34-names-gain-a-blank.md)
 - [A breaker of RAW 36 loses its rating set](files/raw-36-breaker-loses-its-rating.md)
+- [A RAW converter passed its SMAX and IMAX](files/raw-converter-passes-its-rating.md)
 - [A RAW DC line runs with a converter that is off](files/raw-dc-line-runs-with-a-converter-that-is-off.md)
 - [RAW equipment with STAT 0 runs in a substation](files/raw-equipment-that-is-off-runs-in-a-substation.md)
 - [A tap without a range got a RAW file refused](files/raw-idle-tap-range-gets-the-file-refused.md)
@@ -375,6 +396,7 @@
 - [RAW of another layout gets a traceback or a false cause](files/raw-of-another-layout-gets-a-traceback-or-a-false-cause.md)
 - [A RAW phase shifter took its band in MW for amperes](files/raw-phase-shifter-holds-amperes-for-megawatts.md)
 - [RAW's RMPCT is dropped](files/raw-shares-of-remote-regulation-are-dropped.md)
+- [A list that named a shunt of no size was refused](files/raw-shunt-of-no-size-gets-a-list-refused.md)
 - [A step-up transformer turned every angle](files/raw-step-up-moves-the-reference-off-the-swing-bus.md)
 - [A step-up transformer in a RAW unit's record is dropped](files/raw-step-up-transformer-of-a-unit-is-dropped.md)
 - [A RAW substation that runs split loses its switches](files/raw-substation-that-runs-split-loses-its-switches.md)
@@ -387,8 +409,11 @@
 - [RAWX drops what RAW refuses](files/rawx-drops-what-raw-refuses.md)
 - [A refused export replaced the center's model](files/refused-export-replaces-the-model.md)
 - [A folder that looked empty for a moment had all old exports submitted again](files/remounted-share-replays-every-old-export.md)
+- [Lines that share a circuit were paired in the order of the files](files/repeated-circuits-pair-in-the-files-order.md)
 - [A restarted importer went by a refused export](files/restart-of-the-watch-goes-back-to-an-old-topology.md)
 - [Retiring the last record of a UCTE file got every export refused](files/retired-ucte-line-gets-every-export-refused.md)
+- [A transformer that neighbours write from opposite ends founds no federation](files/reversed-transformer-founds-no-federation.md)
+- [Rounded voltages decided the flow over a border breaker](files/rounded-voltages-decide-a-border-breakers-flow.md)
 - [Rows above the header were dropped](files/rows-above-the-header-dropped.md)
 - [Short rows of a model take gigabytes](files/short-rows-of-a-model-take-gigabytes.md)
 - [A center with a second line to one boundary point cannot import its file](files/spare-line-at-a-boundary-point-refuses-the-center.md)
@@ -397,20 +422,27 @@
 - [A subsystem's records are intersected](files/subsystems-records-are-intersected.md)
 - [A table was passed over and never named](files/table-passed-over-and-never-named.md)
 - [An export whose ID was taken lost its topology](files/taken-id-loses-an-exports-topology.md)
+- [A tap between its steps registered a new model](files/tap-between-steps-registers-a-new-model.md)
+- [A tap between two areas got the split refused](files/tap-between-two-areas-gets-the-split-refused.md)
 - [Ordinary controls of phase shifters and taps are dropped](files/tap-controls-are-dropped-without-a-word.md)
 - [A tee point inside one country is given to another country's center](files/tee-point-goes-to-another-countrys-center.md)
+- [A thousands comma passes for a remark](files/thousands-comma-passes-for-a-remark.md)
 - [Thousands comma splits a model's number](files/thousands-comma-splits-a-models-number.md)
 - [1,104.00 MW was read as 1 MW](files/thousands-separator-read-as-comment.md)
+- [Three closed lines at an X-node were refused](files/three-lines-at-an-x-node-are-refused.md)
 - [In a node-breaker file, a tie that is disconnected at the boundary point carries power](files/tie-open-at-its-boundary-end-carries-power.md)
 - [A tie that is open at the boundary point gives its charging to the wrong country](files/tie-open-at-the-boundary-charges-the-wrong-side.md)
+- [A tie with a padded circuit was no tie](files/tie-with-a-padded-circuit-is-no-tie.md)
 - [With `--area`, a line that the neighbours write from opposite ends is no tie](files/tie-written-from-its-other-end-is-no-tie.md)
 - [A transformer that ends at a boundary point loses its phase shift and its ratio](files/transformer-at-a-boundary-loses-its-taps.md)
+- [Two transformers with one identifier were refused](files/transformers-with-one-identifier-are-refused.md)
 - [Of two SSHs in one export, one gives the time and the other the readings](files/two-sshs-of-one-owner-are-mixed.md)
 - [UCTE's names are not kept as labels](files/ucte-names-are-not-kept-as-labels.md)
 - [A UCTE unit with equal reactive limits has none](files/ucte-reactive-limits-are-widened.md)
 - [A UCTE line to an X-node has all its charging at one end](files/ucte-tie-has-all-its-charging-at-one-end.md)
 - [A UCTE X-node with a second line loses its power, and is no tie](files/ucte-x-node-with-two-lines-loses-its-power.md)
 - [A unit that regulates a busbar stops when one particular line there is switched off](files/unit-stops-regulating-when-a-line-is-switched-off.md)
+- [Files in UTF-16 were refused](files/utf-16-is-refused.md)
 
 ## Hard outages
 

@@ -11,6 +11,9 @@ from collections import defaultdict
 from pathlib import Path
 from xml.etree import ElementTree
 
+import numpy as np
+import pandapower
+import pandas as pd
 from pypowsybl import network
 
 from tieline.importer.cgmes.account import is_harmless
@@ -20,6 +23,7 @@ from tieline.importer.refusal import BadInput
 
 sys.path.append(str(Path(__file__).parent))
 from cgmes_case import of, packed, valley
+from rich_pandapower import rich_net
 
 FORM, FILE = sys.argv[1], Path(sys.argv[2], "export")
 HARMLESS_IN_IIDM = r"""
@@ -28,6 +32,32 @@ HARMLESS_IN_IIDM = r"""
     (area|areaBoundary|cgmes.*|cimCharacteristics|baseVoltage|tapChanger|model|detail)\..*
 """
 
+HARMLESS_IN_PANDAPOWER = r"""
+    .*\.(geo|std_type|controllable|curve_style|id_\w+|tap2?_(min|max)) (bus|load|s?gen|storage|line).type
+    (load|s?gen|storage).sn_mva storage.(m.._e_mwh|soc_percent) .*\.slack_weight trafo3w.(vkr?0.*|vector_group)
+    sgen.current_source shunt.max_step trafo.oltc ext_grid.m.._q_mvar dcline.max_p_mw
+"""
+"""For faults, plans and optimal flows, or for options that are named if a file stores them."""
+NODE = "code=8 name=12 ~equivalent=1 type=1 kv=6 pl=7 ql=7 pg=7 qg=7 pmin=7 pmax=7 qmin=7 qmax=7 ~droop=5 ~primary=7"
+UCTE_FIELDS = {
+    "##ZBE": f"{NODE} ~fault=7 ~x_to_r=7 ~fuel=1",
+    "##ZXX": "code=8 ~name=12 ~equivalent=1 type=1 ~kv=6 pl=7 ql=7 pg=7 qg=7",
+    "##L": "one=8 other=8 order=1 status=1 r=6 x=6 b=8 limit=6 name=12",
+    "##T": "one=8 other=8 order=1 status=1 kv1=5 kv2=5 ~mva=5 r=6 x=6 b=8 g=6 limit=6 name=12",
+    "##R": "one=8 other=8 order=1 du=5 count=2 step=3 kv=5 angle_du=5 theta=5 angle_count=2 angle_step=3 mw=5 kind=4",
+}
+"""By block, with their widths. A tilde marks a harmless one. An X-node that regulates is named for its type."""
+UCTE_RECORDS = {
+    "##ZBE": [
+        "BHILL_11 Hill 0 3 400.0 10.0 5.0 -300.0 -9.0 0.0 -900.0 900.0 -900.0 4.0 50.0 9000.0 12.0 H",
+        "BTOWN_11 Town 0 0 400.0 90.0 9.0 -10.0 -2.0 0.0 -20.0 9.0 -9.0",
+        "BTOWN_21 Mill 0 0 220.0 90.0 9.0 0.0 0.0",
+    ],
+    "##ZXX": ["XPOINT11 Point 0 2 400.0 90.0 9.0 -10.0 -2.0"],
+    "##L": ["BHILL_11 BTOWN_11 1 0 1.0 20.0 90.0 2000 North", "BHILL_11 XPOINT11 1 0 1.0 20.0 90.0 2000 Out"],
+    "##T": ["BTOWN_11 BTOWN_21 1 0 400.0 220.0 500.0 0.5 40.0 -9.0 2.0 900 Bank"],
+    "##R": ["BTOWN_11 BTOWN_21 1 1.0 9 2 225.0 0.5 60.0 9 3 -90.0 ASYM"],
+}
 OTHER_VALUES = {
     "ACDCTerminal.sequenceNumber": "9",
     "TransformerEnd.endNumber": "9",
@@ -153,10 +183,60 @@ def iidm_changes():
     return ElementTree.tostring(root), changes
 
 
+def ucte_changes():
+    layouts = {block: dict(each.split("=") for each in fields.split()) for block, fields in UCTE_FIELDS.items()}
+
+    def written(*place):
+        lines = ["##C 2007.05.01", "##N"]
+        for block, records in UCTE_RECORDS.items():
+            lines.append(block)
+            for record in records:
+                cells = dict(zip(layouts[block], record.split(), strict=False))
+                if place[:1] == (record,):
+                    cells[place[1]] = {"status": "8", "type": "0", "kind": "SYMM"}.get(place[1]) or (
+                        "Z" if cells[place[1]][0].isalpha() else other_than(cells[place[1]])
+                    )
+                lines.append(
+                    " ".join(
+                        "{:{width}.{width}}".format(text, width=layouts[block][name]) for name, text in cells.items()
+                    )
+                )
+        return "\n".join([*lines, ""]).encode()
+
+    changes = defaultdict(list)
+    for block, records in UCTE_RECORDS.items():
+        for record in records:
+            for name in (name for name in list(layouts[block])[: len(record.split())] if name[0] != "~"):
+                changes[f"{block}.{name}"].append(lambda place=(record, name): written(*place))
+    return written(), changes
+
+
+def pandapower_changes():
+    net, changes = rich_net(), defaultdict(list)
+
+    def changed(table, row, column):
+        other, value = copy.deepcopy(net), net[table].at[row, column]
+        if isinstance(value, bool | np.bool_):
+            value = not value
+        elif pd.isna(value):
+            value = "x" if net[table][column].dtype == object else {"max_q_mvar": -1, "min_q_mvar": 9}.get(column, 1)
+        else:
+            value = {"hv": "lv", "Ratio": "Ideal"}.get(value) or type(value)(other_than(str(value)))
+        other[table].at[row, column] = value
+        return pandapower.to_json(other).encode()
+
+    for table, rows in net.items():
+        for column in rows.columns if isinstance(rows, pd.DataFrame) else ():
+            if not re.fullmatch("|".join(HARMLESS_IN_PANDAPOWER.split()), attribute := f"{table}.{column}"):
+                for row in rows.index:
+                    changes[attribute].append(lambda place=(table, row, column): changed(*place))
+    return pandapower.to_json(net).encode(), changes
+
+
 def silent_in(content, changes, spared=()):
     sound, dice = outcome(content), random.Random(1)
     assert not isinstance(sound, str), sound
-    assert len(changes) > 100, len(changes)
+    assert len(changes) > (50 if FORM == "ucte" else 100), len(changes)
     return {
         attribute
         for attribute, each in changes.items()
@@ -164,8 +244,9 @@ def silent_in(content, changes, spared=()):
     }
 
 
-content, changes = iidm_changes() if FORM == "iidm" else cgmes_changes(rich_case(int(FORM[-1])))
+OTHER_FORMS = {"iidm": iidm_changes, "ucte": ucte_changes, "pandapower": pandapower_changes}
+content, changes = OTHER_FORMS[FORM]() if FORM in OTHER_FORMS else cgmes_changes(rich_case(int(FORM[-1])))
 silent = silent_in(content, changes)
-if FORM != "iidm":
+if FORM not in OTHER_FORMS:
     silent = silent_in(*cgmes_changes(under_current_control(rich_case(int(FORM[-1])))), changes.keys() - silent)
 assert not silent, silent

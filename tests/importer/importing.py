@@ -33,6 +33,12 @@ def published(program, study, *options):
         yield federation
 
 
+def imported(program, file, content, *options):
+    file.write_bytes(content)
+    program.succeed("import", file, study := file.with_name(f"study-{file.stem}"))
+    return published(program, study, *options)
+
+
 def areas(federation, snapshot=1):
     return [replica.get(f"/v1/solutions/{snapshot}/area") for replica in federation.one_per_center()]
 

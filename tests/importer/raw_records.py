@@ -1,6 +1,8 @@
 """Writes RAW in any revision from records that give their fields by name."""
 
+import ast
 import copy
+import json
 import runpy
 from pathlib import Path
 
@@ -49,6 +51,15 @@ def raw(case, revision=35):
     if revision >= 34:
         lines += (section("sub", "subnode") + section("subswd") + section("subterm")) * ("sub" in case) + ["0"]
     return "\n".join([*lines, "Q", ""]).encode()
+
+
+def rawx(case):
+    tables = {"caseid": {"fields": ["ic", "sbase", "rev"], "data": [0, 100, 35]}}
+    for kind, rows in case.items():
+        fields = [field.name for line in fields_of_lines(kind, 35) for field in line]
+        data = [[ast.literal_eval(({"isub": "1"} | row).get(name, "None")) for name in fields] for row in rows]
+        tables[kind] = {"fields": fields, "data": data}
+    return json.dumps({"network": tables}).encode()
 
 
 PLAIN = network(

@@ -230,3 +230,10 @@ def test_an_x_node_with_two_lines_of_one_owner_keeps_its_power(read, status):
 def test_a_line_to_an_x_node_has_half_its_charging_at_each_end(read):
     model = read(X_NODE.encode(), own=True)
     assert model.numbers("tie", "BPEAK_11 XPOINT11 1", "b_pu", "b_asym_pu") == [600e-6 * 380**2 / 100, 0]
+
+
+def test_an_x_node_may_have_three_closed_lines(read):
+    lines = "".join(f"BPEAK_11 XPOINT11 {order} 0 1.0000 20.000 0.000000   1000\n" for order in "23")
+    model = read((X_NODE + lines).encode(), own=True)
+    assert [row["status"] for row in model.rows("branch")] == ["1"] * 3 and not model.rows("switch")
+    assert model.numbers("tie", "XPOINT11 tie", "p_mw", "status") == [400, 1]

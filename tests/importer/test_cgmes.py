@@ -81,7 +81,7 @@ def test_a_limit_on_a_whole_transformer_or_a_breaker_holds_or_is_listed(read):
     model = read(case.limit("Coupler-1", 100).limit("Lower-1", 900, "tc"))
     assert model.limits("Bank") == {("from", "MVA", inf): 150, ("to", "MVA", inf): 150}
     assert model.limits("Side") == {("from", "A", inf): 200}
-    assert model.lists("left out", "Coupler") and model.lists("kind tc", "Lower")
+    assert model.limits("Coupler") == {("from", "A", inf): 100} and model.lists("kind tc", "Lower")
 
 
 @pytest.mark.parametrize("version", [2, 3])

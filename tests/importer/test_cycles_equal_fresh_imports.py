@@ -4,10 +4,11 @@ import random
 import re
 
 import pytest
+from cgmes_case import packed, valley
 from feeders import edited, write_feeders
 from founding import founded, own_flows, submitted
 from importing import flows_in
-from open_bugs import open_bug, promised
+from open_bugs import promised
 from raw_ring import Ring
 
 from harness.federation import now
@@ -30,8 +31,11 @@ def assessment(replica, snapshot):
     """The angles, and the flows in the base case and after each outage."""
     assert (outcome := replica.outcome(snapshot))["state"] == "published", outcome
     base = replica.get(path := f"/v1/solutions/{snapshot}/area")
+    unsolved = {each["contingency"] for each in base["no_solution"]}
     states = {"": base} | {
-        each["id"]: replica.get(f"{path}?contingency={each['key']}") for each in base["contingencies"]
+        each["id"]: replica.get(f"{path}?contingency={each['key']}")
+        for each in base["contingencies"]
+        if each["key"] not in unsolved
     }
     return {bus["name"]: bus["va_deg"] for bus in base["buses"]} | {
         (outage, name, part): power
@@ -106,7 +110,64 @@ def test_taps_move_without_a_new_model(program, tmp_path):
     assert len(versions) == 1
 
 
-@open_bug("opening-one-end-registers-a-new-model")
+def test_a_tap_moves_without_a_new_model_though_its_transformer_is_magnetised(program, tmp_path):
+    def export(ratio):
+        return Ring(ratio=ratio).raw().replace(b"'T',1,1,1,0,0", b"'T',1,1,1,0.001,-0.005")
+
+    (first := tmp_path / "first.raw").write_bytes(export(1.0125))
+    with founded(program, tmp_path, {"solo": first}) as centers:
+        before, still, moved = (
+            submitted(centers["solo"][1].take(f"{cycle}.raw", export(ratio)))[1]
+            for cycle, ratio in enumerate((1.0125, 1.0125, 1.02), 1)
+        )
+    assert still == before
+    promised(moved == before, "it has registered a model")
+
+
+@pytest.mark.parametrize("far_bus", [2, 5], ids=["inner", "tie"])
+def test_such_moves_give_the_flows_of_fresh_imports(program, tmp_path, far_bus):
+    def export(ratio):
+        return Ring(ratio=ratio).raw().replace(b"4,2,0,'T',1,1,1,0,0", b"4,%d,0,'T',1,1,1,0.01,-0.05" % far_bus)
+
+    (first := tmp_path / "first.raw").write_bytes(export(1.0125))
+    versions = set()
+    with founded(program, tmp_path, {"solo": first}, by_area=True) as centers:
+        replica, watcher = centers["solo"]
+        for cycle, ratio in enumerate((1.0125, 0.96, 1), 1):
+            file = watcher.exports / f"{2 * cycle}.raw"
+            versions.add(submitted(watcher.take(file.name, export(ratio)))[1])
+            running = assessment(replica, 2 * cycle)
+            assert running == pytest.approx(fresh_assessment(program, tmp_path, replica, file, "--area", 1), abs=0.02)
+    assert len(versions) == 1
+
+
+@pytest.mark.parametrize("options", [[], ["--faults", "busbar"]], ids=["branches", "busbars"])
+def test_ends_open_and_close_at_random(program, tmp_path, options):
+    """A busbar's outage takes only what is closed there, so it changes with the ends, and needs other models."""
+    dice = random.Random(1)
+
+    def export(*opened):
+        case = valley(2, nodes=False).place("Mill", 110).place("Yard", 20).load("Saw", "Mill", 30)
+        case.line("Long", "Peak", "Glen", siemens=4e-4).line("Short", "Glen", "Peak", siemens=2e-4)
+        case.transformer("Bank", "Glen", "Mill", "Yard").transformer("Spare", "Glen", "Mill").time = now()
+        return packed(case.disconnect(*opened).files())
+
+    (first := tmp_path / "first.zip").write_bytes(export("Long-2"))
+    versions = set()
+    with founded(program, tmp_path, {"solo": first}, *options) as centers:
+        replica, watcher = centers["solo"]
+        for cycle, ends in enumerate(dice.sample(["", "1", "2", "12"], 4), 1):
+            file, others = (
+                watcher.exports / f"{2 * cycle}.zip",
+                dice.sample(["Short-1", "Short-2", "Bank-1", "Bank-3"], 2),
+            )
+            versions.add(submitted(watcher.take(file.name, export(*(f"Long-{end}" for end in ends), *others)))[1])
+            running = assessment(replica, 2 * cycle)
+            program.succeed("verify", "--config", tmp_path / "solo/FED/centers/solo/replica-0.toml", 2 * cycle)
+            assert running == pytest.approx(fresh_assessment(program, tmp_path, replica, file, *options), abs=0.02)
+    assert options or len(versions) == 1
+
+
 def test_a_line_opens_at_one_end_without_a_new_model(program, tmp_path):
     network = write_feeders(program, tmp_path) / "tapped.zip"
     one_end = (

@@ -3,7 +3,7 @@
 import raw_records
 from cgmes_case import Case, valley
 from importing import areas, published
-from open_bugs import open_bug, promised
+from open_bugs import promised
 from raw_records import PLAIN, changed, network
 
 FEEDERS = network(
@@ -33,7 +33,6 @@ def violated(area):
     return {row["name"] for row in area["violations"]}
 
 
-@open_bug("con-generation-set-to-zero-stays-at-pmin")
 def test_a_plant_that_is_set_to_zero_passes_its_minimum(program, tmp_path):
     case = changed(FEEDERS, "acline", "rate1=90", 0)
     case["generator"].append(raw_records.record("ibus=2 pg=90 pt=100 pb=80"))
@@ -41,18 +40,15 @@ def test_a_plant_that_is_set_to_zero_passes_its_minimum(program, tmp_path):
     promised("L-1-2-1" in violated(area), "the line that takes over is not overloaded")
 
 
-@open_bug("con-move-loses-the-reactive-load")
 def test_a_moved_load_takes_its_reactive_power_along(program, tmp_path):
     promised("B3" in violated(assessed(program, tmp_path, FEEDERS, MOVE)), "the low voltage is not listed")
 
 
-@open_bug("load-that-is-thrown-over-counts-as-lost")
 def test_a_load_that_is_moved_off_a_dark_bus_is_not_lost(program, tmp_path):
     area = assessed(program, tmp_path, FEEDERS, f"OPEN LINE FROM BUS 1 TO BUS 2\n{MOVE}")
     promised(all(row["lost_load_mw"] < 0.01 for row in area["losses"]), f"the losses are {area['losses']}")
 
 
-@open_bug("lower-outage-rating-is-ignored")
 def test_the_named_rating_holds_though_the_first_is_higher(program, tmp_path):
     case = changed(FEEDERS, "acline", "rate1=200 rate2=90", 0)
     case["acline"].append(raw_records.record("ibus=1 jbus=2 ckt='2' xpu=0.05"))
@@ -60,21 +56,18 @@ def test_the_named_rating_holds_though_the_first_is_higher(program, tmp_path):
     promised("L-1-2-1" in violated(area), "the overload is not listed")
 
 
-@open_bug("tap-between-two-areas-gets-the-split-refused")
 def test_a_network_is_split_though_a_tie_holds_its_far_bus(program, tmp_path):
     case = changed(FEEDERS, "bus", "area=2") | network(transformer=["ibus=1 jbus=3 x1_2=0.1 cod1=1 cont1=3 windv2=1"])
     parted = program.run("split", study_of(program, tmp_path, case), tmp_path / "federation")
     promised(parted.returncode == 0, parted.stderr)
 
 
-@open_bug("area-import-drops-the-rating-of-an-own-winding")
 def test_a_winding_that_feeds_an_outsider_keeps_its_rating(read):
     case = changed(changed(PLAIN, "bus", "area=2"), "transformer", "wdg3rate1=50", 0)
     model = read(raw_records.raw(case), own=True, area=1)
     promised(model.limits("T-3-4-5-1 winding 3", "tie"), "it has no limit")
 
 
-@open_bug("tie-with-a-padded-circuit-is-no-tie")
 def test_a_tie_has_one_public_name_in_every_revision(read):
     case = changed(changed(FEEDERS, "bus", "area=2"), "acline", "ckt='_2'")
     files = (raw_records.raw(case, revision).replace(b"'_2'", b"' 2'") for revision in (33, 34))
@@ -82,7 +75,6 @@ def test_a_tie_has_one_public_name_in_every_revision(read):
     promised(one == other, f"its names are {one!r} and {other!r}")
 
 
-@open_bug("cgmes-identifiers-that-differ-by-a-blank-are-merged")
 def test_a_node_may_have_the_identifier_of_its_level_and_a_blank(read):
     files = {name: text.replace('_Glen-level"', '_BGLEN_1"') for name, text in valley(2, nodes=False).files().items()}
     assert read(files).text
@@ -90,7 +82,6 @@ def test_a_node_may_have_the_identifier_of_its_level_and_a_blank(read):
     promised(model.text, model.said)
 
 
-@open_bug("cgmes3-without-breakers-gets-a-blackout-outage")
 def test_no_fault_is_traced_in_a_file_without_switches(read):
     outages = read(valley()).outage_ids()
     promised(outages == {"Upper", "Lower", "Dam"}, f"the outages are {outages}")
@@ -110,14 +101,12 @@ def iidm(at_a="", at_b="", in_line="", rest=""):
     ).encode()
 
 
-@open_bug("iidm-limit-without-a-duration-hides-the-permanent-one")
 def test_a_permanent_limit_holds_beside_one_without_a_duration(read):
     limits = '<currentLimits1 permanentLimit="350"><temporaryLimit name="IST" value="600"/></currentLimits1>'
     permanent = [float(row["value"]) for row in read(iidm(in_line=limits)).rows("limit") if row["duration_s"] == "inf"]
     promised(min(permanent) == 350, f"the permanent limits are {permanent}")
 
 
-@open_bug("converter-that-runs-alone-is-switched-off")
 def test_a_converter_holds_its_voltage_while_the_far_one_is_disconnected(read):
     station = (
         '<vscConverterStation id="{}" voltageRegulatorOn="true" lossFactor="1" voltageSetpoint="400" {}>'
@@ -133,7 +122,6 @@ def test_a_converter_holds_its_voltage_while_the_far_one_is_disconnected(read):
     promised(runs or model.lists("Near") or model.lists("Link"), "it is off, and is not named")
 
 
-@open_bug("neighbours-idle-unit-gets-the-raw-file-refused")
 def test_an_idle_unit_of_another_area_needs_no_setpoint(read):
     case = changed(FEEDERS, "bus", "area=2 ide=2")
     case["generator"].append(raw_records.record("ibus=3 stat=0"))
@@ -142,7 +130,6 @@ def test_an_idle_unit_of_another_area_needs_no_setpoint(read):
     promised(model.text, model.said)
 
 
-@open_bug("con-change-is-shared-with-units-that-are-off")
 def test_a_unit_that_an_outage_starts_takes_the_whole_change(program, tmp_path):
     """The line is overloaded if the unit makes 300 MW, and not with half of that."""
     case = changed(FEEDERS, "acline", "rate1=150", 0)
@@ -152,7 +139,6 @@ def test_a_unit_that_an_outage_starts_takes_the_whole_change(program, tmp_path):
     promised(any(row["contingency"] for row in area["violations"]), "the overload is not listed")
 
 
-@open_bug("fault-spreads-through-a-disconnected-line")
 def test_no_fault_is_traced_through_a_disconnected_line(read):
     case = Case().place("Peak").place("Glen")
     for line in ("Upper", "Lower"):

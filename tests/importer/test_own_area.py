@@ -3,7 +3,10 @@
 import math
 
 import pytest
+from cgmes_case import of
 from raw_records import LINK, PLAIN, SPLIT, changed, network, raw
+from test_borders import linked
+from test_ucte_columns import SHIFTER, ucte
 
 EAST = changed(PLAIN, "bus", "area=2", row=3)
 """Bus 4 is the neighbour's."""
@@ -33,6 +36,7 @@ def test_no_outage_has_the_name_of_a_dc_line_that_it_takes_at_one_end(read):
     "equipment",
     [
         network(indmach=["ibus=3"]),
+        {"load": PLAIN["load"] * 2},
         network(facts=["name='UPFC' ibus=1 jbus=3"]),
         changed(LINK, "vscdc", "rdc=5 ibus2=3"),
         changed(LINK, "vscdc", "vsreg1=2 ibus2=3"),
@@ -41,3 +45,47 @@ def test_no_outage_has_the_name_of_a_dc_line_that_it_takes_at_one_end(read):
 def test_only_a_centers_own_equipment_gets_its_file_refused(read, equipment):
     assert read(raw(EAST | equipment), own=True, area=1).refuses()
     assert read(raw(EAST | equipment), own=True, area=2).text == read(raw(EAST), own=True, area=2).text
+
+
+@pytest.mark.parametrize("equipment", ["Clamp", "EquivalentBranch", "StaticVarCompensator"])
+def test_nor_does_a_neighbours_equipment_in_cgmes(read, equipment):
+    west, east = linked()
+    if equipment == "StaticVarCompensator":
+        west.compensator("Odd", "Peak").control("Odd", "Out-1", 10, "reactivePower")
+    elif equipment == "EquivalentBranch":
+        west.place("Glen").element(equipment, "Odd", ["Peak", "Glen"], of(equipment, r=1, x=10, r21=1, x21=20))
+    else:
+        west.element(equipment, "Odd", ["Peak"])
+    assert read(west.files() | east.files(), own=True, area=1).refuses("Odd")
+    assert len(read(west.files() | east.files(), own=True, area=2).rows("tie")) == 1
+
+
+def test_nor_does_a_neighbours_table_of_taps_in_ucte(read):
+    dutch = b"##ZNL\nNDYKE_11              0 0 400.00    50.0     0.0     0.0     0.0\n##L\n"
+    dutch += b"BHILL_11 NDYKE_11 1 0 1.0000 20.000 0.000000   1000\n"
+    file = ucte().replace(b"##L\n", dutch) + f"##TT\n{SHIFTER}     0 0.0000 40.000  0.00  0.00\n".encode()
+    assert read(file, own=True, area=1).refuses("##TT") and len(read(file, own=True, area=2).rows("tie")) == 1
+
+
+def test_rounded_voltages_do_not_decide_the_flow_over_a_border_breaker(read):
+    """With 100 MW and 4 MVAr, its ends differ by 0.00573 degrees and 0.000004 pu."""
+    case = network(
+        bus=["ibus=1 baskv=230 ide=3 area=2 vm=1.00001 va=0.0057", "ibus=2 baskv=230 ide=2 vm=1"],
+        load=["ibus=2 pl=110 ql=4"],
+        generator=["ibus=1 pg=100", "ibus=2 pg=10"],
+        acline=["ibus=1 jbus=2 xpu=0.0001"],
+    )
+    assert read(raw(case), own=True, area=1).row("tie", "L-1-2-1")["q_mvar"].startswith("-4.0")
+
+
+@pytest.mark.parametrize(
+    ("kind", "fields", "name"),
+    [
+        *(("generator", fields, "B2-G1") for fields in ("vs=0", "pt=0 pb=50", "qt=-60")),
+        ("transformer", "windv1=0.0", "T-2-3-1"),
+    ],
+)
+def test_a_senseless_value_counts_only_at_home_and_in_service(read, kind, fields, name):
+    case = changed(changed(EAST, "transformer", "jbus=3 x1_2=0"), kind, fields)
+    assert read(raw(case), own=True, area=2).text and read(raw(changed(case, kind, "stat=0")), own=True, area=1).text
+    assert name in read(raw(case), own=True, area=1).said

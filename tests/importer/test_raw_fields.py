@@ -5,7 +5,7 @@ import random
 import re
 
 import pytest
-from raw_records import LINK, PLAIN, SPLIT, changed, fields_of_lines, fields_read, network, raw
+from raw_records import LINK, PLAIN, SPLIT, changed, fields_of_lines, fields_read, network, raw, rawx
 
 TAP = "windv$=1.02 nomv$=110 cod$=1 cont$=3 rma$=1.1 rmi$=0.9"
 RICH = SPLIT | network(
@@ -22,7 +22,7 @@ RICH = SPLIT | network(
 NEEDS = {"wpf": "wmod=2 wpf=0.9", "adjm": "b1=-35", **{f"cnxa{side}": f"cod{side}=5" for side in "123"}}
 """What else must be so for a field to count."""
 NEEDS |= {f"{part}{n}": " ".join(f"n{k}=1 b{k}=10" for k in range(1, 9)) for part in "snb" for n in range(1, 9)}
-NEEDS |= {"ibus1": "ibus1=2", "nreg": "swreg=3", "cz": "r1_2=0.01"}
+NEEDS |= {"ibus1": "ibus1=2", "nreg": "swreg=3", "cz": "r1_2=0.01", "pwf1": "smax1=90", "pwf2": "smax2=90"}
 VALUES = {"stat": 0, "dgenm": 0, "wmod": 2, "mode": 0, "mdc": 0, "ide": 4, "cw": 1, "type": 3, "vm": 1.01, "va": 2}
 VALUES |= {f"s{n}": 0 for n in range(1, 9)} | dict.fromkeys(("nreg", "node1", "node2", "node3"), 5)
 VALUES |= dict.fromkeys(("swreg", "vsreg1", "vsreg2"), 3)
@@ -36,14 +36,17 @@ def other_value(field, row):
     return VALUES.get(field.name, float(row.get(field.name, field.default)) + 1)
 
 
-@pytest.mark.parametrize("kind", [*RICH, *LINK])
-def test_each_field_changes_the_model_or_is_named_unless_it_is_harmless(read, kind):
+@pytest.mark.parametrize(
+    ("kind", "form"),
+    [(kind, form) for kind in (*RICH, *LINK) for form in ("raw", "rawx") if (kind, form) != ("ratingset", "rawx")],
+)
+def test_each_field_changes_the_model_or_is_named_unless_it_is_harmless(read, kind, form):
     dice, unnoticed, known = random.Random(kind), [], {}
     rich = RICH | {kind: LINK[kind]} if kind in LINK else RICH
     rich = changed(changed(rich, "subswd", "stat=1"), "subnode", "vm=1.02 va=1")
 
     def outcome(case, revision, rating):
-        if (key := (raw(case, revision), rating)) not in known:
+        if (key := (raw(case, revision) if form == "raw" else rawx(case), rating)) not in known:
             known[key] = read(key[0], hold_controls=True, outage_rating=rating)
         return known[key]
 
@@ -54,6 +57,8 @@ def test_each_field_changes_the_model_or_is_named_unless_it_is_harmless(read, ki
             if any(each.name == field.name for line in fields_of_lines(kind, revision) for each in line)
             and (revision >= 34 or not re.search("^s[uy]|nreg|node", f"{kind} {field.name}"))
         ]
+        if form == "rawx" and 35 not in revisions:
+            continue
         rating = re.search(r"rate(\d+)", field.name)
         how = dice.choice(revisions), int(rating[1]) if rating else 1
         case = changed(rich, kind, NEEDS.get(field.name, ""))
@@ -75,3 +80,17 @@ def test_a_field_that_is_left_out_has_its_default(read, revision):
     short = read(raw(PLAIN, revision))
     assert short.text
     assert short == read(raw(written_out, revision)) == read(raw(PLAIN))
+
+
+def test_rawx_has_the_same_defaults(read):
+    bare = PLAIN | network(generator=["ibus=1 pg=100", "ibus=2 pg=100"])
+    assert read(rawx(bare)).text == read(raw(bare)).text is not None
+
+
+def test_a_line_commutated_dc_line_is_named_as_a_whole(read):
+    bridges = " ".join(
+        f"ip{end}={bus} nb{end}=1 anmx{end}=20 anmn{end}=5 rc{end}=0 xc{end}=9 ebas{end}=230"
+        for end, bus in ("r1", "i3")
+    )
+    case = raw(PLAIN | network(twotermdc=[f"name='POLE' mdc=1 rdc=5 setvl=50 vschd=400 {bridges}"]))
+    assert read(case).refuses("POLE", "--hold-controls") and read(case, hold_controls=True).lists("POLE", "estimated")

@@ -79,7 +79,6 @@ def test_a_tap_regulates_as_its_code_says(read, fields, tap, expected):
 def test_controls_that_the_model_lacks_are_named(read):
     assert read(raw(changed(PLAIN, "transformer", "cod1=2"))).lists("left out", "T-2-4-1")
     assert read(raw(changed(PLAIN, "swshunt", "modsw=3"))).lists("left out", "B2-SwSH1")
-    assert read(raw(changed(SPLIT, "subswd", "rate1=100"))).lists("left out", "VL2-Sw-1-4-1")
 
 
 @pytest.mark.parametrize(
@@ -105,7 +104,7 @@ def test_plants_share_by_rmpct_however_many_units_run(read):
         *(f"ibus=5 machid='{n}' ireg=3 rmpct=20 stat={n % 2}" for n in (1, 2, 3)),
     ]
     model = read(raw(changed(PLAIN, "bus", "ide=2") | network(generator=units)))
-    assert [float(unit["key"]) for unit in model.rows("gen") if unit["status"] == "1"] == [0, 80, 10, 10]
+    assert [float(unit["key"]) for unit in model.rows("gen") if unit["status"] == "1"] == [0, 80, -20, -20]
 
 
 def test_a_unit_stands_behind_the_transformer_of_its_record(read):

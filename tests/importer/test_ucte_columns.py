@@ -36,8 +36,8 @@ def test_a_phase_shifter_holds_its_target(read):
     assert read(ucte()).numbers("tap", f"{SHIFTER} phase", "regulates", "low", "high") == [1, 100, 100]
 
 
-def test_the_limit_of_a_coupler_is_named(read):
-    assert read(ucte()).lists("limits", COUPLER)
+def test_the_limit_of_a_coupler_is_kept(read):
+    assert list(read(ucte()).limits(COUPLER).values()) == [500]
 
 
 def test_names_are_labels(read):

@@ -36,7 +36,8 @@ def main():
     nets["options"].line[["temperature_degree_celsius", "alpha"]] = 80.0, 0.004
     nets["options"].load["const_z_p_percent"] = 100.0
     stored = {"consider_line_temperature": True, "voltage_depend_loads": False, "trafo_model": "pi"}
-    pandapower.set_user_pf_options(nets["options"], trafo_loading="power", **stored)
+    pandapower.create_sgen(nets["options"], 2, 10, 40, min_q_mvar=-5, max_q_mvar=5)
+    pandapower.set_user_pf_options(nets["options"], trafo_loading="power", enforce_q_lims=True, **stored)
     nets["numbered zones"].bus["zone"] = [2, 2, 10, 10, 7]
     nets["named zones"].bus["zone"] = [None, "West", "East", "East", "West"]
     for name, net in nets.items():

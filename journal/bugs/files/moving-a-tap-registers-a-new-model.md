@@ -17,7 +17,7 @@ have changed the results of plain imports.
 
 No snapshot can state an impedance or an admittance, and only one owner states a tie's ratio. So a move to a value that
 is no step of the model still needs a new one on a tie, or where it changes the impedance or the magnetising admittance.
-The export is also still loaded anew.
+That was [cured later](tap-between-steps-registers-a-new-model.md). The export is still loaded anew.
 
 ## Test
 

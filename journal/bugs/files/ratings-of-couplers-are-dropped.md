@@ -11,8 +11,8 @@ The model has no limits on switches, and nothing looked at them.
 
 Only the silence is cured: rated UCTE couplers, RAW substation switches and pandapower switches are listed, and their
 overloads are still not judged. Making each a branch was considered and not tried. It would change the kind under which
-lists name them, and add many branches without impedance.
+lists name them, and add many branches without impedance. They have [since come to be judged](overload-of-a-coupler-is-not-judged.md).
 
 ## Test
 
-`test_the_limit_of_a_coupler_is_named`, in `tests/importer/test_ucte_columns.py`.
+`test_the_limit_of_a_coupler_is_kept`, in `tests/importer/test_ucte_columns.py`.

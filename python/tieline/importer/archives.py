@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import bz2
+import codecs
 import gzip
 import io
 import lzma
@@ -46,13 +47,26 @@ def _unpacked(name: str, content: bytes, depth: int = 0) -> Iterator[tuple[str, 
             yield from _unpacked(plain_name, _content(name, opened(io.BytesIO(content))), depth + 1)
             return
     if not content.startswith(b"PK"):
-        yield name, content
+        yield name, without_utf16(content)
         return
     with zipfile.ZipFile(io.BytesIO(content)) as archive:
         for member in archive.infolist():
             if not member.is_dir() and not Path(member.filename).name.startswith("."):
                 path = f"{name}/{member.filename}"
                 yield from _unpacked(path, _content(path, archive.open(member)), depth + 1)
+
+
+def without_utf16(content: bytes) -> bytes:
+    """Windows tools save text so. UCTE-DEF needs a byte for each letter, and all else becomes UTF-8."""
+    if not content.startswith((codecs.BOM_UTF16_LE, codecs.BOM_UTF16_BE)):
+        return content
+    text = re.sub(r"\A<\?xml[^>]*>", '<?xml version="1.0"?>', content.decode("utf-16", "replace"))
+    return text.encode("latin-1" if text.startswith("##") else "utf-8", "replace")
+
+
+def text_of(content: bytes) -> str:
+    """Only labels can have other letters than ASCII's."""
+    return io.TextIOWrapper(io.BytesIO(content), "utf-8-sig", "replace").read()
 
 
 def _content(name: str, stream: IO[bytes]) -> bytes:

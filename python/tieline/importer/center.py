@@ -15,6 +15,7 @@ from tieline.importer.center_files import MODEL, OUTAGES
 from tieline.importer.refusal import BadInput
 from tieline.replicas import UNAUTHORIZED, Refused, Unavailable
 
+PROTOCOL_OF_0_8 = 9
 Role = Literal["submit", "admin"]
 Result = TypeVar("Result")
 
@@ -43,6 +44,10 @@ class Center:
         if latest := self._call("submit", Client.status)["latest"]:
             self._latest = max(self._latest, latest["snapshot"])
         return self._latest
+
+    def is_upgraded(self) -> bool:
+        """Whether it takes the models and snapshots that 0.7.0 does not."""
+        return bool(self._call("submit", Client.status)["protocol"]["active"] >= PROTOCOL_OF_0_8)
 
     def register(self, contents: dict[str, bytes], newest: bool) -> str:
         with tempfile.TemporaryDirectory(prefix=".import-", dir=self._folder) as scratch, warnings.catch_warnings():

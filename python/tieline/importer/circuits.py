@@ -106,6 +106,13 @@ def finish_branches(model: Model) -> None:
     ).drop(columns=["ohms", "rho", "from_closed", "to_closed", "from_siemens", "to_siemens"])
 
 
+def add_impedances(model: Model, names: Any, one: Any, other: Any, impedance_pu: Any, tap: Any, status: Any) -> None:
+    """In the model's form, and so after `finish_branches`."""
+    zeros = dict.fromkeys(("g_pu", "b_pu", "g_asym_pu", "b_asym_pu", "shift_deg"), 0.0)
+    series = {"r_pu": impedance_pu.real, "x_pu": impedance_pu.imag, "tap": tap, "transformer": NONE}
+    model.add("branch", name=names, label="", from_bus=one, to_bus=other, status=status, **series, **zeros)
+
+
 def tap_steps(steps: pd.DataFrame) -> pd.DataFrame:
     """PowSyBl's table of steps, in the model's columns."""
     factors = {f"{part}_factor": 1 + steps[part] / 100 for part in "rxgb"}

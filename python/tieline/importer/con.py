@@ -6,6 +6,7 @@ import io
 import json
 import re
 from collections import Counter
+from collections.abc import Iterator
 from dataclasses import replace
 from itertools import permutations
 from pathlib import Path
@@ -104,16 +105,22 @@ class _Equipment:
             raise LookupError(prefix)
         return self._model[table].iloc[self._at_bus[prefix]]
 
-    def effect(self, action: Any) -> tuple[list[Row], list[Action]]:
-        """What a statement takes out, and what else it does. Raises LookupError, with a name, or BadInput."""
+    def effect(self, action: Any, switched: dict[str, bool]) -> tuple[list[Row], list[Action]]:
+        """What a statement takes out, and what else it does, after earlier ones have `switched` those on or off.
+
+        Raises LookupError, with a name, or BadInput.
+        """
         kind = action["kind"]
         if kind in INJECTIONS:
             table, letters = INJECTIONS[kind]
             prefix = f"B{action['bus']}-{letters}"
             if "change" in action:
-                if not (changed := self._all_at(table, prefix)).status.any():
+                changed = self._all_at(table, prefix)
+                changed = changed.assign(status=list(map(switched.get, changed.name, changed.status)))
+                if not changed.status.any():
                     self.idle.append(prefix)
-                return [], power_changes(table, changed, action["change"])
+                source = self._all_at(table, f"B{action['source']}-{letters}") if "source" in action else None
+                return [], power_changes(table, changed, action["change"], source)
             names = [prefix + action["id"]] if "id" in action else self._all_at(table, prefix).name
             return [row for name in names for row in self._first_of([name])], []
         if kind == "disconnect_bus" and action["bus"] in self._nodes:
@@ -125,6 +132,13 @@ class _Equipment:
             return [], [Action(table_closed, name, "status", 1) for _, _, name in rows]
         return rows, []
 
+    def other_reading(self, action: Any) -> Any:
+        """Where a line and a transformer have the same buses and circuit, the statement for the second. Else itself."""
+        if action["kind"] not in ("open_branch", "close_branch"):
+            return action
+        letters = list(dict.fromkeys(name[0] for name in _candidates(action) if _key(name) in self._known))
+        return action | {"letter": letters[1]} if len(letters) > 1 else action
+
     def _first_of(self, names: list[str]) -> list[Row]:
         for name in names:
             if _key(name) in self._known:
@@ -132,11 +146,21 @@ class _Equipment:
         raise LookupError(names[0])
 
 
+def _other_readings(cases: list[Any], equipment: _Equipment) -> Iterator[Any]:
+    for case in cases:
+        actions = [each for statement in case.get("actions", ()) for each in understood(statement)]
+        if (others := list(map(equipment.other_reading, actions))) != actions:
+            yield {"name": f"{case['name']} other branch", "actions": others}
+
+
 def con_list(path: Path, model: Model, raw_case: Case | None, by_name: bool) -> tuple[str, Model]:
     """An outage that does more than take equipment out lists a scheme of its own name, which joins the model."""
     equipment = _Equipment(model, raw_case.nodes if raw_case else {})
     try:
         cases, remarks = _cases(path, raw_case)
+        cases += (twins := list(_other_readings(cases, equipment)))
+        what = "outages added since a statement fits both a line and a transformer"
+        remarks += listed(what, (twin["name"] for twin in twins))
         refuse(
             "names that several outages have", (name for name, n in Counter(c["name"] for c in cases).items() if n > 1)
         )
@@ -144,15 +168,18 @@ def con_list(path: Path, model: Model, raw_case: Case | None, by_name: bool) -> 
         outages, unknown, unmodelled = [], [], []
         schemes: dict[str, list[Action]] = {}
         for case in cases:
+            switched: dict[str, bool] = {}
             for action in (each for statement in case["actions"] for each in understood(statement)):
                 try:
-                    rows, actions = equipment.effect(action)
+                    rows, actions = equipment.effect(action, switched)
                 except LookupError as name:
                     unknown.append(f"{case['name']} ({name})")
                 except BadInput as cause:
                     unmodelled.append(f"{case['name']} ({cause})")
                 else:
                     outages += [(case["name"], *row) for row in rows]
+                    switched |= {name: False for _, _, name in rows}
+                    switched |= {each.element: True for each in actions if each.field == "status"}
                     if actions:
                         schemes.setdefault(case["name"] + SCHEME, []).extend(actions)
                         outages.append((case["name"], "scheme", case["name"] + SCHEME, case["name"] + SCHEME))

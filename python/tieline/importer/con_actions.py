@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import re
+from dataclasses import replace
 from typing import Any
 
 import pandas as pd
@@ -39,14 +40,36 @@ def understood(statement: Any) -> list[Any]:
     if not found or (found.re is _MOVE and found["unit"] != "MW"):
         return [statement]
     amount = {"amount": float(found["amount"]), "unit": found["unit"].lower()}
-    ways = {"bus": "decrease", "other": "increase"} if found.re is _MOVE else {"bus": "increase"}
-    kind = f"change_{found['what'].lower()}"
-    return [{"kind": kind, "bus": int(found[bus]), "change": amount | {"op": way}} for bus, way in ways.items()]
+    rise = {"kind": f"change_{found['what'].lower()}", "bus": int(found["bus"]), "change": amount | {"op": "increase"}}
+    if found.re is _CHANGE:
+        return [rise]
+    return [rise | {"change": amount | {"op": "decrease"}}, rise | {"bus": int(found["other"]), "source": rise["bus"]}]
 
 
-def power_changes(table: str, rows: pd.DataFrame, change: Any) -> list[Action]:
-    """For the loads or units of one bus. They share megawatts as they share its power now, and a load keeps its power
-    factor. If none is in service, the change has no effect."""
+def power_changes(table: str, rows: pd.DataFrame, change: Any, source: pd.DataFrame | None) -> list[Action]:
+    """For the loads or units of one bus. A load that is moved from a `source` brings its power factor along."""
+    actions = _shared_out(table, rows, change)
+    if table == "gen":
+        units = rows.set_index("name")
+        return [_past_pmin(action, units.loc[action.element]) for action in actions]
+    if source is None or not (source_mw := source.p_mw[source.status].sum()):
+        return actions
+    real, mvar_per_mw = [each for each in actions if each.field == "p"], source.q_mvar[source.status].sum() / source_mw
+    return real + [replace(each, field="q", value=each.value * mvar_per_mw) for each in real]
+
+
+def _past_pmin(action: Action, unit: Any) -> Action:
+    """A scheme's `add` and `scale` stop a unit there, and a statement does not."""
+    if (action.operation, action.value) == ("scale", 0):
+        return replace(action, operation="set")
+    mw = {"add": unit.pg_mw + action.value, "scale": unit.pg_mw * action.value}.get(action.operation, unit.pg_mw)
+    is_stopped = unit.status and unit.pmin_mw > 0 and mw < min(unit.pmin_mw, unit.pg_mw)
+    return replace(action, value=max(mw, 0.0), operation="set") if is_stopped else action
+
+
+def _shared_out(table: str, rows: pd.DataFrame, change: Any) -> list[Action]:
+    """They share megawatts as they share the bus's power now, and a load keeps its power factor. If none is in service,
+    the change has no effect."""
     fields = {"p": "p_mw", "q": "q_mvar"} if table == "load" else {"pg": "pg_mw"}
     amount = -change["amount"] if change["op"] == "decrease" else change["amount"]
     if change["unit"] == "percent" or (change["op"], amount) == ("set", 0):

@@ -11,6 +11,7 @@ from typing import Any
 import numpy as np
 import pandas as pd
 
+from tieline.importer.archives import text_of, without_utf16
 from tieline.importer.raw_case import Case
 from tieline.importer.refusal import BadInput, listed, refuse
 
@@ -25,7 +26,7 @@ Selection = dict[str, Any]
 
 def statements_in(path: Path) -> list[str]:
     """The file's lines without their comments. Only those and names can have other letters than ASCII's."""
-    text = _COMMENT.sub(lambda found: found[1] or "", path.read_text("utf-8-sig", "replace"))
+    text = _COMMENT.sub(lambda found: found[1] or "", text_of(without_utf16(path.read_bytes())))
     return [line.strip() for line in text.split("\n")]
 
 

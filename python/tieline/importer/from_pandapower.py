@@ -13,6 +13,7 @@ from pandapower.converter.pypower import to_ppc
 from pandapower.pypower import idx_brch
 
 from tieline.importer.controls import Converted
+from tieline.importer.gauges import rate_switches
 from tieline.importer.graph import spread
 from tieline.importer.injections import UNSTATED_PMAX_MW, add_loads, add_units, choose_reference
 from tieline.importer.model import BASE_MVA, NONE, Model
@@ -38,13 +39,15 @@ ASSUMED_OPTIONS = {
 """A file may store options for its power flow. Any other option or value than these is listed."""
 
 
-def convert(text: str) -> Converted:
+def convert(text: str, area: int | None) -> Converted:
     try:
         net = pandapower.from_json_string(text, convert=True)
     except (UserWarning, ValueError, KeyError, AttributeError, ImportError) as error:
         raise BadInput(f"pandapower cannot read it: {error}") from error
     try:
-        return _Conversion(net).run()
+        return _Conversion(net, area).run()
+    except UserWarning as error:  # That is what pandapower raises.
+        raise BadInput(f"pandapower refuses it: {error}") from error
     except (LookupError, AttributeError, TypeError) as error:  # pandapower does not check the tables that it reads.
         raise BadInput(f"one of its tables is damaged, or lacks a column: {error}") from error
 
@@ -75,24 +78,22 @@ def _areas(buses: pd.DataFrame, links: Any) -> tuple[Any, list[str]]:
 
 
 class _Conversion:
-    def __init__(self, net: Any) -> None:
-        self._net, self._model = net, Model()
+    def __init__(self, net: Any, area: int | None) -> None:
+        self._net, self._model = net, Model(own_area=area)
         self._options = net.get("user_pf_options") or {}
 
     def run(self) -> Converted:
         net, model = self._net, self._model
+        self._add_buses()
         for kind in NOT_MODELLED.split():
             if kind in net and len(net[kind]):
-                refuse("equipment that Tieline does not model", _names(kind, net[kind][net[kind].in_service]))
+                self._refuse("equipment that Tieline does not model", kind, net[kind][net[kind].in_service])
         model.remarks += listed("controllers, left out", _names("controller", net.controller))
         known = f"{READ_OPTIONS} {HARMLESS_OPTIONS}".split()
         others = (
             f"{k}={value}" for k, value in self._options.items() if k not in known and value != ASSUMED_OPTIONS.get(k)
         )
         model.remarks += listed("stored options of the power flow, left out", others)
-        rated = net.switch[_column(net.switch, "in_ka", 0) > 0]
-        model.remarks += listed("ratings of switches, left out", _names("switch", rated))
-        self._add_buses()
         self._add_loads_and_shunts()
         self._add_units()
         self._add_dc_lines()
@@ -106,6 +107,10 @@ class _Conversion:
         rows = self._net.bus.index.get_indexer(buses)
         refuse("buses that are used and not listed", np.asarray(buses)[rows == NONE])
         return rows
+
+    def _refuse(self, what: str, kind: str, rows: pd.DataFrame) -> None:
+        ends = [self._rows(rows[end]) for end in ("bus", "from_bus", "to_bus") if end in rows]
+        refuse(what, _names(kind, rows[self._model.is_own(*ends)] if ends else rows))
 
     def _place(self, kind: str) -> tuple[Any, Any, Any]:
         table = self._net[kind]
@@ -134,16 +139,17 @@ class _Conversion:
             vm_pu=_column(stored, "vm_pu", 1),
             va_deg=_column(stored, "va_degree", 0),
             status=buses.in_service.astype(bool),
+            busbar=False,
             hidden=False,
         )
         grids = self._net.ext_grid[self._net.ext_grid.in_service]
         self._model["bus"].loc[self._rows(grids.bus), "va_deg"] = grids.va_degree.to_numpy(float)
         couplers = self._net.switch[self._net.switch.et == "b"]
-        refuse("switches with an impedance", _names("switch", couplers[_column(couplers, "z_ohm", 0) > 0]))
+        self._refuse("switches with an impedance", "switch", couplers[_column(couplers, "z_ohm", 0) > 0])
         self._add_switches(couplers, self._rows(couplers.element))
 
     def _add_switches(self, switches: pd.DataFrame, far_buses: Any, near_buses: Any = None) -> None:
-        self._model.add(
+        rows = self._model.add(
             "switch",
             name=_names("switch", switches),
             label=_labels(switches),
@@ -152,6 +158,7 @@ class _Conversion:
             status=switches.closed.astype(bool),
             kind=np.where(switches.type == "CB", "breaker", "disconnector"),
         )
+        rate_switches(self._model, rows, 1000 * _column(switches, "in_ka", 0))
 
     def _add_beside(self, buses: Any, names: Any, hidden: bool, **changes: Any) -> Any:
         rows = self._model["bus"].iloc[buses].assign(name=names, label="", vmin_pu=0.0, vmax_pu=0.0, hidden=hidden)
@@ -170,7 +177,7 @@ class _Conversion:
             model, *self._place("load"), load.p_mw * load.scaling, load.q_mvar * load.scaling, load.in_service, **shares
         )
         shunt = net.shunt
-        refuse("shunts with a table of steps", _names("shunt", shunt[_column(shunt, "step_dependency_table", 0) > 0]))
+        self._refuse("shunts with a table of steps", "shunt", shunt[_column(shunt, "step_dependency_table", 0) > 0])
         bus_kv = net.bus.vn_kv[shunt.bus].to_numpy()
         steps = shunt.step * (bus_kv / _column(shunt, "vn_kv", bus_kv)) ** 2
         self._add_shunts("shunt", shunt.p_mw * steps, shunt.q_mvar * steps)
@@ -189,9 +196,10 @@ class _Conversion:
         for kind, sign in (("sgen", 1), ("storage", -1)):
             table = net[kind]
             scale = sign * table.scaling
-            add_units(model, *self._place(kind), table.in_service, table.p_mw * scale, qg_mvar=table.q_mvar * scale)
+            mvar = self._static_mvar() if kind == "sgen" else table.q_mvar
+            add_units(model, *self._place(kind), table.in_service, table.p_mw * scale, qg_mvar=mvar * scale)
         curved = net.gen[_column(net.gen, "reactive_capability_curve", 0) > 0]
-        refuse("units with a capability curve", _names("gen", curved))
+        self._refuse("units with a capability curve", "gen", curved)
         self._add_regulating("gen", net.gen.p_mw * net.gen.scaling, 0)
         # An external grid has no schedule. Without a result it starts with its share of the imbalance.
         loads, units = model["load"], model["gen"]
@@ -203,6 +211,14 @@ class _Conversion:
         if net.ext_grid.in_service.sum() > 1:
             what = "external grids that hold no angle but that of their island's first, and keep their stored power"
             model.remarks += listed(what, _names("ext_grid", net.ext_grid))
+
+    def _static_mvar(self) -> Any:
+        """pandapower holds a static generator to its limits only if it is asked to."""
+        units, is_held = self._net.sgen, self._options.get("enforce_q_lims")
+        within = units.q_mvar.clip(_column(units, "min_q_mvar", -np.inf), _column(units, "max_q_mvar", np.inf))
+        loose = units[((within != units.q_mvar) & (not is_held)) | (_column(units, "reactive_capability_curve", 0) > 0)]
+        self._model.remarks += listed("units that keep their reactive output despite limits", _names("sgen", loose))
+        return within if is_held else units.q_mvar
 
     def _add_regulating(self, kind: str, pg_mw: Any, least_mw: float) -> None:
         """pandapower's power flow never holds a slack to its reactive limits."""
@@ -227,7 +243,7 @@ class _Conversion:
         def pairs(one: Any, other: Any) -> Any:
             return np.column_stack([one, other]).ravel()
 
-        refuse("DC lines with a negative flow; exchange their ends", _names("dcline", lines[lines.p_mw < 0]))
+        self._refuse("DC lines with a negative flow; exchange their ends", "dcline", lines[lines.p_mw < 0])
         lost = lines.loss_percent / 100
         self._model.add(
             "dc_terminal",
@@ -290,7 +306,7 @@ class _Conversion:
     def _add(self, kind: str, parameters: pd.DataFrame, ends: list[Any], suffix: str = "", whole: Any = NONE) -> Any:
         table, names = self._net[kind], _names(kind, self._net[kind]) + suffix
         unequal = (parameters.r_asym_pu != 0) | (parameters.x_asym_pu != 0)
-        refuse("impedances that differ by direction", names[unequal])
+        refuse("impedances that differ by direction", names[unequal & self._model.is_own(*ends)])
         return self._model.add(
             "branch",
             name=names,

@@ -106,6 +106,27 @@ def add_dc_lines(
     )
 
 
+def add_converters_as_units(model: Model, names: Any, labels: Any, ends: pd.DataFrame) -> None:
+    """`ends` has the columns of DC terminals."""
+    add_units(
+        model,
+        *(names, labels, ends.bus, ends.status, ends.p_mw),
+        qg_mvar=ends.reindex(columns=["q_mvar"], fill_value=0.0).q_mvar,
+        qmin_mvar=ends.qmin_mvar,
+        qmax_mvar=ends.qmax_mvar,
+        regulates=ends.vm_pu > 0,
+        vg_pu=ends.vm_pu.where(ends.vm_pu > 0, 1.0),
+    )
+
+
+def add_lone_converters(model: Model, names: Any, is_live: Any) -> None:
+    """Of the last DC terminals, the voltage source converters that are live give reactive power without their line."""
+    ends = model["dc_terminal"].tail(len(names))
+    alone = (is_live & ~ends.status.astype(bool) & ((ends.vm_pu > 0) | (ends.q_mvar != 0))).to_numpy()
+    add_converters_as_units(model, names[alone], "", ends[alone].assign(status=True, p_mw=0.0))
+    model.remarks += listed("converters whose DC line is off, taken as units of reactive power", names[alone])
+
+
 def choose_reference(model: Model, stated_buses: Any) -> None:
     """Without a stated bus the largest unit gives the angle, with a rank that yields to a neighbour's stated one."""
     buses, units = model["bus"], model["gen"]
@@ -120,3 +141,11 @@ def choose_reference(model: Model, stated_buses: Any) -> None:
         chosen = running.sort_values(["produces", "has_range", "regulates", "pmax_mw"], kind="stable").bus[-1:]
     buses["reference"] = buses.index.isin(chosen)
     buses["reference_rank"] = buses.reference * rank
+
+
+def divide_plant_keys(model: Model) -> None:
+    """For 0.7.0, which has no negative keys: each plant's key is divided among its running units."""
+    units = model["gen"]
+    plants = joined_by(model, model["switch"].status)[units.bus]
+    running = (units.status & units.regulates).groupby(plants).transform("sum").clip(lower=1)
+    units["key"] = units.key.mask(units.key < 0, -units.key / running)

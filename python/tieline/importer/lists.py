@@ -6,6 +6,7 @@ import csv
 import re
 from pathlib import Path
 
+from tieline.importer.archives import without_utf16
 from tieline.importer.con import con_list
 from tieline.importer.idle import add_listed_idle
 from tieline.importer.model import Model
@@ -20,7 +21,7 @@ def outage_list(file: Path | None, model: Model, raw_case: Case | None, options:
     file does, and Tieline checks it."""
     if file is None:
         return default_list(model, options.faults, by_name=options.own).encode(), model
-    content = file.read_bytes()
+    content = without_utf16(file.read_bytes())
     if file.suffix.lower() == ".con" or re.search(rb"^\s*CONTINGENCY\s[^,;]*$", content, re.I | re.M):
         text, extended = con_list(file, model, raw_case, by_name=options.own)
         return text.encode(), extended

@@ -20,6 +20,7 @@ REFERENCES = {
     "from_bus": "bus",
     "to_bus": "bus",
     "regulated_bus": "bus",
+    "switch": "switch",
     "shunt": "shunt",
     "gen": "gen",
     "branch": "branch",
@@ -48,6 +49,10 @@ class Model:
     """By bus, whether the breakers around it are among the switches."""
     outage_ids: dict[str, str] = field(default_factory=dict)
     """By unit, the ID of its outage in the default list, where its own name would mislead."""
+    own_area: int | None = None
+    """The only one that will be kept, if any."""
+    gauges: int = 0
+    """So many of the last branches only bear the limits of switches."""
 
     def __getitem__(self, table: str) -> pd.DataFrame:
         return self.tables[table]
@@ -64,6 +69,11 @@ class Model:
         elif len(rows):
             self.tables[table] = pd.concat([self[table], rows], ignore_index=True)
         return np.arange(start, start + len(rows))
+
+    def is_own(self, *buses: Any) -> Any:
+        """By element, whether any of its buses will be kept. A neighbour's equipment gets no file refused."""
+        areas = np.append(self["bus"].area, self.own_area or 0)[np.array(buses, int)]
+        return (areas == self.own_area).any(axis=0) | (self.own_area is None)
 
     def references(self, table: str) -> dict[str, str]:
         """A branch's `tap` is its ratio."""
@@ -111,6 +121,8 @@ class Model:
 
 def _numbers(names: list[str]) -> Any:
     own = np.array([int(name) if name.isdecimal() and len(name) < 10 else 0 for name in names], dtype=int)
+    if (repeats := pd.Series(own).duplicated(keep=False).to_numpy() & (own != 0)).any():
+        own[repeats] *= [names[row] == str(own[row]) for row in np.flatnonzero(repeats)]  # 7 has it, and 007 does not.
     others = own == 0
     own[others] = own.max(initial=0) + 1 + np.arange(others.sum())
     return own

@@ -9,7 +9,7 @@ import pandas as pd
 
 from tieline.importer.graph import components, joined_by
 from tieline.importer.model import NONE, Model
-from tieline.importer.refusal import BadInput
+from tieline.importer.refusal import BadInput, listed
 
 TRACED = " to breakers"
 KINDS = {
@@ -41,7 +41,8 @@ def single_outages(model: Model) -> dict[str, pd.DataFrame]:
     ids = {"branch": np.where(branches.transformer == NONE, branches.name, whole), "gen": units}
     if model.count("dc_terminal"):
         ids["dc_terminal"] = model["dc_terminal"].name
-    return {table: rows_of(model, table, names) for table, names in ids.items()}
+    singles = {table: rows_of(model, table, names) for table, names in ids.items()}
+    return singles | {"branch": singles["branch"][: len(branches) - model.gauges]}
 
 
 def _further_outages(model: Model, faults: Collection[str]) -> Iterator[pd.DataFrame]:
@@ -72,6 +73,24 @@ def _terminals(model: Model, singles: dict[str, pd.DataFrame]) -> pd.DataFrame:
     return terminals[(terminals.bus != NONE) & at_node[terminals.bus]]
 
 
+def leave_unprotected_parts(model: Model) -> None:
+    """Nodes may stand for buses. Where a fault would meet no switch, or spread round a mesh, they are not detailed."""
+    if not model.detailed.any():
+        return
+    switches, branches = model["switch"], model["branch"][model["branch"].to_bus != NONE]
+    bay = joined_by(model, (switches.status & (switches.kind != "breaker")) | (switches.kind == "link"))
+    first_winding = branches.from_bus.groupby(branches.transformer).transform("first")
+    far = branches.to_bus.where(branches.transformer == NONE, first_winding)
+    ways = np.unique(np.sort([bay[branches.from_bus], bay[far]], axis=0), axis=1)
+    ways = ways[:, ways[0] != ways[1]]
+    zone = components(bay.max() + 1, *ways)
+    is_meshed = np.bincount(zone[ways[0]], minlength=zone.max() + 1) >= np.bincount(zone)
+    has_switch = np.isin(zone, zone[bay[switches[["from_bus", "to_bus"]].to_numpy(int)]])[bay]
+    model.detailed = has_switch & ~is_meshed[zone[bay]]
+    untraced = branches.name[(has_switch & ~model.detailed)[branches.from_bus]]
+    model.remarks += listed("branches of a mesh that no breaker parts, whose faults are not traced", untraced)
+
+
 def traced_outages(model: Model, faults: Collection[str]) -> pd.DataFrame:
     """A fault spreads through closed disconnectors, and through branches, until it meets breakers.
 
@@ -84,8 +103,12 @@ def traced_outages(model: Model, faults: Collection[str]) -> pd.DataFrame:
         return pd.DataFrame()
     switches, terminals = model["switch"], _terminals(model, single_outages(model))
     is_breaker = switches.kind == "breaker"
-    bay = joined_by(model, switches.status & ~is_breaker)
+    links = switches[switches.status & ~is_breaker], model["branch"][model.count("branch") - model.gauges :]
+    bay = components(model.count("bus"), *np.vstack([rows[["from_bus", "to_bus"]] for rows in links]).T)
     terminals = terminals.assign(bay=bay[terminals.bus], area=model["bus"].area.to_numpy()[terminals.bus])
+    # A branch that is off passes no fault on. Where it is alone in its bay, the list need not change with its status.
+    is_off = (terminals.kind == "branch") & terminals.name.isin(model["branch"].name[~model["branch"].status])
+    terminals = terminals[~(is_off & terminals.bay.duplicated(keep=False))]
     faulted = terminals[terminals.kind.isin(["branch", "generator"])]
     zone = components(bay.max() + 1, faulted.bay, faulted.groupby(["kind", "id", "area"]).bay.transform("first"))
 

@@ -6,12 +6,15 @@ Neighbours that number the buses alike give such a branch the same name, which s
 from __future__ import annotations
 
 import re
+from itertools import permutations
 from typing import Any
 
 import numpy as np
+import pandas as pd
 
+from tieline.importer.balance import ratios_and_factors
 from tieline.importer.borders import tie_names
-from tieline.importer.injections import add_units, choose_reference
+from tieline.importer.injections import add_converters_as_units, choose_reference
 from tieline.importer.model import NONE, Model
 from tieline.importer.options import Options
 from tieline.importer.refusal import BadInput, listed, refuse
@@ -75,16 +78,7 @@ def _cut_dc_lines(model: Model, inside: Any) -> None:
     here = inside[terminals.bus]
     alone = here & ~here.reshape(-1, 2)[:, ::-1].ravel()
     ends = terminals[alone]
-    reactive = ends.reindex(columns=["q_mvar"], fill_value=0.0).q_mvar
-    add_units(
-        model,
-        *(ends.name, ends.label, ends.bus, ends.status, ends.p_mw),
-        qg_mvar=reactive,
-        qmin_mvar=ends.qmin_mvar,
-        qmax_mvar=ends.qmax_mvar,
-        regulates=ends.vm_pu > 0,
-        vg_pu=ends.vm_pu.where(ends.vm_pu > 0, 1.0),
-    )
+    add_converters_as_units(model, ends.name, ends.label, ends)
     model.keep("dc_terminal", ~alone)
     model.outage_ids = {name: f"{name} at this end only" for name in ends.name}
     what = "DC lines to other areas, taken as units at this end, so that no outage takes both ends"
@@ -92,12 +86,34 @@ def _cut_dc_lines(model: Model, inside: Any) -> None:
 
 
 def _names_of_midpoint(name: str, is_symmetric: bool) -> list[str]:
-    """Neighbours may write a line from either end, so its public name has the lower bus first."""
-    found = re.fullmatch(r"L-(\d+)-(\d+)-(.*)", name)
-    if not found or not is_symmetric:
+    """Neighbours may pad a circuit, or write a line from either end, so its public name has the lower bus first."""
+    if not (found := re.fullmatch(r"([LT])-(\d+)-(\d+)-(.*?)( winding \d)?", name)):
         return [name]
-    low, high = sorted(map(int, found.group(1, 2)))
-    return [f"L-{low}-{high}-{found[3]}", f"L-{high}-{low}-{found[3]}", name]
+    letter, one, other, circuit, winding = found.groups("")
+    orders = permutations(sorted([one, other], key=int)) if letter == "L" and is_symmetric else [(one, other)]
+    starts = ["-".join([letter, *order, ""]) for order in orders]
+    spellings = circuit.replace(" ", "").upper(), circuit
+    return [*(start + spelling + winding for spelling in spellings for start in starts), name]
+
+
+def _names_by_impedance(ties: pd.DataFrame, names: pd.Series) -> pd.Series:
+    """For branches that share a circuit identifier, which neighbours may list in any order."""
+    shared = names.str.replace(r"(?<=[^-])#\d+$", "", regex=True).str.replace(" ", "")
+    ties = ties.assign(shared=shared)[shared.str.match(r"[LT]-\d+-\d+-") & shared.duplicated(keep=False)]
+    ties = ties.round(9).sort_values(["x_pu", "r_pu", "b_pu", "status"], kind="stable")
+    return ties.shared + " rank " + (ties.groupby("shared").cumcount() + 1).astype(str)
+
+
+def _name_midpoints(model: Model, cut: Any, options: Options) -> None:
+    branches, kv = model["branch"], model["bus"].base_kv
+    branches.loc[cut, "boundary"], ties = "", branches[cut]
+    names = {tie.Index: _names_of_midpoint(tie.name, kv[tie.from_bus] == kv[tie.to_bus]) for tie in ties.itertuples()}
+    public = pd.Series([each[0] for each in names.values()], ties.index, dtype=object)
+    for row, name in _names_by_impedance(ties, public).items():
+        names[row].insert(0, name)
+    for row, known in names.items():
+        for column, name in tie_names(known, options).items():
+            branches.at[row, column] = name
 
 
 def _cut_branches(model: Model, inside: Any, options: Options) -> None:
@@ -106,7 +122,7 @@ def _cut_branches(model: Model, inside: Any, options: Options) -> None:
     has_from, has_to = inside[branches.from_bus], inside[branches.to_bus] & (branches.to_bus != NONE)
     leaves, arrives = (has_from & ~has_to & (branches.to_bus != NONE)).to_numpy(), (has_to & ~has_from).to_numpy()
     cut = leaves | arrives
-    flow = midpoint_flows(model, inside)
+    flow, (ratios, _) = midpoint_flows(model, inside), ratios_and_factors(model)
     if not model["bus"].va_deg.any():
         what = "ties that carry no real flow unless a member has their other half, since the file holds no solution"
         model.remarks += listed(what, branches.name[cut & branches.status])
@@ -122,14 +138,15 @@ def _cut_branches(model: Model, inside: Any, options: Options) -> None:
     if model.count("limit"):
         limits = model["limit"]
         is_abroad = np.where(limits.end == "from", arrives[limits.branch], leaves[limits.branch])
+        # The neighbour may be no member, so a branch that is rated only there is judged here.
+        is_sole = is_abroad & ~limits.branch.isin(limits.branch[~is_abroad]).to_numpy()
+        kv = model["bus"].base_kv.to_numpy()
+        turns = (np.abs(ratios) * kv[branches.from_bus] / kv[branches.to_bus])[limits.branch]
+        limits["value"] *= np.where(is_sole & (limits.unit == "A"), np.where(limits.end == "from", turns, 1 / turns), 1)
         limits.loc[cut[limits.branch], "end"] = "from"
-        model.keep("limit", ~is_abroad)
+        model.keep("limit", ~is_abroad | is_sole)
 
-    branches.loc[cut, "boundary"], kv = "", model["bus"].base_kv
-    for tie in branches[cut].itertuples():
-        names = tie_names(_names_of_midpoint(tie.name, kv[tie.from_bus] == kv[tie.to_bus]), options)
-        for column, name in names.items():
-            branches.at[tie.Index, column] = name
+    _name_midpoints(model, cut, options)
     branches.loc[cut, "base_kv"] = model["bus"].base_kv.to_numpy()[branches.to_bus[cut]]
     branches.loc[cut, "p_mw"], branches.loc[cut, "q_mvar"] = flow.real[cut], flow.imag[cut]
     branches.loc[cut, ["r_pu", "x_pu"]] /= 2

@@ -7,11 +7,12 @@ from typing import Any
 import numpy as np
 import pandas as pd
 
-from tieline.importer.circuits import add_hidden_buses
+from tieline.importer.circuits import add_hidden_buses, add_impedances
+from tieline.importer.graph import joined_by
 from tieline.importer.injections import LEAST_RANGE_MVAR, SETPOINTS_PU, choose_reference
 from tieline.importer.model import BASE_MVA, NONE, Model
 from tieline.importer.raw_case import LOAD_BUS, PLANT_BUS, SWING_BUS, Case, rows_in
-from tieline.importer.raw_nodes import Nodes, add_impedances
+from tieline.importer.raw_nodes import Nodes
 
 MOVES_RATIO, MOVES_ANGLE = [1, 2], [3, 5]
 """Values of COD. A negative one has the same steps, and does not regulate."""
@@ -54,10 +55,11 @@ def _regulators(case: Case) -> pd.DataFrame:
 
 
 def _keys(rows: pd.DataFrame) -> Any:
-    """RMPCT is the share of a whole plant, while the solver adds up the keys of a plant's running units."""
+    """RMPCT is the share of a whole plant, which a negative key states. Parts of it that stand apart divide it."""
     able = rows[rows.able]
-    plants = able.assign(runs=able.stat != 0).groupby("ibus")
-    keys = plants.rmpct.transform("first").clip(lower=0) / plants.runs.transform("sum").clip(lower=1)
+    plants = able.assign(running_part=able.part.where(able.stat != 0)).groupby("ibus")
+    keys = plants.rmpct.transform("first").clip(lower=0) / plants.running_part.transform("nunique").clip(lower=1)
+    keys = keys.where(plants.part.transform("size") == 1, 0.0 - keys)
     is_shared = able.groupby("ireg").ibus.transform("nunique") > 1
     return keys[is_shared].reindex(rows.index, fill_value=0.0).to_numpy(float)
 
@@ -72,7 +74,7 @@ def complete_units(case: Case, nodes: Nodes, model: Model) -> None:
     units.loc[rows, "regulates"] = stated.able.to_numpy(bool)
     units.loc[rows, "vg_pu"] = stated.vs.where(stated.able, 1.0).to_numpy()
     units.loc[rows, "regulated_bus"] = np.where(watched == units.bus[rows], NONE, watched)
-    units.loc[rows, "key"] = _keys(stated)
+    units.loc[rows, "key"] = _keys(stated.assign(part=joined_by(model, model["switch"].status)[units.bus[rows]]))
     at_swing = units.loc[rows[case.of_buses("ide", stated.ibus) == SWING_BUS]]
     choose_reference(model, at_swing.bus[~at_swing.compensator.astype(bool)])
     # The swing bus comes first, and so keeps its angle, while the unit behind its transformer takes the slack.

@@ -9,6 +9,7 @@ import numpy as np
 import pandas as pd
 
 from tieline.importer.controls import Converted
+from tieline.importer.gauges import rate_switches
 from tieline.importer.model import Model
 from tieline.importer.options import Options
 from tieline.importer.powsybl.conversion import Loaded, convert
@@ -21,6 +22,8 @@ from tieline.importer.raw_shunts import add_switched_shunts, set_shunt_controls
 from tieline.importer.refusal import BadInput, listed
 
 AFTER_AN_OUTAGE_S = 600.0
+LEAST_REACTANCE_PU = 1e-9
+"""PowSyBl refuses a transformer with none. To the solver this is none."""
 PLAIN_REVISION = 35
 WITHHELD = {
     "bus": "zone owner nvhi nvlo evhi evlo",
@@ -52,6 +55,7 @@ def _column(rows: pd.DataFrame, field: Field) -> list[str]:
 def _plain_transformers(rows: pd.DataFrame) -> pd.DataFrame:
     """PowSyBl gives steps only to a winding with COD 3, or with COD 1, a positive CONT and no angle."""
     plain = {"stat": rows.stat.mask(rows.kbus != 0, 1.0)}
+    plain |= {name: rows[name].mask(rows[name] == 0, LEAST_REACTANCE_PU) for name in ("x1_2", "x2_3", "x3_1")}
     for side in "123":
         code = rows[f"cod{side}"].abs()
         plain[f"cod{side}"] = 1.0 * code.isin(MOVES_RATIO) + 3.0 * code.isin(MOVES_ANGLE)
@@ -60,9 +64,19 @@ def _plain_transformers(rows: pd.DataFrame) -> pd.DataFrame:
     return rows.assign(**plain)
 
 
+def _have_no_size(shunts: pd.DataFrame) -> pd.Series:
+    return (shunts.gl == 0) & (shunts.bl == 0)
+
+
 def plain_raw(case: Case) -> Raw:
-    """The network without its substations and controls."""
-    tables = case.tables | {"transformer": _plain_transformers(case["transformer"])}
+    """The network without its substations and controls. Shunts get a size and units a setpoint, as PowSyBl needs."""
+    shunts = case["fixshunt"].assign(bl=lambda rows: rows.bl.mask(_have_no_size(rows), 1.0))
+    units = case["generator"].assign(vs=lambda rows: rows.vs.where(rows.vs > 0, 1.0))
+    tables = case.tables | {
+        "transformer": _plain_transformers(case["transformer"]),
+        "fixshunt": shunts,
+        "generator": units,
+    }
     return as_raw(replace(case, tables=tables), WITHHELD)
 
 
@@ -88,8 +102,12 @@ def convert_case(case: Case, plain: Loaded, options: Options) -> Converted:
     _complete_buses(case, model)
     _complete_three_windings(windings[windings.kbus != 0], model)
     _add_outage_ratings(case, windings, model, options.outage_rating)
+    empty = rows_in(model, "shunt", case["fixshunt"].title[_have_no_size(case["fixshunt"])])
+    model["shunt_step"].loc[model["shunt_step"].shunt.isin(empty), "b_mvar"] = 0.0
     add_switched_shunts(case, model)
     nodes = Nodes(case, model)
+    if len(nodes.switches):
+        _rate_substation_switches(nodes.switches, model, options.outage_rating)
     set_shunt_controls(case, nodes, model)
     complete_taps(case, windings, nodes, model)
     complete_units(case, nodes, model)
@@ -119,7 +137,28 @@ def _estimated_dc_lines(case: Case) -> list[str]:
     """PowSyBl takes a converter's Q from its largest angle, and of its losses only ALOSS."""
     lossy = case["vscdc"][case["vscdc"].filter(regex="rdc|loss").any(axis=1)]
     names = (name for rows in (case["twotermdc"], lossy) for name in rows.name[(rows.mdc != 0) & rows.is_own])
-    return listed("DC lines whose losses and reactive power are only estimated", names)
+    overloaded = case["vscdc"].query("is_overloaded and mdc != 0 and is_own").name
+    return [
+        *listed("DC lines whose losses and reactive power are only estimated", names),
+        *listed("DC lines whose orders SMAX or IMAX would cut back", overloaded),
+    ]
+
+
+def _amperes(mva: pd.Series, kv: Any) -> Any:
+    return 1000 * mva.to_numpy() / (np.sqrt(3) * np.asarray(kv))
+
+
+def _rate_substation_switches(switches: pd.DataFrame, model: Model, outage_rating: int) -> None:
+    is_lower = (named := switches[f"rate{outage_rating}"]).between(0, switches.rate1, inclusive="neither")
+    model.remarks += listed("switches whose lower outage rating holds in the base case too", switches.title[is_lower])
+    switches = switches.assign(rate1=switches.rate1.mask(is_lower, named))
+    for which, duration_s in ({outage_rating: AFTER_AN_OUTAGE_S} | {1: np.inf}).items():
+        rated = switches.assign(mva=switches[f"rate{which}"]).query("mva > 0")
+        inner, outer = rated[rated.is_inner], rated[~rated.is_inner]
+        rate_switches(model, rows_in(model, "switch", inner.title), _amperes(inner.mva, inner.from_kv), duration_s)
+        for end in ("from", "to"):
+            rows, amperes = rows_in(model, "branch", outer.title), _amperes(outer.mva, outer[f"{end}_kv"])
+            model.add("limit", branch=rows, end=end, unit="A", value=amperes, duration_s=duration_s)
 
 
 def _add_outage_ratings(case: Case, windings: pd.DataFrame, model: Model, which: int) -> None:
@@ -133,10 +172,12 @@ def _add_outage_ratings(case: Case, windings: pd.DataFrame, model: Model, which:
         raise BadInput(f"it has three ratings, and --outage-rating is {which}")
     rated, branches = rated[rated[f"rate{which}"] > 0], model["branch"]
     rows = rows_in(model, "branch", rated.title)
+    # An outage is judged by the highest limit that lasts long enough, but also by this rating.
+    branches.loc[rows, "rate_c_mva"] = rated[f"rate{which}"].where(rated[f"rate{which}"] < rated.rate1).to_numpy()
     for end in ("from", "to"):
         has_end = (end == "from") | (branches.transformer.to_numpy()[rows] < 0)
         kv = model["bus"].base_kv.to_numpy()[branches[f"{end}_bus"].to_numpy()[rows]]
-        amperes = 1000 * rated[f"rate{which}"].to_numpy() / (np.sqrt(3) * kv)
+        amperes = _amperes(rated[f"rate{which}"], kv)
         model.add(
             "limit", branch=rows[has_end], end=end, unit="A", value=amperes[has_end], duration_s=AFTER_AN_OUTAGE_S
         )

@@ -44,10 +44,10 @@ def correct(case: Case) -> None:
         ends = case.of_buses("name", lines.ibus) + "_" + case.of_buses("name", lines.jbus)
         lines["name"] = (ends + "_" + lines.ckt).where(ends != "_", "")
     _account_for_what_is_not_modelled(case)
-    case.keep("fixshunt", (case["fixshunt"].gl != 0) | (case["fixshunt"].bl != 0))
     _restate_loads(case["load"])
     _restate_units(case)
     _restate_vsc_lines(case)
+    _keep_converters_within_ratings(case)
     _complete_transformers(case)
     _correct_impedances(case)
     _fix_taps_without_a_range(case)
@@ -69,18 +69,24 @@ def _restate_switching_devices(case: Case) -> None:
 def _tell_circuits_apart(case: Case) -> None:
     """Converted cases give parallel branches one circuit identifier."""
     lines = case["acline"]
-    ends = [np.minimum(lines.ibus, lines.jbus), np.maximum(lines.ibus, lines.jbus)]
-    earlier = lines.groupby([*ends, lines.ckt.map(str.strip)]).cumcount()
-    if (repeats := earlier > 0).any():
-        lines.loc[repeats, "ckt"] = lines.ckt[repeats].str.strip() + "#" + (earlier[repeats] + 1).astype(str)
-        case.name_records("acline")
-        case.remark("parallel branches that repeat a circuit identifier, kept as", lines[repeats])
+    places = {
+        "acline": [np.minimum(lines.ibus, lines.jbus), np.maximum(lines.ibus, lines.jbus), lines.ckt.map(str.strip)],
+        "transformer": [case["transformer"].title],
+    }
+    for kind, place in places.items():
+        earlier = (rows := case[kind]).groupby(place).cumcount()
+        if (repeats := earlier > 0).any():
+            rows.loc[repeats, "ckt"] = rows.ckt[repeats].str.strip() + "#" + (earlier[repeats] + 1).astype(str)
+            case.name_records(kind)
+            case.remark("parallel branches that repeat a circuit identifier, kept as", rows[repeats])
 
 
 def _check_records(case: Case) -> None:
     for kind, codes in CODES.items():
+        repeats = case[kind].title.map(key_of).duplicated()
+        case.refuse("records that repeat an identifier", case[kind][repeats])
+        case.keep(kind, ~repeats)
         rows = case[kind]
-        refuse("records that repeat an identifier", rows.title[rows.title.map(key_of).duplicated()])
         for end in (end for end in BUS_FIELDS if end in rows):
             is_unused = (rows[end] == 0) & ((kind, end) in (("transformer", "kbus"), ("facts", "jbus")))
             refuse("records at a bus that the file lacks", rows.title[~rows[end].isin(case["bus"].ibus) & ~is_unused])
@@ -137,6 +143,10 @@ def _restate_units(case: Case) -> None:
     mvar = units.pg * np.tan(np.arccos(units.wpf.where(has_factor, 1.0)))
     units["qt"] = units.qt.mask(follows, mvar.where(units.wmod == 3, mvar.abs()))
     units["qb"] = units.qb.mask(follows, mvar.where(units.wmod == 3, -mvar.abs()))
+    for low, high in (("pb", "pt"), ("qb", "qt")):
+        what = f"running units whose {low.upper()} is above their {high.upper()}"
+        case.refuse(what, units[(units[low] > units[high]) & (units.stat != 0)])
+        units[[low, high]] = np.sort(units[[low, high]])
     at_load_bus = case.of_buses("ide", units.ibus) == LOAD_BUS
     units["qg"] = units.qg.mask((units.qt == units.qb) & ((units.wmod == 3) | ~at_load_bus), units.qt)
     what = "units at a bus of type 1, which make their PG and QG here, though PSS/E may leave them out"
@@ -158,6 +168,21 @@ def _restate_vsc_lines(case: Case) -> None:
     lines.loc[turned, first + second] = lines.loc[turned, second + first].to_numpy()
 
 
+def _keep_converters_within_ratings(case: Case) -> None:
+    """SMAX, and IMAX at the file's voltage, leave room for so much reactive power. With a PWF of 1 only that yields."""
+    lines = case["vscdc"]
+    lines["is_overloaded"] = False
+    for side in "12":
+        kv = case.of_buses("baskv", lines[f"ibus{side}"]) * case.of_buses("vm", lines[f"ibus{side}"])
+        ratings = pd.concat([lines[f"smax{side}"], np.sqrt(3) * kv * lines[f"imax{side}"] / 1000], axis=1)
+        mva, mw = ratings.where(ratings > 0, np.inf).min(axis=1), lines.dcset1.abs()
+        room, reach = np.sqrt((mva**2 - mw**2).clip(lower=0)), lines[[f"minq{side}", f"maxq{side}"]]
+        may_cut_power = (lines[f"pwf{side}"] != 1) & (reach.abs().max(axis=1) > room)
+        is_beyond = np.where(lines[f"mode{side}"] == 1, may_cut_power, mw / lines[f"acset{side}"].abs() > mva)
+        lines["is_overloaded"] |= (mw > mva) | is_beyond
+        lines[reach.columns] = reach.clip(0.0 - room, room, axis=0)
+
+
 def _complete_transformers(case: Case) -> None:
     rows = case["transformer"]
     others = ["x2_3", "x3_1"]
@@ -168,6 +193,9 @@ def _complete_transformers(case: Case) -> None:
         nominal = pd.Series(np.where(rows.cw == 2, case.of_buses("baskv", rows[bus]), 1.0)).fillna(1.0)
         for name, share in (("windv", 1.0), ("rma", 1.1), ("rmi", 0.9)):
             rows[name + side] = rows[name + side].fillna(share * nominal)
+        lacks_ratio, is_used = rows[f"windv{side}"] <= 0, (rows.stat != 0) & (rows[bus] != 0)
+        case.refuse(f"transformers whose WINDV{side} is not positive", rows[lacks_ratio & is_used])
+        rows[f"windv{side}"] = rows[f"windv{side}"].mask(lacks_ratio, nominal)
 
 
 def _fix_taps_without_a_range(case: Case) -> None:

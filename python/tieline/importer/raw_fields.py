@@ -28,7 +28,7 @@ _BRIDGE = """
     ~id$='1' !xcap$=0
 """
 _CONVERTER = """
-    ibus$ type$ mode$=1 dcset$ acset$=1 aloss$=0 bloss$=0 minloss$=0 !smax$=0 !imax$=0 ~pwf$=1 maxq$=9999 minq$=-9999
+    ibus$ type$ mode$=1 dcset$ acset$=1 aloss$=0 bloss$=0 minloss$=0 smax$=0 imax$=0 pwf$=1 maxq$=9999 minq$=-9999
     vsreg$=0 ~nreg$=0@35 !rmpct$=100
 """
 

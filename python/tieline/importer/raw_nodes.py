@@ -10,9 +10,10 @@ from typing import Any
 import numpy as np
 import pandas as pd
 
+from tieline.importer.circuits import add_impedances
 from tieline.importer.graph import components, joined_by
 from tieline.importer.model import BASE_MVA, NONE, Model
-from tieline.importer.raw_case import RATES, THREE_WINDINGS, TITLES, Case, key_of, rows_in, titles_of
+from tieline.importer.raw_case import THREE_WINDINGS, TITLES, Case, key_of, rows_in, titles_of
 from tieline.importer.refusal import listed, refuse
 
 TERMINAL_TYPES = {
@@ -35,12 +36,6 @@ TERMINALS = [
 ]
 
 
-def add_impedances(model: Model, names: Any, one: Any, other: Any, impedance_pu: Any, tap: Any, status: Any) -> None:
-    zeros = dict.fromkeys(("g_pu", "b_pu", "g_asym_pu", "b_asym_pu", "shift_deg"), 0.0)
-    series = {"r_pu": impedance_pu.real, "x_pu": impedance_pu.imag, "tap": tap, "transformer": NONE}
-    model.add("branch", name=names, label="", from_bus=one, to_bus=other, status=status, **series, **zeros)
-
-
 def _titles_at(terminal: Any) -> set[str]:
     """The equipment may have its buses in any order."""
     form = re.sub(r"{(?!.bus)\w+}", "{name}", TERMINAL_TYPES.get(terminal.type.strip().upper(), ""))
@@ -57,6 +52,8 @@ class Nodes:
         self._nodes = case["subnode"].sort_values(["isub", "inode"], ignore_index=True)
         self._names = dict(zip(case["bus"].ibus, case["bus"].title, strict=True))
         """By bus, what stands for it where no node is stated."""
+        self.switches = pd.DataFrame()
+        """Their records. One that is not `is_inner` has become a branch."""
         if self._nodes.empty:
             return
         self._nodes["bus"] = rows_in(model, "bus", case.of_buses("title", self._nodes.ibus))
@@ -124,11 +121,10 @@ class Nodes:
         """The model has no switch between two areas or voltages, so such a one is a branch of its reactance."""
         switches = self._case["subswd"].assign(level=one.level, one=one.row, other=other.row)
         switches["title"] = titles_of(switches, "{level}-Sw-{inode}-{jnode}-{swdid}")
-        switches["is_own"], switches["is_inner"] = one.is_own | other.is_own, one.area == other.area
-        switches["is_inner"] &= one.kv == other.kv
+        switches["is_inner"] = (one.area == other.area) & (one.kv == other.kv)
         switches = switches.sort_values("title")
         refuse("switches that repeat an identifier", switches.title[switches.title.duplicated()])
-        self._case.remark("ratings of switches, left out", switches[switches[RATES].any(axis=1)])
+        self.switches = switches.assign(from_kv=one.kv, to_kv=other.kv)
         inner, outer = switches[switches.is_inner], switches[~switches.is_inner]
         self._model.add(
             "switch",

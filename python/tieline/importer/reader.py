@@ -2,18 +2,18 @@
 
 from __future__ import annotations
 
-import io
 import re
 from pathlib import Path
 
 import pypowsybl
 
-from tieline.importer.archives import members_of, zipped
+from tieline.importer.archives import members_of, text_of, zipped
 from tieline.importer.balance import unbalanced_buses
 from tieline.importer.cgmes.conversion import convert_export
 from tieline.importer.cgmes.exports import LASTING, Export
 from tieline.importer.cgmes.files import is_cgmes, profiles_of
 from tieline.importer.controls import Converted, settle_controls
+from tieline.importer.gauges import add_gauges
 from tieline.importer.model import Model
 from tieline.importer.options import Options
 from tieline.importer.own_area import keep_area
@@ -34,11 +34,6 @@ ZSTANDARD = b"\x28\xb5\x2f\xfd"
 
 def _load(name: str, content: bytes) -> pypowsybl.network.Network:
     return pypowsybl.network.load_from_binary_buffer(zipped({name: content}))
-
-
-def _text(content: bytes) -> str:
-    """Only labels can have other letters than ASCII's."""
-    return io.TextIOWrapper(io.BytesIO(content), "utf-8-sig", "replace").read()
 
 
 class Reader:
@@ -67,6 +62,7 @@ class Reader:
             settle_controls(source, self._options)
             if self._options.area is not None:
                 keep_area(source.model, self._options)
+            add_gauges(source.model)
             return source.model
         except (BadInput, pypowsybl.PyPowsyblError, ValueError, OverflowError) as error:
             raise BadInput(f"{path}: {error}") from error
@@ -82,7 +78,7 @@ class Reader:
         if len(members) != 1:
             raise BadInput(f"it holds {len(members)} files, and they are not CGMES")
         [content] = members.values()
-        start = _text(content[:4096]).lstrip()
+        start = text_of(content[:4096]).lstrip()
         if "powsybl.org/schema/iidm" in start or "itesla_project.eu/schema/iidm" in start:
             return self._read_iidm("case.xiidm", content)
         if start.startswith("{") and ('"caseDate"' in start or '"extensionVersions"' in start):
@@ -92,13 +88,13 @@ class Reader:
         if "pandapowerNet" in start:
             from tieline.importer import from_pandapower  # It takes a second to import.
 
-            return from_pandapower.convert(_text(content))
+            return from_pandapower.convert(text_of(content), self._options.area)
         if start.startswith("##C"):
             return self._read_ucte(content)
         if start.startswith("{") and '"caseid"' in start:
-            return self._read_raw(case_of_rawx(_text(content), self._options.area))
+            return self._read_raw(case_of_rawx(text_of(content), self._options.area))
         if re.match(r"(@!.*\n\s*)*[01]\s*[,\s]\s*[\d.,]", start):
-            return self._read_raw(case_of_raw(_text(content), self._options.area))
+            return self._read_raw(case_of_raw(text_of(content), self._options.area))
         raise BadInput(f"it is not {FORMATS}" if content else "it is empty")
 
     def _read_iidm(self, name: str, content: bytes) -> Converted:
@@ -117,7 +113,10 @@ class Reader:
 
     def _read_ucte(self, content: bytes) -> Converted:
         ucte = Ucte.of(content, self._ucte_outline)
-        source = convert(Loaded(_load("case.uct", ucte.content()), Details()), self._options)
+        network = _load("case.uct", ucte.content())
+        if crowded := ucte.lines_at_crowded_x_nodes():
+            network.update_boundary_lines(id=crowded, connected=[True] * len(crowded))
+        source = convert(Loaded(network, Details()), self._options)
         ucte.complete(source.model)
         self._ucte_outline = ucte.outline
         return source

@@ -2,12 +2,19 @@
 
 from __future__ import annotations
 
+from dataclasses import replace
+from typing import Any
+
 import numpy as np
 import pandas as pd
 
+from tieline.importer.balance import ratios_and_factors
 from tieline.importer.graph import joined_by
-from tieline.importer.model import NONE, Model
+from tieline.importer.model import Model
+from tieline.importer.open_ends import rows_for_open_ends
 
+CIRCUIT = ["r_pu", "x_pu", "g_pu", "b_pu", "g_asym_pu", "b_asym_pu"]
+"""These are equipment, unless they have changed with the branch's ratio or shift."""
 FIELDS = {
     "switch": {"status": "status"},
     "load": {"p_mw": "p", "q_mvar": "q", "status": "status"},
@@ -23,7 +30,8 @@ FIELDS = {
         "regulates": "regulates",
         "status": "status",
     },
-    "branch": {"status": "status", "p_mw": "p", "q_mvar": "q", "tap": "tap", "shift_deg": "shift"},
+    "branch": {"status": "status", "p_mw": "p", "q_mvar": "q", "tap": "tap", "shift_deg": "shift"}
+    | {column: column.removesuffix("_pu") for column in CIRCUIT},
     "tap": {"position": "position"},
     "limit": {"value": "value"},
 }
@@ -35,21 +43,24 @@ ACTION_DECIMALS = 6
 """A share that is worked out from other powers differs by its rounding."""
 
 
-def _equipment(model: Model, table: str) -> pd.DataFrame:
+def _equipment(model: Model, table: str, is_tapped: Any) -> pd.DataFrame:
     state = START + REFERENCE if table == "bus" else list(FIELDS.get(table, ()))
     rows = model[table].drop(columns=state, errors="ignore")
-    if table == "branch":  # Only one of a tie's owners may state these.
-        rows = rows.join(model[table][["tap", "shift_deg"]][rows.to_bus == NONE])
+    if table == "branch":
+        rows = rows.drop(columns="open_end", errors="ignore").join(model[table][CIRCUIT][~is_tapped])
     return rows.round(ACTION_DECIMALS) if table == "action" else rows
 
 
-def changed_equipment(model: Model, later: Model) -> list[str]:
+def changed_equipment(model: Model, later: Model, may_state_circuits: bool = False) -> list[str]:
     """The tables with a difference that no snapshot can state, apart from the reference."""
+    is_tapped = np.zeros(model.count("branch"), bool)
+    if may_state_circuits and model.count("branch") == later.count("branch"):
+        is_tapped = ratios_and_factors(model)[0] != ratios_and_factors(later)[0]
     return [
         table
         for table in model.tables | later.tables
         if model.count(table) != later.count(table)
-        or (model.count(table) and not _equipment(model, table).equals(_equipment(later, table)))
+        or (model.count(table) and not _equipment(model, table, is_tapped).equals(_equipment(later, table, is_tapped)))
     ]
 
 
@@ -84,8 +95,12 @@ def keep_start(earlier: Model, state: Model) -> None:
 
 
 def snapshot_text(model: Model, later: Model) -> str:
-    """A center's whole snapshot. The two must have the same equipment."""
+    """A center's whole snapshot. The two must have the same equipment, but `later` may have open ends for links."""
     lines = ["table,element,field,value"]
+    if "open_end" in later["branch"]:
+        lines += rows_for_open_ends(model, later["branch"].open_end)
+        switches = later["switch"].set_index("name").reindex(model["switch"].name)
+        later = replace(later, tables=later.tables | {"switch": switches})
     for table, fields in FIELDS.items():
         if not model.count(table):
             continue

@@ -16,7 +16,7 @@ LEAST_IMPEDANCE_PU = 1e-7j
 LEAK_PU = 1e-9
 """To earth, so that a node that nothing feeds has a voltage too."""
 JUMPER_PU = 1e-3
-"""A solver may have merged the ends of a branch that is shorter, so that their voltages do not tell its flow."""
+"""Across a shorter branch the voltages hardly tell the flow: they are rounded, or a solver has merged its ends."""
 
 
 def _are_unstated(model: Model, merged: Any, branch_ends: Any) -> Any:
@@ -52,6 +52,12 @@ def _carried_out(surplus: Any, is_inside: Any, one: Any, other: Any, weight: Any
     return weighed @ spsolve((leaving.T @ weighed + LEAK_PU * identity(len(nodes))).tocsc(), surplus[nodes])
 
 
+def _last_place(values: Any, least: int) -> float:
+    """The value of the last decimal that they are written with."""
+    fitting = (count for count in range(least, 10) if np.allclose(values, values.round(count), rtol=0, atol=1e-12))
+    return 10.0 ** -next(fitting, 10)
+
+
 def midpoint_flows(model: Model, inside: Any) -> Any:
     """By branch, the power from its from end's half into the other. `inside` marks the center's buses."""
     buses, rows, (ratio, factor) = model["bus"], model["branch"], ratios_and_factors(model)
@@ -80,12 +86,16 @@ def midpoint_flows(model: Model, inside: Any) -> Any:
     start, end = voltage[one] / ratio, voltage[other]
     flow = BASE_MVA * (start + end) / 2 * np.conj(series * (start - end))
 
-    jumpers = live & (np.abs(impedance) <= JUMPER_PU) & (start == end) & (one != other) & buses.va_deg.any()
+    jumpers = live & (np.abs(impedance) <= JUMPER_PU) & (one != other) & buses.va_deg.any()
     if (jumpers & (inside[rows.from_bus] != inside[rows.to_bus])).any():
         surplus, is_inside = np.zeros(len(merged), complex), np.isin(np.arange(len(merged)), merged[inside])
         np.add.at(surplus, merged, _surplus(model, voltage[merged]))
         np.subtract.at(surplus, one, BASE_MVA * start * np.conj(near * start - series * end))
         np.subtract.at(surplus, other, BASE_MVA * end * np.conj(far * end - series * start))
         weight = JUMPER_PU / np.maximum(np.abs(impedance[jumpers]), abs(LEAST_IMPEDANCE_PU))
-        flow[jumpers] = _carried_out(surplus, is_inside, one[jumpers], other[jumpers], weight)
+        rest = _carried_out(surplus, is_inside, one[jumpers], other[jumpers], weight)
+        shown = buses[~buses.hidden]
+        rounding_pu = _last_place(shown.vm_pu, least=4) + np.radians(_last_place(shown.va_deg, least=2))
+        doubt = np.where((start == end)[jumpers], np.inf, BASE_MVA * rounding_pu * weight / JUMPER_PU)
+        flow[jumpers] += np.where(np.abs(rest) <= doubt, rest, 0)
     return flow

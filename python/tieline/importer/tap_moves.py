@@ -1,6 +1,6 @@
 """A file that states a ratio or an angle in place of a position gives its tap other steps whenever it moves.
 
-A snapshot can state such a move all the same: the nearest step, and the rest as the branch's own ratio and shift.
+A snapshot can state such a move all the same: the nearest step, and the rest as the branch's own values.
 """
 
 from __future__ import annotations
@@ -18,7 +18,7 @@ NEUTRAL = np.array([1.0, 0.0, 1.0, 1.0, 1.0, 1.0])
 ROUNDING = np.array([6e-4, 6e-3, 2e-3, 2e-3, 2e-3, 2e-3])
 """Of a ratio with three decimals, an angle with two, and the factors that follow from them."""
 NEGLIGIBLE_PU = np.array([1e-9, 1e-9, 1e-5, 1e-5])
-"""No snapshot can state an impedance or an admittance."""
+"""Of an impedance or an admittance, which 0.7.0's snapshots cannot state."""
 
 
 class _Tap(NamedTuple):
@@ -65,7 +65,7 @@ def on_known_steps(known: Model, state: Model) -> Model:
     before, now, branches = _taps(known), _taps(state), state["branch"]
     ratio, shift_deg = np.array(branches.tap, float), np.array(branches.shift_deg, float)
     sizes = np.transpose([branches[columns].abs().sum(axis=1) for columns in SCALED.values()])
-    positions = {}
+    positions, factors = {}, np.ones_like(sizes)
     for name, tap in (before | now).items():
         old, new = before.get(name), now.get(name)
         if old and new and np.array_equal(old.steps, new.steps) and np.array_equal(old.positions, new.positions):
@@ -77,11 +77,14 @@ def on_known_steps(known: Model, state: Model) -> Model:
             nearest = (np.abs(old.steps - wanted) / ROUNDING).max(axis=1).argmin()
             positions[name], found = old.positions[nearest], old.steps[nearest]
         if (np.abs(wanted - found)[2:] * sizes[tap.branch] > NEGLIGIBLE_PU).any():
-            return state
+            if not found[2:].all():
+                return state
+            factors[tap.branch] *= wanted[2:] / found[2:]
         ratio[tap.branch] *= wanted[0] / found[0]
         shift_deg[tap.branch] += wanted[1] - found[1]
     tables = {table: rows for table, rows in state.tables.items() if table not in ("tap", "tap_step")}
-    tables["branch"] = branches.assign(tap=ratio, shift_deg=shift_deg)
+    scaled = {name: branches[name] * factors[:, part] for part, names in enumerate(SCALED.values()) for name in names}
+    tables["branch"] = branches.assign(tap=ratio, shift_deg=shift_deg, **scaled)
     if before:
         taps = known["tap"].copy()
         if (stays := taps.name.isin(now)).any():

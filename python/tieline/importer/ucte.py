@@ -7,11 +7,14 @@ from dataclasses import dataclass
 
 import pandas as pd
 
+from tieline.importer.gauges import rate_switches
 from tieline.importer.injections import LEAST_RANGE_MVAR
 from tieline.importer.model import Model
 from tieline.importer.refusal import BadInput, listed, refuse
 
-NODE, ELEMENT = slice(0, 8), slice(0, 19)
+NODE, FAR_NODE, ELEMENT, STATUS = slice(0, 8), slice(9, 17), slice(0, 19), slice(20, 21)
+OPENED = {"0": "8", "1": "9", "2": "7"}
+"""The statuses of a line, an equivalent and a coupler."""
 NODE_TYPE, SETPOINT, LOAD, OUTPUT, MOST_OUTPUT = (
     slice(24, 25),
     slice(26, 32),
@@ -78,16 +81,12 @@ class Ucte:
         known = {line[NODE] for line in nodes}
         refuse(
             "branches at a node that the file lacks",
-            (line[ELEMENT] for line in branches if {line[NODE], line[9:17]} - known),
+            (line[ELEMENT] for line in branches if {line[NODE], line[FAR_NODE]} - known),
         )
         transformers = {line[ELEMENT] for line in self.blocks["##T"]}
         refuse(
             "taps of a transformer that the file lacks",
             (line[ELEMENT] for line in self.blocks["##R"] if line[ELEMENT] not in transformers),
-        )
-        refuse(
-            "transformers with a table by tap (##TT), which PowSyBl does not read",
-            (line[ELEMENT] for line in self.blocks["##TT"]),
         )
         own = [line for line in nodes if not line.startswith("X")]
         refuse("nodes without an active load", (line[NODE] for line in own if not line[LOAD].strip()))
@@ -96,11 +95,14 @@ class Ucte:
 
     def complete(self, model: Model) -> None:
         """Sets what PowSyBl has changed or passed over."""
+        tabled = model["branch"][model["branch"].name.isin([line[ELEMENT].strip() for line in self.blocks["##TT"]])]
+        what = "transformers with a table by tap (##TT), which PowSyBl does not read"
+        abroad = set(tabled.name[~model.is_own(tabled.from_bus, tabled.to_bus)])
+        refuse(what, (line[ELEMENT] for line in self.blocks["##TT"] if line[ELEMENT].strip() not in abroad))
         self._set_labels(model)
         self._set_limits_of_units(model)
         self._set_phase_controls(model)
-        is_rated = self._numbers("##L", LINE_LIMIT, model["switch"].name) > 0
-        model.remarks += listed("current limits of busbar couplers, left out", model["switch"].name[is_rated])
+        rate_switches(model, model["switch"].index, self._numbers("##L", LINE_LIMIT, model["switch"].name))
         unlimited = (
             line[NODE] for line in self.blocks["##Z"] if _number(line[OUTPUT]) < 0 and not line[MOST_OUTPUT].strip()
         )
@@ -153,8 +155,22 @@ class Ucte:
         taps.loc[target.notna(), ["regulates", "controls", "end"]] = True, "power", "from"
         taps["low"], taps["high"] = target.fillna(taps.low), target.fillna(taps.high)
 
+    def lines_at_crowded_x_nodes(self) -> list[str]:
+        """PowSyBl refuses more than two closed ones at an X-node, so it is given them open."""
+        closed = defaultdict(list)
+        for line in (line for line in self.blocks["##L"] if line[STATUS] in OPENED):
+            for node in (node for node in (line[NODE], line[FAR_NODE]) if node.startswith("X")):
+                closed[node].append(line[ELEMENT])
+        return [code for codes in closed.values() if len(codes) > 2 for code in codes]
+
     def content(self) -> bytes:
-        return "\n".join(self.lines).encode("latin-1")
+        crowded = set(self.lines_at_crowded_x_nodes())
+        opened = {
+            line: line[: STATUS.start] + OPENED[line[STATUS]] + line[STATUS.stop :]
+            for line in self.blocks["##L"]
+            if line[ELEMENT] in crowded
+        }
+        return "\n".join(opened.get(line, line) for line in self.lines).encode("latin-1")
 
 
 def _number(field: str) -> float:

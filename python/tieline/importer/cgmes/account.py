@@ -9,6 +9,7 @@ from tieline.importer.cgmes.layout import Layout
 from tieline.importer.cgmes.objects import Objects, local
 from tieline.importer.cgmes.passive import DC_OWNER
 from tieline.importer.injections import UNUSED_FACTORS
+from tieline.importer.model import Model
 from tieline.importer.refusal import BadInput, listed, refuse
 
 HARMLESS = {
@@ -65,7 +66,7 @@ def is_harmless(attribute: str) -> bool:
     return bool(_HARMLESS.fullmatch(attribute))
 
 
-def require_known_equipment(objects: Objects, layout: Layout) -> None:
+def require_known_equipment(objects: Objects, layout: Layout, model: Model) -> None:
     """Whatever has a terminal may carry power. A cut parts its line whether or not anything is connected to it."""
     known = {*TERMINAL_COUNTS, *MARKERS, "PowerTransformer"}
     others = [name for name in layout.terminals if objects.classes.get(name) not in known]
@@ -75,6 +76,7 @@ def require_known_equipment(objects: Objects, layout: Layout) -> None:
     live += list(cuts[is_open & objects.in_service(cuts)])
     known = {*CONVERTERS, *DC_SWITCHES, "DCLineSegment", "DCGround", "DCBusbar", "DCShunt"}
     live += [name for name in objects[DC_OWNER].values() if objects.classes.get(name) not in known]
+    live = [name for name in live if model.is_own(layout.buses(layout.terminals.get(name, [""]))).any()]
     named = (f"{local(objects.classes.get(name, 'the undefined'))} {name}" for name in live)
     refuse("equipment that Tieline does not model", named)
     lines, loads = objects.of("ACLineSegment"), objects.of(*CONSUMERS)

@@ -57,7 +57,7 @@ class Branches:
             back = objects.numbers(f"{kind}.r21", names, ohms.real) + 1j * objects.numbers(
                 f"{kind}.x21", names, ohms.imag
             )
-            skewed = names[(back != 0) & ~np.isclose(back, ohms, rtol=1e-4, atol=0)]
+            skewed = names[(back != 0) & ~np.isclose(back, ohms, rtol=1e-4, atol=0) & self._model.is_own(*buses)]
             refuse("equivalent branches with an impedance for each direction, which Tieline does not model", skewed)
             # It has the ratio of its ends' nominal voltages, and its ohms are those at its own base voltage.
             # As half of a tie it has none, like any other half.

@@ -12,6 +12,7 @@ from tieline.importer.cgmes.devices import Devices
 from tieline.importer.cgmes.exports import Export
 from tieline.importer.cgmes.limits import add_flow_limits, set_voltage_limits
 from tieline.importer.cgmes.nodes import add_buses, add_mismatches, start_buses, switches_of
+from tieline.importer.cgmes.objects import PADDING
 from tieline.importer.cgmes.points import are_halves, points_of
 from tieline.importer.circuits import finish_branches
 from tieline.importer.controls import Converted
@@ -19,15 +20,17 @@ from tieline.importer.injections import choose_reference, drop_shared_slopes
 from tieline.importer.limits import keep_strictest
 from tieline.importer.model import Model
 from tieline.importer.options import Options
+from tieline.importer.outages import leave_unprotected_parts
 from tieline.importer.refusal import refuse
 
 
 def convert_export(export: Export, options: Options) -> Converted:
     equipment, objects = export.equipment, export.objects
-    layout, model = equipment.layout, Model(remarks=equipment.layout.remarks + export.remarks, time=export.time)
-    require_known_equipment(objects, layout)
-    refuse("boundary points that have no name without their boundary set", layout.unknown_points * options.own)
+    layout = equipment.layout
+    model = Model(remarks=layout.remarks + export.remarks, time=export.time, own_area=options.area)
     add_buses(objects, layout, model)
+    require_known_equipment(objects, layout, model)
+    refuse("boundary points that have no name without their boundary set", layout.unknown_points * options.own)
     switches = switches_of(objects, layout, model)
     halves = are_halves(equipment, switches)
     model.add("switch", **dict(switches[~halves].items()))
@@ -47,7 +50,11 @@ def convert_export(export: Export, options: Options) -> Converted:
     keep_strictest(model)
     drop_shared_slopes(model)
     model.detailed = np.full(model.count("bus"), layout.detailed)
+    leave_unprotected_parts(model)
     choose_reference(model, model["gen"].bus[model["gen"].name.isin(devices.references)])
+    if any(PADDING in name for name in objects.classes):
+        for rows in (rows for rows in model.tables.values() if "name" in rows):
+            rows["name"] = np.array([name.replace(PADDING, "") for name in rows.name], dtype=object)
     require_one_value(objects)
     model.remarks += unread(objects)
     return Converted(model, devices.held)

@@ -15,7 +15,7 @@ from tieline.importer.cgmes.objects import Objects
 from tieline.importer.cgmes.passive import DC_NODE, DC_OWNER
 from tieline.importer.cgmes.regulation import sign_at
 from tieline.importer.graph import components, joined_by
-from tieline.importer.injections import add_dc_lines, voltage_regulation
+from tieline.importer.injections import add_dc_lines, add_lone_converters, voltage_regulation
 from tieline.importer.model import NONE, Model
 from tieline.importer.refusal import listed, refuse
 
@@ -70,11 +70,14 @@ class DcLinks:
         for link in links.itertuples():
             ends = np.array([link.converter_station1_id, link.converter_station2_id], dtype=object)
             is_on = self.devices.placed(ends)[1].all() and circuit.carries(link.Index, ends)
-            ends, sent, received = self._flow(ends, link.r, link.nominal_v, is_on)
-            (_, _, buses), _ = self.devices.placed(ends)
-            columns = self._reactive(ends, buses, np.array([-sent, received]), merged, is_on)
+            is_own = self.model.is_own(self.layout.buses(self.layout.ends(ends))).any()
+            ends, sent, received = self._flow(ends, link.r, link.nominal_v, is_on and is_own)
+            (_, _, buses), is_live = self.devices.placed(ends)
+            is_live &= is_on | (self.objects.classes_of(ends) == "VsConverter")
+            columns = self._reactive(ends, buses, np.array([-sent, received]), merged, is_live)
             names = np.array([link.Index], dtype=object)
             add_dc_lines(self.model, names, self.objects.labels(names), buses, [sent], [received], [is_on], **columns)
+            add_lone_converters(self.model, ends, is_live)
 
     def _flow(self, ends: Any, ohms: float, rated_kv: float, is_on: bool) -> tuple[Any, float, float]:
         """The rectifier and the inverter, the MW that the first draws, and those that the second delivers."""
@@ -132,8 +135,8 @@ class DcLinks:
             total += rows.ohms[branch].imag / layout.kv[rows.to_bus[branch]] ** 2
         return total
 
-    def _reactive(self, ends: Any, buses: Any, mw: Any, merged: Any, is_on: bool) -> dict[str, Any]:
-        objects, layout = self.objects, self.layout
+    def _reactive(self, ends: Any, buses: Any, mw: Any, merged: Any, is_on: Any) -> dict[str, Any]:
+        objects, layout, acts = self.objects, self.layout, is_on & self.model.is_own(buses)
         stated_mw, mvar = objects.numbers("ACDCConverter.p", ends, 0), 0.0 - objects.numbers("ACDCConverter.q", ends, 0)
         if objects.classes[ends[0]] == "CsConverter":
             unknown = ends[(stated_mw == 0) & (mw != 0) & is_on]
@@ -148,7 +151,7 @@ class DcLinks:
         couplings = np.where(layout.buses(couplings) == NONE, own, couplings)
         is_remote = merged[layout.buses(couplings)] != merged[buses]
         target_kv = objects.numbers("VsConverter.targetUpcc", ends)
-        remote = ends[(modes == "voltagePcc") & is_remote & is_on]
+        remote = ends[(modes == "voltagePcc") & is_remote & acts]
         refuse("converters that regulate another bus, which Tieline does not model", remote)
         regulation = voltage_regulation(self.model, ends, buses, buses, (modes == "voltagePcc") & ~is_remote, target_kv)
 
@@ -171,7 +174,7 @@ class DcLinks:
         what = "DC converters that are set beyond their transformers, whose reactive losses are taken at 1 pu"
         self.model.remarks += listed(what, ends[is_far & ~is_held & is_on])
         what = "DC converters whose reactive power is not set at their own terminal"
-        self.devices.held += listed(what, ends[is_held & is_on])
+        self.devices.held += listed(what, ends[is_held & acts])
         low, high, _ = self.devices.reactive_limits(ends, mw)
         vm_pu = np.where(regulation["regulates"], regulation["vg_pu"], 0.0)
         return {"q_mvar": np.where(is_held, mvar, targets), "vm_pu": vm_pu, "qmin_mvar": low, "qmax_mvar": high}

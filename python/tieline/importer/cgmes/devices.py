@@ -209,6 +209,7 @@ class Devices:
     def _reactive_outputs(self, names: Any, controls: pd.DataFrame, mvar: Any, is_on: Any) -> Any:
         """One that holds the reactive flow at its own terminal makes that. Any other flow is beyond the model."""
         mvar, holders = mvar.copy(), []
+        is_on = is_on & self._model.is_own(self._layout.buses(self._layout.ends(names)))
         for row in np.flatnonzero(controls["mode"] == "reactivePower"):
             if sign := sign_at(self._layout, controls.terminal.iloc[row], self._layout.terminals[names[row]][0]):
                 mvar[row] = 0.0 - sign * controls.target.iloc[row]

@@ -9,6 +9,7 @@ import pandas as pd
 
 from tieline.importer.cgmes.layout import Layout
 from tieline.importer.cgmes.objects import Objects
+from tieline.importer.gauges import rate_switches
 from tieline.importer.model import NONE, Model
 from tieline.importer.refusal import listed
 
@@ -77,7 +78,10 @@ def add_flow_limits(objects: Objects, layout: Layout, model: Model, end_at: dict
 
     ends = pd.DataFrame(gauges(), columns=["place", "branch", "end", "has_current"]).astype({"branch": int})
     lost = limits[~limits.place.isin(ends.place)]
-    _list(model, layout, "limits on flows that are not those of one branch, left out", lost)
+    switches = pd.Index(model["switch"].name).get_indexer([layout.owner(place)[0] or place for place in lost.place])
+    rated = lost[switches != NONE]
+    rate_switches(model, switches[switches != NONE], rated.value, rated.duration_s, rated.unit, rated.group)
+    _list(model, layout, "limits on flows that are not those of one branch, left out", lost[switches == NONE])
     limits = limits.merge(ends)
     limits = limits[(limits.unit != "A") | limits.has_current.astype(bool)]
     model.add(

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import re
 from collections import defaultdict
 from collections.abc import Iterable
 from dataclasses import dataclass, field
@@ -18,13 +19,17 @@ RDF = "{http://www.w3.org/1999/02/22-rdf-syntax-ns#}"
 ID, ABOUT, RESOURCE = f"{RDF}ID", f"{RDF}about", f"{RDF}resource"
 STANDARD_SPACES = "iec.ch/TC57", "entsoe.eu", "ucaiug.io", "cim4.eu"
 HEADERS = "FullModel", "Dataset", "DifferenceModel"
+PADDING = "\N{NO-BREAK SPACE}"
+"""A blank at the edge of an identifier. It tells objects apart, but no name in the model has it."""
 FLAGS = {"true": True, "1": True, "false": False, "0": False}
 
 
 def identifier(text: str) -> str:
     """`_ID`, `#_ID` and `urn:uuid:ID` are one object."""
     text = text.rpartition("#")[2].removeprefix("urn:uuid:").removeprefix("_")
-    return unquote_plus(text).strip() if "%" in text or "+" in text else text
+    if "%" not in text and "+" not in text:
+        return text
+    return re.sub(r"^ +| +$", lambda blanks: PADDING * len(blanks[0]), unquote_plus(text))
 
 
 def local(tag: str) -> str:

@@ -37,9 +37,10 @@ def export_details(network: Network) -> Details:
 
 
 def convert(loaded: Loaded, options: Options) -> Converted:
-    network, model = loaded.network, Model(remarks=loaded.details.remarks())
+    network, model = loaded.network, Model(remarks=loaded.details.remarks(), own_area=options.area)
     equipment = fetch_equipment(network, loaded.equipment)
     nodes = Nodes(network, equipment, loaded.details, model)
+    held = _held(network, equipment, nodes, model)
     is_reference = _are_references(network, equipment["generators"])
     Devices(network, equipment, nodes, model).add_all(loaded.details, is_reference, is_whole=not options.own)
     cut_borders(model, Branches(network, equipment, nodes, model).add_all(loaded.details, options.own), options)
@@ -50,7 +51,7 @@ def convert(loaded: Loaded, options: Options) -> Converted:
     choose_reference(model, model["gen"].bus[: len(is_reference)][is_reference])
     add_overload_management(network, model)
     _account_for_the_rest(network, model)
-    return Converted(model, _held(network, equipment))
+    return Converted(model, held)
 
 
 def _are_references(network: Network, units: pd.DataFrame) -> Any:
@@ -61,7 +62,8 @@ def _are_references(network: Network, units: pd.DataFrame) -> Any:
 
 def _account_for_the_rest(network: Network, model: Model) -> None:
     refuse("DC networks in detail, which Tieline does not model", network.get_dc_nodes(attributes=[]).index)
-    standby = network.get_extensions("standbyAutomaton")
+    standby, units = network.get_extensions("standbyAutomaton"), model["gen"]
+    standby = standby[~standby.index.isin(units.name[~model.is_own(units.bus)])]
     refuse("compensators on standby, which Tieline does not model", standby.index[standby.standby | (standby.b0 != 0)])
     for what, names in (
         ("earthing points", network.get_grounds(attributes=[]).index),
@@ -70,13 +72,19 @@ def _account_for_the_rest(network: Network, model: Model) -> None:
         model.remarks += listed(f"{what}, left out", names)
 
 
-def _held(network: Network, equipment: dict[str, pd.DataFrame]) -> list[str]:
+def _held(network: Network, equipment: dict[str, pd.DataFrame], nodes: Nodes, model: Model) -> list[str]:
     """Controls that the model has no place for. It has the devices at their schedules."""
     droops, flow_holders = network.get_extensions("hvdcAngleDroopActivePowerControl"), []
     for kind in ("generators", "static_var_compensators", "vsc_converter_stations"):
         table = equipment[kind]
         holds = (table.connected & table.regulating & (table.regulation_mode == "REACTIVE_POWER")).astype(bool)
+        holds &= model.is_own(nodes.of(kind))
         flow_holders += list(table.index[holds & (is_remote(table) | (kind == "generators"))])
+    if len(droops):
+        stations = "vsc_converter_stations", "lcc_converter_stations"
+        own = [name for kind in stations for name in equipment[kind].index[model.is_own(nodes.of(kind))]]
+        ends = network.get_hvdc_lines(attributes=["converter_station1_id", "converter_station2_id"]).loc[droops.index]
+        droops = droops[ends.isin(own).any(axis=1)]
     return [
         *listed("units that regulate a reactive flow", flow_holders),
         *listed("DC lines that follow the angle between their ends", droops.index[droops.enabled.astype(bool)]),

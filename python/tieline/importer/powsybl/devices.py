@@ -14,6 +14,7 @@ from tieline.importer.injections import (
     active_ranges,
     add_dc_lines,
     add_loads,
+    add_lone_converters,
     add_units,
     voltage_regulation,
 )
@@ -148,15 +149,15 @@ class Devices:
 
     def _add_batteries(self) -> None:
         batteries, place, connected = self._placed("batteries")
-        refuse(
-            "batteries that regulate, which Tieline does not model", batteries.index[batteries.regulating & connected]
-        )
+        regulating = batteries.index[batteries.regulating & connected & self._model.is_own(place[2])]
+        refuse("batteries that regulate, which Tieline does not model", regulating)
         add_units(self._model, *place, connected, batteries.target_p, qg_mvar=batteries.target_q.fillna(0))
 
     def _stations(self) -> pd.DataFrame:
         kind = "vsc_converter_stations"
         voltage_source, regulation = self._equipment[kind], self._regulation(kind, True)
         remote = regulation["regulates"] & (voltage_source.regulated_bus_id != voltage_source.bus_id)
+        remote &= self._model.is_own(self._nodes.of(kind))
         refuse("converters that regulate another bus, which Tieline does not model", voltage_source.index[remote])
         voltage_source = voltage_source.assign(
             bus=self._nodes.of(kind), vm_pu=regulation["vg_pu"] * regulation["regulates"], power_factor=1.0
@@ -185,3 +186,5 @@ class Devices:
             qmin_mvar=bounded(ends.min_q_at_target_p.fillna(0)),
             qmax_mvar=bounded(ends.max_q_at_target_p.fillna(0)),
         )
+        is_live = ends.connected.to_numpy(bool) & ends.index.isin(self._equipment["vsc_converter_stations"].index)
+        add_lone_converters(self._model, names_of(ends.index), is_live)

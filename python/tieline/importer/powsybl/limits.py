@@ -63,7 +63,7 @@ def add_limits(network: Network, stated: pd.DataFrame | None, ends: pd.DataFrame
     what = f"last steps of limits that allow any flow for {OUTAGE_S} s or more, left out"
     model.remarks += listed(what, limits.element[is_open_ended & lasts])
     keys = ["branch", "end", "type", "group_name", "duration_s"]
-    limits = limits[~is_open_ended].groupby(keys, as_index=False, sort=False).value.max()
+    limits = limits[~is_open_ended].groupby(keys, as_index=False, sort=False).value.min()
     model.add(
         "limit",
         branch=limits.branch,
