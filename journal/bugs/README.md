@@ -745,19 +745,27 @@
 
 ## Studies
 
+- [An advisory study charged a tie to a dead bus](studies/advisory-charges-a-dead-tie.md)
 - [`tieline advisory` showed a what-if as the estimate](studies/advisory-command-shows-a-what-if-as-the-estimate.md)
 - [A half-open tie between absent centers failed every advisory study](studies/advisory-fails-on-a-tie-between-absent-centers.md)
+- [An advisory study finds another base state](studies/advisory-finds-another-base-state.md)
 - [An advisory study forgot the absent owner's rating](studies/advisory-forgets-the-absent-owners-rating.md)
 - [An advisory study froze units that stood at a limit](studies/advisory-freezes-units-that-stood-at-a-limit.md)
 - [An advisory study hid the blackout after a tie's outage](studies/advisory-hides-the-blackout-after-a-tie-outage.md)
+- [An advisory study kept a survivor that another center's load had changed](studies/advisory-ignores-a-third-centers-load-in-a-split.md)
 - [An advisory study invented a collapse](studies/advisory-invents-a-collapse.md)
 - [An advisory study invented a shortfall](studies/advisory-invents-a-shortfall.md)
 - [An advisory study kept the last survivor](studies/advisory-keeps-the-last-survivor.md)
+- [An advisory study misses limits that no equivalent tells](studies/advisory-misses-a-hidden-limit.md)
+- [An advisory study missed a shortfall](studies/advisory-misses-a-shortfall.md)
+- [An advisory study missed the trip of the slack's heir](studies/advisory-misses-the-trip-of-the-slacks-heir.md)
 - [An advisory study moved the slack to another unit](studies/advisory-moves-the-slack-to-another-unit.md)
 - [An advisory study revived a dead DC line](studies/advisory-revives-a-dead-dc-line.md)
 - [An advisory study turned a tie round](studies/advisory-turns-a-tie-round.md)
 - [An advisory study withheld the asker's own collapse](studies/advisory-withholds-the-askers-own-collapse.md)
 - [A study that corrected a refused snapshot failed as unbalanced](studies/correction-study-fails-as-unbalanced.md)
+- [An advisory study withheld every loss of the reference unit](studies/advisory-withholds-the-loss-of-the-reference-unit.md)
+- [Alarms that were read during an amendment were all new](studies/amendment-makes-standing-alarms-new.md)
 - [A forecast changed another load in a new model](studies/forecast-changes-the-wrong-load-in-a-new-model.md)
 - [A forecast without rows counted as one](studies/forecast-without-rows-counts-as-a-forecast.md)
 - [New clients sent an unknown field](studies/new-clients-send-an-unknown-field.md)
@@ -768,6 +776,7 @@
 - [A study said that an unassessed outage had a solution](studies/study-says-an-unassessed-outage-had-a-solution.md)
 - [A study took a file that was cut off](studies/study-takes-a-cut-off-file.md)
 - [A study took a file that was cut inside a number](studies/study-takes-a-file-cut-inside-a-number.md)
+- [A trend hid an overload that appears once settled](studies/trend-hides-a-settled-overload.md)
 - [An upgrade turned an empty forecast into failures](studies/upgrade-turns-an-empty-forecast-into-failures.md)
 - [A restart in a mixed center lost a study](studies/upgraded-replica-denies-a-done-study.md)
 

@@ -80,5 +80,7 @@ def solution_table(rows: list[Any], with_alarms: bool) -> pd.DataFrame:
 
 
 def trend_table(rows: list[Any]) -> pd.DataFrame:
-    frame = _by_snapshot(pd.DataFrame(rows), ["read", "value", "after_outage", "contingency", "center", "in_model"])
+    frame = _by_snapshot(
+        pd.DataFrame(rows), ["read", "value", "after_outage", "contingency", "center", "in_model", "stage"]
+    )
     return frame.astype({"value": float, "after_outage": float})

@@ -106,10 +106,11 @@ void print_trend(const Json& points, const HistoryOptions& options, const Names&
   Table table({">solution", "measured at", ">base case", ">worst violation after an outage", "outage"});
   for (const Json& point : points) {
     const Json& outage = point.at("contingency");
+    const char* stage = point.value("stage", Json()) == "settled" ? ", once settled" : "";
     table.add({text_of(point.at("snapshot")), text_of(point.at("measured_at")),
                point.at("read") == true ? fixed(point.at("value"), decimals) : "not readable",
                fixed(point.at("after_outage"), decimals),
-               outage.is_null() ? "" : outage_text(outage, point.value("center", Json()), names)});
+               outage.is_null() ? "" : outage_text(outage, point.value("center", Json()), names) + stage});
   }
   table.print(is_branch ? fmt::format("Loading of branch {} in percent", printable(options.branch))
                         : fmt::format("Voltage of bus {} in pu", printable(options.bus)),

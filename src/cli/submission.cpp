@@ -31,6 +31,7 @@ Response submit(ReplicaClient& replica_client, const Submission& submission, con
 }
 
 std::optional<Json> read_ranks(ReplicaClient& replica_client, const std::function<bool()>& keep_trying) {
+  replica_client.find_one_that_answers();
   const Response response =
       replica_client.insist([](Client& client) { return client.get("/v1/models/ranks", 15s); }, keep_trying);
   return response.status == 404 ? std::nullopt : std::optional(expect(response));

@@ -57,12 +57,6 @@ void SolveAttempt::remember(const Equivalents::All& others) {
   for (const auto& [center, announcement] : solve_.announcements) {
     last.measured_at_us[center] = announcement.measured_at_us();
   }
-  solve_.area.open(solve_.scope.guard([this, &last](const auto& open) {
-    if (last.base == solve_.base) {
-      last.had_reference_unit =
-          std::ranges::any_of(open->area_case->outline().halves(), &peer::Half::reaches_reference_unit);
-    }
-  }));
 }
 
 void SolveAttempt::prefetch_whole_result() {

@@ -22,7 +22,6 @@ struct LastSolve {
   std::shared_ptr<const peer::Base> base;
   solver::PerCenter<std::shared_ptr<const peer::Equivalent>> equivalents;  ///< Of the other centers.
   solver::PerCenter<std::int64_t> measured_at_us;
-  std::optional<bool> had_reference_unit;  ///< This center, in a piece with a tie.
 };
 
 /// What solving needs of a replica: its threads and the other replicas. It has neither the ledger nor the store, so

@@ -183,34 +183,66 @@ void Conductor::fetch_last_equivalent(CenterId absent, std::size_t holder) {
   host_.calls.start(delegates_.scope(), stamp(), std::move(call));
 }
 
-void Conductor::stand_in(const Delegates::Responses& last, std::shared_ptr<const peer::Assessment> solution) {
+void Conductor::stand_in(const Delegates::Responses& last, const std::shared_ptr<const peer::Assessment>& solution) {
   for (const auto& [center, response] : last) {
     peer::StudyInputs::StandIn& named = *inputs_.add_stand_ins();
     named.set_center(raw(center));
     named.set_snapshot(response->last_equivalent().snapshot());
     named.set_measured_at_us(response->last_equivalent().measured_at_us());
   }
-  const auto build = [last, known = Hindsight{std::move(solution), ran_without_reference_unit(host_.last_solve)},
-                      present = outlines_, physics = physics_] {
+  build_stand_ins(last, solution, Capacitors::kept);
+}
+
+void Conductor::build_stand_ins(const Delegates::Responses& last,
+                                const std::shared_ptr<const peer::Assessment>& solution, Capacitors capacitors) {
+  const auto build = [last, solution, capacitors, present = outlines_, physics = physics_] {
     solver::PerCenter<peer::LastEquivalent> absent;
     for (const auto& [center, response] : last) {
       absent[center] = response->last_equivalent();
     }
-    return stand_ins(absent, present, known, physics);
+    return stand_ins(absent, present, *solution, physics, capacitors);
   };
-  const auto install = [this](solver::PerCenter<StandIn> built) {
+  const auto install = [this, last, solution](StandIns built) {
+    if (built.have_capacitors) {
+      try_without_capacitors_ = [=, this] { build_stand_ins(last, solution, Capacitors::left_out); };
+    }
     if (Participant* own = enter(State::standing_in)) {
-      for (auto& [center, each] : built) {
+      for (peer::StudyInputs::StandIn& named : *inputs_.mutable_stand_ins()) {
+        const CenterId center{named.center()};
+        StandIn& each = built.each.at(center);
+        named.mutable_headroom()->Add(each.headroom.begin(), each.headroom.end());
         outlines_[center] = std::move(each.outline);
         own->answer_for(center, each.area_case);
         delegates_.appoint(center, host_.self);
       }
-      solve_base_case();
+      confirm_slack_units(std::move(built.to_confirm));
     }
   };
   delegates_.scope().compute(Urgency::long_chain, build, install, host_.refusing("an equivalent", [this] {
     finish(failed(peer::STUDY_FAILURE_NO_EQUIVALENT));
   }));
+}
+
+void Conductor::confirm_slack_units(std::vector<peer::Island> islands) {
+  if (islands.empty()) {
+    solve_base_case();
+    return;
+  }
+  solver::PerCenter<peer::StudyRequest> requests;
+  for (const CenterId center : joined_ | std::views::keys) {
+    *requests[center].mutable_same_slack_unit() = islands.back();
+  }
+  islands.pop_back();
+  if (requests.size() > 1 && !context_.speaks_0_8()) {
+    finish(failed(peer::STUDY_FAILURE_NO_EQUIVALENT));
+    return;
+  }
+  delegates_.gather(std::move(requests), [this, islands = std::move(islands)](const Delegates::Responses& responses) {
+    const bool stands = std::ranges::all_of(responses | std::views::values, [](const auto& response) {
+      return response->joined().failure() == peer::STUDY_FAILURE_NONE;
+    });
+    stands ? confirm_slack_units(islands) : finish(failed(peer::STUDY_FAILURE_NO_EQUIVALENT));
+  });
 }
 
 void Conductor::solve_base_case() {
@@ -233,6 +265,10 @@ void Conductor::solve_base_case() {
 }
 
 void Conductor::refuse(const peer::BaseResult& result) {
+  if (try_without_capacitors_ && result.refusal() == peer::REASON_DIVERGED) {
+    std::exchange(try_without_capacitors_, nullptr)();
+    return;
+  }
   if (const std::set<CenterId> left = former_neighbours(outlines_, host_.membership);
       result.refusal() == peer::REASON_TIE_DISAGREEMENT && !left.empty()) {
     finish(failed(peer::STUDY_FAILURE_CENTER_LEFT, left));
@@ -249,6 +285,19 @@ void Conductor::refuse(const peer::BaseResult& result) {
   outcome.set_base_case_refusal(result.refusal());
   *outcome.mutable_inputs() = inputs_;
   finish(std::move(outcome));
+}
+
+// Two are enough for each to tell whether another has changed.
+void Conductor::name_changed(peer::StudyBase& base) const {
+  const peer::Published last = context_.last_published();
+  for (const peer::SealedArea& area : inputs_.areas()) {
+    const bool is_same = std::ranges::count(last.areas(), area.submission(), &peer::SealedArea::submission) > 0 &&
+                         !inputs_.forecasts_given_at_us().contains(area.center()) &&
+                         (CenterId{area.center()} != host_.self.center || order_->changes().empty());
+    if (!is_same && base.changed_size() < 2) {
+      base.add_changed(area.center());
+    }
+  }
 }
 
 void Conductor::spread(const peer::BaseResult& result) {
@@ -268,6 +317,9 @@ void Conductor::spread(const peer::BaseResult& result) {
   for (const auto& [center, joined] : joined_) {
     (*brief.mutable_delegates())[raw(center)] = delegates_.all().at(center).index;
   }
+  if (!inputs_.stand_ins().empty()) {
+    name_changed(brief);
+  }
   solver::PerCenter<peer::StudyRequest> requests;
   for (const auto& [center, joined] : joined_) {
     peer::StudyBase& base = *requests[center].mutable_base() = brief;
@@ -282,7 +334,7 @@ void Conductor::spread(const peer::BaseResult& result) {
 // An outage after some switching may rightly split the network, and switches are too coarse to probe with.
 void Conductor::check_slack(center::StudyOutcome outcome) {
   const bool has_forecast = inputs_.forecasts_given_at_us().count(raw(host_.self.center)) > 0;
-  if (context_.settings.physics.slack != SlackRule::shared || !context_.bounds_slack() ||
+  if (context_.settings.physics.slack != SlackRule::shared || !context_.speaks_0_8() ||
       (order_->changes().empty() && !has_forecast)) {
     finish(std::move(outcome));
     return;

@@ -7,6 +7,7 @@
 
 #include "study/participant.hpp"
 #include "study/slack_bound.hpp"
+#include "study/ward_equivalent.hpp"
 
 namespace tieline::study {
 
@@ -45,8 +46,12 @@ class Conductor {
   void take(const Result& joined);
   void fetch_last_equivalents();
   void fetch_last_equivalent(CenterId absent, std::size_t holder);
-  void stand_in(const Delegates::Responses& last, std::shared_ptr<const peer::Assessment> solution);
+  void stand_in(const Delegates::Responses& last, const std::shared_ptr<const peer::Assessment>& solution);
+  void build_stand_ins(const Delegates::Responses& last, const std::shared_ptr<const peer::Assessment>& solution,
+                       Capacitors capacitors);
+  void confirm_slack_units(std::vector<peer::Island> islands);
   void solve_base_case();
+  void name_changed(peer::StudyBase& base) const;
   void spread(const peer::BaseResult& result);
   void refuse(const peer::BaseResult& result);
   void check_slack(center::StudyOutcome outcome);
@@ -66,6 +71,7 @@ class Conductor {
   Events events_;
   State state_ = State::joining;
   Task lost_;
+  Task try_without_capacitors_;
   Instant probed_at_ = host_.runtime.now();
   solver::PerCenter<Instant> heard_at_;  ///< Of the centers that are present.
   solver::PerCenter<std::shared_ptr<const peer::JoinedStudy>> joined_;

@@ -22,12 +22,14 @@ struct Context {
   Settings settings;
   /// As in an announcement. It changes with the active protocol version.
   std::function<std::string()> settings_digest;
-  /// Only once no replica can run release 0.7.0, which neither declares its room nor knows that failure.
-  std::function<bool()> bounds_slack;
+  /// No replica can run release 0.7.0, which knows neither the bound on the slack nor `same_slack_unit`.
+  std::function<bool()> speaks_0_8;
   store::ReplicatedStore& store;
   round::ModelCache& model_cache;
   std::function<std::uint64_t()> last_solved;       ///< As in peer::JoinedStudy.
   std::function<peer::Published()> last_published;  ///< Empty before the first solution.
+  /// This center's, in the last solution that was measured by that time.
+  std::function<std::optional<Digest>(std::int64_t time_us)> model_at;
   std::function<void(const Study&)> finished;
   Task missed;  ///< Siblings may know more of some study than this replica does.
 };

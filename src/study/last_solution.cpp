@@ -7,10 +7,10 @@
 
 #include "grid/model/fields.hpp"
 #include "proto/stored.pb.h"
-#include "solver/area/pieces.hpp"
-#include "solver/area/violations.hpp"
 #include "solver/results/packed_results.hpp"
 #include "solver/results/results.hpp"
+#include "study/own_network.hpp"
+#include "study/stand_in.hpp"
 
 namespace tieline::study {
 namespace {
@@ -57,66 +57,96 @@ bool are_alike(const Inputs& last, const Inputs& now) {
   return last.names.model() == now.names.model() && std::ranges::equal(solved_with(last), solved_with(now), agree);
 }
 
-/// Of the buses that reach a tie.
-double tied_load_mw(const Inputs& inputs) {
-  const solver::Network network = solver::build_network(
-      grid::with_snapshot(inputs.solver->model().grid, inputs.readings), inputs.solver->physics());
-  const solver::Pieces pieces(network);
-  std::vector<solver::Node> tied;
-  for (solver::Node bus = 0; bus < network.bus_count(); ++bus) {
-    if (const int piece = pieces.piece_of(bus); piece >= 0 && piece < network.tie_count()) {
-      tied.push_back(bus);
-    }
-  }
-  return solver::stake_at(network, tied).load_mw;
-}
-
 LastSolution unpack(LastSolution last, CenterId self, const Blob& assessment, const Blob& roster, const Blob& own) {
   solver::unpack(*assessment.content, *roster.content, last.assessment);
   for (const peer::OutageResult& outage : last.assessment.outages()) {
-    if (outage.islanding() && CenterId{outage.center()} == self) {
-      last.splits[solver::OutageKey{outage.key()}] = {};
+    if (CenterId{outage.center()} != self) {
+      continue;
+    }
+    if (outage.islanding()) {
+      last.outages[solver::OutageKey{outage.key()}].split = solver::Recollection::Split();
+    }
+    if (outage.no_solution() == peer::REASON_COLLAPSE || outage.settled().no_solution() == peer::REASON_COLLAPSE) {
+      last.outages[solver::OutageKey{outage.key()}].collapsed = true;
     }
   }
   center::AreaResults results;
   solver::unpack(*own.content, last.assessment, results);
   for (const center::OutageFindings& findings : solver::all_findings(results)) {
-    if (const auto found = last.splits.find(solver::OutageKey{findings.key()}); found != last.splits.end()) {
-      found->second.dark_buses += findings.dark_buses();
-      found->second.most_lost_mw += findings.lost_load_mw();
+    const solver::OutageKey key{findings.key()};
+    if (const auto found = last.outages.find(key); found != last.outages.end() && found->second.split) {
+      solver::Recollection::Split& split = found->second.split.value();
+      split.dark_buses += findings.dark_buses();
+      split.most_lost_mw += findings.lost_load_mw();
+    }
+    for (const center::OutageFindings::LargestUnit& unit : findings.largest_units()) {
+      last.outages[key].largest_units[findings.island()].push_back(unit);
+    }
+  }
+  for (const center::IslandState& island : results.islands()) {
+    if (island.state().scope().takes_slack()) {
+      last.took_slack_in.insert(island.island());
     }
   }
   return last;
 }
 
-}  // namespace
-
-bool LastSolution::has_same_ties_as(const peer::BaseResult& base) const {
-  const auto ties_in = [](const auto& islands) {
-    std::set<std::vector<std::uint32_t>> all;
-    for (const peer::Island& island : islands) {
-      if (!island.de_energised() && !island.ties().empty()) {
-        all.emplace(island.ties().begin(), island.ties().end());
-      }
+/// Of the energised islands, in their order.
+std::vector<std::vector<std::uint32_t>> ties_in(const google::protobuf::RepeatedPtrField<peer::Island>& islands) {
+  std::vector<std::vector<std::uint32_t>> all;
+  for (const peer::Island& island : islands) {
+    if (!island.de_energised() && !island.ties().empty()) {
+      all.emplace_back(island.ties().begin(), island.ties().end());
     }
-    return all;
-  };
-  return ties_in(assessment.islands()) == ties_in(base.islands());
+  }
+  return all;
 }
 
-// The survivor's lead over the dark buses is the whole load less twice theirs. It must not have shrunk by more than the
-// step in which centers compare loads.
-std::map<solver::OutageKey, solver::IslandMap::LastSplit> LastSolution::splits_for(const Inputs& now) const {
-  constexpr double load_step = 1.0 / 64;
-  if (!inputs || splits.empty()) {
+/// The step in which centers compare loads.
+constexpr double survey_step = 1.0 / 64;
+
+}  // namespace
+
+// The survivor's lead over the dark buses is the whole load less twice theirs. It must not have shrunk by over a step.
+std::map<solver::OutageKey, solver::Recollection::Outage> LastSolution::outages_for(const Inputs& now,
+                                                                                    const peer::BaseResult& base,
+                                                                                    bool others_changed) const {
+  if (!inputs || outages.empty() || ties_in(assessment.islands()) != ties_in(base.islands())) {
     return {};
   }
-  const double growth_mw = tied_load_mw(now) - (1 - load_step) * tied_load_mw(*inputs);
-  auto allowed = splits;
-  for (auto& [key, split] : allowed) {
-    split.most_lost_mw += growth_mw / 2;
+  const double growth_mw = OwnNetwork(now).tied_load_mw() - (1 - survey_step) * OwnNetwork(*inputs).tied_load_mw();
+  auto allowed = outages;
+  for (auto& [key, outage] : allowed) {
+    if (others_changed) {
+      outage.split.reset();
+    } else if (outage.split) {
+      outage.split->most_lost_mw += growth_mw / 2;
+    }
   }
   return allowed;
+}
+
+bool LastSolution::keeps_slack_unit(const Inputs& now, const peer::Island& island) const {
+  const auto before =
+      std::ranges::find_if(assessment.islands(), [&](const auto& each) { return overlap(each, island); });
+  if (!inputs || before == assessment.islands().end()) {
+    return false;
+  }
+  const auto largest_mw = [](const OwnNetwork& network, const peer::Island& part) {
+    double largest = 0;
+    for (const solver::Unit& unit : network.units_in(part)) {
+      largest = std::max(largest, unit.p_max * network.base_mva());
+    }
+    return largest;
+  };
+  const OwnNetwork last(*inputs);
+  const double last_mw = largest_mw(last, *before);
+  const double now_mw = largest_mw(OwnNetwork(now), island);
+  if (took_slack_in.contains(before - assessment.islands().begin())) {
+    const auto is_reference = [](const solver::Unit& unit) { return unit.reference_rank.has_value(); };
+    return now_mw >= last_mw && std::ranges::none_of(last.units_in(*before), is_reference);
+  }
+  return island.members().empty() || now_mw <= last_mw;
 }
 
 bool LastSolution::is_unchanged_in(const Inputs& own, const peer::StudyInputs& all,
@@ -168,26 +198,26 @@ void load_last_solution(const Context& context, const Scope& scope,
   });
 }
 
-void withhold_estimates(const peer::Assessment& last, bool is_unchanged, peer::Assessment& estimate,
-                        center::AreaResults& results) {
+void withhold_estimates(const peer::Assessment& last, bool is_unchanged, const std::set<std::uint64_t>& doubtful,
+                        peer::Assessment& estimate, center::AreaResults& results) {
   std::map<std::uint64_t, const peer::OutageResult*> by_key;
   for (const peer::OutageResult& outage : last.outages()) {
     by_key[outage.key()] = &outage;
   }
-  const auto contradicts = [is_unchanged](const auto& now, const auto& before) {
-    return now.no_solution() != before.no_solution() && (is_solved(now) || is_unchanged);
+  const auto is_unproved = [&](const peer::OutageResult& now, const peer::OutageResult* before) {
+    if (before != nullptr && is_unchanged) {
+      return now.no_solution() != before->no_solution();
+    }
+    return is_solved(now) && (doubtful.contains(now.key()) || (before != nullptr && !is_solved(*before)));
   };
   std::set<std::uint64_t> withheld;
   for (peer::OutageResult& outage : *estimate.mutable_outages()) {
-    const auto found = by_key.find(outage.key());
-    if (found == by_key.end()) {
-      continue;
-    }
-    const peer::OutageResult& before = *found->second;
+    const peer::OutageResult* before = by_key[outage.key()];
     peer::OutageResult& settled = outage.has_settled() ? *outage.mutable_settled() : outage;
-    if (contradicts(outage, before)) {
+    if (is_unproved(outage, before)) {
       leave_undetermined(outage, withheld);
-    } else if (is_solved(outage) && contradicts(settled, before.has_settled() ? before.settled() : before)) {
+    } else if (is_solved(outage) &&
+               is_unproved(settled, before != nullptr && before->has_settled() ? &before->settled() : before)) {
       leave_undetermined(settled, withheld);
     }
   }

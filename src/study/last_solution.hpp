@@ -4,9 +4,10 @@
 
 #include <functional>
 #include <memory>
+#include <set>
 
 #include "proto/results.pb.h"
-#include "solver/islands/island_map.hpp"
+#include "solver/islands/recollection.hpp"
 #include "study/context.hpp"
 #include "study/inputs.hpp"
 
@@ -15,13 +16,17 @@ namespace tieline::study {
 struct LastSolution {
   peer::Assessment assessment;
   peer::Published record;
-  std::shared_ptr<const Inputs> inputs;  ///< This center's, if they could be read.
-  /// Of this center, by each of its islanding outages.
-  std::map<solver::OutageKey, solver::IslandMap::LastSplit> splits;
+  std::shared_ptr<const Inputs> inputs;                               ///< This center's, if they could be read.
+  std::map<solver::OutageKey, solver::Recollection::Outage> outages;  ///< Of this center.
+  std::set<std::uint32_t> took_slack_in;  ///< The islands in which one of its units took all.
 
-  [[nodiscard]] bool has_same_ties_as(const peer::BaseResult& base) const;
-  /// `splits`, allowing for the change of this center's load since.
-  [[nodiscard]] std::map<solver::OutageKey, solver::IslandMap::LastSplit> splits_for(const Inputs& now) const;
+  /// For a study with that base case, allowing for the change of this center's load since. Another present
+  /// center's change cannot be allowed for, so no split is recalled then.
+  [[nodiscard]] std::map<solver::OutageKey, solver::Recollection::Outage> outages_for(const Inputs& now,
+                                                                                      const peer::BaseResult& base,
+                                                                                      bool others_changed) const;
+  /// This center's response to `same_slack_unit` of peer::StudyRequest.
+  [[nodiscard]] bool keeps_slack_unit(const Inputs& now, const peer::Island& island) const;
   /// Whether the present centers stand as they did. Of the others' readings, only their digests and the ties tell.
   [[nodiscard]] bool is_unchanged_in(const Inputs& own, const peer::StudyInputs& all,
                                      const peer::Assessment& estimate) const;
@@ -33,8 +38,8 @@ void load_last_solution(const Context& context, const Scope& scope,
 
 /// A stand-in lacks most of its center's limits. So an outage that had no solution in `last` becomes undetermined, if
 /// the `estimate` has one. So does any other new verdict while nothing has changed, since the stand-in may be its
-/// only cause.
-void withhold_estimates(const peer::Assessment& last, bool is_unchanged, peer::Assessment& estimate,
-                        center::AreaResults& results);
+/// only cause. The `doubtful` stages keep their estimate only if `last` has solved the very same.
+void withhold_estimates(const peer::Assessment& last, bool is_unchanged, const std::set<std::uint64_t>& doubtful,
+                        peer::Assessment& estimate, center::AreaResults& results);
 
 }  // namespace tieline::study

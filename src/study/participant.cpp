@@ -6,6 +6,7 @@
 #include "solver/islands/area_owner.hpp"
 #include "solver/switched_solver.hpp"
 #include "study/forecast.hpp"
+#include "study/headroom.hpp"
 #include "study/slack_bound.hpp"
 
 namespace tieline::study {
@@ -31,6 +32,14 @@ solver::ChosenOutages chosen_in(const Order& order) {
     keys.insert(solver::OutageKey{key});
   }
   return keys;
+}
+
+solver::PerCenter<peer::Equivalent> equivalents_in(const Delegates::Responses& responses) {
+  solver::PerCenter<peer::Equivalent> equivalents;
+  for (const auto& [center, response] : responses) {
+    equivalents[center] = response->equivalent();
+  }
+  return equivalents;
 }
 
 }  // namespace
@@ -91,7 +100,10 @@ void Participant::open(const Duty& join, const Notes::Forecast& forecast) {
       excuse(join, Lack::other);
       return;
     }
-    const std::optional<Digest> model = forecast ? StoredForecast::decode(forecast->value()).model : std::nullopt;
+    std::optional<Digest> model = forecast ? StoredForecast::decode(forecast->value()).model : std::nullopt;
+    if (forecast && !model) {
+      model = context_.model_at(static_cast<std::int64_t>(forecast->version()));
+    }
     if (!model || model->bytes() == stored->names.model()) {
       prepare(join, forecast, stored, stored->solver);
       return;
@@ -166,6 +178,7 @@ void Participant::joined(const Duty& join, Opened opened) {
 }
 
 void Participant::answer_for(CenterId area, const std::shared_ptr<const solver::AreaCase>& area_case) {
+  areas_.erase(area);
   areas_.try_emplace(area, host_, runtime_, area, area_case, lost_);
 }
 
@@ -178,6 +191,8 @@ void Participant::serve(const Duty& duty) {
     joined_.when([this, duty](const auto& response) { respond(host_, duty, *response); });
   } else if (has_ended() || area == areas_.end() || request.delegate() != host_.self.index) {
     host_.outbox.decline(duty.received(), peer::DECLINE_REASON_LOST);
+  } else if (request.has_same_slack_unit()) {
+    confirm_slack_unit(duty);
   } else if (request.has_base()) {
     take_base(duty);
   } else if (request.has_manifest()) {
@@ -185,6 +200,23 @@ void Participant::serve(const Duty& duty) {
   } else {
     area->second.serve(duty);
   }
+}
+
+void Participant::confirm_slack_unit(const Duty& duty) {
+  const auto compare = [this, duty](const std::shared_ptr<const LastSolution>& last) {
+    delegates_.scope().compute(
+        Urgency::long_chain,
+        [last, inputs = inputs_, island = duty.keep(duty->common().study().same_slack_unit())] {
+          peer::StudyResponse response;
+          if (!last->keeps_slack_unit(*inputs, *island)) {
+            response.mutable_joined()->set_failure(peer::STUDY_FAILURE_NO_EQUIVALENT);
+          }
+          return response;
+        },
+        [this, duty](peer::StudyResponse response) { respond(host_, duty, std::move(response)); },
+        host_.refusing("an island", lost_));
+  };
+  load_last_solution(context_, delegates_.scope(), compare, lost_);
 }
 
 void Participant::take_base(const Duty& duty) {
@@ -215,10 +247,14 @@ void Participant::take_base(const Duty& duty) {
 void Participant::begin_outages(const peer::StudyBase& base) {
   solver::PerCenter<peer::StudyRequest> for_equivalents;
   solver::PerCenter<peer::StudyRequest> for_manifests;
+  std::set<CenterId> absent;
   for (const Center& center : host_.membership.centers) {
     const auto delegate = base.delegates().find(raw(center.id));
     const bool is_present = delegate != base.delegates().end();
     delegates_.appoint(center.id, is_present ? ReplicaId{center.id, delegate->second} : conductor_);
+    if (!is_present) {
+      absent.insert(center.id);
+    }
     if (center.id != host_.self.center) {
       for_equivalents[center.id].mutable_equivalent();
     }
@@ -226,28 +262,30 @@ void Participant::begin_outages(const peer::StudyBase& base) {
       for_manifests[center.id].mutable_manifest();
     }
   }
-  if (inputs_->solver->batch_count() == 0) {
-    confirm();
-  } else {
-    delegates_.gather(std::move(for_equivalents), [this](const auto& equivalents) { own(equivalents); });
+  const bool others_changed = std::ranges::count(base.changed(), raw(host_.self.center)) < base.changed_size();
+  const bool has_outages = inputs_->solver->batch_count() > 0;
+  if (!has_outages && !(last_ && collected_)) {
+    for_equivalents.clear();
   }
+  delegates_.gather(std::move(for_equivalents), [this, absent, others_changed, has_outages](const auto& equivalents) {
+    equivalents_ = last_ ? equivalents : Delegates::Responses();
+    has_outages ? own(equivalents, absent, others_changed) : confirm();
+  });
   if (collected_) {
     delegates_.gather(std::move(for_manifests), [this](auto manifests) { assess(std::move(manifests)); });
   }
 }
 
-void Participant::own(const Delegates::Responses& equivalents) {
-  own_area().when_settled([this, equivalents](const auto& settled) {
+void Participant::own(const Delegates::Responses& equivalents, const std::set<CenterId>& absent, bool others_changed) {
+  own_area().when_settled([this, equivalents, absent, others_changed](const auto& settled) {
     delegates_.scope().compute(
         Urgency::long_chain,
-        [settled, equivalents, inputs = inputs_, last = last_, base = base_, cancellation = cancellation()] {
-          solver::PerCenter<peer::Equivalent> others;
-          for (const auto& [center, response] : equivalents) {
-            others[center] = response->equivalent();
-          }
-          auto owner = settled->own(others, cancellation);
-          if (last && last->has_same_ties_as(*base)) {
-            dynamic_cast<const solver::AreaOwner&>(*owner).recall(last->splits_for(*inputs));
+        [settled, equivalents, absent, others_changed, inputs = inputs_, last = last_, base = base_,
+         cancellation = cancellation()] {
+          auto owner = settled->own(equivalents_in(equivalents), cancellation);
+          if (last) {
+            dynamic_cast<const solver::AreaOwner&>(*owner).recall(
+                {absent, last->outages_for(*inputs, *base, others_changed)});
           }
           return owner;
         },
@@ -309,7 +347,7 @@ void Participant::assess(Delegates::Responses responses) {
   delegates_.scope().compute(
       Urgency::long_chain,
       [center = host_.self.center, inputs = inputs_, base = base_, responses = std::move(responses), last = last_,
-       all = study_inputs_, find = own_area().details()] {
+       all = study_inputs_, equivalents = equivalents_, find = own_area().details()] {
         std::vector<const peer::Manifest*> manifests;
         manifests.reserve(responses.size());
         for (const auto& [owner, response] : responses) {
@@ -319,8 +357,9 @@ void Participant::assess(Delegates::Responses responses) {
         peer::Assessment assessment = solver::assess({}, *base, manifests);
         assessment.set_is_settled(inputs->solver->physics().settles);
         if (last) {
-          withhold_estimates(last->assessment, last->is_unchanged_in(*inputs, all, assessment), assessment,
-                             record.results);
+          withhold_estimates(last->assessment, last->is_unchanged_in(*inputs, all, assessment),
+                             on_doubtful_headroom(*inputs, all, *base, equivalents_in(equivalents), assessment, record),
+                             assessment, record.results);
         }
         center::StudyOutcome outcome;
         outcome.set_rules(raw(inputs->solver->physics().rules));

@@ -57,9 +57,10 @@ class Participant {
   void joined(const Duty& join, Opened opened);
   void excuse(const Duty& join, Lack lack);
   void await_end();
+  void confirm_slack_unit(const Duty& duty);
   void take_base(const Duty& duty);
   void begin_outages(const peer::StudyBase& base);
-  void own(const Delegates::Responses& equivalents);
+  void own(const Delegates::Responses& equivalents, const std::set<CenterId>& absent, bool others_changed);
   void start_drivers();
   void drive(std::shared_ptr<solver::SolveDriver> driver);
   void confirm();
@@ -86,6 +87,7 @@ class Participant {
   std::shared_ptr<const peer::BaseResult> base_;
   peer::StudyInputs study_inputs_;
   std::shared_ptr<const LastSolution> last_;  ///< If the study is advisory.
+  Delegates::Responses equivalents_;          ///< Likewise.
   std::shared_ptr<const solver::OutageOwner> owner_;
   std::size_t next_batch_ = 0;
   std::deque<std::shared_ptr<solver::SolveDriver>> waiting_;  ///< Hard outages.

@@ -20,6 +20,17 @@ double slack_of(const center::OutageState& state, double base_slack) {
              : base_slack + solver::BoundaryGrid(state.batch().exponents()).unpack(state.batch().boundary()).back();
 }
 
+/// By island.
+std::map<std::uint32_t, double> shared_base_slacks(const center::AreaResults& results) {
+  std::map<std::uint32_t, double> slacks;
+  for (const center::IslandState& part : results.islands()) {
+    if (part.island() < solver::first_untied_island && part.has_state()) {
+      slacks[part.island()] = part.state().slack();
+    }
+  }
+  return slacks;
+}
+
 }  // namespace
 
 void declare_plain_span(const grid::Grid& at_snapshot, peer::JoinedStudy& joined) {
@@ -47,28 +58,17 @@ SlackReach::Span plain_span(const std::vector<const peer::JoinedStudy*>& others)
   return {-widest_slack_move * (1U << down), widest_slack_move * (1U << up)};
 }
 
-SlackReach slack_reach(const Outcome& outcome, bool with_outages) {
-  center::AreaResults results;
-  peer::Assessment assessment;
-  require(results.ParseFromString(outcome->results()) &&
-              (!with_outages || assessment.ParseFromString(outcome->assessment())),
-          "a study's results can be read");
-  SlackReach reach;
-  std::map<std::uint32_t, double> shared;
-  for (const center::IslandState& part : results.islands()) {
-    if (part.island() < solver::first_untied_island && part.has_state()) {
-      reach.base_case.add(shared[part.island()] = part.state().slack());
-    }
-  }
-  if (!with_outages) {
-    return reach;
-  }
-  const solver::StateIndex index({outcome, &outcome->states()}, assessment.outages());
+std::vector<OutageSlack> outage_slacks(const center::AreaResults& results, const std::string& states,
+                                       const peer::Assessment& assessment) {
+  const std::map<std::uint32_t, double> shared = shared_base_slacks(results);
+  const solver::StateIndex index({std::shared_ptr<void>(), &states}, assessment.outages());
+  std::vector<OutageSlack> slacks;
   const auto add = [&](const peer::OutageResult& stage) {
     for (const auto& state : index.find(solver::OutageKey{stage.key()}).value_or(std::vector<center::OutageState>())) {
       if (const auto base = shared.find(state.island());
           base != shared.end() && (state.has_saved() || state.has_batch())) {
-        reach.outages.add(slack_of(state, base->second));
+        slacks.push_back(
+            {stage.key(), state.island(), slack_of(state, base->second), stage.no_solution() == peer::REASON_NONE});
       }
     }
   };
@@ -76,6 +76,24 @@ SlackReach slack_reach(const Outcome& outcome, bool with_outages) {
     add(outage);
     if (outage.has_settled()) {
       add(outage.settled());
+    }
+  }
+  return slacks;
+}
+
+SlackReach slack_reach(const Outcome& outcome, bool with_outages) {
+  center::AreaResults results;
+  peer::Assessment assessment;
+  require(results.ParseFromString(outcome->results()) &&
+              (!with_outages || assessment.ParseFromString(outcome->assessment())),
+          "a study's results can be read");
+  SlackReach reach;
+  for (const auto& [island, slack] : shared_base_slacks(results)) {
+    reach.base_case.add(slack);
+  }
+  if (with_outages) {
+    for (const OutageSlack& each : outage_slacks(results, outcome->states(), assessment)) {
+      reach.outages.add(each.slack);
     }
   }
   return reach;

@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "grid/model/model.hpp"
+#include "proto/results.pb.h"
 #include "study/study.hpp"
 
 namespace tieline::study {
@@ -42,6 +43,16 @@ struct SlackReach {
 void declare_plain_span(const grid::Grid& at_snapshot, peer::JoinedStudy& joined);
 /// What all of `others` have declared.
 SlackReach::Span plain_span(const std::vector<const peer::JoinedStudy*>& others);
+
+/// One stage of an outage, in an island that this center shares with others.
+struct OutageSlack {
+  std::uint64_t key = 0;
+  std::uint32_t island = 0;
+  double slack = 0;
+  bool is_solved = false;
+};
+std::vector<OutageSlack> outage_slacks(const center::AreaResults& results, const std::string& states,
+                                       const peer::Assessment& assessment);
 
 /// Of a study that is done.
 SlackReach slack_reach(const Outcome& outcome, bool with_outages);

@@ -8,28 +8,20 @@
 #include "base/malformed.hpp"
 #include "solver/area/network.hpp"
 #include "solver/islands/parts.hpp"
-#include "study/ward_equivalent.hpp"
 
 namespace tieline::study {
 namespace {
 
 constexpr double unlimited = std::numeric_limits<double>::infinity();
 
-std::vector<const peer::Equivalent*> islands_of(const peer::LastEquivalent& last) {
-  std::vector<const peer::Equivalent*> islands{&last.equivalent()};
-  for (const peer::Equivalent& island : last.equivalent().other_islands()) {
-    islands.push_back(&island);
-  }
-  return islands;
-}
-
 /// `restated` are the ties that the present centers declare.
-grid::Grid network_of(const peer::LastEquivalent& last, SlackRule slack, const std::set<std::uint32_t>& restated) {
+grid::Grid network_of(const peer::LastEquivalent& last, SlackRule slack, const std::set<std::uint32_t>& restated,
+                      Capacitors capacitors) {
   grid::Grid grid{.base_mva = solver::base_mva_at(last.base().base_decades())};
-  for (const peer::Equivalent* island : islands_of(last)) {
+  for (const peer::Equivalent* island : islands_of(last.equivalent())) {
     if (island->has_island() && !island->outline().halves().empty()) {
       const double rotation_rad = last.base().islands().at(static_cast<int>(island->island())).rotation_rad();
-      add_ward_equivalent(*island, rotation_rad, slack, restated, grid);
+      add_ward_equivalent(*island, rotation_rad, slack, restated, capacitors, grid);
     }
   }
   return grid;
@@ -52,7 +44,7 @@ grid::HalfTie& half_of(std::uint32_t id, grid::Grid& grid) {
 bool has_run(const peer::LastEquivalent& last, CenterId neighbour, std::uint32_t line) {
   const auto is_it = [&](const peer::DcEnd& end) { return end.line() == line && CenterId{end.peer()} == neighbour; };
   return std::ranges::any_of(last.equivalent().untied_dc_ends(), is_it) ||
-         std::ranges::any_of(islands_of(last), [&](const peer::Equivalent* island) {
+         std::ranges::any_of(islands_of(last.equivalent()), [&](const peer::Equivalent* island) {
            return std::ranges::any_of(island->outline().dc_ends(), is_it);
          });
 }
@@ -121,27 +113,59 @@ void rate_as_agreed(const google::protobuf::RepeatedPtrField<peer::TieFlow>& agr
   }
 }
 
-/// With no reference unit, the largest takes the slack. It is known only whether a stand-in had the largest before.
-void require_a_known_taker(const solver::PerCenter<peer::LastEquivalent>& absent,
-                           const solver::PerCenter<peer::Outline>& outlines, const Hindsight& known) {
-  for (const solver::Part& part : solver::parts_of(outlines, {})) {
-    std::set<CenterId> with_units;
-    bool is_known = known.ran_without_reference_unit;
-    for (const CenterId center : part.pieces | std::views::keys) {
-      for (const peer::Half& half : outlines.at(center).halves()) {
-        if (half.breaker() == peer::Half::CLOSED && part.holds(center, half.piece()) && half.reaches_unit()) {
-          with_units.insert(center);
-          is_known = is_known || half.reaches_reference_unit();
+/// It has no reference unit, and an absent center's units have rivals there.
+bool has_open_choice(const solver::Part& part, const solver::PerCenter<StandIn>& absent,
+                     const solver::PerCenter<peer::Outline>& outlines) {
+  std::set<CenterId> with_units;
+  for (const CenterId center : part.pieces | std::views::keys) {
+    for (const peer::Half& half : outlines.at(center).halves()) {
+      if (half.breaker() == peer::Half::CLOSED && part.holds(center, half.piece()) && half.reaches_unit()) {
+        if (half.reaches_reference_unit()) {
+          return false;
         }
+        with_units.insert(center);
       }
-      is_known = is_known ||
-                 (absent.contains(center) && std::ranges::any_of(islands_of(absent.at(center)), [](const auto* island) {
-                    return had_largest_unit(*island);
-                  }));
     }
-    const auto is_absent = [&](CenterId center) { return absent.contains(center); };
-    require(is_known || with_units.size() < 2 || std::ranges::none_of(with_units, is_absent),
-            "the equivalents tell which unit takes the slack");
+  }
+  return with_units.size() > 1 && std::ranges::any_of(with_units, [&](CenterId each) { return absent.contains(each); });
+}
+
+/// With no reference unit, the largest takes the slack. It is known only whether a stand-in had the largest before, so
+/// the part must lie within one island of that time, and still have the unit if that was a stand-in's.
+peer::Island choice_to_confirm(const solver::Part& part, const solver::PerCenter<peer::LastEquivalent>& absent,
+                               const solver::PerCenter<StandIn>& built, const peer::Assessment& solution) {
+  constexpr const char* wanted = "the equivalents tell which unit takes the slack";
+  peer::Island choice;
+  choice.mutable_ties()->Add(part.ties.begin(), part.ties.end());
+  const auto overlaps = [&](const peer::Island& island) { return overlap(island, choice); };
+  require(std::ranges::count_if(solution.islands(), overlaps) == 1, wanted);
+  const peer::Island& before = *std::ranges::find_if(solution.islands(), overlaps);
+  for (const auto& [center, last] : absent) {
+    for (const peer::Equivalent* island : islands_of(last.equivalent())) {
+      if (!island->scope().takes_slack() || island->outline().halves().empty() ||
+          std::ranges::count(before.ties(), island->outline().halves(0).id()) == 0) {
+        continue;
+      }
+      require(had_largest_unit(*island) && part.pieces.contains(center), wanted);
+      peer::Question question;
+      question.mutable_survey()->set_quantity(peer::SurveyQuestion::LARGEST_PMAX);
+      const std::vector<std::uint32_t>& pieces = part.pieces.at(center);
+      question.mutable_survey()->add_groups()->mutable_pieces()->Add(pieces.begin(), pieces.end());
+      require(built.at(center).area_case->answer(question, {}).answer.survey().lows(0) == unlimited, wanted);
+      choice.add_members()->set_center(raw(center));
+    }
+  }
+  return choice;
+}
+
+/// A tie that was closed at one end and yet not energised had a dead bus at the other, and draws no charging current.
+void keep_dead(const peer::Assessment& solution, peer::Outline& outline) {
+  for (peer::Half& half : *outline.mutable_halves()) {
+    const auto tie = std::ranges::lower_bound(solution.ties(), half.id(), {}, &peer::TieFlow::id);
+    if (half.breaker() == peer::Half::OPEN && tie != solution.ties().end() && tie->id() == half.id() &&
+        !tie->energised() && (half.from_end() ? tie->to_closed() : tie->from_closed())) {
+      half.set_breaker(peer::Half::DEAD);
+    }
   }
 }
 
@@ -165,6 +189,11 @@ void state_as_neighbours_do(const solver::PerCenter<peer::Outline>& present, pee
 
 }  // namespace
 
+bool overlap(const peer::Island& a, const peer::Island& b) {
+  return !a.de_energised() && !b.de_energised() &&
+         std::ranges::any_of(a.ties(), [&](std::uint32_t tie) { return std::ranges::binary_search(b.ties(), tie); });
+}
+
 bool can_stand_in(CenterId absent, const peer::LastEquivalent& last) {
   return std::ranges::none_of(last.base().islands(), [absent](const peer::Island& island) {
     return island.no_solution() != peer::REASON_NONE && island.members_size() > 1 &&
@@ -172,20 +201,21 @@ bool can_stand_in(CenterId absent, const peer::LastEquivalent& last) {
   });
 }
 
-solver::PerCenter<StandIn> stand_ins(const solver::PerCenter<peer::LastEquivalent>& absent,
-                                     const solver::PerCenter<peer::Outline>& present, const Hindsight& known,
-                                     Physics physics) {
+StandIns stand_ins(const solver::PerCenter<peer::LastEquivalent>& absent,
+                   const solver::PerCenter<peer::Outline>& present, const peer::Assessment& solution, Physics physics,
+                   Capacitors capacitors) {
   std::set<std::uint32_t> restated;
   for (const peer::Outline& outline : present | std::views::values) {
     std::ranges::transform(outline.halves(), std::inserter(restated, restated.end()), &peer::Half::id);
   }
   solver::PerCenter<grid::Grid> grids;
   for (const auto& [center, last] : absent) {
-    join_to_present(center, last, present, grids[center] = network_of(last, physics.slack, restated));
+    join_to_present(center, last, present, grids[center] = network_of(last, physics.slack, restated, capacitors));
   }
-  join_to_each_other(*known.solution, grids);
+  join_to_each_other(solution, grids);
   solver::PerCenter<peer::Outline> outlines = present;
   solver::PerCenter<StandIn> built;
+  bool have_capacitors = false;
   for (auto& [center, grid] : grids) {
     if (grid.buses.empty()) {
       add_infinite_bus(grid);
@@ -196,28 +226,28 @@ solver::PerCenter<StandIn> stand_ins(const solver::PerCenter<peer::LastEquivalen
     std::ranges::sort(grid.dc_terminals, {}, &grid::DcTerminal::element);
     for (auto element = static_cast<std::int32_t>(grid.branches.size()); grid::HalfTie & tie : grid.ties) {
       tie.element = ++element;
-      rate_as_agreed(known.solution->ties(), tie);
+      rate_as_agreed(solution.ties(), tie);
       rate_as_agreed(absent.at(center).base().ties(), tie);
     }
+    have_capacitors =
+        have_capacitors || std::ranges::any_of(grid.branches, [](const auto& line) { return line.circuit.x_pu < 0; });
     StandIn& stand_in = built[center];
     stand_in.area_case = solver::AreaSolver::create(center, {std::move(grid)}, {}, physics)->open({});
     stand_in.outline = stand_in.area_case->outline();
     state_as_neighbours_do(present, stand_in.outline);
+    keep_dead(solution, stand_in.outline);
+    stand_in.headroom = headroom_of(absent.at(center).equivalent());
     outlines[center] = stand_in.outline;
   }
+  std::vector<peer::Island> to_confirm;
   if (physics.slack == SlackRule::reference) {
-    require_a_known_taker(absent, outlines, known);
+    for (const solver::Part& part : solver::parts_of(outlines, {})) {
+      if (has_open_choice(part, built, outlines)) {
+        to_confirm.push_back(choice_to_confirm(part, absent, built, solution));
+      }
+    }
   }
-  return built;
-}
-
-bool ran_without_reference_unit(const round::LastSolve& last) {
-  const auto has_one = [](const peer::Equivalent& island) {
-    return std::ranges::any_of(island.outline().halves(), &peer::Half::reaches_reference_unit);
-  };
-  return last.had_reference_unit == false && std::ranges::none_of(last.equivalents, [&](const auto& each) {
-           return has_one(*each.second) || std::ranges::any_of(each.second->other_islands(), has_one);
-         });
+  return {std::move(built), std::move(to_confirm), have_capacitors};
 }
 
 void open_survey_bounds(const peer::Question& question, peer::Answer& answer) {

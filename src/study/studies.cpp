@@ -1,6 +1,7 @@
 #include "study/studies.hpp"
 
 #include <map>
+#include <numeric>
 
 #include "study/advisory_schedule.hpp"
 #include "study/last_equivalents.hpp"
@@ -16,6 +17,28 @@ constexpr std::size_t most_participants = 8;
 constexpr Duration pause_without_majority = std::chrono::milliseconds(250);
 constexpr Duration advisory_review_period = std::chrono::milliseconds(100);
 constexpr int reviewed_in_a_period = 256;
+
+/// By bisection, since solutions are nearly always measured in order.
+std::optional<Digest> model_at(const ledger::Ledger& ledger, CenterId center, std::int64_t time_us) {
+  std::optional<Digest> model;
+  for (ledger::Slot low = 0, high = ledger.position(); low < high;) {
+    const ledger::Slot middle = std::midpoint(high, low);
+    ledger::Slot slot = middle;
+    peer::Record record;
+    while (slot > low && !record.has_published()) {
+      record = ledger.entries(--slot, 1).at(0).record;
+    }
+    const auto& areas = record.published().areas();
+    const auto own = std::ranges::find(areas, raw(center), &peer::SealedArea::center);
+    if (own != areas.end() && own->measured_at_us() > time_us) {
+      high = slot;
+    } else {
+      low = middle;
+      model = own == areas.end() ? model : Digest::from_bytes(own->model());
+    }
+  }
+  return model;
+}
 
 class ReplicaStudies final : public Studies {
  public:
@@ -113,7 +136,7 @@ class ReplicaStudies final : public Studies {
                 [this, &ledger = setup.ledger] {
                   return round::settings_digest(host_.membership, context_.settings, ledger.protocol());
                 },
-            .bounds_slack = [&ledger = setup.ledger] { return ledger.protocol() >= ledger::protocol_0_8; },
+            .speaks_0_8 = [&ledger = setup.ledger] { return ledger.protocol() >= ledger::protocol_0_8; },
             .store = setup.store,
             .model_cache = setup.model_cache,
             .last_solved = [this] { return equivalents_.newest_snapshot(); },
@@ -122,6 +145,8 @@ class ReplicaStudies final : public Studies {
                   const std::optional<ledger::Entry> latest = ledger.latest_published();
                   return latest ? latest->record.published() : peer::Published();
                 },
+            .model_at = [this, &ledger = setup.ledger](
+                            std::int64_t time_us) { return model_at(ledger, host_.self.center, time_us); },
             .finished = [this](const Study& study) { tell_readers(study); },
             .missed = [this] { lookup_.catch_up_soon(); }};
   }

@@ -1,6 +1,7 @@
 #include "study/ward_equivalent.hpp"
 
 #include <algorithm>
+#include <array>
 #include <complex>
 #include <limits>
 #include <map>
@@ -12,6 +13,7 @@
 #include "solver/algebra/dense.hpp"
 #include "solver/area/jacobian.hpp"
 #include "solver/area/network.hpp"
+#include "study/headroom.hpp"
 
 namespace tieline::study {
 namespace {
@@ -26,10 +28,9 @@ constexpr double degrees = 180 / std::numbers::pi;
 constexpr double share_of_the_half = 0.25;
 /// Of the lesser of its ends' couplings. The Jacobian is rounded about as coarsely.
 constexpr double least_share_of_a_line = 1e-4;
+constexpr double least_share_of_a_capacitor = 1e-2;
 /// Keeps together what the equivalent says is connected.
 constexpr double least_susceptance_pu = 1e-2;
-/// A unit shares the slack only if it generates.
-constexpr double least_output_of_a_unit = 0.01;
 
 Complex voltage_at(const grid::Grid& grid, BusIndex bus) {
   return std::polar(grid.buses[bus].vm_pu, grid.buses[bus].va_deg / degrees);
@@ -67,6 +68,20 @@ void add_line(grid::Grid& grid, BusIndex from, BusIndex to, Complex stiffness) {
                                        .shift_deg = std::arg(ratio) * degrees}});
 }
 
+struct Side {
+  double share = 0;
+  double told = 0;
+};
+
+/// Upward and downward, by a tie's entries for the slack in the Jacobian and in the kink.
+std::array<Side, 2> sides_of(const peer::Equivalent& equivalent, double by_slack, double kink) {
+  const double here = std::max(0.0, -by_slack);
+  const double past_zero = std::max(0.0, -by_slack - kink);
+  const bool was_upward = equivalent.slack() > 0;
+  return {{{was_upward ? here : past_zero, std::max(equivalent.slack_range().most(), 0.0)},
+           {was_upward ? past_zero : here, std::min(equivalent.slack_range().least(), 0.0)}}};
+}
+
 class WardEquivalent {
  public:
   WardEquivalent(const peer::Equivalent& equivalent, const std::set<std::uint32_t>& restated, grid::Grid& grid)
@@ -85,7 +100,7 @@ class WardEquivalent {
     }
   }
 
-  void add(double rotation_rad, SlackRule slack) {
+  void add(double rotation_rad, SlackRule slack, Capacitors capacitors) {
     std::vector<double> reactances_pu;
     std::map<std::uint32_t, std::vector<int>> pieces;
     for (int tie = 0; tie < ties_; ++tie) {
@@ -94,13 +109,14 @@ class WardEquivalent {
     }
     move_behind(reactances_pu);
     for (const auto& [name, ties] : pieces) {
+      const bool has_capacitors = capacitors == Capacitors::kept && is_compensated(ties);
       if (half(ties.front()).reaches_unit()) {
         // Its load is not known, so no other piece may take it for a minor part.
         grid_.buses[first_bus_ + ties.front()].impedance_load_mw = unlimited;
         add_condensers(ties);
         slack == SlackRule::shared ? add_sharing_units(ties) : add_slack_unit(ties);
       }
-      add_lines(ties);
+      has_capacitors ? add_compensated_lines(ties) : add_lines(ties);
     }
   }
 
@@ -190,29 +206,24 @@ class WardEquivalent {
     grid_.buses[unit.bus].pd_mw += unit.pg_mw + std::clamp(equivalent_.slack(), least, most) * unit.pmax_mw;
   }
 
-  /// `told` is where the freest unit's headroom ends, rounded down to a power of two, so only twice that proves a
-  /// shortfall. Past `told`, as few go on as can give that much.
+  /// See headroom.hpp.
   void add_sharing_side(int tie, double share, double told) {
-    constexpr double farthest = 1 - least_output_of_a_unit;
     const auto add = [&](double part, double end) {
-      add_sharing_unit(tie, part * share, std::min(end, 0.0), std::clamp(end, 0.0, farthest));
+      add_sharing_unit(tie, part * share, std::min(end, 0.0), std::clamp(end, 0.0, farthest_slack));
     };
-    if (const double near = std::abs(told); 2 * near < farthest) {
-      const double going_on = near / (farthest - near);
+    if (const double going_on = share_going_on(told); going_on < 1) {
       add(1 - going_on, told);
-      add(going_on, std::copysign(farthest, told));
+      add(going_on, std::copysign(farthest_slack, told));
     } else {
       add(1, 2 * told);
     }
   }
 
   void add_sharing_units(std::span<const int> ties) {
-    const peer::SlackRange& range = equivalent_.slack_range();
-    const bool was_upward = equivalent_.slack() > 0;
     for (const int tie : ties) {
-      const double past_zero = std::max(0.0, -jacobian_[2 * tie][2 * ties_] - kink_[2 * tie][0]);
-      add_sharing_side(tie, was_upward ? slack_share(tie) : past_zero, std::max(range.most(), 0.0));
-      add_sharing_side(tie, was_upward ? past_zero : slack_share(tie), std::min(range.least(), 0.0));
+      for (const auto& [share, told] : sides_of(equivalent_, jacobian_[2 * tie][2 * ties_], kink_[2 * tie][0])) {
+        add_sharing_side(tie, share, told);
+      }
     }
     mark_reference(half(ties.front()), first_bus_ + ties.front());
   }
@@ -250,16 +261,46 @@ class WardEquivalent {
     mark_reference(half(ties.front()), bus);
   }
 
+  [[nodiscard]] Complex stiffness(int a, int b) const {
+    return {coupling(a, b), -(jacobian_[2 * a + 1][2 * b] + jacobian_[2 * b + 1][2 * a]) / 2};
+  }
+
+  [[nodiscard]] double scale(int a, int b) const {
+    return std::min(std::abs(stiffness(a, a)), std::abs(stiffness(b, b)));
+  }
+
+  /// Series capacitors couple some ties negatively.
+  [[nodiscard]] bool is_compensated(std::span<const int> ties) const {
+    return std::ranges::any_of(ties, [&](int a) {
+      return std::ranges::any_of(ties, [&](int b) {
+        return a != b && -coupling(a, b) > std::max(least_share_of_a_capacitor * scale(a, b), least_susceptance_pu);
+      });
+    });
+  }
+
+  /// Their lines nearly cancel, so none may be left out or made more like a real one.
+  void add_compensated_lines(std::span<const int> ties) {
+    for (std::size_t place = 1; place < ties.size(); ++place) {
+      const int tie = ties[place];
+      for (const int other : ties.first(place)) {
+        if (const Complex line = stiffness(tie, other); std::abs(line) > least_susceptance_pu) {
+          add_line(grid_, first_bus_ + tie, first_bus_ + other, line);
+        } else if (other == ties.front()) {
+          add_line(grid_, first_bus_ + tie, first_bus_ + other, least_susceptance_pu);
+        }
+      }
+    }
+  }
+
   void add_lines(std::span<const int> ties) {
     for (std::size_t place = 1; place < ties.size(); ++place) {
       const int tie = ties[place];
       const auto earlier = ties.first(place);
       const int closest = std::ranges::max(earlier, {}, [&](int other) { return coupling(tie, other); });
       for (const int other : earlier) {
-        const double scale = std::min(jacobian_[2 * tie][2 * tie], jacobian_[2 * other][2 * other]);
-        if (other == closest || coupling(tie, other) > least_share_of_a_line * std::abs(scale)) {
+        if (other == closest || coupling(tie, other) > least_share_of_a_line * scale(tie, other)) {
           const double by_p = std::max(coupling(tie, other), other == closest ? least_susceptance_pu : 0);
-          const double by_q = -(jacobian_[2 * tie + 1][2 * other] + jacobian_[2 * other + 1][2 * tie]) / 2;
+          const double by_q = stiffness(tie, other).imag();
           add_line(grid_, first_bus_ + tie, first_bus_ + other, {by_p, std::clamp(by_q, -by_p, 0.0)});
         }
       }
@@ -278,8 +319,36 @@ class WardEquivalent {
 }  // namespace
 
 void add_ward_equivalent(const peer::Equivalent& equivalent, double rotation_rad, SlackRule slack,
-                         const std::set<std::uint32_t>& restated, grid::Grid& grid) {
-  WardEquivalent(equivalent, restated, grid).add(rotation_rad, slack);
+                         const std::set<std::uint32_t>& restated, Capacitors capacitors, grid::Grid& grid) {
+  WardEquivalent(equivalent, restated, grid).add(rotation_rad, slack, capacitors);
+}
+
+std::vector<const peer::Equivalent*> islands_of(const peer::Equivalent& whole) {
+  std::vector<const peer::Equivalent*> islands{&whole};
+  for (const peer::Equivalent& island : whole.other_islands()) {
+    islands.push_back(&island);
+  }
+  return islands;
+}
+
+std::vector<peer::StudyInputs::Headroom> headroom_of(const peer::Equivalent& whole) {
+  std::vector<peer::StudyInputs::Headroom> all;
+  for (const peer::Equivalent* island : islands_of(whole)) {
+    const int ties = island->has_island() ? island->outline().halves_size() : 0;
+    const Matrix jacobian = ties > 0 ? solver::unpack(island->jacobian(), ties) : Matrix();
+    for (int tie = 0; tie < ties; ++tie) {
+      const double kink = 2 * tie < island->kink_size() ? island->kink(2 * tie) : 0;
+      for (const auto& [share, told] : sides_of(*island, jacobian[2 * tie][2 * ties], kink)) {
+        if (share > 0 && told != 0) {
+          peer::StudyInputs::Headroom& headroom = all.emplace_back();
+          headroom.set_tie(island->outline().halves(tie).id());
+          headroom.set_share_pu(static_cast<float>(share));
+          headroom.set_told(told);
+        }
+      }
+    }
+  }
+  return all;
 }
 
 bool had_largest_unit(const peer::Equivalent& equivalent) {

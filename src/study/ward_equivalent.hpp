@@ -11,17 +11,26 @@
 // each bus gives that solution's tie flow, and no line is near 90 degrees however wide the area is.
 
 #include <set>
+#include <vector>
 
 #include "base/federation.hpp"
 #include "grid/model/model.hpp"
-#include "proto/solve.pb.h"
+#include "proto/study.pb.h"
 
 namespace tieline::study {
+
+/// Lines of negative reactance can keep the solver from the base case, and without them outages are estimated badly.
+enum class Capacitors : bool { left_out, kept };
 
 /// Adds one island's equivalent to a grid on the same per-unit base. Its ties still lack their peers, ends and kV.
 /// Of the `restated` ties, the far ends say again what they draw while they are open.
 void add_ward_equivalent(const peer::Equivalent& equivalent, double rotation_rad, SlackRule slack,
-                         const std::set<std::uint32_t>& restated, grid::Grid& grid);
+                         const std::set<std::uint32_t>& restated, Capacitors capacitors, grid::Grid& grid);
+
+std::vector<const peer::Equivalent*> islands_of(const peer::Equivalent& whole);
+
+/// Behind each tie of all its islands, and on each side of zero on which some unit moves.
+std::vector<peer::StudyInputs::Headroom> headroom_of(const peer::Equivalent& whole);
 
 /// It took the whole slack, for want of a reference unit in its island.
 bool had_largest_unit(const peer::Equivalent& equivalent);

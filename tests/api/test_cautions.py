@@ -2,30 +2,80 @@
 
 import csv
 import json
+import re
+import shutil
 import subprocess
+from collections.abc import Callable
 from dataclasses import dataclass, field
+from types import SimpleNamespace
 
 import pytest
 from scene import TOWN, rows_text
 from test_console import browser, see, text  # noqa: F401
 from test_monitoring import ALERTS, promtool  # noqa: F401
+from test_unconnected import CASE
+from tiny import Network
 
+import tieline
 from harness.replica import wait_until
 
 VALLEY = {
-    "bus": [*TOWN["bus"], "Isle,220,2,", "Far,220,3,"],
+    "bus": [*TOWN["bus"], "Isle,220,2,", "Far,220,3,", "Cove,220,2,"],
     "branch": [
         "name,from_bus,to_bus,x_pu,rate_a_mva",
         *("North,Vale,Town,0.02,", "South,Vale,Town,0.02,", "Old,Vale,Town,0.3,"),
-        *("Lane,Vale,Farm,0.01,", "Track,Vale,Farm,0.01,", "Cable,Vale,Isle,0.01,"),
+        *("Lane,Vale,Farm,0.01,", "Track,Vale,Farm,0.01,", "Cable,Vale,Isle,0.01,", "Spur,Vale,Cove,0.01,"),
         *("Tie 1,Hill,Vale,0.002,", "Tie 2,Hill,Vale,0.002,", "Tie 3,Vale,Far,0.2,", "Tie 4,Hill,Far,0.2,"),
     ],
-    "gen": [*TOWN["gen"], "Diesel,Isle,5,50"],
-    "load": [*TOWN["load"], "Huts,Isle,10,0", "City,Far,10,0"],
-    "scheme": ["name,watched_branch,unit,high", "Relay,South,MVA,100", "Relief,Track,MVA,50"],
-    "action": ["scheme,table,element,field,value", "Relay,branch,South,status,0", "Relief,load,Barn,status,0"],
+    "gen": [
+        "name,bus,pg_mw,pmax_mw,status",
+        *("Dam,Hill,100,2000,1", "Diesel,Isle,5,50,1", "Gas,Far,10,20,0", "Tide,Cove,1,2,1"),
+    ],
+    "load": [*TOWN["load"], "Huts,Isle,10,0", "City,Far,10,0", "Pier,Cove,1,0"],
+    "scheme": ["name,watched_branch,unit,high", "Relay,South,MVA,100", "Relief,Track,MVA,50", "Reclose,,,"],
+    "action": [
+        "scheme,table,element,field,value",
+        "Relay,branch,South,status,0",
+        "Relief,load,Barn,status,0",
+        "Reclose,branch,Spur,status,1",
+    ],
 }
-OUTAGES = ["North,branch,North", "Lane,branch,Lane", "Direct,branch,Tie 4"]
+OUTAGES = [
+    "North,branch,North",
+    "Lane,branch,Lane",
+    "Direct,branch,Tie 4",
+    "Gas,generator,Gas",
+    "Reclose,scheme,Reclose",
+]
+FAR_APART = ["branch,Tie 3,status,0", "branch,Tie 4,status,0", "gen,Gas,status,1", "gen,Gas,pg,10"]
+
+
+def in_the_valley(stage):
+    return stage(VALLEY, OUTAGES, "--settle")
+
+
+def in_a_ring(stage):
+    """Each of its 1,500 lines' outages overloads the 750 on the other side."""
+    size = 1500
+    model = {
+        "bus": [*TOWN["bus"][:2], *(f"B{bus},220,2," for bus in range(size))],
+        "branch": [
+            TOWN["branch"][0],
+            *(f"L{bus},B{bus},B{(bus + 1) % size},0.0002,60" for bus in range(size)),
+            "Tie,Hill,B0,0.01,",
+        ],
+        "gen": TOWN["gen"],
+        "load": [TOWN["load"][0], f"Homes,B{size // 2},100,0"],
+    }
+    return stage(model, [f"L{line},branch,L{line}" for line in range(size)], "--settle", "--deadline", 300)
+
+
+def behind_a_nose(stage):
+    def write(folder):
+        Network().write(folder)
+        shutil.copy(CASE, folder / "case.m")
+
+    return stage(SimpleNamespace(write=write), ["Twelve,branch,12"], "--settle")
 
 
 @dataclass
@@ -33,6 +83,8 @@ class Danger:
     words: str
     rows: dict[int, list[str]] = field(default_factory=dict)
     outage: str | None = None
+    place: Callable = in_the_valley
+    query: str = ""
 
 
 DANGERS = {
@@ -45,12 +97,22 @@ DANGERS = {
     "settled_loss": Danger("70.0 MW", {2: ["load,2,p,70"]}, "Lane"),
     "settled_violation": Danger("1 VIOLATIONS", {2: ["load,1,p,110", "branch,Old,rate_a,90"]}, "North"),
     "differs": Danger("DATA DO NOT FIT", {2: ["bus,Town,vm_measured,1.08"]}),
+    "unbalanced": Danger("distorts every center", {2: [f"branch,Tie {tie},p_measured,-300" for tie in (1, 2, 3)]}),
+    "split": Danger("SPLIT into 2 islands", {3: FAR_APART}),
+    "shortfall": Danger("1 SHORTFALL", {3: FAR_APART}),
+    "unsolved_island": Danger("area-3 has no solution", {3: [*FAR_APART, "load,4,p,50"]}),
+    "unstudied": Danger("1 NOT STUDIED", {3: [*FAR_APART, "load,4,p,50"]}),
+    "undetermined": Danger("1 UNDETERMINED", {2: ["branch,Spur,status,0"]}),
+    "partial": Danger("PARTIAL snapshot from area-1", query="&partial=true"),
+    "unconnected": Danger("1 solved, but NOT CONNECTED", place=behind_a_nose),
+    "unlisted": Danger("1125000", place=in_a_ring),
 }
+OWN_ALERTS = {"differs": "TielineMeasurementsDiffer", "unbalanced": "TielineOwnDataUnbalanced"}
 
 
 @pytest.fixture
 def valley(stage):
-    scene = stage(VALLEY, OUTAGES, "--settle")
+    scene = in_the_valley(stage)
     scene.publish()
     return scene
 
@@ -78,42 +140,96 @@ def expect_alerts(tool, folder, scrapes, selector, count):
     subprocess.run([tool, "test", "rules", folder / "rules_test.yml"], check=True)
 
 
-def views_of(scene, folder):
-    """The text of each, at area-2."""
-    views = {name: scene.command(name, 2).stdout for name in ("show", "alarms", "causes", "study")}
-    views |= {f"{name} --settled": scene.command(name, 2, "--settled").stdout for name in list(views)}
-    views |= {part: scene.command("show", 2, part).stdout for part in ("--ties", "--contingencies")}
-    views["export"] = scene.command("export", 2, "--csv", folder / "tables").stderr
-    views["cautions.csv"] = (folder / "tables/cautions.csv").read_text()
+def commands_views(scene, folder):
+    def said(name, *words):
+        result = scene.command(name, 2, *words)
+        return result.stdout + (result.stderr if result.returncode or name == "export" else "")
+
+    views = {}
+    for stage in ((), ("--settled",)):
+        tables = folder / f"tables{len(stage)}"
+        parts = (("show", "--ties"), ("show", "--contingencies"), ("export", "--csv", tables))
+        for words in (("show",), ("alarms",), ("causes",), ("study",), *parts):
+            views[*words, *stage] = said(*words, *stage)
+        views["cautions.csv", *stage] = (tables / "cautions.csv").read_text()
+    return views
+
+
+def pythons_views(scene):
+    def said(read):
+        try:
+            return str(read())
+        except tieline.Refused as refusal:
+            return str(refusal)
+
     with scene.client(2) as client:
-        answers = {
-            "area": client.area().cautions,
-            "alarms": client.alarms().summary.cautions,
-            "causes": client.causes().cautions,
-            "solutions": client.solutions(1, alarms=True)["cautions"].iloc[0],
-            "event": next(each for each in client.events(0, alarms=True) if each.snapshot == scene.last).alarms,
-            "study": client.studies.run().cautions(),
+        study = client.studies.run()
+        views = {
+            "solutions": str(client.solutions(1, alarms=True)["cautions"].iloc[0]),
+            "event": str(next(each for each in client.events(0, alarms=True) if each.snapshot == scene.last).alarms),
+            "study": said(study.cautions),
         }
-    return views | {f"Python's {name}": str(answer) for name, answer in answers.items()}
+        for settled in (False, True):
+            views["area", settled] = said(lambda on=settled: client.area(settled=on).cautions)
+            views["alarms", settled] = said(lambda on=settled: client.alarms(settled=on).summary.cautions)
+            views["causes", settled] = said(lambda on=settled: client.causes(settled=on).cautions)
+    return views
 
 
-def test_every_view_tells_of_every_danger(valley, browser, promtool, tmp_path):  # noqa: F811
+def consoles_views(scene, browser):  # noqa: F811
+    """Each part of the page, once it is shown."""
+    browser.get(scene.link(2))
+    see(browser, "#solution", f"Solution {scene.last},")
+    yield "#alarms"
+    browser.find_element("id", "open-studies").click()
+    browser.find_element("css selector", "#study-form button").click()
+    see(browser, "#study-violations", "Violations here")
+    yield "#study-cautions"
+
+
+def test_a_secure_grid_raises_nothing_and_every_kind_of_caution_has_a_danger(valley, browser, promtool, tmp_path):  # noqa: F811
     assert valley.read(2)["cautions"] == []
-    secure = " ".join(views_of(valley, tmp_path).values())
-    expect_alerts(promtool, tmp_path, [scrape(valley)] * 4, "", 0)
-    browser.get(valley.link(2))
-    see(browser, "#solution", "Solution 1,")
-    secure += text(browser, "#alarms")
-    for kind, danger in DANGERS.items():
-        assert danger.words not in secure
-        valley.publish(danger.rows)
-        for name in ("instant", "settled"):
-            assert kind in [caution["kind"] for caution in valley.read(2, f"area?stage={name}")["cautions"]]
-        assert [view for view, said in views_of(valley, tmp_path).items() if danger.words not in said] == [], kind
-        assert kind.replace("_", " ") in valley.command("history", 2, "--count", 1).stdout
-        alert = 'alertname="TielineMeasurementsDiffer"' if kind == "differs" else f'kind="{kind}"'
-        expect_alerts(promtool, tmp_path, [scrape(valley)] * 4, alert, 1)
-        see(browser, "#alarms", danger.words)
+    metrics = scrape(valley)
+    assert set(re.findall(r'tieline_cautions\{kind="(\w+)"', " ".join(metrics))) == set(DANGERS)
+    expect_alerts(promtool, tmp_path, [metrics] * 4, "", 0)
+    secure = " ".join((commands_views(valley, tmp_path) | pythons_views(valley)).values())
+    secure += " ".join(text(browser, part) for part in consoles_views(valley, browser))
+    assert [kind for kind, danger in DANGERS.items() if danger.words in secure] == []
+
+
+@pytest.mark.parametrize("kind", DANGERS)
+def test_every_view_tells_of_every_danger(stage, browser, promtool, tmp_path, kind):  # noqa: F811
+    danger = DANGERS[kind]
+    scene = danger.place(stage)
+    scene.queries[1] = danger.query
+    scene.publish(danger.rows)
+    for name in ("instant", "settled"):
+        assert kind in [caution["kind"] for caution in scene.read(2, f"area?lists=&stage={name}")["cautions"]]
+    views = commands_views(scene, tmp_path) | pythons_views(scene)
+    assert [view for view, said in views.items() if danger.words not in said] == []
+    for command, *words in (("history",), ("watch", "--from-start")):
+        said = scene.command(command, 2, *words, "--count", 1).stdout
+        assert kind.replace("_", " ") in said or danger.words in said, command
+    alert = f'alertname="{OWN_ALERTS[kind]}"' if kind in OWN_ALERTS else f'kind="{kind}"'
+    expect_alerts(promtool, tmp_path, [scrape(scene)] * 4, alert, 1)
+    for part in consoles_views(scene, browser):
+        see(browser, part, danger.words)
+
+
+def test_a_trend_has_the_violations_of_both_stages(valley, browser):  # noqa: F811
+    valley.publish(DANGERS["settled_violation"].rows)
+    with valley.client(2) as client:
+        point = client.trend(branch="Old").loc[2]
+    assert (point["stage"], point["after_outage"] > 120) == ("settled", True)
+    assert "North, once settled" in valley.command("history", 2, "--branch", "Old").stdout
+    browser.get(valley.link(2, "&branch=Old"))
+    see(browser, "#trend-list", "North, once settled")
+
+
+def test_a_trend_has_violations_that_are_too_many_to_list(stage):
+    scene = in_a_ring(stage)
+    scene.publish()
+    assert scene[2].get("/v1/trend?branch=L7")["points"][0]["after_outage"] > 160
 
 
 def test_a_neighbour_learns_nothing_of_an_island_without_a_tie(valley):

@@ -70,6 +70,16 @@ def test_commands_leave_a_paused_replica_before_their_long_timeout(program, star
         os.kill(paused.pid, signal.SIGCONT)
 
 
+def test_a_model_is_registered_before_a_paused_replica_uses_up_its_first_call(program, start):
+    federation = start(RING)
+    paused, folder = federation.centers["area-2"][0], folder_of(federation)
+    os.kill(paused.pid, signal.SIGSTOP)
+    try:
+        subprocess.run([program.path, "submit", folder, "--model", folder / "model.m"], check=True, timeout=14.9)
+    finally:
+        os.kill(paused.pid, signal.SIGCONT)
+
+
 def test_watch_is_silent_about_a_restart_in_turn(program, start):
     federation = start(RING)
     publish_load(federation, 1, 80)

@@ -11,14 +11,10 @@ from harness.case import PV, REFERENCE
 from harness.federation import split
 
 
-def tie_errors_mw(replica, study, snapshot, undetermined):
+def tie_errors_mw(replica, study, snapshot):
     """For each of the asker's outages: how far the estimate is off, and how far frozen ties would be."""
     base = replica.get(f"/v1/solutions/{snapshot}/area")
-    unsolved = {each["contingency"]: each["reason"] for each in replica.get(f"/v1/studies/{study}/area")["no_solution"]}
     for outage in base["contingencies"]:
-        if outage["id"] in undetermined:
-            assert unsolved[outage["key"]] == "undetermined"
-            continue
         query = f"area?lists=ties&contingency={outage['key']}"
         estimate, truth = (replica.get(f"/v1/{path}/{query}") for path in (f"studies/{study}", f"solutions/{snapshot}"))
         yield [
@@ -35,9 +31,7 @@ def test_outages_move_the_ties_nearly_as_they_really_do(program, study, tmp_path
             others = [center for center in federation.centers if center != replica.center]
             state = done(replica, snapshot=1, absent=others)
             expect_same_state(replica.get(f"/v1/studies/{state['study']}/area"), replica.get("/v1/solutions/1/area"))
-            # These take the reference unit, and no equivalent tells which unit is the next largest.
-            undetermined = ("generator-16", "busbar-132") if slack == "reference" else ()
-            estimated, frozen = zip(*tie_errors_mw(replica, state["study"], 1, undetermined), strict=True)
+            estimated, frozen = zip(*tie_errors_mw(replica, state["study"], 1), strict=True)
             assert max(estimated) < 0.05 * max(frozen), (replica.center, max(estimated), max(frozen))
 
 
@@ -106,31 +100,3 @@ def test_a_published_base_case_with_ties_open_at_one_end_can_be_estimated(progra
                 [tie[flow] for tie in ties if tie["id"] in (8, 9)] for ties in (state["ties"], published)
             )
             assert (len(true), estimated) == (2, pytest.approx(true, abs=0.01))
-
-
-def verdicts_and_losses(area):
-    found = {outage["key"]: 0 for outage in area["contingencies"]}
-    found |= {loss["contingency"]: round(loss["lost_load_mw"], 3) for loss in area["losses"]}
-    return found | {outage["contingency"]: outage["reason"] for outage in area["no_solution"]}
-
-
-@pytest.mark.parametrize("slack", ["shared", "reference"])
-@pytest.mark.parametrize("seed", [1, 2, 3, 6, 17])
-def test_an_estimate_of_a_published_snapshot_contradicts_nothing(program, tmp_path, seed, slack):
-    drawing = [program.path.with_name("solve_study"), "--random", str(seed), "1", "--write", tmp_path]
-    subprocess.run(drawing, check=True)
-    options = ("--replicas", 1, "--slack", slack, "--contingencies", "all")
-    with split(program, tmp_path / str(seed), tmp_path / "federation", *options).running() as federation:
-        solution = federation.publish(1, federation.snapshot_files(1)).solution
-        replica, *others = federation.replicas
-        truth = replica.get("/v1/solutions/1/area")
-        for absent in others:
-            state = done(replica, snapshot=1, absent=[absent.center])
-            for name in ("from_center", "base_limit_mva", "outage_limit_mva"):
-                assert [tie[name] for tie in state["ties"]] == [tie[name] for tie in solution["ties"]]
-            area = replica.get(f"/v1/studies/{state['study']}/area")
-            flows_mw = [tie["p_mw"] for tie in truth["ties"]]
-            assert [tie["p_mw"] for tie in area["ties"]] == pytest.approx(flows_mw, abs=0.1)
-            known = verdicts_and_losses(truth)
-            told = {key: each for key, each in verdicts_and_losses(area).items() if each != "undetermined"}
-            assert told == {key: known.get(key, 0) for key in told}

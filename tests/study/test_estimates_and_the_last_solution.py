@@ -3,7 +3,6 @@
 import re
 import subprocess
 
-from open_bugs import open_bug, promised
 from scene import rows_text
 from studying import done, with_rows
 from tiny import Bus, Line, Network, Unit
@@ -63,7 +62,5 @@ def test_an_estimate_of_a_published_snapshot_has_no_other_collapses(program, tmp
     assert not invented_collapses(program, tmp_path, 0)
 
 
-@open_bug("advisory-invents-a-collapse")
 def test_an_estimate_with_a_little_more_load_has_no_other_collapses(program, tmp_path):
-    invented = invented_collapses(program, tmp_path, 0.5)
-    promised(not invented, invented)
+    assert not invented_collapses(program, tmp_path, 0.5)

@@ -76,7 +76,10 @@ def test_the_unit_that_took_the_slack_keeps_it(stage, own_pmax):
     units = [Unit(1, 300, 400), Unit(2, 100, own_pmax), Unit(3, 500, 1500)]
     scene = stage(chain(units, (0, 400, 500)), ["Unit,generator,1"], "--slack", "reference")
     scene.publish()
-    assert verdicts(estimate(scene)) == ["undetermined"]
+    after = f"area?contingency={scene.read(1)['contingencies'][0]['key']}"
+    estimated = scene[1].get(f"/v1/studies/{estimate(scene)['study']}/{after}")
+    assert estimated["ties"][0]["p_mw"] == approx(scene.read(1, after)["ties"][0]["p_mw"], abs=1)
+    assert verdicts(estimate(scene, "gen,2,pmax,1400")) == ["undetermined"], "area-2 never told its unit so closely"
     assert estimate(scene, "gen,1,status,0")["reason"] == "no_equivalent"
     scene.publish({1: ["gen,1,status,0"]})
     last_mw = scene.read(1)["ties"][0]["p_mw"]

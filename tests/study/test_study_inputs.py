@@ -1,11 +1,15 @@
 """What a study makes of forecasts and changes, and what it says of them."""
 
+from types import SimpleNamespace
+
 import pandas as pd
 import pytest
-from scene import TOWN, rows_text, with_table
+from scene import TOWN, Scene, rows_text, with_table, write_study
 from studying import tomorrow
+from tiny import Bus, DcLine, Line, Network
 
 import tieline
+from harness.case import REFERENCE
 
 HEADER, HOMES, BARN = TOWN["load"]
 
@@ -40,6 +44,36 @@ def test_a_forecast_stays_with_its_load_in_another_model(town):
     town.revise(2, with_table("load", [HEADER, HOMES, "Silo,Farm,20,0"]))
     town.publish()
     assert town.study(1, forecast_for=evening)["reason"] == "bad_readings"
+
+
+def test_a_forecast_from_before_protocol_9_stays_with_its_load_too(start):
+    def hold_back(folder):
+        for settings in folder.glob("centers/*/replica-*.toml"):
+            settings.write_text("newest_protocol = 8\n" + settings.read_text())
+
+    network = SimpleNamespace(write=lambda folder: write_study(folder, TOWN, []))
+    town, evening = Scene(start(network, "--replicas", 1, edit=hold_back)), tomorrow()
+    town.publish()
+    assert town[2].get("/v1/status")["protocol"]["active"] == 8
+    assert forecast(town, evening, "load,2,p,70").status == 200
+    town.revise(2, with_table("load", [HEADER, "Mill,Vale,1,0", HOMES, BARN]))
+    town.publish()
+    town.publish()
+    assert flows_mw(town.study(2, forecast_for=evening)) == {"North": 40, "South": 40, "Lane": 70}
+    assert forecast(town, evening, "load,2,p,60").status == 200
+    assert flows_mw(town.study(2, snapshot=1, forecast_for=evening)) == {"North": 30, "South": 30, "Lane": 20}
+
+
+def test_both_owners_must_forecast_a_dc_lines_flow(stage):
+    network = Network(
+        [Bus(1, REFERENCE), Bus(2, pd=100), Bus(2)], lines=[Line(), Line(2, 3)], dc_lines=[DcLine(1, 3, 20)]
+    )
+    scene, evening = stage(network, []), tomorrow()
+    scene.publish()
+    assert forecast(scene, evening, "dcline,1,pf,50").status == 200
+    assert scene.study(1, forecast_for=evening)["reason"] == "tie_disagreement"
+    agreed = scene.study(1, forecast_for=evening, changes=rows_text("dcline,1,pf,50"))
+    assert abs(agreed["area"]["dc_terminals"][0]["p_mw"]) == 50
 
 
 def test_the_end_row_alone_takes_a_forecast_back(town):

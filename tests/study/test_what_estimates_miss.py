@@ -1,12 +1,14 @@
 """An advisory study beside the published solution of the same readings, with nothing changed at the absent center."""
 
+import pytest
 from open_bugs import open_bug, promised
 from pytest import approx
 from test_stand_ins import chain, estimate, verdicts
-from tiny import Unit
+from tiny import Bus, Line, Network, Unit
+
+from harness.case import PV, REFERENCE
 
 
-@open_bug("advisory-misses-a-shortfall")
 def test_an_outage_that_lacks_headroom_is_not_estimated(stage):
     units = [Unit(1, 200, 400), Unit(2, 100, 100), Unit(3, 510, 780)]
     scene = stage(chain(units, (0, 300, 510), reference=3), ["Unit,generator,1"])
@@ -15,10 +17,21 @@ def test_an_outage_that_lacks_headroom_is_not_estimated(stage):
     assert [outage["reason"] for outage in scene.read(1)["no_solution"]] == ["shortfall"]
     scene.publish()
     assert not scene.read(1)["no_solution"]
-    promised(verdicts(estimate(scene, *heavier)), "270 MW of headroom have made up for 300 MW")
+    assert verdicts(estimate(scene, *heavier)) == ["undetermined"], "270 MW of headroom have made up for 300 MW"
+    assert verdicts(estimate(scene, *heavier, "gen,2,pmax,220")) == [], "the asker's own headroom covers the doubt"
 
 
-@open_bug("advisory-misses-the-trip-of-the-slacks-heir")
+@open_bug("advisory-misses-a-hidden-limit")
+def test_a_shortfall_is_not_missed_where_only_a_small_unit_has_the_told_headroom(stage):
+    units = [Unit(1, 50, 400), Unit(2, 100, 100), Unit(3, 850, 900), Unit(3, 40, 100)]
+    scene = stage(chain(units, (0, 150, 890), reference=3), ["Unit,generator,1"])
+    heavier = ["gen,1,pg,200", "bus,2,pd,300"]
+    scene.publish({1: heavier})
+    assert [outage["reason"] for outage in scene.read(1)["no_solution"]] == ["shortfall"]
+    scene.publish()
+    promised(verdicts(estimate(scene, *heavier)), "110 MW of headroom have made up for 200 MW")
+
+
 def test_the_trip_of_the_unit_that_took_the_slack_is_noticed(stage):
     units = [Unit(1, 300, 400), Unit(2, 100, 2500), Unit(2, 100, 1000), Unit(3, 500, 1500)]
     scene = stage(chain(units, (0, 500, 500)), ["Line,branch,1"], "--slack", "reference")
@@ -30,4 +43,18 @@ def test_the_trip_of_the_unit_that_took_the_slack_is_noticed(stage):
     study = estimate(scene, *both_off)
     if study.get("reason") != "no_equivalent":
         estimated_mw = study["area"]["ties"][0]["p_mw"]
-        promised(estimated_mw == approx(true_mw, abs=5), f"the tie has {estimated_mw} MW for {true_mw}")
+        assert estimated_mw == approx(true_mw, abs=5)
+
+
+@pytest.mark.parametrize("before", [0, 1], ids=["starts", "trips"])
+def test_a_third_center_notices_that_its_largest_unit_changes_who_takes_the_slack(stage, before):
+    buses = [Bus(1, REFERENCE, pd=400), Bus(2, PV, pd=100), Bus(3, PV, pd=100)]
+    units = [Unit(1, 0, status=0), Unit(2, 100, 1500), Unit(3, 50, 2500), Unit(3, 50, 1000)]
+    scene = stage(Network(buses, units, [Line(x=0.02), Line(1, 3, 0.02)]), [], "--slack", "reference")
+    scene.publish({3: [f"gen,3,status,{1 - before}"]})
+    scene.publish({3: [f"gen,3,status,{before}", "bus,3,pd,120"]})
+    scene.publish({3: [f"gen,3,status,{before}"]})
+    assert scene.study(1, snapshot=1, absent=["area-2"])["reason"] == "no_equivalent"
+    true_mw = [tie["p_mw"] for tie in scene[1].get("/v1/solutions/2/area")["ties"]]
+    ties = scene.study(1, snapshot=2, absent=["area-2"])["area"]["ties"]
+    assert [tie["p_mw"] for tie in ties] == approx(true_mw, abs=1)

@@ -6,7 +6,7 @@
 
 **Cause.** Their first call had the long timeout.
 
-**Fix.** Before its first long call, the client finds a replica that answers a short one.
+**Fix.** Before its first long call, the client finds a replica that answers a short one. `submit --model` does so too.
 
 **Cost and limits.** One more round trip.
 

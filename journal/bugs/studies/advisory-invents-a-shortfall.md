@@ -10,7 +10,6 @@
 goes on as can give it. An outage that had no solution in the latest solution is never estimated, and another new verdict is withheld while no tie's
 flow has changed.
 
-**Cost and limits.** A new shortfall within the rounding can be missed. In 2 of 117 random federations, a solved outage was still estimated to
-collapse. That was not traced.
+**Cost and limits.** This left `advisory-misses-a-shortfall` and `advisory-invents-a-collapse`.
 
 **Test.** `tests/study/test_stand_ins.py`, which fails with 0.7.0.

@@ -9,7 +9,6 @@
 **Fix.** A stand-in wins that choice just if it won it before. If the reference unit is lost since, nobody knows: the outage is `undetermined`, and a
 base case `no_equivalent`.
 
-**Cost and limits.** If a present center had the largest unit, the conducting replica must remember the last solve. That this unit has tripped since
-is not noticed.
+**Cost and limits.** This left `advisory-misses-the-trip-of-the-slacks-heir`.
 
 **Test.** `tests/study/test_stand_ins.py`, which fails with 0.7.0.

@@ -10,6 +10,8 @@
 fails the study as `bad_readings`. That made a forecast ambiguous between a registration and its first solution, so one that means different equipment
 in the two models is refused.
 
-**Cost and limits.** The digest is stored only under protocol 9. An earlier forecast is still read by the studied model.
+**Cost and limits.** The digest is stored only under protocol 9. An earlier forecast is read by the model of the last solution
+that was measured before it was given. That one owner's forecast of a DC flow fails a study as `tie_disagreement` is no bug: so does the same
+snapshot, and neither flow is known to be the right one.
 
 **Test.** `tests/study/test_study_inputs.py`, which fails with 0.7.0.

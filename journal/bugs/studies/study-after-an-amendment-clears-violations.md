@@ -7,6 +7,6 @@
 **Cause.** A study is solved by today's physics, and was compared with a solution under the earlier ones.
 
 **Fix.** The differences say `same_settings`, the clients print it, and nothing is `cleared` then. Solving by the old settings would need every center
-to know them.
+to know them. A violation that only the study has stays `new`. That is no bug: it is true under the present settings, and the solution lacked it.
 
 **Test.** `tests/study/test_studies_after_an_amendment.py`, which fails with 0.7.0.

@@ -119,6 +119,7 @@ node::Answer<Text> render_trend(const Listed& listed, const std::vector<Shared<P
           .field("value", sample.value)
           .field("after_outage", sample.after_outage)
           .field("contingency", if_violated(key_name(raw(sample.outage))))
+          .field("stage", if_violated(sample.stage == Stage::settled ? "settled" : "instant"))
           .field("center", if_violated(membership.name_of(sample.owner)));
     });
   });

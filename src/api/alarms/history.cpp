@@ -58,14 +58,17 @@ void History::findings_of(SnapshotId snapshot, Stage stage, const node::Answered
                     }));
 }
 
-void History::findings_before(SnapshotId snapshot, Stage stage, const std::function<void(Shared<Findings>)>& done) {
-  const auto none = [done](const node::Refusal& /*why*/) { done(nullptr); };
-  auto read = [self = shared_from_this(), stage, none, done](const std::vector<node::ListedSolution>& listed) {
-    listed.empty() ? done(nullptr)
-                   : self->findings_of(listed.front().snapshot, stage, then<Shared<Findings>>(none, done));
+void History::findings_before(SnapshotId snapshot, Stage stage, const node::Answered<Shared<Findings>>& done) {
+  using Listed = std::vector<node::ListedSolution>;
+  const auto list = [self = shared_from_this(), snapshot, done](auto next) {
+    self->service_.list_solutions({.before = snapshot, .allow_stale = true}, then<Listed>(done, std::move(next)));
   };
-  service_.list_solutions({.before = snapshot, .allow_stale = true},
-                          then<std::vector<node::ListedSolution>>(none, std::move(read)));
+  const auto none = [done](const Listed& /*listed*/) { done(Shared<Findings>()); };
+  const auto none_if_serving = [list, none](const node::Refusal& /*why*/) { list(none); };
+  list([=, self = shared_from_this()](const Listed& listed) {
+    listed.empty() ? none(listed)
+                   : self->findings_of(listed.front().snapshot, stage, then<Shared<Findings>>(none_if_serving, done));
+  });
 }
 
 void History::comparison(const Shared<node::Solution>& solution, std::optional<SnapshotId> since, Stage stage,
@@ -77,7 +80,8 @@ void History::comparison(const Shared<node::Solution>& solution, std::optional<S
           [=] { return std::make_shared<const Comparison>(compare(now, before, self->membership_)); }, done);
     };
     since ? self->findings_of(*since, stage, then<Shared<Findings>>(done, finish))
-          : self->findings_before(SnapshotId{now->solution().record.snapshot()}, stage, finish);
+          : self->findings_before(SnapshotId{now->solution().record.snapshot()}, stage,
+                                  then<Shared<Findings>>(done, finish));
   };
   findings(solution, stage, then<Shared<Findings>>(done, std::move(with_earlier)));
 }

@@ -36,8 +36,8 @@ class History : public std::enable_shared_from_this<History> {
 
  private:
   void findings_of(SnapshotId snapshot, Stage stage, const node::Answered<Shared<Findings>>& done);
-  /// Gives null if there is none, or if it cannot be read.
-  void findings_before(SnapshotId snapshot, Stage stage, const std::function<void(Shared<Findings>)>& done);
+  /// Gives null if there is none, or if a replica that still serves cannot read it.
+  void findings_before(SnapshotId snapshot, Stage stage, const node::Answered<Shared<Findings>>& done);
   void count_back(SnapshotId snapshot, std::optional<SnapshotId> counted, int most, const Task& done);
   void keep(const Shared<AlarmSummary>& summary);
   void keep(SnapshotId snapshot, const Shared<Profile>& profile);

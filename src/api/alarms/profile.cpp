@@ -38,19 +38,31 @@ Profile::Profile(const Findings& findings, std::shared_ptr<const grid::Grid> mod
   for (const solver::TieReport& tie : report.ties) {
     load(equipment.position_of(tie.id), tie.loading);
   }
-  std::map<const Sample*, double> severities;
-  for (const solver::ViolationReport& violation : report.violations) {
-    const peer::OutageResult* outage = violation.outage ? findings.outage(*violation.outage) : nullptr;
+  std::map<solver::OutageKey, const peer::OutageResult*> by_settled_key;
+  for (const peer::OutageResult& outage : findings.solution().assessment.outages()) {
+    if (outage.has_settled()) {
+      by_settled_key[solver::OutageKey{outage.settled().key()}] = &outage;
+    }
+  }
+  std::map<const Sample*, std::pair<double, bool>> worst;
+  const auto add = [&](const solver::ViolationReport& violation) {
+    const peer::OutageResult* instant = violation.outage ? findings.outage(*violation.outage) : nullptr;
+    const peer::OutageResult* outage =
+        instant == nullptr && violation.outage ? by_settled_key[*violation.outage] : instant;
     const bool is_flow = violation.kind == center::VIOLATION_KIND_FLOW;
     const std::int32_t position =
         equipment.position_of(is_flow ? Table::branch : Table::bus, violation.element).value();
     Sample& sample = is_flow ? branches_[position] : joined[equipment.bus_of(position)];
-    if (outage != nullptr && severity(violation) > severities.try_emplace(&sample, -1).first->second) {
-      severities[&sample] = severity(violation);
+    if (const std::pair rank(severity(violation), instant != nullptr);
+        outage != nullptr && rank > worst.try_emplace(&sample, -1, false).first->second) {
+      worst[&sample] = rank;
       sample = {sample.value, is_flow ? 100 * violation.value / violation.limit : violation.value,
-                solver::OutageKey{outage->key()}, CenterId{outage->center()}};
+                solver::OutageKey{outage->key()}, CenterId{outage->center()},
+                instant != nullptr ? Stage::instant : Stage::settled};
     }
-  }
+  };
+  std::ranges::for_each(findings.both_stages().violations, add);
+  std::ranges::for_each(findings.both_stages().worst_unlisted, add);
   buses_.reserve(model_->buses.size());
   for (grid::BusIndex node = 0; node < std::ssize(model_->buses); ++node) {
     buses_.push_back(joined[equipment.bus_of(node)]);

@@ -17,9 +17,10 @@ class Profile {
   /// A branch's loading in percent, or a bus's voltage in pu. NaN stands for none.
   struct Sample {
     double value = NAN;
-    double after_outage = NAN;  ///< In its worst violation.
+    double after_outage = NAN;  ///< In its worst violation, of either stage.
     solver::OutageKey outage{};
     CenterId owner{};
+    Stage stage = Stage::instant;
   };
 
   /// It shares the `model` of another profile of that version, unless that is null.

@@ -24,7 +24,8 @@ const table = new Table(byId("trend-list"), {
     { title: "Worst violation after an outage", number: true, value: (point) => point.after_outage,
       cell: (point) => amount(point.after_outage) },
     { title: "Outage", value: (point) => point.contingency ?? "",
-      cell: ({ snapshot, contingency: key }) => (key ? link(outageName(key), { solution: snapshot, outage: key }) : "") },
+      cell: ({ snapshot, contingency: key, stage }) =>
+        (key ? link(outageName(key) + (stage === "settled" ? ", once settled" : ""), { solution: snapshot, outage: key }) : "") },
   ],
   sortBy: 0, pageSize: 5, none: "None.",
 });

@@ -199,7 +199,11 @@ Task<IslandOutcome> solve_island_outage(Channel& channel, const OwnerView& view,
   peer::PathAnswer own;
   center::Detail detail = area.conclude(state->at.area.value(), change, question, own);
   conclusion.add(owner, channel.own_id, own);
-  co_return conclusion.finish(std::move(detail), state.mismatch_pu());
+  IslandOutcome outcome = conclusion.finish(std::move(detail), state.mismatch_pu());
+  if (verdict.reason() == peer::REASON_COLLAPSE) {
+    outcome.boundary = state->at.boundary;
+  }
+  co_return outcome;
 }
 
 }  // namespace tieline::solver

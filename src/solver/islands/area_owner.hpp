@@ -21,7 +21,7 @@ class AreaOwner final : public OutageOwner, public std::enable_shared_from_this<
   [[nodiscard]] std::shared_ptr<SolveDriver> conduct_alone(int outage) const;
 
   /// See IslandMap.
-  void recall(std::map<OutageKey, IslandMap::LastSplit> splits) const { map_->last_splits = std::move(splits); }
+  void recall(Recollection recollection) const { map_->recollection = std::move(recollection); }
 
  private:
   struct Batch {

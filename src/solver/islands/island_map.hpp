@@ -8,6 +8,7 @@
 
 #include "solver/continuation/owner_view.hpp"
 #include "solver/islands/dc_lines.hpp"
+#include "solver/islands/recollection.hpp"
 #include "solver/islands/settled_area.hpp"
 
 namespace tieline::solver {
@@ -39,14 +40,8 @@ class IslandMap {
   /// The live ends that other areas have of a line.
   [[nodiscard]] std::span<const FarEnd> far_ends(const DcLineId& line) const;
 
-  /// How an outage split this area in the last solution.
-  struct LastSplit {
-    std::size_t dark_buses = 0;
-    double most_lost_mw = 0;  ///< With more load at those buses now, they may outweigh the part that survived.
-  };
-  /// For an advisory study, and set before any outage is conducted. They tell which part survives, where only the
-  /// absent centers' loads could.
-  mutable std::map<OutageKey, LastSplit> last_splits;
+  /// For an advisory study, and set before any outage is conducted.
+  mutable Recollection recollection;
 
  private:
   void note(CenterId center, const peer::Equivalent& equivalent);

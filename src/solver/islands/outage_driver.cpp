@@ -16,6 +16,7 @@ namespace tieline::solver {
 namespace {
 
 using OwnIsland = SettledArea::OwnIsland;
+using LargestUnit = center::OutageFindings::LargestUnit;
 
 /// An outage in one island.
 struct Effect {
@@ -24,9 +25,11 @@ struct Effect {
   Part survivor;
   Island main;
   PerCenter<const peer::Outline*> rewired;  ///< By their schemes, in place of their equivalents' outlines.
-  std::optional<IslandMap::LastSplit> last_split;
-  std::shared_ptr<const Remnant> lit;  ///< In the round before, if any, until the survivor is found.
-  bool is_guessed = false;             ///< The survivor, or the unit that takes its slack.
+  std::optional<Recollection::Split> last_split;
+  std::vector<LargestUnit> recalled_units;  ///< Of the absent centers.
+  Survey::UnitBounds largest_units;         ///< If they decided who takes the slack.
+  std::shared_ptr<const Remnant> lit;       ///< In the round before, if any, until the survivor is found.
+  bool is_guessed = false;                  ///< The survivor, or the unit that takes its slack.
 };
 
 /// What is solved in one go: an island that the owner conducts, or another center's islands with no tie.
@@ -79,6 +82,42 @@ std::optional<std::size_t> last_survivor(const Effect& effect, const std::vector
   return std::ranges::find_if(parts, fits) - parts.begin();
 }
 
+std::vector<std::uint32_t> cut_off_ties(const Effect& effect, CenterId center) {
+  std::vector<std::uint32_t> ties;
+  for (const peer::Half& half : effect.view->equivalents.at(center).outline().halves()) {
+    if (half.reaches_unit() && !effect.survivor.holds(center, half.piece())) {
+      ties.push_back(half.id());
+    }
+  }
+  return ties;
+}
+
+/// They hold if the same pieces survive as then.
+Survey::UnitBounds recalled_bounds(const Effect& effect) {
+  Survey::UnitBounds bounds;
+  for (const LargestUnit& unit : effect.recalled_units) {
+    if (const CenterId center{unit.center()}; effect.survivor.pieces.contains(center) &&
+                                              std::ranges::equal(unit.cut_off_ties(), cut_off_ties(effect, center))) {
+      bounds[center] = {unit.low(), unit.high()};
+    }
+  }
+  return bounds;
+}
+
+/// For a later advisory study, in which some of these centers cannot be asked.
+void note_largest_units(const Effect& effect, OutageKey key, center::Detail& detail) {
+  for (const auto& [center, bounds] : effect.largest_units) {
+    center::OutageFindings& findings = detail.findings().empty() ? *detail.add_findings() : *detail.mutable_findings(0);
+    findings.set_key(raw(key));
+    LargestUnit& unit = *findings.add_largest_units();
+    unit.set_center(raw(center));
+    unit.set_low(bounds.first);
+    unit.set_high(bounds.second);
+    const std::vector<std::uint32_t> ties = cut_off_ties(effect, center);
+    unit.mutable_cut_off_ties()->Add(ties.begin(), ties.end());
+  }
+}
+
 /// Sets the survivor and the scopes. False if no part has a running unit.
 Task<bool> find_survivor(Channel& channel, Effect& effect, const TieSet& lost_ties,
                          std::span<const CenterId> precedence) {
@@ -124,7 +163,11 @@ Task<bool> find_survivor(Channel& channel, Effect& effect, const TieSet& lost_ti
   const std::optional<CenterId> largest = standing_largest(effect, network, pieces);
   const Physics physics = area.base()->solver->physics();
   Survey of_units(channel, precedence, owner, pieces);
+  of_units.recall(recalled_bounds(effect));
   effect.main = co_await scope_out(of_units, effect.survivor, outlines, physics, largest);
+  if (physics.slack == SlackRule::reference && physics.rules > Rules::before_0_8) {
+    effect.largest_units = of_units.largest_units();
+  }
   effect.is_guessed = !as_before || (physics.slack == SlackRule::reference && of_units.has_guessed()) ||
                       std::ranges::any_of(effect.rewired, may_outweigh);
   co_return true;
@@ -161,8 +204,9 @@ class OutageStudy {
         co_return no_solution(peer::REASON_UNDETERMINED);
       }
     }
-    if (const auto last = map_.last_splits.find(area_.whole().solver->keys()[outage]); last != map_.last_splits.end()) {
-      last_split_ = last->second;
+    const auto& recalled = map_.recollection.outages;
+    if (const auto last = recalled.find(area_.whole().solver->keys()[outage]); last != recalled.end()) {
+      last_ = last->second;
     }
     const IslandMap::Reach reach = map_.reach_of(outage);
     if (reach.islands.empty()) {
@@ -218,7 +262,7 @@ class OutageStudy {
     const bool has_devices = area_.controls() != nullptr && area_.find(number) != nullptr;
     const Moves schemes = has_devices ? area_.controls()->schemes_of(outage) : Moves();
     Effect instant{
-        .view = map_.view_of(number), .change = elements_in(number, outage, schemes), .last_split = last_split_};
+        .view = map_.view_of(number), .change = elements_in(number, outage, schemes), .last_split = last_.split};
     instant.change.moves = schemes;
     asked_ = {number, true};
     co_await find_survivor(channel_, instant, lost_ties_, area_.precedence());
@@ -231,8 +275,11 @@ class OutageStudy {
       co_return true;
     }
     change.moves = area_.find(number) != nullptr ? moves_ : Moves();
-    effect->second = {.view = map_.view_of(number), .change = std::move(change), .last_split = last_split_};
+    effect->second = {.view = map_.view_of(number), .change = std::move(change), .last_split = last_.split};
     effect->second.lit = std::move(lit);
+    std::ranges::copy_if(
+        last_.largest_units[number], std::back_inserter(effect->second.recalled_units),
+        [this](const auto& unit) { return map_.recollection.absent.contains(CenterId{unit.center()}); });
     for (const auto& [center, stepping] : stepped_) {
       for (const peer::Stepping::Rewired& rewired : stepping.rewired()) {
         if (rewired.island() == number) {
@@ -241,7 +288,11 @@ class OutageStudy {
       }
     }
     asked_ = {number};
-    co_return co_await find_survivor(channel_, effect->second, lost_ties_, area_.precedence());
+    const bool survives = co_await find_survivor(channel_, effect->second, lost_ties_, area_.precedence());
+    if (survives && guesses_slack_ties(*effect->second.view, effect->second.main, map_.recollection.absent)) {
+      effect->second.is_guessed = true;
+    }
+    co_return survives;
   }
 
   void follow_dc_lines(std::uint32_t number, const Effect& effect) {
@@ -351,6 +402,13 @@ class OutageStudy {
     asked_ = {number};
     IslandOutcome outcome =
         co_await solve_island_outage(channel_, *effect.view, key_, effect.change, effect.main, share_, handover_);
+    if (outcome.result().no_solution() == peer::REASON_COLLAPSE && !last_.collapsed &&
+        may_be_invented(*effect.view, effect.main, outcome.boundary, outcome.share, map_.recollection.absent)) {
+      outcome.step.finished.mutable_outages(0)->set_no_solution(peer::REASON_UNDETERMINED);
+    }
+    if (outcome.step.detail) {
+      note_largest_units(effect, key_, *outcome.step.detail);
+    }
     mark_island(outcome.step.detail, number);
     if (area_.find(number) == nullptr) {
       leave_owner_out(outcome.step);
@@ -453,7 +511,7 @@ class OutageStudy {
   Moves moves_;  ///< This area's.
   PerCenter<peer::Stepping> stepped_;
   TieSet lost_ties_;
-  std::optional<IslandMap::LastSplit> last_split_;
+  Recollection::Outage last_;
   std::map<std::uint32_t, Effect> effects_;  ///< By island, as are the next two.
   std::map<std::uint32_t, std::vector<int>> own_terminals_;
   std::map<std::uint32_t, PerCenter<std::set<DcLineId>>> far_lines_;

@@ -4,6 +4,7 @@
 #include <cmath>
 #include <limits>
 #include <numeric>
+#include <ranges>
 
 namespace tieline::solver {
 namespace {
@@ -68,6 +69,24 @@ class Comparison {
     }
   }
 
+  void recall(const Survey::UnitBounds& told) {
+    for (const std::size_t rival : open_) {
+      for (auto& [center, bounds] : known_[rival]) {
+        if (const auto found = told.find(center); found != told.end()) {
+          bounds = {found->second.first, found->second.second, finest};
+        }
+      }
+    }
+  }
+
+  [[nodiscard]] Survey::UnitBounds by_center() const {
+    Survey::UnitBounds told;
+    for (const auto& [center, bounds] : known_ | std::views::join) {
+      told[center] = {bounds.low, bounds.high};
+    }
+    return told;
+  }
+
   /// Drops the rivals that are surely less than another.
   void narrow() {
     double surest = -unlimited;
@@ -110,10 +129,12 @@ class Comparison {
     co_return true;
   }
 
-  [[nodiscard]] bool has_unbounded_rival() const {
+  /// A present center would have told more by now.
+  [[nodiscard]] bool has_vague_rival() const {
     return std::ranges::any_of(open_, [this](std::size_t rival) {
-      const Bounds sum = total(rival);
-      return sum.high == unlimited && sum.low != unlimited;
+      return std::ranges::any_of(known_[rival] | std::views::values, [this](const Bounds& bounds) {
+        return bounds.high > bounds_of(bounds.low, quantity_, finest).high;
+      });
     });
   }
 
@@ -194,13 +215,19 @@ Task<std::size_t> Survey::greatest(const std::vector<PieceNames>& rivals, Questi
     if (self_) {
       comparison.know(*self_, *own_);
     }
+    if (quantity == Question::LARGEST_PMAX) {
+      comparison.recall(recalled_);
+    }
     comparison.narrow();
     for (const Stage stage : stages_for(quantity)) {
       if (!is_settled()) {
         co_await comparison.refine(channel_, stage.precision, stage.most_of_widest);
       }
     }
-    has_guessed_ = has_guessed_ || (!is_settled() && comparison.has_unbounded_rival());
+    has_guessed_ = has_guessed_ || (!is_settled() && comparison.has_vague_rival());
+    if (quantity == Question::LARGEST_PMAX) {
+      largest_units_ = comparison.by_center();
+    }
   }
   const std::size_t winner = co_await choose(entrants, std::move(open), quantity);
   co_return owners[winner];

@@ -21,6 +21,9 @@ peer::SurveyAnswer answer_survey(const Pieces& pieces, const peer::SurveyQuestio
 
 class Survey {
  public:
+  /// The least and the most that each center's largest unit may have.
+  using UnitBounds = PerCenter<std::pair<double, double>>;
+
   /// `precedence` is as in the federation's settings, and must outlive this.
   Survey(Channel& channel, std::span<const CenterId> precedence) : channel_(channel), precedence_(precedence) {}
   /// For a driver that has its own area at hand.
@@ -33,6 +36,11 @@ class Survey {
   /// A choice was arbitrary, since the stand-in of an absent center could give no bounds.
   [[nodiscard]] bool has_guessed() const { return has_guessed_; }
 
+  /// Where the rivals were whole centers.
+  [[nodiscard]] const UnitBounds& largest_units() const { return largest_units_; }
+  /// What absent centers told before, in place of their stand-ins' answers.
+  void recall(UnitBounds absent) { recalled_ = std::move(absent); }
+
  private:
   /// Of the centers in the open rivals, the first in order chooses among those that it has a part in.
   Task<std::size_t> choose(const std::vector<PieceNames>& rivals, std::vector<std::size_t> open,
@@ -43,6 +51,8 @@ class Survey {
   std::optional<CenterId> self_;
   const Pieces* own_ = nullptr;
   bool has_guessed_ = false;
+  UnitBounds largest_units_;
+  UnitBounds recalled_;
 };
 
 }  // namespace tieline::solver

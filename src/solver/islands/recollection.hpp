@@ -1,0 +1,41 @@
+#pragma once
+
+#include <map>
+#include <optional>
+#include <set>
+#include <span>
+#include <vector>
+
+#include "proto/results.pb.h"
+#include "solver/continuation/owner_view.hpp"
+#include "solver/island.hpp"
+
+namespace tieline::solver {
+
+/// What the last solution tells an owner in an advisory study, where the stand-in of an absent center cannot.
+struct Recollection {
+  /// How an outage split this area.
+  struct Split {
+    std::size_t dark_buses = 0;
+    double most_lost_mw = 0;  ///< With more load at those buses now, they may outweigh the part that survived.
+  };
+  struct Outage {
+    std::optional<Split> split;
+    std::map<std::uint32_t, std::vector<center::OutageFindings::LargestUnit>> largest_units;  ///< By island.
+    bool collapsed = false;                                                                   ///< In either stage.
+  };
+
+  std::set<CenterId> absent;
+  std::map<OutageKey, Outage> outages;
+};
+
+/// An absent center newly takes the whole slack, and its equivalent does not tell over which of its ties.
+bool guesses_slack_ties(const OwnerView& view, const Island& main, const std::set<CenterId>& absent);
+
+/// Whether a collapse may be the stand-ins' own. Each is right only near the base case, so the further the outage has
+/// moved it, the further short of the whole outage the curve must end. `boundary` is that of the last state that held,
+/// at `share` of the outage.
+bool may_be_invented(const OwnerView& view, const Island& main, std::span<const double> boundary, double share,
+                     const std::set<CenterId>& absent);
+
+}  // namespace tieline::solver

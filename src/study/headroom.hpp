@@ -1,0 +1,25 @@
+#pragma once
+
+// An equivalent tells where its freest unit's headroom ends, rounded down to a power of two. Only twice that proves a
+// shortfall, so a stand-in has twice that. An estimate that could not do without the second half proves nothing.
+
+#include <set>
+
+#include "solver/results/results.hpp"
+#include "study/inputs.hpp"
+
+namespace tieline::study {
+
+/// A unit shares the slack only if it generates, so it cannot go quite to a slack of 1.
+inline constexpr double farthest_slack = 0.99;
+
+/// The share of a stand-in's units that go on past `told`: as few as can give that much again.
+double share_going_on(double told);
+
+/// The keys of the stages of outages that are solved only by headroom which the absent centers may lack.
+std::set<std::uint64_t> on_doubtful_headroom(const Inputs& own, const peer::StudyInputs& all,
+                                             const peer::BaseResult& base,
+                                             const solver::PerCenter<peer::Equivalent>& others,
+                                             const peer::Assessment& estimate, const solver::AreaRecord& record);
+
+}  // namespace tieline::study

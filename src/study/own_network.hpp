@@ -1,0 +1,31 @@
+#pragma once
+
+#include <set>
+#include <vector>
+
+#include "solver/area/pieces.hpp"
+#include "study/inputs.hpp"
+
+namespace tieline::study {
+
+/// This center's area as some inputs have it, before any solve.
+class OwnNetwork {
+ public:
+  explicit OwnNetwork(const Inputs& inputs);
+  OwnNetwork(const OwnNetwork&) = delete;
+  OwnNetwork& operator=(const OwnNetwork&) = delete;
+  ~OwnNetwork() = default;
+
+  [[nodiscard]] double base_mva() const { return network_.base_mva; }
+  /// Of the buses that reach a tie.
+  [[nodiscard]] double tied_load_mw() const;
+  /// The running generators that reach one of its ties.
+  [[nodiscard]] std::vector<solver::Unit> units_in(const peer::Island& island) const;
+
+ private:
+  grid::Grid grid_;
+  solver::Network network_;
+  solver::Pieces pieces_{network_};
+};
+
+}  // namespace tieline::study

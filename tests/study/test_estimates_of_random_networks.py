@@ -1,0 +1,101 @@
+"""Advisory studies of random networks, against the published solutions of the same readings."""
+
+import re
+import subprocess
+from collections import Counter
+from contextlib import contextmanager
+
+import pytest
+from open_bugs import open_bug, promised
+from studying import done
+
+from harness.federation import split
+
+SEEDS = range(1, 41)
+
+
+@contextmanager
+def running(program, folder, seed, slack):
+    subprocess.run([program.path.with_name("solve_study"), "--random", str(seed), "1", "--write", folder], check=True)
+    options = ("--replicas", 1, "--slack", slack, "--contingencies", "all")
+    with split(program, folder / str(seed), folder / f"federation-{seed}", *options).running() as federation:
+        yield federation
+
+
+def verdicts_and_losses(replica, path):
+    """Of every center's outages: why it has no solution, or else the load that it loses here."""
+    lost_mw = {loss["contingency"]: round(loss["lost_load_mw"], 3) for loss in replica.get(f"{path}/area")["losses"]}
+    outages = replica.get(f"{path}/contingencies")["contingencies"]
+    return {outage["key"]: outage["reason"] or lost_mw.get(outage["key"], 0) for outage in outages}
+
+
+def estimates(federation, solved):
+    """Of snapshot 1, with each other center absent. `solved` counts whether the solved outages are undetermined."""
+    replica, *others = federation.replicas
+    known = verdicts_and_losses(replica, "/v1/solutions/1")
+    for absent in others:
+        state = done(replica, snapshot=1, absent=[absent.center])
+        for key, told in verdicts_and_losses(replica, f"/v1/studies/{state['study']}").items():
+            assert told in (known[key], "undetermined"), (federation.folder, absent.center, key)
+            solved[told == "undetermined"] += not isinstance(known[key], str)
+        yield state
+
+
+def expect_same_ties(replica, state):
+    for name in ("from_center", "energised", "base_limit_mva", "outage_limit_mva"):
+        published = replica.get("/v1/solutions/1")["solution"]["ties"]
+        assert [tie[name] for tie in state["ties"]] == [tie[name] for tie in published]
+    estimated, true = (
+        [tie["p_mw"] for tie in replica.get(f"/v1/{path}/area")["ties"]]
+        for path in (f"studies/{state['study']}", "solutions/1")
+    )
+    promised(estimated == pytest.approx(true, abs=0.1), f"the ties have {estimated} MW for {true}")
+
+
+@pytest.mark.parametrize("slack", ["shared", "reference"])
+def test_an_estimate_of_a_published_snapshot_contradicts_nothing_and_withholds_little(program, tmp_path, slack):
+    solved = Counter()
+    for seed in SEEDS:
+        with running(program, tmp_path, seed, slack) as federation:
+            if federation.publish(1, federation.snapshot_files(1), federation.replicas).solution:
+                for state in estimates(federation, solved):
+                    expect_same_ties(federation.replicas[0], state)
+    assert solved.total() > 2000
+    assert solved[True] <= 0.01 * solved.total()
+
+
+@pytest.mark.parametrize(
+    "seed",
+    [79, 1119],
+    ids=["a tie to a dead bus", "capacitors that hide the base case"],
+)
+def test_the_base_case_is_kept(program, tmp_path, seed):
+    with running(program, tmp_path, seed, "shared") as federation:
+        federation.publish(1, federation.snapshot_files(1), federation.replicas)
+        for state in estimates(federation, Counter()):
+            expect_same_ties(federation.replicas[0], state)
+
+
+@open_bug("advisory-finds-another-base-state")
+def test_the_base_case_is_kept_where_the_ties_are_series_capacitors(program, tmp_path):
+    test_the_base_case_is_kept(program, tmp_path, 1221)
+
+
+@pytest.mark.parametrize(
+    ("seed", "factor"),
+    [
+        pytest.param(6, 1.02, id="a series capacitor"),
+        pytest.param(62, 1.02, id="a capacitor near resonance"),
+        pytest.param(27, 1.02, id="the slack passes to the absent center"),
+        pytest.param(75, 1.02, id="a plant leaves its reactive limit"),
+        pytest.param(108, 2, id="the stand-in moves far"),
+        pytest.param(2000, 1.3, id="the asker's load decides another center's split"),
+    ],
+)
+def test_nothing_is_invented_when_the_last_solution_had_other_loads(program, tmp_path, seed, factor):
+    with running(program, tmp_path, seed, "reference") as federation:
+        files, asker = federation.snapshot_files(1), federation.replicas[0].center
+        more = re.sub(r"(?<=,pd,)\S+", lambda load: str(factor * float(load[0])), files[asker].decode())
+        for snapshot, readings in enumerate((files | {asker: more.encode()}, files), 1):
+            assert federation.publish(snapshot, readings, federation.replicas).solution
+        assert list(estimates(federation, Counter()))
