@@ -15,6 +15,7 @@
 - [`backup` took a replica that gave no answer for a stopped one](backups/backup-takes-a-running-replica-for-stopped.md)
 - [Backups from before an amendment never started](backups/backups-before-an-amendment-never-start.md)
 - [Empty disks that started first passed for sound ones](backups/copied-ledgers-pass-for-sound-disks.md)
+- [A replaced machine copied nothing that had expired in its archive](backups/emptied-replica-copies-no-expired-archive.md)
 - [Empty disks ended the wait for their sibling's backup](backups/empty-disks-end-the-wait-for-their-backup.md)
 - [What had expired in an archive was not brought back](backups/expired-archive-is-not-copied-back.md)
 - [A replica was healthy just after losing its archive](backups/healthy-just-after-losing-its-archive.md)

@@ -118,15 +118,32 @@ bool BlobIndex::hangs() const {
 void BlobIndex::spare_if_archived(std::vector<Digest> digests, const Task& done) {
   std::erase_if(digests, [this](const Digest& digest) { return !expired(digest); });
   disk_.find_archived(digests, [this, done](const std::vector<Digest>& found) {
+    std::string spared;
     for (const Digest& digest : found) {
       if (auto blob = state(digest); spare(blob)) {
         save(digest, blob);
         rows_.erase(Table::trash, digest.bytes());
         context_.count("blob_spared");
+        spared += digest.bytes();
       }
+    }
+    if (!spared.empty()) {
+      events_.spared(spared);
     }
     done();
   });
+}
+
+void BlobIndex::want_spared(std::string_view digests) {
+  for (constexpr std::size_t size = sizeof(Digest::value); digests.size() >= size; digests.remove_prefix(size)) {
+    const Digest digest = to_digest(digests.substr(0, size));
+    if (auto blob = state(digest); !blob.spared()) {
+      blob.set_spared(true);
+      blob.set_expired(true);
+      save(digest, blob);
+      refer({"", digest});
+    }
+  }
 }
 
 bool BlobIndex::let_expire(const Want& want) {

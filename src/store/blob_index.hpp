@@ -41,6 +41,7 @@ class BlobIndex {
   struct Events {
     Task wanted;
     Task damaged;
+    std::function<void(const std::string& digests)> spared;  ///< Their bytes, one after the other.
   };
 
   BlobIndex(const Context& context, Rows& rows, Disk& disk, Events events)
@@ -68,6 +69,8 @@ class BlobIndex {
   [[nodiscard]] bool has_archive() const { return disk_.has_archive(); }
   /// Spares those that the archive has.
   void spare_if_archived(std::vector<Digest> digests, const Task& done = [] {});
+  /// For what an earlier disk of this replica had spared.
+  void want_spared(std::string_view digests);
   /// A blob that was only spared has expired after all, once no replica has it. False for any other.
   bool let_expire(const Want& want);
 

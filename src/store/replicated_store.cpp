@@ -54,12 +54,18 @@ class StoreOfThree final : public ReplicatedStore {
       : context_(std::move(context)),
         events_(std::move(events)),
         rows_(context_.runtime, disk),
-        blob_index_(context_, rows_, disk, {.wanted = [this] { repair_.wake(); }, .damaged = [this] { on_damage(); }}),
+        blob_index_(context_, rows_, disk,
+                    {.wanted = [this] { repair_.wake(); },
+                     .damaged = [this] { on_damage(); },
+                     .spared = std::bind_front(&StoreOfThree::note_spared, this)}),
         catalog_(context_, rows_, blob_index_,
                  [this](const Record& before, const Record& after) {
                    split_votes_.changed(before, after);
                    lost_solutions_.changed(after);
                    notes_.changed(after);
+                   if (after.name().starts_with(name_of_note(spared_notes()))) {
+                     blob_index_.want_spared(after.note().value());
+                   }
                    expiry_.changed(before, after);
                    changed(before, after);
                  }),
@@ -384,6 +390,18 @@ class StoreOfThree final : public ReplicatedStore {
       repair_.note_loss();
     }
     scrub_.on_damage();
+  }
+
+  [[nodiscard]] std::string spared_notes() const { return "spared/" + std::to_string(context_.self.index) + "/"; }
+
+  /// The siblings then tell this replica's next disk.
+  void note_spared(const std::string& digests) {
+    center::Note note;
+    note.set_version(1);
+    note.set_value(digests);
+    const std::string key = spared_notes() + Digest::of(digests).hex();
+    keep_note(key, note);
+    write_note(key, std::move(note), [](Saved) {});
   }
 
   void keep_house() {

@@ -3,13 +3,12 @@
 import shutil
 
 from deployment import Deployment
-from open_bugs import open_bug, promised, within
+from open_bugs import promised, within
 from studying import counted
 
 from harness.replica import wait_until
 
 
-@open_bug("emptied-replica-copies-no-expired-archive")
 def test_an_archived_outage_state_outlasts_the_replacement_of_each_machine(program, study, tmp_path):
     with Deployment(program, study, tmp_path).running() as federation:
         center = federation.centers["area-1"]

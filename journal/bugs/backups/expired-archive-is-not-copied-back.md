@@ -16,8 +16,8 @@ file, it expires after all.
 **Weighed.** Taking back the record's expiry would make siblings without an archive hold it, past their limits. Merely
 restoring the file fails a minute later, when the collector runs.
 
-**Cost.** A lost archive's expired files fill the data folder until the next `archive`. A replica that has lost its
-archive and its data folder, and has no backup, copies only what has not expired. Release 0.7.0 sees only a reference,
+**Cost.** A lost archive's expired files fill the data folder until the next `archive`.
+Release 0.7.0 sees only a reference,
 so nothing is gated.
 
 **Test.** `tests/store/test_replaced_archives.py`.
