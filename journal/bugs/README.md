@@ -605,6 +605,7 @@
 - [The list of named tokens could be open to all](security/list-of-named-tokens-may-be-open-to-all.md)
 - [New replicas' certificates were never extended](security/new-replicas-certificates-are-never-extended.md)
 - [A confirmed token got 401 at a healthy replica](security/new-token-is-401-at-a-healthy-replica.md)
+- [A new token can be denied for a moment](security/new-token-is-denied-for-a-moment.md)
 - [No certificate can be issued while a new authority awaits adoption](security/no-certificate-during-a-change-of-authority.md)
 - [An image from before a growth took a withdrawn token](security/old-image-of-a-grown-center-takes-a-withdrawn-token.md)
 - [Old tokens worked until a restart](security/old-tokens-work-until-a-restart.md)
@@ -764,9 +765,9 @@
 - [An advisory study revived a dead DC line](studies/advisory-revives-a-dead-dc-line.md)
 - [An advisory study turned a tie round](studies/advisory-turns-a-tie-round.md)
 - [An advisory study withheld the asker's own collapse](studies/advisory-withholds-the-askers-own-collapse.md)
-- [A study that corrected a refused snapshot failed as unbalanced](studies/correction-study-fails-as-unbalanced.md)
 - [An advisory study withheld every loss of the reference unit](studies/advisory-withholds-the-loss-of-the-reference-unit.md)
 - [Alarms that were read during an amendment were all new](studies/amendment-makes-standing-alarms-new.md)
+- [A study that corrected a refused snapshot failed as unbalanced](studies/correction-study-fails-as-unbalanced.md)
 - [A forecast changed another load in a new model](studies/forecast-changes-the-wrong-load-in-a-new-model.md)
 - [A forecast without rows counted as one](studies/forecast-without-rows-counts-as-a-forecast.md)
 - [New clients sent an unknown field](studies/new-clients-send-an-unknown-field.md)
