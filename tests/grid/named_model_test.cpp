@@ -244,7 +244,8 @@ TEST(BusNames, AreReadWrittenSplitAndUsed) {
       read(std::string(samples::four_buses) + "mpc.bus_name = {'O''Hare  '; 'Twin' % one\n\"Twin\"; '2'};\n");
   EXPECT_EQ(name_at(read(write_matpower(grid, "")), Table::bus, 0), "O'Hare");
   EXPECT_EQ(name_at(decode_model(encode(split(grid, {}).at(CenterId{2}))).grid, Table::bus, 0), "Twin");
-  EXPECT_THAT(snapshot_of(grid, "bus,O'Hare,pd,5\nbus,2,pd,6\n").readings,
+  EXPECT_THAT([&] { snapshot_of(grid, "bus,O'Hare,pd,5\nbus,2,pd,6\n"); }, refuses_with("the name of bus 40"));
+  EXPECT_THAT(snapshot_of(grid, "bus,O'Hare,pd,5\nbus,+2,pd,6\n").readings,
               ElementsAre(FieldsAre(Field::bus_pd, 0, 5), FieldsAre(Field::bus_pd, 1, 6)));
   EXPECT_THAT([&] { snapshot_of(grid, "bus,Twin,pd,5\n"); }, refuses_with("more than one bus has the name 'Twin'"));
   EXPECT_THAT(read_case_text(std::string(samples::four_buses) + "mpc.bus_name = {'One'};\n", "case.m", {}).remarks,

@@ -33,3 +33,8 @@ def test_zones_keep_their_numbers_or_are_told_theirs(read, nets):
     assert [int(bus["area"]) for bus in numbered.rows("bus")[:5]] == [2, 2, 10, 10, 7]
     assert [int(bus["area"]) for bus in named.rows("bus")[:5]] == [2, 2, 1, 1, 2]
     assert named.lists("zone East is area 1", "zone West is area 2")
+
+
+def test_only_its_own_zones_motor_gets_a_center_refused(read, nets):
+    file = (nets / "numbered zones with a motor.json").read_bytes()
+    assert read(file, own=True, area=10).refuses("motor 0") and read(file, own=True, area=2).text

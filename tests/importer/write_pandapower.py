@@ -1,5 +1,6 @@
 """Writes small pandapower networks, each with the voltages that pandapower finds. Runs in the importer's Python."""
 
+import copy
 import json
 import sys
 from pathlib import Path
@@ -40,6 +41,8 @@ def main():
     pandapower.set_user_pf_options(nets["options"], trafo_loading="power", enforce_q_lims=True, **stored)
     nets["numbered zones"].bus["zone"] = [2, 2, 10, 10, 7]
     nets["named zones"].bus["zone"] = [None, "West", "East", "East", "West"]
+    pandapower.create_motor(with_motor := copy.deepcopy(nets["numbered zones"]), 3, 1, 0.9)
+    nets["numbered zones with a motor"] = with_motor
     for name, net in nets.items():
         write(name, net)
 

@@ -18,6 +18,9 @@ Each rated switch costs a bus and a branch in the equations. One that an unrated
 flow: it gets none, and is listed. Until protocol 9 is active the branch is an ordinary one, and the two sides are two
 plants.
 
+With every switch of SmallGrid and of Espheim rated, no base flow moved by more than 0.003 MVA, and the outages kept their
+verdicts and losses. From the split to the results took a quarter longer.
+
 ## Test
 
 `tests/importer/test_rated_switches.py`.

@@ -29,6 +29,8 @@ and now import. The CGMES 3 test copy of Svedala is now refused, since it marks 
 The objects remember which attributes were asked for. Any other attribute is on one list of harmless ones, or is named. Any object with a
 terminal is of a known class, or is refused. A test changes each attribute of a rich file alone, in CGMES 2.4, CGMES 3 and IIDM. It showed
 that a level whose base voltage is in no file took its neighbours' in silence, and that an unknown mode of a converter passed.
+UCTE and pandapower have such a test too. It showed that a static generator's reactive limits were passed over. They now hold if the
+file's options say so, and a unit beyond them is otherwise listed.
 
 The account is by attribute, and not by object. An attribute that counts for one class passes unremarked on another.
 
@@ -53,6 +55,21 @@ Seconds of processor time to read an export of 10,000 buses, on a busy machine:
 | IIDM | 1.3 to 2.1 | 1.4 to 2.3 |
 
 A changed TP has the terminals placed anew, also in a network with nodes. That was not timed.
+
+With all checks of 0.8.0, the last two of three cycles took these times from the file to the snapshot's text. That is one run
+on an overloaded machine.
+
+| | 0.7.0 | 0.8.0 |
+|---|--:|--:|
+| CGMES | 1.1, 1.0 | 1.2, 1.3 |
+| IIDM | 1.2, 1.9 | 2.1, 1.7 |
+| RAW | 0.9, 0.8 | 1.7, 1.6 |
+
+## The public files
+
+All 24 import, and 17 publish. 0.7.0 publishes none of the other seven either. Two of those, PowSyBl's two substations, are now a
+`shortfall` and not `diverged`, since their units are off as the files say. The comparison with PowSyBl gave the
+[manual's table](../../../docs/validation.md#operators-files) again, which also says why the MicroGrids and Espheim have moved.
 
 ## Wrong guesses
 
