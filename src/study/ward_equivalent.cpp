@@ -208,8 +208,14 @@ class WardEquivalent {
 
   /// See headroom.hpp.
   void add_sharing_side(int tie, double share, double told) {
+    // Only a reference unit shares the slack with no output, and so has so wide a range.
+    const bool goes_past_one = told >= 1 && half(tie).reaches_reference_unit();
+    if (goes_past_one) {
+      mark_reference(half(tie), first_bus_ + tie);
+    }
     const auto add = [&](double part, double end) {
-      add_sharing_unit(tie, part * share, std::min(end, 0.0), std::clamp(end, 0.0, farthest_slack));
+      add_sharing_unit(tie, part * share, std::min(end, 0.0),
+                       std::clamp(end, 0.0, goes_past_one ? end : farthest_slack));
     };
     if (const double going_on = share_going_on(told); going_on < 1) {
       add(1 - going_on, told);

@@ -226,6 +226,12 @@ def test_a_trend_has_the_violations_of_both_stages(valley, browser):  # noqa: F8
     see(browser, "#trend-list", "North, once settled")
 
 
+def test_an_empty_list_of_violations_does_not_deny_those_that_appear_once_settled(valley, browser):  # noqa: F811
+    valley.publish(DANGERS["settled_violation"].rows)
+    browser.get(valley.link(2))
+    see(browser, "#violations", "1 VIOLATIONS here appear")
+
+
 def test_a_trend_has_violations_that_are_too_many_to_list(stage):
     scene = in_a_ring(stage)
     scene.publish()

@@ -60,6 +60,12 @@ def test_rounded_headroom_is_no_shortfall_and_a_known_one_is_not_estimated(stage
     assert verdicts(estimate(scene)) == ["undetermined"]
 
 
+def test_a_reference_unit_with_no_output_keeps_all_its_headroom(stage):
+    scene = stage(chain([Unit(1, 150, 300), Unit(3, 0, 200)], (0, 150, 0), reference=3), ["Unit,generator,1"])
+    scene.publish()
+    assert verdicts(estimate(scene, "bus,2,pd,199.5")) == []
+
+
 @pytest.mark.parametrize("slack", ["shared", "reference"])
 def test_only_the_last_solution_tells_what_survives_a_split_from_the_absent_load(stage, slack):
     network = chain([Unit(1, 100, 300), Unit(3, 5100, 8000)], (0, 200, 5000), reference=3)

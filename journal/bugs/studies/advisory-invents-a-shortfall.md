@@ -10,6 +10,9 @@
 goes on as can give it. An outage that had no solution in the latest solution is never estimated, and another new verdict is withheld while no tie's
 flow has changed.
 
+A model tester of the core later found that a stand-in stopped at a slack of 0.99, though a reference unit with no output goes to 1 or past it.
+Its stand-in is now such a unit too.
+
 **Cost and limits.** This left `advisory-misses-a-shortfall` and `advisory-invents-a-collapse`.
 
 **Test.** `tests/study/test_stand_ins.py`, which fails with 0.7.0.

@@ -9,4 +9,6 @@ million.
 
 **Fix.** It takes the worst of both stages, listed or not, and gives its `stage`.
 
+The console's empty list of violations said there were none after any solved outage. It now repeats the caution.
+
 **Test.** `tests/api/test_cautions.py`.

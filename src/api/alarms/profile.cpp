@@ -15,6 +15,20 @@ namespace tieline::api {
 
 using grid::Table;
 
+namespace {
+
+std::map<solver::OutageKey, const peer::OutageResult*> outages_by_settled_key(const peer::Assessment& assessment) {
+  std::map<solver::OutageKey, const peer::OutageResult*> outages;
+  for (const peer::OutageResult& outage : assessment.outages()) {
+    if (outage.has_settled()) {
+      outages[solver::OutageKey{outage.settled().key()}] = &outage;
+    }
+  }
+  return outages;
+}
+
+}  // namespace
+
 Profile::Profile(const Findings& findings, std::shared_ptr<const grid::Grid> model)
     : owns_model_(!model),
       model_(model ? std::move(model) : std::make_shared<const grid::Grid>(findings.area().solver->model().grid)) {
@@ -38,12 +52,7 @@ Profile::Profile(const Findings& findings, std::shared_ptr<const grid::Grid> mod
   for (const solver::TieReport& tie : report.ties) {
     load(equipment.position_of(tie.id), tie.loading);
   }
-  std::map<solver::OutageKey, const peer::OutageResult*> by_settled_key;
-  for (const peer::OutageResult& outage : findings.solution().assessment.outages()) {
-    if (outage.has_settled()) {
-      by_settled_key[solver::OutageKey{outage.settled().key()}] = &outage;
-    }
-  }
+  auto by_settled_key = outages_by_settled_key(findings.solution().assessment);
   std::map<const Sample*, std::pair<double, bool>> worst;
   const auto add = [&](const solver::ViolationReport& violation) {
     const peer::OutageResult* instant = violation.outage ? findings.outage(*violation.outage) : nullptr;

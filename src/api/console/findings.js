@@ -147,7 +147,8 @@ export function showFindings(shown) {
   }
   const [unsolved, losses, unconnected] = [unsolvedOutages, lossesOf, unconnectedOutages].map((list) => list(area, settled));
   showTiles(shown, unsolved, losses);
-  tables.violations.show(area.violations);
+  const elsewhere = area.cautions.find(({ kind }) => kind === "unlisted" || kind === "settled_violation");
+  tables.violations.show(area.violations, elsewhere && `None in this list. ${elsewhere.message}.`);
   byId("violations").classList.toggle("partial", area.mayHaveMore);
   tables.unsolved.show(unsolved);
   tables.losses.show(losses);
