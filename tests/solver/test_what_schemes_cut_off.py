@@ -89,3 +89,29 @@ def test_shedding_in_the_survivor_does_not_light_the_other_part(solve_named, are
     voltages = solution.values("buses", "vm_pu", "Split", "settled")
     assert {name for name, vm_pu in voltages.items() if vm_pu} == {"Coast", "Isle"} | ({"Bay"} & set(voltages))
     assert solution.lost_mw("Split", "settled") == [120, 130]
+
+
+def test_a_neighbours_relays_act_in_two_islands_at_once(solve_named):
+    def twice(header, rows):
+        return "; ".join([header, *(rows.replace("#", side) for side in "EW")])
+
+    def settled(area):
+        tables = {
+            "bus": twice("name,base_kv,area", f"Hill#,400,1; Coast#,400,{area}; Isle#,400,{area}"),
+            "branch": twice(
+                "name,from_bus,to_bus,x_pu",
+                "Road#,Hill#,Coast#,0.1; Twin#,Hill#,Coast#,0.1; Ferry#,Hill#,Isle#,0.1; Cable#,Isle#,Coast#,0.02",
+            ),
+            "gen": twice("name,bus,pg_mw,pmax_mw", "Main#,Hill#,150,500"),
+            "load": twice("name,bus,p_mw,q_mvar", "Port#,Coast#,100,40; Resort#,Isle#,50,5"),
+            "scheme": twice("name,watched_branch,unit,high", "Relay#,Cable#,MW,10"),
+            "action": twice("scheme,table,element,field,value", "Relay#,branch,Cable#,status,0"),
+        }
+        solution = solve_named(tables, "Tower,branch,TwinE; Tower,branch,TwinW", "--settle")
+        assert not solution.verdict("Tower", "settled")["reason"]
+        return solution.values("buses", "vm_pu", "Tower", "settled")
+
+    inside = settled(1)
+    assert inside["CoastE"] == pytest.approx(inside["CoastW"], abs=1e-4)
+    assert inside["CoastE"] < inside["IsleE"] - 0.03
+    assert settled(2) == pytest.approx(inside, abs=1e-4)

@@ -1,6 +1,7 @@
 #include "solver/islands/area_controls.hpp"
 
 #include <algorithm>
+#include <tuple>
 
 #include "grid/model/dc_lines.hpp"
 #include "grid/model/moved_state.hpp"
@@ -9,6 +10,18 @@
 #include "solver/islands/settled_area.hpp"
 
 namespace tieline::solver {
+namespace {
+
+/// Each line and peer, and whether that end hangs on a tie. Under the earlier rules, on which.
+auto dc_ends_of(const peer::Outline& outline, Rules rules) {
+  std::multiset<std::tuple<std::uint32_t, std::uint32_t, bool, std::uint32_t>> ends;
+  for (const peer::DcEnd& end : outline.dc_ends()) {
+    ends.emplace(end.line(), end.peer(), end.has_piece(), rules > Rules::before_0_8 ? 0 : end.piece());
+  }
+  return ends;
+}
+
+}  // namespace
 
 using grid::Table;
 
@@ -112,6 +125,22 @@ Moves AreaControls::moves_in(OutageKey round) const {
   return found == rounds_.end() ? Moves() : found->second.progress.moves;
 }
 
+void AreaControls::Settling::join(const Settling& other) {
+  for (const grid::Move& move : moved == other.moved ? Moves() : other.progress.moves) {
+    if (std::ranges::count(other.moved, move.device) == 0 || std::ranges::count(moved, move.device) > 0) {
+      continue;
+    }
+    moved.push_back(move.device);
+    std::erase_if(progress.moves, [&](const grid::Move& each) { return each.device == move.device; });
+    progress.moves.push_back(move);
+    if (const auto net = other.progress.net_steps.find(move.device); net != other.progress.net_steps.end()) {
+      progress.net_steps[move.device] = net->second;
+    }
+  }
+  progress.last_round.insert(other.progress.last_round.begin(), other.progress.last_round.end());
+  progress.hunting.insert(other.progress.hunting.begin(), other.progress.hunting.end());
+}
+
 bool AreaControls::begin(const peer::Round& round) const {
   const std::scoped_lock lock(mutex_);
   if (const OutageKey key{round.key()}; round.earlier_key() == 0) {
@@ -122,8 +151,9 @@ bool AreaControls::begin(const peer::Round& round) const {
   if (earlier == checked_.end()) {
     return false;
   }
-  rounds_.try_emplace(OutageKey{round.key()}, earlier->second).first->second.progress.rounds =
-      static_cast<int>(round.number());
+  Settling& settling = rounds_.try_emplace(OutageKey{round.key()}, earlier->second).first->second;
+  settling.join(earlier->second);
+  settling.progress.rounds = static_cast<int>(round.number());
   return true;
 }
 
@@ -163,9 +193,8 @@ void AreaControls::add_outlines(const Moves& moves, peer::Stepping& stepping) co
     for (const auto& [name, piece] : pieces.all()) {
       tied_excess_w += name < network.tie_count() ? piece.load_w : -piece.load_w;
     }
-    const bool loses_dc_line = !base.equivalent().outline().dc_ends().empty() &&
-                               !std::ranges::equal(outline.dc_ends(), base.equivalent().outline().dc_ends(), {},
-                                                   &peer::DcEnd::SerializeAsString, &peer::DcEnd::SerializeAsString);
+    const auto ends_before = dc_ends_of(base.equivalent().outline(), network.rules);
+    const bool loses_dc_line = !ends_before.empty() && dc_ends_of(outline, network.rules) != ends_before;
     stepping.set_unsolvable(stepping.unsolvable() || tied_excess_w < 0 || loses_dc_line);
     outline.set_has_untied_piece(outline.has_untied_piece() && network.rules > Rules::before_0_8);
     if (outline.SerializeAsString() != base.equivalent().outline().SerializeAsString()) {
@@ -210,7 +239,7 @@ std::vector<peer::Stepping> AreaControls::check(center::Detail& detail, AnswerId
     Progress& progress = settling.progress;
     progress.moves = load_moves(findings.front()->moves());
     const std::vector<Excursion> excursions = take_excursions(findings, settling.outage);
-    const std::vector<grid::TableRow> moved = check_outer_loops(movables_, excursions, progress);
+    const std::vector<grid::TableRow>& moved = settling.moved = check_outer_loops(movables_, excursions, progress);
     if (!moved.empty()) {
       peer::Stepping& stepping = steppings.emplace_back();
       stepping.set_key(raw(key));
@@ -243,7 +272,7 @@ Reply AreaControls::answer(const peer::Question& question, AnswerId id, const An
   }
   std::vector<std::uint64_t> unknown;
   for (const peer::Round& round : question.settling().rounds()) {
-    if (!begin(round)) {
+    if (!begin(round) && (unknown.empty() || unknown.back() != round.key())) {
       unknown.push_back(round.key());
     }
   }

@@ -59,6 +59,10 @@ class AreaControls {
   struct Settling {
     OutageKey outage{};
     Progress progress;
+    std::vector<grid::TableRow> moved;  ///< By the last check.
+
+    /// Takes in the check of another island in the same round. Doing that again changes nothing.
+    void join(const Settling& other);
   };
 
   const SettledArea& area_;

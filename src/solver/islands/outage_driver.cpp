@@ -297,7 +297,9 @@ class OutageStudy {
 
   void follow_dc_lines(std::uint32_t number, const Effect& effect) {
     for (const auto& [center, equivalent] : effect.view->equivalents) {
-      for (const peer::DcEnd& end : equivalent.outline().dc_ends()) {
+      const peer::Outline& outline =
+          effect.rewired.contains(center) ? *effect.rewired.at(center) : equivalent.outline();
+      for (const peer::DcEnd& end : outline.dc_ends()) {
         if (center != self_ && !effect.survivor.holds(center, end.piece())) {
           lose(id_of(center, end));
         }

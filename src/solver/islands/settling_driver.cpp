@@ -1,7 +1,10 @@
 #include "solver/islands/settling_driver.hpp"
 
 #include <algorithm>
+#include <array>
 #include <cstring>
+#include <map>
+#include <set>
 
 #include "base/digest.hpp"
 #include "solver/results/results.hpp"
@@ -23,6 +26,23 @@ OutageKey round_key(OutageKey earlier, AnswerId own_id) {
   std::uint64_t key = 0;
   std::memcpy(&key, digest.data(), sizeof key);
   return OutageKey{key};
+}
+
+/// Adds what an area says in its answer about another island. Both answers repeat the outlines from `before`.
+void add_stepping(peer::Stepping& sum, const peer::Stepping& more, const peer::Stepping& before) {
+  std::map<std::uint32_t, std::array<std::string, 2>> outlines;
+  for (const peer::Stepping::Rewired& each : before.rewired()) {
+    outlines[each.island()][0] = each.SerializeAsString();
+  }
+  for (const peer::Stepping::Rewired& each : more.rewired()) {
+    outlines[each.island()][1] = each.SerializeAsString();
+  }
+  const auto has_changed = [&](const auto& each) { return outlines[each.island()][0] != outlines[each.island()][1]; };
+  auto& rewired = *sum.mutable_rewired();
+  rewired.erase(std::remove_if(rewired.begin(), rewired.end(), has_changed), rewired.end());
+  std::copy_if(more.rewired().begin(), more.rewired().end(), google::protobuf::RepeatedFieldBackInserter(&rewired),
+               has_changed);
+  sum.set_unsolvable(sum.unsolvable() || more.unsolvable());
 }
 
 /// Keeps what each area has been asked, for a replica that must catch up with its sibling.
@@ -109,7 +129,7 @@ class SettlingDriver final : public SolveDriver {
   struct Settling {
     OutageRound round;
     OutageKey earlier_key{};
-    PerCenter<AnswerId> earlier_answers;  ///< Those that gave the state of that key.
+    PerCenter<std::set<AnswerId>> earlier_answers;  ///< Those that gave the state of that key, one for each island.
     int restarts = 0;
     bool is_spoilt = false;  ///< An area has solved this round without its moves.
   };
@@ -191,20 +211,36 @@ class SettlingDriver final : public SolveDriver {
     if (result.no_solution() != peer::REASON_NONE) {
       return false;
     }
-    std::set<CenterId> moving;
+    const bool joins_answers = owner_.solver->physics().rules > Rules::before_0_8;
+    PerCenter<peer::Stepping> before = round.stepped;
+    PerCenter<std::set<AnswerId>> moving;
+    PerCenter<std::vector<AnswerId>> resting;
     for (const int answer : answers) {
       const CenterId center{used[answer].center()};
       const AnswerId id{used[answer].answer()};
+      const bool has_moved = settling.earlier_answers.contains(center);
       // An area that has moved before may take a step back after the last round.
-      const bool may_move = round.number < most_rounds + (round.stepped.contains(center) ? 1 : 0);
+      const bool may_move = round.number < most_rounds + (has_moved ? 1 : 0);
       if (const auto said = steppings_.find({id, round.key}); said != steppings_.end() && may_move) {
-        // Its answers about two islands have each moved devices, and neither knows of the other's.
-        const bool is_torn = !moving.insert(center).second && settling.earlier_answers[center] != id;
-        const bool is_unsolvable = is_torn || round.stepped[center].unsolvable() || said->second.unsolvable();
-        (round.stepped[center] = said->second).set_unsolvable(is_unsolvable);
-        settling.earlier_answers[center] = id;
-      } else if (round.stepped.contains(center) && !moving.contains(center)) {
-        settling.earlier_answers[center] = id;
+        add_stepping(round.stepped[center], said->second, before[center]);
+        moving[center].insert(id);
+      } else if (has_moved) {
+        resting[center].push_back(id);
+      }
+    }
+    for (const auto& [center, ids] : moving) {
+      settling.earlier_answers[center] = ids;
+      if (ids.size() > 1 && !joins_answers) {
+        round.stepped[center].set_unsolvable(true);
+      }
+    }
+    // These know which devices of their islands have been hunting.
+    for (const auto& [center, ids] : resting) {
+      if (!moving.contains(center)) {
+        settling.earlier_answers[center] = {ids.back()};
+      }
+      if (joins_answers) {
+        settling.earlier_answers[center].insert(ids.begin(), ids.end());
       }
     }
     return !moving.empty();
@@ -218,15 +254,20 @@ class SettlingDriver final : public SolveDriver {
     return result;
   }
 
-  static peer::Round named(const Settling& settling, CenterId center) {
+  /// Once for each answer that the round follows.
+  static std::vector<peer::Round> named(const Settling& settling, CenterId center) {
     peer::Round round;
     round.set_key(raw(settling.round.key));
     round.set_number(settling.round.number);
-    if (settling.round.stepped.contains(center)) {
-      round.set_earlier_key(raw(settling.earlier_key));
-      round.set_earlier_answer(raw(settling.earlier_answers.at(center)));
+    if (!settling.round.stepped.contains(center)) {
+      return {round};
     }
-    return round;
+    round.set_earlier_key(raw(settling.earlier_key));
+    std::vector<peer::Round> rounds;
+    for (const AnswerId answer : settling.earlier_answers.at(center)) {
+      rounds.emplace_back(round).set_earlier_answer(raw(answer));
+    }
+    return rounds;
   }
 
   void start_rounds(Step& step) {
@@ -242,7 +283,9 @@ class SettlingDriver final : public SolveDriver {
         continue;
       }
       if (round.stepped.contains(self)) {
-        check(owner_.controls->begin(named(settling, self)), "an owner knows its own moves");
+        for (const peer::Round& each : named(settling, self)) {
+          check(owner_.controls->begin(each), "an owner knows its own moves");
+        }
       } else if (owner_.controls) {
         owner_.controls->begin_unmoved(round.key, round.outage);
       }
@@ -263,7 +306,8 @@ class SettlingDriver final : public SolveDriver {
       }
       for (const auto& [key, settling] : under_way_) {
         if (settling.round.stepped.contains(center) || settling.round.number >= most_rounds) {
-          *question.mutable_settling()->add_rounds() = named(settling, center);
+          const std::vector<peer::Round> rounds = named(settling, center);
+          question.mutable_settling()->mutable_rounds()->Add(rounds.begin(), rounds.end());
         }
       }
     }
