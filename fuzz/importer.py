@@ -1,4 +1,4 @@
-"""Feeds the importer damaged copies of networks and of .con files, each of which needs the RAW file of its name.
+"""Feeds the importer damaged copies of networks and lists. A .con, .sub or .csv needs the RAW file of its name.
 
 It may refuse with BadInput and in no other way. A reader that has read earlier exports must give what a fresh one
 gives. Run this with the importer's Python.
@@ -15,10 +15,12 @@ import sys
 import tempfile
 import traceback
 from collections.abc import Callable
+from dataclasses import replace
 from pathlib import Path
+from xml.etree import ElementTree
 
 from tieline.importer.archives import members_of, zipped
-from tieline.importer.lists import outage_list
+from tieline.importer.lists import outage_list, require_names
 from tieline.importer.model import Model
 from tieline.importer.options import Options
 from tieline.importer.reader import Reader
@@ -45,6 +47,27 @@ def damaged(content: bytes, dice: random.Random) -> bytes:
     return b"".join(lines)
 
 
+def damaged_xml(content: bytes, dice: random.Random) -> bytes:
+    """It stays well formed, or the importer's own code would hardly ever see it."""
+    root = ElementTree.fromstring(content)
+    places = [(parent, child) for parent in root.iter() for child in parent]
+    for parent, element in dice.sample(places, dice.choice((1, 1, 2, 4))):
+        word, roll = dice.choice(WORDS).decode("latin-1"), dice.random()
+        if roll < 0.25:
+            parent.remove(element)
+        elif roll < 0.3:
+            parent.append(copy.deepcopy(element))
+        elif roll < 0.35:
+            element.tag = dice.choice(list(parent)).tag
+        elif element.attrib:
+            key = dice.choice(sorted(element.attrib))
+            others = [other.attrib[key] for _, other in places if key in other.attrib]
+            element.set(key, dice.choice(others) if roll < 0.9 else word)
+        else:
+            element.text = word
+    return bytes(ElementTree.tostring(root))
+
+
 def differences(fresh: Model, running: Model) -> list[str]:
     for units in (fresh["gen"], running["gen"]):  # Those of a unit that is off mean nothing.
         units.loc[~units.status, ["regulates", "vg_pu"]] = False, 1.0
@@ -53,15 +76,15 @@ def differences(fresh: Model, running: Model) -> list[str]:
     )
 
 
-def network_check(sound: Path) -> Check:
-    running = Reader(OPTIONS)
+def network_check(sound: Path, options: Options) -> Check:
+    running = Reader(options)
 
     def check(file: Path) -> bool:
         running.read(sound)
         try:
             model = copy.copy(running).read(file)
-            fresh = Reader(OPTIONS).read(file, check_balance=True)
-            outage_list(None, fresh, None, OPTIONS)[1].text()
+            fresh = Reader(options).read(file, check_balance=True)
+            outage_list(None, fresh, None, options)[1].text()
         except BadInput:
             return False
         assert not (found := differences(fresh, model)), f"a running reader differs in {found}"
@@ -70,13 +93,16 @@ def network_check(sound: Path) -> Check:
     return check
 
 
-def list_check(sound: Path) -> Check:
-    reader = Reader(OPTIONS)
+def list_check(sound: Path, options: Options) -> Check:
+    reader = Reader(options)
     model = reader.read(sound.with_suffix(".raw"))
 
     def check(file: Path) -> bool:
+        listed = file.with_suffix(".con") if file.suffix == ".sub" else file
         try:
-            outage_list(file, model, reader.raw_case, OPTIONS)[1].text()
+            outage_list(listed, copy.deepcopy(model), reader.raw_case, options)[1].text()
+            if file.suffix == ".csv":
+                require_names(file, file.read_bytes(), model)
         except BadInput:
             return False
         return True
@@ -84,14 +110,18 @@ def list_check(sound: Path) -> Check:
     return check
 
 
-def fuzz(sound: Path, seed: int, runs: int, failures: Path) -> bool:
-    check = (list_check if sound.suffix == ".con" else network_check)(sound)
+def fuzz(sound: Path, options: Options, seed: int, runs: int, failures: Path) -> bool:
+    check = (list_check if sound.suffix in (".con", ".sub", ".csv") else network_check)(sound, options)
+    assert check(sound), f"{sound} is refused as it is, so damage to it would show nothing"
     members, dice, accepted, places = members_of(sound), random.Random(seed), 0, set[str]()
     with tempfile.TemporaryDirectory() as scratch:
+        for companion in sound.parent.glob(f"{sound.stem}.*"):
+            shutil.copy(companion, scratch)
         file = Path(scratch, sound.name)
         for run in range(runs):
             name = dice.choice(sorted(members))
-            content = damaged(members[name], dice)
+            damage = damaged_xml if name.endswith(".xml") and dice.random() < 0.9 else damaged
+            content = damage(members[name], dice)
             file.write_bytes(content if len(members) == 1 else zipped(members | {name: content}).getvalue())
             try:
                 accepted += check(file)
@@ -109,8 +139,11 @@ def main() -> int:
     parser.add_argument("files", type=Path, nargs="+")
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--runs", type=int, default=100, help="for each file")
+    parser.add_argument("--own", action="store_true", help="as for `tieline import`, like the next")
+    parser.add_argument("--area", type=int)
     words = parser.parse_args()
-    passed = [fuzz(file, words.seed, words.runs, words.failures) for file in words.files]
+    options = replace(OPTIONS, own=words.own or words.area is not None, area=words.area)
+    passed = [fuzz(file, options, words.seed, words.runs, words.failures) for file in words.files]
     return not all(passed)
 
 

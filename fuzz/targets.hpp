@@ -14,6 +14,8 @@ void fuzz_named_outages(std::string_view input);
 void fuzz_query(std::string_view input);
 void fuzz_study(std::string_view input);
 
+void fuzz_settings(std::string_view input);
+
 void fuzz_codes(std::string_view input);
 
 }  // namespace tieline
