@@ -51,7 +51,7 @@ def _time_format(program: Program, form: str, cycles: int, scratch: Path) -> dic
         "--outages",
         own / "one.csv",
     ]
-    times, published = [], 0
+    times = []
     with (
         federation.running(),
         subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True) as importer,
@@ -65,16 +65,12 @@ def _time_format(program: Program, form: str, cycles: int, scratch: Path) -> dic
                 Path(draft).rename(exports / f"{cycle}{suffix}")
                 _await(importer.stdout, "submitted")
                 times.append(time.perf_counter() - started)
-                published += federation.replicas[0].outcome(cycle)["state"] == "published"
+                if (outcome := federation.replicas[0].outcome(cycle))["state"] != "published":
+                    raise Refused(f"snapshot {cycle} of {form}: {outcome}")
             peak_kb = re.findall(r"VmHWM:\s*(\d+)", Path(f"/proc/{importer.pid}/status").read_text())[0]
         finally:
             importer.terminate()
-    return {
-        "median_s": sorted(times)[len(times) // 2],
-        "worst_s": max(times),
-        "published": published,
-        "peak_gb": int(peak_kb) / 1e6,
-    }
+    return {"median_s": sorted(times)[len(times) // 2], "worst_s": max(times), "peak_gb": int(peak_kb) / 1e6}
 
 
 def measure(given: argparse.Namespace, scratch: Path) -> Figures:

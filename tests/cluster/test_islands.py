@@ -135,7 +135,7 @@ def test_a_collapse_in_one_island_is_read_at_the_same_share_in_the_other(start):
     first, second, third = (replica.call("GET", path).json() for replica in federation.one_per_center())
     share = third["share"]
     assert first["share"] == second["share"] == share
-    assert 0.48 < share < 0.5
+    assert share == approx(0.5 - 0.015, abs=0.002), "a plan ends that far before the nose"
     assert first["generators"][0]["p_mw"] == approx(300 - 200 * share, abs=0.01)
     assert third["generators"][0]["p_mw"] == approx(402 + 196 * share, abs=0.01)
     named = [[weak["bus"] for weak in area["no_solution"][0]["gave_way"]] for area in (first, second, third)]

@@ -134,7 +134,7 @@ BUGS = (
         "src/node/history_check.cpp",
         "kinship == ledger::Kinship::prefix ||",
         "kinship != ledger::Kinship::other_history ||",
-        (STRAY_STORM,),
+        (simulator("round", "ALongerHistory.*"),),
     ),
     Bug(
         "stray-hands-out-its-ledger",
@@ -248,7 +248,7 @@ BUGS = (
         "vouching-without-reading",
         "src/store/vouching.cpp",
         "read.blob.has_value()",
-        "read.blob.has_value() || context_.boot != 0",
+        "(read.blob.has_value() || context_.boot != 0)",
         (simulator("store", "Lost*"),),
     ),
     Bug(
@@ -332,14 +332,14 @@ BUGS = (
         (spin("LedgerModel.OrdinaryAndCold"),),
     ),
     Bug(
-        "write-confirmed-without-an-decline_reason",
+        "write-confirmed-without-an-excuse",
         "src/store/majority.cpp",
         "missing.empty() ||",
         "true ||",
         (gtest("simulator", "store", "SeededFaults.*LongSilences", "Value of: violations_in"),),
     ),
     Bug(
-        "decline_reason-withdrawn-early",
+        "excuse-withdrawn-early",
         "src/store/excuses.cpp",
         "pull.synced() &&",
         "",
@@ -706,6 +706,27 @@ BUGS = (
         "least_step_away_pu = 1e-3",
         "least_step_away_pu = 1",
         (audited_network("link-over-a-shallow-dip"),),
+    ),
+    Bug(
+        "link-hides-a-plants-shallow-dip",
+        "src/solver/continuation/link.cpp",
+        "detours.dip_pu > least_dip_pu ||",
+        "",
+        (gtest("solver", "solver", "ALink.TellsOfAShallowDip*"),),
+    ),
+    Bug(
+        "link-trusts-a-short-step-back",
+        "src/solver/continuation/link.cpp",
+        "shares[1] < shares[0] - same_state",
+        "false",
+        (gtest("solver", "solver", "ALink.RulesOutNoDetour*"),),
+    ),
+    Bug(
+        "span-makes-a-detour",
+        "src/solver/continuation/span.cpp",
+        "<= widest_detour * seen + negligible_detour",
+        "<= widest_detour * seen + negligible_detour + 1e9",
+        (gtest("solver", "solver", "ASpan.TakesTheSlack*"),),
     ),
     Bug(
         "link-passes-a-recovery",

@@ -33,6 +33,11 @@ def test_folders_include_only_what_their_row_allows():
     assert stray == []
 
 
+def test_the_api_knows_only_the_solvers_results():
+    solving = re.compile(r'^#include "solver/(?!results/)', re.M)
+    assert [str(path) for path in sources("api") if solving.search(path.read_text())] == []
+
+
 def test_the_solvers_parts_include_nothing_that_their_row_forbids():
     rows = re.findall(
         r"^\| `solver/(\w+)` \|[^|]*\|([^|\n]*)\|$", (ROOT / "docs/internals/architecture.md").read_text(), re.M

@@ -1,5 +1,6 @@
 // A replica starts on a disk of another history, which is shorter or longer than its federation's.
 
+#include <set>
 #include <tuple>
 
 #include "round/strays.hpp"
@@ -68,6 +69,35 @@ TEST_P(StrayDisk, IsNotCopiedByEmptiedReplicasThatHearItFirst) {
   }
   federation.world().run_for(10s);  // The grace.
   expect_it_stops_only_itself();
+}
+
+// Only that much of its own ledger would show whether the sender's is a stray one.
+TEST(ALongerHistory, GetsNoWriteAcknowledged) {
+  Federation federation(seed, {.buses = 100, .outages = 12});
+  center::StoreMessage write;
+  std::set<std::uint64_t> answered;
+  federation.siblings().drop_if([&](ReplicaId from, ReplicaId to, const wire::CenterEnvelope& envelope) {
+    if (from == sibling && to == stray && envelope.store().request().has_write()) {
+      write = envelope.store();
+    } else if (from == stray && envelope.store().has_reply()) {
+      answered.insert(envelope.store().call());
+    }
+    return false;
+  });
+  for (int snapshot = 1; snapshot <= 10 && !write.has_request(); ++snapshot) {
+    federation.publish(snapshot);
+  }
+  ASSERT_TRUE(write.has_request());
+  for (const std::uint64_t ahead : {0, 1000}) {
+    wire::CenterEnvelope envelope;
+    center::StoreMessage& again = *envelope.mutable_store() = write;
+    again.set_call(~write.call() + ahead);
+    again.set_ledger_position(write.ledger_position() + ahead);
+    federation.siblings().inject(sibling, stray, envelope);
+    federation.world().run_for(5s);
+    EXPECT_EQ(answered.contains(again.call()), ahead == 0);
+  }
+  federation.siblings().drop_if(nullptr);
 }
 
 INSTANTIATE_TEST_SUITE_P(ShorterOrLonger, StrayDisk,

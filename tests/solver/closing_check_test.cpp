@@ -1,5 +1,6 @@
 // Each condition of the closing check, against a proposal that meets all the others. tests/planted takes them away.
 
+#include "solver/codec/path_code.hpp"
 #include "solver/continuation/link.hpp"
 #include "solver/continuation/plan.hpp"
 #include "solver/continuation/tracer.hpp"
@@ -173,6 +174,49 @@ TEST(ALink, PassesNoPlantThatReachesALimitAndComesBack) {
   }
 }
 
+/// What the grid's only area would tell an owner of the way from the start to that share. The step from there goes
+/// `back` so far.
+peer::LinkAnswer told_of_link(const SmallGrid& grid, double share, double back) {
+  LoadRamp ramp(grid);
+  const CheckedPoint to = ramp.state_at(share);
+  peer::LinkQuestion question;
+  for (const std::vector<double>& step : {ramp.start->boundary_step(share), to->boundary_step(-back)}) {
+    peer::LinkEnd& end = *question.add_ends();
+    *end.mutable_step() = round_to(-30, step);
+    *end.mutable_miss() = round_to(-30, std::vector<double>(step.size()));
+  }
+  return answer_link(ramp.start->at.area.value(), to->at.area.value(), question);
+}
+
+// As above, with a fiftieth of the depth. Only the owner can tell whether that takes some bus to its nose.
+TEST(ALink, TellsOfAShallowDipThatNeitherTangentsVoltagesShow) {
+  for (const double qmax_mvar : {0.2, 100.0}) {
+    SmallGrid grid = dip(1, 0.02);
+    grid.unit(4, 0).qmax_mvar = qmax_mvar;
+    const peer::LinkAnswer answer = told_of_link(grid, 0.75, 0.75);
+    EXPECT_FALSE(answer.ends(0).plants().is_singular());
+    EXPECT_EQ(answer.dips(), qmax_mvar < 0.46);
+  }
+}
+
+// Halfway the plant would have to absorb 5.6 MVAr, and then the line's losses take them. A span's short step back from
+// the end does not reach that stretch.
+TEST(ALink, RulesOutNoDetourByAStepBackThatStopsShort) {
+  for (const double qmin_mvar : {-4.0, -100.0}) {
+    SmallGrid grid(3);
+    grid.set_areas({1, 1, 1});
+    grid.unit(1, 150).qmin_mvar = qmin_mvar;
+    grid.unit(3, 0);
+    grid.line(1, 3);
+    grid.load(1, 0, -22.5);
+    grid.load(2, 150, 0);
+    grid.line(1, 2);
+    for (const double back : {1.0, 0.1}) {
+      EXPECT_EQ(told_of_link(grid, 1, back).ends(0).plants().is_singular(), qmin_mvar > -5.6) << back;
+    }
+  }
+}
+
 // One plant reaches QMAX, and the curve turns back with no voltage held until another leaves QMIN.
 TEST(ALink, PassesNoTurnBetweenTheLastPlantAndTheNext) {
   const RandomStudy study = narrow_range_study(720'001'973);
@@ -237,8 +281,11 @@ TEST(ASpan, NeedsEquivalentsThatHaveProvedRight) {
   SmallGrid grid = feeder(1000, {2, 1, 1});
   std::swap(grid.branches[0].circuit, grid.branches[1].circuit);
   LoadRamp ramp(grid);
-  EXPECT_TRUE(spans_as_planned(ramp, 0.015));
+  EXPECT_TRUE(spans_as_planned(ramp, 0.03));
   EXPECT_FALSE(spans_as_planned(ramp, 0.15));
+  LoadRamp from_the_plant(feeder(1000, {1, 1, 2}));
+  EXPECT_TRUE(spans_as_planned(from_the_plant, 0.03));
+  EXPECT_FALSE(spans_as_planned(from_the_plant, 0.11));
 }
 
 TEST(ASpan, PassesNoLimitsThatAllowSeveralStates) {
@@ -265,6 +312,20 @@ TEST(ASpan, DrawsNoMoreReactivePowerThanItsEnds) {
   LoadRamp ramp(grid);
   EXPECT_TRUE(spans_as_planned(ramp, 0.3));
   EXPECT_FALSE(spans_as_planned(ramp, 0.75, 15));
+}
+
+// The X-node stands still. While bus 4 dips its shunt draws less, so the slack, which moves the neighbours' units too,
+// leaves its value at both ends.
+TEST(ASpan, TakesTheSlackNoFurtherThanTheOtherAreasHaveLooked) {
+  for (const double shunt_mw : {0.0, 100.0}) {
+    SmallGrid grid = dip(1);
+    grid.buses.push_back({.number = 6, .area = 2});
+    grid.line(1, 6);
+    grid.unit(4, shunt_mw).qmax_mvar = 5;
+    grid.bus(4).gs_mw = shunt_mw;
+    LoadRamp ramp(grid);
+    EXPECT_EQ(spans_as_planned(ramp, 0.75, 15), shunt_mw == 0);
+  }
 }
 
 /// Never finds a state, so that no link is halved.

@@ -133,29 +133,23 @@ TEST(FastPath, HandsOnAnOutageWhoseVoltagesDipAndComeBack) {
   const std::vector<grid::Outage> both{{.id = "both", .generators = {3, 4}}};
   for (const std::vector<int>& areas :
        {std::vector(7, 1), {1, 1, 1, 1, 1, 1, 2}, {1, 1, 1, 1, 1, 2, 2}, {1, 2, 1, 1, 1, 2, 2}}) {
-    const auto is_handed_on = [&](SmallGrid grid) {
+    const auto solved = [&](SmallGrid grid) {
       grid.set_areas(areas);
-      return Federation(grid, both).solve()->hard_outages.contains("both");
+      return Federation(grid, both).solve();
     };
+    const auto is_handed_on = [&](const SmallGrid& grid) { return solved(grid)->hard_outages.contains("both"); };
     EXPECT_TRUE(is_handed_on(with_a_dip(32, -85, true)));
     EXPECT_TRUE(is_handed_on(with_a_dip(0, -40, false)));
-    SmallGrid sound = with_a_dip(300, -197, true);
-    sound.bus(7).pd_mw = 25;
+    const SmallGrid shielded = with_a_dip(300, -190, true);
+    EXPECT_TRUE(solved(shielded)->outage("both").connected());
+    if (areas[5] == 1) {
+      EXPECT_FALSE(is_handed_on(shielded)) << "the owner sees that its plant shields the weak feeder";
+    }
+    // Where bus 2 is a neighbour's too, the owner must infer the dip from its ties' flows.
+    SmallGrid sound = areas[1] == 1 ? shielded : with_a_dip(300, -197, true);
+    sound.bus(7).pd_mw = 28;
     EXPECT_FALSE(is_handed_on(sound)) << "the dip is shallow, and no bus is near its nose";
   }
-  SmallGrid whole = with_a_dip(300, -197, true);
-  whole.set_areas(std::vector(7, 1));
-  EXPECT_THAT(Federation(whole, both).solve()->hard_outages, ::testing::IsEmpty())
-      << "one area sees that the plant shields the weak feeder";
-}
-
-TEST(FastPath, KeepsAShallowDipFromWhichANeighboursPlantShieldsItsWeakFeeder) {
-  const std::vector<grid::Outage> both{{.id = "both", .generators = {3, 4}}};
-  SmallGrid grid = with_a_dip(3000, -197, true);
-  grid.set_areas({1, 1, 1, 1, 1, 2, 2});
-  EXPECT_THAT(solve(grid, both)->hard_outages, ::testing::IsEmpty());
-  grid.generators[1].qmax_mvar = 300;
-  EXPECT_TRUE(solve(grid, both)->hard_outages.contains("both")) << "beside so short a tie, that reserve is no shield";
 }
 
 TEST(FastPath, HandsOnAStateAboveThePlausibleVoltages) {

@@ -217,6 +217,31 @@ TEST(Study, DoesNotTakeAReplicaThatMissedTheReadingsForItsCenter) {
   EXPECT_FALSE(assessment_of(federation.run(of_all_outages(2))).outages().empty());
 }
 
+// Its center has a majority all along, so nothing excuses a failure.
+TEST(Study, WaitsAMinuteForAReplicaThatHasTheReadings) {
+  StudiedFederation federation;
+  const ReplicaId ignorant{second, 1};
+  bool is_cut = true;
+  int joins = 0;
+  federation.siblings().drop_if([&](ReplicaId from, ReplicaId to, const wire::CenterEnvelope& envelope) {
+    return is_cut && envelope.has_store() && (from == ignorant || to == ignorant);
+  });
+  federation.peers().drop_if([&](ReplicaId /*from*/, ReplicaId to, const wire::PeerEnvelope& envelope) {
+    const bool is_join = envelope.round().request().study().has_join();
+    joins += is_cut && is_join && to == ignorant ? 1 : 0;
+    return is_cut && is_join && to.center == second && to != ignorant;
+  });
+  federation.submit_everywhere(2);
+  federation.outcome(2);
+  federation.world().run_for(30s);
+  ASSERT_TRUE(federation.replica({second, 0})->store().submission_of(SnapshotId{2}));
+  ASSERT_FALSE(federation.replica(ignorant)->store().submission_of(SnapshotId{2}));
+  federation.world().after(1min, [&] { is_cut = false; });
+  EXPECT_FALSE(assessment_of(federation.run(of_all_outages(2))).outages().empty());
+  EXPECT_FALSE(is_cut);
+  EXPECT_GT(joins, 0);
+}
+
 TEST(Study, ThatWasShownAsDoneIsNeverShownAsFailed) {
   StudiedFederation federation;
   center::StudyOrder order = of_all_outages(1);
