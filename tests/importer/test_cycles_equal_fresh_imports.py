@@ -27,11 +27,12 @@ END
 """
 
 
-def assessment(replica, snapshot):
+def assessment(replica, snapshot, must_solve_all=True):
     """The angles, and the flows in the base case and after each outage."""
     assert (outcome := replica.outcome(snapshot))["state"] == "published", outcome
     base = replica.get(path := f"/v1/solutions/{snapshot}/area")
     unsolved = {each["contingency"] for each in base["no_solution"]}
+    assert not (must_solve_all and unsolved)
     states = {"": base} | {
         each["id"]: replica.get(f"{path}?contingency={each['key']}")
         for each in base["contingencies"]
@@ -52,7 +53,7 @@ def fresh_assessment(program, folder, replica, export, *options):
     files = "--model", fresh / "model.csv", "--contingencies", fresh / "contingencies.csv"
     version = re.search(r"[0-9a-f]{16}", program.succeed("submit", folder / "solo/FED/centers/solo", *files))[0]
     replica.submit(snapshot, now(), (fresh / "snapshots/1.csv").read_bytes(), f"&model_version={version}")
-    return assessment(replica, snapshot)
+    return assessment(replica, snapshot, must_solve_all=False)
 
 
 def changes_of(ring, dice):
@@ -162,7 +163,7 @@ def test_ends_open_and_close_at_random(program, tmp_path, options):
                 dice.sample(["Short-1", "Short-2", "Bank-1", "Bank-3"], 2),
             )
             versions.add(submitted(watcher.take(file.name, export(*(f"Long-{end}" for end in ends), *others)))[1])
-            running = assessment(replica, 2 * cycle)
+            running = assessment(replica, 2 * cycle, must_solve_all=False)
             program.succeed("verify", "--config", tmp_path / "solo/FED/centers/solo/replica-0.toml", 2 * cycle)
             assert running == pytest.approx(fresh_assessment(program, tmp_path, replica, file, *options), abs=0.02)
     assert options or len(versions) == 1

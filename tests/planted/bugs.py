@@ -336,7 +336,7 @@ BUGS = (
         "src/store/majority.cpp",
         "missing.empty() ||",
         "true ||",
-        (gtest("simulator", "store", "SeededFaults.*LongSilences", "Value of: violations_in"),),
+        (simulator("store", "Witnessed.*"),),
     ),
     Bug(
         "excuse-withdrawn-early",

@@ -51,6 +51,9 @@ def invented_collapses(program, folder, more_mw):
     with split(program, folder / "46", folder / "federation", *options).running() as federation:
         files, replica = federation.snapshot_files(1), federation.replicas[0]
         federation.publish(1, files)
+        if more_mw is None:
+            study = done(replica, snapshot=1, absent=["area-4"])["study"]
+            return collapses(replica.get(f"/v1/studies/{study}/area")) - collapses(replica.get("/v1/solutions/1/area"))
         bus, load_mw = re.search(r"bus,(\d+),pd,(\S+)", files["area-1"].decode()).groups()
         changes = rows_text(f"bus,{bus},pd,{float(load_mw) + more_mw}")
         study = done(replica, snapshot=1, absent=["area-4"], changes=changes)["study"]
@@ -58,8 +61,9 @@ def invented_collapses(program, folder, more_mw):
         return collapses(replica.get(f"/v1/studies/{study}/area")) - collapses(replica.get("/v1/solutions/2/area"))
 
 
-def test_an_estimate_of_a_published_snapshot_has_no_other_collapses(program, tmp_path):
-    assert not invented_collapses(program, tmp_path, 0)
+@pytest.mark.parametrize("more_mw", [None, 0], ids=["no change", "a load that is stated again"])
+def test_an_estimate_of_a_published_snapshot_has_no_other_collapses(program, tmp_path, more_mw):
+    assert not invented_collapses(program, tmp_path, more_mw)
 
 
 def test_an_estimate_with_a_little_more_load_has_no_other_collapses(program, tmp_path):

@@ -30,6 +30,9 @@ Values values_in(const toml::table& settings) {
       if (!value) {
         throw InputError(fmt::format("retention.{} must be a number", key.str()));
       }
+      if (key.empty() || key.str().find_first_not_of("abcdefghijklmnopqrstuvwxyz_") != std::string_view::npos) {
+        throw InputError(fmt::format("retention has no setting \"{}\"", key.str()));
+      }
       values[{"retention", std::string(key.str())}] = *value;
     }
   }
