@@ -215,6 +215,7 @@
 - [Activation refuses a tapped tie](controls/activation-refuses-a-tapped-tie.md)
 - [Outages ignored a DC setpoint that only the snapshot gave](controls/converter-starts-to-hold-voltage.md)
 - [A dead tie fired its scheme](controls/dead-tie-fires-its-scheme.md)
+- [A neighbour's devices left a solvable stage undetermined](controls/devices-in-two-islands-leave-a-stage-undetermined.md)
 - [A unit with a huge PMAX lost its room to go down](controls/huge-pmax-loses-its-room-down.md)
 - [Iron losses stayed when a transformer opened](controls/iron-losses-stay-when-a-transformer-opens.md)
 - [A huge PMAX got the snapshot refused](controls/largest-number-as-pmax.md)
