@@ -3,6 +3,7 @@
 import re
 import subprocess
 
+import pytest
 from scene import rows_text
 from studying import done, with_rows
 from tiny import Bus, Line, Network, Unit
