@@ -44,6 +44,8 @@
 
 - [A weak feeder magnifies the base case's last step](base-case/a-weak-feeder-magnifies-the-last-step.md)
 - [Models whose angles had different references could be refused](base-case/areas-on-references-of-their-own-refused.md)
+- [A base case takes a lower legal state](base-case/base-case-takes-a-lower-legal-state.md)
+- [The borders choose between two reasons](base-case/borders-choose-between-two-reasons.md)
 - [One cut got a solvable feeder refused](base-case/borders-get-a-solvable-feeder-refused.md)
 - [Boundless unit fails the branch test](base-case/boundless-unit-fails-the-branch-test.md)
 - [A series capacitor across the border got a snapshot refused](base-case/capacitor-across-the-border-refused-again.md)
@@ -67,13 +69,16 @@
 - [A line opened by its reactance got every snapshot refused](base-case/open-line-with-charging-refuses-snapshot.md)
 - [Unequal halves of a tie got a snapshot refused](base-case/own-half-of-a-compensated-tie-refused.md)
 - [A low bus that a plant props up was taken for the lower branch](base-case/propped-up-low-bus-refused.md)
+- [Reactances that cancel at a bus refused a snapshot](base-case/reactances-that-cancel-at-a-bus-refuse-a-snapshot.md)
 - [The reason for a refusal depended on earlier snapshots](base-case/refusal-reason-depends-on-earlier-snapshots.md)
 - [A refusal suspected only healthy centers](base-case/refusal-suspects-only-healthy-centers.md)
 - [A weak resistive branch beside a shifter got a snapshot refused](base-case/resistive-branch-beside-a-shifter-refuses-snapshot.md)
 - [A ring bus of resistive breakers is refused](base-case/ring-of-resistive-breakers-refused.md)
+- [A series capacitor hid two noses](base-case/series-capacitor-hides-two-noses.md)
 - [A series-compensated line was taken for the lower branch](base-case/series-compensated-line-taken-for-the-lower-branch.md)
 - [A small island that lacked power was solved](base-case/shortfall-solved-in-a-small-island.md)
 - [A base case between two sound roots was refused](base-case/solvable-base-case-refused-between-two-roots.md)
+- [A sound root beside a resonance is refused](base-case/sound-root-beside-a-resonance-is-refused.md)
 - [Sound snapshots refused for ever](base-case/sound-snapshots-refused-for-ever.md)
 - [Any negative reactance let an idle bus hide the lower branch](base-case/star-point-hides-the-lower-branch-again.md)
 - [The signs of the lower branch, checked under less load](base-case/tapped-series-compensated-line-refused.md)
@@ -450,7 +455,7 @@
 
 - [A nose hides in a dip between two limits](hard-outages/a-nose-hides-in-a-dip.md)
 - [A turn on another piece of the curve](hard-outages/a-turn-on-another-piece-of-the-curve.md)
-- [The borders leave a public outage undetermined](hard-outages/borders-leave-a-public-outage-undetermined.md)
+- [The borders left a public outage undetermined](hard-outages/borders-leave-a-public-outage-undetermined.md)
 - [A collapse that no center names](hard-outages/collapse-that-no-center-names.md)
 - [A verdict depended on the other outages in the list](hard-outages/collapse-though-a-solution-lies-beyond.md)
 - [A flat start was never tried beyond a turn](hard-outages/collapse-though-an-ordinary-state-exists.md)
@@ -461,7 +466,9 @@
 - [Most collapses of a large network were searched for a root beyond](hard-outages/every-collapse-seeks-a-root-beyond.md)
 - [Three mistakes in what a faint fall of voltage shows](hard-outages/faint-falls-of-voltage.md)
 - [A nose is probed before it counts](hard-outages/false-collapse-depends-on-earlier-snapshots.md)
-- [Faults that are left among random feeders](hard-outages/faults-left-among-random-feeders.md)
+- [False collapses on resistive feeders](hard-outages/false-collapse-on-a-resistive-feeder.md)
+- [More faults among random feeders](hard-outages/faults-left-among-random-feeders.md)
+- [A feeder lay just past the tolerance](hard-outages/feeder-lies-just-past-the-tolerance.md)
 - [The loss of the last regulating unit, in long steps](hard-outages/last-regulating-unit-lost-in-large-areas.md)
 - [Losing the last regulating unit still left outages unsolved](hard-outages/last-regulating-unit-lost-still-unsolved.md)
 - [The loss of the last unit that holds a voltage](hard-outages/last-regulating-unit-lost.md)
@@ -479,6 +486,7 @@
 - [A margin named the share at which a voltage reached 0.05 pu](hard-outages/nose-at-a-voltage-too-low-to-follow.md)
 - [The first long step crossed to another branch, and that passed for a nose](hard-outages/nose-rests-on-the-first-long-step.md)
 - [One outage among small units made a snapshot late](hard-outages/one-outage-among-small-units-makes-a-snapshot-late.md)
+- [The oracle disputed a feeder's high root](hard-outages/oracle-disputes-a-feeders-high-root.md)
 - [The outage of two feeders was connected on the lower branch](hard-outages/outage-of-two-feeders-is-connected-on-the-lower-branch.md)
 - [A neighbour's bus was rough beside its nose](hard-outages/rough-beside-a-neighbours-nose.md)
 - [Two wrong verdicts on curves that are all but vertical](hard-outages/rounding-on-a-vertical-curve.md)

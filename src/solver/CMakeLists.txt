@@ -4,7 +4,7 @@ tieline_library(solver tieline_base tieline_proto tieline_grid hwy::hwy ${CAMD_L
 find_package(Eigen3 REQUIRED)
 target_link_libraries(tieline_solver PRIVATE Eigen3::Eigen)
 # As in synth, with which it shares Eigen's templates.
-set_source_files_properties(algebra/quadratic_form.cpp PROPERTIES
+set_source_files_properties(algebra/quadratic_form.cpp algebra/reversed_modes.cpp PROPERTIES
   COMPILE_DEFINITIONS EIGEN_DONT_VECTORIZE COMPILE_OPTIONS -ffp-contract=off)
 # Complex products need no recovery from NaN: a NaN fails every test of convergence anyway.
 target_compile_options(tieline_solver PRIVATE -fcx-limited-range)

@@ -149,11 +149,11 @@ TEST_P(HighImpedance, AnIdleBusOnADummyBranchIsReadAtItsNeighboursVoltage) {
   EXPECT_GT(solved, 50);
 }
 
-// A random network with half as much load again, at a thousandth of its power. A dead load keeps the base at 100 MVA.
-TEST_P(HighImpedance, EverySolvedOutageOfAnAreaWithNoTieReadsBack) {
+/// With half as much load again, at a thousandth of its power. A dead load keeps the base at 100 MVA.
+RandomStudy random_study_of_kilowatts(int seed) {
   constexpr double scale = 0.001;
   constexpr double loading = 1.5;
-  RandomStudy study = random_study(96000198);
+  RandomStudy study = random_study(seed);
   grid::Grid& grid = study.grid;
   for (grid::Bus& bus : grid.buses) {
     bus.pd_mw = bus.pd_mw * loading * scale;
@@ -176,11 +176,23 @@ TEST_P(HighImpedance, EverySolvedOutageOfAnAreaWithNoTieReadsBack) {
     branch.circuit.x_pu = std::abs(branch.circuit.x_pu) / scale;
     branch.circuit.b_pu *= scale;
   }
-  study.conditions.lanes = GetParam();
-  const auto run = Federation(grid, study.outages, study.conditions).solve();
-  const Audit found = audit(*run, grid, study.outages, study.conditions);
+  return study;
+}
+
+TEST_P(HighImpedance, EverySolvedOutageOfAnAreaWithNoTieReadsBack) {
+  auto [grid, outages, drawn] = random_study_of_kilowatts(96'000'198);
+  drawn.lanes = GetParam();
+  const Audit found = audit(*Federation(grid, outages, drawn).solve(), grid, outages, drawn);
   EXPECT_GT(found.both_solved, 10);
-  EXPECT_THAT(found.faults, ::testing::Each(::testing::Not(::testing::HasSubstr("rebuilt"))));
+  EXPECT_THAT(found.faults, ::testing::IsEmpty());
+}
+
+TEST(BaseCasesOfKilowatts, AreAsExactAsLargerOnes) {
+  for (int seed = 96'000'000; seed < 96'000'200; ++seed) {
+    const auto [grid, outages, conditions] = random_study_of_kilowatts(seed);
+    EXPECT_THAT(audit(*Federation(grid, {}, conditions).solve(), grid, {}, conditions).faults, ::testing::IsEmpty())
+        << seed;
+  }
 }
 
 INSTANTIATE_TEST_SUITE_P(Paths, HighImpedance, ::testing::Bool());

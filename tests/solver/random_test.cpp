@@ -16,7 +16,7 @@ constexpr int seeds_per_test = 25;
 Audit audit_study(const KeptCase& kept) {
   const auto& [grid, outages, conditions] = kept.study;
   Audit found = survey(*Federation(grid, outages, conditions).solve(), grid, outages, conditions);
-  kept.demand_solutions(found);
+  found.demand_solutions(kept.may_collapse);
   return found;
 }
 
@@ -92,8 +92,8 @@ TEST_P(RareNetwork, SatisfiesTheRulesAndMatchesTheCentralSolver) {
   const Audit found = audit_study(kept);
   EXPECT_THAT(found.faults, ::testing::IsEmpty());
   const std::string kind = GetParam().parent_path().filename();
-  EXPECT_TRUE(kept.may_be_refused || (found.both_solved + found.only_federation_solved == 0) ==
-                                         (kind == "no-plausible-root" || kind == "only-a-lower-root"));
+  EXPECT_EQ(found.both_solved + found.only_federation_solved == 0,
+            kind == "no-plausible-root" || kind == "only-a-lower-root");
 }
 
 /// A case's folder says what it once showed, and its name is the seed that drew it.

@@ -1,5 +1,7 @@
 #include <gmock/gmock.h>
 
+#include "base/check.hpp"
+#include "grid/model/resonance.hpp"
 #include "solver_support/audit.hpp"
 #include "solver_support/kept_case.hpp"
 #include "solver_support/random_grids.hpp"
@@ -55,14 +57,13 @@ TEST(AResonantLoop, IsFoundInAMesh) {
 }
 
 TEST(AResonantLoop, IsFoundInEveryKeptCaseThatHasOne) {
-  int resonant = 0;
-  for (const auto& file : kept_case_files(TIELINE_SOURCE_DIR "/tests/solver/cases")) {
-    if (RandomStudy kept = read_kept_case(file).study; std::exchange(kept.conditions.ignores_resonance, false)) {
-      EXPECT_EQ(Federation(kept.grid, {}, kept.conditions).solve()->base().refusal(), peer::REASON_DIVERGED) << file;
-      ++resonant;
-    }
+  const auto files = kept_case_files(TIELINE_SOURCE_DIR "/tests/solver/networks/resonant-loops");
+  for (const auto& file : files) {
+    const RandomStudy kept = read_kept_case(file).study;
+    EXPECT_THROW(grid::refuse_resonant_loops(kept.grid, "the case"), InputError) << file;
+    EXPECT_EQ(Federation(kept.grid, {}, kept.conditions).solve()->base().refusal(), peer::REASON_DIVERGED) << file;
   }
-  EXPECT_GE(resonant, 5);
+  EXPECT_GE(files.size(), 5);
 }
 
 }  // namespace

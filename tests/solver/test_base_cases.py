@@ -165,6 +165,10 @@ def test_cuts_agree_where_neither_switching_nor_relaxing_finds_a_state(program, 
 
 
 @open_bug("borders-choose-between-two-reasons")
-@pytest.mark.parametrize("seed", [62002056, 62007087, 62009272])
+def test_every_cut_finds_a_root_beyond_the_headroom(program):
+    cuts_must_agree(program, 753001381)
+
+
+@pytest.mark.parametrize("seed", [62002056, 62007087, 62009272, 753000252])
 def test_cuts_agree_on_the_reason_for_a_refusal(program, seed):
     cuts_must_agree(program, seed)

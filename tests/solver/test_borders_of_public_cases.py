@@ -3,11 +3,10 @@
 import shutil
 
 from deployment import Deployment
-from open_bugs import open_bug, promised
+from open_bugs import promised
 from verdicts import PUBLIC_CASES
 
 
-@open_bug("borders-leave-a-public-outage-undetermined")
 def test_an_outage_of_case145_has_one_verdict_in_two_areas_and_in_three(program, tmp_path):
     shutil.copy(PUBLIC_CASES / "case145.m", tmp_path / "case.m")
     (tmp_path / "contingencies.csv").write_text("id,kind,element\nline,branch,424\n")

@@ -1,6 +1,6 @@
 """Twin feeders stay off their lower branches, whatever happens at the border."""
 
-from open_bugs import open_bug, promised
+from open_bugs import promised
 from small_networks import deploy
 from steps import publish
 
@@ -28,7 +28,6 @@ def test_the_loss_of_a_tie_leaves_both_feeders_on_the_upper_branch(program, tmp_
         assert lowest_pu > ABOVE_THE_NOSES_PU
 
 
-@open_bug("series-capacitor-hides-two-noses")
 def test_a_neighbours_series_capacitor_excuses_no_other_noses(program, tmp_path):
     buses = [*BUSES, (1, 0, 0, 0, 1), (1, 0, 0, 0, 2), (1, 120, 20, 0, 2)]
     compensated_line = [(1, 5, 0, -0.4, 0), (5, 6, 0, 0.02, 0), (6, 7, 0.01, 0.7, 0)]

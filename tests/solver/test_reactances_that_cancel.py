@@ -1,10 +1,9 @@
 """A radial network has no resonance, even if the admittances at one bus add up to nothing."""
 
-from open_bugs import open_bug, promised
+from open_bugs import promised
 from small_networks import deploy
 
 
-@open_bug("reactances-that-cancel-at-a-bus-refuse-a-snapshot")
 def test_a_series_capacitor_may_be_as_large_as_the_line_beside_it(program, tmp_path):
     buses = [(3, 0, 0, 0, 1), (1, 100, 20, 0, 2), (1, 0, 0, 0, 2), (1, 60, 15, 0, 2)]
     units = [(1, 220, 9999, -9999, 1)]

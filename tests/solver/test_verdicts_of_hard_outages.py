@@ -324,22 +324,63 @@ def test_the_branch_and_the_headroom_are_judged_as_by_the_oracle(program, outage
     audit(program, 713017712, "--only", outage)
 
 
-@open_bug("feeder-lies-just-past-the-tolerance")
-@pytest.mark.parametrize(("seed", "outage"), [(2673, "generator-7"), (3851, "generator-10")])
+@pytest.mark.parametrize(
+    ("seed", "outage"),
+    [(2673, "generator-7"), (3851, "generator-10"), (32366, "branch-13"), (30706, "branch-15"), (110775, "tower-1")],
+)
 def test_a_resistive_feeder_is_exact_across_a_border(program, seed, outage):
     audit(program, seed, "--feeders", "--only", outage)
 
 
-@open_bug("false-collapse-on-a-resistive-feeder")
 @pytest.mark.parametrize(("seed", "outage"), [(2677, "branch-3"), (4747, "branch-19")])
 def test_a_resistive_feeders_curve_is_followed_to_its_end(program, seed, outage):
     audit(program, seed, "--feeders", "--only", outage)
 
 
-@open_bug("oracle-disputes-a-feeders-high-root")
 @pytest.mark.parametrize(("seed", "outage"), [(20413, "branch-5"), (21653, "branch-7")])
 def test_a_root_from_a_flat_start_is_upper_for_the_oracle_too(program, seed, outage):
     audit(program, seed, "--feeders", "--only", outage)
+
+
+@pytest.mark.parametrize(("seed", "outage"), [(31562, "generator-3"), (111006, "generator-2"), (112911, "branch-3")])
+def test_the_fast_path_is_not_trusted_where_plants_switch_on_a_resistive_feeder(program, seed, outage):
+    audit(program, seed, "--feeders", "--only", outage)
+
+
+@pytest.mark.parametrize("seed", [3091, 5524, 20701, 20774, 21549])
+def test_a_feeder_that_loses_its_source_gets_the_right_reason_and_last_state(program, seed):
+    audit(program, seed, "--feeders", "--only", "generator-1")
+
+
+@pytest.mark.parametrize("seed", [712008397, 712023486, 713003396, 743000404])
+def test_a_vertical_curve_is_judged_from_where_it_leads_onward(program, seed):
+    audit(program, seed)
+
+
+@pytest.mark.parametrize(
+    ("seed", "options"),
+    [(713014116, ["busbar-29"]), (900000287, ["generator-9"]), (32122, ["generator-3", "--feeders"])],
+)
+def test_a_root_is_linked_to_a_curve_that_lockstep_has_lost(program, seed, options):
+    audit(program, seed, "--only", *options)
+
+
+@open_bug("base-case-takes-a-lower-legal-state")
+def test_a_base_case_does_not_sink_where_other_limit_states_hold_it_up(program):
+    audit(program, 34030, "--feeders", "--outages", "0")
+
+
+@open_bug("sound-root-beside-a-resonance-is-refused")
+def test_a_base_case_is_solved_whose_signs_turn_twice_beside_a_resonance(program):
+    command = [program.path.with_name("solve_study"), "--kept", NETWORKS / "root-beside-a-resonance.m"]
+    result = subprocess.run(command, capture_output=True, text=True, check=False)
+    assert result.returncode == ("FAULT" in result.stdout), result.stderr
+    promised("FAULT" not in result.stdout, result.stdout)
+
+
+@open_bug("unbroken-curve-is-not-connected")
+def test_a_curve_is_followed_where_two_plants_leave_their_setpoints_at_once(program):
+    audit(program, 713012440, "--only", "branch-42")
 
 
 @open_bug("unbroken-curve-is-not-connected")

@@ -6,6 +6,8 @@
 
 #include "solver/small_grids.hpp"
 #include "solver_support/feeders.hpp"
+#include "solver_support/root_grade.hpp"
+#include "solver_support/root_search.hpp"
 
 namespace tieline::solver::testing {
 namespace {
@@ -60,6 +62,26 @@ TEST(TwinFeeders, LeaveLowerRootsThatLieAtUsualVoltages) {
   for_every_cut(twin_feeders(100, 110), expect_upper_base_case);
 }
 
+// Held at its X-nodes, the feeders' area is past one more nose for each line whose capacitor is its neighbour's.
+TEST(TwinFeeders, AreNotExcusedByAnyNumberOfSeriesCapacitors) {
+  for (const bool are_ties : {false, true}) {
+    SmallGrid grid = twin_feeders(100, 110);
+    grid.set_areas({1, are_ties ? 1 : 2, 2, 2});
+    for (int lines = 1; lines <= 5; ++lines) {
+      SCOPED_TRACE(lines);
+      const int first = static_cast<int>(grid.buses.size()) + 1;
+      for (const int area : {1, 2, 2}) {
+        grid.buses.push_back({.number = std::ssize(grid.buses) + 1, .area = area, .base_kv = 380});
+      }
+      grid.line(1, first, -0.4);
+      grid.line(first, first + 1, 0.02);
+      grid.line(first + 1, first + 2, 0.7).r_pu = 0.01;
+      grid.load(first + 2, 120, 20);
+      expect_upper_base_case(grid);
+    }
+  }
+}
+
 TEST(TwinFeeders, AreNotLeftOnTheLowerBranchByTheOutageOfBothMainLines) {
   SmallGrid grid = twin_feeders(100, 110);
   grid.line(2, 3, 0.03);
@@ -72,6 +94,23 @@ TEST(TwinFeeders, AreNotLeftOnTheLowerBranchByTheOutageOfBothMainLines) {
       EXPECT_FALSE(run->outage("tower").connected());
       expect_upper_roots(cut, run->report("tower"));
     });
+  }
+}
+
+// With half of both its load and its capacitor, such a feeder has no root.
+TEST(ACompensatedFeeder, HasOnlyItsHighRootTakenForUpperByTheOracle) {
+  SmallGrid grid(2);
+  grid.unit(1, 0);
+  grid.line(1, 2, 1);
+  grid.load(2, 0, 90);
+  grid.bus(2).bs_mvar = 80;
+  const Physics physics;
+  const WholeNetwork network(grid, physics, permitted_islands(grid, nullptr).front());
+  const Island island(grid, physics, network, network.slacks.front());
+  for (const int sign : {-1, 1}) {
+    CentralState state = start_of(grid, network, nullptr);
+    state.vm[1] = (1 + sign * std::sqrt(1 - 4 * 0.2 * 0.9)) / (2 * 0.2);
+    EXPECT_EQ(side_of(island, state), sign > 0 ? Side::upper : Side::lower);
   }
 }
 

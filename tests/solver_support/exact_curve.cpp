@@ -20,6 +20,35 @@ ExactCurve::ExactCurve(const Island& island, CentralState start, std::span<const
     start_.limit[reference] = 0;
   }
   tracer_.emplace(equations_, equations_.start_at(start_, made), step_pu);
+  leap_if_vertical();
+}
+
+// Where no equation gives the level of the voltages, rounding would choose whether the curve sets out up or down.
+void ExactCurve::leap_if_vertical() {
+  constexpr double vertical_pu = 1e5;
+  constexpr double onward = 1e-3;
+  const Point start = tracer_->point();
+  Coordinates tangent;
+  equations_.evaluate(start);
+  if (equations_.is_regulated(start) || equations_.linearise(tangent) == 0 ||
+      equations_.length_pu(tangent) < vertical_pu) {
+    return;
+  }
+  const auto leads_onward = [&](const Point& from) {
+    return Tracer(equations_, from, step_pu_).advance(onward, 0) == Tracer::End::reached;
+  };
+  if (leads_onward(start)) {
+    return;
+  }
+  for (const int node : equations_.plants()) {
+    Point held = start;
+    held.limit[node] = 0;
+    if (equations_.solve_at_share(held) && breaches().empty() && leads_onward(held)) {
+      tracer_.emplace(equations_, std::move(held), step_pu_);
+      starts_with_leap_ = true;
+      return;
+    }
+  }
 }
 
 CentralState ExactCurve::state_at(const Point& point) const {

@@ -39,6 +39,7 @@ class ExactCurve {
   [[nodiscard]] int size() const { return equations_.size(); }
 
  private:
+  void leap_if_vertical();
   /// At the point that was solved last: each gap that is past its end, with its node. The worst comes first.
   [[nodiscard]] std::vector<std::pair<double, int>> breaches() const;
 

@@ -86,7 +86,6 @@ Solve::Solve(const PerCenter<std::vector<std::shared_ptr<const AreaSolver>>>& so
       add_beside(opening, [&] { center.cases.push_back(solver->open(center.snapshot)); });
     }
     outlines[id] = carried(center.cases.front()->outline());
-    outlines[id].set_may_resonate(outlines[id].may_resonate() && !conditions.ignores_resonance);
     for (std::size_t outage = 0; outage < center.solver->keys().size(); ++outage) {
       const std::string& name = center.solver->model().outages[outage].id;
       ids_[keys_[name] = center.solver->keys()[outage]] = name;

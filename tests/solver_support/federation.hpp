@@ -25,7 +25,6 @@ struct Conditions {
   int threads = 1;      ///< For the outages.
   bool lanes = true;    ///< If not, every outage takes the general path.
   bool groups = false;  ///< Hard outages share their exchanges as in a node, so their costs count as the batches'.
-  bool ignores_resonance = false;  ///< The searches then meet networks that a node refuses.
   /// Sees every question and its answer, from the thread that asks.
   const Tap* tap = nullptr;
   SnapshotBudget* budget = nullptr;  ///< Bounds the outages that skip the lanes, which have no other.

@@ -313,7 +313,7 @@ bool IslandEquations::is_balanced(std::span<const double> mismatches) const {
 
 std::vector<Phasor> IslandEquations::power_slopes(const Coordinates& direction) const {
   const double left = loading();
-  const double unloaded = is_unloading_ ? direction.share : 0;
+  const double unloaded = is_unloading_ ? direction.share * fading_power_ * std::pow(at_.share, fading_power_ - 1) : 0;
   const auto relative = [&](int node) { return direction.x[2 * node + 1] / at_.x[2 * node + 1]; };
   std::vector<Phasor> slopes(nodes_.size());
   for (int index = 0; index < size(); ++index) {

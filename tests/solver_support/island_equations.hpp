@@ -4,6 +4,7 @@
 // its limit state and the same units share the slack. A piece ends where one of its *gaps* closes. F is continuous from
 // piece to piece, so the sign of det dF/dx says all along a curve whether the share rises or falls.
 
+#include <cmath>
 #include <span>
 #include <vector>
 
@@ -38,6 +39,8 @@ class IslandEquations {
   /// Makes `state` hold at share 0, and flat voltages at share 1, where no injection, shunt or ratio is left. There are
   /// no gaps: plants keep their limit states, and units their parts of the slack.
   Point unload_from(const CentralState& state);
+  /// The shunts and ratios fade with this power of the share, so above 1 they outlast the injections.
+  void set_fading_power(int power) { fading_power_ = power; }
   /// Makes a node hold the voltage that it has at `point`, while unloading. The one before is released.
   void hold(int node, const Point& point);
 
@@ -122,7 +125,7 @@ class IslandEquations {
   [[nodiscard]] bool is_held(const Point& point, int node) const;
   [[nodiscard]] double q_made(int node) const;
   /// What is left of the shunts, the charging and the logarithms of the ratios.
-  [[nodiscard]] double loading() const { return is_unloading_ ? 1 - at_.share : 1; }
+  [[nodiscard]] double loading() const { return is_unloading_ ? 1 - std::pow(at_.share, fading_power_) : 1; }
   /// By node: of what its sources must make, along `direction`.
   [[nodiscard]] std::vector<Phasor> power_slopes(const Coordinates& direction) const;
   [[nodiscard]] std::vector<double> mismatch_slopes(const Coordinates& direction) const;
@@ -139,6 +142,7 @@ class IslandEquations {
   std::vector<double> sharp_kinks_;  ///< Those that end a piece. At the others, one of very many units stops.
   int last_kink_ = -1;
   bool is_unloading_ = false;
+  int fading_power_ = 1;
   int extra_held_ = -1;
   Point at_;
   SparseSystem jacobian_;

@@ -54,19 +54,11 @@ KeptCase read_kept_case(const fs::path& file) {
                                                word("q_limits") == "1"},
                                    .replicas = std::stoi(word("replicas")),
                                    .threads = std::stoi(word("threads")),
-                                   .lanes = word("lanes") == "1",
-                                   .ignores_resonance = !words_of(text, "ignores_resonance").empty()}};
+                                   .lanes = word("lanes") == "1"}};
   for (const std::string& id : words_of(text, "outages")) {
     study.outages.push_back(outage_named(id, study.grid));
   }
-  return {std::move(study), words_of(text, "may_collapse"), !words_of(text, "may_be_refused").empty()};
-}
-
-void KeptCase::demand_solutions(Audit& found) const {
-  found.demand_solutions(may_collapse);
-  std::erase_if(found.faults, [&](const std::string& fault) {
-    return may_be_refused && fault.starts_with("base case: REASON_DIVERGED");
-  });
+  return {std::move(study), words_of(text, "may_collapse")};
 }
 
 std::vector<fs::path> kept_case_files(const fs::path& path) {

@@ -11,7 +11,7 @@
 //   % may_collapse: busbar-7
 //
 // `busbar-N` is the loss of every branch at bus N. `may_collapse` is optional. It names the outages whose curves end,
-// though the plain central solver finds a root elsewhere. `may_be_refused: 1` says the like of the base case.
+// though the plain central solver finds a root elsewhere.
 
 #include <filesystem>
 #include <string>
@@ -25,10 +25,6 @@ namespace tieline::solver::testing {
 struct KeptCase {
   RandomStudy study;
   std::vector<std::string> may_collapse;
-  bool may_be_refused = false;
-
-  /// Makes a fault of every solution that is missed, but for those that the file excuses.
-  void demand_solutions(Audit& found) const;
 };
 
 KeptCase read_kept_case(const std::filesystem::path& file);

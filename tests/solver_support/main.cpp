@@ -274,7 +274,7 @@ int run_kept(const Options& options) {
   return run_each(files.size(), options, [&](std::size_t index) {
     const KeptCase kept = read_kept_case(files[index]);
     Audit found = survey_small(files[index].parent_path().filename() / files[index].filename(), kept.study, options);
-    kept.demand_solutions(found);
+    found.demand_solutions(kept.may_collapse);
     found.label(files[index].string() + ", ");
     return found;
   });

@@ -12,12 +12,13 @@
 namespace tieline::solver::testing {
 namespace {
 
-Side unload(IslandEquations& equations, const Point& root) {
+Side unload(IslandEquations& equations, const Point& root, int fading_power) {
   constexpr double step_pu = 0.04;
   constexpr double widest_turn_pu = 0.3;
   // Not to the very end, where a plant behind a pure resistance, or a loop with no net reactance, makes a nose.
   constexpr double goal = 0.999;
   constexpr double flat_pu = 0.02;
+  equations.set_fading_power(fading_power);
   Tracer tracer(equations, root, step_pu, goal - 1);
   const Tracer::End end = tracer.advance(goal, widest_turn_pu);
   if (end == Tracer::End::stalled) {
@@ -31,6 +32,14 @@ Side unload(IslandEquations& equations, const Point& root) {
     return Side::lower;
   }
   return tracer.turns().empty() ? Side::upper : Side::doubtful;
+}
+
+/// A load that only its capacitors make solvable has no root at all with half of both, so its two roots meet on the
+/// way. With the load taken off first, the upper one runs to flat voltages.
+Side unload(IslandEquations& equations, const Point& root) {
+  constexpr int loads_first = 9;
+  const Side together = unload(equations, root, 1);
+  return together == Side::lower && unload(equations, root, loads_first) == Side::upper ? Side::upper : together;
 }
 
 int determinant_sign(IslandEquations& equations, const Point& point) {

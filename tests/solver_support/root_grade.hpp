@@ -1,8 +1,8 @@
 #pragma once
 
 // What kind of root a state is. It is on the upper branch if the network can be unloaded from there: as the injections,
-// shunts and ratios fade away together, with each plant in its limit state, the curve runs to flat voltages. From the
-// lower branch it runs to a short circuit, or turns back.
+// shunts and ratios fade away together, or else the injections first, with each plant in its limit state, the curve
+// runs to flat voltages. From the lower branch it runs to a short circuit, or turns back.
 
 #include <string>
 #include <utility>

@@ -225,6 +225,14 @@ class Judge {
     return std::ranges::any_of(islands_, [](IslandOutage& each) { return each.has_event_at_end(); });
   }
 
+  /// A verdict need not pass over a narrow turn, and what lies beyond one is an answer only if it is ordinary.
+  static bool ends_unusually_past_a_turn(IslandOutage& each) {
+    const auto is_answer = [](const IslandOutage::Found& found) {
+      return found.root.is_ordinary() && found.root.has_headroom;
+    };
+    return !each.turns.empty() && !each.is_unchanged() && std::ranges::none_of(each.roots(), is_answer);
+  }
+
   void judge_unsolved() {
     const peer::Reason reason = verdict_.no_solution;
     const IslandOutage::Found* found = solution();
@@ -236,7 +244,7 @@ class Judge {
     }
     require(reason == peer::REASON_COLLAPSE || reason == peer::REASON_SHORTFALL, "{} is no verdict on an outage",
             peer::Reason_Name(reason));
-    if (found != nullptr && !has_event_at_end()) {
+    if (found != nullptr && !has_event_at_end() && std::ranges::none_of(islands_, ends_unusually_past_a_turn)) {
       // A curve on which no plant holds a voltage says little about the network.
       const auto is_adrift = [](const IslandOutage& each) {
         return !each.is_complete() && !each.island.is_regulated(each.state);
@@ -293,8 +301,11 @@ class Judge {
     const auto lacks_headroom = [](IslandOutage& each) {
       // If the curve turns at once, it never shows that units which cannot move have nothing to spare.
       const bool has_none = each.island.slack.headroom(1) == 0 && each.island.slack.headroom(-1) == 0;
-      return each.headroom_end || each.has_stalled() || (each.is_complete() ? each.has_event_at_end() : has_none) ||
-             each.has_root_past_headroom();
+      const double taken_pu = each.state.slack[each.island.slack.island];
+      const bool turns_at_its_end =
+          !each.is_complete() && std::abs(taken_pu) > (1 - share_tolerance) * each.island.slack.headroom(taken_pu);
+      return each.headroom_end || turns_at_its_end || each.has_stalled() ||
+             (each.is_complete() ? each.has_event_at_end() : has_none) || each.has_root_past_headroom();
     };
     require(!network_.is_balanced() || std::ranges::any_of(islands_, lacks_headroom),
             "a shortfall, but there is headroom to spare: {}",

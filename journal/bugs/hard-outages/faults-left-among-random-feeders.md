@@ -1,14 +1,16 @@
-# Faults that are left among random feeders
+# More faults among random feeders
 
-The audit's new `--feeders` found these in seeds 1,000 to 6,999 and 20,000 to 21,999, among 152,000 solved states.
+The audit's `--feeders` found these. The last three rows follow the loss of the feeder's source, which is hundreds of times its other units.
 
-| Open bug | Cases | What is known |
+| Seeds | How it showed | Cause and fix |
 |---|---|---|
-| `feeder-lies-just-past-the-tolerance` | 2673 `generator-7`, 3851 `generator-10` | Both are on the general path. The second is exact in one area. Counting how far the X-nodes turn an area's angles, in `is_too_rough_for_a_result`, changed neither |
-| `false-collapse-on-a-resistive-feeder` | 2677 `branch-3` and its twins, 4747 `branch-19` | Not traced |
-| `oracle-disputes-a-feeders-high-root` | 20413 `branch-5`, 21653 `branch-7` | Both were `undetermined` before [the flat start](collapse-though-an-ordinary-state-exists.md). Leaving out the search from above changes nothing. The oracle fades shunts with the loads, and may meet a nose only on its own way. Which test is right was not settled |
+| 31562 | `connected` on the fast path, past a turn | A plant crossed its whole range. That sent an outage to the general path only beside a series capacitor, and now does in an area with a resistive line. Doing so everywhere lost a sound outage from the lanes |
+| 111006, 112911 | The same, and a state 1.8e-4 pu out | A plant only left its limit. In such an area of up to 100 buses, any switch now takes the general path |
+| 5524 | A `collapse` on a curve with no turn | The far side of the turn lay on another piece of the curve, where the headroom ends. A bracket in which it may end is now left to lockstep |
+| 20701, 20774, 21549 | A last state at 600 to 1,000 pu | The voltages rise without end at one share. The last state is now taken from before that stretch |
+| 3091 | A `shortfall`, with headroom to spare | It had 1.4 kW, or 0.08%. The oracle now takes either reason in the last 0.5%. My first guess, a wide turn taken for a narrow one, was wrong |
 
-Two more faults only dispute a label, at a share under 0.005 of the loss of the source: 3091 and 5524, `generator-1`.
-The same outage collapses at hundreds of pu in 20701, 20774 and 21549, with a last state that is off the curve.
+The four small networks that [the last audit](../../decisions/testing/the-closing-audit.md) excused by inspection start on a vertical curve, where rounding chose the oracle's direction.
+If that leads back, it now leaps to the setpoint from which the curve leads on.
 
-**Tests.** `test_a_resistive_feeder_is_exact_across_a_border`, `test_a_root_from_a_flat_start_is_upper_for_the_oracle_too` and `test_a_resistive_feeders_curve_is_followed_to_its_end`, which are expected to fail.
+**Tests.** In `tests/solver/test_verdicts_of_hard_outages.py`, by these seeds.

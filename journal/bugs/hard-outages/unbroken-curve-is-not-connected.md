@@ -18,5 +18,11 @@ It now sets out from the last point of the curve that has not yet passed its sha
 All 29 have a whole chain, in two or three exchanges. But they alone, of about 490 hard outages, start with the other sign of the determinant, and keep it: the curve lies on the lower branch, as was
 shown independently for the last four. The oracle's audit of the first 25 was given up after seven minutes, so whether an upper state lies elsewhere is not known.
 
-**Still open.** In 421132588, `branch-12`, the chain is whole, but the five signs take both its ends for the lower branch, and the oracle does not.
+**Three more causes** made lockstep lose a curve with no turn: a rough state at the wrong limits (713014116), a flat curve within the band of the limit rules (900000287), and a neighbour's angles that
+the owner cannot see (feeder 32122). In a small network, a root that a search then finds is now linked to the chain by halving, with plain solves. That takes up to 150 exchanges, and its failure loses nothing.
+
+**Still open.** In 713012440, `branch-42`, two plants switch at one moment and feign a turn. Linking across that turn made a state `connected` that lies 6.8e-4 pu from the curve's end, so it was taken out.
+
+In 421132588, `branch-12`, the chain is whole, but the five signs take both its ends for the lower branch, and the oracle does not.
 The sign turns between the weights 0.003 and 0.01, so J₀ is all but singular there. Starting at a later weight would pass it, but an island in which little or no voltage is held needs the weight 0.
+Detuning J₀ by 0.07% passes it, but also passes `busbar-29` of kept case 311718, which has the same signs, and which the oracle calls lower.

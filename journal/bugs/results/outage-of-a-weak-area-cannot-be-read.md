@@ -13,6 +13,6 @@ comes from. The general path tries every read of such an area before it stores t
 
 **Cost.** One more solve for each outage of such an area. An area with a tie pays nothing.
 
-**Left.** Seven of those base cases are 2e-5 to 9e-5 pu from the oracle's. Which of the two is out, at these impedances, was not examined.
+**Since.** Seven of those base cases were 2e-5 to 9e-5 pu from the oracle's. `BaseCasesOfKilowatts` now holds 200 such networks to 1e-5 pu, and all pass.
 
 **Test.** `HighImpedance.EverySolvedOutageOfAnAreaWithNoTieReadsBack`, which failed on the fast path without the fix.

@@ -2,11 +2,10 @@
 
 #include <algorithm>
 #include <cmath>
-#include <random>
 
 #include "base/malformed.hpp"
 #include "base/spare_threads.hpp"
-#include "solver/algebra/vectors.hpp"
+#include "solver/algebra/reversed_modes.hpp"
 #include "solver/area/jacobian.hpp"
 #include "solver/area/starts.hpp"
 
@@ -18,6 +17,14 @@ namespace {
 constexpr double least_reactor_pu = 1e-7;
 constexpr double reactor_share = 1e-12;
 
+/// Round reactances can cancel exactly, in the island or in an area with its X-nodes held. Rounding would then decide
+/// the test, so J0 has each series capacitor a little smaller.
+Complex unloaded_admittance(const Line& line) {
+  constexpr double detuning = 1.00003;
+  const Complex admittance = line.live ? series_admittance(line) : 0;
+  return admittance.imag() > 0 ? detuning * admittance : admittance;
+}
+
 /// At flat voltages, admittances that are turned by the true voltages have the Jacobian J. That is linear in them.
 class Admittances {
  public:
@@ -26,8 +33,7 @@ class Admittances {
     const Layout& layout = *area.problem().layout;
     const std::span voltages = area.voltages();
     std::vector<Complex> by_line(network.lines.size());
-    std::ranges::transform(network.lines, by_line.begin(),
-                           [](const Line& line) { return line.live ? series_admittance(line) : 0; });
+    std::ranges::transform(network.lines, by_line.begin(), unloaded_admittance);
     series_.resize(layout.ends.size());
     for (int position = 0; position < network.node_count(); ++position) {
       const Node node = layout.pattern->node_at(position);
@@ -144,6 +150,13 @@ std::vector<Pair> interior_product(const Pattern& pattern, std::span<const Block
   return product;
 }
 
+std::vector<Pair> held_response(const BorderedLu& factors, std::vector<Pair> side) {
+  factors.forward(side);
+  std::fill(side.begin() + factors.pattern().interior_count(), side.end(), Pair{});
+  factors.backward(side);
+  return side;
+}
+
 Blend blend_of(const Interior& area, const BorderedLu& factors) {
   const Network& network = area.network();
   const Problem& problem = area.problem();
@@ -176,43 +189,15 @@ std::vector<Blend> blends_of(const Interior& area) {
   return blends;
 }
 
-// The Cayley transform I - 2 (1 - t) B^-1 J0 takes just the left half-plane outside the unit circle, so only such a
-// mode grows under its powers. One that is near its nose does so slowly, and only then are all the steps taken.
-LastingMode lasting_mode(int size, const std::function<std::vector<double>(std::span<const double>)>& ratio) {
-  constexpr int most_steps = 200;
-  constexpr double least_growth = 1.5;  // Over the second half of them.
-  constexpr double faded = 1e-4;
-  constexpr double grown = 1e6;
-  std::minstd_rand random;
-  std::vector<double> mode(size);
-  std::ranges::generate(mode, [&] { return static_cast<double>(random()) / std::minstd_rand::max(); });
-  double length = 1;
-  double halfway = 0;
-  for (int step = 1; step <= most_steps && length > faded && length < grown; ++step) {
-    std::ranges::transform(mode, ratio(mode), mode.begin(),
-                           [](double own, double by) { return own - 2 * (1 - probed_weight) * by; });
-    length = std::sqrt(dot(mode, mode));
-    halfway = step == most_steps / 2 ? length : halfway;
-  }
-  return length > faded ? LastingMode{std::move(mode), length > least_growth * halfway} : LastingMode();
-}
-
 bool hides_two_noses(const Interior& area, std::span<const Blend> blends) {
   // One nose is for the determinants to judge. It may be only the anchor's, which here takes the imbalance alone.
   BlendedMatrices matrices(area);
   matrices.dissolve_groups();
-  const bool has_other_signs = area.problem().anchor || area.groups() != nullptr;
-  if (has_turned(blends) || (has_other_signs && matrices.factors(0).sign() != matrices.factors(1).sign())) {
-    return false;
-  }
   const int bus_count = area.network().bus_count();
   const BorderedLu factors = matrices.factors(probed_weight);
   const std::vector<Block> unloaded = matrices.blocks(0);
   const auto ratio = [&](std::span<const double> mode) {
-    std::vector<Pair> side = interior_product(factors.pattern(), unloaded, mode);
-    factors.forward(side);
-    std::fill(side.begin() + bus_count, side.end(), Pair{});
-    factors.backward(side);
+    const std::vector<Pair> side = held_response(factors, interior_product(factors.pattern(), unloaded, mode));
     std::vector<double> step;
     step.reserve(mode.size());
     for (const Pair& each : std::span(side).first(bus_count)) {
@@ -220,7 +205,19 @@ bool hides_two_noses(const Interior& area, std::span<const Blend> blends) {
     }
     return step;
   };
-  return lasting_mode(2 * bus_count, ratio).is_reversed;
+  const auto counts = [](const ReversedMode& mode) {
+    return !mode.is_marginal && is_past_a_nose((1.0 + mode.eigenvalue) / 2.0, mode.eigenvalue);
+  };
+  return std::ranges::count_if(reversed_modes(2 * bus_count, ratio), counts) >= (has_turned(blends) ? 3 : 2);
+}
+
+std::vector<Pair> rises_by_capacitors(const Interior& area) {
+  const Network& network = area.network();
+  std::vector<Pair> side(network.node_count());
+  for (Node bus = 0; bus < network.bus_count(); ++bus) {
+    side[bus].q = is_held(area.state(), bus) ? 0 : std::max(0.0, network.buses[bus].shunt.imag());
+  }
+  return held_response(BlendedMatrices(area).factors(0), std::move(side));
 }
 
 void tell_blends(const std::vector<Blend>& blends, peer::PathAnswer& answer) {

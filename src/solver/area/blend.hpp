@@ -33,21 +33,18 @@ inline bool has_turned(std::span<const Blend> blends) {
   return blends.front().sign != blends.back().sign;
 }
 
-/// The weight at which `lasting_mode` looks.
-inline constexpr double probed_weight = 0.8;
+/// Of a reversed mode, by its stiffness at half and at the whole weight, against that with no load. Twins turn straight
+/// round. Near a series resonance two modes also turn aside as a complex pair, but at a light load.
+inline bool is_past_a_nose(Complex halfway, Complex loaded) {
+  constexpr double straight_cosine = -0.8;
+  return !(loaded.real() >= straight_cosine * std::abs(loaded) && (loaded / halfway).real() >= 0);
+}
 
-struct LastingMode {
-  std::vector<double> direction;  ///< Empty if every eigenvalue is positive, and far from both zero and infinity.
-  bool is_reversed = false;
-};
-
-/// Signs count noses only modulo two, and past two of them the eigenvalues of J0^-1 J can even be a complex pair. This
-/// seeks a direction in which that matrix has a negative real part. `ratio` multiplies a vector of that `size` by
-/// B^-1 J0, where B is that blend.
-LastingMode lasting_mode(int size, const std::function<std::vector<double>(std::span<const double>)>& ratio);
-
-/// With its X-nodes held, the area has such a direction, though the signs of its `blends` do not show it.
+/// With its X-nodes held, the area is past at least two more noses than the signs of its `blends` show.
 bool hides_two_noses(const Interior& area, std::span<const Blend> blends);
+
+/// By node: how far the capacitors alone would raise the voltages, to first order, with the X-nodes held.
+std::vector<Pair> rises_by_capacitors(const Interior& area);
 
 void tell_blends(const std::vector<Blend>& blends, peer::PathAnswer& answer);
 /// Of an area with that many live halves.

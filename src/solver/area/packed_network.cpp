@@ -136,7 +136,14 @@ BorderedLu::RowFiller jacobian_rows(const Layout& layout, const Network& network
     const auto [first, end] = layout.end_ranges[position];
     const Complex near = voltages[node];
     Complex mutuals;
-    for (const auto& [admittance, far, slot] : std::span(packed.couplings).first(end).subspan(first)) {
+    Complex own = packed.own[node];
+    for (auto [admittance, far, slot] : std::span(packed.couplings).first(end).subspan(first)) {
+      // At flat voltages a series capacitor can cancel its area's lines exactly, which would leave no equivalent.
+      if (admittance.imag() < 0) [[unlikely]] {
+        constexpr double detuning = 2e-7;
+        own -= detuning * admittance;
+        admittance *= 1 + detuning;
+      }
       const Complex mutual = near * std::conj(admittance * voltages[far]);
       const Complex by_far = mutual / state.vm[far];
       Block& block = blocks[slot];
@@ -148,7 +155,7 @@ BorderedLu::RowFiller jacobian_rows(const Layout& layout, const Network& network
     }
     const double vm = state.vm[node];
     const Complex residual = is_bus && !residuals.empty() ? Complex(residuals[node].p, residuals[node].q) : 0;
-    const Complex by_near = 2 * vm * std::conj(packed.own[node]) + (mutuals - residual) / vm + packed.current_at(node);
+    const Complex by_near = 2 * vm * std::conj(own) + (mutuals - residual) / vm + packed.current_at(node);
     Block& block = blocks[layout.pattern->diagonal_slots()[position]];
     block.p_by_angle -= mutuals.imag();
     block.p_by_magnitude += by_near.real();

@@ -29,6 +29,14 @@ bool must_give_up(const LaneCase& each) {
   return each.weakness.is_too_much() || each.correction.is_exhausted() || each.regroups;
 }
 
+/// Reactive power hardly moves a voltage behind one, so plants can work against each other there too.
+bool has_resistive_line(const Network& network) {
+  constexpr double least_ratio = 1.25;
+  return std::ranges::any_of(network.lines, [](const Line& line) {
+    return line.live && series_admittance(line).real() > least_ratio * std::abs(series_admittance(line).imag());
+  });
+}
+
 class Group {
  public:
   Group(const LaneArea& area, const LinearModel& model, const BoundaryGrid& grid, std::span<LaneCase* const> cases)
@@ -166,7 +174,7 @@ class Group {
         !each.correction.ever_switched().empty()) {
       return true;
     }
-    if (!tables_.has_few_plants() || !tables_.has_series_capacitor || each.correction.switches().empty()) {
+    if (!tables_.has_few_plants() || each.correction.switches().empty()) {
       return false;
     }
     // That is how a curve doubles back, and the state on its other side may hardly differ from the base case's.
@@ -174,7 +182,11 @@ class Group {
       const auto [low, high] = std::minmax(tables_.regulators[change.plant].mode, change.mode);
       return low == Mode::at_q_min && high == Mode::at_q_max && change.q_min < change.q_max;
     };
-    if (std::ranges::any_of(each.correction.switches(), has_crossed_its_range)) {
+    const bool has_crossed = std::ranges::any_of(each.correction.switches(), has_crossed_its_range);
+    if (!tables_.has_series_capacitor) {
+      return (has_crossed || is_small(area_.base->network)) && has_resistive_line(area_.base->network);
+    }
+    if (has_crossed) {
       return true;
     }
     const std::vector<Complex> voltages = voltages_of(lane);

@@ -6,6 +6,7 @@
 
 #include "base/digest.hpp"
 #include "base/malformed.hpp"
+#include "solver/area/blend.hpp"
 #include "solver/area/line_angles.hpp"
 #include "solver/area/near_nose.hpp"
 #include "solver/area/violations.hpp"
@@ -96,10 +97,13 @@ void take_newton_step(Interior& area, std::span<const double> boundary, double l
 }
 
 void flatten(Interior& area, const peer::NewtonStep& flat) {
-  const double vm = flat.raises() ? continuation::highest_plausible_vm_pu : 1;
+  // A compensated feeder has its nose above the voltage of its source.
+  const std::vector<Pair> rises = flat.raises() ? rises_by_capacitors(area) : std::vector<Pair>();
   std::vector<Pair> step(area.network().bus_count());
   for (Node bus = 0; bus < std::ssize(step); ++bus) {
     if (area.network().energised[bus] != 0) {
+      const double vm =
+          flat.raises() ? continuation::highest_plausible_vm_pu * (1 + std::clamp(rises[bus].q, 0.0, 1.0)) : 1;
       step[bus] = {flat.flattens() ? -area.state().va[bus] : 0, vm - area.state().vm[bus]};
     }
   }
@@ -244,6 +248,26 @@ float sag_of(const Interior& area) {
   return static_cast<float>(std::ceil(sag / continuation::sag_step_pu) * continuation::sag_step_pu);
 }
 
+/// The most that the errors which an outage may end with turn a bus against the X-nodes. Between held voltages on a
+/// resistive line, a small error of magnitude drives a large reactive flow, and that turns the angles.
+double turn_within_tolerance_rad(const Interior& area) {
+  const ReducedArea reduced(area, area.state().slack, {});
+  std::vector<double> rise(area.boundary().size());
+  std::vector<double> slack(rise.size());
+  double pu_per_slack = 0;
+  const std::vector<double> flows = reduced.flows(ReducedArea::by_slack);
+  for (std::size_t row = 0; row < flows.size(); row += 2) {
+    pu_per_slack += flows[row];
+    rise[row + 1] = continuation::last_boundary_step;
+  }
+  slack.rbegin()[1] = std::min(continuation::slack_per_step * continuation::last_boundary_step,
+                               continuation::outage_tie_tolerance_pu / std::abs(pu_per_slack));
+  const std::vector<Pair> by_rise = reduced.expand(rise, false);
+  const std::vector<Pair> by_slack = reduced.expand(slack, false);
+  return std::transform_reduce(by_rise.begin(), by_rise.end(), by_slack.begin(), 0.0, std::ranges::max,
+                               [](Pair one, Pair other) { return std::abs(one.p) + std::abs(other.p); });
+}
+
 /// The driver ends an outage once Newton's step is short at the X-nodes and in its own area. Beside a nose, a bus of
 /// this area can then still be far off: by its own residual, or by what it makes of the X-nodes' error. That is less
 /// than the last correction, if `move` was one.
@@ -255,7 +279,8 @@ bool is_too_rough_for_a_result(const Interior& area, const Interior& before, con
   }
   const bool corrects = before.ramp() == 1 && (!move.has_newton() || move.newton().length() > 0);
   return !(corrects && area.is_within(largest_error_pu, before.state())) &&
-         largest_magnification(area) * continuation::last_boundary_step > largest_error_pu;
+         (largest_magnification(area) * continuation::last_boundary_step > largest_error_pu ||
+          turn_within_tolerance_rad(area) > largest_error_pu);
 }
 
 template <typename List>

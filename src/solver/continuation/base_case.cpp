@@ -232,9 +232,7 @@ class BaseCase {
     if (!is_settled()) {
       co_await follow_from_no_load();
     }
-    if (!best_.is_sound() && lower_ && origin_) {
-      consider(co_await solve_from_above(coordinator_, lower_, plain_start(), base_tolerance));
-    }
+    co_await seek_upper_twin();
     if (is_overwhelmed_ && !has_met_a_solution() && !must_restart()) {
       give_up_hope();
     }
@@ -247,9 +245,19 @@ class BaseCase {
     } else if (!is_settled()) {
       co_await solve_as_textbook();
     }
+    co_await seek_upper_twin();
     if (!best_.is_sound() && coordinator_.has_lost_voltage_control()) {
       const CheckedPoint start = co_await begin(problem_.start(Start::MODEL));
       consider(co_await regain_voltage_control(coordinator_, start, base_tolerance));
+    }
+    co_return true;
+  }
+
+  /// Once, as soon as any search has met a lower root.
+  Task<bool> seek_upper_twin() {
+    const CheckedPoint lower = coordinator_.lower_root();
+    if (!best_.is_sound() && lower && origin_ && !std::exchange(has_sought_twin_, true)) {
+      consider(co_await solve_from_above(coordinator_, lower, plain_start(), base_tolerance));
     }
     co_return true;
   }
@@ -264,13 +272,9 @@ class BaseCase {
   /// Only the curve from no load vouches for a root at implausible voltages. One from given voltages can end below two
   /// noses, which hide each other from the test of the branch.
   void consider(Candidate candidate, Standing least = Standing::unregulated) {
-    if (candidate.standing == Standing::lower_branch) {
-      lower_ = candidate.point;
-    }
     if (candidate.is_root() && candidate.standing < least) {
       return;
     }
-    ran_out_ = ran_out_ || candidate.reason == peer::REASON_SHORTFALL;
     if (candidate.is_root() && (!best_.is_root() || rank_as_base_case(candidate) > rank_as_base_case(best_))) {
       best_ = std::move(candidate);
     }
@@ -418,12 +422,14 @@ class BaseCase {
     co_return true;
   }
 
+  /// Only a root shows a shortfall. Whether a curve passes the headroom on its way to a nose depends on the borders.
   [[nodiscard]] Candidate refusal() const {
-    Candidate candidate{ran_out_ ? peer::REASON_SHORTFALL : peer::REASON_DIVERGED};
+    const bool ran_out = best_.reason == peer::REASON_SHORTFALL;
+    Candidate candidate{ran_out ? peer::REASON_SHORTFALL : peer::REASON_DIVERGED};
     if (origin_) {
-      candidate.suspects = most_changed(*problem_.parties, origin_, ran_out_);
+      candidate.suspects = most_changed(*problem_.parties, origin_, ran_out);
     }
-    if (!ran_out_ && !folded_.empty()) {
+    if (!ran_out && !folded_.empty()) {
       // An area may also fold because its neighbour drags it down, so those whose own data moved come first.
       std::erase_if(candidate.suspects, [this](CenterId center) { return std::ranges::count(folded_, center) == 0; });
       candidate.suspects = candidate.suspects.empty() ? folded_ : candidate.suspects;
@@ -439,12 +445,11 @@ class BaseCase {
   CheckedPoint loaded_;  ///< Where the curve from no load has ended.
   CheckedPoint flat_;    ///< At 1 pu, and the angles of the vector groups.
   Candidate best_;
-  CheckedPoint lower_;                      ///< The last root on the lower branch.
   std::unique_ptr<BaseCase> warm_;          ///< The search from the last solution, once it has begun.
   std::optional<Candidate> relaxed_ahead_;  ///< From flat voltages.
+  bool has_sought_twin_ = false;
   bool has_begun_from_flat_ = false;
   bool was_warm_search_cut_short_ = false;
-  bool ran_out_ = false;
   bool has_come_near_ = false;  ///< On the curve from the given voltages. Then the one from no load proves nothing.
   bool is_overwhelmed_ = false;
   bool has_collapsed_ = false;

@@ -1,8 +1,11 @@
 #include "solver/continuation/closing_check.hpp"
 
 #include <algorithm>
+#include <cmath>
+#include <numeric>
 
 #include "solver/continuation/method.hpp"
+#include "solver/continuation/switching.hpp"
 #include "solver/continuation/tracer.hpp"
 #include "solver/continuation/upper_branch.hpp"
 
@@ -27,7 +30,7 @@ constexpr double roughest_turn = 0.01;
 bool has_no_headroom(const CheckedPoint& last, const CheckedPoint& turn) {
   const SlackRange& range = turn->at.area.value().slack_range();
   const double speed = last->tangent.boundary.rbegin()[1];
-  const double slack = turn->at.boundary.rbegin()[1];
+  const double slack = turn->at.boundary.rbegin()[1] + turn->boundary_step(turn->nearest_step).rbegin()[1];
   const double doubt = continuation::largest_turn_error * std::clamp(speed, -std::abs(slack), std::abs(slack));
   return range.least == range.most || turn.any(&Answer::overdrawn) || range.excess(slack + doubt) * speed > 0;
 }
@@ -102,6 +105,30 @@ Task<Candidate> ClosingCheck::root_of_chain(Coordinator& coordinator) {
                                    is_known_upper && !chain_.passes_headroom());
   }
   co_return root_.value_or(Candidate{});
+}
+
+Task<bool> ClosingCheck::link_to(Coordinator& coordinator, Candidate root) {
+  constexpr int most_halvings = 14;  // Enough to pass two plants that hand over at one share.
+  const StateFinder find = [](Coordinator& each, CheckedPoint from, CheckedPoint to) -> Task<CheckedPoint> {
+    const double share = std::midpoint(from->at.parameter, to->at.parameter);
+    Candidate found = co_await solve_briefly(each, to, share, outage_tolerance);
+    if (!found.point) {
+      found = co_await solve_briefly(each, from, share, outage_tolerance);
+    }
+    co_return found.point;
+  };
+  Chain chain = chain_;
+  // The plants of a rough state may stand at the wrong limits.
+  while (chain.share() > 0 && chain.end()->length_of(0) > continuation::same_place) {
+    chain.cut_at(std::nextafter(chain.share(), 0.0));
+  }
+  Coordinator apart = coordinator.for_an_extra(continuation::curve_exchanges / 2);
+  const bool is_linked = co_await chain.extend(apart, std::vector(1, root.point), find, most_halvings);
+  if (is_linked) {
+    chain_ = std::move(chain);
+    root_ = std::move(root);
+  }
+  co_return is_linked;
 }
 
 Verdict ClosingCheck::judge(const Candidate& own, const CurveEnd& end, const Candidate& other) const {

@@ -127,8 +127,11 @@ bool CheckedPoint::is_concluded() const {
 
 bool Tolerance::is_met_at(const CheckedPoint& point, double share) const {
   const std::vector<double>& next = point->corrector.boundary;
-  return point->at.parameter == share && point.all(is_solved) && point.mismatch_pu() < mismatch_pu &&
-         point->length_of(0) < step && std::abs(next.rbegin()[1]) < continuation::slack_per_step * step &&
+  constexpr double turn_per_step = 10;  // Along a feeder, the small steps across its lines add up.
+  const auto turns_far = [this](Pair node) { return std::abs(node.p) > turn_per_step * step; };
+  return point->at.parameter == share && std::ranges::none_of(point->corrector.nodes, turns_far) &&
+         point.all(is_solved) && point.mismatch_pu() < mismatch_pu && point->length_of(0) < step &&
+         std::abs(next.rbegin()[1]) < continuation::slack_per_step * step &&
          std::all_of(next.begin(), next.end() - 2, [this](double each) { return std::abs(each) < step; });
 }
 
@@ -193,6 +196,15 @@ void Coordinator::charge_question(const Position& position, const EquivalentList
 Coordinator Coordinator::on(Channel& channel) const {
   Coordinator other = *this;
   other.channel_ = &channel;
+  return other;
+}
+
+Coordinator Coordinator::for_an_extra(int exchanges) const {
+  Coordinator other = *this;
+  other.traffic_ = std::make_shared<Traffic>();
+  other.traffic_->questions = continuation::ordinary_questions + 1;
+  other.conclude_only_on_demand();
+  other.set_budget(exchanges_ + exchanges);
   return other;
 }
 

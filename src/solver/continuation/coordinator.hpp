@@ -64,6 +64,8 @@ class Coordinator {
         snapshot_budget_(std::move(snapshot_budget)) {}
   /// Another of the same island and budget.
   [[nodiscard]] Coordinator on(Channel& channel) const;
+  /// Another, with so many exchanges for what no verdict needs. If it is cut short, this one is not.
+  [[nodiscard]] Coordinator for_an_extra(int exchanges) const;
 
   [[nodiscard]] Channel& channel() const { return *channel_; }
   [[nodiscard]] const std::shared_ptr<const Parties>& parties() const { return parties_; }
@@ -97,6 +99,13 @@ class Coordinator {
 
   /// This coordinator, or one beside it, has met a point at which no plant holds a voltage.
   [[nodiscard]] bool has_lost_voltage_control() const { return traffic_->has_lost_voltage_control; }
+  /// In a base case, the last root on the lower branch that any of them has met.
+  [[nodiscard]] const CheckedPoint& lower_root() const { return traffic_->lower_root; }
+  void note_lower_root(const CheckedPoint& root) {
+    if (outage_ == OutageKey{}) {
+      traffic_->lower_root = root;
+    }
+  }
 
   /// From now on, the other areas' plants switch by one state in each exchange at most.
   void stop_at_set_points() { stops_at_set_points_ = true; }
@@ -158,6 +167,7 @@ class Coordinator {
     std::atomic<int> questions = 0;  ///< Off the curve. Those to several areas at once count as one.
     std::atomic<bool> was_cut_short = false;
     std::atomic<bool> has_lost_voltage_control = false;
+    CheckedPoint lower_root;
   };
 
   Task<CheckedPoint> ask(Position position, Request request, peer::PathAnswer own);

@@ -153,7 +153,8 @@ class SearchOffCurve {
     }
     if (effort_ == Effort::exhaustive) {
       jobs.emplace_back([this](Coordinator& each) { return try_flat_start(each); });
-    } else if (effort_ == Effort::thorough) {
+    }
+    if (effort_ != Effort::sparing || !is_short_) {
       jobs.emplace_back([this](Coordinator& each) { return solve_alone_first(each, solve_from_flat); });
     }
     if (is_below && effort_ != Effort::sparing) {
@@ -233,9 +234,12 @@ class SearchOffCurve {
             is_short_ || is_collapse_ ? continuation::brief_drawing_exchanges : continuation::drawing_exchanges,
         .tries_flat_start = is_in_doubt};
     coordinator.set_budget(coordinator.exchanges() + (is_in_doubt ? 2 : 1) * continuation::search_exchanges);
-    if (!is_in_doubt) {
+    const auto [buses, bytes] = continuation::search_extent;
+    if (is_in_doubt) {
+      // With many ties it would use up the outage's work, and so lose what the curve has shown.
+      coordinator.limit_search({std::numeric_limits<std::int64_t>::max(), 2 * bytes});
+    } else {
       // Nearly all the roots that this finds lie beyond flat turns.
-      const auto [buses, bytes] = continuation::search_extent;
       coordinator.limit_search({is_steeper(end_, continuation::steep_tangent) ? buses / 2 : buses, bytes});
     }
     if (!is_at_root() && !has_run_away(end_)) {
@@ -339,6 +343,10 @@ Task<Verdict> solve_outage(Channel& channel, const IslandProblem& problem, Outag
     SearchOffCurve search(chain, end, effort, starts_upper);
     const Candidate found = co_await search.run(coordinator);
     other = found.point ? found : other;
+  }
+  const bool is_lost = !end.has_turn() && !outage_tolerance.is_met_at(end.last) && released.point == start.point;
+  if (is_lost && is_solution(other) && effort == Effort::exhaustive) {
+    co_await check.link_to(coordinator, other);
   }
   co_return co_await check.decide(coordinator, end, std::move(other));
 }

@@ -33,7 +33,12 @@ class Lockstep {
     sign_ = forward_sign;
     passes_noses_ = true;
     longest_scale_ = scale_ = roams ? 1 : 0.5;
-    while (can_go_on() && !has_strayed() && here()->at.parameter > least_share) {
+    // A flat curve can go back by several whole outages, and hardly move a voltage.
+    const auto is_in_reach = [&] {
+      return here()->at.parameter > least_share || (roams && !here().any(&Answer::has_jumped));
+    };
+    while (can_go_on() && !has_strayed() && is_in_reach()) {
+      longest_share_ = std::max(continuation::lockstep_share, -here()->at.parameter);
       co_await advance();
     }
     co_return stretch(!has_strayed());
@@ -75,7 +80,7 @@ class Lockstep {
       take(co_await coordinator_.step_in_lockstep(here().point, until_, back), -1, false);
       co_return true;
     }
-    CurveStep step = step_onward(*here().point, sign_, scale_ * longest_step(), scale_ * continuation::lockstep_share);
+    CurveStep step = step_onward(*here().point, sign_, scale_ * longest_step(), scale_ * longest_share_);
     step.until = step.share > 0 ? until_ : -std::numeric_limits<double>::infinity();
     step.marks = !passes_noses_;
     step.length = std::exchange(must_correct_, false) ? 0 : step.length;
@@ -179,6 +184,7 @@ class Lockstep {
   int corrections_ = 0;               ///< and that only led back to the curve.
   int settlings_ = 0;
   double longest_scale_ = 1;
+  double longest_share_ = continuation::lockstep_share;
   bool passes_noses_ = false;
   bool must_correct_ = false;  ///< A turn lies just ahead, but the last point is too far off the curve to show it.
   CurveEnd end_;

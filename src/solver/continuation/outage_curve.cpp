@@ -101,6 +101,7 @@ class OutageCurve {
         co_await advance_by_plan();
       }
     }
+    leave_out_runaway();
     co_return chain_.share() == 1 || !end_.last ? CurveEnd{chain_.end()} : end_;
   }
 
@@ -114,6 +115,19 @@ class OutageCurve {
         lockstep_is_cheap_ && coordinator_.parties()->own_active_buses <= continuation::small_area_buses;
     return !is_small || (end_.share() - chain_.share() < 2 * continuation::last_state_clearance &&
                          chain_.end()->length_of(0) < continuation::same_place);
+  }
+
+  /// Where the voltages rise without end at one share, a state from that stretch tells nothing of where they gave way.
+  void leave_out_runaway() {
+    if (chain_.passes_headroom() || !shows_turn(chain_.end(), end_) ||
+        chain_.end()->top_speed() * continuation::doubtful_share < 1) {
+      return;
+    }
+    Chain shorter = chain_;
+    shorter.cut_at(end_.share() - continuation::last_state_clearance / 2);
+    if (holds(shorter.end()) && shows_turn(shorter.end(), end_)) {
+      chain_ = std::move(shorter);
+    }
   }
 
   void note_failure(double share) {

@@ -59,6 +59,18 @@ class SwitchingTrial {
     co_return candidate;
   }
 
+  Task<CheckedPoint> come_down() {
+    peer::NewtonStep first = plain_step(0);
+    first.set_raises(true);
+    const CheckedPoint raised = co_await coordinator_.step_in_lockstep(search_.starts[0].point, search_.share, first);
+    const CheckedPoint end = co_await converge(raised, continuation::first_patience);
+    // One that breaks a limit rule is left a step short.
+    if (!end || !end.any(&Answer::wants_switching)) {
+      co_return end;
+    }
+    co_return co_await coordinator_.step_in_lockstep(end.point, search_.share, plain_step(1));
+  }
+
  private:
   [[nodiscard]] peer::NewtonStep plain_step(double length) const {
     peer::NewtonStep step;
@@ -199,6 +211,12 @@ Task<Candidate> solve_from_above(Coordinator& coordinator, CheckedPoint lower, C
                       .rank = [](const Candidate& root) { return root.is_sound() ? 1.0 : 0.0; },
                       .raises = true};
   co_return co_await switch_between_solves(coordinator, search);
+}
+
+Task<CheckedPoint> come_down_from_above(Coordinator& coordinator, CheckedPoint root, Tolerance tolerance) {
+  const Search search{.starts = {root}, .share = root->at.parameter, .tolerance = tolerance};
+  SwitchingTrial trial(coordinator, search, 0);
+  co_return co_await trial.come_down();
 }
 
 Task<Candidate> solve_briefly(Coordinator& coordinator, CheckedPoint from, double share, Tolerance tolerance) {

@@ -47,6 +47,9 @@ Task<Candidate> solve_from_flat(Coordinator& coordinator, CheckedPoint start, To
 /// tries the angles of that root and of `start`, with a budget of its own.
 Task<Candidate> solve_from_above(Coordinator& coordinator, CheckedPoint lower, CheckedPoint start, Tolerance tolerance);
 
+/// Newton's method from above, at the share and in the limit states of that root. Null if it does not converge.
+Task<CheckedPoint> come_down_from_above(Coordinator& coordinator, CheckedPoint root, Tolerance tolerance);
+
 /// One brief attempt from there.
 Task<Candidate> solve_briefly(Coordinator& coordinator, CheckedPoint from, double share, Tolerance tolerance);
 

@@ -61,9 +61,13 @@ bool TurnSearch::is_found() const {
     return false;
   }
   const Position& beyond = end_.beyond->at;
+  // The headroom may end between the two, where the curve bends away from a piece that only passes close by.
+  const SlackRange& range = beyond.area.value().slack_range();
+  const double share = distance_between(end_.last->at, beyond) / end_.last->top_speed();
+  const double slack_ahead = end_.last->at.boundary.rbegin()[1] + share * end_.last->tangent.boundary.rbegin()[1];
   return turns_back(*end_.last.point, *end_.beyond.point) &&
          std::abs(beyond.parameter - end_.last->at.parameter) < continuation::last_state_clearance &&
-         beyond.area.value().slack_range().excess(beyond.boundary.rbegin()[1]) == 0;
+         range.excess(beyond.boundary.rbegin()[1]) == 0 && range.excess(slack_ahead) == 0;
 }
 
 std::vector<CurvePoint> TurnSearch::trials() {

@@ -11,32 +11,21 @@
 #include "solver/algebra/vectors.hpp"
 #include "solver/area/blend.hpp"
 #include "solver/area/line_angles.hpp"
+#include "solver/continuation/island_blends.hpp"
+#include "solver/continuation/method.hpp"
 #include "solver/continuation/switching.hpp"
+#include "solver/continuation/tracer.hpp"
 
 namespace tieline::solver {
 namespace {
 
 using Answer = peer::PathAnswer;
-using Signs = std::array<int, blend_weights.size()>;
 
 /// An outage that changes the stiffness of the owner's X-nodes by less than this part, in every direction, leaves the
 /// other areas on their branch.
 constexpr double hardly_felt = 0.5;
 /// Two solves of one root differ by less.
 constexpr double same_root = 1e-5;
-constexpr std::size_t half = 1;
-static_assert(blend_weights[half] == 0.5);
-
-bool are_alike(const Signs& signs) {
-  return std::ranges::count(signs, signs.front()) == std::ssize(signs);
-}
-
-/// One area's side of the test.
-struct AreaBlends {
-  std::vector<int> x_nodes;
-  std::vector<Blend> blends;
-  bool hides_two_noses = false;
-};
 
 AreaBlends own_blends(const Interior& area, std::vector<int> x_nodes) {
   AreaBlends own{std::move(x_nodes), blends_of(area)};
@@ -44,158 +33,8 @@ AreaBlends own_blends(const Interior& area, std::vector<int> x_nodes) {
   return own;
 }
 
-/// Beside a PMAX that stands for no limit, one unit of slack would swamp every mode. Its scale changes no sign.
-void rescale_slack(std::span<AreaBlends> areas) {
-  constexpr double largest_usual_ratio = 1e3;  // To the other entries, which a resonance makes huge as well.
-  std::vector<double*> entries;
-  double largest_pu = 0;
-  double stiffest_pu = 1;
-  for (AreaBlends& area : areas) {
-    for (Blend& blend : area.blends) {
-      for (int row = 0; row < blend.jacobian.rows(); ++row) {
-        entries.push_back(&blend.jacobian[row][blend.jacobian.columns() - 1]);
-        largest_pu = std::max(largest_pu, std::abs(*entries.back()));
-        for (const double other_pu : std::span(blend.jacobian[row], entries.back())) {
-          stiffest_pu = std::max(stiffest_pu, std::abs(other_pu));
-        }
-      }
-    }
-  }
-  for (double* entry : entries) {
-    *entry /= largest_pu > largest_usual_ratio * stiffest_pu ? largest_pu : 1;
-  }
-}
-
-class IslandBlends {
- public:
-  IslandBlends(std::vector<AreaBlends> areas, int x_count) : areas_(std::move(areas)), x_count_(x_count) {
-    rescale_slack(areas_);
-  }
-
-  /// Held at its X-nodes, an area can be past a nose that the island lacks, as when a neighbour has the series
-  /// capacitor of its line. Its equivalent has a pole there, which turns a mode of the boundary system round as well.
-  /// At a true nose that mode has passed through zero first, and the pole turns it back.
-  ///
-  /// Near a series resonance, two modes of the boundary system also turn aside as a complex pair, but at a light load.
-  [[nodiscard]] bool is_upper() const {
-    if (!have_one_sign()) {
-      return false;
-    }
-    const auto [mode, is_reversed] = boundary_mode_from(0);
-    const auto is_past_a_nose = [](const AreaBlends& area) { return area.hides_two_noses || has_turned(area.blends); };
-    const bool has_noses = is_reversed && (turns_straight_round(mode) || boundary_mode_from(half).is_reversed);
-    return (!has_noses && std::ranges::none_of(areas_, is_past_a_nose)) || (!mode.empty() && passes_a_pole(mode));
-  }
-
- private:
-  [[nodiscard]] bool have_one_sign() const {
-    Signs signs{};
-    for_each_index(
-        signs.size(),
-        [&](int index) {
-          const std::optional<BoundaryLu> system = factored(parts_at(index));
-          signs[index] = system ? system->sign() : 1;
-          for (const AreaBlends& area : areas_) {
-            signs[index] *= area.blends[index].sign;
-          }
-        },
-        x_count_ >= least_shared_rows);
-    return are_alike(signs);
-  }
-
-  [[nodiscard]] LastingMode boundary_mode_from(std::size_t index) const {
-    // An equivalent is not linear in the weight, so its two ends are blended anew.
-    const std::vector<BoundaryPart> lighter = parts_at(index);
-    std::vector<BoundaryPart> probed = parts_at(blend_weights.size() - 1);
-    for (std::size_t part = 0; part < probed.size(); ++part) {
-      Matrix& matrix = probed[part].jacobian;
-      std::transform(matrix[0], matrix[matrix.rows()], lighter[part].jacobian[0], matrix[0],
-                     [](double full, double light) { return std::lerp(light, full, probed_weight); });
-    }
-    const std::optional<BoundaryLu> system = factored(probed);
-    std::vector<bool> is_live(x_count_);
-    for (const AreaBlends& area : areas_) {
-      std::ranges::for_each(area.x_nodes, [&](int x_node) { is_live[x_node] = true; });
-    }
-    const auto ratio = [&](std::span<const double> mode) {
-      Matrix side(size(), 1);
-      std::ranges::copy(flows_of(lighter, mode), side[0]);
-      system.value().solve(side);
-      std::vector<double> step(side[0], side[size()]);
-      // Neither the X-node of a lost tie nor a turn of all angles moves any flow. Both must fade as a stiff mode does,
-      // or they would outlast the true ones.
-      std::optional<double> turn;
-      for (int row = 0; row < 2 * x_count_; ++row) {
-        if (!is_live[row / 2]) {
-          step[row] = mode[row];
-        } else if (row % 2 == 0) {
-          turn = turn.value_or(mode[row] - step[row]);
-          step[row] += *turn;
-        }
-      }
-      return step;
-    };
-    return system ? lasting_mode(size(), ratio) : LastingMode();
-  }
-
-  /// The stiffness along the mode falls all the way through a nose. On both sides of a pole it rises. No
-  /// load is so far past its nose as to have reached it at half the weight, so only a resonance turns a mode there.
-  [[nodiscard]] bool passes_a_pole(std::span<const double> mode) const {
-    const std::vector<double> unloaded = flows_of(parts_at(0), mode);
-    double stiffness = dot(unloaded, unloaded);
-    std::size_t rises = 0;
-    for (std::size_t index = 1; index < blend_weights.size(); ++index) {
-      const double before = std::exchange(stiffness, dot(unloaded, flows_of(parts_at(index), mode)));
-      if (index <= half && stiffness < 0) {
-        return true;
-      }
-      rises += stiffness > before ? 1 : 0;
-    }
-    return 2 * rises >= blend_weights.size();
-  }
-
-  [[nodiscard]] bool turns_straight_round(std::span<const double> mode) const {
-    constexpr double cosine = -0.8;
-    const std::vector<double> unloaded = flows_of(parts_at(0), mode);
-    const std::vector<double> loaded = flows_of(parts_at(blend_weights.size() - 1), mode);
-    return dot(unloaded, loaded) < cosine * std::sqrt(dot(unloaded, unloaded) * dot(loaded, loaded));
-  }
-
-  [[nodiscard]] int size() const { return 2 * x_count_ + 1; }
-
-  [[nodiscard]] std::vector<double> flows_of(std::span<const BoundaryPart> parts, std::span<const double> step) const {
-    std::vector<double> flows(size());
-    for (const BoundaryPart& part : parts) {
-      for (int place = 0; const double flow : part.change_of_flows(step)) {
-        flows[row_of(part.x_nodes, place++)] += flow;
-      }
-    }
-    return flows;
-  }
-
-  [[nodiscard]] std::vector<BoundaryPart> parts_at(std::size_t index) const {
-    std::vector<BoundaryPart> parts;
-    for (const AreaBlends& area : areas_) {
-      if (!area.x_nodes.empty()) {
-        parts.emplace_back(area.x_nodes, area.blends[index].jacobian);
-      }
-    }
-    return parts;
-  }
-
-  /// Nothing if the island has no tie.
-  [[nodiscard]] std::optional<BoundaryLu> factored(const std::vector<BoundaryPart>& parts) const {
-    std::vector<const BoundaryPart*> tied(parts.size());
-    std::iota(tied.begin(), tied.end(), parts.data());
-    return tied.empty() ? std::nullopt : std::optional(BoundaryLu(tied, x_count_));
-  }
-
-  std::vector<AreaBlends> areas_;
-  int x_count_;
-};
-
 /// `tested` has the other areas' blends.
-bool passes_test(const Parties& parties, const CheckedPoint& tested) {
+Noses noses_at(const Parties& parties, const CheckedPoint& tested) {
   std::vector<AreaBlends> areas(parties.others.size() + (tested->at.area ? 1 : 0));
   const auto told_by = [&](int party) {
     const Answer& answer = tested.others()[party]->answer;
@@ -209,7 +48,29 @@ bool passes_test(const Parties& parties, const CheckedPoint& tested) {
                                                         : own_blends(tested->at.area.value(), parties.own_x_nodes);
       },
       parties.x_count >= least_shared_rows);
-  return IslandBlends(std::move(areas), parties.x_count).is_upper();
+  return noses_of(areas, parties.x_count);
+}
+
+/// Newton's method comes down from above to the upper twin of a lower root, and to an upper root itself.
+Task<bool> has_upper_twin(Coordinator& coordinator, CheckedPoint root) {
+  constexpr double least_gap_pu = 1e-4;
+  Coordinator apart = coordinator;
+  apart.conclude_only_on_demand();
+  apart.set_budget(apart.exchanges() + continuation::brief_search_exchanges);
+  CheckedPoint twin = co_await come_down_from_above(apart, root, outage_tolerance);
+  const bool is_another = twin && distance_between(root->at, twin->at) > least_gap_pu;
+  if (is_another) {
+    twin = co_await apart.test_branch(twin);
+  }
+  co_return is_another&& twin&& noses_at(*coordinator.parties(), twin) != Noses::some;
+}
+
+Task<bool> passes_test(Coordinator& coordinator, CheckedPoint tested) {
+  const Noses noses = tested ? noses_at(*coordinator.parties(), tested) : Noses::some;
+  if (noses != Noses::uncounted) {
+    co_return noses == Noses::none;
+  }
+  co_return !co_await has_upper_twin(coordinator, std::move(tested));
 }
 
 /// The owner's X-nodes, numbered from 0, with its own Jacobian and that of all other areas.
@@ -262,7 +123,8 @@ std::optional<bool> is_upper_for_owner(const Parties& parties, const CheckedPoin
     blend.jacobian = closed(std::move(blend.jacobian), outside).jacobian;
   }
   const AreaBlends whole{after.x_nodes, blends, hides_two_noses(own, blends)};
-  return IslandBlends({whole}, static_cast<int>(whole.x_nodes.size())).is_upper();
+  const Noses noses = noses_of({&whole, 1}, static_cast<int>(whole.x_nodes.size()));
+  return noses == Noses::uncounted ? std::nullopt : std::optional(noses == Noses::none);
 }
 
 std::vector<double> place_of(const Position& root) {
@@ -317,7 +179,7 @@ Task<bool> is_upper(Coordinator& coordinator, CheckedPoint point) {
     }
   }
   const CheckedPoint tested = co_await coordinator.test_branch(point);
-  co_return tested&& passes_test(*coordinator.parties(), tested);
+  co_return co_await passes_test(coordinator, tested);
 }
 
 Task<Candidate> with_standing(Coordinator& coordinator, Candidate candidate, bool is_known_upper) {
@@ -338,7 +200,9 @@ Task<Candidate> with_standing(Coordinator& coordinator, Candidate candidate, boo
       co_return candidate;
     }
     const CheckedPoint tested = co_await coordinator.test_branch(root);
-    if (!tested || !passes_test(parties, tested)) {
+    const bool passes = co_await passes_test(coordinator, tested);
+    if (!passes) {
+      coordinator.note_lower_root(root);
       if (tested && root->at.area && !parties.is_large()) {
         parties.lower_roots.push_back(place_of(root->at));
       }

@@ -202,6 +202,18 @@ class Reading {
   std::optional<double> reference_angle_rad_;
 };
 
+/// With the X-nodes and the slack held, a residual at the source must leave through the ties. Along a feeder that turns
+/// the reference bus, and so all other areas. Through a resistance it can also drive a far larger reactive flow.
+bool has_moved_against_others(const Interior& before, const Interior& after) {
+  const auto is_same = [](double one, double other) { return std::abs(one - other) < 2 * reading::negligible_flow_pu; };
+  if (!std::ranges::equal(before.tie_flows(), after.tie_flows(), is_same)) {
+    return true;
+  }
+  const std::optional<Node> bus = reference_bus(before.network());
+  return bus && before.problem().scope.gives_reference() && !before.ties().empty() &&
+         std::abs(after.state().va[*bus] - before.state().va[*bus]) > reading::same_distance;
+}
+
 }  // namespace
 
 std::optional<Interior> refined(const Interior& balanced) {
@@ -217,7 +229,7 @@ std::optional<Interior> refined(const Interior& balanced) {
     closer.refactor();
     closer.take(closer.response(closer.residuals()), -1);
     closer.evaluate();
-    if (!closer.is_balanced()) {
+    if (!closer.is_balanced() || has_moved_against_others(balanced, closer)) {
       break;
     }
     best = std::move(closer);

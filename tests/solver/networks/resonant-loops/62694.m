@@ -4,7 +4,6 @@ function mpc = tieline_case
 % replicas: 1
 % threads: 2
 % lanes: 1
-% ignores_resonance: 1
 % outages: branch-1 branch-2 branch-3 branch-4 branch-5 branch-6 branch-7 branch-8 branch-9 branch-10 branch-11 branch-12 branch-13 branch-14 branch-15 branch-16 branch-17 branch-18 branch-19 branch-20 branch-21 branch-22 branch-23 branch-24 branch-25 branch-26 branch-27 branch-28 branch-29 branch-30 branch-31 branch-32 branch-33 branch-34 branch-35 generator-1 generator-2 generator-3 generator-4 generator-5 generator-6 generator-7 generator-8 generator-9 generator-10 generator-11 generator-12 generator-13 generator-14 generator-15 busbar-1 busbar-10 busbar-21 busbar-29 busbar-38 busbar-46 busbar-56
 mpc.version = '2';
 mpc.baseMVA = 100;

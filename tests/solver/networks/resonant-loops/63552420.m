@@ -4,7 +4,6 @@ function mpc = tieline_case
 % replicas: 1
 % threads: 1
 % lanes: 1
-% ignores_resonance: 1
 % outages: branch-45 busbar-75
 mpc.version = '2';
 mpc.baseMVA = 100;

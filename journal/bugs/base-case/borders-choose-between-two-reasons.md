@@ -1,0 +1,12 @@
+# The borders choose between two reasons
+
+Bug `borders-choose-between-two-reasons`, found by the audit's `--other-cuts`. A base case was a `shortfall` in one cut and `diverged` in another.
+
+**Cause.** Any curve that had passed the headroom before its nose made it a `shortfall`. Whether a curve shows its nose at all depends on the borders.
+
+**Fix.** It is a `shortfall` only if a root lies beyond the headroom. That cures four of the five known seeds. Also counting schedules that pass the headroom was tried, but that calls
+a load of a thousand times its size a `shortfall`, where the network could never carry it.
+
+**Still open.** In 753001381 only the losses pass the headroom, and some cuts find that root while others do not. Going by the schedules alone would agree in every cut, but would call every such shortfall `diverged`.
+
+**Tests.** `test_cuts_agree_on_the_reason_for_a_refusal`, and `test_every_cut_finds_a_root_beyond_the_headroom`, which is expected to fail.

@@ -1,0 +1,98 @@
+#include "solver/algebra/reversed_modes.hpp"
+
+#include <Eigen/Eigenvalues>
+#include <algorithm>
+#include <random>
+
+namespace tieline::solver {
+namespace {
+
+using Eigen::MatrixXd;
+using Eigen::VectorXd;
+
+constexpr double cayley_factor = 2 * (1 - probed_weight);
+
+/// The Cayley transform takes just the left half-plane outside the unit circle.
+VectorXd transformed(const VectorXd& mode, const ModeRatio& ratio) {
+  const std::vector<double> by = ratio({mode.data(), mode.data() + mode.size()});
+  return mode - cayley_factor * VectorXd::Map(by.data(), mode.size());
+}
+
+VectorXd drawn(Eigen::Index size, std::mt19937& random) {
+  VectorXd mode(size);
+  std::ranges::generate(mode, [&] { return static_cast<double>(random()) / std::mt19937::max(); });
+  return mode;
+}
+
+/// An orthonormal basis, and its transform.
+struct KrylovSpace {
+  MatrixXd basis;
+  MatrixXd images;
+};
+
+/// Twins have equal eigenvalues, of which each start finds only one.
+KrylovSpace krylov_space(const VectorXd& first, const ModeRatio& ratio, std::mt19937& random) {
+  constexpr Eigen::Index starts = 4;
+  constexpr Eigen::Index most_columns = 64;
+  constexpr double least_news = 1e-8;
+  const Eigen::Index columns = std::min(first.size(), most_columns);
+  KrylovSpace space{MatrixXd(first.size(), columns), MatrixXd(first.size(), columns)};
+  for (Eigen::Index column = 0; column < columns; ++column) {
+    const auto news_in = [&](VectorXd next) {
+      next.normalize();
+      for (Eigen::Index twice = 0; twice < 2 * column; ++twice) {
+        next -= space.basis.col(twice % column).dot(next) * space.basis.col(twice % column);
+      }
+      return next;
+    };
+    const VectorXd start = column == 0 ? first : drawn(first.size(), random);
+    VectorXd next = news_in(column < starts ? start : space.images.col(column - starts));
+    next = (next.norm() < least_news ? news_in(start) : next).normalized();
+    space.basis.col(column) = next;
+    space.images.col(column) = transformed(next, ratio);
+  }
+  return space;
+}
+
+}  // namespace
+
+std::vector<ReversedMode> reversed_modes(int size, const ModeRatio& ratio) {
+  constexpr int most_powers = 200;
+  constexpr double faded = 1e-4;
+  constexpr double grown = 1e6;
+  constexpr double least_marginal_growth = 0.96;
+  constexpr double least_growth = 1.004;
+  constexpr double largest_residual = 0.05;
+  // Nearly always there is none, and a few powers show that.
+  std::mt19937 random;
+  VectorXd lasting = drawn(size, random);
+  for (int power = 0; power < most_powers && lasting.norm() < grown; ++power) {
+    if (lasting.norm() < faded) {
+      return {};
+    }
+    lasting = transformed(lasting, ratio);
+  }
+  const auto [basis, images] = krylov_space(lasting, ratio, random);
+  const Eigen::EigenSolver<MatrixXd> projected(basis.transpose() * images);
+  if (projected.info() != Eigen::Success) {
+    // B is singular, as it is only at this eigenvalue.
+    return {{.eigenvalue = 1 - 1 / probed_weight, .direction = {lasting.begin(), lasting.end()}}};
+  }
+  const Eigen::MatrixXcd mixtures = projected.eigenvectors();
+  std::vector<ReversedMode> modes;
+  for (Eigen::Index index = 0; index < mixtures.cols(); ++index) {
+    const std::complex<double> growth = projected.eigenvalues()[index];
+    if (std::abs(growth) < least_marginal_growth) {
+      continue;
+    }
+    const Eigen::VectorXcd direction = basis * mixtures.col(index);
+    if ((images * mixtures.col(index) - growth * direction).norm() < largest_residual * std::abs(growth)) {
+      modes.push_back({.eigenvalue = 1.0 + (cayley_factor / (1.0 - growth) - 1.0) / probed_weight,
+                       .direction = {direction.begin(), direction.end()},
+                       .is_marginal = std::abs(growth) < least_growth});
+    }
+  }
+  return modes;
+}
+
+}  // namespace tieline::solver
