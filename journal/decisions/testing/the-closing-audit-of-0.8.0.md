@@ -11,3 +11,4 @@ Each row was committed before its run began. After a cure, the next run takes a 
 | 1 | 911,000,000 | 921,000,000 | 110,000 |
 | 2 | 912,000,000 | 922,000,000 | 120,000 |
 | 3 | 913,000,000 | 923,000,000 | 130,000 |
+| 4 | 914,000,000 | 924,000,000 | 140,000 |
