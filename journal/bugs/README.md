@@ -467,6 +467,7 @@
 - [Three mistakes in what a faint fall of voltage shows](hard-outages/faint-falls-of-voltage.md)
 - [A nose is probed before it counts](hard-outages/false-collapse-depends-on-earlier-snapshots.md)
 - [False collapses on resistive feeders](hard-outages/false-collapse-on-a-resistive-feeder.md)
+- [The fast path takes another legal state](hard-outages/fast-path-takes-another-legal-state.md)
 - [More faults among random feeders](hard-outages/faults-left-among-random-feeders.md)
 - [A feeder lay just past the tolerance](hard-outages/feeder-lies-just-past-the-tolerance.md)
 - [The loss of the last regulating unit, in long steps](hard-outages/last-regulating-unit-lost-in-large-areas.md)
@@ -478,6 +479,7 @@
 - [A lower root was published after a unit tripped](hard-outages/lower-branch-published-after-a-unit-trips.md)
 - [A margin of 0 for 0.41](hard-outages/margin-depends-on-the-last-snapshot.md)
 - [A large network's long steps can pass over a turn](hard-outages/margin-of-a-large-network-passes-a-turn.md)
+- [The margin of a lost source is too small](hard-outages/margin-of-a-lost-source-is-too-small.md)
 - [An update of a Jacobian gave the determinant the wrong sign](hard-outages/margin-out-without-a-series-capacitor.md)
 - [A feeder of little power got a margin past its nose](hard-outages/margin-too-high-on-a-low-power-feeder.md)
 - [A margin was cut to fit a last state far before the nose](hard-outages/margin-too-low-in-long-steps.md)

@@ -365,6 +365,20 @@ def test_a_root_is_linked_to_a_curve_that_lockstep_has_lost(program, seed, optio
     audit(program, seed, "--only", *options)
 
 
+def test_the_fast_path_leaves_no_twins_on_the_lower_branch(program):
+    audit(program, 131528, "--feeders", "--only", "tower-1")
+
+
+@open_bug("margin-of-a-lost-source-is-too-small")
+def test_a_curve_that_passes_close_by_a_turn_is_followed_on(program):
+    audit(program, 131670, "--feeders", "--only", "generator-1")
+
+
+@open_bug("fast-path-takes-another-legal-state")
+def test_the_fast_path_ends_with_the_plants_at_the_limits_of_the_curve(program):
+    audit(program, 914002354, "--only", "branch-2")
+
+
 @open_bug("base-case-takes-a-lower-legal-state")
 def test_a_base_case_does_not_sink_where_other_limit_states_hold_it_up(program):
     audit(program, 34030, "--feeders", "--outages", "0")

@@ -21,6 +21,7 @@ That last step is a search, and no proof.
 | A start with every bus at 1.5 pu | It is not above the nose of a compensated feeder, since its source stands as high. Buses now start higher by what their capacitors add |
 | Seeking the upper twin only after a curve had ended on the lower branch | The base case was refused, since only the other searches met the lower root |
 | Taking a mode for a pole's if it rises in three steps of four | One that feels two poles rises in two. The last step now breaks the tie |
+| Counting a pair within 37 degrees of the axis as twins | It lost `branch-23` of kept case 7820560, at 34 degrees. The bound is 18 |
 
 **Cost.** Up to 64 more sparse solves in an area that has a lasting mode, and about ten exchanges where an area has two or more excused noses.
 

@@ -12,3 +12,35 @@ Each row was committed before its run began. After a cure, the next run takes a 
 | 2 | 912,000,000 | 922,000,000 | 120,000 |
 | 3 | 913,000,000 | 923,000,000 | 130,000 |
 | 4 | 914,000,000 | 924,000,000 | 140,000 |
+
+## What was run
+
+**The target was missed.** The last run has one fault, and had time for only part of its small networks. Each of those takes 0.16 s of CPU time.
+
+| Run | Small | Narrow | Feeders | Faults |
+|---|--:|--:|--:|---|
+| 1 | 250 | 3,000 | 3,000 | 110775, 111006 and 112911, all cured |
+| 2 | 6,500 | 3,000 | 3,000 | 912001016, which was not connected, and is cured |
+| 3 | 1,000 | 3,000 | 3,000 | 131528, cured. [131670](../../bugs/hard-outages/margin-of-a-lost-source-is-too-small.md) is open |
+| 4, after the last cure | 10,000 | 3,000 | 3,000 | [914002354](../../bugs/hard-outages/fast-path-takes-another-legal-state.md), which is open |
+
+## Against 0.7.0
+
+These counts are from builds before the last cures: 6,107 feeders from 33,000 and 130,000, and about 3,000 small networks from 900,000,000. Version 0.7.0 solved 305,103 of their outages.
+
+| Change | Count | Why |
+|---|--:|---|
+| A solved base case is refused | 0 | |
+| Solved to `undetermined` | 5 | All are twin feeders that lose a line each. The oracle puts three old states on the lower branch, and doubts the other two |
+| `collapse` to `undetermined` | 1 | Twins again, on whose curve the oracle stalls too |
+| `shortfall` to `undetermined` | 1 | 900000706, `generator-20`. Not traced |
+| `collapse` or `undetermined` to solved | 8 | |
+
+## Cost
+
+These are single runs of the first snapshot, on a crowded machine. The counts of collapses and of undetermined outages did not change. Most of the rise is taken to be the flat start before a collapse.
+
+| Collapses of | CPU s before | After | Exchanges before | After |
+|---|--:|--:|--:|--:|
+| `strained-62k`, 36 | 11.2 | 16.7 | 98 | 98 |
+| `europe-13k`, 5 | 6.5 | 8.3 | 63 | 97 |

@@ -36,8 +36,9 @@ inline bool has_turned(std::span<const Blend> blends) {
 /// Of a reversed mode, by its stiffness at half and at the whole weight, against that with no load. Twins turn straight
 /// round. Near a series resonance two modes also turn aside as a complex pair, but at a light load.
 inline bool is_past_a_nose(Complex halfway, Complex loaded) {
-  constexpr double straight_cosine = -0.8;
-  return !(loaded.real() >= straight_cosine * std::abs(loaded) && (loaded / halfway).real() >= 0);
+  constexpr double straight_cosine = -0.95;
+  const bool is_aside = loaded.real() >= straight_cosine * std::abs(loaded) && (loaded / halfway).real() >= 0;
+  return !is_aside;
 }
 
 /// With its X-nodes held, the area is past at least two more noses than the signs of its `blends` show.

@@ -4,6 +4,7 @@
 #include <algorithm>
 #include <cmath>
 
+#include "solver/algebra/reversed_modes.hpp"
 #include "solver/controls/reactive_limits.hpp"
 #include "solver/sort_unique.hpp"
 
@@ -427,6 +428,28 @@ double Correction::voltage_stiffness_kept() const {
     }
   }
   return active.empty() ? 1 : kept.determinant() / std::pow(kept(active, active).determinant(), 2);
+}
+
+bool Correction::reverses_a_mode() const {
+  constexpr int rows_of_a_line = 4;
+  const int size = static_cast<int>(cuts_.size());
+  if (size <= rows_of_a_line) {
+    return false;
+  }
+  Matrix probed(size, size);
+  for (int row = 0; row < size; ++row) {
+    for (int column = 0; column < size; ++column) {
+      probed[row][column] = (row == column ? 1 : 0) - probed_weight * cuts_[row].flow_of(cuts_[column].response);
+    }
+  }
+  const DenseLu factors(std::move(probed));
+  const auto ratio = [&](std::span<const double> mode) {
+    Matrix side(size, 1);
+    std::ranges::copy(mode, side[0]);
+    factors.solve(side.view());
+    return std::vector<double>(side[0], side[size]);
+  };
+  return !std::ranges::all_of(reversed_modes(size, ratio), &ReversedMode::is_marginal);
 }
 
 double Correction::added_impedance_pu(std::span<const int> positions) {

@@ -115,6 +115,8 @@ class Correction {
   /// The part of their stiffness that the lost lines leave the magnitudes, over the part that they leave the angles. In
   /// a passive network that is 1, and plants raise it. The case has been solved, and has no dark bus.
   [[nodiscard]] double voltage_stiffness_kept() const;
+  /// Several lost lines have turned some mode round. Two such modes leave every determinant its sign.
+  [[nodiscard]] bool reverses_a_mode() const;
 
   /// After a solve: adds the w that corrects any further small step in `linear`, with the modes as they are.
   void respond(const LinearLanes& linear, int lane, std::vector<Side>& sides);

@@ -355,7 +355,8 @@ class Group {
     return each.correction.is_past_fold() || each.weakness.is_repelled() ||
            (each.correction.loses_all_control() && !relies_on_others && !each.darkens_all(area_)) ||
            must_give_up(each) || !encodable(each.flow_changes_pu) || may_have_left_curve(lane) ||
-           switches_opposed_members(area_, model_, each) || twists_a_resistive_line(lane) || loosens_voltages(each);
+           switches_opposed_members(area_, model_, each) || twists_a_resistive_line(lane) || loosens_voltages(each) ||
+           (is_owner() && each.correction.reverses_a_mode());
   }
 
   [[nodiscard]] bool needs_trial_read(const LaneCase& each) const {
