@@ -1,5 +1,6 @@
 """A replaced machine leaves the seat to its successor, also if it has not read of it in the ledger."""
 
+import shutil
 from pathlib import Path
 
 from namespaces import in_namespaces, mount_disk
@@ -13,6 +14,14 @@ from harness.replica import wait_until
 def test_it_exits_though_it_has_crashed_meanwhile(program, tmp_path):
     with replaced_while_cut_off(program, tmp_path) as (federation, old):
         federation.kill(old)
+        federation.start([old])
+
+
+@in_namespaces
+def test_it_exits_though_it_has_been_emptied_and_started_anew(program, tmp_path):
+    with replaced_while_cut_off(program, tmp_path) as (federation, old):
+        federation.kill(old)
+        shutil.rmtree(old.data_dir)
         federation.start([old])
 
 

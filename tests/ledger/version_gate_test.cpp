@@ -72,6 +72,20 @@ TEST_F(Upgrade, WaitsForAReplicaThatIsDownSoThatItCanBeRolledBack) {
   EXPECT_TRUE(cluster.ledger(last).enrolled());
 }
 
+TEST_F(Upgrade, WaitsForAReplicaThatOnlySeemsToBeInReachAndDelaysOneSolutionForIt) {
+  install_everywhere(next_program);
+  cluster.machine(last).pause();
+  ASSERT_TRUE(cluster.publish(first, ++snapshot));
+  const Duration began = cluster.world().elapsed();
+  ASSERT_TRUE(cluster.publish(first, ++snapshot));
+  EXPECT_LT(cluster.world().elapsed() - began, 100ms);
+  EXPECT_EQ(cluster.protocol(), first_protocol);
+  install(last, todays_program);
+  EXPECT_TRUE(cluster.ledger(last).enrolled());
+  install(last, next_program);
+  EXPECT_EQ(active_after_a_solution(), next_protocol);
+}
+
 TEST_F(Upgrade, AnOldProgramStopsOnAnyDiskAndTheNewOneThenRuns) {
   const auto backup = cluster.machine(last).disk().image();
   install_everywhere(next_program);

@@ -1,2 +1,2 @@
 tieline_tests(malformed tieline_node tieline_synth tieline_simulation tieline_solver_support)
-target_sources(malformed_test PRIVATE ../round/federation.cpp ../round/inputs.cpp)
+target_sources(malformed_test PRIVATE ../round/connections.cpp ../round/federation.cpp ../round/inputs.cpp)

@@ -23,6 +23,7 @@ SnapshotId id_of(int snapshot) {
 Federation::Federation(std::uint64_t seed, Shape shape)
     : inputs_(Inputs::of(shape.centers, shape.buses, shape.outages, shape.ties_per_center, shape.settles)),
       settings_{.physics = {.settles = shape.settles}, .deadline = shape.deadline},
+      hubs_(shape.hubs),
       world_(seed) {
   for (const auto& [center, model] : inputs_.models()) {
     const std::size_t index = membership_.centers.size();
@@ -30,17 +31,7 @@ Federation::Federation(std::uint64_t seed, Shape shape)
                                    index < shape.sizes.size() ? shape.sizes[index] : shape.replicas});
   }
   founding_ = membership_;
-  peers_.tap([this](ReplicaId from, ReplicaId to, const wire::PeerEnvelope& envelope) {
-    messages_sent_ += envelope.has_round() ? 1 : 0;
-    std::erase_if(triggers_, [&](const auto& trigger) {
-      const bool fires = envelope.has_round() && trigger.first(from, to, envelope.round());
-      if (fires) {
-        world_.after({},
-                     [action = trigger.second, from, to, message = envelope.round()] { action(from, to, message); });
-      }
-      return fires;
-    });
-  });
+  peers_.tap(std::bind_front(&Federation::sent, this));
   siblings_.tap([this](ReplicaId from, ReplicaId to, const wire::CenterEnvelope& envelope) {
     messages_sent_ += envelope.has_intra_center() ? 1 : 0;
     EXPECT_EQ(from.center, to.center) << "P5: a center's own traffic left it";
@@ -56,16 +47,33 @@ Federation::Federation(std::uint64_t seed, Shape shape)
   world_.run_for(1s);
 }
 
+void Federation::sent(ReplicaId from, ReplicaId to, const wire::PeerEnvelope& envelope) {
+    messages_sent_ += envelope.has_round() ? 1 : 0;
+    std::erase_if(triggers_, [&](const auto& trigger) {
+      const bool fires = envelope.has_round() && trigger.first(from, to, envelope.round());
+      if (fires) {
+        world_.after({},
+                     [action = trigger.second, from, to, message = envelope.round()] { action(from, to, message); });
+      }
+      return fires;
+    });
+}
+
 void Federation::install(ReplicaId id) {
   machine(id).install([this, id] {
+    const auto connections = hubs_ ? std::make_shared<Connections>(world_, connections_, id, founding_, *hubs_) : nullptr;
     auto replica = std::make_shared<node::Replica>(
         node::Replica::Setup{.self = id,
                              .membership = amended_.contains(id) ? membership_ : founding_,
                              .settings = settings_,
                              .center_key = center_key(id.center),
                              .protocols = programs_.try_emplace(id, ledger::supported_protocols()).first->second},
-        node::Replica::Ports{machine(id), machine(id).disk(), peers_.link(id), siblings_.link(id)});
+        connections ? node::Replica::Ports{*connections, machine(id).disk(), *connections, siblings_.link(id)} : node::Replica::Ports{machine(id), machine(id).disk(), peers_.link(id), siblings_.link(id)});
     const auto receive = [raw = replica.get()](ReplicaId from, const auto& envelope) { raw->receive(from, envelope); };
+    if (connections) {
+      connections_[id] = connections;
+      connections->start(receive, std::bind_front(&Federation::sent, this, id));
+    }
     peers_.listen(id, receive);
     siblings_.listen(id, receive);
     replica->subscribe(
@@ -88,7 +96,7 @@ void Federation::install(ReplicaId id) {
              },
          .superseded = [this, id] { take_new_charter(id); }});
     replicas_[id] = replica;
-    return replica;
+    return std::make_shared<std::pair<std::shared_ptr<void>, std::shared_ptr<void>>>(connections, replica);
   });
 }
 

@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "node/replica.hpp"
+#include "round/connections.hpp"
 #include "round/inputs.hpp"
 #include "simulation/network.hpp"
 
@@ -29,6 +30,8 @@ class Federation {
     /// The replicas of the first centers, where they differ from `replicas`.
     std::vector<std::uint32_t> sizes;
     bool settles = false;  ///< With that setting, and a study that has devices.
+    /// If it is set, centers talk over Connections and not over `peers`, and so many of the first are hubs.
+    std::optional<int> hubs;
   };
   using Match = std::function<bool(ReplicaId from, ReplicaId to, const peer::RoundMessage&)>;
 
@@ -43,6 +46,7 @@ class Federation {
   [[nodiscard]] const Inputs& inputs() const { return inputs_; }
   /// Null while it is down.
   node::Replica* replica(ReplicaId id);
+  [[nodiscard]] std::size_t connections_of(ReplicaId id) const { return connections_.at(id).lock()->open_count(); }
   [[nodiscard]] std::uint64_t counted(std::string_view what) const { return world_.counted(what); }
   [[nodiscard]] std::uint64_t messages_sent() const { return messages_sent_; }
 
@@ -99,6 +103,7 @@ class Federation {
   using Drafts = std::map<Digest, Submission>;
 
   void install(ReplicaId id);
+  void sent(ReplicaId from, ReplicaId to, const wire::PeerEnvelope& envelope);
   void approve(CenterId center, const peer::Amendment& amendment);
   void take_new_charter(ReplicaId id);
   void send(ReplicaId first, int snapshot, Duration measured_ago, grid::Snapshot readings);
@@ -118,6 +123,8 @@ class Federation {
   std::set<ReplicaId> amended_;  ///< Those that start under `membership_`, and not under `founding_`.
   std::set<ledger::Slot> approvals_;
   Settings settings_;
+  std::optional<int> hubs_;
+  Connections::Directory connections_;
   std::map<ReplicaId, std::weak_ptr<node::Replica>> replicas_;
   std::map<ReplicaId, ledger::ProtocolRange> programs_;
   std::map<CenterId, Model> models_;

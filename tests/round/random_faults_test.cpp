@@ -7,6 +7,7 @@
 #include "round/federation.hpp"
 #include "round/relays.hpp"
 #include "round/storm.hpp"
+#include "round/study_desk.hpp"
 
 namespace tieline::round::testing {
 namespace {
@@ -217,6 +218,64 @@ simulation::Counters run_lost_disks(std::uint64_t seed) {
   return world.counters();
 }
 
+/// Each of `struck` loses some of its links: any, or those to the sound replicas of some centers.
+void cut_raggedly(Federation& federation, const std::vector<ReplicaId>& struck) {
+  simulation::Random& random = federation.world().random();
+  const bool by_center = random.chance(0.5);
+  for (const ReplicaId one : struck) {
+    for (const Center& center : federation.membership().centers) {
+      const bool loses_center = random.chance(0.4);
+      for (const ReplicaId other : federation.membership().replicas_of(center.id)) {
+        if (by_center ? loses_center && std::ranges::count(struck, other) == 0 : random.chance(0.5)) {
+          federation.world().partition(std::span(&one, 1), std::span(&other, 1));
+        }
+      }
+    }
+  }
+}
+
+/// The faults last until the snapshot and all studies have ended.
+simulation::Counters run_studies_beside_minorities(std::uint64_t seed) {
+  Federation federation(seed, {.centers = 4, .buses = 100, .outages = 12, .sizes = {3, 5, 1}, .hubs = seed % 3});
+  simulation::World& world = federation.world();
+  simulation::Random& random = world.random();
+  if (seed % 3 == 0) {
+    world.conditions().between_centers = {9ms, 11ms};
+  }
+  StudyDesk desk(federation);
+  federation.publish(1);
+  for (int snapshot = 2; snapshot <= snapshots; ++snapshot) {
+    world.run_for(random.between(1s, 3s));
+    std::vector<ReplicaId> struck;
+    for (const Center& center : federation.membership().centers) {
+      const auto first = static_cast<std::uint32_t>(random.below(center.replicas));
+      for (std::uint32_t step = 1; step < center.majority(); ++step) {
+        struck.push_back({center.id, (first + step) % center.replicas});
+      }
+      const ReplicaId asked = random.pick(federation.membership().replicas_of(center.id));
+      world.after(random.between(0s, 600ms), [&, asked] { desk.order(asked, snapshot - 1, 10s); });
+    }
+    std::vector<Task> repairs{[&world] { world.heal(); }};
+    world.after(random.between(0s, 300ms), [&] { federation.submit_everywhere(snapshot); });
+    world.run_for(random.between(0s, 600ms));
+    if (random.chance(0.5)) {
+      cut_raggedly(federation, struck);
+    } else {
+      std::ranges::transform(struck, std::back_inserter(repairs), std::bind_front(strike_replica, std::ref(federation)));
+    }
+    world.run_for(12s);
+    for (const Task& repair : repairs) {
+      repair();
+    }
+    EXPECT_TRUE(federation.await_ready(30s));
+    EXPECT_TRUE(desk.await_ends(30s));
+    federation.audit(snapshot);
+  }
+  desk.check_at_rest(snapshots);
+  desk.expect_all_done();
+  return world.counters();
+}
+
 TEST(RandomFaults, LostDisksLoseNoSolution) {
   for_each_seed(run_lost_disks<Siblings::near>, {"disk lost"});
 }
@@ -299,6 +358,25 @@ TEST_P(WholeSystem, KeepsEveryPromise) {
 
 INSTANTIATE_TEST_SUITE_P(RandomFaults, WholeSystem, ::testing::Range(0, 8));
 
+class WithHubsAndStudies : public ::testing::TestWithParam<int> {};
+
+TEST_P(WithHubsAndStudies, BreakNoPromise) {
+  constexpr std::uint64_t seeds = 60;
+  for_each_seed([](std::uint64_t seed) { return run_storm(seed, Twist::studies); },
+                {"published", "parcel relayed", "silent_hub", "connection past the hubs", "silent connection closed",
+                 "clock jump", "disk lost", "study checked", "forecast checked", "advisory study done",
+                 "STUDY_FAILURE_LATE", "study_conducted_again", "study_end_tried_again"},
+                GetParam() * seeds, seeds);
+}
+
+TEST_P(WithHubsAndStudies, InMinoritiesFailNothing) {
+  constexpr std::uint64_t seeds = 15;
+  for_each_seed(run_studies_beside_minorities, {"silent_hub", "study checked", "study_conducted_again"},
+                GetParam() * seeds, seeds);
+}
+
+INSTANTIATE_TEST_SUITE_P(RandomFaults, WithHubsAndStudies, ::testing::Range(0, 4));
+
 TEST(RandomFaults, WhileACenterGrowsBreakNoPromise) {
   for_each_seed([](std::uint64_t seed) { return run_storm(seed, Twist::growth); },
                 {"published", "charter replaced", "dropped_for_settings", "disk lost"}, 0, 250);
@@ -320,6 +398,7 @@ TEST(RandomFaults, ReplayFromTheirSeed) {
   for (std::uint64_t seed = 0; seed < 20; ++seed) {
     EXPECT_EQ(run_storm(seed, Twist::none), run_storm(seed, Twist::none)) << "seed " << seed;
   }
+  EXPECT_EQ(run_storm(1, Twist::studies), run_storm(1, Twist::studies));
 }
 
 }  // namespace

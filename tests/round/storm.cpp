@@ -5,6 +5,7 @@
 
 #include "round/federation.hpp"
 #include "round/strays.hpp"
+#include "round/study_desk.hpp"
 
 namespace tieline::round::testing {
 namespace {
@@ -16,6 +17,10 @@ using Image = simulation::SimulatedDisk::Image;
 Federation::Shape draw_shape(std::uint64_t seed, Twist twist) {
   Random random(~seed);
   Federation::Shape shape{.centers = random.pick(std::array{2, 3, 3, 4}), .buses = 100, .outages = 12, .deadline = 4s};
+  if (twist == Twist::studies) {
+    shape.hubs = random.pick(std::array{0, 1, 1, 2});
+    shape.centers += *shape.hubs > 0 ? 1 : 0;
+  }
   const bool mixed = random.chance(0.4);
   for (int center = 0; center < shape.centers; ++center) {
     shape.sizes.push_back(mixed || center == 0 ? random.pick(std::array{1U, 3U, 3U, 5U}) : shape.sizes.front());
@@ -36,6 +41,10 @@ class Storm {
       leave_the_common_history(federation_);
       faults_.insert(faults_.end(), 6, &Storm::stray_disk);
     }
+    if (twist == Twist::studies) {
+      desk_.emplace(federation_);
+      faults_ = {&Storm::jump_clocks_of_center, &Storm::part_center};
+    }
   }
 
   simulation::Counters run() {
@@ -50,6 +59,9 @@ class Storm {
       empty_the_strays();
     }
     check_recovery();
+    if (desk_ && !::testing::Test::HasFailure()) {
+      desk_->check_at_rest(snapshots + 1);
+    }
     check_without_minorities();
     return world_.counters();
   }
@@ -105,11 +117,26 @@ class Storm {
       if (random_.chance(0.2)) {
         world_.after(at + random_.between(0s, solve_), [this] { change_model(random_.pick(all_)); });
       }
+      if (desk_) {
+        schedule_studies(at, snapshot);
+      }
       for (std::uint64_t faults = faults_.empty() ? 0 : random_.below(5); faults > 0; --faults) {
         world_.after(at + random_.between(0s, 2 * solve_), [this] { strike(); });
       }
     }
     return at + 2 * solve_;
+  }
+
+  /// They wait for the snapshot in hand, and so need faults of their own.
+  void schedule_studies(Duration at, int snapshot) {
+    world_.after(at + random_.between(0s, 2 * solve_), [this] { desk_->forecast(random_.pick(all_)); });
+    for (const int studied : {std::max(snapshot - 1, 1), snapshot}) {
+      const Duration ordered_at = at + random_.between(0s, 3 * solve_);
+      world_.after(ordered_at, [this, studied] { desk_->order(random_.pick(all_), studied, random_.chance(0.3) ? 2s : 1min); });
+      if (random_.chance(0.3)) {
+        world_.after(ordered_at + random_.between(0s, solve_), [this] { strike(); });
+      }
+    }
   }
 
   void submit(int snapshot, CenterId center) {
@@ -214,6 +241,11 @@ class Storm {
     return [this] { world_.heal(); };
   }
 
+  Task part_center(ReplicaId id) {
+    federation_.part(id.center);
+    return [this] { world_.heal(); };
+  }
+
   Task cut_power(ReplicaId victim) {
     world_.count("power cut everywhere");
     for (const ReplicaId id : all_) {
@@ -315,9 +347,20 @@ class Storm {
     return crash(id);
   }
 
-  Task jump_clock(ReplicaId id) {
+  Task jump_clock(ReplicaId id) { return jump_clocks({id}); }
+
+  Task jump_clocks_of_center(ReplicaId id) { return jump_clocks(siblings_of(random_.chance(0.7) ? all_.front() : id)); }
+
+  Task jump_clocks(const std::vector<ReplicaId>& victims) {
     world_.count("clock jump");
-    machine(id).jump_wall_clock(random_.between(-1000h, 1000h));
+    const Duration jump = random_.between(-1000h, 1000h);
+    for (const ReplicaId id : victims) {
+      machine(id).jump_wall_clock(jump);
+      wrong_clocks_.insert(id);
+    }
+    if (desk_ && 2 * wrong_clocks_.size() > all_.size()) {
+      desk_->allow_lost_forecasts();
+    }
     return [] {};
   }
 
@@ -363,7 +406,9 @@ class Storm {
   std::map<ReplicaId, std::vector<Image>> backups_;
   std::map<Stray, Disks> stray_disks_;
   std::set<ReplicaId> had_stray_disk_;
+  std::set<ReplicaId> wrong_clocks_;
   std::vector<int> published_;
+  std::optional<StudyDesk> desk_;
 };
 
 }  // namespace

@@ -1,2 +1,2 @@
 tieline_tests(study tieline_node tieline_study tieline_synth tieline_simulation)
-target_sources(study_test PRIVATE ../round/federation.cpp ../round/inputs.cpp)
+target_sources(study_test PRIVATE ../round/connections.cpp ../round/federation.cpp ../round/inputs.cpp)

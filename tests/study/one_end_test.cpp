@@ -131,6 +131,32 @@ TEST(OneEnd, IsChosenByASiblingOfAHomeWhoseDiskIsFull) {
   EXPECT_LT(federation.world().elapsed() - began, 15s);
 }
 
+TEST(OneEnd, ThatNoLedgerWitnessedIsNotReplacedAfterADiskHasGoneBack) {
+  StudiedFederation federation;
+  const auto image = federation.machine(asker).disk().image();
+  const StudyId id = federation.start(asker, of_all_outages(1));
+  federation.machine(last).pause();
+  isolate(federation, last);
+  federation.cut_off(first);
+  const std::string end = end_of(federation.ended(asker, id));
+
+  federation.machine(sibling).pause();
+  federation.lose_disk(asker, image);
+  federation.world().heal();
+  federation.machine(last).resume();
+  restart(federation, asker);
+  for (const ReplicaId reader : {asker, last}) {
+    EXPECT_FALSE(federation.ended(reader, id).order);
+    EXPECT_THAT(listed(federation, reader), ElementsAre());
+  }
+  EXPECT_TRUE(federation.run(of_all_outages(1)).is_done());
+
+  federation.machine(sibling).resume();
+  for (const ReplicaId reader : {asker, sibling, last}) {
+    EXPECT_EQ(end_of(federation.ended(reader, id)), end);
+  }
+}
+
 /// Reads a study at every replica again and again, and expects that an end, once told, is all that is told.
 class Readers {
  public:

@@ -12,18 +12,23 @@
 namespace tieline::node {
 namespace {
 
-using std::chrono::microseconds;
-
 /// Siblings are asked at every tick. The many other replicas take turns.
 constexpr std::uint64_t ticks_per_round = 12;
 constexpr int certificates_per_notice = 16;
 constexpr int others_per_notice = 48;
 
+std::vector<ReplicaId> strangers_to(ReplicaId self, const std::map<ReplicaId, PeerChannel>& channels) {
+  std::vector<ReplicaId> found;
+  std::ranges::copy_if(channels | std::views::keys, std::back_inserter(found),
+                       [self](ReplicaId peer) { return peer.center != self.center; });
+  return found;
+}
+
 }  // namespace
 
 Notices::Notices(ReplicaId self, std::map<ReplicaId, PeerChannel>& channels, AgreedClock& clock,
                  KnownCertificates& certificates, Metrics& metrics)
-    : self_(self), channels_(channels), clock_(clock), certificates_(certificates), metrics_(metrics) {
+    : self_(self), channels_(channels), clock_(clock), clocks_(clock, strangers_to(self, channels), [&channels](ReplicaId peer) { return channels.at(peer).connected(); }, std::chrono::steady_clock::now()), certificates_(certificates), metrics_(metrics) {
   certificates_.subscribe([this](ReplicaId certified) { pass_on(certified); });
 }
 
@@ -69,43 +74,8 @@ void Notices::tell(ReplicaId peer, wire::Notice notice) {
   }
   untold.awaits_answer = notice.certificates_size() + notice.others_certificates_size() > 0;
   if (untold.awaits_answer) {
-    notice.MergeFrom(clock_question());
+    notice.MergeFrom(clocks_.question({}));
     channels_.at(peer).notify(notice);
-  }
-}
-
-wire::Notice Notices::clock_question() const {
-  wire::Notice notice;
-  notice.set_clock_question_us((std::chrono::steady_clock::now() - began_at_) / microseconds(1));
-  return notice;
-}
-
-wire::Notice Notices::clock_answer(const wire::Notice& question) const {
-  const AgreedClock::Local local;
-  wire::Notice answer;
-  answer.set_clock_answer_us(question.clock_question_us());
-  answer.set_unix_us(local.wall.time_since_epoch() / microseconds(1));
-  for (const std::uint64_t name : question.clocks_wanted()) {
-    if (const auto ahead = clock_.ahead(replica_named(name), local)) {
-      wire::ClockLead& lead = (*answer.mutable_others_clocks())[name];
-      lead.set_least_us(std::chrono::floor<microseconds>(ahead->low).count());
-      lead.set_most_us(std::chrono::ceil<microseconds>(ahead->high).count());
-    }
-  }
-  return answer;
-}
-
-void Notices::read_clocks(ReplicaId from, const wire::Notice& answer) {
-  const WallTime reading(microseconds(answer.unix_us()));
-  const Instant asked = began_at_ + microseconds(answer.clock_answer_us());
-  const Instant answered = std::chrono::steady_clock::now();
-  clock_.note(from, reading, asked, answered);
-  for (const auto& [name, lead] : answer.others_clocks()) {
-    const auto other = channels_.find(replica_named(name));
-    if (other != channels_.end() && !other->second.connected() && other->first.center != self_.center) {
-      clock_.note(other->first, reading, asked, answered,
-                  {microseconds(lead.least_us()), microseconds(lead.most_us())});
-    }
   }
 }
 
@@ -121,7 +91,7 @@ void Notices::connection_changed(ReplicaId peer, bool connected) {
 
 void Notices::sibling_connection_changed(ReplicaId sibling, PeerChannel& channel) {
   if (channel.connected()) {
-    channel.notify(clock_question());
+    channel.notify(clocks_.question({}));
   } else if (!channels_.at(sibling).connected()) {
     clock_.note_disconnected(sibling);
   }
@@ -129,13 +99,13 @@ void Notices::sibling_connection_changed(ReplicaId sibling, PeerChannel& channel
 
 void Notices::receive(ReplicaId from, PeerChannel& channel, const wire::Notice& notice) {
   if (notice.clock_answer_us() != 0) {
-    read_clocks(from, notice);
+    clocks_.read(from, notice, {});
     if (untold_.contains(from)) {
       tell(from, {});
     }
   }
   if (notice.clock_question_us() != 0) {
-    channel.notify(clock_answer(notice));
+    channel.notify(clocks_.answer(notice, {}));
   }
   for (const std::string& pem : notice.certificates()) {
     certificates_.note(pem);
@@ -161,14 +131,7 @@ void Notices::ask_for_all_certificates(ReplicaId hub) {
 }
 
 void Notices::ask_for_others_clocks(ReplicaId hub, const std::function<bool(ReplicaId)>& reached) {
-  const bool wants_all = std::exchange(others_clocks_are_due_, false);
-  const AgreedClock::Local local;
-  wire::Notice question = clock_question();
-  for (const auto& [peer, channel] : channels_) {
-    if (!channel.connected() && reached(peer) && (wants_all || !clock_.ahead(peer, local))) {
-      question.add_clocks_wanted(wire_name(peer));
-    }
-  }
+  const wire::Notice question = clocks_.question_for_a_hub(reached, std::exchange(others_clocks_are_due_, false), {});
   if (!question.clocks_wanted().empty()) {
     channels_.at(hub).notify(question);
   }
@@ -187,7 +150,7 @@ void Notices::tick() {
   others_clocks_are_due_ = others_clocks_are_due_ || (turn + raw(self_.center)) % round == 0;
   for (auto& [peer, channel] : channels_) {
     if (++turn % round == 0 || peer.center == self_.center) {
-      channel.notify(clock_question());
+      channel.notify(clocks_.question({}));
     }
   }
   report_clock();

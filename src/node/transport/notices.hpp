@@ -8,7 +8,7 @@
 
 #include "node/identity/known_certificates.hpp"
 #include "node/metrics.hpp"
-#include "node/runtime/agreed_clock.hpp"
+#include "node/transport/clock_exchange.hpp"
 #include "node/transport/peer_channel.hpp"
 
 namespace tieline::node {
@@ -51,18 +51,15 @@ class Notices {
   void pass_on(ReplicaId certified);
   void tell(ReplicaId peer, wire::Notice notice);
   [[nodiscard]] wire::Notice own_certificates() const;
-  [[nodiscard]] wire::Notice clock_question() const;
-  [[nodiscard]] wire::Notice clock_answer(const wire::Notice& question) const;
-  void read_clocks(ReplicaId from, const wire::Notice& answer);
   void report_clock();
 
   ReplicaId self_;
   std::map<ReplicaId, PeerChannel>& channels_;
   AgreedClock& clock_;
+  ClockExchange clocks_;
   KnownCertificates& certificates_;
   Metrics& metrics_;
   std::map<ReplicaId, Untold> untold_;  ///< Of the peers that are connected.
-  Instant began_at_ = std::chrono::steady_clock::now() - std::chrono::microseconds(1);  ///< So no question is 0.
   std::uint64_t ticks_ = 0;
   bool clock_is_wrong_ = false;
   bool others_clocks_are_due_ = false;

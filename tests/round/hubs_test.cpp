@@ -1,0 +1,94 @@
+// Refusals while the hubs fail.
+
+#include <gmock/gmock.h>
+
+#include "round/federation.hpp"
+
+namespace tieline::round::testing {
+namespace {
+
+using simulation::Machine;
+using ::testing::ElementsAreArray;
+using ::testing::IsSubsetOf;
+
+constexpr CenterId hub{1};
+constexpr CenterId member{4};
+constexpr std::chrono::seconds deadline = 6s;
+
+/// Seven centers, of which the first is the hub. All but `late` have just submitted snapshot 2.
+class Waiting : public Federation {
+ public:
+  Waiting(std::uint64_t seed, CenterId late)
+      : Federation(seed, {.centers = 7, .buses = 140, .outages = 7, .deadline = deadline, .hubs = 1}) {
+    publish(1);
+    world().run_for(world().random().between(1s, 2s));
+    for (const Center& center : membership().centers) {
+      if (center.id != late) {
+        submit(2, center.id);
+      }
+    }
+    due_at_ = world().elapsed() + deadline;
+  }
+
+  void run_to(Duration before_the_deadline) { world().run_for(due_at_ - before_the_deadline - world().elapsed()); }
+
+  /// The ledger must name exactly these, in time. No center that refuses alone before then may name another.
+  void expect_refusal_of(const std::vector<CenterId>& missing) {
+    while (!outcome(2, 20ms).has_incomplete()) {
+      ASSERT_LT(world().elapsed(), due_at_ + 30s);
+      for (const ReplicaId id : membership().replicas()) {
+        if (serves(id) && std::ranges::count(missing, id.center) == 0) {
+          const Pending pending = replica(id)->rounds().pending(SnapshotId{2}).value_or(Pending());
+          ASSERT_THAT(pending.refused ? pending.missing : missing, IsSubsetOf(missing));
+          ASSERT_TRUE(pending.refused || world().elapsed() < due_at_ + 4s) << "the refusal is late";
+        }
+      }
+    }
+    std::vector<std::uint32_t> ids;
+    std::ranges::transform(missing, std::back_inserter(ids), raw<CenterId>);
+    EXPECT_THAT(outcome(2).incomplete().missing_centers(), ElementsAreArray(ids));
+  }
+
+ private:
+  Duration due_at_{};
+};
+
+void at_each_moment(const std::function<void(std::uint64_t seed, Duration before_the_deadline)>& run) {
+  for (std::uint64_t step = 1; step <= 40 && !::testing::Test::HasFailure(); ++step) {
+    SCOPED_TRACE(step);
+    run(step, step * 100ms);
+  }
+}
+
+TEST(FailingHubs, GetNoOtherCenterBlamedThoughConnectingIsSlow) {
+  at_each_moment([](std::uint64_t seed, Duration before) {
+    Waiting federation(seed, hub);
+    federation.run_to(before);
+    federation.each_replica_of(hub, seed % 2 == 0 ? &Machine::pause : &Machine::crash);
+    federation.world().conditions().cores = 0.05;
+    federation.expect_refusal_of({hub});
+  });
+}
+
+TEST(FailingHubs, HideNoCenterThatFreezesWithThem) {
+  at_each_moment([](std::uint64_t seed, Duration before) {
+    Waiting federation(seed, seed % 4 < 2 ? hub : member);
+    federation.run_to(before + 1s);
+    federation.each_replica_of(hub, seed % 2 == 0 ? &Machine::pause : &Machine::crash);
+    federation.each_replica_of(member, &Machine::pause);
+    federation.expect_refusal_of({hub, member});
+  });
+}
+
+TEST(FailingHubs, HideNoCenterThatFreezesWithOneOfThem) {
+  at_each_moment([](std::uint64_t seed, Duration before) {
+    Waiting federation(seed, member);
+    federation.run_to(before / 2);
+    federation.machine({hub, 2}).pause();
+    federation.each_replica_of(member, &Machine::pause);
+    federation.expect_refusal_of({member});
+  });
+}
+
+}  // namespace
+}  // namespace tieline::round::testing
