@@ -83,6 +83,11 @@ class Replica final : public Ledger {
       case peer::LedgerMessage::kChallengeMet:
         incumbents_.hear(from, message);
         break;
+      case peer::LedgerMessage::kRollCall:
+      case peer::LedgerMessage::kPresent:
+        gate_.hear_roll_call(from, message);
+        proposer_.wake();
+        break;
       default:
         // In one slot, versions differ only if a program is too new for it.
         if (message.position() != position() || message.protocol() == context_.protocol()) {
@@ -95,7 +100,10 @@ class Replica final : public Ledger {
   }
 
   void prepare() override { proposer_.prepare(); }
-  void propose(peer::Record record, Instant until) override { proposer_.propose(std::move(record), until); }
+  void propose(peer::Record record, Instant until) override {
+    gate_.expect(record, until);
+    proposer_.propose(std::move(record), until);
+  }
   void declare(peer::Absence absence) override {
     if (enrolled()) {
       declarations_.declare(std::move(absence));

@@ -323,6 +323,10 @@ void Proposer::drive(BallotAttempt& attempt) {
     if (attempt.record() != nullptr) {
       attempt.offer(*attempt.record());
     } else if (const std::optional<peer::Record> record = wish()) {
+      if (const std::optional<Instant> until = gate_.holds_solutions_until(); until && record->has_published()) {
+        wake_at(*until);
+        return;
+      }
       attempt.offer(*record);
     } else {
       return;

@@ -52,11 +52,23 @@ std::optional<peer::Record> VersionGate::joining() const {
   return record;
 }
 
+std::optional<Protocol> VersionGate::activated_by(const peer::Record& record) const {
+  if (!record.has_published() || context_.supported.newest <= context_.log.protocol()) {
+    return std::nullopt;
+  }
+  const ProtocolStatus upgrade = status();
+  return upgrade.held_back_by.empty() ? upgrade.next : std::nullopt;
+}
+
+void VersionGate::expect(const peer::Record& record, Instant until) {
+  if (activated_by(record) && !roll_call_.awaited_until()) {
+    roll_call_.begin(until);
+  }
+}
+
 void VersionGate::activate_with(peer::Record& record) const {
-  if (record.has_published() && context_.supported.newest > context_.log.protocol()) {
-    if (const ProtocolStatus upgrade = status(); upgrade.next && upgrade.held_back_by.empty()) {
-      record.set_activates(*upgrade.next);
-    }
+  if (const std::optional<Protocol> next = activated_by(record); next && roll_call_.finds_all()) {
+    record.set_activates(*next);
   }
 }
 

@@ -5,6 +5,7 @@
 #include <string>
 
 #include "ledger/context.hpp"
+#include "ledger/roll_call.hpp"
 #include "ledger/survey.hpp"
 
 namespace tieline::ledger {
@@ -21,7 +22,12 @@ class VersionGate {
   /// The record that seats the waiting boots. It also activates a version if the log has none that this program
   /// supports. Nothing if that would shut a replica out.
   [[nodiscard]] std::optional<peer::Record> joining() const;
-  /// Has a solution activate the version that all support. No other snapshot is being solved at that moment.
+  /// If the record is a solution that can activate a version, this calls the roll.
+  void expect(const peer::Record& record, Instant until);
+  [[nodiscard]] std::optional<Instant> holds_solutions_until() const { return roll_call_.awaited_until(); }
+  void hear_roll_call(ReplicaId from, const peer::LedgerMessage& message) { roll_call_.hear(from, message); }
+  /// Has a solution activate the version that all support, if all have just answered. No other snapshot is being solved
+  /// at that moment.
   void activate_with(peer::Record& record) const;
 
   /// Takes note of the version that a replica works under.
@@ -31,8 +37,11 @@ class VersionGate {
   [[nodiscard]] std::optional<std::string> objection() const;
 
  private:
+  [[nodiscard]] std::optional<Protocol> activated_by(const peer::Record& record) const;
+
   const Context& context_;
   const Survey& survey_;
+  RollCall roll_call_{context_};
   std::set<ReplicaId> unintelligible_;  ///< Those that work under a version which this program lacks.
   Protocol theirs_ = 0;
 };
