@@ -10,7 +10,7 @@ void LedgerGreeter::introduce(wire::Greeting& own) const {
   own.set_enrolled(ledger_().enrolled());
   const ledger::SeatClaim claim = ledger_().seat_claim();
   own.set_boot(claim.boot);
-  own.set_seated_at(claim.seated_at);
+  own.set_seated_at(claim.seated_at > 0 ? claim.seated_at : seated_before_);
   own.set_is_founding(!has_taken_part(config_.self.center));
 }
 

@@ -15,9 +15,9 @@ namespace tieline::node {
 /// Tells peers what the ledger knows of this process, and the ledger what they say.
 class LedgerGreeter final : public Greeter {
  public:
-  /// The ledger is made after the transport, but before any greeting.
-  LedgerGreeter(const NodeConfig& config, std::function<ledger::Ledger&()> ledger)
-      : config_(config), ledger_(std::move(ledger)) {}
+  /// The ledger is made after the transport, but before any greeting. `seated_before` is from the SeatFile.
+  LedgerGreeter(const NodeConfig& config, ledger::Slot seated_before, std::function<ledger::Ledger&()> ledger)
+      : config_(config), seated_before_(seated_before), ledger_(std::move(ledger)) {}
 
   void introduce(wire::Greeting& own) const override;
   [[nodiscard]] bool has_taken_part(CenterId center) const override;
@@ -28,6 +28,7 @@ class LedgerGreeter final : public Greeter {
 
  private:
   const NodeConfig& config_;
+  ledger::Slot seated_before_;
   std::function<ledger::Ledger&()> ledger_;
   std::optional<std::vector<std::string>> endorsements_;  ///< An amendment starts a new run, so they are read once.
 };

@@ -164,16 +164,16 @@ std::optional<DiskOutlook> Node::disk_outlook() const {
 
 Transport::Delivery Node::delivery() {
   const auto receive = [this](ReplicaId from, auto envelope) { replica_.receive(from, std::move(envelope)); };
-  return {
-      .loop = runtime_.context(),
-      .clock = runtime_.clock(),
-      .certificates = certificates_,
-      .from_peer = receive,
-      .from_sibling =
-          [this, receive](ReplicaId from, wire::CenterEnvelope envelope) {
-            envelope.has_access() ? access_.receive(from, envelope.access()) : receive(from, std::move(envelope));
-          },
-      .greeter = std::make_shared<LedgerGreeter>(config_, [this]() -> ledger::Ledger& { return replica_.ledger(); })};
+  return {.loop = runtime_.context(),
+          .clock = runtime_.clock(),
+          .certificates = certificates_,
+          .from_peer = receive,
+          .from_sibling =
+              [this, receive](ReplicaId from, wire::CenterEnvelope envelope) {
+                envelope.has_access() ? access_.receive(from, envelope.access()) : receive(from, std::move(envelope));
+              },
+          .greeter = std::make_shared<LedgerGreeter>(config_, seat_file_.slot(),
+                                                     [this]() -> ledger::Ledger& { return replica_.ledger(); })};
 }
 
 bool Node::send_to_sibling(ReplicaId sibling, const center::AccessMessage& message) {
@@ -240,6 +240,9 @@ Replica::Observer Node::reporter() {
             spdlog::info("event=ready slot={}", replica_.ledger().position());
             std::error_code stays;  // It then only makes a later cold start wait for more centers.
             std::filesystem::remove(config_.data_dir / store::restored_mark, stays);
+            runtime_.compute(
+                Urgency::background,
+                [file = seat_file_, slot = replica_.ledger().seat_claim().seated_at] { file.save(slot); }, [] {});
             access_.look_for_news([](bool) {});
             retire_absent_keys(std::chrono::seconds(10));
           },

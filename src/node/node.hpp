@@ -11,6 +11,7 @@
 #include "node/replica.hpp"
 #include "node/runtime/heap.hpp"
 #include "node/runtime/threaded_runtime.hpp"
+#include "node/seat_file.hpp"
 #include "node/settings/config.hpp"
 #include "node/transport/transport.hpp"
 #include "store/disk/archive_reader.hpp"
@@ -52,6 +53,7 @@ class Node {
   void watch_long_snapshots(SnapshotId oldest, int seconds);
 
   NodeConfig config_;
+  SeatFile seat_file_{config_};
   Metrics metrics_;
   KnownCertificates certificates_;
   ThreadedRuntime runtime_;
