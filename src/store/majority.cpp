@@ -188,24 +188,25 @@ void Majority::rank_models(std::function<void(std::optional<RankedModels>)> done
   });
 }
 
-void Majority::find_refusals(std::vector<SnapshotId> snapshots,
+void Majority::find_refusals(std::vector<SnapshotId> snapshots, bool or_decided,
                              std::function<void(std::optional<std::set<SnapshotId>>)> done) {
   Request request;
   Request::Names& names = *request.mutable_refusals();
   for (const SnapshotId snapshot : snapshots) {
     names.add_records(name_of(snapshot));
   }
-  ask(std::move(request), [snapshots = std::move(snapshots), done = std::move(done)](const Replies& replies) {
-    std::set<SnapshotId> found;
-    for (const auto& [replica, reply] : replies) {
-      for (int place = 0; place < reply.held_size() && place < std::ssize(snapshots); ++place) {
-        if (reply.held(place)) {
-          found.insert(snapshots[place]);
+  ask(std::move(request),
+      [snapshots = std::move(snapshots), or_decided, done = std::move(done)](const Replies& replies) {
+        std::set<SnapshotId> found;
+        for (const auto& [replica, reply] : replies) {
+          for (int place = 0; place < reply.held_size() && place < std::ssize(snapshots); ++place) {
+            if (reply.held(place) || (or_decided && place < reply.decided_size() && reply.decided(place))) {
+              found.insert(snapshots[place]);
+            }
+          }
         }
-      }
-    }
-    done(replies.empty() ? std::nullopt : std::optional(std::move(found)));
-  });
+        done(replies.empty() ? std::nullopt : std::optional(std::move(found)));
+      });
 }
 
 void Majority::find_decision(SnapshotId snapshot, std::function<void(std::optional<Share>)> done) {

@@ -37,7 +37,8 @@ class Majority {
   /// Writes `sealed` with a bundle, and `refused` without.
   void write_mark(SnapshotId snapshot, const std::optional<Bundle>& bundle, ReplicatedStore::Done done);
   void rank_models(std::function<void(std::optional<RankedModels>)> done);
-  void find_refusals(std::vector<SnapshotId> snapshots, std::function<void(std::optional<std::set<SnapshotId>>)> done);
+  void find_refusals(std::vector<SnapshotId> snapshots, bool or_decided,
+                     std::function<void(std::optional<std::set<SnapshotId>>)> done);
   void find_decision(SnapshotId snapshot, std::function<void(std::optional<Share>)> done);
   void read_position(std::uint64_t known, Position done);
 

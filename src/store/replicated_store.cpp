@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <deque>
+#include <limits>
 #include <utility>
 
 #include "store/blob_scrub.hpp"
@@ -211,9 +212,13 @@ class StoreOfThree final : public ReplicatedStore {
     return catalog_.get(name_of(snapshot)).mark().confirmed() == "refused";
   }
 
-  void find_refusals(std::vector<SnapshotId> snapshots,
+  [[nodiscard]] std::uint64_t confirmed_after_slot(SnapshotId snapshot) const override {
+    return catalog_.get(name_of(snapshot)).confirmed_after_slot();
+  }
+
+  void find_refusals(std::vector<SnapshotId> snapshots, bool or_decided,
                      std::function<void(std::optional<std::set<SnapshotId>>)> done) override {
-    majority_.find_refusals(std::move(snapshots), std::move(done));
+    majority_.find_refusals(std::move(snapshots), or_decided, std::move(done));
   }
 
   [[nodiscard]] Duration counted_age_of(SnapshotId snapshot) const override {
@@ -280,7 +285,13 @@ class StoreOfThree final : public ReplicatedStore {
     finder_.find(digest, Finder::Purpose::read, std::move(done));
   }
 
-  void sync_with_siblings(Done done) override { await_polls(Polls(followers_), {}, std::move(done)); }
+  void sync_with_siblings(Done done) override {
+    sync_unwitnessed(std::numeric_limits<std::uint64_t>::max(), std::move(done));
+  }
+
+  void sync_unwitnessed(std::uint64_t since_slot, Done done) override {
+    await_polls(Polls(followers_), since_slot, {}, std::move(done));
+  }
 
   void read_position(std::uint64_t known, std::function<void(std::optional<std::uint64_t>)> done) override {
     majority_.read_position(std::max(known, catalog_.position()), std::move(done));
@@ -299,14 +310,17 @@ class StoreOfThree final : public ReplicatedStore {
     context_.runtime.after(delay, [=, this] { await_confirmation(snapshot, submission, waited + delay, done); });
   }
 
-  void await_polls(const Polls& polls, Duration waited, Done done) {
-    if (context_.healthy && polls.finished_while_healthy() + 1 >= context_.center.majority()) {
+  void await_polls(const Polls& polls, std::uint64_t since_slot, Duration waited, Done done) {
+    const std::size_t polled = context_.healthy ? polls.finished_while_healthy() + 1 : 0;
+    const bool has_majority = polled >= context_.center.majority();
+    if (polled == context_.center.replicas || (has_majority && context_.witness.recovered_slot() <= since_slot)) {
       rows_.flush_all([done = std::move(done)](bool synced) { done(synced ? Saved::yes : Saved::disk_full); });
-    } else if (waited >= context_.patience) {
+    } else if (waited >= (has_majority ? context_.patience / 10 : context_.patience)) {
       done(Saved::unavailable);
     } else {
       const Duration delay = std::clamp(waited / 4, first_look, longest_look);
-      context_.runtime.after(delay, [=, this, done = std::move(done)] { await_polls(polls, waited + delay, done); });
+      context_.runtime.after(
+          delay, [=, this, done = std::move(done)] { await_polls(polls, since_slot, waited + delay, done); });
     }
   }
 

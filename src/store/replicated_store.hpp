@@ -169,9 +169,11 @@ class ReplicatedStore {
   virtual void refuse(SnapshotId snapshot, Done done) = 0;
   /// This replica knows that mark to be confirmed.
   [[nodiscard]] virtual bool has_refused(SnapshotId snapshot) const = 0;
-  /// Those of `snapshots` for which one of a majority knows of a vote for that mark. They include all for which any
-  /// replica has been told yes. Nothing without a majority.
-  virtual void find_refusals(std::vector<SnapshotId> snapshots,
+  /// The ledger's length when the snapshot's submission was confirmed. 0 if it has not been.
+  [[nodiscard]] virtual std::uint64_t confirmed_after_slot(SnapshotId snapshot) const = 0;
+  /// Those of `snapshots` for which one of a majority knows of a vote for that mark, or if `or_decided` of the ledger's
+  /// decision. They include all for which any replica has been told yes. Nothing without a majority.
+  virtual void find_refusals(std::vector<SnapshotId> snapshots, bool or_decided,
                              std::function<void(std::optional<std::set<SnapshotId>>)> done) = 0;
   /// How many know that the ledger has decided the snapshot. Nothing without a majority.
   virtual void find_decision(SnapshotId snapshot, std::function<void(std::optional<Share>)> done) = 0;
@@ -202,6 +204,9 @@ class ReplicatedStore {
   /// Reads the logs of a majority that has caught up to their ends, and syncs. This disk then has the record of all
   /// that was confirmed before.
   virtual void sync_with_siblings(Done done) = 0;
+  /// The same, and the disk then also has all that was `unwitnessed` since the ledger had that length. If the center
+  /// has recovered since, this needs every sibling.
+  virtual void sync_unwitnessed(std::uint64_t since_slot, Done done) = 0;
 
   /// Raises the center's read position to at least `known`, and gives the highest one, once a majority has synced
   /// it. Nothing without a majority.

@@ -1,5 +1,7 @@
 """A refusal that one replica has shown holds for its whole center."""
 
+from contextlib import closing, suppress
+
 from deployment import Deployment
 from namespaces import in_namespaces
 from wide_area import WideArea
@@ -9,6 +11,18 @@ from harness.replica import wait_until
 
 def answer_at(replica, wait_s=0):
     return replica.call("GET", f"/v1/snapshots/1?wait={wait_s}").json()
+
+
+def tells_of_a_refusal(replica):
+    if replica.get("/v1/status").get("recent"):
+        return True
+    with closing(replica.connect()) as connection, suppress(TimeoutError):
+        connection.timeout = 4
+        connection.request(
+            "GET", "/v1/events", headers={"Authorization": f"Bearer {replica.token}", "Last-Event-ID": "0"}
+        )
+        return any(b'"incomplete"' in line for line in connection.getresponse())
+    return False
 
 
 @in_namespaces
@@ -26,6 +40,7 @@ def test_a_refusal_shown_by_a_parted_replica_is_not_pending_at_its_siblings(prog
         assert third.outcome(1)["reason"] == "measurements_apart"
         states = [answer_at(parted, 60).get("state"), *(answer_at(each).get("state") for each in siblings)]
         assert states[0] != "incomplete" or "pending" not in states, states
+        assert not tells_of_a_refusal(parted) or "pending" not in states
 
 
 def test_a_center_shows_a_refusal_that_came_while_it_was_away(program, study, tmp_path):

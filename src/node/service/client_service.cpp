@@ -144,10 +144,11 @@ class ReplicaService final : public ClientService {
           diagnose_refusal(std::move(checked), done);
         });
       };
-      watermark_.before_showing(overview.latest ? *overview.latest->slot : 0,
-                                then<ledger::Slot>(unsure, [=, this](ledger::Slot) {
-                                  leave_out_refused(overview, then<Overview>(unsure, tell));
-                                }));
+      std::vector<SnapshotState> shown{overview.latest.value_or(SnapshotState())};
+      std::ranges::transform(overview.recent, std::back_inserter(shown), &Overview::Outcome::state);
+      watermark_.before_showing_all(shown, then<ledger::Slot>(unsure, [=, this](ledger::Slot) {
+                                      leave_out_refused(overview, then<Overview>(unsure, tell));
+                                    }));
     };
     check_health([this, hindered, answer = std::move(answer)](std::optional<UnreadyReason> unready_reason) {
       unready_reason ? hindered(std::move(*unready_reason))
@@ -200,11 +201,7 @@ class ReplicaService final : public ClientService {
     const auto any = [this, after] { return !outcomes_after(after).empty(); };
     const auto tell = [this, after, done] {
       const std::vector<SnapshotState> states = outcomes_after(after);
-      ledger::Slot newest = 0;
-      for (const SnapshotState& state : states) {
-        newest = state.stage == Stage::published ? *state.slot : newest;
-      }
-      watermark_.before_showing(newest, then<ledger::Slot>(done, [done, states](ledger::Slot) { done(states); }));
+      watermark_.before_showing_all(states, then<ledger::Slot>(done, [done, states](ledger::Slot) { done(states); }));
     };
     watermark_.hold(wait, any, [this, any, tell, done = std::move(done)] {
       // "Nothing new" is a claim too, which a replica that is cut off cannot make.
@@ -492,7 +489,7 @@ class ReplicaService final : public ClientService {
       std::erase_if(overview.pending, [&](const SnapshotState& state) { return refused.contains(state.snapshot); });
       done(std::move(overview));
     };
-    watermark_.find_refusals(std::move(pending), then<std::set<SnapshotId>>(done, answer));
+    watermark_.find_refusals(std::move(pending), true, then<std::set<SnapshotId>>(done, answer));
   }
 
   [[nodiscard]] std::optional<SnapshotState> state_in(const ledger::Entry& entry) const {

@@ -136,6 +136,21 @@ void ReadWatermark::before_showing_refusal(ledger::Slot slot, SnapshotId snapsho
   find_decision(snapshot, then<store::Share>(done, go_on));
 }
 
+void ReadWatermark::before_showing_all(const std::vector<SnapshotState>& outcomes, const Answered<ledger::Slot>& done) {
+  ledger::Slot solution = 0;
+  std::pair<ledger::Slot, SnapshotId> refusal;
+  for (const SnapshotState& each : outcomes) {
+    if (each.stage == SnapshotState::Stage::published) {
+      solution = std::max(solution, each.slot.value_or(0));
+    } else {
+      refusal = std::max(refusal, {each.slot.value_or(0), each.snapshot});
+    }
+  }
+  before_showing(solution, then<ledger::Slot>(done, [=, this](ledger::Slot) {
+                   before_showing_refusal(refusal.first, refusal.second, done);
+                 }));
+}
+
 void ReadWatermark::rule_out_decision(SnapshotId snapshot, const std::function<bool()>& ended,
                                       const Answered<bool>& done) {
   find_decision(snapshot, then<store::Share>(done, [=, this](store::Share share) {
@@ -148,14 +163,16 @@ void ReadWatermark::rule_out_decision(SnapshotId snapshot, const std::function<b
                 }));
 }
 
-void ReadWatermark::find_refusals(std::vector<SnapshotId> snapshots, const Answered<std::set<SnapshotId>>& done) {
+void ReadWatermark::find_refusals(std::vector<SnapshotId> snapshots, bool or_decided,
+                                  const Answered<std::set<SnapshotId>>& done) {
   using Found = std::set<SnapshotId>;
   if (snapshots.empty()) {
     done(Found());
     return;
   }
   const auto answer = [done](std::optional<Found> found) { found ? done(std::move(*found)) : done(out_of_touch()); };
-  context_.store.find_refusals(std::move(snapshots), or_nothing_after<Found>(context_.runtime, majority_limit, answer));
+  context_.store.find_refusals(std::move(snapshots), or_decided,
+                               or_nothing_after<Found>(context_.runtime, majority_limit, answer));
 }
 
 void ReadWatermark::confirm_refusal(SnapshotId snapshot, const Answered<bool>& done) {
@@ -169,7 +186,7 @@ void ReadWatermark::confirm_refusal(SnapshotId snapshot, const Answered<bool>& d
                                raw(snapshot))});
     }
   };
-  find_refusals({snapshot}, then<std::set<SnapshotId>>(done, [=, this](const std::set<SnapshotId>& found) {
+  find_refusals({snapshot}, false, then<std::set<SnapshotId>>(done, [=, this](const std::set<SnapshotId>& found) {
                   found.empty() ? done(false)
                                 : context_.store.refuse(snapshot, or_nothing_after<store::Saved>(
                                                                       context_.runtime, majority_limit, answer));

@@ -37,11 +37,14 @@ class ReadWatermark {
   /// afterwards. The read position stays, or a center could lose `latest` with the only holder of a refusal.
   void before_showing_refusal(ledger::Slot slot, SnapshotId snapshot, const Answered<ledger::Slot>& done,
                               Duration waited = {});
+  /// Both of those, for any outcomes of the ledger's.
+  void before_showing_all(const std::vector<SnapshotState>& outcomes, const Answered<ledger::Slot>& done);
   /// Gives false if no sibling can have shown an outcome of the ledger's. Otherwise it refuses, once the snapshot has
   /// `ended` here too or the wait for that is over.
   void rule_out_decision(SnapshotId snapshot, const std::function<bool()>& ended, const Answered<bool>& done);
-  /// Those of these undecided snapshots that a sibling may have shown as refused by this center alone.
-  void find_refusals(std::vector<SnapshotId> snapshots, const Answered<std::set<SnapshotId>>& done);
+  /// Those of these undecided snapshots that a sibling may have shown as refused by this center alone, or if
+  /// `or_decided` with any outcome.
+  void find_refusals(std::vector<SnapshotId> snapshots, bool or_decided, const Answered<std::set<SnapshotId>>& done);
   /// False if no sibling can have shown that. Otherwise it sees the refusal through, since its writer may be gone.
   void confirm_refusal(SnapshotId snapshot, const Answered<bool>& done);
 

@@ -130,7 +130,9 @@ void StudyService::start(StudyRequest request, const Answered<study::Study>& don
   const auto start = [this, done](center::StudyOrder order) {
     replica_.studies().start(std::move(order), [this, done](std::optional<study::StudyId> id) {
       id ? find(*id, {}, done)
-         : done(Refusal{Obstacle::unavailable, "too many of this center's studies are pending; wait for some to end"});
+         : done(Refusal{Obstacle::unavailable,
+                        "too many of this center's studies are pending, or too few of its replicas answer; ask a "
+                        "sibling, or wait"});
     });
   };
   const SnapshotId snapshot = request.snapshot;
