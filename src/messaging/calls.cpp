@@ -101,6 +101,10 @@ void Calls::release_held() {
   outbox_.count("held_questions_sent");
 }
 
+bool Calls::suits(const Call& call, ReplicaId replica) const {
+  return call.is_poll ? liveness_.trusted(replica) : liveness_.fit(replica);
+}
+
 ReplicaId Calls::first_choice(const Call& call) {
   const std::uint32_t replicas = context_.membership.at(call.center).replicas;
   std::uint32_t& turn = turns_.try_emplace(call.center, context_.self.index + raw(context_.self.center)).first->second;
@@ -108,7 +112,7 @@ ReplicaId Calls::first_choice(const Call& call) {
   std::optional<ReplicaId> lagging;
   for (std::uint32_t step = 0; step < replicas; ++step) {
     const ReplicaId replica{call.center, (first + step) % replicas};
-    if (!liveness_.fit(replica)) {
+    if (!suits(call, replica)) {
       continue;
     }
     if (call.preferred) {
@@ -133,13 +137,16 @@ Duration Calls::pause_after_busy(const Running& call) const {
 
 std::optional<ReplicaId> Calls::next_choice(const Running& call) {
   const std::uint32_t replicas = context_.membership.at(call.center).replicas;
+  // An isolated replica is the last resort, since it may hold what the others have lost.
+  const bool is_lost_somewhere = std::ranges::count(call.legs, peer::DECLINE_REASON_LOST, &Leg::decline_reason) > 0;
+  const bool all_declined = std::ranges::all_of(call.legs, [&](const Leg& leg) {
+    return leg.decline_reason != peer::DECLINE_REASON_NONE || (is_lost_somewhere && liveness_.gone(leg.to));
+  });
   for (std::uint32_t step = 1; step <= replicas; ++step) {
     const ReplicaId replica{call.center, (call.legs.back().to.index + step) % replicas};
     const auto tried = std::ranges::find(call.legs, replica, &Leg::to);
     const bool open = tried == call.legs.end() || (tried->decline_reason == peer::DECLINE_REASON_BUSY &&
                                                    context_.runtime.now() - tried->checked_at > pause_after_busy(call));
-    // An isolated replica is the last resort, since it may hold what the others have lost.
-    const bool all_declined = std::ranges::count(call.legs, peer::DECLINE_REASON_NONE, &Leg::decline_reason) == 0;
     if (!open || !(all_declined ? liveness_.trusted(replica) : liveness_.fit(replica))) {
       continue;
     }
@@ -274,7 +281,7 @@ void Calls::review(std::uint64_t nonce) {
   }
   const bool attended = std::ranges::any_of(call.legs, [&](const Leg& leg) {
     return leg.decline_reason == peer::DECLINE_REASON_NONE &&
-           (liveness_.fit(leg.to) || (call.call_kind == CallKind::batch && liveness_.worth_awaiting(leg.to)));
+           (suits(call, leg.to) || (call.call_kind == CallKind::batch && liveness_.worth_awaiting(leg.to)));
   });
   // A replica may answer probes and yet be stuck, as when it alone cannot reach some center.
   const bool stuck = has_snapshot(call.request.common().stamp()) &&

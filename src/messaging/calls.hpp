@@ -34,6 +34,7 @@ class Calls {
     /// If this replica is not trusted, every caller turns to the same next one. Unset, replicas take turns.
     std::optional<std::uint32_t> preferred;
     CallKind call_kind = CallKind::waiting;
+    bool is_poll = false;  ///< It asks what the preferred replica knows, which that can say though it steps aside.
     center::Request request;
     std::function<void(const Result&)> done;
     /// A replica has lost what the request needs, and no other can serve it.
@@ -83,6 +84,7 @@ class Calls {
   void release_held();
   [[nodiscard]] Duration usual_latency(const Call& call) const;
   [[nodiscard]] ReplicaId partner_in(CenterId center) const;
+  [[nodiscard]] bool suits(const Call& call, ReplicaId replica) const;
   [[nodiscard]] ReplicaId first_choice(const Call& call);
   [[nodiscard]] std::optional<ReplicaId> next_choice(const Running& call);
   [[nodiscard]] bool hopeless(const Running& call) const;

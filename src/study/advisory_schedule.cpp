@@ -117,12 +117,13 @@ void AdvisorySchedule::start(const center::StudyOrder& order) {
                             : std::ranges::equal(study.order->absent(), order.absent()));
     };
     const auto goes_first = [&](const Study& study) {
-      return study.order->automatic() && !study.outcome && study.order->absent_size() <= order.absent_size();
+      return study.order->automatic() && !study.outcome && !context_.is_in_doubt(study) &&
+             study.order->absent_size() <= order.absent_size();
     };
     const std::vector<Study> known = jobs_.newest_first();
     if (is_wanted() && std::ranges::none_of(known, serves) &&
         std::cmp_less(std::ranges::count_if(known, goes_first), 2 * most_at_once)) {
-      jobs_.start(order, [] {});
+      jobs_.start(order);
     }
   }));
 }

@@ -43,6 +43,7 @@ void poll_siblings(round::SolveHost& host, const Scope& scope, const center::Sib
     // The call for a sibling that has failed is served by another replica, and does not count.
     Calls::Call call{.center = sibling.center,
                      .preferred = sibling.index,
+                     .is_poll = true,
                      .done =
                          [poll, sibling](const Result& result) {
                            if (result.from() == sibling) {
@@ -66,7 +67,7 @@ void poll_siblings(round::SolveHost& host, const Scope& scope, const center::Sib
 void ask_siblings(round::SolveHost& host, const Scope& scope, const center::SiblingStudyRequest& request,
                   std::function<void(std::vector<Result>)> done,
                   std::function<bool(const std::vector<Result>&)> enough) {
-  const auto is_doubted = [&](ReplicaId each) { return host.outbox.connected(each) && !host.liveness.fit(each); };
+  const auto is_doubted = [&](ReplicaId each) { return host.outbox.connected(each) && !host.liveness.trusted(each); };
   if (host.is_awake() || std::ranges::none_of(host.outbox.siblings(), is_doubted)) {
     poll_siblings(host, scope, request, std::move(done), std::move(enough));
     return;

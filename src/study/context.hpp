@@ -24,6 +24,9 @@ struct Context {
   std::function<std::string()> settings_digest;
   /// No replica can run release 0.7.0, which knows neither the bound on the slack nor `same_slack_unit`.
   std::function<bool()> speaks_0_8;
+  std::function<std::uint64_t()> ledger_position;
+  /// The center has recovered without some replica since the study was ordered. See EndRegister.
+  std::function<bool(const Study&)> is_in_doubt;
   store::ReplicatedStore& store;
   round::ModelCache& model_cache;
   std::function<std::uint64_t()> last_solved;       ///< As in peer::JoinedStudy.

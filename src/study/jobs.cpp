@@ -60,10 +60,26 @@ Study Jobs::study(StudyId id) {
   return job == nullptr ? Study() : job->study;
 }
 
+bool Jobs::is_overdue(StudyId id) {
+  const Job* job = job_of(id);
+  return job != nullptr && (job->is_told_elsewhere || runtime_.now() >= job->deadline);
+}
+
+// Any replica may order an automatic study, at any time after the submission.
+Order Jobs::dated(center::StudyOrder order) const {
+  if (order.after_slot() == 0 && order.automatic()) {
+    order.set_after_slot(context_.store.confirmed_after_slot(SnapshotId{order.snapshot()}));
+  }
+  if (order.after_slot() == 0) {
+    order.set_after_slot(context_.ledger_position());
+  }
+  return share(std::move(order));
+}
+
 Jobs::Job& Jobs::add(const center::StudyOrder& order) {
   const auto next = std::ranges::find_if(jobs_, [&](const Job& job) { return place(*job.study.order) > place(order); });
   Job& job = *jobs_.insert(
-      next, Job{.study = {share(order)}, .deadline = runtime_.now() + bounded_deadline(order.deadline_ms())});
+      next, Job{.study = {dated(order)}, .deadline = runtime_.now() + bounded_deadline(order.deadline_ms())});
   if (ends_.is_written(job.study.id())) {
     job.end_written_at = runtime_.now();
   }
@@ -73,7 +89,7 @@ Jobs::Job& Jobs::add(const center::StudyOrder& order) {
 Jobs::Job& Jobs::adopt(const center::StudyOrder& order, std::uint32_t source) {
   if (Job* known = job_of(StudyId{order.id()})) {
     if (place(order) < place(*known->study.order)) {  // Two replicas have ordered the same study.
-      known->study.order = share(order);
+      known->study.order = dated(order);
       jobs_.sort(
           [](const Job& left, const Job& right) { return place(*left.study.order) < place(*right.study.order); });
     }
@@ -96,19 +112,21 @@ void Jobs::call_for_outcome(Job& job, std::uint32_t source) {
   host_.wake();
 }
 
-void Jobs::start(center::StudyOrder order, Task done) {
+void Jobs::start(center::StudyOrder order, std::function<void(bool)> done) {
   order.set_home(host_.self.index);
   order.set_asked_at_us(microseconds_of(runtime_.wall_time()));
   order.set_rank(jobs_.empty() ? 0 : rank_of(*jobs_.back().study.order) + 1);
   center::SiblingStudyRequest request;
   *request.mutable_keep_order() = *adopt(order, order.home()).study.order;
-  ask_siblings(host_, scope_, request, [done = std::move(done)](const std::vector<Result>&) { done(); });
+  ask_siblings(host_, scope_, request, [this, done = std::move(done)](const std::vector<Result>& replies) {
+    done(is_majority(replies.size()));
+  });
 }
 
 void Jobs::collect_from(Participant& participant, const peer::Stamp& stamp, center::StudyOrder order) {
   const StudyId id{order.id()};
   if (job_of(id) == nullptr) {
-    start(std::move(order), [] {});
+    start(std::move(order));
   }
   Job& job = *job_of(id);
   if (job.state == State::following || job.state == State::queued) {
@@ -141,6 +159,12 @@ bool Jobs::compare(const center::ListedStudy& listed) {
   if (job == nullptr) {
     return !listed.has_ended() || listed.rank() > forgotten_up_to_rank_;
   }
+  if (listed.rank() < rank_of(*job->study.order)) {
+    center::StudyOrder earlier = *job->study.order;
+    earlier.set_rank(listed.rank());
+    earlier.set_asked_at_us(std::min(earlier.asked_at_us(), static_cast<std::int64_t>(listed.rank())));
+    adopt(earlier, earlier.home());
+  }
   job->deadline = std::min(job->deadline, runtime_.now() + bounded_deadline(listed.time_left_ms()));
   return listed.has_ended() && job->state != State::finished;
 }
@@ -166,7 +190,7 @@ bool Jobs::has_room() const {
   int count = 0;
   std::size_t bytes = 0;
   for (const Job& job : jobs_) {
-    if (job.state != State::finished) {
+    if (job.state != State::finished && !context_.is_in_doubt(job.study)) {
       ++count;
       bytes += job.study.order->changes().size();
     }
@@ -192,6 +216,7 @@ void Jobs::serve(const Duty& duty) {
   if (request.has_keep_order()) {
     Job& job = adopt(request.keep_order(), request.keep_order().home());
     if (request.has_results()) {
+      job.is_told_elsewhere = true;
       propose(job.study.id(), tagged(share(request.results())));
     } else if (request.has_proposed() && !job.study.outcome) {
       job.proposed_at = job.proposals.empty() ? runtime_.now() : job.proposed_at;
@@ -332,6 +357,7 @@ void Jobs::take_outcome(StudyId id, const Result& reply) {
   if (told.chosen() != 0) {
     told.has_outcome() ? finish(*job, told.chosen(), reply.keep(told.outcome())) : conclude(*job, told.chosen());
   } else if (told.has_outcome()) {
+    job->is_told_elsewhere = true;
     propose(id, tagged(reply.keep(told.outcome())));
   }
 }
@@ -391,12 +417,16 @@ void Jobs::choose_end(Job& job, const Outcome& outcome) {
       conclude(job, *chosen);
       return;
     }
+    if (context_.is_in_doubt(job.study) && runtime_.now() - job.deadline > longest_deadline) {
+      finish(job, 0, nullptr);  // If it has an end, the replica that is away will bring that back.
+      return;
+    }
     host_.outbox.count("study_end_tried_again");
     context_.missed();
     const Duration pause = std::min<Duration>(3 * (runtime_.now() - began_at), 10 * end_told_within) + next_pause(job);
     job.ending_scope->after(pause, [this, &job, outcome] { choose_end(job, outcome); });
   };
-  ends_.choose(*job.ending_scope, job.study.id(), outcome ? std::optional(outcome->tag()) : std::nullopt, go_on);
+  ends_.choose(*job.ending_scope, job.study.order, outcome ? std::optional(outcome->tag()) : std::nullopt, go_on);
 }
 
 void Jobs::conclude(Job& job, EndTag chosen) {

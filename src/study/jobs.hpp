@@ -25,8 +25,8 @@ class Jobs {
   Jobs(const Context& context, Runtime& runtime, EndRegister& ends, FindParticipant participant)
       : context_(context), runtime_(runtime), ends_(ends), participant_(std::move(participant)) {}
 
-  /// `done` is called once the siblings in reach have the order.
-  void start(center::StudyOrder order, Task done);
+  /// `done` is called once the siblings in reach have the order, and told whether that makes a majority.
+  void start(center::StudyOrder order, std::function<void(bool)> done = [](bool) {});
   /// The same for another center's shared study, whose results `participant` gets. This replica conducts the study
   /// only if that comes to nothing.
   void collect_from(Participant& participant, const peer::Stamp& stamp, center::StudyOrder order);
@@ -40,6 +40,8 @@ class Jobs {
   /// Its order is null if it is unknown.
   [[nodiscard]] Study study(StudyId id);
   [[nodiscard]] bool is_pending(StudyId id) { return knows(id) && !study(id).outcome; }
+  /// Its deadline has passed, or a sibling that runs release 0.7.0 has told its clients an outcome.
+  [[nodiscard]] bool is_overdue(StudyId id);
   [[nodiscard]] std::vector<Study> newest_first() const;
   [[nodiscard]] bool knows(StudyId id) { return job_of(id) != nullptr; }
   [[nodiscard]] bool has_unfinished() const;
@@ -71,6 +73,7 @@ class Jobs {
     Instant proposed_at;  ///< The first time, by a sibling.
     std::map<EndTag, Outcome> proposals;
     std::set<std::pair<ReplicaId, EndTag>> holders;  ///< Of this replica's proposal.
+    bool is_told_elsewhere = false;
     int attempts = 0;
     int lost_attempts = 0;
     peer::Stamp collected_under;
@@ -81,6 +84,7 @@ class Jobs {
   };
 
   [[nodiscard]] Job* job_of(StudyId id);
+  [[nodiscard]] Order dated(center::StudyOrder order) const;
   Job& add(const center::StudyOrder& order);
   /// Unless it is known. `source` is the replica to call for its outcome.
   Job& adopt(const center::StudyOrder& order, std::uint32_t source);

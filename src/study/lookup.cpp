@@ -19,8 +19,11 @@ constexpr Duration end_awaited_for = 5s;
 
 void Lookup::find(StudyId id, const Found& done) {
   const auto answer = [this, id, done](std::size_t answered) {
-    confirm({id}, [this, id, done, answered](bool is_sure) {
+    const auto tell = [this, id, done, answered](bool is_sure) {
       done(is_sure ? jobs_.study(id) : Study(), is_sure && answered == host_.outbox.siblings().size());
+    };
+    confirm({id}, [this, id, tell](bool is_sure) {
+      is_sure&& jobs_.is_overdue(id) ? await_ends({id}, {}, tell) : tell(is_sure);
     });
   };
   jobs_.knows(id) ? answer(0) : fetch({id}, host_.outbox.siblings().size(), answer);
@@ -32,13 +35,25 @@ void Lookup::list(const Listed& done) {
       done(std::nullopt);
       return;
     }
-    std::vector<StudyId> ids;
-    std::ranges::transform(jobs_.newest_first(), std::back_inserter(ids), &Study::id);
-    confirm(ids, [this, done, confirmed = std::set(ids.begin(), ids.end())](bool is_sure) {
-      std::vector<Study> all = jobs_.newest_first();
-      std::erase_if(all, [&](const Study& study) { return !study.outcome && !confirmed.contains(study.id()); });
+    list_confirmed(true, done);
+  });
+}
+
+void Lookup::list_confirmed(bool with_doubtful, const Listed& done) {
+  std::vector<StudyId> ids;
+  for (const Study& study : jobs_.newest_first()) {
+    if (with_doubtful || !context_.is_in_doubt(study)) {
+      ids.push_back(study.id());
+    }
+  }
+  confirm(ids, [this, done, with_doubtful, confirmed = std::set(ids.begin(), ids.end())](bool is_sure) {
+    std::vector<Study> all = jobs_.newest_first();
+    std::erase_if(all, [&](const Study& study) { return !study.outcome && !confirmed.contains(study.id()); });
+    if (!is_sure && with_doubtful && std::ranges::any_of(all, context_.is_in_doubt)) {
+      list_confirmed(false, done);
+    } else {
       done(is_sure ? std::optional(std::move(all)) : std::nullopt);
-    });
+    }
   });
 }
 
@@ -48,10 +63,12 @@ void Lookup::confirm(std::vector<StudyId> ids, const std::function<void(bool)>& 
     done(true);
     return;
   }
-  ends_.refresh(scope_, [this, ids, done](bool is_fresh) mutable {
-    std::erase_if(ids, [this](StudyId id) { return !ends_.is_written(id); });
-    is_fresh ? await_ends(std::move(ids), {}, done) : done(false);
-  });
+  const auto ordered_after = [this](StudyId id) { return jobs_.study(id).order->after_slot(); };
+  ends_.refresh(scope_, std::ranges::min(ids | std::views::transform(ordered_after)),
+                [this, ids, done](bool is_fresh) mutable {
+                  std::erase_if(ids, [this](StudyId id) { return !ends_.is_written(id); });
+                  is_fresh ? await_ends(std::move(ids), {}, done) : done(false);
+                });
 }
 
 void Lookup::await_ends(std::vector<StudyId> ids, Duration waited, const std::function<void(bool)>& done) {

@@ -27,6 +27,7 @@ class Lookup {
   /// Is given the number of siblings that answered.
   using Counted = std::function<void(std::size_t)>;
 
+  void list_confirmed(bool with_doubtful, const Listed& done);
   void catch_up_after(Duration pause);
   void catch_up(const Counted& done);
   /// The last first, and one at a time, since results are large.

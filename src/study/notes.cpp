@@ -62,13 +62,16 @@ void Notes::write_forecast(std::int64_t time_us, std::string rows, Turn turn, Wr
   write(forecast_key(time_us), std::move(rows), std::move(turn), std::move(done));
 }
 
+bool Notes::has_dropped_early(std::int64_t time_us) const {
+  const std::string key = forecast_key(time_us);
+  return !forecast_bytes_.contains(key) && store_.note(key).version() > 0 &&
+         key >= first_key_kept_at(runtime_.wall_time());
+}
+
 void Notes::read_forecast(std::int64_t time_us, std::function<void(Forecast, bool)> done) {
-  store_.sync_with_siblings([this, key = forecast_key(time_us), done = std::move(done)](store::Saved synced) {
-    const auto note = std::make_shared<const center::Note>(store_.note(key));
-    // A clock that was wrong may have dropped it early. The siblings then still have it.
-    const bool is_missing =
-        note->version() > 0 && note->value().empty() && key >= first_key_kept_at(runtime_.wall_time());
-    done(note->value().empty() ? nullptr : note, is_in_step(synced) && !is_missing);
+  store_.sync_with_siblings([this, time_us, done = std::move(done)](store::Saved synced) {
+    const auto note = std::make_shared<const center::Note>(store_.note(forecast_key(time_us)));
+    done(note->value().empty() ? nullptr : note, is_in_step(synced));
   });
 }
 

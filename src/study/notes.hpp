@@ -27,9 +27,11 @@ class Notes {
 
   [[nodiscard]] bool has_room(std::int64_t time_us, std::size_t bytes) const;
   void write_forecast(std::int64_t time_us, std::string rows, Turn turn, Written done);
-  /// The forecast is null if there is none. It means nothing unless it `is_known`.
+  /// The forecast is null if there is none. It means nothing unless it `is_known`, and was not dropped early.
   void read_forecast(std::int64_t time_us, std::function<void(Forecast, bool is_known)> done);
   void drop_past_forecasts();
+  /// Clocks that were wrong have made this replica drop it. Its siblings may still have it.
+  [[nodiscard]] bool has_dropped_early(std::int64_t time_us) const;
 
   void write_advisories(bool wanted, Turn turn, Written done);
   void read_advisories(std::function<void(std::optional<bool>)> done);

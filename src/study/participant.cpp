@@ -60,14 +60,7 @@ Participant::Participant(const Context& context, Runtime& runtime, Notes& foreca
   await_end();
   if (const peer::JoinStudy& asked = join->common().study().join();
       asked.has_forecast_for_us() && !(order_ && order_->without_own_forecast())) {
-    forecasts.read_forecast(asked.forecast_for_us(),
-                            delegates_.scope().guard([this, join](const Notes::Forecast& note, bool is_known) {
-                              if (is_known) {
-                                open(join, note);
-                              } else {  // Its siblings may have a later one.
-                                end();
-                              }
-                            }));
+    open_with_forecast(join, forecasts, asked.forecast_for_us());
   } else {
     open(join, nullptr);
   }
@@ -87,6 +80,28 @@ void Participant::await_end() {
                    .lost = release};
   call.request.mutable_common()->mutable_study()->mutable_end();
   host_.calls.start(delegates_.scope(), delegates_.stamp(), std::move(call));
+}
+
+void Participant::open_with_forecast(const Duty& join, Notes& forecasts, std::int64_t time_us) {
+  const auto give_up = [this, join](const std::vector<Result>& replies) {
+    const auto has_dropped = [](const Result& reply) { return reply->study().has_dropped_forecast(); };
+    if (!has_ended() && std::ranges::count_if(replies, has_dropped) == std::ssize(host_.outbox.siblings())) {
+      refuse_to_join(host_, join, peer::STUDY_FAILURE_FORECAST_DROPPED);
+    }
+    end();
+  };
+  const auto go_on = [=, this, &forecasts](const Notes::Forecast& note, bool is_known) {
+    if (!is_known) {  // Its siblings may have a later one.
+      end();
+    } else if (forecasts.has_dropped_early(time_us)) {
+      center::SiblingStudyRequest request;
+      request.set_find_forecast_for_us(time_us);
+      ask_siblings(host_, delegates_.scope(), request, give_up);
+    } else {
+      open(join, note);
+    }
+  };
+  forecasts.read_forecast(time_us, delegates_.scope().guard(go_on));
 }
 
 void Participant::open(const Duty& join, const Notes::Forecast& forecast) {
@@ -381,7 +396,10 @@ void Participant::assess(Delegates::Responses responses) {
 
 void Participant::tick() {
   cancellation_timer_.tick(deadline_, std::nullopt);
-  if (runtime_.now() >= deadline_) {
+  // Nobody tells a replica that has lost a whole center that its attempt is lost.
+  const auto is_gone = [this](const auto& delegate) { return host_.liveness.gone(delegate.second); };
+  if (runtime_.now() >= deadline_ || (host_.liveness.isolated() && (host_.liveness.gone(conductor_) ||
+                                                                    std::ranges::any_of(delegates_.all(), is_gone)))) {
     end();
   }
 }

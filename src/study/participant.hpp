@@ -51,6 +51,7 @@ class Participant {
     peer::JoinedStudy joined;                           ///< With only what takes long to find.
   };
 
+  void open_with_forecast(const Duty& join, Notes& forecasts, std::int64_t time_us);
   void open(const Duty& join, const Notes::Forecast& forecast);
   void prepare(const Duty& join, const Notes::Forecast& forecast, std::shared_ptr<const Inputs> stored,
                std::shared_ptr<const solver::AreaSolver> forecast_model);

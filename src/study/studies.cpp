@@ -81,7 +81,8 @@ class ReplicaStudies final : public Studies {
     }
     const StudyId id{order.id() != 0 ? order.id() : runtime_.random()};
     order.set_id(raw(id));
-    jobs_.start(std::move(order), [id, done = std::move(done)] { done(id); });
+    jobs_.start(std::move(order),
+                [id, done = std::move(done)](bool is_kept) { done(is_kept ? std::optional(id) : std::nullopt); });
   }
 
   void find(StudyId id, Duration wait, std::function<void(Study, bool)> done) override {
@@ -137,6 +138,11 @@ class ReplicaStudies final : public Studies {
                   return round::settings_digest(host_.membership, context_.settings, ledger.protocol());
                 },
             .speaks_0_8 = [&ledger = setup.ledger] { return ledger.protocol() >= ledger::protocol_0_8; },
+            .ledger_position = [&ledger = setup.ledger] { return ledger.position(); },
+            .is_in_doubt =
+                [this, &ledger = setup.ledger](const Study& study) {
+                  return !study.outcome && ledger.recovered_slot(host_.self.center) > study.order->after_slot();
+                },
             .store = setup.store,
             .model_cache = setup.model_cache,
             .last_solved = [this] { return equivalents_.newest_snapshot(); },
@@ -170,6 +176,10 @@ class ReplicaStudies final : public Studies {
     const std::optional<Duty> duty = Duty::against(stamp, asked);
     if (!duty) {
       host_.outbox.count("dropped_for_pin");
+    } else if ((*duty)->study().has_find_forecast_for_us()) {
+      center::SiblingStudyResponse response;
+      response.set_has_dropped_forecast(notes_.has_dropped_early((*duty)->study().find_forecast_for_us()));
+      respond(host_, *duty, std::move(response));
     } else if ((*duty)->has_study()) {
       jobs_.serve(*duty);
     } else if ((*duty)->common().has_study()) {

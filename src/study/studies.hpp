@@ -46,7 +46,8 @@ class Studies {
 
   /// Gives null if this replica cannot get them.
   virtual void inputs(SnapshotId snapshot, std::function<void(std::shared_ptr<const Inputs>)> done) = 0;
-  /// Gives the order's ID, a new one if it has none, or nothing if too many studies wait. One ID is one study.
+  /// Gives the order's ID, or a new one if it has none. One ID is one study. Nothing if too many studies wait, or no
+  /// majority has taken it.
   virtual void start(center::StudyOrder order, std::function<void(std::optional<StudyId>)> done) = 0;
   /// Holds the answer for up to `wait` while the study is pending. Its order is null if no replica in reach has it.
   virtual void find(StudyId id, Duration wait, std::function<void(Study, bool all_answered)> done) = 0;

@@ -47,10 +47,11 @@ void StudyDesk::start(ReplicaId at, const center::StudyOrder& order) {
     lives[id] = federation_.machine(id).life();
   }
   studies_at(at).start(order, [this, at, lives, least = confirmed_forecasts_](std::optional<StudyId> id) {
-    ASSERT_TRUE(id);
-    Seen& seen = seen_[at.center][*id];
-    seen.lives = lives;
-    seen.least_forecasts = least;
+    if (id) {
+      Seen& seen = seen_[at.center][*id];
+      seen.lives = lives;
+      seen.least_forecasts = least;
+    }
   });
 }
 
@@ -130,7 +131,9 @@ void StudyDesk::check_forecasts(const Seen& seen) const {
 
 bool StudyDesk::await_ends(Duration limit) {
   const auto has_ended = [](const Seen& seen) { return seen.study.outcome || seen.is_gone; };
-  const auto all_have = [&](const auto& own) { return std::ranges::all_of(own.second | std::views::values, has_ended); };
+  const auto all_have = [&](const auto& own) {
+    return std::ranges::all_of(own.second | std::views::values, has_ended);
+  };
   return world_.run_until([&] { return std::ranges::all_of(seen_, all_have); }, limit);
 }
 
@@ -140,7 +143,8 @@ void StudyDesk::check_flows(const Study& study) {
     return;
   }
   world_.count("study checked");
-  const peer::Assessment solution = federation_.assessment_at(federation_.membership().replicas().front(), record.published());
+  const peer::Assessment solution =
+      federation_.assessment_at(federation_.membership().replicas().front(), record.published());
   peer::Assessment studied;
   ASSERT_TRUE(studied.ParseFromString(study.outcome->assessment()));
   ASSERT_EQ(studied.ties_size(), solution.ties_size());
@@ -160,11 +164,13 @@ void StudyDesk::check_lists(const Center& center) {
     std::ranges::transform(all->value_or(std::vector<Study>()), std::back_inserter(ids), &Study::id);
     lists.insert(ids);
   }
-  EXPECT_EQ(lists.size(), 1) << "siblings list different studies";
+  EXPECT_EQ(lists.size(), 1) << "siblings list different studies: " << ::testing::PrintToString(lists);
   for (const auto& [id, seen] : seen_[center.id]) {
-    const auto has_restarted = [this](const auto& each) { return federation_.machine(each.first).life() != each.second; };
+    const auto has_restarted = [this](const auto& each) {
+      return federation_.machine(each.first).life() != each.second;
+    };
     EXPECT_TRUE(std::ranges::count(*lists.begin(), id) == 1 || seen.lives.empty() ||
-                std::ranges::count_if(seen.lives, has_restarted) >= (seen.study.outcome ? center.majority() : 1))
+                std::ranges::count_if(seen.lives, has_restarted) >= center.majority())
         << "a study has vanished";
   }
 }
@@ -187,14 +193,17 @@ void StudyDesk::check_at_rest(int snapshot) {
   const auto done = [this] { return world_.counted(peer::StudyFailure_Name(peer::STUDY_FAILURE_NONE)); };
   start(world_.random().pick(federation_.membership().replicas()), order);
   EXPECT_TRUE(world_.run_until([&, before = done()] { return done() > before; }, 20s)) << "a study fails at rest";
+  world_.run_for(1s);
+  EXPECT_TRUE(await_ends(20s));
 }
 
 void StudyDesk::expect_all_done() const {
   for (const auto& [center, own] : seen_) {
     for (const Seen& seen : own | std::views::values) {
-      EXPECT_TRUE(seen.study.is_done())
+      EXPECT_TRUE(seen.study.is_done() || seen.lives.empty())
           << "a study of center " << raw(center) << " ended as "
-          << (seen.study.outcome ? seen.study.outcome->ShortDebugString() + seen.study.order->ShortDebugString() : "gone");
+          << (seen.study.outcome ? seen.study.outcome->ShortDebugString() + seen.study.order->ShortDebugString()
+                                 : "gone");
     }
   }
 }

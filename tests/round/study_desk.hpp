@@ -31,7 +31,7 @@ class StudyDesk {
     study::Study study;
     /// The ranks of the forecasts that were confirmed before it was ordered.
     std::map<CenterId, std::uint64_t> least_forecasts;
-    std::map<ReplicaId, std::uint64_t> lives;  ///< Of its center's machines, when it was ordered.
+    std::map<ReplicaId, std::uint64_t> lives;  ///< Of its center's machines then. None unless a client got its ID.
     bool is_gone = false;
   };
 

@@ -157,6 +157,41 @@ TEST(OneEnd, ThatNoLedgerWitnessedIsNotReplacedAfterADiskHasGoneBack) {
   }
 }
 
+TEST(OneEnd, IsPromisedOnlyForAStudyThatAMajorityHasTaken) {
+  StudiedFederation federation;
+  isolate(federation, asker);
+  EXPECT_EQ(federation.start(asker, of_all_outages(1)), StudyId());
+}
+
+TEST(OneEnd, IsAwaitedByAReadPastTheDeadline) {
+  StudiedFederation federation;
+  center::StudyOrder order = of_all_outages(1);
+  order.set_deadline_ms(1000);
+  const StudyId id = federation.start(asker, order);
+  federation.part(first);
+  federation.world().run_for(20s);
+  federation.world().heal();
+  EXPECT_TRUE(federation.await<Study>([&](const auto& done) { federation.at(asker).find(id, {}, done); }).outcome);
+}
+
+TEST(OneEnd, NamesAForecastThatEveryReplicaHasDropped) {
+  StudiedFederation federation;
+  const WallTime time = federation.machine(asker).wall_time() + 2h;
+  federation.set_forecast({second, 0}, time, 2);
+  federation.world().run_for(10s);
+  int snapshot = 1;
+  for (const ReplicaId id : federation.membership().replicas_of(second)) {
+    EXPECT_TRUE(federation.run(for_time(time)).is_done());
+    federation.machine(id).jump_wall_clock(9h);
+    federation.publish(++snapshot);
+    federation.world().run_for(1s);
+    federation.machine(id).jump_wall_clock(-9h);
+  }
+  const Outcome outcome = federation.run(for_time(time)).outcome;
+  EXPECT_EQ(outcome->failure(), peer::STUDY_FAILURE_FORECAST_DROPPED);
+  EXPECT_THAT(outcome->failed_at(), ElementsAre(raw(second)));
+}
+
 /// Reads a study at every replica again and again, and expects that an end, once told, is all that is told.
 class Readers {
  public:

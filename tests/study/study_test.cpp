@@ -170,7 +170,8 @@ TEST(Study, NeverUsesAForecastThatWasReplacedWhileItsDelegateWasCutOff) {
     federation.world().after(20s, [&] { federation.world().heal(); });
     center::StudyOrder order = of_all_outages(1);
     order.set_forecast_for_us(microseconds_of(time));
-    const Study study = federation.run(order);
+    federation.start(asker, order);  // A parted replica gives no ID, but may still conduct it.
+    const Study study = federation.ended(asker, federation.at(asker).newest_first().at(0).id());
     expect_same(assessment_of(study), federation.published(1));
   }
 }

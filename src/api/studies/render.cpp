@@ -40,6 +40,8 @@ std::optional<std::string_view> failure_name(const center::StudyOutcome& outcome
       return "unreachable";
     case peer::STUDY_FAILURE_NO_READINGS:
       return "no_readings";
+    case peer::STUDY_FAILURE_FORECAST_DROPPED:
+      return "forecast_dropped";
     case peer::STUDY_FAILURE_CENTER_LEFT:
       return "center_left";
     case peer::STUDY_FAILURE_RATE_LIMITED:
@@ -67,6 +69,9 @@ std::string describe_lack(const study::Study& study, const Membership& membershi
       return "it is still pending";
     case peer::STUDY_FAILURE_UNREACHABLE:
       return fmt::format("no replica of {} answers; an advisory study can do without a center that it names as absent",
+                         centers);
+    case peer::STUDY_FAILURE_FORECAST_DROPPED:
+      return fmt::format("{} dropped its forecast for that time while most clocks were ahead, and must give it again",
                          centers);
     case peer::STUDY_FAILURE_NO_READINGS:
       return fmt::format(
