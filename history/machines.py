@@ -20,7 +20,9 @@ from harness.processes import spawn
 from history import delay
 from history.client import Node
 
-ISOLATE = ["unshare", "--map-root-user", "--net", "--mount", "--pid", "--fork", "--kill-child", "--mount-proc"]
+ISOLATED = "TIELINE_ISOLATED"
+ISOLATE = ["env", f"{ISOLATED}=1", "unshare", "--map-root-user"]
+ISOLATE += ["--net", "--mount", "--pid", "--fork", "--kill-child", "--mount-proc"]
 SUBNET = "10.113"
 ROOMY = "size=64g"
 STOP_S = 10
@@ -49,6 +51,8 @@ ADDRESSES = [address(index) for index in range(512)]
 
 def build_network(count: int) -> None:
     """This namespace routes among the machines. The clients run in it, so no cut parts them from a replica."""
+    if ISOLATED not in os.environ:
+        raise RuntimeError("this would hide the machine's /run and change its routes; run it under machines.ISOLATE")
     _run("mount", "-t", "tmpfs", "tmpfs", "/run")
     Path("/proc/sys/net/ipv4/ip_forward").write_text("1")
     _run("nft", "-f", "-", text=ROUTER_RULES)

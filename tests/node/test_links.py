@@ -115,7 +115,7 @@ def test_snapshots_take_their_usual_time_when_a_common_second_site_loses_one_cen
 
     def seconds(timed, snapshot):
         began_s = time.monotonic()
-        timed.decide(snapshot, timed.one_per_center(1))
+        timed.must_publish(snapshot, timed.one_per_center(1))
         return time.monotonic() - began_s
 
     def in_turn(*snapshots):
