@@ -175,9 +175,17 @@ bool Liveness::away(const Center& center) const {
   return absence != absences_.end() && absence->second.is_proven ? !present(center) : !may_be_present(center);
 }
 
-bool Liveness::away_before_pause(const Center& center) const {
+bool Liveness::surely_away(const Center& center) const {
   const auto absence = absences_.find(center.id);
-  return absence != absences_.end() && absence->second.since < paused_at_ && away(center);
+  const auto is_connected = [this](ReplicaId replica) { return outbox_.connected(replica); };
+  return away(center) &&
+         ((absence != absences_.end() && absence->second.is_proven) ||
+          std::ranges::count_if(context_.membership.replicas_of(center.id), is_connected) < center.majority());
+}
+
+bool Liveness::away_since(const Center& center, Instant time) const {
+  const auto absence = absences_.find(center.id);
+  return absence != absences_.end() && absence->second.since <= time && away(center);
 }
 
 bool Liveness::known_down(const Center& center) const {

@@ -70,8 +70,12 @@ class Liveness {
   [[nodiscard]] bool has_spokesman(const Center& center) const;
   /// It is not present, and failing hubs do not explain that.
   [[nodiscard]] bool away(const Center& center) const;
+  /// Nor does a moment's overload.
+  [[nodiscard]] bool surely_away(const Center& center) const;
+  /// It is away, and has not been present from that time on.
+  [[nodiscard]] bool away_since(const Center& center, Instant time) const;
   /// It was away already when this replica's last long pause began.
-  [[nodiscard]] bool away_before_pause(const Center& center) const;
+  [[nodiscard]] bool away_before_pause(const Center& center) const { return away_since(center, paused_at_); }
   /// It is away, and no sibling says otherwise.
   [[nodiscard]] bool known_down(const Center& center) const;
   /// Failing hubs may be why it has not been heard from.

@@ -108,6 +108,17 @@ bool is_away_unwitnessed(const TimeoutReports& timeout_reports, const Membership
          (margin > 0 && std::ranges::distance(given_by(timeout_reports, accused)) < accused.majority());
 }
 
+bool most_missed(const TimeoutReports& timeout_reports, const Membership& membership, CenterId center) {
+  const auto missed = [&](const peer::TimeoutReport& each) {
+    return lists(each.unreachable(), center) || lists(each.doubted(), center);
+  };
+  return most_accuse(timeout_reports, membership, center, missed, has_surveyed);
+}
+
+bool testifies(const TimeoutReports& timeout_reports, const Center& center) {
+  return std::ranges::distance(given_by(timeout_reports, center)) >= center.majority();
+}
+
 /// Its replicas answer the other centers, but none of them heard a majority of its own.
 bool has_fallen_apart(const TimeoutReports& timeout_reports, const Center& center) {
   auto witnesses = given_by(timeout_reports, center) | std::views::filter(&peer::TimeoutReport::witness);
@@ -143,6 +154,20 @@ void name_interrupted(const TimeoutReports& timeout_reports, const Membership& m
   *incomplete.mutable_unfinished_centers() = incomplete.missing_centers();
 }
 
+/// If nobody else is missing, a center that has refused alone was the one out of reach.
+void keep_the_reason_told(const TimeoutReports& timeout_reports, peer::Incomplete& incomplete) {
+  std::set<std::uint32_t> alone;
+  for (const auto& [replica, timeout_report] : timeout_reports) {
+    if (timeout_report.refused_alone()) {
+      alone.insert(raw(replica.center));
+      incomplete.set_reason(peer::REASON_UNREACHABLE);
+    }
+  }
+  if (incomplete.missing_centers().empty()) {
+    incomplete.mutable_missing_centers()->Assign(alone.begin(), alone.end());
+  }
+}
+
 }  // namespace
 
 peer::Incomplete blame(const TimeoutReports& given, const Membership& membership) {
@@ -158,6 +183,7 @@ peer::Incomplete blame(const TimeoutReports& given, const Membership& membership
     }
   }
   const bool unwitnessed = std::ranges::none_of(timeout_reports | std::views::values, &peer::TimeoutReport::witness);
+  const std::set<CenterId> awake = awake_throughout(given, membership);
   peer::Incomplete incomplete;
   incomplete.set_reason(peer::REASON_LATE);
   for (const Center& center : membership.centers) {
@@ -165,7 +191,11 @@ peer::Incomplete blame(const TimeoutReports& given, const Membership& membership
     const auto absent = [&](const peer::TimeoutReport& each) {
       return unreachable(each) || lists(each.unannounced(), center.id);
     };
-    const bool away = most_accuse(timeout_reports, membership, center.id, unreachable) ||
+    const bool has_woken =
+        testifies(given, center) && !awake.contains(center.id) &&
+        std::ranges::count_if(given_by(given, center), &peer::TimeoutReport::witness) < center.majority();
+    const bool away = (has_woken && most_missed(timeout_reports, membership, center.id)) ||
+                      most_accuse(timeout_reports, membership, center.id, unreachable) ||
                       most_accuse(timeout_reports, membership, center.id, unreachable, has_surveyed) ||
                       has_fallen_apart(given, center) || is_away_unwitnessed(timeout_reports, membership, center) ||
                       (unwitnessed && witnesses_of_own_cut[center.id] >= center.majority());
@@ -176,7 +206,16 @@ peer::Incomplete blame(const TimeoutReports& given, const Membership& membership
       incomplete.set_reason(peer::REASON_UNREACHABLE);
     }
   }
+  keep_the_reason_told(given, incomplete);
   return incomplete;
+}
+
+bool is_in_doubt(const TimeoutReports& timeout_reports, const Membership& membership) {
+  return std::ranges::any_of(membership.centers, [&](const Center& center) {
+    const auto unreachable = [&](const peer::TimeoutReport& each) { return lists(each.unreachable(), center.id); };
+    return !testifies(timeout_reports, center) && most_missed(timeout_reports, membership, center.id) &&
+           !most_accuse(timeout_reports, membership, center.id, unreachable, has_surveyed);
+  });
 }
 
 void name_unfinished(const TimeoutReports& timeout_reports, const Membership& membership,

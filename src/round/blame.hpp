@@ -18,6 +18,9 @@ using TimeoutReports = std::map<ReplicaId, peer::TimeoutReport>;
 /// known to have been on that side.
 peer::Incomplete blame(const TimeoutReports& timeout_reports, const Membership& membership);
 
+/// Some center does not testify, and most others cannot tell yet whether it is away.
+bool is_in_doubt(const TimeoutReports& timeout_reports, const Membership& membership);
+
 /// Adds to a `late` refusal the first stage that was unfinished, and whose: the centers that had not submitted, had not
 /// answered in the base case, had outages of their own left, or had not sealed. If all who knew that have restarted
 /// since, the centers that did not run through the deadline are missing.

@@ -89,8 +89,10 @@ peer::TimeoutReport Deadline::view() const {
     }
   }
   for (const Center& center : site_.membership.centers) {
-    if (site_.liveness.away(center)) {
+    if (timeout_report.witness() ? site_.liveness.surely_away(center) : site_.liveness.away(center)) {
       timeout_report.add_unreachable(raw(center.id));
+    } else if (!site_.liveness.present(center)) {
+      timeout_report.add_doubted(raw(center.id));
     }
     if (has_known_long && !timeout_report.witness() && site_.liveness.away_before_pause(center)) {
       timeout_report.add_away_before_pause(raw(center.id));
@@ -156,6 +158,7 @@ void Deadline::testify_to(ReplicaId inquirer) {
   timeout_report.set_overdue_ms((now - due_at_) / 1ms);
   timeout_report.set_awake_ms((now - awake_since) / 1ms);
   timeout_report.set_submitted(submitted_);
+  timeout_report.set_refused_alone(site_.store.has_refused(snapshot_) && !pending().missing.empty());
   timeout_report.set_sealed(seal_ == store::Saved::yes);
   timeout_report.set_seal_failed(seal_ && seal_ != store::Saved::yes);
   site_.outbox.send(inquirer, std::move(message));
@@ -277,6 +280,7 @@ void Deadline::tick(Outlook outlook) {
   if (!over()) {
     return;
   }
+  resolve_doubts();
   fix_missing();
   unanswered_inquiries_ = outlook.quorum_reachable ? unanswered_inquiries_ : 0;
   cut_off_at_ = outlook.quorum_reachable ? std::max(cut_off_at_, at_) : now;
@@ -351,9 +355,13 @@ void Deadline::conclude() {
   if (!(complete && enough) && site_.runtime.now() - *inquired_at_ < inquiry_span()) {
     return;
   }
+  const bool is_doubtful = enough && awaits_certainty();
+  if (is_doubtful && site_.runtime.now() - *inquired_at_ < inquiry_span() / 4) {
+    return;
+  }
   inquired_at_.reset();
   unanswered_inquiries_ = enough ? 0 : unanswered_inquiries_ + 1;
-  if (!enough) {
+  if (!enough || is_doubtful) {
     return;
   }
   if (!superseded_ && !is_overdue_somewhere()) {
@@ -364,7 +372,8 @@ void Deadline::conclude() {
   }
   peer::Record record;
   peer::Incomplete& incomplete = *record.mutable_incomplete();
-  if (superseded_) {  // Its time has not run out, so no center can be said to have missed it.
+  // Its time has not run out, so no center can be said to have missed it.
+  if (superseded_ && std::ranges::none_of(timeout_reports_ | std::views::values, &peer::TimeoutReport::refused_alone)) {
     incomplete.set_reason(peer::REASON_SUPERSEDED);
   } else {
     incomplete = blame(timeout_reports_, site_.membership);
@@ -375,6 +384,21 @@ void Deadline::conclude() {
   incomplete.set_snapshot(raw(snapshot_));
   proposed_ = true;
   site_.ledger.propose(std::move(record));
+}
+
+void Deadline::resolve_doubts() {
+  for (const std::uint32_t id : final_view_->doubted()) {
+    const Center& center = site_.membership.at(CenterId{id});
+    if (site_.liveness.away_since(center, ended_at_) && site_.liveness.surely_away(center) &&
+        std::ranges::count(final_view_->unreachable(), id) == 0) {
+      final_view_->add_unreachable(id);
+    }
+  }
+}
+
+bool Deadline::awaits_certainty() const {
+  return !superseded_ && site_.runtime.now() - reconnection_span < std::max(ended_at_, cut_off_at_) &&
+         is_in_doubt(timeout_reports_, site_.membership);
 }
 
 void Deadline::fix_missing() {

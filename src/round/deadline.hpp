@@ -62,6 +62,7 @@ class Deadline {
   [[nodiscard]] bool is_overdue_at(const Center& center) const;
   [[nodiscard]] bool is_overdue_somewhere() const;
   [[nodiscard]] bool awaits_reconnection() const;
+  [[nodiscard]] bool awaits_certainty() const;
   [[nodiscard]] bool has_just_woken() const;
   void end();
   void follow_age();
@@ -70,6 +71,7 @@ class Deadline {
   void conclude();
   void ask_siblings();
   void refuse_alone();
+  void resolve_doubts();
   void fix_missing();
 
   Site& site_;

@@ -12,7 +12,7 @@ from control_room import free_addresses
 from deployment import Deployment, synth, with_rows
 from interconnection import Interconnection, ring
 from namespaces import fill_disks, in_namespaces, mount_disk
-from open_bugs import promised, within
+from open_bugs import open_bug, promised, within
 from tiny import Bus, Network, Unit
 
 from harness.case import PV, REFERENCE
@@ -277,17 +277,30 @@ def start_and_ask(replicas, for_s):
         assert "has left the federation" in reader.call("GET", "/v1/solutions/latest").json()["message"]
 
 
+def let_go_while_down(program, folder, cleanup):
+    grid = Interconnection(program, folder, cleanup)
+    grid.found()
+    grid.publish()
+    leaver = grid.rooms.pop(3)
+    leaver.down()
+    grid.rebuild(ring([1, 2]))
+    grid.adopt(grid.draft("--without", leaver.name), [1, 2])
+    return grid, leaver
+
+
+@open_bug("unreached-leaver-serves-its-last-solution")
+def test_a_center_that_has_left_gives_no_latest_though_it_reaches_no_member(program, tmp_path):
+    with ExitStack() as cleanup:
+        grid, leaver = let_go_while_down(program, tmp_path, cleanup)
+        for room in grid.rooms.values():
+            room.down()
+        start_and_ask(leaver.replicas, 60)
+
+
 def test_it_learns_that_it_has_left_and_remembers_that(program, tmp_path):
     """A center that has left stops serving, also if it was down when the others let it go."""
     with ExitStack() as cleanup:
-        grid = Interconnection(program, tmp_path, cleanup)
-        grid.found()
-        grid.publish()
-        leaver = grid.rooms.pop(3)
-        leaver.down()
-        grid.rebuild(ring([1, 2]))
-        grid.adopt(grid.draft("--without", leaver.name), [1, 2])
-
+        grid, leaver = let_go_while_down(program, tmp_path, cleanup)
         start_and_ask(leaver.replicas, 10)
         for room in grid.rooms.values():
             room.down()

@@ -54,14 +54,17 @@ class Connections::Stream : public std::enable_shared_from_this<Stream> {
         written_in);
   }
 
+  [[nodiscard]] bool is_orphaned() const { return receiver_.expired(); }
+
   void hang_up() {
     write([from = from_](Connections& receiver) { receiver.close(from); });
   }
 
   void carry(Frame frame, Duration written_in = {}) {
     const simulation::Conditions& conditions = world_.conditions();
-    const Duration delay = (from_.center == to_.center ? conditions.within_center : conditions.between_centers).draw(world_.random()) +
-                           (world_.random().chance(conditions.loss) ? retransmission : Duration());
+    const Duration delay =
+        (from_.center == to_.center ? conditions.within_center : conditions.between_centers).draw(world_.random()) +
+        (world_.random().chance(conditions.loss) ? retransmission : Duration());
     frames_.emplace_back(world_.elapsed() + written_in + delay, std::move(frame));
     if (frames_.size() == 1) {
       arrive_after(written_in + delay);
@@ -109,7 +112,8 @@ Connections::Connections(simulation::World& world, const Directory& directory, R
       self_(self),
       membership_(std::move(membership)),
       crowd_(ledger::crowd_of(membership_.replicas().size())),
-      clocks_(clock_, strangers_to(self, membership_), [this](ReplicaId peer) { return is_open(peer); }, machine_.now()) {
+      clocks_(
+          clock_, strangers_to(self, membership_), [this](ReplicaId peer) { return is_open(peer); }, machine_.now()) {
   std::vector<ReplicaId> peers = membership_.replicas();
   clock_.set_center(membership_.at(self.center), peers.size());
   std::erase(peers, self);
@@ -196,8 +200,9 @@ bool Connections::answers(ReplicaId peer) const {
 void Connections::dial(ReplicaId peer) {
   if ((self_ < peer || !is_always_connected(peer)) && !std::exchange(channels_.at(peer).is_dialling, true)) {
     constexpr int hops_in_a_handshake = 5;
-    after(self_ < peer ? hops_in_a_handshake * world_.conditions().between_centers.draw(world_.random()) : 2 * redial_gap,
-          [this, peer] { try_to_connect(peer); });
+    after(
+        self_ < peer ? hops_in_a_handshake * world_.conditions().between_centers.draw(world_.random()) : 2 * redial_gap,
+        [this, peer] { try_to_connect(peer); });
   }
 }
 
@@ -301,9 +306,10 @@ void Connections::deliver(ReplicaId from, const std::string& bytes) {
 
 void Connections::ask_for_clocks(ReplicaId peer, const wire::Notice& question) {
   channels_.at(peer).outgoing->write([asker = self_, peer, question](Connections& asked) {
-    asked.channels_.at(asker).outgoing->write([peer, answer = asked.clocks_.answer(question, asked.local())](Connections& reader) {
-      reader.clocks_.read(peer, answer, reader.local());
-    });
+    asked.channels_.at(asker).outgoing->write(
+        [peer, answer = asked.clocks_.answer(question, asked.local())](Connections& reader) {
+          reader.clocks_.read(peer, answer, reader.local());
+        });
   });
 }
 
@@ -316,6 +322,8 @@ void Connections::every_second() {
     channel.quiet_ticks = !channel.outgoing || answers(peer) ? 0 : channel.quiet_ticks + (ticks ? 1 : 0);
     if (channel.quiet_ticks >= most_quiet_ticks) {
       world_.count("silent connection closed");
+      close(peer);
+    } else if (channel.outgoing && channel.outgoing->is_orphaned()) {
       close(peer);
     } else if (channel.outgoing && (reads_all || (ticks && is_sibling))) {
       ask_for_clocks(peer, clocks_.question(local()));

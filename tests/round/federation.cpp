@@ -48,27 +48,28 @@ Federation::Federation(std::uint64_t seed, Shape shape)
 }
 
 void Federation::sent(ReplicaId from, ReplicaId to, const wire::PeerEnvelope& envelope) {
-    messages_sent_ += envelope.has_round() ? 1 : 0;
-    std::erase_if(triggers_, [&](const auto& trigger) {
-      const bool fires = envelope.has_round() && trigger.first(from, to, envelope.round());
-      if (fires) {
-        world_.after({},
-                     [action = trigger.second, from, to, message = envelope.round()] { action(from, to, message); });
-      }
-      return fires;
-    });
+  messages_sent_ += envelope.has_round() ? 1 : 0;
+  std::erase_if(triggers_, [&](const auto& trigger) {
+    const bool fires = envelope.has_round() && trigger.first(from, to, envelope.round());
+    if (fires) {
+      world_.after({}, [action = trigger.second, from, to, message = envelope.round()] { action(from, to, message); });
+    }
+    return fires;
+  });
 }
 
 void Federation::install(ReplicaId id) {
   machine(id).install([this, id] {
-    const auto connections = hubs_ ? std::make_shared<Connections>(world_, connections_, id, founding_, *hubs_) : nullptr;
+    const auto connections =
+        hubs_ ? std::make_shared<Connections>(world_, connections_, id, founding_, *hubs_) : nullptr;
     auto replica = std::make_shared<node::Replica>(
         node::Replica::Setup{.self = id,
                              .membership = amended_.contains(id) ? membership_ : founding_,
                              .settings = settings_,
                              .center_key = center_key(id.center),
                              .protocols = programs_.try_emplace(id, ledger::supported_protocols()).first->second},
-        connections ? node::Replica::Ports{*connections, machine(id).disk(), *connections, siblings_.link(id)} : node::Replica::Ports{machine(id), machine(id).disk(), peers_.link(id), siblings_.link(id)});
+        connections ? node::Replica::Ports{*connections, machine(id).disk(), *connections, siblings_.link(id)}
+                    : node::Replica::Ports{machine(id), machine(id).disk(), peers_.link(id), siblings_.link(id)});
     const auto receive = [raw = replica.get()](ReplicaId from, const auto& envelope) { raw->receive(from, envelope); };
     if (connections) {
       connections_[id] = connections;

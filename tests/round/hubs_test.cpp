@@ -39,7 +39,8 @@ class Waiting : public Federation {
       for (const ReplicaId id : membership().replicas()) {
         if (serves(id) && std::ranges::count(missing, id.center) == 0) {
           const Pending pending = replica(id)->rounds().pending(SnapshotId{2}).value_or(Pending());
-          ASSERT_THAT(pending.refused ? pending.missing : missing, IsSubsetOf(missing));
+          ASSERT_THAT(pending.refused ? pending.missing : missing, IsSubsetOf(missing))
+              << (world().elapsed() - due_at_) / 1ms << " ms past the deadline";
           ASSERT_TRUE(pending.refused || world().elapsed() < due_at_ + 4s) << "the refusal is late";
         }
       }
@@ -65,7 +66,7 @@ TEST(FailingHubs, GetNoOtherCenterBlamedThoughConnectingIsSlow) {
     Waiting federation(seed, hub);
     federation.run_to(before);
     federation.each_replica_of(hub, seed % 2 == 0 ? &Machine::pause : &Machine::crash);
-    federation.world().conditions().cores = 0.05;
+    federation.world().conditions().cores = seed % 4 < 2 ? 0.05 : 0.01;
     federation.expect_refusal_of({hub});
   });
 }

@@ -261,7 +261,8 @@ simulation::Counters run_studies_beside_minorities(std::uint64_t seed) {
     if (random.chance(0.5)) {
       cut_raggedly(federation, struck);
     } else {
-      std::ranges::transform(struck, std::back_inserter(repairs), std::bind_front(strike_replica, std::ref(federation)));
+      std::ranges::transform(struck, std::back_inserter(repairs),
+                             std::bind_front(strike_replica, std::ref(federation)));
     }
     world.run_for(12s);
     for (const Task& repair : repairs) {

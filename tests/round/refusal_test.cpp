@@ -24,6 +24,27 @@ void expect_refusal(Federation& federation, int snapshot, peer::Reason reason,
   EXPECT_THAT(record.incomplete().missing_centers(), ::testing::ElementsAreArray(missing));
 }
 
+TEST(Refusal, KeepsTheReasonThatACenterGaveAlone) {
+  for (const bool is_overtaken : {false, true}) {
+    Federation federation(1, {.centers = 4, .deadline = 4s});
+    federation.publish(1);
+    const std::vector<ReplicaId> all = federation.membership().replicas();
+    federation.world().partition(std::span(all).first(6), std::span(all).last(6));
+    federation.submit(2, absent);
+    federation.world().run_for(10s);
+    ASSERT_TRUE(federation.refused_alone(2, absent));
+    federation.peers().drop_if(
+        [](ReplicaId, ReplicaId, const auto& sent) { return sent.round().has_timeout_report(); });
+    federation.world().heal();
+    if (is_overtaken) {
+      federation.publish(3);
+    }
+    federation.world().run_for(2s);
+    federation.peers().drop_if({});
+    EXPECT_EQ(federation.outcome(2).incomplete().reason(), peer::REASON_UNREACHABLE);
+  }
+}
+
 class AbsentCenter : public ::testing::TestWithParam<Phase> {
  protected:
   AbsentCenter() {
@@ -317,7 +338,7 @@ TEST(Refusal, CutOffCenterRefusesAloneAndBlamesNobodyWhenItReturns) {
   EXPECT_TRUE(pending->refused);
   EXPECT_THAT(pending->missing, ElementsAre(CenterId{1}, CenterId{3}));
   federation.world().heal();
-  expect_refusal(federation, 1, peer::REASON_LATE, {2});
+  expect_refusal(federation, 1, peer::REASON_UNREACHABLE, {2});
 }
 
 TEST(Refusal, OfAnOvertakenSnapshotNamesNobodyAtACutOffCenterEither) {

@@ -132,7 +132,8 @@ class Storm {
     world_.after(at + random_.between(0s, 2 * solve_), [this] { desk_->forecast(random_.pick(all_)); });
     for (const int studied : {std::max(snapshot - 1, 1), snapshot}) {
       const Duration ordered_at = at + random_.between(0s, 3 * solve_);
-      world_.after(ordered_at, [this, studied] { desk_->order(random_.pick(all_), studied, random_.chance(0.3) ? 2s : 1min); });
+      world_.after(ordered_at,
+                   [this, studied] { desk_->order(random_.pick(all_), studied, random_.chance(0.3) ? 2s : 1min); });
       if (random_.chance(0.3)) {
         world_.after(ordered_at + random_.between(0s, solve_), [this] { strike(); });
       }

@@ -10,7 +10,7 @@ enum class Twist {
   none,
   growth,        ///< A center goes from three replicas to five, in mid-solve.
   far_siblings,  ///< They are a wide-area link apart, and so each builds the seal.
-  studies,  ///< Centers order studies too, agree on the time, and talk over connections, mostly through hubs.
+  studies,       ///< Centers order studies too, agree on the time, and talk over connections, mostly through hubs.
   strays,        ///< Replicas also start on disks of another federation, and on passed-over ones.
 };
 

@@ -43,8 +43,10 @@ void ClockExchange::read(ReplicaId from, const wire::Notice& answer, const Local
   const Instant asked = began_at_ + microseconds(answer.clock_answer_us());
   clock_.note(from, reading, asked, local.monotonic);
   for (const auto& [name, lead] : answer.others_clocks()) {
-    if (const ReplicaId other = replica_named(name); std::ranges::binary_search(strangers_, other) && !connected_(other)) {
-      clock_.note(other, reading, asked, local.monotonic, {microseconds(lead.least_us()), microseconds(lead.most_us())});
+    if (const ReplicaId other = replica_named(name);
+        std::ranges::binary_search(strangers_, other) && !connected_(other)) {
+      clock_.note(other, reading, asked, local.monotonic,
+                  {microseconds(lead.least_us()), microseconds(lead.most_us())});
     }
   }
 }

@@ -28,7 +28,14 @@ std::vector<ReplicaId> strangers_to(ReplicaId self, const std::map<ReplicaId, Pe
 
 Notices::Notices(ReplicaId self, std::map<ReplicaId, PeerChannel>& channels, AgreedClock& clock,
                  KnownCertificates& certificates, Metrics& metrics)
-    : self_(self), channels_(channels), clock_(clock), clocks_(clock, strangers_to(self, channels), [&channels](ReplicaId peer) { return channels.at(peer).connected(); }, std::chrono::steady_clock::now()), certificates_(certificates), metrics_(metrics) {
+    : self_(self),
+      channels_(channels),
+      clock_(clock),
+      clocks_(
+          clock, strangers_to(self, channels), [&channels](ReplicaId peer) { return channels.at(peer).connected(); },
+          std::chrono::steady_clock::now()),
+      certificates_(certificates),
+      metrics_(metrics) {
   certificates_.subscribe([this](ReplicaId certified) { pass_on(certified); });
 }
 

@@ -24,7 +24,7 @@ constexpr std::size_t heavy_bytes = 512 << 10;
 constexpr std::size_t reviews_remembered = 8;
 /// A sound hub's receipt comes within a tick or two. These three are for each crowd.
 constexpr int ticks_until_slow = 3;
-constexpr int reviews_to_connect = 2;
+constexpr std::uint64_t reviews_to_connect = 2;
 constexpr std::uint64_t reviews_after_a_knock = 10;
 /// It doubles for a hub that is slow again as soon as it is used.
 constexpr std::uint64_t least_reviews_passed_over = 8;
@@ -86,7 +86,8 @@ bool Router::is_untried(ReplicaId id) const {
   if (does_without_hubs_) {
     return reviews_since_connecting_ < crowd_ * reviews_to_connect;
   }
-  return !peer.is_connected && (heard() == 0 || reviews_without_quorum_ > 0 || backlog() > Duration());
+  const bool has_own_link = peer.is_connected && reviews_ >= peer.connected_at_review + crowd_ * reviews_to_connect;
+  return !has_own_link && (heard() == 0 || reviews_without_quorum_ > 0 || is_changing_hubs_ || backlog() > Duration());
 }
 
 // A hub may reach a replica that has just started before its roster says so.
@@ -113,6 +114,7 @@ void Router::knocked(ReplicaId peer) {
 void Router::reach_changed(ReplicaId peer, Reach reach) {
   if (!std::exchange(peers_.at(peer).is_connected, reach != Reach::none)) {
     reviews_since_connecting_ = 0;
+    peers_.at(peer).connected_at_review = reviews_;
   }
   const HubSet hub = bit_of(peer);
   far_ = reach == Reach::far ? far_ | hub : far_ & ~hub;
@@ -271,6 +273,7 @@ void Router::take_receipt(HubLink& hub, std::uint64_t sequence) {
     silent_ &= ~bit;
     update_reach();
   }
+  is_changing_hubs_ = false;
   hub.quiet_ticks = 0;
   hub.heard_since_review = true;
 }
@@ -284,6 +287,7 @@ void Router::send_again(HubLink& hub) {
 // The hubs that are next in order may have failed too, which is better found out at once than one by one.
 void Router::give_up_on(HubLink& hub) {
   ports_.count("silent_hub");
+  is_changing_hubs_ = true;
   send_again(hub);
   ask_for_receipts(heard());
   update_reach();

@@ -56,6 +56,7 @@ class Router {
 
   struct Peer {
     bool is_connected = false;
+    std::uint64_t connected_at_review = 0;
     bool is_reached = false;
     bool is_dropped = false;  ///< The last that a hub said of it was that it had lost it.
     std::uint64_t knock_holds_until_review = 0;
@@ -123,6 +124,7 @@ class Router {
   int patience_ticks_;
   int most_patience_ticks_;
   bool is_ticking_ = false;
+  bool is_changing_hubs_ = false;  ///< One has fallen silent, and no other has been heard since.
   HubSet told_silent_ = 0;
   int reviews_since_telling_ = 0;
   int reviews_without_quorum_ = 0;
