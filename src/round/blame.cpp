@@ -183,7 +183,6 @@ peer::Incomplete blame(const TimeoutReports& given, const Membership& membership
     }
   }
   const bool unwitnessed = std::ranges::none_of(timeout_reports | std::views::values, &peer::TimeoutReport::witness);
-  const std::set<CenterId> awake = awake_throughout(given, membership);
   peer::Incomplete incomplete;
   incomplete.set_reason(peer::REASON_LATE);
   for (const Center& center : membership.centers) {
@@ -191,11 +190,7 @@ peer::Incomplete blame(const TimeoutReports& given, const Membership& membership
     const auto absent = [&](const peer::TimeoutReport& each) {
       return unreachable(each) || lists(each.unannounced(), center.id);
     };
-    const bool has_woken =
-        testifies(given, center) && !awake.contains(center.id) &&
-        std::ranges::count_if(given_by(given, center), &peer::TimeoutReport::witness) < center.majority();
-    const bool away = (has_woken && most_missed(timeout_reports, membership, center.id)) ||
-                      most_accuse(timeout_reports, membership, center.id, unreachable) ||
+    const bool away = most_accuse(timeout_reports, membership, center.id, unreachable) ||
                       most_accuse(timeout_reports, membership, center.id, unreachable, has_surveyed) ||
                       has_fallen_apart(given, center) || is_away_unwitnessed(timeout_reports, membership, center) ||
                       (unwitnessed && witnesses_of_own_cut[center.id] >= center.majority());

@@ -291,7 +291,9 @@ void Connections::take(ReplicaId from, const std::string& bytes) {
   if (!relayed) {
     deliver(from, bytes);
   } else if (relayed->has_parcel() && hub_) {
-    world_.count("parcel relayed");
+    for (int each = 0; each < relayed->parcel().to_size(); ++each) {
+      world_.count("message relayed");
+    }
     hub_->forward(from, std::move(*relayed->mutable_parcel()));
   } else {
     EXPECT_TRUE(router_ && router_->receive(from, std::move(*relayed))) << "a hub's message was refused";

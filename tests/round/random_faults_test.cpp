@@ -364,7 +364,7 @@ class WithHubsAndStudies : public ::testing::TestWithParam<int> {};
 TEST_P(WithHubsAndStudies, BreakNoPromise) {
   constexpr std::uint64_t seeds = 60;
   for_each_seed([](std::uint64_t seed) { return run_storm(seed, Twist::studies); },
-                {"published", "parcel relayed", "silent_hub", "connection past the hubs", "silent connection closed",
+                {"published", "message relayed", "silent_hub", "connection past the hubs", "silent connection closed",
                  "clock jump", "disk lost", "study checked", "forecast checked", "advisory study done",
                  "STUDY_FAILURE_LATE", "study_conducted_again", "study_end_tried_again"},
                 GetParam() * seeds, seeds);

@@ -14,7 +14,7 @@ def answer_at(replica, wait_s=0):
 
 
 def tells_of_a_refusal(replica):
-    if replica.get("/v1/status").get("recent"):
+    if replica.call("GET", "/v1/status").json().get("recent"):
         return True
     with closing(replica.connect()) as connection, suppress(TimeoutError):
         connection.timeout = 4
