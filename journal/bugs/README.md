@@ -513,6 +513,7 @@
 - [An approval said "drops" for an amendment that brought an authority back](ledger/approval-says-drop-while-it-adds.md)
 - [An amendment made a confirmed submission invalid](ledger/confirmed-submission-refused-after-amendment.md)
 - [A replaced machine that systemd starts again ousts its successor](ledger/crashed-old-machine-ousts-its-successor.md)
+- [A replaced machine that was emptied ousted its successor](ledger/emptied-old-machine-ousts-its-successor.md)
 - [A tenure that a start could not learn was never ended](ledger/forgotten-tenure-makes-a-move-again.md)
 - [Founders could differ in addresses without a word](ledger/founders-may-differ-in-addresses.md)
 - [Founders with other addresses were not refused](ledger/founders-with-other-addresses-are-not-refused.md)
@@ -529,6 +530,7 @@
 - [Commands on a replica's machine went to old addresses](ledger/machines-never-learn-of-a-moved-replica.md)
 - [A new disk behind a symbolic link counted as a move](ledger/new-disk-behind-a-link-counts-as-a-move.md)
 - [A folder from before a center grew made `latest` go back](ledger/old-charter-file-makes-latest-go-back.md)
+- [A version was activated while a replica was down for its rollback](ledger/paused-hub-activates-an-upgrade-during-a-rollback.md)
 - [An amendment put senseless limits of a pending snapshot in use](ledger/pending-snapshot-solved-with-swapped-limits.md)
 - [A repeat was refused under new settings](ledger/repeat-refused-under-new-settings.md)
 - [A replaced machine came back, and voted beside its replacement](ledger/replaced-machine-returns.md)
@@ -655,12 +657,14 @@
 - [A boundary joined 400 kV to 220 kV](snapshots/boundary-joins-400-kv-to-220-kv.md)
 - [The fixes made `continent-250k` miss its deadline](snapshots/continent-is-late-after-the-fixes.md)
 - [A cut-off center showed an overdue snapshot as pending](snapshots/cut-off-center-stays-pending.md)
+- [A center that froze while the hubs failed went unnamed](snapshots/frozen-center-hides-behind-failing-hubs.md)
 - [Readings that are only somewhat too heavy are refused as `late`](snapshots/heavy-readings-end-as-late.md)
 - [Readings with no solution were refused as `late`](snapshots/impossible-readings-end-as-late.md)
 - [An incomplete snapshot was pending again after a restart](snapshots/incomplete-is-pending-again-after-a-restart.md)
 - [A refusal after a blackout blamed the submissions, and named nobody](snapshots/late-refusal-forgets-its-stage.md)
 - [Three leads on rounds and links that were ruled out](snapshots/leads-on-rounds-and-links.md)
 - [A snapshot that was refused alone is pending again](snapshots/lone-refusal-is-pending-again.md)
+- [A refusal turned from unreachable to late](snapshots/lone-refusal-turns-late.md)
 - [One outage's search could cost the whole snapshot](snapshots/long-searches-make-far-snapshots-late.md)
 - [Failing hubs got every center blamed](snapshots/lost-hubs-get-every-center-blamed.md)
 - [A low ID stayed pending past its deadline](snapshots/low-id-stays-pending-past-the-deadline.md)
@@ -779,18 +783,22 @@
 - [An advisory study withheld every loss of the reference unit](studies/advisory-withholds-the-loss-of-the-reference-unit.md)
 - [Alarms that were read during an amendment were all new](studies/amendment-makes-standing-alarms-new.md)
 - [A study that corrected a refused snapshot failed as unbalanced](studies/correction-study-fails-as-unbalanced.md)
+- [A forecast that every replica had dropped gave no reason](studies/dropped-forecast-has-no-reason.md)
 - [A forecast changed another load in a new model](studies/forecast-changes-the-wrong-load-in-a-new-model.md)
 - [A forecast without rows counted as one](studies/forecast-without-rows-counts-as-a-forecast.md)
 - [New clients sent an unknown field](studies/new-clients-send-an-unknown-field.md)
 - [Sound studies failed beside a neighbour on 0.7.0](studies/old-neighbour-gets-sound-studies-refused.md)
 - [A forecast's own second try was called overtaken](studies/repeated-forecast-is-called-overtaken.md)
+- [A minority's partial cuts made studies late](studies/partial-cuts-make-studies-late.md)
 - [A study credited its changes with what an amendment did](studies/study-after-an-amendment-clears-violations.md)
 - [A study judged changes by the curve](studies/study-judges-changes-by-the-curve-and-not-the-snapshot.md)
 - [A study said that an unassessed outage had a solution](studies/study-says-an-unassessed-outage-had-a-solution.md)
 - [A study took a file that was cut off](studies/study-takes-a-cut-off-file.md)
 - [A study took a file that was cut inside a number](studies/study-takes-a-file-cut-inside-a-number.md)
 - [A trend hid an overload that appears once settled](studies/trend-hides-a-settled-overload.md)
+- [A study's end was replaced after a disk had gone back](studies/unwitnessed-end-is-replaced.md)
 - [An upgrade turned an empty forecast into failures](studies/upgrade-turns-an-empty-forecast-into-failures.md)
+- [An upgraded replica called a done study pending](studies/upgraded-replica-calls-a-done-study-pending.md)
 - [A restart in a mixed center lost a study](studies/upgraded-replica-denies-a-done-study.md)
 
 ## Testing

@@ -181,6 +181,7 @@
 - [Earlier validation](testing/earlier-validation.md): How did the versions up to protocol 8 agree with other solvers and the oracle, and which long runs of faults did they pass?
 - [Folders and names](testing/folders-and-names.md): What was moved and renamed, what do the old words mean, and why are headers not precompiled?
 - [Gaps in the checks, and which are closed](testing/gaps-in-the-checks.md)
+- [Hubs, clocks and studies in the simulator](testing/hubs-and-studies-in-the-simulator.md)
 - [Ledger bugs that the checks found](testing/ledger-bugs-the-checks-found.md): What did Spin and the simulator find?
 - [An operator's mishaps in the history checker](testing/mishaps-in-the-history-checker.md)
 - [Old disks in the history checker](testing/old-disks-in-the-history-checker.md): Why did 131 random faults miss a fork, and what catches it now?

@@ -25,6 +25,6 @@ its ledger has a later holder, and that holder is on the line. It sends the hold
 - The seat in the caller's own log would not do as its claim. A machine that has exited once has learnt its successor's record, and would oust it at the next reboot.
 - A start with no claim, or with the present seat, is not delayed. So ordinary restarts and replacements are as they were.
 
-**What is left.** An old machine that is both emptied and started anew is a replacement, for all that anyone can tell.
+An old machine that was also emptied needed [one more step](emptied-old-machine-ousts-its-successor.md).
 
 **Tests.** `tests/cluster/test_replaced_machine.py`, which was an expected failure, and `Incumbent.*` in `tests/ledger`.

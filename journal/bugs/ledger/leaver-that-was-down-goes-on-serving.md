@@ -22,7 +22,10 @@ authorities sends the same.
 if they are out of reach. Without a quorum it makes one more handshake a second with each lower replica that runs. A stranger
 who claims a former center's name has one frame parsed, and learns that this center has left.
 
-**Left.** A leaver that reaches no member, or none whose address and authority it knows, cannot be told from a center that
-is cut off.
+**No cure** exists for the rest, which is open as `unreached-leaver-serves-its-last-solution`. Take two runs in which a center
+stops, starts again and reaches nobody. In one the others let it go meanwhile, and in the other they are only down. It has the
+same disks and gets the same messages in both, so it answers alike. In the second run P4 says that the previous solution stays
+readable, and it is indeed the latest. A lease would tell the runs apart, but every center that is cut off for longer would lose
+`latest` just when its operators need it. To ask for the leaver's own approval would let a dead center stop all others for good.
 
 **Test.** `tests/ledger/test_amendments.py`, which also restarts it with all members down.

@@ -11,7 +11,7 @@ its rollback.
 **Fix.** When one hub drops a replica, those that still list it are asked for a receipt. A silent hub's roster counts
 only while no hub is heard.
 
-**What is left.** A stopped replica stays in reach for about half a second, and longer if the hubs are overloaded. The
-activation still goes by reach, and does not collect a fresh yes from each replica.
+A stopped replica stays in reach for about half a second, so the activation now
+[calls the roll](../ledger/paused-hub-activates-an-upgrade-during-a-rollback.md).
 
 **Test.** `Hubs.AnIdleHubThatHangsDoesNotKeepAStoppedReplicaInReach`.

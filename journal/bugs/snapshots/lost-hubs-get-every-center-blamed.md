@@ -16,7 +16,11 @@ hears.
 heard each other's announcements either, and all were named for that. A center that has not submitted is now named by
 its own admission in that case.
 
-**Cost.** A center that freezes while the hubs are failing or overloaded can go unnamed.
+A center's first answer still listed healthy ones now and then, which was put down to crowded machines. The simulator
+showed it without load: a peer that had dialled first counted as tried at once. A new link now has its time too, and so
+has the next hub after one falls silent (`FailingHubs.*` in `tests/round/hubs_test.cpp`).
+
+**Cost.** A center that froze with the hubs [went unnamed](frozen-center-hides-behind-failing-hubs.md) at first.
 
 **Test.** `test_hubs_that_fail_just_before_a_snapshot_get_no_other_center_blamed_or_estimated` in
 `tests/cluster/test_hubs.py`, and `Hubs.APeerIsUntriedFromTheirFailureUntilThereWasTimeToConnect`.

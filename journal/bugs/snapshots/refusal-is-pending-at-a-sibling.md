@@ -16,6 +16,7 @@ also need a write, which a full disk refuses.
 **Cost.** A round trip among siblings for the first read of a refusal, and one more for each `pending`. A parted replica
 answers 503 for a refusal that is newer than all it has shown.
 
-**What is left.** Events and `status` still tell of a refusal without this check.
+Events and `status` were left out at first. They now wait for the same majority, and `status` leaves out a pending
+snapshot that a sibling knows to be decided.
 
 **Test.** `tests/round/test_parted_refusals.py`.

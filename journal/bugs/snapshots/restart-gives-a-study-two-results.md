@@ -22,9 +22,7 @@ the store's expiry, repair and backups, and no promise asks for it.
 **Cost.** Each study waits for two confirmed writes at its end, and leaves two small rows for good. A center whose disks
 are mostly full ends no study. Without a majority a pending study is 503.
 
-**What is left.** A write that the ledger cannot witness counts once a majority has it, so that a center without the
-ledger still ends its studies. If one of those disks then goes back while the other holder is silent, a second end is
-possible.
+An end that the ledger could not witness needed [one more rule](../studies/unwitnessed-end-is-replaced.md).
 
 **Test.** `tests/study/one_end_test.cpp`, whose last test reads at every replica under seeded faults, and
 `tests/study/test_advisories_during_a_cut.py`.

@@ -13,7 +13,15 @@ shared cores.
 **Fix.** In part. Among many centers, a replica that has said that it is starting is probed only twice in a deadline,
 until it says that it is ready or its center needs it.
 
-**What is left.** The greetings, the reports and two probes for each pair of replicas remain. The script needs a quiet
-machine and was not run, so it is not known whether this is enough.
+**What is left.** The bug is open. On a quiet machine a snapshot of 2.9 s was refused at 30 s, twice. On a busy one, the
+restarts raised the messages through hubs from 137,000 to a million, and the CPU time from 31 s to 217 s, of which
+arithmetic was 26 s. The first hub's thread was always running or waiting for a core, even with no fault. A third of the
+replicas counted 49,000 probes and 76 ballots, and the starters 57 ballots, for eight slots.
+
+**What failed.** An attempt gave the ledger's waits a floor that grows with the crowd, left silent replicas unprobed while
+their center could spare them, and reported no sibling that was down or starting. The floor broke the time limits of
+`Crowd.FewTakeOverFromACollectorThatHangs` and `Crowd.ARecordIsDecidedThoughNoReplicaHearsItsSiblings`. Its one run with
+100 centers, at a load of about 140, refused a snapshot before any fault, and it is not known whether the load was the cause.
+So it was withdrawn. Waits that follow the hubs' backlog, with no floor, have not been tried alone.
 
 **Test.** `Crowding.AReplicaThatIsSlowToStartIsLeftAloneUntilItSaysThatItIsReady`.
