@@ -27,3 +27,8 @@ These were settled by reading.
 ## The records of real processes
 
 The seeds for ten minutes of faults were named before the runs: 4821 with two hubs, and 4822 without.
+Both failed, on 32 cores with a load of 150 to 240. Together they had 22 refusals and 60 late studies under a minority's
+faults, and 5 late outcomes. The refusals that were looked at fell in the same two minutes of both runs, at the highest load.
+With hubs, five answers then also changed their reason, two refusals called running centers unreachable, and nothing was
+published for a minute. Later a pending study was lost when four of five replicas restarted while the fifth was starting on an
+empty disk. No published solution was wrong or lost. No run on a quiet machine has been made.
