@@ -1,6 +1,7 @@
 #include "ledger/roll_call.hpp"
 
 #include <algorithm>
+#include <ranges>
 
 namespace tieline::ledger {
 
@@ -14,9 +15,20 @@ void RollCall::begin(Instant needed_by) {
   for (const ReplicaId replica : context_.others()) {
     unanswered_[replica] = context_.log.seat(replica).boot;
   }
+  ask();
+}
+
+void RollCall::ask() {
+  constexpr int tries = 5;
+  const auto awaited = unanswered_ | std::views::keys;
   peer::LedgerMessage call;
   call.set_roll_call(nonce_);
-  context_.send(context_.others(), std::move(call));
+  context_.send(std::vector(awaited.begin(), awaited.end()), std::move(call));
+  context_.runtime.after(patience() / tries, [this, nonce = nonce_] {
+    if (nonce == nonce_ && awaited_until()) {
+      ask();
+    }
+  });
 }
 
 void RollCall::hear(ReplicaId from, const peer::LedgerMessage& message) {

@@ -22,6 +22,7 @@ class RollCall {
   [[nodiscard]] bool finds_all() const;
 
  private:
+  void ask();
   [[nodiscard]] Duration patience() const { return context_.crowd() * std::chrono::seconds(1); }
 
   const Context& context_;

@@ -11,7 +11,8 @@ a machine that loses its power stays connected for longer.
 **Fix.** The proposer of such a solution calls the roll, and activates only if the boot in every seat echoes that call.
 All run 0.8.0 by then, so no older program gets the message.
 
-**What was dropped.** The promises of the ballot would have needed no message, but may be minutes old.
+**What was dropped.** The promises of the ballot would have needed no message, but may be minutes old. At first
+the call was not repeated, and an older test with lost messages then saw no activation.
 
 **Cost.** One round trip, once. A replica that hangs holds the version back, and delays each combiner's first solution by
 up to a second, or more in a crowd. One that stops after its echo is as late as one that stops after the decision.
