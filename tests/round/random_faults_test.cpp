@@ -362,7 +362,7 @@ INSTANTIATE_TEST_SUITE_P(RandomFaults, WholeSystem, ::testing::Range(0, 8));
 class WithHubsAndStudies : public ::testing::TestWithParam<int> {};
 
 TEST_P(WithHubsAndStudies, BreakNoPromise) {
-  constexpr std::uint64_t seeds = 60;
+  constexpr std::uint64_t seeds = 120;
   for_each_seed([](std::uint64_t seed) { return run_storm(seed, Twist::studies); },
                 {"published", "message relayed", "silent_hub", "connection past the hubs", "silent connection closed",
                  "clock jump", "disk lost", "study checked", "forecast checked", "advisory study done",
@@ -371,12 +371,12 @@ TEST_P(WithHubsAndStudies, BreakNoPromise) {
 }
 
 TEST_P(WithHubsAndStudies, InMinoritiesFailNothing) {
-  constexpr std::uint64_t seeds = 15;
+  constexpr std::uint64_t seeds = 30;
   for_each_seed(run_studies_beside_minorities, {"silent_hub", "study checked", "study_conducted_again"},
                 GetParam() * seeds, seeds);
 }
 
-INSTANTIATE_TEST_SUITE_P(RandomFaults, WithHubsAndStudies, ::testing::Range(0, 4));
+INSTANTIATE_TEST_SUITE_P(RandomFaults, WithHubsAndStudies, ::testing::Range(0, 2));
 
 TEST(RandomFaults, WhileACenterGrowsBreakNoPromise) {
   for_each_seed([](std::uint64_t seed) { return run_storm(seed, Twist::growth); },
