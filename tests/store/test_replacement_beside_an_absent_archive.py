@@ -1,0 +1,37 @@
+"""Two replicas have archived detail that has since expired. One is replaced while the other's archive is away."""
+
+from deployment import Deployment
+from open_bugs import open_bug, promised, within
+from studying import counted
+from test_replaced_archives import archive, give_up_archive, holds, sync
+
+from harness.replica import wait_until
+
+
+@open_bug("healthy-without-the-last-expired-copy")
+def test_the_replacement_is_not_healthy_while_the_last_copy_is_out_of_reach(program, study, tmp_path):
+    with Deployment(program, study, tmp_path).running() as federation:
+        center = first, second, _ = federation.centers["area-1"]
+
+        def has_states(replica):
+            return "The states after" in program.run("verify", "--config", replica.settings, 1).stdout
+
+        for snapshot in (1, 2):
+            federation.publish(snapshot, federation.snapshot_files(snapshot))
+        wait_until(lambda: all(has_states(each) and holds(program, each, 2) for each in center), "all hold both")
+        for replica in (first, second):
+            sync(replica)
+            archive(program, replica, tmp_path)
+        for replica in center:
+            replica.settings.write_text(f"{replica.settings.read_text()}[retention]\ndetail_hours = 0.0001\n")
+        federation.kill(*center)
+        federation.restart(center)
+        wait_until(lambda: all(counted(each, "blob_spared") for each in (first, second)), "the detail has expired")
+
+        away = (tmp_path / "archive-1").rename(tmp_path / "unmounted")
+        federation.wipe(first)
+        give_up_archive(first)
+        federation.start([first])
+        promised(not within(20, first.is_healthy), "the next machine may go, though it has the only copy")
+        away.rename(tmp_path / "archive-1")
+        wait_until(lambda: first.is_healthy() and has_states(first), "it has copied them")

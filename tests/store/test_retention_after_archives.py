@@ -1,0 +1,44 @@
+"""Archives in which detail has expired are given up in turn, so their solutions count toward the limits again."""
+
+from deployment import Deployment
+from open_bugs import open_bug, promised, within
+from studying import counted
+from test_replaced_archives import archive, give_up_archive, holds, sync
+
+from harness.replica import wait_until
+
+
+@open_bug("expired-detail-outlasts-every-limit")
+def test_the_detail_of_an_erased_solution_leaves_the_data_folder(program, study, tmp_path):
+    with Deployment(program, study, tmp_path).running() as federation:
+        center = federation.centers["area-1"]
+
+        def has_states(replica):
+            return "The states after" in program.run("verify", "--config", replica.settings, 1).stdout
+
+        def restart_with(setting):
+            for replica in center:
+                replica.settings.write_text(f"{replica.settings.read_text()}{setting}\n")
+            federation.kill(*center)
+            federation.restart(center)
+
+        def stored():
+            return {path.name for path in center[0].blobs()}
+
+        for snapshot in (1, 2):
+            federation.publish(snapshot, federation.snapshot_files(snapshot))
+        wait_until(lambda: all(has_states(each) and holds(program, each, 2) for each in center), "all hold both")
+        for replica in center:
+            sync(replica)
+            archive(program, replica, tmp_path)
+        moved = {path.name for path in tmp_path.glob("archive-0/blobs/*/*")} - stored()
+        assert moved
+        restart_with("[retention]\ndetail_hours = 0.0001")
+        wait_until(lambda: all(counted(each, "blob_spared") for each in center), "the detail has expired")
+
+        for replica in center:
+            give_up_archive(replica)
+            wait_until(replica.is_healthy, "the next archive may go")
+        restart_with("solution_hours = 0.0001")
+        wait_until(lambda: center[0].call("GET", "/v1/solutions/1/area").status == 410, "the solution is erased")
+        promised(within(20, lambda: not moved & stored()), "its detail stays on the disk, past both limits")
