@@ -788,8 +788,8 @@
 - [A forecast without rows counted as one](studies/forecast-without-rows-counts-as-a-forecast.md)
 - [New clients sent an unknown field](studies/new-clients-send-an-unknown-field.md)
 - [Sound studies failed beside a neighbour on 0.7.0](studies/old-neighbour-gets-sound-studies-refused.md)
-- [A forecast's own second try was called overtaken](studies/repeated-forecast-is-called-overtaken.md)
 - [A minority's partial cuts made studies late](studies/partial-cuts-make-studies-late.md)
+- [A forecast's own second try was called overtaken](studies/repeated-forecast-is-called-overtaken.md)
 - [A study credited its changes with what an amendment did](studies/study-after-an-amendment-clears-violations.md)
 - [A study judged changes by the curve](studies/study-judges-changes-by-the-curve-and-not-the-snapshot.md)
 - [A study said that an unassessed outage had a solution](studies/study-says-an-unassessed-outage-had-a-solution.md)

@@ -188,6 +188,7 @@
 - [One simulator for the whole system](testing/one-simulator-for-the-whole-system.md): What did all faults at once find, and what do they miss?
 - [Planted bugs](testing/planted-bugs.md): Do the checks notice a bug?
 - [The promise check of 0.7.0](testing/promise-check-of-0.7.0.md): Does a record of what clients sent and got, while replicas failed under load, bear out each promise?
+- [Restoring the tests that 0.7.0 weakened](testing/restoring-weakened-tests.md): Was there a sound reason, and if not, does the old test pass?
 - [Runs under the sanitizers](testing/sanitizers.md)
 - [A second reading of the tests changed since 6a32d80](testing/second-reading-of-changed-tests.md)
 - [A second reading of changed tests and new bounds](testing/second-reading-of-controls-and-speed.md): A second reading of the tests and bounds changed since 14755bd

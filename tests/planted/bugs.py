@@ -453,28 +453,28 @@ BUGS = (
         "src/solver/continuation/island_blends.cpp",
         "std::ranges::count(signs, signs.front()) == std::ssize(signs)",
         "!signs.empty()",
-        (gtest("solver", "solver", "*FixedReactiveOutputs/0"),),
+        (gtest("solver", "solver", "TheSigns.*"),),
     ),
     Bug(
         "one-determinant-sign",
         "src/solver/continuation/island_blends.cpp",
         "std::ranges::count(signs, signs.front()) == std::ssize(signs)",
         "signs.front() == signs.back()",
-        (gtest("solver", "solver", "TwoLowFeeders.*"),),
+        (gtest("solver", "solver", "TheSigns.*"),),
     ),
     Bug(
         "areas-signs-left-out",
         "src/solver/continuation/island_blends.cpp",
         "area.blends[index].sign",
         "std::abs(area.blends[index].sign)",
-        (gtest("solver", "solver", "TheStartOfAnOutage.*"),),
+        (gtest("solver", "solver", "TheSigns.*"),),
     ),
     Bug(
         "boundary-sign-left-out",
         "src/solver/continuation/island_blends.cpp",
         "system->sign()",
         "1",
-        (gtest("solver", "solver", "*FixedReactiveOutputs/0"),),
+        (gtest("solver", "solver", "TheSigns.*"),),
     ),
     Bug(
         "two-noses-at-a-neighbour",
@@ -495,7 +495,7 @@ BUGS = (
         "src/solver/continuation/island_blends.cpp",
         "!mode.is_marginal && is_past_a_nose(",
         "mode.direction.empty() && is_past_a_nose(",
-        (gtest("solver", "solver", "TwinFeeders.*"),),
+        (gtest("solver", "solver", "TwoModesOfTheBoundary.*"),),
     ),
     Bug(
         "two-noses-that-cancel",
@@ -514,8 +514,8 @@ BUGS = (
     Bug(
         "owners-pocket-unseen",
         "src/solver/continuation/upper_branch.cpp",
-        "blend.jacobian = closed(std::move(blend.jacobian), outside).jacobian;",
-        "blend = {1, closed(std::move(blend.jacobian), outside).jacobian};",
+        "const AreaBlends whole{after.x_nodes, blends, hides_two_noses(own, blends)};",
+        "for (Blend& blend : blends) { blend.sign = 1; } const AreaBlends whole{after.x_nodes, blends};",
         (gtest("solver", "solver", "TheStartOfAnOutage.*"),),
     ),
     Bug(

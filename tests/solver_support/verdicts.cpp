@@ -244,7 +244,8 @@ class Judge {
     }
     require(reason == peer::REASON_COLLAPSE || reason == peer::REASON_SHORTFALL, "{} is no verdict on an outage",
             peer::Reason_Name(reason));
-    if (found != nullptr && !has_event_at_end() && std::ranges::none_of(islands_, ends_unusually_past_a_turn)) {
+    if (found != nullptr && !has_event_at_end() &&
+        (reason != peer::REASON_COLLAPSE || std::ranges::none_of(islands_, ends_unusually_past_a_turn))) {
       // A curve on which no plant holds a voltage says little about the network.
       const auto is_adrift = [](const IslandOutage& each) {
         return !each.is_complete() && !each.island.is_regulated(each.state);
@@ -380,9 +381,9 @@ Audit judge_base_island(const std::string& name, const Reported* ours, peer::Rea
   const std::optional<Root> own = ours != nullptr ? std::optional(best_reading(island, *ours)) : std::nullopt;
   std::vector<Root> roots = network.is_balanced() ? find_roots(island) : std::vector<Root>();
   const auto agrees = [&](const Root& root) { return island.distance_pu(own->state, root.state) < base_tolerance_pu; };
-  // In a large network that curve stops at thousands of limits, so it is followed only if Newton's method disagrees.
-  const bool may_have_sunk =
-      own && own->lowest_pu < lowest_normal_pu && grid.buses.size() < least_buses_for_cancellation;
+  // In a larger network that curve stops at thousands of limits, so it is followed only if Newton's method disagrees.
+  constexpr std::size_t most_buses = 20'000;
+  const bool may_have_sunk = own && own->lowest_pu < lowest_normal_pu && grid.buses.size() <= most_buses;
   if (network.is_balanced() && (!own || may_have_sunk || std::ranges::none_of(roots, agrees))) {
     if (std::optional<Root> root = root_by_loading(island); root && root->is_ordinary()) {
       roots.push_back(std::move(*root));

@@ -47,3 +47,25 @@ Three of the other seeded suites did catch it, so CI would have failed. With thr
 power within a sync of a refusal, and I take it that some change moved the dice of the seed that had done so.
 `PowerCut.AtTheMomentOfARefusalDoesNotUndoIt` now scripts that moment, and catches it in 36 of its 40 runs. The bug must
 be caught both by that script and by the seeded suites together.
+
+## The run for 0.8.0
+
+Eight bugs had come to survive their checks.
+
+| Bug | Why it survived | Caught now by |
+|---|---|---|
+| Four in the test of signs | The count of noses turns the same roots down | `TheSigns.*`, on blends that differ in one sign alone |
+| `two-noses-in-the-boundary` | Since the noses are counted, the twin feeders pass without that condition | `TwoModesOfTheBoundary.*` |
+| `owners-pocket-unseen` | The owner's search for two noses sees the pocket too | The same test. The bug now takes both away |
+| `store-trusts-a-longer-history` | None of the storm's 100 seeds turned it into a broken promise | `ALongerHistory.*`, which sends such a write |
+| `write-confirmed-without-an-excuse` | The same, for the store's seeds | The scripts in `Witnessed.*` |
+
+Three conditions of the closing check had no test. Each now has one, and a bug.
+
+| Condition | Scene |
+|---|---|
+| `widest_detour` | A shunt draws less in a dip, so the slack goes out and back while the X-node stands still |
+| `stops_short` | A plant passes QMIN halfway, where a short step back does not reach |
+| The shallow `dip_pu` | A plant holds its voltage at both ends, and is just past QMAX between them |
+
+The last two test an area's answer, and not a verdict. No network is known whose verdict needs them.
