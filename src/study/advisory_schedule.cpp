@@ -123,7 +123,7 @@ void AdvisorySchedule::start(const center::StudyOrder& order) {
     const std::vector<Study> known = jobs_.newest_first();
     if (is_wanted() && std::ranges::none_of(known, serves) &&
         std::cmp_less(std::ranges::count_if(known, goes_first), 2 * most_at_once)) {
-      jobs_.start(order);
+      jobs_.start(order, [](bool) {});
     }
   }));
 }

@@ -126,7 +126,7 @@ void Jobs::start(center::StudyOrder order, std::function<void(bool)> done) {
 void Jobs::collect_from(Participant& participant, const peer::Stamp& stamp, center::StudyOrder order) {
   const StudyId id{order.id()};
   if (job_of(id) == nullptr) {
-    start(std::move(order));
+    start(std::move(order), [](bool) {});
   }
   Job& job = *job_of(id);
   if (job.state == State::following || job.state == State::queued) {

@@ -26,7 +26,7 @@ class Jobs {
       : context_(context), runtime_(runtime), ends_(ends), participant_(std::move(participant)) {}
 
   /// `done` is called once the siblings in reach have the order, and told whether that makes a majority.
-  void start(center::StudyOrder order, std::function<void(bool)> done = [](bool) {});
+  void start(center::StudyOrder order, std::function<void(bool)> done);
   /// The same for another center's shared study, whose results `participant` gets. This replica conducts the study
   /// only if that comes to nothing.
   void collect_from(Participant& participant, const peer::Stamp& stamp, center::StudyOrder order);

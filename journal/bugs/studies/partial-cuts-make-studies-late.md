@@ -15,6 +15,9 @@ The same runs showed siblings that listed one advisory study in different places
 take the earlier place from each other's lists. And a record of real processes had `pending` long past the deadline, just
 after a cut. Such a read now waits for the end.
 
+**What is left.** Of seeds 60 to 260 of `InMinoritiesFailNothing`, 76, 108 and 177 still fail a study. In 76 a replica also
+refuses a sound base case as malformed. None has been traced. Seeds 0 to 1,000 of the full storm break no promise.
+
 **Cost.** A parted replica answers a new study with 503, though the study may still run later.
 
 **Tests.** `WithHubsAndStudies.*` in `tests/round/random_faults_test.cpp`, `OneEnd.IsPromisedOnlyForAStudyThatAMajorityHasTaken`
