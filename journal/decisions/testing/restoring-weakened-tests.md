@@ -15,7 +15,7 @@ A model read each change from `7dbb7d4` to `1193265a` that made a test less stri
 | `ASpan.NeedsEquivalentsThatHaveProvedRight` | The old network is back with 0.03 and 0.11. Its spans hold up to 0.07. The newer network is kept, and must hold at 0.03 too |
 | `FastPath.HandsOnAnOutageWhoseVoltagesDipAndComeBack` † | QMIN is -190 MVAr and the load 30.7 MW again. That must stay on the fast path in two of the three old cuts, and be connected in all. In the third the plant and the feeder are a neighbour's, which tells [only one bit](../../bugs/fast-path/harmless-dips-leave-the-fast-path.md), so the outage is handed on. That is a cost of the cure for noses in dips. With 28 MW it must stay, in place of 25 |
 | The last state's share in `test_islands.py` † | See below |
-| `bench/importing/speed.py` | A snapshot that is not published ends the run again. It was not run, and `docs/performance.md` says that those of 70,000 buses in CGMES did not publish |
+| `bench/importing/speed.py` | A snapshot that is not published ends the run again. It passes on `case_ACTIVSg2000` in all three formats. The 70,000 buses were not run again, and `docs/performance.md` says that their CGMES snapshots did not publish |
 | A low base case against the curve from lighter loads | It is compared again up to 20,000 buses, from 1,000. The whole audit of such a base case takes 3 to 6 CPU-s on the PEGASE cases and `case_ACTIVSg10k`, with no fault. Larger ones were not tried |
 | `test_layers.py` † | `api` had seen `grid` and the solver's reports through the headers of `node` all along. It may now include nothing of the solver but its results |
 | The kept cases with `may_be_refused` and `ignores_resonance` | Both marks are gone. 11768218 is the open bug `sound-root-beside-a-resonance-is-refused`. The other five must be refused, and each search that they tested keeps at least two cases |
@@ -71,6 +71,10 @@ The reader wrote none of them.
 | The cautions, the memory of large reads, the operator's commands, absurd readings, the fields of RAWX | Stricter |
 | `Faults`, `RandomDevices` and three of the importer's tests moved to other files | Yes |
 | A bus's number that is another's name must be refused | Yes. `+2` gets the old assertion |
+| A center that was cut off must be `unreachable`, in place of `late` | Yes. The reason and the center are still exact |
+| A storm may lose forecasts once most replicas' clocks have jumped | It is new with the storms' studies, and excuses nothing that was checked before |
+| The storms with hubs run in two parts, from four | The same seeds and promises. A rare path must now run once in 120 seeds, in place of 60 |
+| A study with a replaced forecast finds its ID in the list | Yes. A parted replica gives none, and the results are compared as before |
 
 ### The oracle
 
