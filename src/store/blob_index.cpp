@@ -36,6 +36,10 @@ void BlobIndex::relink(const std::string& record, const References& before, cons
       // Its file may be here even if it was never referred to: a crash can keep a blob and lose its record.
       discard_if_unused(digest);
     }
+    // Its solution is erased. If the archive has the file, it is spared again.
+    if (after.live.empty() && !before.live.empty()) {
+      let_expire({"", digest});
+    }
   }
 }
 

@@ -71,7 +71,7 @@ class BlobIndex {
   void spare_if_archived(std::vector<Digest> digests, const Task& done = [] {});
   /// For what an earlier disk of this replica had spared.
   void want_spared(std::string_view digests);
-  /// A blob that was only spared has expired after all, once no replica has it. False for any other.
+  /// A blob that was only spared has expired after all. False for any other.
   bool let_expire(const Want& want);
 
   /// Up to `limit` wants with keys above `after`.

@@ -13,6 +13,7 @@ constexpr Duration watch_interval = std::chrono::milliseconds(100);
 /// A sibling that has been silent for this long is not polled. That is no evidence of anything.
 constexpr Duration absent_after = std::chrono::seconds(2);
 constexpr Duration retry_interval = std::chrono::milliseconds(500);
+constexpr Duration spared_retry_interval = std::chrono::seconds(2);
 constexpr std::size_t wants_per_survey = 512;
 constexpr std::size_t copies_at_once = 8;
 /// The snapshot in flight needs the link too.
@@ -57,6 +58,7 @@ void CatchUp::poll(Stage stage) {
   stage_ = stage;
   if (stage == Stage::first_poll) {
     proof_.begin_polls();
+    awaits_spared_ = false;
   }
   for (Follower& follower : parts_.followers) {
     follower.refresh();
@@ -244,7 +246,10 @@ void CatchUp::copy(Wants wants, const std::string& survey_after) {
 // rests on this. A file that cannot be read is no such evidence: a crash may have torn it.
 bool CatchUp::can_go_without(const Want& want, const Finder::Found& found) {
   if (is_only_spared(parts_.blob_index.state(want.digest))) {
-    return true;  // No vote rests on it, and the repair goes on looking.
+    // No vote rests on it, so the replica serves. But the next disk to be replaced may have the last copy.
+    awaits_spared_ = awaits_spared_ || found.lacking.size() < context_.siblings.size();
+    lacks_room_ = lacks_room_ || found.refused;
+    return !found.refused || !context_.healthy;  // A full disk need not fetch all the others too.
   }
   if (found.refused) {
     if (is_left_over(parts_.catalog.get(want.record), want.digest)) {
@@ -281,9 +286,11 @@ void CatchUp::finish() {
       begin_again(std::chrono::seconds(1));
       return;
     }
-    done_(defers_history_);
+    done_(defers_history_ || awaits_spared_);
     if (std::exchange(defers_history_, false)) {
       poll(Stage::first_poll);
+    } else if (awaits_spared_) {
+      begin_again(spared_retry_interval);
     }
   });
 }

@@ -78,6 +78,7 @@ class CatchUp {
   Stage stage_ = Stage::idle;
   Present present_;
   bool defers_history_ = false;
+  bool awaits_spared_ = false;  ///< This pass went without an expired blob that a sibling may have.
   bool lacks_room_ = false;
   bool told_of_reach_ = false;
 };

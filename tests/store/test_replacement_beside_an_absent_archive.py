@@ -1,14 +1,13 @@
 """Two replicas have archived detail that has since expired. One is replaced while the other's archive is away."""
 
 from deployment import Deployment
-from open_bugs import open_bug, promised, within
+from open_bugs import promised, within
 from studying import counted
 from test_replaced_archives import archive, give_up_archive, holds, sync
 
 from harness.replica import wait_until
 
 
-@open_bug("healthy-without-the-last-expired-copy")
 def test_the_replacement_is_not_healthy_while_the_last_copy_is_out_of_reach(program, study, tmp_path):
     with Deployment(program, study, tmp_path).running() as federation:
         center = first, second, _ = federation.centers["area-1"]

@@ -1,14 +1,13 @@
 """Archives in which detail has expired are given up in turn, so their solutions count toward the limits again."""
 
 from deployment import Deployment
-from open_bugs import open_bug, promised, within
+from open_bugs import promised, within
 from studying import counted
 from test_replaced_archives import archive, give_up_archive, holds, sync
 
 from harness.replica import wait_until
 
 
-@open_bug("expired-detail-outlasts-every-limit")
 def test_the_detail_of_an_erased_solution_leaves_the_data_folder(program, study, tmp_path):
     with Deployment(program, study, tmp_path).running() as federation:
         center = federation.centers["area-1"]

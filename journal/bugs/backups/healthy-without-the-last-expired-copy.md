@@ -1,0 +1,17 @@
+# A replaced machine was healthy without the last expired copy
+
+`healthy-without-the-last-expired-copy`. A model tester of the services and the operator's tools found it.
+
+**How it showed.** A machine was replaced while the only other archive with some expired detail was out of reach. It
+was healthy at once, and replacing the next machine lost the detail.
+
+**Cause.** Catching up passed over any spared blob, since no vote rests on one. But health also says that the next disk
+may go.
+
+**Fix.** The replica serves, but is healthy only once it has the blob or every sibling says that it lacks it. That
+covers a silent sibling and a full disk too, as the repair of a running replica already did.
+
+**Cost.** Beside a dead sibling that may have such a file, a new disk stays unhealthy until that sibling is back or
+replaced.
+
+**Test.** `tests/store/test_replacement_beside_an_absent_archive.py`.
