@@ -35,10 +35,8 @@ void run_approve(const ApproveOptions& options) {
   fmt::print("Revision {} {}.\n", text_of(answer.at("revision")),
              answer.at("adopted") ? "is adopted" : "awaits " + text_of(answer.at("awaiting")));
   if (answer.contains("held_for")) {
-    fmt::print(
-        "This center would have no majority without {}, so its approval is given once that runs. If {} restarts "
-        "before then, approve again.\n",
-        text_of(answer.at("held_for")), replica_client.url());
+    fmt::print("This center would have no majority without {}, so its approval is given once that runs.\n",
+               text_of(answer.at("held_for")));
   }
 }
 

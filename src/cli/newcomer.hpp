@@ -1,12 +1,17 @@
 #pragma once
 
 #include <filesystem>
+#include <functional>
+
+#include "node/settings/config.hpp"
 
 namespace tieline::cli {
 
 /// A new replica may be started before its `federation.toml` lists it. It then listens at its address, for which its
 /// center's approval may be waiting, and fetches the charter once that is adopted. Any other replica returns at once.
 /// False if a signal has ended the wait.
-bool await_own_charter(const std::filesystem::path& settings_file);
+/// `require_fit` throws if the replica could not run with these settings.
+bool await_own_charter(const std::filesystem::path& settings_file,
+                       const std::function<void(const node::NodeConfig&)>& require_fit);
 
 }  // namespace tieline::cli

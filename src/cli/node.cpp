@@ -189,7 +189,7 @@ void require_owner_of_data(const node::NodeConfig& config) {
 }
 
 void run_node(const std::filesystem::path& config_file) {
-  if (!await_own_charter(config_file)) {
+  if (!await_own_charter(config_file, require_owner_of_data)) {
     return;
   }
   node::NodeConfig config = node::read_node_config(config_file);

@@ -1,18 +1,21 @@
 """A lone replica's new sibling starts last with the old charter, behind a firewall that the manual allows."""
 
+import re
+import socket
 import subprocess
+from pathlib import Path
 from urllib.parse import urlsplit
 
 from amendments import approve, draft_command, write_cards
+from deployment import Deployment
 from namespaces import in_namespaces
-from open_bugs import open_bug, promised, within
+from open_bugs import promised, within
 from tiny import Network
 from wide_area import WideArea
 
 from history import machines
 
 
-@open_bug("waiting-newcomer-stops-its-center")
 @in_namespaces
 def test_a_center_serves_though_its_new_replica_reaches_no_http_port(program, tmp_path):
     draft, host = tmp_path / "next.toml", machines.address(2)
@@ -34,3 +37,20 @@ def test_a_center_serves_though_its_new_replica_reaches_no_http_port(program, tm
                 federation.must_publish(1)
             finally:
                 process.kill()
+
+
+def test_a_new_replica_tries_its_port_and_its_folder_before_it_waits(program, tmp_path):
+    with Deployment(program, Network().write(tmp_path / "study"), tmp_path, "--replicas", 1).running() as federation:
+        with socket.create_server(("127.0.0.1", 0)) as taken:
+            port = taken.getsockname()[1]
+            program.succeed("place", federation.replicas[0].folder, 1, f"127.0.0.2:{port}")
+            new = federation.pack("area-1", 1, tmp_path / "new")
+            new.settings.write_text(re.sub(r"(?m)^http = .*", f'http = "127.0.0.1:{port}"', new.settings.read_text()))
+
+            def complaint():
+                return subprocess.run(new.command, capture_output=True, text=True, timeout=30, check=False).stderr
+
+            assert "cannot listen for clients" in complaint()
+        Path(new.data_dir).parent.mkdir(parents=True, exist_ok=True)
+        Path(new.data_dir).touch()
+        assert "cannot use the data folder" in complaint()
