@@ -18,15 +18,20 @@ constexpr Duration end_awaited_for = 5s;
 }  // namespace
 
 void Lookup::find(StudyId id, const Found& done) {
-  const auto answer = [this, id, done](std::size_t answered) {
-    const auto tell = [this, id, done, answered](bool is_sure) {
+  const bool was_known = jobs_.knows(id);
+  const auto answer = [this, id, done, was_known](std::size_t answered) {
+    const auto tell = [this, id, done, was_known, answered](bool is_sure) {
+      if (is_sure && was_known && !jobs_.knows(id)) {
+        find(id, done);  // It has gone meanwhile, and no sibling has been asked yet.
+        return;
+      }
       done(is_sure ? jobs_.study(id) : Study(), is_sure && answered == host_.outbox.siblings().size());
     };
     confirm({id}, [this, id, tell](bool is_sure) {
       is_sure&& jobs_.is_overdue(id) ? await_ends({id}, {}, tell) : tell(is_sure);
     });
   };
-  jobs_.knows(id) ? answer(0) : fetch({id}, host_.outbox.siblings().size(), answer);
+  was_known ? answer(0) : fetch({id}, host_.outbox.siblings().size(), answer);
 }
 
 void Lookup::list(const Listed& done) {

@@ -1,12 +1,11 @@
 """A call for a study is repeated after its center has restarted, as when the first answer was lost."""
 
 from deployment import Deployment
-from open_bugs import open_bug, promised, within
+from open_bugs import promised, within
 from studying import outcome
 from tiny import Network
 
 
-@open_bug("key-of-a-forgotten-study-gets-503")
 def test_the_repeated_call_gets_a_final_answer(program, tmp_path):
     with Deployment(program, Network().write(tmp_path / "study"), tmp_path).running() as federation:
         center, call = federation.centers["area-1"], ("POST", "/v1/studies?key=a", b'{"snapshot": 1}')
