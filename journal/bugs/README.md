@@ -18,7 +18,9 @@
 - [A replaced machine copied nothing that had expired in its archive](backups/emptied-replica-copies-no-expired-archive.md)
 - [Empty disks ended the wait for their sibling's backup](backups/empty-disks-end-the-wait-for-their-backup.md)
 - [What had expired in an archive was not brought back](backups/expired-archive-is-not-copied-back.md)
+- [Expired detail outlasted every limit](backups/expired-detail-outlasts-every-limit.md)
 - [A replica was healthy just after losing its archive](backups/healthy-just-after-losing-its-archive.md)
+- [A replaced machine was healthy without the last expired copy](backups/healthy-without-the-last-expired-copy.md)
 - [An archive that was mounted late gave no model back](backups/late-archive-gives-no-model-back.md)
 - [A lost archive still counted as held](backups/lost-archive-still-counted-as-held.md)
 - [The model in force lived only in the archive](backups/model-in-force-only-in-the-archive.md)
@@ -117,6 +119,7 @@
 - [An expired solution kept its figures at one replica](clients/expired-solution-keeps-figures-at-one-replica.md)
 - [A held-back call without a rank acts late](clients/held-back-call-without-a-rank-acts-late.md)
 - [An island inside a center got no caution](clients/island-inside-a-center-gets-no-caution.md)
+- [The key of a forgotten study got 503 for good](clients/key-of-a-forgotten-study-gets-503.md)
 - [A model within the limit on bytes took gigabytes](clients/large-model-takes-gigabytes.md)
 - [A late forecast replaced a newer one](clients/late-forecast-replaces-a-newer-one.md)
 - [A long list of outages took gigabytes](clients/long-list-of-outages-in-a-study-exhausts-memory.md)
@@ -539,6 +542,7 @@
 - [A start waits for dead machines](ledger/start-waits-for-dead-machines.md)
 - [A stray disk wrote a foreign charter over federation.toml](ledger/stray-disk-overwrites-the-charter.md)
 - [A charter that met a full disk was never saved again](ledger/unsaved-charter-is-never-retried.md)
+- [A waiting newcomer stopped its center](ledger/waiting-newcomer-stops-its-center.md)
 - [A replaced machine that restarted itself ousted its successor](ledger/wiped-old-machine-ousts-its-successor.md)
 - [A machine that hung through an amendment ousted its successor](ledger/woken-old-machine-ousts-its-successor.md)
 
@@ -616,9 +620,10 @@
 - [A head that came in pieces had no limit](security/head-in-pieces-has-no-limit.md)
 - [A late withdrawal ended the name's new token](security/late-withdrawal-ends-the-new-token.md)
 - [The list of named tokens could be open to all](security/list-of-named-tokens-may-be-open-to-all.md)
+- [A named token waited twice for its 503](security/named-token-waits-twice-for-its-503.md)
 - [New replicas' certificates were never extended](security/new-replicas-certificates-are-never-extended.md)
 - [A confirmed token got 401 at a healthy replica](security/new-token-is-401-at-a-healthy-replica.md)
-- [A new token can be denied for a moment](security/new-token-is-denied-for-a-moment.md)
+- [A new token could be denied for a moment](security/new-token-is-denied-for-a-moment.md)
 - [No certificate can be issued while a new authority awaits adoption](security/no-certificate-during-a-change-of-authority.md)
 - [An image from before a growth took a withdrawn token](security/old-image-of-a-grown-center-takes-a-withdrawn-token.md)
 - [Old tokens worked until a restart](security/old-tokens-work-until-a-restart.md)

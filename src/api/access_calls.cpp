@@ -111,12 +111,16 @@ AccessCalls::AccessCalls(const Server::Context& context)
       membership_(context.config.federation.membership),
       searches_(std::make_shared<ReadQueue>(runtime_, searches_at_once)) {}
 
-void AccessCalls::when_in_step(const Respond& respond, Task next) {
+void AccessCalls::when_in_step(const std::optional<std::string>& name, const Respond& respond, Task next) {
   const auto go_on = [respond, next = std::move(next)](bool has_all) {
     has_all ? next() : respond(failure(node::not_caught_up()));
   };
-  access_.share_tokens({}, [&access = access_, respond, go_on](bool is_shared, const auto& /*untold*/) {
-    is_shared ? access.look_for_news(go_on) : respond(without_majority());
+  access_.share_tokens({}, [&access = access_, name, respond, go_on](bool is_shared, const auto& /*untold*/) {
+    if (is_shared) {
+      name ? access.look_for_name(*name, go_on) : access.look_for_news(go_on);
+    } else {
+      respond(without_majority());
+    }
   });
 }
 
@@ -126,7 +130,7 @@ void AccessCalls::list_tokens(Request& request, const Respond& respond) {
     respond(render_tokens(access.tokens().all(), allow_stale ? std::optional(possibly_stale) : std::nullopt));
   };
   const Respond list_anyway = [list](const Response& /*refusal*/) { list(true); };
-  when_in_step(allow_stale ? list_anyway : respond, [list] { list(false); });
+  when_in_step("", allow_stale ? list_anyway : respond, [list] { list(false); });
 }
 
 void AccessCalls::add_token(Request& request, const Respond& respond) {
@@ -147,7 +151,7 @@ void AccessCalls::add_token(Request& request, const Respond& respond) {
   token.set_digest(std::string(Digest::of(secret).bytes()));
   token.set_role(role - node::role_names.begin());
   token.set_added_at_us(microseconds_of(runtime_.wall_time()));
-  when_in_step(respond, [self = shared_from_this(), token, secret, timely = request.timely(), respond] {
+  when_in_step(std::nullopt, respond, [self = shared_from_this(), token, secret, timely = request.timely(), respond] {
     const std::optional<center::NamedToken> known = self->access_.tokens().find(secret);
     const center::NamedTokens namesakes = self->access_.tokens().named(token.name());
     if (self->own_tokens_->role_of(secret) ||
@@ -195,7 +199,7 @@ void AccessCalls::confirm_alone(const center::NamedToken& token, const std::func
       respond(taken);
     }
   };
-  access_.share_tokens(list_of(token), judge, true);
+  access_.add(token, judge);
 }
 
 void AccessCalls::withdraw_token(Request& request, const Respond& respond) {
@@ -225,7 +229,7 @@ void AccessCalls::withdraw_token(Request& request, const Respond& respond) {
   access_.share_tokens({}, [=, self = shared_from_this()](bool is_shared, const auto& /*untold*/) {
     std::ranges::any_of(self->access_.tokens().named(name).tokens(), is_meant)
         ? end(is_shared)
-        : self->when_in_step(respond, [end] { end(true); });
+        : self->when_in_step(name, respond, [end] { end(true); });
   });
 }
 

@@ -22,7 +22,8 @@ class AccessCalls : public std::enable_shared_from_this<AccessCalls> {
 
  private:
   /// Runs `next` once this replica has all that a majority knows of the tokens.
-  void when_in_step(const Respond& respond, Task next);
+  /// With a `name`, see Access::look_for_name.
+  void when_in_step(const std::optional<std::string>& name, const Respond& respond, Task next);
   /// Confirms a token unless another call has given its name away meanwhile. It is then withdrawn if it `may_end`.
   void confirm_alone(const center::NamedToken& token, const std::function<bool()>& may_end, int tries,
                      const Respond& respond);

@@ -157,7 +157,7 @@ class Router final : public Service {
   Doubted doubt(const std::string& token) {
     return [post = post_, access = access_, token](const Respond& respond) {
       post([=] {
-        access->look_for_news([=](bool has_all) {
+        access->look_for_token(token, [=](bool has_all) {
           const std::optional<center::NamedToken> named = access->tokens().find(token);
           respond(has_all || (named && named->withdrawn_at_us() != 0)
                       ? Response()

@@ -4,7 +4,7 @@ import time
 from contextlib import closing
 
 from deployment import Deployment
-from open_bugs import open_bug, promised
+from open_bugs import promised
 from raw_calls import begin, status_on
 from tiny import Network
 
@@ -13,7 +13,6 @@ from harness.replica import wait_until
 LATEST = "GET /v1/solutions/latest"
 
 
-@open_bug("named-token-waits-twice-for-its-503", is_race=True)
 def test_a_named_token_is_turned_away_as_soon_as_one_from_keys(program, tmp_path):
     with Deployment(program, Network().write(tmp_path / "study"), tmp_path).running() as federation:
         (replica, *siblings), token = federation.centers["area-1"], "a" * 32

@@ -74,7 +74,7 @@ class TokenWorkload {
       tokens_[token].is_confirmed = is_saved;
       center_.world.count(is_saved ? "token confirmed" : "token not confirmed");
     };
-    access(at).share_tokens(list_of(listed), confirm, true);
+    access(at).add(listed, confirm);
   }
 
   void withdraw(std::uint32_t at, std::size_t token) {
@@ -105,10 +105,19 @@ class TokenWorkload {
     };
     const bool is_sure =
         access(at).has_caught_up() && access(at).has_fresh_news() && access(at).tokens().find(std::to_string(token));
-    is_sure ? judge(true) : access(at).look_for_news(judge);
+    is_sure ? judge(true) : access(at).look_for_token(std::to_string(token), judge);
+  }
+
+  /// As a listing does, or a withdrawal by name.
+  void look_up(std::uint32_t at, std::size_t token, const std::string& name) {
+    access(at).look_for_name(name, [this, at, token](bool has_all) {
+      require(!has_all || access(at).tokens().find(std::to_string(token)), "a confirmed token is listed", at, token);
+    });
   }
 
   std::vector<std::string> violations;
+  /// Whether lists get from one replica to another. The store's messages are not affected.
+  std::function<bool(std::uint32_t, std::uint32_t)> passes = [](std::uint32_t, std::uint32_t) { return true; };
 
  private:
   struct Token {
@@ -133,8 +142,11 @@ class TokenWorkload {
     config.self = SimulatedCenter::id(at);
     config.federation.membership.centers = {{config.self.center, "area-1", center_.size()}};
     config.keys_dir = keys_;
-    const auto send = [&link = network_.link(config.self)](ReplicaId to, const center::AccessMessage& message) {
-      link.send(std::array{to}, message);
+    const auto send = [this, at, &link = network_.link(config.self)](ReplicaId to,
+                                                                     const center::AccessMessage& message) {
+      if (passes(at, to.index)) {
+        link.send(std::array{to}, message);
+      }
       return link.connected(to);
     };
     auto access = std::make_shared<node::Access>(config, center_.machine(at), store, send);
@@ -227,6 +239,34 @@ TEST(SeededFaults, AnEmptiedReplicaHelpsNobodyToDenyAToken) {
   center.world.heal();
   workload.use(2, 0);
   center.world.run_for(3s);
+  EXPECT_THAT(workload.violations, testing::IsEmpty());
+}
+
+TEST(SeededFaults, ATokenIsNotDeniedWhileItsLastHolderIsUnheard) {
+  SimulatedCenter center({});
+  TokenWorkload workload(center);
+  ASSERT_TRUE(center.start_all());
+  center.world.run_for(2s);
+  workload.passes = [](std::uint32_t /*from*/, std::uint32_t to) { return to != 2; };
+  workload.add(0);
+  center.world.run_for(3s);
+  ASSERT_EQ(center.world.counters().at("token confirmed"), 1);
+
+  center.machine(1).crash();
+  workload.replace_list(1, true);
+  workload.passes = [](std::uint32_t from, std::uint32_t /*to*/) { return from != 0; };
+  center.world.run_for(1s);
+  center.restart_with(1, {});
+  center.world.run_for(10s);
+  for (const std::uint32_t at : {1, 2}) {
+    workload.use(at, 0);
+    workload.look_up(at, 0, "");
+    workload.look_up(at, 0, "0");
+  }
+  center.world.run_for(10s);
+
+  workload.passes = [](std::uint32_t, std::uint32_t) { return true; };
+  workload.use_all();
   EXPECT_THAT(workload.violations, testing::IsEmpty());
 }
 

@@ -13,6 +13,24 @@ constexpr Duration store_awaited_for = std::chrono::seconds(2);
 constexpr Duration first_sharing_period = std::chrono::milliseconds(200);
 constexpr Duration news_are_fresh_for = std::chrono::seconds(1);
 constexpr Duration pause_between_questions = std::chrono::milliseconds(5);
+/// Later callers do not wait out a question that silent siblings leave open.
+constexpr Duration longest_turn = std::chrono::milliseconds(50);
+/// Of the note that a token exists, and of the one that no replica has it any more, as after a restore.
+constexpr std::uint64_t exists_version = 1;
+constexpr std::uint64_t gone_version = 2;
+
+std::string added_notes() {
+  return std::string(store::urgent_notes) + "added/";
+}
+
+/// No token can be made from it, so a backup brings none back.
+std::string mark_of(std::string_view digest) {
+  return Digest::of(digest).hex();
+}
+
+std::string note_key(const center::NamedToken& token) {
+  return added_notes() + mark_of(token.digest()) + "=" + token.name() + "/";
+}
 
 std::vector<ReplicaId> siblings_of(const NodeConfig& config) {
   std::vector<ReplicaId> siblings = config.federation.membership.replicas_of(config.self.center);
@@ -112,19 +130,93 @@ void Access::ask_for_news() {
   if (!is_asking_) {
     return;
   }
-  compare_lists(majority_ - 1, [this, asked_at = runtime_.now(),
+  const auto end_turn = within(longest_turn, runtime_, [this](store::Saved) {
+    runtime_.after(pause_between_questions, [this] { ask_for_news(); });
+  });
+  compare_lists(majority_ - 1, [this, end_turn, asked_at = runtime_.now(),
                                 waiting = std::exchange(awaiting_news_, {})](const SiblingPoll::Answers& answers) {
     const bool by_majority = answers.size() + 1 >= majority_;
     has_heard_majority_ = has_heard_majority_ || by_majority;
     review();
     if (by_majority) {
-      fresh_until_ = asked_at + news_are_fresh_for;
+      fresh_until_ = std::max(fresh_until_.load(), asked_at + news_are_fresh_for);
     }
     for (const auto& done : waiting) {
       done(by_majority && has_caught_up_);
     }
-    runtime_.after(pause_between_questions, [this] { ask_for_news(); });
+    end_turn(store::Saved::yes);
   });
+}
+
+void Access::look_for_token(const std::string& token, std::function<void(bool)> done) {
+  look_for_news([this, token, done = std::move(done)](bool has_all) {
+    has_all && !tokens_.find(token) ? look_for_missing(mark_of(Digest::of(token).bytes()), done) : done(has_all);
+  });
+}
+
+void Access::look_for_name(const std::string& name, std::function<void(bool)> done) {
+  look_for_news([this, part = name.empty() ? "" : "=" + name + "/", done = std::move(done)](bool has_all) {
+    has_all ? look_for_missing(part, done) : done(false);
+  });
+}
+
+std::set<std::string> Access::missing(const std::string& part) const {
+  std::set<std::string> keys;
+  for (const auto& [key, note] : store_.notes(added_notes(), added_notes() + '\xff', SIZE_MAX)) {
+    if (note.version() == exists_version && key.find(part) != std::string::npos) {
+      keys.insert(key);
+    }
+  }
+  if (!keys.empty()) {
+    for (const center::NamedTokens all = tokens_.all(); const center::NamedToken& token : all.tokens()) {
+      keys.erase(note_key(token));
+    }
+  }
+  return keys;
+}
+
+void Access::look_for_missing(const std::string& part, const std::function<void(bool)>& done) {
+  if (poll_.siblings().empty()) {
+    done(true);
+    return;
+  }
+  store_.sync_with_siblings(within(store_awaited_for, runtime_, [this, part, done](store::Saved synced) {
+    const bool has_notes = synced != store::Saved::unavailable;
+    const std::set<std::string> sought = missing(part);
+    if (has_notes && sought.empty()) {
+      done(true);
+      return;
+    }
+    compare_lists(SIZE_MAX, [this, part, done, has_notes, sought](const SiblingPoll::Answers& answers) {
+      const bool by_all = answers.size() == poll_.siblings().size();
+      const std::set<std::string> left = missing(part);
+      center::Note gone;
+      gone.set_version(gone_version);
+      for (const std::string& key : left) {
+        if (by_all && sought.contains(key)) {
+          store_.keep_note(key, gone);
+        }
+      }
+      done(by_all || (has_notes && left.empty()));
+    });
+  }));
+}
+
+void Access::add(const center::NamedToken& token, Shared done) {
+  center::NamedTokens added;
+  *added.add_tokens() = token;
+  const auto note_it = [this, key = note_key(token), done = std::move(done)](bool by_majority,
+                                                                             const std::vector<ReplicaId>& untold) {
+    if (!by_majority || untold.empty()) {
+      done(by_majority, untold);
+      return;
+    }
+    center::Note note;
+    note.set_version(exists_version);
+    const auto answer = [=](store::Saved saved) { done(saved == store::Saved::yes, untold); };
+    store_.write_note(key, note, within(store_awaited_for, runtime_, answer));
+  };
+  share_tokens(added, note_it, true);
 }
 
 void Access::review() {

@@ -43,13 +43,19 @@ class Access {
   void carry_on_having_heard_all() { has_heard_all_ = true; }
 
   /// Asks for tokens that this replica has missed, and says whether it then has all that were confirmed before. Any
-  /// number of callers share one question at a time.
+  /// number of callers share a question.
   void look_for_news(std::function<void(bool)> done);
+  /// The same before a token is called unknown. A majority may have lost it with a disk while its last holder is away.
+  void look_for_token(const std::string& token, std::function<void(bool)> done);
+  /// Likewise for the tokens of one name, or for all if that is empty.
+  void look_for_name(const std::string& name, std::function<void(bool)> done);
 
   /// The second argument has the replicas that are not known to have saved it.
   using Shared = std::function<void(bool by_majority, const std::vector<ReplicaId>&)>;
   /// Merges `changes`, and exchanges lists with the siblings. It waits for a majority, or for `all`.
   void share_tokens(const center::NamedTokens& changes, Shared done, bool all = false);
+  /// The same for a new token. If a replica has missed it, a note in the store says that it exists.
+  void add(const center::NamedToken& token, Shared done);
   /// The same for withdrawals. The first argument says whether every replica that starts from now on will know of them.
   void withdraw(const center::NamedTokens& withdrawn, Shared done);
 
@@ -61,6 +67,9 @@ class Access {
   void keep_sharing();
   void ask_for_news();
   void review();
+  /// The keys of the notes that contain `part`, and whose tokens this replica lacks.
+  [[nodiscard]] std::set<std::string> missing(const std::string& part) const;
+  void look_for_missing(const std::string& part, const std::function<void(bool)>& done);
   /// Sends only the digest of this replica's list. A sibling answers with its own if that differs.
   void compare_lists(std::size_t enough, std::function<void(const SiblingPoll::Answers&)> done);
 
