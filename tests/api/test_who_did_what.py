@@ -84,7 +84,8 @@ def test_one_token_is_withdrawn_with_its_stream_and_the_others_go_on(program, fe
     assert feed not in federation.log(replicas[0])
 
 
-def test_a_replica_that_missed_a_withdrawal_never_takes_the_token(program, federation, center):
+@pytest.mark.parametrize("stays_up", [True, False])
+def test_a_replica_that_missed_a_withdrawal_never_takes_the_token(program, federation, center, stays_up):
     first, second, absent = federation.centers["area-1"]
     anna, bert = (program.succeed("token", center, "--add", name).strip() for name in ("anna", "bert"))
     await_status(bert, [absent], 200)
@@ -107,10 +108,14 @@ def test_a_replica_that_missed_a_withdrawal_never_takes_the_token(program, feder
     wait_until(is_refused, "it has heard of the withdrawal")
     # Had the second disk gone back, the first alone could know that bert is withdrawn too.
     assert status_for(bert, absent) == 503
-    federation.kill(absent)
-    federation.start([first])
-    await_status(bert, [first, second], 200)
-    federation.start([absent])
+    if stays_up:
+        federation.start([first])
+        await_status(bert, [second, absent], 200)
+    else:
+        federation.kill(absent)
+        federation.start([first])
+        await_status(bert, [first, second], 200)
+        federation.start([absent])
     wait_until(lambda: is_refused() and status_for(bert, absent) == 200, "the sound token works")
     federation.kill(first)
     assert [status_for(token, each) for each in (second, absent) for token in (bert, anna)] == [200, 401] * 2
