@@ -769,14 +769,20 @@
 
 - [An advisory study charged a tie to a dead bus](studies/advisory-charges-a-dead-tie.md)
 - [`tieline advisory` showed a what-if as the estimate](studies/advisory-command-shows-a-what-if-as-the-estimate.md)
+- [A lost unit covered its own loss](studies/advisory-counts-a-lost-units-headroom.md)
 - [A half-open tie between absent centers failed every advisory study](studies/advisory-fails-on-a-tie-between-absent-centers.md)
+- [An unlimited absent unit failed the study](studies/advisory-fails-on-an-unlimited-unit.md)
+- [A drifting PMAX failed an advisory study](studies/advisory-fails-when-a-pmax-drifts.md)
 - [An advisory study finds another base state](studies/advisory-finds-another-base-state.md)
 - [An advisory study forgot the absent owner's rating](studies/advisory-forgets-the-absent-owners-rating.md)
 - [An advisory study froze units that stood at a limit](studies/advisory-freezes-units-that-stood-at-a-limit.md)
+- [An estimated base case lacked headroom](studies/advisory-hides-a-base-shortfall.md)
 - [An advisory study hid the blackout after a tie's outage](studies/advisory-hides-the-blackout-after-a-tie-outage.md)
 - [An advisory study kept a survivor that another center's load had changed](studies/advisory-ignores-a-third-centers-load-in-a-split.md)
 - [An advisory study invented a collapse](studies/advisory-invents-a-collapse.md)
 - [An advisory study invented a shortfall](studies/advisory-invents-a-shortfall.md)
+- [An advisory study kept a charged tie dead](studies/advisory-keeps-a-charged-tie-dead.md)
+- [An advisory study kept a cured collapse](studies/advisory-keeps-a-cured-collapse.md)
 - [An advisory study kept the last survivor](studies/advisory-keeps-the-last-survivor.md)
 - [An advisory study misses limits that no equivalent tells](studies/advisory-misses-a-hidden-limit.md)
 - [An advisory study missed a shortfall](studies/advisory-misses-a-shortfall.md)
@@ -784,6 +790,7 @@
 - [An advisory study moved the slack to another unit](studies/advisory-moves-the-slack-to-another-unit.md)
 - [An advisory study revived a dead DC line](studies/advisory-revives-a-dead-dc-line.md)
 - [An advisory study turned a tie round](studies/advisory-turns-a-tie-round.md)
+- [A plain local collapse was undetermined](studies/advisory-withholds-a-local-collapse.md)
 - [An advisory study withheld the asker's own collapse](studies/advisory-withholds-the-askers-own-collapse.md)
 - [An advisory study withheld every loss of the reference unit](studies/advisory-withholds-the-loss-of-the-reference-unit.md)
 - [Alarms that were read during an amendment were all new](studies/amendment-makes-standing-alarms-new.md)
@@ -792,6 +799,7 @@
 - [A forecast changed another load in a new model](studies/forecast-changes-the-wrong-load-in-a-new-model.md)
 - [A forecast without rows counted as one](studies/forecast-without-rows-counts-as-a-forecast.md)
 - [New clients sent an unknown field](studies/new-clients-send-an-unknown-field.md)
+- [A forecast was read by a later model](studies/old-forecast-takes-a-later-model.md)
 - [Sound studies failed beside a neighbour on 0.7.0](studies/old-neighbour-gets-sound-studies-refused.md)
 - [A minority's partial cuts made studies late](studies/partial-cuts-make-studies-late.md)
 - [A forecast's own second try was called overtaken](studies/repeated-forecast-is-called-overtaken.md)

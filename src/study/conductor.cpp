@@ -210,7 +210,7 @@ void Conductor::build_stand_ins(const Delegates::Responses& last,
       for (peer::StudyInputs::StandIn& named : *inputs_.mutable_stand_ins()) {
         const CenterId center{named.center()};
         StandIn& each = built.each.at(center);
-        named.mutable_headroom()->Add(each.headroom.begin(), each.headroom.end());
+        named.mutable_headroom()->Assign(each.headroom.begin(), each.headroom.end());
         outlines_[center] = std::move(each.outline);
         own->answer_for(center, each.area_case);
         delegates_.appoint(center, host_.self);

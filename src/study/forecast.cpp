@@ -1,5 +1,6 @@
 #include "study/forecast.hpp"
 
+#include <absl/strings/escaping.h>
 #include <fmt/core.h>
 
 #include <algorithm>
@@ -7,6 +8,7 @@
 
 #include "base/check.hpp"
 #include "grid/formats/csv.hpp"
+#include "grid/formats/text.hpp"
 #include "grid/model/counterparts.hpp"
 #include "grid/model/fields.hpp"
 #include "grid/model/names.hpp"
@@ -15,8 +17,7 @@ namespace tieline::study {
 namespace {
 
 constexpr std::string_view file_name = "the forecast";
-/// No text begins with it. The model's digest follows.
-constexpr char model_mark = '\0';
+constexpr std::string_view title = "A forecast for model ";
 
 /// Equipment with another name may have been renamed, but may also have taken the place of what was meant.
 bool can_take(const grid::Reading& reading, const grid::Grid& given_for, const grid::Grid& studied, std::int32_t row) {
@@ -33,15 +34,16 @@ bool can_take(const grid::Reading& reading, const grid::Grid& given_for, const g
 }  // namespace
 
 StoredForecast StoredForecast::decode(std::string_view value) {
-  const std::size_t digest_size = Digest().bytes().size();
-  if (!value.starts_with(model_mark) || value.size() <= digest_size) {
-    return {.rows = value};
+  constexpr std::size_t digits = 2 * sizeof(Digest::value);
+  if (!value.starts_with(title) || value.find('\n') != title.size() + digits) {
+    return {.rows = grid::without_byte_order_mark(value)};
   }
-  return {Digest::from_bytes(value.substr(1, digest_size)), value.substr(1 + digest_size)};
+  return {Digest::from_bytes(absl::HexStringToBytes(std::string(value.substr(title.size(), digits)))),
+          value.substr(title.size() + digits + 1)};
 }
 
 std::string StoredForecast::encode() const {
-  return (model ? model_mark + model->bytes() : "").append(rows);
+  return (model ? fmt::format("{}{}\n", title, model->hex()) : "").append(grid::without_byte_order_mark(rows));
 }
 
 grid::Snapshot read_forecast(std::string_view rows, const grid::Grid& given_for, const grid::Grid& studied) {

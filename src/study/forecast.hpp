@@ -12,9 +12,9 @@
 
 namespace tieline::study {
 
-/// As a note holds it.
+/// As a note holds it. The model is in a title row, which release 0.7.0 skips.
 struct StoredForecast {
-  std::optional<Digest> model;  ///< Kept since protocol 9.
+  std::optional<Digest> model;  ///< Unset if that release took the forecast.
   std::string_view rows;
 
   static StoredForecast decode(std::string_view value);

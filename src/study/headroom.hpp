@@ -16,10 +16,14 @@ inline constexpr double farthest_slack = 0.99;
 /// The share of a stand-in's units that go on past `told`: as few as can give that much again.
 double share_going_on(double told);
 
-/// The keys of the stages of outages that are solved only by headroom which the absent centers may lack.
-std::set<std::uint64_t> on_doubtful_headroom(const Inputs& own, const peer::StudyInputs& all,
-                                             const peer::BaseResult& base,
-                                             const solver::PerCenter<peer::Equivalent>& others,
-                                             const peer::Assessment& estimate, const solver::AreaRecord& record);
+struct Doubts {
+  bool base_case = false;
+  std::set<std::uint64_t> stages;  ///< Of outages, by key.
+};
+
+/// What is solved only by headroom which the absent centers may lack.
+Doubts on_doubtful_headroom(const Inputs& own, const peer::StudyInputs& all, const peer::BaseResult& base,
+                            const solver::PerCenter<peer::Equivalent>& others, const peer::Assessment& estimate,
+                            const solver::AreaRecord& record);
 
 }  // namespace tieline::study

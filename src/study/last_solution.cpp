@@ -34,7 +34,7 @@ void leave_undetermined(peer::OutageResult& outage, std::set<std::uint64_t>& key
 }
 
 /// An absent center's end of a tie does not show the flow at its bus, so one end must do.
-bool has_same_flows(const peer::Assessment& last, const peer::Assessment& estimate) {
+bool has_same_flows(const peer::Assessment& last, const auto& estimate) {
   constexpr double least_change_mva = 1;
   return std::ranges::equal(last.ties(), estimate.ties(), [](const peer::TieFlow& a, const peer::TieFlow& b) {
     const double from_mva = std::hypot(a.p_from_mw() - b.p_from_mw(), a.q_from_mvar() - b.q_from_mvar());
@@ -43,18 +43,27 @@ bool has_same_flows(const peer::Assessment& last, const peer::Assessment& estima
   });
 }
 
-bool are_alike(const Inputs& last, const Inputs& now) {
-  constexpr double least_change = 1e-3;
+constexpr double least_change = 1e-3;
+/// How far a margin is taken to move for a relative change of 1 in the readings.
+constexpr double margin_by_change = 5;
+
+/// Of any reading, as a share of its last value.
+double largest_change(const Inputs& last, const Inputs& now) {
   const auto solved_with = [](const Inputs& inputs) {
     std::vector<grid::Reading> readings = inputs.readings.readings;
     std::erase_if(readings, [](const grid::Reading& reading) { return grid::is_measurement(reading.field); });
     return readings;
   };
-  const auto agree = [](const grid::Reading& a, const grid::Reading& b) {
-    return a.field == b.field && a.index == b.index &&
-           (a.value == b.value || std::abs(a.value - b.value) < least_change * std::abs(a.value));
+  double largest = 0;
+  const auto compare = [&](const grid::Reading& a, const grid::Reading& b) {
+    if (a.value != b.value) {
+      largest = std::max(largest, std::isnormal(a.value) ? std::fmin(std::abs(b.value / a.value - 1), 1) : 1);
+    }
+    return a.field == b.field && a.index == b.index;
   };
-  return last.names.model() == now.names.model() && std::ranges::equal(solved_with(last), solved_with(now), agree);
+  const bool have_same_rows =
+      last.names.model() == now.names.model() && std::ranges::equal(solved_with(last), solved_with(now), compare);
+  return have_same_rows ? largest : 1;
 }
 
 LastSolution unpack(LastSolution last, CenterId self, const Blob& assessment, const Blob& roster, const Blob& own) {
@@ -66,8 +75,9 @@ LastSolution unpack(LastSolution last, CenterId self, const Blob& assessment, co
     if (outage.islanding()) {
       last.outages[solver::OutageKey{outage.key()}].split = solver::Recollection::Split();
     }
-    if (outage.no_solution() == peer::REASON_COLLAPSE || outage.settled().no_solution() == peer::REASON_COLLAPSE) {
-      last.outages[solver::OutageKey{outage.key()}].collapsed = true;
+    if (const auto& stage = is_solved(outage) ? outage.settled() : outage;
+        stage.no_solution() == peer::REASON_COLLAPSE) {
+      last.margins[solver::OutageKey{outage.key()}] = stage.margin();
     }
   }
   center::AreaResults results;
@@ -111,7 +121,7 @@ constexpr double survey_step = 1.0 / 64;
 std::map<solver::OutageKey, solver::Recollection::Outage> LastSolution::outages_for(const Inputs& now,
                                                                                     const peer::BaseResult& base,
                                                                                     bool others_changed) const {
-  if (!inputs || outages.empty() || ties_in(assessment.islands()) != ties_in(base.islands())) {
+  if (!inputs || (outages.empty() && margins.empty()) || ties_in(assessment.islands()) != ties_in(base.islands())) {
     return {};
   }
   const double growth_mw = OwnNetwork(now).tied_load_mw() - (1 - survey_step) * OwnNetwork(*inputs).tied_load_mw();
@@ -123,6 +133,12 @@ std::map<solver::OutageKey, solver::Recollection::Outage> LastSolution::outages_
       outage.split->most_lost_mw += growth_mw / 2;
     }
   }
+  if (!others_changed || has_same_flows(assessment, base)) {
+    const double change = largest_change(*inputs, now);
+    for (const auto& [key, margin] : margins) {
+      allowed[key].collapsed = change < std::max(least_change, (1 - margin) / margin_by_change);
+    }
+  }
   return allowed;
 }
 
@@ -132,32 +148,29 @@ bool LastSolution::keeps_slack_unit(const Inputs& now, const peer::Island& islan
   if (!inputs || before == assessment.islands().end()) {
     return false;
   }
-  const auto largest_mw = [](const OwnNetwork& network, const peer::Island& part) {
-    double largest = 0;
-    for (const solver::Unit& unit : network.units_in(part)) {
-      largest = std::max(largest, unit.p_max * network.base_mva());
-    }
-    return largest;
-  };
   const OwnNetwork last(*inputs);
-  const double last_mw = largest_mw(last, *before);
-  const double now_mw = largest_mw(OwnNetwork(now), island);
+  const double last_pmax = last.surveyed_pmax_in(*before);
+  const double pmax = OwnNetwork(now).surveyed_pmax_in(island);
   if (took_slack_in.contains(before - assessment.islands().begin())) {
     const auto is_reference = [](const solver::Unit& unit) { return unit.reference_rank.has_value(); };
-    return now_mw >= last_mw && std::ranges::none_of(last.units_in(*before), is_reference);
+    return pmax >= last_pmax && std::ranges::none_of(last.units_in(*before), is_reference);
   }
-  return island.members().empty() || now_mw <= last_mw;
+  return island.members().empty() || pmax <= last_pmax;
 }
 
-bool LastSolution::is_unchanged_in(const Inputs& own, const peer::StudyInputs& all,
+Likeness LastSolution::likeness_to(const Inputs& own, const peer::StudyInputs& all,
                                    const peer::Assessment& estimate) const {
   const auto was_published = [&](const peer::SealedArea& area) {
     return area.submission() == own.names.submission() ||
            std::ranges::count(record.areas(), area.submission(), &peer::SealedArea::submission) > 0;
   };
-  return inputs && are_alike(*inputs, own) &&
-         ((all.forecasts_given_at_us().empty() && std::ranges::all_of(all.areas(), was_published)) ||
-          has_same_flows(assessment, estimate));
+  if (!inputs || largest_change(*inputs, own) >= least_change) {
+    return Likeness::none;
+  }
+  if (all.forecasts_given_at_us().empty() && std::ranges::all_of(all.areas(), was_published)) {
+    return Likeness::same_inputs;
+  }
+  return has_same_flows(assessment, estimate) ? Likeness::same_flows : Likeness::none;
 }
 
 void load_last_solution(const Context& context, const Scope& scope,
@@ -198,17 +211,19 @@ void load_last_solution(const Context& context, const Scope& scope,
   });
 }
 
-void withhold_estimates(const peer::Assessment& last, bool is_unchanged, const std::set<std::uint64_t>& doubtful,
+void withhold_estimates(const peer::Assessment& last, Likeness likeness, const std::set<std::uint64_t>& doubtful,
                         peer::Assessment& estimate, center::AreaResults& results) {
   std::map<std::uint64_t, const peer::OutageResult*> by_key;
   for (const peer::OutageResult& outage : last.outages()) {
     by_key[outage.key()] = &outage;
   }
   const auto is_unproved = [&](const peer::OutageResult& now, const peer::OutageResult* before) {
-    if (before != nullptr && is_unchanged) {
-      return now.no_solution() != before->no_solution();
+    const bool is_doubtful = is_solved(now) && doubtful.contains(now.key());
+    if (before == nullptr || (is_doubtful && likeness != Likeness::same_inputs)) {
+      return is_doubtful;
     }
-    return is_solved(now) && (doubtful.contains(now.key()) || (before != nullptr && !is_solved(*before)));
+    return likeness == Likeness::none ? is_solved(now) && !is_solved(*before)
+                                      : now.no_solution() != before->no_solution();
   };
   std::set<std::uint64_t> withheld;
   for (peer::OutageResult& outage : *estimate.mutable_outages()) {

@@ -13,22 +13,31 @@
 
 namespace tieline::study {
 
+/// How nearly the present centers are known to stand as they did.
+enum class Likeness : std::uint8_t {
+  none,
+  same_flows,  ///< This center does. Another has new readings that do not show on the ties, as after a redispatch.
+  same_inputs,
+};
+
 struct LastSolution {
   peer::Assessment assessment;
   peer::Published record;
   std::shared_ptr<const Inputs> inputs;                               ///< This center's, if they could be read.
   std::map<solver::OutageKey, solver::Recollection::Outage> outages;  ///< Of this center.
-  std::set<std::uint32_t> took_slack_in;  ///< The islands in which one of its units took all.
+  std::map<solver::OutageKey, double> margins;  ///< Of its outages that collapsed, in either stage.
+  std::set<std::uint32_t> took_slack_in;        ///< The islands in which one of its units took all.
 
   /// For a study with that base case, allowing for the change of this center's load since. Another present
-  /// center's change cannot be allowed for, so no split is recalled then.
+  /// center's change cannot be allowed for, so no split is recalled then. A collapse is recalled only if
+  /// the readings have changed too little to cure it.
   [[nodiscard]] std::map<solver::OutageKey, solver::Recollection::Outage> outages_for(const Inputs& now,
                                                                                       const peer::BaseResult& base,
                                                                                       bool others_changed) const;
   /// This center's response to `same_slack_unit` of peer::StudyRequest.
   [[nodiscard]] bool keeps_slack_unit(const Inputs& now, const peer::Island& island) const;
-  /// Whether the present centers stand as they did. Of the others' readings, only their digests and the ties tell.
-  [[nodiscard]] bool is_unchanged_in(const Inputs& own, const peer::StudyInputs& all,
+  /// Of the others' readings, only their digests and the ties tell.
+  [[nodiscard]] Likeness likeness_to(const Inputs& own, const peer::StudyInputs& all,
                                      const peer::Assessment& estimate) const;
 };
 
@@ -39,7 +48,7 @@ void load_last_solution(const Context& context, const Scope& scope,
 /// A stand-in lacks most of its center's limits. So an outage that had no solution in `last` becomes undetermined, if
 /// the `estimate` has one. So does any other new verdict while nothing has changed, since the stand-in may be its
 /// only cause. The `doubtful` stages keep their estimate only if `last` has solved the very same.
-void withhold_estimates(const peer::Assessment& last, bool is_unchanged, const std::set<std::uint64_t>& doubtful,
+void withhold_estimates(const peer::Assessment& last, Likeness likeness, const std::set<std::uint64_t>& doubtful,
                         peer::Assessment& estimate, center::AreaResults& results);
 
 }  // namespace tieline::study

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "solver/area/violations.hpp"
+#include "solver/islands/survey.hpp"
 
 namespace tieline::study {
 
@@ -20,13 +21,28 @@ double OwnNetwork::tied_load_mw() const {
   return solver::stake_at(network_, tied).load_mw;
 }
 
-std::vector<solver::Unit> OwnNetwork::units_in(const peer::Island& island) const {
+std::set<int> OwnNetwork::pieces_in(const peer::Island& island) const {
   std::set<int> inside;
   for (const grid::HalfTie& tie : grid_.ties) {
     if (tie.circuit.in_service && std::ranges::binary_search(island.ties(), raw(tie.id))) {
       inside.insert(pieces_.piece_of(tie.bus));
     }
   }
+  inside.erase(-1);
+  return inside;
+}
+
+double OwnNetwork::surveyed_pmax_in(const peer::Island& island) const {
+  peer::SurveyQuestion question;
+  question.set_quantity(peer::SurveyQuestion::LARGEST_PMAX);
+  question.set_precision(peer::SurveyQuestion::ONE_IN_64);
+  const std::set<int> inside = pieces_in(island);
+  question.add_groups()->mutable_pieces()->Assign(inside.begin(), inside.end());
+  return solver::answer_survey(pieces_, question).lows(0);
+}
+
+std::vector<solver::Unit> OwnNetwork::units_in(const peer::Island& island) const {
+  const std::set<int> inside = pieces_in(island);
   std::vector<solver::Unit> units;
   std::ranges::copy_if(network_.units, std::back_inserter(units), [&](const solver::Unit& unit) {
     return unit.generates() && inside.contains(pieces_.piece_of(unit.bus));

@@ -21,8 +21,12 @@ class OwnNetwork {
   [[nodiscard]] double tied_load_mw() const;
   /// The running generators that reach one of its ties.
   [[nodiscard]] std::vector<solver::Unit> units_in(const peer::Island& island) const;
+  /// The lower bound that the finest survey gives for the largest PMAX among them.
+  [[nodiscard]] double surveyed_pmax_in(const peer::Island& island) const;
 
  private:
+  [[nodiscard]] std::set<int> pieces_in(const peer::Island& island) const;
+
   grid::Grid grid_;
   solver::Network network_;
   solver::Pieces pieces_{network_};

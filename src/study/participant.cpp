@@ -371,12 +371,16 @@ void Participant::assess(Delegates::Responses responses) {
         solver::AreaRecord record = solver::collect(center, *base, manifests, find);
         peer::Assessment assessment = solver::assess({}, *base, manifests);
         assessment.set_is_settled(inputs->solver->physics().settles);
-        if (last) {
-          withhold_estimates(last->assessment, last->is_unchanged_in(*inputs, all, assessment),
-                             on_doubtful_headroom(*inputs, all, *base, equivalents_in(equivalents), assessment, record),
-                             assessment, record.results);
-        }
         center::StudyOutcome outcome;
+        if (last) {
+          const Doubts doubts =
+              on_doubtful_headroom(*inputs, all, *base, equivalents_in(equivalents), assessment, record);
+          const Likeness likeness = last->likeness_to(*inputs, all, assessment);
+          withhold_estimates(last->assessment, likeness, doubts.stages, assessment, record.results);
+          if (doubts.base_case && likeness == Likeness::none) {
+            outcome.set_base_case_refusal(peer::REASON_UNDETERMINED);
+          }
+        }
         outcome.set_rules(raw(inputs->solver->physics().rules));
         outcome.set_readings(grid::encode(inputs->readings));
         outcome.set_assessment(assessment.SerializeAsString());

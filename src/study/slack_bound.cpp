@@ -20,7 +20,8 @@ double slack_of(const center::OutageState& state, double base_slack) {
              : base_slack + solver::BoundaryGrid(state.batch().exponents()).unpack(state.batch().boundary()).back();
 }
 
-/// By island.
+}  // namespace
+
 std::map<std::uint32_t, double> shared_base_slacks(const center::AreaResults& results) {
   std::map<std::uint32_t, double> slacks;
   for (const center::IslandState& part : results.islands()) {
@@ -30,8 +31,6 @@ std::map<std::uint32_t, double> shared_base_slacks(const center::AreaResults& re
   }
   return slacks;
 }
-
-}  // namespace
 
 void declare_plain_span(const grid::Grid& at_snapshot, peer::JoinedStudy& joined) {
   const auto doublings = [&](const auto& room_mw) {

@@ -6,6 +6,7 @@
 // limit.
 
 #include <algorithm>
+#include <map>
 #include <vector>
 
 #include "grid/model/model.hpp"
@@ -43,6 +44,9 @@ struct SlackReach {
 void declare_plain_span(const grid::Grid& at_snapshot, peer::JoinedStudy& joined);
 /// What all of `others` have declared.
 SlackReach::Span plain_span(const std::vector<const peer::JoinedStudy*>& others);
+
+/// By island, of those that this center shares with others.
+std::map<std::uint32_t, double> shared_base_slacks(const center::AreaResults& results);
 
 /// One stage of an outage, in an island that this center shares with others.
 struct OutageSlack {

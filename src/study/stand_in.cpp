@@ -158,12 +158,17 @@ peer::Island choice_to_confirm(const solver::Part& part, const solver::PerCenter
   return choice;
 }
 
-/// A tie that was closed at one end and yet not energised had a dead bus at the other, and draws no charging current.
+/// A tie that was closed at one end and yet in no island, not even a dark one, had a dead bus at the other. It draws no
+/// charging current.
 void keep_dead(const peer::Assessment& solution, peer::Outline& outline) {
   for (peer::Half& half : *outline.mutable_halves()) {
     const auto tie = std::ranges::lower_bound(solution.ties(), half.id(), {}, &peer::TieFlow::id);
+    const auto had_it = [&](const peer::Island& island) {
+      return std::ranges::binary_search(island.ties(), half.id());
+    };
     if (half.breaker() == peer::Half::OPEN && tie != solution.ties().end() && tie->id() == half.id() &&
-        !tie->energised() && (half.from_end() ? tie->to_closed() : tie->from_closed())) {
+        !tie->energised() && (half.from_end() ? tie->to_closed() : tie->from_closed()) &&
+        std::ranges::none_of(solution.islands(), had_it)) {
       half.set_breaker(peer::Half::DEAD);
     }
   }

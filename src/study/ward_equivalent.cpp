@@ -31,6 +31,8 @@ constexpr double least_share_of_a_line = 1e-4;
 constexpr double least_share_of_a_capacitor = 1e-2;
 /// Keeps together what the equivalent says is connected.
 constexpr double least_susceptance_pu = 1e-2;
+/// Stands for an unlimited range, since a unit's headroom is its PMAX less its output, and both must be finite here.
+constexpr double farthest_reference_slack = 16;
 
 Complex voltage_at(const grid::Grid& grid, BusIndex bus) {
   return std::polar(grid.buses[bus].vm_pu, grid.buses[bus].va_deg / degrees);
@@ -215,7 +217,7 @@ class WardEquivalent {
     }
     const auto add = [&](double part, double end) {
       add_sharing_unit(tie, part * share, std::min(end, 0.0),
-                       std::clamp(end, 0.0, goes_past_one ? end : farthest_slack));
+                       std::clamp(end, 0.0, goes_past_one ? farthest_reference_slack : farthest_slack));
     };
     if (const double going_on = share_going_on(told); going_on < 1) {
       add(1 - going_on, told);

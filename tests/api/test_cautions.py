@@ -216,6 +216,16 @@ def test_every_view_tells_of_every_danger(stage, browser, promtool, tmp_path, ki
         see(browser, part, danger.words)
 
 
+def test_an_open_console_shows_each_caution_as_it_comes_and_goes(valley, browser):  # noqa: F811
+    browser.get(valley.link(2))
+    see(browser, "#solution", "Solution 1,")
+    for danger in (DANGERS[kind] for kind in ("dark_here", "collapse", "settled_violation")):
+        valley.publish(danger.rows)
+        see(browser, "#alarms", danger.words)
+        valley.publish()
+        wait_until(lambda words=danger.words: words not in text(browser, "#alarms"), "the caution has gone")
+
+
 def test_a_trend_has_the_violations_of_both_stages(valley, browser):  # noqa: F811
     valley.publish(DANGERS["settled_violation"].rows)
     with valley.client(2) as client:

@@ -6,12 +6,10 @@ from http.client import HTTPException
 
 from amendments import approve, await_adoption, draft_command, write_cards
 from deployment import Deployment, synth
-from open_bugs import open_bug, promised
 
 SNAPSHOTS = range(1, 11)  # More than a replica keeps in memory.
 
 
-@open_bug("amendment-makes-standing-alarms-new", is_race=True)
 def test_alarms_are_compared_with_the_previous_solution_throughout(program, tmp_path):
     study = synth(program, tmp_path, "--areas 2 --buses 600 --ties 8 --contingencies 20")
     with Deployment(program, study, tmp_path, "--replicas", 1).running() as federation, ThreadPoolExecutor() as pool:
@@ -34,4 +32,4 @@ def test_alarms_are_compared_with_the_previous_solution_throughout(program, tmp_
                     if answer.status == 200 and answer.json()["alarms"]["compared_with"] is None:
                         uncompared.append(snapshot)
         amending.result()
-        promised(not uncompared, f"solutions {uncompared} were compared with none")
+        assert not uncompared, f"solutions {uncompared} were compared with none"

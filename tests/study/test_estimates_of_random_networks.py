@@ -7,7 +7,7 @@ from contextlib import contextmanager
 
 import pytest
 from open_bugs import open_bug, promised
-from studying import done
+from studying import HEADER, done, with_rows
 
 from harness.federation import split
 
@@ -97,5 +97,14 @@ def test_nothing_is_invented_when_the_last_solution_had_other_loads(program, tmp
         files, asker = federation.snapshot_files(1), federation.replicas[0].center
         more = re.sub(r"(?<=,pd,)\S+", lambda load: str(factor * float(load[0])), files[asker].decode())
         for snapshot, readings in enumerate((files | {asker: more.encode()}, files), 1):
+            assert federation.publish(snapshot, readings, federation.replicas).solution
+        assert list(estimates(federation, Counter()))
+
+
+def test_a_collapse_that_the_asker_has_cured_is_not_kept(program, tmp_path):
+    with running(program, tmp_path, 5029, "reference") as federation:
+        files, asker = federation.snapshot_files(1), federation.replicas[0].center
+        without_unit = files | {asker: with_rows(files[asker], HEADER + "gen,15,status,0")}
+        for snapshot, readings in enumerate((files, without_unit), 1):
             assert federation.publish(snapshot, readings, federation.replicas).solution
         assert list(estimates(federation, Counter()))

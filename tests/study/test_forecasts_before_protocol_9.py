@@ -1,13 +1,18 @@
-"""Such a forecast is stored without its model."""
+"""Such a forecast is stored in a form that the last release reads too."""
 
+from contextlib import contextmanager
 from datetime import UTC, datetime, timedelta
 from types import SimpleNamespace
 
 import pytest
 from open_bugs import open_bug, promised
-from scene import TOWN, Scene, with_table, write_study
+from scene import TOWN, Scene, rows_text, with_table, write_study
 from studying import tomorrow
 from test_study_inputs import BARN, HEADER, HOMES, flows_mw, forecast
+from test_upgrade import install
+from test_upgrade_from_release import released  # noqa: F401
+
+from harness.federation import split
 
 
 def hold_back(folder):
@@ -19,14 +24,43 @@ def ago(seconds):
     return (datetime.now(UTC) - timedelta(seconds=seconds)).strftime("%Y-%m-%dT%H:%M:%SZ")
 
 
-@pytest.mark.parametrize("is_earlier", [False, pytest.param(True, marks=open_bug("old-forecast-takes-a-later-model"))])
-def test_it_stays_with_its_load_whenever_the_new_models_readings_were_measured(start, is_earlier):
-    network = SimpleNamespace(write=lambda folder: write_study(folder, TOWN, []))
-    town, evening = Scene(start(network, "--replicas", 1, edit=hold_back)), tomorrow()
+def expect_the_same_load_in_a_new_model(town, is_earlier, meanwhile=lambda: None):
+    evening = tomorrow()
     town.publish(measured_at=ago(20))
     exported_at = ago(10)
     assert forecast(town, evening, "load,2,p,70").status == 200
+    meanwhile()
     town.revise(2, with_table("load", [HEADER, "Mill,Vale,1,0", HOMES, BARN]))
     town.publish(measured_at=exported_at if is_earlier else None)
     flows = flows_mw(town.study(2, forecast_for=evening))
     promised(flows == {"North": 40, "South": 40, "Lane": 70}, flows)
+
+
+@pytest.mark.parametrize("is_earlier", [False, True])
+def test_it_stays_with_its_load_whenever_the_new_models_readings_were_measured(start, is_earlier):
+    network = SimpleNamespace(write=lambda folder: write_study(folder, TOWN, []))
+    expect_the_same_load_in_a_new_model(Scene(start(network, "--replicas", 1, edit=hold_back)), is_earlier)
+
+
+@contextmanager
+def town_on(program, folder):
+    federation = split(program, write_study(folder / "study", TOWN, []), folder / "federation", "--replicas", 1)
+    with federation.running() as running:
+        yield Scene(running)
+
+
+def test_the_last_release_reads_it_after_a_rollback(program, released, tmp_path):  # noqa: F811
+    with town_on(released, tmp_path) as town:
+        install(town.federation, town[2], program)
+        town.publish()
+        evening, body = tomorrow(), rows_text("load,2,p,70").encode("utf-8-sig")
+        town[2].succeed("PUT", f"/v1/forecast?for={evening}", body)
+        install(town.federation, town[2], released)
+        town.publish()
+        assert flows_mw(town.study(2, forecast_for=evening))["Lane"] == 70
+
+
+@pytest.mark.parametrize("is_earlier", [False, pytest.param(True, marks=open_bug("old-forecast-takes-a-later-model"))])
+def test_one_that_the_last_release_took_stays_with_its_load(program, released, tmp_path, is_earlier):  # noqa: F811
+    with town_on(released, tmp_path) as town:
+        expect_the_same_load_in_a_new_model(town, is_earlier, lambda: install(town.federation, town[2], program))

@@ -6,6 +6,6 @@
 
 **Cause.** The stand-in called its end open, so the neighbour's half drew charging current.
 
-**Fix.** A tie that was closed next door and not energised in the last solution stays dead.
+**Fix.** A tie that was closed next door and in no island of the last solution stays dead.
 
 **Test.** `tests/study/test_estimates_of_random_networks.py`.

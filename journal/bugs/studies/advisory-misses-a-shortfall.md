@@ -12,6 +12,6 @@ used the second half.
 reached was dropped: a present center's unit may have carried it.
 
 **Cost and limits.** With 2% more load, 0.7% of solved outages are `undetermined`, and 2.9% with 30% more. A base case
-in the doubtful half is still estimated, with its outages `undetermined`. See also `advisory-misses-a-hidden-limit`.
+in the doubtful half is still estimated, with a caution and its outages `undetermined`. See also `advisory-misses-a-hidden-limit`.
 
 **Test.** `tests/study/test_what_estimates_miss.py`.

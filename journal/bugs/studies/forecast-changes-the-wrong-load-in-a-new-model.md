@@ -10,7 +10,7 @@
 fails the study as `bad_readings`. That made a forecast ambiguous between a registration and its first solution, so one that means different equipment
 in the two models is refused.
 
-**Cost and limits.** The digest is stored only under protocol 9. An earlier forecast is read by the model of the last solution
+**Cost and limits.** A forecast that 0.7.0 took has no digest, and is read by the model of the last solution
 that was measured before it was given. That one owner's forecast of a DC flow fails a study as `tie_disagreement` is no bug: so does the same
 snapshot, and neither flow is known to be the right one.
 

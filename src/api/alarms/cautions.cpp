@@ -106,9 +106,15 @@ class Account {
     add(Kind::shortfall, count_with(peer::REASON_SHORTFALL, assessment_),
         "Outages: {} SHORTFALL: the units lack the headroom");
     const auto unstudied = count([](const auto& outage) { return unstudied_name(outage).has_value(); });
-    add(Kind::undetermined,
-        count_with(peer::REASON_UNDETERMINED, assessment_) + count_with(peer::REASON_DIVERGED, assessment_) - unstudied,
-        "Outages: {} UNDETERMINED: neither a solution nor a collapse was shown");
+    const auto undetermined =
+        count_with(peer::REASON_UNDETERMINED, assessment_) + count_with(peer::REASON_DIVERGED, assessment_) - unstudied;
+    if (solution_.may_fall_short) {
+      add(Kind::undetermined, undetermined + 1,
+          "The BASE CASE and {1} outages are UNDETERMINED: it needs headroom that an absent center may lack",
+          undetermined);
+    } else {
+      add(Kind::undetermined, undetermined, "Outages: {} UNDETERMINED: neither a solution nor a collapse was shown");
+    }
     add(Kind::unstudied, unstudied, "Outages: {} NOT STUDIED: they lie in a part that is dark or has no solution");
     add(Kind::unconnected, count([](const auto& each) {
           return !connected_of(each).value_or(true) || !connected_of(each.settled()).value_or(true);

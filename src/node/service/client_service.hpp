@@ -130,6 +130,7 @@ struct Solution {
   /// On the heap, freeing 100,000 outages would hold up the protocol thread.
   google::protobuf::Arena arena;
   peer::Assessment& assessment = *google::protobuf::Arena::CreateMessage<peer::Assessment>(&arena);
+  bool may_fall_short = false;  ///< Of an advisory study: its base case needs headroom that may not exist.
 };
 
 struct SolutionRead {

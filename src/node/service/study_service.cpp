@@ -194,6 +194,7 @@ void StudyService::result(const study::Study& study, Answered<SharedResult> done
         result->readings = grid::decode_snapshot(study.outcome->readings());
         result->solution.record.set_snapshot(study.order->snapshot());
         *result->solution.record.mutable_areas() = study.outcome->inputs().areas();
+        result->solution.may_fall_short = study.outcome->base_case_refusal() == peer::REASON_UNDETERMINED;
         require(result->solution.assessment.ParseFromString(study.outcome->assessment()) &&
                     result->results.ParseFromString(study.outcome->results()),
                 "a study's results can be read");
@@ -252,8 +253,7 @@ void StudyService::check_forecast(std::string rows, const SharedInputs& latest, 
   const std::optional<Digest> in_use = Digest::from_bytes(latest->names.model());
   const auto check = [this, rows = std::move(rows), latest, in_use,
                       done](std::shared_ptr<const solver::AreaSolver> newest) {
-    const auto model = replica_.ledger().protocol() >= ledger::protocol_0_8 ? in_use : std::nullopt;
-    const auto work = [rows, latest, model, newest = std::move(newest)] {
+    const auto work = [rows, latest, in_use, newest = std::move(newest)] {
       const grid::Grid& grid = latest->solver->model().grid;
       study::Inputs inputs = *latest;
       study::refuse_bare_header(rows);
@@ -262,7 +262,7 @@ void StudyService::check_forecast(std::string rows, const SharedInputs& latest, 
       if (newest) {
         study::refuse_ambiguous_forecast(rows, grid, newest->model().grid);
       }
-      return study::StoredForecast{model, rows}.encode();
+      return study::StoredForecast{in_use, rows}.encode();
     };
     compute_answer(replica_.runtime(), Urgency::read, work, done);
   };

@@ -201,7 +201,7 @@ Task<IslandOutcome> solve_island_outage(Channel& channel, const OwnerView& view,
   conclusion.add(owner, channel.own_id, own);
   IslandOutcome outcome = conclusion.finish(std::move(detail), state.mismatch_pu());
   if (verdict.reason() == peer::REASON_COLLAPSE) {
-    outcome.boundary = state->at.boundary;
+    outcome.last_point = state.point;
   }
   co_return outcome;
 }

@@ -9,9 +9,9 @@ namespace tieline::solver {
 
 /// What some share of an outage does to an island.
 struct IslandOutcome {
-  Step step;                     ///< Its one result, the answers used and the owner's detail.
-  double share = 1;              ///< The one that was asked for or, after a collapse, that of the last state that held.
-  std::vector<double> boundary;  ///< Of a collapse's last state, unless another area has solved it alone.
+  Step step;              ///< Its one result, the answers used and the owner's detail.
+  double share = 1;       ///< The one that was asked for or, after a collapse, that of the last state that held.
+  CurvePoint last_point;  ///< A collapse's last state, unless another area has solved it alone.
 
   [[nodiscard]] const peer::OutageResult& result() const { return step.finished.outages(0); }
 };

@@ -37,6 +37,15 @@ bool borders_owner(const OwnerView& view, CenterId center) {
   return std::ranges::find_first_of(own, parts.at(center).x_nodes) != own.end();
 }
 
+/// Voltages run away inside the owner's area, and the ties feel nothing of it. Where a plant's limit ends the curve,
+/// they do not run.
+bool is_local_nose(const Linearisation& last) {
+  constexpr double least_speed = 0.5;  // In pu for the whole outage.
+  const std::vector<double>& tangent = last.tangent.boundary;
+  return last.top_speed() > least_speed &&
+         std::all_of(tangent.begin(), tangent.end() - 2, [](double speed) { return std::abs(speed) < least_move; });
+}
+
 }  // namespace
 
 bool guesses_slack_ties(const OwnerView& view, const Island& main, const std::set<CenterId>& absent) {
@@ -51,22 +60,22 @@ bool guesses_slack_ties(const OwnerView& view, const Island& main, const std::se
   });
 }
 
-bool may_be_invented(const OwnerView& view, const Island& main, std::span<const double> boundary, double share,
+bool may_be_invented(const OwnerView& view, const Island& main, const Linearisation* last, double share,
                      const std::set<CenterId>& absent) {
   return std::ranges::any_of(absent, [&](CenterId center) {
     const auto scope = main.scopes.find(center);
     if (scope == main.scopes.end()) {
       return false;
     }
-    if (boundary.empty()) {
+    if (last == nullptr) {
       return scope->second.has_whole_island();
     }
-    const double move = move_of(view, main, boundary, share, center);
+    const double move = move_of(view, main, last->at.boundary, share, center);
     const peer::Equivalent& equivalent = view.equivalents.at(center);
     const bool may_begin_to_hold =
         !equivalent.holds_voltage() && std::ranges::any_of(equivalent.outline().halves(), &peer::Half::reaches_unit);
     return share + doubt_by_move * move > 1 ||
-           (may_begin_to_hold && (move > least_move || borders_owner(view, center)));
+           (may_begin_to_hold && (move > least_move || (borders_owner(view, center) && !is_local_nose(*last))));
   });
 }
 

@@ -3,10 +3,10 @@
 #include <map>
 #include <optional>
 #include <set>
-#include <span>
 #include <vector>
 
 #include "proto/results.pb.h"
+#include "solver/continuation/linearisation.hpp"
 #include "solver/continuation/owner_view.hpp"
 #include "solver/island.hpp"
 
@@ -33,9 +33,9 @@ struct Recollection {
 bool guesses_slack_ties(const OwnerView& view, const Island& main, const std::set<CenterId>& absent);
 
 /// Whether a collapse may be the stand-ins' own. Each is right only near the base case, so the further the outage has
-/// moved it, the further short of the whole outage the curve must end. `boundary` is that of the last state that held,
+/// moved it, the further short of the whole outage the curve must end. `last` is the last state that held, if known,
 /// at `share` of the outage.
-bool may_be_invented(const OwnerView& view, const Island& main, std::span<const double> boundary, double share,
+bool may_be_invented(const OwnerView& view, const Island& main, const Linearisation* last, double share,
                      const std::set<CenterId>& absent);
 
 }  // namespace tieline::solver
