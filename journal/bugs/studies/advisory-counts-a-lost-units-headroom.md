@@ -13,4 +13,6 @@ redispatched. And the second try without capacitors listed each headroom twice, 
 
 **Cost and limits.** More outages are `undetermined`, but only among those that take a stand-in past its told headroom.
 
+On 30 fresh random networks with 2% more load, that was 19 of 3,224 solved outages, for 9 before.
+
 **Test.** `tests/study/test_estimates_after_own_changes.py`.
