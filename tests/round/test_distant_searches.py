@@ -76,7 +76,6 @@ def with_heavier_loads(readings):
     return "".join(",".join(row) + "\n" for row in rows).encode()
 
 
-@open_bug("heavy-readings-end-as-late")
 @in_namespaces
 def test_too_much_reactive_load_is_refused_as_diverged_within_the_deadline(program, tmp_path):
     """Readings that are only somewhat too heavy have no solution either, and their center should be told so."""
@@ -88,6 +87,26 @@ def test_too_much_reactive_load_is_refused_as_diverged_within_the_deadline(progr
         federation.must_publish(1)
         (federation.center_folder("area-2") / "snapshots/1.csv").write_bytes(
             with_heavier_loads(federation.readings("area-2"))
+        )
+        outcome = federation.decide(2)
+        assert outcome["state"] == "incomplete", outcome
+        promised(outcome["reason"] != "late", outcome)
+
+
+@open_bug("heavy-readings-end-as-late")
+@in_namespaces
+def test_too_much_active_load_is_refused_as_diverged_within_the_deadline(program, tmp_path):
+    # The cycle has room for 75 exchanges on any machine, and one attempt of this search takes 80.
+    """Newton's method wanders for long on these readings, and each of its steps needs the one before."""
+    study = synth(program, tmp_path, "--areas 3 --buses 150 --ties 12 --contingencies 10")
+    federation = WideArea(program, study, tmp_path, "--replicas", 1)
+    federation.set_apart(0.4)
+    with federation.running():
+        federation.must_publish(1)
+        rows = [line.split(",") for line in federation.readings("area-2").decode().splitlines()]
+        heavier = [[*row[:3], str(3 * float(row[3]))] if row[0] == "bus" and row[2] == "pd" else row for row in rows]
+        (federation.center_folder("area-2") / "snapshots/1.csv").write_text(
+            "".join(",".join(row) + "\n" for row in heavier)
         )
         outcome = federation.decide(2)
         assert outcome["state"] == "incomplete", outcome

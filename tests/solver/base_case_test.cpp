@@ -116,6 +116,32 @@ TEST(ABaseCaseWithNoSolution, HasItsLaterSearchesBesideTheFirst) {
   EXPECT_LE(exchanges, 460) << "one after another they take 537";
 }
 
+// At 300 ms a cycle has room for about 90 exchanges. With five times an active load, the search from the last solution
+// can come near an end of the slack's range.
+TEST(ABaseCaseWithNoSolution, TakesLittleLongerThanItsLongestSearch) {
+  synth::Options options;
+  options.areas = 3;
+  options.buses = 150;
+  options.ties = 12;
+  options.contingencies = 10;
+  const grid::Grid grid = synth::make_study(options).grid;
+  const Federation federation(grid, {});
+  ASSERT_EQ(federation.solve(drifted(grid, {}, 1))->base().refusal(), peer::REASON_NONE);
+  for (const auto [area, active, reactive] :
+       {std::array{2, 1, 10}, {1, 1, 10}, {1, 1, 7}, {2, 1, 4}, {2, 5, 1}, {1, 5, 1}}) {
+    grid::Snapshot heavy;
+    for (int bus = 0; bus < std::ssize(grid.buses); ++bus) {
+      if (grid.buses[bus].area == area) {
+        heavy.readings.push_back({grid::Field::bus_pd, bus, active * grid.buses[bus].pd_mw});
+        heavy.readings.push_back({grid::Field::bus_qd, bus, reactive * grid.buses[bus].qd_mvar});
+      }
+    }
+    const auto run = federation.solve(heavy);
+    EXPECT_EQ(run->base().refusal(), peer::REASON_DIVERGED);
+    EXPECT_LE(run->base_case.exchanges, 85) << area << ' ' << active << ' ' << reactive;
+  }
+}
+
 /// Tells the search from the last solution, and no other, that the ends of the slack's range are very near.
 struct NarrowRangeForLastSolution {
   std::deque<bool> is_from_last_solution;  ///< Of each question that awaits its answer.

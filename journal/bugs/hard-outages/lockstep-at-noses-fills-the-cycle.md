@@ -52,5 +52,13 @@ as in `case1888rte` within 1% of its nose, some are `undetermined`. `case300` in
 | 200 ms | All 54 in 5 s | 2 `undetermined`, after 24 s |
 | 400 ms | All 54 in 11 s | 22 `undetermined`, after 30 s |
 
+**A later attempt, not kept.** By 0.8.0 the case at 400 ms left 10 `undetermined`, and its longest collapses took 72, 56, 55, 52, 50 and 50 exchanges. Searches stop two endings before the deadline, after 47 round trips in all.
+The three searches that need only the outage's start were run beside its curve, as [a base case's are](../snapshots/heavy-readings-end-as-late.md), and all were allowed to go on until one ending before the deadline.
+The chains fell to 64, 56, 52, 42, 41 and 40, and in one run 2 were `undetermined`.
+
+- The longest is serial: 31 exchanges to its nose, and 32 to seek a way past that. With the base case's 6 and an ending's 7 it exceeds the cycle's 75, even if it never waits.
+- The hard outages that have a solution sent 1.5 MB for 0.45, and took over twice the work. That counts toward the bound on a snapshot's work.
+- The later stop leaves no turn to outages that wait behind long searches.
+
 **Tests.** `tests/solver/collapse_effort_test.cpp` counts exchanges. It replaces a test that raced the clock.
 `tests/round/test_distant_searches.py` has the case at 400 ms, and is expected to fail.

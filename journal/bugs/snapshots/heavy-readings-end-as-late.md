@@ -1,15 +1,31 @@
 # Readings that are only somewhat too heavy are refused as `late`
 
-Open bug `heavy-readings-end-as-late`. It is what remains of [a find](impossible-readings-end-as-late.md) by a model tester of the whole cluster.
+Open bug `heavy-readings-end-as-late`, partly cured. It is what remains of [a find](impossible-readings-end-as-late.md) by a model tester of the whole cluster.
 
-**How it shows.** With 300 ms between centers, ten times one center's reactive load ends as `late`. The search for a solution takes over 100 exchanges.
+**How it showed.** With 300 ms between centers, ten times one center's reactive load ended as `late`. About 90 exchanges fit, and the refusal took 142. A minor island with no solution delays its snapshot in the same way.
 
-**What was tried.** Ending every such search by the clock cured it, but [called solvable networks unsolvable](../base-case/haste-publishes-a-solvable-island-as-unsolved.md), and was undone. `late` claims nothing.
+**Cause.** Where there is no solution every search runs to its end, and most ran in a row: the direct solve 23 exchanges, the model's curve 18, relaxation 11, the curve from no load 16, the upper twin 31, Newton's method 29 and each plant's trial 13.
 
-[Running the later searches beside the first](../base-case/unsolvable-minor-island-refuses-the-snapshot.md) took the test's case from 260 exchanges to 190, and 90 would fit. The direct start and the fallback
-alone are 131, and a shorter fallback was not tried, since it would refuse cases that it now solves. A minor island with no solution delays its snapshot in the same way.
+**Fix.** After 12 exchanges with no solution, or 32 with many ties, the later searches begin beside the first. Each keeps its findings apart until its turn, so the order of results is unchanged.
+A search from the last solution that nears the end of the slack's range begins again alone.
 
-**Test.** `tests/round/test_distant_searches.py`, which is expected to fail.
+| 14 sets of heavy readings, 150 buses in three areas | Exchanges | Over 90 | MB |
+|---|--:|--:|--:|
+| Before | 94 to 237 | 14 | 2 to 11 |
+| Early searches | 44 to 179 | 7 | 2 to 12 |
+| And the restart alone | 44 to 179 | 6 | 2 to 12 |
+| And a preview, not kept | 44 to 112 | 4 | 6 to 16 |
 
-**More searches side by side** were built, with the fallback's draws three times as wide. The minor islands in the fourth snapshots of `faults-65k` and `strained-62k` then took 100 and 69 exchanges,
-for 220 and 131; 0.6.0 takes 105 and 54. No verdict changed in 8,600 random networks. But two tests of the privacy audit failed, for a reason not found, so it was not kept.
+**Cost.** A search that is not needed has cost its work and bytes, so those of many attempts run early only with up to 100 ties. A base case that is solved within 12 exchanges asks nothing more.
+
+**What remains.** Just past the nose the fallback runs, and takes 80 to 140 exchanges. One attempt of Newton's method can take 80, and so can one drawn curve. Each step needs the last, so only less reach would shorten those.
+Six refusals of `case118` in three areas take 71 to 151.
+
+**What failed.**
+
+- Ending every such search by the clock [called solvable networks unsolvable](../base-case/haste-publishes-a-solvable-island-as-unsolved.md), and was undone. `late` claims nothing.
+- [Two searches beside the first](../base-case/unsolvable-minor-island-refuses-the-snapshot.md) only took the case from 260 exchanges to 190.
+- A preview ran all the fallback's starts and draws early and side by side, and the fallback was skipped if that met no root. It sent up to four times the bytes. Two tests of the privacy audit failed,
+  since one exchange held more questions than ties and outages explain. That is probably why an earlier form with three times as many draws at once failed two as well.
+
+**Tests.** `ABaseCaseWithNoSolution.TakesLittleLongerThanItsLongestSearch` counts exchanges. In `tests/round/test_distant_searches.py` the reactive load passes, and three times the active load at 400 ms is expected to fail.

@@ -1,7 +1,9 @@
+#include <array>
 #include <cmath>
 
 #include "solver/continuation/canonical_state.hpp"
 #include "solver/continuation/constants.hpp"
+#include "solver/continuation/early_search.hpp"
 #include "solver/continuation/method.hpp"
 #include "solver/continuation/relaxation.hpp"
 #include "solver/continuation/switching.hpp"
@@ -112,6 +114,17 @@ class BaseCase {
   [[nodiscard]] bool was_cut_short() const { return was_warm_search_cut_short_ || coordinator_.was_cut_short(); }
 
  private:
+  /// The searches that can run before their turn, in their order.
+  enum Stage : std::uint8_t {
+    given_curve,
+    given_relaxation,
+    no_load_curve,
+    flat_relaxation,
+    twin,
+    textbook,
+    regaining
+  };
+
   [[nodiscard]] static bool is_answer(const Candidate& candidate) {
     return candidate.reason == peer::REASON_NONE && candidate.is_sound();
   }
@@ -129,11 +142,7 @@ class BaseCase {
 
   /// `start` is that of the direct solve.
   Task<bool> search_and_choose(CheckedPoint start) {
-    consider(co_await follow_from(start));
-    const bool searches = !is_settled() || (has_few_ties() && sag_of(best_.point) > 0);
-    if (searches) {
-      co_await search_side_by_side();
-    }
+    const bool searches = co_await search_side_by_side(start);
     const bool needs_history = problem_.has_last_solution && !is_answer(best_) && !must_restart();
     if (needs_history) {
       if (!warm_) {
@@ -162,17 +171,12 @@ class BaseCase {
 
   /// Where there is no solution every search runs to its end, and one after another they would outlast the deadline
   /// between distant centers. So those that need no earlier result begin early. Results count in their turn alone.
-  Task<bool> search_side_by_side() {
+  /// False if the direct solve from `start` was enough.
+  Task<bool> search_side_by_side(CheckedPoint start) {
     Channel& channel = coordinator_.channel();
+    bool searches = false;
     bool has_ended = false;
     bool is_warm_under_way = false;
-    const auto is_doubtful = [this] { return coordinator_.exchanges() >= continuation::doubtful_base_exchanges; };
-    const auto from_flat = [&](Channel& own) -> Task<bool> {
-      while (!is_doubtful() || best_.is_sound() || has_begun_from_flat_) {
-        co_await own.pause();
-      }
-      co_return co_await relax_ahead_from_flat(own);
-    };
     const auto from_last_solution = [&](Channel& own) -> Task<bool> {
       while (!is_doubtful() || is_answer(best_) || !problem_.has_last_solution) {
         co_await own.pause();
@@ -184,26 +188,110 @@ class BaseCase {
     };
     const auto afresh = [&](Channel& own) -> Task<bool> {
       coordinator_ = coordinator_.on(own);
-      has_ended = co_await search_afresh();
+      consider(co_await follow_from(start));
+      searches = !is_settled() || (has_few_ties() && sag_of(best_.point) > 0);
+      if (searches) {
+        co_await search_afresh();
+      }
+      has_ended = true;
       co_return true;
     };
-    // The last may wait for the first, and must see its end in the same turn.
-    std::vector<std::function<Task<bool>(Channel&)>> jobs{from_flat, from_last_solution, afresh};
+    std::vector<std::function<Task<bool>(Channel&)>> jobs;
+    for (const Stage stage :
+         {given_curve, given_relaxation, no_load_curve, flat_relaxation, twin, textbook, regaining}) {
+      jobs.emplace_back([this, stage](Channel& own) { return search_ahead(own, stage); });
+    }
+    // The last may wait for the others, and must see their ends in the same turn.
+    jobs.insert(jobs.end(), {from_last_solution, afresh});
     const std::function<bool(const bool&)> is_enough = [&](bool) {
       return has_ended && (is_answer(best_) || must_restart() || !is_warm_under_way);
     };
     co_await side_by_side<bool>(channel, std::move(jobs), is_enough);
     coordinator_ = coordinator_.on(channel);
+    co_return searches;
+  }
+
+  [[nodiscard]] bool is_doubtful() const {
+    return !problem_.parties->others.empty() &&
+           coordinator_.exchanges() >= (has_few_ties() ? continuation::doubtful_exchanges_with_few_ties
+                                                       : continuation::doubtful_base_exchanges);
+  }
+
+  /// Those from `twin` on make several attempts at once, which with many ties is too dear to risk in vain.
+  [[nodiscard]] bool is_worth_running_ahead(Stage stage) const {
+    return is_doubtful() && !best_.is_sound() && !early_[stage].has_begun() && (stage < twin || has_few_ties()) &&
+           (stage != twin || (coordinator_.lower_root() && !has_sought_twin_)) &&
+           (stage != regaining || coordinator_.has_lost_voltage_control());
+  }
+
+  /// A scout makes the start that the stage will have in its turn, and searches from there.
+  Task<bool> search_ahead(Channel& channel, Stage stage) {
+    while (!is_worth_running_ahead(stage)) {
+      co_await channel.pause();
+    }
+    BaseCase scout(channel, problem_, {});
+    scout.coordinator_ = coordinator_.apart(channel);
+    const CheckedPoint start = co_await scout.begin_stage(stage);
+    if (stage == twin) {
+      scout.lower_ = lower_ = coordinator_.lower_root();
+    }
+    if (start) {
+      co_await early_[stage].run_ahead(scout.coordinator_, scout.search(stage, start));
+    }
     co_return true;
+  }
+
+  Task<CheckedPoint> begin_stage(Stage stage) {
+    if (stage != no_load_curve && stage != flat_relaxation) {
+      origin_ = co_await begin(problem_.start(Start::MODEL));
+      if (stage < twin || stage == regaining) {
+        co_return origin_;
+      }
+    }
+    const CheckedPoint unloaded = co_await begin_at_no_load();
+    if (!unloaded || stage == no_load_curve) {
+      co_return unloaded;
+    }
+    flat_ = co_await begin(unloaded->at, true);
+    co_return !flat_ || stage == flat_relaxation ? flat_ : plain_start();
+  }
+
+  Task<Candidate> search(Stage stage, CheckedPoint start) {
+    switch (stage) {
+      case given_curve:
+        return follow_from(std::move(start));
+      case no_load_curve:
+        return follow_curve(coordinator_, std::move(start), rough_tolerance);
+      case twin:
+        return solve_from_above(coordinator_, lower_, std::move(start), base_tolerance);
+      case textbook:
+        coordinator_.set_budget(coordinator_.exchanges() + continuation::base_fallback_exchanges);
+        return solve_as_central_solver(coordinator_, std::move(start), base_tolerance, rank_as_base_case);
+      case regaining:
+        return regain_voltage_control(coordinator_, std::move(start), base_tolerance);
+      default:
+        return relaxed(std::move(start));
+    }
+  }
+
+  /// `is_as_foreseen` unless earlier results have given it another start than a scout's.
+  Task<Candidate> in_turn(Stage stage, CheckedPoint start, bool is_as_foreseen = true) {
+    Task<Candidate> own = search(stage, std::move(start));
+    return is_as_foreseen ? early_[stage].in_turn(coordinator_, std::move(own)) : std::move(own);
   }
 
   /// It keeps its results apart, and the ends of the slack's range that it comes near, since they may not count.
   Task<bool> search_warm(Channel& channel) {
-    warm_ = std::make_unique<BaseCase>(channel, problem_, cancellation_);
-    warm_->coordinator_ = Coordinator(channel, std::make_shared<const Parties>(*problem_.parties), {});
-    warm_->coordinator_.conclude_only_on_demand();
-    hurry_warm_search();
-    return warm_->search_from_last_solution();
+    const auto parties = std::make_shared<const Parties>(*problem_.parties);
+    // The other searches would only repeat themselves if they began again with it.
+    for (bool begins = true; begins; begins = parties->slack_ends.restart()) {
+      warm_ = std::make_unique<BaseCase>(channel, problem_, cancellation_);
+      warm_->coordinator_ = Coordinator(channel, parties, {});
+      warm_->coordinator_.conclude_only_on_demand();
+      hurry_warm_search();
+      co_await warm_->search_from_last_solution();
+    }
+    co_return true;
   }
 
   /// That is brief and tells the suspects best, so it goes on for longer than the other last resorts.
@@ -248,7 +336,7 @@ class BaseCase {
     co_await seek_upper_twin();
     if (!best_.is_sound() && coordinator_.has_lost_voltage_control()) {
       const CheckedPoint start = co_await begin(problem_.start(Start::MODEL));
-      consider(co_await regain_voltage_control(coordinator_, start, base_tolerance));
+      consider(co_await in_turn(regaining, start));
     }
     co_return true;
   }
@@ -257,7 +345,8 @@ class BaseCase {
   Task<bool> seek_upper_twin() {
     const CheckedPoint lower = coordinator_.lower_root();
     if (!best_.is_sound() && lower && origin_ && !std::exchange(has_sought_twin_, true)) {
-      consider(co_await solve_from_above(coordinator_, lower, plain_start(), base_tolerance));
+      const bool is_as_foreseen = std::exchange(lower_, lower).point == lower.point && flat_;
+      consider(co_await in_turn(twin, plain_start(), is_as_foreseen));
     }
     co_return true;
   }
@@ -314,12 +403,12 @@ class BaseCase {
       co_return true;
     }
     origin_ = start;
-    const Candidate candidate = co_await follow_from(origin_);
+    const Candidate candidate = co_await in_turn(given_curve, origin_);
     folded_ = candidate.folded;
     has_come_near_ = !candidate.is_root() && candidate.margin >= nearly_whole_share;
     consider(candidate);
     if (!is_done()) {
-      consider(co_await relaxed(origin_));
+      consider(co_await in_turn(given_relaxation, origin_));
     }
     co_return true;
   }
@@ -338,7 +427,7 @@ class BaseCase {
     if (!unloaded) {
       co_return true;
     }
-    const Candidate loaded = co_await follow_curve(coordinator_, unloaded, rough_tolerance);
+    const Candidate loaded = co_await in_turn(no_load_curve, unloaded);
     is_overwhelmed_ = !has_come_near_ && is_overwhelmed(unloaded, loaded);
     has_collapsed_ = !has_come_near_ && is_plain_collapse(loaded);
     if (loaded.is_root()) {
@@ -348,36 +437,8 @@ class BaseCase {
     // An area that resonates with its half ties can end that curve, but not a relaxation from the same flat voltages.
     if (!best_.is_sound()) {
       flat_ = co_await begin(unloaded->at, true);
-      co_await relax_from_flat();
+      consider(co_await in_turn(flat_relaxation, flat_));
     }
-    co_return true;
-  }
-
-  Task<bool> relax_from_flat() {
-    if (!std::exchange(has_begun_from_flat_, true)) {
-      consider(co_await relaxed(flat_));
-      co_return true;
-    }
-    while (!relaxed_ahead_) {
-      co_await coordinator_.channel().pause();
-    }
-    coordinator_.catch_up(coordinator_.exchanges() + relaxed_ahead_->exchanges);
-    consider(*relaxed_ahead_);
-    co_return true;
-  }
-
-  Task<bool> relax_ahead_from_flat(Channel& channel) {
-    has_begun_from_flat_ = true;
-    BaseCase ahead(channel, problem_, {});
-    ahead.coordinator_ = coordinator_.on(channel);
-    ahead.coordinator_.conclude_only_on_demand();
-    CheckedPoint start = co_await ahead.begin_at_no_load();
-    if (start) {
-      start = co_await ahead.begin(start->at, true);
-    }
-    const int before = ahead.coordinator_.exchanges();
-    relaxed_ahead_ = co_await ahead.relaxed(std::move(start));
-    relaxed_ahead_->exchanges = ahead.coordinator_.exchanges() - before;
     co_return true;
   }
 
@@ -416,8 +477,7 @@ class BaseCase {
   /// The part of the fallback that a large network can afford.
   Task<bool> solve_as_textbook() {
     if (origin_) {
-      coordinator_.set_budget(coordinator_.exchanges() + continuation::base_fallback_exchanges);
-      consider(co_await solve_as_central_solver(coordinator_, plain_start(), base_tolerance, rank_as_base_case));
+      consider(co_await in_turn(textbook, plain_start(), static_cast<bool>(flat_)));
     }
     co_return true;
   }
@@ -445,10 +505,10 @@ class BaseCase {
   CheckedPoint loaded_;  ///< Where the curve from no load has ended.
   CheckedPoint flat_;    ///< At 1 pu, and the angles of the vector groups.
   Candidate best_;
-  std::unique_ptr<BaseCase> warm_;          ///< The search from the last solution, once it has begun.
-  std::optional<Candidate> relaxed_ahead_;  ///< From flat voltages.
+  std::unique_ptr<BaseCase> warm_;  ///< The search from the last solution, once it has begun.
+  std::array<EarlySearch, regaining + 1> early_;
+  CheckedPoint lower_;  ///< The root whose twin is sought.
   bool has_sought_twin_ = false;
-  bool has_begun_from_flat_ = false;
   bool was_warm_search_cut_short_ = false;
   bool has_come_near_ = false;  ///< On the curve from the given voltages. Then the one from no load proves nothing.
   bool is_overwhelmed_ = false;

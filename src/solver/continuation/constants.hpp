@@ -234,6 +234,8 @@ inline constexpr Extent flat_switchback_extent{.buses = 480'000, .bytes = 48'000
 inline constexpr int base_path_exchanges = 56;
 /// A base case that has taken this many with no solution may have none. Its later searches then begin beside it.
 inline constexpr int doubtful_base_exchanges = 32;
+/// With few ties, those that turn out not to be needed cost little.
+inline constexpr int doubtful_exchanges_with_few_ties = 12;
 /// A small network's fallback has at least this many, for its rounds of switching and its draws.
 inline constexpr int base_fallback_exchanges = 80;
 /// The hard outages that leave a batch together form this many groups, of which each takes one thread. A group has this

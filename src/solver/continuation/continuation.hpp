@@ -24,7 +24,6 @@ struct Candidate {
   double margin = 0;
   std::vector<CenterId> folded;  ///< The other areas that met a nose of their own, or otherwise gave way.
   std::vector<CenterId> suspects;
-  int exchanges = 0;  ///< That a search has taken which ran ahead.
   Standing standing = Standing::untested;
 
   /// A solution of the equations, with or without headroom.

@@ -208,6 +208,26 @@ Coordinator Coordinator::for_an_extra(int exchanges) const {
   return other;
 }
 
+Coordinator Coordinator::apart(Channel& channel) const {
+  Coordinator other = on(channel);
+  other.parties_ = std::make_shared<const Parties>(*parties_);
+  other.traffic_ = std::make_shared<Traffic>();
+  other.conclude_only_on_demand();
+  return other;
+}
+
+void Coordinator::adopt(const Coordinator& other, int first) {
+  exchanges_ += other.exchanges_ - first;
+  set_budget(exchanges_ + other.budget_ - other.exchanges_);
+  stops_at_set_points_ = stops_at_set_points_ || other.stops_at_set_points_;
+  parties_->slack_ends = other.parties_->slack_ends;
+  traffic_->was_cut_short = was_cut_short() || other.was_cut_short();
+  traffic_->has_lost_voltage_control = has_lost_voltage_control() || other.has_lost_voltage_control();
+  if (other.lower_root()) {
+    note_lower_root(other.lower_root());
+  }
+}
+
 peer::Move Coordinator::plain_move() const {
   peer::Move move;
   move.set_stops_at_set_points(stops_at_set_points_);

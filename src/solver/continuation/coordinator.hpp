@@ -66,6 +66,10 @@ class Coordinator {
   [[nodiscard]] Coordinator on(Channel& channel) const;
   /// Another, with so many exchanges for what no verdict needs. If it is cut short, this one is not.
   [[nodiscard]] Coordinator for_an_extra(int exchanges) const;
+  /// Another, of which this one learns nothing unless it adopts it.
+  [[nodiscard]] Coordinator apart(Channel& channel) const;
+  /// Goes on as if it had itself asked what that one has since its exchange `first`.
+  void adopt(const Coordinator& other, int first);
 
   [[nodiscard]] Channel& channel() const { return *channel_; }
   [[nodiscard]] const std::shared_ptr<const Parties>& parties() const { return parties_; }
