@@ -374,7 +374,6 @@ def test_a_curve_that_passes_close_by_a_turn_is_followed_on(program):
     audit(program, 131670, "--feeders", "--only", "generator-1")
 
 
-@open_bug("fast-path-takes-another-legal-state")
 def test_the_fast_path_ends_with_the_plants_at_the_limits_of_the_curve(program):
     audit(program, 914002354, "--only", "branch-2")
 

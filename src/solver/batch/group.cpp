@@ -186,7 +186,11 @@ class Group {
     if (!tables_.has_series_capacitor) {
       return (has_crossed || is_small(area_.base->network)) && has_resistive_line(area_.base->network);
     }
-    if (has_crossed) {
+    // A neighbour's plant may work against it, and an area that proves its response tells of no plant near a switch.
+    const auto is_at_border = [this](const Correction::Switch& change) {
+      return std::ranges::binary_search(tables_.plants_at_border_capacitors, change.plant);
+    };
+    if (has_crossed || std::ranges::any_of(each.correction.switches(), is_at_border)) {
       return true;
     }
     const std::vector<Complex> voltages = voltages_of(lane);

@@ -106,6 +106,26 @@ LinearLanes rises_of(const Tables& tables) {
   }
 }
 
+/// By node: whether it is within a few lines of one that `counts`. A controller is as near as any bus of its group.
+std::vector<std::uint8_t> nodes_near(const Network& network, const auto& counts) {
+  std::vector<std::uint8_t> is_near(network.node_count());
+  for (int lines = 0; lines <= batch::lines_to_a_capacitor; ++lines) {
+    const std::vector<std::uint8_t> was_near = is_near;
+    for (const Line& line : network.lines) {
+      if (line.live && (was_near[line.from] != 0 || was_near[line.to] != 0 || counts(line))) {
+        is_near[line.from] = is_near[line.to] = 1;
+      }
+    }
+  }
+  for (const VoltageGroup& group : network.groups) {
+    is_near[group.controller] = is_near[group.regulated];
+    for (const GroupMember& member : group.members) {
+      is_near[group.controller] |= is_near[member.bus];
+    }
+  }
+  return is_near;
+}
+
 }  // namespace
 
 Tables::Tables(const Schedule& schedule, const BaseSolution& solution)
@@ -265,25 +285,17 @@ void Tables::add_regulators() {
 }
 
 void Tables::add_watched_plants() {
-  std::vector<std::uint8_t> is_near(node_count);
-  for (int lines = 0; lines <= batch::lines_to_a_capacitor; ++lines) {
-    const std::vector<std::uint8_t> was_near = is_near;
-    for (const Line& line : base.network.lines) {
-      if (line.live && (was_near[line.from] != 0 || was_near[line.to] != 0 || is_capacitive(line))) {
-        is_near[line.from] = is_near[line.to] = 1;
-      }
-    }
-  }
+  const Network& network = base.network;
+  const std::vector<std::uint8_t> is_near = nodes_near(network, is_capacitive);
+  const std::vector<std::uint8_t> is_at_border =
+      nodes_near(network, [&](const Line& line) { return line.to >= network.bus_count() && is_near[line.to] != 0; });
   has_series_capacitor = std::ranges::count(is_near, 1) > 0;
-  for (const VoltageGroup& group : base.network.groups) {
-    is_near[group.controller] = is_near[group.regulated];
-    for (const GroupMember& member : group.members) {
-      is_near[group.controller] |= is_near[member.bus];
-    }
-  }
   for (int plant = 0; plant < std::ssize(regulators); ++plant) {
     if (is_near[regulators[plant].bus] != 0 || has_few_plants()) {
       watched_plants.push_back(plant);
+    }
+    if (is_near[regulators[plant].bus] != 0 && is_at_border[regulators[plant].bus] != 0) {
+      plants_at_border_capacitors.push_back(plant);
     }
   }
 }

@@ -107,9 +107,10 @@ struct Tables {
   std::vector<Regulator> regulators;  ///< In the order of their stations.
   int holding_count = 0;
   bool has_series_capacitor = false;
-  std::vector<int> watched_plants;  ///< In order: the regulators that may work against another.
-  Rows<Sensitivity> outputs;        ///< By regulator: how its output follows a step.
-  std::vector<float> lowest;        ///< Bounds on the outputs, padded to whole vectors.
+  std::vector<int> watched_plants;               ///< In order: the regulators that may work against another.
+  std::vector<int> plants_at_border_capacitors;  ///< Those of them that are near both a series capacitor and a tie.
+  Rows<Sensitivity> outputs;                     ///< By regulator: how its output follows a step.
+  std::vector<float> lowest;                     ///< Bounds on the outputs, padded to whole vectors.
   std::vector<float> highest;
 
   SweepTables sweep;
