@@ -325,8 +325,10 @@
 - [`MOVE` lost the load's reactive power](files/con-move-loses-the-reactive-load.md)
 - [`DISCONNECT THREEWINDING AT BUS` opens all windings](files/con-opens-all-windings-for-one.md)
 - [A rule skipped a transformer with a line's buses and circuit](files/con-rule-skips-a-transformer-beside-a-line.md)
+- [A second change of a plant undid the first](files/con-second-change-undoes-the-first.md)
 - [A statement that fits a line and a transformer took one in silence](files/con-statement-fits-a-line-and-a-transformer.md)
 - [A converter that ran alone was switched off](files/converter-that-runs-alone-is-switched-off.md)
+- [Two coupled plants had one share](files/coupled-plants-lose-a-share.md)
 - [In a study, an imported unit of fixed output makes up for its own reduction](files/curtailed-wind-park-takes-the-slack.md)
 - [A damaged MAT file took much memory](files/damaged-mat-file-takes-much-memory.md)
 - [An export named by its date became snapshot 2027](files/dated-file-name-becomes-the-snapshot-id.md)
@@ -335,6 +337,7 @@
 - [No center studies the loss of a whole DC line between members](files/dc-line-between-members-is-never-lost-whole.md)
 - [A DC line's losses vanished in later CGMES exports](files/dc-losses-vanish-in-later-exports.md)
 - [Ditto marks swallowed rows](files/ditto-marks-swallow-rows.md)
+- [Three readings registered a model in each cycle](files/drifting-readings-register-a-model-each-cycle.md)
 - [An equivalent branch at a border acted as a transformer](files/equivalent-branch-at-a-border-gets-a-false-ratio.md)
 - [An external grid's setpoint overruled that of the machine beside it](files/equivalent-overrules-a-machines-setpoint.md)
 - [An export from a fast clock was never submitted](files/export-from-a-fast-clock-is-never-submitted.md)
@@ -362,12 +365,14 @@
 - [An importer that was killed at a new model could not restart](files/importer-killed-at-a-new-model-cannot-restart.md)
 - [After a restore, a running importer had every export refused](files/importer-never-registers-a-model-that-a-restore-lost.md)
 - [The importer outlived SIGTERM](files/importer-outlives-sigterm.md)
+- [A tie was lost with its namesake](files/last-of-two-like-ties-is-no-tie.md)
 - [An overload that an IIDM file allows for 60 s is published with 0 s allowed](files/last-step-of-a-limit-ladder-allows-no-time.md)
 - [A breaker that a later SSH opens stays closed, if the model was read as buses and branches](files/later-ssh-opens-a-breaker-that-stays-closed.md)
 - [A later SSH that lacks a control, an exchange or an open terminal is filled with defaults](files/later-ssh-silently-loses-controls-and-injections.md)
 - [Leads on the importer that are no bugs](files/leads-on-the-importer-that-are-no-bugs.md)
 - [Legal forms of RAW are refused or misnamed](files/legal-forms-of-raw-are-refused.md)
 - [Load that was thrown over counted as lost](files/load-that-is-thrown-over-counts-as-lost.md)
+- [A converter kept an island alive](files/lone-converter-keeps-an-island-alive.md)
 - [A longer cycle ended all publishing of exports that are numbered by time](files/longer-cycle-ends-all-publishing.md)
 - [A lower `--outage-rating` was ignored](files/lower-outage-rating-is-ignored.md)
 - [Each machine of a CGMES generating unit gets the whole unit's PMAX](files/machines-of-one-unit-each-get-its-whole-pmax.md)
@@ -383,6 +388,7 @@
 - [A neighbour's idle unit got a RAW file refused](files/neighbours-idle-unit-gets-the-raw-file-refused.md)
 - [With `--area`, a neighbour's transformer is lost by one winding](files/neighbours-transformer-is-lost-by-one-winding.md)
 - [Octave's blocks were misread](files/octave-blocks-misread.md)
+- [The importer took an older default list for the user's own](files/older-default-list-is-refused.md)
 - [An open breaker at a boundary point carries power](files/open-breaker-at-a-boundary-carries-power.md)
 - [Opening one end of a line registers a new model](files/opening-one-end-registers-a-new-model.md)
 - [A cycle's export with a CGMES 3 Operation profile is refused](files/operation-profile-is-taken-for-new-equipment.md)
@@ -395,6 +401,9 @@
 - [pandapower's external grid does not hold its voltage](files/pandapower-slack-does-not-hold-its-voltage.md)
 - [A pandapower file's stored options are ignored](files/pandapower-stored-options-are-ignored.md)
 - [A phase shifter that is to hold a line's flow holds its own, and steps the wrong way](files/phase-shifter-holds-its-own-flow-for-a-lines.md)
+- [A plant behind step-up transformers lost share with a unit](files/plant-behind-step-ups-loses-its-share.md)
+- [A rated switch doubled a bus in the results](files/rated-switch-doubles-a-bus.md)
+- [Units fought across a rated switch during an upgrade](files/rated-switch-parts-a-plant-under-0-7.md)
 - [The limit of a busbar coupler is dropped without a word](files/ratings-of-couplers-are-dropped.md)
 - [Names from RAW 34 and RAWX gained a blank](files/raw-34-names-gain-a-blank.md)
 - [A breaker of RAW 36 loses its rating set](files/raw-36-breaker-loses-its-rating.md)

@@ -10,6 +10,7 @@
 #include <regex>
 
 #include "grid/model/agreement.hpp"
+#include "grid/model/boundaries.hpp"
 #include "grid/model/equipment.hpp"
 #include "grid/model/names.hpp"
 #include "node/replace_file.hpp"
@@ -145,11 +146,29 @@ std::string with_ordered_buses(const std::string& name) {
   return fmt::format("{}-{}-{}", parts.str(1), fmt::join(buses, "-"), absl::AsciiStrToUpper(parts.str(5)));
 }
 
+/// By boundary, its owners in the order of their cards, each with its nominal voltage.
+using Declared = std::map<std::string, std::vector<std::pair<const Center*, double>>>;
+
+/// Of several branches with one name, one is the neighbour's only such branch.
+void pair_namesakes(Declared& declared) {
+  for (auto ranked = declared.begin(); ranked != declared.end();) {
+    const auto plain = declared.find(grid::without_rank(ranked->first));
+    if (ranked->second.size() == 1 && plain != declared.end() && plain->second.size() == 1 &&
+        plain->second.front().first != ranked->second.front().first) {
+      const bool is_earlier = std::less()(ranked->second.front().first, plain->second.front().first);
+      plain->second.insert(is_earlier ? plain->second.begin() : plain->second.end(), ranked->second.front());
+      ranked = declared.erase(ranked);
+    } else {
+      ++ranked;
+    }
+  }
+}
+
 /// The first card's owner has the from end, and gives the nominal voltage.
 void review_boundaries(std::span<const PublicCard> cards, std::span<const Boundary> present, TieReview& review) {
   // Far above the numbers that owners give.
   constexpr std::uint32_t first_tie = 1'000'001;
-  std::map<std::string, std::vector<std::pair<const Center*, double>>> declared;
+  Declared declared;
   std::uint32_t next_tie = first_tie;
   for (const PublicCard& card : cards) {
     for (const BoundaryEnd& end : card.boundaries) {
@@ -162,6 +181,7 @@ void review_boundaries(std::span<const PublicCard> cards, std::span<const Bounda
   for (const Boundary& boundary : present) {
     next_tie = std::max(next_tie, raw(boundary.tie) + 1);
   }
+  pair_namesakes(declared);
   std::map<std::string, std::pair<std::string, const Center*>> unpaired;
   for (const auto& [name, ends] : declared) {
     const auto& [from, from_kv] = ends.front();

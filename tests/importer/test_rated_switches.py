@@ -33,10 +33,11 @@ def test_a_rating_changes_no_flow_and_is_judged_after_outages(program, tmp_path)
         ("rated", two_busbars().limit("Coupler", 100, quantity="ActivePower")),
     ):
         with imported(program, tmp_path / f"{name}.zip", packed(case.files()), "--areas", 1) as federation:
-            found.append(assessment(federation.replicas[0], 1))
+            found.append(assessment(federation.replicas[0], 1, must_solve_all=False))
             (area,) = areas(federation)
     assert {key: found[1][key] for key in found[0]} == pytest.approx(found[0], abs=0.02)
     outages = {each["key"]: each["id"] for each in area["contingencies"]}
+    assert [outages[each["contingency"]] for each in area["no_solution"]] == ["Upper to breakers"]
     overloads = {outages.get(each["contingency"]): (each["name"], each["value"]) for each in area["violations"]}
     assert overloads == {"Third": ("Coupler", pytest.approx(120, abs=0.5))}
 

@@ -1,15 +1,17 @@
 """The form in which the importer states a thing changes nothing else."""
 
+import re
+
 import pytest
-from founding import founded, submitted
+from founding import founded, own_flows, submitted
 from importing import Watcher, areas, imported
-from open_bugs import open_bug, promised
+from open_bugs import promised
 from raw_records import LINK, PLAIN, changed, network, raw, record
 from test_lost_in_import import FEEDERS, assessed, iidm, violated
 from test_raw_plants import PLANTS
 from test_upgrade_from_release import released as released
 
-from harness.federation import split
+from harness.federation import now, split
 
 STATION = network(
     sub=["isub=1 name='VALE'"],
@@ -23,7 +25,6 @@ def mvar_at(area, *buses):
     return sum(unit["q_mvar"] for unit in area["generators"] if unit["name"].startswith(buses))
 
 
-@open_bug("lone-converter-keeps-an-island-alive")
 def test_a_converter_without_its_line_feeds_no_island(program, tmp_path):
     limits, holds = '<minMaxReactiveLimits minQ="-300" maxQ="300"/>', 'voltageRegulatorOn="true"'
     at_a, at_b = (f'bus="{bus}" connectableBus="{bus}"' for bus in "AB")
@@ -45,7 +46,6 @@ def test_a_converter_without_its_line_feeds_no_island(program, tmp_path):
     promised(lost_mw == [300], f"the outage loses {lost_mw}")
 
 
-@open_bug("last-of-two-like-ties-is-no-tie")
 def test_a_tie_stays_one_when_its_namesake_goes(program, tmp_path):
     single = changed(FEEDERS, "bus", "area=2")
     (first := tmp_path / "first.raw").write_bytes(
@@ -59,7 +59,6 @@ def test_a_tie_stays_one_when_its_namesake_goes(program, tmp_path):
         promised(len(replica.get("/v1/solutions/1/area")["ties"]) == 1, "the centers are solved apart")
 
 
-@open_bug("con-second-change-undoes-the-first")
 def test_two_changes_of_a_plant_add_up(program, tmp_path):
     case = changed(FEEDERS, "acline", "rate1=100", 0)
     case["generator"].append(record("ibus=2 pg=90 pt=100 pb=80"))
@@ -67,7 +66,6 @@ def test_two_changes_of_a_plant_add_up(program, tmp_path):
     promised("L-1-2-1" in violated(area), "the line that takes over is not overloaded")
 
 
-@open_bug("drifting-readings-register-a-model-each-cycle")
 @pytest.mark.parametrize("drift", ["generator pg=10", "bus vm=1.00", "acline rate2=15"])
 def test_a_reading_drifts_without_a_new_model(program, tmp_path, drift):
     case = changed(changed(PLAIN, "generator", "pb=70"), "acline", "rate1=200")
@@ -86,7 +84,6 @@ def test_a_reading_drifts_without_a_new_model(program, tmp_path, drift):
     promised(moved == before, "it has registered a model")
 
 
-@open_bug("plant-behind-step-ups-loses-its-share")
 def test_a_plant_behind_transformers_keeps_its_rmpct_when_it_loses_a_unit(program, tmp_path):
     case = changed(changed(changed(PLANTS, "generator", "xt=0.1", 1), "generator", "xt=0.1", 2), "generator", "xt=0.1")
     with imported(program, tmp_path / "plants.raw", raw(case)) as federation:
@@ -95,7 +92,6 @@ def test_a_plant_behind_transformers_keeps_its_rmpct_when_it_loses_a_unit(progra
     promised(mvar_at(after, "B2") == pytest.approx(mvar_at(after, "B3"), abs=0.5), "the plant's share has fallen")
 
 
-@open_bug("coupled-plants-lose-a-share")
 def test_plants_that_a_breaker_joins_keep_their_shares(program, tmp_path):
     third = network(
         bus=["ibus=5 baskv=230 ide=2"],
@@ -109,7 +105,6 @@ def test_plants_that_a_breaker_joins_keep_their_shares(program, tmp_path):
     promised(mvar_at(area, "B2", "B3") == pytest.approx(2 * mvar_at(area, "B5"), abs=0.5), "they have one share")
 
 
-@open_bug("rated-switch-doubles-a-bus")
 def test_a_low_voltage_is_listed_once_across_a_rated_switch(program, tmp_path):
     with imported(program, tmp_path / "case.raw", raw(changed(FEEDERS, "bus", "nvlo=0.99", 1) | STATION)) as federation:
         [area] = areas(federation)
@@ -117,7 +112,6 @@ def test_a_low_voltage_is_listed_once_across_a_rated_switch(program, tmp_path):
     promised(len(violated(area)) == 1, f"it is listed for {violated(area)}")
 
 
-@open_bug("rated-switch-parts-a-plant-under-0-7")
 def test_units_do_not_fight_across_a_rated_switch_before_the_upgrade(program, released, tmp_path):
     case = changed(FEEDERS | STATION, "bus", "ide=2", 1)
     case["generator"] += [record(f"ibus=2 machid='{unit}' pg=20 pb=0 qt=200 qb=-200 vs=1.00{unit}") for unit in "12"]
@@ -134,3 +128,64 @@ def test_units_do_not_fight_across_a_rated_switch_before_the_upgrade(program, re
             assert federation.replicas[0].outcome(cycle)["state"] == "published"
             mvar.append(mvar_at(areas(federation, cycle)[0], "B2-G1"))
     promised(mvar[1] == pytest.approx(mvar[0], abs=0.5), f"the rating moves a unit's MVAr: {mvar}")
+
+
+@pytest.mark.parametrize("place", [0, 2])
+def test_a_tie_is_paired_though_one_file_has_an_idle_namesake(program, tmp_path, place):
+    single = changed(FEEDERS, "bus", "area=2")
+    lines = list(single["acline"])
+    lines.insert(place, record("ibus=1 jbus=3 xpu=0.1 stat=0"))
+    (west := tmp_path / "west.raw").write_bytes(raw(changed(single, "load", "pl=30") | {"acline": lines}))
+    (east := tmp_path / "east.raw").write_bytes(raw(changed(single, "load", "pl=30")))
+    with founded(program, tmp_path, {"west": west, "east": east}, by_area=True) as centers:
+        for name, (replica, _) in centers.items():
+            folder, own = tmp_path / name / "FED/centers" / name, tmp_path / name / "model"
+            said = program.succeed("submit", folder, "--model", own / "model.csv")
+            version = re.search(r"[0-9a-f]{16}", said)[0]
+            replica.submit(1, now(), (own / "snapshots/1.csv").read_bytes(), f"&model_version={version}")
+        by_hand = own_flows(centers, 1)
+        for file, (_, watcher) in zip((west, east), centers.values(), strict=True):
+            submitted(watcher.take("2.raw", file.read_bytes()))
+        for flows in (by_hand, own_flows(centers, 2)):
+            assert abs(flows["L-1-3-1"][0]) == pytest.approx(30, abs=0.1)
+
+
+def test_a_statement_takes_a_plant_above_its_pmax(program, tmp_path):
+    case = changed(FEEDERS, "acline", "rate1=100", 0)
+    case["generator"].append(record("ibus=2 pg=90 pt=100 pb=80"))
+    case["load"].append(record("ibus=1 pl=500"))
+    assert "L-1-2-1" in violated(assessed(program, tmp_path, case, "INCREASE BUS 2 GENERATION BY 200 MW"))
+
+
+def test_the_end_of_a_dc_line_from_another_area_feeds_no_island(program, tmp_path):
+    case = changed(FEEDERS, "load", "pl=300")
+    case["bus"].append(record("ibus=4 baskv=230 area=2 ide=3"))
+    case["generator"].append(record("ibus=4 pg=100 pt=2000 pb=0"))
+    (file := tmp_path / "case.raw").write_bytes(raw(case | changed(LINK, "vscdc", "ibus1=4 ibus2=3")))
+    with founded(program, tmp_path, {"solo": file}, by_area=True) as centers:
+        replica, watcher = centers["solo"]
+        submitted(watcher.take("1.raw", file.read_bytes()))
+        assert replica.outcome(1)["state"] == "published"
+        area = replica.get("/v1/solutions/1/area")
+    [key] = (outage["key"] for outage in area["contingencies"] if outage["id"] == "L-1-3-1")
+    [lost_mw] = (row["lost_load_mw"] for row in area["losses"] if row["contingency"] == key)
+    assert lost_mw >= 300
+
+
+def test_the_default_list_of_the_last_release_is_known_as_that(program, tmp_path):
+    bank = network(transformer=["ibus=3 jbus=1 kbus=2 ckt='T' x1_2=0.2 x2_3=0.2 x3_1=0.2"])
+    (file := tmp_path / "case.raw").write_bytes(raw(changed(FEEDERS, "bus", "area=2") | bank))
+    program.succeed("import", file, tmp_path / "own", "--area", 1)
+    listed = (tmp_path / "own/contingencies.csv").read_text()
+    older = re.sub(r" winding \d,", ",", listed)
+    assert older != listed
+    with imported(program, tmp_path / "whole.raw", raw(FEEDERS)) as federation:
+        center = federation.folder / "centers/area-1"
+        (center / "contingencies.csv").write_text(older)
+        with Watcher(program, file, center, tmp_path / "exports", "--area", "1") as watcher:
+            submitted(watcher.take("2.raw", file.read_bytes()))
+
+
+def test_a_dark_bus_counts_once_across_a_rated_switch(program, tmp_path):
+    area = assessed(program, tmp_path, FEEDERS | STATION, "OPEN LINE FROM BUS 1 TO BUS 2")
+    assert [row["dark_buses"] for row in area["losses"]] == [1]

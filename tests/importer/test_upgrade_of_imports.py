@@ -40,6 +40,8 @@ def test_new_forms_wait_for_the_new_protocol(program, released, tmp_path):
         files = {"case": (own / "model.csv").read_text(), "case_name": "model.csv", "contingencies": listed.read_text()}
         admin = replace(replica, token=(center / "keys/admin.token").read_text().strip())
         version = admin.succeed("POST", "/v1/models", json.dumps(files).encode()).json()["model_version"]
+        numbered = files | {"case": files["case"].replace(",regulates,regulated_bus,key", ",plant,regulated_bus,key")}
+        assert "protocol version 9" in admin.call("POST", "/v1/models", json.dumps(numbered).encode()).json()["message"]
         admin.hang_up()
         opened = (own / "snapshots/1.csv").read_bytes().replace(b"end,", b"branch,1,open_end,1\nend,")
         assert (
@@ -55,3 +57,23 @@ def test_new_forms_wait_for_the_new_protocol(program, released, tmp_path):
         version_of(5)
         wait_until(lambda: all(protocol(each)["active"] == 9 for each in federation.replicas), "it is active")
         assert version_of(6) == version_of(7)
+
+
+def test_older_replicas_get_plants_and_changes_in_forms_that_they_know(program, released, tmp_path):
+    case = changed(changed(PLANTS, "generator", "xt=0.1"), "generator", "pb=18", 1)
+    (first := tmp_path / "first.raw").write_bytes(raw(case))
+    (plain := tmp_path / "plain.raw").write_bytes(raw(PLANTS | {"generator": PLANTS["generator"][:1]}))
+    statements = "DECREASE BUS 2 GENERATION BY 8 MW\nDECREASE BUS 2 GENERATION BY 12 MW"
+    (listed := tmp_path / "list.con").write_text(f"CONTINGENCY BOTH\n{statements}\nEND\nEND\n")
+    program.succeed("import", plain, tmp_path / "study")
+    federation = split(released, tmp_path / "study", tmp_path / "federation", "--replicas", 1)
+    center = federation.folder / "centers/area-1"
+    with federation.running(), Watcher(program, first, center, tmp_path / "exports", "--outages", listed) as watcher:
+        submitted(watcher.take("1.raw", raw(case)))
+        [replica] = federation.replicas
+        assert replica.outcome(1)["state"] == "published"
+        [outage] = replica.get("/v1/solutions/1/area")["contingencies"]
+        after = replica.get(f"/v1/solutions/1/area?contingency={outage['key']}")
+    units = {unit["name"]: unit for unit in after["generators"]}
+    assert units["B2-G1"]["p_mw"] == pytest.approx(0)
+    assert units["B2-G1"]["q_mvar"] == pytest.approx(units["B3-G1"]["q_mvar"] + units["B3-G2"]["q_mvar"], abs=0.5)

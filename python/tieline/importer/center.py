@@ -46,8 +46,9 @@ class Center:
         return self._latest
 
     def is_upgraded(self) -> bool:
-        """Whether it takes the models and snapshots that 0.7.0 does not."""
-        return bool(self._call("submit", Client.status)["protocol"]["active"] >= PROTOCOL_OF_0_8)
+        """Whether it takes the models and snapshots that 0.7.0 does not. A new federation has no active version."""
+        protocol = self._call("submit", Client.status)["protocol"]
+        return bool((protocol["active"] or protocol["newest"]) >= PROTOCOL_OF_0_8)
 
     def register(self, contents: dict[str, bytes], newest: bool) -> str:
         with tempfile.TemporaryDirectory(prefix=".import-", dir=self._folder) as scratch, warnings.catch_warnings():

@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import hashlib
+import re
 import tempfile
 from datetime import UTC, datetime
 from pathlib import Path
@@ -24,7 +25,7 @@ class CenterFiles:
 
     def require_default_list(self, default: bytes) -> None:
         file = self._center / OUTAGES
-        if file.exists() and file.read_bytes() != default and not self._noted("default", file):
+        if file.exists() and _rows(file.read_bytes()) != _rows(default) and not self._noted("default", file):
             raise BadInput(f"{file} is not the default list; name the center's list with --outages")
 
     def replace(self, contents: dict[str, bytes], is_default_list: bool) -> None:
@@ -52,6 +53,11 @@ class CenterFiles:
         """The note's line on the file, if it has one."""
         line = _line(what, file.read_bytes())
         return line if self._note.exists() and line in self._note.read_text() else ""
+
+
+def _rows(outages: bytes) -> set[bytes]:
+    """With the IDs that 0.7.0 gave them."""
+    return {re.sub(rb"^([^,]*)(?: at this end only| winding \d),", rb"\1,", row) for row in outages.splitlines()}
 
 
 def _line(what: str, content: bytes) -> str:

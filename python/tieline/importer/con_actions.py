@@ -50,21 +50,18 @@ def power_changes(table: str, rows: pd.DataFrame, change: Any, source: pd.DataFr
     """For the loads or units of one bus. A load that is moved from a `source` brings its power factor along."""
     actions = _shared_out(table, rows, change)
     if table == "gen":
-        units = rows.set_index("name")
-        return [_past_pmin(action, units.loc[action.element]) for action in actions]
+        return list(map(_past_limits, actions))
     if source is None or not (source_mw := source.p_mw[source.status].sum()):
         return actions
     real, mvar_per_mw = [each for each in actions if each.field == "p"], source.q_mvar[source.status].sum() / source_mw
     return real + [replace(each, field="q", value=each.value * mvar_per_mw) for each in real]
 
 
-def _past_pmin(action: Action, unit: Any) -> Action:
-    """A scheme's `add` and `scale` stop a unit there, and a statement does not."""
-    if (action.operation, action.value) == ("scale", 0):
+def _past_limits(action: Action) -> Action:
+    """A statement stops a unit neither at its PMIN nor at its PMAX."""
+    if action.operation == "set" or (action.operation, action.value) == ("scale", 0):
         return replace(action, operation="set")
-    mw = {"add": unit.pg_mw + action.value, "scale": unit.pg_mw * action.value}.get(action.operation, unit.pg_mw)
-    is_stopped = unit.status and unit.pmin_mw > 0 and mw < min(unit.pmin_mw, unit.pg_mw)
-    return replace(action, value=max(mw, 0.0), operation="set") if is_stopped else action
+    return replace(action, past_limits=True)
 
 
 def _shared_out(table: str, rows: pd.DataFrame, change: Any) -> list[Action]:

@@ -16,10 +16,10 @@ from tieline.importer.center_files import MODEL, OUTAGES, CenterFiles
 from tieline.importer.folders import summary
 from tieline.importer.idle import keep_idle
 from tieline.importer.inbox import Export
-from tieline.importer.injections import divide_plant_keys
 from tieline.importer.lists import outage_list, require_names
 from tieline.importer.model import Model
 from tieline.importer.numbering import number_at, number_in_name
+from tieline.importer.older_replicas import for_0_7, has_new_forms
 from tieline.importer.open_ends import can_state_open_ends, without_links
 from tieline.importer.options import Options
 from tieline.importer.refusal import BadInput, complain
@@ -78,7 +78,7 @@ class Feed:
         """For want of any export."""
         if self._misfit:
             raise self._misfit
-        self._fit_keys(self._case.model)
+        self._fit_protocol(self._case)
         self._register(self._case, self._network)
         self._put_in_force(self._case)
 
@@ -150,9 +150,9 @@ class Feed:
         known = self._case
         keep_idle(known.model, reading.model)
         fresh = self._case_of(reading)
+        self._fit_protocol(fresh)
         self._remark_on(reading)
         model, state = known.model, fresh.model
-        self._fit_keys(state)
         if can_state_open_ends(model, state, fresh.outages) and self._center.is_upgraded():
             model, state = without_links(model), without_links(state)
         state = on_known_steps(model, state)
@@ -168,9 +168,9 @@ class Feed:
         fresh.cause = f"of changes in: {', '.join(changes)}"
         return fresh, fresh.model
 
-    def _fit_keys(self, model: Model) -> None:
-        if (model["gen"].key < 0).any() and not self._center.is_upgraded():
-            divide_plant_keys(model)
+    def _fit_protocol(self, case: _Case) -> None:
+        if has_new_forms(case.model) and not self._center.is_upgraded():
+            case.model = for_0_7(case.model)
 
     def _case_of(self, reading: Reading) -> _Case:
         """A list's rules and shares follow what is in service, so it is worked out for every export."""

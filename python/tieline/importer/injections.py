@@ -47,6 +47,8 @@ def add_units(model: Model, names: Any, labels: Any, bus: Any, status: Any, pg_m
         "key": 0.0,
         "slope_pu": 0.0,
         "compensator": False,
+        "converter": False,
+        "plant": 0,
     }
     return model.add("gen", name=names, label=labels, bus=bus, status=status, **fixed | stated)
 
@@ -116,6 +118,7 @@ def add_converters_as_units(model: Model, names: Any, labels: Any, ends: pd.Data
         qmax_mvar=ends.qmax_mvar,
         regulates=ends.vm_pu > 0,
         vg_pu=ends.vm_pu.where(ends.vm_pu > 0, 1.0),
+        converter=True,
     )
 
 
@@ -134,18 +137,10 @@ def choose_reference(model: Model, stated_buses: Any) -> None:
     # Every unit at a reference bus shares the slack, also one that would not otherwise.
     merged = joined_by(model, model["switch"].status)[running.bus]
     running = running.assign(produces=(running.pg_mw > 0).groupby(merged).transform("all"))
-    running = running.assign(has_range=running.pmax_mw > running.pmin_mw)
+    running = running.assign(has_range=running.pmax_mw > running.pmin_mw, turns=~running.converter)
     chosen = running.bus[running.bus.isin(stated_buses)]
     rank = 0 if len(chosen) else 1
     if not len(chosen):
-        chosen = running.sort_values(["produces", "has_range", "regulates", "pmax_mw"], kind="stable").bus[-1:]
+        chosen = running.sort_values(["turns", "produces", "has_range", "regulates", "pmax_mw"], kind="stable").bus[-1:]
     buses["reference"] = buses.index.isin(chosen)
     buses["reference_rank"] = buses.reference * rank
-
-
-def divide_plant_keys(model: Model) -> None:
-    """For 0.7.0, which has no negative keys: each plant's key is divided among its running units."""
-    units = model["gen"]
-    plants = joined_by(model, model["switch"].status)[units.bus]
-    running = (units.status & units.regulates).groupby(plants).transform("sum").clip(lower=1)
-    units["key"] = units.key.mask(units.key < 0, -units.key / running)

@@ -32,6 +32,9 @@ REFERENCES = {
 LOOSE = ("regulated_bus", "transformer")
 """References that a row can do without."""
 
+NEW_IN_0_8: dict[str, dict[str, Any]] = {"gen": {"converter": False, "plant": 0}, "action": {"past_limits": False}}
+"""Columns with their defaults. They are written only where used, since 0.7.0 refuses them."""
+
 LABEL_LENGTH = 50  # In letters of up to four bytes.
 
 
@@ -111,7 +114,8 @@ class Model:
                 columns[name] = pd.arrays.IntegerArray(known[rows[name].to_numpy(int)], (rows[name] == NONE).to_numpy())
             if "label" in rows:
                 columns["label"] = [" ".join(label.split())[:LABEL_LENGTH] for label in rows.label]
-            written[table] = rows.assign(**columns)
+            unused = [name for name in NEW_IN_0_8.get(table, ()) if not rows[name].any()]
+            written[table] = rows.assign(**columns).drop(columns=unused)
             if "name" in rows:
                 written[table] = written[table].assign(number=numbers[table]).sort_values("number", kind="stable")
         written["branch"], written["tie"] = _part_ties(written["branch"])

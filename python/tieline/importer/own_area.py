@@ -104,12 +104,26 @@ def _names_by_impedance(ties: pd.DataFrame, names: pd.Series) -> pd.Series:
     return ties.shared + " rank " + (ties.groupby("shared").cumcount() + 1).astype(str)
 
 
+def _favour_live_namesake(names: dict[int, list[str]], statuses: pd.Series, paired: frozenset[str]) -> None:
+    """If the charter has only one of them, without a rank, that is the one in service."""
+    known = [row for row in statuses.index if paired.intersection(names[row])]
+    if len(known) == 1 and statuses.sum() == 1:
+        one, live = known[0], statuses.idxmax()
+        names[one], names[live] = names[live], names[one]
+
+
 def _name_midpoints(model: Model, cut: Any, options: Options) -> None:
     branches, kv = model["branch"], model["bus"].base_kv
     branches.loc[cut, "boundary"], ties = "", branches[cut]
     names = {tie.Index: _names_of_midpoint(tie.name, kv[tie.from_bus] == kv[tie.to_bus]) for tie in ties.itertuples()}
     public = pd.Series([each[0] for each in names.values()], ties.index, dtype=object)
-    for row, name in _names_by_impedance(ties, public).items():
+    ranked = _names_by_impedance(ties, public)
+    if options.boundaries:
+        for row in ties.index.difference(ranked.index):  # Its namesakes may have gone.
+            names[row].append(public[row] + " rank 1")
+        for rows in ranked.groupby(ranked.str.replace(r" rank \d+$", "", regex=True)).groups.values():
+            _favour_live_namesake(names, ties.status[rows], options.boundaries)
+    for row, name in ranked.items():
         names[row].insert(0, name)
     for row, known in names.items():
         for column, name in tie_names(known, options).items():

@@ -8,7 +8,6 @@ import numpy as np
 import pandas as pd
 
 from tieline.importer.circuits import add_hidden_buses, add_impedances
-from tieline.importer.graph import joined_by
 from tieline.importer.injections import LEAST_RANGE_MVAR, SETPOINTS_PU, choose_reference
 from tieline.importer.model import BASE_MVA, NONE, Model
 from tieline.importer.raw_case import LOAD_BUS, PLANT_BUS, SWING_BUS, Case, rows_in
@@ -55,11 +54,11 @@ def _regulators(case: Case) -> pd.DataFrame:
 
 
 def _keys(rows: pd.DataFrame) -> Any:
-    """RMPCT is the share of a whole plant, which a negative key states. Parts of it that stand apart divide it."""
+    """RMPCT is the share of a whole plant, which a negative key states."""
     able = rows[rows.able]
-    plants = able.assign(running_part=able.part.where(able.stat != 0)).groupby("ibus")
-    keys = plants.rmpct.transform("first").clip(lower=0) / plants.running_part.transform("nunique").clip(lower=1)
-    keys = keys.where(plants.part.transform("size") == 1, 0.0 - keys)
+    plants = able.groupby("ibus").rmpct
+    keys = plants.transform("first").clip(lower=0)
+    keys = keys.where(plants.transform("size") == 1, 0.0 - keys)
     is_shared = able.groupby("ireg").ibus.transform("nunique") > 1
     return keys[is_shared].reindex(rows.index, fill_value=0.0).to_numpy(float)
 
@@ -74,7 +73,11 @@ def complete_units(case: Case, nodes: Nodes, model: Model) -> None:
     units.loc[rows, "regulates"] = stated.able.to_numpy(bool)
     units.loc[rows, "vg_pu"] = stated.vs.where(stated.able, 1.0).to_numpy()
     units.loc[rows, "regulated_bus"] = np.where(watched == units.bus[rows], NONE, watched)
-    units.loc[rows, "key"] = _keys(stated.assign(part=joined_by(model, model["switch"].status)[units.bus[rows]]))
+    units.loc[rows, "key"] = keys = _keys(stated)
+    # Switches and step-up transformers can part a plant, or join it to another.
+    is_one_bus = units.bus[rows].groupby(stated.ibus.to_numpy()).transform("nunique") == 1
+    needs_number = (keys < 0) & (~is_one_bus | (model.count("switch") > 0))
+    units.loc[rows, "plant"] = np.where(needs_number, stated.ibus, 0).astype(int)
     at_swing = units.loc[rows[case.of_buses("ide", stated.ibus) == SWING_BUS]]
     choose_reference(model, at_swing.bus[~at_swing.compensator.astype(bool)])
     # The swing bus comes first, and so keeps its angle, while the unit behind its transformer takes the slack.

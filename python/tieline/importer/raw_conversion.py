@@ -173,7 +173,8 @@ def _add_outage_ratings(case: Case, windings: pd.DataFrame, model: Model, which:
     rated, branches = rated[rated[f"rate{which}"] > 0], model["branch"]
     rows = rows_in(model, "branch", rated.title)
     # An outage is judged by the highest limit that lasts long enough, but also by this rating.
-    branches.loc[rows, "rate_c_mva"] = rated[f"rate{which}"].where(rated[f"rate{which}"] < rated.rate1).to_numpy()
+    branches["rate_c_mva"] = 0.0
+    branches.loc[rows, "rate_c_mva"] = rated[f"rate{which}"].where(rated[f"rate{which}"] < rated.rate1, 0.0).to_numpy()
     for end in ("from", "to"):
         has_end = (end == "from") | (branches.transformer.to_numpy()[rows] < 0)
         kv = model["bus"].base_kv.to_numpy()[branches[f"{end}_bus"].to_numpy()[rows]]

@@ -169,17 +169,19 @@ def _restate_vsc_lines(case: Case) -> None:
 
 
 def _keep_converters_within_ratings(case: Case) -> None:
-    """SMAX, and IMAX at the file's voltage, leave room for so much reactive power. With a PWF of 1 only that yields."""
+    """SMAX, and IMAX at the setpoint, leave room for so much reactive power. With a PWF of 1 only that yields."""
     lines = case["vscdc"]
     lines["is_overloaded"] = False
     for side in "12":
-        kv = case.of_buses("baskv", lines[f"ibus{side}"]) * case.of_buses("vm", lines[f"ibus{side}"])
+        holds, buses = lines[f"mode{side}"] == 1, lines[f"ibus{side}"]
+        kv = case.of_buses("baskv", buses) * lines[f"acset{side}"].where(holds, case.of_buses("vm", buses))
         ratings = pd.concat([lines[f"smax{side}"], np.sqrt(3) * kv * lines[f"imax{side}"] / 1000], axis=1)
         mva, mw = ratings.where(ratings > 0, np.inf).min(axis=1), lines.dcset1.abs()
         room, reach = np.sqrt((mva**2 - mw**2).clip(lower=0)), lines[[f"minq{side}", f"maxq{side}"]]
         may_cut_power = (lines[f"pwf{side}"] != 1) & (reach.abs().max(axis=1) > room)
-        is_beyond = np.where(lines[f"mode{side}"] == 1, may_cut_power, mw / lines[f"acset{side}"].abs() > mva)
+        is_beyond = np.where(holds, may_cut_power, mw / lines[f"acset{side}"].abs() > mva)
         lines["is_overloaded"] |= (mw > mva) | is_beyond
+        room = room.where(holds, np.inf)
         lines[reach.columns] = reach.clip(0.0 - room, room, axis=0)
 
 

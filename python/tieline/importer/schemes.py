@@ -19,6 +19,7 @@ class Action:
     field: str
     value: float
     operation: str = "set"
+    past_limits: bool = False
 
 
 @dataclass(frozen=True)

@@ -31,6 +31,7 @@ FIELDS = {
         "status": "status",
     },
     "branch": {"status": "status", "p_mw": "p", "q_mvar": "q", "tap": "tap", "shift_deg": "shift"}
+    | {"rate_c_mva": "rate_c"}
     | {column: column.removesuffix("_pu") for column in CIRCUIT},
     "tap": {"position": "position"},
     "limit": {"value": "value"},

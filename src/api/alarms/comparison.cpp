@@ -24,7 +24,7 @@ const grid::Grid& model_of(const Findings& findings) {
 }
 
 /// By node, with the closed switches that the solver keeps as branches.
-std::vector<grid::BusIndex> true_buses_of(const grid::Grid& model, const grid::Snapshot& readings) {
+std::vector<grid::BusIndex> true_buses_of(const grid::Grid& model, const grid::Snapshot& readings, Rules rules) {
   if (!model.equipment) {
     const auto nodes = std::views::iota(0, static_cast<grid::BusIndex>(model.buses.size()));
     return {nodes.begin(), nodes.end()};
@@ -35,6 +35,9 @@ std::vector<grid::BusIndex> true_buses_of(const grid::Grid& model, const grid::S
     if (const grid::Switch& each = model.equipment->switches[row]; closed[row] && grid::conducts(model, each)) {
       links.emplace_back(each.from, each.to);
     }
+  }
+  for (const std::int32_t gauge : grid::closed_gauges(model, readings, rules)) {
+    links.emplace_back(model.branches[gauge].from, model.branches[gauge].to);
   }
   return grid::topology_of(model, links).bus_of;
 }
@@ -182,7 +185,8 @@ class Index {
   const Findings& findings_;
   const solver::AreaReport& report_ = findings_.report();
   const grid::Grid& model_ = model_of(findings_);
-  std::vector<grid::BusIndex> true_buses_ = true_buses_of(model_, *findings_.area().readings);
+  std::vector<grid::BusIndex> true_buses_ =
+      true_buses_of(model_, *findings_.area().readings, findings_.area().solver->physics().rules);
   JsonWriter unused_;
   EquipmentNames names_;
   std::vector<Line> lines_;  ///< By position in Table::branch.

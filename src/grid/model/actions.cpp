@@ -56,6 +56,9 @@ std::string flaw_of(const Action& action, const Grid& model, RowFinder& finder) 
   if (action.operation != Operation::set && range != Range::finite) {
     return "only a power can be added to or scaled";
   }
+  if (action.past_limits && *field != Field::gen_pg) {
+    return "past_limits is only for a unit's pg";
+  }
   if (*table == Table::branch && *row >= std::ssize(model.branches)) {
     return fmt::format("{} is a tie, which no scheme can switch; an outage can take it",
                        designation(model, *table, *row));
@@ -90,7 +93,8 @@ std::vector<ResolvedAction> resolved_actions(const Grid& model) {
   for (const Action& action : model.equipment->actions) {
     const Table table = table_named(action.table).value();
     resolved.push_back({action.scheme, field_named(table, action.field).value(),
-                        finder.find(table, action.element).value(), action.operation, action.value});
+                        finder.find(table, action.element).value(), action.operation, action.value,
+                        action.past_limits});
   }
   std::ranges::stable_sort(resolved, {}, &ResolvedAction::scheme);
   return resolved;

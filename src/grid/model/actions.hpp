@@ -18,6 +18,7 @@ struct ResolvedAction {
   std::int32_t row = 0;  ///< In the field's table.
   Operation operation{};
   double value = 0;
+  bool past_limits = false;
 
   [[nodiscard]] double applied_to(double present) const {
     return operation == Operation::add ? present + value : operation == Operation::scale ? present * value : value;

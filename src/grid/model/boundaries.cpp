@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <map>
 #include <utility>
 
 #include "base/check.hpp"
@@ -10,6 +11,39 @@
 #include "grid/model/names.hpp"
 
 namespace tieline::grid {
+namespace {
+
+/// A neighbour's file may have fewer branches of one name than this one, or had more when they were paired.
+void offer_namesakes(const Grid& grid, std::vector<TieDetail>& ties, const auto& is_agreed) {
+  std::map<std::string, std::vector<std::size_t>> namesakes;
+  for (std::size_t tie = 0; tie < ties.size(); ++tie) {
+    if (const std::string name = without_rank(ties[tie].boundary); name != ties[tie].boundary) {
+      namesakes[name].push_back(tie);
+    } else if (is_agreed(name + " rank 1")) {
+      ties[tie].former_boundary = name + " rank 1";
+    }
+  }
+  for (const auto& [name, rows] : namesakes) {
+    const auto has_other_name = [&](std::size_t tie) {
+      return is_agreed(ties[tie].boundary) ||
+             (ties[tie].former_boundary != name && is_agreed(ties[tie].former_boundary));
+    };
+    if (is_agreed(name) && std::ranges::none_of(rows, has_other_name)) {
+      const std::size_t chosen = std::ranges::max(rows, {}, [&](std::size_t tie) {
+        return std::pair(grid.ties[tie].circuit.in_service, ties[tie].former_boundary == name);
+      });
+      for (const std::size_t tie : rows) {
+        ties[tie].former_boundary = tie == chosen ? name : "";
+      }
+    }
+  }
+}
+
+}  // namespace
+
+std::string without_rank(const std::string& boundary) {
+  return boundary.substr(0, boundary.rfind(" rank "));
+}
 
 Grid with_boundaries(Grid grid, CenterId center, std::span<const Boundary> boundaries) {
   if (!grid.equipment || grid.ties.empty()) {
@@ -22,6 +56,7 @@ Grid with_boundaries(Grid grid, CenterId center, std::span<const Boundary> bound
       return each.name == name && (each.from == center || each.to == center);
     });
   };
+  offer_namesakes(grid, equipment->ties, [&](std::string_view name) { return agreed(name) != boundaries.end(); });
   for (std::int32_t position = 0; position < std::ssize(grid.ties); ++position) {
     HalfTie& tie = grid.ties[position];
     TieDetail& detail = equipment->ties[position];

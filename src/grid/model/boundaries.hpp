@@ -9,6 +9,9 @@
 
 namespace tieline::grid {
 
+/// Branches that share a circuit identifier have the boundaries `NAME rank 1` and so on. This gives NAME.
+std::string without_rank(const std::string& boundary);
+
 /// Gives each of the center's ties at a named boundary the ID, peer, end and nominal voltage that the federation has
 /// for it. One that the federation does not list is left without a peer. Throws InputError if a numbered tie has such
 /// an ID. A tie takes its `former_boundary` as its name if the federation has only that.

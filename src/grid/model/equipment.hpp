@@ -144,6 +144,7 @@ struct Action {
   std::string field;
   double value = 0;
   Operation operation = Operation::set;
+  bool past_limits = false;
 };
 
 struct Equipment {

@@ -75,6 +75,8 @@ struct UnitControl {
   double key = 0;
   double slope_pu = 0;
   bool compensator = false;
+  bool converter = false;
+  std::int32_t plant = 0;  ///< Units with the same one, other than 0, have one key between them.
 
   bool operator==(const UnitControl&) const = default;
 };
@@ -121,6 +123,7 @@ struct Circuit {
   double g_asym_pu = 0;  ///< What the to end has more, also counted double.
   double b_asym_pu = 0;
   bool is_switch = false;  ///< Not stored. The topology step has kept a switch as this branch.
+  bool is_gauge = false;   ///< Not stored. Such a branch that only bears a switch's limits.
 
   [[nodiscard]] std::complex<double> shunt_pu(bool at_from_end) const {
     return {(g_pu + (at_from_end ? 0 : g_asym_pu)) / 2, (b_pu + (at_from_end ? 0 : b_asym_pu)) / 2};

@@ -30,7 +30,9 @@ void work(const ResolvedAction& action, Rules rules, Generator& unit) {
   if (action.field == Field::gen_status) {
     unit.in_service = action.value > 0;
   } else if (action.field == Field::gen_pg) {
-    unit.pg_mw = within(unit.pg_mw, unit.pmin_mw, unit.pmax_mw);
+    unit.pg_mw = action.past_limits
+                     ? within(unit.pg_mw, std::min(unit.pmin_mw, 0.0), std::numeric_limits<double>::infinity())
+                     : within(unit.pg_mw, unit.pmin_mw, unit.pmax_mw);
   } else {
     unit.qg_mvar = rules > Rules::before_0_8 ? within(unit.qg_mvar, unit.qmin_mvar, unit.qmax_mvar)
                                              : action.applied_to(unit.qg_mvar);

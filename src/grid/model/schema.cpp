@@ -209,7 +209,9 @@ TableSchema gen_table() {
        field<details, &UnitControl::regulated_bus>(reference("regulated_bus", Table::bus, no_row)),
        field<details, &UnitControl::key>(real("key")),
        field<details, &UnitControl::slope_pu>(real("slope_pu", 0, Range::not_negative)),
-       field<details, &UnitControl::compensator>(flag("compensator", false))});
+       field<details, &UnitControl::compensator>(flag("compensator", false)),
+       field<details, &UnitControl::converter>(flag("converter", false)),
+       field<details, &UnitControl::plant>(integer("plant", 0, 0))});
 }
 
 TableSchema dc_terminal_table() {
@@ -329,7 +331,8 @@ TableSchema action_table() {
       {field<rows, &Action::scheme>(reference("scheme", Table::scheme)),
        field<rows, &Action::table>(text("table", required)), field<rows, &Action::element>(text("element", required)),
        field<rows, &Action::field>(text("field", required)), field<rows, &Action::value>(real("value", required)),
-       field<rows, &Action::operation>(word("operation", {"set", "add", "scale"}))});
+       field<rows, &Action::operation>(word("operation", {"set", "add", "scale"})),
+       field<rows, &Action::past_limits>(flag("past_limits", false))});
 }
 
 TableSchema voltage_level_table() {

@@ -88,6 +88,13 @@ std::vector<Bus> bare_buses(const Grid& stated, const Topology& topology) {
   return buses;
 }
 
+bool is_gauge(const Grid& model, std::int32_t branch, Rules rules) {
+  const Circuit& circuit = model.branches[branch].circuit;
+  return circuit.x_pu == 0 && circuit == Circuit{.ratings = circuit.ratings, .in_service = circuit.in_service} &&
+         rules > Rules::before_0_8 && has_names(model, Table::switchgear) &&
+         model.names->identifiers[raw(Table::switchgear)].find(name_at(model, Table::branch, branch));
+}
+
 class Merger {
  public:
   Merger(const Grid& stated, const Topology& topology, Rules rules)
@@ -216,16 +223,10 @@ class Merger {
     for (const Branch& branch : stated_.branches) {
       last_branch_number_ = std::max<std::int64_t>(last_branch_number_, branch.element);
       grid_.branches.push_back({branch.element, bus_of_[branch.from], bus_of_[branch.to], branch.circuit});
-      grid_.branches.back().circuit.is_switch = is_part_of_switch(static_cast<std::int32_t>(grid_.branches.size() - 1));
+      Circuit& added = grid_.branches.back().circuit;
+      added.is_switch = added.is_gauge =
+          is_gauge(stated_, static_cast<std::int32_t>(grid_.branches.size() - 1), rules_);
     }
-  }
-
-  /// It stands in series with the switch of its name, and bears that one's limits.
-  [[nodiscard]] bool is_part_of_switch(std::int32_t branch) const {
-    const Circuit& circuit = stated_.branches[branch].circuit;
-    return circuit.x_pu == 0 && circuit == Circuit{.ratings = circuit.ratings, .in_service = circuit.in_service} &&
-           rules_ > Rules::before_0_8 && has_names(stated_, Table::switchgear) &&
-           stated_.names->identifiers[raw(Table::switchgear)].find(name_at(stated_, Table::branch, branch));
   }
 
   void open_ends(const Topology& topology) {
@@ -484,6 +485,28 @@ void add_load(const Load& load, Bus& bus, double times) {
 
 Grid bus_branch_grid(const Grid& stated, const Topology& topology, Rules rules) {
   return Merger(stated, topology, rules).take();
+}
+
+std::vector<std::int32_t> closed_gauges(const Grid& model, const Snapshot& snapshot, Rules rules) {
+  std::vector<std::int32_t> gauges;
+  for (std::int32_t branch = 0; branch < std::ssize(model.branches); ++branch) {
+    if (is_gauge(model, branch, rules)) {
+      gauges.push_back(branch);
+    }
+  }
+  std::map<std::int32_t, bool> stated;
+  for (const Reading& reading : snapshot.readings) {
+    if (reading.field == Field::branch_status) {
+      stated.try_emplace(reading.index, reading.value > 0);
+    } else if (reading.field == Field::branch_open_end && reading.value != 0) {
+      stated[reading.index] = false;
+    }
+  }
+  std::erase_if(gauges, [&](std::int32_t branch) {
+    return !stated.try_emplace(branch, model.branches[branch].circuit.in_service).first->second ||
+           !conducts(model, model.branches[branch]);
+  });
+  return gauges;
 }
 
 std::vector<BusIndex> true_buses(const Grid& grid) {

@@ -32,6 +32,8 @@ struct Topology {
 /// Of a node, to stand for its bus.
 int merit_of(const Grid& model, BusIndex node);
 std::vector<bool> closed_switches(const Grid& model, const Snapshot& snapshot);
+/// The branches that stand in series with the switch of their name to bear its limits, unless they are open.
+std::vector<std::int32_t> closed_gauges(const Grid& model, const Snapshot& snapshot, Rules rules);
 
 /// A closed switch joins nothing to a node that is out of service.
 bool conducts(const Grid& grid, const auto& closed) {

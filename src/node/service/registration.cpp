@@ -11,6 +11,7 @@
 #include "grid/model/outages.hpp"
 #include "grid/model/resonance.hpp"
 #include "grid/model/revision.hpp"
+#include "grid/model/schema.hpp"
 #include "grid/model/unit_limits.hpp"
 #include "node/service/answers.hpp"
 #include "node/service/intake.hpp"
@@ -54,6 +55,20 @@ void refuse_too_many_rows(std::string_view text, std::string_view file_name, boo
   }
 }
 
+/// 0.7.0 could not open a stored model that uses one of these.
+void refuse_columns_of_0_8(const grid::Grid& model, std::string_view file_name) {
+  for (const grid::Table table : {grid::Table::gen, grid::Table::action}) {
+    const grid::TableSchema& schema = grid::schema_of(table);
+    for (const grid::Column& column : schema.columns) {
+      const bool is_new = column.name == "converter" || column.name == "plant" || column.name == "past_limits";
+      if (is_new && model.equipment && column.is_used(model, schema.size(model))) {
+        throw InputError(
+            fmt::format("{}: the column {} needs protocol version {}", file_name, column.name, ledger::protocol_0_8));
+      }
+    }
+  }
+}
+
 class Registering : public std::enable_shared_from_this<Registering> {
  public:
   Registering(const ClientService::Context& context, ModelFiles files, Answered<Registration> done)
@@ -86,6 +101,7 @@ class Registering : public std::enable_shared_from_this<Registering> {
     case_ = grid::read_case_text(std::exchange(files_.case_text, {}), files_.case_name, physics);
     case_.grid = grid::with_boundaries(std::move(case_.grid), center, boundaries);
     if (physics.rules <= Rules::before_0_8) {
+      refuse_columns_of_0_8(case_.grid, files_.case_name);
       case_.grid = grid::with_keys_by_unit(std::move(case_.grid));
     }
     for (const grid::HalfTie& tie : case_.grid.ties) {

@@ -43,7 +43,8 @@ Line line_of(Node from, Node to, const grid::Circuit& circuit, Complex series, C
           .tap = static_cast<float>(circuit.tap),
           .shift_rad = static_cast<float>(std::remainder(circuit.shift_deg, 360) * std::numbers::pi / 180),
           .live = circuit.in_service,
-          .is_switch = circuit.is_switch};
+          .is_switch = circuit.is_switch,
+          .is_gauge = circuit.is_gauge};
 }
 
 /// One that holds no voltage keeps its reactive schedule.
@@ -198,6 +199,7 @@ Unit unit_of(const grid::Generator& generator, grid::BusType type, double base_m
   Unit unit{.bus = generator.bus,
             .element = generator.element,
             .running = generator.in_service,
+            .needs_voltage = generator.control.converter,
             .may_regulate = generator.regulates && (type == grid::BusType::pv || type == grid::BusType::reference),
             .is_compensator = generator.control.compensator,
             .scheduled = Complex(generator.pg_mw, generator.qg_mvar) / base_mva,

@@ -46,6 +46,7 @@ struct Line {
   float shift_rad = 0;
   bool live = false;  ///< Closed and energised.
   bool is_switch = false;
+  bool is_gauge = false;
 };
 
 /// How peers know a DC line that leaves its piece. See peer::DcEnd.
@@ -60,8 +61,9 @@ struct DcLink {
 struct Unit {
   Node bus = 0;
   std::int32_t element = 0;
-  bool running = false;  ///< In service and energised.
-  bool is_converter = false;
+  bool running = false;            ///< In service and energised.
+  bool is_converter = false;       ///< Of a DC line.
+  bool needs_voltage = false;      ///< A generator that stands for a converter.
   bool may_regulate = false;       ///< If not, both its reactive limits are its schedule.
   bool is_compensator = false;     ///< Its reactive limits go with the square of its voltage.
   std::optional<Node> controller;  ///< Set if its reactive power is that of a group, and not of its own bus's plant.
@@ -79,7 +81,7 @@ struct Unit {
   double spread = 0;  ///< Its weight in the excess: slack that is spread whatever the limits.
 
   /// Converters and static compensators need a voltage to work from, and so keep no island alive.
-  [[nodiscard]] bool generates() const { return running && !is_converter && !is_compensator; }
+  [[nodiscard]] bool generates() const { return running && !is_converter && !needs_voltage && !is_compensator; }
   /// How far the unit moves from its schedule at a value of the slack scalar.
   [[nodiscard]] double move(double slack) const { return std::clamp(weight * slack, -room_down, room_up); }
   /// Its derivative. At a slack of zero, headroom in either direction counts, so that Newton's method falls short of

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 #include <limits>
+#include <set>
 
 #include "solver/area/disjoint_sets.hpp"
 #include "solver/area/equations.hpp"
@@ -198,7 +199,22 @@ std::vector<Node> one_shown_piece_each(const Network& network, std::span<const N
 }
 
 std::size_t count_shown(const Network& network, std::span<const Node> buses) {
-  return std::ranges::count_if(buses, [&](Node bus) { return !network.buses[bus].hidden; });
+  std::vector<Node> shown;
+  std::ranges::copy_if(buses, std::back_inserter(shown), [&](Node bus) { return !network.buses[bus].hidden; });
+  if (shown.size() < 2 || std::ranges::none_of(network.lines, &Line::is_gauge)) {
+    return shown.size();
+  }
+  DisjointSets joined(network.bus_count());
+  for (const Line& line : network.lines) {
+    if (line.is_gauge && line.live) {
+      joined.join(line.from, line.to);
+    }
+  }
+  std::set<Node> wholes;
+  for (const Node bus : shown) {
+    wholes.insert(joined.find(bus));
+  }
+  return wholes.size();
 }
 
 void set_dark_buses(center::OutageFindings& findings, const Network& network, std::span<const Node> dark) {

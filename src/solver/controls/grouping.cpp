@@ -35,25 +35,46 @@ struct SwitchedPlant {
     }
     return sum;
   }
-  /// A negative one is that of the whole plant.
-  [[nodiscard]] double key() const {
-    const double least = std::ranges::min(units, {}, &Regulation::key)->key;
-    return least < 0 ? -least : sum(&Regulation::key);
-  }
 };
+
+/// A negative key is that of all the units there. One with a plant's number is divided among the places where it runs.
+std::vector<double> stated_keys(std::span<const SwitchedPlant* const> plants) {
+  std::vector<double> keys;
+  std::map<std::int32_t, std::map<std::size_t, double>> numbered;
+  for (const SwitchedPlant* plant : plants) {
+    double least = 0;
+    double sum = 0;
+    for (const Regulation* unit : plant->units) {
+      if (unit->plant != 0) {
+        numbered[unit->plant].try_emplace(keys.size(), std::abs(unit->key));
+      } else {
+        least = std::min(least, unit->key);
+        sum += unit->key;
+      }
+    }
+    keys.push_back(least < 0 ? -least : sum);
+  }
+  for (const auto& [number, places] : numbered) {
+    for (const auto& [place, key] : places) {
+      keys[place] += key / static_cast<double>(places.size());
+    }
+  }
+  return keys;
+}
 
 /// The stated ones if every plant has one, or else the reactive ranges, or else the numbers of units.
 std::vector<double> keys_of(std::span<const SwitchedPlant* const> plants) {
-  const bool are_stated = std::ranges::all_of(plants, [](const SwitchedPlant* plant) { return plant->key() > 0; });
+  if (std::vector<double> stated = stated_keys(plants);
+      std::ranges::all_of(stated, [](double key) { return key > 0; })) {
+    return stated;
+  }
   const bool have_ranges = std::ranges::all_of(plants, [](const SwitchedPlant* plant) {
     return plant->sum(&Regulation::range_mvar) > 0 &&
            std::ranges::max(plant->units, {}, &Regulation::range_mvar)->range_mvar <= widest_range_mvar;
   });
   std::vector<double> keys;
   for (const SwitchedPlant* plant : plants) {
-    keys.push_back(are_stated    ? plant->key()
-                   : have_ranges ? plant->sum(&Regulation::range_mvar)
-                                 : static_cast<double>(plant->units.size()));
+    keys.push_back(have_ranges ? plant->sum(&Regulation::range_mvar) : static_cast<double>(plant->units.size()));
   }
   return keys;
 }
@@ -252,7 +273,7 @@ ControlZones::ControlZones(const grid::Grid& grid, double base_mva) : of_bus(gri
     if (++index < std::ssize(grid.generators) && of_bus[bus] >= 0) {
       const grid::Generator& unit = grid.generators[index];
       all[of_bus[bus]].units.push_back({index, unit.regulated_bus(), unit.control.key, unit.qmax_mvar - unit.qmin_mvar,
-                                        unit.control.slope_pu * base_mva / grid.base_mva});
+                                        unit.control.slope_pu * base_mva / grid.base_mva, unit.control.plant});
     } else if (of_bus[bus] >= 0) {
       const grid::DcTerminal& terminal = grid.dc_terminals[index - grid.generators.size()];
       all[of_bus[bus]].units.push_back({index, bus, 0, terminal.qmax_mvar - terminal.qmin_mvar});

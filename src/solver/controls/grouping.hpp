@@ -19,6 +19,7 @@ struct ControlZone {
     double key = 0;
     double range_mvar = 0;  ///< As stated, also when reactive limits are off.
     double slope = 0;
+    std::int32_t plant = 0;
   };
 
   std::vector<Regulation> units;                   ///< In order.

@@ -6,6 +6,7 @@
 #include <tuple>
 
 #include "grid/model/actions.hpp"
+#include "grid/model/fields.hpp"
 #include "grid/model/topology.hpp"
 
 namespace tieline::solver {
@@ -18,7 +19,8 @@ using StateKey = std::optional<OutageKey>;
 /// Which pieces closed switches join, in the base case and after each outage with its schemes.
 class TrueBuses {
  public:
-  TrueBuses(const AreaReport& report, const AreaSolver& solver, const grid::Snapshot& readings)
+  TrueBuses(const AreaReport& report, const AreaSolver& solver, const grid::Snapshot& readings,
+            std::span<const std::int32_t> gauges)
       : model_(solver.model().grid),
         finder_(model_),
         topology_(grid::topology_of(model_, readings)),
@@ -29,9 +31,11 @@ class TrueBuses {
     for (std::int32_t row = 0; row < std::ssize(closed_); ++row) {
       if (const grid::Switch& each = model_.equipment->switches[row];
           each.retained && (is_of_0_7 || grid::conducts(model_, each))) {
-        links_.emplace(topology_.bus_of[each.from], std::pair(row, topology_.bus_of[each.to]));
-        links_.emplace(topology_.bus_of[each.to], std::pair(row, topology_.bus_of[each.from]));
+        add({{Table::switchgear, row}, each.from, each.to});
       }
+    }
+    for (const std::int32_t row : gauges) {
+      add({{Table::branch, row}, model_.branches[row].from, model_.branches[row].to});
     }
     for (std::size_t node = 0; node < model_.buses.size(); ++node) {
       if (const grid::Bus& each = model_.buses[node]; !each.hidden) {
@@ -53,7 +57,8 @@ class TrueBuses {
     std::set<BusIndex> known(reached.begin(), reached.end());
     for (std::size_t next = 0; next < reached.size(); ++next) {
       for (auto [link, end] = links_.equal_range(reached[next]); link != end; ++link) {
-        if (const auto [row, far] = link->second; !known.contains(far) && is_closed(row, state)) {
+        if (const BusIndex far = topology_.bus_of[link->second.far];
+            !known.contains(far) && is_closed(link->second, state)) {
           known.insert(reached.emplace_back(far));
         }
       }
@@ -73,6 +78,18 @@ class TrueBuses {
   }
 
  private:
+  /// A switch or its gauge, with its nodes.
+  struct Link {
+    grid::TableRow row;
+    BusIndex near = 0;
+    BusIndex far = 0;
+  };
+
+  void add(const Link& link) {
+    links_.emplace(topology_.bus_of[link.near], link);
+    links_.emplace(topology_.bus_of[link.far], Link{link.row, link.far, link.near});
+  }
+
   /// The rules of 0.7.0 know only what an outage's own schemes trip at once.
   void fold_trips() {
     const std::vector<grid::ResolvedAction> actions = grid::resolved_actions(model_);
@@ -82,7 +99,7 @@ class TrueBuses {
         for (const grid::ResolvedAction& action :
              std::ranges::equal_range(actions, fires ? row : grid::no_row, {}, &grid::ResolvedAction::scheme)) {
           if (action.field == grid::Field::switch_status && action.trips()) {
-            worked_[{state, action.row}] = false;
+            worked_[{state, Table::switchgear, action.row}] = false;
           }
         }
       }
@@ -96,25 +113,26 @@ class TrueBuses {
     for (const MoveReport& each : moved) {
       for (const grid::ResolvedAction& action :
            std::ranges::equal_range(actions, each.device.position, {}, &grid::ResolvedAction::scheme)) {
-        if (action.field == grid::Field::switch_status) {
-          worked_[{each.outage, action.row}] = action.value > 0;
+        if (action.field == grid::Field::switch_status || action.field == grid::Field::branch_status) {
+          worked_[{each.outage, grid::info(action.field).table, action.row}] = action.value > 0;
         }
       }
     }
   }
 
-  [[nodiscard]] bool is_closed(std::int32_t row, StateKey state) const {
-    const grid::Switch& each = model_.equipment->switches[row];
+  [[nodiscard]] bool is_closed(const Link& link, StateKey state) const {
+    const auto [table, row] = link.row;
     const auto opens_it = [&](grid::TableRow named) {
-      return named == grid::TableRow{Table::switchgear, row} ||
-             (named.table == Table::bus && (named.position == each.from || named.position == each.to));
+      return named == link.row ||
+             (named.table == Table::bus && (named.position == link.near || named.position == link.far));
     };
     if (const auto own = own_outages_.find(state);
-        own != own_outages_.end() && std::ranges::any_of(own->second->further, opens_it)) {
+        own != own_outages_.end() && (std::ranges::any_of(own->second->further, opens_it) ||
+                                      (table == Table::branch && std::ranges::count(own->second->branches, row) > 0))) {
       return false;
     }
-    const auto worked = worked_.find({state, row});
-    return worked == worked_.end() ? closed_[row] : worked->second;
+    const auto worked = worked_.find({state, table, row});
+    return worked == worked_.end() ? table == Table::branch || closed_[row] : worked->second;
   }
 
   const grid::Grid& model_;
@@ -123,9 +141,9 @@ class TrueBuses {
   std::vector<bool> closed_;
   std::vector<double> lowest_pu_;  ///< By piece, like the next.
   std::vector<double> highest_pu_;
-  std::multimap<BusIndex, std::pair<std::int32_t, BusIndex>> links_;  ///< By piece: a switch, and its other piece.
+  std::multimap<BusIndex, Link> links_;  ///< By the piece at the near end.
   std::map<StateKey, const grid::Outage*> own_outages_;
-  std::map<std::pair<StateKey, std::int32_t>, bool> worked_;
+  std::map<std::tuple<StateKey, Table, std::int32_t>, bool> worked_;
 };
 
 void merge_violations(TrueBuses& buses, std::vector<ViolationReport>& rows) {
@@ -207,11 +225,13 @@ void merge_weak_buses(TrueBuses& buses, OutageKey outage, std::vector<WeakBusRep
 std::shared_ptr<const AreaReport> by_true_buses(std::shared_ptr<const AreaReport> report, const AreaSolver& solver,
                                                 const grid::Snapshot& readings) {
   const grid::Grid& model = solver.model().grid;
-  const bool has_pieces = model.equipment && std::ranges::any_of(model.equipment->switches, &grid::Switch::retained);
+  const std::vector<std::int32_t> gauges = grid::closed_gauges(model, readings, solver.physics().rules);
+  const bool has_pieces =
+      !gauges.empty() || (model.equipment && std::ranges::any_of(model.equipment->switches, &grid::Switch::retained));
   if (!model.equipment || (!has_pieces && report->gave_way.empty())) {
     return report;
   }
-  TrueBuses buses(*report, solver, readings);
+  TrueBuses buses(*report, solver, readings, gauges);
   const auto merged = std::make_shared<AreaReport>(*report);
   if (solver.physics().rules <= Rules::before_0_8) {
     pick_violations(buses, merged->violations);

@@ -1,0 +1,54 @@
+"""A model in the forms that replicas understand before protocol 9 is active."""
+
+from __future__ import annotations
+
+from dataclasses import replace
+
+import numpy as np
+
+from tieline.importer.gauges import remove_gauges
+from tieline.importer.graph import joined_by
+from tieline.importer.model import NEW_IN_0_8, Model
+
+
+def has_new_forms(model: Model) -> bool:
+    used = (model[table][list(NEW_IN_0_8[table])].to_numpy().any() for table in filter(model.count, NEW_IN_0_8))
+    return bool(model.gauges or (model["gen"].key < 0).any() or any(used))
+
+
+def for_0_7(model: Model) -> Model:
+    model = replace(model, tables={table: rows.copy() for table, rows in model.tables.items()})
+    remove_gauges(model)
+    _divide_plant_keys(model)
+    if model.count("action"):
+        _set_outputs_past_limits(model)
+    # A compensator keeps no island alive either, but its limits go with the voltage.
+    model["gen"]["compensator"] |= model["gen"].converter & ~model["gen"].name.isin(model.outage_ids)
+    for table in filter(model.count, NEW_IN_0_8):
+        model.tables[table] = model[table].assign(**NEW_IN_0_8[table])
+    return model
+
+
+def _divide_plant_keys(model: Model) -> None:
+    """Among the parts of the plant that run, and then among their running units."""
+    units = model["gen"]
+    units = units.assign(part=joined_by(model, model["switch"].status)[units.bus])[units.key < 0]
+    running = units.part.where(units.status & units.regulates)
+    parts = running.groupby(units.plant).transform("nunique").where(units.plant != 0, 1)
+    together = running.groupby([units.plant, units.part]).transform("count")
+    model["gen"].loc[units.index, "key"] = -units.key / (parts * together).clip(lower=1)
+
+
+def _set_outputs_past_limits(model: Model) -> None:
+    """Only a `set` passes a limit, so the model then follows the unit's output."""
+    actions, units = model["action"], model["gen"].set_index("name")
+    outputs: dict[tuple[int, str], float] = {}
+    for action in actions[actions.field == "pg"].itertuples():
+        unit = units.loc[action.element]
+        before = outputs.get(place := (action.scheme, action.element), unit.pg_mw)
+        outputs[place] = action.value
+        if action.past_limits:
+            asked = before + action.value if action.operation == "add" else before * action.value
+            outputs[place] = max(asked, min(unit.pmin_mw, before, 0.0))
+            if outputs[place] != np.clip(asked, min(unit.pmin_mw, before), max(unit.pmax_mw, before)):
+                actions.loc[action.Index, ["operation", "value"]] = "set", outputs[place]
