@@ -709,9 +709,11 @@
 - [A short stall made a refusal forget the dead center](snapshots/short-stall-makes-a-refusal-forget-the-dead-center.md)
 - [A starved replica kept its work](snapshots/slow-replica-keeps-its-work.md)
 - [A stand-in finds no base case](snapshots/stand-in-finds-no-base-case.md)
+- [Starved replicas refuse snapshots and blame running centers](snapshots/starved-replicas-refuse-and-blame.md)
 - [A restarted replica listed no studies](snapshots/study-list-differs-between-replicas.md)
 - [Submissions waited behind a snapshot that was too much work](snapshots/submissions-wait-behind-too-much-work.md)
 - [A crowd's survey blamed healthy centers, or was skipped](snapshots/survey-among-100-members-blames-healthy-centers.md)
+- [Two members that had each lost another hub lost each other](snapshots/two-members-lose-different-hubs.md)
 - [Where to look missed a mistake in a model](snapshots/where-to-look-misses-a-mistake-in-the-model.md)
 - [A woken replica passed its late deadline on](snapshots/woken-replica-passes-its-late-deadline-on.md)
 - [A wrong clock at the hub erased the others' forecasts](snapshots/wrong-clock-at-the-hub-erases-forecasts.md)

@@ -270,8 +270,10 @@ void Liveness::answer(ReplicaId from, const peer::Probe& probe) {
   message.mutable_probe_reply()->set_isolated(steps_aside());
   message.mutable_probe_reply()->set_parted(from.center != context_.self.center && parted());
   has_said_parted_ = has_said_parted_ || message.probe_reply().parted();
+  const Instant last_asked_at = peers_.at(from).asked_to_vouch_at;
+  peers_.at(from).asked_to_vouch_at = probe.centers().empty() ? Instant::min() : context_.runtime.now();
   for (const std::uint32_t id : probe.centers()) {
-    if (const Center* center = context_.membership.find(CenterId{id}); center && vouch_for(*center)) {
+    if (const Center* center = context_.membership.find(CenterId{id}); center && vouch_for(*center, last_asked_at)) {
       message.mutable_probe_reply()->add_centers(id);
     }
   }
@@ -420,10 +422,14 @@ void Liveness::changed(ReplicaId replica, const peer::Probe& news) {
 }
 
 // The sibling has waited longer than this for that center, so a pause of the center itself is never vouched for.
-bool Liveness::vouch_for(const Center& center) {
+// A strained sibling asks seldom, and the replies that its last question brought must still count.
+bool Liveness::vouch_for(const Center& center, Instant last_asked_at) {
+  const Instant now = context_.runtime.now();
+  const Instant since =
+      std::min(now - patience(center.id) / 2, last_asked_at > now - most_allowance ? last_asked_at : now);
   bool heard = false;
   for (const ReplicaId replica : context_.membership.replicas_of(center.id)) {
-    heard = heard || (trusted(replica) && heard_at(replica) > context_.runtime.now() - patience(center.id) / 2);
+    heard = heard || (trusted(replica) && heard_at(replica) > since);
     watch(replica, {});
   }
   return heard && !lost(center);

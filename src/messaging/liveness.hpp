@@ -124,6 +124,7 @@ class Liveness {
     Instant heard_at = Instant::min();
     Instant revived_at = Instant::min();
     Instant probed_at{};
+    Instant asked_to_vouch_at = Instant::min();
     std::optional<Instant> waiting_since;  ///< The first probe since the last reply.
     std::vector<Instant> following;        ///< When the probes of `follow_siblings` left that may be under way.
     Instant lagging_until = Instant::min();
@@ -155,7 +156,7 @@ class Liveness {
   [[nodiscard]] bool measures_the_link(ReplicaId replica, Instant sent_at) const;
   [[nodiscard]] bool lost(const Center& center) const;
   /// For a sibling that has lost that center: whether it has just been heard here. Probes it for the next time.
-  bool vouch_for(const Center& center);
+  bool vouch_for(const Center& center, Instant last_asked_at);
   void follow_routes();
   void take_stock();
   void note_absences();

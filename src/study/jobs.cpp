@@ -308,7 +308,7 @@ void Jobs::conduct(Job& job) {
                            .lost =
                                [this, &job] {
                                  ++job.lost_attempts < most_lost_attempts
-                                     ? queue_again(job, {})
+                                     ? try_again(job)
                                      : propose(job.study.id(), share(failed(peer::STUDY_FAILURE_INTERRUPTED)));
                                },
                            .busy = [this, &job] { queue_again(job, {}); }};
@@ -346,6 +346,20 @@ Duration Jobs::next_pause(Job& job) {
 void Jobs::queue_again(Job& job, Duration least_pause) {
   job.state = State::queued;
   job.not_before = runtime_.now() + least_pause + next_pause(job);
+}
+
+// The minority of a center that this replica still reaches may be just the one that other delegates do not.
+void Jobs::try_again(Job& job) {
+  queue_again(job, {});
+  const auto is_half_lost = [&](const Center& center) {
+    return center.id != host_.self.center && std::ranges::count(job.study.order->absent(), raw(center.id)) == 0 &&
+           !host_.liveness.reachable(center);
+  };
+  if (std::ranges::any_of(host_.membership.centers, is_half_lost)) {
+    host_.outbox.count("study_handed_on");
+    job.state = State::following;
+    call_for_outcome(job, (host_.self.index + 1) % host_.center().replicas);
+  }
 }
 
 void Jobs::take_outcome(StudyId id, const Result& reply) {

@@ -94,6 +94,8 @@ class Jobs {
   void conduct_queued();
   void conduct(Job& job);
   void queue_again(Job& job, Duration least_pause);
+  /// After a lost attempt: here, or at a sibling.
+  void try_again(Job& job);
   void take_outcome(StudyId id, const Result& reply);
   /// With a null outcome it only finds out which end is chosen.
   void propose(StudyId id, Outcome outcome);

@@ -28,6 +28,7 @@ class Participant {
   Participant& operator=(const Participant&) = delete;
   ~Participant() { host_.discard(std::move(inputs_), std::move(owner_), std::move(waiting_)); }
 
+  [[nodiscard]] bool has_joined() const { return inputs_ != nullptr; }
   [[nodiscard]] bool has_ended() const { return state_ == State::ended; }
   [[nodiscard]] solver::SharedCancellation cancellation() const { return cancellation_timer_.cancellation(); }
   /// These two must come before the base does.

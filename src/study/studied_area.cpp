@@ -76,6 +76,10 @@ void StudiedArea::settle(std::shared_ptr<const peer::BaseResult> base) {
   // Each detail of a base case has every bus.
   const std::vector<solver::AnswerId> named = solver::base_answers(center_, *base);
   std::erase_if(details_, [&](const auto& each) { return std::ranges::count(named, each.first) == 0; });
+  if (!std::ranges::all_of(named, [this](solver::AnswerId answer) { return details_.contains(answer); })) {
+    scope_.after({}, lost_);  // They were given before a restart.
+    return;
+  }
   scope_.compute(
       Urgency::long_chain,
       [center = center_, area_case = case_, base = std::move(base), find = details()] {

@@ -1,5 +1,7 @@
 #include "study/studies.hpp"
 
+#include <algorithm>
+#include <deque>
 #include <map>
 #include <numeric>
 
@@ -14,6 +16,7 @@ namespace {
 
 /// Each holds an area's factors. This center's own studies come on top.
 constexpr std::size_t most_participants = 8;
+constexpr std::size_t most_left_attempts = 1024;
 constexpr Duration pause_without_majority = std::chrono::milliseconds(250);
 constexpr Duration advisory_review_period = std::chrono::milliseconds(100);
 constexpr int reviewed_in_a_period = 256;
@@ -208,6 +211,9 @@ class ReplicaStudies final : public Studies {
     const bool has_room = duty.from().center != host_.self.center && participants_.size() < most_participants;
     if (Participant* known = participant_of(stamp)) {
       known->serve(duty);
+    } else if (std::ranges::count(left_attempts_, stamp.attempt()) > 0) {
+      // A hub may repeat the request, and the inputs may no longer be those that the first reply named.
+      host_.outbox.decline(duty.received(), peer::DECLINE_REASON_LOST);
     } else if (asked.settings() != context_.settings_digest() || (own == nullptr && !has_room)) {
       refuse_to_join(host_, duty, peer::STUDY_FAILURE_BUSY);
     } else if (own == nullptr && !rate_limit_.admits(duty.from().center, StudyId{asked.study()}, runtime_.now())) {
@@ -244,7 +250,11 @@ class ReplicaStudies final : public Studies {
   void review() {
     for (auto& [attempt, participant] : participants_) {
       participant.tick();
+      if (participant.has_ended() && participant.has_joined()) {
+        left_attempts_.push_front(attempt);
+      }
     }
+    left_attempts_.resize(std::min(left_attempts_.size(), most_left_attempts));
     std::erase_if(participants_, [](const auto& each) { return each.second.has_ended(); });
     jobs_.tick();
     if (schedule_.is_wanted() && runtime_.now() >= next_advisory_review_at_) {
@@ -269,6 +279,7 @@ class ReplicaStudies final : public Studies {
   Lookup lookup_{context_, jobs_, ends_};
   AdvisorySchedule schedule_{context_, notes_, jobs_};
   std::map<std::uint64_t, Participant> participants_;  ///< By attempt.
+  std::deque<std::uint64_t> left_attempts_;
   std::map<std::pair<StudyId, std::uint64_t>, Task> readers_;
   std::uint64_t tickets_ = 0;
   Instant next_advisory_review_at_ = Instant::min();

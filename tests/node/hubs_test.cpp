@@ -185,6 +185,18 @@ TEST_F(Hubs, AListenerThatAHubNoLongerReachesHasOthersSendAnotherWay) {
   EXPECT_EQ(at[anna].silent_hubs, 0);
 }
 
+TEST_F(Hubs, TwoThatHaveEachLostAnotherHubMeetAtTheThird) {
+  open.erase({hubs[0], anna});
+  open.erase({hubs[1], bert});
+  run_for(4500ms);
+  send(bert, anna, "there");
+  run_for(1s);
+  send(anna, bert, "back");
+  run_for(100ms);
+  EXPECT_THAT(at[anna].mail, testing::Contains(Pair(bert, "there")));
+  EXPECT_THAT(at[bert].mail, ElementsAre(Pair(anna, "back")));
+}
+
 TEST_F(Hubs, AReplicaThatHasStoppedIsSoonKnownToBeOutOfReach) {
   for (const ReplicaId hub : hubs) {
     EXPECT_TRUE(at[anna].router->reaches(bert));

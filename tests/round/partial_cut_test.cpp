@@ -112,5 +112,31 @@ TEST(LongFullDisk, HoldsUpNoSnapshotThatItWouldCombine) {
   EXPECT_TRUE(federation.outcome(snapshot, 3s).has_published());
 }
 
+TEST(Sibling, VouchesForACenterToAReplicaThatAsksSeldom) {
+  Federation federation(1, {});
+  federation.world().conditions().between_centers = {1ms, 2ms};
+  federation.publish(1);
+  const ReplicaId strained{CenterId{1}, 0};
+  bool is_vouched = false;
+  federation.siblings().drop_if([&](ReplicaId, ReplicaId to, const wire::CenterEnvelope& envelope) {
+    is_vouched = is_vouched || (to == strained && !envelope.intra_center().common().probe_reply().centers().empty());
+    return false;
+  });
+  const auto ask_about = [&](std::uint32_t center) {
+    federation.world().run_for(1s);
+    wire::CenterEnvelope question;
+    question.mutable_intra_center()->mutable_common()->mutable_probe()->add_centers(center);
+    for (int tick = 0; tick < 10; ++tick) {
+      is_vouched = false;
+      federation.siblings().inject(strained, {strained.center, 1}, question);
+      federation.world().run_for(100ms);
+    }
+    return is_vouched;
+  };
+  EXPECT_TRUE(ask_about(2));
+  federation.each_replica_of(CenterId{2}, &simulation::Machine::pause);
+  EXPECT_FALSE(ask_about(2));
+}
+
 }  // namespace
 }  // namespace tieline::round::testing

@@ -21,4 +21,5 @@ s.
 and that does not give way to the snapshot in hand. Later snapshots were pinned only 9 to 13 s after their first
 submission.
 
-**Test.** None shows what is left.
+**Test.** `test_a_rush_publishes_some_snapshot` in `tests/round/test_open_load_bugs.py`. Its 22 simulated centers
+solve a lone snapshot in a fifth of the deadline, and publish none of 40 in a rush.

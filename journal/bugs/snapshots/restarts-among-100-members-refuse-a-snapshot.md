@@ -22,6 +22,11 @@ replicas counted 49,000 probes and 76 ballots, and the starters 57 ballots, for 
 their center could spare them, and reported no sibling that was down or starting. The floor broke the time limits of
 `Crowd.FewTakeOverFromACollectorThatHangs` and `Crowd.ARecordIsDecidedThoughNoReplicaHearsItsSiblings`. Its one run with
 100 centers, at a load of about 140, refused a snapshot before any fault, and it is not known whether the load was the cause.
-So it was withdrawn. Waits that follow the hubs' backlog, with no floor, have not been tried alone.
+So it was withdrawn.
 
-**Test.** `Crowding.AReplicaThatIsSlowToStartIsLeftAloneUntilItSaysThatItIsReady`.
+Its parts were then measured with 22 simulated centers, where a snapshot relays 5,000 messages, and 24,000 to 28,000 with
+restarts. Over three seeds, waits that follow the backlog, with fewer reports, gave 17,000 to 26,000. Sparing the probes too
+gave 14,000 to 19,000, and the floor on top of that 17,000 to 25,000. So none is a cure, and at that size the floor gains nothing.
+
+**Test.** `Crowding.AReplicaThatIsSlowToStartIsLeftAloneUntilItSaysThatItIsReady`. The flood of messages, though not
+the refusal, shows in `test_restarts_cost_few_messages` of `tests/round/test_open_load_bugs.py`.

@@ -378,11 +378,35 @@ void Router::tell_of_silent_hubs() {
   }
   told_silent_ &= long_silent;
   reviews_since_telling_ = std::min(reviews_since_telling_ + 1, crowd_);
-  if (told_silent_ != long_silent && reviews_since_telling_ == crowd_ && first_hub()) {
+  if (reviews_since_telling_ < crowd_ || !first_hub()) {
+    return;
+  }
+  if (told_silent_ != long_silent) {
     told_silent_ = long_silent;
+    retold_through_ = bit_of(*first_hub());
     reviews_since_telling_ = 0;
     const auto everyone = peers_ | std::views::keys;
     send(std::vector(everyone.begin(), everyone.end()), empty_dispatch());
+  } else if (told_silent_ != 0) {
+    retell_of_silent_hubs();
+  }
+}
+
+// A peer that still hears those hubs may have lost the one that carried the word, and not know it.
+void Router::retell_of_silent_hubs() {
+  for (HubSet rest = heard() & ~retold_through_; rest != 0; rest = crowd_ == 1 ? rest & (rest - 1) : 0) {
+    HubLink& hub = hubs_[std::countr_zero(rest)];
+    retold_through_ |= bit_of(hub.id);
+    std::vector<ReplicaId> unaware;
+    for (const auto& [id, peer] : peers_) {
+      if (!peer.is_connected && (peer.listed_by & told_silent_ & ~peer.finds_silent) != 0) {
+        unaware.push_back(id);
+      }
+    }
+    if (!unaware.empty()) {
+      reviews_since_telling_ = 0;
+      send_through(hub, std::move(unaware), empty_dispatch());
+    }
   }
 }
 

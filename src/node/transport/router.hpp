@@ -107,6 +107,7 @@ class Router {
   void tick();
   void review_quorum();
   void tell_of_silent_hubs();
+  void retell_of_silent_hubs();
   void review();
 
   RelayPorts ports_;
@@ -126,6 +127,7 @@ class Router {
   bool is_ticking_ = false;
   bool is_changing_hubs_ = false;  ///< One has fallen silent, and no other has been heard since.
   HubSet told_silent_ = 0;
+  HubSet retold_through_ = 0;
   int reviews_since_telling_ = 0;
   int reviews_without_quorum_ = 0;
   bool has_had_quorum_ = false;

@@ -1,0 +1,31 @@
+"""Simulated federations that are short of CPU. The scenes are in open_load_bugs_test.cpp."""
+
+import subprocess
+
+from built import TIELINE
+from open_bugs import open_bug, promised
+
+
+def simulate(scene, complaint):
+    """Any failure but that complaint is a failure of the scene, and not the bug."""
+    options = ["--gtest_also_run_disabled_tests", f"--gtest_filter=OpenLoadBug.DISABLED_{scene}"]
+    command = [TIELINE.with_name("round_test"), *options]
+    said = subprocess.run(command, capture_output=True, text=True, check=False).stdout
+    assert "1 test from 1 test suite ran" in said
+    assert said.count(": Failure\n") == said.count(complaint), said
+    promised(complaint not in said, said)
+
+
+@open_bug("restarts-among-100-members-refuse-a-snapshot")
+def test_restarts_cost_few_messages():
+    simulate("RestartsCostFewMessages", "restarts flood the hubs")
+
+
+@open_bug("overload-of-many-members-publishes-nothing")
+def test_a_rush_publishes_some_snapshot():
+    simulate("ARushPublishesSomeSnapshot", "a rush publishes nothing")
+
+
+@open_bug("starved-replicas-refuse-and-blame")
+def test_starved_replicas_blame_no_running_center():
+    simulate("StarvedReplicasBlameNoRunningCenter", "a running center is blamed")
