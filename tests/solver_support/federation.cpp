@@ -9,6 +9,7 @@
 #include "base/check.hpp"
 #include "base/malformed.hpp"
 #include "grid/split/split.hpp"
+#include "solver/controls/outer_loops.hpp"
 #include "solver/islands/area_owner.hpp"
 #include "solver/islands/outage_driver.hpp"
 #include "solver/side_by_side.hpp"
@@ -133,7 +134,8 @@ PerCenter<peer::Answer> Solve::ask(const PerCenter<peer::Question>& questions, C
 }
 
 Step Solve::drive(SolveDriver& driver, Cost& cost, std::vector<std::shared_ptr<SolveDriver>>& hard_tasks) {
-  constexpr int most_exchanges = 2500;
+  // One conductor takes all of an outage's rounds.
+  const int most_exchanges = 2500 * (conditions_.physics.settles ? most_rounds : 1);
   PerCenter<peer::Answer> answers;
   for (;;) {
     const AnswerId own_id{++last_id_};

@@ -20,4 +20,7 @@ Angles are now compared only in islands that have a reference. Elsewhere they re
 
 **Cost.** A model takes about 1.2 s of CPU time.
 
-**The closing run** is of seeds 810000000 to 810002999. They were named before it was made.
+**After the cures,** those seeds and 100000550 to 100000999 had no fault. Seed 100000490 stopped the range between: one settling conductor passed the harness's guard of 2,500 exchanges.
+It does end, with no fault, so that guard now allows as many for each round.
+
+**The closing run** has not been made. Its seeds are 810000000 to 810002999.
