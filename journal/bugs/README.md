@@ -613,6 +613,7 @@
 
 - [An amendment locked out named admins](security/amendment-locks-out-named-admins.md)
 - [An amendment switched all of a center's tokens at once](security/amendment-switches-all-tokens-at-once.md)
+- [An approval was confirmed before the approving center had saved it](security/approval-confirmed-before-it-is-saved.md)
 - [Browsers trust a retired key](security/browsers-trust-a-retired-key.md)
 - [A crash left a change out of the audit log](security/crash-leaves-a-change-out-of-the-audit-log.md)
 - [A cut-off replica took a withdrawn token](security/cut-off-replica-takes-a-withdrawn-token.md)

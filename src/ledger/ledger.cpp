@@ -165,6 +165,7 @@ class Replica final : public Ledger {
     return context_.log.chain_at(other).bytes() == chain ? Kinship::prefix : Kinship::other_history;
   }
   [[nodiscard]] Slot position() const override { return context_.log.position(); }
+  [[nodiscard]] Slot synced_position() const override { return context_.log.synced_position(); }
   [[nodiscard]] const Digest& chain() const override { return context_.log.chain(); }
   [[nodiscard]] std::vector<Entry> entries(Slot after, std::size_t limit) const override {
     return context_.log.entries(after, limit);

@@ -141,6 +141,8 @@ class Ledger {
   [[nodiscard]] virtual bool superseded() const = 0;
   [[nodiscard]] virtual Kinship kinship(Slot position, std::string_view chain) const = 0;
   [[nodiscard]] virtual Slot position() const = 0;
+  /// How many of those entries this replica would find after a power cut.
+  [[nodiscard]] virtual Slot synced_position() const = 0;
   /// At `position`.
   [[nodiscard]] virtual const Digest& chain() const = 0;
   /// Up to `limit` entries after slot `after`.

@@ -5,6 +5,7 @@ import shutil
 from amendments import amend, approve, await_adoption, change_authority, draft_command, write_cards
 from deployment import Deployment, synth
 from open_bugs import promised, within
+from shims import build_shim
 from tiny import Network
 
 from harness.replica import wait_until
@@ -145,3 +146,29 @@ def test_a_key_is_retired_while_a_new_authority_awaits_adoption(program, tmp_pat
         federation.kill(stolen)
         federation.replicas[1] = federation.pack("area-1", 1, tmp_path / "spare")
         federation.restart([federation.replicas[1]])
+
+
+SLOW_TO_WRITE_CHARTERS = """
+#define _GNU_SOURCE
+#include <string.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+ssize_t pwrite64(int file, const void *bytes, size_t count, off64_t offset) {
+  if (memmem(bytes, count, "BEGIN CERTIFICATE", 17)) usleep(200000);
+  return syscall(SYS_pwrite64, file, bytes, count, offset);
+}
+"""
+
+
+def test_a_confirmed_approval_is_on_a_slow_disk_too(program, study, tmp_path):
+    federation = Deployment(program, study, tmp_path)
+    federation.move_to_own_folders("area-3")
+    away, slow = federation.centers["area-3"], ["env", f"LD_PRELOAD={build_shim(SLOW_TO_WRITE_CHARTERS, tmp_path)}"]
+    for replica in away:
+        replica.command = [*slow, *replica.command]
+    with federation.running():
+        change_the_other_authorities_without("area-3", federation, tmp_path / "next.toml")
+        for replica in away:
+            replica.command = replica.command[len(slow) :]
+        federation.start(away)
+        promised(within(20, away[0].is_healthy), "it refuses every peer's certificate")

@@ -30,6 +30,20 @@ std::optional<Refusal> objection_to(Physics physics, const solver::AreaSolver* n
   return std::nullopt;
 }
 
+/// A center that returns after the others have changed their authorities trusts them only by its own disk's approval.
+void confirm_once_synced(const ClientService::Context& context, const peer::Amendment& amendment, ledger::Slot position,
+                         Duration time_left, const Answered<std::vector<CenterId>>& done) {
+  constexpr Duration period = std::chrono::milliseconds(2);
+  if (context.ledger.synced_position() >= position) {
+    done(context.ledger.awaited(amendment));
+  } else if (time_left < period) {
+    done(Refusal{Obstacle::unavailable, "the ledger has recorded the approval, but this replica has not saved it yet"});
+  } else {
+    context.runtime.after(
+        period, [=, &context] { confirm_once_synced(context, amendment, position, time_left - period, done); });
+  }
+}
+
 void propose(const ClientService::Context& context, ReadWatermark& watermark, const ApprovalRequest& request,
              const Answered<std::vector<CenterId>>& done) {
   const peer::Amendment& amendment = request.amendment;
@@ -43,7 +57,7 @@ void propose(const ClientService::Context& context, ReadWatermark& watermark, co
   const auto recorded = [&context, amendment] { return !is_awaited(context, amendment); };
   watermark.hold(ledger_patience, recorded, [&context, amendment, recorded, done] {
     if (recorded()) {
-      done(context.ledger.awaited(amendment));
+      confirm_once_synced(context, amendment, context.ledger.position(), ledger_patience, done);
     } else {
       done(Refusal{Obstacle::unavailable, "the ledger has not recorded the approval yet; it may still do so"});
     }
@@ -55,7 +69,7 @@ void propose(const ClientService::Context& context, ReadWatermark& watermark, co
 void record_approval(const ClientService::Context& context, ReadWatermark& watermark, const ApprovalRequest& request,
                      const Answered<std::vector<CenterId>>& done) {
   if (!is_awaited(context, request.amendment)) {
-    done(context.ledger.awaited(request.amendment));
+    confirm_once_synced(context, request.amendment, context.ledger.position(), ledger_patience, done);
     return;
   }
   // The larger center starts only from a majority of disks that have served, and that may be all there are now.
