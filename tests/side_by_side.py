@@ -27,6 +27,8 @@ LONGEST_FIRST = (
     "test_amendments_under_load.py",
     "test_backup_and_verify.py",
     "test_after_a_cut.py",
+    "test_raw_fields.py",
+    "test_whole_file.py",
     *(f"tests/{subject}/" for subject in ("round", "ledger", "store", "node", "solver", "api", "cli")),
     "test_old_disks.py",
 )

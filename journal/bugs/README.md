@@ -78,6 +78,7 @@
 - [A ring bus of resistive breakers is refused](base-case/ring-of-resistive-breakers-refused.md)
 - [A series capacitor hid two noses](base-case/series-capacitor-hides-two-noses.md)
 - [A series-compensated line was taken for the lower branch](base-case/series-compensated-line-taken-for-the-lower-branch.md)
+- [A shortfall behind a weak line is `diverged`](base-case/shortfall-behind-a-weak-line-is-diverged.md)
 - [A small island that lacked power was solved](base-case/shortfall-solved-in-a-small-island.md)
 - [A base case between two sound roots was refused](base-case/solvable-base-case-refused-between-two-roots.md)
 - [A sound root beside a resonance is refused](base-case/sound-root-beside-a-resonance-is-refused.md)

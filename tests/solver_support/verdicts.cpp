@@ -303,8 +303,10 @@ class Judge {
       // If the curve turns at once, it never shows that units which cannot move have nothing to spare.
       const bool has_none = each.island.slack.headroom(1) == 0 && each.island.slack.headroom(-1) == 0;
       const double taken_pu = each.state.slack[each.island.slack.island];
-      const bool turns_at_its_end =
-          !each.is_complete() && std::abs(taken_pu) > (1 - share_tolerance) * each.island.slack.headroom(taken_pu);
+      const double headroom_pu = each.island.slack.headroom(taken_pu);
+      constexpr double most_left_pu = 1e-4;
+      const bool turns_at_its_end = !each.is_complete() && headroom_pu - std::abs(taken_pu) <
+                                                               std::min(share_tolerance * headroom_pu, most_left_pu);
       return each.headroom_end || turns_at_its_end || each.has_stalled() ||
              (each.is_complete() ? each.has_event_at_end() : has_none) || each.has_root_past_headroom();
     };
