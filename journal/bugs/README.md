@@ -681,6 +681,7 @@
 - [Three leads on rounds and links that were ruled out](snapshots/leads-on-rounds-and-links.md)
 - [A snapshot that was refused alone is pending again](snapshots/lone-refusal-is-pending-again.md)
 - [A refusal turned from unreachable to late](snapshots/lone-refusal-turns-late.md)
+- [The lone survivor was blamed](snapshots/lone-survivor-is-blamed.md)
 - [One outage's search could cost the whole snapshot](snapshots/long-searches-make-far-snapshots-late.md)
 - [Failing hubs got every center blamed](snapshots/lost-hubs-get-every-center-blamed.md)
 - [A low ID stayed pending past its deadline](snapshots/low-id-stays-pending-past-the-deadline.md)

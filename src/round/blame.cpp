@@ -154,13 +154,23 @@ void name_interrupted(const TimeoutReports& timeout_reports, const Membership& m
   *incomplete.mutable_unfinished_centers() = incomplete.missing_centers();
 }
 
-/// If nobody else is missing, a center that has refused alone was the one out of reach.
-void keep_the_reason_told(const TimeoutReports& timeout_reports, peer::Incomplete& incomplete) {
+/// If nobody else is missing or was down, a center that has refused alone was the one out of reach.
+void keep_the_reason_told(const TimeoutReports& timeout_reports, const Membership& membership,
+                          peer::Incomplete& incomplete) {
   std::set<std::uint32_t> alone;
   for (const auto& [replica, timeout_report] : timeout_reports) {
     if (timeout_report.refused_alone()) {
       alone.insert(raw(replica.center));
       incomplete.set_reason(peer::REASON_UNREACHABLE);
+    }
+  }
+  if (alone.empty() || !incomplete.missing_centers().empty()) {
+    return;
+  }
+  const std::set<CenterId> awake = awake_throughout(timeout_reports, membership);
+  for (const Center& center : membership.centers) {
+    if (!awake.contains(center.id) && !alone.contains(raw(center.id))) {
+      incomplete.add_missing_centers(raw(center.id));
     }
   }
   if (incomplete.missing_centers().empty()) {
@@ -201,7 +211,7 @@ peer::Incomplete blame(const TimeoutReports& given, const Membership& membership
       incomplete.set_reason(peer::REASON_UNREACHABLE);
     }
   }
-  keep_the_reason_told(given, incomplete);
+  keep_the_reason_told(given, membership, incomplete);
   return incomplete;
 }
 

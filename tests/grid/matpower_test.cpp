@@ -31,10 +31,11 @@ TEST(Matpower, ReadsEveryColumn) {
   EXPECT_EQ(grid.buses[3], (Bus{40, BusType::pq, 50, 0, 0, 5, 2, 1, 0, 400, 1, 1.1, 0.9, 0, false, 0}));
   EXPECT_EQ(grid.generators[0], (Generator{1, 0, 100, 0, HUGE_VAL, -HUGE_VAL, 1.02, true, 300, 0, true}));
   EXPECT_EQ(grid.generators[2], (Generator{3, 2, 0, 0, 40, -40, 1.01, false, 80, 10, true}));
-  EXPECT_THAT(grid.branches[0],
-              FieldsAre(1, 0, 1, FieldsAre(0.01, 0.1, 0.02, FieldsAre(100, 110, 120), 1, 0, true, 0, 0, 0, false)));
+  EXPECT_THAT(
+      grid.branches[0],
+      FieldsAre(1, 0, 1, FieldsAre(0.01, 0.1, 0.02, FieldsAre(100, 110, 120), 1, 0, true, 0, 0, 0, false, false)));
   EXPECT_THAT(grid.branches[1],
-              FieldsAre(2, 1, 2, FieldsAre(0, 0.2, 0, FieldsAre(200, 0, 0), 1.05, 10, true, 0, 0, 0, false)));
+              FieldsAre(2, 1, 2, FieldsAre(0, 0.2, 0, FieldsAre(200, 0, 0), 1.05, 10, true, 0, 0, 0, false, false)));
 }
 
 TEST(Matpower, OtherSpellingsGiveTheSameGrid) {
@@ -135,10 +136,11 @@ TEST(Matpower, ACenterDeclaresItsTiesAlone) {
     900 6 4 40 0 400 0.01 0.1 0.2 500 0 0 0 0 1;
     800 5 3 2  1 220 0    0.1 0   500 0 0 1.1 5 0;
   ];)");
-  EXPECT_THAT(read(model).ties,
-              ElementsAre(FieldsAre(TieId{800}, 5, CenterId{3}, 1, true, 220,
-                                    FieldsAre(0, 0.1, 0, FieldsAre(500, 0, 0), 1.1, 5, false, 0, 0, 0, false), false),
-                          FieldsAre(TieId{900}, 6, CenterId{4}, 3, false, 400, testing::_, false)));
+  EXPECT_THAT(
+      read(model).ties,
+      ElementsAre(FieldsAre(TieId{800}, 5, CenterId{3}, 1, true, 220,
+                            FieldsAre(0, 0.1, 0, FieldsAre(500, 0, 0), 1.1, 5, false, 0, 0, 0, false, false), false),
+                  FieldsAre(TieId{900}, 6, CenterId{4}, 3, false, 400, testing::_, false)));
   EXPECT_THAT([&] { read(replaced(model, "900 6", "900 4")); }, refuses_with("line 22: row 1 of mpc.tie: BRANCH_ID 4"));
   EXPECT_THAT([&] { read(replaced(model, "900 6", "800 6")); }, refuses_with("TIE_ID 800"));
   EXPECT_THAT([&] { read(replaced(model, "3 2  1", "3 2 0")); }, refuses_with("TAP and SHIFT"));

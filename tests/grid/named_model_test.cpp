@@ -52,7 +52,8 @@ TEST(NamedModel, IsTheSameAfterItsTextAndItsStoredForm) {
   EXPECT_EQ(write_outages(stored.outages, stored.grid),
             "id,kind,element\na,busbar,4\na,switch,2\nb,branch,3\nb,branch,4\nb,branch,5\n");
   EXPECT_EQ(label_at(stored.grid, Table::substation, 0), "Hill, upper");
-  EXPECT_THAT(stored.grid.equipment->actions, ElementsAre(FieldsAre(0, "load", "Mill", "status", 0, Operation::set)));
+  EXPECT_THAT(stored.grid.equipment->actions,
+              ElementsAre(FieldsAre(0, "load", "Mill", "status", 0, Operation::set, false)));
 }
 
 TEST(NamedModel, ReadsTheSameAsASpreadsheetSavesIt) {

@@ -55,7 +55,8 @@ branch,2,rate_b,13
 branch,2,rate_c,14)"));
   EXPECT_EQ(grid.buses[2], (Bus{30, BusType::pv, 1, 2, 3, 4, 2, 1, 0, 220, 1, 1.1, 0.9, 0, false, 0}));
   EXPECT_EQ(grid.generators[2], (Generator{3, 2, 5, 6, 9, -10, 1.07, true, HUGE_VAL, 8, true}));
-  EXPECT_THAT(grid.branches[1].circuit, FieldsAre(0, 0.2, 0, FieldsAre(12, 13, 14), 1, 11, false, 0, 0, 0, false));
+  EXPECT_THAT(grid.branches[1].circuit,
+              FieldsAre(0, 0.2, 0, FieldsAre(12, 13, 14), 1, 11, false, 0, 0, 0, false, false));
 }
 
 TEST(Snapshot, FilesAsPeopleSaveThemReadAlike) {

@@ -62,10 +62,10 @@ TEST(Split, EachCenterGetsItsHalfOfATie) {
   const auto ratings = FieldsAre(200, 0, 0);
   EXPECT_THAT(models.at(CenterId{1}).grid.ties[0],
               FieldsAre(TieId{2}, 2, CenterId{2}, 1, true, 220,
-                        FieldsAre(0, 0.2, 0, ratings, 1.05, 10, true, 0, 0, 0, false), false));
+                        FieldsAre(0, 0.2, 0, ratings, 1.05, 10, true, 0, 0, 0, false, false), false));
   const Grid& second = models.at(CenterId{2}).grid;
   EXPECT_THAT(second.ties[0], FieldsAre(TieId{2}, 2, CenterId{1}, 0, false, 220,
-                                        FieldsAre(0, 0.2, 0, ratings, 1, 0, true, 0, 0, 0, false), false));
+                                        FieldsAre(0, 0.2, 0, ratings, 1, 0, true, 0, 0, 0, false, false), false));
   EXPECT_THAT(second.branches, ElementsAre(FieldsAre(3, 0, 1, testing::_)));
   EXPECT_EQ(second.buses.size(), 2);
   EXPECT_EQ(second.generators[0].element, 2);

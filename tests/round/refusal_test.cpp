@@ -45,6 +45,30 @@ TEST(Refusal, KeepsTheReasonThatACenterGaveAlone) {
   }
 }
 
+TEST(Refusal, NamesThoseThatWereDownThoughTheSurvivorHasRestarted) {
+  Federation federation(1, {.deadline = 4s});
+  federation.publish(1);
+  const CenterId survivor{1};
+  for (const CenterId center : {CenterId{2}, CenterId{3}}) {
+    federation.submit(2, center);
+  }
+  federation.world().run_for(200ms);
+  const auto both = [&](void (Machine::*act)()) {
+    federation.each_replica_of(CenterId{2}, act);
+    federation.each_replica_of(CenterId{3}, act);
+  };
+  both(&Machine::crash);
+  federation.submit(2, survivor);
+  federation.world().run_for(10s);
+  ASSERT_TRUE(federation.refused_alone(2, survivor));
+  for (const ReplicaId id : federation.membership().replicas_of(survivor)) {
+    federation.machine(id).restart();
+    federation.world().run_for(6s);
+  }
+  both(&Machine::start);
+  expect_refusal(federation, 2, peer::REASON_UNREACHABLE, {2, 3});
+}
+
 class AbsentCenter : public ::testing::TestWithParam<Phase> {
  protected:
   AbsentCenter() {
