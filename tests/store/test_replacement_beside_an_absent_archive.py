@@ -8,6 +8,10 @@ from test_replaced_archives import archive, give_up_archive, holds, sync
 from harness.replica import wait_until
 
 
+def blobs_in(folder):
+    return {path.name for path in folder.rglob("[0-9a-f]" * 64)}
+
+
 def test_the_replacement_is_not_healthy_while_the_last_copy_is_out_of_reach(program, study, tmp_path):
     with Deployment(program, study, tmp_path).running() as federation:
         center = first, second, _ = federation.centers["area-1"]
@@ -26,6 +30,8 @@ def test_the_replacement_is_not_healthy_while_the_last_copy_is_out_of_reach(prog
         federation.kill(*center)
         federation.restart(center)
         wait_until(lambda: all(counted(each, "blob_spared") for each in (first, second)), "the detail has expired")
+        archived, third = blobs_in(tmp_path / "archive-1"), federation.center_folder("area-1") / "data/replica-2"
+        wait_until(lambda: archived - blobs_in(third), "the third has erased its copy")
 
         away = (tmp_path / "archive-1").rename(tmp_path / "unmounted")
         federation.wipe(first)

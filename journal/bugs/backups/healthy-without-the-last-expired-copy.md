@@ -15,3 +15,5 @@ covers a silent sibling and a full disk too, as the repair of a running replica 
 replaced.
 
 **Test.** `tests/store/test_replacement_beside_an_absent_archive.py`.
+
+**A race in the test.** It failed once because the third replica had not yet erased its copy, so the archive's was not the last. It now waits for that.
