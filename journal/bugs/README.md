@@ -95,6 +95,7 @@
 - [Searches of the audit log starved a center](clients/audit-searches-starve-a-center.md)
 - [A blackout raised no alarm](clients/blackout-raises-no-alarm.md)
 - [Buses of one name shared their alarms](clients/buses-of-one-name-share-their-alarms.md)
+- [Cautions count the pieces of a bus](clients/cautions-count-the-pieces-of-a-bus.md): `unsolved_here` and `settled_violation` count a bus once for each side of its rated switches.
 - [A center named `next` broke the console's studies](clients/center-named-next-breaks-console-studies.md)
 - [Leads on the clients](clients/client-leads.md)
 - [Closing a coupler cleared a low voltage](clients/closing-a-coupler-clears-a-low-voltage.md)
@@ -318,15 +319,18 @@
 - [One solar, wind or battery plant gets a CGMES 3 network refused](files/cgmes3-solar-and-battery-plants-are-refused.md)
 - [CGMES 3 voltage limits are dropped unless their type has one particular name](files/cgmes3-voltage-limits-are-dropped.md)
 - [CGMES 3 without breakers got an outage of everything](files/cgmes3-without-breakers-gets-a-blackout-outage.md)
+- [A chosen reference wakes an idle unit](files/chosen-reference-wakes-an-idle-unit.md): If a center's own file has no swing bus, and each of its plants has a running unit at 0 MW or below, one of those shares the slack.
 - [A comma still split a number](files/comma-still-splits-a-number.md)
 - [A compensator that regulates a line's reactive flow is given that flow as its own output](files/compensator-takes-a-flow-target-as-its-output.md)
 - [A change in MW was shared with units that are off](files/con-change-is-shared-with-units-that-are-off.md)
+- [A change of load misses a negative load](files/con-change-misses-a-negative-load.md): A `.con` change in MW never makes a negative load more negative. At a bus with loads of 100 and -80 MW, an increase of 30 MW adds 150.
 - [A plant that a list set to 0 MW stayed at its PMIN](files/con-generation-set-to-zero-stays-at-pmin.md)
 - [A `.con` list stayed as it was worked out for the first export](files/con-list-stays-as-in-the-first-export.md)
 - [`MOVE` lost the load's reactive power](files/con-move-loses-the-reactive-load.md)
 - [`DISCONNECT THREEWINDING AT BUS` opens all windings](files/con-opens-all-windings-for-one.md)
 - [A rule skipped a transformer with a line's buses and circuit](files/con-rule-skips-a-transformer-beside-a-line.md)
 - [A second change of a plant undid the first](files/con-second-change-undoes-the-first.md)
+- [A load that is shed becomes a capacitor](files/con-shed-load-becomes-a-capacitor.md): If a `.con` statement takes more MW off a bus than it draws, its loads stop at 0 MW but their reactive power goes on below 0.
 - [A statement that fits a line and a transformer took one in silence](files/con-statement-fits-a-line-and-a-transformer.md)
 - [A converter that ran alone was switched off](files/converter-that-runs-alone-is-switched-off.md)
 - [Two coupled plants had one share](files/coupled-plants-lose-a-share.md)
@@ -336,6 +340,7 @@
 - [A DC point between two owners was joined as AC](files/dc-boundary-point-becomes-an-ac-line.md)
 - [With `--area`, a DC line is lost at one end only](files/dc-line-between-members-is-lost-at-one-end-only.md)
 - [No center studies the loss of a whole DC line between members](files/dc-line-between-members-is-never-lost-whole.md)
+- [A DC line from a dead bus delivers](files/dc-line-from-a-dead-bus-delivers.md): With `--area`, a DC line keeps its power though the file has its far bus isolated or dark.
 - [A DC line's losses vanished in later CGMES exports](files/dc-losses-vanish-in-later-exports.md)
 - [Ditto marks swallowed rows](files/ditto-marks-swallow-rows.md)
 - [Three readings registered a model in each cycle](files/drifting-readings-register-a-model-each-cycle.md)
@@ -350,6 +355,7 @@
 - [One missing row in a CGMES tap table puts the phase shifter at 0°](files/gap-in-a-tap-table-zeroes-the-phase-shifter.md)
 - [A MAT file of version 7.3 with many names is refused](files/hdf5-mat-file-with-many-names-refused.md)
 - [The identifiers 007 and 7 collided](files/identifiers-007-and-7-collide.md)
+- [An idle namesake displaces a live tie](files/idle-namesake-displaces-a-live-tie.md): With `--area`, if ties share a circuit identifier and one of lower impedance is added or left out, even an idle one, a live tie can become a fixed load, or every snapshot is refused.
 - [A unit that stood still got every export refused](files/idle-unit-gets-every-export-refused.md)
 - [An IIDM compensator that is off makes its last reactive setpoint](files/iidm-compensator-that-is-off-makes-reactive-power.md)
 - [An IIDM limit without a duration hid the permanent one](files/iidm-limit-without-a-duration-hides-the-permanent-one.md)
@@ -372,6 +378,7 @@
 - [A later SSH that lacks a control, an exchange or an open terminal is filled with defaults](files/later-ssh-silently-loses-controls-and-injections.md)
 - [Leads on the importer that are no bugs](files/leads-on-the-importer-that-are-no-bugs.md)
 - [Legal forms of RAW are refused or misnamed](files/legal-forms-of-raw-are-refused.md)
+- [Listing a rated breaker moves its flow](files/listing-a-rated-breaker-moves-its-flow.md): Where rated switches form a loop, listing one in an outage changes their flows in the base case. Two like couplers then carry a third and two thirds.
 - [Load that was thrown over counted as lost](files/load-that-is-thrown-over-counts-as-lost.md)
 - [A converter kept an island alive](files/lone-converter-keeps-an-island-alive.md)
 - [A longer cycle ended all publishing of exports that are numbered by time](files/longer-cycle-ends-all-publishing.md)
@@ -383,6 +390,7 @@
 - [A MATLAB `table` in a case was read as empty](files/mat-table-object-read-as-empty.md)
 - [A sound MAT file with a MATLAB string was refused as damaged](files/mat-with-strings-refused-as-damaged.md)
 - [A last table that had lost its name was dropped](files/mat-zeroed-last-table-dropped.md)
+- [A mixed load registers a model in each cycle](files/mixed-load-registers-a-model-each-cycle.md): With `--watch`, a RAW load that has both a constant part and one that follows the voltage registers a new model whenever their ratio changes.
 - [An export that moved the swing bus was solved with the old one](files/moved-swing-bus-is-ignored-by-the-watch.md)
 - [An ordinary move of a RAW tap registered a new model](files/moving-a-tap-registers-a-new-model.md)
 - [A neighbour's equipment got files other than RAW refused](files/neighbours-equipment-refuses-other-formats.md)
@@ -391,6 +399,7 @@
 - [Octave's blocks were misread](files/octave-blocks-misread.md)
 - [The importer took an older default list for the user's own](files/older-default-list-is-refused.md)
 - [An open breaker at a boundary point carries power](files/open-breaker-at-a-boundary-carries-power.md)
+- [An open line to an outsider raises an alarm](files/open-line-to-an-outsider-raises-an-alarm.md): With `--own`, a line to an unpaired boundary that is off, while the file keeps its injection, raises `dark_here` though all the center's buses are live.
 - [Opening one end of a line registers a new model](files/opening-one-end-registers-a-new-model.md)
 - [A cycle's export with a CGMES 3 Operation profile is refused](files/operation-profile-is-taken-for-new-equipment.md)
 - [Ordinary `.con` files are refused](files/ordinary-con-files-are-refused.md)
@@ -811,6 +820,7 @@
 - [A study that corrected a refused snapshot failed as unbalanced](studies/correction-study-fails-as-unbalanced.md)
 - [A forecast that every replica had dropped gave no reason](studies/dropped-forecast-has-no-reason.md)
 - [A forecast changed another load in a new model](studies/forecast-changes-the-wrong-load-in-a-new-model.md)
+- [A forecast for an idle node is ignored](studies/forecast-for-an-idle-node-is-ignored.md): If a UCTE node draws 0 MW in the snapshot, a forecast of its load is confirmed and has no effect.
 - [A forecast without rows counted as one](studies/forecast-without-rows-counts-as-a-forecast.md)
 - [New clients sent an unknown field](studies/new-clients-send-an-unknown-field.md)
 - [A forecast was read by a later model](studies/old-forecast-takes-a-later-model.md)
@@ -818,6 +828,7 @@
 - [A minority's partial cuts made studies late](studies/partial-cuts-make-studies-late.md)
 - [A forecast's own second try was called overtaken](studies/repeated-forecast-is-called-overtaken.md)
 - [A study credited its changes with what an amendment did](studies/study-after-an-amendment-clears-violations.md)
+- [A study closes a breaker in vain](studies/study-closes-a-breaker-in-vain.md): CGMES loads, units and shunts behind an open breaker are imported as out of service. A study that closes the breaker leaves them off, and does not say so.
 - [A study judged changes by the curve](studies/study-judges-changes-by-the-curve-and-not-the-snapshot.md)
 - [A study said that an unassessed outage had a solution](studies/study-says-an-unassessed-outage-had-a-solution.md)
 - [A study took a file that was cut off](studies/study-takes-a-cut-off-file.md)

@@ -1,0 +1,16 @@
+# An idle namesake displaces a live tie
+
+> With `--area`, if ties share a circuit identifier and one of lower impedance is added or left out, even an idle one, a
+> live tie can become a fixed load, or every snapshot is refused.
+
+Open. Found by a model tester of the clients and connectors.
+
+**How it showed.** Two ties of 0.2 and 0.3 pu shared an identifier. Once the exports also had an idle one of 0.1 pu,
+they were published with 90 and 0 MW, for 54 and 36. The same happened at a founding where only one file had the idle
+line. Where one owner deleted an idle line that the other kept, the snapshot was refused as a `tie_disagreement`.
+
+**Cause.** `_names_by_impedance` in `own_area.py` names a boundary by the line's rank in this file, idle lines included.
+The ranks shift, and nothing compares the impedances of the paired halves. `_favour_live_namesake` covers only a charter
+with a single such tie.
+
+**Test.** `tests/importer/test_namesakes_and_mixed_loads.py`, marked with this name.
