@@ -12,6 +12,7 @@
 - [A backup lacked a model that had just been confirmed](backups/backup-lacks-a-just-confirmed-model.md)
 - [A backup of a parted replica was called whole](backups/backup-of-a-parted-replica-is-called-whole.md)
 - [A backup of a read-only disk was called whole](backups/backup-of-a-replica-that-cannot-write.md)
+- [A backup skips damaged detail that has expired in an archive](backups/backup-skips-damaged-expired-detail.md)
 - [`backup` took a replica that gave no answer for a stopped one](backups/backup-takes-a-running-replica-for-stopped.md)
 - [Backups from before an amendment never started](backups/backups-before-an-amendment-never-start.md)
 - [Empty disks that started first passed for sound ones](backups/copied-ledgers-pass-for-sound-disks.md)
@@ -27,7 +28,9 @@
 - [A monitor starved a backup](backups/monitor-starves-a-backup.md)
 - [The newest backup was useless if it started last](backups/newest-backup-that-starts-last-is-useless.md)
 - [A backup from before a sibling's move made that sibling wait again](backups/old-backup-revives-a-move.md)
+- [A sibling's older backup ends the wait for the newest](backups/older-backup-of-a-sibling-ends-the-wait.md)
 - [One restored replica blocked a cold start](backups/one-restored-replica-blocks-a-cold-start.md)
+- [Packed machines erase detail that their siblings keep](backups/packed-machines-erase-kept-detail.md)
 - [A restart ended the wait for the newest backup](backups/restart-ends-the-wait-for-the-newest-backup.md)
 - [A restore lost a new model without a word](backups/restore-loses-a-new-model-without-a-word.md)
 - [`restore` left missing blobs marked as held](backups/restore-marks-missing-blobs-as-held.md)
@@ -653,6 +656,7 @@
 - [`recover` did not name withdrawals](security/recover-brings-a-withdrawn-token-back-unannounced.md)
 - [A renewal shuts out a replica that is still running](security/renewal-shuts-out-a-running-replica.md)
 - [Restored keys brought a withdrawn token back](security/restored-keys-bring-a-withdrawn-token-back.md)
+- [A restored note blocks the list of tokens](security/restored-note-blocks-the-token-list.md)
 - [The commands sent the new token to a retired key](security/retired-key-gets-the-new-token.md)
 - [A replica that had missed a retirement let the old key in](security/retired-key-let-in-by-a-returning-replica.md)
 - [A returning replica took a retired key until it heard better](security/retired-key-taken-until-the-news-arrives.md)

@@ -1,0 +1,13 @@
+# A sibling's older backup ends the wait for the newest
+
+Open as `older-backup-of-a-sibling-ends-the-wait`. Found by a model tester of the operator's tools.
+
+**How it showed.** Every replica had a backup of its own, each a little newer than the one before. All disks were lost,
+all backups restored, and the replica with the newest started later than `grace_s` after the rest. The others had begun
+another history without `recover`. They gave 404 for a published solution that the last backup had, and the last replica
+stopped for a different history.
+
+**Cause.** `Survey::is_back` takes a majority of a center for the whole of it as soon as any replica that answers is
+restored.
+
+**Test.** `tests/store/test_backups_of_every_replica.py`.
