@@ -832,7 +832,7 @@
 - [A minority's partial cuts made studies late](studies/partial-cuts-make-studies-late.md)
 - [A forecast's own second try was called overtaken](studies/repeated-forecast-is-called-overtaken.md)
 - [A study credited its changes with what an amendment did](studies/study-after-an-amendment-clears-violations.md)
-- [A study closes a breaker in vain](studies/study-closes-a-breaker-in-vain.md): CGMES loads, units and shunts behind an open breaker are imported as out of service. A study that closes the breaker leaves them off, and does not say so.
+- [A study closes a breaker in vain](studies/study-closes-a-breaker-in-vain.md): In CGMES and IIDM, devices behind an open breaker are imported as out of service. A study that closes the breaker leaves them off, and does not say so.
 - [A study judged changes by the curve](studies/study-judges-changes-by-the-curve-and-not-the-snapshot.md)
 - [A study said that an unassessed outage had a solution](studies/study-says-an-unassessed-outage-had-a-solution.md)
 - [A study took a file that was cut off](studies/study-takes-a-cut-off-file.md)

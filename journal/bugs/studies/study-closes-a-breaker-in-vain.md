@@ -1,6 +1,6 @@
 # A study closes a breaker in vain
 
-> CGMES loads, units and shunts behind an open breaker are imported as out of service. A study that closes the breaker
+> In CGMES and IIDM, devices behind an open breaker are imported as out of service. A study that closes the breaker
 > leaves them off, and does not say so.
 
 Open. Found by a model tester of the clients and connectors.
@@ -12,3 +12,6 @@ gave 100 MW more. A capacitor and a unit did the same.
 the file has it in service and connected.
 
 **Test.** `tests/importer/test_idle_equipment.py`, marked with this name.
+
+IIDM with nodes and breakers does the same, also for DC converters: `powsybl/devices.py` takes `connected` as the
+status. Closing the breaker of a line works.
