@@ -21,6 +21,7 @@
 - [What had expired in an archive was not brought back](backups/expired-archive-is-not-copied-back.md)
 - [Expired detail outlasted every limit](backups/expired-detail-outlasts-every-limit.md)
 - [A replica was healthy just after losing its archive](backups/healthy-just-after-losing-its-archive.md)
+- [A restored center is healthy while one archive has its history](backups/healthy-while-one-archive-has-the-history.md)
 - [A replaced machine was healthy without the last expired copy](backups/healthy-without-the-last-expired-copy.md)
 - [An archive that was mounted late gave no model back](backups/late-archive-gives-no-model-back.md)
 - [A lost archive still counted as held](backups/lost-archive-still-counted-as-held.md)
