@@ -469,6 +469,7 @@
 - [With `--area`, a line that the neighbours write from opposite ends is no tie](files/tie-written-from-its-other-end-is-no-tie.md)
 - [A transformer that ends at a boundary point loses its phase shift and its ratio](files/transformer-at-a-boundary-loses-its-taps.md)
 - [Two transformers with one identifier were refused](files/transformers-with-one-identifier-are-refused.md)
+- [Opening a twin tie registers a model](files/twin-tie-registers-a-model.md)
 - [Of two SSHs in one export, one gives the time and the other the readings](files/two-sshs-of-one-owner-are-mixed.md)
 - [UCTE's names are not kept as labels](files/ucte-names-are-not-kept-as-labels.md)
 - [A UCTE unit with equal reactive limits has none](files/ucte-reactive-limits-are-widened.md)

@@ -149,18 +149,18 @@ std::string with_ordered_buses(const std::string& name) {
 /// By boundary, its owners in the order of their cards, each with its nominal voltage.
 using Declared = std::map<std::string, std::vector<std::pair<const Center*, double>>>;
 
-/// Of several branches with one name, one is the neighbour's only such branch.
+/// Neighbours may differ on how many branches have one name, and on their reactances. A pair keeps the first name.
 void pair_namesakes(Declared& declared) {
-  for (auto ranked = declared.begin(); ranked != declared.end();) {
-    const auto plain = declared.find(grid::without_rank(ranked->first));
-    if (ranked->second.size() == 1 && plain != declared.end() && plain->second.size() == 1 &&
-        plain->second.front().first != ranked->second.front().first) {
-      const bool is_earlier = std::less()(ranked->second.front().first, plain->second.front().first);
-      plain->second.insert(is_earlier ? plain->second.begin() : plain->second.end(), ranked->second.front());
-      ranked = declared.erase(ranked);
-    } else {
-      ++ranked;
+  std::vector<grid::Namesake> lone;
+  for (const auto& [name, ends] : declared) {
+    if (ends.size() == 1) {
+      lone.push_back({name, ends.front().first->id});
     }
+  }
+  for (const auto& [first, second] : grid::nearest_namesakes(lone)) {
+    auto& ends = declared.at(lone[first].name);
+    ends.push_back(declared.extract(lone[second].name).mapped().front());
+    std::ranges::sort(ends);
   }
 }
 
@@ -221,6 +221,12 @@ std::vector<BoundaryEnd> boundary_ends(const grid::Grid& grid) {
   for (std::size_t tie = 0; grid.equipment && tie < grid.ties.size(); ++tie) {
     if (const std::string& name = grid.equipment->ties[tie].boundary; !name.empty()) {
       ends.push_back({name, grid.ties[tie].base_kv});
+    }
+  }
+  for (std::int32_t unit = 0; grid.equipment && unit < std::ssize(grid.generators); ++unit) {
+    if (const std::string_view name = grid::name_at(grid, grid::Table::gen, unit);
+        grid.equipment->units[unit].dc_end && !name.empty()) {
+      ends.push_back({std::string(name), 1});  // The two ends' voltages need not agree.
     }
   }
   // The model's own order is none of the others' business.

@@ -8,6 +8,7 @@
 #include "base/malformed.hpp"
 #include "solver/area/network.hpp"
 #include "solver/islands/parts.hpp"
+#include "solver/islands/shared_circuits.hpp"
 
 namespace tieline::study {
 namespace {
@@ -175,20 +176,19 @@ void keep_dead(const peer::Assessment& solution, peer::Outline& outline) {
 }
 
 // The base case refuses a tie whose two owners differ on its impedance.
-void state_as_neighbours_do(const solver::PerCenter<peer::Outline>& present, peer::Outline& outline) {
+void state_as_neighbours_do(const solver::PerCenter<peer::Outline>& present, const peer::Circuits& shared,
+                            peer::Outline& outline) {
   for (peer::Half& half : *outline.mutable_halves()) {
     const auto neighbour = present.find(CenterId{half.peer()});
     if (neighbour == present.end()) {
       continue;
     }
     const peer::Half& other = *std::ranges::find(neighbour->second.halves(), half.id(), &peer::Half::id);
-    half.set_own_half(other.own_half());
-    half.set_r_pu(other.r_pu());
-    half.set_x_pu(other.x_pu());
-    half.set_b_pu(other.b_pu());
-    half.set_g_pu(other.g_pu());
-    half.set_g_asym_pu(other.g_asym_pu());
-    half.set_b_asym_pu(other.b_asym_pu());
+    // Its equivalent has its half of the circuit that it stated, if the neighbour took that.
+    const auto stated = std::ranges::find(shared.halves(), half.id(), &peer::Half::id);
+    const peer::Half& model = stated != shared.halves().end() && stated->peer() == half.peer() ? *stated : other;
+    half.set_own_half(model.own_half());
+    solver::state_circuit(solver::circuit_of(model), half);
   }
 }
 
@@ -239,7 +239,7 @@ StandIns stand_ins(const solver::PerCenter<peer::LastEquivalent>& absent,
     StandIn& stand_in = built[center];
     stand_in.area_case = solver::AreaSolver::create(center, {std::move(grid)}, {}, physics)->open({});
     stand_in.outline = stand_in.area_case->outline();
-    state_as_neighbours_do(present, stand_in.outline);
+    state_as_neighbours_do(present, absent.at(center).base().shared_circuits(), stand_in.outline);
     keep_dead(solution, stand_in.outline);
     stand_in.headroom = headroom_of(absent.at(center).equivalent());
     outlines[center] = stand_in.outline;

@@ -2,7 +2,7 @@
 
 import pytest
 from named_networks import VALLEY, extended, published, write_study
-from open_bugs import open_bug, promised
+from open_bugs import promised
 from test_upgrade import install, protocol
 from test_upgrade_from_release import released  # noqa: F401
 
@@ -26,7 +26,6 @@ def test_a_violation_beside_a_tripped_bay_stays_listed(program, released, tmp_pa
         assert after == before
 
 
-@open_bug("activation-refuses-a-tapped-tie")
 def test_a_neighbour_that_states_the_tapped_reactance_goes_on_publishing(program, released, tmp_path):  # noqa: F811
     tables = extended(VALLEY, tap="name,branch,position; Tap,Tie,1", tap_step="tap,position,x_factor; Tap,1,1.1")
     federation = split(

@@ -1,6 +1,6 @@
 """A snapshot whose remarks are whole numbers."""
 
-from open_bugs import open_bug, promised
+from open_bugs import promised
 
 CASE = """mpc.baseMVA = 100;
 mpc.bus = [1 3 0 0 0 0 1 1 0 230 1 1.1 0.9; 2 1 1100 5 0 0 1 1 0 230 1 1.1 0.9];
@@ -9,7 +9,6 @@ mpc.branch = [1 2 0 0.01 0 0 0 0 0 0 1];
 """
 
 
-@open_bug("thousands-comma-passes-for-a-remark")
 def test_a_thousands_comma_is_refused_in_a_row_that_lacks_its_remark(program, tmp_path):
     def is_taken(load):
         rows = f"table,element,field,value,name\nbus,2,pd,{load}\nbus,2,qd,5.5,207\ngen,1,pg,1104,301\nend,,,\n"

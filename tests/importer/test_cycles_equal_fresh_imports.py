@@ -5,6 +5,7 @@ import re
 
 import pytest
 from cgmes_case import packed, valley
+from drawn_networks import TwoStations, pandapower_states
 from feeders import edited, write_feeders
 from founding import founded, own_flows, submitted
 from importing import flows_in
@@ -221,3 +222,24 @@ def test_cgmes_exports_that_bring_a_topology_only_when_it_changes(program, tmp_p
             submitted(watcher.wait_for(f"{last}: submitted", f"/{last}"))
             flows = own_flows(centers, 10 * cycle + 2)
             assert flows["East" if side == "E" else "West"][0] == pytest.approx(mw, abs=0.1), event
+
+
+@pytest.mark.parametrize("form", ["xiidm", "json"], ids=["iidm", "pandapower"])
+def test_drawn_exports(program, tmp_path, form):
+    stations, by_area = TwoStations(dice := random.Random(1)), form == "json"
+    first, *later = (
+        pandapower_states(program, tmp_path, 1, 4) if by_area else [stations.change().file() for _ in range(5)]
+    )
+    (file := tmp_path / f"first.{form}").write_bytes(first)
+    restart_after = dice.randrange(1, len(later))
+    with founded(program, tmp_path, {"solo": file}, by_area=by_area) as centers:
+        replica, watcher = centers["solo"]
+        for cycle, content in enumerate(later, 1):
+            export = watcher.exports / f"{2 * cycle}.{form}"
+            submitted(watcher.take(export.name, content))
+            running = assessment(replica, 2 * cycle, must_solve_all=False)
+            if cycle == restart_after:
+                watcher.restart()
+                assert submitted(watcher.wait_for("submitted", "refused"))[0] == 2 * cycle
+            fresh = fresh_assessment(program, tmp_path, replica, export, *["--area", 1] * by_area)
+            assert running == pytest.approx(fresh, abs=0.02)

@@ -42,7 +42,7 @@ def test_a_forecast_loads_a_node_that_draws_nothing_now(program, tmp_path, mw):
     promised(COUPLER in violated(area), f"the coupler is not overloaded: {flows_in([area])}")
 
 
-@pytest.mark.parametrize("far_type", [trigger(4, bug=open_bug("dc-line-from-a-dead-bus-delivers")), control(1)])
+@pytest.mark.parametrize("far_type", [trigger(4), control(1)])
 def test_a_dc_line_from_another_area_needs_a_live_bus_there(program, tmp_path, far_type):
     case = changed(FEEDERS, "load", "pl=100") | changed(LINK, "vscdc", "ibus1=4 ibus2=3")
     case["bus"] += [record(f"ibus=4 baskv=230 area=2 ide={far_type}"), record("ibus=5 baskv=230 area=2 ide=3")]
@@ -55,7 +55,7 @@ def test_a_dc_line_from_another_area_needs_a_live_bus_there(program, tmp_path, f
     promised(delivered_mw == pytest.approx(50 * (far_type == 1), abs=0.1), f"it delivers {delivered_mw:.0f} MW")
 
 
-@pytest.mark.parametrize("mw", [trigger(100, bug=open_bug("open-line-to-an-outsider-raises-an-alarm")), control(0)])
+@pytest.mark.parametrize("mw", [trigger(100), control(0)])
 def test_a_line_to_an_outsider_that_is_off_darkens_nothing_here(program, tmp_path, mw):
     content = iidm(
         '<generator id="Dam" energySource="OTHER" minP="0" maxP="900" voltageRegulatorOn="true" targetP="300" '
@@ -73,9 +73,7 @@ def test_a_line_to_an_outsider_that_is_off_darkens_nothing_here(program, tmp_pat
     promised(not alarms, f"it says {alarms}")
 
 
-@pytest.mark.parametrize(
-    "further", [trigger([], bug=open_bug("chosen-reference-wakes-an-idle-unit")), control(["ibus=4 pg=1 pt=2 pb=0"])]
-)
+@pytest.mark.parametrize("further", [trigger([]), control(["ibus=4 pg=1 pt=2 pb=0"])])
 def test_a_unit_at_zero_away_from_the_swing_bus_shares_no_slack(program, tmp_path, further):
     case = changed(changed(FEEDERS, "bus", "area=2 ide=2"), "load", "pl=90")
     case["bus"].append(record("ibus=4 baskv=230 area=2 ide=2"))

@@ -9,7 +9,7 @@ from test_lost_in_import import FEEDERS, study_of, violated
 from test_side_effects_of_imports import STATION
 
 
-def trigger(*values, bug):
+def trigger(*values, bug=()):
     return pytest.param(*values, id="trigger", marks=bug)
 
 
@@ -28,7 +28,7 @@ def neighbours(program, folder, content):
     return founded(program, folder, {"west": first, "east": first}, by_area=True)
 
 
-@pytest.mark.parametrize("x_pu", [trigger(0.1, bug=open_bug("idle-namesake-displaces-a-live-tie")), control(0.4)])
+@pytest.mark.parametrize("x_pu", [trigger(0.1), control(0.4)])
 def test_an_idle_line_changes_no_flow_on_its_namesakes(program, tmp_path, x_pu):
     live = "xpu=0.2", "xpu=0.3"
     with neighbours(program, tmp_path, with_ties(*live)) as centers:
@@ -39,9 +39,7 @@ def test_an_idle_line_changes_no_flow_on_its_namesakes(program, tmp_path, x_pu):
     promised(mw == pytest.approx([54, 36], abs=0.1), f"the live ties carry {mw} MW")
 
 
-@pytest.mark.parametrize(
-    "in_the_west", [trigger([], bug=open_bug("idle-namesake-displaces-a-live-tie")), control(["xpu=0.1 stat=0"])]
-)
+@pytest.mark.parametrize("in_the_west", [trigger([]), control(["xpu=0.1 stat=0"])])
 def test_one_owner_may_leave_an_idle_namesake_out(program, tmp_path, in_the_west):
     with neighbours(program, tmp_path, with_ties("xpu=0.3", "xpu=0.1")) as centers:
         for (_, watcher), idle in zip(centers.values(), (in_the_west, ["xpu=0.1 stat=0"]), strict=True):
@@ -60,7 +58,7 @@ def drawn_after(program, folder, case, statement):
     return -line["p_to_mw"], -line["q_to_mvar"]
 
 
-@pytest.mark.parametrize("second_mw", [trigger(-80, bug=open_bug("con-change-misses-a-negative-load")), control(80)])
+@pytest.mark.parametrize("second_mw", [trigger(-80), control(80)])
 def test_a_bus_gains_the_load_that_a_statement_names(program, tmp_path, second_mw):
     case = FEEDERS | network(load=["ibus=2 pl=100", f"ibus=2 loadid='2' pl={second_mw}"])
     mw, _ = drawn_after(program, tmp_path, case, "INCREASE BUS 2 LOAD BY 30 MW")
@@ -68,10 +66,46 @@ def test_a_bus_gains_the_load_that_a_statement_names(program, tmp_path, second_m
     promised(gained_mw == pytest.approx(30, abs=0.1), f"it gains {gained_mw:.0f} MW")
 
 
-@pytest.mark.parametrize("shed_mw", [trigger(300, bug=open_bug("con-shed-load-becomes-a-capacitor")), control(100)])
+@pytest.mark.parametrize("shed_mw", [trigger(300), control(100)])
 def test_a_load_that_is_shed_whole_makes_no_reactive_power(program, tmp_path, shed_mw):
     mw, mvar = drawn_after(program, tmp_path, FEEDERS, f"DECREASE BUS 2 LOAD BY {shed_mw} MW")
     promised(mvar == pytest.approx(mw / 2, abs=0.1), f"it draws {mw:.0f} MW and {mvar:.0f} MVAr")
+
+
+@pytest.mark.parametrize(
+    ("loads", "statements", "expected"),
+    [
+        (["pl=100 ql=50"], "DECREASE BUS 2 LOAD BY 60 MW\nDECREASE BUS 2 LOAD BY 60 MW", (0, 0)),
+        (["pl=100 ql=50"], "INCREASE BUS 2 LOAD BY 100 MW\nDECREASE BUS 2 LOAD BY 160 MW", (40, 20)),
+        (["pl=-40 ql=-20"], "DECREASE BUS 2 LOAD BY 30 MW", (-70, -35)),
+        (["pl=100", "loadid='2' pl=-80"], "DECREASE BUS 2 LOAD BY 30 MW", (0, 0)),
+        (["pl=100", "ibus=3 pl=40 ql=10"], "MOVE 70 MW LOAD FROM BUS 3 TO BUS 2", (140, 10)),
+    ],
+)
+def test_a_bus_sheds_no_more_than_it_draws(program, tmp_path, loads, statements, expected):
+    case = FEEDERS | network(load=["ibus=1 pl=300", *(f"ibus=2 {load}" for load in loads)])
+    assert drawn_after(program, tmp_path, case, statements) == pytest.approx(expected, abs=0.1)
+
+
+def test_namesakes_are_paired_though_their_owners_differ_on_them(program, tmp_path):
+    ties = {"west": ("xpu=0.2", "xpu=0.3", "xpu=0.1 stat=0"), "east": ("xpu=0.303", "xpu=0.202")}
+    for name, own in ties.items():
+        (tmp_path / f"{name}.raw").write_bytes(with_ties(*own))
+    with founded(program, tmp_path, {name: tmp_path / f"{name}.raw" for name in ties}, by_area=True) as centers:
+        for name, (_, watcher) in centers.items():
+            submitted(watcher.take("1.raw", with_ties(*ties[name])))
+        flows = own_flows(centers, 1)
+    assert [abs(flows[name][0]) for name in ("L-1-3-1", "L-1-3-1#2")] == pytest.approx([36, 54], abs=0.1)
+
+
+@open_bug("twin-tie-registers-a-model")
+def test_one_of_two_like_ties_opens_without_a_new_model(program, tmp_path):
+    with neighbours(program, tmp_path, with_ties("xpu=0.2", "xpu=0.2")) as centers:
+        models = {
+            submitted(centers["west"][1].take(f"{cycle}.raw", with_ties(f"xpu=0.2 stat={cycle % 2}", "xpu=0.2")))[1]
+            for cycle in (1, 2)
+        }
+    promised(len(models) == 1, "it has registered a model")
 
 
 @pytest.mark.parametrize(

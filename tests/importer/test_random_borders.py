@@ -1,8 +1,9 @@
-"""Centers on their own RAW or UCTE file get the whole network's state. For CGMES see `test_borders.py`."""
+"""Centers on their own files get the whole network's state. For CGMES see `test_borders.py`."""
 
 import random
 
 import pytest
+from drawn_networks import TwoStations, pandapower_states
 from founding import founded, submitted
 from importing import areas, imported
 from open_bugs import open_bug, promised
@@ -107,3 +108,14 @@ def test_ucte(program, tmp_path, seed):
         return "\n".join(["##C 2007.05.01", *records, ""]).encode()
 
     assert_like_whole(program, tmp_path, file("BE", "NL"), file("BE"), file("NL"), by_area=False)
+
+
+@pytest.mark.parametrize("seed", range(2))
+def test_iidm(program, tmp_path, seed):
+    stations = TwoStations(random.Random(seed))
+    assert_like_whole(program, tmp_path, *map(stations.file, ("AB", "A", "B")), by_area=False)
+
+
+@pytest.mark.parametrize("seed", range(2))
+def test_pandapower(program, tmp_path, seed):
+    assert_like_whole(program, tmp_path, *pandapower_states(program, tmp_path, seed, 1) * 3, by_area=True)

@@ -186,6 +186,17 @@ def test_the_default_list_of_the_last_release_is_known_as_that(program, tmp_path
             submitted(watcher.take("2.raw", file.read_bytes()))
 
 
+def test_the_default_list_of_an_import_that_found_other_equipment_is_known_as_that(program, tmp_path):
+    (earlier := tmp_path / "earlier.raw").write_bytes(raw(PLAIN))
+    program.succeed("import", earlier, tmp_path / "own", "--own")
+    with imported(program, file := tmp_path / "case.raw", raw(FEEDERS)) as federation:
+        center = federation.folder / "centers/area-1"
+        for name in ("model.csv", "contingencies.csv"):
+            (center / name).write_bytes((tmp_path / "own" / name).read_bytes())
+        with Watcher(program, file, center, tmp_path / "exports") as watcher:
+            submitted(watcher.take("2.raw", file.read_bytes()))
+
+
 def test_a_dark_bus_counts_once_across_a_rated_switch(program, tmp_path):
     area = assessed(program, tmp_path, FEEDERS | STATION, "OPEN LINE FROM BUS 1 TO BUS 2")
     assert [row["dark_buses"] for row in area["losses"]] == [1]

@@ -1,7 +1,10 @@
 """A tap changer on a tie gives what it gives inside a center, though only its owner knows its position."""
 
 import pytest
-from named_networks import VALLEY, extended
+from named_networks import VALLEY, Solution, extended, write_study
+from studying import done
+
+from harness.federation import split
 
 
 def transformer(area, **more):
@@ -58,3 +61,29 @@ def test_a_scheme_may_set_it(solve_named):
     )
     assert across.values("buses", "vm_pu", "North") == pytest.approx(inside.values("buses", "vm_pu", "North"), abs=1e-4)
     across.verify()
+
+
+@pytest.mark.parametrize("readings", ["tap,Tap,position,2", "tap,Tap,position,4", "branch,Step,status,0"])
+def test_a_neighbour_without_the_table_may_state_the_circuit_at_any_step(program, solve_named, tmp_path, readings):
+    def divided(name, tables):
+        study = write_study(tmp_path / f"{name} study", tables, "North,branch,North")
+        return split(program, study, tmp_path / name, "--replicas", 1)
+
+    tables, model = transformer(2), "centers/area-2/model.csv"
+    at_step_2 = {table: rows.replace("0.1,-0.2,0.01", f"{0.5 / 7},-0.3,0.03") for table, rows in tables.items()}
+    del at_step_2["tap"], at_step_2["tap_step"]
+    stated = (divided("stated", at_step_2).folder / model).read_text()
+    usual = solve_named(tables, "North,branch,North")
+    federation = divided("mixed", tables)
+    (federation.folder / model).write_text(stated)
+    with federation.running():
+        mixed = Solution(federation)
+        assert mixed.values("buses", "vm_pu", "North") == pytest.approx(
+            usual.values("buses", "vm_pu", "North"), abs=1e-4
+        )
+        published = voltages_of(federation, 1)
+        for asker, absent in zip(federation.replicas, ("area-2", "area-1"), strict=True):
+            study = done(asker, snapshot=1, absent=[absent])["study"]
+            for bus in asker.get(f"/v1/studies/{study}/area")["buses"]:
+                assert bus["vm_pu"] == pytest.approx(published[bus["name"]], abs=1e-4)
+        assert with_owners_readings(mixed, readings) == pytest.approx(with_owners_readings(usual, readings), abs=1e-5)

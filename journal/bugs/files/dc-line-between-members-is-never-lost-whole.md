@@ -1,7 +1,7 @@
 # No center studies the loss of a whole DC line between members
 
 `dc-line-between-members-is-never-lost-whole`. It is what the fix of `dc-line-between-members-is-lost-at-one-end-only`
-left, which a model tester of the part "connectors" found. **It is still open.** Each center studies `NAME at this end
+left, which a model tester of the part "connectors" found. Each center studied `NAME at this end
 only`.
 
 ## Cause
@@ -24,10 +24,18 @@ assessments of the federation lost. Each change of the flow would also register 
 a `generator` would be refused. No center can imitate the loss alone, since the other converter stands at a place in the
 neighbour's network that it must not know.
 
-A cure needs a new kind of boundary in cards and charters, which couples two units' outages without comparing their
-powers.
+## Fix
+
+The end stays a unit, marked `dc_end`, and its name is a boundary on the card, so charters keep their form. Registration
+puts a paired DC terminal of no power beside it. The solver already loses both ends of such a line, and now takes each
+end's unit with it. Nothing is compared, the flow is still a reading, and a list may still name the `generator`.
+
+## Cost
+
+Existing federations need an amendment, and the line's name is public. An import without `--watch` has no charter, so
+its outage keeps the ID `NAME at this end only` though it takes both. CGMES's DC boundary points stay fixed injections.
 
 ## Test
 
-`test_one_of_its_owners_studies_the_loss_of_a_dc_line`, in `tests/importer/test_what_a_model_cannot_state.py`. It is
-expected to fail.
+`tests/importer/test_dc_lines_between_members.py` compares the flows with the whole file's. It replaces a test that only
+looked for the outage's ID in an import without a federation.

@@ -9,7 +9,9 @@ It compared bytes, and two kinds of outage at a border have new IDs.
 
 ## Fix
 
-It compares the rows, under their former IDs. A list with other rows may be the user's, and is still refused.
+It compares the rows, under their former IDs. That still refused a list whose import had found other equipment, or traced
+it otherwise. So a list is also the default if it has every branch and unit of the folder's own model under its name, and
+beyond those only traced outages. A user's edit of traced outages alone is then moved aside, and never lost.
 
 ## Test
 

@@ -156,7 +156,7 @@ class _Borders:
 
     def _add_tie(self, point: Point, names: dict[str, str], lines: list[int]) -> None:
         """A tie's status is that of its owner's end. Unless one line can be the tie, one of no impedance is added."""
-        model = self._model
+        model, is_fed = self._model, self._is_reached(point.bus, through=True)
         line = model["branch"].loc[lines[0]] if len(lines) == 1 else None
         if line is not None and (line.to_closed or not line.from_closed or not (line.from_siemens or line.to_siemens)):
             [tie], bus = lines, line.from_bus
@@ -167,13 +167,14 @@ class _Borders:
         else:
             bus, closed = point.bus, self._is_reached(point.bus, through=False)
             [tie] = add_branches(model, [f"{point.names[0]} tie"], "", (bus, bus), (closed, closed), 0j)
+        drawn = point.drawn if model["branch"].from_closed[tie] and is_fed else 0j
         self._set(
             tie,
             to_bus=NONE,
             **names,
             base_kv=model["bus"].base_kv[bus],
-            p_mw=point.drawn.real,
-            q_mvar=point.drawn.imag,
+            p_mw=drawn.real,
+            q_mvar=drawn.imag,
         )
 
     def _join_watchers(self, bus: int) -> None:

@@ -2,13 +2,16 @@
 
 from __future__ import annotations
 
+import csv
 import hashlib
 import re
 import tempfile
+from collections import defaultdict
 from datetime import UTC, datetime
 from pathlib import Path
 
 from tieline.importer.durable import write_durably
+from tieline.importer.outages import KINDS, TRACED
 from tieline.importer.refusal import BadInput
 
 MODEL, OUTAGES = "model.csv", "contingencies.csv"
@@ -25,7 +28,9 @@ class CenterFiles:
 
     def require_default_list(self, default: bytes) -> None:
         file = self._center / OUTAGES
-        if file.exists() and _rows(file.read_bytes()) != _rows(default) and not self._noted("default", file):
+        if not file.exists() or _rows(content := file.read_bytes()) == _rows(default) or self._noted("default", file):
+            return
+        if not (model := self._center / MODEL).exists() or not _is_default_of(model.read_bytes(), content, default):
             raise BadInput(f"{file} is not the default list; name the center's list with --outages")
 
     def replace(self, contents: dict[str, bytes], is_default_list: bool) -> None:
@@ -58,6 +63,26 @@ class CenterFiles:
 def _rows(outages: bytes) -> set[bytes]:
     """With the IDs that 0.7.0 gave them."""
     return {re.sub(rb"^([^,]*)(?: at this end only| winding \d),", rb"\1,", row) for row in outages.splitlines()}
+
+
+def _is_default_of(model: bytes, outages: bytes, default: bytes) -> bool:
+    """Whether the list has all of that model's branches and units, and nothing but what an import lists. An earlier
+    import may have found other equipment than the present `default` has, and traced it otherwise."""
+    names: dict[str, set[str]] = defaultdict(set)
+    for table, text in re.findall(r"^\[(\w+)\]\n(.*?)(?=^\[\w+\]$)", model.decode(errors="replace"), re.M | re.S):
+        kind = "branch" if table == "tie" else KINDS.get(table, table)
+        names[kind] |= {row.get("name", "") for row in csv.DictReader(text.splitlines())}
+    rows, usual = (list(csv.reader(each.decode(errors="replace").splitlines())) for each in (outages, default))
+    if rows[:1] != usual[:1] or any(len(row) != 3 for row in rows):
+        return False
+    singles = [row for row in rows[1:-1] if not row[0].endswith(TRACED)]
+    needed = {(kind, name) for kind in ("branch", "generator", "dcline") for name in names[kind]}
+    kinds = {row[1] for row in usual} | {kind for kind, _ in needed}
+    return (
+        bool(needed)
+        and needed <= {(kind, name) for _, kind, name in singles}
+        and all(kind in kinds and (outage == name or outage in names["transformer"]) for outage, kind, name in singles)
+    )
 
 
 def _line(what: str, content: bytes) -> str:

@@ -15,7 +15,7 @@ from typing import Any
 import pandas as pd
 import powerio
 
-from tieline.importer.con_actions import for_powerio, power_changes, understood
+from tieline.importer.con_actions import for_powerio, loads_after, power_changes, understood
 from tieline.importer.con_rules import expanded, statements_in
 from tieline.importer.model import Model
 from tieline.importer.outages import list_text, rows_of, single_outages
@@ -105,8 +105,9 @@ class _Equipment:
             raise LookupError(prefix)
         return self._model[table].iloc[self._at_bus[prefix]]
 
-    def effect(self, action: Any, switched: dict[str, bool]) -> tuple[list[Row], list[Action]]:
-        """What a statement takes out, and what else it does, after earlier ones have `switched` those on or off.
+    def effect(self, action: Any, switched: dict[str, bool], done: list[Action]) -> tuple[list[Row], list[Action]]:
+        """What a statement takes out, and what else it does, after earlier ones have `switched` those on or off, and
+        `done` that.
 
         Raises LookupError, with a name, or BadInput.
         """
@@ -115,11 +116,12 @@ class _Equipment:
             table, letters = INJECTIONS[kind]
             prefix = f"B{action['bus']}-{letters}"
             if "change" in action:
-                changed = self._all_at(table, prefix)
+                changed = loads_after(done, self._all_at(table, prefix))
                 changed = changed.assign(status=list(map(switched.get, changed.name, changed.status)))
                 if not changed.status.any():
                     self.idle.append(prefix)
                 source = self._all_at(table, f"B{action['source']}-{letters}") if "source" in action else None
+                source = None if source is None else loads_after(done, source)
                 return [], power_changes(table, changed, action["change"], source)
             names = [prefix + action["id"]] if "id" in action else self._all_at(table, prefix).name
             return [row for name in names for row in self._first_of([name])], []
@@ -171,7 +173,7 @@ def con_list(path: Path, model: Model, raw_case: Case | None, by_name: bool) -> 
             switched: dict[str, bool] = {}
             for action in (each for statement in case["actions"] for each in understood(statement)):
                 try:
-                    rows, actions = equipment.effect(action, switched)
+                    rows, actions = equipment.effect(action, switched, schemes.get(case["name"] + SCHEME, []))
                 except LookupError as name:
                     unknown.append(f"{case['name']} ({name})")
                 except BadInput as cause:

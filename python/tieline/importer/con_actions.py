@@ -8,8 +8,9 @@ from typing import Any
 
 import pandas as pd
 
-from tieline.importer.schemes import Action
+from tieline.importer.schemes import Action, applied
 
+_LOAD_FIELDS = {"p": "p_mw", "q": "q_mvar"}
 _AMOUNT = r"(?P<amount>[-+]?(?:\d+\.?\d*|\.\d+)) (?P<unit>MW|PERCENT)"
 _WHAT = r"(?P<what>LOAD|GENERATION)"
 _CIRCUIT = r"(?: (?:CKT|CIRCUIT) ['\"]? ?([^\s'\"]+) ?['\"]?)?"
@@ -43,18 +44,40 @@ def understood(statement: Any) -> list[Any]:
     rise = {"kind": f"change_{found['what'].lower()}", "bus": int(found["bus"]), "change": amount | {"op": "increase"}}
     if found.re is _CHANGE:
         return [rise]
-    return [rise | {"change": amount | {"op": "decrease"}}, rise | {"bus": int(found["other"]), "source": rise["bus"]}]
+    return [rise | {"bus": int(found["other"]), "source": rise["bus"]}, rise | {"change": amount | {"op": "decrease"}}]
+
+
+def loads_after(actions: list[Action], rows: pd.DataFrame) -> pd.DataFrame:
+    """A statement finds the loads as the earlier ones of its outage have left them."""
+    for action in actions:
+        if action.table == "load" and (is_it := rows.name == action.element).any():
+            powers = rows[column := _LOAD_FIELDS[action.field]]
+            rows = rows.assign(**{column: powers.mask(is_it, applied(action, powers))})
+    return rows
 
 
 def power_changes(table: str, rows: pd.DataFrame, change: Any, source: pd.DataFrame | None) -> list[Action]:
-    """For the loads or units of one bus. A load that is moved from a `source` brings its power factor along."""
-    actions = _shared_out(table, rows, change)
+    """For the loads or units of one bus. A bus that draws power sheds no more than that. A load that is moved from a
+    `source` brings its power factor along."""
     if table == "gen":
-        return list(map(_past_limits, actions))
-    if source is None or not (source_mw := source.p_mw[source.status].sum()):
+        return list(map(_past_limits, _shared_out(table, rows, change)))
+    source_mw = 0.0 if source is None else source.p_mw[source.status].sum()
+    if source_mw > 0:
+        change = change | {"amount": min(change["amount"], source_mw)}
+    drawn_mw = rows.p_mw[rows.status]
+    if change["op"] != "set" and change["unit"] != "percent" and 0 < drawn_mw.sum() < -_signed(change):
+        return _shared_out(table, rows, change | {"op": "set", "amount": 0})
+    actions = _shared_out(table, rows, change)
+    if (drawn_mw < 0).any():
+        actions = [replace(each, past_limits=(each.field, each.operation) == ("p", "add")) for each in actions]
+    if source is None or not source_mw:
         return actions
     real, mvar_per_mw = [each for each in actions if each.field == "p"], source.q_mvar[source.status].sum() / source_mw
     return real + [replace(each, field="q", value=each.value * mvar_per_mw) for each in real]
+
+
+def _signed(change: Any) -> float:
+    return float(-change["amount"] if change["op"] == "decrease" else change["amount"])
 
 
 def _past_limits(action: Action) -> Action:
@@ -67,8 +90,8 @@ def _past_limits(action: Action) -> Action:
 def _shared_out(table: str, rows: pd.DataFrame, change: Any) -> list[Action]:
     """They share megawatts as they share the bus's power now, and a load keeps its power factor. If none is in service,
     the change has no effect."""
-    fields = {"p": "p_mw", "q": "q_mvar"} if table == "load" else {"pg": "pg_mw"}
-    amount = -change["amount"] if change["op"] == "decrease" else change["amount"]
+    fields = _LOAD_FIELDS if table == "load" else {"pg": "pg_mw"}
+    amount = _signed(change)
     if change["unit"] == "percent" or (change["op"], amount) == ("set", 0):
         factor = amount / 100 + (change["op"] != "set")
         return [Action(table, name, field, factor, "scale") for name in rows.name for field in fields]

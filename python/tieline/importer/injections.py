@@ -48,6 +48,7 @@ def add_units(model: Model, names: Any, labels: Any, bus: Any, status: Any, pg_m
         "slope_pu": 0.0,
         "compensator": False,
         "converter": False,
+        "dc_end": False,
         "plant": 0,
     }
     return model.add("gen", name=names, label=labels, bus=bus, status=status, **fixed | stated)
@@ -108,7 +109,7 @@ def add_dc_lines(
     )
 
 
-def add_converters_as_units(model: Model, names: Any, labels: Any, ends: pd.DataFrame) -> None:
+def add_converters_as_units(model: Model, names: Any, labels: Any, ends: pd.DataFrame, dc_end: bool = False) -> None:
     """`ends` has the columns of DC terminals."""
     add_units(
         model,
@@ -119,6 +120,7 @@ def add_converters_as_units(model: Model, names: Any, labels: Any, ends: pd.Data
         regulates=ends.vm_pu > 0,
         vg_pu=ends.vm_pu.where(ends.vm_pu > 0, 1.0),
         converter=True,
+        dc_end=dc_end,
     )
 
 
@@ -141,6 +143,8 @@ def choose_reference(model: Model, stated_buses: Any) -> None:
     chosen = running.bus[running.bus.isin(stated_buses)]
     rank = 0 if len(chosen) else 1
     if not len(chosen):
+        if (model["branch"].to_bus == NONE).any():  # A neighbour may give the angle.
+            running = running[running.produces]
         chosen = running.sort_values(["turns", "produces", "has_range", "regulates", "pmax_mw"], kind="stable").bus[-1:]
     buses["reference"] = buses.index.isin(chosen)
     buses["reference_rank"] = buses.reference * rank

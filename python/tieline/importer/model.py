@@ -32,7 +32,10 @@ REFERENCES = {
 LOOSE = ("regulated_bus", "transformer")
 """References that a row can do without."""
 
-NEW_IN_0_8: dict[str, dict[str, Any]] = {"gen": {"converter": False, "plant": 0}, "action": {"past_limits": False}}
+NEW_IN_0_8: dict[str, dict[str, Any]] = {
+    "gen": {"converter": False, "dc_end": False, "plant": 0},
+    "action": {"past_limits": False},
+}
 """Columns with their defaults. They are written only where used, since 0.7.0 refuses them."""
 
 LABEL_LENGTH = 50  # In letters of up to four bytes.

@@ -9,6 +9,7 @@ import numpy as np
 from tieline.importer.gauges import remove_gauges
 from tieline.importer.graph import joined_by
 from tieline.importer.model import NEW_IN_0_8, Model
+from tieline.importer.schemes import applied
 
 
 def has_new_forms(model: Model) -> bool:
@@ -22,8 +23,9 @@ def for_0_7(model: Model) -> Model:
     _divide_plant_keys(model)
     if model.count("action"):
         _set_outputs_past_limits(model)
+        _set_loads_below_zero(model)
     # A compensator keeps no island alive either, but its limits go with the voltage.
-    model["gen"]["compensator"] |= model["gen"].converter & ~model["gen"].name.isin(model.outage_ids)
+    model["gen"]["compensator"] |= model["gen"].converter & ~model["gen"].dc_end
     for table in filter(model.count, NEW_IN_0_8):
         model.tables[table] = model[table].assign(**NEW_IN_0_8[table])
     return model
@@ -48,7 +50,17 @@ def _set_outputs_past_limits(model: Model) -> None:
         before = outputs.get(place := (action.scheme, action.element), unit.pg_mw)
         outputs[place] = action.value
         if action.past_limits:
-            asked = before + action.value if action.operation == "add" else before * action.value
+            asked = applied(action, before)
             outputs[place] = max(asked, min(unit.pmin_mw, before, 0.0))
             if outputs[place] != np.clip(asked, min(unit.pmin_mw, before), max(unit.pmax_mw, before)):
                 actions.loc[action.Index, ["operation", "value"]] = "set", outputs[place]
+
+
+def _set_loads_below_zero(model: Model) -> None:
+    actions, stated = model["action"], model["load"].set_index("name").p_mw
+    drawn: dict[tuple[int, str], float] = {}
+    for action in actions[actions.field == "p"].itertuples():
+        place = action.scheme, action.element
+        drawn[place] = applied(action, drawn.get(place, stated[action.element]))
+        if action.past_limits:
+            actions.loc[action.Index, ["operation", "value"]] = "set", drawn[place]

@@ -14,6 +14,7 @@ import pandas as pd
 
 from tieline.importer.balance import ratios_and_factors
 from tieline.importer.borders import tie_names
+from tieline.importer.graph import components
 from tieline.importer.injections import add_converters_as_units, choose_reference
 from tieline.importer.model import NONE, Model
 from tieline.importer.options import Options
@@ -28,7 +29,7 @@ def keep_area(model: Model, options: Options) -> None:
         raise BadInput(f"it has no area {area}, only {', '.join(map(str, np.unique(model['bus'].area)))}")
     switches = model["switch"]
     refuse("switches between areas", switches.name[inside[switches.from_bus] != inside[switches.to_bus]])
-    _cut_dc_lines(model, inside)
+    _cut_dc_lines(model, inside, options.boundaries or frozenset())
     _cut_branches(model, inside, options)
     for table in ("shunt", "tap"):
         if model.count(table) and "regulated_bus" in (rows := model[table]):
@@ -71,18 +72,28 @@ def _drop_schemes_abroad(model: Model) -> None:
     model.keep("scheme", ~abroad)
 
 
-def _cut_dc_lines(model: Model, inside: Any) -> None:
+def _are_fed(model: Model) -> Any:
+    """By bus, whether it is connected to a running unit."""
+    is_on, units = np.append(model["bus"].status.to_numpy(bool), False), model["gen"]
+    links = (rows[["from_bus", "to_bus"]][rows.status.astype(bool)] for rows in (model["branch"], model["switch"]))
+    ends = np.vstack([rows.to_numpy(int) for rows in links])
+    island = components(model.count("bus"), *ends[is_on[ends].all(axis=1)].T)
+    feeds = units.status & ~units.compensator & ~units.converter & is_on[units.bus]
+    return np.isin(island, island[units.bus[feeds]])
+
+
+def _cut_dc_lines(model: Model, inside: Any, paired: frozenset[str]) -> None:
     if not model.count("dc_terminal"):
         return
     terminals = model["dc_terminal"]
-    here = inside[terminals.bus]
-    alone = here & ~here.reshape(-1, 2)[:, ::-1].ravel()
-    ends = terminals[alone]
-    add_converters_as_units(model, ends.name, ends.label, ends)
+    far_buses = terminals.bus.to_numpy().reshape(-1, 2)[:, ::-1].ravel()
+    alone = inside[terminals.bus] & ~inside[far_buses]
+    ends = terminals.assign(status=terminals.status & _are_fed(model)[far_buses])[alone]
+    add_converters_as_units(model, ends.name, ends.label, ends, dc_end=True)
     model.keep("dc_terminal", ~alone)
-    model.outage_ids = {name: f"{name} at this end only" for name in ends.name}
-    what = "DC lines to other areas, taken as units at this end, so that no outage takes both ends"
-    model.remarks += listed(what, ends.name)
+    model.outage_ids = {name: f"{name} at this end only" for name in ends.name if name not in paired}
+    what = "DC lines to other areas, taken as units at this end, whose outage takes the other only if it is paired"
+    model.remarks += listed(what, model.outage_ids)
 
 
 def _names_of_midpoint(name: str, is_symmetric: bool) -> list[str]:
@@ -97,11 +108,13 @@ def _names_of_midpoint(name: str, is_symmetric: bool) -> list[str]:
 
 
 def _names_by_impedance(ties: pd.DataFrame, names: pd.Series) -> pd.Series:
-    """For branches that share a circuit identifier, which neighbours may list in any order."""
+    """For branches that share a circuit identifier, which neighbours may list in any order, or leave out. The rank is
+    a half's reactance, and `federate` and the center pair the nearest."""
     shared = names.str.replace(r"(?<=[^-])#\d+$", "", regex=True).str.replace(" ", "")
     ties = ties.assign(shared=shared)[shared.str.match(r"[LT]-\d+-\d+-") & shared.duplicated(keep=False)]
-    ties = ties.round(9).sort_values(["x_pu", "r_pu", "b_pu", "status"], kind="stable")
-    return ties.shared + " rank " + (ties.groupby("shared").cumcount() + 1).astype(str)
+    ties = ties.round(9).sort_values(["x_pu", "r_pu", "b_pu", "status"], ascending=False, kind="stable")
+    ranked = pd.Series([f"{tie.shared} rank {tie.x_pu / 2:.4g}" for tie in ties.itertuples()], ties.index, dtype=object)
+    return ranked + ["+" * earlier for earlier in ranked.groupby(ranked).cumcount()]
 
 
 def _favour_live_namesake(names: dict[int, list[str]], statuses: pd.Series, paired: frozenset[str]) -> None:
@@ -119,9 +132,7 @@ def _name_midpoints(model: Model, cut: Any, options: Options) -> None:
     public = pd.Series([each[0] for each in names.values()], ties.index, dtype=object)
     ranked = _names_by_impedance(ties, public)
     if options.boundaries:
-        for row in ties.index.difference(ranked.index):  # Its namesakes may have gone.
-            names[row].append(public[row] + " rank 1")
-        for rows in ranked.groupby(ranked.str.replace(r" rank \d+$", "", regex=True)).groups.values():
+        for rows in ranked.groupby(ranked.str.replace(r" rank \S+$", "", regex=True)).groups.values():
             _favour_live_namesake(names, ties.status[rows], options.boundaries)
     for row, name in ranked.items():
         names[row].insert(0, name)

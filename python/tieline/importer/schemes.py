@@ -4,6 +4,7 @@ from __future__ import annotations
 
 from collections.abc import Sequence
 from dataclasses import dataclass
+from typing import Any
 
 import numpy as np
 import pandas as pd
@@ -20,6 +21,10 @@ class Action:
     value: float
     operation: str = "set"
     past_limits: bool = False
+
+
+def applied(action: Any, present: Any) -> Any:
+    return {"set": action.value, "add": present + action.value, "scale": present * action.value}[action.operation]
 
 
 @dataclass(frozen=True)

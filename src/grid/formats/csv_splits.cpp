@@ -46,10 +46,21 @@ void SplitNumbers::take_row(std::span<const std::string_view> cells, std::size_t
     return;
   }
   has_short_rows_ = has_short_rows_ || cells.size() < width_;
-  take_sparse_row(cells, line);
+  const std::optional<Suspect> suspect = examine(cells, line);
+  for (std::size_t place = 0; place < cells.size() && read_places_.size() > 1; ++place) {
+    if (leading_digits(cells[place]) == 3 && std::ranges::count(remark_places_, place) > 0) {
+      Rows& rows = remarked_[{std::string(cells[read_places_[0]]), std::string(cells[read_places_[1]]),
+                              std::string(cells[place])}];
+      rows = {suspect, rows.count + 1};
+    }
+  }
 }
 
 void SplitNumbers::take_sparse_row(std::span<const std::string_view> cells, std::size_t line) {
+  examine(cells, line);
+}
+
+std::optional<SplitNumbers::Suspect> SplitNumbers::examine(std::span<const std::string_view> cells, std::size_t line) {
   for (std::size_t column = 0; column < read_places_.size(); ++column) {
     const std::size_t place = read_places_[column];
     const std::size_t remark = remark_places_[column];
@@ -63,7 +74,7 @@ void SplitNumbers::take_sparse_row(std::span<const std::string_view> cells, std:
     if (could_group_thousands(cells[place], cells[place + 1]) && parse_number(cells[remark])) {
       std::optional<Suspect>& first = like(cells[remark]).first_suspect;
       first = first ? first : suspect();
-      return;
+      return suspect();
     }
   }
   for (const std::size_t remark : remark_places_) {
@@ -71,6 +82,7 @@ void SplitNumbers::take_sparse_row(std::span<const std::string_view> cells, std:
       like(cells[remark]).has_sure_ones = true;
     }
   }
+  return std::nullopt;
 }
 
 void SplitNumbers::require_certain() const {
@@ -78,6 +90,12 @@ void SplitNumbers::require_certain() const {
   for (const auto& [first_suspect, has_sure_ones] : remarks_) {
     if (first_suspect && (has_short_rows_ || !has_sure_ones)) {
       refuse(*first_suspect);
+    }
+  }
+  // A row that someone has typed may still lack its remark, unless another row of its element has that very one.
+  for (const auto& [remark, rows] : remarked_) {
+    if (rows.suspect && rows.count == 1) {
+      refuse(*rows.suspect);
     }
   }
 }

@@ -3,7 +3,11 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <charconv>
+#include <cmath>
+#include <limits>
 #include <map>
+#include <optional>
 #include <utility>
 
 #include "base/check.hpp"
@@ -19,8 +23,6 @@ void offer_namesakes(const Grid& grid, std::vector<TieDetail>& ties, const auto&
   for (std::size_t tie = 0; tie < ties.size(); ++tie) {
     if (const std::string name = without_rank(ties[tie].boundary); name != ties[tie].boundary) {
       namesakes[name].push_back(tie);
-    } else if (is_agreed(name + " rank 1")) {
-      ties[tie].former_boundary = name + " rank 1";
     }
   }
   for (const auto& [name, rows] : namesakes) {
@@ -39,24 +41,128 @@ void offer_namesakes(const Grid& grid, std::vector<TieDetail>& ties, const auto&
   }
 }
 
+/// NaN if it has none.
+double rank_of(const std::string& boundary) {
+  constexpr std::string_view word = " rank ";
+  double rank = std::numeric_limits<double>::quiet_NaN();
+  if (const std::size_t place = boundary.rfind(word); place != std::string::npos) {
+    std::from_chars(&boundary[place + word.size()], std::to_address(boundary.end()), rank);
+  }
+  return rank;
+}
+
+/// A tie's reactance may have changed since it was paired, and it has no rank once its namesakes have gone.
+void offer_nearest_ranks(const Grid& grid, std::vector<TieDetail>& ties, CenterId center,
+                         std::span<const Boundary> boundaries) {
+  std::vector<Namesake> spare;
+  std::vector<std::size_t> rows;
+  for (std::size_t tie = 0; tie < ties.size(); ++tie) {
+    if (std::ranges::count(boundaries, ties[tie].boundary, &Boundary::name) == 0) {
+      rows.push_back(tie);
+    }
+  }
+  // Of twins, the one in service has the first name.
+  std::ranges::sort(rows, {}, [&](std::size_t tie) { return ties[tie].boundary; });
+  spare.reserve(rows.size());
+  for (const std::size_t tie : rows) {
+    spare.push_back({fmt::format("{} rank {}", without_rank(ties[tie].boundary), grid.ties[tie].circuit.x_pu), center});
+  }
+  for (const Boundary& each : boundaries) {
+    if ((each.from == center || each.to == center) && !std::isnan(rank_of(each.name)) &&
+        std::ranges::count(ties, each.name, &TieDetail::boundary) == 0) {
+      spare.push_back({each.name});
+    }
+  }
+  for (const auto& [own, agreed] : nearest_namesakes(spare)) {
+    ties[rows[own]].former_boundary = spare[agreed].name;
+  }
+}
+
+const Boundary* find_boundary(std::string_view name, CenterId center, std::span<const Boundary> boundaries) {
+  const auto found = std::ranges::find_if(boundaries, [&](const Boundary& each) {
+    return each.name == name && (each.from == center || each.to == center);
+  });
+  return found == boundaries.end() ? nullptr : &*found;
+}
+
+/// For a unit that ends a DC line which the charter has, the terminal that joins it to the other end.
+std::optional<DcTerminal> terminal_for(const Grid& grid, std::int32_t unit, CenterId center,
+                                       std::span<const Boundary> boundaries) {
+  const Boundary* const line = grid.equipment && grid.equipment->units[unit].dc_end
+                                   ? find_boundary(name_at(grid, Table::gen, unit), center, boundaries)
+                                   : nullptr;
+  if (line == nullptr) {
+    return std::nullopt;
+  }
+  return DcTerminal{.element = static_cast<std::int32_t>(raw(line->tie)),
+                    .bus = grid.generators[unit].bus,
+                    .peer = line->from == center ? line->to : line->from,
+                    .end = line->from == center ? DcEnd::from : DcEnd::to,
+                    .unit = grid.generators[unit].element};
+}
+
+void pair_dc_ends(Grid& grid, CenterId center, std::span<const Boundary> boundaries) {
+  for (std::int32_t unit = 0; unit < std::ssize(grid.generators); ++unit) {
+    const std::optional<DcTerminal> terminal = terminal_for(grid, unit, center, boundaries);
+    if (!terminal) {
+      continue;
+    }
+    if (const auto known = std::ranges::find(grid.dc_terminals, terminal->unit, &DcTerminal::unit);
+        known != grid.dc_terminals.end()) {
+      *known = *terminal;
+      continue;
+    }
+    const auto names = std::make_shared<Names>(*grid.names);
+    NameList& list = names->identifiers[raw(Table::dcline)] = {};
+    for (std::int32_t row = 0; row < std::ssize(grid.dc_terminals); ++row) {
+      list.set(row, name_at(grid, Table::dcline, row));
+    }
+    list.set(grid.dc_terminals.size(), name_at(grid, Table::gen, unit));
+    grid.names = names;
+    grid.dc_terminals.push_back(*terminal);
+  }
+}
+
 }  // namespace
 
 std::string without_rank(const std::string& boundary) {
   return boundary.substr(0, boundary.rfind(" rank "));
 }
 
+std::vector<std::array<std::size_t, 2>> nearest_namesakes(std::span<const Namesake> ends) {
+  std::map<std::string, std::vector<std::size_t>> earlier;
+  std::multimap<double, std::array<std::size_t, 2>> by_distance;
+  for (std::size_t end = 0; end < ends.size(); ++end) {
+    std::vector<std::size_t>& others = earlier[without_rank(ends[end].name)];
+    for (const std::size_t other : others) {
+      if (ends[other].owner != ends[end].owner) {
+        const double distance = std::abs(rank_of(ends[other].name) - rank_of(ends[end].name));
+        by_distance.emplace(std::fmin(distance, std::numeric_limits<double>::max()), std::array{other, end});
+      }
+    }
+    others.push_back(end);
+  }
+  std::vector<std::array<std::size_t, 2>> pairs;
+  std::vector<bool> is_paired(ends.size());
+  for (const auto& [distance, pair] : by_distance) {
+    if (!is_paired[pair[0]] && !is_paired[pair[1]]) {
+      is_paired[pair[0]] = is_paired[pair[1]] = true;
+      pairs.push_back(pair);
+    }
+  }
+  return pairs;
+}
+
 Grid with_boundaries(Grid grid, CenterId center, std::span<const Boundary> boundaries) {
+  pair_dc_ends(grid, center, boundaries);
   if (!grid.equipment || grid.ties.empty()) {
     return grid;
   }
   const auto equipment = std::make_shared<Equipment>(*grid.equipment);
   grid.equipment = equipment;
-  const auto agreed = [&](std::string_view name) {
-    return std::ranges::find_if(boundaries, [&](const Boundary& each) {
-      return each.name == name && (each.from == center || each.to == center);
-    });
-  };
-  offer_namesakes(grid, equipment->ties, [&](std::string_view name) { return agreed(name) != boundaries.end(); });
+  const auto agreed = [&](std::string_view name) { return find_boundary(name, center, boundaries); };
+  offer_nearest_ranks(grid, equipment->ties, center, boundaries);
+  offer_namesakes(grid, equipment->ties, [&](std::string_view name) { return agreed(name) != nullptr; });
   for (std::int32_t position = 0; position < std::ssize(grid.ties); ++position) {
     HalfTie& tie = grid.ties[position];
     TieDetail& detail = equipment->ties[position];
@@ -68,12 +174,12 @@ Grid with_boundaries(Grid grid, CenterId center, std::span<const Boundary> bound
       }
       continue;
     }
-    if (agreed(detail.boundary) == boundaries.end() && agreed(former) != boundaries.end() &&
+    if (agreed(detail.boundary) == nullptr && agreed(former) != nullptr &&
         std::ranges::count(equipment->ties, former, &TieDetail::boundary) == 0) {
       detail.boundary = former;
     }
-    const auto found = agreed(detail.boundary);
-    const bool is_paired = found != boundaries.end();
+    const Boundary* const found = agreed(detail.boundary);
+    const bool is_paired = found != nullptr;
     tie.own_half = true;
     tie.from_end = !is_paired || found->from == center;
     tie.id = is_paired ? found->tie : TieId{};
@@ -93,6 +199,12 @@ std::vector<std::string> outdated_boundaries(const Grid& model, CenterId center,
     const auto found = std::ranges::find(boundaries, detail.boundary, &Boundary::name);
     if (found != boundaries.end() && (found->from == center || found->to == center) && *found != registered) {
       names.push_back(detail.boundary);
+    }
+  }
+  for (std::int32_t unit = 0; unit < std::ssize(model.generators); ++unit) {
+    if (const auto terminal = terminal_for(model, unit, center, boundaries);
+        terminal && std::ranges::count(model.dc_terminals, *terminal) == 0) {
+      names.emplace_back(name_at(model, Table::gen, unit));
     }
   }
   return names;

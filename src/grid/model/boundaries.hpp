@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <span>
 #include <string>
 #include <vector>
@@ -9,8 +10,17 @@
 
 namespace tieline::grid {
 
-/// Branches that share a circuit identifier have the boundaries `NAME rank 1` and so on. This gives NAME.
+/// Branches that share a circuit identifier have the boundaries `NAME rank X`, by reactance. This gives NAME.
 std::string without_rank(const std::string& boundary);
+
+struct Namesake {
+  std::string name;
+  CenterId owner{};
+};
+
+/// Pairs the ends of different owners whose names differ only in their rank, the nearest ranks first. Each pair is two
+/// positions, in rising order.
+std::vector<std::array<std::size_t, 2>> nearest_namesakes(std::span<const Namesake> ends);
 
 /// Gives each of the center's ties at a named boundary the ID, peer, end and nominal voltage that the federation has
 /// for it. One that the federation does not list is left without a peer. Throws InputError if a numbered tie has such

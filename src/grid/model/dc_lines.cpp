@@ -31,6 +31,11 @@ std::optional<std::string_view> dc_line_problem(const Grid& grid, std::int32_t t
   if (own.peer != CenterId{} && own.end == DcEnd::unstated) {
     return "a line to another center needs FROM_END, 1 or 0";
   }
+  if (own.unit != 0 && (own.peer == CenterId{} || std::ranges::none_of(grid.generators, [&](const Generator& unit) {
+                          return unit.element == own.unit && unit.bus == own.bus;
+                        }))) {
+    return "its unit must be one at its bus, and it must have a peer";
+  }
   if (own.end == DcEnd::unstated && other.end == DcEnd::unstated) {
     return std::nullopt;
   }

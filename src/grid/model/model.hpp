@@ -76,6 +76,7 @@ struct UnitControl {
   double slope_pu = 0;
   bool compensator = false;
   bool converter = false;
+  bool dc_end = false;     ///< Its name is the public one of a DC line, whose other end may be a member's.
   std::int32_t plant = 0;  ///< Units with the same one, other than 0, have one key between them.
 
   bool operator==(const UnitControl&) const = default;
@@ -179,6 +180,7 @@ struct DcTerminal {
   double loss1 = 0;
   /// Not stored. The solver sets it to the number by which peers know the line, if it leaves its piece of the area.
   std::uint32_t link = 0;
+  std::int32_t unit = 0;  ///< If not 0, the `element` of the generator that has this end's power, and is lost with it.
 
   /// PF: what the from end draws.
   [[nodiscard]] double flow_mw() const { return end == DcEnd::to ? (p_mw + loss0_mw) / (1 - loss1) : 0 - p_mw; }

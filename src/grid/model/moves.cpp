@@ -44,7 +44,7 @@ void work(const ResolvedAction& action, Rules rules, Load& load) {
   double& power = action.field == Field::load_p ? load.p_mw : load.q_mvar;
   if (action.field == Field::load_status) {
     load.in_service = action.value > 0;
-  } else if (action.field == Field::load_p && action.operation == Operation::add) {
+  } else if (action.field == Field::load_p && action.operation == Operation::add && !action.past_limits) {
     power = std::max(action.applied_to(power), std::min(power, 0.0));
   } else if (action.field == Field::load_p && action.operation == Operation::scale && rules > Rules::before_0_8) {
     power *= std::max(action.value, 0.0);
@@ -84,6 +84,29 @@ const Circuit* untapped_circuit(const Grid& grid, const HalfTie& tie) {
   }
   const auto found = grid.placement->untapped_ties.find(tie.id);
   return found == grid.placement->untapped_ties.end() ? nullptr : &found->second;
+}
+
+std::vector<Circuit> tapped_circuits(const Grid& grid, std::int32_t tie) {
+  constexpr std::size_t most_to_multiply = 1000;  // Further changers of one branch count where they stand.
+  const Placement& placement = *grid.placement;
+  const Equipment& equipment = *placement.equipment;
+  std::vector<Circuit> circuits{placement.untapped_ties.at(grid.ties[tie].id)};
+  for (std::int32_t tap = 0; tap < std::ssize(equipment.taps); ++tap) {
+    const TapChanger& changer = equipment.taps[tap];
+    if (const auto row = changer.branch - std::ssize(equipment.branches);
+        row < 0 || placement.branch_of_tie[row] != placement.branch_count + tie) {
+      continue;
+    }
+    const std::vector<Circuit> before = std::exchange(circuits, {});
+    for (const TapStep& step : equipment.tap_steps) {
+      if (step.tap == tap && (before.size() <= most_to_multiply || step.position == changer.position)) {
+        for (const Circuit& circuit : before) {
+          apply_step(step, circuits.emplace_back(circuit));
+        }
+      }
+    }
+  }
+  return circuits;
 }
 
 class Movables::Editor {

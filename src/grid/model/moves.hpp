@@ -51,6 +51,8 @@ void apply_step(const TapStep& step, Circuit& circuit);
 /// What peers are told of a tie that has a tap changer, in any position. Null for any other tie. Of a circuit that both
 /// owners share, the to end keeps this one's half, and the from end makes up the difference.
 const Circuit* untapped_circuit(const Grid& grid, const HalfTie& tie);
+/// What such a tie's circuit is in each position of its taps.
+std::vector<Circuit> tapped_circuits(const Grid& grid, std::int32_t tie);
 
 /// The movable equipment of a bus-branch grid, or of a part of one, in which the rest is passed over.
 class Movables {

@@ -211,6 +211,7 @@ TableSchema gen_table() {
        field<details, &UnitControl::slope_pu>(real("slope_pu", 0, Range::not_negative)),
        field<details, &UnitControl::compensator>(flag("compensator", false)),
        field<details, &UnitControl::converter>(flag("converter", false)),
+       field<details, &UnitControl::dc_end>(flag("dc_end", false)),
        field<details, &UnitControl::plant>(integer("plant", 0, 0))});
 }
 
@@ -226,7 +227,8 @@ TableSchema dc_terminal_table() {
        field<rows, &DcTerminal::vm_pu>(real("vm_pu", 0, Range::setpoint_or_none)),
        field<rows, &DcTerminal::qmin_mvar>(real("qmin_mvar", 0, Range::lower_limit)),
        field<rows, &DcTerminal::qmax_mvar>(real("qmax_mvar", 0, Range::upper_limit)),
-       field<rows, &DcTerminal::loss0_mw>(real("loss0_mw")), field<rows, &DcTerminal::loss1>(real("loss1"))});
+       field<rows, &DcTerminal::loss0_mw>(real("loss0_mw")), field<rows, &DcTerminal::loss1>(real("loss1")),
+       field<rows, &DcTerminal::unit>(integer("unit", 0, 0))});
 }
 
 TableSchema switch_table() {

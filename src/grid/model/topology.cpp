@@ -583,6 +583,13 @@ std::vector<Outage> bus_branch_outages(const Model& model, Rules rules) {
         std::erase(outage.tripped, TableRow{Table::branch, place->second});
       }
     }
+    for (std::int32_t end = 0; end < std::ssize(model.grid.dc_terminals); ++end) {
+      const auto number = [&](std::int32_t unit) { return model.grid.generators[unit].element; };
+      if (std::ranges::count(outage.generators, model.grid.dc_terminals[end].unit, number) > 0 &&
+          std::ranges::count(outage.dc_lines, end) == 0) {
+        outage.dc_lines.push_back(end);
+      }
+    }
   }
   return outages;
 }

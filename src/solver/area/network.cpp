@@ -70,6 +70,11 @@ void add_dc_terminals(const grid::Grid& grid, Physics physics, Network& network)
                                         .scheduled = Complex(terminal.p_mw, terminal.q_mvar) / network.base_mva,
                                         .set_point = terminal.vm_pu});
     limit_reactive(unit, terminal.qmin_mvar / network.base_mva, terminal.qmax_mvar / network.base_mva, physics);
+    for (std::size_t own = 0; terminal.unit != 0 && own < grid.generators.size(); ++own) {
+      if (grid.generators[own].element == terminal.unit) {
+        network.units[own].link = unit.link;
+      }
+    }
     const int index = static_cast<int>(network.units.size()) - 1;
     if (const auto [first, is_first] = first_ends.try_emplace(terminal.element, index);
         !is_first && terminal.link == 0 && physics.rules != Rules::before_0_4) {

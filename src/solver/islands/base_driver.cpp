@@ -7,6 +7,7 @@
 #include "solver/continuation/island_base.hpp"
 #include "solver/islands/dc_lines.hpp"
 #include "solver/islands/resonance.hpp"
+#include "solver/islands/shared_circuits.hpp"
 #include "solver/islands/ties.hpp"
 #include "solver/side_by_side.hpp"
 #include "solver/sort_unique.hpp"
@@ -56,6 +57,14 @@ class BaseDriver final : public ScriptedDriver {
  private:
   Task<Step> script(Channel& channel) override {
     Step step;
+    peer::Circuits shared;
+    if (physics_.rules > Rules::before_0_8) {
+      shared = co_await agree_on_circuits(channel, outlines_);
+    }
+    const bool shares = !shared.halves().empty();
+    if (shares) {
+      ties_ = match_halves(outlines_);
+    }
     if (!ties_.disputed.empty() || !dc_lines_.disputed.empty()) {
       step.base = disagreement();
       co_return step;
@@ -71,8 +80,11 @@ class BaseDriver final : public ScriptedDriver {
     }
     jobs.emplace_back([this](Channel& own) { return ask_untied(own); });
     jobs.emplace_back([this](Channel& own) { return refuse_resonance(own); });
-    const QuestionLabel name_island = [this](std::size_t job, CenterId center, peer::Question& question) {
+    const QuestionLabel name_island = [&](std::size_t job, CenterId center, peer::Question& question) {
       question.set_base_decades(base_decades_);
+      if (shares) {
+        *question.mutable_shared_circuits() = shared;
+      }
       if (question.has_path()) {
         const std::vector<std::uint32_t>& pieces = energised_[job].pieces.at(center);
         question.set_island(job);
@@ -93,6 +105,9 @@ class BaseDriver final : public ScriptedDriver {
     outcomes_.pop_back();
     peer::BaseResult result = join(untied);
     result.set_base_decades(base_decades_);
+    if (shares) {
+      *result.mutable_shared_circuits() = shared;
+    }
     for (const CenterId center : precedence_) {
       result.add_precedence(raw(center));
     }

@@ -19,6 +19,9 @@ bool agree(std::span<const Declared> ends) {
   }
   const peer::DcEnd& a = *ends.front().end;
   const peer::DcEnd& b = *ends.back().end;
+  if (a.is_unit() && b.is_unit()) {
+    return true;
+  }
   return ends.size() == 2 && a.in_service() == b.in_service() && a.from_end() != b.from_end() &&
          grid::same_dc_flow(a.flow_mw(), b.flow_mw());
 }
@@ -65,6 +68,7 @@ void declare_dc_lines(const grid::Grid& grid, const Pieces& pieces, peer::Outlin
     end.set_in_service(terminal.in_service);
     end.set_from_end(terminal.end == grid::DcEnd::from);
     end.set_flow_mw(terminal.flow_mw());
+    end.set_is_unit(terminal.unit != 0);
     const int piece = pieces.piece_of(terminal.bus);
     end.set_dark(piece < 0);
     if (piece >= 0 && piece < std::ssize(grid.ties)) {

@@ -4,6 +4,7 @@
 
 #include "base/malformed.hpp"
 #include "solver/islands/dc_lines.hpp"
+#include "solver/islands/shared_circuits.hpp"
 
 namespace tieline::solver {
 namespace {
@@ -32,10 +33,12 @@ peer::BaseResult alone(const peer::BaseResult& base, const center::IslandState& 
 
 }  // namespace
 
-Division::Division(std::shared_ptr<const ModelSolver> solver, grid::Grid at_snapshot, std::uint32_t base_decades) {
+Division::Division(std::shared_ptr<const ModelSolver> solver, grid::Grid at_snapshot, std::uint32_t base_decades,
+                   const peer::Circuits& shared) {
   const Physics physics = solver->physics();
   const auto grid = std::make_shared<grid::Grid>(std::move(at_snapshot));
   grid->working_base_mva = base_mva_at(base_decades);
+  share_circuits(shared, *grid);
   const auto network = std::make_shared<Network>(build_network(*grid, physics));
   pieces_.emplace(*network);
   if (!grid->dc_terminals.empty() && physics.rules != Rules::before_0_4) {

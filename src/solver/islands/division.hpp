@@ -50,7 +50,8 @@ class Division {
   };
 
   /// `at_snapshot` is the solver's model at a snapshot.
-  Division(std::shared_ptr<const ModelSolver> solver, grid::Grid at_snapshot, std::uint32_t base_decades);
+  Division(std::shared_ptr<const ModelSolver> solver, grid::Grid at_snapshot, std::uint32_t base_decades,
+           const peer::Circuits& shared);
   Division(const Division&) = delete;
   Division& operator=(const Division&) = delete;
 

@@ -12,6 +12,7 @@
 #include "solver/islands/dc_lines.hpp"
 #include "solver/islands/resonance.hpp"
 #include "solver/islands/settled_area.hpp"
+#include "solver/islands/shared_circuits.hpp"
 
 namespace tieline::solver {
 namespace {
@@ -38,10 +39,26 @@ State share_of(const State& whole, const IslandModel& model) {
   return state;
 }
 
+void declare_circuit(const grid::Grid& grid, const Network& network, int position, peer::Half& half) {
+  const grid::HalfTie& tie = grid.ties[position];
+  const grid::Circuit* const untapped = grid::untapped_circuit(grid, tie);
+  grid::Circuit circuit = rebased(untapped != nullptr ? *untapped : tie.circuit, grid.base_mva, usual_base_mva);
+  // The neighbour carries a half that is open. For a tapped one it is told the shunt that this comes to.
+  const Line& line = network.lines[network.branch_count + position];
+  const bool is_shunt = untapped != nullptr && !line.live && (tie.own_half || tie.from_end) &&
+                        (circuit.b_pu != 0 || !circuit.has_only_charging());
+  if (is_shunt) {
+    const Complex shunt = (line.y_tt - line.y_tf * line.y_ft / line.y_ff) * network.base_mva / usual_base_mva;
+    circuit = {.b_pu = shunt.imag(), .g_pu = shunt.real()};
+  }
+  state_circuit(circuit, half);
+  half.set_own_half(tie.own_half || is_shunt);
+}
+
 class OpenArea final : public AreaCase {
  public:
   OpenArea(const std::shared_ptr<const ModelSolver>& solver, grid::Grid at_snapshot, const grid::Grid& registered)
-      : division_(std::make_shared<const Division>(solver, std::move(at_snapshot), 0)),
+      : division_(std::make_shared<const Division>(solver, std::move(at_snapshot), 0, peer::Circuits())),
         whole_(division_->whole()),
         stored_(stored_state(*whole_.grid, *whole_.network)),
         outline_(division_->pieces().outline(*whole_.grid, true)) {
@@ -77,17 +94,34 @@ class OpenArea final : public AreaCase {
       cases_.clear();
       loops_.reset();
     }
-    return std::make_shared<const SettledArea>(on_base(base.base_decades()), base, detail);
+    return std::make_shared<const SettledArea>(as_agreed(base.base_decades(), base.shared_circuits()), base, detail);
   }
 
  private:
-  /// Every driver of one snapshot chooses the same base.
-  [[nodiscard]] std::shared_ptr<const Division> on_base(std::uint32_t decades) const {
-    const std::scoped_lock lock(mutex_);
-    if (decades > 0 && !rebased_) {
-      rebased_ = std::make_shared<const Division>(whole_.solver, *whole_.grid, decades);
+  /// Every driver of one snapshot chooses the same base and circuits.
+  [[nodiscard]] std::shared_ptr<const Division> as_agreed(std::uint32_t decades, const peer::Circuits& shared) const {
+    if (decades == 0 && shared.halves().empty()) {
+      return division_;
     }
-    return decades > 0 ? rebased_ : division_;
+    const std::scoped_lock lock(mutex_);
+    if (!agreed_) {
+      agreed_ = std::make_shared<const Division>(whole_.solver, *whole_.grid, decades, shared);
+    }
+    return agreed_;
+  }
+
+  [[nodiscard]] peer::Circuits answer_circuits(const peer::Circuits& offered) const {
+    peer::Circuits taken;
+    grid::Grid grid = *whole_.grid;
+    if (const std::vector<int> changed = share_circuits(offered, grid); !changed.empty()) {
+      const Network network = build_network(grid, whole_.solver->physics());
+      for (const int position : changed) {
+        peer::Half& half = *taken.add_halves();
+        half.set_id(raw(grid.ties[position].id));
+        declare_circuit(grid, network, position, half);
+      }
+    }
+    return taken;
   }
 
   [[nodiscard]] grid::LoopIteration loop_iteration() const {
@@ -101,25 +135,8 @@ class OpenArea final : public AreaCase {
     half.set_peer(raw(tie.peer));
     half.set_from_end(tie.from_end);
     half.set_base_kv(tie.base_kv);
-    const grid::Circuit* const untapped = grid::untapped_circuit(*whole_.grid, tie);
-    grid::Circuit circuit =
-        rebased(untapped != nullptr ? *untapped : tie.circuit, whole_.grid->base_mva, usual_base_mva);
-    // The neighbour carries a half that is open. For a tapped one it is told the shunt that this comes to.
-    const Line& line = whole_.network->lines[whole_.network->branch_count + position];
-    const bool is_shunt = untapped != nullptr && !line.live && (tie.own_half || tie.from_end) &&
-                          (circuit.b_pu != 0 || !circuit.has_only_charging());
-    if (is_shunt) {
-      const Complex shunt = (line.y_tt - line.y_tf * line.y_ft / line.y_ff) * whole_.network->base_mva / usual_base_mva;
-      circuit = {.b_pu = shunt.imag(), .ratings = circuit.ratings, .g_pu = shunt.real()};
-    }
-    half.set_r_pu(circuit.r_pu);
-    half.set_x_pu(circuit.x_pu);
-    half.set_b_pu(circuit.b_pu);
-    half.set_g_pu(circuit.g_pu);
-    half.set_g_asym_pu(circuit.g_asym_pu);
-    half.set_b_asym_pu(circuit.b_asym_pu);
-    half.set_own_half(tie.own_half || is_shunt);
-    const FlowLimits limits = limits_of(circuit.ratings);
+    declare_circuit(*whole_.grid, *whole_.network, position, half);
+    const FlowLimits limits = limits_of(tie.circuit.ratings);
     half.set_base_limit_mva(limits.base_mva);
     half.set_outage_limit_mva(limits.outage_mva);
     if (whole_.network->energised[tie.bus] == 0) {
@@ -155,13 +172,16 @@ class OpenArea final : public AreaCase {
       const std::vector<double> angles = no_load_state(*whole_.network, {}).va;
       reply.answer.mutable_path()->mutable_no_load_angles()->Assign(angles.begin() + whole_.network->bus_count(),
                                                                     angles.end());
+    } else if (question.has_circuits()) {
+      *reply.answer.mutable_circuits() = answer_circuits(question.circuits());
     } else if (question.has_loop()) {
       *reply.answer.mutable_loop() = answer_loop(loop_iteration(), outline_.halves_size(), question.loop());
     } else if (question.has_untied()) {
       solve_untied(question, *reply.answer.mutable_untied(), reply.detail.emplace());
     } else {
       const Names pieces(question.pieces().begin(), question.pieces().end());
-      reply = tied_case(pieces, *on_base(question.base_decades()), question.forget())->answer(question, id);
+      reply = tied_case(pieces, *as_agreed(question.base_decades(), question.shared_circuits()), question.forget())
+                  ->answer(question, id);
       if (reply.detail) {
         add_state(question.island(), pieces, *reply.detail).mutable_state()->Swap(reply.detail->mutable_base());
         reply.detail->clear_base();
@@ -210,7 +230,8 @@ class OpenArea final : public AreaCase {
     const Names& heaviest = *std::ranges::max_element(islands, {}, load_w);
     const bool is_outweighed = std::ranges::any_of(
         question.tied(), [&](const auto& tied) { return load_w(tied.pieces()) >= load_w(heaviest); });
-    const std::vector<IslandModel> models = on_base(asked.base_decades())->models_of(islands);
+    const std::vector<IslandModel> models =
+        as_agreed(asked.base_decades(), asked.shared_circuits())->models_of(islands);
     for (std::uint32_t place = 0; place < islands.size(); ++place) {
       const std::uint32_t name = islands[place].front();
       center::IslandState& state = add_state(first_untied_island + place, islands[place], detail);
@@ -267,7 +288,7 @@ class OpenArea final : public AreaCase {
   State seeded_;
   peer::Outline outline_;
   mutable std::mutex mutex_;
-  mutable std::shared_ptr<const Division> rebased_;
+  mutable std::shared_ptr<const Division> agreed_;
   mutable std::optional<grid::LoopIteration> loops_;
   mutable std::map<std::pair<Names, bool>, std::shared_ptr<const IslandCase>> cases_;
 };

@@ -344,6 +344,12 @@ class OutageStudy {
     const OwnIsland* island = area_.island_at(area_.whole().grid->dc_terminals[terminal].bus);
     if (island != nullptr && island->base) {
       own_terminals_[island->number].push_back(island->unit_of(terminal));
+      const std::vector<grid::Generator>& units = island->model.grid->generators;
+      if (const auto unit =
+              std::ranges::find(units, area_.whole().grid->dc_terminals[terminal].unit, &grid::Generator::element);
+          unit != units.end()) {
+        own_terminals_[island->number].push_back(static_cast<int>(unit - units.begin()));
+      }
     }
   }
 

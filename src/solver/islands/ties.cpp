@@ -1,10 +1,10 @@
 #include "solver/islands/ties.hpp"
 
 #include <algorithm>
-#include <array>
 
 #include "grid/model/agreement.hpp"
 #include "solver/area/violations.hpp"
+#include "solver/islands/shared_circuits.hpp"
 
 namespace tieline::solver {
 namespace {
@@ -21,15 +21,11 @@ bool same_circuit(const peer::Half& a, const peer::Half& b) {
     return a.own_half() == b.own_half() ||
            (from.own_half() && from.breaker() != peer::Half::CLOSED && from.x_pu() == 0);
   }
-  using Half = peer::Half;
-  return std::ranges::all_of(
-      std::array{&Half::r_pu, &Half::x_pu, &Half::b_pu, &Half::g_pu, &Half::g_asym_pu, &Half::b_asym_pu},
-      [&](auto value) { return grid::same_tie_value((a.*value)(), (b.*value)()); });
+  return same_values(circuit_of(a), circuit_of(b));
 }
 
 peer::Scope::OpenEnd open_end(const peer::Half& open) {
-  const grid::Circuit shunts{
-      .b_pu = open.b_pu(), .g_pu = open.g_pu(), .g_asym_pu = open.g_asym_pu(), .b_asym_pu = open.b_asym_pu()};
+  const grid::Circuit shunts = circuit_of(open);
   const Complex charging = shunts.shunt_pu(open.own_half() || open.from_end());
   const Complex impedance = Complex(open.r_pu(), open.x_pu()) / (open.own_half() ? 1.0 : 2.0);
   const Complex admittance = charging / (1.0 + impedance * charging) + (open.own_half() ? shunts.shunt_pu(false) : 0.0);
