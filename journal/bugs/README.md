@@ -513,6 +513,7 @@
 - [Long steps passed the first nose in networks of plain lines](hard-outages/margin-wrong-without-series-capacitors.md)
 - [A false collapse where the search of limit states ended too soon](hard-outages/nose-at-a-flat-curve-is-a-switchback.md)
 - [A margin named the share at which a voltage reached 0.05 pu](hard-outages/nose-at-a-voltage-too-low-to-follow.md)
+- [The nose of another piece gives the margin](hard-outages/nose-of-another-piece-gives-the-margin.md)
 - [The first long step crossed to another branch, and that passed for a nose](hard-outages/nose-rests-on-the-first-long-step.md)
 - [One outage among small units made a snapshot late](hard-outages/one-outage-among-small-units-makes-a-snapshot-late.md)
 - [The oracle disputed a feeder's high root](hard-outages/oracle-disputes-a-feeders-high-root.md)

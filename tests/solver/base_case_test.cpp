@@ -137,7 +137,9 @@ TEST(ABaseCaseWithNoSolution, TakesLittleLongerThanItsLongestSearch) {
       }
     }
     const auto run = federation.solve(heavy);
-    EXPECT_EQ(run->base().refusal(), peer::REASON_DIVERGED);
+    // That load is twice the units' PMAX, and the lines carry all that they can make.
+    const bool runs_out_first = area == 2 && active > 1;
+    EXPECT_EQ(run->base().refusal(), runs_out_first ? peer::REASON_SHORTFALL : peer::REASON_DIVERGED);
     EXPECT_LE(run->base_case.exchanges, 85) << area << ' ' << active << ' ' << reactive;
   }
 }

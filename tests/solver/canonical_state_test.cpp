@@ -42,6 +42,17 @@ TEST(CanonicalState, IsThatOfEveryCutOfRandomNetworks) {
   }
 }
 
+TEST(ReasonForARefusal, IsThatOfEveryCutUnderTwiceTheLoad) {
+  for (int seed = 61'000'370; seed < 61'000'400; ++seed) {
+    SCOPED_TRACE(seed);
+    RandomStudy study = random_study(seed);
+    for (grid::Bus& bus : study.grid.buses) {
+      bus.pd_mw *= 2;
+    }
+    expect_one_base_state(std::move(study));
+  }
+}
+
 // Its base states lie close together, but the curves from one meet a turn far sooner.
 TEST(CanonicalState, LeavesTheSameOutagesConnectedInEveryCut) {
   RandomStudy study = random_study(92'000'011, 150);

@@ -178,7 +178,7 @@ def test_the_audit_finds_no_fault(program, options):
 
 
 def audit(program, seed, *options):
-    audit_study(program, "--random", str(seed), "1", *options)
+    return audit_study(program, "--random", str(seed), "1", *options)
 
 
 def audit_study(program, *arguments):
@@ -186,6 +186,7 @@ def audit_study(program, *arguments):
     result = subprocess.run(command, capture_output=True, text=True, check=False)
     assert "solved by both" in result.stdout, result.stderr
     promised("FAULT" not in result.stdout, result.stdout)
+    return result.stdout
 
 
 def test_a_margin_is_the_first_turn_in_any_island(program):
@@ -369,29 +370,38 @@ def test_the_fast_path_leaves_no_twins_on_the_lower_branch(program):
     audit(program, 131528, "--feeders", "--only", "tower-1")
 
 
-@open_bug("margin-of-a-lost-source-is-too-small")
 def test_a_curve_that_passes_close_by_a_turn_is_followed_on(program):
-    audit(program, 131670, "--feeders", "--only", "generator-1")
+    assert "collapses 1 " in audit(program, 131670, "--feeders", "--only", "generator-1")
+
+
+def test_a_nose_far_from_the_last_state_gives_no_margin(program):
+    """Another piece has one at 0.112. The curve from the base case turns at 0.233."""
+    assert "collapses 1 " in audit(program, 932005011, "--narrow-ranges", "--only", "branch-5")
+
+
+@pytest.mark.parametrize("seed", [200350, 200429])
+def test_voltages_that_rise_without_bound_are_a_collapse(program, seed):
+    assert "collapses 1 " in audit(program, seed, "--feeders", "--only", "generator-1")
 
 
 def test_the_fast_path_ends_with_the_plants_at_the_limits_of_the_curve(program):
     audit(program, 914002354, "--only", "branch-2")
 
 
-@open_bug("base-case-takes-a-lower-legal-state")
 def test_a_base_case_does_not_sink_where_other_limit_states_hold_it_up(program):
     audit(program, 34030, "--feeders", "--outages", "0")
+    audit(program, 34030, "--feeders", "--outages", "0", "--other-cuts", "4")
 
 
-@open_bug("sound-root-beside-a-resonance-is-refused")
 def test_a_base_case_is_solved_whose_signs_turn_twice_beside_a_resonance(program):
-    command = [program.path.with_name("solve_study"), "--kept", NETWORKS / "root-beside-a-resonance.m"]
-    result = subprocess.run(command, capture_output=True, text=True, check=False)
-    assert result.returncode == ("FAULT" in result.stdout), result.stderr
-    promised("FAULT" not in result.stdout, result.stdout)
+    audit_study(program, "--kept", NETWORKS / "root-beside-a-resonance.m", "--outages", "0")
 
 
 @open_bug("unbroken-curve-is-not-connected")
+def test_the_outages_of_that_base_case_are_solved(program):
+    audit_study(program, "--kept", NETWORKS / "root-beside-a-resonance.m")
+
+
 def test_a_curve_is_followed_where_two_plants_leave_their_setpoints_at_once(program):
     audit(program, 713012440, "--only", "branch-42")
 

@@ -9,4 +9,8 @@ a load of a thousand times its size a `shortfall`, where the network could never
 
 **Still open.** In 753001381 only the losses pass the headroom, and some cuts find that root while others do not. Going by the schedules alone would agree in every cut, but would call every such shortfall `diverged`.
 
-**Tests.** `test_cuts_agree_on_the_reason_for_a_refusal`, and `test_every_cut_finds_a_root_beyond_the_headroom`, which is expected to fail.
+**A second attempt.** Schedules that pass the headroom [count again](shortfall-behind-a-weak-line-is-diverged.md), by a search in lockstep. That does not reach 753001381. Its cuts meet roots with the same deep sag,
+but the five signs agree in one cut and turn at the weight 0.5 in others. [Loading from nothing](sound-root-beside-a-resonance-is-refused.md) does not settle it, since that curve turns.
+Where the network carries under a tenth of its load, a curve in long steps still decides whether the new search runs.
+
+**Tests.** `ReasonForARefusal.IsThatOfEveryCutUnderTwiceTheLoad`, `test_cuts_agree_on_the_reason_for_a_refusal`, and `test_every_cut_finds_a_root_beyond_the_headroom`, which is expected to fail.

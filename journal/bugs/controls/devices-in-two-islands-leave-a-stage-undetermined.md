@@ -15,5 +15,6 @@ Bug `devices-in-two-islands-leave-a-stage-undetermined`. A model found it while 
 **Cost.** About 30 bytes in a question for each further island.
 
 **A lead.** `generator-5` of seed 100000319 is `undetermined` in its cut, where the test's harness asks another replica in every exchange. With one replica it is solved. I suspect that its exchanges outgrow the 2 MB of questions that are kept for a sibling. It was not tried on real replicas.
+It [no longer shows](../../decisions/testing/five-leads-in-the-solver.md).
 
 **Test.** `test_a_neighbours_relays_act_in_two_islands_at_once`, and `RandomDevices.TheCutMakesNoDifference`.

@@ -21,8 +21,12 @@ shown independently for the last four. The oracle's audit of the first 25 was gi
 **Three more causes** made lockstep lose a curve with no turn: a rough state at the wrong limits (713014116), a flat curve within the band of the limit rules (900000287), and a neighbour's angles that
 the owner cannot see (feeder 32122). In a small network, a root that a search then finds is now linked to the chain by halving, with plain solves. That takes up to 150 exchanges, and its failure loses nothing.
 
-**Still open.** In 713012440, `branch-42`, two plants switch at one moment and feign a turn. Linking across that turn made a state `connected` that lies 6.8e-4 pu from the curve's end, so it was taken out.
+**Two plants at once.** In 713012440, `branch-42`, two plants switch at one moment and feign a turn. Linking across that turn made a state `connected` that lies 6.8e-4 pu from the curve's end, so it was taken out.
+A step ends where the first plant is 1e-6 pu past its setpoint, but every plant past half of that switched. Now only those switch whose own limit the step has reached.
+`test_a_curve_is_followed_where_two_plants_leave_their_setpoints_at_once` shows it.
 
-In 421132588, `branch-12`, the chain is whole, but the five signs take both its ends for the lower branch, and the oracle does not.
+**Still open.** In 421132588, `branch-12`, the chain is whole, but the five signs take both its ends for the lower branch, and the oracle does not.
 The sign turns between the weights 0.003 and 0.01, so J₀ is all but singular there. Starting at a later weight would pass it, but an island in which little or no voltage is held needs the weight 0.
 Detuning J₀ by 0.07% passes it, but also passes `busbar-29` of kept case 311718, which has the same signs, and which the oracle calls lower.
+
+Three outages of `root-beside-a-resonance.m` have whole chains too, from a start whose signs turn twice. [Loading from nothing](../base-case/sound-root-beside-a-resonance-is-refused.md) vouches for their base case, but an outage has no such start.

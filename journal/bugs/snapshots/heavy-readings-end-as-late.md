@@ -29,3 +29,5 @@ Six refusals of `case118` in three areas take 71 to 151.
   since one exchange held more questions than ties and outages explain. That is probably why an earlier form with three times as many draws at once failed two as well.
 
 **Tests.** `ABaseCaseWithNoSolution.TakesLittleLongerThanItsLongestSearch` counts exchanges. In `tests/round/test_distant_searches.py` the reactive load passes, and three times the active load at 400 ms is expected to fail.
+
+**Later searches.** Loading in lockstep first ran after all others, and took the reactive case from 64 exchanges to 98, which its test caught. It now runs beside them, and not after a plain collapse.

@@ -12,6 +12,9 @@ Each row was committed before its run began. After a cure, the next run takes a 
 | 2 | 912,000,000 | 922,000,000 | 120,000 |
 | 3 | 913,000,000 | 923,000,000 | 130,000 |
 | 4 | 914,000,000 | 924,000,000 | 140,000 |
+| 5 | 915,000,000 | 925,000,000 | 150,000 |
+
+Run 5 also has 3,000 `--named` models from 945,000,000.
 
 ## What was run
 

@@ -4,6 +4,8 @@
 #include "solver/continuation/canonical_state.hpp"
 #include "solver/continuation/constants.hpp"
 #include "solver/continuation/early_search.hpp"
+#include "solver/continuation/headroom.hpp"
+#include "solver/continuation/loading.hpp"
 #include "solver/continuation/method.hpp"
 #include "solver/continuation/relaxation.hpp"
 #include "solver/continuation/switching.hpp"
@@ -86,6 +88,9 @@ class BaseCase {
     if (!has_met_a_solution()) {
       co_await search_and_choose(direct);
     }
+    if (may_lie_below_another()) {
+      co_await take_higher_state();
+    }
     if (was_cut_short()) {
       co_return refusal();
     }
@@ -121,8 +126,11 @@ class BaseCase {
     no_load_curve,
     flat_relaxation,
     twin,
+    headroom,
     textbook,
-    regaining
+    regaining,
+    lifting,
+    loading
   };
 
   [[nodiscard]] static bool is_answer(const Candidate& candidate) {
@@ -169,6 +177,35 @@ class BaseCase {
     co_return true;
   }
 
+  /// Where more reactive power at one plant of a resistive feeder lowers the losses that another must cover, either can
+  /// hold the level while the other is at a limit.
+  [[nodiscard]] bool may_lie_below_another() const {
+    return has_few_ties() && is_answer(best_) && sag_of(best_.point) > 0 && best_.point.any(&Answer::has_switched);
+  }
+
+  /// The trials of plants give the highest legal state in every cut, so that may replace the canonical one.
+  Task<bool> take_higher_state() {
+    if (!highest_) {
+      co_await try_each_plant(false);
+    }
+    if (const Candidate& highest = highest_.value();
+        is_answer(highest) && sag_of(highest.point) < sag_of(best_.point)) {
+      best_ = highest;
+    }
+    co_return true;
+  }
+
+  Task<bool> try_each_plant(bool is_as_foreseen) {
+    const CheckedPoint start = co_await begin(problem_.start(Start::MODEL));
+    highest_ = co_await in_turn(lifting, start, is_as_foreseen);
+    co_return true;
+  }
+
+  /// One has failed the test of the branch, and the curve from no load has not plainly collapsed.
+  [[nodiscard]] bool may_have_misjudged_a_root() const {
+    return has_few_ties() && !best_.is_sound() && coordinator_.lower_root() && !has_collapsed_ && !is_overwhelmed_;
+  }
+
   /// Where there is no solution every search runs to its end, and one after another they would outlast the deadline
   /// between distant centers. So those that need no earlier result begin early. Results count in their turn alone.
   /// False if the direct solve from `start` was enough.
@@ -197,8 +234,8 @@ class BaseCase {
       co_return true;
     };
     std::vector<std::function<Task<bool>(Channel&)>> jobs;
-    for (const Stage stage :
-         {given_curve, given_relaxation, no_load_curve, flat_relaxation, twin, textbook, regaining}) {
+    for (const Stage stage : {given_curve, given_relaxation, no_load_curve, flat_relaxation, twin, headroom, textbook,
+                              regaining, lifting, loading}) {
       jobs.emplace_back([this, stage](Channel& own) { return search_ahead(own, stage); });
     }
     // The last may wait for the others, and must see their ends in the same turn.
@@ -219,8 +256,12 @@ class BaseCase {
 
   /// Those from `twin` on make several attempts at once, which with many ties is too dear to risk in vain.
   [[nodiscard]] bool is_worth_running_ahead(Stage stage) const {
+    if (stage == lifting) {
+      return may_lie_below_another() && !early_[stage].has_begun();
+    }
     return is_doubtful() && !best_.is_sound() && !early_[stage].has_begun() && (stage < twin || has_few_ties()) &&
            (stage != twin || (coordinator_.lower_root() && !has_sought_twin_)) &&
+           (stage != loading || may_have_misjudged_a_root()) &&
            (stage != regaining || coordinator_.has_lost_voltage_control());
   }
 
@@ -242,14 +283,14 @@ class BaseCase {
   }
 
   Task<CheckedPoint> begin_stage(Stage stage) {
-    if (stage != no_load_curve && stage != flat_relaxation) {
+    if (stage != no_load_curve && stage != flat_relaxation && stage != loading) {
       origin_ = co_await begin(problem_.start(Start::MODEL));
-      if (stage < twin || stage == regaining) {
+      if (stage != twin && stage != textbook) {
         co_return origin_;
       }
     }
     const CheckedPoint unloaded = co_await begin_at_no_load();
-    if (!unloaded || stage == no_load_curve) {
+    if (!unloaded || stage == no_load_curve || stage == loading) {
       co_return unloaded;
     }
     flat_ = co_await begin(unloaded->at, true);
@@ -264,11 +305,16 @@ class BaseCase {
         return follow_curve(coordinator_, std::move(start), rough_tolerance);
       case twin:
         return solve_from_above(coordinator_, lower_, std::move(start), base_tolerance);
+      case headroom:
+        return exhaust_headroom(coordinator_, std::move(start));
       case textbook:
         coordinator_.set_budget(coordinator_.exchanges() + continuation::base_fallback_exchanges);
         return solve_as_central_solver(coordinator_, std::move(start), base_tolerance, rank_as_base_case);
       case regaining:
+      case lifting:
         return regain_voltage_control(coordinator_, std::move(start), base_tolerance);
+      case loading:
+        return load_in_lockstep(coordinator_, std::move(start), base_tolerance);
       default:
         return relaxed(std::move(start));
     }
@@ -321,6 +367,12 @@ class BaseCase {
       co_await follow_from_no_load();
     }
     co_await seek_upper_twin();
+    // Before any haste, which must not choose the reason. A mistake of units has no time for it.
+    if (!best_.is_root() && (!is_overwhelmed_ || has_passed_headroom_)) {
+      const CheckedPoint start = co_await begin(problem_.start(Start::MODEL));
+      const Candidate end = co_await in_turn(headroom, start);
+      has_run_out_ = end.reason == peer::REASON_SHORTFALL;
+    }
     if (is_overwhelmed_ && !has_met_a_solution() && !must_restart()) {
       give_up_hope();
     }
@@ -337,6 +389,13 @@ class BaseCase {
     if (!best_.is_sound() && coordinator_.has_lost_voltage_control()) {
       const CheckedPoint start = co_await begin(problem_.start(Start::MODEL));
       consider(co_await in_turn(regaining, start));
+    }
+    if (may_lie_below_another()) {
+      co_await try_each_plant(true);
+    }
+    if (may_have_misjudged_a_root()) {
+      const CheckedPoint unloaded = co_await begin_at_no_load();
+      consider(co_await in_turn(loading, unloaded), Standing::sound);
     }
     co_return true;
   }
@@ -405,6 +464,7 @@ class BaseCase {
     origin_ = start;
     const Candidate candidate = co_await in_turn(given_curve, origin_);
     folded_ = candidate.folded;
+    has_passed_headroom_ = candidate.reason == peer::REASON_SHORTFALL;
     has_come_near_ = !candidate.is_root() && candidate.margin >= nearly_whole_share;
     consider(candidate);
     if (!is_done()) {
@@ -482,9 +542,8 @@ class BaseCase {
     co_return true;
   }
 
-  /// Only a root shows a shortfall. Whether a curve passes the headroom on its way to a nose depends on the borders.
   [[nodiscard]] Candidate refusal() const {
-    const bool ran_out = best_.reason == peer::REASON_SHORTFALL;
+    const bool ran_out = best_.reason == peer::REASON_SHORTFALL || (has_run_out_ && !has_met_a_solution());
     Candidate candidate{ran_out ? peer::REASON_SHORTFALL : peer::REASON_DIVERGED};
     if (origin_) {
       candidate.suspects = most_changed(*problem_.parties, origin_, ran_out);
@@ -505,14 +564,17 @@ class BaseCase {
   CheckedPoint loaded_;  ///< Where the curve from no load has ended.
   CheckedPoint flat_;    ///< At 1 pu, and the angles of the vector groups.
   Candidate best_;
-  std::unique_ptr<BaseCase> warm_;  ///< The search from the last solution, once it has begun.
-  std::array<EarlySearch, regaining + 1> early_;
+  std::optional<Candidate> highest_;  ///< Of the trials of plants, if a solution has sagged.
+  std::unique_ptr<BaseCase> warm_;    ///< The search from the last solution, once it has begun.
+  std::array<EarlySearch, loading + 1> early_;
   CheckedPoint lower_;  ///< The root whose twin is sought.
   bool has_sought_twin_ = false;
   bool was_warm_search_cut_short_ = false;
   bool has_come_near_ = false;  ///< On the curve from the given voltages. Then the one from no load proves nothing.
+  bool has_passed_headroom_ = false;  ///< On that curve too, if only by its losses.
   bool is_overwhelmed_ = false;
   bool has_collapsed_ = false;
+  bool has_run_out_ = false;  ///< The headroom ends before the network gives way.
   bool is_hopeless_ = false;
   std::vector<CenterId> folded_;
 };

@@ -53,6 +53,17 @@ double share_to_zero_voltage(const Linearisation& earlier, const Linearisation& 
   return share;
 }
 
+/// With no voltage held, all can rise without bound as the share nears some value. That is a turn at infinity. A curve
+/// that is vertical already at its last state shows only rounding.
+bool runs_away_after(const CheckedPoint& last, const CurveEnd& end) {
+  const double highest_pu = voltage_range_of(end.last->at).max;
+  const double latest = end.share() + highest_pu / end.last->top_speed();
+  return highest_pu >= continuation::highest_followed_vm_pu && end.last->sign == last->sign &&
+         last->top_speed() * continuation::doubtful_share < 1 &&
+         end.share() > last->at.parameter - continuation::largest_turn_error &&
+         latest < std::min(last->at.parameter + continuation::margin_accuracy, 1 - continuation::doubtful_share);
+}
+
 bool is_ordinary_root(const Candidate& root) {
   return root.is_root() && root.is_sound() && outage_tolerance.is_met_at(root.point);
 }
@@ -145,7 +156,7 @@ Verdict ClosingCheck::judge(const Candidate& own, const CurveEnd& end, const Can
   if (chain_.passes_headroom() || (is_ordinary_root(other) && !own.is_root())) {
     return Verdict(peer::REASON_SHORTFALL);
   }
-  if (holds(chain_.end()) && shows_turn(chain_.end(), end)) {
+  if (holds(chain_.end()) && (shows_turn(chain_.end(), end) || runs_away_after(chain_.end(), end))) {
     // The equations bend where the headroom ends, which can turn their curve.
     return has_no_headroom(chain_.end(), end.furthest())
                ? Verdict(peer::REASON_SHORTFALL)

@@ -74,6 +74,8 @@ class Coordinator {
   [[nodiscard]] Channel& channel() const { return *channel_; }
   [[nodiscard]] const std::shared_ptr<const Parties>& parties() const { return parties_; }
   [[nodiscard]] int exchanges() const { return exchanges_; }
+  /// Of the path that it has last begun.
+  [[nodiscard]] const SlackRange& slack_range() const { return slack_range_.value(); }
   /// For its jobs. Those of a base case watch each other, and so do searches that have an extent.
   [[nodiscard]] bool may_use_threads() const { return outage_ != OutageKey{} && parties_->is_large(); }
   /// The count of exchanges at which it stops.

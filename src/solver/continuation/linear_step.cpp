@@ -176,11 +176,18 @@ bool obeys_limits_once_corrected(const Linearisation& point) {
 }
 
 double switch_at_limits(const LinearStep& step, std::vector<Mode>& modes) {
+  constexpr double rounding = 1e-7;  // With which a step comes back that was cut to fit.
   constexpr double endless = std::numeric_limits<double>::infinity();
   const Interior& area = step.point->at.area.value();
   const PredictedState end = predict(step);
   const PredictedState earlier = predict({step.point, step.parameter - 1});
-  double first = step.parameter;
+  struct Switch {
+    Node bus;
+    Mode wanted;
+    double parameter;
+  };
+  std::vector<Switch> switches;
+  double first = endless;
   for (const auto& [bus, wanted, other_limit, size] : area.breaches(modes, end.vm, end.reactive)) {
     const Plant& plant = area.network().buses[bus].plant;
     const double growth = size - wish_of(modes[bus], earlier.vm[bus] - plant.set_point, earlier.reactive[bus],
@@ -189,16 +196,21 @@ double switch_at_limits(const LinearStep& step, std::vector<Mode>& modes) {
                                      .size;
     // A breach that is shrinking comes from a switch that was a little early, and the step will mend it.
     if (growth > 0) {
-      first = std::min(first, std::max(-1.0, step.parameter - (size - set_point_tolerance_pu) / growth));
-      modes[bus] = wanted;
+      switches.push_back({bus, wanted, std::max(-1.0, step.parameter - (size - set_point_tolerance_pu) / growth)});
+      first = std::min(first, switches.back().parameter);
+    }
+  }
+  // On a flat curve the band of the rules is wide. A plant that has only entered it may recover once another switches.
+  for (const Switch& each : switches) {
+    if (each.parameter <= std::max(first, step.parameter) + rounding) {
+      modes[each.bus] = each.wanted;
     }
   }
   if (const std::optional<double> bend = first_bend(area, end.slack);
       bend && (end.slack - earlier.slack) * (end.slack - *bend) > 0) {
     first = std::min(first, std::max(-1.0, step.parameter - (end.slack - *bend) / (end.slack - earlier.slack)));
   }
-  // The step that was cut to fit comes back with its rounding.
-  return first < step.parameter - 1e-7 ? first : step.parameter;
+  return first < step.parameter - rounding ? first : step.parameter;
 }
 
 std::optional<Position> at_first_limit(const CurvePoint& from, const StepBounds& bounds) {

@@ -131,12 +131,18 @@ class Lockstep {
       passed_.push_back(next);
       scale_ = std::min(longest_scale_, ++successes_ > 1 && corrections_ == 0 ? 2 * scale_ : scale_);
     } else if (next->at.parameter < until_ && (length != 0 || is_cut_short) &&
-               moved < (turns_back(*here().point, *next.point) ? continuation::nose_scale
-                                                               : continuation::nose_scale * continuation::nose_scale)) {
+               moved < longest_scale_to_turn(next, is_cut_short)) {
       note_turn(next, length, is_cut_short);
     } else {
       shorten(length, is_cut_short ? 1 - continuation::nose_scale / 2 : 0.5);
     }
+  }
+
+  /// With no voltage held the curve bends sharply, and may pass by a limit that its tangent reaches.
+  [[nodiscard]] double longest_scale_to_turn(const CheckedPoint& next, bool is_at_limit) const {
+    const bool is_plain =
+        turns_back(*here().point, *next.point) && (!is_at_limit || here().any(&Answer::holds_voltage));
+    return is_plain ? continuation::nose_scale : continuation::nose_scale * continuation::nose_scale;
   }
 
   /// Only a point that lies closely on the curve, and before the turn, shows its near side.

@@ -24,6 +24,17 @@ constexpr double least_heading = 0.3;
 constexpr int most_rounds = 10;
 constexpr int most_parts = 4;
 
+/// With no voltage held the curve bends sharply, and may only pass close by a piece on which a plant holds one. And a
+/// smooth nose lies twice as far as the tangent at `from` says. Limits can move it much further, so that raises a doubt
+/// only where lockstep is cheap.
+bool may_lie_on_another_piece(const CheckedPoint& from, const CurveEnd& end, const Parties& parties) {
+  constexpr double furthest_by_tangent = 4;
+  const double explained_pu = furthest_by_tangent * from->top_speed() * (end.share() - from->at.parameter);
+  const bool is_far = distance_between(from->at, end.last->at) > widest_gap_pu + explained_pu;
+  return (!end.last.any(&peer::PathAnswer::holds_voltage) && end.beyond.any(&peer::PathAnswer::holds_voltage)) ||
+         (is_far && !parties.is_large());
+}
+
 }  // namespace
 
 bool TurnSearch::take(CheckedPoint point) {
@@ -129,7 +140,9 @@ Task<bool> TurnSearch::close_in(Coordinator& coordinator) {
     }
     take_all(co_await in_parallel(coordinator, std::move(jobs)));
   }
-  if (is_found()) {
+  if (is_found() && may_lie_on_another_piece(from_, end_, *coordinator.parties())) {
+    may_be_off_curve_ = true;
+  } else if (is_found()) {
     may_be_off_curve_ = co_await may_leave_before_turn(coordinator, from_, end_.beyond, end_.share());
   }
   co_return is_found();

@@ -1,0 +1,14 @@
+#pragma once
+
+// The root that the network reaches as it is loaded from nothing. All areas follow that curve from limit to limit, so
+// every cut meets the same root. If the curve has no turn, that root is on the upper branch by definition, even beside
+// a series resonance, where the signs of upper_branch.hpp can turn with no nose.
+
+#include "solver/continuation/continuation.hpp"
+
+namespace tieline::solver {
+
+/// From a base case's start at no load. Nothing if the curve turns or is lost. It has a budget of its own.
+Task<Candidate> load_in_lockstep(Coordinator& coordinator, CheckedPoint unloaded, Tolerance tolerance);
+
+}  // namespace tieline::solver
