@@ -426,3 +426,9 @@ def test_a_curve_is_linked_where_two_setpoints_cross_beside_a_link_of_no_impedan
 def test_a_base_case_with_an_ordinary_root_is_solved_beside_idle_buses(program):
     """Its root lies between 0.965 and 1.053 pu."""
     audit(program, 740000662, "--idle-buses", "8000")
+
+
+@open_bug("settled-stage-of-a-lost-busbar-is-wrong")
+@pytest.mark.parametrize("seed", [946000128, 946000170])
+def test_a_lost_busbar_settles_in_the_state_that_its_moves_give(program, seed):
+    audit(program, seed, "--named")
