@@ -10,7 +10,7 @@ Open bug `settled-stage-of-a-lost-busbar-is-wrong`, found by the audit in 2 of 2
 | | Alone | 1 | No fault |
 | | Alone, with `--no-lanes` | 0 | Scheme 22 stays idle at a reading of 0 |
 
-**Cause.** Not found. The count of rounds is the same as one area and with one replica, so neither borders nor siblings cause it. Since it differs by path, the paths probably disagree on what a device at a lost bus reads.
+**Cause.** Not found. The count of rounds is the same as one area and with one replica, so neither borders nor siblings cause it. In both, the device is a phase shifter that has taken two steps. With one outage alone, schemes that others list are armed too.
 The audit may also be restating that state wrongly. No cure has been tried.
 
 **Test.** `test_a_lost_busbar_settles_in_the_state_that_its_moves_give`, which is expected to fail.
