@@ -10,6 +10,7 @@ from feeders import edited, write_feeders
 from founding import founded, own_flows, submitted
 from importing import flows_in
 from open_bugs import promised
+from raw_records import PLAIN, changed, raw
 from raw_ring import Ring
 
 from harness.federation import now
@@ -243,3 +244,15 @@ def test_drawn_exports(program, tmp_path, form):
                 assert submitted(watcher.wait_for("submitted", "refused"))[0] == 2 * cycle
             fresh = fresh_assessment(program, tmp_path, replica, export, *["--area", 1] * by_area)
             assert running == pytest.approx(fresh, abs=0.02)
+
+
+def test_the_parts_of_a_load_drift(program, tmp_path):
+    (first := tmp_path / "first.raw").write_bytes(raw(PLAIN))
+    with founded(program, tmp_path, {"solo": first}) as centers:
+        replica, watcher = centers["solo"]
+        _, model = submitted(watcher.take("1.raw", raw(PLAIN)))
+        mixed = changed(PLAIN, "load", "ip=20 iq=15 yp=45 yq=-35", 0)
+        assert submitted(watcher.take("2.raw", raw(mixed))) == (2, model)
+        running = assessment(replica, 2, must_solve_all=False)
+        fresh = fresh_assessment(program, tmp_path, replica, watcher.exports / "2.raw")
+        assert running == pytest.approx(fresh, abs=0.002)

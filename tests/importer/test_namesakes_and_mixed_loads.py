@@ -121,9 +121,7 @@ def test_two_like_breakers_share_a_flow_whatever_is_listed(program, tmp_path, ou
     promised(mw == pytest.approx([50, 50], abs=0.5), f"they carry {mw} MW, and {violated(area)} is overloaded")
 
 
-@pytest.mark.parametrize(
-    "by_admittance", [trigger(20, bug=open_bug("mixed-load-registers-a-model-each-cycle")), control(0)]
-)
+@pytest.mark.parametrize("by_admittance", [trigger(20), control(0)])
 def test_a_load_drifts_without_a_new_model(program, tmp_path, by_admittance):
     case = changed(FEEDERS, "load", f"yp={by_admittance}", 0)
     (first := tmp_path / "first.raw").write_bytes(raw(case))

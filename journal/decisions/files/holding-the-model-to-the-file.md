@@ -80,3 +80,12 @@ All 24 import, and 17 publish. 0.7.0 publishes none of the other seven either. T
 - ReliCapGrid's present boundary sets imported, but with no ties. The account named the attribute by which they now give a point's node.
   That is read too, and a point without a node is refused. Nordic44 and Telemark-120 import and publish as they are distributed.
 - Binary IIDM was taken to begin with its magic number. That lies inside a compressed stream.
+
+## Two leads
+
+Dynaflow's `TestIIDM_hvdc_HvdcPV_HvdcPTanPhi` ends as `diverged`, as it did in 0.7.0. Its stored state has two
+line-commutated converters that make 270 and 170 MVAr. Such a converter can only draw reactive power, and is imported so.
+With the signs turned by hand the case is published, so the reading was left as it is.
+
+With `--area`, a branch that is rated at both ends keeps only the limits of the center's own. The others are the
+neighbour's, and nobody judges them if that is no member. This was left as it is.

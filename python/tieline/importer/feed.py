@@ -156,8 +156,12 @@ class Feed:
         if can_state_open_ends(model, state, fresh.outages) and self._center.is_upgraded():
             model, state = without_links(model), without_links(state)
         state = on_known_steps(model, state)
-        if (changes := changed_equipment(model, state)) == ["branch"] and self._center.is_upgraded():
-            changes = changed_equipment(model, state, may_state_circuits=True)
+        if (
+            (changes := changed_equipment(model, state))
+            and set(changes) <= {"branch", "load"}
+            and self._center.is_upgraded()
+        ):
+            changes = changed_equipment(model, state, is_upgraded=True)
         if not changes and has_moved_reference(model, state, self._center.settings()["slack"]):
             changes.append("reference")
         if fresh.outages != known.outages:

@@ -12,12 +12,13 @@ from tieline.importer.balance import ratios_and_factors
 from tieline.importer.graph import joined_by
 from tieline.importer.model import Model
 from tieline.importer.open_ends import rows_for_open_ends
+from tieline.importer.powsybl.details import SHARES
 
 CIRCUIT = ["r_pu", "x_pu", "g_pu", "b_pu", "g_asym_pu", "b_asym_pu"]
 """These are equipment, unless they have changed with the branch's ratio or shift."""
 FIELDS = {
     "switch": {"status": "status"},
-    "load": {"p_mw": "p", "q_mvar": "q", "status": "status"},
+    "load": {"p_mw": "p", "q_mvar": "q", "status": "status"} | {column: column for column in SHARES},
     "shunt": {"g_mw": "g", "b_mvar": "b", "position": "position", "status": "status"},
     "gen": {
         "pg_mw": "pg",
@@ -44,24 +45,30 @@ ACTION_DECIMALS = 6
 """A share that is worked out from other powers differs by its rounding."""
 
 
-def _equipment(model: Model, table: str, is_tapped: Any) -> pd.DataFrame:
+def _equipment(model: Model, table: str, is_tapped: Any, is_upgraded: bool) -> pd.DataFrame:
     state = START + REFERENCE if table == "bus" else list(FIELDS.get(table, ()))
     rows = model[table].drop(columns=state, errors="ignore")
     if table == "branch":
         rows = rows.drop(columns="open_end", errors="ignore").join(model[table][CIRCUIT][~is_tapped])
+    if table == "load" and not is_upgraded:
+        rows = rows.join(model[table][SHARES])
     return rows.round(ACTION_DECIMALS) if table == "action" else rows
 
 
-def changed_equipment(model: Model, later: Model, may_state_circuits: bool = False) -> list[str]:
+def changed_equipment(model: Model, later: Model, is_upgraded: bool = False) -> list[str]:
     """The tables with a difference that no snapshot can state, apart from the reference."""
     is_tapped = np.zeros(model.count("branch"), bool)
-    if may_state_circuits and model.count("branch") == later.count("branch"):
+    if is_upgraded and model.count("branch") == later.count("branch"):
         is_tapped = ratios_and_factors(model)[0] != ratios_and_factors(later)[0]
+
+    def equipment(of: Model, table: str) -> pd.DataFrame:
+        return _equipment(of, table, is_tapped, is_upgraded)
+
     return [
         table
         for table in model.tables | later.tables
         if model.count(table) != later.count(table)
-        or (model.count(table) and not _equipment(model, table, is_tapped).equals(_equipment(later, table, is_tapped)))
+        or (model.count(table) and not equipment(model, table).equals(equipment(later, table)))
     ]
 
 

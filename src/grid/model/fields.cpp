@@ -73,6 +73,18 @@ void put(Grid& grid, Equipment& equipment, const Reading& reading) {
     case Field::load_q:
       (field == Field::load_p ? equipment.loads[index].p_mw : equipment.loads[index].q_mvar) = value;
       break;
+    case Field::load_p_current:
+      equipment.loads[index].p_current = value;
+      break;
+    case Field::load_p_impedance:
+      equipment.loads[index].p_impedance = value;
+      break;
+    case Field::load_q_current:
+      equipment.loads[index].q_current = value;
+      break;
+    case Field::load_q_impedance:
+      equipment.loads[index].q_impedance = value;
+      break;
     case Field::load_status:
       equipment.loads[index].in_service = value > 0;
       break;

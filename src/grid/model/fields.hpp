@@ -26,7 +26,7 @@ inline constexpr std::array<std::string_view, table_count> table_names = {
     "load", "shunt", "shunt_step", "curve",  "limit", "tap",        "tap_step",      "scheme",      "action"};
 
 /// By Field.
-inline constexpr std::array<FieldInfo, 47> field_infos = {{
+inline constexpr std::array<FieldInfo, 51> field_infos = {{
     {Table::bus, "pd", Range::finite},
     {Table::bus, "qd", Range::finite},
     {Table::bus, "gs", Range::finite},
@@ -74,6 +74,10 @@ inline constexpr std::array<FieldInfo, 47> field_infos = {{
     {Table::branch, "b", Range::finite},
     {Table::branch, "g_asym", Range::finite},
     {Table::branch, "b_asym", Range::finite},
+    {Table::load, "p_current", Range::finite},
+    {Table::load, "p_impedance", Range::finite},
+    {Table::load, "q_current", Range::finite},
+    {Table::load, "q_impedance", Range::finite},
 }};
 
 constexpr const FieldInfo& info(Field field) {

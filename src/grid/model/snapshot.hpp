@@ -59,6 +59,10 @@ enum class Field : std::uint8_t {
   branch_b,
   branch_g_asym,
   branch_b_asym,
+  load_p_current,
+  load_p_impedance,
+  load_q_current,
+  load_q_impedance,
 };
 
 struct Reading {
