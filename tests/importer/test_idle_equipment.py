@@ -4,7 +4,7 @@ import pytest
 from cgmes_case import packed, valley
 from founding import founded, own_flows, submitted
 from importing import flows_in, imported
-from open_bugs import open_bug, promised
+from open_bugs import promised
 from raw_records import LINK, changed, raw, record
 from studying import done, tomorrow
 from test_lost_in_import import FEEDERS, iidm, violated
@@ -18,7 +18,7 @@ def studied(replica, **order):
     return replica.get(f"/v1/studies/{done(replica, snapshot=1, **order)['study']}/area")
 
 
-@pytest.mark.parametrize("is_open", [trigger(True, bug=open_bug("study-closes-a-breaker-in-vain")), control(False)])
+@pytest.mark.parametrize("is_open", [trigger(True), control(False)])
 def test_a_study_that_closes_a_breaker_connects_its_load(program, tmp_path, is_open):
     case = valley().place("Bay", beside="Glen", busbar=False).switch("Feeder", "Glen", "Bay", is_open)
     content = packed(case.load("Mill", "Bay", 100).files())
@@ -28,7 +28,7 @@ def test_a_study_that_closes_a_breaker_connects_its_load(program, tmp_path, is_o
     promised(sent_mw > 400, f"the lines carry {sent_mw:.0f} MW for 400 MW of load")
 
 
-@pytest.mark.parametrize("mw", [trigger(b"0.0", bug=open_bug("forecast-for-an-idle-node-is-ignored")), control(b"0.1")])
+@pytest.mark.parametrize("mw", [trigger(b"0.0"), control(b"0.1")])
 def test_a_forecast_loads_a_node_that_draws_nothing_now(program, tmp_path, mw):
     (first := tmp_path / "first.uct").write_bytes(by_day := ucte().partition(b"##R")[0])
     with founded(program, tmp_path, {"solo": first}) as centers:

@@ -110,7 +110,7 @@ def test_one_of_two_like_ties_opens_without_a_new_model(program, tmp_path):
 
 @pytest.mark.parametrize(
     "outage",
-    [trigger("switch,VL2-Sw-1-2-1", bug=open_bug("listing-a-rated-breaker-moves-its-flow")), control("branch,L-1-3-1")],
+    [trigger("switch,VL2-Sw-1-2-1"), control("branch,L-1-3-1")],
 )
 def test_two_like_breakers_share_a_flow_whatever_is_listed(program, tmp_path, outage):
     case = FEEDERS | STATION | network(subswd=[f"inode=1 jnode=2 swdid='{each}' type=2 rate1=65" for each in "12"])

@@ -24,6 +24,12 @@ def joined_by(model: Model, switches: Any) -> Any:
     return components(model.count("bus"), chosen.from_bus, chosen.to_bus)
 
 
+def cut_off_bays(model: Model) -> Any:
+    """By bus, whether closed switches join it to nothing but bays."""
+    merged = joined_by(model, model["switch"].status)
+    return ~np.isin(merged, merged[~model["bus"].bay.to_numpy(bool)])
+
+
 def spread(values: Any, one_end: Any, other_end: Any) -> Any:
     """Each NaN takes the value of the nearest node that has one, if any does."""
     values = np.array(values, dtype=float)

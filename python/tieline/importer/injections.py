@@ -129,6 +129,8 @@ def add_lone_converters(model: Model, names: Any, is_live: Any) -> None:
     ends = model["dc_terminal"].tail(len(names))
     alone = (is_live & ~ends.status.astype(bool) & ((ends.vm_pu > 0) | (ends.q_mvar != 0))).to_numpy()
     add_converters_as_units(model, names[alone], "", ends[alone].assign(status=True, p_mw=0.0))
+    # A study that switches the other end in must not get that reactive power twice.
+    model["dc_terminal"].loc[ends.index[alone & ends.name.isin(model.ready)], ["q_mvar", "vm_pu"]] = 0.0
     model.remarks += listed("converters whose DC line is off, taken as units of reactive power", names[alone])
 
 

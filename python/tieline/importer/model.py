@@ -33,6 +33,7 @@ LOOSE = ("regulated_bus", "transformer")
 """References that a row can do without."""
 
 NEW_IN_0_8: dict[str, dict[str, Any]] = {
+    "bus": {"bay": False, "by_output": False},
     "gen": {"converter": False, "dc_end": False, "plant": 0},
     "action": {"past_limits": False},
 }
@@ -59,12 +60,21 @@ class Model:
     """The only one that will be kept, if any."""
     gauges: int = 0
     """So many of the last branches only bear the limits of switches."""
+    ready: frozenset[str] = frozenset()
+    """Devices that are off only by their node's `bay` or `by_output`. Their `status` here says whether they run now."""
 
     def __getitem__(self, table: str) -> pd.DataFrame:
         return self.tables[table]
 
     def count(self, table: str) -> int:
         return len(self.tables.get(table, ()))
+
+    def stated(self, table: str) -> pd.DataFrame:
+        """As the center is told it, with what is ready in service."""
+        rows = self[table]
+        if self.ready and table in ("load", "shunt", "gen", "dc_terminal"):
+            return rows.assign(status=rows.status.astype(bool) | rows.name.isin(self.ready))
+        return rows
 
     def add(self, table: str, /, **columns: Any) -> Any:
         """Appends rows and gives their positions. Each call for a table names the same columns, or all but floats."""
@@ -110,7 +120,8 @@ class Model:
     def text(self) -> str:
         numbers = {table: self.numbers(table) for table in self.tables}
         written = {}
-        for table, rows in self.tables.items():
+        for table in self.tables:
+            rows = self.stated(table)
             columns = {name: rows[name].astype(int) for name in rows.select_dtypes(bool)}
             for name, target in self.references(table).items():
                 known = np.append(numbers.get(target, []), 0).astype(int)

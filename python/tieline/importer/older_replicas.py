@@ -18,7 +18,7 @@ def has_new_forms(model: Model) -> bool:
 
 
 def for_0_7(model: Model) -> Model:
-    model = replace(model, tables={table: rows.copy() for table, rows in model.tables.items()})
+    model = replace(model, tables={table: rows.copy() for table, rows in model.tables.items()}, ready=frozenset())
     remove_gauges(model)
     _divide_plant_keys(model)
     if model.count("action"):

@@ -47,7 +47,7 @@ ACTION_DECIMALS = 6
 
 def _equipment(model: Model, table: str, is_tapped: Any, is_upgraded: bool) -> pd.DataFrame:
     state = START + REFERENCE if table == "bus" else list(FIELDS.get(table, ()))
-    rows = model[table].drop(columns=state, errors="ignore")
+    rows = model.stated(table).drop(columns=state, errors="ignore")
     if table == "branch":
         rows = rows.drop(columns="open_end", errors="ignore").join(model[table][CIRCUIT][~is_tapped])
     if table == "load" and not is_upgraded:
@@ -112,9 +112,9 @@ def snapshot_text(model: Model, later: Model) -> str:
     for table, fields in FIELDS.items():
         if not model.count(table):
             continue
-        numbers = None
+        numbers, both = None, (model.stated(table), later.stated(table))
         for column in (column for column in fields if column in model[table]):
-            before, now = model[table][column].to_numpy(float), later[table][column].to_numpy(float)
+            before, now = (each[column].to_numpy(float) for each in both)
             stated = ~np.isnan(now) & ((before != now) | ((table, column) in ALWAYS_STATED))
             if not stated.any():
                 continue

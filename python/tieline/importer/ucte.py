@@ -102,6 +102,7 @@ class Ucte:
         self._set_labels(model)
         self._set_limits_of_units(model)
         self._set_phase_controls(model)
+        self._mark_fleeting_units(model)
         rate_switches(model, model["switch"].index, self._numbers("##L", LINE_LIMIT, model["switch"].name))
         unlimited = (
             line[NODE] for line in self.blocks["##Z"] if _number(line[OUTPUT]) < 0 and not line[MOST_OUTPUT].strip()
@@ -145,6 +146,16 @@ class Ucte:
         is_fixed = (low == high) & ~model["bus"].reference.to_numpy()[units.bus]
         units["pmin_mw"] = units.pmin_mw.mask(is_fixed, low.clip(upper=units.pg_mw))
         units["pmax_mw"] = units.pmax_mw.mask(is_fixed, high.clip(lower=units.pg_mw))
+
+    def _mark_fleeting_units(self, model: Model) -> None:
+        """A node has a unit without an output only if it has a range, or is of a type that regulates."""
+        buses, units = model["bus"], model["gen"]
+        low_mw, high_mw, low_mvar, high_mvar = (
+            self._numbers("##Z", field, buses.name) for field in (LEAST_OUTPUT, MOST_OUTPUT, LEAST_MVAR, MOST_MVAR)
+        )
+        has_range = ((high_mw - low_mw).abs() > 0) | ((high_mvar - low_mvar).abs() > 0)
+        is_idle = (units.pg_mw == 0) & (units.qg_mvar == 0) & ~units.regulates.astype(bool)
+        buses["by_output"] = ~has_range & ~buses.index.isin(units.bus[is_idle])
 
     def _set_phase_controls(self, model: Model) -> None:
         """The target counts as generation does, at the regulated winding, which is the branch's from end."""

@@ -24,6 +24,8 @@ struct VoltageLevel {
 struct NodeDetail {
   std::int32_t voltage_level = no_row;
   bool busbar = false;
+  bool bay = false;        ///< Its devices are off while closed switches join it only to other such nodes.
+  bool by_output = false;  ///< Its units are off while they make nothing and hold no voltage.
 };
 
 enum class OpenEnd : std::uint8_t { none, from, to };

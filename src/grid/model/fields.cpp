@@ -8,6 +8,7 @@
 #include "base/malformed.hpp"
 #include "grid/model/dc_lines.hpp"
 #include "grid/model/equipment.hpp"
+#include "grid/model/idle_devices.hpp"
 #include "grid/model/unit_limits.hpp"
 
 namespace tieline::grid {
@@ -199,6 +200,7 @@ Grid with_readings(Grid grid, const Snapshot& snapshot) {
     inherit_setpoints(grid.generators);
     return grid;
   }
+  rest_idle_devices(grid, *equipment);
   read_curves(equipment->curves, grid.generators);
   for (const Field limit : {Field::gen_qmax, Field::gen_qmin}) {
     for (const Reading& reading : std::ranges::equal_range(snapshot.readings, limit, {}, &Reading::field)) {

@@ -132,19 +132,26 @@ TableSchema bus_table() {
   constexpr auto rows = &Grid::buses;
   constexpr auto details = &Equipment::nodes;
   return table<Table::bus, rows, details>(
-      "bus",
-      {field<rows, &Bus::number>(number(999'999'999'999'999)),
-       field<details, &NodeDetail::voltage_level>(reference("voltage_level", Table::voltage_level, no_row)),
-       field<rows, &Bus::base_kv>(real("base_kv", required, Range::not_negative)),
-       field<rows, &Bus::area>(integer("area", 1, 0)), field<rows, &Bus::zone>(integer("zone", 1, 0)),
-       bus_type<BusType::reference, true>("reference"),
-       field<rows, &Bus::reference_rank>(integer("reference_rank", 0, 0)), bus_type<BusType::isolated, false>("status"),
-       field<rows, &Bus::vmin_pu>(real("vmin_pu", 0, Range::lower_limit)),
-       field<rows, &Bus::vmax_pu>(real("vmax_pu", 0, Range::upper_limit)),
-       field<rows, &Bus::vm_pu>(real("vm_pu", 1, Range::not_negative)), field<rows, &Bus::va_deg>(real("va_deg")),
-       field<details, &NodeDetail::busbar>(flag("busbar", false)), field<rows, &Bus::hidden>(flag("hidden", false)),
-       field<rows, &Bus::pd_mw>(real("pd_mw")), field<rows, &Bus::qd_mvar>(real("qd_mvar")),
-       field<rows, &Bus::gs_mw>(real("gs_mw")), field<rows, &Bus::bs_mvar>(real("bs_mvar"))});
+      "bus", {field<rows, &Bus::number>(number(999'999'999'999'999)),
+              field<details, &NodeDetail::voltage_level>(reference("voltage_level", Table::voltage_level, no_row)),
+              field<rows, &Bus::base_kv>(real("base_kv", required, Range::not_negative)),
+              field<rows, &Bus::area>(integer("area", 1, 0)),
+              field<rows, &Bus::zone>(integer("zone", 1, 0)),
+              bus_type<BusType::reference, true>("reference"),
+              field<rows, &Bus::reference_rank>(integer("reference_rank", 0, 0)),
+              bus_type<BusType::isolated, false>("status"),
+              field<rows, &Bus::vmin_pu>(real("vmin_pu", 0, Range::lower_limit)),
+              field<rows, &Bus::vmax_pu>(real("vmax_pu", 0, Range::upper_limit)),
+              field<rows, &Bus::vm_pu>(real("vm_pu", 1, Range::not_negative)),
+              field<rows, &Bus::va_deg>(real("va_deg")),
+              field<details, &NodeDetail::busbar>(flag("busbar", false)),
+              field<rows, &Bus::hidden>(flag("hidden", false)),
+              field<rows, &Bus::pd_mw>(real("pd_mw")),
+              field<rows, &Bus::qd_mvar>(real("qd_mvar")),
+              field<rows, &Bus::gs_mw>(real("gs_mw")),
+              field<rows, &Bus::bs_mvar>(real("bs_mvar")),
+              field<details, &NodeDetail::bay>(flag("bay", false)),
+              field<details, &NodeDetail::by_output>(flag("by_output", false))});
 }
 
 template <auto Rows, auto Own>

@@ -6,6 +6,7 @@
 
 #include "base/malformed.hpp"
 #include "grid/model/equipment.hpp"
+#include "grid/model/gauge_loops.hpp"
 #include "grid/model/moves.hpp"
 #include "grid/model/names.hpp"
 #include "grid/model/range.hpp"
@@ -113,6 +114,7 @@ class Merger {
     convert_boundaries();
     apply_taps();
     add_units();
+    level_gauge_loops(grid_);
     grid_.limits = stated.limits;
     for (FlowLimit& limit : grid_.limits) {
       limit.branch = place_of(limit.branch);

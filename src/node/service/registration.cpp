@@ -57,11 +57,12 @@ void refuse_too_many_rows(std::string_view text, std::string_view file_name, boo
 
 /// 0.7.0 could not open a stored model that uses one of these.
 void refuse_columns_of_0_8(const grid::Grid& model, std::string_view file_name) {
-  for (const grid::Table table : {grid::Table::gen, grid::Table::dcline, grid::Table::action}) {
+  for (const grid::Table table : {grid::Table::bus, grid::Table::gen, grid::Table::dcline, grid::Table::action}) {
     const grid::TableSchema& schema = grid::schema_of(table);
     for (const grid::Column& column : schema.columns) {
       const bool is_new = column.name == "converter" || column.name == "plant" || column.name == "past_limits" ||
-                          column.name == "dc_end" || (table == grid::Table::dcline && column.name == "unit");
+                          column.name == "bay" || column.name == "by_output" || column.name == "dc_end" ||
+                          (table == grid::Table::dcline && column.name == "unit");
       if (is_new && model.equipment && column.is_used(model, schema.size(model))) {
         throw InputError(
             fmt::format("{}: the column {} needs protocol version {}", file_name, column.name, ledger::protocol_0_8));

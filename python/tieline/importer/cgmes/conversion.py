@@ -53,6 +53,7 @@ def convert_export(export: Export, options: Options) -> Converted:
     leave_unprotected_parts(model)
     choose_reference(model, model["gen"].bus[model["gen"].name.isin(devices.references)])
     if any(PADDING in name for name in objects.classes):
+        model.ready = frozenset(name.replace(PADDING, "") for name in model.ready)
         for rows in (rows for rows in model.tables.values() if "name" in rows):
             rows["name"] = np.array([name.replace(PADDING, "") for name in rows.name], dtype=object)
     require_one_value(objects)

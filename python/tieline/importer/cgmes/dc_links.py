@@ -69,7 +69,10 @@ class DcLinks:
         circuit, merged = _Circuit(self.objects), joined_by(self.model, self.model["switch"].status)
         for link in links.itertuples():
             ends = np.array([link.converter_station1_id, link.converter_station2_id], dtype=object)
-            is_on = self.devices.placed(ends)[1].all() and circuit.carries(link.Index, ends)
+            is_ready = self.objects.closed(self.layout.ends(ends)).all() and circuit.carries(link.Index, ends)
+            is_on = is_ready and self.devices.placed(ends)[1].all()
+            if is_ready and not is_on:
+                self.model.ready |= {link.Index}
             is_own = self.model.is_own(self.layout.buses(self.layout.ends(ends))).any()
             ends, sent, received = self._flow(ends, link.r, link.nominal_v, is_on and is_own)
             (_, _, buses), is_live = self.devices.placed(ends)

@@ -12,7 +12,7 @@ from tieline.importer.cgmes.layout import Layout
 from tieline.importer.cgmes.objects import Objects
 from tieline.importer.cgmes.passive import MOST_STEPS
 from tieline.importer.cgmes.regulation import controls_of, sign_at, voltage_bands
-from tieline.importer.graph import joined_by
+from tieline.importer.graph import cut_off_bays, joined_by
 from tieline.importer.injections import (
     FITTED_LOADS,
     LEAST_RANGE_MVAR,
@@ -41,9 +41,8 @@ class Devices:
         self.held: list[str] = []
         """Controls that the model has no place for."""
         self.references: Any = []
-        self._merged = merged = joined_by(model, model["switch"].status)
-        carriers = merged[[*layout.carrier_buses[layout.carrier_buses != NONE], *layout.points]]
-        self._is_alone = ~np.isin(merged, carriers) & layout.detailed
+        self._merged = joined_by(model, model["switch"].status)
+        self._is_cut_off = cut_off_bays(model)
 
     def add_all(self, is_whole: bool) -> None:
         self._add_loads()
@@ -55,7 +54,13 @@ class Devices:
         """Their names, labels and buses, and whether each is on. One that is switched to no busbar or branch is off."""
         terminals = self._layout.ends(names)
         buses = self._layout.buses(terminals)
-        return (names, self._objects.labels(names), buses), self._objects.closed(terminals) & ~self._is_alone[buses]
+        return (names, self._objects.labels(names), buses), self._objects.closed(terminals) & ~self._is_cut_off[buses]
+
+    def _added(self, names: Any, is_available: Any = True) -> tuple[tuple[Any, Any, Any], Any]:
+        """The same, and it notes those that only their switches keep off."""
+        place, is_on = self.placed(names)
+        self._model.ready |= set(names[self._objects.closed(self._layout.ends(names)) & is_available & ~is_on])
+        return place, is_on & is_available
 
     def drawn(self, names: Any) -> Any:
         objects, power = self._objects, np.zeros(len(names), complex)
@@ -70,7 +75,7 @@ class Devices:
 
     def _add_loads(self) -> None:
         objects, names = self._objects, self._objects.of(*LOADS)
-        (place, is_on), power = self.placed(names), self.drawn(names)
+        (place, is_on), power = self._added(names), self.drawn(names)
         add_loads(self._model, *place, power.real, power.imag, is_on, **self._load_shares(names))
         machines = objects.of("AsynchronousMachine")
         regulating = machines[controls_of(objects, self._layout, self._model, machines)["mode"] != ""]
@@ -121,7 +126,7 @@ class Devices:
     def _add_shunts(self) -> None:
         """One that stands between two steps has the difference as an admittance of its own."""
         objects, model, names = self._objects, self._model, self._objects.of(*STEPPED_SHUNTS, "EquivalentShunt")
-        (_, labels, buses), is_on = self.placed(names)
+        (_, labels, buses), is_on = self._added(names)
         points = objects.having("NonlinearShuntCompensatorPoint.NonlinearShuntCompensator")
         kv = self._layout.kv[buses]
         ladders = [self._sections(name, points.get(name, [])) * kv[row] ** 2 for row, name in enumerate(names)]
@@ -232,10 +237,10 @@ class Devices:
         objects, layout, model, names = self._objects, self._layout, self._model, self._objects.of(*UNITS)
         is_beyond = np.append(layout.is_point, True)[layout.buses(layout.ends(names))]
         names = names[~is_beyond | (objects.classes_of(names) != "EquivalentInjection")]
-        (place, is_on), made = self.placed(names), 0 - self.drawn(names)
+        made = 0 - self.drawn(names)
         plants = objects["RotatingMachine.GeneratingUnit PowerElectronicsConnection.PowerElectronicsUnit"]
         plants |= {each: plant for plant, each in objects["PowerElectronicsUnit.PowerElectronicsConnection"].items()}
-        is_on &= objects.in_service([plants.get(name) for name in names])
+        place, is_on = self._added(names, objects.in_service([plants.get(name) for name in names]))
 
         priority = objects.numbers(_of_units("referencePriority"), names, 0)
         priority = np.where(is_on & (priority > 0), priority, np.inf)
@@ -283,7 +288,7 @@ class Devices:
     def _add_compensators(self) -> None:
         """One without a control has its own setpoint. A rating is a reactance, and 0 stands for no limit."""
         objects, kind = self._objects, "StaticVarCompensator"
-        (place, is_on), names = self.placed(objects.of(kind)), objects.of(kind)
+        (place, is_on), names = self._added(objects.of(kind)), objects.of(kind)
         controls, kv = controls_of(objects, self._layout, self._model, names), self._layout.kv[place[2]]
         by_itself = objects.flags("RegulatingCondEq.controlEnabled", names)
         by_itself &= objects.texts("RegulatingCondEq.RegulatingControl", names) == ""

@@ -38,6 +38,8 @@ def add_buses(objects: Objects, layout: Layout, model: Model) -> None:
         status=True,
         busbar=(names != layout.nodes) & ~layout.is_point,
         hidden=layout.is_point,
+        bay=~np.isin(np.arange(len(names)), layout.carrier_buses) & ~layout.is_point & layout.detailed,
+        by_output=False,
     )
 
 

@@ -8,6 +8,7 @@ import numpy as np
 import pandas as pd
 from pypowsybl.network import Network
 
+from tieline.importer.graph import cut_off_bays
 from tieline.importer.injections import (
     LEAST_RANGE_MVAR,
     UNUSED_FACTORS,
@@ -28,6 +29,7 @@ from tieline.importer.refusal import listed, refuse
 class Devices:
     def __init__(self, network: Network, equipment: dict[str, pd.DataFrame], nodes: Nodes, model: Model) -> None:
         self._network, self._equipment, self._nodes, self._model = network, equipment, nodes, model
+        self._is_cut_off = cut_off_bays(model)
 
     def add_all(self, details: Details, is_reference: Any, is_whole: bool) -> None:
         self._add_loads(details)
@@ -39,6 +41,7 @@ class Devices:
 
     def _placed(self, kind: str) -> tuple[pd.DataFrame, tuple[Any, Any, Any], Any]:
         table = self._equipment[kind]
+        self._model.ready |= set(names_of(table.index[self._is_cut_off[self._nodes.of(kind)]]))
         return table, (names_of(table.index), table.name, self._nodes.of(kind)), table.connected.to_numpy(bool)
 
     def _add_loads(self, details: Details) -> None:
@@ -90,7 +93,8 @@ class Devices:
             table.regulated_element_id[elsewhere], table.regulated_bus_id[elsewhere]
         )
         holds_voltage = table.regulating.astype(bool) & table.regulation_mode.astype(str).str.startswith("VOLTAGE")
-        regulates = (holds_voltage & able & (table.regulated_bus_id != "")).to_numpy(bool)
+        has_bus = (table.regulated_bus_id != "") | (self._is_cut_off[own] & ~elsewhere)
+        regulates = (holds_voltage & able & has_bus).to_numpy(bool)
         refuse("devices that regulate a bus that was not found", table.index[regulates & (watched == NONE)])
         blind = table.index[holds_voltage & table.connected.astype(bool) & (table.regulated_bus_id == "")]
         self._model.remarks += listed("units that regulate a disconnected terminal, which keep their Q", blind)
@@ -186,5 +190,7 @@ class Devices:
             qmin_mvar=bounded(ends.min_q_at_target_p.fillna(0)),
             qmax_mvar=bounded(ends.max_q_at_target_p.fillna(0)),
         )
+        is_ready = (ends.connected.to_numpy(bool) | self._is_cut_off[ends.bus]).reshape(-1, 2).all(axis=1)
+        self._model.ready |= set(names_of(lines.index[is_ready & ~(lines.connected1 & lines.connected2)]))
         is_live = ends.connected.to_numpy(bool) & ends.index.isin(self._equipment["vsc_converter_stations"].index)
         add_lone_converters(self._model, names_of(ends.index), is_live)

@@ -9,8 +9,8 @@ import numpy as np
 import pandas as pd
 from pypowsybl.network import Network
 
-from tieline.importer.graph import areas_of, components, joined_by
-from tieline.importer.model import NONE, Model
+from tieline.importer.graph import areas_of, components, cut_off_bays, joined_by
+from tieline.importer.model import NEW_IN_0_8, NONE, Model
 from tieline.importer.powsybl.details import Details
 from tieline.importer.powsybl.tables import EQUIPMENT, names_of
 
@@ -39,6 +39,7 @@ class Nodes:
         self._add_switches(switches)
         self._number_areas()
         self._name_busbars()
+        self._mark_bays()
         self._start_nodes(network)
 
     @property
@@ -122,6 +123,7 @@ class Nodes:
             status=True,
             busbar=False,
             hidden=False,
+            **NEW_IN_0_8["bus"],
         )
 
     def _add_buses(self, network: Network) -> None:
@@ -183,6 +185,18 @@ class Nodes:
         buses.loc[rows, "name"] = names_of(busbars.index[first])
         buses.loc[rows, "label"] = busbars.name.to_numpy()[first]
         buses.loc[rows, "busbar"] = True
+
+    def _mark_bays(self) -> None:
+        """Nodes with no busbar or branch. PowSyBl also counts a converter as a branch for the devices beside it."""
+        if not self._has_nodes.any():
+            return
+        buses = self._model["bus"]
+        carriers = [
+            at for (kind, side), at in self._at.items() if side or kind in ("busbar_sections", "boundary_lines")
+        ]
+        buses["bay"] = self.are_detailed() & ~buses.index.isin(np.concatenate(carriers))
+        connected = buses.index.isin(self._terminals.bus[self._terminals.merged != ""])
+        buses["bay"] &= ~(connected & cut_off_bays(self._model))
 
     def _start_nodes(self, network: Network) -> None:
         """One without a voltage takes that of its level."""

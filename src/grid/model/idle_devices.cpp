@@ -1,0 +1,82 @@
+#include "grid/model/idle_devices.hpp"
+
+#include <algorithm>
+
+#include "grid/model/dc_lines.hpp"
+#include "grid/model/topology.hpp"
+
+namespace tieline::grid {
+namespace {
+
+/// By node, whether it is joined to nothing but bays.
+std::vector<bool> cut_off_bays(const Grid& grid) {
+  std::vector<NodePair> links;
+  for (const Switch& each : grid.equipment->switches) {
+    if (each.closed && conducts(grid, each)) {
+      links.emplace_back(each.from, each.to);
+    }
+  }
+  for (const Branch& each : grid.branches) {
+    if (each.circuit.in_service && conducts(grid, each)) {
+      links.emplace_back(each.from, each.to);
+    }
+  }
+  const Topology parts = topology_of(grid, links);
+  std::vector<bool> reaches_out(parts.node_of.size());
+  for (std::size_t node = 0; node < grid.buses.size(); ++node) {
+    if (!grid.equipment->nodes[node].bay) {
+      reaches_out[parts.bus_of[node]] = true;
+    }
+  }
+  std::vector<bool> is_cut_off(grid.buses.size());
+  for (std::size_t node = 0; node < grid.buses.size(); ++node) {
+    is_cut_off[node] = !reaches_out[parts.bus_of[node]];
+  }
+  return is_cut_off;
+}
+
+/// A voltage source converter at the other end goes on giving reactive power. A line with a dark end would be out, so
+/// the end that is cut off then stands beside it, and does nothing.
+void stop_line(DcTerminal& cut_off, DcTerminal& other, bool is_other_cut_off) {
+  if (is_other_cut_off || other.qmax_mvar <= other.qmin_mvar || (other.vm_pu == 0 && other.q_mvar == 0)) {
+    cut_off.in_service = other.in_service = false;
+    return;
+  }
+  cut_off.bus = other.bus;
+  cut_off.q_mvar = cut_off.vm_pu = 0;
+  cut_off.p_mw = other.p_mw = cut_off.loss0_mw = other.loss0_mw = 0;
+}
+
+void rest_bays(Grid& grid, Equipment& equipment) {
+  const std::vector<bool> is_cut_off = cut_off_bays(grid);
+  const auto rest = [&](auto& devices) {
+    for (auto& device : devices) {
+      device.in_service = device.in_service && !is_cut_off[device.bus];
+    }
+  };
+  rest(equipment.loads);
+  rest(equipment.shunts);
+  rest(grid.generators);
+  for (std::int32_t end = 0; end < std::ssize(grid.dc_terminals); ++end) {
+    DcTerminal& terminal = grid.dc_terminals[end];
+    if (const auto ends = ends_of(grid, end); terminal.in_service && is_cut_off[terminal.bus] && ends.size() == 2) {
+      DcTerminal& other = grid.dc_terminals[ends.front() == end ? ends.back() : ends.front()];
+      stop_line(terminal, other, is_cut_off[other.bus]);
+    }
+  }
+}
+
+}  // namespace
+
+void rest_idle_devices(Grid& grid, Equipment& equipment) {
+  if (std::ranges::any_of(equipment.nodes, &NodeDetail::bay)) {
+    rest_bays(grid, equipment);
+  }
+  for (Generator& unit : grid.generators) {
+    if (equipment.nodes[unit.bus].by_output && !unit.regulates && unit.pg_mw == 0 && unit.qg_mvar == 0) {
+      unit.in_service = false;
+    }
+  }
+}
+
+}  // namespace tieline::grid

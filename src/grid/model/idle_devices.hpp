@@ -1,0 +1,10 @@
+#pragma once
+
+#include "grid/model/equipment.hpp"
+
+namespace tieline::grid {
+
+/// Takes out of service what the nodes' `bay` and `by_output` leave idle in this state. `equipment` is the grid's own.
+void rest_idle_devices(Grid& grid, Equipment& equipment);
+
+}  // namespace tieline::grid
