@@ -690,13 +690,14 @@
 - [A boundary joined 400 kV to 220 kV](snapshots/boundary-joins-400-kv-to-220-kv.md)
 - [The fixes made `continent-250k` miss its deadline](snapshots/continent-is-late-after-the-fixes.md)
 - [A cut-off center showed an overdue snapshot as pending](snapshots/cut-off-center-stays-pending.md)
-- [The first center to return blames the survivor](snapshots/first-to-return-blames-the-survivor.md)
+- [The first center to return blamed the survivor](snapshots/first-to-return-blames-the-survivor.md)
 - [A center that froze while the hubs failed went unnamed](snapshots/frozen-center-hides-behind-failing-hubs.md)
 - [Readings that are only somewhat too heavy are refused as `late`](snapshots/heavy-readings-end-as-late.md)
 - [Readings with no solution were refused as `late`](snapshots/impossible-readings-end-as-late.md)
 - [An incomplete snapshot was pending again after a restart](snapshots/incomplete-is-pending-again-after-a-restart.md)
 - [A refusal after a blackout blamed the submissions, and named nobody](snapshots/late-refusal-forgets-its-stage.md)
 - [Three leads on rounds and links that were ruled out](snapshots/leads-on-rounds-and-links.md)
+- [A lone refusal was late behind paused hubs](snapshots/lone-refusal-is-late-behind-paused-hubs.md)
 - [A snapshot that was refused alone is pending again](snapshots/lone-refusal-is-pending-again.md)
 - [A refusal turned from unreachable to late](snapshots/lone-refusal-turns-late.md)
 - [The lone survivor was blamed](snapshots/lone-survivor-is-blamed.md)
@@ -713,7 +714,7 @@
 - [A new disk took a paused replica's late deadline](snapshots/paused-replica-and-a-new-disk-extend-the-deadline.md)
 - [A paused replica gave a snapshot a new deadline](snapshots/paused-replica-extends-the-deadline.md)
 - [A cut-off center called an overtaken snapshot unreachable](snapshots/refusal-changes-its-reason.md)
-- [A refusal forgets the first center to return](snapshots/refusal-forgets-the-first-to-return.md)
+- [A refusal forgot the first center to return](snapshots/refusal-forgets-the-first-to-return.md)
 - [A refusal that one replica had shown was pending at its siblings](snapshots/refusal-is-pending-at-a-sibling.md)
 - [A center whose replicas had lost each other was not named](snapshots/refusal-leaves-out-a-center-without-a-majority.md)
 - [A center that was cut off got the healthy ones named](snapshots/refusal-names-healthy-centers.md)

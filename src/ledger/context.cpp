@@ -59,8 +59,7 @@ void Context::count(std::string_view what) const {
 }
 
 void Context::observe_round_trip(Duration sample) {
-  // A longer sample measures an outage, not the network.
-  round_trip = (3 * round_trip + std::clamp<Duration>(sample, 1ms, crowd() * 250ms)) / 4;
+  round_trip = (3 * round_trip + std::clamp<Duration>(sample, 1ms, longest_round_trip())) / 4;
 }
 
 }  // namespace tieline::ledger

@@ -65,6 +65,8 @@ struct Context {
   void send(ReplicaId to, peer::LedgerMessage message) const { send(std::span(&to, 1), std::move(message)); }
   void count(std::string_view what) const;
   void observe_round_trip(Duration sample);
+  /// A longer sample measures an outage, not the network.
+  [[nodiscard]] Duration longest_round_trip() const { return crowd() * std::chrono::milliseconds(250); }
   [[nodiscard]] int crowd() const { return crowd_of(everyone.size()); }
   /// Where any of a crowd could act, a few have turn 0, and twice as many each later turn. `shift` varies who they are.
   [[nodiscard]] int turn_of(ReplicaId replica, std::uint64_t shift) const;

@@ -64,6 +64,9 @@ class Replica final : public Ledger {
       return;
     }
     survey_.hear(from, message);
+    if (message.hello().answers()) {
+      proposer_.answered(from);
+    }
     gate_.hear(from, message);
     if (stops_for_protocol()) {
       return;

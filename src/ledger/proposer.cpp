@@ -139,6 +139,23 @@ void Proposer::slot_filled(const Entry& entry) {
   wake();
 }
 
+// The last slot may have been decided before the links filled up, and then all would lose patience at once.
+void Proposer::time_the_links() {
+  const ReplicaId anyone = context_.everyone[context_.runtime.random() % context_.everyone.size()];
+  timed_round_trip_ = {};
+  timed_ = anyone;
+  peer::LedgerMessage message;
+  message.mutable_hello()->set_asks(true);
+  context_.send(anyone, std::move(message));
+}
+
+void Proposer::answered(ReplicaId from) {
+  if (handed_over_at_ && timed_ == from) {
+    timed_.reset();
+    timed_round_trip_ = context_.runtime.now() - *handed_over_at_;
+  }
+}
+
 // Every ballot costs a message to all. If the collector fails, the first to lose patience becomes the next.
 bool Proposer::hands_over() {
   constexpr int round_trips_for_two_slots = 8;
@@ -150,6 +167,7 @@ bool Proposer::hands_over() {
   if (!handed_over_at_) {
     handed_over_at_ = context_.runtime.now();
     context_.count("ledger_wish_handed_over");
+    time_the_links();
     peer::LedgerMessage message;
     if (const peer::Absence* own = declarations_.own()) {
       *message.mutable_absence() = *own;
@@ -162,7 +180,9 @@ bool Proposer::hands_over() {
   }
   const int round_trips = (context_.link.connected(last_proposer_) ? round_trips_for_two_slots : 0) +
                           context_.turn_of(context_.self, raw(last_proposer_.center));
-  const Instant own_turn = *handed_over_at_ + round_trips * std::max(context_.round_trip, gathering);
+  const Duration timed =
+      std::min(timed_ ? context_.runtime.now() - *handed_over_at_ : timed_round_trip_, context_.longest_round_trip());
+  const Instant own_turn = *handed_over_at_ + round_trips * std::max({context_.round_trip, gathering, timed});
   if (context_.runtime.now() >= own_turn) {
     return false;
   }

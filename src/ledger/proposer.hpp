@@ -31,6 +31,8 @@ class Proposer {
   void declared();
 
   void receive_vote(ReplicaId from, const peer::LedgerMessage& message);
+  /// That replica has answered a hello.
+  void answered(ReplicaId from);
   /// A ballot is under way in the open slot.
   void notice(const peer::Ballot& ballot);
   /// A ballot has come for this slot, which may have passed. If it is urgent, records that can wait do so.
@@ -78,6 +80,7 @@ class Proposer {
   Contest& contest(Kind kind) { return kind == Kind::cold ? slot_.cold : slot_.ordinary; }
   /// True while this replica leaves its wishes to the last proposer.
   bool hands_over();
+  void time_the_links();
   void hold_back(Kind kind, Duration delay);
 
   Context& context_;
@@ -93,6 +96,8 @@ class Proposer {
   /// In a crowd it collects the declarations and models, of which hundreds may wait at once.
   ReplicaId last_proposer_ = context_.self;
   std::optional<Instant> handed_over_at_;
+  std::optional<ReplicaId> timed_;  ///< It was greeted then, and has yet to answer.
+  Duration timed_round_trip_{};
   Slot last_urgent_slot_ = 0;
   int declarations_let_pass_ = 0;  ///< Their slots, while a refusal has waited here and none was recorded.
   std::optional<Instant> alarm_;

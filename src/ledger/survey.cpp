@@ -38,6 +38,7 @@ void Survey::set_polling(bool polling) {
   for (auto& [replica, peer] : peers_) {
     peer = {.boot = peer.boot,
             .position = peer.position,
+            .first_heard_at = peer.first_heard_at,
             .heard_at = peer.heard_at,
             .protocols = peer.protocols,
             .asked_all_at = peer.asked_all_at};
@@ -63,21 +64,44 @@ int Survey::rivals() const {
   return static_cast<int>(std::ranges::count_if(context_.everyone, [this](ReplicaId each) { return is_rival(each); }));
 }
 
+bool Survey::holds_seat(ReplicaId replica) const {
+  const Peer& peer = peers_.at(replica);
+  return present(peer) && peer.boot == context_.log.seat(replica).boot;
+}
+
+bool Survey::is_usher(ReplicaId replica) const {
+  return context_.crowd() > 1 && context_.turn_of(replica, 0) == 0;
+}
+
+bool Survey::must_wait(ReplicaId newcomer) const {
+  const Peer& asker = peers_.at(newcomer);
+  return is_usher(context_.self) && context_.seated() && asker.position <= context_.log.position() &&
+         std::ranges::any_of(peers_, [&](const auto& each) {
+           const auto& [replica, peer] = each;
+           // One that gets nowhere keeps the others waiting only for a while.
+           return peer.boot != BootId{} && peer.boot != context_.log.seat(replica).boot &&
+                  peer.first_heard_at < asker.first_heard_at && context_.link.connected(replica) &&
+                  context_.runtime.now() - peer.first_heard_at < context_.crowd() * presumed_gone;
+         });
+}
+
 bool Survey::should_ask_all() const {
   const Duration waited = context_.runtime.now() - polling_since_;
   if (context_.crowd() == 1 || context_.seated() ||
       context_.runtime.now() - progressed_at_ >= context_.crowd() * longest_deference) {
     return true;
   }
+  const auto usher =
+      std::ranges::find_if(context_.everyone, [this](ReplicaId each) { return is_usher(each) && holds_seat(each); });
+  if (usher != context_.everyone.end()) {
+    return !peers_.at(*usher).says_wait;
+  }
   const auto order = [this](ReplicaId replica) { return std::pair(context_.turn_of(replica, 0), replica); };
   // One that is behind gets no entries from this replica until this has heard a quorum.
   const bool defers = std::ranges::any_of(context_.everyone, [&](ReplicaId each) {
     return is_rival(each) && peers_.at(each).position >= context_.log.position() && order(each) < order(context_.self);
   });
-  const bool any_is_seated = std::ranges::any_of(peers_, [this](const auto& each) {
-    return present(each.second) && each.second.boot == context_.log.seat(each.first).boot;
-  });
-  return !defers && (any_is_seated || waited >= context_.turn_of(context_.self, 0) * context_.crowd() * asking_turn);
+  return !defers && waited >= context_.turn_of(context_.self, 0) * context_.crowd() * asking_turn;
 }
 
 void Survey::poll(Duration interval) {
@@ -89,11 +113,11 @@ void Survey::poll(Duration interval) {
   asking_all_ = should_ask_all();
   std::vector<ReplicaId> due;
   for (auto& [replica, peer] : peers_) {
-    if (!asking_all_ && replica.center != context_.self.center && context_.turn_of(replica, 0) > 0) {
+    if (!asking_all_ && replica.center != context_.self.center && !is_usher(replica)) {
       peer.asked = false;
       continue;
     }
-    peer.asked = peer.asked || !peer.answered_at ||
+    peer.asked = peer.asked || !peer.answered_at || peer.says_wait ||
                  context_.runtime.now() - *peer.answered_at >= context_.crowd() * answer_lifetime;
     if (peer.asked) {
       due.push_back(replica);
@@ -127,12 +151,12 @@ peer::LedgerMessage Survey::hello(bool asks, bool answers) const {
 void Survey::hear(ReplicaId from, const peer::LedgerMessage& message) {
   Peer& peer = peers_.at(from);
   if (const BootId boot{message.boot()}; boot != peer.boot) {
-    peer = {.boot = boot, .asked = peer.asked, .unanswered = peer.unanswered};
+    peer = {.boot = boot, .first_heard_at = context_.runtime.now(), .asked = peer.asked, .unanswered = peer.unanswered};
   }
   peer.position = std::max(peer.position, message.position());
   peer.heard_at = context_.runtime.now();
   peer.protocols = {message.protocol(), message.newest_protocol()};
-  if (message.hello().asks_all()) {
+  if (message.hello().asks() && message.hello().asks_all()) {
     peer.asked_all_at = peer.heard_at;
   }
   if (polling_ && message.hello().answers()) {
@@ -142,9 +166,10 @@ void Survey::hear(ReplicaId from, const peer::LedgerMessage& message) {
     peer.never_seated = message.hello().never_seated();
     peer.answered_position = message.position();
     peer.inherits_seat = message.hello().inherits_seat() && message.position() >= context_.log.amended_slot();
+    peer.says_wait = !message.hello().asks() && message.hello().asks_all();
     peer.asked = false;
     peer.unanswered = {};
-    if (peer.boot == context_.log.seat(from).boot && !std::exchange(met_seated_boot_, true) && !asking_all_) {
+    if (!asking_all_ && holds_seat(from) && should_ask_all()) {
       begin_polls();
     }
     changed_();
@@ -154,7 +179,10 @@ void Survey::hear(ReplicaId from, const peer::LedgerMessage& message) {
   const bool retired = !context_.votes() && message.position() >= context_.log.amended_slot();
   if (message.hello().asks() && !context_.log.disk_refuses() && !retired) {
     const bool asks_back = polling_ && asking_all_ && !peer.answered_at && !message.hello().answers();
-    context_.send(from, hello(asks_back, true));
+    peer::LedgerMessage answer = hello(asks_back, true);
+    // In a mere answer it says that another newcomer asks all, and will seat the receiver.
+    answer.mutable_hello()->set_asks_all(asks_back || must_wait(from));
+    context_.send(from, std::move(answer));
   }
 }
 

@@ -12,6 +12,7 @@ namespace tieline::ledger {
 /// Who is running, under which boot ID. It polls only while this replica is joining or needs a cold ballot.
 ///
 /// One proposer seats all who answer it. So when a crowd starts, most ask only a few, and leave the rest to that one.
+/// Those few hear from every newcomer, and tell all but the first to wait.
 class Survey {
  public:
   /// Calls `changed` when the answers below may have changed.
@@ -44,6 +45,7 @@ class Survey {
   struct Peer {
     BootId boot{};
     Slot position = 0;
+    Instant first_heard_at;  ///< This boot.
     Instant heard_at;
     ProtocolRange protocols;
     Instant asked_all_at = Instant::min();
@@ -53,6 +55,7 @@ class Survey {
     bool never_seated = false;  ///< So it may have copied all that it has from a backup.
     Slot answered_position = 0;
     bool inherits_seat = false;
+    bool says_wait = false;
     bool asked = false;
     /// Summed over the polling intervals, not read from the clock: a pause here must not make the others seem silent.
     Duration unanswered{};
@@ -60,6 +63,10 @@ class Survey {
 
   [[nodiscard]] bool present(const Peer& peer) const;
   [[nodiscard]] bool is_rival(ReplicaId replica) const;
+  [[nodiscard]] bool holds_seat(ReplicaId replica) const;
+  /// One of the few in a crowd that every newcomer asks.
+  [[nodiscard]] bool is_usher(ReplicaId replica) const;
+  [[nodiscard]] bool must_wait(ReplicaId newcomer) const;
   [[nodiscard]] bool should_ask_all() const;
   /// With all its replicas, or with a majority that has restored what there is to restore. This replica
   /// has copied the ledger of its backups.
@@ -74,7 +81,6 @@ class Survey {
   std::map<ReplicaId, Peer> peers_;
   bool polling_ = false;
   bool asking_all_ = false;
-  bool met_seated_boot_ = false;
   Instant polling_since_;
   std::ptrdiff_t most_connected_ = 0;
   Instant progressed_at_;  ///< When that last rose, or polling began.

@@ -31,8 +31,11 @@ void CenterBroadcast::tick() {
   for (std::uint32_t share = 0; messenger_.has_many_centers() && share < home.replicas; ++share) {
     if (sender_of(share) == messenger_.self.index && shares_sent_.insert(share).second) {
       std::vector<ReplicaId> to = messenger_.membership.replicas();
-      std::erase_if(
-          to, [&](ReplicaId replica) { return replica.center == home.id || replica.index % home.replicas != share; });
+      // Those of a failed sibling's share may have failed with it, and will ask when they are back.
+      std::erase_if(to, [&](ReplicaId replica) {
+        return replica.center == home.id || replica.index % home.replicas != share ||
+               (share != messenger_.self.index && !messenger_.outbox.connected(replica));
+      });
       messenger_.outbox.send(to, message_);
     }
   }

@@ -348,7 +348,7 @@ void Liveness::heard(ReplicaId replica) {
   const Instant answerable = peer.heard_at - round_trips_.at(replica.center).least;
   std::erase_if(peer.following, [&](Instant sent_at) { return sent_at <= answerable || silent(replica); });
   peer.waiting_since = peer.following.empty() ? std::nullopt : std::optional(peer.following.front());
-  peer.reported = peer.starting = false;
+  peer.reported = peer.starting = peer.was_down = false;
   if (silent_.erase(replica) > 0) {
     peer.revived_at = peer.heard_at;
     take_stock();
@@ -377,14 +377,17 @@ bool Liveness::reported_silent(ReplicaId replica) {
     return false;
   }
   peer.reported = true;
-  if (mark_silent(replica)) {
+  const bool is_news = mark_silent(replica);
+  if (is_news && can_be_spared(replica)) {
+    peer.probed_at = context_.runtime.now();
+  } else if (is_news) {
     probe(replica, {});
   }
   return true;
 }
 
 bool Liveness::starting(ReplicaId replica) {
-  peers_.at(replica).starting = true;
+  peers_.at(replica).starting = peers_.at(replica).was_down = true;
   if (!mark_silent(replica)) {
     return false;
   }
@@ -402,21 +405,26 @@ void Liveness::announce_change() {
   outbox_.send(context_.membership.replicas(), std::move(message));
 }
 
-// Until it may do so again, only its replies say so.
+// Until it may do so again, only its replies say so. It is always so in a crowd, where overload has many step aside.
 void Liveness::announce_change_if_due() {
-  if (const Instant now = context_.runtime.now(); now >= may_announce_at_) {
+  if (const Instant now = context_.runtime.now(); now >= may_announce_at_ && ledger::crowd_of(peers_.size()) == 1) {
     may_announce_at_ = now + stretched(announcement_gap);
     announce_change();
   }
 }
 
-// Bad news is believed. Good news counts only once a probe has shown that both directions work.
+// Bad news is believed. Good news counts only once a probe has shown that both directions work. But among many
+// centers, one that has started is taken at its word, as it is by all that never missed it.
 void Liveness::changed(ReplicaId replica, const peer::Probe& news) {
   peers_.at(replica).isolated |= news.isolated();
   peers_.at(replica).parted &= news.parted();
   peers_.at(replica).starting = false;
   in_doubt_.insert(replica);
-  if (silent(replica)) {
+  if (silent(replica) && peers_.at(replica).was_down && can_be_spared(replica) && !news.isolated()) {
+    peers_.at(replica).waiting_since.reset();
+    heard(replica);
+    mark_lagging(replica);
+  } else if (silent(replica)) {
     probe(replica, {});
   }
 }
@@ -446,13 +454,24 @@ void Liveness::take_stock() {
       lost_.erase(center.id);
     }
   }
+  report_siblings();
+}
+
+// Among many centers, only one sibling tells all, and only of a silence that they cannot see for themselves.
+void Liveness::report_siblings() {
+  const bool speaks_first = std::ranges::none_of(
+      outbox_.siblings(), [this](ReplicaId sibling) { return sibling < context_.self && trusted(sibling); });
   std::vector<std::uint32_t> reported;
+  std::vector<std::uint32_t> urgent;
   for (const ReplicaId sibling : outbox_.siblings()) {
     if (silent(sibling) && reachable(context_.membership.at(sibling.center))) {
       reported.push_back(sibling.index);
+      if (!context_.has_many_centers() || (speaks_first && !peers_.at(sibling).was_down)) {
+        urgent.push_back(sibling.index);
+      }
     }
   }
-  outbox_.report_silent(std::move(reported), allowances_between_reports * strain_.allowance());
+  outbox_.report_silent(std::move(reported), urgent, allowances_between_reports * strain_.allowance());
 }
 
 // A probe that sat out a pause, ours or theirs, says nothing about the link, and would make us slow to notice the next
@@ -481,6 +500,9 @@ void Liveness::look_for_loss(CenterId center, Duration waited) {
 
 Instant Liveness::replied(ReplicaId replica, const peer::Probe& reply) {
   const Instant sent_at{microseconds(reply.sent_us())};
+  if (replica.center != context_.self.center) {
+    last_answered_sent_at_ = std::max(last_answered_sent_at_, std::min(sent_at, context_.runtime.now()));
+  }
   if (measures_the_link(replica, sent_at)) {
     // With this cap one sample at most doubles the patience.
     const Duration sample = std::clamp(context_.runtime.now() - sent_at, Duration{}, patience(replica.center));
@@ -595,15 +617,33 @@ void Liveness::rest() {
   }
 }
 
+bool Liveness::can_be_spared(ReplicaId replica) const {
+  return context_.has_many_centers() && replica.center != context_.self.center &&
+         reachable(context_.membership.at(replica.center));
+}
+
 // One that is starting will say when it is ready. Among many centers probes only hold it up, so they are kept for the
-// case that its word is lost, unless its center cannot do without it.
+// case that its word is lost, unless its center cannot do without it. Those that all have been told of share one
+// period.
 Duration Liveness::period_while_silent(ReplicaId replica) const {
-  const bool can_wait = context_.has_many_centers() && peers_.at(replica).starting &&
-                        replica.center != context_.self.center && reachable(context_.membership.at(replica.center));
-  return std::max(stretched(silent_probe_period), can_wait ? context_.deadline / 2 : Duration());
+  const Peer& peer = peers_.at(replica);
+  const Duration usual = stretched(silent_probe_period);
+  if (!(peer.was_down || peer.reported) || !can_be_spared(replica)) {
+    return usual;
+  }
+  const Duration longest = std::max(usual, context_.deadline / 2);
+  return peer.starting ? longest : std::min(usual * std::ssize(silent_), longest);
+}
+
+// A crowd's messages share their queues. So a silence says little until a later probe has come back.
+bool Liveness::may_be_queued(ReplicaId replica, Instant sent_at) const {
+  return ledger::crowd_of(peers_.size()) > 1 && replica.center != context_.self.center && outbox_.connected(replica) &&
+         last_answered_sent_at_ < sent_at &&
+         context_.runtime.now() - sent_at < std::min(4 * patience(replica.center), context_.deadline / 8);
 }
 
 void Liveness::review(ReplicaId replica, Peer& peer) {
+  peer.was_down = peer.was_down || !outbox_.connected(replica);
   if (!peer.waiting_since && !silent(replica)) {
     if (peer.isolated && context_.runtime.now() - peer.probed_at > stretched(silent_probe_period)) {
       probe(replica, {});
@@ -617,6 +657,9 @@ void Liveness::review(ReplicaId replica, Peer& peer) {
     for (const ReplicaId sibling : context_.membership.replicas_of(replica.center)) {
       watch(sibling, now - *peer.waiting_since);
     }
+  }
+  if (!silent(replica) && may_be_queued(replica, *peer.waiting_since)) {
+    return;
   }
   if (!silent(replica) && now - *peer.waiting_since > limit) {
     mark_silent(replica);

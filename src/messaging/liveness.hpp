@@ -132,7 +132,8 @@ class Liveness {
     bool isolated = false;
     bool parted = false;
     bool starting = false;
-    bool held_up = false;  ///< A sibling, by its own word.
+    bool was_down = false;  ///< It has been disconnected, or starting, since its last reply.
+    bool held_up = false;   ///< A sibling, by its own word.
   };
 
   /// Another center, with no trusted replica but an isolated minority.
@@ -159,6 +160,9 @@ class Liveness {
   bool vouch_for(const Center& center, Instant last_asked_at);
   void follow_routes();
   void take_stock();
+  void report_siblings();
+  /// Among many centers: its own can do without it.
+  [[nodiscard]] bool can_be_spared(ReplicaId replica) const;
   void note_absences();
   [[nodiscard]] bool may_be_present(const Center& center) const;
   void announce_change_if_due();
@@ -170,6 +174,7 @@ class Liveness {
   void send_queued_probes();
   void look_for_strain(ReplicaId replica, Duration waited);
   void look_for_loss(CenterId center, Duration waited);
+  [[nodiscard]] bool may_be_queued(ReplicaId replica, Instant sent_at) const;
   void review(ReplicaId replica, Peer& peer);
   [[nodiscard]] Duration period_while_silent(ReplicaId replica) const;
 
@@ -193,6 +198,7 @@ class Liveness {
   bool has_said_parted_ = false;
   bool isolated_ = false;
   bool sluggish_ = false;
+  Instant last_answered_sent_at_ = Instant::min();  ///< Of the probes to other centers.
   Instant all_watched_at_ = Instant::min();
   Instant may_announce_at_ = Instant::min();
 };

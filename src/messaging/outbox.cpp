@@ -37,11 +37,12 @@ void Outbox::count(std::string_view what) const {
   }
 }
 
-void Outbox::report_silent(std::vector<std::uint32_t> siblings, Duration gap) {
+void Outbox::report_silent(std::vector<std::uint32_t> siblings, const std::vector<std::uint32_t>& urgent,
+                           Duration gap) {
   silent_siblings_ = std::move(siblings);
-  std::erase_if(reported_, [this](std::uint32_t index) { return std::ranges::count(silent_siblings_, index) == 0; });
-  if (reported_ != silent_siblings_ && context_.runtime.now() >= next_report_at_) {
-    reported_ = silent_siblings_;
+  std::erase_if(reported_, [&](std::uint32_t index) { return std::ranges::count(urgent, index) == 0; });
+  if (reported_ != urgent && context_.runtime.now() >= next_report_at_) {
+    reported_ = urgent;
     next_report_at_ = context_.runtime.now() + gap;
     count("sibling_reported");
     std::vector<ReplicaId> far = context_.membership.replicas();

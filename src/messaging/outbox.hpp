@@ -30,9 +30,9 @@ class Outbox {
   /// The other replicas of this center.
   [[nodiscard]] std::span<const ReplicaId> siblings() const { return siblings_; }
   void count(std::string_view what) const;
-  /// Every message to another center carries this list. A sibling that is new on it is worth a message to them all,
-  /// but not within `gap` of the last.
-  void report_silent(std::vector<std::uint32_t> siblings, Duration gap);
+  /// Every message to another center carries this list. One that is new among the `urgent` is worth a message to them
+  /// all, but not within `gap` of the last.
+  void report_silent(std::vector<std::uint32_t> siblings, const std::vector<std::uint32_t>& urgent, Duration gap);
 
   void send(std::span<const ReplicaId> to, peer::RoundMessage message);
   void send(ReplicaId to, peer::RoundMessage message) { send(std::span(&to, 1), std::move(message)); }

@@ -22,8 +22,13 @@ std::optional<ProbeQueue::Probe> ProbeQueue::take(Instant now, Duration allowanc
     return std::nullopt;
   }
   --credit_;
-  auto waiting = nonces_.extract(order_.front());
-  order_.pop_front();
+  auto next = order_.begin();
+  is_turn_of_calls_ = !is_turn_of_calls_;
+  if (is_turn_of_calls_) {
+    next = std::ranges::max_element(order_, {}, [this](ReplicaId to) { return !nonces_.at(to).empty(); });
+  }
+  auto waiting = nonces_.extract(*next);
+  order_.erase(next);
   return Probe{waiting.key(), std::move(waiting.mapped())};
 }
 

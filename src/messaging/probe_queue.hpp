@@ -25,13 +25,14 @@ class ProbeQueue {
 
   /// It joins the probe that already waits for that replica, if one does.
   void add(ReplicaId to, std::span<const std::uint64_t> nonces);
-  /// The oldest, if the rate allows one now.
+  /// The oldest, if the rate allows one now. Every second time those about calls go first, since work waits for them.
   std::optional<Probe> take(Instant now, Duration allowance);
   void clear();
 
  private:
   std::deque<ReplicaId> order_;
   std::map<ReplicaId, std::vector<std::uint64_t>> nonces_;
+  bool is_turn_of_calls_ = true;
   double credit_ = burst;
   std::optional<Instant> credited_at_;
 };

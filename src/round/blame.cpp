@@ -7,6 +7,8 @@
 #include <set>
 #include <vector>
 
+#include "messaging/context.hpp"
+
 namespace tieline::round {
 namespace {
 
@@ -33,12 +35,18 @@ std::int64_t by_majority(const TimeoutReports& timeout_reports, const Center& ce
   return values.size() < center.majority() ? std::numeric_limits<std::int64_t>::min() : values[center.majority() - 1];
 }
 
-/// Those whose majority has run from the first center's deadline until now.
-std::set<CenterId> awake_throughout(const TimeoutReports& timeout_reports, const Membership& membership) {
+/// How long ago the first center's deadline was.
+std::int64_t most_overdue_ms(const TimeoutReports& timeout_reports, const Membership& membership) {
   std::int64_t overdue_ms = std::numeric_limits<std::int64_t>::min();
   for (const Center& center : membership.centers) {
     overdue_ms = std::max(overdue_ms, by_majority(timeout_reports, center, &peer::TimeoutReport::overdue_ms));
   }
+  return overdue_ms;
+}
+
+/// Those whose majority has run from then until now.
+std::set<CenterId> awake_throughout(const TimeoutReports& timeout_reports, const Membership& membership) {
+  const std::int64_t overdue_ms = most_overdue_ms(timeout_reports, membership);
   std::set<CenterId> awake;
   for (const Center& center : membership.centers) {
     if (by_majority(timeout_reports, center, &peer::TimeoutReport::awake_ms) > overdue_ms) {
@@ -136,6 +144,15 @@ bool admits(const TimeoutReports& timeout_reports, const Center& center) {
          (cannot_seal || std::ranges::none_of(own, &peer::TimeoutReport::submitted));
 }
 
+/// Among many centers an announcement may have been withheld, or have waited behind a rush of others.
+bool was_held_up(const TimeoutReports& timeout_reports, const Membership& membership, const Center& center) {
+  const auto had_it = [&](const peer::TimeoutReport& each) {
+    return each.witness() && each.submitted() && !lists(each.unannounced(), center.id);
+  };
+  return std::ssize(membership.centers) > messaging::few_centers &&
+         std::ranges::any_of(given_by(timeout_reports, center), had_it);
+}
+
 /// Nobody is known to lack its submission, and yet nobody that testifies has seen the work begin.
 void name_interrupted(const TimeoutReports& timeout_reports, const Membership& membership,
                       peer::Incomplete& incomplete) {
@@ -164,21 +181,32 @@ void keep_the_reason_told(const TimeoutReports& timeout_reports, const Membershi
       incomplete.set_reason(peer::REASON_UNREACHABLE);
     }
   }
-  if (alone.empty() || !incomplete.missing_centers().empty()) {
+  const bool is_witnessed = std::ranges::any_of(timeout_reports | std::views::values, &peer::TimeoutReport::witness);
+  if (alone.empty() || (is_witnessed && !incomplete.missing_centers().empty())) {
     return;
   }
+  std::set<std::uint32_t> missing(incomplete.missing_centers().begin(), incomplete.missing_centers().end());
   const std::set<CenterId> awake = awake_throughout(timeout_reports, membership);
   for (const Center& center : membership.centers) {
     if (!awake.contains(center.id) && !alone.contains(raw(center.id))) {
-      incomplete.add_missing_centers(raw(center.id));
+      missing.insert(raw(center.id));
     }
   }
-  if (incomplete.missing_centers().empty()) {
-    incomplete.mutable_missing_centers()->Assign(alone.begin(), alone.end());
-  }
+  const std::set<std::uint32_t>& named = missing.empty() ? alone : missing;
+  incomplete.mutable_missing_centers()->Assign(named.begin(), named.end());
 }
 
 }  // namespace
+
+void discount_latecomers(TimeoutReports& timeout_reports, const Membership& membership,
+                         std::chrono::milliseconds deadline) {
+  const std::int64_t overdue_ms = most_overdue_ms(timeout_reports, membership);
+  for (peer::TimeoutReport& timeout_report : timeout_reports | std::views::values) {
+    if (timeout_report.awake_ms() < overdue_ms && timeout_report.overdue_ms() + deadline.count() < overdue_ms) {
+      timeout_report.set_witness(false);
+    }
+  }
+}
 
 peer::Incomplete blame(const TimeoutReports& given, const Membership& membership) {
   TimeoutReports timeout_reports = given;
@@ -197,8 +225,9 @@ peer::Incomplete blame(const TimeoutReports& given, const Membership& membership
   incomplete.set_reason(peer::REASON_LATE);
   for (const Center& center : membership.centers) {
     const auto unreachable = [&](const peer::TimeoutReport& each) { return lists(each.unreachable(), center.id); };
+    const bool is_excused = was_held_up(timeout_reports, membership, center);
     const auto absent = [&](const peer::TimeoutReport& each) {
-      return unreachable(each) || lists(each.unannounced(), center.id);
+      return unreachable(each) || (!is_excused && lists(each.unannounced(), center.id));
     };
     const bool away = most_accuse(timeout_reports, membership, center.id, unreachable) ||
                       most_accuse(timeout_reports, membership, center.id, unreachable, has_surveyed) ||

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <chrono>
 #include <map>
 
 #include "base/federation.hpp"
@@ -9,6 +10,10 @@
 namespace tieline::round {
 
 using TimeoutReports = std::map<ReplicaId, peer::TimeoutReport>;
+
+/// A replica that started, and heard of the snapshot, only after the first center's deadline bears no witness.
+void discount_latecomers(TimeoutReports& timeout_reports, const Membership& membership,
+                         std::chrono::milliseconds deadline);
 
 /// The missing centers and the reason, `unreachable` or `late`.
 ///

@@ -84,7 +84,7 @@ peer::TimeoutReport Deadline::view() const {
   const bool has_known_long = now - began_at_ >= site_.settings.deadline / 4;
   timeout_report.set_witness(has_known_long && !has_just_woken());
   for (const CenterId center : announcements_.unannounced()) {
-    if (!site_.liveness.untried(site_.membership.at(center))) {
+    if (!site_.liveness.untried(site_.membership.at(center)) && !announcements_.is_withheld()) {
       timeout_report.add_unannounced(raw(center));
     }
   }
@@ -158,7 +158,7 @@ void Deadline::testify_to(ReplicaId inquirer) {
   timeout_report.set_overdue_ms((now - due_at_) / 1ms);
   timeout_report.set_awake_ms((now - awake_since) / 1ms);
   timeout_report.set_submitted(submitted_);
-  timeout_report.set_refused_alone(site_.store.has_refused(snapshot_) && !pending().missing.empty());
+  timeout_report.set_refused_alone(site_.store.has_refused(snapshot_) && !superseded_);
   timeout_report.set_sealed(seal_ == store::Saved::yes);
   timeout_report.set_seal_failed(seal_ && seal_ != store::Saved::yes);
   site_.outbox.send(inquirer, std::move(message));
@@ -369,6 +369,9 @@ void Deadline::conclude() {
     timeout_reports_.clear();
     queued_at_ = site_.runtime.now() + inquiry_span();
     return;
+  }
+  if (site_.ledger.protocol() >= ledger::protocol_0_8) {  // An earlier program reports no times.
+    discount_latecomers(timeout_reports_, site_.membership, site_.settings.deadline);
   }
   peer::Record record;
   peer::Incomplete& incomplete = *record.mutable_incomplete();

@@ -20,6 +20,7 @@ struct Outlook {
   bool may_inquire = false;
   /// For announcements.
   bool may_ask = false;
+  bool is_one_of_many = false;
   /// Of a higher snapshot that waits for its turn.
   std::optional<Instant> next_deadline;
 };

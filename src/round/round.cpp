@@ -2,6 +2,8 @@
 
 #include <algorithm>
 #include <map>
+#include <ranges>
+#include <set>
 
 #include "round/snapshot_round.hpp"
 #include "round/upkeep.hpp"
@@ -203,7 +205,7 @@ class ReplicaRounds final : public Rounds {
     if (!may_create || raw(snapshot) == 0 || site_.ledger.outcome(snapshot)) {
       return nullptr;
     }
-    SnapshotRound& round = rounds_.try_emplace(snapshot, site_, snapshot, [this] { choose(); }).first->second;
+    SnapshotRound& round = rounds_.try_emplace(snapshot, site_, snapshot, [this] { pinned(); }).first->second;
     if (snapshot < latest_published_) {
       round.supersede();
     }
@@ -224,19 +226,71 @@ class ReplicaRounds final : public Rounds {
     return std::find_if(rounds_.rbegin(), rounds_.rend(), [](const auto& each) { return each.second.solvable(); });
   }
 
+  [[nodiscard]] bool has_one_in_hand() const {
+    const auto found = rounds_.find(in_hand_);
+    return found != rounds_.end() && found->second.solvable();
+  }
+
+  void pinned() {
+    const auto next = highest_solvable();
+    !has_one_in_hand() && next != rounds_.rend() && !next->second.is_stale() ? take_highest() : choose();
+  }
+
+  /// One at a time and the highest first, since the next that is solved overtakes the rest.
+  bool release_highest(SnapshotId above) {
+    const auto highest =
+        std::find_if(rounds_.rbegin(), rounds_.rend(), [](const auto& each) { return each.second.is_withheld(); });
+    if (highest == rounds_.rend() || highest->first <= above) {
+      return false;
+    }
+    pin_awaited_until_ = site_.runtime.now() + release_span(site_);
+    highest->second.release();
+    return true;
+  }
+
+  /// Feeds are not in step, so the highest that all have is the one that the slowest has released.
+  void release_common() {
+    std::set<CenterId> as_far;
+    for (auto& [snapshot, round] : rounds_ | std::views::reverse) {
+      std::ranges::copy(round.announcements() | std::views::keys, std::inserter(as_far, as_far.end()));
+      if (as_far.size() == site_.membership.centers.size()) {
+        if (!round.is_stale()) {
+          round.release();
+        }
+        return;
+      }
+    }
+  }
+
   /// The snapshot in hand finishes first. Then the highest that all have announced starts, and overtakes the others.
   void choose() {
-    if (const auto found = rounds_.find(in_hand_); found != rounds_.end() && found->second.solvable()) {
+    if (has_one_in_hand()) {
       return;
     }
     const auto next = highest_solvable();
+    const bool is_any = next != rounds_.rend();
+    const bool has_waited = pin_awaited_until_ && site_.runtime.now() >= *pin_awaited_until_;
+    site_.withholds_announcements &= !has_waited;
+    const bool is_due = is_any && (has_waited || next->second.under_way());
+    if (!is_due && pin_awaited_until_ && !has_waited) {
+      release_common();
+    } else if (is_due || !release_highest(is_any ? next->first : SnapshotId{})) {
+      take_highest();
+    }
+  }
+
+  void take_highest() {
+    const auto next = highest_solvable();
+    pin_awaited_until_.reset();
+    site_.withholds_announcements = next != rounds_.rend() && site_.has_many_centers();
     if (next == rounds_.rend()) {
       return;
     }
     in_hand_ = next->first;
+    next->second.release();
     next->second.begin();
     std::for_each(std::next(next), rounds_.rend(), [](auto& lower) {
-      if (lower.second.solvable() && !lower.second.under_way()) {
+      if ((lower.second.solvable() || lower.second.is_withheld()) && !lower.second.under_way()) {
         lower.second.supersede();
       }
     });
@@ -267,6 +321,7 @@ class ReplicaRounds final : public Rounds {
   Digest newest_model_;
   SnapshotId in_hand_{};
   SnapshotId latest_published_{};
+  std::optional<Instant> pin_awaited_until_;  ///< Of a snapshot that has just been released.
   Instant caught_up_at_ = Instant::min();
   Scope scope_;
 };

@@ -33,6 +33,9 @@ struct Pending {
   bool superseded = false;
   /// Centers that have not announced it, or do not answer.
   std::vector<CenterId> missing;
+
+  /// Of its refusal. A center refuses alone only when most others are out of reach, though it may not know which.
+  [[nodiscard]] peer::Reason reason() const { return superseded ? peer::REASON_SUPERSEDED : peer::REASON_UNREACHABLE; }
 };
 
 /// When this replica saw each phase of a snapshot end, counted from when it first heard of the snapshot.

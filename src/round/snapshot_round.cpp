@@ -30,7 +30,7 @@ void SnapshotRound::create_work() {
   work_->area().announcement([this](const peer::Announcement& own) {
     reached("announced");
     const State before = state();
-    announcements_.announce(own);
+    announcements_.announce(own, site_.withholds_announcements);
     announced(before);
   });
 }
@@ -90,6 +90,12 @@ void SnapshotRound::begin() {
   work_->begin();
 }
 
+void SnapshotRound::release() {
+  if (!over()) {
+    announcements_.release();
+  }
+}
+
 void SnapshotRound::announced(State before) {
   if (before == State::gathering && state() == State::solvable) {
     reached("pinned");
@@ -125,6 +131,7 @@ void SnapshotRound::work_on(ReplicaId from, peer::RoundMessage message) {
       take_announcement(from.center, message.announcement());
       break;
     case peer::RoundMessage::kWantAnnouncement:
+      release();
       announcements_.repeat_to(from);
       break;
     case peer::RoundMessage::kOpened:
@@ -150,6 +157,7 @@ void SnapshotRound::take_announcement(CenterId from, const peer::Announcement& a
     announcements_.receive(from, announcement);
     announced(before);
   } else if (const auto submission = Digest::from_bytes(announcement.submission())) {
+    release();
     confirmed(*submission);  // A sibling's word that the submission is confirmed is as good as the store's.
   }
 }
@@ -166,7 +174,15 @@ void SnapshotRound::tick(Outlook outlook) {
     work_.reset();
     return;
   }
-  announcements_.tick(work_->behind(), outlook.may_ask);
+  // No center may be named as missing for what it has only withheld.
+  const bool is_last_call = site_.has_many_centers() && announcements().contains(site_.self.center) &&
+                            deadline_.at() - site_.runtime.now() < site_.deadline / 4;
+  if (is_last_call) {
+    release();
+  }
+  const bool may_ask =
+      is_last_call ? outlook.may_ask || announcements().size() > 1 : outlook.may_ask && !site_.withholds_announcements;
+  announcements_.tick(work_->behind(), may_ask, outlook.is_one_of_many);
   work_->tick(outlook.next_deadline);
 }
 

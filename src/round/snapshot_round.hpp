@@ -28,7 +28,9 @@ class SnapshotRound {
   [[nodiscard]] bool needs_threads() const;
   /// It is being solved, here or by others.
   [[nodiscard]] bool is_awaited() const { return solvable() || (work_ && work_->behind()); }
-  [[nodiscard]] std::size_t announcement_count() const { return announcements_.announcements().size(); }
+  [[nodiscard]] const Announcements& announcements() const { return announcements_.announcements(); }
+  [[nodiscard]] bool is_withheld() const { return !over() && announcements_.is_withheld(); }
+  [[nodiscard]] bool is_stale() const { return announcements_.is_stale(); }
   [[nodiscard]] bool under_way() const { return work_ && work_->under_way(); }
   [[nodiscard]] Instant deadline() const { return deadline_.at(); }
   [[nodiscard]] Pending pending() const { return deadline_.pending(); }
@@ -41,6 +43,7 @@ class SnapshotRound {
   void begin();
   /// Drops the announcements and all work, but keeps the deadline.
   void restart();
+  void release();
   void supersede() { deadline_.supersede(); }
 
   void serve(const Asked& asked);

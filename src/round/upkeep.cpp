@@ -24,7 +24,7 @@ std::set<SnapshotId> Upkeep::most_promising(const Undecided& rounds) {
   std::vector<std::pair<std::size_t, SnapshotId>> gathering;
   for (const auto& [snapshot, round] : rounds) {
     if (round.state() == SnapshotRound::State::gathering) {
-      gathering.emplace_back(round.announcement_count(), snapshot);
+      gathering.emplace_back(round.announcements().size(), snapshot);
     }
   }
   std::ranges::sort(gathering, std::greater{});
@@ -48,7 +48,8 @@ void Upkeep::tick(Undecided& rounds) {
     asking_ = most_promising(rounds);
   }
   Outlook outlook{.quorum_reachable = site_.liveness.quorum_reachable(),
-                  .place_for_backlog = place_for_backlog(rounds)};
+                  .place_for_backlog = place_for_backlog(rounds),
+                  .is_one_of_many = std::ssize(rounds) > few_rounds};
   const std::int64_t most = outlook.quorum_reachable
                                 ? std::clamp(most_reports_awaited / site_.replica_count, few_inquiries, most_inquiries)
                                 : few_inquiries;

@@ -81,6 +81,23 @@ TEST_F(Crowd, OneAsksAllHoweverLongTheOthersTakeToCome) {
   EXPECT_LT(asking.size(), 8);
 }
 
+TEST_F(Crowd, FewAskAllWhenAReplicaOfEachCenterRestarts) {
+  std::set<ReplicaId> asking;
+  cluster.network().tap([&](ReplicaId from, ReplicaId, const peer::LedgerMessage& message) {
+    if (message.hello().asks() && message.hello().asks_all()) {
+      asking.insert(from);
+    }
+  });
+  for (std::uint32_t index = 0; index < 3; ++index) {
+    asking.clear();
+    for (std::uint32_t center = 1; center <= centers; ++center) {
+      cluster.machine(replica(center, index)).restart();
+    }
+    EXPECT_TRUE(cluster.settle(3s));
+    EXPECT_LT(asking.size(), 8);
+  }
+}
+
 TEST_F(Crowd, AllNameTheAbsentOnceNoMoreCome) {
   cluster.crash_all();
   for (std::uint32_t center = 1; center <= centers; ++center) {

@@ -91,5 +91,33 @@ TEST(FailingHubs, HideNoCenterThatFreezesWithOneOfThem) {
   });
 }
 
+TEST(FailingHubs, LeaveALoneRefusalItsReason) {
+  at_each_moment([](std::uint64_t seed, Duration later) {
+    Federation federation(seed, {.deadline = deadline, .hubs = 1});
+    federation.publish(1);
+    const CenterId survivor{3};
+    const auto both = [&](void (Machine::*act)()) {
+      federation.each_replica_of(hub, act);
+      federation.each_replica_of(CenterId{2}, act);
+    };
+    federation.on_first([](ReplicaId, ReplicaId, const auto& message) { return message.has_base(); },
+                        [&](ReplicaId, ReplicaId, const auto&) { federation.world().conditions().compute = {6s, 6s}; });
+    federation.submit_everywhere(2);
+    federation.world().run_for(deadline - 600ms);
+    federation.world().conditions().compute = {1ms, 1ms};
+    both(&Machine::pause);
+    federation.world().after(1s + later, [&] { both(&Machine::resume); });
+    std::set<peer::Reason> told;
+    for (int step = 0; step < 2000 && !federation.outcome(2, 10ms).has_incomplete(); ++step) {
+      for (const ReplicaId id : federation.membership().replicas_of(survivor)) {
+        if (const auto pending = federation.replica(id)->rounds().pending(SnapshotId{2}); pending && pending->refused) {
+          told.insert(pending->reason());
+        }
+      }
+    }
+    EXPECT_THAT(told, IsSubsetOf({federation.outcome(2).incomplete().reason()}));
+  });
+}
+
 }  // namespace
 }  // namespace tieline::round::testing

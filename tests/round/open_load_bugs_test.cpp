@@ -46,24 +46,6 @@ TEST(OpenLoadBug, DISABLED_RestartsCostFewMessages) {
   });
 }
 
-TEST(OpenLoadBug, DISABLED_ARushPublishesSomeSnapshot) {
-  until_a_seed_fails(behind_hubs(5s), [](Federation& federation) {
-    constexpr int last = 43;
-    leave_half_a_core(federation);
-    const Duration usual = federation.publish(3);
-    federation.world().run_for(5s);
-    for (int snapshot = 4; snapshot <= last; ++snapshot) {
-      federation.world().run_for(usual / 8);
-      federation.submit_everywhere(snapshot);
-    }
-    bool has_published = false;
-    for (int snapshot = 4; snapshot <= last && !has_published; ++snapshot) {
-      has_published = federation.outcome(snapshot).has_published();
-    }
-    EXPECT_TRUE(has_published) << "a rush publishes nothing";
-  });
-}
-
 TEST(OpenLoadBug, DISABLED_StarvedReplicasBlameNoRunningCenter) {
   until_a_seed_fails({.centers = 4, .buses = 100, .outages = 12, .hubs = 1}, [](Federation& federation) {
     federation.world().conditions().cores = 0.005;

@@ -244,6 +244,68 @@ TEST(Crowding, AReplicaThatIsSlowToStartIsLeftAloneUntilItSaysThatItIsReady) {
   EXPECT_FALSE(federation.replica(other)->rounds().seems_silent(starter));
 }
 
+TEST(Crowding, AProbeAboutACallPassesThoseThatOnlyLookForSignsOfLife) {
+  ProbeQueue queue;
+  for (std::uint32_t center = 1; center <= 100; ++center) {
+    queue.add({CenterId{center}, 0}, {});
+  }
+  queue.add({CenterId{1}, 1}, std::vector<std::uint64_t>{7});
+  queue.add({CenterId{2}, 1}, std::vector<std::uint64_t>{8});
+  const auto next = [&] { return queue.take({}, Strain::least_allowance).value().nonces; };
+  EXPECT_THAT(next(), ::testing::IsEmpty());
+  EXPECT_THAT(next(), ::testing::ElementsAre(7));
+  EXPECT_THAT(next(), ::testing::IsEmpty());
+  EXPECT_THAT(next(), ::testing::ElementsAre(8));
+}
+
+class Rush : public ::testing::TestWithParam<int> {
+ protected:
+  static constexpr int last = 43;
+
+  /// Snapshots 4 to `last` come eight times as fast as they are solved. In every second seed some feeds lag.
+  void begin() {
+    federation.publish(1);
+    world.conditions().cores = 0.5;
+    federation.publish(2);
+    world.run_for(5s);
+    const Duration period = federation.publish(3) / 8;
+    world.run_for(5s);
+    for (int snapshot = 4; snapshot <= last; ++snapshot) {
+      for (const Center& center : federation.membership().centers) {
+        const int lag = GetParam() % 2 * static_cast<int>(raw(center.id) % 7);
+        world.after((snapshot - 4 + lag) * period, [=, this, id = center.id] { federation.submit(snapshot, id); });
+      }
+    }
+  }
+
+  Federation federation{static_cast<std::uint64_t>(GetParam()),
+                        {.centers = 22, .buses = 220, .outages = 22, .ties_per_center = 2, .deadline = 5s, .hubs = 3}};
+  simulation::World& world = federation.world();
+};
+
+TEST_P(Rush, PublishesTheNewestAndSupersedesTheRest) {
+  begin();
+  EXPECT_TRUE(federation.outcome(last).has_published());
+  for (int snapshot = 4; snapshot <= last; ++snapshot) {
+    const peer::Record record = federation.outcome(snapshot);
+    EXPECT_TRUE(record.has_published() || record.incomplete().reason() == peer::REASON_SUPERSEDED)
+        << record.ShortDebugString();
+  }
+}
+
+TEST_P(Rush, NamesNoCenterButTheOneThatDies) {
+  begin();
+  world.run_for(400ms);
+  federation.each_replica_of(CenterId{9}, &simulation::Machine::crash);
+  for (int snapshot = 4; snapshot <= last; ++snapshot) {
+    const peer::Record record = federation.outcome(snapshot);
+    ASSERT_TRUE(record.has_incomplete());
+    EXPECT_THAT(record.incomplete().missing_centers(), ::testing::ElementsAre(9)) << record.ShortDebugString();
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, Rush, ::testing::Range(1, 5));
+
 TEST(Overload, OneCentersStrayIdsLeaveTheLiveSnapshotsTheirTime) {
   constexpr int centers = 22;
   constexpr int strays = 300;

@@ -69,6 +69,34 @@ TEST(Refusal, NamesThoseThatWereDownThoughTheSurvivorHasRestarted) {
   expect_refusal(federation, 2, peer::REASON_UNREACHABLE, {2, 3});
 }
 
+TEST(Refusal, NamesThoseThatWereDownThoughOneReturnsLongBeforeTheOther) {
+  for (const bool had_submitted : {false, true}) {
+    for (const bool survivor_restarts : {false, true}) {
+      SCOPED_TRACE(::testing::Message() << had_submitted << survivor_restarts);
+      Federation federation(1, {.deadline = 4s});
+      federation.publish(1);
+      const CenterId survivor{1};
+      for (const CenterId center : {CenterId{2}, CenterId{3}}) {
+        if (had_submitted) {
+          federation.submit(2, center);
+        }
+      }
+      federation.world().run_for(1s);
+      federation.each_replica_of(CenterId{2}, &Machine::crash);
+      federation.each_replica_of(CenterId{3}, &Machine::crash);
+      federation.submit(2, survivor);
+      federation.world().run_for(8s);
+      ASSERT_TRUE(federation.refused_alone(2, survivor));
+      for (std::uint32_t index = 0; survivor_restarts && index < 3; ++index) {
+        federation.machine({survivor, index}).restart();
+        federation.world().run_for(3s);
+      }
+      federation.each_replica_of(CenterId{2}, &Machine::start);
+      expect_refusal(federation, 2, peer::REASON_UNREACHABLE, {2, 3});
+    }
+  }
+}
+
 class AbsentCenter : public ::testing::TestWithParam<Phase> {
  protected:
   AbsentCenter() {

@@ -21,11 +21,6 @@ def test_restarts_cost_few_messages():
     simulate("RestartsCostFewMessages", "restarts flood the hubs")
 
 
-@open_bug("overload-of-many-members-publishes-nothing")
-def test_a_rush_publishes_some_snapshot():
-    simulate("ARushPublishesSomeSnapshot", "a rush publishes nothing")
-
-
 @open_bug("starved-replicas-refuse-and-blame")
 def test_starved_replicas_blame_no_running_center():
     simulate("StarvedReplicasBlameNoRunningCenter", "a running center is blamed")

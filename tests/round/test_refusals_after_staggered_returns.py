@@ -3,7 +3,7 @@
 from contextlib import contextmanager
 
 from deployment import Deployment, synth
-from open_bugs import open_bug, promised
+from open_bugs import promised
 
 from harness.replica import wait_until
 
@@ -24,7 +24,6 @@ def missing_in_the_ledger(replica):
     return replica.outcome(1)["missing_areas"]
 
 
-@open_bug("first-to-return-blames-the-survivor", is_race=True)
 def test_the_center_that_ran_and_submitted_is_not_named(program, tmp_path):
     with three_centers(program, tmp_path) as (federation, survivor, first, last):
         federation.kill(first, last)
@@ -35,7 +34,6 @@ def test_the_center_that_ran_and_submitted_is_not_named(program, tmp_path):
         promised(missing == ["area-2", "area-3"], missing)
 
 
-@open_bug("refusal-forgets-the-first-to-return")
 def test_both_are_named_though_the_survivor_has_restarted(program, tmp_path):
     with three_centers(program, tmp_path) as (federation, survivor, first, last):
         federation.kill(last)

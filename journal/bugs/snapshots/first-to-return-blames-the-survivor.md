@@ -1,12 +1,14 @@
-# The first center to return blames the survivor
+# The first center to return blamed the survivor
 
-Open. Found by a model tester of the core.
+Bug `first-to-return-blames-the-survivor`, found by a model tester of the core.
 
-Two centers of three were down past a deadline of 4 s, and the third had submitted. One returned before the other, and
-the ledger's refusal named all three. With deadlines of 10 to 30 s the same scene named the right two. 0.7.0 has it too.
+**How it showed.** Two of three centers were down, and the third submitted and refused alone. One returned long before the other,
+and the ledger named all three.
 
-By the code, a round that is over repeats no announcement. The returning center hears of the snapshot only after the
-deadline, yet `Deadline::view` makes it a witness a quarter of a deadline later. It then lists the survivor as
-`unannounced`, and no other witness outvotes it.
+**Cause.** The returning replicas first heard of the snapshot after its deadline, and bore witness a quarter of a deadline later.
+The survivor announces nothing once it is overdue, so they had missed its announcement.
 
-The test is in `tests/round/test_refusals_after_staggered_returns.py`.
+**Fix.** A replica that started, and heard of the snapshot, after the first center's deadline bears no witness.
+
+**Tests.** `Refusal.NamesThoseThatWereDownThoughOneReturnsLongBeforeTheOther`, and
+`tests/round/test_refusals_after_staggered_returns.py`.

@@ -8,6 +8,6 @@ Bug `lone-survivor-is-blamed`, found by a model tester of the fixes to hubs and 
 
 **Fix.** The centers that have not run throughout are named first.
 
-**Lead left.** That tester once saw `unreachable` still turn into `late`, when a hub's center and another were paused 0.6 s before the deadline. It was not repeated or traced.
+**Lead left.** That tester once saw `unreachable` still turn into `late`, when a hub's center and another were paused 0.6 s before the deadline. That is [a bug of its own](lone-refusal-is-late-behind-paused-hubs.md).
 
 **Test.** `Refusal.NamesThoseThatWereDownThoughTheSurvivorHasRestarted`.

@@ -1,11 +1,14 @@
-# A refusal forgets the first center to return
+# A refusal forgot the first center to return
 
-Open. Found by a model tester of the core.
+Bug `refusal-forgets-the-first-to-return`, found by a model tester of the core.
 
-Two centers of three were down past the deadline. The third refused alone and named both, and then its replicas
-restarted. One of the two returned first, and the ledger's refusal named only the other. 0.7.0 has it too.
+**How it showed.** Two of three centers submitted and were killed. The third refused alone, and its replicas restarted in turn. One of
+the two returned, and the ledger named only the other.
 
-No witness is left, so `is_away_unwitnessed` names the center that is still silent. `keep_the_reason_told` adds those
-that were down only if nobody is named yet.
+**Cause.** With no witness left, [the centers that had not run throughout](lone-survivor-is-blamed.md) were named only if nobody
+else was missing.
 
-The test is in `tests/round/test_refusals_after_staggered_returns.py`.
+**Fix.** After a lone refusal with no witness, they are named in any case.
+
+**Tests.** `Refusal.NamesThoseThatWereDownThoughOneReturnsLongBeforeTheOther`, and
+`tests/round/test_refusals_after_staggered_returns.py`.

@@ -11,5 +11,11 @@ of ten seeds call a running center unreachable.
 
 **What failed.** Lifting the cap of 2 s on the patience for a probe left the same nine seeds failing. The bug is open.
 
+**A profile.** In the simulated scene, most messages are the ledger's: centers duel to excuse their paused replicas, with waits
+that are capped far below the delays. The hub's center is then so far behind that it does not testify.
+
+**The change of reason.** The recorder also saw one in a storm of faults, on a calm machine. By the code, a center can refuse alone after it has
+testified, or while a quorum concludes without its word. The ledger then cannot know of the reason told. No cure was tried.
+
 **Test.** `test_starved_replicas_blame_no_running_center` in `tests/round/test_open_load_bugs.py`. It shows the blame, and
 not the change of reason.

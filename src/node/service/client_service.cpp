@@ -523,8 +523,7 @@ class ReplicaService final : public ClientService {
     SnapshotState state{.snapshot = pending.snapshot, .overdue = pending.overdue, .missing = pending.missing};
     if (pending.refused) {
       state.stage = Stage::incomplete;
-      const peer::Reason blameless = pending.superseded ? peer::REASON_SUPERSEDED : peer::REASON_LATE;
-      state.reason = pending.missing.empty() ? blameless : peer::REASON_UNREACHABLE;
+      state.reason = pending.reason();
     }
     return state;
   }
