@@ -6,6 +6,8 @@
 #include <ranges>
 #include <utility>
 
+#include "store/vouching.hpp"
+
 namespace tieline::store {
 namespace {
 
@@ -171,11 +173,7 @@ void CatchUp::survey(const std::string& after) {
   }
   Calls::Call call;
   std::ranges::copy(std::views::keys(present_), std::back_inserter(call.targets));
-  for (const Want& want : wants) {
-    auto& asked = *call.request.mutable_survey()->add_wants();
-    asked.set_record(want.record);
-    asked.set_digest(want.digest.bytes());
-  }
+  *call.request.mutable_survey() = survey_of(wants);
   call.done = [this, last, wants = std::move(wants)](const Replies& replies) {
     if (replies.size() < present_.size()) {
       begin_again(watch_interval);

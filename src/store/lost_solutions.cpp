@@ -9,6 +9,7 @@ namespace tieline::store {
 namespace {
 
 constexpr Duration review_interval = std::chrono::seconds(1);
+constexpr Duration hurried_interval = std::chrono::milliseconds(50);
 constexpr std::size_t solutions_per_review = 64;
 
 }  // namespace
@@ -51,7 +52,10 @@ void LostSolutions::take_from_archive(const std::map<std::string, Digest>& blobs
     for (const auto& [key, value] : rows) {
       auto record = parse_row<Record>(value);
       record.clear_submitted_at_ms();
-      catalog_.learn(record);
+      if (const std::uint64_t known = catalog_.get(record.name()).change(); catalog_.learn(record).change() != known) {
+        took_in_this_lap_ = true;
+        keep_reviewing();
+      }
     }
     done();
   };
@@ -81,7 +85,9 @@ void LostSolutions::judge(const std::vector<Witness::Solution>& solutions, const
       unrecorded.push_back(solution);
       seals.push_back(solution.seal);
     } else {
-      list(solution, lacks_a_lost_blob(catalog_.get(name_of(solution.snapshot))));
+      const Record record = catalog_.get(name_of(solution.snapshot));
+      regained_.watch_lost_blobs(record);
+      list(solution, lacks_a_lost_blob(record));
     }
   }
   if (seals.empty()) {
@@ -148,15 +154,26 @@ void LostSolutions::keep_reviewing() {
 }
 
 void LostSolutions::review_again_from(SnapshotId first) {
-  context_.runtime.after(review_interval, [this, first] {
+  context_.runtime.after(hurrying_ || is_taking_from_archive() ? hurried_interval : review_interval, [this, first] {
+    const bool begins_anew = !hurrying_ && disk_.has_archive() && outside_changes_ != disk_.outside_changes();
+    if (begins_anew) {
+      outside_changes_ = disk_.outside_changes();
+      hurrying_ = true;
+    }
     std::vector<Witness::Solution> some;
-    auto next = seals_.lower_bound(first);
+    auto next = seals_.lower_bound(begins_anew ? SnapshotId{} : first);
     for (; next != seals_.end() && some.size() < solutions_per_review; ++next) {
       some.push_back({.snapshot = next->first, .seal = next->second});
     }
     review(some, [this, rest = next == seals_.end() ? SnapshotId{} : next->first] {
       std::erase_if(lost_models_, [this](const auto& each) { return !lacks_model(each.second); });
-      take_from_archive(lost_models_, [this, rest] { review_again_from(rest); });
+      take_from_archive(lost_models_, [this, rest] {
+        if (rest == SnapshotId{}) {
+          hurrying_ = false;
+          took_in_last_lap_ = std::exchange(took_in_this_lap_, false);
+        }
+        review_again_from(rest);
+      });
     });
   });
 }

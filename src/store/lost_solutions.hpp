@@ -7,6 +7,7 @@
 
 #include "store/catalog.hpp"
 #include "store/finder.hpp"
+#include "store/regained.hpp"
 #include "store/replicated_store.hpp"
 
 namespace tieline::store {
@@ -18,8 +19,14 @@ namespace tieline::store {
 /// siblings copy those blobs and all look after them.
 class LostSolutions {
  public:
-  LostSolutions(const Context& context, Catalog& catalog, BlobIndex& blob_index, Disk& disk, Finder& finder)
-      : context_(context), catalog_(catalog), blob_index_(blob_index), disk_(disk), finder_(finder) {}
+  LostSolutions(const Context& context, Catalog& catalog, BlobIndex& blob_index, Disk& disk, Finder& finder,
+                Regained& regained)
+      : context_(context),
+        catalog_(catalog),
+        blob_index_(blob_index),
+        disk_(disk),
+        finder_(finder),
+        regained_(regained) {}
 
   /// Lists those of them that are lost, and no others.
   void review(std::span<const Witness::Solution> solutions, const Task& done);
@@ -29,6 +36,8 @@ class LostSolutions {
   void changed(const Record& record);
   [[nodiscard]] bool contains(SnapshotId snapshot) const { return lost_.contains(snapshot); }
   [[nodiscard]] Loss summary() const;
+  /// The archive has just given records, and may have more.
+  [[nodiscard]] bool is_taking_from_archive() const { return took_in_this_lap_ || took_in_last_lap_; }
 
  private:
   [[nodiscard]] bool lacks_a_lost_blob(const Record& record) const;
@@ -46,11 +55,16 @@ class LostSolutions {
   BlobIndex& blob_index_;
   Disk& disk_;
   Finder& finder_;
+  Regained& regained_;
   std::map<SnapshotId, Digest> seals_;  ///< Of those that are lost, or have no record.
   std::set<SnapshotId> lost_;
   std::map<std::string, Digest> lost_models_;                   ///< By the record's name.
   std::optional<std::pair<std::uint64_t, Digest>> last_model_;  ///< With its slot.
   bool reviewing_ = false;
+  std::uint64_t outside_changes_ = 0;
+  bool hurrying_ = false;  ///< This lap began with such a change, which may have been the archive's return.
+  bool took_in_this_lap_ = false;
+  bool took_in_last_lap_ = false;
 };
 
 }  // namespace tieline::store

@@ -63,6 +63,7 @@ class StoreOfThree final : public ReplicatedStore {
                  [this](const Record& before, const Record& after) {
                    split_votes_.changed(before, after);
                    lost_solutions_.changed(after);
+                   regained_.changed(before, after);
                    notes_.changed(after);
                    if (after.name().starts_with(name_of_note(spared_notes()))) {
                      blob_index_.want_spared(after.note().value());
@@ -88,7 +89,7 @@ class StoreOfThree final : public ReplicatedStore {
         expiry_(context_, retention, rows_, catalog_, calls_, disk),
         catch_up_(context_, {rows_, blob_index_, catalog_, calls_, finder_, followers_},
                   std::bind_front(&StoreOfThree::caught_up, this)),
-        lost_solutions_(context_, catalog_, blob_index_, disk, finder_) {
+        lost_solutions_(context_, catalog_, blob_index_, disk, finder_, regained_) {
     for (const std::uint32_t sibling : context_.siblings) {
       followers_.emplace_back(context_, sibling, rows_, catalog_, hosts_, calls_, [this] { catch_up_.advance(); });
     }
@@ -143,6 +144,10 @@ class StoreOfThree final : public ReplicatedStore {
                                            "others hold; make room, and replace no disk yet"
                                          : "this new replica serves, but is still copying solutions that too few "
                                            "others hold; replace no disk yet";
+    }
+    if (regained_.rests_on_too_few() || (lost_solutions_.is_taking_from_archive() && !context_.siblings.empty())) {
+      return "files that were lost have come back, and too few replicas have copied them; see that all run and have "
+             "room, and replace no disk or archive yet";
     }
     return std::nullopt;
   }
@@ -340,6 +345,12 @@ class StoreOfThree final : public ReplicatedStore {
       });
       return;
     }
+    // The sibling has regained a record, and is not healthy until others have copied its blobs.
+    if (context_.healthy && !request.survey().wants().empty()) {
+      if (const Record own = catalog_.get(request.survey().wants(0).record()); own.lost() && !own.has_content()) {
+        std::ranges::for_each(followers_, &Follower::refresh);
+      }
+    }
     if (request.has_past_limits() && context_.healthy) {
       respond(expiry_.past_limits());
       return;
@@ -444,6 +455,7 @@ class StoreOfThree final : public ReplicatedStore {
   Expiry expiry_;
   std::deque<Follower> followers_;
   CatchUp catch_up_;
+  Regained regained_{context_, catalog_, blob_index_, calls_, finder_};
   LostSolutions lost_solutions_;
   Losses losses_{context_, rows_, catalog_, followers_, lost_solutions_, events_.ready};
 };

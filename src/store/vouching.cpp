@@ -11,6 +11,16 @@ constexpr int reads_at_once = 4;
 
 }  // namespace
 
+Request::Survey survey_of(const std::vector<Want>& wants) {
+  Request::Survey survey;
+  for (const Want& want : wants) {
+    auto& asked = *survey.add_wants();
+    asked.set_record(want.record);
+    asked.set_digest(want.digest.bytes());
+  }
+  return survey;
+}
+
 struct Vouching::Reading {
   Request::Survey survey;
   Reply reply;

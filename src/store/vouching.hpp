@@ -3,11 +3,14 @@
 #include <map>
 #include <memory>
 #include <string>
+#include <vector>
 
 #include "store/calls.hpp"
 #include "store/catalog.hpp"
 
 namespace tieline::store {
+
+Request::Survey survey_of(const std::vector<Want>& wants);
 
 /// Answers a starting sibling's survey. That goes without a copy on this replica's word, and the rows do not know what
 /// has become of a file, so each blob is read first.

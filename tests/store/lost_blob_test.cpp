@@ -94,6 +94,33 @@ TEST_F(LostBlobs, ButNotForWhatNoSiblingHas) {
   EXPECT_FALSE(center.store(0).ailment());
 }
 
+TEST_F(LostBlobs, OneThatComesBackOnOneDiskLeavesAllAilingUntilItIsCopied) {
+  const auto ailing = [&] {
+    return std::ranges::count_if(std::array{0, 1, 2},
+                                 [&](int index) { return center.store(index).ailment().has_value(); });
+  };
+  const auto backup = center.disk(0).image();
+  for (std::uint32_t index = 0; index < center.size(); ++index) {
+    center.machine(index).crash();
+    center.disk(index).mislay(oldest.digest);
+  }
+  ASSERT_TRUE(center.start_all(1min));
+  replace_disk(1);  // Its start records the loss.
+  center.world.run_for(10s);
+  ASSERT_EQ(center.holders(oldest), 0);
+  EXPECT_EQ(ailing(), 0);
+
+  center.network.drop_if([](ReplicaId, ReplicaId, const auto& message) { return message.request().has_get(); });
+  center.restart_with(0, backup);
+  ASSERT_TRUE(center.await_healthy(0, 1min));
+  EXPECT_TRUE(center.store(0).ailment());
+  center.world.run_for(1min);
+  EXPECT_EQ(ailing(), 3);
+  center.network.drop_if({});
+  ASSERT_TRUE(center.world.run_until([&] { return ailing() == 0; }, 30s));
+  EXPECT_GE(center.holders(oldest), 2);
+}
+
 TEST_F(LostBlobs, ADiskWhoseWritesHangIsToldOfAndTakesNoMoreBlobs) {
   center.disk(2).hang_writes(true);
   center.publish(solutions + 1);

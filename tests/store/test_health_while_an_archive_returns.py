@@ -8,16 +8,14 @@ from pathlib import Path
 import pytest
 from deployment import Deployment
 from namespaces import fill_disks, in_namespaces, mount_disk
-from open_bugs import open_bug, promised, within
-from test_replaced_archives import archive, holds, sync
+from open_bugs import promised, within
+from test_replaced_archives import archive, give_up_archive, holds, sync
 from tiny import Network
 
 from harness.replica import wait_until
 
-BUG = open_bug("healthy-while-one-archive-has-the-history")
 
-
-@pytest.mark.parametrize("siblings", ["have copied", pytest.param("cannot copy yet", marks=BUG)])
+@pytest.mark.parametrize("siblings", ["have copied", "cannot copy yet"])
 @in_namespaces
 def test_a_healthy_center_can_spare_the_machine_with_the_archive(program, tmp_path, siblings):
     federation = Deployment(program, Network().write(tmp_path / "study"), tmp_path)
@@ -48,3 +46,11 @@ def test_a_healthy_center_can_spare_the_machine_with_the_archive(program, tmp_pa
             wait_until(is_copied, "a sibling has it")
         is_safe = within(10, lambda: is_copied() or not all(each.is_healthy() for each in others))
         promised(is_safe, "they are healthy, though one machine has the only copy")
+        assert is_copied() or not first.is_healthy()
+
+        for disk in full:
+            (disk / "ballast").unlink()
+        wait_until(lambda: all(each.is_healthy() for each in center), "nobody waits for the second, which is lost")
+        federation.wipe(first)
+        give_up_archive(first)
+        assert others[0].get("/v1/solutions/1/area")["buses"]
