@@ -327,11 +327,14 @@
 - [A chosen reference wakes an idle unit](files/chosen-reference-wakes-an-idle-unit.md): If a center's own file has no swing bus, and each of its plants has a running unit at 0 MW or below, one of those shares the slack.
 - [A comma still split a number](files/comma-still-splits-a-number.md)
 - [A compensator that regulates a line's reactive flow is given that flow as its own output](files/compensator-takes-a-flow-target-as-its-output.md)
+- [A statement sheds more than it names](files/con-amount-follows-the-imported-load.md)
 - [A change in MW was shared with units that are off](files/con-change-is-shared-with-units-that-are-off.md)
 - [A change of load misses a negative load](files/con-change-misses-a-negative-load.md): A `.con` change in MW never makes a negative load more negative. At a bus with loads of 100 and -80 MW, an increase of 30 MW adds 150.
 - [A plant that a list set to 0 MW stayed at its PMIN](files/con-generation-set-to-zero-stays-at-pmin.md)
 - [A `.con` list stayed as it was worked out for the first export](files/con-list-stays-as-in-the-first-export.md)
 - [`MOVE` lost the load's reactive power](files/con-move-loses-the-reactive-load.md)
+- [Moving a whole load registers a model in each cycle](files/con-move-registers-a-model-each-cycle.md)
+- [Load is moved from a bus that has none](files/con-moves-load-that-is-not-there.md)
 - [`DISCONNECT THREEWINDING AT BUS` opens all windings](files/con-opens-all-windings-for-one.md)
 - [A rule skipped a transformer with a line's buses and circuit](files/con-rule-skips-a-transformer-beside-a-line.md)
 - [A second change of a plant undid the first](files/con-second-change-undoes-the-first.md)
@@ -346,6 +349,7 @@
 - [With `--area`, a DC line is lost at one end only](files/dc-line-between-members-is-lost-at-one-end-only.md)
 - [No center studies the loss of a whole DC line between members](files/dc-line-between-members-is-never-lost-whole.md)
 - [A DC line from a dead bus delivers](files/dc-line-from-a-dead-bus-delivers.md): With `--area`, a DC line keeps its power though the file has its far bus isolated or dark.
+- [A DC line to a neighbour without units is off](files/dc-line-to-a-stub-is-off.md)
 - [A DC line's losses vanished in later CGMES exports](files/dc-losses-vanish-in-later-exports.md)
 - [Ditto marks swallowed rows](files/ditto-marks-swallow-rows.md)
 - [Three readings registered a model in each cycle](files/drifting-readings-register-a-model-each-cycle.md)
@@ -362,6 +366,7 @@
 - [The identifiers 007 and 7 collided](files/identifiers-007-and-7-collide.md)
 - [An idle namesake displaces a live tie](files/idle-namesake-displaces-a-live-tie.md): With `--area`, if ties share a circuit identifier and one of lower impedance is added or left out, even an idle one, a live tie can become a fixed load, or every snapshot is refused.
 - [A unit that stood still got every export refused](files/idle-unit-gets-every-export-refused.md)
+- [An area whose units all stand at zero is refused](files/idle-units-leave-no-slack.md)
 - [An IIDM compensator that is off makes its last reactive setpoint](files/iidm-compensator-that-is-off-makes-reactive-power.md)
 - [An IIDM limit without a duration hid the permanent one](files/iidm-limit-without-a-duration-hides-the-permanent-one.md)
 - [An IIDM file with limits of the kind LOW is refused](files/iidm-low-limits-are-refused.md)
@@ -383,6 +388,7 @@
 - [A later SSH that lacks a control, an exchange or an open terminal is filled with defaults](files/later-ssh-silently-loses-controls-and-injections.md)
 - [Leads on the importer that are no bugs](files/leads-on-the-importer-that-are-no-bugs.md)
 - [Legal forms of RAW are refused or misnamed](files/legal-forms-of-raw-are-refused.md)
+- [Nearly equal namesakes are paired crosswise](files/like-namesakes-pair-crosswise.md)
 - [Listing a rated breaker moves its flow](files/listing-a-rated-breaker-moves-its-flow.md): Where rated switches form a loop, listing one in an outage changes their flows in the base case. Two like couplers then carry a third and two thirds.
 - [Load that was thrown over counted as lost](files/load-that-is-thrown-over-counts-as-lost.md)
 - [A converter kept an island alive](files/lone-converter-keeps-an-island-alive.md)
@@ -411,6 +417,7 @@
 - [The outage of a unit lowered its plant's RMPCT](files/outage-of-a-unit-lowers-its-plants-share.md)
 - [Outage of a winding leaves the other two](files/outage-of-a-winding-leaves-the-other-two.md)
 - [The overload of a coupler was no violation](files/overload-of-a-coupler-is-not-judged.md)
+- [A paired DC line runs on when it is switched off](files/paired-dc-line-ignores-its-status.md)
 - [`--area 2` keeps pandapower's zone 10](files/pandapower-area-is-another-zone.md)
 - [A pandapower line to an idle bus loses its charging](files/pandapower-line-to-an-idle-bus-loses-its-charging.md)
 - [pandapower's external grid does not hold its voltage](files/pandapower-slack-does-not-hold-its-voltage.md)
@@ -451,6 +458,7 @@
 - [Rows above the header were dropped](files/rows-above-the-header-dropped.md)
 - [Short rows of a model take gigabytes](files/short-rows-of-a-model-take-gigabytes.md)
 - [A center with a second line to one boundary point cannot import its file](files/spare-line-at-a-boundary-point-refuses-the-center.md)
+- [A study closes a line to an outsider in vain](files/study-closes-an-outer-line-in-vain.md)
 - [A .sub file for transfer studies was refused](files/sub-file-with-participation-is-refused.md)
 - [An unknown `.sub` line drops a rule's outages](files/subsystem-that-is-not-understood-drops-its-outages.md)
 - [A subsystem's records are intersected](files/subsystems-records-are-intersected.md)
@@ -477,6 +485,7 @@
 - [A UCTE line to an X-node has all its charging at one end](files/ucte-tie-has-all-its-charging-at-one-end.md)
 - [A UCTE X-node with a second line loses its power, and is no tie](files/ucte-x-node-with-two-lines-loses-its-power.md)
 - [A unit that regulates a busbar stops when one particular line there is switched off](files/unit-stops-regulating-when-a-line-is-switched-off.md)
+- [Two DC lines of one name are taken for one](files/unrelated-dc-lines-are-paired.md)
 - [Files in UTF-16 were refused](files/utf-16-is-refused.md)
 
 ## Hard outages
