@@ -135,9 +135,13 @@ class Mishaps(Episode):
 
     def _back_up_and_restore(self, machine: Machine, draw: random.Random) -> None:
         saved, restored, give_up_s = machine.disk / "saved", 0, now_s() + RECOVERY_S
+        tries: list[str] = []
         while restored < 3 and now_s() < give_up_s:
             time.sleep(draw.uniform(0, 0.5))
-            if machine.operate("backup", saved, "--allow-behind").returncode:
+            began_s = now_s()
+            result = machine.operate("backup", saved, "--allow-behind")
+            tries.append(f"{now_s() - began_s:.1f} s: {(result.stdout + result.stderr).strip()}")
+            if result.returncode:
                 continue
             machine.kill()
             machine.empty_disk()
@@ -149,7 +153,7 @@ class Mishaps(Episode):
                 machine.empty_disk()
             machine.start()
         if restored < 3:
-            self._fault.complaints.append(f"{machine.node.name} could not be backed up for {RECOVERY_S} s")
+            self._fault.complaints.append(f"{machine.node.name} could not be backed up for {RECOVERY_S} s: {tries}")
 
     def damage_after_a_checkpoint(self) -> None:
         """The log is replayed up to a flipped bit, over a file that already has all of it."""

@@ -13,6 +13,7 @@
 - [A backup of a parted replica was called whole](backups/backup-of-a-parted-replica-is-called-whole.md)
 - [A backup of a read-only disk was called whole](backups/backup-of-a-replica-that-cannot-write.md)
 - [A backup skips damaged detail that has expired in an archive](backups/backup-skips-damaged-expired-detail.md)
+- [A backup starved beside a lagging replica](backups/backup-starves-beside-a-lagging-replica.md)
 - [`backup` took a replica that gave no answer for a stopped one](backups/backup-takes-a-running-replica-for-stopped.md)
 - [Backups from before an amendment never started](backups/backups-before-an-amendment-never-start.md)
 - [Empty disks that started first passed for sound ones](backups/copied-ledgers-pass-for-sound-disks.md)

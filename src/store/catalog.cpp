@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <chrono>
+#include <limits>
 
 namespace tieline::store {
 namespace {
@@ -100,6 +101,13 @@ Record Catalog::learn(const Record& facts) {
   blob_index_.relink(after.name(), references_of(before), references_of(after));
   changed_(before, after);
   return after;
+}
+
+void Catalog::learn_late_records() {
+  for (const auto& [name, row] : rows_.scan(Table::late, "", std::numeric_limits<std::int32_t>::max())) {
+    learn(parse_row<Record>(row));
+    rows_.erase(Table::late, name);
+  }
 }
 
 void Catalog::change_vote(const Record& proposal) {

@@ -24,6 +24,8 @@ class Catalog {
   [[nodiscard]] Record get(const std::string& name) const;
   /// Merges the facts, and gives the record as it then stands. Writes nothing if they are no news.
   Record learn(const Record& facts);
+  /// Those that a restored backup has beside its rows.
+  void learn_late_records();
   /// Makes the proposed submission this boot's vote, in place of another.
   void change_vote(const Record& proposal);
 

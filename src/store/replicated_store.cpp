@@ -96,7 +96,10 @@ class StoreOfThree final : public ReplicatedStore {
     for (const Record& model : catalog_.models()) {
       changed({}, model);
     }
-    context_.runtime.after({}, [this] { scrub_.start([this] { catch_up_.start(); }); });
+    context_.runtime.after({}, [this] {
+      catalog_.learn_late_records();
+      scrub_.start([this] { catch_up_.start(); });
+    });
   }
 
   void receive(ReplicaId from, const center::StoreMessage& message) override {

@@ -48,6 +48,8 @@ class Rows {
     trash = 't',
     hosts = 'm',
     note = 'n',
+    /// Only in a backup, and until the first start after its restoring: what records gained while it was made.
+    late = 'a',
   };
 
   enum class Sync : std::uint8_t { always, if_room };

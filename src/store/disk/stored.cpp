@@ -43,9 +43,19 @@ std::unique_ptr<Database> read_back_rows(const fs::path& folder) {
   return copy;
 }
 
+void add_facts(Record& record, const Record& facts) {
+  if (!facts.content().confirmed().empty()) {
+    record.clear_content();
+  }
+  merge(record, facts, 0);
+}
+
 Record read_record(Database& rows, const std::string& name) {
   auto record = parse_row<Record>(rows.get(full_key(Table::record, name)).value_or(""));
   record.set_name(name);
+  if (const std::optional<std::string> row = rows.get(full_key(Table::late, name))) {
+    add_facts(record, parse_row<Record>(*row));
+  }
   return record;
 }
 

@@ -31,6 +31,8 @@ FileBatch files_of_a_copy();
 std::unique_ptr<Database> copy_rows(const std::filesystem::path& from, const std::filesystem::path& to);
 /// Syncs the rows of a copy, which must be closed, and opens them once the disk has given them back sound.
 std::unique_ptr<Database> read_back_rows(const std::filesystem::path& folder);
+/// Their confirmed content replaces the record's.
+void add_facts(Record& record, const Record& facts);
 /// An empty record, if there is none.
 Record read_record(Database& rows, const std::string& name);
 center::BlobState read_blob_state(Database& rows, const Digest& digest);

@@ -21,9 +21,8 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr Duration retry_gap = std::chrono::milliseconds(50);
-/// For a write that was under way at the moment of a later pass.
-constexpr Duration least_patience = std::chrono::seconds(1);
-constexpr int most_passes = 12;
+/// Release 0.7.0 does not read late records, so a copy first tries to do without.
+constexpr int most_passes = 3;
 
 /// What the ledger proves of a model and a snapshot. The store's own rows may lag behind that.
 std::array<Record, 2> facts_in(const PublishedPart& part) {
@@ -59,10 +58,7 @@ bool is_whole(Database& rows, const Record& facts, const std::function<bool(cons
   Record record = read_record(rows, facts.name());
   const std::set<Digest> named = references_of(record).live;
   // The submission that the ledger names counts, whichever this disk took for confirmed.
-  if (!facts.content().confirmed().empty()) {
-    record.clear_content();
-  }
-  merge(record, facts, 0);
+  add_facts(record, facts);
   std::set<Digest> found = references_of(record).live;
   std::erase_if(found, std::not_fn(has));
   const std::set<Digest> required = required_by(record);
@@ -112,16 +108,18 @@ class Copy {
 
   // Only the copied rows say what is whole, since a restoring has no others. Where the replica's rows have since gained
   // a record, or let a blob expire, they are copied anew. The blobs that are there by then make that pass shorter.
+  // A replica whose records always lag behind its ledger has no whole moment, so the last pass takes them in late.
   Copied run() {
     Open open;
     for (int pass = 1; pass <= most_passes; ++pass) {
       open = copy_one_moment();
       await_replica(open);
-      std::erase_if(open, [&](const auto& entry) { return is_whole(*rows_, entry.second, copier()); });
+      drop_whole(open);
       if (plan_.patience == Duration() || std::ranges::includes(given_up_, std::views::keys(open))) {
         break;
       }
     }
+    add_late_records(open);
     if (!open.empty()) {
       copy_unnamed_blobs();
     }
@@ -137,25 +135,45 @@ class Copy {
 
   Open copy_one_moment() {
     rows_.reset();
+    awaited_.clear();
     rows_ = copy_rows(plan_.from.data, to_);
     const std::vector<PublishedPart> parts = plan_.read_ledger(*rows_);
     copied_.solutions = parts.size();
     return open_records(*rows_, parts, copier());
   }
 
-  /// Until the present rows and blobs make each of these whole, or it is given up.
+  void drop_whole(Open& open) {
+    std::erase_if(open, [&](const auto& entry) { return is_whole(*rows_, entry.second, copier()); });
+  }
+
+  void add_late_records(Open& open) {
+    std::vector<Disk::Write> writes;
+    for (auto& [name, record] : awaited_) {
+      if (open.contains(name)) {
+        record.clear_submitted_at_ms();  // Among facts it would be an age.
+        writes.push_back({full_key(Table::late, name), record.SerializeAsString()});
+      }
+    }
+    amend_rows(writes);
+    drop_whole(open);
+  }
+
+  /// Until the present rows and blobs make each of these whole. The rest are given up once none has become so for long.
   void await_replica(Open open) {
     if (open.empty() || plan_.patience == Duration()) {
       return;
     }
-    give_up_ = std::max(give_up_.value_or(Clock::now() + plan_.patience), Clock::now() + least_patience);
+    Clock::time_point give_up = Clock::now() + plan_.patience;
     for (bool again = true; again && !open.empty();) {
       require_uninterrupted();
-      again = Clock::now() < *give_up_;
+      again = Clock::now() < give_up;
       const std::unique_ptr<Database> present = read_rows(plan_.from.data);
       std::erase_if(open, [&](const auto& entry) {
         if (is_whole(*present, entry.second, copier())) {
           given_up_.erase(entry.first);
+          awaited_[entry.first] = read_record(*present, entry.first);
+          give_up = Clock::now() + plan_.patience;
+          again = true;
           return true;
         }
         return given_up_.contains(entry.first);
@@ -236,7 +254,7 @@ class Copy {
   fs::path to_;
   FileBatch files_ = files_of_a_copy();
   std::unique_ptr<Database> rows_;
-  std::optional<Clock::time_point> give_up_;
+  std::map<std::string, Record> awaited_;  ///< As the replica had them once they were whole, in this pass.
   std::set<std::string> given_up_;
   Copied copied_;
 };
