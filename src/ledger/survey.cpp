@@ -196,17 +196,17 @@ bool Survey::finds_running_quorum() const {
 
 bool Survey::is_back(const Center& center) const {
   std::uint32_t answers = 0;
-  bool has_acted = false;
+  bool is_overridden = false;
   for (const ReplicaId replica : context_.membership.replicas_of(center.id)) {
     if (const Peer& peer = peers_.at(replica); present(peer)) {
       if (peer.restored && peer.answered_position > context_.log.position()) {
         return false;
       }
       ++answers;
-      has_acted = has_acted || peer.restored || peer.overridden;
+      is_overridden = is_overridden || peer.overridden;
     }
   }
-  return answers >= (has_acted ? center.majority() : center.replicas);
+  return answers >= (is_overridden ? center.majority() : center.replicas);
 }
 
 bool Survey::finds_cold_quorum() const {

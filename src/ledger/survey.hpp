@@ -68,7 +68,7 @@ class Survey {
   [[nodiscard]] bool is_usher(ReplicaId replica) const;
   [[nodiscard]] bool must_wait(ReplicaId newcomer) const;
   [[nodiscard]] bool should_ask_all() const;
-  /// With all its replicas, or with a majority that has restored what there is to restore. This replica
+  /// With all its replicas, or with a majority after `recover`, since any may have the newest backup. This replica
   /// has copied the ledger of its backups.
   [[nodiscard]] bool is_back(const Center& center) const;
   void begin_polls();

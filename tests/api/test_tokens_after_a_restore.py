@@ -2,13 +2,11 @@
 
 import pytest
 from deployment import Deployment
-from open_bugs import open_bug, promised, within
+from open_bugs import promised, within
 from tiny import Network
 
-BUG = open_bug("restored-note-blocks-the-token-list")
 
-
-@pytest.mark.parametrize("listed_before", [True, pytest.param(False, marks=BUG)])
+@pytest.mark.parametrize("listed_before", [True, False])
 def test_a_majority_lists_the_tokens(program, tmp_path, listed_before):
     with Deployment(program, Network().write(tmp_path / "study"), tmp_path).running() as federation:
         center = first, _, third = federation.centers["area-1"]

@@ -2,12 +2,10 @@
 
 import pytest
 from deployment import Deployment
-from open_bugs import open_bug, promised, within
-
-BUG = open_bug("packed-machines-erase-kept-detail")
+from open_bugs import promised, within
 
 
-@pytest.mark.parametrize("limit", ["solution_hours", pytest.param("detail_hours", marks=BUG)])
+@pytest.mark.parametrize("limit", ["solution_hours", "detail_hours"])
 def test_new_machines_erase_nothing_that_the_old_ones_kept(program, study, tmp_path, limit):
     federation = Deployment(program, study, tmp_path)
     for replica in federation.centers["area-1"]:
@@ -33,3 +31,14 @@ def test_new_machines_erase_nothing_that_the_old_ones_kept(program, study, tmp_p
             federation.restart([federation.replicas[index]])
 
         promised(not within(30, lambda: staying.call("GET", path).status == 410), "a year's detail is erased")
+
+
+@pytest.mark.parametrize("limit", ["detail_hours", "detail_gb"])
+def test_a_default_counts_as_a_limit(program, study, tmp_path, limit):
+    federation = Deployment(program, study, tmp_path)
+    federation.move_to_own_folders("area-1")
+    for replica in federation.centers["area-1"]:
+        replica.settings.write_text(f"{replica.settings.read_text()}[retention]\n{limit} = 8760\n")
+    with federation.running():
+        result = program.run("pack", federation.center_folder("area-1"), 0, tmp_path / "new")
+    assert f"lower retention.{limit}" in result.stderr

@@ -2,16 +2,14 @@
 
 import pytest
 from deployment import Deployment
-from open_bugs import open_bug, promised
+from open_bugs import promised
 from studying import counted
 from test_replaced_archives import archive, holds, sync
 
 from harness.replica import wait_until
 
-BUG = open_bug("backup-skips-damaged-expired-detail")
 
-
-@pytest.mark.parametrize("files", ["sound", pytest.param("damaged", marks=BUG)])
+@pytest.mark.parametrize("files", ["sound", "damaged"])
 def test_a_backup_has_the_expired_detail_or_fails(program, study, tmp_path, files):
     with Deployment(program, study, tmp_path).running() as federation:
         center = first, second, third = federation.centers["area-1"]
@@ -43,3 +41,7 @@ def test_a_backup_has_the_expired_detail_or_fails(program, study, tmp_path, file
         backup = program.run("backup", "--config", first.settings, tmp_path / "backup")
         assert backup.returncode == 0 or files == "damaged"
         promised(backup.returncode or has_states(first, "--data", tmp_path / "backup"), "a whole backup lacks it")
+        if files == "sound":
+            for path in expired():
+                (tmp_path / "backup" / path.relative_to(tmp_path / "archive-0")).unlink()
+            assert program.run("verify", "--config", first.settings, "--data", tmp_path / "backup").returncode == 1

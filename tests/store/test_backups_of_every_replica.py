@@ -2,13 +2,11 @@
 
 import pytest
 from deployment import Deployment
-from open_bugs import open_bug, promised, within
+from open_bugs import promised, within
 from tiny import Network
 
-BUG = open_bug("older-backup-of-a-sibling-ends-the-wait")
 
-
-@pytest.mark.parametrize("sibling", ["empty", pytest.param("restored", marks=BUG)])
+@pytest.mark.parametrize("sibling", ["empty", "restored"])
 def test_the_newest_backup_may_start_last(program, tmp_path, sibling):
     federation = Deployment(program, Network().write(tmp_path / "study"), tmp_path)
     *early, late = federation.replicas

@@ -11,6 +11,6 @@
 
 **Cost.** If a center is gone for good after such a restore, the others must run `recover`.
 
-**What remains.** A center that is not restoring, but has a dead replica, must then run `recover` too.
+**What remains.** A center that has a dead replica must then run `recover` too.
 
 **Test.** `tests/store/test_restoring_every_center.py`.

@@ -99,6 +99,10 @@ void Access::keep_sharing() {
     runtime_.after(has_caught_up_ ? sharing_period : first_sharing_period, [this] { keep_sharing(); });
   };
   review();
+  // Only all siblings together can say that a token is gone, so that must not wait for a caller.
+  if (has_caught_up_ && !missing("").empty()) {
+    look_for_missing("", [](bool) {});
+  }
   const bool has_no_news = has_heard_majority_ && has_heard_all_ && tokens_.all().tokens().empty();
   if (has_no_news || !has_heard_majority_) {
     has_no_news ? go_on() : share_tokens({}, go_on);
@@ -207,6 +211,10 @@ void Access::add(const center::NamedToken& token, Shared done) {
   *added.add_tokens() = token;
   const auto note_it = [this, key = note_key(token), done = std::move(done)](bool by_majority,
                                                                              const std::vector<ReplicaId>& untold) {
+    if (untold.empty() && !missing("").empty()) {  // It may replace one that a restore has ended.
+      look_for_missing("", [=](bool) { done(by_majority, untold); });
+      return;
+    }
     if (!by_majority || untold.empty()) {
       done(by_majority, untold);
       return;

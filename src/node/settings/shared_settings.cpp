@@ -9,6 +9,7 @@
 #include "base/check.hpp"
 #include "base/files.hpp"
 #include "node/settings/toml_table.hpp"
+#include "store/replicated_store.hpp"
 
 namespace tieline::node {
 namespace {
@@ -36,6 +37,15 @@ Values values_in(const toml::table& settings) {
       values[{"retention", std::string(key.str())}] = *value;
     }
   }
+  return values;
+}
+
+Values with_default_limits(const std::string& text) {
+  const store::Retention usual;
+  Values values = values_in(toml::parse(text));
+  values.try_emplace({"retention", "detail_hours"},
+                     std::chrono::duration<double, std::ratio<3600>>(usual.detail_age).count());
+  values.try_emplace({"retention", "detail_gb"}, static_cast<double>(usual.detail_bytes) / 1e9);
   return values;
 }
 
@@ -84,9 +94,9 @@ std::string shared_by_most(const std::vector<std::string>& of_replicas) {
 }
 
 std::optional<std::string> lower_limit(const std::string& one, const std::string& other) {
-  const Values others = values_in(toml::parse(other));
-  for (const auto& [name, value] : values_in(toml::parse(one))) {
-    if (name.second.starts_with("solution_") && (!others.contains(name) || value < others.at(name))) {
+  const Values others = with_default_limits(other);
+  for (const auto& [name, value] : with_default_limits(one)) {
+    if (name.first == "retention" && (!others.contains(name) || value < others.at(name))) {
       return name.second;
     }
   }

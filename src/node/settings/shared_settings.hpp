@@ -16,7 +16,7 @@ std::string shared_settings_in(const std::filesystem::path& file);
 /// Throws InputError, naming the setting, if there is none.
 std::string shared_by_most(const std::vector<std::string>& of_replicas);
 
-/// The key of a limit on solutions by which `one` erases sooner than `other`, if there is any.
+/// The key of a limit by which `one` erases sooner than `other`, if there is any.
 std::optional<std::string> lower_limit(const std::string& one, const std::string& other);
 
 }  // namespace tieline::node

@@ -2,6 +2,9 @@
 
 #include <fcntl.h>
 
+#include <algorithm>
+
+#include "store/blob_index.hpp"
 #include "store/disk/blob_files.hpp"
 #include "store/disk/data_folder.hpp"
 #include "store/rows.hpp"
@@ -9,6 +12,20 @@
 namespace tieline::store {
 
 namespace fs = std::filesystem;
+
+namespace {
+
+void for_each_row(Database& rows, Table table, const std::function<void(const Disk::Row&)>& visit) {
+  constexpr std::size_t page_rows = 1024;
+  std::string end = full_key(table, "");
+  ++end.back();
+  for (auto page = rows.scan(full_key(table, ""), end, page_rows); !page.empty();
+       page = rows.scan(page.back().first + '\0', end, page_rows)) {
+    std::ranges::for_each(page, visit);
+  }
+}
+
+}  // namespace
 
 std::optional<std::string> read_packed(const fs::path& folder, const Digest& digest) {
   BlobFile found = read_blob_file(blob_path(folder / "blobs", digest), digest);
@@ -64,14 +81,17 @@ center::BlobState read_blob_state(Database& rows, const Digest& digest) {
 }
 
 void for_each_record(Database& rows, const std::function<void(const Record&)>& visit) {
-  constexpr std::size_t page_rows = 1024;
-  const std::string end = full_key(Table::record, "\xff");
-  for (auto page = rows.scan(full_key(Table::record, ""), end, page_rows); !page.empty();
-       page = rows.scan(page.back().first + '\0', end, page_rows)) {
-    for (const auto& [key, value] : page) {
-      visit(parse_row<Record>(value));
+  for_each_row(rows, Table::record, [&](const Disk::Row& row) { visit(parse_row<Record>(row.second)); });
+}
+
+std::vector<Digest> spared_blobs(Database& rows) {
+  std::vector<Digest> spared;
+  for_each_row(rows, Table::blob, [&](const Disk::Row& row) {
+    if (is_only_spared(parse_row<center::BlobState>(row.second))) {
+      spared.push_back(to_digest(row.first.substr(full_key(Table::blob, "").size())));
     }
-  }
+  });
+  return spared;
 }
 
 }  // namespace tieline::store

@@ -38,5 +38,7 @@ Record read_record(Database& rows, const std::string& name);
 center::BlobState read_blob_state(Database& rows, const Digest& digest);
 /// The models first, and then the snapshots from the highest ID down.
 void for_each_record(Database& rows, const std::function<void(const Record&)>& visit);
+/// Those that have expired in an archive, and that no record needs.
+std::vector<Digest> spared_blobs(Database& rows);
 
 }  // namespace tieline::store

@@ -86,12 +86,21 @@ Open open_records(Database& rows, const std::vector<PublishedPart>& parts,
   return open;
 }
 
-std::vector<std::string> describe(const Open& open) {
+std::vector<std::string> describe(const Open& open, const std::set<Digest>& expired) {
   std::vector<std::string> found;
   for (const auto& [name, facts] : open) {
     found.push_back(describe(facts));
   }
+  for (const Digest& digest : expired) {
+    found.push_back(fmt::format("that of the archived file {:.16}", digest.hex()));
+  }
   return found;
+}
+
+std::set<Digest> lacking_spared(Database& rows, const std::function<bool(const Digest&)>& has) {
+  std::set<Digest> lacking;
+  std::ranges::copy_if(spared_blobs(rows), std::inserter(lacking, lacking.end()), std::not_fn(has));
+  return lacking;
 }
 
 std::atomic<bool> interrupted = false;
@@ -123,10 +132,9 @@ class Copy {
     if (!open.empty()) {
       copy_unnamed_blobs();
     }
-    const std::vector<Disk::Write> spared = copy_expired();
+    amend_rows(spare_expired());
+    copied_.incomplete = describe(open, copy_spared());
     files_.finish();
-    amend_rows(spared);
-    copied_.incomplete = describe(open);
     return copied_;
   }
 
@@ -196,21 +204,36 @@ class Copy {
 
   /// The replica still serves what has expired in its archive, and no sibling need have it. Gives the rows that keep
   /// it.
-  std::vector<Disk::Write> copy_expired() {
+  std::vector<Disk::Write> spare_expired() {
     std::vector<Disk::Write> writes;
-    for (const fs::path& folder : {plan_.from.data, plan_.from.archive}) {
-      const bool erases = folder == plan_.from.data;
-      for (int group = 0; !folder.empty() && group < Disk::blob_groups; ++group) {
-        for (const Digest& digest : list_blob_files(folder / "blobs", group)) {
-          center::BlobState blob = read_blob_state(*rows_, digest);
-          if ((erases ? blob.spared() : blob.expired()) && copy_blob(digest) && spare(blob)) {
-            writes.push_back({full_key(Table::blob, digest.bytes()), blob.SerializeAsString()});
-            writes.push_back({full_key(Table::trash, digest.bytes()), std::nullopt});
-          }
+    for (int group = 0; !plan_.from.archive.empty() && group < Disk::blob_groups; ++group) {
+      for (const Digest& digest : list_blob_files(plan_.from.archive / "blobs", group)) {
+        if (center::BlobState blob = read_blob_state(*rows_, digest); spare(blob)) {
+          writes.push_back({full_key(Table::blob, digest.bytes()), blob.SerializeAsString()});
+          writes.push_back({full_key(Table::trash, digest.bytes()), std::nullopt});
         }
       }
     }
     return writes;
+  }
+
+  /// Gives those that are missing or damaged. The copy lets go of those that the replica has let go of meanwhile.
+  std::set<Digest> copy_spared() {
+    std::set<Digest> lacking = lacking_spared(*rows_, copier());
+    const std::unique_ptr<Database> present = read_rows(plan_.from.data);
+    std::vector<Disk::Write> released;
+    std::erase_if(lacking, [&](const Digest& digest) {
+      const center::BlobState blob = read_blob_state(*present, digest);
+      std::error_code absent;
+      if (blob.references() > 0 ||
+          (!plan_.from.archive.empty() && fs::exists(blob_path(plan_.from.archive / "blobs", digest), absent))) {
+        return false;
+      }
+      released.push_back({full_key(Table::blob, digest.bytes()), blob.SerializeAsString()});
+      return true;
+    });
+    amend_rows(released);
+    return lacking;
   }
 
   void amend_rows(const std::vector<Disk::Write>& writes) {
@@ -277,7 +300,8 @@ Copied check_whole(const fs::path& backup, const ReadLedger& read_ledger) {
   rows->verify();
   const std::vector<PublishedPart> parts = read_ledger(*rows);
   const auto has = [&](const Digest& digest) { return read_packed(backup, digest).has_value(); };
-  return {.solutions = parts.size(), .incomplete = describe(open_records(*rows, parts, has))};
+  return {.solutions = parts.size(),
+          .incomplete = describe(open_records(*rows, parts, has), lacking_spared(*rows, has))};
 }
 
 bool has_records_of(Database& rows, const PublishedPart& part) {
