@@ -39,6 +39,7 @@
 - [`restore` took an earlier federation's backup](backups/restore-takes-an-earlier-federations-backup.md)
 - [A restored center confirmed other readings for a published ID](backups/restored-center-confirms-other-readings.md)
 - [After a restore, every start without a sibling waited](backups/restored-center-waits-at-every-later-start.md)
+- [After a rollback, expired detail is missed](backups/rollback-misses-expired-detail.md)
 - [A share never synced a backup's name](backups/share-never-syncs-a-backups-name.md)
 - [Siblings that archived at the same moment shared one archive](backups/siblings-share-one-archive.md)
 - [A limit dropped archived solutions from backups](backups/size-limit-drops-archived-solutions-from-backups.md)
@@ -202,6 +203,7 @@
 - [The operator's folder never learned an adopted charter](commands/operators-folder-never-gets-the-charter.md)
 - [Three small faults of pack, split and backup](commands/pack-split-and-backup-leads.md)
 - [A paired boundary stayed a fixed load](commands/paired-boundary-stays-a-fixed-load-unannounced.md)
+- [`place` named no file for a typo](commands/place-names-no-file-for-a-typo.md)
 - [The commands blamed the healthy centers](commands/replay-blames-the-healthy-centers.md)
 - [Replay gives up on a slow center](commands/replay-gives-up-on-a-slow-center.md)
 - [A running replay kept a replaced model](commands/replay-keeps-the-old-model.md)
@@ -649,6 +651,7 @@
 - [A replica that missed a change of authority could never return](security/down-replica-locked-out-by-new-authority.md)
 - [Replicas that had not caught up denied a token](security/emptied-replica-denies-a-confirmed-token.md)
 - [An emptied replica helped a sibling to deny a confirmed token](security/emptied-sibling-helps-to-deny-a-token.md)
+- [An empty `only` passed for a withdrawn token](security/empty-only-passes-for-a-withdrawn-token.md)
 - [Writes that were refused at the door were not logged](security/forbidden-calls-are-missing-from-the-audit-log.md)
 - [On full disks a call changed the newest model, with no audit entry](security/full-disks-change-the-newest-model-unlogged.md)
 - [Full disks confirmed no withdrawal](security/full-disks-confirm-no-withdrawal.md)
@@ -658,6 +661,7 @@
 - [A late withdrawal ended the name's new token](security/late-withdrawal-ends-the-new-token.md)
 - [The list of named tokens could be open to all](security/list-of-named-tokens-may-be-open-to-all.md)
 - [A named token waited twice for its 503](security/named-token-waits-twice-for-its-503.md)
+- [A neighbour answers a study beyond the bound](security/neighbour-answers-a-study-beyond-the-bound.md)
 - [New replicas' certificates were never extended](security/new-replicas-certificates-are-never-extended.md)
 - [A confirmed token got 401 at a healthy replica](security/new-token-is-401-at-a-healthy-replica.md)
 - [A new token could be denied for a moment](security/new-token-is-denied-for-a-moment.md)
@@ -840,6 +844,7 @@
 - [Alarms that were read during an amendment were all new](studies/amendment-makes-standing-alarms-new.md)
 - [A study that corrected a refused snapshot failed as unbalanced](studies/correction-study-fails-as-unbalanced.md)
 - [A forecast that every replica had dropped gave no reason](studies/dropped-forecast-has-no-reason.md)
+- [The ends of studies are never removed](studies/ends-of-studies-are-never-removed.md)
 - [A forecast changed another load in a new model](studies/forecast-changes-the-wrong-load-in-a-new-model.md)
 - [A forecast for an idle node is ignored](studies/forecast-for-an-idle-node-is-ignored.md): If a UCTE node draws 0 MW in the snapshot, a forecast of its load is confirmed and has no effect.
 - [A forecast without rows counted as one](studies/forecast-without-rows-counts-as-a-forecast.md)

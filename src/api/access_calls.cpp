@@ -213,11 +213,15 @@ void AccessCalls::withdraw_token(Request& request, const Respond& respond) {
   const std::optional<std::string> only = given ? std::optional(id_of(*given)) : request.query.text("only");
   const std::set<std::string> ids = absl::StrSplit(only.value_or(""), ',');
   const auto is_meant = [only, ids](const center::NamedToken& token) { return !only || ids.contains(id_of(token)); };
-  const auto end = [self = shared_from_this(), name, is_meant, may_act = only ? request.allowed : request.timely(),
-                    respond](bool is_shared) {
+  const auto end = [self = shared_from_this(), name, only, is_meant,
+                    may_act = only ? request.allowed : request.timely(), respond](bool is_shared) {
     const center::NamedTokens namesakes = self->access_.tokens().named(name);
     if (!may_act()) {
       respond(failure(node::given_up()));
+    } else if (only == "" && std::ranges::any_of(namesakes.tokens(), is_in_force)) {
+      // A 404 would pass for "it is gone already".
+      respond(failure({node::Obstacle::bad_input,
+                       fmt::format("`only` is empty, so the token of {} is still in force; give its id", name)}));
     } else if (std::ranges::none_of(namesakes.tokens(), is_meant)) {
       const std::string_view which = namesakes.tokens().empty() ? "" : " with that id";
       respond(failure({node::Obstacle::not_found, fmt::format("this center has no token named {}{}", name, which)}));

@@ -233,3 +233,12 @@ def test_no_write_acts_without_its_entry_whenever_its_replica_dies(federation):
             federation.restart([replica])
             assert effect(turn) == before or len(entries(replica, "anna")) > logged, (path, delay_s)
         assert len(entries(replica, "anna")) > logged, path
+
+
+def test_a_withdrawal_with_an_empty_id_does_not_pass_for_done(federation):
+    replica = federation.replicas[0]
+    assert replica.call("DELETE", "/v1/tokens/anna?only=").status == 404
+    add_token(replica, "anna", "read")
+    refusal = replica.call("DELETE", "/v1/tokens/anna?only=")
+    assert (refusal.status, b"still in force" in refusal.body) == (400, True)
+    assert replica.get("/v1/tokens")["tokens"][0]["withdrawn_at"] is None

@@ -136,3 +136,11 @@ def test_a_charter_that_root_fetches_stays_its_owners(program, federation, tmp_p
         os.chown(federation.charter, owner, owner)
         assert "up to revision 1" in program.run("status", federation.center_folder("area-1")).stderr
         assert federation.charter.stat().st_uid == owner
+
+
+@pytest.mark.parametrize("index", [1, 3], ids=["moved", "added"])
+def test_a_mistake_in_a_replicas_settings_is_named_with_its_line(federation, index):
+    settings = federation.replicas[1].settings
+    settings.write_text(f"\ngrace_s = = 1\n{settings.read_text()}")
+    result = place(federation, index)
+    assert (result.returncode, f"{settings.name}:2" in result.stderr) == (2, True), result.stderr

@@ -1,9 +1,14 @@
 """A call for a study is repeated after its center has restarted, as when the first answer was lost."""
 
+import sqlite3
+from contextlib import closing
+
 from deployment import Deployment
-from open_bugs import promised, within
-from studying import outcome
+from open_bugs import open_bug, promised, within
+from studying import done, outcome
 from tiny import Network
+
+from harness.replica import wait_until
 
 
 def test_the_repeated_call_gets_a_final_answer(program, tmp_path):
@@ -22,3 +27,19 @@ def test_the_repeated_call_gets_a_final_answer(program, tmp_path):
             return center[0].call("GET", f"/v1/studies/{answer.json()['study']}?wait=100").json().get("state") == "done"
 
         promised(within(10, is_run_or_refused), "a healthy center neither runs the study nor refuses it")
+
+
+@open_bug("ends-of-studies-are-never-removed")
+def test_a_forgotten_study_leaves_no_rows_of_its_end(program, tmp_path):
+    with Deployment(program, Network().write(tmp_path / "study"), tmp_path, "--replicas", 1).running() as federation:
+        replica = federation.replicas[0]
+        federation.must_publish(1)
+        study = done(replica, snapshot=1)["study"]
+        federation.must_publish(2)
+        replica.settings.write_text(f"{replica.settings.read_text()}[retention]\nsolution_hours = 0.0001\n")
+        federation.kill(replica)
+        federation.restart([replica])
+        wait_until(lambda: replica.call("GET", "/v1/solutions/1/area").status == 410, "its snapshot is erased")
+        assert replica.call("GET", f"/v1/studies/{study}").status == 404
+    with closing(sqlite3.connect(f"{replica.data_dir}/rows.db")) as rows:
+        promised(not any(b"study-end/" in key for (key,) in rows.execute("SELECT key FROM rows")), "its end stays")

@@ -87,3 +87,21 @@ def test_switching_takes_an_outages_slack_no_further_than_other_changes(program,
         federation.must_publish(1)
         assert end_of(federation, changes=f"{HEADER}branch,4,status,0\nbus,1,pd,301") == "unbalanced"
         promised(end_of(federation, changes=f"{HEADER}branch,4,status,0") != "done", "the study shows that state")
+
+
+def test_readings_that_are_set_to_zero_do_not_pass_for_switching(program, tmp_path):
+    """With many loads and units, their subsets would sweep the slack."""
+    buses = [Bus(1, PV, pd=300), Bus(2, REFERENCE, pd=300), Bus(1, PV, pd=10)]
+    units = [Unit(3, 150, 400), Unit(3, 160, 400), *NETWORK.units[2:]]
+    network = Network(buses, units, [*NETWORK.lines, Line(1, 3, x=0.02), Line(1, 3, x=0.02)], ["branch-3"])
+    with Deployment(program, network.write(tmp_path / "study"), tmp_path, "--replicas", 1).running() as federation:
+        federation.must_publish(1)
+        assert end_of(federation, changes=f"{HEADER}branch,4,status,0\nbus,3,pd,0") == "unbalanced"
+
+
+@open_bug("neighbour-answers-a-study-beyond-the-bound")
+def test_a_study_beyond_the_bound_ends_alike_whatever_the_neighbours_units(federation):
+    """The neighbour's headroom lies between these two loads."""
+    ends = [end_of(federation, changes=f"{HEADER}bus,1,pd,{mw}", outages=[]) for mw in (1250, 1350)]
+    assert ends[0] == "unbalanced"
+    promised(ends[1] == "unbalanced", f"the neighbour's answers have made it a {ends[1]}")

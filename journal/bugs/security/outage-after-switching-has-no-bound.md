@@ -8,11 +8,15 @@ same study with any other change is refused.
 
 **Cause.** Studies that only switch are exempt from the bound on outages.
 
-**Why it stays.** The state after that outage is the answer that the study is for, and the neighbour's export in it is
-public. To hide it is to refuse the study of a planned outage, just where the next fault is worst. Tried: without the exemption, that very study fails as `unbalanced`. The asker
-gets only the few points that its switches allow, and cannot sweep.
+**Tried.** Without the exemption, each branch of five public cases in two or three areas was opened in turn, with all
+outages. Of 364 such studies that are done today, 5 then failed as `unbalanced`: one of `case30`, and two each of `case39`
+and `case118`. So the cure refuses the study of a planned outage just where the next fault is worst.
 
-The asker's replica enforces the bound, and not the neighbour's. A changed peer would gain nothing by that, since as a
-combiner it can ask an area for its response to any slack in a live snapshot too.
+**Why no cure keeps both promises.** A study must equal publishing the same change, and that gives the tie flows after
+each outage. Those flows are the leak. To leave just that outage `undetermined` would hide its overloads as well.
 
-**Test.** `tests/study/test_slack_bound.py`, which is expected to fail.
+**Narrowed.** We had held that the asker cannot sweep. That was wrong: any change to a 0 or a 1 passed for switching, so
+subsets of its loads and units gave it fine steps. Now only the statuses of branches and switches are exempt. The cost is
+that a study which switches a unit, a load or a shunt has the usual bound.
+
+**Tests.** Two in `tests/study/test_slack_bound.py`, of which one is expected to fail.

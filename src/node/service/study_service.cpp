@@ -37,7 +37,9 @@ bool only_switches(const std::vector<grid::Reading>& before, const std::vector<g
   const auto whole = [](const grid::Reading& each) { return std::tuple(each.field, each.index, each.value); };
   std::vector<grid::Reading> changed;
   std::ranges::set_difference(after, before, std::back_inserter(changed), {}, whole, whole);
-  return std::ranges::all_of(changed, [](const grid::Reading& each) { return each.value == 0 || each.value == 1; });
+  return std::ranges::all_of(changed, [](const grid::Reading& each) {
+    return each.field == grid::Field::branch_status || each.field == grid::Field::switch_status;
+  });
 }
 
 center::StudyOrder order_for(const StudyRequest& request, study::Inputs inputs) {

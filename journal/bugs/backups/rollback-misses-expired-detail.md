@@ -1,0 +1,14 @@
+# After a rollback, expired detail is missed
+
+`rollback-misses-expired-detail`. A model noted it while [erasing such detail](expired-detail-outlasts-every-limit.md). It is open.
+
+**How it shows.** Detail expires in an archive, the replica goes back to 0.7.0, and the last copy is lost. That release
+answers 503 in place of 410, until the replica is upgraded again.
+
+**Cause.** [A spared blob](expired-archive-is-not-copied-back.md) has a reference, so 0.7.0 takes it for a needed one.
+
+**Why no row cures it.** Release 0.7.0 knows two states. With a reference, it keeps the file and answers 503 for its loss.
+With none it answers 410, but its collector erases the file from the data folder, where the last copy may lie after an
+archive was replaced. The row is written before anybody knows which will happen, and a wrong status is the lesser harm.
+
+**Test.** `tests/cluster/test_expired_detail_after_a_rollback.py`, which is expected to fail.
