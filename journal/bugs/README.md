@@ -54,6 +54,7 @@
 - [Models whose angles had different references could be refused](base-case/areas-on-references-of-their-own-refused.md)
 - [A base case takes a lower legal state](base-case/base-case-takes-a-lower-legal-state.md)
 - [The borders choose between two reasons](base-case/borders-choose-between-two-reasons.md)
+- [The borders get a high root refused](base-case/borders-get-a-high-root-refused.md)
 - [One cut got a solvable feeder refused](base-case/borders-get-a-solvable-feeder-refused.md)
 - [Boundless unit fails the branch test](base-case/boundless-unit-fails-the-branch-test.md)
 - [A series capacitor across the border got a snapshot refused](base-case/capacitor-across-the-border-refused-again.md)
@@ -86,6 +87,7 @@
 - [A series-compensated line was taken for the lower branch](base-case/series-compensated-line-taken-for-the-lower-branch.md)
 - [A shortfall behind a weak line is `diverged`](base-case/shortfall-behind-a-weak-line-is-diverged.md)
 - [A small island that lacked power was solved](base-case/shortfall-solved-in-a-small-island.md)
+- [The size of an area chooses the base state](base-case/size-of-an-area-chooses-the-base-state.md)
 - [A base case between two sound roots was refused](base-case/solvable-base-case-refused-between-two-roots.md)
 - [A sound root beside a resonance is refused](base-case/sound-root-beside-a-resonance-is-refused.md)
 - [Sound snapshots refused for ever](base-case/sound-snapshots-refused-for-ever.md)

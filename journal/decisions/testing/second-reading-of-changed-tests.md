@@ -93,3 +93,15 @@ That script also demands 0.995 to 1.053 pu for the base case of 63404630, which 
 at QMIN, one of them 6e-7 pu on the wrong side of its setpoint. Every voltage falls as reactive power is fed in, so that state is on the lower branch too.
 
 The network helpers of `test_replaced_machine_serves_an_old_latest` later moved to `spare_machine.py`. A model that did not move them found the same commands and assertions.
+
+## Changed in f60c9fe5 and dc001dc7
+
+A model that wrote neither read these.
+
+| Change | Was the old test wrong? | As strict? |
+|---|---|---|
+| `TakesLittleLongerThanItsLongestSearch` demands `shortfall` for five times area 2's active load | Yes. That is 4,746 MW against a PMAX of 2,362. As the load grows, the acceptance check's reference solver meets the end of the headroom first, at 2.1 times. In area 1 it fails before that end, and the test keeps `diverged` | Yes: one exact reason, and the same 85 exchanges |
+| `test_plain_shortfalls.py` lost its mark, and no longer says "however weak its lines are" | No | Stricter: the old line must pass, and a weaker one. The line that must give `diverged` carries 50 MW at most, of 700 MW of headroom |
+| The test of the root beside a resonance audits no outages | No | **Looser** alone, but the whole old audit lives on under the mark of `unbroken-curve-is-not-connected`. That mark also excuses any new fault in those outages |
+| 131670, 34030 and 713012440 lost their marks | No | Stricter: the first must also be a collapse, and the second the same in other cuts. All its areas are small, so it misses [a larger one](../../bugs/base-case/size-of-an-area-chooses-the-base-state.md) |
+| `test_replacement_beside_an_absent_archive.py` waits until the third replica lacks an archived blob | Yes. While that replica has them all, the archive's copy is not the last | The same demand, for the same 20 s. The wait only sets the scene. This was read, and not run |
