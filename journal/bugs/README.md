@@ -265,6 +265,7 @@
 - [A standby DC line with swapped limits was published out of balance](controls/standby-dc-line-with-swapped-limits.md)
 - [Tap steps the wrong way after the outage](controls/tap-steps-the-wrong-way-after-the-outage.md)
 - [Trigger in MW ignores a reverse flow](controls/trigger-in-mw-ignores-a-reverse-flow.md)
+- [Two unlike tables of one tap are refused](controls/unlike-tap-tables-are-refused.md)
 - [What a scheme switches in is never watched](controls/what-a-scheme-switches-in-is-never-watched.md)
 
 ## Fast path
@@ -289,6 +290,7 @@
 
 ## Files
 
+- [A machine that a study adds has its plant's whole range](files/added-machine-has-its-plants-range.md)
 - [An apostrophe in a name moves a RAW bus out of its area](files/apostrophe-in-a-name-moves-a-bus-out-of-its-area.md)
 - [Of two ZIPs whose files have the same names, only the last is read](files/archives-with-like-file-names-lose-a-country.md)
 - [`--area` dropped the rating of a winding that feeds an outsider](files/area-import-drops-the-rating-of-an-own-winding.md)
@@ -330,6 +332,7 @@
 - [CGMES 3 voltage limits are dropped unless their type has one particular name](files/cgmes3-voltage-limits-are-dropped.md)
 - [CGMES 3 without breakers got an outage of everything](files/cgmes3-without-breakers-gets-a-blackout-outage.md)
 - [A chosen reference wakes an idle unit](files/chosen-reference-wakes-an-idle-unit.md): If a center's own file has no swing bus, and each of its plants has a running unit at 0 MW or below, one of those shares the slack.
+- [A converter outlives the line that a study closed](files/closed-converter-outlives-its-line.md)
 - [A comma still split a number](files/comma-still-splits-a-number.md)
 - [A compensator that regulates a line's reactive flow is given that flow as its own output](files/compensator-takes-a-flow-target-as-its-output.md)
 - [A statement sheds more than it names](files/con-amount-follows-the-imported-load.md)
@@ -369,6 +372,7 @@
 - [One missing row in a CGMES tap table puts the phase shifter at 0°](files/gap-in-a-tap-table-zeroes-the-phase-shifter.md)
 - [A MAT file of version 7.3 with many names is refused](files/hdf5-mat-file-with-many-names-refused.md)
 - [The identifiers 007 and 7 collided](files/identifiers-007-and-7-collide.md)
+- [Members whose units all stand at zero are refused](files/idle-members-leave-no-slack.md)
 - [An idle namesake displaces a live tie](files/idle-namesake-displaces-a-live-tie.md): With `--area`, if ties share a circuit identifier and one of lower impedance is added or left out, even an idle one, a live tie can become a fixed load, or every snapshot is refused.
 - [A unit that stood still got every export refused](files/idle-unit-gets-every-export-refused.md)
 - [An area whose units all stand at zero is refused](files/idle-units-leave-no-slack.md)
@@ -394,6 +398,7 @@
 - [Leads on the importer that are no bugs](files/leads-on-the-importer-that-are-no-bugs.md)
 - [Legal forms of RAW are refused or misnamed](files/legal-forms-of-raw-are-refused.md)
 - [Nearly equal namesakes are paired crosswise](files/like-namesakes-pair-crosswise.md)
+- [A listed switch leaks into its loop](files/listed-switch-leaks-into-its-loop.md)
 - [Listing a rated breaker moves its flow](files/listing-a-rated-breaker-moves-its-flow.md): Where rated switches form a loop, listing one in an outage changes their flows in the base case. Two like couplers then carry a third and two thirds.
 - [Load that was thrown over counted as lost](files/load-that-is-thrown-over-counts-as-lost.md)
 - [A converter kept an island alive](files/lone-converter-keeps-an-island-alive.md)
@@ -412,6 +417,7 @@
 - [A neighbour's equipment got files other than RAW refused](files/neighbours-equipment-refuses-other-formats.md)
 - [A neighbour's idle unit got a RAW file refused](files/neighbours-idle-unit-gets-the-raw-file-refused.md)
 - [With `--area`, a neighbour's transformer is lost by one winding](files/neighbours-transformer-is-lost-by-one-winding.md)
+- [Nobody judges an outsider's end of a tie](files/nobody-judges-an-outsiders-end.md)
 - [Octave's blocks were misread](files/octave-blocks-misread.md)
 - [The importer took an older default list for the user's own](files/older-default-list-is-refused.md)
 - [An open breaker at a boundary point carries power](files/open-breaker-at-a-boundary-carries-power.md)
@@ -474,6 +480,7 @@
 - [Ordinary controls of phase shifters and taps are dropped](files/tap-controls-are-dropped-without-a-word.md)
 - [A tee point inside one country is given to another country's center](files/tee-point-goes-to-another-countrys-center.md)
 - [A thousands comma passes for a remark](files/thousands-comma-passes-for-a-remark.md)
+- [A thousands comma spells its own remark](files/thousands-comma-spells-its-own-remark.md)
 - [Thousands comma splits a model's number](files/thousands-comma-splits-a-models-number.md)
 - [1,104.00 MW was read as 1 MW](files/thousands-separator-read-as-comment.md)
 - [Three closed lines at an X-node were refused](files/three-lines-at-an-x-node-are-refused.md)

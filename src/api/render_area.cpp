@@ -130,7 +130,10 @@ class AreaWriter {
       power("p_mw", "q_mvar", tie.power_mva, tie.unsolved);
       write_loading(tie.loading);
     });
-    list("dc_terminals", report_.dc_terminals, [&](const solver::DcTerminalReport& terminal) {
+    const auto has_own_power = [&](const solver::DcTerminalReport& terminal) {
+      return model.dc_terminals[&terminal - report_.dc_terminals.data()].unit == 0;
+    };
+    list("dc_terminals", report_.dc_terminals | std::views::filter(has_own_power), [&](const auto& terminal) {
       const auto position = static_cast<std::int32_t>(&terminal - report_.dc_terminals.data());
       json_.field("line", terminal.line);
       names_.write_name(Table::dcline, position);

@@ -151,15 +151,26 @@ using Declared = std::map<std::string, std::vector<std::pair<const Center*, doub
 
 /// Neighbours may differ on how many branches have one name, and on their reactances. A pair keeps the first name.
 void pair_namesakes(Declared& declared) {
-  std::vector<grid::Namesake> lone;
-  for (const auto& [name, ends] : declared) {
-    if (ends.size() == 1) {
-      lone.push_back({name, ends.front().first->id});
+  std::vector<grid::Namesake> loose;
+  Declared::mapped_type owners;
+  std::erase_if(declared, [&](const auto& boundary) {
+    const auto& [name, ends] = boundary;
+    if (ends.size() > (grid::has_rank(name) ? 2U : 1U)) {
+      return false;
     }
+    for (const auto& end : ends) {
+      loose.push_back({name, end.first->id});
+      owners.push_back(end);
+    }
+    return true;
+  });
+  std::vector<grid::Namesake> agreed = loose;
+  for (const auto& [first, second] : grid::nearest_namesakes(loose)) {
+    agreed[second].name = loose[first].name;
   }
-  for (const auto& [first, second] : grid::nearest_namesakes(lone)) {
-    auto& ends = declared.at(lone[first].name);
-    ends.push_back(declared.extract(lone[second].name).mapped().front());
+  for (std::size_t end = 0; end < agreed.size(); ++end) {
+    auto& ends = declared[agreed[end].name];
+    ends.push_back(owners[end]);
     std::ranges::sort(ends);
   }
 }
@@ -224,8 +235,7 @@ std::vector<BoundaryEnd> boundary_ends(const grid::Grid& grid) {
     }
   }
   for (std::int32_t unit = 0; grid.equipment && unit < std::ssize(grid.generators); ++unit) {
-    if (const std::string_view name = grid::name_at(grid, grid::Table::gen, unit);
-        grid.equipment->units[unit].dc_end && !name.empty()) {
+    if (const std::string_view name = grid::dc_boundary(grid, unit); !name.empty()) {
       ends.push_back({std::string(name), 1});  // The two ends' voltages need not agree.
     }
   }

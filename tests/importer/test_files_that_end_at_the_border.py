@@ -5,7 +5,7 @@ import json
 import pytest
 from founding import founded, own_flows, submitted
 from importing import flows_in
-from open_bugs import open_bug, promised
+from open_bugs import promised
 from raw_records import LINK, changed, network, raw, record
 from studying import HEADER, done, outcome
 from test_dc_lines_between_members import NAME, linked, tie_mw
@@ -30,7 +30,7 @@ def with_statement(program, folder, content, statement):
     return own_files(program, folder, {"solo": content}, "--outages", listed)
 
 
-@pytest.mark.parametrize("has_far_unit", [trigger(False, bug=open_bug("dc-line-to-a-stub-is-off")), control(True)])
+@pytest.mark.parametrize("has_far_unit", [trigger(False), control(True)])
 def test_a_dc_line_runs_though_the_file_lacks_the_neighbours_units(program, tmp_path, has_far_unit):
     stub = changed(FEEDERS, "load", "pl=100") | changed(LINK, "vscdc", "ibus1=4 ibus2=3")
     stub["bus"].append(record("ibus=4 baskv=230 area=2"))
@@ -42,7 +42,7 @@ def test_a_dc_line_runs_though_the_file_lacks_the_neighbours_units(program, tmp_
     promised(delivered_mw == pytest.approx(50, abs=0.1), f"it delivers {delivered_mw:.0f} of 50 MW")
 
 
-@pytest.mark.parametrize("eastern", [trigger("1", bug=open_bug("unrelated-dc-lines-are-paired")), control("2")])
+@pytest.mark.parametrize("eastern", [trigger("1"), control("2")])
 def test_two_dc_lines_to_outsiders_are_lost_apart(program, tmp_path, eastern):
     def fed_at(bus, name):
         far = bus + 7
@@ -65,9 +65,7 @@ def test_two_dc_lines_to_outsiders_are_lost_apart(program, tmp_path, eastern):
     promised(mw == pytest.approx(300, abs=0.1), f"the east loses its line too, and the tie carries {mw:.0f} MW")
 
 
-@pytest.mark.parametrize(
-    "table", [trigger("dcline", bug=open_bug("paired-dc-line-ignores-its-status")), control("gen")]
-)
+@pytest.mark.parametrize("table", [trigger("dcline"), control("gen")])
 def test_a_study_stops_a_paired_dc_line_or_is_refused(program, tmp_path, table):
     contents = dict.fromkeys(("west", "east"), linked(200))
     with own_files(program, tmp_path, contents) as centers:
@@ -81,7 +79,7 @@ def test_a_study_stops_a_paired_dc_line_or_is_refused(program, tmp_path, table):
     promised(abs(mw) < 0.1, f"its converter still draws {mw:.0f} MW")
 
 
-@pytest.mark.parametrize("more_pu", [trigger(0.002, bug=open_bug("like-namesakes-pair-crosswise")), control(0.001)])
+@pytest.mark.parametrize("more_pu", [trigger(0.002), control(0.001), 0.003])
 def test_one_of_two_like_ties_opens_alone(program, tmp_path, more_pu):
     def files(status):
         return {
@@ -94,7 +92,7 @@ def test_one_of_two_like_ties_opens_alone(program, tmp_path, more_pu):
     promised(mw == pytest.approx(90, abs=0.1), f"the other carries {mw:.0f} of 90 MW")
 
 
-@pytest.mark.parametrize("pg_mw", [trigger(0, bug=open_bug("idle-units-leave-no-slack")), control(0.1)])
+@pytest.mark.parametrize("pg_mw", [trigger(0), control(0.1)])
 def test_an_area_that_imports_all_its_power_is_solved(program, tmp_path, pg_mw):
     content = raw(
         network(
@@ -111,7 +109,7 @@ def test_an_area_that_imports_all_its_power_is_solved(program, tmp_path, pg_mw):
     promised(ended["state"] == "published", f"it is refused as {ended.get('reason')}")
 
 
-@pytest.mark.parametrize("now_mw", [trigger(100, bug=open_bug("con-amount-follows-the-imported-load")), control(130)])
+@pytest.mark.parametrize("now_mw", [trigger(100), control(130)])
 def test_a_statement_sheds_its_own_amount_of_a_load_that_has_grown(program, tmp_path, now_mw):
     content = raw(changed(FEEDERS, "load", f"pl={now_mw} ql=0", 0))
     with with_statement(program, tmp_path, content, "DECREASE BUS 2 LOAD BY 120 MW") as centers:
@@ -123,7 +121,7 @@ def test_a_statement_sheds_its_own_amount_of_a_load_that_has_grown(program, tmp_
     promised(mw == pytest.approx(180, abs=0.1), f"it sheds {300 - mw:.0f} MW")
 
 
-@pytest.mark.parametrize("moved_mw", [trigger(150, bug=open_bug("con-move-registers-a-model-each-cycle")), control(50)])
+@pytest.mark.parametrize("moved_mw", [trigger(150), control(50)])
 def test_a_moved_load_drifts_without_a_new_model(program, tmp_path, moved_mw):
     def drawing(mw):
         return raw(changed(FEEDERS, "load", f"pl={mw} ql=0", 0))
@@ -133,21 +131,20 @@ def test_a_moved_load_drifts_without_a_new_model(program, tmp_path, moved_mw):
     promised(len(models) == 1, f"three cycles have {len(models)} models")
 
 
-@pytest.mark.parametrize("source_mw", [trigger(0, bug=open_bug("con-moves-load-that-is-not-there")), control(1)])
+@pytest.mark.parametrize("source_mw", [trigger(0), control(1)])
 def test_a_bus_that_draws_nothing_has_no_load_to_move(program, tmp_path, source_mw):
     case = changed(FEEDERS, "load", f"pl={source_mw}")
     mw, _ = drawn_after(program, tmp_path, case, "MOVE 70 MW LOAD FROM BUS 3 TO BUS 2")
     promised(mw == pytest.approx(100 + source_mw, abs=0.1), f"the other bus gains {mw - 100:.0f} MW")
 
 
-@pytest.mark.parametrize(
-    "joined", [trigger("", bug=open_bug("study-closes-an-outer-line-in-vain")), control('bus="B"')]
-)
-def test_a_study_that_closes_a_line_to_an_outsider_gets_its_flow(program, tmp_path, joined):
+@pytest.mark.parametrize("joined", [trigger(""), control('bus="B"')])
+@pytest.mark.parametrize("point", ["", 'ucteXnodeCode="X1"'])
+def test_a_study_that_closes_a_line_to_an_outsider_gets_its_flow(program, tmp_path, joined, point):
     content = iidm(
         '<generator id="Dam" energySource="OTHER" minP="0" maxP="900" voltageRegulatorOn="true" targetP="300" '
         'targetV="400" bus="A" connectableBus="A"><minMaxReactiveLimits minQ="-300" maxQ="300"/></generator>',
-        f'<danglingLine id="Out" p0="100" q0="0" r="0" x="5" g="0" b="0" {joined} connectableBus="B"/>',
+        f'<danglingLine id="Out" p0="100" q0="0" r="0" x="5" g="0" b="0" {joined} {point} connectableBus="B"/>',
     ).replace(b"2027-01-01", b"2020-01-01")
     (file := tmp_path / "case.xiidm").write_bytes(content)
     with founded(program, tmp_path, {"solo": file}) as centers:
@@ -157,3 +154,17 @@ def test_a_study_that_closes_a_line_to_an_outsider_gets_its_flow(program, tmp_pa
         study = done(replica, snapshot=1, changes=HEADER + "branch,Out,status,1\n")["study"]
         mw, _ = flows_in([replica.get(f"/v1/studies/{study}/area")])["Out"]
     promised(mw == pytest.approx(100, abs=0.1), f"it carries {mw:.0f} of 100 MW")
+
+
+def test_load_is_moved_as_each_state_has_it(program, tmp_path):
+    loads = ["ibus=2 pl=40 ql=4", "ibus=2 loadid='2' pl=10", "ibus=3 pl=10"]
+    content = raw(FEEDERS | network(load=loads))
+    with with_statement(program, tmp_path, content, "MOVE 80 MW LOAD FROM BUS 2 TO BUS 3") as centers:
+        first_cycle_mw(centers, {"solo": content})
+        replica = centers["solo"][0]
+        for second_mw, expected in ((0, [0, 0, 50, 4]), (120, [80, 2, 90, 2])):
+            study = done(replica, snapshot=1, changes=f"{HEADER}load,B2-L2,p,{second_mw}\n")["study"]
+            [outage] = replica.get(path := f"/v1/studies/{study}/area")["contingencies"]
+            lines = {each["name"]: each for each in replica.get(f"{path}?contingency={outage['key']}")["branches"]}
+            drawn = [-lines[name][part] for name in ("L-1-2-1", "L-1-3-1") for part in ("p_to_mw", "q_to_mvar")]
+            assert drawn == pytest.approx(expected, abs=0.1)

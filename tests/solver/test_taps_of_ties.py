@@ -2,6 +2,7 @@
 
 import pytest
 from named_networks import VALLEY, Solution, extended, write_study
+from open_bugs import open_bug, promised
 from studying import done
 
 from harness.federation import split
@@ -87,3 +88,20 @@ def test_a_neighbour_without_the_table_may_state_the_circuit_at_any_step(program
             for bus in asker.get(f"/v1/studies/{study}/area")["buses"]:
                 assert bus["vm_pu"] == pytest.approx(published[bus["name"]], abs=1e-4)
         assert with_owners_readings(mixed, readings) == pytest.approx(with_owners_readings(usual, readings), abs=1e-5)
+
+
+@open_bug("unlike-tap-tables-are-refused")
+def test_two_owners_tables_may_rest_on_different_circuits(program, tmp_path):
+    def divided(name, x_pu):
+        tables = transformer(2) | {"tap_step": f"tap,position,x_factor; Tap,0,{0.1 / x_pu}; Tap,1,{0.11 / x_pu}"}
+        tables["branch"] = tables["branch"].replace("Vale,Low,0.1,-0.2,0.01", f"Vale,Low,{x_pu},,")
+        study = write_study(tmp_path / f"{name} study", tables, "North,branch,North")
+        return split(program, study, tmp_path / name, "--replicas", 1)
+
+    model = "centers/area-2/model.csv"
+    stated = (divided("other", 0.2).folder / model).read_text()
+    federation = divided("mixed", 0.05)
+    (federation.folder / model).write_text(stated)
+    with federation.running():
+        publication = federation.publish(1, federation.snapshot_files(1))
+    promised(publication.solution, f"both stand at 0.1 pu, yet {publication.outcome}")

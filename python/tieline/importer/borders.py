@@ -156,7 +156,7 @@ class _Borders:
 
     def _add_tie(self, point: Point, names: dict[str, str], lines: list[int]) -> None:
         """A tie's status is that of its owner's end. Unless one line can be the tie, one of no impedance is added."""
-        model, is_fed = self._model, self._is_reached(point.bus, through=True)
+        model = self._model
         line = model["branch"].loc[lines[0]] if len(lines) == 1 else None
         if line is not None and (line.to_closed or not line.from_closed or not (line.from_siemens or line.to_siemens)):
             [tie], bus = lines, line.from_bus
@@ -167,14 +167,13 @@ class _Borders:
         else:
             bus, closed = point.bus, self._is_reached(point.bus, through=False)
             [tie] = add_branches(model, [f"{point.names[0]} tie"], "", (bus, bus), (closed, closed), 0j)
-        drawn = point.drawn if model["branch"].from_closed[tie] and is_fed else 0j
         self._set(
             tie,
             to_bus=NONE,
             **names,
             base_kv=model["bus"].base_kv[bus],
-            p_mw=drawn.real,
-            q_mvar=drawn.imag,
+            p_mw=point.drawn.real,
+            q_mvar=point.drawn.imag,
         )
 
     def _join_watchers(self, bus: int) -> None:
@@ -191,8 +190,10 @@ class _Borders:
         self._join_watchers(point.bus)
         if len(lines) == 1:
             model["bus"].at[point.bus, "name"] = model["branch"].name[lines[0]] + " boundary"
+            model["bus"].at[point.bus, "bay"] = True
             if not model["branch"].from_closed[lines[0]]:
                 self._set(lines[0], to_closed=False)
+                model.ready |= {model["bus"].name[point.bus]}
         place = [model["bus"].name[point.bus]], point.names[0], point.bus
         made_mvar = point.holder["qg_mvar"] if point.holder else 0.0
         if point.drawn or made_mvar or not point.is_paired:

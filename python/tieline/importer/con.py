@@ -15,8 +15,9 @@ from typing import Any
 import pandas as pd
 import powerio
 
-from tieline.importer.con_actions import for_powerio, loads_after, power_changes, understood
+from tieline.importer.con_actions import for_powerio, power_changes, understood
 from tieline.importer.con_rules import expanded, statements_in
+from tieline.importer.load_moves import WorkedLoads, running_loads
 from tieline.importer.model import Model
 from tieline.importer.outages import list_text, rows_of, single_outages
 from tieline.importer.raw_case import Case
@@ -88,6 +89,7 @@ class _Equipment:
     def __init__(self, model: Model, nodes: dict[int, list[str]]) -> None:
         self._model, self._nodes = model, nodes
         self.idle: list[str] = []
+        self._loads = running_loads(model["load"])
         self._known: dict[str, list[Row]] = {}
         by_name = (rows_of(model, table, model[table].name) for table in ("bus", "branch", *AT_BUS))
         for rows in (*single_outages(model).values(), *by_name):
@@ -116,13 +118,15 @@ class _Equipment:
             table, letters = INJECTIONS[kind]
             prefix = f"B{action['bus']}-{letters}"
             if "change" in action:
-                changed = loads_after(done, self._all_at(table, prefix))
+                changed = self._all_at(table, prefix)
+                if table == "load":  # As the outage's earlier statements have left them.
+                    drawn = WorkedLoads(self._loads, done).drawn
+                    powers = [drawn.get(name, 0j) for name in changed.name]
+                    changed = changed.assign(p_mw=[each.real for each in powers], q_mvar=[each.imag for each in powers])
                 changed = changed.assign(status=list(map(switched.get, changed.name, changed.status)))
                 if not changed.status.any():
                     self.idle.append(prefix)
-                source = self._all_at(table, f"B{action['source']}-{letters}") if "source" in action else None
-                source = None if source is None else loads_after(done, source)
-                return [], power_changes(table, changed, action["change"], source)
+                return [], power_changes(table, changed, action["change"])
             names = [prefix + action["id"]] if "id" in action else self._all_at(table, prefix).name
             return [row for name in names for row in self._first_of([name])], []
         if kind == "disconnect_bus" and action["bus"] in self._nodes:

@@ -8,7 +8,7 @@ from typing import Any
 
 import pandas as pd
 
-from tieline.importer.schemes import Action, applied
+from tieline.importer.schemes import Action
 
 _LOAD_FIELDS = {"p": "p_mw", "q": "q_mvar"}
 _AMOUNT = r"(?P<amount>[-+]?(?:\d+\.?\d*|\.\d+)) (?P<unit>MW|PERCENT)"
@@ -44,36 +44,28 @@ def understood(statement: Any) -> list[Any]:
     rise = {"kind": f"change_{found['what'].lower()}", "bus": int(found["bus"]), "change": amount | {"op": "increase"}}
     if found.re is _CHANGE:
         return [rise]
-    return [rise | {"bus": int(found["other"]), "source": rise["bus"]}, rise | {"change": amount | {"op": "decrease"}}]
+    source, target = map(int, found.group("bus", "other")[:: -1 if float(found["amount"]) < 0 else 1])
+    amount["amount"] = abs(float(found["amount"]))
+    return [
+        rise | {"bus": source, "change": amount | {"op": "decrease"}},
+        rise | {"bus": target, "change": amount | {"op": "receive"}},
+    ]
 
 
-def loads_after(actions: list[Action], rows: pd.DataFrame) -> pd.DataFrame:
-    """A statement finds the loads as the earlier ones of its outage have left them."""
-    for action in actions:
-        if action.table == "load" and (is_it := rows.name == action.element).any():
-            powers = rows[column := _LOAD_FIELDS[action.field]]
-            rows = rows.assign(**{column: powers.mask(is_it, applied(action, powers))})
-    return rows
-
-
-def power_changes(table: str, rows: pd.DataFrame, change: Any, source: pd.DataFrame | None) -> list[Action]:
-    """For the loads or units of one bus. A bus that draws power sheds no more than that. A load that is moved from a
-    `source` brings its power factor along."""
+def power_changes(table: str, rows: pd.DataFrame, change: Any) -> list[Action]:
+    """For the loads or units of one bus. The center works out how much load is shed or moved in each state."""
     if table == "gen":
         return list(map(_past_limits, _shared_out(table, rows, change)))
-    source_mw = 0.0 if source is None else source.p_mw[source.status].sum()
-    if source_mw > 0:
-        change = change | {"amount": min(change["amount"], source_mw)}
-    drawn_mw = rows.p_mw[rows.status]
-    if change["op"] != "set" and change["unit"] != "percent" and 0 < drawn_mw.sum() < -_signed(change):
-        return _shared_out(table, rows, change | {"op": "set", "amount": 0})
+    if change["op"] == "receive":
+        parts = _shared_out(table, rows, change | {"amount": 1})
+        return [replace(each, operation="receive") for each in parts if each.field == "p"]
     actions = _shared_out(table, rows, change)
-    if (drawn_mw < 0).any():
+    if change["op"] != "set" and change["unit"] != "percent" and _signed(change) <= 0:
+        *others, last = (replace(each, operation="share", value=0) for each in actions if each.field == "p")
+        return [*others, replace(last, operation="shed", value=abs(_signed(change)))]
+    if (rows.p_mw[rows.status] < 0).any():
         actions = [replace(each, past_limits=(each.field, each.operation) == ("p", "add")) for each in actions]
-    if source is None or not source_mw:
-        return actions
-    real, mvar_per_mw = [each for each in actions if each.field == "p"], source.q_mvar[source.status].sum() / source_mw
-    return real + [replace(each, field="q", value=each.value * mvar_per_mw) for each in real]
+    return actions
 
 
 def _signed(change: Any) -> float:

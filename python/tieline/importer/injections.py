@@ -134,7 +134,7 @@ def add_lone_converters(model: Model, names: Any, is_live: Any) -> None:
     model.remarks += listed("converters whose DC line is off, taken as units of reactive power", names[alone])
 
 
-def choose_reference(model: Model, stated_buses: Any) -> None:
+def choose_reference(model: Model, stated_buses: Any, is_alone: bool = False) -> None:
     """Without a stated bus the largest unit gives the angle, with a rank that yields to a neighbour's stated one."""
     buses, units = model["bus"], model["gen"]
     running = units[units.status]
@@ -145,8 +145,16 @@ def choose_reference(model: Model, stated_buses: Any) -> None:
     chosen = running.bus[running.bus.isin(stated_buses)]
     rank = 0 if len(chosen) else 1
     if not len(chosen):
-        if (model["branch"].to_bus == NONE).any():  # A neighbour may give the angle.
+        if not is_alone and (model["branch"].to_bus == NONE).any():  # A neighbour may give the angle.
             running = running[running.produces]
         chosen = running.sort_values(["turns", "produces", "has_range", "regulates", "pmax_mw"], kind="stable").bus[-1:]
     buses["reference"] = buses.index.isin(chosen)
     buses["reference_rank"] = buses.reference * rank
+
+
+def ensure_reference(model: Model, paired: frozenset[str]) -> None:
+    """If no tie leads to a member, nobody else can take the slack."""
+    ties = model["branch"][model["branch"].to_bus == NONE]
+    if len(ties) and not model["bus"].reference.any():
+        own, agreed = ({name.partition(" rank ")[0] for name in names} for names in (ties.boundary, paired))
+        choose_reference(model, [], is_alone=own.isdisjoint(agreed))

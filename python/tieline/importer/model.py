@@ -42,6 +42,10 @@ NEW_IN_0_8: dict[str, dict[str, Any]] = {
 LABEL_LENGTH = 50  # In letters of up to four bytes.
 
 
+def written_label(label: str) -> str:
+    return " ".join(label.split())[:LABEL_LENGTH]
+
+
 @dataclass
 class Model:
     """Columns are as in the text, with these differences: a reference is a row's position, no table has `number`, a
@@ -127,7 +131,7 @@ class Model:
                 known = np.append(numbers.get(target, []), 0).astype(int)
                 columns[name] = pd.arrays.IntegerArray(known[rows[name].to_numpy(int)], (rows[name] == NONE).to_numpy())
             if "label" in rows:
-                columns["label"] = [" ".join(label.split())[:LABEL_LENGTH] for label in rows.label]
+                columns["label"] = list(map(written_label, rows.label))
             unused = [name for name in NEW_IN_0_8.get(table, ()) if not rows[name].any()]
             written[table] = rows.assign(**columns).drop(columns=unused)
             if "name" in rows:

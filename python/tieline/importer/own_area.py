@@ -6,6 +6,7 @@ Neighbours that number the buses alike give such a branch the same name, which s
 from __future__ import annotations
 
 import re
+from collections.abc import Iterable, Mapping
 from itertools import permutations
 from typing import Any
 
@@ -16,20 +17,21 @@ from tieline.importer.balance import ratios_and_factors
 from tieline.importer.borders import tie_names
 from tieline.importer.graph import components
 from tieline.importer.injections import add_converters_as_units, choose_reference
-from tieline.importer.model import NONE, Model
+from tieline.importer.model import NONE, Model, written_label
 from tieline.importer.options import Options
 from tieline.importer.refusal import BadInput, listed, refuse
 from tieline.importer.stated_flows import midpoint_flows
 
 
-def keep_area(model: Model, options: Options) -> None:
+def keep_area(model: Model, options: Options, nodes: Mapping[int, Iterable[str]]) -> None:
+    """`nodes` has the names of a RAW bus's nodes, by its number."""
     area = options.area
     inside = (model["bus"].area == area).to_numpy()
     if not inside.any():
         raise BadInput(f"it has no area {area}, only {', '.join(map(str, np.unique(model['bus'].area)))}")
     switches = model["switch"]
     refuse("switches between areas", switches.name[inside[switches.from_bus] != inside[switches.to_bus]])
-    _cut_dc_lines(model, inside, options.boundaries or frozenset())
+    _cut_dc_lines(model, inside, options.boundaries or frozenset(), nodes)
     _cut_branches(model, inside, options)
     for table in ("shunt", "tap"):
         if model.count(table) and "regulated_bus" in (rows := model[table]):
@@ -72,26 +74,39 @@ def _drop_schemes_abroad(model: Model) -> None:
     model.keep("scheme", ~abroad)
 
 
-def _are_fed(model: Model) -> Any:
-    """By bus, whether it is connected to a running unit."""
+def _are_dead(model: Model, inside: Any) -> Any:
+    """By bus of another area, whether it is off or has lost its units. A mere stub has none to lose."""
     is_on, units = np.append(model["bus"].status.to_numpy(bool), False), model["gen"]
-    links = (rows[["from_bus", "to_bus"]][rows.status.astype(bool)] for rows in (model["branch"], model["switch"]))
-    ends = np.vstack([rows.to_numpy(int) for rows in links])
-    island = components(model.count("bus"), *ends[is_on[ends].all(axis=1)].T)
-    feeds = units.status & ~units.compensator & ~units.converter & is_on[units.bus]
-    return np.isin(island, island[units.bus[feeds]])
+    units = units[~(units.compensator | units.converter).astype(bool)]
+    links = np.vstack([model[table][["from_bus", "to_bus", "status"]].to_numpy(int) for table in ("branch", "switch")])
+    ends, is_closed = links[:, :2], links[:, 2] > 0
+
+    def reached(conducts: Any, sources: Any) -> Any:
+        island = components(model.count("bus"), *ends[conducts].T)
+        return np.isin(island, island[sources])
+
+    is_fed = reached(is_closed & is_on[ends].all(axis=1), units.bus[units.status & is_on[units.bus]])
+    has_units = reached(np.append(~inside, False)[ends].all(axis=1), units.bus)
+    return ~is_on[:-1] | (has_units & ~is_fed)
 
 
-def _cut_dc_lines(model: Model, inside: Any, paired: frozenset[str]) -> None:
+def _cut_dc_lines(model: Model, inside: Any, paired: frozenset[str], nodes: Mapping[int, Iterable[str]]) -> None:
+    """A name is unique only within one file, so the label, which is public, has the line's buses too."""
     if not model.count("dc_terminal"):
         return
     terminals = model["dc_terminal"]
     far_buses = terminals.bus.to_numpy().reshape(-1, 2)[:, ::-1].ravel()
     alone = inside[terminals.bus] & ~inside[far_buses]
-    ends = terminals.assign(status=terminals.status & _are_fed(model)[far_buses])[alone]
-    add_converters_as_units(model, ends.name, ends.label, ends, dc_end=True)
+    is_cut_off = alone & terminals.status & _are_dead(model, inside)[far_buses]
+    model.remarks += listed("DC lines that are off since their bus in another area is dead", terminals.name[is_cut_off])
+    ends = terminals.assign(status=terminals.status & ~is_cut_off, far_bus=far_buses)[alone]
+    bus_of = {node: f"B{bus}" for bus, names in nodes.items() for node in names}
+    buses = [bus_of.get(name, name) for name in model["bus"].name]
+    places = ("-".join(sorted([buses[end.bus], buses[end.far_bus]])) for end in ends.itertuples())
+    labels = {name: written_label(f"{place} {name}") for name, place in zip(ends.name, places, strict=True)}
+    add_converters_as_units(model, ends.name, ends.name.map(labels).astype(object), ends, dc_end=True)
     model.keep("dc_terminal", ~alone)
-    model.outage_ids = {name: f"{name} at this end only" for name in ends.name if name not in paired}
+    model.outage_ids = {name: f"{name} at this end only" for name, label in labels.items() if label not in paired}
     what = "DC lines to other areas, taken as units at this end, whose outage takes the other only if it is paired"
     model.remarks += listed(what, model.outage_ids)
 

@@ -14,6 +14,7 @@ from tieline.importer.cgmes.exports import LASTING, Export
 from tieline.importer.cgmes.files import is_cgmes, profiles_of
 from tieline.importer.controls import Converted, settle_controls
 from tieline.importer.gauges import add_gauges
+from tieline.importer.injections import ensure_reference
 from tieline.importer.model import Model
 from tieline.importer.options import Options
 from tieline.importer.own_area import keep_area
@@ -61,7 +62,9 @@ class Reader:
                 source.model.remarks += unbalanced_buses(source.model)
             settle_controls(source, self._options)
             if self._options.area is not None:
-                keep_area(source.model, self._options)
+                keep_area(source.model, self._options, self.raw_case.nodes if self.raw_case else {})
+            if self._options.boundaries is not None:
+                ensure_reference(source.model, self._options.boundaries)
             add_gauges(source.model)
             return source.model
         except (BadInput, pypowsybl.PyPowsyblError, ValueError, OverflowError) as error:

@@ -56,6 +56,9 @@ std::string flaw_of(const Action& action, const Grid& model, RowFinder& finder) 
   if (action.operation != Operation::set && range != Range::finite) {
     return "only a power can be added to or scaled";
   }
+  if (action.operation >= Operation::share && *field != Field::load_p) {
+    return "share, shed and receive are only for a load's p";
+  }
   if (action.past_limits && *field != Field::gen_pg && *field != Field::load_p) {
     return "past_limits is only for a unit's pg or a load's p";
   }

@@ -8,6 +8,8 @@
 #include <limits>
 #include <map>
 #include <optional>
+#include <set>
+#include <tuple>
 #include <utility>
 
 #include "base/check.hpp"
@@ -57,7 +59,7 @@ void offer_nearest_ranks(const Grid& grid, std::vector<TieDetail>& ties, CenterI
   std::vector<Namesake> spare;
   std::vector<std::size_t> rows;
   for (std::size_t tie = 0; tie < ties.size(); ++tie) {
-    if (std::ranges::count(boundaries, ties[tie].boundary, &Boundary::name) == 0) {
+    if (has_rank(ties[tie].boundary) || std::ranges::count(boundaries, ties[tie].boundary, &Boundary::name) == 0) {
       rows.push_back(tie);
     }
   }
@@ -65,16 +67,16 @@ void offer_nearest_ranks(const Grid& grid, std::vector<TieDetail>& ties, CenterI
   std::ranges::sort(rows, {}, [&](std::size_t tie) { return ties[tie].boundary; });
   spare.reserve(rows.size());
   for (const std::size_t tie : rows) {
-    spare.push_back({fmt::format("{} rank {}", without_rank(ties[tie].boundary), grid.ties[tie].circuit.x_pu), center});
+    const std::string& name = ties[tie].boundary;
+    spare.push_back({has_rank(name) ? name : fmt::format("{} rank {}", name, grid.ties[tie].circuit.x_pu), center});
   }
   for (const Boundary& each : boundaries) {
-    if ((each.from == center || each.to == center) && !std::isnan(rank_of(each.name)) &&
-        std::ranges::count(ties, each.name, &TieDetail::boundary) == 0) {
+    if ((each.from == center || each.to == center) && has_rank(each.name)) {
       spare.push_back({each.name});
     }
   }
   for (const auto& [own, agreed] : nearest_namesakes(spare)) {
-    ties[rows[own]].former_boundary = spare[agreed].name;
+    ties[rows[own]].boundary = spare[agreed].name;
   }
 }
 
@@ -88,9 +90,7 @@ const Boundary* find_boundary(std::string_view name, CenterId center, std::span<
 /// For a unit that ends a DC line which the charter has, the terminal that joins it to the other end.
 std::optional<DcTerminal> terminal_for(const Grid& grid, std::int32_t unit, CenterId center,
                                        std::span<const Boundary> boundaries) {
-  const Boundary* const line = grid.equipment && grid.equipment->units[unit].dc_end
-                                   ? find_boundary(name_at(grid, Table::gen, unit), center, boundaries)
-                                   : nullptr;
+  const Boundary* const line = find_boundary(dc_boundary(grid, unit), center, boundaries);
   if (line == nullptr) {
     return std::nullopt;
   }
@@ -129,6 +129,18 @@ std::string without_rank(const std::string& boundary) {
   return boundary.substr(0, boundary.rfind(" rank "));
 }
 
+bool has_rank(const std::string& boundary) {
+  return !std::isnan(rank_of(boundary));
+}
+
+std::string_view dc_boundary(const Grid& grid, std::int32_t unit) {
+  if (!grid.equipment || !grid.equipment->units[unit].dc_end) {
+    return {};
+  }
+  const std::string_view label = label_at(grid, Table::gen, unit);
+  return label.empty() ? name_at(grid, Table::gen, unit) : label;
+}
+
 std::vector<std::array<std::size_t, 2>> nearest_namesakes(std::span<const Namesake> ends) {
   std::map<std::string, std::vector<std::size_t>> earlier;
   std::multimap<double, std::array<std::size_t, 2>> by_distance;
@@ -142,12 +154,25 @@ std::vector<std::array<std::size_t, 2>> nearest_namesakes(std::span<const Namesa
     }
     others.push_back(end);
   }
-  std::vector<std::array<std::size_t, 2>> pairs;
+  using Side = std::set<std::tuple<double, std::string_view, std::size_t>>;
+  std::map<std::tuple<std::string, CenterId, CenterId>, std::map<CenterId, Side>> chosen;
   std::vector<bool> is_paired(ends.size());
   for (const auto& [distance, pair] : by_distance) {
     if (!is_paired[pair[0]] && !is_paired[pair[1]]) {
-      is_paired[pair[0]] = is_paired[pair[1]] = true;
-      pairs.push_back(pair);
+      const auto [one, other] = std::minmax(ends[pair[0]].owner, ends[pair[1]].owner);
+      for (const std::size_t end : pair) {
+        const auto& [name, owner] = ends[end];
+        is_paired[end] = true;
+        chosen[{without_rank(name), one, other}][owner].emplace(has_rank(name) ? rank_of(name) : 0, name, end);
+      }
+    }
+  }
+  std::vector<std::array<std::size_t, 2>> pairs;
+  for (const auto& [border, sides] : chosen) {
+    auto other = sides.rbegin()->second.begin();
+    for (const auto& [rank, name, end] : sides.begin()->second) {
+      const std::size_t partner = std::get<std::size_t>(*other++);
+      pairs.push_back({std::min(end, partner), std::max(end, partner)});
     }
   }
   return pairs;
@@ -204,7 +229,7 @@ std::vector<std::string> outdated_boundaries(const Grid& model, CenterId center,
   for (std::int32_t unit = 0; unit < std::ssize(model.generators); ++unit) {
     if (const auto terminal = terminal_for(model, unit, center, boundaries);
         terminal && std::ranges::count(model.dc_terminals, *terminal) == 0) {
-      names.emplace_back(name_at(model, Table::gen, unit));
+      names.emplace_back(dc_boundary(model, unit));
     }
   }
   return names;

@@ -12,14 +12,18 @@ namespace tieline::grid {
 
 /// Branches that share a circuit identifier have the boundaries `NAME rank X`, by reactance. This gives NAME.
 std::string without_rank(const std::string& boundary);
+bool has_rank(const std::string& boundary);
+
+/// The public name of the DC line that a unit ends: its label, or else its name. Empty for any other unit.
+std::string_view dc_boundary(const Grid& grid, std::int32_t unit);
 
 struct Namesake {
   std::string name;
   CenterId owner{};
 };
 
-/// Pairs the ends of different owners whose names differ only in their rank, the nearest ranks first. Each pair is two
-/// positions, in rising order.
+/// Pairs the ends of different owners whose names differ only in their rank. The nearest ranks decide which ends have a
+/// partner, and those pair in order of rank. Each pair is two positions, in rising order.
 std::vector<std::array<std::size_t, 2>> nearest_namesakes(std::span<const Namesake> ends);
 
 /// Gives each of the center's ties at a named boundary the ID, peer, end and nominal voltage that the federation has

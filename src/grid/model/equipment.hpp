@@ -136,7 +136,8 @@ struct Scheme {
   [[nodiscard]] bool has_trigger() const { return watched_bus != no_row || watched_branch != no_row; }
 };
 
-enum class Operation : std::uint8_t { set, add, scale };
+/// Those from `share` on move load, and are new in 0.8.0.
+enum class Operation : std::uint8_t { set, add, scale, share, shed, receive };
 
 /// As a row of a snapshot.
 struct Action {

@@ -167,8 +167,9 @@ bool is_fixed_on_tie(const Grid& grid, Field field, std::int32_t index) {
 }
 
 bool has_dc_end(const Grid& grid, Field field, std::int32_t index) {
-  return std::ranges::any_of(ends_of(grid, index),
-                             [&](std::int32_t end) { return concerns(field, grid.dc_terminals[end]); });
+  return grid.dc_terminals[index].unit == 0 && std::ranges::any_of(ends_of(grid, index), [&](std::int32_t end) {
+           return concerns(field, grid.dc_terminals[end]);
+         });
 }
 
 Grid with_readings(Grid grid, const Snapshot& snapshot) {

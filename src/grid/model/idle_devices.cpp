@@ -8,20 +8,26 @@
 namespace tieline::grid {
 namespace {
 
-/// By node, whether it is joined to nothing but bays.
-std::vector<bool> cut_off_bays(const Grid& grid) {
+Topology connected_parts(const Grid& grid, bool parts_at_open_ends) {
   std::vector<NodePair> links;
   for (const Switch& each : grid.equipment->switches) {
     if (each.closed && conducts(grid, each)) {
       links.emplace_back(each.from, each.to);
     }
   }
-  for (const Branch& each : grid.branches) {
-    if (each.circuit.in_service && conducts(grid, each)) {
+  for (std::size_t row = 0; row < grid.branches.size(); ++row) {
+    const Branch& each = grid.branches[row];
+    if (each.circuit.in_service && conducts(grid, each) &&
+        (!parts_at_open_ends || grid.equipment->branches[row].open_end == OpenEnd::none)) {
       links.emplace_back(each.from, each.to);
     }
   }
-  const Topology parts = topology_of(grid, links);
+  return topology_of(grid, links);
+}
+
+/// By node, whether it is joined to nothing but bays.
+std::vector<bool> cut_off_bays(const Grid& grid) {
+  const Topology parts = connected_parts(grid, false);
   std::vector<bool> reaches_out(parts.node_of.size());
   for (std::size_t node = 0; node < grid.buses.size(); ++node) {
     if (!grid.equipment->nodes[node].bay) {
@@ -77,6 +83,35 @@ void rest_idle_devices(Grid& grid, Equipment& equipment) {
       unit.in_service = false;
     }
   }
+}
+
+std::vector<bool> idle_ties(const Grid& stated) {
+  if (std::ranges::count(stated.ties, CenterId{}, &HalfTie::peer) == 0) {
+    return std::vector<bool>(stated.ties.size());
+  }
+  const Topology parts = connected_parts(stated, true);
+  std::vector<bool> is_used(parts.node_of.size());
+  const auto use = [&](BusIndex node, bool does) { is_used[parts.bus_of[node]] = is_used[parts.bus_of[node]] || does; };
+  for (BusIndex node = 0; node < std::ssize(stated.buses); ++node) {
+    use(node, stated.buses[node].pd_mw != 0 || stated.buses[node].qd_mvar != 0);
+  }
+  const auto use_all = [&](const auto& devices) {
+    std::ranges::for_each(devices, [&](const auto& device) { use(device.bus, true); });
+  };
+  use_all(stated.equipment->loads);
+  use_all(stated.generators);
+  use_all(stated.dc_terminals);
+  std::vector<int> live_ties(is_used.size());
+  for (const HalfTie& tie : stated.ties) {
+    live_ties[parts.bus_of[tie.bus]] += tie.circuit.in_service ? 1 : 0;
+  }
+  std::vector<bool> is_idle;
+  is_idle.reserve(stated.ties.size());
+  for (const HalfTie& tie : stated.ties) {
+    const BusIndex part = parts.bus_of[tie.bus];
+    is_idle.push_back(tie.peer == CenterId{} && (!tie.circuit.in_service || (!is_used[part] && live_ties[part] == 1)));
+  }
+  return is_idle;
 }
 
 }  // namespace tieline::grid

@@ -116,6 +116,8 @@ class Movables::Editor {
       require(all.has(move.device), "a stored move is of one of the model's devices");
       const auto [table, row] = move.device;
       if (table == Table::scheme) {
+        sharing_.clear();
+        shed_mva_ = 0;
         std::ranges::for_each(all.actions_of(row), [this](const ResolvedAction& action) { take(action); });
       } else {
         (table == Table::tap ? taps_ : shunts_).insert(row);
@@ -123,8 +125,8 @@ class Movables::Editor {
     }
     std::ranges::for_each(taps_, [this](std::int32_t tap) { place_tap(tap); });
     std::ranges::for_each(shunts_, [this](std::int32_t shunt) { place_shunt(shunt); });
-    for (const auto& [row, load] : loads_) {
-      replace_load(row, load);
+    for (const auto& [row, group] : groups_) {
+      replace_load(row, loads_.at(row));
     }
   }
 
@@ -139,6 +141,9 @@ class Movables::Editor {
   void take(const ResolvedAction& action) {
     const Table table = info(action.field).table;
     const std::int32_t place = all_.place_of(table, action.row);
+    if (table == Table::load) {
+      work_load(action);  // Also in another island, since it may move from there.
+    }
     if (place == no_row) {
       return;
     }
@@ -150,13 +155,39 @@ class Movables::Editor {
       Generator& unit = altered.generators.try_emplace(place, all_.grid_.generators[place]).first->second;
       work(action, all_.placement_.rules, unit);
     } else {
-      Load& load = loads_.try_emplace(action.row, equipment_.loads[action.row]).first->second;
-      work(action, all_.placement_.rules, load);
       const std::int32_t earlier = groups_.try_emplace(action.row, action.scheme).first->second;
       for (auto& [row, group] : groups_) {
         group = group == earlier ? action.scheme : group;
       }
     }
+  }
+
+  void work_load(const ResolvedAction& action) {
+    Load& load = loads_.try_emplace(action.row, equipment_.loads[action.row]).first->second;
+    if (action.operation < Operation::share) {
+      work(action, all_.placement_.rules, load);
+    } else if (action.operation == Operation::receive) {
+      load.p_mw += action.value * shed_mva_.real();
+      load.q_mvar += action.value * shed_mva_.imag();
+    } else if (load.in_service) {
+      sharing_.insert(action.row);
+    }
+    if (action.operation == Operation::shed) {
+      shed(action.value);
+    }
+  }
+
+  void shed(double mw) {
+    std::complex<double> drawn;
+    for (const std::int32_t row : sharing_) {
+      drawn += std::complex(loads_.at(row).p_mw, loads_.at(row).q_mvar);
+    }
+    const double part = drawn.real() == 0 ? 0 : std::min(mw / drawn.real(), 1.0);
+    for (const std::int32_t row : std::exchange(sharing_, {})) {
+      loads_.at(row).p_mw *= 1 - part;
+      loads_.at(row).q_mvar *= 1 - part;
+    }
+    shed_mva_ = part * drawn;
   }
 
   void replace_load(std::int32_t row, const Load& now) {
@@ -216,6 +247,8 @@ class Movables::Editor {
   std::set<std::int32_t> shunts_;
   std::map<std::int32_t, Load> loads_;
   std::map<std::int32_t, std::int32_t> groups_;  ///< By load: the last scheme of its group.
+  std::set<std::int32_t> sharing_;               ///< The loads of the next `shed`.
+  std::complex<double> shed_mva_;                ///< What the last one took.
 };
 
 Movables::Movables(const Grid& grid)

@@ -108,6 +108,9 @@ class SnapshotReader {
     if (field == Field::branch_open_end && (value < 0 || value > 2)) {
       csv_.fail(fmt::format("open_end of {} is {}; it must be 0, 1 or 2", element(), value));
     }
+    if (table == Table::dcline && grid_.dc_terminals[*index].unit != 0) {
+      csv_.fail(fmt::format("{} ends in a unit here; state its pg or status in the table gen", element()));
+    }
     if (table == Table::dcline && !has_dc_end(grid_, field, *index)) {
       csv_.fail(fmt::format("{} of {} is for an end that the model lacks, or does not mark with FROM_END", field_name,
                             element()));

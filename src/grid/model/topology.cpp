@@ -7,6 +7,7 @@
 #include "base/malformed.hpp"
 #include "grid/model/equipment.hpp"
 #include "grid/model/gauge_loops.hpp"
+#include "grid/model/idle_devices.hpp"
 #include "grid/model/moves.hpp"
 #include "grid/model/names.hpp"
 #include "grid/model/range.hpp"
@@ -243,14 +244,16 @@ class Merger {
     for (const std::int32_t tie : places_.paired) {
       grid_.ties.emplace_back(stated_.ties[tie]).bus = bus_of_[stated_.ties[tie].bus];
     }
+    const std::vector<bool> is_idle =
+        rules_ > Rules::before_0_8 ? idle_ties(stated_) : std::vector<bool>(stated_.ties.size());
     for (std::size_t position = 0; position < stated_.ties.size(); ++position) {
       const HalfTie& tie = stated_.ties[position];
       last_branch_number_ = std::max<std::int64_t>(last_branch_number_, tie.element);
       if (tie.peer == CenterId{}) {
         grid_.branches.push_back({tie.element, bus_of_[tie.bus], add_bus(bus_of_[tie.bus]), tie.circuit});
         Bus& x_node = grid_.buses.back();
-        x_node.pd_mw = equipment_.ties[position].p_mw;
-        x_node.qd_mvar = equipment_.ties[position].q_mvar;
+        x_node.pd_mw = is_idle[position] ? 0 : equipment_.ties[position].p_mw;
+        x_node.qd_mvar = is_idle[position] ? 0 : equipment_.ties[position].q_mvar;
         x_node.base_kv = tie.base_kv;
         x_node.hidden = rules_ > Rules::before_0_8;
       }

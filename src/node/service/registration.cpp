@@ -57,6 +57,11 @@ void refuse_too_many_rows(std::string_view text, std::string_view file_name, boo
 
 /// 0.7.0 could not open a stored model that uses one of these.
 void refuse_columns_of_0_8(const grid::Grid& model, std::string_view file_name) {
+  const auto moves_load = [](const grid::Action& action) { return action.operation >= grid::Operation::share; };
+  if (model.equipment && std::ranges::any_of(model.equipment->actions, moves_load)) {
+    throw InputError(fmt::format("{}: an action that sheds or moves load needs protocol version {}", file_name,
+                                 ledger::protocol_0_8));
+  }
   for (const grid::Table table : {grid::Table::bus, grid::Table::gen, grid::Table::dcline, grid::Table::action}) {
     const grid::TableSchema& schema = grid::schema_of(table);
     for (const grid::Column& column : schema.columns) {

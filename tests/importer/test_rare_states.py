@@ -1,0 +1,89 @@
+"""Uncommon states at borders, in bays and in loops of switches give the results that the file means."""
+
+import pytest
+from cgmes_case import packed, valley
+from founding import submitted
+from importing import areas, flows_in, imported, published
+from open_bugs import open_bug, promised
+from raw_records import network, raw
+from studying import HEADER, done
+from test_files_that_end_at_the_border import own_files
+from test_idle_equipment import studied
+from test_lost_in_import import FEEDERS, study_of, violated
+from test_side_effects_of_imports import STATION
+from test_switched_bays import DEVICES, powers
+
+
+@open_bug("idle-members-leave-no-slack")
+def test_members_that_import_all_their_power_are_solved(program, tmp_path):
+    case = network(
+        bus=[f"ibus={bus} baskv=230 area={bus} {rest}" for bus, rest in enumerate(["ide=2", "ide=2", "ide=3 va=5"], 1)],
+        load=["ibus=1 pl=100"],
+        generator=[f"ibus={bus} pg={100 * (bus == 3)} pt=200 pb=0" for bus in (1, 2, 3)],
+        acline=["ibus=1 jbus=2 xpu=0.1", "ibus=2 jbus=3 xpu=0.1"],
+    )
+    with own_files(program, tmp_path, dict.fromkeys(("west", "east"), raw(case))) as centers:
+        for _, watcher in centers.values():
+            submitted(watcher.take("1.raw", raw(case)))
+        ended = centers["west"][0].outcome(1)
+    promised(ended["state"] == "published", f"it is refused as {ended.get('reason')}")
+
+
+@open_bug("closed-converter-outlives-its-line")
+def test_a_dc_line_that_a_study_has_closed_is_lost_whole(program, tmp_path):
+    def mvar_after(is_open):
+        case = valley().place("Far", beside="Peak", busbar=False).switch("Feeder", "Peak", "Far", is_open)
+        content = packed(DEVICES["voltage source"](case).files())
+        with imported(program, tmp_path / f"export-{is_open}", content, "--areas", 1) as federation:
+            replica = federation.replicas[0]
+            study = done(replica, snapshot=1, changes=HEADER + "switch,Feeder,status,1\n")["study"]
+            outages = replica.get(path := f"/v1/studies/{study}/area")["contingencies"]
+            [key] = (each["key"] for each in outages if each["id"] == "Cable")
+            return flows_in([replica.get(f"{path}?contingency={key}")])["Upper"][1]
+
+    found, expected = mvar_after(True), mvar_after(False)
+    promised(found == pytest.approx(expected, abs=0.1), f"a line carries {found:.0f} MVAr for {expected:.0f}")
+
+
+@open_bug("added-machine-has-its-plants-range")
+def test_a_machine_that_a_study_adds_shares_its_plants_range(program, tmp_path):
+    def output_mw(is_open):
+        case = valley().place("Bay", beside="Glen", busbar=False).switch("Feeder", "Glen", "Bay", is_open)
+        case = case.unit("First", "Glen", 100, plant="Gas").unit("Second", "Bay", 100, plant="Gas")
+        with imported(program, tmp_path / f"export-{is_open}", packed(case.files()), "--areas", 1) as federation:
+            return powers(studied(federation.replicas[0], changes=HEADER + "switch,Feeder,status,1\n"))["Second"][0]
+
+    found, expected = output_mw(True), output_mw(False)
+    promised(found == pytest.approx(expected, abs=0.1), f"it makes {found:.0f} MW for {expected:.0f}")
+
+
+@open_bug("listed-switch-leaks-into-its-loop")
+def test_an_unrated_switch_that_is_listed_keeps_its_whole_flow(program, tmp_path):
+    switches = [
+        f"inode={one} jnode={other} type=2 rate1={mva}" for one, other, mva in ((1, 2, 0), (1, 3, 65), (3, 2, 65))
+    ]
+    case = FEEDERS | STATION | network(subnode=[f"inode={node} ibus=2" for node in "123"], subswd=switches)
+    (listed := tmp_path / "list.csv").write_text("id,kind,element\nOnly,switch,VL2-Sw-1-2-1\nend,,\n")
+    with published(program, study_of(program, tmp_path, case, "--outages", listed)) as federation:
+        [area] = areas(federation)
+    mw = [each["p_from_mw"] for each in area["branches"] if "Sw" in each["name"]]
+    promised(mw == pytest.approx([0, 0], abs=0.05), f"the rated ones carry {mw} MW")
+
+
+@open_bug("nobody-judges-an-outsiders-end")
+def test_a_tie_to_an_outsider_is_judged_at_both_ends(program, tmp_path):
+    content = raw(
+        network(
+            bus=["ibus=1 baskv=230 ide=3", "ibus=2 baskv=230 area=2 ide=2 vm=0.97"],
+            load=["ibus=1 pl=50"],
+            generator=["ibus=1 pg=50 pt=200 pb=0", "ibus=2 pg=0 pt=200 pb=0 vs=0.97"],
+            acline=["ibus=1 jbus=2 xpu=0.1 bpu=0.6 rate1=40"],
+        )
+    )
+    with imported(program, tmp_path / "whole.raw", content, "--areas", 1) as federation:
+        assert "L-1-2-1" in violated(areas(federation)[0])
+    with own_files(program, tmp_path, {"solo": content}) as centers:
+        replica, watcher = centers["solo"]
+        submitted(watcher.take("1.raw", content))
+        assert replica.outcome(1)["state"] == "published"
+        promised("L-1-2-1" in violated(replica.get("/v1/solutions/1/area")), "its far end's overload is not reported")
