@@ -737,6 +737,7 @@
 - [A new disk took a paused replica's late deadline](snapshots/paused-replica-and-a-new-disk-extend-the-deadline.md)
 - [A paused replica gave a snapshot a new deadline](snapshots/paused-replica-extends-the-deadline.md)
 - [A cut-off center called an overtaken snapshot unreachable](snapshots/refusal-changes-its-reason.md)
+- [A refusal forgets a center that was paused](snapshots/refusal-forgets-a-center-that-was-paused.md)
 - [A refusal forgot the first center to return](snapshots/refusal-forgets-the-first-to-return.md)
 - [A refusal that one replica had shown was pending at its siblings](snapshots/refusal-is-pending-at-a-sibling.md)
 - [A center whose replicas had lost each other was not named](snapshots/refusal-leaves-out-a-center-without-a-majority.md)
@@ -753,6 +754,7 @@
 - [A seal's request overtook a manifest](snapshots/seal-request-overtakes-a-manifest.md)
 - [A senseless file was taken after the refusal](snapshots/senseless-file-is-taken-after-the-refusal.md)
 - [A short stall made a refusal forget the dead center](snapshots/short-stall-makes-a-refusal-forget-the-dead-center.md)
+- [Skipped IDs hold back a complete snapshot](snapshots/skipped-ids-hold-back-a-complete-snapshot.md)
 - [A starved replica kept its work](snapshots/slow-replica-keeps-its-work.md)
 - [A stand-in finds no base case](snapshots/stand-in-finds-no-base-case.md)
 - [Starved replicas refuse snapshots and blame running centers](snapshots/starved-replicas-refuse-and-blame.md)
