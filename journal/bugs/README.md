@@ -103,7 +103,7 @@
 - [Searches of the audit log starved a center](clients/audit-searches-starve-a-center.md)
 - [A blackout raised no alarm](clients/blackout-raises-no-alarm.md)
 - [Buses of one name shared their alarms](clients/buses-of-one-name-share-their-alarms.md)
-- [Cautions count the pieces of a bus](clients/cautions-count-the-pieces-of-a-bus.md): `unsolved_here` and `settled_violation` count a bus once for each side of its rated switches.
+- [Cautions counted the pieces of a bus](clients/cautions-count-the-pieces-of-a-bus.md)
 - [A center named `next` broke the console's studies](clients/center-named-next-breaks-console-studies.md)
 - [Leads on the clients](clients/client-leads.md)
 - [Closing a coupler cleared a low voltage](clients/closing-a-coupler-clears-a-low-voltage.md)

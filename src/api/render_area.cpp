@@ -41,7 +41,7 @@ class AreaWriter {
         readings_(*area.readings),
         settled_(choice.stage == Stage::settled ? settled_outages(solution.assessment) : peer::Assessment()),
         assessment_(choice.stage == Stage::settled ? settled_ : solution.assessment),
-        both_stages_(*area.report),
+        both_stages_(area),
         staged_(solver::by_true_buses(in_stage(area.report, choice.stage, solution.assessment), *area.solver,
                                       *area.readings)),
         report_(*staged_),
@@ -307,7 +307,7 @@ class AreaWriter {
   const grid::Snapshot& readings_;
   peer::Assessment settled_;
   const peer::Assessment& assessment_;  ///< Its outages are those of the chosen stage, as is the report.
-  const solver::AreaReport& both_stages_;
+  const node::AreaRead& both_stages_;
   std::shared_ptr<const solver::AreaReport> staged_;
   const solver::AreaReport& report_;
   std::optional<double> share_;
@@ -359,7 +359,7 @@ std::string render_case(const node::Solution& solution, const node::AreaRead& ar
   title += outage && choice.stage == Stage::settled ? " Its devices have settled." : "";
   title += fmt::format("\nMeasured at {}.", format_time(node::oldest_measurement(solution.record)));
   for (const Caution& caution :
-       cautions_of(solution, *area.report, stored_key(outage, choice.stage, solution.assessment), Fit(), membership)) {
+       cautions_of(solution, area, stored_key(outage, choice.stage, solution.assessment), Fit(), membership)) {
     title += fmt::format("\n{}{}.", caution.message,
                          caution.kind == Caution::Kind::unsolved_here ? ", and stand as isolated" : "");
   }

@@ -104,6 +104,7 @@ void Conductor::invite(ReplicaId delegate, Instant deadline) {
     join.set_forecast_for_us(order_->forecast_for_us());
   }
   join.set_time_left_ms(std::chrono::ceil<std::chrono::milliseconds>(deadline - host_.runtime.now()).count());
+  join.set_is_advisory(!order_->absent().empty());
   join.set_settings(context_.settings_digest());
   if (order_->automatic()) {
     *join.mutable_shared_without() = order_->absent();
@@ -214,6 +215,9 @@ void Conductor::build_stand_ins(const Delegates::Responses& last,
         outlines_[center] = std::move(each.outline);
         own->answer_for(center, each.area_case);
         delegates_.appoint(center, host_.self);
+      }
+      for (const auto& response : last | std::views::values) {
+        start_at_last_voltages(response->last_equivalent(), outlines_);
       }
       confirm_slack_units(std::move(built.to_confirm));
     }

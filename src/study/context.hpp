@@ -31,8 +31,8 @@ struct Context {
   round::ModelCache& model_cache;
   std::function<std::uint64_t()> last_solved;       ///< As in peer::JoinedStudy.
   std::function<peer::Published()> last_published;  ///< Empty before the first solution.
-  /// This center's, in the last solution that was measured by that time.
-  std::function<std::optional<Digest>(std::int64_t time_us)> model_at;
+  /// This center's, in the solutions that may have been the latest at that time. The likeliest is first.
+  std::function<std::vector<Digest>(std::int64_t time_us)> models_at;
   std::function<void(const Study&)> finished;
   Task missed;  ///< Siblings may know more of some study than this replica does.
 };

@@ -31,6 +31,14 @@ bool can_take(const grid::Reading& reading, const grid::Grid& given_for, const g
          (table != grid::Table::dcline || grid::has_dc_end(studied, field, row));
 }
 
+std::optional<std::string> meaning_of(std::string_view rows, const grid::Grid& given_for, const grid::Grid& studied) {
+  try {
+    return grid::write_snapshot(read_forecast(rows, given_for, studied), studied, grid::Coverage::study);
+  } catch (const InputError&) {
+    return std::nullopt;
+  }
+}
+
 }  // namespace
 
 StoredForecast StoredForecast::decode(std::string_view value) {
@@ -62,6 +70,23 @@ grid::Snapshot read_forecast(std::string_view rows, const grid::Grid& given_for,
   return moved.snapshot();
 }
 
+grid::Snapshot read_forecast_for_any(std::string_view rows, std::span<const grid::Grid* const> given_for,
+                                     const grid::Grid& studied) {
+  if (given_for.empty()) {
+    return read_forecast(rows, studied, studied);
+  }
+  const grid::Grid& likeliest = *given_for.front();
+  grid::Snapshot forecast = read_forecast(rows, likeliest, studied);
+  const auto may_differ = [&](const grid::Grid* other) {
+    return other == nullptr || (meaning_of(rows, *other, *other) &&
+                                meaning_of(rows, *other, studied) != meaning_of(rows, likeliest, studied));
+  };
+  if (!forecast.readings.empty() && std::ranges::any_of(given_for.subspan(1), may_differ)) {
+    throw InputError(fmt::format("{}: it is not known which model its numbers are of", file_name));
+  }
+  return forecast;
+}
+
 void refuse_bare_header(std::string_view rows) {
   if (!grid::CsvReader(rows, file_name, {"table", "element", "field", "value"}).next()) {
     throw InputError(
@@ -70,14 +95,8 @@ void refuse_bare_header(std::string_view rows) {
 }
 
 void refuse_ambiguous_forecast(std::string_view rows, const grid::Grid& in_use, const grid::Grid& newest) {
-  const auto meaning_in = [&](const grid::Grid& model) -> std::optional<std::string> {
-    try {
-      return grid::write_snapshot(read_forecast(rows, model, newest), newest, grid::Coverage::study);
-    } catch (const InputError&) {
-      return std::nullopt;
-    }
-  };
-  if (const auto as_newest = meaning_in(newest); as_newest && as_newest != meaning_in(in_use)) {
+  if (const auto as_newest = meaning_of(rows, newest, newest);
+      as_newest && as_newest != meaning_of(rows, in_use, newest)) {
     throw InputError(
         fmt::format("{}: its numbers are other equipment in the newest model than in the latest solution's; give "
                     "names, or send it once the newest model has a solution",

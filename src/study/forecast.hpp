@@ -4,6 +4,7 @@
 // are other equipment.
 
 #include <optional>
+#include <span>
 #include <string>
 #include <string_view>
 
@@ -23,6 +24,11 @@ struct StoredForecast {
 
 /// The readings for the same equipment in the `studied` model. Throws InputError if that model lacks some of it.
 grid::Snapshot read_forecast(std::string_view rows, const grid::Grid& given_for, const grid::Grid& studied);
+
+/// The same for a forecast that was given for one of these models, the likeliest first, or with none for `studied`.
+/// Also throws if another of them is null, or takes the rows for other equipment.
+grid::Snapshot read_forecast_for_any(std::string_view rows, std::span<const grid::Grid* const> given_for,
+                                     const grid::Grid& studied);
 
 /// Throws InputError if the file lacks even the row `end`, which alone takes a forecast back.
 void refuse_bare_header(std::string_view rows);

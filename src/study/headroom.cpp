@@ -7,6 +7,7 @@
 
 #include "study/own_network.hpp"
 #include "study/slack_bound.hpp"
+#include "study/stand_in.hpp"
 #include "study/ward_equivalent.hpp"
 
 namespace tieline::study {
@@ -25,20 +26,35 @@ struct Reserves {
 
   std::vector<Group> absent;
   std::vector<Group> present;
+  double last_slack = 0;
+  /// What the other centers together added to their output, after some outage of the latest solution.
+  double proved_mw = 0;
 
-  /// What the stand-ins give past their told ends, others could give instead, but for those that are `lost`.
+  /// What the stand-ins give, their centers have given before, or others could give, but for those that are `lost`.
   [[nodiscard]] bool cover(double slack, const auto& lost) const {
-    constexpr double least_mw = 1e-3;
-    const auto room = [slack](double end) { return end * slack > 0 ? std::abs(end) - std::abs(slack) : 0; };
-    double spare_mw = least_mw;
+    constexpr double least_mw = 0.1;
+    const double known_slack = std::clamp(slack, std::min(last_slack, 0.0), std::max(last_slack, 0.0));
+    double unproved_mw = std::abs(given_mw(slack) - given_mw(known_slack));
+    double added_mw = given_mw(slack) - given_mw(last_slack);
+    for (auto group = present.begin(); unproved_mw > least_mw && group != present.end(); ++group) {
+      const double room = group->end * slack > 0 && !lost(*group) ? std::abs(group->end) - std::abs(slack) : 0;
+      const double spare_mw = group->share_mw * std::max(room, 0.0);
+      unproved_mw -= spare_mw;
+      const auto on_its_side = [&](double each) { return group->end * each > 0 ? each : 0; };
+      added_mw += group->generator ? -spare_mw : group->share_mw * (on_its_side(slack) - on_its_side(last_slack));
+    }
+    return unproved_mw <= least_mw || (slack > 0 && added_mw < proved_mw);
+  }
+
+  /// By the stand-ins.
+  [[nodiscard]] double given_mw(double slack) const {
+    double sum_mw = 0;
     for (const Group& group : absent) {
-      const double left = room(group.end);
-      spare_mw += group.share_mw * (left > 0 ? left : std::max(-std::abs(group.end), left * share_going_on(group.end)));
+      const double end = group.end * slack > 0 ? std::abs(group.end) : 0;
+      const double past = std::abs(slack) - end;
+      sum_mw += group.share_mw * (past > 0 ? end + std::min(end, past * share_going_on(end)) : std::abs(slack));
     }
-    for (auto group = present.begin(); spare_mw <= 0 && group != present.end(); ++group) {
-      spare_mw += lost(*group) ? 0 : group->share_mw * std::max(room(group->end), 0.0);
-    }
-    return spare_mw > 0;
+    return std::copysign(sum_mw, slack);
   }
 };
 
@@ -131,6 +147,50 @@ std::map<std::uint32_t, Reserves> reserves_of(const Inputs& own, const peer::Stu
   return reserves;
 }
 
+/// The output that an outage of own units took from the latest solution, less all that the other own units could add.
+double proved_by(const grid::Outage& outage, const Reserves& island, double slack) {
+  /// The network's losses may have fallen, and made up the rest.
+  constexpr double least_share_replaced = 0.95;
+  double proved_mw = 0;
+  for (std::size_t next = 0; next < island.present.size(); next += 2) {
+    const Reserves::Group& up = island.present[next];
+    const double moved = std::min(std::max(slack, island.present[next + 1].end), up.end);
+    proved_mw += std::ranges::count(outage.generators, up.generator.value()) > 0
+                     ? least_share_replaced * (up.output_mw + up.share_mw * moved)
+                     : -up.share_mw * (up.end - moved);
+  }
+  return proved_mw;
+}
+
+/// What the other centers gave together says nothing of the absent ones, once a present one has other readings.
+void recall(const LastSolution& last, const peer::BaseResult& base, bool others_changed,
+            std::map<std::uint32_t, Reserves>& reserves) {
+  std::map<std::uint32_t, Reserves> before;
+  std::vector<const grid::Outage*> replaced;
+  if (last.inputs && !others_changed) {
+    before = reserves_of(*last.inputs, {}, last.base, {});
+    const solver::AreaSolver& solver = *last.inputs->solver;
+    for (std::size_t place = 0; place < solver.keys().size(); ++place) {
+      if (const grid::Outage& outage = solver.model().outages.at(place);
+          !outage.generators.empty() && outage.further.empty() && last.plainly_solved.contains(solver.keys()[place])) {
+        replaced.push_back(&outage);
+      }
+    }
+  }
+  for (const auto& [number, slack] : shared_base_slacks(last.area)) {
+    const peer::Island& island = last.base.islands().at(static_cast<int>(number));
+    for (auto& [place, now] : reserves) {
+      const peer::Island& studied = base.islands(static_cast<int>(place));
+      now.last_slack = overlap(island, studied) ? slack : now.last_slack;
+      if (std::ranges::equal(island.ties(), studied.ties())) {
+        for (const grid::Outage* outage : replaced) {
+          now.proved_mw = std::max(now.proved_mw, proved_by(*outage, before.at(number), slack));
+        }
+      }
+    }
+  }
+}
+
 }  // namespace
 
 double share_going_on(double told) {
@@ -140,10 +200,11 @@ double share_going_on(double told) {
 
 Doubts on_doubtful_headroom(const Inputs& own, const peer::StudyInputs& all, const peer::BaseResult& base,
                             const solver::PerCenter<peer::Equivalent>& others, const peer::Assessment& estimate,
-                            const solver::AreaRecord& record) {
+                            const solver::AreaRecord& record, const LastSolution& last) {
   Doubts doubts;
   if (own.solver->physics().slack == SlackRule::shared) {
-    const std::map<std::uint32_t, Reserves> reserves = reserves_of(own, all, base, others);
+    std::map<std::uint32_t, Reserves> reserves = reserves_of(own, all, base, others);
+    recall(last, base, last.have_others_changed(own, all), reserves);
     for (const auto& [island, slack] : shared_base_slacks(record.results)) {
       doubts.base_case |= !reserves.at(island).cover(slack, [](const auto&) { return false; });
     }

@@ -1,12 +1,13 @@
 #pragma once
 
 // An equivalent tells where its freest unit's headroom ends, rounded down to a power of two. Only twice that proves a
-// shortfall, so a stand-in has twice that. An estimate that could not do without the second half proves nothing.
+// shortfall, so a stand-in has twice that. But that unit may be small and the rest nearly full, so an estimate stands
+// only on headroom that the absent centers showed in the latest solution, or that the present ones have to spare.
 
 #include <set>
 
 #include "solver/results/results.hpp"
-#include "study/inputs.hpp"
+#include "study/last_solution.hpp"
 
 namespace tieline::study {
 
@@ -24,6 +25,6 @@ struct Doubts {
 /// What is solved only by headroom which the absent centers may lack.
 Doubts on_doubtful_headroom(const Inputs& own, const peer::StudyInputs& all, const peer::BaseResult& base,
                             const solver::PerCenter<peer::Equivalent>& others, const peer::Assessment& estimate,
-                            const solver::AreaRecord& record);
+                            const solver::AreaRecord& record, const LastSolution& last);
 
 }  // namespace tieline::study

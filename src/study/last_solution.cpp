@@ -5,6 +5,7 @@
 #include <map>
 #include <set>
 
+#include "base/malformed.hpp"
 #include "grid/model/fields.hpp"
 #include "proto/stored.pb.h"
 #include "solver/results/packed_results.hpp"
@@ -74,6 +75,8 @@ LastSolution unpack(LastSolution last, CenterId self, const Blob& assessment, co
     }
     if (outage.islanding()) {
       last.outages[solver::OutageKey{outage.key()}].split = solver::Recollection::Split();
+    } else if (is_solved(outage)) {
+      last.plainly_solved.insert(solver::OutageKey{outage.key()});
     }
     if (const auto& stage = is_solved(outage) ? outage.settled() : outage;
         stage.no_solution() == peer::REASON_COLLAPSE) {
@@ -84,6 +87,9 @@ LastSolution unpack(LastSolution last, CenterId self, const Blob& assessment, co
   solver::unpack(*own.content, last.assessment, results);
   for (const center::OutageFindings& findings : solver::all_findings(results)) {
     const solver::OutageKey key{findings.key()};
+    if (findings.dark_buses() > 0 || !findings.moves().empty()) {
+      last.plainly_solved.erase(key);
+    }
     if (const auto found = last.outages.find(key); found != last.outages.end() && found->second.split) {
       solver::Recollection::Split& split = found->second.split.value();
       split.dark_buses += findings.dark_buses();
@@ -98,6 +104,8 @@ LastSolution unpack(LastSolution last, CenterId self, const Blob& assessment, co
       last.took_slack_in.insert(island.island());
     }
   }
+  require(last.base.ParseFromString(results.base_result()), "stored results have a base case");
+  last.area.mutable_islands()->Swap(results.mutable_islands());
   return last;
 }
 
@@ -158,16 +166,20 @@ bool LastSolution::keeps_slack_unit(const Inputs& now, const peer::Island& islan
   return island.members().empty() || pmax <= last_pmax;
 }
 
+bool LastSolution::have_others_changed(const Inputs& inputs_now, const peer::StudyInputs& all) const {
+  const auto was_published = [&](const peer::SealedArea& each) {
+    return each.submission() == inputs_now.names.submission() ||
+           std::ranges::count(record.areas(), each.submission(), &peer::SealedArea::submission) > 0;
+  };
+  return !all.forecasts_given_at_us().empty() || !std::ranges::all_of(all.areas(), was_published);
+}
+
 Likeness LastSolution::likeness_to(const Inputs& own, const peer::StudyInputs& all,
                                    const peer::Assessment& estimate) const {
-  const auto was_published = [&](const peer::SealedArea& area) {
-    return area.submission() == own.names.submission() ||
-           std::ranges::count(record.areas(), area.submission(), &peer::SealedArea::submission) > 0;
-  };
   if (!inputs || largest_change(*inputs, own) >= least_change) {
     return Likeness::none;
   }
-  if (all.forecasts_given_at_us().empty() && std::ranges::all_of(all.areas(), was_published)) {
+  if (!have_others_changed(own, all)) {
     return Likeness::same_inputs;
   }
   return has_same_flows(assessment, estimate) ? Likeness::same_flows : Likeness::none;

@@ -23,10 +23,13 @@ enum class Likeness : std::uint8_t {
 struct LastSolution {
   peer::Assessment assessment;
   peer::Published record;
+  peer::BaseResult base;
+  center::AreaResults area;                                           ///< Only its islands.
   std::shared_ptr<const Inputs> inputs;                               ///< This center's, if they could be read.
   std::map<solver::OutageKey, solver::Recollection::Outage> outages;  ///< Of this center.
   std::map<solver::OutageKey, double> margins;  ///< Of its outages that collapsed, in either stage.
   std::set<std::uint32_t> took_slack_in;        ///< The islands in which one of its units took all.
+  std::set<solver::OutageKey> plainly_solved;   ///< Its outages that split nothing and fired no scheme here.
 
   /// For a study with that base case, allowing for the change of this center's load since. Another present
   /// center's change cannot be allowed for, so no split is recalled then. A collapse is recalled only if
@@ -36,6 +39,7 @@ struct LastSolution {
                                                                                       bool others_changed) const;
   /// This center's response to `same_slack_unit` of peer::StudyRequest.
   [[nodiscard]] bool keeps_slack_unit(const Inputs& now, const peer::Island& island) const;
+  [[nodiscard]] bool have_others_changed(const Inputs& inputs_now, const peer::StudyInputs& all) const;
   /// Of the others' readings, only their digests and the ties tell.
   [[nodiscard]] Likeness likeness_to(const Inputs& own, const peer::StudyInputs& all,
                                      const peer::Assessment& estimate) const;

@@ -7,6 +7,7 @@
 #include "solver/switched_solver.hpp"
 #include "study/forecast.hpp"
 #include "study/headroom.hpp"
+#include "study/last_state.hpp"
 #include "study/slack_bound.hpp"
 
 namespace tieline::study {
@@ -115,31 +116,51 @@ void Participant::open(const Duty& join, const Notes::Forecast& forecast) {
       excuse(join, Lack::other);
       return;
     }
-    std::optional<Digest> model = forecast ? StoredForecast::decode(forecast->value()).model : std::nullopt;
-    if (forecast && !model) {
-      model = context_.model_at(static_cast<std::int64_t>(forecast->version()));
+    std::vector<Digest> models;
+    if (forecast) {
+      const std::optional<Digest> known = StoredForecast::decode(forecast->value()).model;
+      models = known ? std::vector{*known} : context_.models_at(static_cast<std::int64_t>(forecast->version()));
     }
-    if (!model || model->bytes() == stored->names.model()) {
-      prepare(join, forecast, stored, stored->solver);
+    load_models(join, models, {}, [=, this](Models loaded) { prepare(join, forecast, stored, std::move(loaded)); });
+  };
+  const auto go_on = [this, snapshot, compute](std::shared_ptr<const LastSolution> last) {
+    last_ = std::move(last);
+    load_inputs(context_, delegates_.scope(), snapshot, compute);
+  };
+  join->common().study().join().is_advisory() ? load_last_solution(context_, delegates_.scope(), go_on, lost_)
+                                              : go_on(nullptr);
+}
+
+void Participant::load_models(const Duty& join, const std::vector<Digest>& names, Models loaded,
+                              const std::function<void(Models)>& done) {
+  if (loaded.size() == names.size()) {
+    done(std::move(loaded));
+    return;
+  }
+  context_.model_cache.load_to_read(names[loaded.size()], delegates_.scope().guard([=, this](auto solver) {
+    if (!solver && loaded.empty()) {
+      excuse(join, Lack::other);
       return;
     }
-    context_.model_cache.load_to_read(*model, delegates_.scope().guard([=, this](auto solver) {
-      solver ? prepare(join, forecast, stored, std::move(solver)) : excuse(join, Lack::other);
-    }));
-  };
-  load_inputs(context_, delegates_.scope(), snapshot, compute);
+    Models more = loaded;
+    more.push_back(std::move(solver));
+    load_models(join, names, std::move(more), done);
+  }));
 }
 
 void Participant::prepare(const Duty& join, const Notes::Forecast& forecast, std::shared_ptr<const Inputs> stored,
-                          std::shared_ptr<const solver::AreaSolver> forecast_model) {
-  const auto work = [stored = std::move(stored), forecast, forecast_model = std::move(forecast_model), order = order_] {
+                          Models forecast_models) {
+  const auto work = [stored = std::move(stored), forecast, models = std::move(forecast_models), order = order_,
+                     last = last_] {
+    std::vector<const grid::Grid*> grids(models.size());
+    std::ranges::transform(models, grids.begin(),
+                           [](const auto& each) { return each ? &each->model().grid : nullptr; });
     Inputs inputs = *stored;
     peer::JoinedStudy content;
     try {
-      const grid::Snapshot expected = forecast
-                                          ? read_forecast(StoredForecast::decode(forecast->value()).rows,
-                                                          forecast_model->model().grid, inputs.solver->model().grid)
-                                          : grid::Snapshot();
+      const grid::Snapshot expected = forecast ? read_forecast_for_any(StoredForecast::decode(forecast->value()).rows,
+                                                                       grids, inputs.solver->model().grid)
+                                               : grid::Snapshot();
       if (!expected.readings.empty()) {
         inputs.lay_over(expected);
         content.set_forecast_given_at_us(static_cast<std::int64_t>(forecast->version()));
@@ -149,7 +170,7 @@ void Participant::prepare(const Duty& join, const Notes::Forecast& forecast, std
       return Opened();
     }
     inputs.solver = solver::fork(*inputs.solver, chosen_in(order));
-    auto area_case = inputs.solver->open(inputs.readings);
+    auto area_case = last ? open_at_last_state(inputs, *last) : inputs.solver->open(inputs.readings);
     declare_plain_span(grid::with_readings(inputs.solver->model().grid, inputs.readings), content);
     return Opened{share(std::move(inputs)), std::move(area_case), std::move(content)};
   };
@@ -248,10 +269,11 @@ void Participant::take_base(const Duty& duty) {
   if (!base.all_outages() && !order_) {
     return;
   }
-  if (base.delegates().size() == host_.membership.centers.size()) {
+  if (last_ || base.delegates().size() == host_.membership.centers.size()) {
     begin_outages(base);
     return;
   }
+  // A conductor of release 0.7.0 has not said that the study is advisory.
   const auto go_on = [this, kept = duty.keep(base)](auto last) {
     last_ = std::move(last);
     begin_outages(*kept);
@@ -374,7 +396,7 @@ void Participant::assess(Delegates::Responses responses) {
         center::StudyOutcome outcome;
         if (last) {
           const Doubts doubts =
-              on_doubtful_headroom(*inputs, all, *base, equivalents_in(equivalents), assessment, record);
+              on_doubtful_headroom(*inputs, all, *base, equivalents_in(equivalents), assessment, record, *last);
           const Likeness likeness = last->likeness_to(*inputs, all, assessment);
           withhold_estimates(last->assessment, likeness, doubts.stages, assessment, record.results);
           if (doubts.base_case && likeness == Likeness::none) {

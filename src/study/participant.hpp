@@ -54,8 +54,12 @@ class Participant {
 
   void open_with_forecast(const Duty& join, Notes& forecasts, std::int64_t time_us);
   void open(const Duty& join, const Notes::Forecast& forecast);
+  using Models = std::vector<std::shared_ptr<const solver::AreaSolver>>;
+  /// Any but the first is null if it is out of reach.
+  void load_models(const Duty& join, const std::vector<Digest>& names, Models loaded,
+                   const std::function<void(Models)>& done);
   void prepare(const Duty& join, const Notes::Forecast& forecast, std::shared_ptr<const Inputs> stored,
-               std::shared_ptr<const solver::AreaSolver> forecast_model);
+               Models forecast_models);
   void joined(const Duty& join, Opened opened);
   void excuse(const Duty& join, Lack lack);
   void await_end();

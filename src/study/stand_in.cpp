@@ -7,6 +7,7 @@
 
 #include "base/malformed.hpp"
 #include "solver/area/network.hpp"
+#include "solver/area/starts.hpp"
 #include "solver/islands/parts.hpp"
 #include "solver/islands/shared_circuits.hpp"
 
@@ -193,6 +194,29 @@ void state_as_neighbours_do(const solver::PerCenter<peer::Outline>& present, con
 }
 
 }  // namespace
+
+// The solver starts an X-node at the mean of what its two owners state.
+void start_at_last_voltages(const peer::LastEquivalent& last, solver::PerCenter<peer::Outline>& outlines) {
+  std::map<std::uint32_t, std::pair<double, double>> voltages;
+  for (const peer::Equivalent* island : islands_of(last.equivalent())) {
+    for (int tie = 0; island->has_island() && tie < island->outline().halves_size(); ++tie) {
+      const double rotation_rad = last.base().islands().at(static_cast<int>(island->island())).rotation_rad();
+      voltages[island->outline().halves(tie).id()] = {island->voltages().at(2 * tie) + rotation_rad,
+                                                      island->voltages().at(2 * tie + 1)};
+    }
+  }
+  for (peer::Outline& outline : outlines | std::views::values) {
+    for (int tie = 0; tie < std::min(outline.halves_size(), outline.stored_voltages_size() / 2); ++tie) {
+      const auto found = voltages.find(outline.halves(tie).id());
+      // An area that starts from its model may have its angles on another reference.
+      if (found != voltages.end() &&
+          std::abs(found->second.first - outline.stored_voltages(2 * tie)) < solver::least_change_of_reference_rad) {
+        outline.set_stored_voltages(2 * tie, found->second.first);
+        outline.set_stored_voltages(2 * tie + 1, found->second.second);
+      }
+    }
+  }
+}
 
 bool overlap(const peer::Island& a, const peer::Island& b) {
   return !a.de_energised() && !b.de_energised() &&

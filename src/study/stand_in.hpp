@@ -36,6 +36,9 @@ StandIns stand_ins(const solver::PerCenter<peer::LastEquivalent>& absent,
                    const solver::PerCenter<peer::Outline>& present, const peer::Assessment& solution, Physics physics,
                    Capacitors capacitors);
 
+/// Has the base case start with the absent center's ties as they were. See last_state.hpp.
+void start_at_last_voltages(const peer::LastEquivalent& last, solver::PerCenter<peer::Outline>& outlines);
+
 /// No equivalent tells its center's load or largest unit, so a stand-in's `answer` about an outage must not either.
 void open_survey_bounds(const peer::Question& question, peer::Answer& answer);
 

@@ -21,26 +21,41 @@ constexpr Duration pause_without_majority = std::chrono::milliseconds(250);
 constexpr Duration advisory_review_period = std::chrono::milliseconds(100);
 constexpr int reviewed_in_a_period = 256;
 
-/// By bisection, since solutions are nearly always measured in order.
-std::optional<Digest> model_at(const ledger::Ledger& ledger, CenterId center, std::int64_t time_us) {
-  std::optional<Digest> model;
-  for (ledger::Slot low = 0, high = ledger.position(); low < high;) {
+/// The center's part in the last solution before `slot`, which it moves to that solution, but not below `first`.
+std::optional<peer::SealedArea> area_before(const ledger::Ledger& ledger, CenterId center, ledger::Slot first,
+                                            ledger::Slot& slot) {
+  peer::Record record;
+  while (slot > first && !record.has_published()) {
+    record = ledger.entries(--slot, 1).at(0).record;
+  }
+  const auto& areas = record.published().areas();
+  const auto own = std::ranges::find(areas, raw(center), &peer::SealedArea::center);
+  return own == areas.end() ? std::nullopt : std::optional(*own);
+}
+
+/// The ledger has only times of measurement. These are nearly always in order, but a solution that was measured by
+/// that time may have been published after it.
+std::vector<Digest> models_at(const ledger::Ledger& ledger, CenterId center, std::int64_t time_us) {
+  constexpr int most_late_solutions = 256;
+  ledger::Slot low = 0;
+  for (ledger::Slot high = ledger.position(); low < high;) {
     const ledger::Slot middle = std::midpoint(high, low);
     ledger::Slot slot = middle;
-    peer::Record record;
-    while (slot > low && !record.has_published()) {
-      record = ledger.entries(--slot, 1).at(0).record;
-    }
-    const auto& areas = record.published().areas();
-    const auto own = std::ranges::find(areas, raw(center), &peer::SealedArea::center);
-    if (own != areas.end() && own->measured_at_us() > time_us) {
+    if (const auto own = area_before(ledger, center, low, slot); own && own->measured_at_us() > time_us) {
       high = slot;
     } else {
       low = middle;
-      model = own == areas.end() ? model : Digest::from_bytes(own->model());
     }
   }
-  return model;
+  std::vector<Digest> models;
+  for (int late = 0; late <= most_late_solutions; ++late) {
+    const auto own = area_before(ledger, center, 0, low);
+    if (const std::optional<Digest> model = own ? Digest::from_bytes(own->model()) : std::nullopt;
+        model && std::ranges::count(models, *model) == 0) {
+      models.push_back(*model);
+    }
+  }
+  return models;
 }
 
 class ReplicaStudies final : public Studies {
@@ -154,8 +169,8 @@ class ReplicaStudies final : public Studies {
                   const std::optional<ledger::Entry> latest = ledger.latest_published();
                   return latest ? latest->record.published() : peer::Published();
                 },
-            .model_at = [this, &ledger = setup.ledger](
-                            std::int64_t time_us) { return model_at(ledger, host_.self.center, time_us); },
+            .models_at = [this, &ledger = setup.ledger](
+                             std::int64_t time_us) { return models_at(ledger, host_.self.center, time_us); },
             .finished = [this](const Study& study) { tell_readers(study); },
             .missed = [this] { lookup_.catch_up_soon(); }};
   }

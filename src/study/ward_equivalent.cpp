@@ -31,6 +31,8 @@ constexpr double least_share_of_a_line = 1e-4;
 constexpr double least_share_of_a_capacitor = 1e-2;
 /// Keeps together what the equivalent says is connected.
 constexpr double least_susceptance_pu = 1e-2;
+/// A stiffness further below zero is that of a plant behind a series capacitor.
+constexpr double most_charging_pu = 1;
 /// Stands for an unlimited range, since a unit's headroom is its PMAX less its output, and both must be finite here.
 constexpr double farthest_reference_slack = 16;
 
@@ -115,7 +117,7 @@ class WardEquivalent {
       if (half(ties.front()).reaches_unit()) {
         // Its load is not known, so no other piece may take it for a minor part.
         grid_.buses[first_bus_ + ties.front()].impedance_load_mw = unlimited;
-        add_condensers(ties);
+        add_condensers(ties, capacitors);
         slack == SlackRule::shared ? add_sharing_units(ties) : add_slack_unit(ties);
       }
       has_capacitors ? add_compensated_lines(ties) : add_lines(ties);
@@ -177,13 +179,15 @@ class WardEquivalent {
             "an equivalent has numbers");
   }
 
-  void add_condensers(std::span<const int> ties) {
+  void add_condensers(std::span<const int> ties, Capacitors capacitors) {
     for (const int tie : ties) {
       double stiffness = 0;
       for (const int other : ties) {
         stiffness += jacobian_[2 * tie + 1][2 * other + 1] * grid_.buses[first_bus_ + other].vm_pu;
       }
-      if (equivalent_.holds_voltage() && stiffness > least_susceptance_pu) {
+      const bool is_behind_capacitor = capacitors == Capacitors::kept &&
+                                       std::max(stiffness, jacobian_[2 * tie + 1][2 * tie + 1]) < -most_charging_pu;
+      if (equivalent_.holds_voltage() && (stiffness > least_susceptance_pu || is_behind_capacitor)) {
         const grid::Bus bus = grid_.buses[first_bus_ + tie];
         const BusIndex behind = add_bus(grid_, bus.vm_pu, bus.va_deg, grid::BusType::pv);
         add_unit(grid_, behind, true);

@@ -133,7 +133,7 @@ def test_a_load_drifts_without_a_new_model(program, tmp_path, by_admittance):
     promised(len(models) == 1, f"three cycles have {len(models)} models")
 
 
-@pytest.mark.parametrize("rating", [trigger(900, bug=open_bug("cautions-count-the-pieces-of-a-bus")), control(0)])
+@pytest.mark.parametrize("rating", [900, 0], ids=["trigger", "control"])
 def test_a_caution_counts_a_bus_once_across_a_rated_switch(program, tmp_path, rating):
     case = changed(changed(FEEDERS | STATION, "subswd", f"rate1={rating}"), "acline", "stat=0", 0)
     case["load"].append(record("ibus=1 pl=500"))

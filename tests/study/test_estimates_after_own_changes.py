@@ -72,7 +72,7 @@ def test_a_base_case_that_lacks_headroom_does_not_look_secure(stage, more_mw):
     scene.submit(2)
     assert scene[1].outcome(scene.last)["reason"] == "shortfall"
     assert study.get("reason") == "shortfall" or "BASE CASE" in study["area"]["cautions"][0]["message"]
-    assert estimate(scene, "bus,2,pd,240")["area"]["cautions"] == []
+    assert estimate(scene, "bus,2,pd,240", "gen,1,pmax,250")["area"]["cautions"] == []
 
 
 @pytest.mark.parametrize("owner", [1, 3], ids=["a redispatch that no tie shows", "a third center's unit"])

@@ -6,7 +6,7 @@ from collections import Counter
 from contextlib import contextmanager
 
 import pytest
-from open_bugs import open_bug, promised
+from open_bugs import promised
 from studying import HEADER, done, with_rows
 
 from harness.federation import split
@@ -66,19 +66,19 @@ def test_an_estimate_of_a_published_snapshot_contradicts_nothing_and_withholds_l
 
 @pytest.mark.parametrize(
     "seed",
-    [79, 1119],
-    ids=["a tie to a dead bus", "capacitors that hide the base case"],
+    [79, 1119, 1221, 20107],
+    ids=[
+        "a tie to a dead bus",
+        "capacitors that hide the base case",
+        "ties that are series capacitors",
+        "a second state",
+    ],
 )
 def test_the_base_case_is_kept(program, tmp_path, seed):
     with running(program, tmp_path, seed, "shared") as federation:
         federation.publish(1, federation.snapshot_files(1), federation.replicas)
         for state in estimates(federation, Counter()):
             expect_same_ties(federation.replicas[0], state)
-
-
-@open_bug("advisory-finds-another-base-state")
-def test_the_base_case_is_kept_where_the_ties_are_series_capacitors(program, tmp_path):
-    test_the_base_case_is_kept(program, tmp_path, 1221)
 
 
 @pytest.mark.parametrize(

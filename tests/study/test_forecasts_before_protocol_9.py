@@ -5,7 +5,6 @@ from datetime import UTC, datetime, timedelta
 from types import SimpleNamespace
 
 import pytest
-from open_bugs import open_bug, promised
 from scene import TOWN, Scene, rows_text, with_table, write_study
 from studying import tomorrow
 from test_study_inputs import BARN, HEADER, HOMES, flows_mw, forecast
@@ -24,7 +23,7 @@ def ago(seconds):
     return (datetime.now(UTC) - timedelta(seconds=seconds)).strftime("%Y-%m-%dT%H:%M:%SZ")
 
 
-def expect_the_same_load_in_a_new_model(town, is_earlier, meanwhile=lambda: None):
+def forecast_and_revise(town, is_earlier, meanwhile):
     evening = tomorrow()
     town.publish(measured_at=ago(20))
     exported_at = ago(10)
@@ -32,8 +31,12 @@ def expect_the_same_load_in_a_new_model(town, is_earlier, meanwhile=lambda: None
     meanwhile()
     town.revise(2, with_table("load", [HEADER, "Mill,Vale,1,0", HOMES, BARN]))
     town.publish(measured_at=exported_at if is_earlier else None)
-    flows = flows_mw(town.study(2, forecast_for=evening))
-    promised(flows == {"North": 40, "South": 40, "Lane": 70}, flows)
+    return evening
+
+
+def expect_the_same_load_in_a_new_model(town, is_earlier, meanwhile=lambda: None):
+    evening = forecast_and_revise(town, is_earlier, meanwhile)
+    assert flows_mw(town.study(2, forecast_for=evening)) == {"North": 40, "South": 40, "Lane": 70}
 
 
 @pytest.mark.parametrize("is_earlier", [False, True])
@@ -60,7 +63,16 @@ def test_the_last_release_reads_it_after_a_rollback(program, released, tmp_path)
         assert flows_mw(town.study(2, forecast_for=evening))["Lane"] == 70
 
 
-@pytest.mark.parametrize("is_earlier", [False, pytest.param(True, marks=open_bug("old-forecast-takes-a-later-model"))])
-def test_one_that_the_last_release_took_stays_with_its_load(program, released, tmp_path, is_earlier):  # noqa: F811
+def test_one_that_the_last_release_took_stays_with_its_load(program, released, tmp_path):  # noqa: F811
     with town_on(released, tmp_path) as town:
-        expect_the_same_load_in_a_new_model(town, is_earlier, lambda: install(town.federation, town[2], program))
+        expect_the_same_load_in_a_new_model(town, False, lambda: install(town.federation, town[2], program))
+
+
+def test_one_that_the_last_release_took_is_refused_if_it_may_mean_two_loads(program, released, tmp_path):  # noqa: F811
+    with town_on(released, tmp_path) as town:
+        evening = forecast_and_revise(town, True, lambda: install(town.federation, town[2], program))
+        study = town.study(2, forecast_for=evening)
+        assert study.get("reason") == "bad_readings"
+        assert "must be given again" in str(study)
+        assert forecast(town, evening, "load,3,p,70").status == 200
+        assert flows_mw(town.study(2, forecast_for=evening)) == {"North": 40, "South": 40, "Lane": 70}

@@ -63,6 +63,8 @@ def test_rounded_headroom_is_no_shortfall_and_a_known_one_is_not_estimated(stage
 def test_a_reference_unit_with_no_output_keeps_all_its_headroom(stage):
     scene = stage(chain([Unit(1, 150, 300), Unit(3, 0, 200)], (0, 150, 0), reference=3), ["Unit,generator,1"])
     scene.publish()
+    assert verdicts(estimate(scene, "bus,2,pd,199.5")) == ["undetermined"], "only 150 MW are proved, and no shortfall"
+    scene.publish({1: ["bus,2,pd,199.5"]})
     assert verdicts(estimate(scene, "bus,2,pd,199.5")) == []
 
 

@@ -21,7 +21,6 @@ def test_an_outage_that_lacks_headroom_is_not_estimated(stage):
     assert verdicts(estimate(scene, *heavier, "gen,2,pmax,220")) == [], "the asker's own headroom covers the doubt"
 
 
-@open_bug("advisory-misses-a-hidden-limit")
 def test_a_shortfall_is_not_missed_where_only_a_small_unit_has_the_told_headroom(stage):
     units = [Unit(1, 50, 400), Unit(2, 100, 100), Unit(3, 850, 900), Unit(3, 40, 100)]
     scene = stage(chain(units, (0, 150, 890), reference=3), ["Unit,generator,1"])
@@ -29,7 +28,29 @@ def test_a_shortfall_is_not_missed_where_only_a_small_unit_has_the_told_headroom
     scene.publish({1: heavier})
     assert [outage["reason"] for outage in scene.read(1)["no_solution"]] == ["shortfall"]
     scene.publish()
-    promised(verdicts(estimate(scene, *heavier)), "110 MW of headroom have made up for 200 MW")
+    assert verdicts(estimate(scene, *heavier)) == ["undetermined"], "110 MW of headroom have made up for 200 MW"
+    assert verdicts(estimate(scene, "gen,1,pg,40", "bus,2,pd,140")) == [], "the absent center has made up for 50 MW"
+
+
+def test_a_base_case_that_needs_a_small_units_headroom_of_all_does_not_look_secure(stage):
+    scene = stage(chain([Unit(1, 200, 200), Unit(3, 850, 900), Unit(3, 40, 100)], (0, 200, 890), reference=3), [])
+    scene.publish()
+    study = estimate(scene, "bus,2,pd,350")
+    scene.submit(2)
+    assert scene[1].outcome(scene.last)["reason"] == "shortfall"
+    assert any("BASE CASE" in caution["message"] for caution in study["area"]["cautions"])
+
+
+@open_bug("advisory-misses-a-hidden-limit")
+def test_a_collapse_that_the_absent_plants_reactive_limit_causes_is_not_missed(stage):
+    buses = [Bus(1, REFERENCE), Bus(1, pd=100, qd=10), Bus(2, PV, pd=10)]
+    units = [Unit(1, 100, 2000, qmax=2000), Unit(3, 10, 10, qmax=40)]
+    scene = stage(Network(buses, units, [Line(x=0.01), Line(x=0.3), Line(2, 3, 0.05)]), ["Line,branch,1"])
+    heavier = ["bus,2,pd,230", "gen,1,pg,230"]
+    scene.publish({1: heavier})
+    assert [outage["reason"] for outage in scene.read(1)["no_solution"]] == ["collapse"]
+    scene.publish()
+    promised(verdicts(estimate(scene, *heavier)), "40 Mvar have held the voltage")
 
 
 def test_the_trip_of_the_unit_that_took_the_slack_is_noticed(stage):

@@ -1,12 +1,15 @@
-# Cautions count the pieces of a bus
+# Cautions counted the pieces of a bus
 
-> `unsolved_here` and `settled_violation` count a bus once for each side of its rated switches.
+`cautions-count-the-pieces-of-a-bus`, found by a model tester of the clients.
 
-Open. Found by a model tester of the clients and connectors.
+**How it showed.** A rating on a closed switch changed `unsolved_here` from 1 bus to 2. In a random network it changed
+`settled_violation` from 44 to 82, with the same lists.
 
-**How it showed.** A rating that no flow came near changed `unsolved_here` from 1 bus to 2. In random networks it
-changed `settled_violation` from 44 to 82, with the same lists.
+**Cause.** The cautions counted in the solver's report, which cuts a bus at each rated switch.
 
-**Cause.** `cautions.cpp` counts in the report by pieces, and not by true buses.
+**Fix.** Both count true buses, as the lists do.
 
-**Test.** `tests/importer/test_namesakes_and_mixed_loads.py`, marked with this name.
+**Cost and limits.** A read of a settled solution copies its report once for each stage. The view of a single outage
+still counts its settled violations by pieces, since its report has only their number.
+
+**Test.** `tests/importer/test_namesakes_and_mixed_loads.py`, for `unsolved_here`.

@@ -9,9 +9,19 @@ were `estimated`. With twice the load, one of 15,000 solved outages was a `short
 of 100 MW give the same as units at 360 of 900 and 40 of 100, with 110 and 600 MW of headroom. Reactive reserves do not
 show at all.
 
-**Fix.** None. Two areas with one equivalent differ in the verdict, so no estimate is right for both unless more
-crosses. The only sound rule withholds every outage that asks more of the absent center than the last solution did,
-which is most of them whenever load rises. The rule of `advisory-misses-a-shortfall` was tried on these, and leaves the
-counts above.
+**Fix, for active power.** The freest unit may be tiny, so an equivalent proves no headroom at all. Half of the told
+range was trusted, and now none is. An estimate stands if the present centers could give all that the stand-ins give. It
+also stands if the latest solution made up for as large a loss of the asker's units, and no other center has changed.
 
-**Test.** `tests/study/test_what_estimates_miss.py`, which is expected to fail.
+**Cost.** Where the present centers have no headroom, a change of readings leaves most outages `undetermined`. Two tests
+expected good news that nobody could know, and now expect that verdict or give the asker headroom. With 30% more load at
+the asker in 72 random networks, misjudged shortfalls fell from 7 to none. The solved outages that became `undetermined`
+rose from 1.1% to 9.4%.
+
+**Still open.** Reactive limits have no fix. A plant that makes 10 Mvar has the same equivalent with a QMAX of 40 or
+2,000, and the last solution has the same verdicts. With more load only the first collapses. So a rule that is right for
+both withholds every outage that draws more reactive power from the absent center, which leaves no study. A third
+center's spare headroom is still read from its equivalent. Trusting none of it would leave a small asker no estimate,
+and asking for it would let more cross.
+
+**Test.** `tests/study/test_what_estimates_miss.py`. Its test of a reactive limit is expected to fail.

@@ -9,9 +9,12 @@ than the forecast.
 
 **Fix.** It is always stored, in a title row that 0.7.0 skips. That replaces the form of protocol 9.
 
-**Cost and limits.** A replica of 0.7.0 takes a repeat of such a forecast, with the same rank, for overtaken. Still open
-for a forecast that 0.7.0 took: its note has only a time, and the ledger records no time of a registration or
-publication. Both orders of events leave the same records, and mean different loads. Refusing both would fail every
-forecast by number that was rightly given after a new model.
+**Cost and limits.** A replica of 0.7.0 takes a repeat of such a forecast, with the same rank, for overtaken.
+
+**A forecast that 0.7.0 took** has only a time, and the ledger records no time of a publication. Both orders of events
+leave the same records, and mean different loads. So its rows are also read by each model of the 256 solutions before
+the guessed one. If one takes them for other equipment, or is gone, the study fails as `bad_readings` and asks for the
+forecast again. That also refuses one that was rightly given by number just after rows had shifted. A backlog of over
+256 solutions, all measured before the forecast and published after it, would still mislead.
 
 **Test.** `tests/study/test_forecasts_before_protocol_9.py`.

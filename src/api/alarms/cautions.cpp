@@ -9,7 +9,9 @@
 
 #include "api/alarms/findings.hpp"
 #include "api/names.hpp"
+#include "api/stages.hpp"
 #include "api/verdicts.hpp"
+#include "solver/results/true_buses.hpp"
 
 namespace tieline::api {
 namespace {
@@ -38,15 +40,15 @@ std::string verdict_text(const peer::OutageResult& outage) {
 
 class Account {
  public:
-  Account(const node::Solution& solution, const solver::AreaReport& report, const Membership& membership)
-      : solution_(solution), report_(report), membership_(membership) {}
+  Account(const node::Solution& solution, const node::AreaRead& area, const Membership& membership)
+      : solution_(solution), area_(area), membership_(membership) {}
 
   void add_own_area() {
     if (const double generation_mw = report_.lost_generation_mw; report_.lost_load_mw != 0 || generation_mw != 0) {
       add(Kind::dark_here, 1, "DE-ENERGISED HERE: buses with {1:.1f} MW of load{2}", report_.lost_load_mw,
           generation_mw == 0 ? "" : fmt::format(" and {:.1f} MW of generation", generation_mw));
     }
-    add(Kind::unsolved_here, std::ranges::count_if(report_.buses, &solver::BusReport::unsolved),
+    add(Kind::unsolved_here, unsolved_buses(),
         "NOT ASSESSED: {} buses with {:.1f} MW of load here are in an island that has no solution",
         report_.unsolved_load_mw);
     add(Kind::island_here, report_.solved_islands > 1 ? report_.untied_islands : 0,
@@ -139,7 +141,7 @@ class Account {
     }
     if (!instant_keys.empty()) {
       add_settled_losses(instant_keys);
-      add_settled_violations(instant_keys);
+      add_settled_violations();
     }
   }
 
@@ -187,22 +189,40 @@ class Account {
     add(Kind::settled_loss, count, "Outages: {} LOSE MORE LOAD here ONCE SETTLED, at worst {:.1f} MW", worst_mw);
   }
 
-  void add_settled_violations(const absl::flat_hash_map<OutageKey, OutageKey>& instant_keys) {
+  /// The solver cuts some buses into pieces, which are joined here as those that gave way are.
+  [[nodiscard]] std::size_t unsolved_buses() const {
+    const auto pieces = std::make_shared<solver::AreaReport>();
+    for (const solver::BusReport& bus : report_.buses) {
+      if (bus.unsolved) {
+        pieces->gave_way[OutageKey{}].push_back({.bus = bus.bus});
+      }
+    }
+    if (pieces->gave_way.empty()) {
+      return 0;
+    }
+    const auto joined = solver::by_true_buses(pieces, *area_.solver, *area_.readings);
+    return std::max<std::size_t>(joined->gave_way.at(OutageKey{}).size(), 1);
+  }
+
+  void add_settled_violations() {
+    const auto listed_in = [this](Stage stage) {
+      return solver::by_true_buses(in_stage(area_.report, stage, assessment_), *area_.solver, *area_.readings);
+    };
+    const auto instant = listed_in(Stage::instant);
     absl::flat_hash_map<std::pair<OutageKey, LimitName>, double> severities;
-    for (const ViolationReport& violation : report_.violations) {
+    for (const ViolationReport& violation : instant->violations) {
       if (violation.outage) {
         severities[{*violation.outage, limit_of(violation)}] = severity(violation);
       }
     }
     const auto is_worse = [&](const ViolationReport& violation) {
-      const auto instant = violation.outage ? instant_keys.find(*violation.outage) : instant_keys.end();
-      if (instant == instant_keys.end()) {
+      if (!violation.outage) {
         return false;
       }
-      const auto before = severities.find({instant->second, limit_of(violation)});
+      const auto before = severities.find({*violation.outage, limit_of(violation)});
       return before == severities.end() || severity(violation) > before->second + 1;
     };
-    add(Kind::settled_violation, std::ranges::count_if(report_.violations, is_worse),
+    add(Kind::settled_violation, std::ranges::count_if(listed_in(Stage::settled)->violations, is_worse),
         "After outages, {} VIOLATIONS here appear or grow ONCE SETTLED");
   }
 
@@ -223,16 +243,17 @@ class Account {
 
   const node::Solution& solution_;
   const peer::Assessment& assessment_ = solution_.assessment;
-  const solver::AreaReport& report_;
+  const node::AreaRead& area_;
+  const solver::AreaReport& report_ = *area_.report;
   const Membership& membership_;
   std::vector<Caution> cautions_;
 };
 
 }  // namespace
 
-std::vector<Caution> cautions_of(const node::Solution& solution, const solver::AreaReport& report,
+std::vector<Caution> cautions_of(const node::Solution& solution, const node::AreaRead& area,
                                  std::optional<OutageKey> outage, const Fit& fit, const Membership& membership) {
-  Account account(solution, report, membership);
+  Account account(solution, area, membership);
   account.add_own_area();
   account.add_islands();
   account.add_data(fit);

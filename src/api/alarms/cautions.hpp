@@ -51,9 +51,9 @@ struct Caution {
   [[nodiscard]] std::string_view level() const { return kind < Kind::split ? "alarm" : "caution"; }
 };
 
-/// At most one of each kind, in their order. `report` is of both stages: the base case's, or that of `outage`, as it
+/// At most one of each kind, in their order. `area` is of both stages: the base case's, or that of `outage`, as it
 /// is stored.
-std::vector<Caution> cautions_of(const node::Solution& solution, const solver::AreaReport& report,
+std::vector<Caution> cautions_of(const node::Solution& solution, const node::AreaRead& area,
                                  std::optional<solver::OutageKey> outage, const Fit& fit, const Membership& membership);
 
 /// The member `cautions`.

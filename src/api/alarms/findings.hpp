@@ -32,7 +32,9 @@ class Findings {
   /// With the settled states under their stored keys.
   [[nodiscard]] const solver::AreaReport& both_stages() const { return *both_stages_; }
   [[nodiscard]] std::vector<Caution> cautions(const Membership& membership) const {
-    return cautions_of(*solution_, *both_stages_, std::nullopt, fit_, membership);
+    node::AreaRead whole = area_;
+    whole.report = both_stages_;
+    return cautions_of(*solution_, whole, std::nullopt, fit_, membership);
   }
   /// Those that the area lists, the worst first.
   [[nodiscard]] const std::vector<const solver::ViolationReport*>& violations() const { return violations_; }

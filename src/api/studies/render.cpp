@@ -92,7 +92,8 @@ std::string describe_lack(const study::Study& study, const Membership& membershi
     case peer::STUDY_FAILURE_NO_BASE_CASE:
       return fmt::format("its base case has no solution ({})", failure_name(outcome).value_or(""));
     case peer::STUDY_FAILURE_BAD_READINGS:
-      return fmt::format("the forecast of {} does not fit its model and readings in this study", centers);
+      return fmt::format(
+          "the forecast of {} does not fit its model and readings in this study, and must be given again", centers);
     case peer::STUDY_FAILURE_INTERRUPTED:
       return "it was begun again and again, and each time some replica that took part failed";
     default:
