@@ -105,7 +105,11 @@ def test_the_python_client_studies_and_is_advised(federation, center):
         advice = client.studies.get(*client.studies.recent(advisory=True).index)
         for view in (advice, advice.area(), advice.differences()):
             assert (view.advisory, view.absent, view.equivalent_age_s["area-3"] > 0) == (True, ("area-3",), True)
-        assert set(advice.contingencies()["status"]) == {"estimated"}
+        # These two lose a unit of 959 MW, which is 105 MW more than the present centers can make up for.
+        theirs = federation.replicas[1].get("/v1/solutions/1/area")["contingencies"]
+        too_large = [each["key"] for each in theirs if each["id"] in ("generator-16", "busbar-132")]
+        withheld = advice.contingencies().query("status != 'estimated'")["reason"].to_dict()
+        assert (withheld, len(too_large)) == (dict.fromkeys(too_large, "undetermined"), 2)
         assert client.solution().snapshot == 1
 
 

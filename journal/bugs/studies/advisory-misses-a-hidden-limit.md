@@ -25,3 +25,13 @@ center's spare headroom is still read from its equivalent. Trusting none of it w
 and asking for it would let more cross.
 
 **Test.** `tests/study/test_what_estimates_miss.py`. Its test of a reactive limit is expected to fail.
+
+**Second reading of the changed tests,** by a model that did not write the fix. `test_a_reference_unit_with_no_output…`
+expected an estimate that needs 199.5 MW where 150 were proved. It still forbids a `shortfall`, and still demands the
+estimate once that load is published. `test_a_base_case_that_lacks_headroom…` expected no caution for 40 MW that only
+the absent center could give. Its control now has that headroom at the asker. Both expected what the equivalent does
+not prove, and both replacements are exact.
+
+**A third test** expected only estimates, in `test_study_clients.py`. Two of its outages lose a neighbour's unit of 959
+MW, and need 105 MW from the absent center. The last solution needed 108, but only the two present centers' private
+totals together show that. The test now names exactly those two as `undetermined`.

@@ -18,3 +18,7 @@ forecast again. That also refuses one that was rightly given by number just afte
 256 solutions, all measured before the forecast and published after it, would still mislead.
 
 **Test.** `tests/study/test_forecasts_before_protocol_9.py`.
+
+**Second reading,** by a model that did not write the fix. The old test demanded one of two meanings from the same
+records, which no program can give for both. The new one demands the refusal, its advice, and the right flows once the
+forecast is given again. The plain order of events must still give the right flows at once.
