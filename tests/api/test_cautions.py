@@ -333,3 +333,19 @@ def test_the_map_has_this_centers_own_limits_and_dc_lines(stage, browser, tmp_pa
         assert [row[column] for row in csv.DictReader(lines)] == [value]
     assert scene.command("export", 2, "--matpower", tmp_path / "area.m").returncode == 0
     assert "76.21" in (tmp_path / "area.m").read_text(), "200 A at 220 kV"
+
+
+def test_an_outages_caution_counts_a_bus_once_across_a_listed_switch(stage):
+    buses = ["Hill,220,1,1,", "Vale,220,2,,", "Farm,220,2,,", "Town,220,2,,0.98", "Yard,220,2,,0.98"]
+    model = TOWN | {
+        "bus": ["name,base_kv,area,reference,vmin_pu", *buses],
+        "branch": [*TOWN["branch"], "Old,Vale,Town,0.3,"],
+        "switch": ["name,from_bus,to_bus,status", "Coupler,Town,Yard,1"],
+        "scheme": VALLEY["scheme"][:2],
+        "action": VALLEY["action"][:2],
+    }
+    scene = stage(model, ["North,branch,North", "Coupler,switch,Coupler"], "--settle")
+    scene.publish({2: ["load,1,p,110"]})
+    [view] = (f"area?contingency={each['key']}" for each in scene.read(2)["contingencies"] if each["id"] == "North")
+    assert [each["kind"] for each in scene.read(2, f"{view}&stage=settled")["violations"]] == ["voltage"]
+    assert [(each["kind"], each["count"]) for each in scene.read(2, view)["cautions"]] == [("settled_violation", 1)]

@@ -7,9 +7,10 @@
 
 **Cause.** The cautions counted in the solver's report, which cuts a bus at each rated switch.
 
-**Fix.** Both count true buses, as the lists do.
+**Fix.** Both count true buses, as the lists do. The first fix missed the view of a single outage, whose report had only
+the number of its settled violations. It now has their rows.
 
-**Cost and limits.** A read of a settled solution copies its report once for each stage. The view of a single outage
-still counts its settled violations by pieces, since its report has only their number.
+**Cost and limits.** A read of a settled solution copies its report once for each stage.
 
-**Test.** `tests/importer/test_namesakes_and_mixed_loads.py`, for `unsolved_here`.
+**Test.** `tests/importer/test_namesakes_and_mixed_loads.py`, for `unsolved_here`, and `tests/api/test_cautions.py`, for
+an outage's `settled_violation`.

@@ -231,11 +231,15 @@ class Account {
       add(Kind::settled_no_solution, 1, "ONCE SETTLED, this outage has NO SOLUTION: {1}", verdict_text(settled));
       return;
     }
-    const auto& [violations, lost_mw] = report_.once_settled;
+    const auto& [violations, moved, lost_mw] = report_.once_settled;
     const double at_once_mw = report_.losses.empty() ? 0 : report_.losses.front().lost_load_mw;
     add(Kind::settled_loss, lost_mw > std::max(0.0, at_once_mw) + least_loss_mw ? 1 : 0,
         "ONCE SETTLED, this outage LOSES {1:.1f} MW of load here", lost_mw);
-    add(Kind::settled_violation, violations, "ONCE SETTLED, this outage causes {} VIOLATIONS here");
+    const auto pieces = std::make_shared<solver::AreaReport>();
+    pieces->violations = violations;
+    pieces->moved = moved;
+    add(Kind::settled_violation, solver::by_true_buses(pieces, *area_.solver, *area_.readings)->violations.size(),
+        "ONCE SETTLED, this outage causes {} VIOLATIONS here");
   }
 
   /// Two sums of the same loads differ by less.

@@ -131,13 +131,16 @@ std::vector<ViolationReport> worst_for_each_limit(const Baseline& base, const ce
   return std::move(report.violations);
 }
 
-SettledEffect effect_of(const peer::OutageResult& settled, const center::AreaResults& results) {
-  SettledEffect effect;
-  for (const center::OutageFindings& findings : findings_of(results, settled.key())) {
-    effect.violations += findings.violations_size();
-    effect.lost_load_mw += findings.lost_load_mw();
+SettledEffect effect_of(const peer::OutageResult& outage, const Baseline& base, const center::AreaResults& results) {
+  std::vector<center::OutageFindings> settled = findings_of(results, outage.settled().key());
+  AreaReport report;
+  for (center::OutageFindings& findings : settled) {
+    findings.set_key(outage.key());
+    base.islands.at(findings.island()).add_violations(findings, report);
+    report.lost_load_mw += findings.lost_load_mw();
   }
-  return effect;
+  base.add_moved(settled, report);
+  return {std::move(report.violations), std::move(report.moved), report.lost_load_mw};
 }
 
 }  // namespace
@@ -191,7 +194,7 @@ OutageReporter outage_reporter(const AreaSolver& solver, const grid::Snapshot& s
     base->add_moved(own, whole);
     move_devices(whole);
     if (outage.has_settled()) {
-      whole.once_settled = effect_of(outage.settled(), results);
+      whole.once_settled = effect_of(outage, *base, results);
     }
     return whole;
   };

@@ -137,7 +137,8 @@ struct MoveReport {
 
 /// What an outage does to the area once the devices have moved.
 struct SettledEffect {
-  std::size_t violations = 0;
+  std::vector<ViolationReport> violations;  ///< Under the outage's own key, like the next.
+  std::vector<MoveReport> moved;
   double lost_load_mw = 0;
 };
 
