@@ -260,7 +260,7 @@
 - [Scheme starts a unit with senseless limits](controls/scheme-starts-a-unit-with-senseless-limits.md)
 - [Scheme takes a unit past its reactive limit](controls/scheme-takes-a-unit-past-its-reactive-limit.md)
 - [Scheme that only trips is not shown](controls/scheme-that-only-trips-is-not-shown.md)
-- [The settled stage of a lost busbar is wrong](controls/settled-stage-of-a-lost-busbar-is-wrong.md)
+- [The audit faulted a legal settled stage](controls/settled-stage-of-a-lost-busbar-is-wrong.md)
 - [Settling lit the part that had gone dark](controls/settling-lights-the-dark-part.md)
 - [A standby DC line with swapped limits was published out of balance](controls/standby-dc-line-with-swapped-limits.md)
 - [Tap steps the wrong way after the outage](controls/tap-steps-the-wrong-way-after-the-outage.md)

@@ -24,7 +24,6 @@ def base_case(program, folder, model, areas):
         return min(bus["vm_pu"] for each in federation.replicas for bus in each.get("/v1/solutions/1/area")["buses"])
 
 
-@open_bug("size-of-an-area-chooses-the-base-state")
 def test_a_sagging_feeder_has_one_state_whoever_owns_some_idle_buses(program, tmp_path):
     idle = [str(number) for number in range(27, 117)]
     model = (NETWORKS / "feeder-with-two-legal-states.m").read_text()

@@ -384,12 +384,20 @@ def test_voltages_that_rise_without_bound_are_a_collapse(program, seed):
     assert "collapses 1 " in audit(program, seed, "--feeders", "--only", "generator-1")
 
 
+def test_a_vertical_rise_is_no_collapse(program):
+    audit(program, 915019251)
+
+
 def test_the_fast_path_ends_with_the_plants_at_the_limits_of_the_curve(program):
     audit(program, 914002354, "--only", "branch-2")
 
 
+@open_bug("base-case-takes-a-lower-legal-state")
 def test_a_base_case_does_not_sink_where_other_limit_states_hold_it_up(program):
     audit(program, 34030, "--feeders", "--outages", "0")
+
+
+def test_that_base_case_has_one_state_in_every_cut(program):
     audit(program, 34030, "--feeders", "--outages", "0", "--other-cuts", "4")
 
 
@@ -412,6 +420,12 @@ def test_a_curve_counts_whose_ends_only_the_five_signs_take_for_lower(program):
     audit(program, 421132588, "--only", "branch-12")
 
 
+@open_bug("unbroken-curve-is-not-connected")
+@pytest.mark.parametrize("seed", [915011250, 915021714, 915025184])
+def test_the_state_at_the_end_of_an_unbroken_curve_is_connected(program, seed):
+    audit(program, seed)
+
+
 def test_a_curve_is_linked_where_one_plant_hands_over_to_another(program):
     """Between the two no plant regulates, and the voltages fall by 0.01 pu in 0.0001 of the outage."""
     audit(program, 710000992, "--only", "generator-2")
@@ -428,7 +442,6 @@ def test_a_base_case_with_an_ordinary_root_is_solved_beside_idle_buses(program):
     audit(program, 740000662, "--idle-buses", "8000")
 
 
-@open_bug("settled-stage-of-a-lost-busbar-is-wrong")
 @pytest.mark.parametrize("seed", [946000128, 946000170])
 def test_a_lost_busbar_settles_in_the_state_that_its_moves_give(program, seed):
     audit(program, seed, "--named")

@@ -30,6 +30,7 @@ struct Shown {
   std::vector<bool> lit;
   std::set<std::size_t> unsolved;  ///< The nodes of islands that have no solution.
   std::map<int, std::complex<double>> outputs_mva;
+  std::map<std::pair<int, std::size_t>, double> converters_mvar;  ///< By DC line and node.
   std::vector<grid::Move> moves;
   std::set<grid::TableRow> hunting;
   std::vector<ViolationReport> violations;   ///< In the state's own view.
@@ -86,6 +87,11 @@ class Reader {
     }
     for (const GeneratorReport& unit : report.generators) {
       shown.outputs_mva[unit.element] = unit.power_mva;
+    }
+    for (std::size_t row = 0; row < own.dc_terminals.size(); ++row) {
+      const grid::DcTerminal& end = own.dc_terminals[row];
+      shown.converters_mvar[{end.element, rows_.at(own.buses[end.bus].number)}] =
+          report.dc_terminals.at(row).power_mva.imag();
     }
     const auto in_whole = [&](grid::TableRow device) {
       return grid::TableRow{device.table, static_cast<int>(number_at(own, device.table, device.position)) - 1};
@@ -147,18 +153,25 @@ grid::Grid as_snapshot(grid::Grid state, const Shown& shown) {
   return as_one_area(std::move(state));
 }
 
-/// Where the limit rules allow several states, a base case need not be the outage's. This holds each unit that is shown
-/// at a limit there, if the voltage that it regulates is on the right side of its group's setpoint.
+/// Where the limit rules allow several states, a base case need not be the outage's. This holds each unit or converter
+/// that is shown at a limit there, if the voltage that it regulates is on the right side of its group's setpoint.
 grid::Grid with_shown_limits(grid::Grid state, const Shown& shown) {
   const std::vector<int> buses = buses_of_nodes(state);
   std::map<int, double> setpoints_pu;
+  const auto is_low = [&](int node, double own_pu) {
+    return std::abs(shown.voltages[buses[node]]) < setpoints_pu.try_emplace(buses[node], own_pu).first->second;
+  };
   for (grid::Generator& unit : state.generators) {
     if (unit.in_service && unit.regulates) {
       const int remote = state.equipment->units[unit.element - 1].regulated_bus;
-      const int bus = buses[remote == grid::no_row ? unit.bus : remote];
-      const bool is_low = std::abs(shown.voltages[bus]) < setpoints_pu.try_emplace(bus, unit.vg_pu).first->second;
-      unit.qg_mvar = is_low ? unit.qmax_mvar : unit.qmin_mvar;
+      unit.qg_mvar = is_low(remote == grid::no_row ? unit.bus : remote, unit.vg_pu) ? unit.qmax_mvar : unit.qmin_mvar;
       unit.regulates = std::abs(shown.outputs_mva.at(unit.element).imag() - unit.qg_mvar) > 0.01;
+    }
+  }
+  for (grid::DcTerminal& end : state.dc_terminals) {
+    if (end.in_service && end.vm_pu > 0) {
+      end.q_mvar = is_low(end.bus, end.vm_pu) ? end.qmax_mvar : end.qmin_mvar;
+      end.vm_pu = std::abs(shown.converters_mvar.at({end.element, end.bus}) - end.q_mvar) > 0.01 ? end.vm_pu : 0;
     }
   }
   return state;

@@ -16,4 +16,5 @@ Where the network carries under a tenth of its load, a curve in long steps still
 **Tests.** `ReasonForARefusal.IsThatOfEveryCutUnderTwiceTheLoad`, `test_cuts_agree_on_the_reason_for_a_refusal`, and `test_every_cut_finds_a_root_beyond_the_headroom`, which is expected to fail.
 
 **Since the second attempt.** A model tester of the solver found that 7900070, at eight times its load, is `diverged` in one area and a `shortfall` in two. Before f60c9fe5 it was `diverged` in both.
-That was one of 178 overloaded networks. The likely cause is the test of a tenth of the load. `test_eight_times_the_load_is_refused_for_one_reason` is expected to fail.
+That was one of 178 overloaded networks. The cause is the test of a tenth of the load: with the headroom searched whatever that test says, both cuts agreed.
+But a hurried mistake of units then took 94 exchanges, where 52 are allowed, so distant centers would lose its suspect. That was not kept. `test_eight_times_the_load_is_refused_for_one_reason` is expected to fail.

@@ -1,16 +1,14 @@
-# The settled stage of a lost busbar is wrong
+# The audit faulted a legal settled stage
 
-Open bug `settled-stage-of-a-lost-busbar-is-wrong`, found by the audit in 2 of 200 named models from 946000000. In both it is `bus-row-21`, the busbar 10020, and the instant stage is right.
+`settled-stage-of-a-lost-busbar-is-wrong`, found by the audit in 2 of 200 named models: 946000128 and 946000170. After a phase shifter had moved, a node was 0.018 and 0.011 pu from the state that the audit worked out.
 
-| Seed | Path | Rounds | The audit says |
-|---|---|--:|---|
-| 946000170 | Fast | 2 | One device has moved, and a node is 0.011 pu from the state that this gives |
-| | `--no-lanes` | 0 | No fault |
-| 946000128 | Fast, among all outages | 2 | One device has moved, and a node is 0.018 pu out |
-| | Alone | 1 | No fault |
-| | Alone, with `--no-lanes` | 0 | Scheme 22 stays idle at a reading of 0 |
+**Wrong guesses.** The phase shifter, and the fast path, since the faults went away with `--no-lanes`.
 
-**Cause.** Not found. The count of rounds is the same as one area and with one replica, so neither borders nor siblings cause it. In both, the device is a phase shifter that has taken two steps. With one outage alone, schemes that others list are armed too.
-The audit may also be restating that state wrongly. No cure has been tried.
+**Cause.** The audit's. Both networks have one regulating unit and converters of DC lines, and the limits allow several states. In the audit's state a converter held its setpoint, and in the published one it was at a limit.
+Where states differ, the audit holds each unit at the limit shown, if its voltage is on the matching side. It left the converters free.
 
-**Test.** `test_a_lost_busbar_settles_in_the_state_that_its_moves_give`, which is expected to fail.
+**Fix.** It holds converters by the same rule. Both published states then agree with its own within 2e-6 pu.
+
+**Not traced.** With that outage of 946000128 alone and `--no-lanes`, the audit said that scheme 22 stays idle at a reading of 0.
+
+**Test.** `test_a_lost_busbar_settles_in_the_state_that_its_moves_give`.

@@ -12,6 +12,8 @@ Bug `margin-of-a-lost-source-is-too-small`, found by the audit in feeder 131670,
 Two more outages in 500 feeders go from `undetermined` to `collapse`, as the oracle has them.
 
 **What failed.** Counting every runaway gave a margin of 0 to three curves that are vertical from their start, where the oracle has 0.06 to 0.13. The last state must now lie before the vertical part.
+That was not enough. The closing audit found a `collapse` in 915019251, whose curve has no turn: the search had climbed to 259 pu at a share of 7e-15. A runaway must now have used the share that its rise needs at its last speed.
+`test_a_vertical_rise_is_no_collapse` has that case, which is `undetermined` again.
 
 **Cost.** A few more exchanges for a turn at which no plant holds a voltage.
 

@@ -30,3 +30,5 @@ The sign turns between the weights 0.003 and 0.01, so J₀ is all but singular t
 Detuning J₀ by 0.07% passes it, but also passes `busbar-29` of kept case 311718, which has the same signs, and which the oracle calls lower.
 
 Three outages of `root-beside-a-resonance.m` have whole chains too, from a start whose signs turn twice. [Loading from nothing](../base-case/sound-root-beside-a-resonance-is-refused.md) vouches for their base case, but an outage has no such start.
+
+**Three more,** from run 5 of the closing audit: 915011250, 915021714 and 915025184. Each has the right state, and only lacks the mark `connected`. They are older than f60c9fe5, and were not traced.

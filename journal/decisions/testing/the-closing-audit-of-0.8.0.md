@@ -13,19 +13,21 @@ Each row was committed before its run began. After a cure, the next run takes a 
 | 3 | 913,000,000 | 923,000,000 | 130,000 |
 | 4 | 914,000,000 | 924,000,000 | 140,000 |
 | 5 | 915,000,000 | 925,000,000 | 150,000 |
+| 6 | 916,000,000 | 926,000,000 | 160,000 |
 
-Run 5 also has 3,000 `--named` models from 945,000,000.
+Run 6 also has 3,000 `--named` models from 945,000,000.
 
 ## What was run
 
-**The target was missed.** The last run has one fault, and had time for only part of its small networks. Each of those takes 0.16 s of CPU time.
+**The target was missed.** No run was free of faults.
 
 | Run | Small | Narrow | Feeders | Faults |
 |---|--:|--:|--:|---|
 | 1 | 250 | 3,000 | 3,000 | 110775, 111006 and 112911, all cured |
 | 2 | 6,500 | 3,000 | 3,000 | 912001016, which was not connected, and is cured |
-| 3 | 1,000 | 3,000 | 3,000 | 131528, cured. [131670](../../bugs/hard-outages/margin-of-a-lost-source-is-too-small.md) is open |
-| 4, after the last cure | 10,000 | 3,000 | 3,000 | [914002354](../../bugs/hard-outages/fast-path-takes-another-legal-state.md), which is open |
+| 3 | 1,000 | 3,000 | 3,000 | 131528, cured. [131670](../../bugs/hard-outages/margin-of-a-lost-source-is-too-small.md) was cured later |
+| 4 | 10,000 | 3,000 | 3,000 | [914002354](../../bugs/hard-outages/fast-path-takes-another-legal-state.md), cured later |
+| 5 | 30,000 | 3,000 | 3,000 | 915019251, cured. [Three right states](../../bugs/hard-outages/unbroken-curve-is-not-connected.md) lack the mark `connected` |
 
 ## Against 0.7.0
 

@@ -88,9 +88,6 @@ class BaseCase {
     if (!has_met_a_solution()) {
       co_await search_and_choose(direct);
     }
-    if (may_lie_below_another()) {
-      co_await take_higher_state();
-    }
     if (was_cut_short()) {
       co_return refusal();
     }
@@ -129,7 +126,6 @@ class BaseCase {
     headroom,
     textbook,
     regaining,
-    lifting,
     loading
   };
 
@@ -177,30 +173,6 @@ class BaseCase {
     co_return true;
   }
 
-  /// Where more reactive power at one plant of a resistive feeder lowers the losses that another must cover, either can
-  /// hold the level while the other is at a limit.
-  [[nodiscard]] bool may_lie_below_another() const {
-    return has_few_ties() && is_answer(best_) && sag_of(best_.point) > 0 && best_.point.any(&Answer::has_switched);
-  }
-
-  /// The trials of plants give the highest legal state in every cut, so that may replace the canonical one.
-  Task<bool> take_higher_state() {
-    if (!highest_) {
-      co_await try_each_plant(false);
-    }
-    if (const Candidate& highest = highest_.value();
-        is_answer(highest) && sag_of(highest.point) < sag_of(best_.point)) {
-      best_ = highest;
-    }
-    co_return true;
-  }
-
-  Task<bool> try_each_plant(bool is_as_foreseen) {
-    const CheckedPoint start = co_await begin(problem_.start(Start::MODEL));
-    highest_ = co_await in_turn(lifting, start, is_as_foreseen);
-    co_return true;
-  }
-
   /// One has failed the test of the branch, and the curve from no load has not plainly collapsed.
   [[nodiscard]] bool may_have_misjudged_a_root() const {
     return has_few_ties() && !best_.is_sound() && coordinator_.lower_root() && !has_collapsed_ && !is_overwhelmed_;
@@ -235,7 +207,7 @@ class BaseCase {
     };
     std::vector<std::function<Task<bool>(Channel&)>> jobs;
     for (const Stage stage : {given_curve, given_relaxation, no_load_curve, flat_relaxation, twin, headroom, textbook,
-                              regaining, lifting, loading}) {
+                              regaining, loading}) {
       jobs.emplace_back([this, stage](Channel& own) { return search_ahead(own, stage); });
     }
     // The last may wait for the others, and must see their ends in the same turn.
@@ -256,9 +228,6 @@ class BaseCase {
 
   /// Those from `twin` on make several attempts at once, which with many ties is too dear to risk in vain.
   [[nodiscard]] bool is_worth_running_ahead(Stage stage) const {
-    if (stage == lifting) {
-      return may_lie_below_another() && !early_[stage].has_begun();
-    }
     return is_doubtful() && !best_.is_sound() && !early_[stage].has_begun() && (stage < twin || has_few_ties()) &&
            (stage != twin || (coordinator_.lower_root() && !has_sought_twin_)) &&
            (stage != loading || may_have_misjudged_a_root()) &&
@@ -311,7 +280,6 @@ class BaseCase {
         coordinator_.set_budget(coordinator_.exchanges() + continuation::base_fallback_exchanges);
         return solve_as_central_solver(coordinator_, std::move(start), base_tolerance, rank_as_base_case);
       case regaining:
-      case lifting:
         return regain_voltage_control(coordinator_, std::move(start), base_tolerance);
       case loading:
         return load_in_lockstep(coordinator_, std::move(start), base_tolerance);
@@ -389,9 +357,6 @@ class BaseCase {
     if (!best_.is_sound() && coordinator_.has_lost_voltage_control()) {
       const CheckedPoint start = co_await begin(problem_.start(Start::MODEL));
       consider(co_await in_turn(regaining, start));
-    }
-    if (may_lie_below_another()) {
-      co_await try_each_plant(true);
     }
     if (may_have_misjudged_a_root()) {
       const CheckedPoint unloaded = co_await begin_at_no_load();
@@ -564,8 +529,7 @@ class BaseCase {
   CheckedPoint loaded_;  ///< Where the curve from no load has ended.
   CheckedPoint flat_;    ///< At 1 pu, and the angles of the vector groups.
   Candidate best_;
-  std::optional<Candidate> highest_;  ///< Of the trials of plants, if a solution has sagged.
-  std::unique_ptr<BaseCase> warm_;    ///< The search from the last solution, once it has begun.
+  std::unique_ptr<BaseCase> warm_;  ///< The search from the last solution, once it has begun.
   std::array<EarlySearch, loading + 1> early_;
   CheckedPoint lower_;  ///< The root whose twin is sought.
   bool has_sought_twin_ = false;

@@ -54,13 +54,15 @@ double share_to_zero_voltage(const Linearisation& earlier, const Linearisation& 
 }
 
 /// With no voltage held, all can rise without bound as the share nears some value. That is a turn at infinity. A curve
-/// that is vertical already at its last state shows only rounding.
+/// that is vertical already at its last state shows only rounding: it rises in less share than its speed allows.
 bool runs_away_after(const CheckedPoint& last, const CurveEnd& end) {
   const double highest_pu = voltage_range_of(end.last->at).max;
+  const double rise_pu = highest_pu - voltage_range_of(last->at).max;
+  const double earliest = last->at.parameter + rise_pu / end.last->top_speed();
   const double latest = end.share() + highest_pu / end.last->top_speed();
   return highest_pu >= continuation::highest_followed_vm_pu && end.last->sign == last->sign &&
          last->top_speed() * continuation::doubtful_share < 1 &&
-         end.share() > last->at.parameter - continuation::largest_turn_error &&
+         end.share() > earliest - continuation::doubtful_share &&
          latest < std::min(last->at.parameter + continuation::margin_accuracy, 1 - continuation::doubtful_share);
 }
 
