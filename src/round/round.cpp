@@ -248,6 +248,15 @@ class ReplicaRounds final : public Rounds {
     return true;
   }
 
+  /// Feeds may skip IDs, so any of them may be the only one that all have.
+  void release_all_fresh() {
+    for (SnapshotRound& round : rounds_ | std::views::values | std::views::reverse) {
+      if (round.is_withheld() && !round.is_stale()) {
+        round.release();
+      }
+    }
+  }
+
   /// Feeds are not in step, so the highest that all have is the one that the slowest has released.
   void release_common() {
     std::set<CenterId> as_far;
@@ -271,6 +280,12 @@ class ReplicaRounds final : public Rounds {
     const bool is_any = next != rounds_.rend();
     const bool has_waited = pin_awaited_until_ && site_.runtime.now() >= *pin_awaited_until_;
     site_.withholds_announcements &= !has_waited;
+    if (has_waited && !is_any) {
+      release_all_fresh();
+      if (has_one_in_hand()) {
+        return;
+      }
+    }
     const bool is_due = is_any && (has_waited || next->second.under_way());
     if (!is_due && pin_awaited_until_ && !has_waited) {
       release_common();

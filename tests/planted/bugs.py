@@ -857,8 +857,8 @@ BUGS = (
     Bug(
         "margin-far-past-the-chain",
         "src/solver/continuation/closing_check.cpp",
-        "last->at.parameter + continuation::margin_accuracy",
-        "last->at.parameter + 1",
+        "latest = last->at.parameter + continuation::margin_accuracy",
+        "latest = last->at.parameter + 1",
         (gtest("solver", "solver", "ACollapse.NeedsAChain*"),),
     ),
     Bug(
@@ -892,15 +892,15 @@ BUGS = (
     Bug(
         "turn-at-the-whole-outage",
         "src/solver/continuation/closing_check.cpp",
-        "1 - continuation::doubtful_share",
-        "2",
+        "share + error < 1 - continuation::doubtful_share",
+        "share + error < 2",
         (gtest("solver", "solver", "ACollapse.IsNotShown*"),),
     ),
     Bug(
         "rough-last-state",
         "src/solver/continuation/closing_check.cpp",
-        "holds(chain_.end()) && shows_turn",
-        "shows_turn",
+        "holds(chain_.end()) && (shows_turn",
+        "(shows_turn",
         (gtest("solver", "solver", "ACollapse.NeedsALastState*"),),
     ),
     Bug(

@@ -18,7 +18,6 @@ def pause_once_it_has_announced(replica):
     wait_until(replica.is_paused, "it is paused")
 
 
-@open_bug("skipped-ids-hold-back-a-complete-snapshot", is_race=True)
 def test_a_complete_snapshot_starts_though_higher_ones_have_gaps(program, tmp_path):
     study = synth(program, tmp_path, "--areas 17 --buses 340 --ties 51 --contingencies 17")
     with Deployment(program, study, tmp_path, "--deadline", 20, "--replicas", 1).running() as federation:

@@ -16,3 +16,5 @@ for each center.
 **Cost.** After every center has restored, one machine that stays dead makes its center run `recover`.
 
 **Test.** `tests/store/test_backups_of_every_replica.py`.
+
+**A further cost,** found by a model tester of restores. One center that alone restores two of its three replicas also waits for the third, though the others kept the ledger. That stays, since the third may have the newest backup.

@@ -33,7 +33,6 @@ std::map<std::string, std::size_t> list_bounds(const PublicSizes& sizes) {
   return {
       {"Circuits.halves", halves},
       {"Outline.halves", halves},
-      {"Circuits.halves", ties + halves},
       {"Outline.seeded_voltages", 2 * halves},
       {"Outline.stored_voltages", 2 * halves},
       {"Outline.dc_ends", dc_ends},
