@@ -3,6 +3,7 @@
 #include <google/protobuf/unknown_field_set.h>
 #include <spdlog/spdlog.h>
 
+#include <boost/asio/local/stream_protocol.hpp>
 #include <cstdlib>
 #include <filesystem>
 #include <functional>
@@ -21,14 +22,37 @@ inline constexpr ReplicaId a1{CenterId{1}, 1};
 inline constexpr ReplicaId b0{CenterId{2}, 0};
 inline constexpr ReplicaId b1{CenterId{2}, 1};
 
+/// A run of ports that no other test takes, even while nothing listens there. Tests run side by side in many
+/// processes, so the claim is an abstract socket's name, which ends with its process.
+class PortClaim {
+ public:
+  explicit PortClaim(std::size_t replicas) {
+    for (boost::system::error_code taken = boost::asio::error::address_in_use; taken;) {
+      first_ = place_replicas(replicas, {}).front().peer_port;
+      if (name_.bind({std::string(1, '\0') + "tieline-test-ports-" + std::to_string(first_)}, taken) &&
+          taken != boost::asio::error::address_in_use) {
+        throw boost::system::system_error(taken);
+      }
+    }
+  }
+
+  [[nodiscard]] std::uint16_t first() const { return first_; }
+
+ private:
+  static inline boost::asio::io_context context;
+  boost::asio::local::stream_protocol::acceptor name_{context, boost::asio::local::stream_protocol()};
+  std::uint16_t first_ = 0;
+};
+
 /// The folder of a federation with centers `a` and `b`, of two replicas each.
 class Scratch {
  public:
-  explicit Scratch(const Placement& placement = {}, const Settings& settings = {}) {
+  explicit Scratch(Placement placement = {}, const Settings& settings = {}) {
     spdlog::default_logger();  // Made before any thread starts, as in a node: the sanitizer cannot see the library's
                                // lock.
     std::string name = std::filesystem::temp_directory_path() / "tieline-test-XXXXXX";
     folder_ = std::filesystem::canonical(mkdtemp(name.data()));
+    placement.base_port = placement.base_port.value_or(ports_.first());
     provision_federation(folder_, {{{a0.center, "a", 2}, {b0.center, "b", 2}}}, settings, placement);
   }
   Scratch(const Scratch&) = delete;
@@ -44,6 +68,7 @@ class Scratch {
   }
 
  private:
+  PortClaim ports_{4};
   std::filesystem::path folder_;
 };
 

@@ -5,6 +5,7 @@
 #include <boost/endian/buffers.hpp>
 #include <future>
 #include <mutex>
+#include <set>
 
 #include "base/check.hpp"
 #include "node/harness.hpp"
@@ -114,6 +115,16 @@ class TransportTest : public testing::Test {
   std::map<ReplicaId, Mailbox> mail;
   std::map<ReplicaId, Station> stations;
 };
+
+// Drawn without a claim, 200 of the usual 1,596 runs would all differ less than once in 100,000 tries.
+TEST(TestFederations, NoTwoGetTheSamePorts) {
+  const std::vector<Scratch> federations(200);
+  std::set<std::uint16_t> ports;
+  for (const Scratch& federation : federations) {
+    ports.insert(federation.config(a0).card().replicas[0].port);
+  }
+  EXPECT_EQ(ports.size(), federations.size());
+}
 
 TEST_F(TransportTest, APeerThatStallsWithAFullWindowLosesNothing) {
   constexpr int letters = 40;
