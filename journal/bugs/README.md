@@ -829,6 +829,7 @@
 - [An advisory study charged a tie to a dead bus](studies/advisory-charges-a-dead-tie.md)
 - [`tieline advisory` showed a what-if as the estimate](studies/advisory-command-shows-a-what-if-as-the-estimate.md)
 - [A lost unit covered its own loss](studies/advisory-counts-a-lost-units-headroom.md)
+- [An estimate took headroom for proved that nobody has](studies/advisory-credits-the-wrong-headroom.md)
 - [A half-open tie between absent centers failed every advisory study](studies/advisory-fails-on-a-tie-between-absent-centers.md)
 - [An unlimited absent unit failed the study](studies/advisory-fails-on-an-unlimited-unit.md)
 - [A drifting PMAX failed an advisory study](studies/advisory-fails-when-a-pmax-drifts.md)
