@@ -340,8 +340,11 @@
 - [A change of load misses a negative load](files/con-change-misses-a-negative-load.md): A `.con` change in MW never makes a negative load more negative. At a bus with loads of 100 and -80 MW, an increase of 30 MW adds 150.
 - [A plant that a list set to 0 MW stayed at its PMIN](files/con-generation-set-to-zero-stays-at-pmin.md)
 - [A `.con` list stayed as it was worked out for the first export](files/con-list-stays-as-in-the-first-export.md)
+- [A move ignores the loads that a study switches](files/con-move-ignores-a-studys-switching.md)
 - [`MOVE` lost the load's reactive power](files/con-move-loses-the-reactive-load.md)
 - [Moving a whole load registers a model in each cycle](files/con-move-registers-a-model-each-cycle.md)
+- [A load that was removed is moved](files/con-moves-a-removed-load.md)
+- [Load is moved off a bus that feeds in](files/con-moves-load-off-an-infeed.md)
 - [Load is moved from a bus that has none](files/con-moves-load-that-is-not-there.md)
 - [`DISCONNECT THREEWINDING AT BUS` opens all windings](files/con-opens-all-windings-for-one.md)
 - [A rule skipped a transformer with a line's buses and circuit](files/con-rule-skips-a-transformer-beside-a-line.md)
@@ -714,6 +717,7 @@
 - [A boundary joined 400 kV to 220 kV](snapshots/boundary-joins-400-kv-to-220-kv.md)
 - [The fixes made `continent-250k` miss its deadline](snapshots/continent-is-late-after-the-fixes.md)
 - [A cut-off center showed an overdue snapshot as pending](snapshots/cut-off-center-stays-pending.md)
+- [An early feed holds back a complete snapshot](snapshots/early-feed-holds-back-a-complete-snapshot.md)
 - [The first center to return blamed the survivor](snapshots/first-to-return-blames-the-survivor.md)
 - [A center that froze while the hubs failed went unnamed](snapshots/frozen-center-hides-behind-failing-hubs.md)
 - [Readings that are only somewhat too heavy are refused as `late`](snapshots/heavy-readings-end-as-late.md)
