@@ -849,6 +849,7 @@
 - [An advisory study kept a charged tie dead](studies/advisory-keeps-a-charged-tie-dead.md)
 - [An advisory study kept a cured collapse](studies/advisory-keeps-a-cured-collapse.md)
 - [An advisory study kept the last survivor](studies/advisory-keeps-the-last-survivor.md)
+- [An estimate of a published feeder had another state](studies/advisory-leaves-a-feeders-state.md)
 - [An advisory study misses limits that no equivalent tells](studies/advisory-misses-a-hidden-limit.md)
 - [An advisory study missed a shortfall](studies/advisory-misses-a-shortfall.md)
 - [An advisory study missed the trip of the slack's heir](studies/advisory-misses-the-trip-of-the-slacks-heir.md)
