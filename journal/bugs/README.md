@@ -489,6 +489,7 @@
 - [1,104.00 MW was read as 1 MW](files/thousands-separator-read-as-comment.md)
 - [Three closed lines at an X-node were refused](files/three-lines-at-an-x-node-are-refused.md)
 - [In a node-breaker file, a tie that is disconnected at the boundary point carries power](files/tie-open-at-its-boundary-end-carries-power.md)
+- [A tie that opened at its from end got every export refused](files/tie-open-at-its-from-end-stops-the-feed.md)
 - [A tie that is open at the boundary point gives its charging to the wrong country](files/tie-open-at-the-boundary-charges-the-wrong-side.md)
 - [A tie with a padded circuit was no tie](files/tie-with-a-padded-circuit-is-no-tie.md)
 - [With `--area`, a line that the neighbours write from opposite ends is no tie](files/tie-written-from-its-other-end-is-no-tie.md)
