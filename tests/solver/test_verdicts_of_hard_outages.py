@@ -445,3 +445,15 @@ def test_a_base_case_with_an_ordinary_root_is_solved_beside_idle_buses(program):
 @pytest.mark.parametrize("seed", [946000128, 946000170])
 def test_a_lost_busbar_settles_in_the_state_that_its_moves_give(program, seed):
     audit(program, seed, "--named")
+
+
+def test_a_load_that_the_outage_takes_is_not_moved_by_its_scheme(program):
+    audit(program, 945000326, "--named", "--only", "load-row-38")
+
+
+def test_a_part_stays_dark_though_the_survivor_sheds_load_in_a_later_round(program):
+    audit(program, 945000826, "--named", "--only", "branch-16")
+
+
+def test_schemes_fire_after_an_outage_that_skips_the_lanes(program):
+    audit(program, 946000128, "--named", "--no-lanes")

@@ -181,10 +181,12 @@ std::vector<std::shared_ptr<SolveDriver>> Solve::first_drivers() {
       add_beside(owning, [&] { owners_.push_back(base->own(others, conditions_.cancellation)); });
     }
     const std::shared_ptr<const OutageOwner>& owner = owners_.back();
-    for (std::size_t batch = 0; conditions_.lanes && batch < center.solver->batch_count(); ++batch) {
-      drivers.push_back(owner->conduct(batch));
+    // An outage that is conducted alone has no settled stage. A batch that is resumed has, and skips the lanes too.
+    const bool in_batches = conditions_.lanes || conditions_.physics.settles;
+    for (std::size_t batch = 0; in_batches && batch < center.solver->batch_count(); ++batch) {
+      drivers.push_back(conditions_.lanes ? owner->conduct(batch) : resume_batch(*owner, batch, {}));
     }
-    for (int outage = 0; !conditions_.lanes && outage < std::ssize(center.solver->keys()); ++outage) {
+    for (int outage = 0; !in_batches && outage < std::ssize(center.solver->keys()); ++outage) {
       drivers.push_back(dynamic_cast<const AreaOwner&>(*owner).conduct_alone(outage));
       dynamic_cast<OutageDriver&>(*drivers.back())
           .set_handover({.budget = {owner, conditions_.budget}, .cancellation = conditions_.cancellation});

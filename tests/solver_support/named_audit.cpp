@@ -32,6 +32,8 @@ struct Shown {
   std::map<int, std::complex<double>> outputs_mva;
   std::map<std::pair<int, std::size_t>, double> converters_mvar;  ///< By DC line and node.
   std::vector<grid::Move> moves;
+  std::vector<std::vector<grid::Move>> fired;  ///< Each center's schemes among them, in their order.
+  std::uint32_t rounds = 0;
   std::set<grid::TableRow> hunting;
   std::vector<ViolationReport> violations;   ///< In the state's own view.
   std::vector<ViolationReport> in_the_list;  ///< For it, among those of all outages.
@@ -53,6 +55,7 @@ class Reader {
   /// `result` is null for the base case.
   Shown read(const peer::OutageResult* result) {
     Shown shown{Voltages(rows_.size()), std::vector<bool>(rows_.size())};
+    shown.rounds = result != nullptr ? result->rounds() : 0;
     for (const auto& [id, center] : run_.centers()) {
       if (result != nullptr && !reporters_.contains(id)) {
         reporters_[id] = outage_reporter(*center.solver, center.snapshot, center.record.results);
@@ -96,8 +99,12 @@ class Reader {
     const auto in_whole = [&](grid::TableRow device) {
       return grid::TableRow{device.table, static_cast<int>(number_at(own, device.table, device.position)) - 1};
     };
+    std::vector<grid::Move>& fired = shown.fired.emplace_back();
     for (const grid::Move& move : report.moves) {
       shown.moves.push_back({in_whole(move.device), move.to});
+      if (move.device.table == Table::scheme) {
+        fired.push_back(shown.moves.back());
+      }
     }
     for (const MoveReport& move : report.moved) {
       if (move.is_hunting) {
@@ -177,6 +184,23 @@ grid::Grid with_shown_limits(grid::Grid state, const Shown& shown) {
   return state;
 }
 
+bool may_survive(double own_mw, double other_mw) {
+  return other_mw <= near_equal * own_mw + same_loss_mw;
+}
+
+/// Whether `holds` for `earlier` with some first of each center's schemes. Results do not tell a move's round.
+bool on_the_way(std::span<const std::vector<grid::Move>> fired, std::vector<grid::Move> earlier, const auto& holds) {
+  if (fired.empty()) {
+    return holds(earlier);
+  }
+  bool found = on_the_way(fired.subspan(1), earlier, holds);
+  for (const grid::Move& scheme : fired.front()) {
+    earlier.push_back(scheme);
+    found = found || on_the_way(fired.subspan(1), earlier, holds);
+  }
+  return found;
+}
+
 class Judge {
  public:
   Judge(const RandomStudy& study, const Solve& run, const Solve& whole)
@@ -202,7 +226,7 @@ class Judge {
       if (!state) {
         return;
       }
-      judge_survivors(state->grid, shown, instant);
+      judge_survivors(outage, state->grid, shown, instant);
       judge_losses(outage, shown);
       instant ? judge_triggers(outage, *state, shown) : judge_listed_schemes(outage, shown);
       instant = shown;
@@ -307,8 +331,19 @@ class Judge {
     return state;
   }
 
+  /// Whether node `dark` may have lost to node `main` in an earlier round. It then stays dark, whatever is shed later.
+  [[nodiscard]] bool has_lost_earlier(const grid::Outage& outage, const Shown& shown, int main, int dark) const {
+    return shown.rounds > 1 && on_the_way(shown.fired, {}, [&](std::span<const grid::Move> moves) {
+             const grid::Grid state = restated(model_, outage, moves);
+             const std::vector<int> parts = islands_of_nodes(state);
+             std::map<int, double> loads_mw = loads_of_islands(state);
+             return parts[main] != parts[dark] && may_survive(loads_mw[parts[main]], loads_mw[parts[dark]]);
+           });
+  }
+
   /// Of each island of the base case, one part survives: the most loaded of those with a unit that was lit until then.
-  void judge_survivors(const grid::Grid& state, const Shown& shown, const std::optional<Shown>& instant) {
+  void judge_survivors(const grid::Outage& outage, const grid::Grid& state, const Shown& shown,
+                       const std::optional<Shown>& instant) {
     const std::vector<int> before = islands_of_nodes(model_);
     const std::vector<int> parts = islands_of_nodes(state);
     std::map<int, double> loads_mw = loads_of_islands(state);
@@ -331,8 +366,8 @@ class Judge {
       demand(std::ranges::count_if(own, is_lit) == 1, "not one part of an island survives");
       demand(never_dark.contains(main), "a part that went dark survives in place of the other");
       for (const int part : own) {
-        demand(loads_mw[part] <= near_equal * loads_mw[main] + same_loss_mw, "{:.1f} MW survive, and {:.1f} go dark",
-               loads_mw[main], loads_mw[part]);
+        demand(may_survive(loads_mw[main], loads_mw[part]) || has_lost_earlier(outage, shown, main, part),
+               "{:.1f} MW survive, and {:.1f} go dark", loads_mw[main], loads_mw[part]);
       }
     }
   }

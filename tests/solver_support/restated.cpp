@@ -182,19 +182,21 @@ Lost lost_by(const grid::Grid& model, const grid::Outage& outage, std::span<cons
              const std::vector<bool>& was_lit, const std::vector<bool>& is_lit) {
   const grid::Grid after = restated(model, outage, moves);
   const grid::Grid unmoved = restated(model, outage, {});
+  const grid::Grid only_moved = restated(model, {}, moves);
   const std::vector<std::size_t> groups = transfer_groups(*model.equipment, moves);
-  const std::vector<int> islands = islands_of_nodes(after);
+  const std::vector<int> islands = islands_of_nodes(model);
   std::map<std::pair<std::size_t, int>, Lost> transfers;
-  std::map<std::size_t, Lost> taken_off_lost_loads;
+  std::map<std::pair<std::size_t, int>, Lost> taken_off_lost_loads;
   std::vector<Lost> parts;
   for (int row = 0; row < std::ssize(groups); ++row) {
     const grid::Load& before = model.equipment->loads[row];
-    const grid::Load& now = after.equipment->loads[row];
+    const grid::Load& now = only_moved.equipment->loads[row];
+    const std::pair place(groups[row], islands[now.bus]);
     const bool stays = is_lit[now.bus] && std::ranges::count(outage.further, grid::TableRow{Table::load, row}) == 0;
     add_fall(before.in_service && was_lit[now.bus] ? before.p_mw : 0, now.in_service && stays ? now.p_mw : 0,
-             stays ? transfers[{groups[row], islands[now.bus]}] : parts.emplace_back());
+             stays ? transfers[place] : parts.emplace_back());
     if (!stays && was_lit[now.bus]) {
-      add_fall(before.in_service ? before.p_mw : 0, now.in_service ? now.p_mw : 0, taken_off_lost_loads[groups[row]]);
+      add_fall(before.in_service ? before.p_mw : 0, now.in_service ? now.p_mw : 0, taken_off_lost_loads[place]);
     }
   }
   for (std::size_t row = 0; row < model.generators.size(); ++row) {
@@ -211,7 +213,7 @@ Lost lost_by(const grid::Grid& model, const grid::Outage& outage, std::span<cons
     sum.generation_mw += std::max(part.generation_mw, 0.0);
   }
   for (const auto& [place, transfer] : transfers) {
-    sum.load_mw -= std::max(std::min(taken_off_lost_loads[place.first].load_mw, -transfer.load_mw), 0.0);
+    sum.load_mw -= std::max(std::min(taken_off_lost_loads[place].load_mw, -transfer.load_mw), 0.0);
   }
   return sum;
 }
