@@ -99,11 +99,6 @@ LastSolution unpack(LastSolution last, CenterId self, const Blob& assessment, co
       last.outages[key].largest_units[findings.island()].push_back(unit);
     }
   }
-  for (const center::IslandState& island : results.islands()) {
-    if (island.state().scope().takes_slack()) {
-      last.took_slack_in.insert(island.island());
-    }
-  }
   require(last.base.ParseFromString(results.base_result()), "stored results have a base case");
   last.area.mutable_islands()->Swap(results.mutable_islands());
   return last;
@@ -159,11 +154,15 @@ bool LastSolution::keeps_slack_unit(const Inputs& now, const peer::Island& islan
   const OwnNetwork last(*inputs);
   const double last_pmax = last.surveyed_pmax_in(*before);
   const double pmax = OwnNetwork(now).surveyed_pmax_in(island);
-  if (took_slack_in.contains(before - assessment.islands().begin())) {
+  const auto number = static_cast<std::uint32_t>(before - assessment.islands().begin());
+  const auto own = std::ranges::find(area.islands(), number, &center::IslandState::island);
+  const peer::Scope& scope = own != area.islands().end() ? own->state().scope() : peer::Scope::default_instance();
+  const double rival_pmax = scope.has_rival_pmax_mw() ? scope.rival_pmax_mw() : last_pmax;
+  if (scope.takes_slack()) {
     const auto is_reference = [](const solver::Unit& unit) { return unit.reference_rank.has_value(); };
-    return pmax >= last_pmax && std::ranges::none_of(last.units_in(*before), is_reference);
+    return (pmax >= last_pmax || pmax > rival_pmax) && std::ranges::none_of(last.units_in(*before), is_reference);
   }
-  return island.members().empty() || pmax <= last_pmax;
+  return island.members().empty() || pmax <= last_pmax || pmax < rival_pmax;
 }
 
 bool LastSolution::have_others_changed(const Inputs& inputs_now, const peer::StudyInputs& all) const {

@@ -28,7 +28,6 @@ struct LastSolution {
   std::shared_ptr<const Inputs> inputs;                               ///< This center's, if they could be read.
   std::map<solver::OutageKey, solver::Recollection::Outage> outages;  ///< Of this center.
   std::map<solver::OutageKey, double> margins;  ///< Of its outages that collapsed, in either stage.
-  std::set<std::uint32_t> took_slack_in;        ///< The islands in which one of its units took all.
   std::set<solver::OutageKey> plainly_solved;   ///< Its outages that split nothing and fired no scheme here.
 
   /// For a study with that base case, allowing for the change of this center's load since. Another present

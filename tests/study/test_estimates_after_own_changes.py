@@ -3,7 +3,6 @@
 import math
 
 import pytest
-from open_bugs import open_bug, promised
 from studying import done
 from test_stand_ins import chain, estimate, verdicts
 from tiny import Bus, Line, Network, Unit
@@ -34,13 +33,45 @@ def test_a_unit_does_not_cover_its_own_loss(stage, pmax, outage):
     assert verdicts(estimate(scene, *heavier)), "200 MW of headroom have made up for 220 MW"
 
 
-@pytest.mark.parametrize("pmax", [200, 200.1, pytest.param(203, marks=open_bug("advisory-fails-when-a-pmax-drifts"))])
-def test_a_small_units_new_pmax_leaves_the_slack_with_a_large_one(stage, pmax):
-    units = [Unit(1, 300, 400), Unit(2, 100, 200), Unit(3, 500, 1500)]
-    scene = stage(chain(units, (0, 400, 500)), [], "--slack", "reference")
+@pytest.mark.parametrize(
+    ("own", "absent", "harmless", "decisive"),
+    [
+        (200, 1500, [200, 200.1, 203, 255], [1600]),
+        (200, 240, [150, 203, 239], [243]),
+        (1500, 200, [2000, 1480, 256], [190]),
+        (240, 200, [237, 203], [199]),
+    ],
+)
+def test_a_new_pmax_fails_a_study_only_if_it_may_move_the_slack(stage, own, absent, harmless, decisive):
+    units = [Unit(1, 50, 400), Unit(2, 100, own), Unit(3, 100, absent)]
+    scene = stage(chain(units, (0, 150, 100)), [], "--slack", "reference")
+    changes = {pmax: ["gen,1,status,0", f"gen,2,pmax,{pmax}"] for pmax in harmless + decisive}
+    true_mw = {}
+    for pmax, rows in changes.items():
+        scene.publish({1: rows})
+        true_mw[pmax] = scene.read(1)["ties"][0]["p_mw"]
     scene.publish({1: ["gen,1,status,0"]})
-    study = estimate(scene, "gen,1,status,0", f"gen,2,pmax,{pmax}")
-    promised(study["state"] == "done", study.get("reason"))
+    last_mw = scene.read(1)["ties"][0]["p_mw"]
+    for pmax in harmless:
+        study = estimate(scene, *changes[pmax])
+        assert study["state"] == "done", (pmax, study.get("reason"))
+        assert study["area"]["ties"][0]["p_mw"] == pytest.approx(true_mw[pmax], abs=1)
+    for pmax in decisive:
+        assert abs(true_mw[pmax] - last_mw) > 40
+        assert estimate(scene, *changes[pmax]).get("reason") == "no_equivalent"
+
+
+def test_a_third_centers_new_pmax_is_weighed_against_the_absent_unit(stage):
+    buses = [Bus(1, REFERENCE, pd=150), Bus(2, PV, pd=100), Bus(3, PV, pd=100)]
+    units = [Unit(1, 150, 400), Unit(2, 100, 240), Unit(3, 100, 200)]
+    scene = stage(Network(buses, units, [Line(1, 2, 0.02), Line(2, 3, 0.02)]), [], "--slack", "reference")
+    off = ["gen,1,status,0"]
+    scene.publish({1: off})
+    for pmax, reason in [(230, None), (250, "no_equivalent")]:
+        scene.last += 1
+        scene.submit(1, off)
+        scene.submit(3, [f"gen,3,pmax,{pmax}"])
+        assert scene.study(1, absent=["area-2"]).get("reason") == reason
 
 
 @pytest.mark.parametrize("qmax", [2000, 5])

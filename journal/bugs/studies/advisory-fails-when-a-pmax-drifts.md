@@ -9,10 +9,19 @@
 
 **Fix.** It compares the center's own answers to the finest survey, which are all that decides who takes the slack.
 
-**Cost and limits.** Still open: a PMAX that crosses a step toward taking or losing the slack. The equivalent is the
-same whether the absent unit has 201 or 1,500 MW, and the base case's survey is not stored. So what is kept cannot tell
-the two apart, and the study refuses. Storing the survey's bounds was not tried. It would be enough for the combiner to
-name, in each center's scope, the precision at which it last asked that center. No answer changes within that step.
-The center's own record will not do, since a sibling may have answered a finer question.
+That left a PMAX that crosses a step, as from 200 to 203 MW. The equivalent is the same whether the absent unit has 201
+or 1,500 MW, and the base case's survey was not stored.
 
-**Test.** `tests/study/test_estimates_after_own_changes.py`.
+**Second fix.** The combiner names in each rival's scope what the survey showed of its strongest rival, as
+`rival_pmax_mw`. The scope is stored with the base state. A loser may then grow up to the least that the winner had, and
+the winner may shrink down to the most that a loser had.
+
+**Not chosen.** The first design named only the precision at which each center was last asked. Units within one power of
+two are asked to 1 in 64, so 200 to 203 MW beside 240 MW would still have failed.
+
+**Cost and limits.** Protocol 9 has one more field, only under `--slack reference` with no reference unit running. It
+repeats a survey's answer, which any center sees in its turn as the combiner. A study still fails where the survey left
+the order open, as when 200 becomes 260 MW beside a unit known only to have 256 to 4,096 MW.
+
+**Test.** `tests/study/test_estimates_after_own_changes.py`, for a winner, a loser and a third center. It also demands the
+refusal where the slack does move.

@@ -193,6 +193,7 @@ Settled::Settled(std::shared_ptr<const AreaSolver> solver, std::shared_ptr<const
   base_ = std::move(base);
 
   *equivalent_.mutable_scope() = scope;
+  equivalent_.mutable_scope()->clear_rival_pmax_mw();
   describe(voltages);
 }
 

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <functional>
+#include <limits>
 
 #include "base/malformed.hpp"
 #include "solver/continuation/island_base.hpp"
@@ -25,6 +26,20 @@ peer::Island describe(const Part& part) {
   island.mutable_ties()->Assign(part.ties.begin(), part.ties.end());
   island.set_de_energised(!part.has_unit);
   return island;
+}
+
+/// For a later advisory study, in which the rivals cannot all be asked.
+void name_rivals(const Survey::UnitBounds& largest_units, Island& island) {
+  for (const auto& [center, own] : largest_units) {
+    peer::Scope& scope = island.scopes.at(center);
+    double rival_mw = -std::numeric_limits<double>::infinity();
+    for (const auto& [other, bounds] : largest_units) {
+      if (other != center) {
+        rival_mw = std::max(rival_mw, scope.takes_slack() ? bounds.second : bounds.first);
+      }
+    }
+    scope.set_rival_pmax_mw(rival_mw);
+  }
 }
 
 class BaseDriver final : public ScriptedDriver {
@@ -177,6 +192,9 @@ class BaseDriver final : public ScriptedDriver {
   Task<peer::BaseResult> solve_tied(Channel& channel, const Part& part) {
     Survey survey(channel, precedence_);
     Island island = co_await scope_out(survey, part, outlines_, physics_, std::nullopt);
+    if (physics_.slack == SlackRule::reference && physics_.rules > Rules::before_0_8) {
+      name_rivals(survey.largest_units(), island);
+    }
     island.base_mva = base_mva_at(base_decades_);
     std::erase_if(island.scopes, [&](const auto& each) { return !part.pieces.contains(each.first); });
     for (auto& [center, scope] : island.scopes) {
