@@ -585,6 +585,7 @@
 - [Fetches of the ledger flooded a slow link](ledger/ledger-fetches-flood-a-slow-link.md)
 - [Commands on a replica's machine went to old addresses](ledger/machines-never-learn-of-a-moved-replica.md)
 - [A new disk behind a symbolic link counted as a move](ledger/new-disk-behind-a-link-counts-as-a-move.md)
+- [A new federation starts as the old release](ledger/new-federation-starts-as-the-old-release.md)
 - [A folder from before a center grew made `latest` go back](ledger/old-charter-file-makes-latest-go-back.md)
 - [A version was activated while a replica was down for its rollback](ledger/paused-hub-activates-an-upgrade-during-a-rollback.md)
 - [An amendment put senseless limits of a pending snapshot in use](ledger/pending-snapshot-solved-with-swapped-limits.md)
