@@ -860,6 +860,7 @@
 - [An advisory study moved the slack to another unit](studies/advisory-moves-the-slack-to-another-unit.md)
 - [An advisory study revived a dead DC line](studies/advisory-revives-a-dead-dc-line.md)
 - [An advisory study turned a tie round](studies/advisory-turns-a-tie-round.md)
+- [An advisory study waits behind a stuck snapshot](studies/advisory-waits-behind-a-stuck-snapshot.md)
 - [A plain local collapse was undetermined](studies/advisory-withholds-a-local-collapse.md)
 - [An advisory study withheld the asker's own collapse](studies/advisory-withholds-the-askers-own-collapse.md)
 - [An advisory study withheld every loss of the reference unit](studies/advisory-withholds-the-loss-of-the-reference-unit.md)
