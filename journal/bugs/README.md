@@ -313,6 +313,7 @@
 - [A CGMES DC line follows a target that its control mode does not use](files/cgmes-dc-line-ignores-its-control-mode.md)
 - [A DC line that the SSH disconnects goes on carrying its order](files/cgmes-disconnected-dc-line-carries-power.md)
 - [An equivalent branch with another impedance in each direction is made symmetric](files/cgmes-equivalent-branch-is-made-symmetric.md)
+- [A CGMES feed sent nothing to non-members](files/cgmes-feed-drops-the-flow-to-outsiders.md)
 - [Closed fuses and disconnecting circuit breakers vanish from a CGMES 3 network](files/cgmes-fuses-and-disconnecting-breakers-vanish.md)
 - [CGMES identifiers that differ by a blank were merged](files/cgmes-identifiers-that-differ-by-a-blank-are-merged.md)
 - [Equipment that a CGMES 3 SSH takes out of service stays in the solution](files/cgmes-in-service-is-ignored.md)
