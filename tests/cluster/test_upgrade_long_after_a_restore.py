@@ -1,0 +1,37 @@
+"""A center is restored and serves under the last release. Later all replicas stop, and start with this program."""
+
+import pytest
+from deployment import Deployment
+from open_bugs import open_bug, promised, within
+from test_upgrade_from_release import released  # noqa: F401
+
+from harness.replica import PATIENCE_S
+
+
+@pytest.mark.parametrize(
+    "restorer",
+    ["the last release", pytest.param("this program", marks=open_bug("restore-is-remembered-through-a-rollback"))],
+)
+def test_one_dead_machine_does_not_hold_the_start_up(program, released, study, tmp_path, restorer):  # noqa: F811
+    federation = Deployment(released, study, tmp_path)
+    center, (*alive, _) = federation.centers["area-1"], federation.replicas
+    tool, limit_s = (program, 8) if restorer == "this program" else (released, PATIENCE_S)
+    for replica in federation.replicas:
+        replica.set("grace_s", 1)
+    with federation.running():
+        federation.must_publish(1)
+        for replica in center:
+            tool.succeed("backup", "--config", replica.settings, tmp_path / f"backup-{replica.replica}")
+        federation.wipe(*center)
+        for replica in center:
+            tool.succeed("restore", "--config", replica.settings, tmp_path / f"backup-{replica.replica}")
+        federation.restart(center)
+        federation.must_publish(2)
+        for name in federation.centers:
+            federation.await_in_step(name)
+
+        federation.down()
+        for replica in alive:
+            replica.command[0] = str(program.path)
+        federation.start(alive)
+        promised(within(limit_s, center[0].is_healthy), "it waits as if its disk had not served since the restore")
