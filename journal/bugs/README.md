@@ -542,6 +542,7 @@
 - [A feeder of little power got a margin past its nose](hard-outages/margin-too-high-on-a-low-power-feeder.md)
 - [A margin was cut to fit a last state far before the nose](hard-outages/margin-too-low-in-long-steps.md)
 - [Long steps passed the first nose in networks of plain lines](hard-outages/margin-wrong-without-series-capacitors.md)
+- [A moved setpoint hid a turn](hard-outages/moved-setpoint-hides-a-turn.md)
 - [A false collapse where the search of limit states ended too soon](hard-outages/nose-at-a-flat-curve-is-a-switchback.md)
 - [A margin named the share at which a voltage reached 0.05 pu](hard-outages/nose-at-a-voltage-too-low-to-follow.md)
 - [The nose of another piece gives the margin](hard-outages/nose-of-another-piece-gives-the-margin.md)
@@ -550,7 +551,9 @@
 - [The oracle disputed a feeder's high root](hard-outages/oracle-disputes-a-feeders-high-root.md)
 - [The outage of two feeders was connected on the lower branch](hard-outages/outage-of-two-feeders-is-connected-on-the-lower-branch.md)
 - [A neighbour's bus was rough beside its nose](hard-outages/rough-beside-a-neighbours-nose.md)
+- [Rounding feigned a collapse on a steep curve](hard-outages/rounding-feigns-a-collapse-on-a-steep-curve.md)
 - [Two wrong verdicts on curves that are all but vertical](hard-outages/rounding-on-a-vertical-curve.md)
+- [Short links crept past a turn](hard-outages/short-links-creep-past-a-turn.md)
 - [Wide groups lose collapses, and double the memory](hard-outages/side-searches-spend-the-snapshots-budget.md)
 - [A solvable outage was left undetermined among others](hard-outages/solvable-outage-left-undetermined.md)
 - [A solvable outage left undetermined by the cut](hard-outages/solvable-outage-undetermined-by-the-cut.md)

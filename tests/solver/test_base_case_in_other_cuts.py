@@ -1,5 +1,8 @@
 """The borders choose neither a base case's state, nor whether it is refused, nor the reason."""
 
+import subprocess
+
+import pytest
 from deployment import Deployment, with_rows
 from open_bugs import open_bug, promised
 from verdicts import NETWORKS
@@ -48,9 +51,17 @@ def test_eight_times_the_load_is_refused_for_one_reason(program, tmp_path):
     promised(whole == halves, f"{whole} and {halves}")
 
 
-@open_bug("borders-get-a-high-root-refused")
 def test_a_root_far_above_the_usual_voltages_is_found_in_every_cut(program, tmp_path):
     model = (NETWORKS / "exporter-behind-a-resistive-line.m").read_text()
     assert base_case(program, tmp_path / "whole", model, [1, 1, 1]) > 1
     apart = base_case(program, tmp_path / "apart", model, [1, 2, 3])
     promised(not isinstance(apart, str), apart)
+
+
+@pytest.mark.parametrize("seed", ["7700129", "7700171"])
+def test_feeders_with_such_a_root_are_solved_in_eight_cuts(program, seed):
+    options = ["--random", seed, "1", "--feeders", "--outages", "0", "--other-cuts", "8"]
+    result = subprocess.run(
+        [program.path.with_name("solve_study"), *options], capture_output=True, text=True, check=False
+    )
+    assert "faults 0" in result.stdout, result.stdout

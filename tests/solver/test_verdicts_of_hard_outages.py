@@ -420,10 +420,30 @@ def test_a_curve_counts_whose_ends_only_the_five_signs_take_for_lower(program):
     audit(program, 421132588, "--only", "branch-12")
 
 
-@open_bug("unbroken-curve-is-not-connected")
 @pytest.mark.parametrize("seed", [915011250, 915021714, 915025184])
 def test_the_state_at_the_end_of_an_unbroken_curve_is_connected(program, seed):
     audit(program, seed)
+
+
+@open_bug("unbroken-curve-is-not-connected")
+@pytest.mark.parametrize(("seed", "options"), [(916009216, []), (926002389, ["--narrow-ranges"])])
+def test_two_plants_that_switch_within_the_band_of_the_limit_rules_feign_no_turn(program, seed, options):
+    audit(program, seed, *options)
+
+
+def test_rounding_on_a_steep_curve_that_no_plant_holds_is_no_collapse(program):
+    """Two buses are left, with a tie of 0.001 pu between them and too little headroom."""
+    assert "branch-72, REASON_SHORTFALL" in audit(program, 916004707, "--only", "branch-72", "--each")
+
+
+def test_a_plant_that_reaches_its_limit_on_the_way_to_a_new_setpoint_hides_no_turn(program):
+    """Until then it holds its neighbour at QMIN, so that no plant is left to hold a voltage."""
+    audit(program, 916017120, "--only", "generator-16")
+
+
+def test_short_links_do_not_creep_past_a_turn(program):
+    """A plant's voltage passes its setpoint, but stays within the band of the limit rules to the outage's end."""
+    audit(program, 916025741, "--only", "branch-21")
 
 
 def test_a_curve_is_linked_where_one_plant_hands_over_to_another(program):

@@ -31,4 +31,10 @@ Detuning J₀ by 0.07% passes it, but also passes `busbar-29` of kept case 31171
 
 Three outages of `root-beside-a-resonance.m` have whole chains too, from a start whose signs turn twice. [Loading from nothing](../base-case/sound-root-beside-a-resonance-is-refused.md) vouches for their base case, but an outage has no such start.
 
-**Three more,** from run 5 of the closing audit: 915011250, 915021714 and 915025184. Each has the right state, and only lacks the mark `connected`. They are older than f60c9fe5, and were not traced.
+**Three more,** from run 5 of the closing audit: 915011250, 915021714 and 915025184. Each had the right state, and only lacked the mark `connected`. In the two that were traced, lockstep arrived, but the chain
+ended at a rough state with the wrong limits, from which no link led on. Linking by halving now also follows a lockstep that has arrived, and first drops states that are over 1e-5 pu off the curve. That cures all three.
+`test_the_state_at_the_end_of_an_unbroken_curve_is_connected` shows it.
+
+**Still open,** from run 6: 916009216, `branch-19`, and 926002389 with narrow ranges, `branch-20`. Both have the right state. Two plants switch within 0.0002 of the outage, and lockstep takes them in the wrong order, which feigns a turn.
+In the second the voltages move by 0.002 pu per outage, so the band of the limit rules alone delays a switch by 0.0005. Linking by halving across such a turn was tried, and cured neither: in the second, the links just after the two switches
+fail the test of the limits however short they are, and in the first no state halfway is found. A cure would have to order the switches with no band, which areas cannot tell each other today.

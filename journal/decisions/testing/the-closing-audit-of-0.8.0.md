@@ -27,7 +27,12 @@ Run 6 also has 3,000 `--named` models from 945,000,000.
 | 2 | 6,500 | 3,000 | 3,000 | 912001016, which was not connected, and is cured |
 | 3 | 1,000 | 3,000 | 3,000 | 131528, cured. [131670](../../bugs/hard-outages/margin-of-a-lost-source-is-too-small.md) was cured later |
 | 4 | 10,000 | 3,000 | 3,000 | [914002354](../../bugs/hard-outages/fast-path-takes-another-legal-state.md), cured later |
-| 5 | 30,000 | 3,000 | 3,000 | 915019251, cured. [Three right states](../../bugs/hard-outages/unbroken-curve-is-not-connected.md) lack the mark `connected` |
+| 5 | 30,000 | 3,000 | 3,000 | 915019251, cured. [Three right states](../../bugs/hard-outages/unbroken-curve-is-not-connected.md) lacked the mark `connected`, cured later |
+| 6 | 30,000 | 3,000 | 3,000 | [916004707](../../bugs/hard-outages/rounding-feigns-a-collapse-on-a-steep-curve.md), a `collapse` that is a `shortfall`. [916017120](../../bugs/hard-outages/moved-setpoint-hides-a-turn.md) and [916025741](../../bugs/hard-outages/short-links-creep-past-a-turn.md), `connected` past a turn. Those three are cured. [916009216 and 926002389](../../bugs/hard-outages/unbroken-curve-is-not-connected.md) lack the mark `connected` |
+
+Of its named models, run 6 audited 1,000, and faulted 945000326 and 945000826.
+
+The cures of run 6 changed no reason, and no count of states that are not `connected`, among the first 3,000 of its small networks, its 3,000 narrow ones and 1,500 of its feeders.
 
 ## Against 0.7.0
 

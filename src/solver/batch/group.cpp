@@ -177,6 +177,14 @@ class Group {
     if (!tables_.has_few_plants() || each.correction.switches().empty()) {
       return false;
     }
+    // Its voltage follows the setpoint only until then. No corner shows that detour, or the plants that it switches.
+    const auto switches_on_a_ramp = [this](const Correction::Switch& change) {
+      return change.altered && change.held != 0 && change.q_min < change.q_max &&
+             change.mode != tables_.regulators[change.plant].mode;
+    };
+    if (std::ranges::any_of(each.correction.switches(), switches_on_a_ramp)) {
+      return true;
+    }
     // That is how a curve doubles back, and the state on its other side may hardly differ from the base case's.
     const auto has_crossed_its_range = [this](const Correction::Switch& change) {
       const auto [low, high] = std::minmax(tables_.regulators[change.plant].mode, change.mode);

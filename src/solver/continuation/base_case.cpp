@@ -173,9 +173,11 @@ class BaseCase {
     co_return true;
   }
 
-  /// One has failed the test of the branch, and the curve from no load has not plainly collapsed.
+  /// One has failed the test of the branch, or is implausible and needs the curve from no load, which long steps can
+  /// lose. That curve has not plainly collapsed.
   [[nodiscard]] bool may_have_misjudged_a_root() const {
-    return has_few_ties() && !best_.is_sound() && coordinator_.lower_root() && !has_collapsed_ && !is_overwhelmed_;
+    const bool is_turned_down = coordinator_.lower_root() || (has_met_implausible_root_ && !best_.is_root());
+    return has_few_ties() && !best_.is_sound() && is_turned_down && !has_collapsed_ && !is_overwhelmed_;
   }
 
   /// Where there is no solution every search runs to its end, and one after another they would outlast the deadline
@@ -360,7 +362,7 @@ class BaseCase {
     }
     if (may_have_misjudged_a_root()) {
       const CheckedPoint unloaded = co_await begin_at_no_load();
-      consider(co_await in_turn(loading, unloaded), Standing::sound);
+      consider(co_await in_turn(loading, unloaded), Standing::implausible);
     }
     co_return true;
   }
@@ -386,6 +388,7 @@ class BaseCase {
   /// noses, which hide each other from the test of the branch.
   void consider(Candidate candidate, Standing least = Standing::unregulated) {
     if (candidate.is_root() && candidate.standing < least) {
+      has_met_implausible_root_ = has_met_implausible_root_ || candidate.standing == Standing::implausible;
       return;
     }
     if (candidate.is_root() && (!best_.is_root() || rank_as_base_case(candidate) > rank_as_base_case(best_))) {
@@ -533,6 +536,7 @@ class BaseCase {
   std::array<EarlySearch, loading + 1> early_;
   CheckedPoint lower_;  ///< The root whose twin is sought.
   bool has_sought_twin_ = false;
+  bool has_met_implausible_root_ = false;
   bool was_warm_search_cut_short_ = false;
   bool has_come_near_ = false;  ///< On the curve from the given voltages. Then the one from no load proves nothing.
   bool has_passed_headroom_ = false;  ///< On that curve too, if only by its losses.

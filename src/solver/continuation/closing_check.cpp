@@ -122,6 +122,7 @@ Task<Candidate> ClosingCheck::root_of_chain(Coordinator& coordinator) {
 
 Task<bool> ClosingCheck::link_to(Coordinator& coordinator, Candidate root) {
   constexpr int most_halvings = 14;  // Enough to pass two plants that hand over at one share.
+  constexpr double roughest_pu = 1e-5;
   const StateFinder find = [](Coordinator& each, CheckedPoint from, CheckedPoint to) -> Task<CheckedPoint> {
     const double share = std::midpoint(from->at.parameter, to->at.parameter);
     Candidate found = co_await solve_briefly(each, to, share, outage_tolerance);
@@ -132,7 +133,7 @@ Task<bool> ClosingCheck::link_to(Coordinator& coordinator, Candidate root) {
   };
   Chain chain = chain_;
   // The plants of a rough state may stand at the wrong limits.
-  while (chain.share() > 0 && chain.end()->length_of(0) > continuation::same_place) {
+  while (chain.share() > 0 && chain.end()->length_of(0) > roughest_pu) {
     chain.cut_at(std::nextafter(chain.share(), 0.0));
   }
   Coordinator apart = coordinator.for_an_extra(continuation::curve_exchanges / 2);

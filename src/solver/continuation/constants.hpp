@@ -95,6 +95,8 @@ inline constexpr double flat_tangent = 0.1;
 inline constexpr double steep_tangent = 0.25;
 /// One whose tangent moves no voltage by this much over the whole outage is searched further.
 inline constexpr double least_believed_tangent = 0.02;
+/// On a steeper curve, the residuals that a predictor leaves can outweigh the Jacobian in its weakest direction.
+inline constexpr double vertical_speed = 50;
 /// Most solves end within this many exchanges, sooner if other areas' plants may go from one limit to the other in one.
 inline constexpr int free_switching_exchanges = 4;
 /// A smaller error in the units' response to the slack is left to the next step's corrector.

@@ -344,7 +344,7 @@ Task<Verdict> solve_outage(Channel& channel, const IslandProblem& problem, Outag
     const Candidate found = co_await search.run(coordinator);
     other = found.point ? found : other;
   }
-  const bool is_lost = !end.has_turn() && !outage_tolerance.is_met_at(end.last) && released.point == start.point;
+  const bool is_lost = !end.has_turn() && !own.is_root() && released.point == start.point;
   if (is_lost && is_solution(other) && effort == Effort::exhaustive) {
     co_await check.link_to(coordinator, other);
   }

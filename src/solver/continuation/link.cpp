@@ -11,6 +11,7 @@
 #include "solver/codec/path_code.hpp"
 #include "solver/continuation/method.hpp"
 #include "solver/continuation/tracer.hpp"
+#include "solver/controls/reactive_limits.hpp"
 
 namespace tieline::solver {
 namespace {
@@ -135,6 +136,23 @@ std::ranges::minmax_result<double> steps_away(const State& end, const State& oth
   return range;
 }
 
+/// No plant switches, but one goes further into the band of the limit rules. In many short links it could pass a turn.
+bool creeps_past_a_limit(const Interior& from, const Interior& to) {
+  if (from.state().modes != to.state().modes) {
+    return false;
+  }
+  const std::vector<double> first_vm = from.regulated_after({}, 0);
+  const std::vector<double> last_vm = to.regulated_after({}, 0);
+  const auto excess = [](const Interior& end, Node bus, double vm) {
+    const Plant& plant = end.network().buses[bus].plant;
+    return wish_of(end.state().modes[bus], vm - plant.set_point, end.reactive(bus), plant.q_min, plant.q_max).size;
+  };
+  return std::ranges::any_of(to.packed().regulators, [&](const PackedNetwork::Regulator& each) {
+    return to.state().modes[each.bus] != Mode::scheduled &&
+           excess(to, each.bus, last_vm[each.bus]) > std::max(0.0, excess(from, each.bus, first_vm[each.bus]));
+  });
+}
+
 struct Responses {
   std::array<peer::PlantResponse, 2> plants;
   bool dips = false;  ///< Limits may take the voltages on a shallow detour.
@@ -151,7 +169,8 @@ std::optional<Responses> responses_of(const Interior& from, const Interior& to, 
     return has_bus_near_nose(from, dip_pu) || has_bus_near_nose(to, dip_pu);
   };
   // Plants with no impedance between them hand over all at once, and their limit states make no difference.
-  if (std::abs(to.ramp() - from.ramp()) < same_state && from.distance_from(to.state()) < same_state) {
+  if (std::abs(to.ramp() - from.ramp()) < same_state && from.distance_from(to.state()) < same_state &&
+      !creeps_past_a_limit(from, to)) {
     return Responses{.is_near_nose = is_near_nose(0)};
   }
   const std::optional<SwitchingPlants> switching = plants_switching(from, to, step_from, step_to);

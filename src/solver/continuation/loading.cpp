@@ -24,7 +24,12 @@ Task<Candidate> load_in_lockstep(Coordinator& coordinator, CheckedPoint unloaded
   if (!sharing.has_arrived) {
     co_return Candidate{};
   }
-  co_return co_await with_standing(coordinator, candidate_at_root(sharing.end.last), true);
+  const Candidate root = candidate_at_root(sharing.end.last);
+  const Candidate vouched = co_await with_standing(coordinator, root, true);
+  if (vouched.is_sound()) {
+    co_return vouched;
+  }
+  co_return co_await with_standing(coordinator, root);
 }
 
 }  // namespace tieline::solver

@@ -2,7 +2,8 @@
 
 // The root that the network reaches as it is loaded from nothing. All areas follow that curve from limit to limit, so
 // every cut meets the same root. If the curve has no turn, that root is on the upper branch by definition, even beside
-// a series resonance, where the signs of upper_branch.hpp can turn with no nose.
+// a series resonance, where the signs of upper_branch.hpp can turn with no nose. A root that is not sound must pass
+// them all the same, as it must where long steps find it.
 
 #include "solver/continuation/continuation.hpp"
 

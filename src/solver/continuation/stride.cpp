@@ -15,8 +15,6 @@ namespace {
 constexpr double roughest_side_pu = 5e-4;
 /// The rounding of the flows leaves this much.
 constexpr double rounded_share = 1e-6;
-/// On a steeper curve, the residuals that a predictor leaves can outweigh the Jacobian in its weakest direction.
-constexpr double vertical_speed = 50;
 /// In a weak network, a point in balance can still lie far from the curve.
 constexpr double roughest_waypoint_pu = 2e-5;
 /// Of the error that a chain allows. The rest is left to the equivalents.
@@ -131,7 +129,8 @@ CurvePoint stride(CurvePoint from, Aim aim, const StepBounds& bounds, Role role)
     const StepBounds fixed{bounds.sign, bounds.distance, from->at.parameter};
     const double before = from->distance;
     // Factors keep the residuals of the point where they were taken.
-    const double oldest_factors = from->top_speed() > vertical_speed ? 0 : continuation::driver_refactor_distance;
+    const double oldest_factors =
+        from->top_speed() > continuation::vertical_speed ? 0 : continuation::driver_refactor_distance;
     std::optional<LinearStep> step = step_from(std::move(from), stays ? Aim::onward : aim, stays ? fixed : bounds);
     from = step ? point_after(std::move(*step), bounds.until, oldest_factors) : nullptr;
     if (!from || !(from->distance < std::max(bounds.distance, before))) {

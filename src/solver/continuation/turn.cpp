@@ -8,6 +8,7 @@
 #include "solver/continuation/jobs.hpp"
 #include "solver/continuation/link.hpp"
 #include "solver/continuation/stride.hpp"
+#include "solver/continuation/switching.hpp"
 #include "solver/continuation/tracer.hpp"
 
 namespace tieline::solver {
@@ -33,6 +34,15 @@ bool may_lie_on_another_piece(const CheckedPoint& from, const CurveEnd& end, con
   const bool is_far = distance_between(from->at, end.last->at) > widest_gap_pu + explained_pu;
   return (!end.last.any(&peer::PathAnswer::holds_voltage) && end.beyond.any(&peer::PathAnswer::holds_voltage)) ||
          (is_far && !parties.is_large());
+}
+
+/// With no voltage held, the level can be so nearly free that a residual in another area turns the determinant's sign.
+/// The curve is then all but vertical long before, or has not grown steeper as it does toward a nose. Voltages that
+/// rise without bound count as a turn anyway.
+bool may_be_rounding(const CheckedPoint& from, const CurveEnd& end) {
+  return !end.last.any(&peer::PathAnswer::holds_voltage) &&
+         voltage_range_of(end.last->at).max < continuation::highest_plausible_vm_pu &&
+         from->top_speed() > std::min(continuation::vertical_speed, end.last->top_speed());
 }
 
 }  // namespace
@@ -140,7 +150,7 @@ Task<bool> TurnSearch::close_in(Coordinator& coordinator) {
     }
     take_all(co_await in_parallel(coordinator, std::move(jobs)));
   }
-  if (is_found() && may_lie_on_another_piece(from_, end_, *coordinator.parties())) {
+  if (is_found() && (may_lie_on_another_piece(from_, end_, *coordinator.parties()) || may_be_rounding(from_, end_))) {
     may_be_off_curve_ = true;
   } else if (is_found()) {
     may_be_off_curve_ = co_await may_leave_before_turn(coordinator, from_, end_.beyond, end_.share());

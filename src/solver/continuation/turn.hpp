@@ -22,7 +22,8 @@ class TurnSearch {
   /// lie close together. A switchback, and a turn where the headroom ends, are left to lockstep.
   bool close_in_alone();
   Task<bool> close_in(Coordinator& coordinator);
-  /// Of the turn that `close_in` found: a limit may lead the curve away before it. Only lockstep can tell.
+  /// Of the turn that `close_in` found: a limit may lead the curve away before it, or rounding feign it. Only lockstep
+  /// can tell.
   [[nodiscard]] bool may_be_off_curve() const { return may_be_off_curve_; }
 
  private:
