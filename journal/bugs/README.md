@@ -590,6 +590,7 @@
 - [A center that was down when it left went on serving](ledger/leaver-that-was-down-goes-on-serving.md)
 - [Fetches of the ledger flooded a slow link](ledger/ledger-fetches-flood-a-slow-link.md)
 - [Commands on a replica's machine went to old addresses](ledger/machines-never-learn-of-a-moved-replica.md)
+- [Moving one of two replicas stops a federation of two centers](ledger/moving-one-of-two-replicas-stops-a-pair.md): Open. The documented steps take the ledger's quorum away before the amendment is approved.
 - [A new disk behind a symbolic link counted as a move](ledger/new-disk-behind-a-link-counts-as-a-move.md)
 - [A new federation starts as the old release](ledger/new-federation-starts-as-the-old-release.md)
 - [A folder from before a center grew made `latest` go back](ledger/old-charter-file-makes-latest-go-back.md)
