@@ -10,6 +10,8 @@ do. The old replica could not return, since the new one had retired its key. Rel
 centers the move works. But there the new replica cannot start last: its center's `approve` fails for want of an audit
 entry, and is not held.
 
+**Way out.** Start the old machine with the new `keys/`. The approvals are then recorded, and it exits at the adoption.
+
 **Cause.** A quorum of two centers needs a majority of both, which for this center is both replicas. The moved replica
 votes only under the new charter, whose approvals need that quorum under the old one.
 
