@@ -37,12 +37,15 @@ void LedgerGreeter::add_endorsements(wire::Greeting& own) {
 }
 
 std::optional<Greeter::Objection> LedgerGreeter::examine(ReplicaId caller, const wire::Greeting& greeting) {
-  const ledger::Rivalry rivalry = ledger_().judge(caller, {greeting.boot(), greeting.seated_at()});
+  // A slot beyond this ledger may be of a history that a restore has undone. Or this replica lags, and the caller is
+  // the successor. So it is kept waiting like the earliest holder, but not ended.
+  const bool is_unproven = !greeting.enrolled() && greeting.seated_at() > ledger_().position();
+  const ledger::Rivalry rivalry = ledger_().judge(caller, {greeting.boot(), is_unproven ? 1 : greeting.seated_at()});
   if (rivalry == ledger::Rivalry::none) {
     return std::nullopt;
   }
   return Objection{"another process has taken the caller's place, and is still connected",
-                   rivalry == ledger::Rivalry::replaced};
+                   rivalry == ledger::Rivalry::replaced && !is_unproven};
 }
 
 void LedgerGreeter::found_incompatible(ReplicaId peer, const wire::Greeting& greeting) {

@@ -43,6 +43,16 @@ TEST_F(Incumbent, ThatIsSilentEndsNobodyAndOneThatIsGoneKeepsNobodyOut) {
   EXPECT_EQ(call(predecessor), Rivalry::none);
 }
 
+TEST_F(Incumbent, TurnsAwayOneWhoseLaterSlotWasInAnotherHistoryButNotOneBeyondItsLedger) {
+  cluster.machine(replica(1, 2)).restart();
+  ASSERT_TRUE(cluster.settle(5s));
+  const Slot position = cluster.ledger(replica(1, 1)).position();
+  ASSERT_GT(position, cluster.ledger(holder).seat_claim().seated_at);
+  EXPECT_EQ(call({.boot = 77, .seated_at = position + 1}), Rivalry::none);
+  EXPECT_EQ(call({.boot = 77, .seated_at = position}), Rivalry::in_doubt);
+  EXPECT_EQ(call({.boot = 77, .seated_at = position}), Rivalry::replaced);
+}
+
 TEST_F(Incumbent, DelaysNeitherItselfNorItsSuccessor) {
   const SeatClaim own = cluster.ledger(holder).seat_claim();
   EXPECT_EQ(call({.boot = own.boot, .seated_at = predecessor.seated_at}), Rivalry::none);

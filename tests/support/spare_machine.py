@@ -44,7 +44,7 @@ def three_centers(program, folder):
 
 
 @contextmanager
-def replacing_the_first(federation, patience_s=60):
+def replacing_the_first(federation, patience_s=60, after_its_return=lambda successor: None):
     """Gives the old machine, cut off. At the end its link returns, and it must give way to its successor."""
     old, _, far = federation.centers["area-1"]
     new = federation.pack("area-1", 0, federation.folder.with_name("spare"))
@@ -57,6 +57,7 @@ def replacing_the_first(federation, patience_s=60):
 
     yield old
     plug_in(f"m{old.index}", len(federation.replicas))
+    after_its_return(new)
 
     promised(within(patience_s, lambda: old.has_ended() or new.has_ended()), "both machines run on")
     promised(old.has_ended(), "the successor has exited")

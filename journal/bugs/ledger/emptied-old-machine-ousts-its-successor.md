@@ -15,7 +15,5 @@ anew is a new machine, as it is for the store.
 
 **Test.** `test_it_exits_though_it_has_been_emptied_and_started_anew` in `tests/cluster/test_replaced_machine.py`.
 
-**A later lead, followed in the code only.** After every center has restored, the file may name a slot beyond the
-successor's. `Incumbents::judge` takes only an earlier slot for a replaced machine's, so the emptied machine would oust its
-successor again. Taking any other slot for one was weighed, and is unsafe: a judge that lags would end the true successor.
-A cure needs the history's identity in the file and the greeting. It was not reproduced or tried.
+**A later lead.** After every center has restored, the file [may name a slot beyond the
+successor's](seat-from-before-a-restore-ousts-the-successor.md).
