@@ -76,7 +76,6 @@ def test_an_approval(program, federation, tmp_path):
 
 
 def test_a_retirement(program, federation):
-    """An extension takes the same way through the gate, and is saved by the same step."""
     center = federation.center_folder("area-1")
     federation.move_to_own_folders("area-1")
     program.succeed("renew", center)
@@ -88,6 +87,25 @@ def test_a_retirement(program, federation):
     with federation.running():
         federation.must_publish(1)
         kill_at_each_step(federation, "POST /v1/certificates", certificate, has_acted)
+
+
+def test_an_extension(program, federation):
+    center = federation.center_folder("area-1")
+    program.succeed("renew", center, "--hours", 1)
+    renewed_at = time.time()
+    federation.move_to_own_folders("area-1")
+    replica = federation.replicas[0]
+    wait_until(lambda: time.time() > renewed_at + 1, "an extension ends later")
+    assert program.run("renew", center, "--extend").returncode == 1, "no replica runs, so it stays in the folder"
+
+    def end_s():
+        return replica.metric("certificate_expiry_timestamp_seconds")
+
+    with federation.running():
+        federation.must_publish(1)
+        first_end_s, extension = end_s(), (center / "keys/replica-0.pem").read_bytes()
+        kill_at_each_step(federation, "PUT /v1/certificates", extension, lambda: end_s() > first_end_s)
+        federation.must_publish(2)
 
 
 @pytest.mark.parametrize("delay_s", DELAYS_S)
