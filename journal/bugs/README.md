@@ -12,6 +12,7 @@
 - [A backup lacked a model that had just been confirmed](backups/backup-lacks-a-just-confirmed-model.md)
 - [A backup of a parted replica was called whole](backups/backup-of-a-parted-replica-is-called-whole.md)
 - [A backup of a read-only disk was called whole](backups/backup-of-a-replica-that-cannot-write.md)
+- [A backup passed over an unmounted archive](backups/backup-passes-over-an-unmounted-archive.md)
 - [A backup skips damaged detail that has expired in an archive](backups/backup-skips-damaged-expired-detail.md)
 - [A backup starved beside a lagging replica](backups/backup-starves-beside-a-lagging-replica.md)
 - [`backup` took a replica that gave no answer for a stopped one](backups/backup-takes-a-running-replica-for-stopped.md)
@@ -21,6 +22,8 @@
 - [Empty disks ended the wait for their sibling's backup](backups/empty-disks-end-the-wait-for-their-backup.md)
 - [What had expired in an archive was not brought back](backups/expired-archive-is-not-copied-back.md)
 - [Expired detail outlasted every limit](backups/expired-detail-outlasts-every-limit.md)
+- [Archived files without a record were never copied](backups/files-without-a-record-are-never-copied.md)
+- [A center that grew from one replica copied no expired detail](backups/grown-center-copies-no-expired-detail.md)
 - [A replica was healthy just after losing its archive](backups/healthy-just-after-losing-its-archive.md)
 - [A restored center is healthy while one archive has its history](backups/healthy-while-one-archive-has-the-history.md)
 - [A replaced machine was healthy without the last expired copy](backups/healthy-without-the-last-expired-copy.md)
@@ -600,6 +603,7 @@
 - [A replaced machine came back, and voted beside its replacement](ledger/replaced-machine-returns.md)
 - [A machine that was replaced while cut off gives an old `latest`](ledger/replaced-machine-serves-an-old-latest.md)
 - [A solution that was sealed again was dropped as a duplicate](ledger/resealed-solution-dropped-as-duplicate.md)
+- [A seat from before a restore ousted the successor](ledger/seat-from-before-a-restore-ousts-the-successor.md)
 - [A start waits for dead machines](ledger/start-waits-for-dead-machines.md)
 - [A stray disk wrote a foreign charter over federation.toml](ledger/stray-disk-overwrites-the-charter.md)
 - [A charter that met a full disk was never saved again](ledger/unsaved-charter-is-never-retried.md)
@@ -820,6 +824,7 @@
 - [A model that got 507 kept full replicas from starting](storage/refused-model-keeps-full-replicas-from-starting.md)
 - [Retention could not free a full disk](storage/retention-cannot-free-a-full-disk.md)
 - [Two retention limits erased solutions that fitted both](storage/retention-erases-solutions-that-fit.md)
+- [A file that came back rested on one healthy disk](storage/returned-file-rests-on-one-healthy-disk.md)
 - [A reused roster gave a false 410](storage/reused-roster-gives-false-410.md)
 - [Two rival submissions both failed](storage/rival-submissions-both-fail.md)
 - [Rival submissions got 507 beside one full disk](storage/rivals-blame-one-full-disk.md)

@@ -7,6 +7,7 @@
 #include "base/check.hpp"
 #include "base/malformed.hpp"
 #include "node/screening.hpp"
+#include "solver/results/packed_results.hpp"
 
 namespace tieline::node {
 
@@ -157,6 +158,10 @@ store::ReplicatedStore::Events Replica::store_events() {
           [this](SnapshotId snapshot) {
             const auto pending = rounds_->pending(snapshot);
             return pending ? pending->overdue : store_->age_of(snapshot) >= setup_.settings.deadline;
+          },
+      .roster_of =
+          [](const Blob& assessment) {
+            return Digest::from_bytes(solver::roster_of(*assessment.content).value_or(""));
           }};
 }
 

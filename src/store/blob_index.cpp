@@ -138,7 +138,8 @@ void BlobIndex::spare_if_archived(std::vector<Digest> digests, const Task& done)
   });
 }
 
-void BlobIndex::want_spared(std::string_view digests) {
+bool BlobIndex::want_spared(std::string_view digests) {
+  bool is_any_new = false;
   for (constexpr std::size_t size = sizeof(Digest::value); digests.size() >= size; digests.remove_prefix(size)) {
     const Digest digest = to_digest(digests.substr(0, size));
     if (auto blob = state(digest); !blob.spared()) {
@@ -146,8 +147,10 @@ void BlobIndex::want_spared(std::string_view digests) {
       blob.set_expired(true);
       save(digest, blob);
       refer({"", digest});
+      is_any_new = is_any_new || !blob.held();
     }
   }
+  return is_any_new;
 }
 
 bool BlobIndex::let_expire(const Want& want) {

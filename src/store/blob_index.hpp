@@ -69,8 +69,8 @@ class BlobIndex {
   [[nodiscard]] bool has_archive() const { return disk_.has_archive(); }
   /// Spares those that the archive has.
   void spare_if_archived(std::vector<Digest> digests, const Task& done = [] {});
-  /// For what an earlier disk of this replica had spared.
-  void want_spared(std::string_view digests);
+  /// For what an earlier disk of this replica had spared, or a sibling for all. True if this lacks any of them.
+  bool want_spared(std::string_view digests);
   /// A blob that was only spared has expired after all. False for any other.
   bool let_expire(const Want& want);
 

@@ -203,7 +203,7 @@ CatchUp::Wants CatchUp::scarce(const Wants& wants, const Replies& replies) const
 }
 
 bool CatchUp::is_history(const Want& want) const {
-  return parts_.catalog.get(want.record).decided();
+  return parts_.catalog.get(want.record).decided() || is_only_spared(parts_.blob_index.state(want.digest));
 }
 
 bool CatchUp::is_newcomer() const {

@@ -21,7 +21,14 @@ void LostSolutions::review(std::span<const Witness::Solution> solutions, const T
       seals.emplace(name_of(solution.snapshot), solution.seal);
     }
   }
-  take_from_archive(seals, [this, all = std::vector(solutions.begin(), solutions.end()), done] { judge(all, done); });
+  take_from_archive(seals, [this, all = std::vector(solutions.begin(), solutions.end()), done](const Files& present) {
+    for (const Witness::Solution& solution : all) {
+      if (present.contains(solution.seal) && lacks_record(solution)) {
+        salvage_.add(solution);
+      }
+    }
+    judge(all, done);
+  });
 }
 
 void LostSolutions::review_models(std::span<const Digest> models, std::uint64_t slot, Task done) {
@@ -35,7 +42,18 @@ void LostSolutions::review_models(std::span<const Digest> models, std::uint64_t 
       keep_reviewing();
     }
   }
-  take_from_archive(lost, std::move(done));
+  take_models(lost, std::move(done));
+}
+
+void LostSolutions::take_models(const std::map<std::string, Digest>& models, Task done) {
+  take_from_archive(models, [this, done = std::move(done)](const Files& present) {
+    for (const Digest& model : present) {
+      if (lacks_model(model)) {
+        salvage_.add_model(model);
+      }
+    }
+    done();
+  });
 }
 
 bool LostSolutions::lacks_model(const Digest& model) const {
@@ -43,12 +61,13 @@ bool LostSolutions::lacks_model(const Digest& model) const {
   return record.lost() && !record.has_content();
 }
 
-void LostSolutions::take_from_archive(const std::map<std::string, Digest>& blobs, Task done) {
+void LostSolutions::take_from_archive(const std::map<std::string, Digest>& blobs,
+                                      std::function<void(const Files&)> done) {
   if (blobs.empty()) {
-    done();
+    done({});
     return;
   }
-  const auto learn = [this, done = std::move(done)](const std::vector<Disk::Row>& rows) {
+  const auto learn = [this, done = std::move(done)](const Files& present, const std::vector<Disk::Row>& rows) {
     for (const auto& [key, value] : rows) {
       auto record = parse_row<Record>(value);
       record.clear_submitted_at_ms();
@@ -57,18 +76,20 @@ void LostSolutions::take_from_archive(const std::map<std::string, Digest>& blobs
         keep_reviewing();
       }
     }
-    done();
+    done(present);
   };
   const auto digests = blobs | std::views::values;
   disk_.look_for_blobs({digests.begin(), digests.end()},
                        [this, blobs, learn](const std::vector<Disk::Presence>& found) {
                          std::vector<std::string> keys;
+                         Files present;
                          for (auto presence = found.begin(); const auto& [name, digest] : blobs) {
                            if (*presence++ == Disk::Presence::present) {
                              keys.push_back(full_key(Table::record, name));
+                             present.insert(digest);
                            }
                          }
-                         disk_.get_archived(keys, learn);
+                         disk_.get_archived(keys, std::bind_front(learn, present));
                        });
 }
 
@@ -140,10 +161,10 @@ void LostSolutions::list(const Witness::Solution& solution, bool is_lost) {
   }
   // Nothing else looks after files that no record names.
   if (!is_lost && !lacks_record(solution)) {
-    seals_.erase(solution.snapshot);
+    watched_.erase(solution.snapshot);
     return;
   }
-  seals_.emplace(solution.snapshot, solution.seal);
+  watched_.emplace(solution.snapshot, solution);
   keep_reviewing();
 }
 
@@ -161,13 +182,13 @@ void LostSolutions::review_again_from(SnapshotId first) {
       hurrying_ = true;
     }
     std::vector<Witness::Solution> some;
-    auto next = seals_.lower_bound(begins_anew ? SnapshotId{} : first);
-    for (; next != seals_.end() && some.size() < solutions_per_review; ++next) {
-      some.push_back({.snapshot = next->first, .seal = next->second});
+    auto next = watched_.lower_bound(begins_anew ? SnapshotId{} : first);
+    for (; next != watched_.end() && some.size() < solutions_per_review; ++next) {
+      some.push_back(next->second);
     }
-    review(some, [this, rest = next == seals_.end() ? SnapshotId{} : next->first] {
+    review(some, [this, rest = next == watched_.end() ? SnapshotId{} : next->first] {
       std::erase_if(lost_models_, [this](const auto& each) { return !lacks_model(each.second); });
-      take_from_archive(lost_models_, [this, rest] {
+      take_models(lost_models_, [this, rest] {
         if (rest == SnapshotId{}) {
           hurrying_ = false;
           took_in_last_lap_ = std::exchange(took_in_this_lap_, false);

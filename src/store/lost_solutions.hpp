@@ -9,6 +9,7 @@
 #include "store/finder.hpp"
 #include "store/regained.hpp"
 #include "store/replicated_store.hpp"
+#include "store/salvage.hpp"
 
 namespace tieline::store {
 
@@ -20,13 +21,14 @@ namespace tieline::store {
 class LostSolutions {
  public:
   LostSolutions(const Context& context, Catalog& catalog, BlobIndex& blob_index, Disk& disk, Finder& finder,
-                Regained& regained)
+                Regained& regained, Salvage& salvage)
       : context_(context),
         catalog_(catalog),
         blob_index_(blob_index),
         disk_(disk),
         finder_(finder),
-        regained_(regained) {}
+        regained_(regained),
+        salvage_(salvage) {}
 
   /// Lists those of them that are lost, and no others.
   void review(std::span<const Witness::Solution> solutions, const Task& done);
@@ -40,9 +42,13 @@ class LostSolutions {
   [[nodiscard]] bool is_taking_from_archive() const { return took_in_this_lap_ || took_in_last_lap_; }
 
  private:
+  using Files = std::set<Digest>;
+
   [[nodiscard]] bool lacks_a_lost_blob(const Record& record) const;
-  /// `blobs` has, by the name of a record, the blob that must be there for the record to be of use.
-  void take_from_archive(const std::map<std::string, Digest>& blobs, Task done);
+  /// `blobs` has, by the name of a record, the blob that must be there for the record to be of use. `done`
+  /// learns which are.
+  void take_from_archive(const std::map<std::string, Digest>& blobs, std::function<void(const Files&)> done);
+  void take_models(const std::map<std::string, Digest>& models, Task done);
   void judge(const std::vector<Witness::Solution>& solutions, const Task& done);
   [[nodiscard]] bool lacks_record(const Witness::Solution& solution) const;
   void list(const Witness::Solution& solution, bool is_lost);
@@ -56,7 +62,8 @@ class LostSolutions {
   Disk& disk_;
   Finder& finder_;
   Regained& regained_;
-  std::map<SnapshotId, Digest> seals_;  ///< Of those that are lost, or have no record.
+  Salvage& salvage_;
+  std::map<SnapshotId, Witness::Solution> watched_;  ///< Those that are lost, or have no record.
   std::set<SnapshotId> lost_;
   std::map<std::string, Digest> lost_models_;                   ///< By the record's name.
   std::optional<std::pair<std::uint64_t, Digest>> last_model_;  ///< With its slot.

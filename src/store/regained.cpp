@@ -33,9 +33,7 @@ void Regained::changed(const Record& before, const Record& after) {
 
 void Regained::watch_lost_blobs(const Record& record) {
   for (const std::string& blob : record.lost_blobs()) {
-    if (!blob_index_.at_hand(to_digest(blob))) {
-      watch({record.name(), to_digest(blob)}, false);
-    }
+    watch({record.name(), to_digest(blob)}, false);
   }
 }
 

@@ -22,13 +22,13 @@ class Regained {
       : context_(context), catalog_(catalog), blob_index_(blob_index), calls_(calls), finder_(finder) {}
 
   void changed(const Record& before, const Record& after);
+  void watch(const Want& want, bool has_come_back);
   /// Its lost blobs may turn up at any replica.
   void watch_lost_blobs(const Record& record);
   /// Some have come back, and are not known to be on a majority. What nobody can give does not count.
   [[nodiscard]] bool rests_on_too_few() const { return !scarce_.empty(); }
 
  private:
-  void watch(const Want& want, bool has_come_back);
   void count_after(const std::string& key);
   [[nodiscard]] std::size_t holders(const std::vector<Want>& wants, int place, const Replies& replies) const;
   void judge(const std::vector<Want>& wants, const Replies& replies);

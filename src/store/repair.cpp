@@ -42,7 +42,13 @@ void Repair::copy_after(const std::string& key) {
     context_.runtime.after({}, [this, last] { copy_after(last); });
   });
   for (const Want& want : wants) {
-    finder_.copy(want, [this, copied, was_held = want.record.empty()](bool met, const Finder::Found& found) {
+    finder_.copy(want, [this, copied, want](bool met, const Finder::Found& found) {
+      const bool was_held = want.record.empty();
+      if (met) {
+        lost_files_.found(want.digest);
+      } else if (found.lost) {
+        lost_files_.lost(want);
+      }
       lost_ = lost_ || (mending_ && was_held && !met && found.lacking.size() < context_.siblings.size());
       irreparable_so_far_ += was_held && !met && found.lost ? 1 : 0;
       refusals_in_a_row_ = found.refused ? refusals_in_a_row_ + 1 : 0;

@@ -4,14 +4,15 @@
 
 #include "store/blob_index.hpp"
 #include "store/finder.hpp"
+#include "store/lost_files.hpp"
 
 namespace tieline::store {
 
 /// Copies every wanted blob in the background, newest snapshot first, a few at a time.
 class Repair {
  public:
-  Repair(const Context& context, BlobIndex& blob_index, Finder& finder)
-      : context_(context), blob_index_(blob_index), finder_(finder) {}
+  Repair(const Context& context, BlobIndex& blob_index, Finder& finder, LostFiles& lost_files)
+      : context_(context), blob_index_(blob_index), finder_(finder), lost_files_(lost_files) {}
 
   /// There may be new wants. Does nothing until the replica has caught up.
   void wake();
@@ -29,6 +30,7 @@ class Repair {
   const Context& context_;
   BlobIndex& blob_index_;
   Finder& finder_;
+  LostFiles& lost_files_;
   bool passing_ = false;
   bool woken_ = false;  ///< Since this pass began.
   bool unmet_ = false;  ///< In this pass.

@@ -24,6 +24,8 @@ using namespace std::chrono_literals;
 constexpr Duration first_look = 2ms;
 constexpr Duration longest_look = 100ms;
 constexpr Duration housekeeping_interval = 1s;
+/// What a lone replica spares is among these, since the replicas that join it have had no chance to archive that.
+constexpr std::string_view everybodys_spared = "spared/all/";
 
 Context make_context(ReplicaId self, Center center, Runtime& runtime, Witness& witness,
                      const ReplicatedStore::Events& events) {
@@ -58,16 +60,18 @@ class StoreOfThree final : public ReplicatedStore {
         blob_index_(context_, rows_, disk,
                     {.wanted = [this] { repair_.wake(); },
                      .damaged = [this] { on_damage(); },
-                     .spared = std::bind_front(&StoreOfThree::note_spared, this)}),
+                     .spared =
+                         [this](const std::string& digests) {
+                           note_spared(context_.siblings.empty() ? everybodys_spared : own_spared(), digests,
+                                       [](Saved) {});
+                         }}),
         catalog_(context_, rows_, blob_index_,
                  [this](const Record& before, const Record& after) {
                    split_votes_.changed(before, after);
                    lost_solutions_.changed(after);
                    regained_.changed(before, after);
                    notes_.changed(after);
-                   if (after.name().starts_with(name_of_note(spared_notes()))) {
-                     blob_index_.want_spared(after.note().value());
-                   }
+                   take_over_spared(after);
                    expiry_.changed(before, after);
                    changed(before, after);
                  }),
@@ -83,18 +87,19 @@ class StoreOfThree final : public ReplicatedStore {
                   }),
         finder_(context_, blob_index_, calls_),
         takeover_(context_, catalog_, finder_, majority_, events_.unconfirmed),
-        repair_(context_, blob_index_, finder_),
+        repair_(context_, blob_index_, finder_, lost_files_),
         scrub_(context_, rows_, blob_index_),
         garbage_collector_(context_, rows_, blob_index_, disk),
         expiry_(context_, retention, rows_, catalog_, calls_, disk),
         catch_up_(context_, {rows_, blob_index_, catalog_, calls_, finder_, followers_},
                   std::bind_front(&StoreOfThree::caught_up, this)),
-        lost_solutions_(context_, catalog_, blob_index_, disk, finder_, regained_) {
+        lost_solutions_(context_, catalog_, blob_index_, disk, finder_, regained_, salvage_) {
     for (const std::uint32_t sibling : context_.siblings) {
       followers_.emplace_back(context_, sibling, rows_, catalog_, hosts_, calls_, [this] { catch_up_.advance(); });
     }
     for (const Record& model : catalog_.models()) {
       changed({}, model);
+      regained_.watch_lost_blobs(model);
     }
     context_.runtime.after({}, [this] {
       catalog_.learn_late_records();
@@ -148,7 +153,8 @@ class StoreOfThree final : public ReplicatedStore {
                                          : "this new replica serves, but is still copying solutions that too few "
                                            "others hold; replace no disk yet";
     }
-    if (regained_.rests_on_too_few() || (lost_solutions_.is_taking_from_archive() && !context_.siblings.empty())) {
+    if (regained_.rests_on_too_few() ||
+        ((lost_solutions_.is_taking_from_archive() || salvage_.is_pending()) && !context_.siblings.empty())) {
       return "files that were lost have come back, and too few replicas have copied them; see that all run and have "
              "room, and replace no disk or archive yet";
     }
@@ -420,16 +426,26 @@ class StoreOfThree final : public ReplicatedStore {
     scrub_.on_damage();
   }
 
-  [[nodiscard]] std::string spared_notes() const { return "spared/" + std::to_string(context_.self.index) + "/"; }
+  [[nodiscard]] std::string own_spared() const { return "spared/" + std::to_string(context_.self.index) + "/"; }
 
   /// The siblings then tell this replica's next disk.
-  void note_spared(const std::string& digests) {
+  void note_spared(std::string_view prefix, const std::string& digests, Done done) {
     center::Note note;
     note.set_version(1);
     note.set_value(digests);
-    const std::string key = spared_notes() + Digest::of(digests).hex();
+    const std::string key = std::string(prefix) + Digest::of(digests).hex();
     keep_note(key, note);
-    write_note(key, std::move(note), [](Saved) {});
+    write_note(key, std::move(note), std::move(done));
+  }
+
+  void take_over_spared(const Record& record) {
+    const bool is_everybodys = record.name().starts_with(name_of_note(everybodys_spared));
+    if (!is_everybodys && !record.name().starts_with(name_of_note(own_spared()))) {
+      return;
+    }
+    if (blob_index_.want_spared(record.note().value()) && is_everybodys && context_.healthy) {
+      repair_.note_loss();
+    }
   }
 
   void keep_house() {
@@ -459,6 +475,14 @@ class StoreOfThree final : public ReplicatedStore {
   std::deque<Follower> followers_;
   CatchUp catch_up_;
   Regained regained_{context_, catalog_, blob_index_, calls_, finder_};
+  LostFiles lost_files_{context_, rows_, catalog_, regained_};
+  Salvage salvage_{context_,
+                   catalog_,
+                   blob_index_,
+                   finder_,
+                   {.roster_of = events_.roster_of, .spare_everywhere = [this](const Digest& model, Done done) {
+                      note_spared(everybodys_spared, model.bytes(), std::move(done));
+                    }}};
   LostSolutions lost_solutions_;
   Losses losses_{context_, rows_, catalog_, followers_, lost_solutions_, events_.ready};
 };

@@ -101,6 +101,8 @@ class ReplicatedStore {
     std::function<bool(std::uint32_t sibling)> seems_silent;
     /// Whether an undecided snapshot's deadline has passed here, so that no seal gets this vote. May be left empty.
     std::function<bool(SnapshotId)> overdue;
+    /// The further blob that a seal's assessment needs, if any. If it is left empty, no lost record is made anew.
+    std::function<std::optional<Digest>(const Blob& assessment)> roster_of;
   };
 
   struct Fetched {

@@ -1,14 +1,13 @@
 """What a center's new replicas take over, and what it does while they are late."""
 
 import os
-import shutil
 import tomllib
 from contextlib import ExitStack
 
 import pytest
-from amendments import approve, await_adoption, draft_command, write_cards
-from control_room import free_addresses
+from amendments import approve, await_adoption
 from deployment import Deployment, Installed
+from growth import grow, place, start_new_replica
 from tiny import Network
 
 
@@ -20,10 +19,6 @@ def federation(program, tmp_path):
 
 def limit(replica, gigabytes):
     replica.settings.write_text(f"{replica.settings.read_text()}\n[retention]\nsolution_gb = {gigabytes}\n")
-
-
-def place(federation, index):
-    return federation.program.run("place", federation.center_folder("area-1"), index, next(free_addresses()))
 
 
 def settings_of_a_new_replica(federation):
@@ -56,19 +51,6 @@ def test_the_limits_that_the_machines_run_with_count_and_not_the_operators_copie
         assert settings_of_a_new_replica(federation)["retention"] == {"solution_gb": 500}
         result = program.run("pack", federation.center_folder("area-1"), 1, tmp_path / "spare")
         assert (result.returncode, "retention.solution_gb" in result.stderr) == (2, True)
-
-
-def grow(federation, index, draft):
-    cards = write_cards(federation)
-    assert place(federation, index).returncode == 0
-    federation.program.succeed(*draft_command(federation, cards, draft))
-
-
-def start_new_replica(federation, index, draft):
-    new = federation.pack("area-1", index, draft.with_name("new"))
-    shutil.copy(draft, draft.with_name("new") / "federation.toml")
-    federation.replicas.append(new)
-    federation.start([new])
 
 
 def test_a_center_that_would_be_half_new_waits_for_its_new_replica(program, tmp_path):

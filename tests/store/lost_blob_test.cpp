@@ -94,7 +94,12 @@ TEST_F(LostBlobs, ButNotForWhatNoSiblingHas) {
   EXPECT_FALSE(center.store(0).ailment());
 }
 
-TEST_F(LostBlobs, OneThatComesBackOnOneDiskLeavesAllAilingUntilItIsCopied) {
+/// The parameter says whether a disk is replaced meanwhile. Otherwise all keep their rows.
+class BlobThatComesBack : public LostBlobs, public testing::WithParamInterface<bool> {};
+
+INSTANTIATE_TEST_SUITE_P(LostBlobs, BlobThatComesBack, testing::Bool());
+
+TEST_P(BlobThatComesBack, OnOneDiskLeavesAllAilingUntilItIsCopied) {
   const auto ailing = [&] {
     return std::ranges::count_if(std::array{0, 1, 2},
                                  [&](int index) { return center.store(index).ailment().has_value(); });
@@ -105,7 +110,9 @@ TEST_F(LostBlobs, OneThatComesBackOnOneDiskLeavesAllAilingUntilItIsCopied) {
     center.disk(index).mislay(oldest.digest);
   }
   ASSERT_TRUE(center.start_all(1min));
-  replace_disk(1);  // Its start records the loss.
+  if (GetParam()) {
+    replace_disk(1);
+  }
   center.world.run_for(10s);
   ASSERT_EQ(center.holders(oldest), 0);
   EXPECT_EQ(ailing(), 0);
@@ -114,6 +121,9 @@ TEST_F(LostBlobs, OneThatComesBackOnOneDiskLeavesAllAilingUntilItIsCopied) {
   center.restart_with(0, backup);
   ASSERT_TRUE(center.await_healthy(0, 1min));
   EXPECT_TRUE(center.store(0).ailment());
+  center.world.run_for(1min);
+  EXPECT_EQ(ailing(), 3);
+  center.machine(0).restart();
   center.world.run_for(1min);
   EXPECT_EQ(ailing(), 3);
   center.network.drop_if({});

@@ -26,12 +26,9 @@ blobs as damage would leave all healthy for the 3 s until the siblings poll.
 The replicas serve meanwhile. A center with a lost blob sends one small survey a second. No message or stored form changed.
 
 **What remains.** An archive that is mounted late is noticed within about 2 s, during which `status` still counts its
-solutions as lost. Files whose records are in no archive's `rows.db` are
-[served but not copied](solutions-that-only-archives-saved-are-never-copied.md), and do not bear on health.
-
-The first form of the simulator's test showed a further case, which is not cured. A file that every replica has lost while
-all kept their rows is in no record's list of lost blobs. If an old disk brings it back, all are healthy until the
-siblings' repair, which tries every 2 s, has copied it. To see that, leave out the test's `replace_disk`.
+solutions as lost. Two further cases were cured later: [files whose records are in no
+archive](files-without-a-record-are-never-copied.md), and [a file that all had lost while they kept their
+rows](../storage/returned-file-rests-on-one-healthy-disk.md).
 
 **Tests.** `tests/store/test_health_while_an_archive_returns.py`;
-`LostBlobs.OneThatComesBackOnOneDiskLeavesAllAilingUntilItIsCopied`.
+`LostBlobs/BlobThatComesBack`.

@@ -25,6 +25,6 @@ replaced.
   expired has the file and no note.
 - A center that grows copies no expired detail, since a replica reads only the notes of its own index. One that grows from
   one replica thus keeps it in one archive, and is healthy. So is a center in which only one replica archives. Copying it
-  would fill replicas without an archive past their limits.
+  would fill replicas without an archive past their limits. The first was [cured later](grown-center-copies-no-expired-detail.md).
 - An emptied replica copies every expired file that it had spared, even if a majority hold it, since a sibling vouches only
   for blobs that a record names. That costs time before health, and loses nothing.

@@ -73,12 +73,23 @@ bool is_backup(const fs::path& folder) {
 Copied back_up(const Folders& folders, const fs::path& backup, std::string_view owner, const ReadLedger& read_ledger,
                std::size_t allowed_incomplete, std::string_view charter) {
   const CopyPlan plan{.from = folders, .read_ledger = read_ledger, .patience = patience};
+  const auto is_archive_away = [&] {
+    return fs::is_symlink(folders.archive) && !is_archive_of(folders.archive, owner);
+  };
+  const bool was_archive_away = is_archive_away();
   return copy_whole(plan, backup, [&](const fs::path& copy, const Copied& copied) {
     if (copied.incomplete.size() > allowed_incomplete) {
       throw std::runtime_error(fmt::format(
           "no backup was made, since {}. Back up a sibling, or this replica once it has copied them again and its "
           "archive, if any, is in reach. If no replica has them, pass --allow-incomplete {}",
           describe_incomplete(copied), copied.incomplete.size()));
+    }
+    // The rows do not know what has expired in an archive while that was away.
+    if (allowed_incomplete == 0 && (was_archive_away || is_archive_away()) && has_expired_blobs(*read_rows(copy))) {
+      throw std::runtime_error(fmt::format(
+          "no backup was made, since this replica's archive is out of reach, and may have the only copy of files that "
+          "have expired. Mount it; if it is lost, remove {}. To do without those files, pass --allow-incomplete 1",
+          folders.archive.string()));
     }
     FileBatch files = files_of_a_copy();
     files.write(copy / charter_copy, charter);

@@ -94,4 +94,13 @@ std::vector<Digest> spared_blobs(Database& rows) {
   return spared;
 }
 
+bool has_expired_blobs(Database& rows) {
+  bool found = false;
+  for_each_row(rows, Table::blob, [&](const Disk::Row& row) {
+    auto blob = parse_row<center::BlobState>(row.second);
+    found = found || spare(blob);
+  });
+  return found;
+}
+
 }  // namespace tieline::store

@@ -40,5 +40,7 @@ center::BlobState read_blob_state(Database& rows, const Digest& digest);
 void for_each_record(Database& rows, const std::function<void(const Record&)>& visit);
 /// Those that have expired in an archive, and that no record needs.
 std::vector<Digest> spared_blobs(Database& rows);
+/// Whether any has expired and is not spared. An archive may have such a file.
+bool has_expired_blobs(Database& rows);
 
 }  // namespace tieline::store
