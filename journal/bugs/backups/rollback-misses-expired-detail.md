@@ -11,4 +11,15 @@ answers 503 in place of 410, until the replica is upgraded again.
 With none it answers 410, but its collector erases the file from the data folder, where the last copy may lie after an
 archive was replaced. The row is written before anybody knows which will happen, and a wrong status is the lesser harm.
 
+**Both rows, tried on 0.7.0.** Three replicas archived a solution, and its detail expired. For rows without a reference it
+expired under 0.7.0, and for rows with one under 0.8.0. All then ran 0.7.0, and their archives were given up in turn.
+
+| Row | After the archives were given up in turn | After the last copy is lost |
+|---|---|---|
+| No reference | 410 at all three: the detail is gone | 410 |
+| A reference | 200 at all three | 503 |
+
+So it is no cure either to take the reference only once the file leaves the archive. Release 0.7.0 copies a file back only
+if it has a reference, and says 410 only if it has none. Each row that gives the right status loses the detail.
+
 **Test.** `tests/cluster/test_expired_detail_after_a_rollback.py`, which is expected to fail.
