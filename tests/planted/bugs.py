@@ -233,8 +233,8 @@ BUGS = (
     Bug(
         "healthy-without-its-archive",
         "src/store/replicated_store.cpp",
-        "repair_.note_loss();",
-        "",
+        "if (context_.healthy) {\n      repair_.note_loss();",
+        "if (context_.healthy) {",
         (simulator("store", "Lost*"), history("lost_archives")),
     ),
     Bug(
