@@ -101,7 +101,7 @@ def test_archived_files_whose_records_are_lost_are_copied(program, tmp_path, mou
         give_up_archive(first)
         federation.restart([first])
         assert [each.get(path)["buses"] for each in center] == [state["buses"]] * 3
-        assert archived <= names(first.blobs())
+        wait_until(lambda: archived <= names(first.blobs()), "what a majority hold is copied in the background")
 
 
 def test_no_start_waits_for_a_file_that_a_salvaged_record_names_and_nobody_has(program, tmp_path):
