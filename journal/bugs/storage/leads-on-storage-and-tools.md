@@ -11,3 +11,7 @@ Model testers left these.
 | Three million unknown fields | [Cured](../clients/large-model-takes-gigabytes.md). |
 | The service unit under systemd | Not run, for lack of a machine that boots it. `systemd-analyze` checks the unit where it is installed. |
 | The notes of studies' ends are never removed | They are two small rows for each study, beside its audit entry, which also stays. They keep a late try, or a sibling's old disk, from giving a study a second end. |
+
+**A kill during `PUT /v1/certificates`.** A replica was killed at five points of that call, from its start to its answer.
+Each time it started again, an extension that had acted was in the audit log, and one that was confirmed was kept. No bug
+showed. The test is `test_an_extension` in `tests/api/test_kills_during_admin_calls.py`.
