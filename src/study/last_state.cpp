@@ -19,7 +19,7 @@ using solver::Mode;
 using solver::Node;
 
 solver::Seed published_state(const solver::AreaAtSnapshot& area, const LastSolution& last) {
-  const solver::Division division(area.solver, area.grid, last.base.base_decades(), last.base.shared_circuits());
+  const solver::Division division(area.solver, area.grid, solver::Division::Terms::of(last.base));
   const solver::Network& whole = *division.whole().network;
   solver::Seed seed{solver::flat_state(whole), std::vector<std::uint8_t>(whole.node_count())};
   const solver::Division::Islands islands = division.islands_in(last.base, last.area.islands());

@@ -265,6 +265,7 @@ StandIns stand_ins(const solver::PerCenter<peer::LastEquivalent>& absent,
     stand_in.outline = stand_in.area_case->outline();
     state_as_neighbours_do(present, absent.at(center).base().shared_circuits(), stand_in.outline);
     keep_dead(solution, stand_in.outline);
+    stand_in.outline.set_lacks_slack(absent.at(center).base().all_share_slack());
     stand_in.headroom = headroom_of(absent.at(center).equivalent());
     outlines[center] = stand_in.outline;
   }

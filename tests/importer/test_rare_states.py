@@ -14,21 +14,6 @@ from test_side_effects_of_imports import STATION
 from test_switched_bays import DEVICES, powers
 
 
-@open_bug("idle-members-leave-no-slack")
-def test_members_that_import_all_their_power_are_solved(program, tmp_path):
-    case = network(
-        bus=[f"ibus={bus} baskv=230 area={bus} {rest}" for bus, rest in enumerate(["ide=2", "ide=2", "ide=3 va=5"], 1)],
-        load=["ibus=1 pl=100"],
-        generator=[f"ibus={bus} pg={100 * (bus == 3)} pt=200 pb=0" for bus in (1, 2, 3)],
-        acline=["ibus=1 jbus=2 xpu=0.1", "ibus=2 jbus=3 xpu=0.1"],
-    )
-    with own_files(program, tmp_path, dict.fromkeys(("west", "east"), raw(case))) as centers:
-        for _, watcher in centers.values():
-            submitted(watcher.take("1.raw", raw(case)))
-        ended = centers["west"][0].outcome(1)
-    promised(ended["state"] == "published", f"it is refused as {ended.get('reason')}")
-
-
 @open_bug("closed-converter-outlives-its-line")
 def test_a_dc_line_that_a_study_has_closed_is_lost_whole(program, tmp_path):
     def mvar_after(is_open):

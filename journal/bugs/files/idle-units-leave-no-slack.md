@@ -9,6 +9,6 @@ MW. 0.7.0 publishes it.
 have its other half. Nothing then takes the slack.
 
 **Fix.** `--watch` knows the charter, and chooses an idle unit if no tie is paired. Always choosing one would bring back
-a wrong answer in place of a refusal. [Other cases remain](idle-members-leave-no-slack.md).
+a wrong answer in place of a refusal. [The other cases came later](idle-members-leave-no-slack.md).
 
 **Test.** `tests/importer/test_files_that_end_at_the_border.py`.

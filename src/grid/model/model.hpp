@@ -94,8 +94,9 @@ struct Generator {
   bool in_service = true;
   double pmax_mw = 0;
   double pmin_mw = 0;
-  bool regulates = true;  ///< If not, it keeps `qg_mvar` on any type of bus.
-  UnitControl control;    ///< Not stored. The topology step takes it from the equipment.
+  bool regulates = true;       ///< If not, it keeps `qg_mvar` on any type of bus.
+  UnitControl control;         ///< Not stored. The topology step takes it from the equipment.
+  bool always_shares = false;  ///< Not stored. It shares the slack whatever its output, as at a reference bus.
 
   [[nodiscard]] BusIndex regulated_bus() const { return control.regulated_bus == no_row ? bus : control.regulated_bus; }
 

@@ -212,7 +212,8 @@ Unit unit_of(const grid::Generator& generator, grid::BusType type, double base_m
             .p_max = generator.pmax_mw / base_mva};
   limit_reactive(unit, generator.qmin_mvar / base_mva, generator.qmax_mvar / base_mva, physics);
   // Many cases leave the reference unit's PG at 0, for the power flow to find.
-  const bool shares = generator.pg_mw > 0 || (type == grid::BusType::reference && physics.rules != Rules::before_0_4);
+  const bool shares = generator.pg_mw > 0 || generator.always_shares ||
+                      (type == grid::BusType::reference && physics.rules != Rules::before_0_4);
   if (physics.slack == SlackRule::shared && shares && generator.pmax_mw > 0) {
     unit.weight = std::isinf(unit.p_max) ? unlimited_unit_mw / base_mva : unit.p_max;
     if (physics.rules > Rules::before_0_5) {

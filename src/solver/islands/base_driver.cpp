@@ -57,6 +57,7 @@ class BaseDriver final : public ScriptedDriver {
       require(outline.stored_voltages_size() == 2 * outline.halves_size(), "an outline has a voltage for every half");
       base_decades_ = std::min(base_decades_, outline.base_decades());
       forget_ = forget_ || outline.rejoins();
+      all_share_slack_ = all_share_slack_ && outline.lacks_slack();
     }
     for (auto& [center, outline] : outlines_) {
       if (forget_) {
@@ -97,6 +98,7 @@ class BaseDriver final : public ScriptedDriver {
     jobs.emplace_back([this](Channel& own) { return refuse_resonance(own); });
     const QuestionLabel name_island = [&](std::size_t job, CenterId center, peer::Question& question) {
       question.set_base_decades(base_decades_);
+      question.set_all_share_slack(all_share_slack_);
       if (shares) {
         *question.mutable_shared_circuits() = shared;
       }
@@ -120,6 +122,7 @@ class BaseDriver final : public ScriptedDriver {
     outcomes_.pop_back();
     peer::BaseResult result = join(untied);
     result.set_base_decades(base_decades_);
+    result.set_all_share_slack(all_share_slack_);
     if (shares) {
       *result.mutable_shared_circuits() = shared;
     }
@@ -299,6 +302,7 @@ class BaseDriver final : public ScriptedDriver {
   std::vector<CenterId> precedence_;
   std::uint32_t base_decades_ = UINT32_MAX;
   bool forget_ = false;
+  bool all_share_slack_ = true;
   TieList ties_;
   std::vector<Part> parts_;
   DcLineList dc_lines_;

@@ -33,12 +33,14 @@ peer::BaseResult alone(const peer::BaseResult& base, const center::IslandState& 
 
 }  // namespace
 
-Division::Division(std::shared_ptr<const ModelSolver> solver, grid::Grid at_snapshot, std::uint32_t base_decades,
-                   const peer::Circuits& shared) {
+Division::Division(std::shared_ptr<const ModelSolver> solver, grid::Grid at_snapshot, const Terms& terms) {
   const Physics physics = solver->physics();
   const auto grid = std::make_shared<grid::Grid>(std::move(at_snapshot));
-  grid->working_base_mva = base_mva_at(base_decades);
-  share_circuits(shared, *grid);
+  grid->working_base_mva = base_mva_at(terms.base_decades);
+  share_circuits(terms.shared_circuits, *grid);
+  for (grid::Generator& unit : grid->generators) {
+    unit.always_shares = terms.all_share_slack;
+  }
   const auto network = std::make_shared<Network>(build_network(*grid, physics));
   pieces_.emplace(*network);
   if (!grid->dc_terminals.empty() && physics.rules != Rules::before_0_4) {

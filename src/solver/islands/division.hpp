@@ -49,9 +49,23 @@ class Division {
     std::vector<int> of_bus;  ///< A position in `all`, or -1 for a bus that is dark.
   };
 
+  /// What the centers have agreed on for one snapshot.
+  struct Terms {
+    std::uint32_t base_decades = 0;
+    peer::Circuits shared_circuits;
+    bool all_share_slack = false;
+
+    /// Of a question of the base case, or of its result.
+    static Terms of(const auto& message) {
+      return {message.base_decades(), message.shared_circuits(), message.all_share_slack()};
+    }
+    [[nodiscard]] bool are_usual() const {
+      return base_decades == 0 && shared_circuits.halves().empty() && !all_share_slack;
+    }
+  };
+
   /// `at_snapshot` is the solver's model at a snapshot.
-  Division(std::shared_ptr<const ModelSolver> solver, grid::Grid at_snapshot, std::uint32_t base_decades,
-           const peer::Circuits& shared);
+  Division(std::shared_ptr<const ModelSolver> solver, grid::Grid at_snapshot, const Terms& terms);
   Division(const Division&) = delete;
   Division& operator=(const Division&) = delete;
 

@@ -18,6 +18,7 @@ namespace tieline::solver {
 namespace {
 
 using Names = Division::Names;
+using Terms = Division::Terms;
 
 /// An island's share of a state of the whole area.
 State share_of(const State& whole, const IslandModel& model) {
@@ -55,10 +56,17 @@ void declare_circuit(const grid::Grid& grid, const Network& network, int positio
   half.set_own_half(tie.own_half || is_shunt);
 }
 
+/// A reference of a later rank is only somebody's choice of an angle.
+bool lacks_slack(const Network& network) {
+  return std::ranges::none_of(network.units, [](const Unit& unit) { return unit.running && unit.weight > 0; }) &&
+         std::ranges::none_of(network.buses,
+                              [](const Bus& bus) { return bus.is_reference && bus.reference_rank == 0; });
+}
+
 class OpenArea final : public AreaCase {
  public:
   OpenArea(const std::shared_ptr<const ModelSolver>& solver, grid::Grid at_snapshot, const grid::Grid& registered)
-      : division_(std::make_shared<const Division>(solver, std::move(at_snapshot), 0, peer::Circuits())),
+      : division_(std::make_shared<const Division>(solver, std::move(at_snapshot), Terms())),
         whole_(division_->whole()),
         stored_(stored_state(*whole_.grid, *whole_.network)),
         outline_(division_->pieces().outline(*whole_.grid, true)) {
@@ -74,6 +82,7 @@ class OpenArea final : public AreaCase {
     }
     if (solver->physics().rules > Rules::before_0_8) {
       declare_boundaries(registered);
+      outline_.set_lacks_slack(solver->physics().slack == SlackRule::shared && lacks_slack(*whole_.network));
     }
     outline_.set_is_senseless(grid::find_contradiction(*whole_.grid, solver->physics()).has_value());
     outline_.set_may_resonate(grid::may_resonate(*whole_.grid));
@@ -94,18 +103,18 @@ class OpenArea final : public AreaCase {
       cases_.clear();
       loops_.reset();
     }
-    return std::make_shared<const SettledArea>(as_agreed(base.base_decades(), base.shared_circuits()), base, detail);
+    return std::make_shared<const SettledArea>(as_agreed(Terms::of(base)), base, detail);
   }
 
  private:
-  /// Every driver of one snapshot chooses the same base and circuits.
-  [[nodiscard]] std::shared_ptr<const Division> as_agreed(std::uint32_t decades, const peer::Circuits& shared) const {
-    if (decades == 0 && shared.halves().empty()) {
+  /// Every driver of one snapshot chooses the same terms.
+  [[nodiscard]] std::shared_ptr<const Division> as_agreed(const Terms& terms) const {
+    if (terms.are_usual()) {
       return division_;
     }
     const std::scoped_lock lock(mutex_);
     if (!agreed_) {
-      agreed_ = std::make_shared<const Division>(whole_.solver, *whole_.grid, decades, shared);
+      agreed_ = std::make_shared<const Division>(whole_.solver, *whole_.grid, terms);
     }
     return agreed_;
   }
@@ -180,8 +189,7 @@ class OpenArea final : public AreaCase {
       solve_untied(question, *reply.answer.mutable_untied(), reply.detail.emplace());
     } else {
       const Names pieces(question.pieces().begin(), question.pieces().end());
-      reply = tied_case(pieces, *as_agreed(question.base_decades(), question.shared_circuits()), question.forget())
-                  ->answer(question, id);
+      reply = tied_case(pieces, *as_agreed(Terms::of(question)), question.forget())->answer(question, id);
       if (reply.detail) {
         add_state(question.island(), pieces, *reply.detail).mutable_state()->Swap(reply.detail->mutable_base());
         reply.detail->clear_base();
@@ -230,8 +238,7 @@ class OpenArea final : public AreaCase {
     const Names& heaviest = *std::ranges::max_element(islands, {}, load_w);
     const bool is_outweighed = std::ranges::any_of(
         question.tied(), [&](const auto& tied) { return load_w(tied.pieces()) >= load_w(heaviest); });
-    const std::vector<IslandModel> models =
-        as_agreed(asked.base_decades(), asked.shared_circuits())->models_of(islands);
+    const std::vector<IslandModel> models = as_agreed(Terms::of(asked))->models_of(islands);
     for (std::uint32_t place = 0; place < islands.size(); ++place) {
       const std::uint32_t name = islands[place].front();
       center::IslandState& state = add_state(first_untied_island + place, islands[place], detail);

@@ -25,7 +25,7 @@ class Baseline {
       : Baseline(at_snapshot(solver, snapshot), results, base_result_of(results)) {}
 
   Baseline(AreaAtSnapshot area, const center::AreaResults& results, peer::BaseResult base)
-      : division_(std::move(area.solver), std::move(area.grid), base.base_decades(), base.shared_circuits()),
+      : division_(std::move(area.solver), std::move(area.grid), Division::Terms::of(base)),
         negative_load_generates_(results.negative_load_generates()) {
     Division::Islands found = division_.islands_in(base, results.islands());
     if (results.has_base()) {
