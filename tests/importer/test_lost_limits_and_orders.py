@@ -67,7 +67,7 @@ def test_a_winding_that_is_rated_only_abroad_is_judged_at_home(read):
     case = changed(changed(PLAIN, "bus", "area=2"), "transformer", "wdg3rate1=50", row=0)
     model, name = read(raw(case), own=True, area=1), "T-3-4-5-1 winding 3"
     kv = float(model.row("bus", "T-3-4-5-1 star")["base_kv"])
-    assert model.limits(name, "tie") == {("from", "A", inf): pytest.approx(50e3 / kv / sqrt(3))}
+    assert model.limits(name, "tie") == {(end, "A", inf): pytest.approx(50e3 / kv / sqrt(3)) for end in ("from", "to")}
 
 
 @pytest.mark.parametrize(("circuit", "revision"), [(" A", 33), (" A", 34), ("a", 35)])

@@ -2,14 +2,12 @@
 
 import pytest
 from cgmes_case import packed, valley
-from founding import submitted
 from importing import areas, flows_in, imported, published
 from open_bugs import open_bug, promised
-from raw_records import network, raw
+from raw_records import network
 from studying import HEADER, done
-from test_files_that_end_at_the_border import own_files
 from test_idle_equipment import studied
-from test_lost_in_import import FEEDERS, study_of, violated
+from test_lost_in_import import FEEDERS, study_of
 from test_side_effects_of_imports import STATION
 from test_switched_bays import DEVICES, powers
 
@@ -53,22 +51,3 @@ def test_an_unrated_switch_that_is_listed_keeps_its_whole_flow(program, tmp_path
         [area] = areas(federation)
     mw = [each["p_from_mw"] for each in area["branches"] if "Sw" in each["name"]]
     promised(mw == pytest.approx([0, 0], abs=0.05), f"the rated ones carry {mw} MW")
-
-
-@open_bug("nobody-judges-an-outsiders-end")
-def test_a_tie_to_an_outsider_is_judged_at_both_ends(program, tmp_path):
-    content = raw(
-        network(
-            bus=["ibus=1 baskv=230 ide=3", "ibus=2 baskv=230 area=2 ide=2 vm=0.97"],
-            load=["ibus=1 pl=50"],
-            generator=["ibus=1 pg=50 pt=200 pb=0", "ibus=2 pg=0 pt=200 pb=0 vs=0.97"],
-            acline=["ibus=1 jbus=2 xpu=0.1 bpu=0.6 rate1=40"],
-        )
-    )
-    with imported(program, tmp_path / "whole.raw", content, "--areas", 1) as federation:
-        assert "L-1-2-1" in violated(areas(federation)[0])
-    with own_files(program, tmp_path, {"solo": content}) as centers:
-        replica, watcher = centers["solo"]
-        submitted(watcher.take("1.raw", content))
-        assert replica.outcome(1)["state"] == "published"
-        promised("L-1-2-1" in violated(replica.get("/v1/solutions/1/area")), "its far end's overload is not reported")

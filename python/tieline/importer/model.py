@@ -39,6 +39,9 @@ NEW_IN_0_8: dict[str, dict[str, Any]] = {
 }
 """Columns with their defaults. They are written only where used, since 0.7.0 refuses them."""
 
+FAR_SHUNT = ["far_g_pu", "far_b_pu"]
+"""Columns of ties, which only some models have."""
+
 LABEL_LENGTH = 50  # In letters of up to four bytes.
 
 
@@ -155,6 +158,6 @@ def _part_ties(branches: pd.DataFrame) -> tuple[pd.DataFrame, pd.DataFrame]:
         return branches, branches[:0]
     is_tie = branches.boundary.notna()
     inner = branches[~is_tie].drop(
-        columns=["boundary", "former_boundary", "base_kv", "p_mw", "q_mvar"], errors="ignore"
+        columns=["boundary", "former_boundary", "base_kv", "p_mw", "q_mvar", *FAR_SHUNT], errors="ignore"
     )
     return inner, branches[is_tie].drop(columns=["to_bus", "transformer"]).rename(columns={"from_bus": "bus"})

@@ -7,6 +7,7 @@ from dataclasses import asdict, replace
 import numpy as np
 import pandas as pd
 
+from tieline.importer.far_ends import are_far, remove_far_ends
 from tieline.importer.gauges import remove_gauges
 from tieline.importer.graph import joined_by
 from tieline.importer.load_moves import MOVING, WorkedLoads, running_loads
@@ -16,7 +17,7 @@ from tieline.importer.schemes import Action, applied
 
 def has_new_forms(model: Model) -> bool:
     used = (model[table][list(NEW_IN_0_8[table])].to_numpy().any() for table in filter(model.count, NEW_IN_0_8))
-    return bool(model.gauges or (model["gen"].key < 0).any() or any(used) or _moves_load(model))
+    return bool(model.gauges or (model["gen"].key < 0).any() or any(used) or _moves_load(model) or are_far(model).any())
 
 
 def _moves_load(model: Model) -> bool:
@@ -26,6 +27,7 @@ def _moves_load(model: Model) -> bool:
 def for_0_7(model: Model) -> Model:
     model = replace(model, tables={table: rows.copy() for table, rows in model.tables.items()}, ready=frozenset())
     remove_gauges(model)
+    remove_far_ends(model)
     _divide_plant_keys(model)
     if _moves_load(model):
         _fix_moved_loads(model)

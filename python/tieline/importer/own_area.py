@@ -15,6 +15,7 @@ import pandas as pd
 
 from tieline.importer.balance import ratios_and_factors
 from tieline.importer.borders import tie_names
+from tieline.importer.far_ends import far_limits
 from tieline.importer.graph import components
 from tieline.importer.injections import add_converters_as_units, choose_reference
 from tieline.importer.model import NONE, Model, written_label
@@ -178,13 +179,15 @@ def _cut_branches(model: Model, inside: Any, options: Options) -> None:
     if model.count("limit"):
         limits = model["limit"]
         is_abroad = np.where(limits.end == "from", arrives[limits.branch], leaves[limits.branch])
-        # The neighbour may be no member, so a branch that is rated only there is judged here.
+        # The neighbour's model may lack them too, so a branch that is rated only there is judged here.
         is_sole = is_abroad & ~limits.branch.isin(limits.branch[~is_abroad]).to_numpy()
         kv = model["bus"].base_kv.to_numpy()
-        turns = (np.abs(ratios) * kv[branches.from_bus] / kv[branches.to_bus])[limits.branch]
+        by_branch = np.abs(ratios) * kv[branches.from_bus] / kv[branches.to_bus]
+        far, turns = far_limits(model, is_abroad, arrives, by_branch), by_branch[limits.branch]
         limits["value"] *= np.where(is_sole & (limits.unit == "A"), np.where(limits.end == "from", turns, 1 / turns), 1)
         limits.loc[cut[limits.branch], "end"] = "from"
         model.keep("limit", ~is_abroad | is_sole)
+        model.add("limit", **dict(far.items()))
 
     _name_midpoints(model, cut, options)
     branches.loc[cut, "base_kv"] = model["bus"].base_kv.to_numpy()[branches.to_bus[cut]]

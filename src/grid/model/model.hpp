@@ -196,7 +196,7 @@ enum class FlowUnit : std::uint8_t { mva, ampere, mw };
 struct FlowLimit {
   std::int32_t element = 0;
   std::int32_t branch = 0;  ///< A position in Table::branch.
-  bool at_to_end = false;   ///< A half tie is judged at its bus alone, which counts as its from end.
+  bool at_to_end = false;   ///< A half tie's bus is its from end. Its to end counts only while it has no peer.
   FlowUnit unit = FlowUnit::mva;
   double value = 0;  ///< 0 or infinite for none.
   double duration_s = std::numeric_limits<double>::infinity();

@@ -197,7 +197,9 @@ TableSchema tie_table() {
            field<rows, &HalfTie::own_half>(flag("own_half", false)),
            field<details, &TieDetail::agreed_kv>(real("agreed_kv", 0, Range::not_negative)),
            field<details, &TieDetail::transformer>(reference("transformer", Table::transformer, no_row)),
-           field<details, &TieDetail::former_boundary>(text("former_boundary"))}));
+           field<details, &TieDetail::former_boundary>(text("former_boundary")),
+           field<details, &TieDetail::far_g_pu>(real("far_g_pu")),
+           field<details, &TieDetail::far_b_pu>(real("far_b_pu"))}));
 }
 
 TableSchema gen_table() {

@@ -114,11 +114,15 @@ class Merger {
     open_ends(topology);
     convert_boundaries();
     apply_taps();
+    add_far_shunts();
     add_units();
     level_gauge_loops(grid_);
     grid_.limits = stated.limits;
     for (FlowLimit& limit : grid_.limits) {
       limit.branch = place_of(limit.branch);
+      if (limit.at_to_end && limit.branch >= places_.branch_count) {  // The peer judges that end.
+        limit.value = 0;
+      }
     }
     place_movables();
   }
@@ -296,6 +300,24 @@ class Merger {
     for (const TapStep& step : equipment_.tap_steps) {
       if (const TapChanger& changer = equipment_.taps[step.tap]; step.position == changer.position) {
         apply_step(step, circuit_at(grid_, place_of(changer.branch)));
+      }
+    }
+  }
+
+  /// What a boundary draws includes them, so its bus gives back what they add. Only the flow at the to end changes.
+  /// A tap's steps would restate the circuit without them.
+  void add_far_shunts() {
+    const auto has_tap = [&](std::size_t tie) {
+      return std::ranges::count(equipment_.taps, std::ssize(stated_.branches) + static_cast<std::ptrdiff_t>(tie),
+                                &TapChanger::branch) > 0;
+    };
+    for (std::size_t tie = 0; tie < stated_.ties.size(); ++tie) {
+      if (const TieDetail& detail = equipment_.ties[tie]; places_.of_tie[tie] < places_.branch_count && !has_tap(tie)) {
+        Branch& branch = grid_.branches[places_.of_tie[tie]];
+        branch.circuit.g_asym_pu += 2 * detail.far_g_pu;
+        branch.circuit.b_asym_pu += 2 * detail.far_b_pu;
+        grid_.buses[branch.to].gs_mw -= detail.far_g_pu * grid_.base_mva;
+        grid_.buses[branch.to].bs_mvar -= detail.far_b_pu * grid_.base_mva;
       }
     }
   }

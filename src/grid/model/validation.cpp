@@ -141,8 +141,13 @@ Found flaw_in_switches(const Grid& grid) {
 
 Found flaw_in_limits(const Grid& grid) {
   return first_flaw(Table::limit, grid.limits, [&](const FlowLimit& limit) {
-    if (limit.at_to_end && limit.branch >= std::ssize(grid.branches)) {
-      return "a center judges a tie at its own bus, which is the end 'from'";
+    if (const auto tie = limit.branch - std::ssize(grid.branches); limit.at_to_end && tie >= 0) {
+      if (!grid.equipment || grid.equipment->ties[tie].boundary.empty()) {
+        return "a center judges a tie at its own bus, which is the end 'from'";
+      }
+      return limit.unit == FlowUnit::ampere && grid.ties[tie].base_kv == 0
+                 ? "a limit in amperes needs the base_kv of its tie"
+                 : "";
     }
     return limit.unit == FlowUnit::ampere && grid.buses[bus_at_end(grid, limit.branch, limit.at_to_end)].base_kv == 0
                ? "a limit in amperes needs the base_kv of its bus"

@@ -62,12 +62,20 @@ void refuse_columns_of_0_8(const grid::Grid& model, std::string_view file_name) 
     throw InputError(fmt::format("{}: an action that sheds or moves load needs protocol version {}", file_name,
                                  ledger::protocol_0_8));
   }
-  for (const grid::Table table : {grid::Table::bus, grid::Table::gen, grid::Table::dcline, grid::Table::action}) {
+  const auto is_beyond_a_tie = [&](const grid::FlowLimit& limit) {
+    return limit.at_to_end && limit.branch >= std::ssize(model.branches);
+  };
+  if (std::ranges::any_of(model.limits, is_beyond_a_tie)) {
+    throw InputError(
+        fmt::format("{}: a limit at the far end of a tie needs protocol version {}", file_name, ledger::protocol_0_8));
+  }
+  for (const grid::Table table :
+       {grid::Table::bus, grid::Table::tie, grid::Table::gen, grid::Table::dcline, grid::Table::action}) {
     const grid::TableSchema& schema = grid::schema_of(table);
     for (const grid::Column& column : schema.columns) {
       const bool is_new = column.name == "converter" || column.name == "plant" || column.name == "past_limits" ||
                           column.name == "bay" || column.name == "by_output" || column.name == "dc_end" ||
-                          (table == grid::Table::dcline && column.name == "unit");
+                          column.name.starts_with("far_") || (table == grid::Table::dcline && column.name == "unit");
       if (is_new && model.equipment && column.is_used(model, schema.size(model))) {
         throw InputError(
             fmt::format("{}: the column {} needs protocol version {}", file_name, column.name, ledger::protocol_0_8));
