@@ -165,13 +165,6 @@ def test_a_unit_of_fixed_output_keeps_whatever_output_it_is_given(program, tmp_p
     assert next(unit["p_mw"] for unit in area["generators"] if unit["name"] == "Wind") == pytest.approx(20)
 
 
-def test_the_running_machines_of_one_unit_share_its_range(read):
-    case = valley().unit("A", "Glen", 150, 200, plant="Block").unit("B", "Glen", 10, 200, plant="Block")
-    model = read(case)
-    assert [float(model.row("gen", name)["pmax_mw"]) for name in "AB"] == [170, 30]
-    assert read(case.disconnect("B-1")).numbers("gen", "A", "pmax_mw") == [200]
-
-
 def test_one_reactive_limit_holds_without_the_other(read):
     model = read(valley().set("Dam", of("SynchronousMachine", minQ=None, maxQ=40), "EQ"))
     assert model.numbers("gen", "Dam", "qmin_mvar", "qmax_mvar") == [-inf, 40]

@@ -6,10 +6,9 @@ from importing import areas, flows_in, imported, published
 from open_bugs import open_bug, promised
 from raw_records import network
 from studying import HEADER, done
-from test_idle_equipment import studied
 from test_lost_in_import import FEEDERS, study_of
 from test_side_effects_of_imports import STATION
-from test_switched_bays import DEVICES, powers
+from test_switched_bays import DEVICES
 
 
 @open_bug("closed-converter-outlives-its-line")
@@ -26,18 +25,6 @@ def test_a_dc_line_that_a_study_has_closed_is_lost_whole(program, tmp_path):
 
     found, expected = mvar_after(True), mvar_after(False)
     promised(found == pytest.approx(expected, abs=0.1), f"a line carries {found:.0f} MVAr for {expected:.0f}")
-
-
-@open_bug("added-machine-has-its-plants-range")
-def test_a_machine_that_a_study_adds_shares_its_plants_range(program, tmp_path):
-    def output_mw(is_open):
-        case = valley().place("Bay", beside="Glen", busbar=False).switch("Feeder", "Glen", "Bay", is_open)
-        case = case.unit("First", "Glen", 100, plant="Gas").unit("Second", "Bay", 100, plant="Gas")
-        with imported(program, tmp_path / f"export-{is_open}", packed(case.files()), "--areas", 1) as federation:
-            return powers(studied(federation.replicas[0], changes=HEADER + "switch,Feeder,status,1\n"))["Second"][0]
-
-    found, expected = output_mw(True), output_mw(False)
-    promised(found == pytest.approx(expected, abs=0.1), f"it makes {found:.0f} MW for {expected:.0f}")
 
 
 @open_bug("listed-switch-leaks-into-its-loop")

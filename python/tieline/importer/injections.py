@@ -50,6 +50,9 @@ def add_units(model: Model, names: Any, labels: Any, bus: Any, status: Any, pg_m
         "converter": False,
         "dc_end": False,
         "plant": 0,
+        "pool": 0,
+        "pooled_pmin_mw": 0.0,
+        "pooled_pmax_mw": 0.0,
     }
     return model.add("gen", name=names, label=labels, bus=bus, status=status, **fixed | stated)
 

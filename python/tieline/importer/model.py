@@ -34,11 +34,13 @@ LOOSE = ("regulated_bus", "transformer")
 
 NEW_IN_0_8: dict[str, dict[str, Any]] = {
     "bus": {"bay": False, "by_output": False},
-    "gen": {"converter": False, "dc_end": False, "plant": 0},
+    "gen": {"converter": False, "dc_end": False, "plant": 0, "pool": 0},
     "action": {"past_limits": False},
 }
 """Columns with their defaults. They are written only where used, since 0.7.0 refuses them."""
 
+POOLED = {"pmin_mw": "pooled_pmin_mw", "pmax_mw": "pooled_pmax_mw"}
+"""For a unit's present range, its lasting part of its pool's. The center is told that, and divides the pool itself."""
 FAR_SHUNT = ["far_g_pu", "far_b_pu"]
 """Columns of ties, which only some models have."""
 
@@ -79,6 +81,9 @@ class Model:
     def stated(self, table: str) -> pd.DataFrame:
         """As the center is told it, with what is ready in service."""
         rows = self[table]
+        if table == "gen":
+            lasting = {now: rows[now].where(rows.pool == 0, rows[part]) for now, part in POOLED.items()}
+            rows = rows.assign(**lasting).drop(columns=list(POOLED.values()))
         if self.ready and table in ("load", "shunt", "gen", "dc_terminal"):
             return rows.assign(status=rows.status.astype(bool) | rows.name.isin(self.ready))
         return rows

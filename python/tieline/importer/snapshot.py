@@ -10,7 +10,7 @@ import pandas as pd
 
 from tieline.importer.balance import ratios_and_factors
 from tieline.importer.graph import joined_by
-from tieline.importer.model import Model
+from tieline.importer.model import POOLED, Model
 from tieline.importer.open_ends import rows_for_open_ends
 from tieline.importer.powsybl.details import SHARES
 
@@ -50,6 +50,8 @@ def _equipment(model: Model, table: str, is_tapped: Any, is_upgraded: bool) -> p
     rows = model.stated(table).drop(columns=state, errors="ignore")
     if table == "branch":
         rows = rows.drop(columns="open_end", errors="ignore").join(model[table][CIRCUIT][~is_tapped])
+    if table == "gen":
+        rows = rows.join(model[table][list(POOLED.values())])
     if table == "load" and not is_upgraded:
         rows = rows.join(model[table][SHARES])
     return rows.round(ACTION_DECIMALS) if table == "action" else rows

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 #include <limits>
+#include <map>
 #include <span>
 
 #include "base/malformed.hpp"
@@ -119,6 +120,38 @@ void put(Grid& grid, Equipment& equipment, const Reading& reading) {
   }
 }
 
+/// The running units of a pool share the room that is left in the range of all its units, by their PMAX.
+void divide_pools(std::span<const UnitControl> controls, std::span<const Generator> of_model,
+                  std::vector<Generator>& units) {
+  struct Pool {
+    double least_mw = 0;
+    double most_mw = 0;
+    double made_mw = 0;
+    double running_mw = 0;
+  };
+  std::map<std::int32_t, Pool> pools;
+  const auto is_pooled = [&](std::size_t row) {
+    return controls[row].pool != 0 && of_model[row].pmax_mw > 0 && std::isfinite(of_model[row].pmax_mw);
+  };
+  for (std::size_t row = 0; row < units.size(); ++row) {
+    if (is_pooled(row)) {
+      Pool& pool = pools[controls[row].pool];
+      pool.least_mw += of_model[row].pmin_mw;
+      pool.most_mw += of_model[row].pmax_mw;
+      pool.made_mw += units[row].in_service ? units[row].pg_mw : 0;
+      pool.running_mw += units[row].in_service ? of_model[row].pmax_mw : 0;
+    }
+  }
+  for (std::size_t row = 0; row < units.size(); ++row) {
+    if (Generator& unit = units[row]; is_pooled(row) && unit.in_service) {
+      const Pool& pool = pools.at(controls[row].pool);
+      const double share = of_model[row].pmax_mw / pool.running_mw;
+      unit.pmin_mw = unit.pg_mw + share * (pool.least_mw - pool.made_mw);
+      unit.pmax_mw = unit.pg_mw + share * (pool.most_mw - pool.made_mw);
+    }
+  }
+}
+
 /// A curve is linear between its points, and flat beyond its ends.
 void read_curves(std::span<const CurvePoint> points, std::vector<Generator>& units) {
   std::vector<std::pair<const CurvePoint*, const CurvePoint*>> nearest(points.empty() ? 0 : units.size());
@@ -175,6 +208,8 @@ bool has_dc_end(const Grid& grid, Field field, std::int32_t index) {
 Grid with_readings(Grid grid, const Snapshot& snapshot) {
   const auto equipment = grid.equipment ? std::make_shared<Equipment>(*grid.equipment) : nullptr;
   grid.equipment = equipment;
+  const bool has_pools = equipment && std::ranges::any_of(equipment->units, &UnitControl::pool);
+  const std::vector<Generator> of_model = has_pools ? grid.generators : std::vector<Generator>();
   for (const auto& [field, index, value] : snapshot.readings) {
     const Table table = info(field).table;
     require(index >= 0 && index < table_size(grid, table) && (equipment || !is_of_equipment(field)) &&
@@ -203,7 +238,10 @@ Grid with_readings(Grid grid, const Snapshot& snapshot) {
   }
   rest_idle_devices(grid, *equipment);
   read_curves(equipment->curves, grid.generators);
-  for (const Field limit : {Field::gen_qmax, Field::gen_qmin}) {
+  if (has_pools) {
+    divide_pools(equipment->units, of_model, grid.generators);
+  }
+  for (const Field limit : {Field::gen_qmax, Field::gen_qmin, Field::gen_pmax, Field::gen_pmin}) {
     for (const Reading& reading : std::ranges::equal_range(snapshot.readings, limit, {}, &Reading::field)) {
       put(grid.generators[reading.index], limit, reading.value);
     }

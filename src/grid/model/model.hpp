@@ -78,6 +78,7 @@ struct UnitControl {
   bool converter = false;
   bool dc_end = false;     ///< Its name is the public one of a DC line, whose other end may be a member's.
   std::int32_t plant = 0;  ///< Units with the same one, other than 0, have one key between them.
+  std::int32_t pool = 0;   ///< Likewise, one range of real power.
 
   bool operator==(const UnitControl&) const = default;
 };

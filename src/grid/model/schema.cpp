@@ -221,7 +221,8 @@ TableSchema gen_table() {
        field<details, &UnitControl::compensator>(flag("compensator", false)),
        field<details, &UnitControl::converter>(flag("converter", false)),
        field<details, &UnitControl::dc_end>(flag("dc_end", false)),
-       field<details, &UnitControl::plant>(integer("plant", 0, 0))});
+       field<details, &UnitControl::plant>(integer("plant", 0, 0)),
+       field<details, &UnitControl::pool>(integer("pool", 0, 0))});
 }
 
 TableSchema dc_terminal_table() {

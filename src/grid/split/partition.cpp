@@ -257,6 +257,9 @@ Topology inseparable_nodes(const Grid& whole, std::span<const Outage> outages, b
   }
   for (std::size_t unit = 0; unit < whole.generators.size(); ++unit) {
     join(whole.generators[unit].bus, equipment.units[unit].regulated_bus);
+    if (const std::int32_t pool = equipment.units[unit].pool; pool != 0) {
+      join_group(Table::gen, pool, whole.generators[unit].bus);
+    }
   }
   for (const Shunt& shunt : equipment.shunts) {
     join(shunt.bus, shunt.regulated_bus);

@@ -73,9 +73,10 @@ void refuse_columns_of_0_8(const grid::Grid& model, std::string_view file_name) 
        {grid::Table::bus, grid::Table::tie, grid::Table::gen, grid::Table::dcline, grid::Table::action}) {
     const grid::TableSchema& schema = grid::schema_of(table);
     for (const grid::Column& column : schema.columns) {
-      const bool is_new = column.name == "converter" || column.name == "plant" || column.name == "past_limits" ||
-                          column.name == "bay" || column.name == "by_output" || column.name == "dc_end" ||
-                          column.name.starts_with("far_") || (table == grid::Table::dcline && column.name == "unit");
+      const bool is_new = column.name == "converter" || column.name == "plant" || column.name == "pool" ||
+                          column.name == "past_limits" || column.name == "bay" || column.name == "by_output" ||
+                          column.name == "dc_end" || column.name.starts_with("far_") ||
+                          (table == grid::Table::dcline && column.name == "unit");
       if (is_new && model.equipment && column.is_used(model, schema.size(model))) {
         throw InputError(
             fmt::format("{}: the column {} needs protocol version {}", file_name, column.name, ledger::protocol_0_8));

@@ -22,7 +22,7 @@ from tieline.importer.injections import (
     shares_of_exponent,
     voltage_regulation,
 )
-from tieline.importer.model import BASE_MVA, NONE, Model
+from tieline.importer.model import BASE_MVA, NONE, POOLED, Model
 from tieline.importer.refusal import listed, refuse
 
 CURVES = (
@@ -188,18 +188,41 @@ class Devices:
                 curves[row] = points
         return low, high, curves
 
+    def _plants(self, names: Any) -> Any:
+        plants = self._objects.texts("RotatingMachine.GeneratingUnit", names)
+        plants[self._objects.words("SynchronousMachine.type", names) == "condenser"] = ""
+        return plants
+
+    def _shares(self, names: Any, groups: Any) -> Any:
+        ratings = pd.Series(self._objects.numbers("RotatingMachine.ratedS", names))
+        ratings = ratings.where((ratings > 0).groupby(groups).transform("all"), 1.0)
+        return (ratings / ratings.groupby(groups).transform("sum")).to_numpy()
+
+    def _pools(self, names: Any, buses: Any) -> dict[str, Any]:
+        """For generating units of several machines, so that the center can divide the range in a study too."""
+        plants = self._plants(names)
+        low, high = np.sort(
+            [self._objects.numbers(f"GeneratingUnit.{edge}OperatingP", plants) for edge in ("min", "max")], axis=0
+        )
+        is_rated = self._objects.numbers("RotatingMachine.ratedS", names) > 0
+        machines = pd.DataFrame({"area": self._model["bus"].area.to_numpy()[buses], "is_rated": is_rated}).groupby(
+            plants
+        )
+        is_pooled = (machines.area.transform("size") > 1) & (machines.transform("nunique") == 1).all(axis=1)
+        is_pooled = is_pooled.to_numpy() & (plants != "") & (low > -1e30) & (high > 0) & (high < 1e30)
+        share, pools = self._shares(names, plants), np.zeros(len(names), int)
+        pools[is_pooled] = pd.factorize(plants[is_pooled])[0] + 1
+        parts = (np.where(is_pooled, share * edge, 0.0) for edge in (low, high))
+        return {"pool": pools} | dict(zip(POOLED.values(), parts, strict=True))
+
     def _stated_ranges(self, names: Any, mw: Any, is_on: Any) -> tuple[Any, Any]:
         """The running machines of one generating unit share its room, by their ratings.
 
         A plant behind an inverter follows the weather or its schedule, so it has no range.
         """
-        objects = self._objects
-        plants = objects.texts("RotatingMachine.GeneratingUnit", names)
-        plants[objects.words("SynchronousMachine.type", names) == "condenser"] = ""
+        objects, plants = self._objects, self._plants(names)
         groups = np.where(is_on & (plants != ""), plants, names)
-        ratings = pd.Series(objects.numbers("RotatingMachine.ratedS", names))
-        ratings = ratings.where((ratings > 0).groupby(groups).transform("all"), 1.0)
-        share = (ratings / ratings.groupby(groups).transform("sum")).to_numpy()
+        share = self._shares(names, groups)
         made, edges = pd.Series(mw).groupby(groups).transform("sum").to_numpy(), []
         for edge in ("min", "max"):
             own = objects.numbers(f"EquivalentInjection.{edge}P ExternalNetworkInjection.{edge}P", names)
@@ -264,6 +287,7 @@ class Devices:
             is_on,
             made.real,
             **active_ranges(made.real, *self._stated_ranges(names, made.real, is_on), is_on, is_reference, is_whole),
+            **self._pools(names, place[2]),
             qg_mvar=self._reactive_outputs(names, controls, made.imag, is_on),
             qmin_mvar=np.where(is_curved, np.nan, low),
             qmax_mvar=np.where(is_curved, np.nan, high),
