@@ -186,8 +186,9 @@ void state_as_neighbours_do(const solver::PerCenter<peer::Outline>& present, con
     }
     const peer::Half& other = *std::ranges::find(neighbour->second.halves(), half.id(), &peer::Half::id);
     // Its equivalent has its half of the circuit that it stated, if the neighbour took that.
-    const auto stated = std::ranges::find(shared.halves(), half.id(), &peer::Half::id);
-    const peer::Half& model = stated != shared.halves().end() && stated->peer() == half.peer() ? *stated : other;
+    const auto stated = std::ranges::find_if(
+        shared.halves(), [&](const peer::Half& each) { return each.id() == half.id() && each.peer() == half.peer(); });
+    const peer::Half& model = stated != shared.halves().end() ? *stated : other;
     half.set_own_half(model.own_half());
     solver::state_circuit(solver::circuit_of(model), half);
   }

@@ -2,7 +2,6 @@
 
 import pytest
 from named_networks import VALLEY, Solution, extended, write_study
-from open_bugs import open_bug, promised
 from studying import done
 
 from harness.federation import split
@@ -90,18 +89,41 @@ def test_a_neighbour_without_the_table_may_state_the_circuit_at_any_step(program
         assert with_owners_readings(mixed, readings) == pytest.approx(with_owners_readings(usual, readings), abs=1e-5)
 
 
-@open_bug("unlike-tap-tables-are-refused")
-def test_two_owners_tables_may_rest_on_different_circuits(program, tmp_path):
-    def divided(name, x_pu):
-        tables = transformer(2) | {"tap_step": f"tap,position,x_factor; Tap,0,{0.1 / x_pu}; Tap,1,{0.11 / x_pu}"}
-        tables["branch"] = tables["branch"].replace("Vale,Low,0.1,-0.2,0.01", f"Vale,Low,{x_pu},,")
-        study = write_study(tmp_path / f"{name} study", tables, "North,branch,North")
-        return split(program, study, tmp_path / name, "--replicas", 1)
+def with_tables(program, folder, *owners):
+    """Each owner has its untapped reactance, and the reactances of its steps by position."""
 
-    model = "centers/area-2/model.csv"
-    stated = (divided("other", 0.2).folder / model).read_text()
-    federation = divided("mixed", 0.05)
-    (federation.folder / model).write_text(stated)
-    with federation.running():
-        publication = federation.publish(1, federation.snapshot_files(1))
-    promised(publication.solution, f"both stand at 0.1 pu, yet {publication.outcome}")
+    def divided(name, x_pu, steps):
+        rows = (f"Tap,{position},{1 - position / 50},{each / x_pu}" for position, each in steps.items())
+        tables = transformer(2) | {"tap_step": ";".join(["tap,position,ratio,x_factor", *rows])}
+        tables["branch"] = tables["branch"].replace("Vale,Low,0.1,", f"Vale,Low,{x_pu},")
+        study = write_study(folder / f"{name} study", tables, "North,branch,North")
+        return split(program, study, folder / name, "--replicas", 1)
+
+    folder.mkdir()
+    model, federation = "centers/area-2/model.csv", divided("mixed", *owners[0])
+    (federation.folder / model).write_text((divided("other", *owners[1]).folder / model).read_text())
+    return federation.running()
+
+
+STEPS = {0: 0.1, 1: 0.11, 2: 0.12}
+
+
+@pytest.mark.parametrize("others", [STEPS, {-1: 0.09, 0: 0.1}, {0: 0.11, 1: 0.12, 2: 0.13}])
+def test_two_owners_tables_may_rest_on_different_circuits(program, tmp_path, others):
+    def results(federation):
+        solution = Solution(federation)
+        found = [voltages_of(federation, 1), solution.values("buses", "vm_pu", "North")]
+        for asker, absent in zip(federation.replicas, ("area-2", "area-1"), strict=True):
+            study = done(asker, snapshot=1, absent=[absent])["study"]
+            found.append({bus["name"]: bus["vm_pu"] for bus in asker.get(f"/v1/studies/{study}/area")["buses"]})
+        return [*found, with_owners_readings(solution, "tap,Tap,position,2")]
+
+    with with_tables(program, tmp_path / "alike", (0.05, STEPS), (0.05, STEPS)) as federation:
+        expected = results(federation)
+    with with_tables(program, tmp_path / "unlike", (0.05, STEPS), (0.2, others)) as federation:
+        assert results(federation) == [pytest.approx(each, abs=1e-4) for each in expected]
+
+
+def test_tables_without_a_common_step_are_refused(program, tmp_path):
+    with with_tables(program, tmp_path / "unlike", (0.05, STEPS), (0.2, {0: 0.105, 1: 0.115})) as federation:
+        assert federation.publish(1, federation.snapshot_files(1)).outcome["reason"] == "tie_disagreement"

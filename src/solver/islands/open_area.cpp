@@ -130,6 +130,7 @@ class OpenArea final : public AreaCase {
         declare_circuit(grid, network, position, half);
       }
     }
+    add_first_steps(offered, *whole_.grid, taken);
     return taken;
   }
 

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 #include <array>
+#include <map>
+#include <ranges>
 
 #include "grid/model/agreement.hpp"
 #include "grid/model/moves.hpp"
@@ -19,6 +21,50 @@ peer::Half* counterpart(const peer::Half& half, PerCenter<peer::Outline>& outlin
   auto& halves = *outline->second.mutable_halves();
   const auto found = std::ranges::lower_bound(halves, half.id(), {}, &peer::Half::id);
   return found == halves.end() || found->id() != half.id() ? nullptr : &*found;
+}
+
+const peer::Half* find_half(const google::protobuf::RepeatedPtrField<peer::Half>& halves, std::uint32_t id) {
+  const auto found = std::ranges::find(halves, id, &peer::Half::id);
+  return found == halves.end() ? nullptr : &*found;
+}
+
+void add_offer(const peer::Half& half, CenterId taker, PerCenter<peer::Question>& offers) {
+  peer::Half& offer = *offers[taker].mutable_circuits()->add_halves();
+  offer.set_id(half.id());
+  offer.set_peer(raw(taker));
+  state_circuit(circuit_of(half), offer);
+}
+
+void note_taken(const peer::Half& offer, const peer::Half& declared, PerCenter<peer::Outline>& outlines,
+                peer::Circuits& shared) {
+  peer::Half& half = *counterpart(offer, outlines);
+  state_circuit(circuit_of(declared), half);
+  half.set_own_half(declared.own_half());
+  *shared.add_halves() = offer;
+}
+
+/// For the ties whose owners both have a table, and have taken nothing. If the two tables overlap, both have the later
+/// of their first steps.
+PerCenter<peer::Question> offers_of_steps(const PerCenter<peer::Question>& asked, const auto& answers,
+                                          const PerCenter<peer::Outline>& outlines) {
+  std::map<std::uint32_t, std::map<CenterId, const peer::Half*>> first_steps;
+  for (const auto& [center, question] : asked) {
+    for (const peer::Half& step : answers.at(center).circuits().first_steps()) {
+      if (find_half(outlines.at(center).halves(), step.id()) != nullptr) {
+        first_steps[step.id()][center] = &step;
+      }
+    }
+  }
+  PerCenter<peer::Question> offers;
+  for (const auto& [id, by_owner] : first_steps) {
+    if (by_owner.size() == 2) {
+      const peer::Half* const later = std::ranges::max(by_owner | std::views::values, {}, &peer::Half::x_pu);
+      for (const auto& [owner, step] : by_owner) {
+        add_offer(*later, owner, offers);
+      }
+    }
+  }
+  return offers;
 }
 
 }  // namespace
@@ -72,16 +118,29 @@ std::vector<int> share_circuits(const peer::Circuits& offered, grid::Grid& grid)
   return changed;
 }
 
+void add_first_steps(const peer::Circuits& offered, const grid::Grid& grid, peer::Circuits& answer) {
+  for (const peer::Half& half : offered.halves()) {
+    const auto tie = std::ranges::find(grid.ties, TieId{half.id()}, &grid::HalfTie::id);
+    if (tie == grid.ties.end() || tie->own_half || grid::untapped_circuit(grid, *tie) == nullptr ||
+        find_half(answer.halves(), half.id()) != nullptr) {
+      continue;
+    }
+    const std::vector<grid::Circuit> circuits = grid::tapped_circuits(grid, static_cast<int>(tie - grid.ties.begin()));
+    if (!circuits.empty()) {
+      peer::Half& step = *answer.add_first_steps();
+      step.set_id(half.id());
+      state_circuit(rebased(std::ranges::min(circuits, {}, &grid::Circuit::x_pu), grid.base_mva, usual_base_mva), step);
+    }
+  }
+}
+
 Task<peer::Circuits> agree_on_circuits(Channel& channel, PerCenter<peer::Outline>& outlines) {
   PerCenter<peer::Question> offers;
   for (const auto& [center, outline] : outlines) {
     for (const peer::Half& half : outline.halves()) {
       const peer::Half* const other = half.own_half() ? nullptr : counterpart(half, outlines);
       if (other != nullptr && !same_values(circuit_of(half), circuit_of(*other))) {
-        peer::Half& offer = *offers[CenterId{half.peer()}].mutable_circuits()->add_halves();
-        offer.set_id(half.id());
-        offer.set_peer(half.peer());
-        state_circuit(circuit_of(half), offer);
+        add_offer(half, CenterId{half.peer()}, offers);
       }
     }
   }
@@ -93,14 +152,23 @@ Task<peer::Circuits> agree_on_circuits(Channel& channel, PerCenter<peer::Outline
   co_await channel.exchange();
   TieSet settled;
   for (const auto& [center, question] : offers) {
-    const auto& taken = channel.answers->at(center).circuits().halves();
     for (const peer::Half& offer : question.circuits().halves()) {
-      const auto declared = std::ranges::find(taken, offer.id(), &peer::Half::id);
-      if (declared != taken.end() && settled.insert(offer.id()).second) {
-        peer::Half& half = *counterpart(offer, outlines);
-        state_circuit(circuit_of(*declared), half);
-        half.set_own_half(declared->own_half());
-        *shared.add_halves() = offer;
+      const peer::Half* const declared = find_half(channel.answers->at(center).circuits().halves(), offer.id());
+      if (declared != nullptr && settled.insert(offer.id()).second) {
+        note_taken(offer, *declared, outlines, shared);
+      }
+    }
+  }
+  offers = offers_of_steps(offers, *channel.answers, outlines);
+  if (offers.empty()) {
+    co_return shared;
+  }
+  channel.questions = offers;
+  co_await channel.exchange();
+  for (const auto& [center, question] : offers) {
+    for (const peer::Half& offer : question.circuits().halves()) {
+      if (const peer::Half* const declared = find_half(channel.answers->at(center).circuits().halves(), offer.id())) {
+        note_taken(offer, *declared, outlines, shared);
       }
     }
   }

@@ -32,6 +32,7 @@ std::map<std::string, std::size_t> list_bounds(const PublicSizes& sizes) {
   constexpr std::size_t exchanges_of_a_driver = 1000;
   return {
       {"Circuits.halves", halves},
+      {"Circuits.first_steps", halves},
       {"Outline.halves", halves},
       {"Outline.seeded_voltages", 2 * halves},
       {"Outline.stored_voltages", 2 * halves},
