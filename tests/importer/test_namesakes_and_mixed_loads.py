@@ -121,6 +121,18 @@ def test_two_like_breakers_share_a_flow_whatever_is_listed(program, tmp_path, ou
     promised(mw == pytest.approx([50, 50], abs=0.5), f"they carry {mw} MW, and {violated(area)} is overloaded")
 
 
+@pytest.mark.parametrize("mw", [5, 0.5, 0.05])
+def test_they_do_so_in_a_small_network_too(program, tmp_path, mw):
+    case = FEEDERS | STATION | network(subswd=[f"inode=1 jnode=2 swdid='{each}' type=2 rate1=65" for each in "12"])
+    case = changed(changed(case, "load", f"pl={mw} ql=0", 0), "generator", f"pg={mw}")
+    (listed := tmp_path / "list.csv").write_text("id,kind,element\nOnly,switch,VL2-Sw-1-2-1\nend,,\n")
+    with published(program, study_of(program, tmp_path, case, "--outages", listed)) as federation:
+        [area] = areas(federation)
+    assert [each["p_from_mw"] for each in area["branches"] if "Sw" in each["name"]] == pytest.approx(
+        [mw / 2] * 2, rel=1e-3
+    )
+
+
 @pytest.mark.parametrize("by_admittance", [trigger(20), control(0)])
 def test_a_load_drifts_without_a_new_model(program, tmp_path, by_admittance):
     case = changed(FEEDERS, "load", f"yp={by_admittance}", 0)

@@ -4,10 +4,25 @@
 that wrote that fix noted it. **It is still open.**
 
 **How it shows.** If an outage list names an unrated switch in a loop with rated ones, about 1% of its flow goes by
-those. It is more on a base below 10 MVA.
+those.
 
 **Cause.** A listed switch has the solver's least reactance, and a gauge only a hundred times that.
 
-**Weighed, and not tried.** A greater ratio would move the voltages, or lose the precision of the switch's flow.
+**Fixed in part.** On a base below 10 MVA the least reactance stops shrinking, but the gauges' did not, so the leak grew
+and like breakers shared unevenly. `line_with` now scales them alike.
 
-**Test.** `tests/importer/test_rare_states.py`, which is expected to fail.
+**What failed.** The leak is the ratio of two reactances, so it is never 0. Both were changed, for a switch that carries
+100 MW and 50 MVAr beside two gauges in series:
+
+| Switch, pu | Gauge, pu | Leak, MW | What it costs |
+|---|---|---|---|
+| 1e-7 | 1e-5 | 0.49 | Its outage lowers the voltage by 1e-5 pu |
+| 1e-7 | 1e-3 | 0.005 | Its outage lowers the voltage by 1.2e-3 pu, in place of nothing |
+| 1e-9 | 1e-5 | 0.005 | The whole area's tolerance grows from 2e-7 to 2e-5 pu |
+
+The last solved this case, and the CGMES microgrid with every switch listed. It stays out since the floor under the
+residuals follows the area's stiffest line (`rounding_share`), so one loop would loosen every bus's balance. A floor for
+each bus would allow it.
+
+**Test.** `tests/importer/test_rare_states.py`, which is expected to fail. The small bases are in
+`test_namesakes_and_mixed_loads.py` beside it.

@@ -18,6 +18,6 @@ switch with no gauge in series cannot be made up for, so the gauges of that loop
 move voltages in every model that has one.
 
 **Cost.** In that last kind of loop, about 1% of a listed switch's flow still goes by the gauges, and each has 1e-5 pu.
-On a solver's base below 10 MVA, the least reactance is greater, and the levelling falls short.
+On a solver's base below 10 MVA the least reactance is greater, and the gauges' reactances now grow with it.
 
 **Test.** `tests/importer/test_namesakes_and_mixed_loads.py`, and `test_switched_bays.py` beside it for other loops.

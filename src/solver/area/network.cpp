@@ -244,8 +244,11 @@ Line line_with(const grid::Grid& grid, const Network& network, int line, const g
                          : half_of(half, x_node, network, untapped);
   }
   const grid::Branch& branch = grid.branches[line];
-  Line built = line_of(branch.from, branch.to, circuit, series_admittance(circuit, network), circuit.shunt_pu(true),
-                       circuit.shunt_pu(false));
+  // A gauge's reactance is a multiple of a switch's, which stops shrinking with the base.
+  const double shrinking = least_impedance_pu * (network.base_mva / usual_base_mva) / least_impedance_of(network);
+  const Complex series = circuit.is_gauge && circuit.x_pu > 0 ? Complex(0, -shrinking / circuit.x_pu)
+                                                              : series_admittance(circuit, network);
+  Line built = line_of(branch.from, branch.to, circuit, series, circuit.shunt_pu(true), circuit.shunt_pu(false));
   if (branch.from == branch.to) {  // Each end is then a shunt, and no bus is coupled to itself.
     built.y_ff += std::exchange(built.y_ft, 0);
     built.y_tt += std::exchange(built.y_tf, 0);
