@@ -1,12 +1,18 @@
-# Load that a non-member feeds was called dark
+# Buses that only a non-member feeds are dark
 
-`pocket-fed-by-an-outsider-is-dark`, found by a model tester of the clients.
+`pocket-fed-by-an-outsider-is-dark`. It was found by a model tester of the clients and connectors. **It is still open.**
 
-**How it showed.** With `--area`, two buses with 50 MW hung on a non-member's bus. Every solution had the alarm
-`dark_here`, and lacked the overload between them. The importer said nothing. With the neighbour as a member, the same
-file gave live buses and the overload.
+**How it shows.** With `--area`, two buses with 50 MW of load hang on a non-member and have no unit. They are published
+as de-energised, with a `dark_here` alarm, and the overload between them is missed.
 
-**Cause.** A boundary that no member has is solved as a load, here a negative one. Only a running unit keeps an island
-energised.
+**Cause.** A boundary without a peer is a load, and only a running unit keeps an island alive.
 
-**Test.** `tests/importer/test_pockets_fed_by_outsiders.py`.
+**What failed.** The importer put a regulating unit of 0 MW at the bus of each such tie. The base case was then right,
+and listed the overload. But the tie's outage left the buses lit by that unit, and published no lost load for 50 MW. The
+unit also stayed where the neighbour was a member.
+
+**Left to try.** The source belongs behind the tie, at the hidden bus that the center adds, and only in states where
+nothing else feeds the buses. Results and outages number their units by the model's rows, so the center cannot add one
+yet.
+
+**Test.** `tests/importer/test_pockets_fed_by_outsiders.py`, which is expected to fail.

@@ -15,6 +15,12 @@ Both halves were given one public name. The snapshot was published with 32.7 MW 
 half applied the shift. No center can tell from its own file that the neighbour's is reversed. A cut that is the same in
 both orders would move the ratio in half of the existing ties, and be wrong while only one neighbour is upgraded.
 
+That was tried next: the importer turned each cut transformer so that its lower bus came first. Reversed files then
+founded a federation, with 57.3 MW on a phase shifter. But where both files have the higher bus first and only one
+importer turned it, the snapshot was published with 100 MW there, since both halves had the shift or neither did. A
+single import cannot tell whether such a charter exists. Nor can the center turn the halves: if each file has the
+neighbour's bus first, neither model has the ratio.
+
 ## Test
 
 `test_a_transformer_may_be_written_from_either_end`, in `tests/importer/test_random_borders.py`. It is expected to fail.
