@@ -7,6 +7,8 @@ import pytest
 from founding import own_flows, submitted
 from importing import Watcher
 from raw_records import changed, network, raw
+from test_far_ends import TIES, pair
+from test_pooled_machines import plant
 from test_raw_plants import PLANTS
 from test_upgrade import install, protocol
 from test_upgrade_from_release import released as released
@@ -77,3 +79,18 @@ def test_older_replicas_get_plants_and_changes_in_forms_that_they_know(program, 
     units = {unit["name"]: unit for unit in after["generators"]}
     assert units["B2-G1"]["p_mw"] == pytest.approx(0)
     assert units["B2-G1"]["q_mvar"] == pytest.approx(units["B3-G1"]["q_mvar"] + units["B3-G2"]["q_mvar"], abs=0.5)
+
+
+def test_far_ends_and_pools_wait_for_it_too(program, released, tmp_path):
+    (plain := tmp_path / "plain.raw").write_bytes(raw(PLANTS | {"generator": PLANTS["generator"][:1]}))
+    program.succeed("import", plain, tmp_path / "study")
+    exports = {"raw": (pair(TIES["charged line"]), ["--area", "1"]), "zip": (plant(is_open=False), [])}
+    for suffix, (content, options) in exports.items():
+        (first := tmp_path / f"first.{suffix}").write_bytes(content)
+        program.succeed("import", first, own := tmp_path / f"own-{suffix}", "--own", *options)
+        federation = split(released, tmp_path / "study", tmp_path / suffix, "--replicas", 1)
+        places = federation.folder / "centers/area-1", tmp_path / f"exports-{suffix}"
+        options += ["--outages", own / "contingencies.csv"]
+        with federation.running(), Watcher(program, first, *places, *options) as watcher:
+            submitted(watcher.take(f"1.{suffix}", content))
+            assert federation.replicas[0].outcome(1)["state"] == "published"
