@@ -734,6 +734,7 @@
 - [An early feed holds back a complete snapshot](snapshots/early-feed-holds-back-a-complete-snapshot.md)
 - [The first center to return blamed the survivor](snapshots/first-to-return-blames-the-survivor.md)
 - [A center that froze while the hubs failed went unnamed](snapshots/frozen-center-hides-behind-failing-hubs.md)
+- [A minority that returns gets healthy centers blamed](snapshots/healed-minority-gets-healthy-centers-blamed.md)
 - [Readings that are only somewhat too heavy are refused as `late`](snapshots/heavy-readings-end-as-late.md)
 - [Readings with no solution were refused as `late`](snapshots/impossible-readings-end-as-late.md)
 - [An incomplete snapshot was pending again after a restart](snapshots/incomplete-is-pending-again-after-a-restart.md)
