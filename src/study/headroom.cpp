@@ -30,20 +30,25 @@ struct Reserves {
   /// What the other centers together added to their output, after some outage of the latest solution.
   double proved_mw = 0;
 
-  /// What the stand-ins give, their centers have given before, or others could give, but for those that are `lost`.
+  /// What the stand-ins give, their centers have given before, or own units could give, but for those that are `lost`.
   [[nodiscard]] bool cover(double slack, const auto& lost) const {
     constexpr double least_mw = 0.1;
     const double known_slack = std::clamp(slack, std::min(last_slack, 0.0), std::max(last_slack, 0.0));
     double unproved_mw = std::abs(given_mw(slack) - given_mw(known_slack));
     double added_mw = given_mw(slack) - given_mw(last_slack);
+    bool has_proof = slack > 0 && !lost.splits;
     for (auto group = present.begin(); unproved_mw > least_mw && group != present.end(); ++group) {
-      const double room = group->end * slack > 0 && !lost(*group) ? std::abs(group->end) - std::abs(slack) : 0;
-      const double spare_mw = group->share_mw * std::max(room, 0.0);
-      unproved_mw -= spare_mw;
-      const auto on_its_side = [&](double each) { return group->end * each > 0 ? each : 0; };
-      added_mw += group->generator ? -spare_mw : group->share_mw * (on_its_side(slack) - on_its_side(last_slack));
+      if (!group->generator) {
+        const auto on_its_side = [&](double each) { return group->end * each > 0 ? each : 0; };
+        added_mw += group->share_mw * (on_its_side(slack) - on_its_side(last_slack));
+        has_proof = has_proof && !lost(*group);
+      } else if (group->end * slack > 0 && !lost(*group)) {
+        const double spare_mw = group->share_mw * std::max(std::abs(group->end) - std::abs(slack), 0.0);
+        unproved_mw -= spare_mw;
+        added_mw -= spare_mw;
+      }
     }
-    return unproved_mw <= least_mw || (slack > 0 && added_mw < proved_mw);
+    return unproved_mw <= least_mw || (has_proof && added_mw < proved_mw);
   }
 
   /// By the stand-ins.
@@ -62,14 +67,15 @@ struct Reserves {
 struct Loss {
   CenterId owner{};
   bool splits = false;
+  bool has_rounds = false;
   const grid::Outage* own = nullptr;  ///< If it is this center's.
   std::optional<double> dark_mw;      ///< The generation at this center's buses that it darkens.
   bool fires_scheme = false;          ///< One of this center's.
 
-  /// Of another center, it is not known what its outages take out, or which of its buses a split darkens.
+  /// Of another center, it is not known what its outages take out, or what its schemes trip in a round.
   bool operator()(const Reserves::Group& group) const {
     if (!group.generator) {
-      return splits || group.center == owner;
+      return has_rounds || group.center == owner;
     }
     constexpr double rounding_mw = 1e-3;
     return fires_scheme || (dark_mw && group.output_mw < *dark_mw + rounding_mw) ||
@@ -96,6 +102,7 @@ std::map<std::uint64_t, Loss> losses_of(const solver::AreaSolver& own, const pee
       Loss& loss = losses[stage->key()];
       loss.owner = CenterId{outage.center()};
       loss.splits = outage.islanding() || stage->islanding();
+      loss.has_rounds = stage->rounds() > 0;
       loss.own = losses[outage.key()].own;
     }
   }
@@ -148,9 +155,16 @@ std::map<std::uint32_t, Reserves> reserves_of(const Inputs& own, const peer::Stu
 }
 
 /// The output that an outage of own units took from the latest solution, less all that the other own units could add.
+/// Nothing if it also took a unit that shares no slack, which may have drawn power.
 double proved_by(const grid::Outage& outage, const Reserves& island, double slack) {
   /// The network's losses may have fallen, and made up the rest.
   constexpr double least_share_replaced = 0.95;
+  const auto shares = [&](std::int32_t row) {
+    return std::ranges::count(island.present, row, &Reserves::Group::generator) > 0;
+  };
+  if (!std::ranges::all_of(outage.generators, shares)) {
+    return 0;
+  }
   double proved_mw = 0;
   for (std::size_t next = 0; next < island.present.size(); next += 2) {
     const Reserves::Group& up = island.present[next];
@@ -172,7 +186,8 @@ void recall(const LastSolution& last, const peer::BaseResult& base, bool others_
     const solver::AreaSolver& solver = *last.inputs->solver;
     for (std::size_t place = 0; place < solver.keys().size(); ++place) {
       if (const grid::Outage& outage = solver.model().outages.at(place);
-          !outage.generators.empty() && outage.further.empty() && last.plainly_solved.contains(solver.keys()[place])) {
+          !outage.generators.empty() && outage.further.empty() && outage.dc_lines.empty() &&
+          last.plainly_solved.contains(solver.keys()[place])) {
         replaced.push_back(&outage);
       }
     }
@@ -206,7 +221,7 @@ Doubts on_doubtful_headroom(const Inputs& own, const peer::StudyInputs& all, con
     std::map<std::uint32_t, Reserves> reserves = reserves_of(own, all, base, others);
     recall(last, base, last.have_others_changed(own, all), reserves);
     for (const auto& [island, slack] : shared_base_slacks(record.results)) {
-      doubts.base_case |= !reserves.at(island).cover(slack, [](const auto&) { return false; });
+      doubts.base_case |= !reserves.at(island).cover(slack, Loss());
     }
     const std::map<std::uint64_t, Loss> losses = losses_of(*own.solver, estimate, record.results);
     for (const OutageSlack& each : outage_slacks(record.results, record.states, estimate)) {

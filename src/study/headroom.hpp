@@ -2,7 +2,8 @@
 
 // An equivalent tells where its freest unit's headroom ends, rounded down to a power of two. Only twice that proves a
 // shortfall, so a stand-in has twice that. But that unit may be small and the rest nearly full, so an estimate stands
-// only on headroom that the absent centers showed in the latest solution, or that the present ones have to spare.
+// only on headroom that the absent centers showed in the latest solution, or that this center has to spare.
+// A third center's equivalent proves no more than an absent one's.
 
 #include <set>
 

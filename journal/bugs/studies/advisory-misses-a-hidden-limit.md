@@ -18,13 +18,21 @@ expected good news that nobody could know, and now expect that verdict or give t
 the asker in 72 random networks, misjudged shortfalls fell from 7 to none. The solved outages that became `undetermined`
 rose from 1.1% to 9.4%.
 
+**Fix, for a third center.** Its spare headroom was still read from its equivalent, which proves no more than an absent
+center's. With 110 MW at each of the two, a loss of 250 MW was `estimated`. Now only the asker's own units cover a doubt.
+Asking the third center would let more cross.
+
+**Its cost** is high. Of 72 random networks, those with three centers or more were studied with 30% more load at the
+asker. The solved outages that became `undetermined` rose from 964 to 1,766 of 5,608. With 2% more load, in a third of them, they rose
+from 152 to 266 of 1,723. Neither sample had a misjudged shortfall before or after. A small asker loses most.
+
 **Still open.** Reactive limits have no fix. A plant that makes 10 Mvar has the same equivalent with a QMAX of 40 or
 2,000, and the last solution has the same verdicts. With more load only the first collapses. So a rule that is right for
-both withholds every outage that draws more reactive power from the absent center, which leaves no study. A third
-center's spare headroom is still read from its equivalent. Trusting none of it would leave a small asker no estimate,
-and asking for it would let more cross.
+both withholds every outage that draws more reactive power from the absent center, which leaves no study. The
+false `shortfall` was not traced.
 
-**Test.** `tests/study/test_what_estimates_miss.py`. Its test of a reactive limit is expected to fail.
+**Test.** `tests/study/test_what_estimates_miss.py`. Its test of a reactive limit is expected to fail. The third
+center's is in `tests/study/test_headroom_that_outages_prove.py`.
 
 **Second reading of the changed tests,** by a model that did not write the fix. `test_a_reference_unit_with_no_output…`
 expected an estimate that needs 199.5 MW where 150 were proved. It still forbids a `shortfall`, and still demands the
