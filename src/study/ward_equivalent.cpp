@@ -31,6 +31,8 @@ constexpr double least_share_of_a_line = 1e-4;
 constexpr double least_share_of_a_capacitor = 1e-2;
 /// Keeps together what the equivalent says is connected.
 constexpr double least_susceptance_pu = 1e-2;
+/// Any less is rounding.
+constexpr double least_soft_stiffness_pu = 1e-4;
 /// A stiffness further below zero is that of a plant behind a series capacitor.
 constexpr double most_charging_pu = 1;
 /// Stands for an unlimited range, since a unit's headroom is its PMAX less its output, and both must be finite here.
@@ -112,12 +114,16 @@ class WardEquivalent {
       pieces[half(tie).piece()].push_back(tie);
     }
     move_behind(reactances_pu);
+    const bool has_firm_tie = std::ranges::any_of(pieces, [&](const auto& piece) {
+      return half(piece.second.front()).reaches_unit() &&
+             std::ranges::any_of(piece.second, [&](int tie) { return is_firm(tie, piece.second, capacitors); });
+    });
     for (const auto& [name, ties] : pieces) {
       const bool has_capacitors = capacitors == Capacitors::kept && is_compensated(ties);
       if (half(ties.front()).reaches_unit()) {
         // Its load is not known, so no other piece may take it for a minor part.
         grid_.buses[first_bus_ + ties.front()].impedance_load_mw = unlimited;
-        add_condensers(ties, capacitors);
+        add_condensers(ties, capacitors, has_firm_tie);
         slack == SlackRule::shared ? add_sharing_units(ties) : add_slack_unit(ties);
       }
       has_capacitors ? add_compensated_lines(ties) : add_lines(ties);
@@ -179,15 +185,31 @@ class WardEquivalent {
             "an equivalent has numbers");
   }
 
-  void add_condensers(std::span<const int> ties, Capacitors capacitors) {
+  /// How a tie's reactive flow grows as all `ties` of its piece rise together.
+  [[nodiscard]] double voltage_stiffness(int tie, std::span<const int> ties) const {
+    double stiffness = 0;
+    for (const int other : ties) {
+      stiffness += jacobian_[2 * tie + 1][2 * other + 1] * grid_.buses[first_bus_ + other].vm_pu;
+    }
+    return stiffness;
+  }
+
+  /// Its stiffness is surely a plant's, and not that of charging.
+  [[nodiscard]] bool is_firm(int tie, std::span<const int> ties, Capacitors capacitors) const {
+    const double stiffness = voltage_stiffness(tie, ties);
+    return stiffness > least_susceptance_pu ||
+           (capacitors == Capacitors::kept &&
+            std::max(stiffness, jacobian_[2 * tie + 1][2 * tie + 1]) < -most_charging_pu);
+  }
+
+  /// Behind a resistive feeder, a plant makes no tie firm. Its stand-in must hold a voltage all the same, or the solver
+  /// may leave the last state for one in which another plant does.
+  void add_condensers(std::span<const int> ties, Capacitors capacitors, bool has_firm_tie) {
     for (const int tie : ties) {
-      double stiffness = 0;
-      for (const int other : ties) {
-        stiffness += jacobian_[2 * tie + 1][2 * other + 1] * grid_.buses[first_bus_ + other].vm_pu;
-      }
-      const bool is_behind_capacitor = capacitors == Capacitors::kept &&
-                                       std::max(stiffness, jacobian_[2 * tie + 1][2 * tie + 1]) < -most_charging_pu;
-      if (equivalent_.holds_voltage() && (stiffness > least_susceptance_pu || is_behind_capacitor)) {
+      const double stiffness = voltage_stiffness(tie, ties);
+      const bool is_soft = !has_firm_tie && std::abs(stiffness) > least_soft_stiffness_pu &&
+                           (stiffness > 0 || capacitors == Capacitors::kept);
+      if (equivalent_.holds_voltage() && (is_soft || is_firm(tie, ties, capacitors))) {
         const grid::Bus bus = grid_.buses[first_bus_ + tie];
         const BusIndex behind = add_bus(grid_, bus.vm_pu, bus.va_deg, grid::BusType::pv);
         add_unit(grid_, behind, true);
@@ -313,7 +335,9 @@ class WardEquivalent {
         if (other == closest || coupling(tie, other) > least_share_of_a_line * scale(tie, other)) {
           const double by_p = std::max(coupling(tie, other), other == closest ? least_susceptance_pu : 0);
           const double by_q = stiffness(tie, other).imag();
-          add_line(grid_, first_bus_ + tie, first_bus_ + other, {by_p, std::clamp(by_q, -by_p, 0.0)});
+          // A resistive feeder hangs on its conductance, which the line to the closest tie therefore keeps.
+          const double least_by_q = other == closest ? -unlimited : -by_p;
+          add_line(grid_, first_bus_ + tie, first_bus_ + other, {by_p, std::clamp(by_q, least_by_q, 0.0)});
         }
       }
     }
