@@ -268,6 +268,7 @@
 - [Scheme that only trips is not shown](controls/scheme-that-only-trips-is-not-shown.md)
 - [The audit faulted a legal settled stage](controls/settled-stage-of-a-lost-busbar-is-wrong.md)
 - [Settling lit the part that had gone dark](controls/settling-lights-the-dark-part.md)
+- [The slack stayed put when a scheme started or stopped the largest unit](controls/slack-ignores-a-schemes-unit.md)
 - [A standby DC line with swapped limits was published out of balance](controls/standby-dc-line-with-swapped-limits.md)
 - [Tap steps the wrong way after the outage](controls/tap-steps-the-wrong-way-after-the-outage.md)
 - [Trigger in MW ignores a reverse flow](controls/trigger-in-mw-ignores-a-reverse-flow.md)

@@ -164,6 +164,27 @@ TEST(Schemes, ATriggerFiresOneInAnotherCenterThanTheOutages) {
   }
 }
 
+TEST(Schemes, TheSlackGoesToTheLargestUnitThatTheyLeaveRunning) {
+  const Conditions conditions{.physics = {.slack = SlackRule::reference, .settles = true}};
+  for (const auto& [trigger, list] :
+       {std::pair("S,,,,,", "o,branch,Lane\no,scheme,S"), {"S,Vale A,,,0.985,", "o,branch,Ridge 1"}}) {
+    for (const bool starts : {true, false}) {
+      SCOPED_TRACE(fmt::format("{} {}", trigger, starts));
+      Case given(trigger, fmt::format("S,gen,Diesel,status,{:d},", starts), list);
+      given.grid.buses[0].type = grid::BusType::pv;
+      given.grid.buses[1].type = grid::BusType::reference;
+      given.grid.generators[2].pmax_mw = 2000;
+      given.grid.generators[2].in_service = !starts;
+      const auto run = Federation(given.grid, given.outages, conditions).solve();
+      ASSERT_EQ(run->settled("o").no_solution(), peer::REASON_NONE);
+      for (const GeneratorReport& unit : run->report(run->settled("o")).generators) {
+        const double schedule_mw = starts || unit.element != 3 ? given.grid.generators[unit.element - 1].pg_mw : 0;
+        EXPECT_EQ(std::abs(unit.power_mva.real() - schedule_mw) > 0.1, unit.element == (starts ? 3 : 1));
+      }
+    }
+  }
+}
+
 TEST(Schemes, ATriggerThatOutagesListIsArmedForThoseAlone) {
   const Case given("S,Farm,,,0.5,", "S,switch,Standby,status,1,",
                    "armed,branch,Track\narmed,scheme,S\nplain,branch,Track");

@@ -29,6 +29,7 @@ struct Effect {
   std::vector<LargestUnit> recalled_units;  ///< Of the absent centers.
   Survey::UnitBounds largest_units;         ///< If they decided who takes the slack.
   std::shared_ptr<const Remnant> lit;       ///< In the round before, if any, until the survivor is found.
+  bool others_have_stepped = false;         ///< Their schemes may have started or stopped units.
   bool is_guessed = false;                  ///< The survivor, or the unit that takes its slack.
 };
 
@@ -40,9 +41,14 @@ struct Target {
   int solves = 0;
 };
 
-/// The center with the island's largest unit, if the base case tells and that unit survives.
+/// The center with the island's largest unit, if the base case tells, that unit survives, and none has been started.
 std::optional<CenterId> standing_largest(const Effect& effect, const Network& after, const Pieces& own) {
   const BaseSolution& base = *effect.view->area->base();
+  const auto ran_before = [](const Unit& now, const Unit& before) { return before.running || !now.running; };
+  if (after.rules > Rules::before_0_8 &&
+      (effect.others_have_stepped || !std::ranges::equal(after.units, base.network.units, ran_before))) {
+    return std::nullopt;
+  }
   for (const auto& [center, equivalent] : effect.view->equivalents) {
     const auto& halves = equivalent.outline().halves();
     const peer::Scope& scope = equivalent.scope();
@@ -281,6 +287,7 @@ class OutageStudy {
         last_.largest_units[number], std::back_inserter(effect->second.recalled_units),
         [this](const auto& unit) { return map_.recollection.absent.contains(CenterId{unit.center()}); });
     for (const auto& [center, stepping] : stepped_) {
+      effect->second.others_have_stepped |= center != self_;
       for (const peer::Stepping::Rewired& rewired : stepping.rewired()) {
         if (rewired.island() == number) {
           effect->second.rewired[center] = &rewired.outline();
