@@ -38,7 +38,7 @@
 - [Packed machines erase detail that their siblings keep](backups/packed-machines-erase-kept-detail.md)
 - [A restart ended the wait for the newest backup](backups/restart-ends-the-wait-for-the-newest-backup.md)
 - [A replica that 0.7.0 restores from a newer backup needs every sibling to start](backups/restore-after-a-rollback-needs-every-sibling.md): Open. The rows call expired detail held, and 0.7.0's `restore` does not copy it.
-- [A folder on which 0.7.0 has served still counts as just restored](backups/restore-is-remembered-through-a-rollback.md): Open. Only the newer program removes the mark that its `restore` leaves.
+- [A folder on which 0.7.0 has served still counted as just restored](backups/restore-is-remembered-through-a-rollback.md)
 - [A restore lost a new model without a word](backups/restore-loses-a-new-model-without-a-word.md)
 - [`restore` left missing blobs marked as held](backups/restore-marks-missing-blobs-as-held.md)
 - [`restore` took an earlier federation's backup](backups/restore-takes-an-earlier-federations-backup.md)

@@ -86,7 +86,7 @@ Node::Node(NodeConfig config, store::RowsFailed rows_failed)
   };
   record_certificate(config_.self);
   certificates_.subscribe(record_certificate);
-  if (std::error_code unreadable; exists(config_.data_dir / store::restored_mark, unreadable)) {
+  if (store::is_just_restored(config_.data_dir, *disk_)) {
     replica_.ledger().come_from_a_backup();
   }
   watch_lifetimes();

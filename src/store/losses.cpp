@@ -11,7 +11,6 @@ namespace {
 
 /// Leaves the protocol thread to other work for most of the time.
 constexpr Duration background_step_interval = std::chrono::milliseconds(10);
-constexpr std::string_view accounted_key = "accounted";
 
 Duration pause_after(Duration waited) {
   return std::clamp<Duration>(waited / 8, std::chrono::milliseconds(2), std::chrono::milliseconds(100));

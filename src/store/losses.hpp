@@ -12,6 +12,9 @@
 
 namespace tieline::store {
 
+/// Its row among the positions rises only once a start has enrolled and caught up, under release 0.7.0 too.
+constexpr std::string_view accounted_key = "accounted";
+
 /// Records the models and solutions that the ledger names and no replica has, as after a restore from backups, so that
 /// no later start waits for an absent replica on their account.
 ///

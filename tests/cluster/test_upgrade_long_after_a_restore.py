@@ -2,20 +2,17 @@
 
 import pytest
 from deployment import Deployment
-from open_bugs import open_bug, promised, within
+from open_bugs import promised, within
 from test_upgrade_from_release import released  # noqa: F401
 
 from harness.replica import PATIENCE_S
 
 
-@pytest.mark.parametrize(
-    "restorer",
-    ["the last release", pytest.param("this program", marks=open_bug("restore-is-remembered-through-a-rollback"))],
-)
+@pytest.mark.parametrize("restorer", ["the last release", "this program"])
 def test_one_dead_machine_does_not_hold_the_start_up(program, released, study, tmp_path, restorer):  # noqa: F811
     federation = Deployment(released, study, tmp_path)
     center, (*alive, _) = federation.centers["area-1"], federation.replicas
-    tool, limit_s = (program, 8) if restorer == "this program" else (released, PATIENCE_S)
+    tool = program if restorer == "this program" else released
     for replica in federation.replicas:
         replica.set("grace_s", 1)
     with federation.running():
@@ -34,4 +31,4 @@ def test_one_dead_machine_does_not_hold_the_start_up(program, released, study, t
         for replica in alive:
             replica.command[0] = str(program.path)
         federation.start(alive)
-        promised(within(limit_s, center[0].is_healthy), "it waits as if its disk had not served since the restore")
+        promised(within(PATIENCE_S, center[0].is_healthy), "it waits as if its disk had not served since the restore")

@@ -10,6 +10,8 @@
 #include "store/disk/archive.hpp"
 #include "store/disk/data_folder.hpp"
 #include "store/disk/destination.hpp"
+#include "store/disk/file.hpp"
+#include "store/losses.hpp"
 
 namespace tieline::store {
 namespace {
@@ -19,6 +21,10 @@ namespace fs = std::filesystem;
 constexpr std::string_view owner_file = "backup-of";
 /// Long enough for a replica to read a sibling's log, and to copy what it has missed.
 constexpr Duration patience = std::chrono::seconds(10);
+
+std::string accounted_row() {
+  return full_key(Table::position, accounted_key);
+}
 
 void require_vacant(const fs::path& folder) {
   if (!is_vacant(folder)) {
@@ -116,8 +122,18 @@ Copied restore(const fs::path& backup, const Folders& folders, std::string_view 
                       .already_archived = is_archive_of(folders.archive, owner) ? folders.archive : fs::path(),
                       .read_ledger = read_ledger};
   return copy_whole(plan, folders.data, [](const fs::path& copy, const Copied&) {
-    write_file(copy / restored_mark, "", FileMode::owner_only);
+    write_file(copy / restored_mark, read_rows(copy)->get(accounted_row()).value_or(""), FileMode::owner_only);
   });
+}
+
+// Release 0.7.0 does not remove the mark, so that holds the row as it was restored. Its bytes sort like its number.
+bool is_just_restored(const fs::path& data, const Disk& disk) {
+  std::error_code unreadable;
+  if (!fs::exists(data / restored_mark, unreadable)) {
+    return false;
+  }
+  const auto mark = read_whole(data / restored_mark);
+  return mark.error != 0 || disk.get(accounted_row()).value_or("") <= mark.bytes;
 }
 
 }  // namespace tieline::store

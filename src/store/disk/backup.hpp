@@ -29,5 +29,7 @@ Copied back_up(const Folders& folders, const std::filesystem::path& backup, std:
 /// has been damaged is still worth having, so that is no failure.
 Copied restore(const std::filesystem::path& backup, const Folders& folders, std::string_view owner,
                const ReadLedger& read_ledger);
+/// Whether the data folder has been restored, and no release has served from it since. `disk` has its rows.
+bool is_just_restored(const std::filesystem::path& data, const Disk& disk);
 
 }  // namespace tieline::store
