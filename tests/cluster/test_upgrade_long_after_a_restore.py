@@ -5,7 +5,7 @@ from deployment import Deployment
 from open_bugs import promised, within
 from test_upgrade_from_release import released  # noqa: F401
 
-from harness.replica import PATIENCE_S
+from harness.replica import PATIENCE_S, wait_until
 
 
 @pytest.mark.parametrize("restorer", ["the last release", "this program"])
@@ -24,6 +24,9 @@ def test_one_dead_machine_does_not_hold_the_start_up(program, released, study, t
             tool.succeed("restore", "--config", replica.settings, tmp_path / f"backup-{replica.replica}")
         federation.restart(center)
         federation.must_publish(2)
+        for replica in center:
+            assert replica.outcome(2)["state"] == "published"
+            wait_until(lambda at=replica: at.call("GET", "/v1/health?synced=true").status == 200, "that is on its disk")
         for name in federation.centers:
             federation.await_in_step(name)
 
