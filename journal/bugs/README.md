@@ -518,6 +518,7 @@
 - [A nose hides in a dip between two limits](hard-outages/a-nose-hides-in-a-dip.md)
 - [A turn on another piece of the curve](hard-outages/a-turn-on-another-piece-of-the-curve.md)
 - [The borders left a public outage undetermined](hard-outages/borders-leave-a-public-outage-undetermined.md)
+- [A collapse at the very end hides a state](hard-outages/collapse-at-the-very-end-hides-a-state.md)
 - [A collapse that no center names](hard-outages/collapse-that-no-center-names.md)
 - [A verdict depended on the other outages in the list](hard-outages/collapse-though-a-solution-lies-beyond.md)
 - [A flat start was never tried beyond a turn](hard-outages/collapse-though-an-ordinary-state-exists.md)

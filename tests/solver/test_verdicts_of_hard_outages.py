@@ -441,6 +441,15 @@ def test_a_plant_that_reaches_its_limit_on_the_way_to_a_new_setpoint_hides_no_tu
     audit(program, 916017120, "--only", "generator-16")
 
 
+def test_a_plant_that_leaves_its_moving_setpoint_and_comes_back_hides_no_turn(program):
+    audit(program, 918001456, "--only", "generator-9")
+
+
+@open_bug("collapse-at-the-very-end-hides-a-state")
+def test_a_turn_at_the_very_end_is_no_collapse_if_other_limit_states_solve_the_outage(program):
+    audit(program, 928001785, "--narrow-ranges", "--only", "branch-1")
+
+
 def test_short_links_do_not_creep_past_a_turn(program):
     """A plant's voltage passes its setpoint, but stays within the band of the limit rules to the outage's end."""
     audit(program, 916025741, "--only", "branch-21")

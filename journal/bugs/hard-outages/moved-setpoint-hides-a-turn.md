@@ -9,8 +9,9 @@ The neighbour's plant holds its voltage at both ends, so the test of the limits 
 
 **A wrong guess.** The rounding of the plants' responses was blamed first. The test had only one plant in it.
 
-**Fix.** An area with few plants hands on an outage that both moves a plant's setpoint and changes its limit state.
+**Fix.** An area with few plants hands on an outage that both moves a plant's setpoint and changes the limit state of one of its plants.
+At first that had to be the same plant. Then 918001456, `generator-9`, from 1,500 new networks, showed one that holds its voltage at both ends, and is at QMAX in between.
 
-**Limits.** Areas of over 32 plants are not covered. No network has shown it there.
+**Limits.** Areas of over 32 plants are not covered, nor outages in which only another area's plants end in other limit states. No network has shown either.
 
-**Test.** `test_a_plant_that_reaches_its_limit_on_the_way_to_a_new_setpoint_hides_no_turn`.
+**Tests.** `test_a_plant_that_reaches_its_limit_on_the_way_to_a_new_setpoint_hides_no_turn` and `test_a_plant_that_leaves_its_moving_setpoint_and_comes_back_hides_no_turn`.

@@ -177,12 +177,15 @@ class Group {
     if (!tables_.has_few_plants() || each.correction.switches().empty()) {
       return false;
     }
-    // Its voltage follows the setpoint only until then. No corner shows that detour, or the plants that it switches.
-    const auto switches_on_a_ramp = [this](const Correction::Switch& change) {
-      return change.altered && change.held != 0 && change.q_min < change.q_max &&
-             change.mode != tables_.regulators[change.plant].mode;
+    // No corner is traced for a plant whose setpoint moves, though it may leave that and come back as others switch.
+    const auto has_moved_set_point = [](const Correction::Switch& change) {
+      return change.altered && change.held != 0 && change.q_min < change.q_max;
     };
-    if (std::ranges::any_of(each.correction.switches(), switches_on_a_ramp)) {
+    const auto has_switched = [this](const Correction::Switch& change) {
+      return change.mode != tables_.regulators[change.plant].mode;
+    };
+    if (std::ranges::any_of(each.correction.switches(), has_moved_set_point) &&
+        std::ranges::any_of(each.correction.switches(), has_switched)) {
       return true;
     }
     // That is how a curve doubles back, and the state on its other side may hardly differ from the base case's.
