@@ -281,6 +281,7 @@ void CatchUp::finish() {
   }
   parts_.rows.flush([this](bool synced) {
     if (!synced) {
+      defers_history_ = false;  // The disk may have room for all by the next try.
       begin_again(std::chrono::seconds(1));
       return;
     }
