@@ -29,6 +29,12 @@ bool BallotAttempt::counts(ReplicaId from, BootId boot, const peer::LedgerMessag
     met_new_boot_ = true;
     return false;
   }
+  // In a duel no phase ends, so the waits that settle it would never learn the pace. A crowd has its collector for
+  // that.
+  if (const Duration waited = context_.runtime.now() - begun_at_;
+      context_.crowd() == 1 && waited > context_.round_trip) {
+    context_.observe_round_trip(waited);
+  }
   return true;
 }
 

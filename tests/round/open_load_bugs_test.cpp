@@ -1,12 +1,12 @@
-// Bugs that a shortage of CPU still causes. test_open_load_bugs.py runs these, and expects them to fail. Each tries
-// several seeds, since any change to the messages gives a seed another run.
+// Bugs that a shortage of CPU still causes. test_open_bugs.py runs the disabled scenes, and expects them to fail. Each
+// tries several seeds, since any change to the messages gives a seed another run.
 
 #include "round/federation.hpp"
 
 namespace tieline::round::testing {
 namespace {
 
-void until_a_seed_fails(const Federation::Shape& shape, void (*scene)(Federation&)) {
+void until_a_seed_fails(const Federation::Shape& shape, const std::function<void(Federation&)>& scene) {
   for (std::uint64_t seed = 1; seed <= 10 && !::testing::Test::HasFailure(); ++seed) {
     SCOPED_TRACE("seed " + std::to_string(seed));
     Federation federation(seed, shape);
@@ -46,9 +46,9 @@ TEST(OpenLoadBug, DISABLED_RestartsCostFewMessages) {
   });
 }
 
-TEST(OpenLoadBug, DISABLED_StarvedReplicasBlameNoRunningCenter) {
-  until_a_seed_fails({.centers = 4, .buses = 100, .outages = 12, .hubs = 1}, [](Federation& federation) {
-    federation.world().conditions().cores = 0.005;
+void expect_no_blame_with(double cores) {
+  until_a_seed_fails({.centers = 4, .buses = 100, .outages = 12, .hubs = 1}, [cores](Federation& federation) {
+    federation.world().conditions().cores = cores;
     for (const Center& center : federation.membership().centers) {
       federation.machine({center.id, 0}).pause();
     }
@@ -59,6 +59,14 @@ TEST(OpenLoadBug, DISABLED_StarvedReplicasBlameNoRunningCenter) {
       federation.world().run_for(10s);
     }
   });
+}
+
+TEST(Starvation, DuelsInTheLedgerGetNoRunningCenterBlamed) {
+  expect_no_blame_with(0.01);
+}
+
+TEST(OpenLoadBug, DISABLED_StarvedReplicasBlameNoRunningCenter) {
+  expect_no_blame_with(0.005);
 }
 
 }  // namespace
