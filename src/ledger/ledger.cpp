@@ -385,6 +385,7 @@ class Replica final : public Ledger {
   void report(const Entry& entry) {
     stops_for_protocol();
     watch_seat();
+    gate_.decided(entry.record);
     offers_.slot_filled();
     proposer_.slot_filled(entry);
     events_.decided(entry);

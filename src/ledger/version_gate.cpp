@@ -7,8 +7,13 @@
 #include "ledger/rows.hpp"
 
 namespace tieline::ledger {
+namespace {
 
-ProtocolStatus VersionGate::status() const {
+constexpr Duration time_to_answer = std::chrono::seconds(1);
+
+}  // namespace
+
+ProtocolStatus VersionGate::status_by_seats() const {
   ProtocolStatus status{.supported = context_.supported};
   const Protocol active = context_.log.protocol();
   if (active == 0) {
@@ -31,10 +36,49 @@ ProtocolStatus VersionGate::status() const {
   return status;
 }
 
+// A frozen replica keeps its connections.
+ProtocolStatus VersionGate::status() const {
+  ProtocolStatus status = status_by_seats();
+  if (status.next && called_at_ && context_.runtime.now() - *called_at_ > context_.crowd() * time_to_answer) {
+    std::set<ReplicaId> all(status.held_back_by.begin(), status.held_back_by.end());
+    std::ranges::copy(unanswered(), std::inserter(all, all.end()));
+    status.held_back_by.assign(all.begin(), all.end());
+  }
+  return status;
+}
+
+// In a crowd, each center looks after its own.
+std::vector<ReplicaId> VersionGate::unanswered() const {
+  std::vector<ReplicaId> replicas = context_.others();
+  std::erase_if(replicas, [this](ReplicaId replica) {
+    return !called_at_ || survey_.is_heard_since(replica, *called_at_) ||
+           (context_.crowd() > 1 && replica.center != context_.self.center);
+  });
+  return replicas;
+}
+
+void VersionGate::decided(const peer::Record& record) {
+  if (record.activates() > 0) {
+    called_at_.reset();
+  } else if (activated_by(record)) {
+    if (unanswered().empty()) {
+      called_at_ = context_.runtime.now();
+    }
+    peer::LedgerMessage call;
+    call.set_roll_call(context_.runtime.random());
+    context_.send(unanswered(), std::move(call));
+  }
+}
+
 std::optional<peer::Record> VersionGate::joining() const {
   peer::Record record;
   *record.mutable_joined() = survey_.newcomers();
-  if (context_.log.protocol() >= context_.supported.oldest) {
+  const bool is_supported = context_.log.protocol() >= context_.supported.oldest;
+  // The first record cannot wait for every founder, and a model that needs a later version gives no solution before it.
+  const auto is_new = [this](const peer::Boot& boot) { return context_.log.seat(replica_of(boot)).since == 0; };
+  const bool is_founding = !context_.log.latest_published() && context_.log.amendment().revision() == 0 &&
+                           std::ranges::any_of(record.joined().boots(), is_new);
+  if (is_supported && !is_founding) {
     return record;
   }
   std::map<ReplicaId, Protocol> newest;
@@ -45,6 +89,9 @@ std::optional<peer::Record> VersionGate::joining() const {
     newest[replica_of(boot)] = boot.newest_protocol();
   }
   const Protocol common = std::ranges::min(newest | std::views::values);
+  if (is_supported && common <= context_.log.protocol()) {
+    return record;
+  }
   if (common < context_.supported.oldest && context_.log.protocol() > 0) {
     return std::nullopt;
   }
@@ -56,7 +103,7 @@ std::optional<Protocol> VersionGate::activated_by(const peer::Record& record) co
   if (!record.has_published() || context_.supported.newest <= context_.log.protocol()) {
     return std::nullopt;
   }
-  const ProtocolStatus upgrade = status();
+  const ProtocolStatus upgrade = status_by_seats();
   return upgrade.held_back_by.empty() ? upgrade.next : std::nullopt;
 }
 

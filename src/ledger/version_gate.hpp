@@ -3,6 +3,7 @@
 #include <optional>
 #include <set>
 #include <string>
+#include <vector>
 
 #include "ledger/context.hpp"
 #include "ledger/roll_call.hpp"
@@ -20,7 +21,7 @@ class VersionGate {
 
   [[nodiscard]] ProtocolStatus status() const;
   /// The record that seats the waiting boots. It also activates a version if the log has none that this program
-  /// supports. Nothing if that would shut a replica out.
+  /// supports, or if it seats the last founder before any solution. Nothing if that would shut a replica out.
   [[nodiscard]] std::optional<peer::Record> joining() const;
   /// If the record is a solution that can activate a version, this calls the roll.
   void expect(const peer::Record& record, Instant until);
@@ -30,6 +31,9 @@ class VersionGate {
   /// at that moment.
   void activate_with(peer::Record& record) const;
 
+  /// If a solution has not activated the version that all seem to support, this finds out for `status` who hangs.
+  void decided(const peer::Record& record);
+
   /// Takes note of the version that a replica works under.
   void hear(ReplicaId replica, Protocol protocol);
   void hear(ReplicaId replica, const peer::LedgerMessage& message);
@@ -37,6 +41,8 @@ class VersionGate {
   [[nodiscard]] std::optional<std::string> objection() const;
 
  private:
+  [[nodiscard]] ProtocolStatus status_by_seats() const;
+  [[nodiscard]] std::vector<ReplicaId> unanswered() const;
   [[nodiscard]] std::optional<Protocol> activated_by(const peer::Record& record) const;
 
   const Context& context_;
@@ -44,6 +50,7 @@ class VersionGate {
   RollCall roll_call_{context_};
   std::set<ReplicaId> unintelligible_;  ///< Those that work under a version which this program lacks.
   Protocol theirs_ = 0;
+  std::optional<Instant> called_at_;
 };
 
 }  // namespace tieline::ledger

@@ -3,9 +3,10 @@
 import json
 
 from deployment import Deployment
-from open_bugs import open_bug, promised
 from raw_records import network
 from test_lost_in_import import study_of
+
+from harness.replica import wait_until
 
 BUSES = range(1, 5)
 RING = network(
@@ -28,10 +29,9 @@ def registered(replica):
     return replica.call("POST", "/v1/models", body.encode()).json()
 
 
-@open_bug("new-federation-starts-as-the-old-release")
 def test_a_new_federation_takes_its_imported_model(program, tmp_path):
     (listed := tmp_path / "list.con").write_text("CONTINGENCY SHED\nDECREASE BUS 1 LOAD BY 20 MW\nEND\nEND\n")
     study = study_of(program, tmp_path, RING, "--outages", listed)
     with LastCenterLate(program, study, tmp_path, "--replicas", 1).running() as federation:
-        answer = registered(federation.replicas[0])
-    promised("model_version" in answer, answer.get("message"))
+        # The first center may learn of the last one's seat a moment later.
+        wait_until(lambda: "model_version" in registered(federation.replicas[0]), "the model is taken")

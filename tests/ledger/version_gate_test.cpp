@@ -43,6 +43,25 @@ class Upgrade : public testing::Test {
   std::uint64_t snapshot = 0;
 };
 
+TEST(Founding, TakesTheVersionOfAllOnceTheLastFounderHasStarted) {
+  for (const ProtocolRange last_program : {next_program, todays_program}) {
+    Cluster cluster(1, {3, 3, 3, 3});
+    const ReplicaId last = replica(4, 2);
+    for (const ReplicaId id : cluster.everyone()) {
+      cluster.program(id) = id == last ? last_program : next_program;
+      if (id != last) {
+        cluster.machine(id).start();
+      }
+    }
+    cluster.world().run_for(5s);
+    ASSERT_EQ(cluster.protocol(), first_protocol);
+    cluster.machine(last).start();
+    ASSERT_TRUE(cluster.settle(5s));
+    EXPECT_EQ(cluster.protocol(), last_program.newest);
+    EXPECT_EQ(cluster.violation(), "");
+  }
+}
+
 TEST_F(Upgrade, TakesEffectWithTheFirstSolutionAfterTheLastReplica) {
   EXPECT_EQ(cluster.ledger(first).protocol_status().next, std::nullopt);
   for (std::vector<ReplicaId> left = cluster.everyone(); !left.empty();) {
@@ -83,6 +102,19 @@ TEST_F(Upgrade, WaitsForAReplicaThatOnlySeemsToBeInReachAndDelaysOneSolutionForI
   install(last, todays_program);
   EXPECT_TRUE(cluster.ledger(last).enrolled());
   install(last, next_program);
+  EXPECT_EQ(active_after_a_solution(), next_protocol);
+}
+
+TEST_F(Upgrade, EveryReplicaNamesAFrozenOneThatHoldsItBack) {
+  install_everywhere(next_program);
+  cluster.machine(last).pause();
+  ASSERT_TRUE(cluster.publish(first, ++snapshot));
+  cluster.world().run_for(2s);
+  EXPECT_THAT(holding_back(), ElementsAre(last));
+  EXPECT_THAT(cluster.ledger(replica(2, 1)).protocol_status().held_back_by, ElementsAre(last));
+  cluster.machine(last).resume();
+  cluster.world().run_for(1s);
+  EXPECT_THAT(holding_back(), ElementsAre());
   EXPECT_EQ(active_after_a_solution(), next_protocol);
 }
 
