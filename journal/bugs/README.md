@@ -607,6 +607,7 @@
 - [A solution that was sealed again was dropped as a duplicate](ledger/resealed-solution-dropped-as-duplicate.md)
 - [A seat from before a restore ousted the successor](ledger/seat-from-before-a-restore-ousts-the-successor.md)
 - [A start waits for dead machines](ledger/start-waits-for-dead-machines.md)
+- [The status of an upgrade omitted a frozen replica](ledger/status-omits-a-frozen-replica.md)
 - [A stray disk wrote a foreign charter over federation.toml](ledger/stray-disk-overwrites-the-charter.md)
 - [A charter that met a full disk was never saved again](ledger/unsaved-charter-is-never-retried.md)
 - [A waiting newcomer stopped its center](ledger/waiting-newcomer-stops-its-center.md)
@@ -742,6 +743,7 @@
 - [An incomplete snapshot was pending again after a restart](snapshots/incomplete-is-pending-again-after-a-restart.md)
 - [A refusal after a blackout blamed the submissions, and named nobody](snapshots/late-refusal-forgets-its-stage.md)
 - [Three leads on rounds and links that were ruled out](snapshots/leads-on-rounds-and-links.md)
+- [The ledger recorded another reason than a center had told](snapshots/ledger-records-another-reason-than-was-told.md)
 - [A lone refusal was late behind paused hubs](snapshots/lone-refusal-is-late-behind-paused-hubs.md)
 - [A snapshot that was refused alone is pending again](snapshots/lone-refusal-is-pending-again.md)
 - [A refusal turned from unreachable to late](snapshots/lone-refusal-turns-late.md)
@@ -799,6 +801,7 @@
 - [A 409 becomes a 410 when its rival is lost](storage/conflict-with-a-lost-rival-becomes-a-tie.md)
 - [A damaged header took two gigabytes](storage/damaged-blob-header-takes-two-gigabytes.md)
 - [A damaged row stopped a running replica](storage/damaged-row-stops-a-running-replica.md)
+- [A disk that had room again still deferred its history](storage/disk-with-room-still-defers-its-history.md)
 - [An emptied replica copied the ledger of a stray](storage/emptied-replica-copies-a-strays-ledger.md)
 - [A flipped bit in the log left a mixture of pages](storage/flipped-log-bit-after-a-checkpoint-gives-404.md)
 - [A replica whose folder was emptied under it stayed healthy, and empty](storage/folder-emptied-under-a-running-replica.md)

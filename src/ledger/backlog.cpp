@@ -27,7 +27,7 @@ void Backlog::add(peer::Record record, Instant until) {
   }
   std::string key = identity(record, record.kind_case());
   if (const auto waiting = wishes_.find(key); waiting != wishes_.end()) {
-    if (record.has_published()) {
+    if (record.has_published() || std::min(until, waiting->second.until) <= context_.runtime.now()) {
       waiting->second = {std::move(record), until};
     }
     return;

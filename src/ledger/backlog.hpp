@@ -19,7 +19,8 @@ class Backlog {
   explicit Backlog(const Context& context) : context_(context) {}
 
   /// Ignores a record that the rules exclude, or one of the same kind and subject as a waiting one. But a solution
-  /// takes the place of the waiting one, whose seals may have been voided.
+  /// takes the place of the waiting one, whose seals may have been voided. So does a record whose time is up, which
+  /// withdraws it. And one whose time is up gives way to any.
   void add(peer::Record record, Instant until);
   /// The first record that the rules admit in the open slot, or null. It drops those that they exclude, and those
   /// whose time is up.

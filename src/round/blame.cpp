@@ -171,6 +171,12 @@ void name_interrupted(const TimeoutReports& timeout_reports, const Membership& m
   *incomplete.mutable_unfinished_centers() = incomplete.missing_centers();
 }
 
+/// Too many of its replicas say that they were paused when their deadline came.
+bool has_overslept(const TimeoutReports& timeout_reports, const Center& center) {
+  const auto admits_it = [&](const peer::TimeoutReport& each) { return lists(each.away_before_pause(), center.id); };
+  return std::ranges::count_if(given_by(timeout_reports, center), admits_it) > center.replicas - center.majority();
+}
+
 /// If nobody else is missing or was down, a center that has refused alone was the one out of reach.
 void keep_the_reason_told(const TimeoutReports& timeout_reports, const Membership& membership,
                           peer::Incomplete& incomplete) {
@@ -188,7 +194,7 @@ void keep_the_reason_told(const TimeoutReports& timeout_reports, const Membershi
   std::set<std::uint32_t> missing(incomplete.missing_centers().begin(), incomplete.missing_centers().end());
   const std::set<CenterId> awake = awake_throughout(timeout_reports, membership);
   for (const Center& center : membership.centers) {
-    if (!awake.contains(center.id) && !alone.contains(raw(center.id))) {
+    if (!awake.contains(center.id) && (!alone.contains(raw(center.id)) || has_overslept(timeout_reports, center))) {
       missing.insert(raw(center.id));
     }
   }
@@ -250,6 +256,22 @@ bool is_in_doubt(const TimeoutReports& timeout_reports, const Membership& member
     return !testifies(timeout_reports, center) && most_missed(timeout_reports, membership, center.id) &&
            !most_accuse(timeout_reports, membership, center.id, unreachable, has_surveyed);
   });
+}
+
+bool all_testify(const TimeoutReports& timeout_reports, const Membership& membership) {
+  return std::ranges::all_of(membership.centers, std::bind_front(testifies, std::cref(timeout_reports)));
+}
+
+std::vector<CenterId> gone_since(const TimeoutReports& timeout_reports, const Membership& membership) {
+  std::vector<CenterId> gone;
+  for (const Center& center : membership.centers) {
+    const auto misses = [&](const peer::TimeoutReport& each) { return lists(each.away_now(), center.id); };
+    const auto surveys = [](const peer::TimeoutReport& each) { return !each.has_not_surveyed(); };
+    if (!testifies(timeout_reports, center) && most_accuse(timeout_reports, membership, center.id, misses, surveys)) {
+      gone.push_back(center.id);
+    }
+  }
+  return gone;
 }
 
 void name_unfinished(const TimeoutReports& timeout_reports, const Membership& membership,

@@ -2,6 +2,7 @@
 
 #include <chrono>
 #include <map>
+#include <vector>
 
 #include "base/federation.hpp"
 #include "proto/outcome.pb.h"
@@ -25,6 +26,12 @@ peer::Incomplete blame(const TimeoutReports& timeout_reports, const Membership& 
 
 /// Some center does not testify, and most others cannot tell yet whether it is away.
 bool is_in_doubt(const TimeoutReports& timeout_reports, const Membership& membership);
+
+/// A majority of every center testifies.
+bool all_testify(const TimeoutReports& timeout_reports, const Membership& membership);
+
+/// The centers that do not testify, and that most others cannot reach any more.
+std::vector<CenterId> gone_since(const TimeoutReports& timeout_reports, const Membership& membership);
 
 /// Adds to a `late` refusal the first stage that was unfinished, and whose: the centers that had not submitted, had not
 /// answered in the base case, had outages of their own left, or had not sealed. If all who knew that have restarted

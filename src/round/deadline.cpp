@@ -25,6 +25,8 @@ constexpr int prompt_inquiries = 3;
 constexpr Duration alone_after = 1s;
 /// After a cut, connections come back one by one.
 constexpr Duration reconnection_span = 3s;
+/// Enough to find that a center has gone, and short of the 4 s within which a refusal is promised.
+constexpr Duration longest_wait_for_word = 2500ms;
 /// Replicas hear of a snapshot at slightly different times.
 constexpr Duration as_good_as_due = 500ms;
 
@@ -65,8 +67,8 @@ Pending Deadline::pending() const {
           .overdue = now >= at() || refused,
           .refused = refused,
           .in_doubt = over() && now >= at() && !refused && now - quorum_seen_at_ > 2 * alone_after,
-          .superseded = superseded_,
-          .missing = refused && superseded_ ? std::vector<CenterId>() : std::move(centers)};
+          .superseded = outdated_,
+          .missing = refused && outdated_ ? std::vector<CenterId>() : std::move(centers)};
 }
 
 // Others may have given up their connections during a long pause, or have started meanwhile.
@@ -94,7 +96,8 @@ peer::TimeoutReport Deadline::view() const {
     } else if (!site_.liveness.present(center)) {
       timeout_report.add_doubted(raw(center.id));
     }
-    if (has_known_long && !timeout_report.witness() && site_.liveness.away_before_pause(center)) {
+    if (has_known_long && !timeout_report.witness() &&
+        (center.id == site_.self.center ? now - at_ > as_good_as_due : site_.liveness.away_before_pause(center))) {
       timeout_report.add_away_before_pause(raw(center.id));
     }
   }
@@ -121,7 +124,14 @@ void Deadline::stored(store::Saved saved) {
   }
 }
 
-void Deadline::supersede() {
+bool Deadline::tells_unreachable() const {
+  return !outdated_ && (refusal_under_way_ || refused_alone_ || site_.store.has_refused(snapshot_));
+}
+
+void Deadline::supersede(Overtaker overtaker) {
+  if (overtaker == Overtaker::published && (!over() || superseded_)) {
+    outdated_ = outdated_ || refused_before_ || !tells_unreachable();
+  }
   superseded_ = superseded_ || !over();
   end();
 }
@@ -158,7 +168,12 @@ void Deadline::testify_to(ReplicaId inquirer) {
   timeout_report.set_overdue_ms((now - due_at_) / 1ms);
   timeout_report.set_awake_ms((now - awake_since) / 1ms);
   timeout_report.set_submitted(submitted_);
-  timeout_report.set_refused_alone(site_.store.has_refused(snapshot_) && !superseded_);
+  timeout_report.set_refused_alone(tells_unreachable());
+  for (const Center& center : site_.membership.centers) {
+    if (!has_just_woken() && site_.liveness.surely_away(center)) {
+      timeout_report.add_away_now(raw(center.id));
+    }
+  }
   timeout_report.set_sealed(seal_ == store::Saved::yes);
   timeout_report.set_seal_failed(seal_ && seal_ != store::Saved::yes);
   site_.outbox.send(inquirer, std::move(message));
@@ -170,6 +185,7 @@ void Deadline::receive(ReplicaId from, const peer::TimeoutReport& timeout_report
     // They come at different times, so all are counted back from one moment.
     peer::TimeoutReport& kept = timeout_reports_[from] = timeout_report;
     const std::int64_t later_ms = (site_.runtime.now() - began_at_) / 1ms;
+    answered_.insert(from);
     kept.set_overdue_ms(kept.overdue_ms() - later_ms);
     kept.set_awake_ms(kept.awake_ms() - later_ms);
   }
@@ -296,15 +312,17 @@ void Deadline::tick(Outlook outlook) {
       !superseded_ && now - began_at_ < std::min<Duration>(survey_span, site_.settings.deadline / 2);
   if (inquired_at_) {
     conclude();
-  } else if (!outlook.quorum_reachable || !outlook.may_inquire || (newly_started && now >= at())) {
+  } else if (!outlook.quorum_reachable || !outlook.may_inquire || (newly_started && now >= at()) ||
+             (now < deferred_until_ && !outdated_)) {
     queued_at_ = now;
-  } else if (!proposed_ && my_turn(outlook.place_for_backlog)) {
+  } else if (!proposed() && my_turn(outlook.place_for_backlog)) {
     inquire();
   }
 }
 
 void Deadline::inquire() {
   inquired_at_ = site_.runtime.now();
+  answered_.clear();
   peer::RoundMessage message = about(snapshot_);
   message.mutable_inquiry();
   site_.outbox.send(order_, std::move(message));
@@ -359,7 +377,7 @@ void Deadline::conclude() {
   if (is_doubtful && site_.runtime.now() - *inquired_at_ < inquiry_span() / 4) {
     return;
   }
-  inquired_at_.reset();
+  const Instant inquired_at = *std::exchange(inquired_at_, std::nullopt);
   unanswered_inquiries_ = enough ? 0 : unanswered_inquiries_ + 1;
   if (!enough || is_doubtful) {
     return;
@@ -373,20 +391,63 @@ void Deadline::conclude() {
   if (site_.ledger.protocol() >= ledger::protocol_0_8) {  // An earlier program reports no times.
     discount_latecomers(timeout_reports_, site_.membership, site_.settings.deadline);
   }
-  peer::Record record;
-  peer::Incomplete& incomplete = *record.mutable_incomplete();
+  std::optional<peer::Incomplete> incomplete = verdict();
+  if (!incomplete) {
+    if (site_.runtime.now() - inquired_at < inquiry_span() / 2) {
+      inquired_at_ = inquired_at;  // It was earlier inquiries that made it seem complete.
+    } else {
+      await_a_center();
+    }
+    return;
+  }
+  incomplete->set_snapshot(raw(snapshot_));
+  *proposal_.emplace().mutable_incomplete() = std::move(*incomplete);
+  site_.ledger.propose(*proposal_);
+}
+
+// A superseded snapshot may have long to wait for its deadline, so its inquiries thin out.
+void Deadline::await_a_center() {
+  const Instant now = site_.runtime.now();
+  site_.outbox.count("refusal_awaits_a_center");
+  deferred_until_ = std::min(at_, now + (now - ended_at_));
+}
+
+// A center that is out of reach tells its clients `unreachable`, unless it knows of a higher solution.
+std::optional<peer::Incomplete> Deadline::verdict() const {
+  peer::Incomplete incomplete;
   // Its time has not run out, so no center can be said to have missed it.
   if (superseded_ && std::ranges::none_of(timeout_reports_ | std::views::values, &peer::TimeoutReport::refused_alone)) {
     incomplete.set_reason(peer::REASON_SUPERSEDED);
   } else {
     incomplete = blame(timeout_reports_, site_.membership);
   }
+  TimeoutReports fresh = timeout_reports_;
+  std::erase_if(fresh, [this](const auto& each) { return !answered_.contains(each.first); });
+  if (incomplete.reason() != peer::REASON_UNREACHABLE && !outdated_ && !all_testify(fresh, site_.membership)) {
+    const std::vector<CenterId> gone = gone_since(fresh, site_.membership);
+    if (site_.runtime.now() < at_ && superseded_) {
+      return std::nullopt;
+    }
+    if (!gone.empty()) {
+      std::set<std::uint32_t> missing(incomplete.missing_centers().begin(), incomplete.missing_centers().end());
+      std::ranges::transform(gone, std::inserter(missing, missing.end()), [](CenterId id) { return raw(id); });
+      incomplete.set_reason(peer::REASON_UNREACHABLE);
+      incomplete.mutable_missing_centers()->Assign(missing.begin(), missing.end());
+    } else if (awaits_word_of_all()) {
+      return std::nullopt;
+    }
+  }
   if (incomplete.reason() == peer::REASON_LATE) {
     name_unfinished(timeout_reports_, site_.membership, incomplete);
   }
-  incomplete.set_snapshot(raw(snapshot_));
-  proposed_ = true;
-  site_.ledger.propose(std::move(record));
+  return incomplete;
+}
+
+// In a crowd, a center that seems present is more likely slow than gone, and each inquiry makes it slower.
+bool Deadline::awaits_word_of_all() const {
+  const auto is_present = [this](const Center& center) { return site_.liveness.present(center); };
+  return site_.runtime.now() - longest_wait_for_word < std::max(at_, cut_off_at_) &&
+         !(is_in_a_crowd() && std::ranges::all_of(site_.membership.centers, is_present));
 }
 
 void Deadline::resolve_doubts() {
@@ -412,16 +473,27 @@ void Deadline::fix_missing() {
   }
 }
 
+void Deadline::withdraw_another_reason() {
+  if (proposal_ && !outdated_ && proposal_->incomplete().reason() != peer::REASON_UNREACHABLE) {
+    site_.outbox.count("refusal_withdrawn");
+    timeout_reports_.clear();
+    site_.ledger.propose(*std::exchange(proposal_, std::nullopt), site_.runtime.now());
+  }
+}
+
 // The mark `refused` on a majority excludes a seal by this center, without which nothing is published. If the center
 // has sealed already, the snapshot stays pending until the ledger is in reach.
 void Deadline::refuse_alone() {
   if (std::exchange(refusing_, true)) {
     return;
   }
+  refusal_under_way_ = true;
   site_.store.refuse(snapshot_, scope_.guard([this](store::Saved saved) {
+    refusal_under_way_ = false;
     if (saved == store::Saved::yes) {
       refused_alone_ = true;
       fix_missing();
+      withdraw_another_reason();
       site_.outbox.count("refused_alone");
       if (site_.events.refused) {
         site_.events.refused(snapshot_);

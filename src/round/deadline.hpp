@@ -25,6 +25,9 @@ struct Outlook {
   std::optional<Instant> next_deadline;
 };
 
+/// How far the higher snapshot has come. Until it is published, other centers may take a different one.
+enum class Overtaker { in_hand, published };
+
 /// Brings a snapshot that will not be published to its refusal: through the ledger, with the missing centers as a
 /// quorum saw them, or by this center alone while there is no quorum.
 class Deadline {
@@ -34,7 +37,7 @@ class Deadline {
   [[nodiscard]] Instant at() const { return at_; }
   /// This replica has stopped working on the snapshot.
   [[nodiscard]] bool over() const { return final_view_.has_value(); }
-  [[nodiscard]] bool proposed() const { return proposed_; }
+  [[nodiscard]] bool proposed() const { return proposal_.has_value(); }
   [[nodiscard]] Pending pending() const;
   /// That replica has said that its own deadline has come.
   [[nodiscard]] bool is_overdue_at(ReplicaId replica) const { return overdue_replicas_.contains(replica); }
@@ -43,7 +46,7 @@ class Deadline {
   /// This center's work has come to that stage, or has gone back to it.
   void entered(peer::Stage stage) { stage_ = stage; }
   void stored(store::Saved saved);
-  void supersede();
+  void supersede(Overtaker overtaker);
   void answer_inquiry(ReplicaId inquirer);
   void testify_to(ReplicaId inquirer);
   void receive(ReplicaId from, const peer::TimeoutReport& timeout_report);
@@ -64,14 +67,20 @@ class Deadline {
   [[nodiscard]] bool is_overdue_somewhere() const;
   [[nodiscard]] bool awaits_reconnection() const;
   [[nodiscard]] bool awaits_certainty() const;
+  [[nodiscard]] bool awaits_word_of_all() const;
   [[nodiscard]] bool has_just_woken() const;
+  [[nodiscard]] bool tells_unreachable() const;
+  /// Nothing while a center that does not testify may be about to tell its clients another reason.
+  [[nodiscard]] std::optional<peer::Incomplete> verdict() const;
   void end();
   void follow_age();
   void survey(bool may_inquire);
   void inquire();
   void conclude();
+  void await_a_center();
   void ask_siblings();
   void refuse_alone();
+  void withdraw_another_reason();
   void resolve_doubts();
   void fix_missing();
 
@@ -89,9 +98,11 @@ class Deadline {
   peer::Stage stage_ = peer::STAGE_SUBMISSIONS;
   std::optional<store::Saved> seal_;
   bool superseded_ = false;
+  bool outdated_ = false;  ///< Superseded by a solution, and not refused for another reason before that.
   std::optional<peer::TimeoutReport> final_view_;
   Instant ended_at_;
   Instant queued_at_;  ///< Turns count from here.
+  Instant deferred_until_ = Instant::min();
   Instant quorum_seen_at_;
   Instant cut_off_at_ = Instant::min();  ///< The deadline, or the last time without a quorum since.
   Instant inquiry_heard_at_ = Instant::min();
@@ -100,9 +111,11 @@ class Deadline {
   int unanswered_inquiries_ = 0;   ///< In a row, with a quorum in reach.
   std::set<ReplicaId> inquirers_;  ///< Of other centers.
   TimeoutReports timeout_reports_;
+  std::set<ReplicaId> answered_;  ///< The last inquiry.
   std::set<ReplicaId> overdue_replicas_;
-  bool proposed_ = false;
+  std::optional<peer::Record> proposal_;
   bool refusing_ = false;
+  bool refusal_under_way_ = false;
   bool refused_alone_ = false;
   std::optional<std::vector<CenterId>> refused_for_;  ///< Once that is known.
   Scope scope_;

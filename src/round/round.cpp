@@ -113,16 +113,19 @@ class ReplicaRounds final : public Rounds {
   void decided(const ledger::Entry& entry) override {
     const auto snapshot = subject(entry.record);
     // What the store takes to be undecided at the start, it reports, and that is settled then.
-    if (!snapshot || !started_) {
+    if ((!snapshot && entry.record.activates() == 0) || !started_) {
       return;
     }
-    site_.store.settle(*snapshot, seal_of(site_.self.center, entry.record));
-    if (const auto round = rounds_.extract(*snapshot); round && site_.events.finished) {
-      site_.events.finished(round.mapped().decided());
+    if (snapshot) {
+      site_.store.settle(*snapshot, seal_of(site_.self.center, entry.record));
+      if (const auto round = rounds_.extract(*snapshot); round && site_.events.finished) {
+        site_.events.finished(round.mapped().decided());
+      }
     }
     if (entry.record.has_published()) {
       latest_published_ = *snapshot;
-      std::for_each(rounds_.begin(), rounds_.lower_bound(*snapshot), [](auto& lower) { lower.second.supersede(); });
+      std::for_each(rounds_.begin(), rounds_.lower_bound(*snapshot),
+                    [](auto& lower) { lower.second.supersede(Overtaker::published); });
     }
     if (entry.record.activates() > 0) {
       adopt_protocol();
@@ -207,7 +210,7 @@ class ReplicaRounds final : public Rounds {
     }
     SnapshotRound& round = rounds_.try_emplace(snapshot, site_, snapshot, [this] { pinned(); }).first->second;
     if (snapshot < latest_published_) {
-      round.supersede();
+      round.supersede(Overtaker::published);
     }
     site_.wake();
     return &round;
@@ -306,7 +309,7 @@ class ReplicaRounds final : public Rounds {
     next->second.begin();
     std::for_each(std::next(next), rounds_.rend(), [](auto& lower) {
       if ((lower.second.solvable() || lower.second.is_withheld()) && !lower.second.under_way()) {
-        lower.second.supersede();
+        lower.second.supersede(Overtaker::in_hand);
       }
     });
   }

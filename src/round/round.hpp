@@ -29,7 +29,7 @@ struct Pending {
   bool refused = false;
   /// It is overdue and not refused, and the ledger is out of reach, so the others may have decided it either way.
   bool in_doubt = false;
-  /// A higher one has overtaken it, so its refusal names nobody.
+  /// A higher one has been published in its place, so its refusal names nobody.
   bool superseded = false;
   /// Centers that have not announced it, or do not answer.
   std::vector<CenterId> missing;

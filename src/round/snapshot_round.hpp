@@ -44,7 +44,7 @@ class SnapshotRound {
   /// Drops the announcements and all work, but keeps the deadline.
   void restart();
   void release();
-  void supersede() { deadline_.supersede(); }
+  void supersede(Overtaker overtaker) { deadline_.supersede(overtaker); }
 
   void serve(const Asked& asked);
   void receive(ReplicaId from, peer::RoundMessage message);

@@ -1,9 +1,9 @@
-"""A burst in which feeds skip IDs, and a paused center that returns before a dead one."""
+"""A burst in which feeds skip IDs, while paused centers keep a snapshot in hand."""
 
 import time
 
 from deployment import Deployment, synth
-from open_bugs import open_bug, promised, within
+from open_bugs import promised, within
 
 from harness.replica import wait_until
 
@@ -37,25 +37,3 @@ def test_a_complete_snapshot_starts_though_higher_ones_have_gaps(program, tmp_pa
             federation.submit(snapshot, [first])
         second.resume()
         promised(within(8, lambda: state(odd, 2).get("state") == "published"), "snapshot 2 is held back")
-
-
-@open_bug("refusal-forgets-a-center-that-was-paused", is_race=True)
-def test_a_paused_center_is_named_though_the_survivor_has_restarted(program, tmp_path):
-    study = synth(program, tmp_path, "--areas 3 --buses 90 --ties 12 --contingencies 6")
-    with Deployment(program, study, tmp_path, "--deadline", 4, "--replicas", 1).running() as federation:
-        survivor, paused, dead = federation.replicas
-        federation.submit(1, [paused])
-        pause_once_it_has_announced(paused)
-        federation.kill(dead)
-        federation.submit(1, [survivor])
-        assert survivor.outcome(1)["state"] == "incomplete"
-        federation.kill(survivor)
-        federation.start([survivor])
-        time.sleep(1)
-        paused.resume()
-        time.sleep(1.5)
-        federation.restart([dead])
-        wait_until(survivor.is_healthy, "the survivor is back")
-        wait_until(lambda: state(survivor, 1).get("overdue") is False, "the ledger has the refusal")
-        missing = survivor.outcome(1)["missing_areas"]
-        promised(missing == ["area-2", "area-3"], missing)

@@ -63,4 +63,4 @@ take 54 of 146 CPU-seconds. Every replica that starts still announces to all, an
 
 **Tests.** `Crowd.FewAskAllWhenAReplicaOfEachCenterRestarts`, `Crowding.AProbeAboutACallPassesThoseThatOnlyLookForSignsOfLife` and
 `Crowding.AReplicaThatIsSlowToStartIsLeftAloneUntilItSaysThatItIsReady`. The flood of messages, though not
-the refusal, shows in `test_restarts_cost_few_messages` of `tests/round/test_open_load_bugs.py`.
+the refusal, shows in `test_restarts_cost_few_messages` of `tests/round/test_open_bugs.py`.

@@ -14,8 +14,25 @@ of ten seeds call a running center unreachable.
 **A profile.** In the simulated scene, most messages are the ledger's: centers duel to excuse their paused replicas, with waits
 that are capped far below the delays. The hub's center is then so far behind that it does not testify.
 
-**The change of reason.** The recorder also saw one in a storm of faults, on a calm machine. By the code, a center can refuse alone after it has
-testified, or while a quorum concludes without its word. The ledger then cannot know of the reason told. No cure was tried.
+**The duels.** Nine ballots in ten were outranked. The ledger learnt its round trip only from phases that ended, so in a duel
+it kept the 20 ms of calm times. Now every vote that comes later than the estimate counts as a sample. These are ten seeds of four snapshots:
 
-**Test.** `test_starved_replicas_blame_no_running_center` in `tests/round/test_open_load_bugs.py`. It shows the blame, and
-not the change of reason.
+| Cores for each replica | Ballots | Published of 40 | Seeds that blame a running center |
+|---|---|---|---|
+| 0.014 | 646, now 369 | 31, now 40 | 0, now 0 |
+| 0.01 | 1,118, now 371 | 18, now 30 | 9, now 0 |
+| 0.007 | 1,000, now 703 | 8, now 7 | 10, now 2 |
+
+The row for 0.01 corrects the cause above: by now that scene failed too. At 0.005 the bug still shows, so it stays open.
+
+**Cost.** Votes that sat out a cut can raise the estimate to its cap of 250 ms, and the next few contested slots take longer. Crowds
+are left as they were.
+
+**What failed then.** At 0.005 and 0.007, a higher cap on the estimate, a longer backoff, and a collector as in a crowd each left nine or
+ten seeds failing, because the estimate never rose. One sample for each phase left ten at 0.007. Even an estimate fixed at 1 s, with a
+collector, left five at 0.005. So the duels are not the whole cause.
+
+**The change of reason** has [its own entry](ledger-records-another-reason-than-was-told.md).
+
+**Tests.** `Starvation.DuelsInTheLedgerGetNoRunningCenterBlamed`. What is open shows in
+`test_starved_replicas_blame_no_running_center` of `tests/round/test_open_bugs.py`.

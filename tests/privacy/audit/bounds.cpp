@@ -138,6 +138,7 @@ std::map<std::string, std::size_t> list_bounds(const PublicSizes& sizes) {
       {"TimeoutReport.unannounced", centers},
       {"TimeoutReport.awaited", centers},
       {"TimeoutReport.away_before_pause", centers},
+      {"TimeoutReport.away_now", centers},
       {"TimeoutReport.doubted", centers},
       {"TimeoutReport.unreachable", centers},
       {"RoundMessage.silent_siblings", replicas},

@@ -1,0 +1,36 @@
+"""Runs the disabled scenes of open_load_bugs_test.cpp and lone_refusal_test.cpp."""
+
+import subprocess
+
+from built import TIELINE
+from open_bugs import open_bug, promised
+
+
+def simulate(suite, scene, complaint):
+    """Any failure but that complaint is a failure of the scene, and not the bug."""
+    options = ["--gtest_also_run_disabled_tests", f"--gtest_filter={suite}.DISABLED_{scene}"]
+    command = [TIELINE.with_name("round_test"), *options]
+    said = subprocess.run(command, capture_output=True, text=True, check=False).stdout
+    assert "1 test from 1 test suite ran" in said
+    assert said.count(": Failure\n") == said.count(complaint), said
+    promised(complaint not in said, said)
+
+
+@open_bug("restarts-among-100-members-refuse-a-snapshot")
+def test_restarts_cost_few_messages():
+    simulate("OpenLoadBug", "RestartsCostFewMessages", "restarts flood the hubs")
+
+
+@open_bug("starved-replicas-refuse-and-blame")
+def test_starved_replicas_blame_no_running_center():
+    simulate("OpenLoadBug", "StarvedReplicasBlameNoRunningCenter", "a running center is blamed")
+
+
+@open_bug("cut-during-the-decision-changes-a-reason")
+def test_a_cut_after_the_testimony_changes_no_reason():
+    simulate("OpenBug", "ACutAfterTheTestimonyChangesNoReason", "a refusal changes its reason")
+
+
+@open_bug("refusal-forgets-a-center-that-was-paused")
+def test_a_paused_center_is_named_though_it_has_restarted_too():
+    simulate("OpenBug", "APausedCenterIsNamedThoughItHasRestartedToo", "a paused center is left out")
