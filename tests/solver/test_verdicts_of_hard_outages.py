@@ -486,3 +486,7 @@ def test_a_part_stays_dark_though_the_survivor_sheds_load_in_a_later_round(progr
 
 def test_schemes_fire_after_an_outage_that_skips_the_lanes(program):
     audit(program, 946000128, "--named", "--no-lanes")
+
+
+def test_loads_of_both_signs_at_one_bus_both_weigh_for_the_main_part(program):
+    audit(program, 946001349, "--named", "--only", "branch-2")

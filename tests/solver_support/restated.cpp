@@ -151,14 +151,9 @@ std::vector<int> islands_of_nodes(const grid::Grid& state) {
 
 std::map<int, double> loads_of_islands(const grid::Grid& state) {
   const std::vector<int> islands = islands_of_nodes(state);
-  const std::vector<int> buses = buses_of_nodes(state);
-  std::map<int, double> at_buses_mw;
-  for (const grid::Load& load : state.equipment->loads) {
-    at_buses_mw[buses[load.bus]] += load.in_service ? load.p_mw : 0;
-  }
   std::map<int, double> loads_mw;
-  for (const auto& [bus, load_mw] : at_buses_mw) {
-    loads_mw[islands[bus]] += std::abs(load_mw);
+  for (const grid::Load& load : state.equipment->loads) {
+    loads_mw[islands[load.bus]] += load.in_service ? std::abs(load.p_mw) : 0;
   }
   for (const grid::Generator& unit : state.generators) {
     loads_mw[islands[unit.bus]] += unit.in_service ? std::max(-unit.pg_mw, 0.0) : 0;

@@ -9,6 +9,6 @@ Where states differ, the audit holds each unit at the limit shown, if its voltag
 
 **Fix.** It holds converters by the same rule. Both published states then agree with its own within 2e-6 pu.
 
-With `--no-lanes` the audit also said that scheme 22 stays idle. That was [another fault of its own](audit-faults-three-right-stages.md).
+With `--no-lanes` the audit also said that scheme 22 stays idle. That was [another fault of its own](audit-faults-right-stages.md).
 
 **Test.** `test_a_lost_busbar_settles_in_the_state_that_its_moves_give`.

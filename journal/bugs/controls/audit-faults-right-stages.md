@@ -1,6 +1,6 @@
-# The audit faulted three right stages of named models
+# The audit faulted right stages of named models
 
-`audit-faults-three-right-stages`, found by `solve_study --named`. All three faults were the audit's, and the solver is
+`audit-faults-right-stages`, found by `solve_study --named`. All four faults were the audit's, and the solver is
 unchanged.
 
 **945000326, `load-row-38`: "it loses 0.000 MW of load, not 1.713".** This was first read as a loss that Tieline hides.
@@ -17,5 +17,9 @@ Results do not tell the round of a move, so this also admits states inside a rou
 **946000128 with `--no-lanes`: schemes stay idle.** The test federation conducted each outage alone, which has no settled
 stage and which no replica does. Where stages settle it now resumes each batch with nothing finished, as a replica
 can. So the instant states take the general path, and the rounds follow.
+
+**946001349: 48.4 MW survive, and 52.3 go dark.** One bus has loads of 26.1 and -3.8 MW. The audit netted them. The solver
+counts each by its size, so that listing a switch between them changes nothing, and its survivor has 55.9 MW. The audit
+now does too, and `docs/method.md` says so.
 
 **Tests.** One for each seed, in `tests/solver/test_verdicts_of_hard_outages.py`.
