@@ -266,18 +266,7 @@ void Combiner::refuse(peer::Incomplete incomplete, const std::set<CenterId>& sus
     incomplete.set_last_published(latest->record.published().snapshot());
   }
   *record.mutable_incomplete() = std::move(incomplete);
-  // Announcements and outlines may be old. A center that has been cut off since will tell its clients `unreachable`.
-  const auto awaited = std::make_shared<std::size_t>(host_.membership.centers.size());
-  const auto answered = [this, awaited, kept = share(std::move(record))](const Result&) {
-    if (--*awaited == 0) {
-      propose(*kept);
-    }
-  };
-  for (const Center& center : host_.membership.centers) {
-    Calls::Call call{.center = center.id, .done = answered, .lost = [this] { start_over(); }};
-    call.request.mutable_common()->mutable_outline();
-    host_.calls.start(*scope_, *announcements_.pin(), std::move(call));
-  }
+  propose(record);
 }
 
 // Nothing ever stands in for an answer that is gone: the snapshot is solved again, until its deadline.

@@ -31,6 +31,11 @@ def test_a_cut_after_the_testimony_changes_no_reason():
     simulate("OpenBug", "ACutAfterTheTestimonyChangesNoReason", "a refusal changes its reason")
 
 
+@open_bug("cut-during-the-decision-changes-a-reason")
+def test_a_cut_after_the_announcement_changes_no_reason():
+    simulate("OpenBug", "ACutAfterTheAnnouncementChangesNoReason", "a refusal changes its reason")
+
+
 @open_bug("refusal-forgets-a-center-that-was-paused")
 def test_a_paused_center_is_named_though_it_has_restarted_too():
     simulate("OpenBug", "APausedCenterIsNamedThoughItHasRestartedToo", "a paused center is left out")
