@@ -1,8 +1,8 @@
 """With `--area`, a line to the neighbour opens at one end while the importer runs."""
 
+import pytest
 from cgmes_case import of, packed, valley
-from founding import founded, submitted
-from open_bugs import open_bug, promised
+from founding import founded, own_flows, submitted
 
 
 def export(*opened):
@@ -15,12 +15,20 @@ def export(*opened):
     return packed(case.line("Spare", "Peak", "Dyke").load("Pumps", "Dyke", 50).disconnect(*opened).files())
 
 
-@open_bug("tie-open-at-its-from-end-stops-the-feed")
-def test_its_export_is_submitted(program, tmp_path):
-    (first := tmp_path / "first.zip").write_bytes(export())
-    with founded(program, tmp_path, {"west": first}, by_area=True) as centers:
-        watcher = centers["west"][1]
-        submitted(watcher.take("1.zip", export("Upper-1")))
-        verdict = watcher.take("2.zip", export("Out-1"))
-        promised("open_end" not in verdict, verdict)
-        submitted(verdict)
+@pytest.mark.parametrize("members", [["west"], ["west", "east"]], ids="+".join)
+@pytest.mark.parametrize("end", ["Out-1", "In-1"])
+def test_its_export_gives_the_flows_of_a_fresh_import(program, tmp_path, members, end):
+    def last_flows(folder, at_first, *later):
+        folder.mkdir()
+        (first := folder / "first.zip").write_bytes(export(*at_first))
+        with founded(program, folder, dict.fromkeys(members, first), by_area=True) as centers:
+            for number, opened in enumerate(later, 1):
+                for _, watcher in centers.values():
+                    submitted(watcher.take(f"{number}.zip", export(*opened)))
+                flows = own_flows(centers, number)
+            return flows
+
+    both = [end, "Upper-1"]
+    fed = last_flows(tmp_path / "fed", [], ["Upper-1"], [end], [], [end], both)
+    fresh = last_flows(tmp_path / "fresh", both, both)
+    assert fed == {name: pytest.approx(flow, abs=1e-3) for name, flow in fresh.items()}

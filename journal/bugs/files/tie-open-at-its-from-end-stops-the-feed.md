@@ -10,3 +10,7 @@ incomplete. The same at the to end registers a model, and is published.
 `without_links` turns it into an `open_end`.
 
 **Test.** `tests/importer/test_ties_that_open_at_one_end.py`.
+
+**Fix.** `_links` passes over ties, so their link stays a switch with a node of its own.
+
+**Cost.** Opening or closing that end registers a model, as the other end does.

@@ -9,17 +9,17 @@ import numpy as np
 import pandas as pd
 
 from tieline.importer.circuits import ENDS
-from tieline.importer.model import Model
+from tieline.importer.model import NONE, Model
 
 BUSBAR_OUTAGE = re.compile(rb'(?:^|[,;\t|])[ "]*busbar[ "\r]*(?:$|[,;\t|])', re.I | re.M)
 
 
 def _links(model: Model) -> pd.DataFrame:
-    """Their rows of `switch`, each with its `branch` and that one's `end`, 1 or 2."""
+    """Their rows of `switch`, each with its `branch` and that one's `end`, 1 or 2. A tie has no `open_end`."""
     switches = model["switch"][model["switch"].kind == "link"].reset_index(names="row")
     if switches.empty:
         return switches.assign(branch=0, end=0)
-    branches = model["branch"]
+    branches = model["branch"][model["branch"].to_bus != NONE]
     ends = [
         pd.DataFrame({"name": branches.name + f" end {side}", "to_bus": branches[f"{end}_bus"], "end": side})
         for side, end in enumerate(ENDS, 1)
