@@ -22,7 +22,7 @@ from tieline.importer.numbering import number_at, number_in_name
 from tieline.importer.older_replicas import for_0_7, has_new_forms
 from tieline.importer.open_ends import can_state_open_ends, without_links
 from tieline.importer.options import Options
-from tieline.importer.refusal import BadInput, complain
+from tieline.importer.refusal import BadInput, complain, listed
 from tieline.importer.series import Reading, Series
 from tieline.importer.snapshot import changed_equipment, has_moved_reference, keep_start, snapshot_text
 from tieline.importer.tap_moves import on_known_steps
@@ -39,6 +39,10 @@ class Receipt(NamedTuple):
 
 class _BadList(BadInput):
     """The fault lies with the center's outage list, and not with the export."""
+
+
+class _NoVoltages(BadInput):
+    """The export gives no snapshot, but later ones may rest on its topology."""
 
 
 @dataclass
@@ -102,7 +106,7 @@ class Feed:
             if is_early:
                 raise Unavailable(TOO_EARLY) from refusal
             raise
-        except (Unavailable, OSError, _BadList):
+        except (Unavailable, OSError, _BadList, _NoVoltages):
             if is_due:
                 self._series.accept(reading)
             raise
@@ -113,6 +117,10 @@ class Feed:
 
     def _save(self, reading: Reading, export: Export) -> str | None:
         """None if an earlier run has saved it, against a model of the same equipment with other readings."""
+        if reading.reader.has_lost_voltages:
+            what = "ties to non-members, whose flows need voltages; export the SV with it, and the TP if that is new"
+            for line in listed(what, reading.model.fixed_ties):
+                raise _NoVoltages(f"{export.path}: {line}")
         case, state = self._fit(reading)
         number = number_in_name(export.path.name)
         if number is None:
@@ -179,12 +187,12 @@ class Feed:
     def _case_of(self, reading: Reading) -> _Case:
         """A list's rules and shares follow what is in service, so it is worked out for every export."""
         try:
-            listed, model = outage_list(self._outages, reading.model, reading.reader.raw_case, self._options)
+            outages, model = outage_list(self._outages, reading.model, reading.reader.raw_case, self._options)
             if self._outages:
-                require_names(self._outages, listed, model)
+                require_names(self._outages, outages, model)
         except BadInput as error:
             raise _BadList(str(error)) from error
-        return _Case(model, listed, "it is the first")
+        return _Case(model, outages, "it is the first")
 
     def _remark_on(self, reading: Reading) -> None:
         for remark in reading.model.remarks:

@@ -67,6 +67,8 @@ class Model:
     """By unit, the ID of its outage in the default list, where its own name would mislead."""
     own_area: int | None = None
     """The only one that will be kept, if any."""
+    fixed_ties: tuple[str, ...] = ()
+    """The closed ties whose flow comes from the file's voltages, since the charter does not pair them."""
     gauges: int = 0
     """So many of the last branches only bear the limits of switches."""
     ready: frozenset[str] = frozenset()

@@ -6,6 +6,7 @@ Neighbours that number the buses alike give such a branch the same name, which s
 from __future__ import annotations
 
 import re
+from collections import Counter
 from collections.abc import Iterable, Mapping
 from itertools import permutations
 from typing import Any
@@ -157,6 +158,17 @@ def _name_midpoints(model: Model, cut: Any, options: Options) -> None:
             branches.at[row, column] = name
 
 
+def _note_unpaired(model: Model, ties: pd.DataFrame, far_areas: Any, paired: frozenset[str]) -> None:
+    """By area, so that a tie to a member stands out which was built after the charter. Ranks need not be equal."""
+    stems = [name.partition(" rank ")[0] for name in ties.boundary]
+    spare = Counter(stems) - Counter(name.partition(" rank ")[0] for name in paired)
+    is_fixed = (ties.status & ~ties.boundary.isin(paired)).to_numpy(bool) & np.isin(stems, list(spare))
+    model.fixed_ties = tuple(ties.name[is_fixed])
+    for area in np.unique(far_areas[is_fixed]):
+        what = f"ties to area {area} that keep the file's flow, since the charter does not pair them"
+        model.remarks += listed(what, ties.name[is_fixed & (far_areas == area)])
+
+
 def _cut_branches(model: Model, inside: Any, options: Options) -> None:
     """The from end's half has the transformer. Each half has its own end's shunt and limits."""
     branches = model["branch"]
@@ -190,6 +202,9 @@ def _cut_branches(model: Model, inside: Any, options: Options) -> None:
         model.add("limit", **dict(far.items()))
 
     _name_midpoints(model, cut, options)
+    if options.boundaries is not None and cut.any():
+        far_buses = np.where(arrives, branches.from_bus, branches.to_bus)[cut]
+        _note_unpaired(model, branches[cut], model["bus"].area.to_numpy()[far_buses], options.boundaries)
     branches.loc[cut, "base_kv"] = model["bus"].base_kv.to_numpy()[branches.to_bus[cut]]
     branches.loc[cut, "p_mw"], branches.loc[cut, "q_mvar"] = flow.real[cut], flow.imag[cut]
     branches.loc[cut, ["r_pu", "x_pu"]] /= 2

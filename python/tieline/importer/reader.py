@@ -52,6 +52,8 @@ class Reader:
         """Of the last file, if that was RAW."""
         self.lasting: set[str] = set()
         """The kinds of CGMES profile in the last file that later files may leave out."""
+        self.has_lost_voltages = False
+        """The last file lacks the solution that those had on which it rests."""
 
     def read(self, path: Path, check_balance: bool = False) -> Model:
         try:
@@ -73,10 +75,12 @@ class Reader:
             raise BadInput(f"{path}: {error.strerror or error}") from error
 
     def _read(self, members: dict[str, bytes]) -> Converted:
-        self.raw_case, self.lasting = None, set()
+        self.raw_case, self.lasting, self.has_lost_voltages = None, set(), False
         if is_cgmes(members):
-            self._cgmes = Export.of(profiles := profiles_of(members), self._cgmes)
+            profiles = profiles_of(members)
+            self._cgmes = Export.of(profiles, self._cgmes, needs_voltages=self._options.area is not None)
             self.lasting = {profile.kind for profile in profiles}.intersection(LASTING)
+            self.has_lost_voltages = self._cgmes.has_lost_voltages
             return convert_export(self._cgmes, self._options)
         if len(members) != 1:
             raise BadInput(f"it holds {len(members)} files, and they are not CGMES")

@@ -116,9 +116,13 @@ class Export:
     """The SSH names the equipment that it depends on."""
     open_within: set[str]
     """The switches that were open already when the topology put both their ends on one bus."""
+    was_solved: bool
+    """The equipment, or a state of it since, came with voltages."""
+    has_lost_voltages: bool
+    """Yet this export has none, or has them for another topology."""
 
     @classmethod
-    def of(cls, profiles: list[Profile], earlier: Export | None) -> Export:
+    def of(cls, profiles: list[Profile], earlier: Export | None, needs_voltages: bool) -> Export:
         hypotheses = _of(profiles, "SSH")
         hypothesis = _union(hypotheses)
         lasting, changed = _lasting(profiles, earlier.lasting if earlier else [])
@@ -128,9 +132,13 @@ class Export:
             raise BadInput("it has no equipment (EQ)")
         known = earlier.equipment if earlier and changed <= {"TP"} else None
         equipment = known if known and not changed else Equipment.of(lasting, known)
-        # The voltages are only where the solver starts, and those that came with the equipment serve for that.
-        solved = _union([each for each in _of(profiles, "SV") if changed or not each.is_only_solution()])
+        # Where the voltages are only the solver's start, those that came with the equipment serve.
+        solved = _union(
+            [each for each in _of(profiles, "SV") if needs_voltages or changed or not each.is_only_solution()]
+        )
         objects = equipment.objects.in_state(solved, hypothesis)
+        is_solved = needs_voltages and _has_voltages(objects, brings_topology=bool(_of(profiles, "TP")))
+        is_lost = bool(earlier and earlier.was_solved and not is_solved and not _of(profiles, "EQ"))
 
         needs = {need for each in hypotheses for need in each.needs}
         is_linked = any(each.id in needs for each in _of(lasting, "EQ"))
@@ -156,7 +164,25 @@ class Export:
         if len(set(times.values())) > 1:
             remarks += listed("SSH files for unlike times, of which the earliest counts", times)
         time = min(times.values(), default=None)
-        return cls(equipment, objects, time, remarks, lasting, hypothesis, is_linked, open_within)
+        return cls(
+            equipment,
+            objects,
+            time,
+            remarks,
+            lasting,
+            hypothesis,
+            is_linked,
+            open_within,
+            is_solved or is_lost,
+            is_lost,
+        )
+
+
+def _has_voltages(objects: Objects, brings_topology: bool) -> bool:
+    """A voltage at a node that an earlier TP lacks shows that the buses are no longer those."""
+    stated = set(objects["SvVoltage.TopologicalNode"].values())
+    strangers = stated.difference(objects.classes, objects["Terminal.TopologicalNode"].values())
+    return strangers != stated and (brings_topology or not strangers)
 
 
 def _lasting(profiles: list[Profile], kept: list[Profile]) -> tuple[list[Profile], set[str]]:
