@@ -15,7 +15,7 @@ from typing import Any
 import pandas as pd
 import powerio
 
-from tieline.importer.con_actions import for_powerio, power_changes, understood
+from tieline.importer.con_actions import for_powerio, load_moves, power_changes, sheds_or_moves, understood
 from tieline.importer.con_rules import expanded, statements_in
 from tieline.importer.load_moves import WorkedLoads, running_loads
 from tieline.importer.model import Model
@@ -124,9 +124,12 @@ class _Equipment:
                     powers = [drawn.get(name, 0j) for name in changed.name]
                     changed = changed.assign(p_mw=[each.real for each in powers], q_mvar=[each.imag for each in powers])
                 changed = changed.assign(status=list(map(switched.get, changed.name, changed.status)))
-                if not changed.status.any():
+                change = action["change"]
+                if not changed.status.any() and (table, change["op"]) != ("load", "receive"):
                     self.idle.append(prefix)
-                return [], power_changes(table, changed, action["change"])
+                if sheds_or_moves(table, change):
+                    return [], load_moves(list(changed.name), {name for name in switched if not switched[name]}, change)
+                return [], power_changes(table, changed, change)
             names = [prefix + action["id"]] if "id" in action else self._all_at(table, prefix).name
             return [row for name in names for row in self._first_of([name])], []
         if kind == "disconnect_bus" and action["bus"] in self._nodes:

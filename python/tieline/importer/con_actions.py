@@ -8,6 +8,7 @@ from typing import Any
 
 import pandas as pd
 
+from tieline.importer.refusal import BadInput
 from tieline.importer.schemes import Action
 
 _LOAD_FIELDS = {"p": "p_mw", "q": "q_mvar"}
@@ -47,22 +48,35 @@ def understood(statement: Any) -> list[Any]:
     source, target = map(int, found.group("bus", "other")[:: -1 if float(found["amount"]) < 0 else 1])
     amount["amount"] = abs(float(found["amount"]))
     return [
-        rise | {"bus": source, "change": amount | {"op": "decrease"}},
+        rise | {"bus": source, "change": amount | {"op": "decrease", "moves": True}},
         rise | {"bus": target, "change": amount | {"op": "receive"}},
     ]
 
 
-def power_changes(table: str, rows: pd.DataFrame, change: Any) -> list[Action]:
-    """For the loads or units of one bus. The center works out how much load is shed or moved in each state."""
-    if table == "gen":
-        return list(map(_past_limits, _shared_out(table, rows, change)))
+def sheds_or_moves(table: str, change: Any) -> bool:
+    lowers = change["op"] != "set" and change["unit"] != "percent" and _signed(change) <= 0
+    return table == "load" and (lowers or change["op"] == "receive")
+
+
+def load_moves(names: list[str], removed: set[str], change: Any) -> list[Action]:
+    """For the loads of one bus, idle ones too: the center works out in each state which run, and how much they bear."""
+    left = [name for name in names if name not in removed]
     if change["op"] == "receive":
-        parts = _shared_out(table, rows, change | {"amount": 1})
-        return [replace(each, operation="receive") for each in parts if each.field == "p"]
+        if not left:
+            raise BadInput(f"it moves load to a bus after removing {', '.join(names)}, which leaves none to take it")
+        last = Action("load", left[-1], "p", 1, "receive")
+    elif left:
+        last = Action("load", left[-1], "p", abs(_signed(change)), "shed", past_limits="moves" not in change)
+    else:
+        last = Action("load", names[-1], "p", 0, "shed")
+    return [*(Action("load", name, "p", 0, "share") for name in left[:-1]), last]
+
+
+def power_changes(table: str, rows: pd.DataFrame, change: Any) -> list[Action]:
+    """Any other change, for the loads or units of one bus."""
     actions = _shared_out(table, rows, change)
-    if change["op"] != "set" and change["unit"] != "percent" and _signed(change) <= 0:
-        *others, last = (replace(each, operation="share", value=0) for each in actions if each.field == "p")
-        return [*others, replace(last, operation="shed", value=abs(_signed(change)))]
+    if table == "gen":
+        return list(map(_past_limits, actions))
     if (rows.p_mw[rows.status] < 0).any():
         actions = [replace(each, past_limits=(each.field, each.operation) == ("p", "add")) for each in actions]
     return actions

@@ -28,24 +28,39 @@ class WorkedLoads:
         for action in actions:
             for each in list(self._restated(action)) if action.operation in MOVING else [action]:
                 self.plain.append(each)
-                if each.table == "load" and (power := self.drawn.get(each.element)) is not None:
+                if (each.table, each.field, each.value) == ("load", "status", 1):
+                    self.drawn.setdefault(each.element, 0j)
+                elif each.table == "load" and (power := self.drawn.get(each.element)) is not None:
                     p, q = power.real, power.imag
                     p, q = (applied(each, p), q) if each.field == "p" else (p, applied(each, q))
                     self.drawn[each.element] = complex(p, q)
 
     def _restated(self, action: Action) -> Iterator[Action]:
-        if action.operation == "receive":
-            yield from _added(action.element, action.value * self._shed)
-            return
         self._sharing.append(action.element)
+        if action.operation == "share":
+            return
+        names, self._sharing = self._sharing, []
+        powers = {name: self.drawn[name] for name in names if name in self.drawn}
         if action.operation == "shed":
-            powers = {name: self.drawn.get(name, 0j) for name in self._sharing}
-            total = sum(powers.values(), 0j)
-            part = min(action.value / total.real, 1) if total.real else 0
-            self._sharing, self._shed = [], part * total
-            for name, power in powers.items():
-                whole = [Action("load", name, field, 0, "scale") for field in "pq"]
-                yield from whole if part == 1 else _added(name, -part * power)
+            yield from self._shed_from(powers or dict.fromkeys(names, 0j), action)
+            return
+        if not powers:
+            powers = dict.fromkeys(names, 0j)
+            for name in names:
+                yield from (Action("load", name, field, value) for field, value in (("status", 1), ("p", 0), ("q", 0)))
+        total_mw = sum(max(power.real, 0) for power in powers.values())
+        for name, power in powers.items():
+            part = max(power.real, 0) / total_mw if total_mw else 1 / len(powers)
+            yield from _added(name, part * action.value * self._shed)
+
+    def _shed_from(self, powers: dict[str, complex], action: Action) -> Iterator[Action]:
+        total = sum(powers.values(), 0j)
+        has_any = total.real > 0 or (total.real < 0 and action.past_limits)
+        part = min(action.value / total.real, 1) if has_any else 0
+        self._shed = part * total
+        for name, power in powers.items():
+            whole = [Action("load", name, field, 0, "scale") for field in "pq"]
+            yield from whole if part == 1 else _added(name, -part * power)
 
 
 def _added(name: str, power: complex) -> list[Action]:

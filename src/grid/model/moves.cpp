@@ -166,28 +166,55 @@ class Movables::Editor {
     Load& load = loads_.try_emplace(action.row, equipment_.loads[action.row]).first->second;
     if (action.operation < Operation::share) {
       work(action, all_.placement_.rules, load);
-    } else if (action.operation == Operation::receive) {
-      load.p_mw += action.value * shed_mva_.real();
-      load.q_mvar += action.value * shed_mva_.imag();
-    } else if (load.in_service) {
-      sharing_.insert(action.row);
+      return;
     }
+    sharing_.insert(action.row);
     if (action.operation == Operation::shed) {
-      shed(action.value);
+      shed(action);
+    } else if (action.operation == Operation::receive) {
+      receive(action.value * shed_mva_);
     }
   }
 
-  void shed(double mw) {
+  [[nodiscard]] bool is_stopped(std::int32_t row) const { return !loads_.at(row).in_service; }
+
+  void shed(const ResolvedAction& action) {
+    std::erase_if(sharing_, [this](std::int32_t row) { return is_stopped(row); });
     std::complex<double> drawn;
     for (const std::int32_t row : sharing_) {
       drawn += std::complex(loads_.at(row).p_mw, loads_.at(row).q_mvar);
     }
-    const double part = drawn.real() == 0 ? 0 : std::min(mw / drawn.real(), 1.0);
+    const bool has_any = drawn.real() > 0 || (drawn.real() < 0 && action.past_limits);
+    const double part = has_any ? std::min(action.value / drawn.real(), 1.0) : 0;
     for (const std::int32_t row : std::exchange(sharing_, {})) {
       loads_.at(row).p_mw *= 1 - part;
       loads_.at(row).q_mvar *= 1 - part;
     }
     shed_mva_ = part * drawn;
+  }
+
+  /// All of it arrives. If none of the loads runs, they start without their own power.
+  void receive(std::complex<double> mva) {
+    const auto stopped = [this](std::int32_t row) { return is_stopped(row); };
+    if (std::ranges::all_of(sharing_, stopped)) {
+      for (const std::int32_t row : sharing_) {
+        Load& load = loads_.at(row);
+        load.in_service = true;
+        load.p_mw = load.q_mvar = 0;
+      }
+    }
+    std::erase_if(sharing_, stopped);
+    double drawn_mw = 0;
+    for (const std::int32_t row : sharing_) {
+      drawn_mw += std::max(loads_.at(row).p_mw, 0.0);
+    }
+    for (const std::int32_t row : sharing_) {
+      Load& load = loads_.at(row);
+      const double part = drawn_mw > 0 ? std::max(load.p_mw, 0.0) / drawn_mw : 1 / static_cast<double>(sharing_.size());
+      load.p_mw += part * mva.real();
+      load.q_mvar += part * mva.imag();
+    }
+    sharing_.clear();
   }
 
   void replace_load(std::int32_t row, const Load& now) {
@@ -247,8 +274,8 @@ class Movables::Editor {
   std::set<std::int32_t> shunts_;
   std::map<std::int32_t, Load> loads_;
   std::map<std::int32_t, std::int32_t> groups_;  ///< By load: the last scheme of its group.
-  std::set<std::int32_t> sharing_;               ///< The loads of the next `shed`.
-  std::complex<double> shed_mva_;                ///< What the last one took.
+  std::set<std::int32_t> sharing_;               ///< The loads of the next `shed` or `receive`.
+  std::complex<double> shed_mva_;                ///< What the last `shed` took.
 };
 
 Movables::Movables(const Grid& grid)
