@@ -347,6 +347,7 @@
 - [A change in MW was shared with units that are off](files/con-change-is-shared-with-units-that-are-off.md)
 - [A change of load misses a negative load](files/con-change-misses-a-negative-load.md): A `.con` change in MW never makes a negative load more negative. At a bus with loads of 100 and -80 MW, an increase of 30 MW adds 150.
 - [A plant that a list set to 0 MW stayed at its PMIN](files/con-generation-set-to-zero-stays-at-pmin.md)
+- [An increase ignores the loads that a study switches](files/con-increase-ignores-a-studys-switching.md)
 - [A `.con` list stayed as it was worked out for the first export](files/con-list-stays-as-in-the-first-export.md)
 - [A move ignores the loads that a study switches](files/con-move-ignores-a-studys-switching.md)
 - [`MOVE` lost the load's reactive power](files/con-move-loses-the-reactive-load.md)
@@ -595,7 +596,7 @@
 - [A center that was down when it left went on serving](ledger/leaver-that-was-down-goes-on-serving.md)
 - [Fetches of the ledger flooded a slow link](ledger/ledger-fetches-flood-a-slow-link.md)
 - [Commands on a replica's machine went to old addresses](ledger/machines-never-learn-of-a-moved-replica.md)
-- [Moving one of two replicas stops a federation of two centers](ledger/moving-one-of-two-replicas-stops-a-pair.md): Open. The documented steps take the ledger's quorum away before the amendment is approved.
+- [Moving one of two replicas stops a federation of two centers](ledger/moving-one-of-two-replicas-stops-a-pair.md): The documented steps took the ledger's quorum away before the amendment is approved.
 - [A new disk behind a symbolic link counted as a move](ledger/new-disk-behind-a-link-counts-as-a-move.md)
 - [A new federation starts as the old release](ledger/new-federation-starts-as-the-old-release.md)
 - [A folder from before a center grew made `latest` go back](ledger/old-charter-file-makes-latest-go-back.md)

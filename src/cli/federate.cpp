@@ -122,7 +122,14 @@ void run_federate(const FederateOptions& options) {
   next.hubs = options.settings.hubs(next.membership, present ? present->hubs : node::default_hubs(ties));
   next = node::parse_federation(node::charter_text(next), "the merged cards");
   if (present) {
-    fmt::print("  {}\n", fmt::join(node::move_to(*present, next).changes, "\n  "));
+    const node::Motion motion = node::move_to(*present, next);
+    node::require_quorum_without(present->membership, [&](ReplicaId replica) {
+      const auto address = [&](const node::FederationConfig& charter) {
+        return charter.cards.at(replica.center).replicas.at(replica.index).text();
+      };
+      return next.cards.contains(replica.center) && address(next) != address(*present);
+    });
+    fmt::print("  {}\n", fmt::join(motion.changes, "\n  "));
   } else {
     for (const PublicCard& card : cards) {
       fmt::print("  {} has the fingerprint {}\n", card.center.name, card.card.fingerprint());

@@ -96,6 +96,7 @@ void run_place(const fs::path& folder, std::uint32_t index, const std::string& a
   replicas.resize(std::max<std::size_t>(replicas.size(), index + 1));
   replicas[index] = {place.host, place.peer_port};
   require_apart(replicas);
+  require_movable(folder, {card.center.id, index}, replicas[index]);
   require_adopted_authority(folder, card.center.id);
   const bool is_new = !fs::exists(node::replica_file(folder, index));
   node::provision_replica(folder, card.center, index, place, node::federation_file("../.."),

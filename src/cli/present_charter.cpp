@@ -8,6 +8,7 @@
 #include "cli/center_folder.hpp"
 #include "cli/replica_discovery.hpp"
 #include "node/replace_file.hpp"
+#include "node/settings/charter.hpp"
 #include "node/settings/layout.hpp"
 #include "node/settings/toml_table.hpp"
 
@@ -87,6 +88,16 @@ bool update_charter(const fs::path& center, std::optional<std::uint32_t> passed_
     }
   }
   return !answers.empty();
+}
+
+void require_movable(const fs::path& center, ReplicaId replica, const node::Address& address) {
+  if (const std::optional<Filed> filed = filed_charter(center); filed && replica.index < filed->replicas) {
+    const node::FederationConfig& present = filed->federation;
+    const auto card = present.cards.find(replica.center);
+    if (card != present.cards.end() && card->second.replicas.at(replica.index).text() != address.text()) {
+      node::require_quorum_without(present.membership, [&](ReplicaId each) { return each == replica; });
+    }
+  }
 }
 
 bool awaits_growth(const fs::path& center) {

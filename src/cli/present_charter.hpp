@@ -21,6 +21,9 @@ bool update_charter(const std::filesystem::path& center, std::optional<std::uint
 /// The shared settings that the replicas run with, of those that answer.
 std::map<std::uint32_t, std::string> running_settings(const std::filesystem::path& center, std::uint32_t passed_over);
 
+/// Throws InputError if `address` would move the replica, and the folder's charter has no quorum without it.
+void require_movable(const std::filesystem::path& center, ReplicaId replica, const node::Address& address);
+
 /// Whether the folder has the settings of more replicas than its `federation.toml` lists.
 bool awaits_growth(const std::filesystem::path& center);
 

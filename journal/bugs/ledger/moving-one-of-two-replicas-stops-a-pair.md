@@ -1,6 +1,6 @@
 # Moving one of two replicas stops a federation of two centers
 
-> Open. The documented steps take the ledger's quorum away before the amendment is approved.
+> The documented steps took the ledger's quorum away before the amendment is approved.
 
 Found by a model tester of the operator's tools.
 
@@ -14,5 +14,16 @@ entry, and is not held.
 
 **Cause.** A quorum of two centers needs a majority of both, which for this center is both replicas. The moved replica
 votes only under the new charter, whose approvals need that quorum under the old one.
+
+**Fix.** `place` refuses before it writes anything if the present charter has no quorum without that replica, and says
+to grow to three first. `federate --amend` makes the same check for all moves of a draft, since two of three centers can
+do the harm together. The guide now says that only a growth's approval is held, and that a replica which moves must run
+before its center of two approves.
+
+**Not chosen.** Letting the new replica vote under the old charter would change who is a member without the ledger.
+`approve` does not refuse such a draft, so that a federation which is stuck keeps the way out above.
+
+**Cost.** Such a center needs a third replica to move one. `place` cannot tell that a federation has never run, so it
+refuses there too while the folder has a `federation.toml`.
 
 **Test.** `tests/cli/test_moving_one_of_two_replicas.py`.

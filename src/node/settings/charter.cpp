@@ -7,6 +7,7 @@
 #include <span>
 
 #include "base/check.hpp"
+#include "ledger/quorum.hpp"
 #include "node/identity/certificates.hpp"
 #include "node/settings/toml_table.hpp"
 
@@ -247,6 +248,22 @@ Motion move_to(const FederationConfig& present, const FederationConfig& next) {
   motion.amendment.set_revision(after.revision);
   motion.amendment.set_charter(charter_text(next));
   return motion;
+}
+
+void require_quorum_without(const Membership& present, const std::function<bool(ReplicaId)>& moves) {
+  if (ledger::is_quorum(present, std::not_fn(moves))) {
+    return;
+  }
+  std::vector<std::string> names;
+  for (const ReplicaId replica : present.replicas()) {
+    if (moves(replica)) {
+      names.push_back(fmt::format("{}/{}", present.name_of(replica.center), replica.index));
+    }
+  }
+  throw InputError(
+      fmt::format("without {} the federation has no quorum, so the move could never be approved; run each replica at "
+                  "its present address, grow its center to three replicas first, and then move one at a time",
+                  fmt::join(names, " and ")));
 }
 
 }  // namespace tieline::node

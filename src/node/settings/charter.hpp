@@ -2,6 +2,7 @@
 
 // A federation's charter is its `federation.toml`. Once the federation runs, only the ledger replaces it.
 
+#include <functional>
 #include <string>
 #include <vector>
 
@@ -26,5 +27,9 @@ struct Motion {
 /// All centers that stay must approve, and so must those that leave, unless the others are a majority without them.
 /// Throws InputError for a step that changes nothing, or that could lose data.
 Motion move_to(const FederationConfig& present, const FederationConfig& next);
+
+/// Throws InputError if the ledger could record no approval without the replicas that `moves` names. A replica that
+/// moves has a vote only once the amendment is adopted.
+void require_quorum_without(const Membership& present, const std::function<bool(ReplicaId)>& moves);
 
 }  // namespace tieline::node
