@@ -856,11 +856,15 @@
 - [An advisory study charged a tie to a dead bus](studies/advisory-charges-a-dead-tie.md)
 - [`tieline advisory` showed a what-if as the estimate](studies/advisory-command-shows-a-what-if-as-the-estimate.md)
 - [A lost unit covered its own loss](studies/advisory-counts-a-lost-units-headroom.md)
+- [An estimate took a load's fall for headroom](studies/advisory-credits-a-sagging-load.md)
+- [An estimate credited the absent center with a third one's headroom](studies/advisory-credits-spent-headroom.md)
 - [An estimate took headroom for proved that nobody has](studies/advisory-credits-the-wrong-headroom.md)
+- [An estimate kept a pocket and darkened the interconnection](studies/advisory-darkens-the-wrong-side.md)
 - [A half-open tie between absent centers failed every advisory study](studies/advisory-fails-on-a-tie-between-absent-centers.md)
 - [An unlimited absent unit failed the study](studies/advisory-fails-on-an-unlimited-unit.md)
 - [A drifting PMAX failed an advisory study](studies/advisory-fails-when-a-pmax-drifts.md)
 - [An advisory study finds another base state](studies/advisory-finds-another-base-state.md)
+- [An estimate did not recall a settled stage's survey](studies/advisory-forgets-a-settled-survey.md)
 - [An advisory study forgot the absent owner's rating](studies/advisory-forgets-the-absent-owners-rating.md)
 - [An advisory study froze units that stood at a limit](studies/advisory-freezes-units-that-stood-at-a-limit.md)
 - [An estimated base case lacked headroom](studies/advisory-hides-a-base-shortfall.md)
