@@ -20,10 +20,12 @@
 - [Empty disks that started first passed for sound ones](backups/copied-ledgers-pass-for-sound-disks.md)
 - [A replaced machine copied nothing that had expired in its archive](backups/emptied-replica-copies-no-expired-archive.md)
 - [Empty disks ended the wait for their sibling's backup](backups/empty-disks-end-the-wait-for-their-backup.md)
+- [An empty disk copies the detail of erased solutions](backups/erased-solutions-detail-returns-for-good.md): Open. A lone replica's notes outlive the solutions.
 - [What had expired in an archive was not brought back](backups/expired-archive-is-not-copied-back.md)
 - [Expired detail outlasted every limit](backups/expired-detail-outlasts-every-limit.md)
 - [Archived files without a record were never copied](backups/files-without-a-record-are-never-copied.md)
 - [A center that grew from one replica copied no expired detail](backups/grown-center-copies-no-expired-detail.md)
+- [Expired detail fills a newcomer's disk](backups/growth-fills-the-new-disk-with-expired-detail.md): Open. It is copied to the last free byte.
 - [A replica was healthy just after losing its archive](backups/healthy-just-after-losing-its-archive.md)
 - [A restored center is healthy while one archive has its history](backups/healthy-while-one-archive-has-the-history.md)
 - [A replaced machine was healthy without the last expired copy](backups/healthy-without-the-last-expired-copy.md)
@@ -50,6 +52,7 @@
 - [A limit dropped archived solutions from backups](backups/size-limit-drops-archived-solutions-from-backups.md)
 - [What only the archives had saved was never copied again](backups/solutions-that-only-archives-saved-are-never-copied.md)
 - [A stale charter hides why a restore fails](backups/stale-charter-hides-why-a-restore-fails.md)
+- [A replica never copies what it heard of under 0.7.0](backups/upgraded-sibling-never-copies-spared-files.md): Open. Notes of spared files count only as they arrive.
 - [`verify` passed a backup that `restore` refused](backups/verify-passes-a-backup-that-restore-refuses.md)
 - [A whole backup did not restore](backups/whole-backup-does-not-restore.md)
 
@@ -607,6 +610,7 @@
 - [A machine that was replaced while cut off gives an old `latest`](ledger/replaced-machine-serves-an-old-latest.md)
 - [A solution that was sealed again was dropped as a duplicate](ledger/resealed-solution-dropped-as-duplicate.md)
 - [A seat from before a restore ousted the successor](ledger/seat-from-before-a-restore-ousts-the-successor.md)
+- [A seat in the same slot of another history ousts a successor](ledger/seat-in-the-same-slot-ousts-the-successor.md): Open. An equal slot passes for the holder's own disk.
 - [A start waits for dead machines](ledger/start-waits-for-dead-machines.md)
 - [The status of an upgrade omitted a frozen replica](ledger/status-omits-a-frozen-replica.md)
 - [A stray disk wrote a foreign charter over federation.toml](ledger/stray-disk-overwrites-the-charter.md)

@@ -1,0 +1,14 @@
+# A replica never copies what it heard of under 0.7.0
+
+> Open. Notes of spared files count only as they arrive.
+
+Found by a model tester of the store.
+
+**How it showed.** A replica of 0.7.0 joined a lone one whose detail had expired in its archive, and was then upgraded.
+Both were healthy. The first machine was replaced, and the detail got 410. Likewise, a model whose record is lost stays
+on the first replica of a rolling upgrade.
+
+**Cause.** Release 0.7.0 stores [the notes](grown-center-copies-no-expired-detail.md) and ignores them. The newer program acts
+on a note when it changes, and reads none at a start.
+
+**Test.** `tests/store/test_detail_after_growth.py`.
