@@ -874,7 +874,7 @@
 - [An estimated base case lacked headroom](studies/advisory-hides-a-base-shortfall.md)
 - [An advisory study hid the blackout after a tie's outage](studies/advisory-hides-the-blackout-after-a-tie-outage.md)
 - [An advisory study kept a survivor that another center's load had changed](studies/advisory-ignores-a-third-centers-load-in-a-split.md)
-- [An advisory study invented a collapse](studies/advisory-invents-a-collapse.md)
+- [An estimate called sound outages a collapse](studies/advisory-invents-a-collapse.md)
 - [An advisory study invented a shortfall](studies/advisory-invents-a-shortfall.md)
 - [An advisory study kept a charged tie dead](studies/advisory-keeps-a-charged-tie-dead.md)
 - [An advisory study kept a cured collapse](studies/advisory-keeps-a-cured-collapse.md)
