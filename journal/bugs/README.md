@@ -274,6 +274,7 @@
 - [The slack stayed put when a scheme started or stopped the largest unit](controls/slack-ignores-a-schemes-unit.md)
 - [A standby DC line with swapped limits was published out of balance](controls/standby-dc-line-with-swapped-limits.md)
 - [Tap steps the wrong way after the outage](controls/tap-steps-the-wrong-way-after-the-outage.md)
+- [Overlapping tap tables of one reactance are refused](controls/tap-tables-of-one-reactance-are-refused.md)
 - [Trigger in MW ignores a reverse flow](controls/trigger-in-mw-ignores-a-reverse-flow.md)
 - [Two unlike tables of one tap are refused](controls/unlike-tap-tables-are-refused.md)
 - [What a scheme switches in is never watched](controls/what-a-scheme-switches-in-is-never-watched.md)
@@ -301,6 +302,7 @@
 ## Files
 
 - [A machine that a study adds has its plant's whole range](files/added-machine-has-its-plants-range.md)
+- [A unit in another island gets idle members refused](files/another-island-keeps-idle-units-idle.md)
 - [An apostrophe in a name moves a RAW bus out of its area](files/apostrophe-in-a-name-moves-a-bus-out-of-its-area.md)
 - [Of two ZIPs whose files have the same names, only the last is read](files/archives-with-like-file-names-lose-a-country.md)
 - [`--area` dropped the rating of a winding that feeds an outsider](files/area-import-drops-the-rating-of-an-own-winding.md)
@@ -308,6 +310,7 @@
 - [`--area` is refused for a neighbour's equipment](files/area-import-is-refused-for-a-neighbours-equipment.md)
 - [A breaker to an outsider carried nothing](files/area-import-loses-the-flow-over-a-border-breaker.md)
 - [`--area` misjudges the flow through three windings](files/area-import-misjudges-the-flow-through-three-windings.md)
+- [A line with a blank circuit is no tie after an upgrade](files/blank-circuit-loses-its-tie-in-an-upgrade.md)
 - [Two injections at a boundary point count as none, and a disconnected one counts](files/boundary-injections-are-lost-or-invented.md)
 - [A CGMES 3 boundary file that declares the equipment profile makes every exchange 0 MW](files/boundary-set-under-the-equipment-profile-loses-all-exchanges.md)
 - [A branch into itself wrote past a heap block](files/branch-into-itself-corrupts-the-heap.md)
@@ -380,6 +383,7 @@
 - [An external grid's setpoint overruled that of the machine beside it](files/equivalent-overrules-a-machines-setpoint.md)
 - [An export from a fast clock was never submitted](files/export-from-a-fast-clock-is-never-submitted.md)
 - [An export from before the first file brought its topology back](files/export-older-than-the-first-file-brings-its-topology-back.md)
+- [A far end's shunt registers a model at each step of a tap](files/far-shunt-registers-a-model-at-each-tap-step.md)
 - [A fault was traced through a disconnected line](files/fault-spreads-through-a-disconnected-line.md)
 - [A file cut inside its last number was taken](files/file-cut-inside-its-last-number-is-taken.md)
 - [The first of two joined files was dropped](files/first-of-two-joined-files-dropped.md)
@@ -387,6 +391,7 @@
 - [One missing row in a CGMES tap table puts the phase shifter at 0°](files/gap-in-a-tap-table-zeroes-the-phase-shifter.md)
 - [A MAT file of version 7.3 with many names is refused](files/hdf5-mat-file-with-many-names-refused.md)
 - [The identifiers 007 and 7 collided](files/identifiers-007-and-7-collide.md)
+- [Idle members are refused if their file is rounded the wrong way](files/idle-members-are-refused-by-rounding.md)
 - [Members whose units all stand at zero are refused](files/idle-members-leave-no-slack.md)
 - [An idle namesake displaces a live tie](files/idle-namesake-displaces-a-live-tie.md): With `--area`, if ties share a circuit identifier and one of lower impedance is added or left out, even an idle one, a live tie can become a fixed load, or every snapshot is refused.
 - [A unit that stood still got every export refused](files/idle-unit-gets-every-export-refused.md)
@@ -505,6 +510,7 @@
 - [A tie that is open at the boundary point gives its charging to the wrong country](files/tie-open-at-the-boundary-charges-the-wrong-side.md)
 - [A tie with a padded circuit was no tie](files/tie-with-a-padded-circuit-is-no-tie.md)
 - [With `--area`, a line that the neighbours write from opposite ends is no tie](files/tie-written-from-its-other-end-is-no-tie.md)
+- [A step of a tie's second ratio registers a model](files/ties-second-ratio-registers-a-model.md)
 - [A transformer that ends at a boundary point loses its phase shift and its ratio](files/transformer-at-a-boundary-loses-its-taps.md)
 - [Two transformers with one identifier were refused](files/transformers-with-one-identifier-are-refused.md)
 - [Opening a twin tie registers a model](files/twin-tie-registers-a-model.md)
@@ -878,6 +884,7 @@
 - [An advisory study invented a shortfall](studies/advisory-invents-a-shortfall.md)
 - [An advisory study kept a charged tie dead](studies/advisory-keeps-a-charged-tie-dead.md)
 - [An advisory study kept a cured collapse](studies/advisory-keeps-a-cured-collapse.md)
+- [An absent center's idle units keep the slack](studies/advisory-keeps-idle-units-sharing.md)
 - [An advisory study kept the last survivor](studies/advisory-keeps-the-last-survivor.md)
 - [An estimate of a published feeder had another state](studies/advisory-leaves-a-feeders-state.md)
 - [An advisory study misses limits that no equivalent tells](studies/advisory-misses-a-hidden-limit.md)

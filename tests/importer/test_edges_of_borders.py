@@ -1,0 +1,104 @@
+"""Members whose units are all idle, taps that change a tie's impedance, and the names of ties in an older charter."""
+
+import subprocess
+
+import pytest
+from founding import founded, submitted
+from open_bugs import open_bug, promised
+from raw_records import network, raw
+from studying import HEADER, done
+from test_far_ends import pair
+from test_files_that_end_at_the_border import own_files
+from test_idle_members import IDLE, chain, outputs_mw
+
+MEMBERS = "west", "east"
+
+
+def cases(mark, trigger, control):
+    return [pytest.param(trigger, marks=mark), control]
+
+
+def first_outcome(centers, content):
+    for _, watcher in centers.values():
+        submitted(watcher.take("1.raw", content))
+    return [replica.outcome(1) for replica, _ in centers.values()][-1]
+
+
+def promise_publication(program, folder, far_deg, island_runs):
+    """At 5.7392 degrees the outsider sends all that bus 1 draws."""
+    content = raw(
+        network(
+            bus=[
+                *(f"ibus={bus} baskv=230 area={bus} ide=2" for bus in (1, 2)),
+                f"ibus=3 baskv=230 area=3 ide=3 va={far_deg}",
+                "ibus=4 baskv=20 area=2 ide=2",
+            ],
+            load=["ibus=1 pl=100", "ibus=4 pl=2"],
+            generator=[f"{unit} pb=0" for unit in (*IDLE, "ibus=3 pg=100 pt=200", f"ibus=4 pg=2 stat={island_runs}")],
+            acline=["ibus=1 jbus=2 xpu=0.1", "ibus=2 jbus=3 xpu=0.1"],
+        )
+    )
+    with own_files(program, folder, dict.fromkeys(MEMBERS, content)) as centers:
+        ended = first_outcome(centers, content)
+    promised(ended["state"] == "published", f"it is refused as {ended['reason']}")
+
+
+@pytest.mark.parametrize("far_deg", cases(open_bug("idle-members-are-refused-by-rounding"), 5.7392, 5.7391))
+def test_idle_members_are_solved_however_their_file_is_rounded(program, tmp_path, far_deg):
+    promise_publication(program, tmp_path, far_deg, island_runs=0)
+
+
+@open_bug("another-island-keeps-idle-units-idle")
+def test_they_are_solved_beside_an_island_with_its_own_unit(program, tmp_path):
+    promise_publication(program, tmp_path, 5.7391, island_runs=1)
+
+
+@pytest.mark.parametrize("absent", cases(open_bug("advisory-keeps-idle-units-sharing"), ["east"], []))
+def test_a_unit_that_starts_takes_the_slack_from_idle_ones(program, tmp_path, absent):
+    content = chain(*IDLE)
+    with own_files(program, tmp_path, dict.fromkeys(MEMBERS, content)) as centers:
+        assert first_outcome(centers, content)["state"] == "published"
+        west = centers["west"][0]
+        study = done(west, snapshot=1, absent=absent, changes=HEADER + "gen,B1-G1,pg,1\n")["study"]
+        [mw] = outputs_mw(west.get(f"/v1/studies/{study}/area"))
+    promised(mw == pytest.approx(12.84, abs=0.1), f"it makes {mw:.2f} of 12.84 MW")
+
+
+def promise_one_model(watcher, suffix, exports):
+    models = {submitted(watcher.take(f"{cycle}.{suffix}", each))[1] for cycle, each in enumerate(exports, 1)}
+    promised(len(models) == 1, "a step of the tap registers a model")
+
+
+@pytest.mark.parametrize("ratio", cases(open_bug("ties-second-ratio-registers-a-model"), "windv2", "windv1"))
+def test_a_raw_ties_ratio_needs_no_model(program, tmp_path, ratio):
+    exports = [pair({"transformer": [f"ibus=2 jbus=1 x1_2=0.1 {ratio}={each}"]}) for each in (1.01, 1.02)]
+    with own_files(program, tmp_path, {"solo": exports[0]}) as centers:
+        promise_one_model(centers["solo"][1], "raw", exports)
+
+
+WRITE_ZONES = """
+import sys, pandapower as pp
+for position in (1, 2):
+    net = pp.create_empty_network()
+    pp.create_buses(net, 2, [380, 110], zone=[1, 2])
+    pp.create_ext_grid(net, 0)
+    pp.create_load(net, 1, 200)
+    tap = dict(tap_side="lv", tap_neutral=0, tap_step_percent=1.25, tap_pos=position, tap_changer_type="Ratio")
+    pp.create_transformer_from_parameters(net, 0, 1, 300, 380, 110, 0.3, 14, 100, 0.1, **tap)
+    pp.to_json(net, f"{sys.argv[1]}/{position}.json")
+"""
+
+
+@open_bug("far-shunt-registers-a-model-at-each-tap-step")
+def test_a_pandapower_ties_tap_needs_no_model(program, tmp_path):
+    subprocess.run([program.importers_python, "-c", WRITE_ZONES, tmp_path], check=True)
+    files = [tmp_path / f"{position}.json" for position in (1, 2)]
+    with founded(program, tmp_path, {"solo": files[0]}, by_area=True) as centers:
+        promise_one_model(centers["solo"][1], "json", [file.read_bytes() for file in files])
+
+
+@pytest.mark.parametrize("circuit", cases(open_bug("blank-circuit-loses-its-tie-in-an-upgrade"), "", "1"))
+def test_a_tie_keeps_the_name_that_0_7_gave_it(read, circuit):
+    content = pair({"acline": [f"ibus=1 jbus=2 ckt={circuit} xpu=0.1"]})
+    [tie] = read(content, own=True, area=1, boundaries=[agreed := f"L-1-2-{circuit}"]).rows("tie")
+    promised(tie["boundary"] == agreed, f"the charter lacks {tie['boundary']}")
