@@ -56,5 +56,6 @@ def test_it_can_start_while_a_sibling_is_down(program, released, study, tmp_path
 
         federation.kill(replica, last)
         federation.start([replica])
-        wait_until(lambda: verdict_of(replica), "it serves, or says that it cannot")
-        promised(verdict_of(replica) != "damaged", "it waits for its dead sibling, for a file that has expired")
+        verdicts = set()
+        wait_until(lambda: verdicts.add(verdict_of(replica)) or any(verdicts), "it serves, or says that it cannot")
+        promised("damaged" not in verdicts, "it waits for its dead sibling, for a file that has expired")

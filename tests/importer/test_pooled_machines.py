@@ -29,7 +29,7 @@ def test_the_running_machines_of_one_unit_share_its_range(program, tmp_path, run
         admin = replace(federation.replicas[0], token=token)
         (solved := tmp_path / "solved.m").write_text(admin.get("/v1/solutions/1/case")["case"])
     units = read_case(solved).gen
-    assert sorted(units["pmax"][units["status"] > 0], reverse=True) == [1000, *expected]
+    assert list(units["pmax"][units["status"] > 0]) == [1000, *expected]
 
 
 @pytest.mark.parametrize("first_mw", [100, 30])

@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <cstring>
 #include <ctime>
 #include <deque>
 
@@ -57,6 +58,13 @@ FindDetail finder(const std::map<AnswerId, center::Detail>& details, std::deque<
   return [&](AnswerId answer) -> std::string_view {
     return serialised.emplace_back(details.at(answer).SerializeAsString());
   };
+}
+
+/// How an owner names the round that it starts in the step with that ID.
+OutageKey key_of_next_round(OutageKey earlier, std::uint64_t id) {
+  std::uint64_t key = 0;
+  std::memcpy(&key, Digest::of(fmt::format("{} {}", raw(earlier), id)).bytes().data(), sizeof key);
+  return OutageKey{key};
 }
 
 }  // namespace
@@ -128,6 +136,8 @@ PerCenter<peer::Answer> Solve::ask(const PerCenter<peer::Question>& questions, C
     }
     keep(id, std::move(reply.detail));
     answers[each.first] = carried(std::move(reply.answer));
+    const std::scoped_lock lock(mutex_);
+    answerers_[id] = each.first;
   }
   cost += exchange;
   return answers;
@@ -267,6 +277,30 @@ double Solve::last_share(const std::string& outage_id) const {
     }
   }
   return share;
+}
+
+std::vector<PerCenter<Moves>> Solve::moves_by_round(const std::string& outage_id) const {
+  const peer::OutageResult& last = settled(outage_id);
+  std::map<OutageKey, PerCenter<Moves>> by_key;
+  for (const auto& [id, detail] : details_) {
+    const CenterId center = answerers_.contains(id) ? answerers_.at(id) : CenterId{last.center()};
+    for (const center::OutageFindings& findings : detail.findings()) {
+      if (!findings.moves().empty()) {
+        by_key[OutageKey{findings.key()}][center] = load_moves(findings.moves());
+      }
+    }
+  }
+  std::vector<PerCenter<Moves>> rounds;
+  OutageKey round = key(outage_id);
+  for (std::uint64_t id = 1; id <= last_id_;) {
+    if (const OutageKey next = key_of_next_round(round, id); by_key.contains(next) || raw(next) == last.key()) {
+      round = next;
+      rounds.push_back(by_key[round]);
+    } else {
+      ++id;  // One step may start several rounds.
+    }
+  }
+  return rounds;
 }
 
 Federation::Federation(grid::Grid whole, std::span<const grid::Outage> outages, const Conditions& conditions)

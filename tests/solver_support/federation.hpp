@@ -80,6 +80,8 @@ class Solve {
   [[nodiscard]] AreaReport report(const peer::OutageResult& result) const;
   /// How much of a collapse's outage its last state has, as the centers stored it.
   [[nodiscard]] double last_share(const std::string& outage_id) const;
+  /// Each center's moves in each round that settled the outage. Results keep only the last round's.
+  [[nodiscard]] std::vector<PerCenter<std::vector<grid::Move>>> moves_by_round(const std::string& outage_id) const;
 
   Cost opening;
   Cost base_case;
@@ -110,6 +112,7 @@ class Solve {
   std::atomic<std::uint64_t> last_id_ = 0;
   std::mutex mutex_;
   std::map<AnswerId, center::Detail> details_;
+  std::map<AnswerId, CenterId> answerers_;  ///< The other details are the drivers' own.
   peer::Manifest manifest_;
 };
 

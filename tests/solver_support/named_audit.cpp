@@ -32,13 +32,15 @@ struct Shown {
   std::map<int, std::complex<double>> outputs_mva;
   std::map<std::pair<int, std::size_t>, double> converters_mvar;  ///< By DC line and node.
   std::vector<grid::Move> moves;
-  std::vector<std::vector<grid::Move>> fired;  ///< Each center's schemes among them, in their order.
-  std::uint32_t rounds = 0;
   std::set<grid::TableRow> hunting;
   std::vector<ViolationReport> violations;   ///< In the state's own view.
   std::vector<ViolationReport> in_the_list;  ///< For it, among those of all outages.
   Lost lost;
 };
+
+grid::TableRow in_whole(const grid::Grid& area, grid::TableRow device) {
+  return {device.table, static_cast<int>(number_at(area, device.table, device.position)) - 1};
+}
 
 /// Reads a federation's states.
 class Reader {
@@ -55,7 +57,6 @@ class Reader {
   /// `result` is null for the base case.
   Shown read(const peer::OutageResult* result) {
     Shown shown{Voltages(rows_.size()), std::vector<bool>(rows_.size())};
-    shown.rounds = result != nullptr ? result->rounds() : 0;
     for (const auto& [id, center] : run_.centers()) {
       if (result != nullptr && !reporters_.contains(id)) {
         reporters_[id] = outage_reporter(*center.solver, center.snapshot, center.record.results);
@@ -96,19 +97,12 @@ class Reader {
       shown.converters_mvar[{end.element, rows_.at(own.buses[end.bus].number)}] =
           report.dc_terminals.at(row).power_mva.imag();
     }
-    const auto in_whole = [&](grid::TableRow device) {
-      return grid::TableRow{device.table, static_cast<int>(number_at(own, device.table, device.position)) - 1};
-    };
-    std::vector<grid::Move>& fired = shown.fired.emplace_back();
     for (const grid::Move& move : report.moves) {
-      shown.moves.push_back({in_whole(move.device), move.to});
-      if (move.device.table == Table::scheme) {
-        fired.push_back(shown.moves.back());
-      }
+      shown.moves.push_back({in_whole(own, move.device), move.to});
     }
     for (const MoveReport& move : report.moved) {
       if (move.is_hunting) {
-        shown.hunting.insert(in_whole(move.device));
+        shown.hunting.insert(in_whole(own, move.device));
       }
     }
   }
@@ -186,19 +180,6 @@ grid::Grid with_shown_limits(grid::Grid state, const Shown& shown) {
 
 bool may_survive(double own_mw, double other_mw) {
   return other_mw <= near_equal * own_mw + same_loss_mw;
-}
-
-/// Whether `holds` for `earlier` with some first of each center's schemes. Results do not tell a move's round.
-bool on_the_way(std::span<const std::vector<grid::Move>> fired, std::vector<grid::Move> earlier, const auto& holds) {
-  if (fired.empty()) {
-    return holds(earlier);
-  }
-  bool found = on_the_way(fired.subspan(1), earlier, holds);
-  for (const grid::Move& scheme : fired.front()) {
-    earlier.push_back(scheme);
-    found = found || on_the_way(fired.subspan(1), earlier, holds);
-  }
-  return found;
 }
 
 class Judge {
@@ -331,14 +312,27 @@ class Judge {
     return state;
   }
 
-  /// Whether node `dark` may have lost to node `main` in an earlier round. It then stays dark, whatever is shed later.
-  [[nodiscard]] bool has_lost_earlier(const grid::Outage& outage, const Shown& shown, int main, int dark) const {
-    return shown.rounds > 1 && on_the_way(shown.fired, {}, [&](std::span<const grid::Move> moves) {
-             const grid::Grid state = restated(model_, outage, moves);
-             const std::vector<int> parts = islands_of_nodes(state);
-             std::map<int, double> loads_mw = loads_of_islands(state);
-             return parts[main] != parts[dark] && may_survive(loads_mw[parts[main]], loads_mw[parts[dark]]);
-           });
+  /// Whether node `dark` may have lost to node `main` in the round that parted them. It then stays dark, whatever is
+  /// shed later.
+  [[nodiscard]] bool has_lost_earlier(const grid::Outage& outage, int main, int dark) const {
+    const auto rounds = run_.moves_by_round(outage.id);
+    bool has_lost = false;
+    for (auto round = rounds.rbegin(); round != rounds.rend(); ++round) {
+      std::vector<grid::Move> moves;
+      for (const auto& [id, own] : *round) {
+        for (const grid::Move& move : own) {
+          moves.push_back({in_whole(run_.centers().at(id).solver->model().grid, move.device), move.to});
+        }
+      }
+      const grid::Grid state = restated(model_, outage, moves);
+      const std::vector<int> parts = islands_of_nodes(state);
+      if (parts[main] == parts[dark]) {
+        break;
+      }
+      std::map<int, double> loads_mw = loads_of_islands(state);
+      has_lost = may_survive(loads_mw[parts[main]], loads_mw[parts[dark]]);
+    }
+    return has_lost;
   }
 
   /// Of each island of the base case, one part survives: the most loaded of those with a unit that was lit until then.
@@ -366,7 +360,7 @@ class Judge {
       demand(std::ranges::count_if(own, is_lit) == 1, "not one part of an island survives");
       demand(never_dark.contains(main), "a part that went dark survives in place of the other");
       for (const int part : own) {
-        demand(may_survive(loads_mw[main], loads_mw[part]) || has_lost_earlier(outage, shown, main, part),
+        demand(may_survive(loads_mw[main], loads_mw[part]) || (instant && has_lost_earlier(outage, main, part)),
                "{:.1f} MW survive, and {:.1f} go dark", loads_mw[main], loads_mw[part]);
       }
     }
