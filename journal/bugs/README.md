@@ -786,6 +786,7 @@
 - [A restart in each of 100 centers got a snapshot refused](snapshots/restarts-among-100-members-refuse-a-snapshot.md)
 - [A center that had been away never showed a refusal](snapshots/returning-center-never-shows-a-refusal.md)
 - [A boundary's reused number joined two lines](snapshots/reused-boundary-number-joins-two-different-lines.md)
+- [A rush can end late, or name a running center](snapshots/rushes-that-further-seeds-showed.md)
 - [A seal's request overtook a manifest](snapshots/seal-request-overtakes-a-manifest.md)
 - [A senseless file was taken after the refusal](snapshots/senseless-file-is-taken-after-the-refusal.md)
 - [A short stall made a refusal forget the dead center](snapshots/short-stall-makes-a-refusal-forget-the-dead-center.md)

@@ -194,6 +194,7 @@
 - [A second reading of the tests changed since 6a32d80](testing/second-reading-of-changed-tests.md)
 - [A second reading of changed tests and new bounds](testing/second-reading-of-controls-and-speed.md): A second reading of the tests and bounds changed since 14755bd
 - [A second reading of spans, anchors and the moved tests](testing/second-reading-of-spans-and-anchors.md): Do the shortcuts that came after `f227f93` keep the verdicts right, and are the tests as strict as before?
+- [A second reading of the tests that the last cures changed](testing/second-reading-of-the-last-cures.md): Was the old test or oracle wrong, and is the new one as strict?
 - [Separate machines](testing/separate-machines.md): What does a snapshot take when each center has its own cores, 40 ms and 100 Mbit/s from the others?
 - [Speed on fresh studies](testing/speed-on-fresh-studies.md): How fast is 0.7.0 on studies that nothing was tuned to, beside 0.6.0, the first version and lightsim2grid?
 - [Running the Python tests side by side, and keeping open bugs in them](testing/tests-side-by-side.md)

@@ -258,53 +258,89 @@ TEST(Crowding, AProbeAboutACallPassesThoseThatOnlyLookForSignsOfLife) {
   EXPECT_THAT(next(), ::testing::ElementsAre(8));
 }
 
-class Rush : public ::testing::TestWithParam<int> {
- protected:
-  static constexpr int last = 43;
+constexpr Federation::Shape rushed{
+    .centers = 22, .buses = 220, .outages = 22, .ties_per_center = 2, .deadline = 5s, .hubs = 3};
+constexpr int last_rushed = 43;
 
-  /// Snapshots 4 to `last` come eight times as fast as they are solved. In every second seed some feeds lag.
-  void begin() {
-    federation.publish(1);
-    world.conditions().cores = 0.5;
-    federation.publish(2);
-    world.run_for(5s);
-    const Duration period = federation.publish(3) / 8;
-    world.run_for(5s);
-    for (int snapshot = 4; snapshot <= last; ++snapshot) {
-      for (const Center& center : federation.membership().centers) {
-        const int lag = GetParam() % 2 * static_cast<int>(raw(center.id) % 7);
-        world.after((snapshot - 4 + lag) * period, [=, this, id = center.id] { federation.submit(snapshot, id); });
-      }
+/// Snapshots from 4 on come eight times as fast as they are solved. Feeds are behind by 0 to 6 times `lag` IDs.
+void begin_rush(Federation& federation, int lag) {
+  simulation::World& world = federation.world();
+  federation.publish(1);
+  world.conditions().cores = 0.5;
+  federation.publish(2);
+  world.run_for(5s);
+  const Duration period = federation.publish(3) / 8;
+  world.run_for(5s);
+  for (int snapshot = 4; snapshot <= last_rushed; ++snapshot) {
+    for (const Center& center : federation.membership().centers) {
+      const int behind = lag * static_cast<int>(raw(center.id) % 7);
+      world.after((snapshot - 4 + behind) * period,
+                  [&federation, snapshot, id = center.id] { federation.submit(snapshot, id); });
     }
   }
+}
 
-  Federation federation{static_cast<std::uint64_t>(GetParam()),
-                        {.centers = 22, .buses = 220, .outages = 22, .ties_per_center = 2, .deadline = 5s, .hubs = 3}};
-  simulation::World& world = federation.world();
+/// The parameters are the seed and the lag.
+class Rush : public ::testing::TestWithParam<std::tuple<int, int>> {
+ protected:
+  Rush() { begin_rush(federation, std::get<1>(GetParam())); }
+
+  Federation federation{static_cast<std::uint64_t>(std::get<0>(GetParam())), rushed};
 };
 
 TEST_P(Rush, PublishesTheNewestAndSupersedesTheRest) {
-  begin();
-  EXPECT_TRUE(federation.outcome(last).has_published());
-  for (int snapshot = 4; snapshot <= last; ++snapshot) {
+  EXPECT_TRUE(federation.outcome(last_rushed).has_published());
+  for (int snapshot = 4; snapshot <= last_rushed; ++snapshot) {
     const peer::Record record = federation.outcome(snapshot);
     EXPECT_TRUE(record.has_published() || record.incomplete().reason() == peer::REASON_SUPERSEDED)
         << record.ShortDebugString();
   }
 }
 
-TEST_P(Rush, NamesNoCenterButTheOneThatDies) {
-  begin();
-  world.run_for(400ms);
+INSTANTIATE_TEST_SUITE_P(Seeds, Rush, ::testing::Combine(::testing::Range(1, 11), ::testing::Values(0)));
+INSTANTIATE_TEST_SUITE_P(LaggingFeeds, Rush, ::testing::Combine(::testing::Values(1, 3), ::testing::Values(1)));
+
+void expect_blame_for_one_death(Federation& federation) {
+  federation.world().run_for(400ms);
   federation.each_replica_of(CenterId{9}, &simulation::Machine::crash);
-  for (int snapshot = 4; snapshot <= last; ++snapshot) {
+  for (int snapshot = 4; snapshot <= last_rushed; ++snapshot) {
     const peer::Record record = federation.outcome(snapshot);
     ASSERT_TRUE(record.has_incomplete());
-    EXPECT_THAT(record.incomplete().missing_centers(), ::testing::ElementsAre(9)) << record.ShortDebugString();
+    EXPECT_THAT(record.incomplete().missing_centers(), ::testing::ElementsAre(9))
+        << "the wrong centers are named: " << record.ShortDebugString();
   }
 }
 
-INSTANTIATE_TEST_SUITE_P(Seeds, Rush, ::testing::Range(1, 5));
+using DeathInARush = Rush;
+
+TEST_P(DeathInARush, NamesNoCenterButTheOneThatDies) {
+  expect_blame_for_one_death(federation);
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, DeathInARush,
+                         ::testing::Values(std::tuple(1, 1), std::tuple(2, 0), std::tuple(3, 1), std::tuple(4, 0)));
+
+// test_open_bugs.py expects the next two to fail. Any change to the messages gives a seed another run, so they try
+// many.
+TEST(OpenLoadBug, DISABLED_ARushNamesNoRunningCenter) {
+  for (std::uint64_t seed = 1; seed <= 10 && !HasFailure(); ++seed) {
+    SCOPED_TRACE(seed);
+    Federation federation(seed, rushed);
+    begin_rush(federation, 0);
+    expect_blame_for_one_death(federation);
+  }
+}
+
+TEST(OpenLoadBug, DISABLED_ARushOfLaggingFeedsPublishesTheNewest) {
+  for (int lag = 3; lag > 0 && !HasFailure(); --lag) {
+    for (std::uint64_t seed = 1; seed <= 10 && !HasFailure(); ++seed) {
+      Federation federation(seed, rushed);
+      begin_rush(federation, lag);
+      EXPECT_TRUE(federation.outcome(last_rushed).has_published())
+          << "the newest is refused, with seed " << seed << " and lag " << lag;
+    }
+  }
+}
 
 TEST(Overload, OneCentersStrayIdsLeaveTheLiveSnapshotsTheirTime) {
   constexpr int centers = 22;

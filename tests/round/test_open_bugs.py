@@ -1,4 +1,4 @@
-"""Runs the disabled scenes of open_load_bugs_test.cpp and lone_refusal_test.cpp."""
+"""Runs the disabled scenes of open_load_bugs_test.cpp, overload_test.cpp and lone_refusal_test.cpp."""
 
 import subprocess
 
@@ -19,6 +19,17 @@ def simulate(suite, scene, complaint):
 @open_bug("restarts-among-100-members-refuse-a-snapshot")
 def test_restarts_cost_few_messages():
     simulate("OpenLoadBug", "RestartsCostFewMessages", "restarts flood the hubs")
+
+
+@open_bug("rush-of-lagging-feeds-ends-late")
+def test_a_rush_of_lagging_feeds_publishes_the_newest():
+    simulate("OpenLoadBug", "ARushOfLaggingFeedsPublishesTheNewest", "the newest is refused")
+
+
+@open_bug("rush-blames-a-running-center", is_race=True)
+def test_a_rush_names_no_running_center():
+    """Only about one seed in fifteen shows it."""
+    simulate("OpenLoadBug", "ARushNamesNoRunningCenter", "the wrong centers are named")
 
 
 @open_bug("starved-replicas-refuse-and-blame")

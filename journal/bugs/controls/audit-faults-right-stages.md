@@ -11,8 +11,8 @@ counts only what the moves take off a load, and only within one island of the ba
 **945000826: 219.4 MW survive, and 227.3 go dark.** A scheme splits the island. In the traced run, of `branch-16` alone,
 the parts have 241.7 and 233.6 MW, and the larger survives. A later scheme cuts 22.4 MW off it, and by
 `docs/controls.md` what has gone dark stays so. The audit weighed only the last round. It now accepts a lighter
-survivor if the stage took several rounds, and that part was no lighter after some first of each center's schemes.
-Results do not tell the round of a move, so this also admits states inside a round.
+survivor if that part was no lighter in the round that parted them. At first it accepted any first of each center's
+schemes, which [a second reader found too loose](../../decisions/testing/second-reading-of-the-last-cures.md).
 
 **946000128 with `--no-lanes`: schemes stay idle.** The test federation conducted each outage alone, which has no settled
 stage and which no replica does. Where stages settle it now resumes each batch with nothing finished, as a replica

@@ -37,4 +37,4 @@ deadline. A pending snapshot that is withheld lists centers as missing that have
 that have not.
 
 **Tests.** `Rush.PublishesTheNewestAndSupersedesTheRest`, which replaces the open bug's scene and asks more, and
-`Rush.NamesNoCenterButTheOneThatDies`.
+`DeathInARush.NamesNoCenterButTheOneThatDies`. Further seeds showed [two faults that are left](rushes-that-further-seeds-showed.md).

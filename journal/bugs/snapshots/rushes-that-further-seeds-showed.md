@@ -1,0 +1,23 @@
+# A rush can end late, or name a running center
+
+Open: `rush-of-lagging-feeds-ends-late` and `rush-blames-a-running-center`. A model found both in the simulator, when it gave
+the tests of [the cure for overloads](overload-of-many-members-publishes-nothing.md) more seeds. Neither was tried on real
+processes, and no cause was traced.
+
+**The scene.** 22 centers behind three hubs have half a core for each replica. A solve takes 1 s, and the deadline is 5 s.
+Forty snapshots come at eight times that pace.
+
+**The late end.** With seed 9 and feeds up to 6 IDs apart, snapshots 4 and 11 are published. Then 20 runs out of time in its
+outages, and 21 to 43 are refused as `late` in the base case.
+
+| Feeds are apart by up to | Seeds | With a refusal other than `superseded` |
+|--:|--:|--:|
+| 0 IDs | 10 | 0 |
+| 6 | 10 | 1 |
+| 12 | 3 | 1 |
+| 18 | 2 | 2 |
+
+**The blame.** With seed 1 and feeds in step, center 9 dies 0.4 s into the rush. Snapshots 5, 6 and 8 also name center 19,
+which runs. Fourteen other runs name only center 9.
+
+**Tests.** Two in `tests/round/test_open_bugs.py`, which are expected to fail. The second is too rare to be strict.

@@ -1,0 +1,45 @@
+# A second reading of the tests that the last cures changed
+
+> Was the old test or oracle wrong, and is the new one as strict?
+
+Checked by a model that did not write the changes. It read the changed tests from `214a4cbe` to `5af778d4`, and some earlier ones.
+
+## The audit of named models
+
+| Change | Was it wrong? | As strict? |
+|---|---|---|
+| A lighter survivor, after several rounds | Yes. What has gone dark stays so | **No, now mended.** See below |
+| A transfer counts by the moves alone, within an island of the base case | Yes. It took the outage's own load for a scheme's | Yes. The loss must still be equal to 0.001 MW |
+| Each load weighs by its size | Yes. The solver's rule is older, and keeps a listed switch from choosing the survivor. The manual had allowed both readings | Yes |
+| `--no-lanes` resumes whole batches where stages settle | Yes. It had no settled stage | Stricter. Each outage still takes the general path |
+| Converters are held at the limits shown | Yes. Units already were | Looser by the further legal states only. The voltage must be on the limit's side, and the whole state is solved anew |
+
+**The survivor.** Any first of each center's schemes could excuse a lighter one, once a stage had two rounds. A solver that
+overlooked what is shed in the same round as the split would have passed. Results keep only the last round's moves, but the test
+federation has every round's detail. So the audit now follows the rounds' keys, and weighs the parts in the round that parted
+them. In all six faulted outages of 945000826 they have 241.7 and 233.6 MW there, so the solver was right. A first attempt lost
+the rounds that one step starts together, and the audit then faulted all six, as it should without that proof.
+
+## The other tests
+
+| Change | As strict? |
+|---|---|
+| `Rush` had 4 seeds, for a scene of 10 | **No, now mended.** The old scene, with feeds in step, passes the stricter assertions on all 10. Further seeds of the new scenes showed [two open bugs](../../bugs/snapshots/rushes-that-further-seeds-showed.md) |
+| `BlobThatComesBack` | Yes. It had been narrowed to a replaced disk, which hid a bug. That is cured, both scenes run, and a restart is added |
+| The upgrade long after a restore waits 120 s, from 8, and syncs first | Yes. The bug waits for ever, and the control always had 120 s. A disk that has no record of serving must count as restored |
+| A winding that is rated only abroad | Yes. The limits are still exact, and the far end's is the cure |
+| The ranges of pooled machines | **No, now mended.** They were sorted, so either machine could have either range |
+| Two outages of the client's advisory study are `undetermined` | Yes. They need headroom that no equivalent proves. Both are named, and all others must be estimated |
+| A DC line between members | Stricter. It compares flows, where the old test looked for an ID |
+| Planted bugs whose patterns changed | Yes, by reading: each makes the same fault in the new text. They were not planted again |
+| Three open bugs left `test_rare_states.py` | Stricter. Each scene is kept among others, with values |
+| A PMAX that drifts; two owners' tap tables | Stricter. They compare results, and demand the refusals that are due |
+| The paused center that a refusal forgot | Yes. A race of real processes, which could not fail the run, became eight exact scenes in the simulator |
+| Files that a start copies in the background are awaited | Yes. They are on a majority by then, and the answers are still compared at once |
+| Two new lists in the privacy audit | Yes. Both bounds rest on public sizes |
+| A lone refusal for the data is an open bug again | Its scene is unchanged, and strict |
+
+## Chance
+
+`test_it_can_start_while_a_sibling_is_down` waited for a verdict and then asked again. A second answer of neither kind would have
+passed its strict expected failure, and hidden a fault in its control. It now judges the first verdict.
