@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include <numbers>
+#include <ranges>
 #include <set>
 
 #include "grid/model/numbering.hpp"
@@ -317,9 +318,9 @@ class Judge {
   [[nodiscard]] bool has_lost_earlier(const grid::Outage& outage, int main, int dark) const {
     const auto rounds = run_.moves_by_round(outage.id);
     bool has_lost = false;
-    for (auto round = rounds.rbegin(); round != rounds.rend(); ++round) {
+    for (const auto& round : std::views::reverse(rounds)) {
       std::vector<grid::Move> moves;
-      for (const auto& [id, own] : *round) {
+      for (const auto& [id, own] : round) {
         for (const grid::Move& move : own) {
           moves.push_back({in_whole(run_.centers().at(id).solver->model().grid, move.device), move.to});
         }

@@ -38,6 +38,8 @@ the rounds that one step starts together, and the audit then faulted all six, as
 | Files that a start copies in the background are awaited | Yes. They are on a majority by then, and the answers are still compared at once |
 | Two new lists in the privacy audit | Yes. Both bounds rest on public sizes |
 | A lone refusal for the data is an open bug again | Its scene is unchanged, and strict |
+| A center of a pair must be refused the move of one of its two replicas | Another demand, since no quorum is left to approve that move. The refusal must change nothing, and its advice must lead to the move |
+| Moved loads, flows to non-members and ties that open at one end | Stricter. The scenes stay, and more values are compared |
 
 ## Chance
 
