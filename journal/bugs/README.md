@@ -522,6 +522,7 @@
 - [A unit that regulates a busbar stops when one particular line there is switched off](files/unit-stops-regulating-when-a-line-is-switched-off.md)
 - [Two DC lines of one name are taken for one](files/unrelated-dc-lines-are-paired.md)
 - [Files in UTF-16 were refused](files/utf-16-is-refused.md)
+- [`verify` fails a small network with a loop of rated switches](files/verify-fails-a-small-loop-of-switches.md)
 
 ## Hard outages
 
