@@ -364,6 +364,7 @@
 - [`DISCONNECT THREEWINDING AT BUS` opens all windings](files/con-opens-all-windings-for-one.md)
 - [A rule skipped a transformer with a line's buses and circuit](files/con-rule-skips-a-transformer-beside-a-line.md)
 - [A second change of a plant undid the first](files/con-second-change-undoes-the-first.md)
+- [A load that is set ignores a study's switching](files/con-set-ignores-a-studys-switching.md)
 - [A load that is shed becomes a capacitor](files/con-shed-load-becomes-a-capacitor.md): If a `.con` statement takes more MW off a bus than it draws, its loads stop at 0 MW but their reactive power goes on below 0.
 - [A statement that fits a line and a transformer took one in silence](files/con-statement-fits-a-line-and-a-transformer.md)
 - [A converter that ran alone was switched off](files/converter-that-runs-alone-is-switched-off.md)

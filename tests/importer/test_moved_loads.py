@@ -74,11 +74,32 @@ def test_a_move_goes_by_the_loads_that_run_in_a_study(program, tmp_path):
     assert studied_mw(program, tmp_path, content, MOVE, studies) == pytest.approx([150, 100, 30, 20], abs=0.1)
 
 
-@pytest.mark.parametrize("exported", [trigger(1, bug=open_bug("con-increase-ignores-a-studys-switching")), control(0)])
+@pytest.mark.parametrize("exported", [trigger(1), control(0)])
 def test_a_bus_gains_all_of_an_increase_though_a_study_stops_a_load_there(program, tmp_path, exported):
     content = raw(with_loads(f"ibus=2 loadid='2' pl=100 stat={exported}"))
     [mw] = studied_mw(program, tmp_path, content, "INCREASE BUS 2 LOAD BY 70 MW", [{"B2-L2": 0}])
     promised(mw == pytest.approx(170, abs=0.1), f"it gains {mw - 100:.0f} of 70 MW")
+
+
+@pytest.mark.parametrize("exported", [trigger(1, bug=open_bug("con-set-ignores-a-studys-switching")), control(0)])
+def test_a_bus_draws_what_is_set_though_a_study_stops_a_load_there(program, tmp_path, exported):
+    content = raw(with_loads(f"ibus=2 loadid='2' pl=100 stat={exported}"))
+    [mw] = studied_mw(program, tmp_path, content, "SET BUS 2 LOAD TO 70 MW", [{"B2-L2": 0}])
+    promised(mw == pytest.approx(70, abs=0.1), f"it draws {mw:.0f} of 70 MW")
+
+
+RISE = "INCREASE BUS 2 LOAD BY 60 MW"
+RISES = [
+    (["ibus=1 pl=300", "ibus=2 pl=-40 ql=-20"], RISE, (20, 10)),
+    (["ibus=2 pl=0 ql=5", "ibus=2 loadid='2' pl=0"], RISE, (60, 5)),
+    (["ibus=1 pl=300", "ibus=2 pl=50 ql=5 stat=0"], RISE, (0, 0)),
+]
+
+
+@pytest.mark.parametrize(("loads", "statements", "expected"), RISES)
+def test_a_rise_from_an_infeed_from_nothing_or_of_an_idle_load(program, tmp_path, loads, statements, expected):
+    case = FEEDERS | network(load=loads)
+    assert drawn_after(program, tmp_path, case, statements) == pytest.approx(expected, abs=0.1)
 
 
 @pytest.mark.parametrize(
@@ -89,6 +110,7 @@ def test_a_bus_gains_all_of_an_increase_though_a_study_stops_a_load_there(progra
         (["ibus=2 pl=100", "ibus=2 loadid='2' pl=9 stat=0", "ibus=3 pl=140 ql=20"], MOVE, (170, 10)),
         (["ibus=2 pl=100 ql=30 stat=0", "ibus=3 pl=140 ql=20"], f"{MOVE}\nDECREASE BUS 2 LOAD BY 35 MW", (35, 5)),
         (["ibus=1 pl=300", "ibus=2 pl=-40 ql=-20"], "DECREASE BUS 2 LOAD BY 30 MW", (-70, -35)),
+        *RISES,
     ],
 )
 def test_replicas_of_the_last_release_move_the_same(program, released, tmp_path, loads, statements, expected):

@@ -54,8 +54,8 @@ def understood(statement: Any) -> list[Any]:
 
 
 def sheds_or_moves(table: str, change: Any) -> bool:
-    lowers = change["op"] != "set" and change["unit"] != "percent" and _signed(change) <= 0
-    return table == "load" and (lowers or change["op"] == "receive")
+    """A rise in MW is a negative amount to shed."""
+    return table == "load" and change["op"] != "set" and change["unit"] != "percent"
 
 
 def load_moves(names: list[str], removed: set[str], change: Any) -> list[Action]:
@@ -66,7 +66,7 @@ def load_moves(names: list[str], removed: set[str], change: Any) -> list[Action]
             raise BadInput(f"it moves load to a bus after removing {', '.join(names)}, which leaves none to take it")
         last = Action("load", left[-1], "p", 1, "receive")
     elif left:
-        last = Action("load", left[-1], "p", abs(_signed(change)), "shed", past_limits="moves" not in change)
+        last = Action("load", left[-1], "p", 0 - _signed(change), "shed", past_limits="moves" not in change)
     else:
         last = Action("load", names[-1], "p", 0, "shed")
     return [*(Action("load", name, "p", 0, "share") for name in left[:-1]), last]
@@ -75,11 +75,7 @@ def load_moves(names: list[str], removed: set[str], change: Any) -> list[Action]
 def power_changes(table: str, rows: pd.DataFrame, change: Any) -> list[Action]:
     """Any other change, for the loads or units of one bus."""
     actions = _shared_out(table, rows, change)
-    if table == "gen":
-        return list(map(_past_limits, actions))
-    if (rows.p_mw[rows.status] < 0).any():
-        actions = [replace(each, past_limits=(each.field, each.operation) == ("p", "add")) for each in actions]
-    return actions
+    return list(map(_past_limits, actions)) if table == "gen" else actions
 
 
 def _signed(change: Any) -> float:

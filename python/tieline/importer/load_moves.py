@@ -42,25 +42,38 @@ class WorkedLoads:
         names, self._sharing = self._sharing, []
         powers = {name: self.drawn[name] for name in names if name in self.drawn}
         if action.operation == "shed":
-            yield from self._shed_from(powers or dict.fromkeys(names, 0j), action)
+            yield from self._shed_from(powers, action) if powers else self._nothing_shed(action)
             return
         if not powers:
             powers = dict.fromkeys(names, 0j)
             for name in names:
                 yield from (Action("load", name, field, value) for field, value in (("status", 1), ("p", 0), ("q", 0)))
-        total_mw = sum(max(power.real, 0) for power in powers.values())
-        for name, power in powers.items():
-            part = max(power.real, 0) / total_mw if total_mw else 1 / len(powers)
-            yield from _added(name, part * action.value * self._shed)
+        yield from _received(powers, action.value * self._shed)
+
+    def _nothing_shed(self, action: Action) -> list[Action]:
+        self._shed = 0j
+        return _added(action.element, 0j)  # A scheme needs an action.
 
     def _shed_from(self, powers: dict[str, complex], action: Action) -> Iterator[Action]:
         total = sum(powers.values(), 0j)
-        has_any = total.real > 0 or (total.real < 0 and action.past_limits)
-        part = min(action.value / total.real, 1) if has_any else 0
+        rises = action.value < 0
+        if rises and total.real == 0:
+            self._shed = complex(action.value)
+            yield from _received(powers, -self._shed)
+            return
+        has_any = total.real > 0 or (total.real < 0 and (action.past_limits or rises))
+        asked = action.value / total.real if has_any else 0
+        part = asked if rises else min(asked, 1)
         self._shed = part * total
         for name, power in powers.items():
             whole = [Action("load", name, field, 0, "scale") for field in "pq"]
             yield from whole if part == 1 else _added(name, -part * power)
+
+
+def _received(powers: dict[str, complex], received: complex) -> Iterator[Action]:
+    total_mw = sum(max(power.real, 0) for power in powers.values())
+    for name, power in powers.items():
+        yield from _added(name, received * (max(power.real, 0) / total_mw if total_mw else 1 / len(powers)))
 
 
 def _added(name: str, power: complex) -> list[Action]:

@@ -184,8 +184,15 @@ class Movables::Editor {
     for (const std::int32_t row : sharing_) {
       drawn += std::complex(loads_.at(row).p_mw, loads_.at(row).q_mvar);
     }
-    const bool has_any = drawn.real() > 0 || (drawn.real() < 0 && action.past_limits);
-    const double part = has_any ? std::min(action.value / drawn.real(), 1.0) : 0;
+    const bool rises = action.value < 0;
+    if (rises && drawn.real() == 0 && !sharing_.empty()) {  // There is no power factor to keep.
+      shed_mva_ = action.value;
+      receive(-shed_mva_);
+      return;
+    }
+    const bool has_any = drawn.real() > 0 || (drawn.real() < 0 && (action.past_limits || rises));
+    const double asked = has_any ? action.value / drawn.real() : 0;
+    const double part = rises ? asked : std::min(asked, 1.0);
     for (const std::int32_t row : std::exchange(sharing_, {})) {
       loads_.at(row).p_mw *= 1 - part;
       loads_.at(row).q_mvar *= 1 - part;
