@@ -56,6 +56,7 @@ def test_an_empty_disk_keeps_no_detail_of_an_erased_solution(program, tmp_path):
 
         federation.wipe(newcomers[0])
         federation.restart(newcomers[:1])
+        within(30, lambda: archived & names(newcomers[0].blobs()))  # A start may leave copies to the background.
         promised(within(5, lambda: not archived & names(newcomers[0].blobs())), "the detail is back")
 
 

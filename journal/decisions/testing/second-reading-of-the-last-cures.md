@@ -45,3 +45,5 @@ the rounds that one step starts together, and the audit then faulted all six, as
 
 `test_it_can_start_while_a_sibling_is_down` waited for a verdict and then asked again. A second answer of neither kind would have
 passed its strict expected failure, and hidden a fault in its control. It now judges the first verdict.
+
+`test_an_empty_disk_keeps_no_detail_of_an_erased_solution` could have passed by looking before the copy. It now waits for that first.
