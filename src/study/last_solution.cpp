@@ -69,9 +69,13 @@ double largest_change(const Inputs& last, const Inputs& now) {
 
 LastSolution unpack(LastSolution last, CenterId self, const Blob& assessment, const Blob& roster, const Blob& own) {
   solver::unpack(*assessment.content, *roster.content, last.assessment);
+  std::map<std::uint64_t, solver::OutageKey> by_settled_key;
   for (const peer::OutageResult& outage : last.assessment.outages()) {
     if (CenterId{outage.center()} != self) {
       continue;
+    }
+    if (outage.has_settled() && outage.settled().key() != outage.key()) {
+      by_settled_key[outage.settled().key()] = solver::OutageKey{outage.key()};
     }
     if (outage.islanding()) {
       last.outages[solver::OutageKey{outage.key()}].split = solver::Recollection::Split();
@@ -96,7 +100,10 @@ LastSolution unpack(LastSolution last, CenterId self, const Blob& assessment, co
       split.most_lost_mw += findings.lost_load_mw();
     }
     for (const center::OutageFindings::LargestUnit& unit : findings.largest_units()) {
-      last.outages[key].largest_units[findings.island()].push_back(unit);
+      const auto instant = by_settled_key.find(findings.key());
+      auto& units = instant == by_settled_key.end() ? last.outages[key].largest_units
+                                                    : last.outages[instant->second].settled_units;
+      units[findings.island()].push_back(unit);
     }
   }
   require(last.base.ParseFromString(results.base_result()), "stored results have a base case");
@@ -128,16 +135,17 @@ std::map<solver::OutageKey, solver::Recollection::Outage> LastSolution::outages_
     return {};
   }
   const double growth_mw = OwnNetwork(now).tied_load_mw() - (1 - survey_step) * OwnNetwork(*inputs).tied_load_mw();
+  const double change = largest_change(*inputs, now);
   auto allowed = outages;
   for (auto& [key, outage] : allowed) {
     if (others_changed) {
       outage.split.reset();
     } else if (outage.split) {
       outage.split->most_lost_mw += growth_mw / 2;
+      outage.split->has_same_readings = change == 0;
     }
   }
   if (!others_changed || has_same_flows(assessment, base)) {
-    const double change = largest_change(*inputs, now);
     for (const auto& [key, margin] : margins) {
       allowed[key].collapsed = change < std::max(least_change, (1 - margin) / margin_by_change);
     }

@@ -1,7 +1,6 @@
 """Advisory studies under `--slack reference` with no reference unit, in which a third center's scheme fires."""
 
 import pytest
-from open_bugs import open_bug, promised
 
 TABLES = {
     "bus": ["name,base_kv,reference,area", "Hill,400,,1", "Gate,400,1,2", "Vale,400,,2", "Coast,400,,3"],
@@ -14,10 +13,9 @@ TABLES = {
     "load": ["name,bus,p_mw,q_mvar", "Farm,Hill,60,0", "Town,Vale,40,0", "Port,Coast,100,0"],
     "scheme": ["name,watched_branch,unit,high", "Relief,Feed,MW,30"],
 }
-OPEN = open_bug("advisory-forgets-a-settled-survey")
 
 
-@pytest.mark.parametrize("action", ["load,Town,p,35", pytest.param("gen,Diesel,status,1", marks=OPEN)])
+@pytest.mark.parametrize("action", ["load,Town,p,35", "gen,Diesel,status,1"])
 def test_a_small_scheme_leaves_the_settled_stage_estimated(stage, action):
     tables = TABLES | {"action": ["scheme,table,element,field,value", f"Relief,{action}"]}
     scene = stage(tables, ["Dam,generator,Dam"], "--settle", "--slack", "reference")
@@ -26,4 +24,4 @@ def test_a_small_scheme_leaves_the_settled_stage_estimated(stage, action):
     assert published["status"] == "solved"
     study = scene.study(1, absent=["area-3"])["study"]
     (estimated,) = scene[1].get(f"/v1/studies/{study}/contingencies?stage=settled")["contingencies"]
-    promised(estimated["status"] == "estimated", estimated["reason"])
+    assert estimated["status"] == "estimated", estimated["reason"]

@@ -1,14 +1,13 @@
 """A split whose survivor depends on the absent center's load, which is ten times the asker's."""
 
 import pytest
-from open_bugs import open_bug, promised
 from test_stand_ins import estimate, verdicts
 from tiny import Bus, Line, Network, Unit
 
 from harness.case import PV, REFERENCE
 
 
-@pytest.mark.parametrize("load_mw", [100, pytest.param(105, marks=open_bug("advisory-darkens-the-wrong-side"))])
+@pytest.mark.parametrize("load_mw", [100, 105])
 def test_a_pocket_whose_load_has_grown_does_not_outweigh_the_interconnection(stage, load_mw):
     buses = [Bus(1, PV, pd=100), Bus(1, PV, pd=30), Bus(2, REFERENCE, pd=1500)]
     units = [Unit(1, 100, 300), Unit(2, 30, 300), Unit(3, 1500, 3000)]
@@ -19,4 +18,4 @@ def test_a_pocket_whose_load_has_grown_does_not_outweigh_the_interconnection(sta
     scene.publish()
     study = estimate(scene, row)
     lost_mw = [each["lost_load_mw"] for each in study["area"]["losses"]]
-    promised(lost_mw == [load_mw] or verdicts(study) == ["undetermined"], f"{lost_mw} MW are lost: {verdicts(study)}")
+    assert lost_mw == [load_mw] or verdicts(study) == ["undetermined"]

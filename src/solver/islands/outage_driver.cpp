@@ -72,20 +72,27 @@ std::optional<CenterId> standing_largest(const Effect& effect, const Network& af
 /// The only part whose survival darkens as many own buses as in the last solution, if it has kept its lead.
 std::optional<std::size_t> last_survivor(const Effect& effect, const std::vector<Part>& parts, const Pieces& own) {
   const BaseSolution& base = *effect.view->area->base();
-  const auto fits = [&](const Part& part) {
+  if (!effect.last_split) {
+    return std::nullopt;
+  }
+  const Recollection::Split& last = *effect.last_split;
+  std::optional<std::size_t> leader;
+  int candidates = 0;
+  for (std::size_t place = 0; place < parts.size(); ++place) {
     std::vector<Node> dark;
     for (Node bus = 0; bus < base.network.bus_count(); ++bus) {
-      if (base.network.energised[bus] != 0 && !part.holds(base.solver->center(), own.piece_of(bus))) {
+      if (base.network.energised[bus] != 0 && !parts[place].holds(base.solver->center(), own.piece_of(bus))) {
         dark.push_back(bus);
       }
     }
-    return effect.last_split && effect.last_split->dark_buses == count_shown(base.network, dark) &&
-           stake_at(base.network, dark).load_mw <= effect.last_split->most_lost_mw;
-  };
-  if (std::ranges::count_if(parts, fits) != 1) {
-    return std::nullopt;
+    if (last.dark_buses == count_shown(base.network, dark)) {
+      const bool leads = stake_at(base.network, dark).load_mw <= last.most_lost_mw;
+      leader = leads ? place : leader;
+      // With other readings, a part that has lost its lead may still be the one that survived.
+      candidates += leads || !last.has_same_readings ? 1 : 0;
+    }
   }
-  return std::ranges::find_if(parts, fits) - parts.begin();
+  return candidates == 1 ? leader : std::nullopt;
 }
 
 std::vector<std::uint32_t> cut_off_ties(const Effect& effect, CenterId center) {
@@ -213,6 +220,9 @@ class OutageStudy {
     const auto& recalled = map_.recollection.outages;
     if (const auto last = recalled.find(area_.whole().solver->keys()[outage]); last != recalled.end()) {
       last_ = last->second;
+      if (key_ != last->first && !last_.settled_units.empty()) {
+        last_.largest_units = last_.settled_units;
+      }
     }
     const IslandMap::Reach reach = map_.reach_of(outage);
     if (reach.islands.empty()) {

@@ -17,12 +17,16 @@ struct Recollection {
   /// How an outage split this area.
   struct Split {
     std::size_t dark_buses = 0;
-    double most_lost_mw = 0;  ///< With more load at those buses now, they may outweigh the part that survived.
+    double most_lost_mw = 0;         ///< With more load at those buses now, they may outweigh the part that survived.
+    bool has_same_readings = false;  ///< Then the buses that went dark are sure to be within that bound.
   };
   struct Outage {
+    using Units = std::map<std::uint32_t, std::vector<center::OutageFindings::LargestUnit>>;  ///< By island.
+
     std::optional<Split> split;
-    std::map<std::uint32_t, std::vector<center::OutageFindings::LargestUnit>> largest_units;  ///< By island.
-    bool collapsed = false;                                                                   ///< In either stage.
+    Units largest_units;
+    Units settled_units;     ///< If its last round held a survey too.
+    bool collapsed = false;  ///< In either stage.
   };
 
   std::set<CenterId> absent;
