@@ -5,7 +5,7 @@ import subprocess
 import pytest
 from founding import founded, submitted
 from open_bugs import open_bug, promised
-from raw_records import network, raw
+from raw_records import network, raw, rawx
 from studying import HEADER, done
 from test_far_ends import pair
 from test_files_that_end_at_the_border import own_files
@@ -97,8 +97,36 @@ def test_a_pandapower_ties_tap_needs_no_model(program, tmp_path):
         promise_one_model(centers["solo"][1], "json", [file.read_bytes() for file in files])
 
 
-@pytest.mark.parametrize("circuit", cases(open_bug("blank-circuit-loses-its-tie-in-an-upgrade"), "", "1"))
-def test_a_tie_keeps_the_name_that_0_7_gave_it(read, circuit):
-    content = pair({"acline": [f"ibus=1 jbus=2 ckt={circuit} xpu=0.1"]})
-    [tie] = read(content, own=True, area=1, boundaries=[agreed := f"L-1-2-{circuit}"]).rows("tie")
-    promised(tie["boundary"] == agreed, f"the charter lacks {tie['boundary']}")
+@pytest.mark.parametrize(
+    ("revision", "kind", "circuits", "agreed"),
+    [
+        (35, "acline", ["1"], ["L-2-1-1"]),
+        (35, "acline", [""], ["L-2-1-"]),
+        (35, "acline", ["''"], ["L-2-1-"]),
+        (35, "acline", ['"a"'], ['L-2-1-"a"']),
+        (35, "acline", ["''", "''"], ["L-2-1-", "L-2-1-#2"]),
+        (35, "acline", ["''", "1"], ["L-2-1-", "L-2-1-1"]),
+        (35, "acline", ["1", "''"], ["L-2-1-1", "L-2-1-"]),
+        (35, "acline", ['"7"', '"7"'], ['L-2-1-"7"', "L-2-1-7#2"]),
+        (35, "transformer", [""], ["T-2-1-1"]),
+        (35, "transformer", ["'_'"], ["T-2-1-"]),
+        (35, "transformer", ['"7"'], ['T-2-1-"7"']),
+        (34, "acline", ["''"], ["L-2-1-1"]),
+        (34, "acline", ['"7"'], ["L-2-1-7"]),
+        (34, "acline", ["1", "1", "2"], ["L-2-1-1", "L-2-1-3", "L-2-1-2"]),
+        ("rawx", "transformer", ["'7'", "'7'"], ["T-2-1-7", "T-2-1-1"]),
+    ],
+)
+def test_a_tie_keeps_the_name_that_0_7_gave_it(read, revision, kind, circuits, agreed):
+    reactance = "xpu" if kind == "acline" else "x1_2"
+    records = [f"ibus=2 jbus=1 ckt={each} {reactance}=0.{rank}" for rank, each in enumerate(circuits, 1)]
+    case = network(bus=["ibus=1 baskv=230 ide=3", "ibus=2 baskv=230 area=2"], generator=["ibus=1"], **{kind: records})
+    content = rawx(case) if revision == "rawx" else raw(case, revision).replace(b"'_'", b"' '")
+
+    def ties(**charter):
+        return sorted(read(content, own=True, area=1, **charter).rows("tie"), key=lambda tie: float(tie["x_pu"]))
+
+    assert [tie["boundary"] for tie in ties(boundaries=agreed)] == agreed
+    assert [tie.get("former_boundary") or tie["boundary"] for tie in ties()] == agreed
+    present = [tie["boundary"] for tie in ties()]
+    assert [tie["boundary"] for tie in ties(boundaries=present)] == present

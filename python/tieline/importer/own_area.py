@@ -17,24 +17,26 @@ import pandas as pd
 from tieline.importer.balance import ratios_and_factors
 from tieline.importer.borders import tie_names
 from tieline.importer.far_ends import far_limits
+from tieline.importer.former_names import former_names
 from tieline.importer.graph import components
 from tieline.importer.injections import add_converters_as_units, choose_reference
 from tieline.importer.model import NONE, Model, written_label
 from tieline.importer.options import Options
+from tieline.importer.raw_case import Case, key_of
 from tieline.importer.refusal import BadInput, listed, refuse
 from tieline.importer.stated_flows import midpoint_flows
 
 
-def keep_area(model: Model, options: Options, nodes: Mapping[int, Iterable[str]]) -> None:
-    """`nodes` has the names of a RAW bus's nodes, by its number."""
+def keep_area(model: Model, options: Options, case: Case | None) -> None:
+    """`case` has the file's records, if it is RAW."""
     area = options.area
     inside = (model["bus"].area == area).to_numpy()
     if not inside.any():
         raise BadInput(f"it has no area {area}, only {', '.join(map(str, np.unique(model['bus'].area)))}")
     switches = model["switch"]
     refuse("switches between areas", switches.name[inside[switches.from_bus] != inside[switches.to_bus]])
-    _cut_dc_lines(model, inside, options.boundaries or frozenset(), nodes)
-    _cut_branches(model, inside, options)
+    _cut_dc_lines(model, inside, options.boundaries or frozenset(), case.nodes if case else {})
+    _cut_branches(model, inside, options, former_names(case) if case else {})
     for table in ("shunt", "tap"):
         if model.count(table) and "regulated_bus" in (rows := model[table]):
             abroad = (rows.regulated_bus != NONE) & ~inside[rows.regulated_bus]
@@ -136,18 +138,35 @@ def _names_by_impedance(ties: pd.DataFrame, names: pd.Series) -> pd.Series:
 
 def _favour_live_namesake(names: dict[int, list[str]], statuses: pd.Series, paired: frozenset[str]) -> None:
     """If the charter has only one of them, without a rank, that is the one in service."""
-    known = [row for row in statuses.index if paired.intersection(names[row])]
+    known = [row for row in statuses.index if any(name in paired for name in names[row])]
     if len(known) == 1 and statuses.sum() == 1:
         one, live = known[0], statuses.idxmax()
         names[one], names[live] = names[live], names[one]
 
 
-def _name_midpoints(model: Model, cut: Any, options: Options) -> None:
+def _add_former_names(names: dict[int, list[str]], former: dict[int, str], paired: frozenset[str] | None) -> None:
+    """Of parallel ties. One's former name may be another's present one, so a charter that has them all decides."""
+    then = {row: former.get(row, known[-1]) for row, known in names.items()}
+    if paired and all(name in paired for name in then.values()):
+        for row, known in names.items():
+            known[:] = [then[row]]
+        return
+    taken = {name for known in names.values() for name in known}
+    for row in names.keys() & former.keys():
+        if paired is None or former[row] not in taken:
+            names[row].append(former[row])
+
+
+def _name_midpoints(model: Model, cut: Any, options: Options, former: Mapping[str, str]) -> None:
     branches, kv = model["branch"], model["bus"].base_kv
     branches.loc[cut, "boundary"], ties = "", branches[cut]
     names = {tie.Index: _names_of_midpoint(tie.name, kv[tie.from_bus] == kv[tie.to_bus]) for tie in ties.itertuples()}
     public = pd.Series([each[0] for each in names.values()], ties.index, dtype=object)
     ranked = _names_by_impedance(ties, public)
+    renamed = {row: former[key] for row, key in ties.name.map(key_of).items() if key in former}
+    for rows in ties.groupby(public.str.extract(r"^([LT]-\d+-\d+)-", expand=False)).groups.values() if renamed else ():
+        if not renamed.keys().isdisjoint(rows):
+            _add_former_names({row: names[row] for row in rows}, renamed, options.boundaries)
     if options.boundaries:
         for rows in ranked.groupby(ranked.str.replace(r" rank \S+$", "", regex=True)).groups.values():
             _favour_live_namesake(names, ties.status[rows], options.boundaries)
@@ -169,7 +188,7 @@ def _note_unpaired(model: Model, ties: pd.DataFrame, far_areas: Any, paired: fro
         model.remarks += listed(what, ties.name[is_fixed & (far_areas == area)])
 
 
-def _cut_branches(model: Model, inside: Any, options: Options) -> None:
+def _cut_branches(model: Model, inside: Any, options: Options, former: Mapping[str, str]) -> None:
     """The from end's half has the transformer. Each half has its own end's shunt and limits."""
     branches = model["branch"]
     has_from, has_to = inside[branches.from_bus], inside[branches.to_bus] & (branches.to_bus != NONE)
@@ -201,7 +220,7 @@ def _cut_branches(model: Model, inside: Any, options: Options) -> None:
         model.keep("limit", ~is_abroad | is_sole)
         model.add("limit", **dict(far.items()))
 
-    _name_midpoints(model, cut, options)
+    _name_midpoints(model, cut, options, former)
     if options.boundaries is not None and cut.any():
         far_buses = np.where(arrives, branches.from_bus, branches.to_bus)[cut]
         _note_unpaired(model, branches[cut], model["bus"].area.to_numpy()[far_buses], options.boundaries)

@@ -65,6 +65,7 @@ class Case:
     remarks: list[str] = field(default_factory=list)
     nodes: dict[int, list[str]] = field(default_factory=dict)
     """By bus, the names of the nodes that it has become in the model."""
+    is_rawx: bool = False
 
     def __getitem__(self, kind: str) -> pd.DataFrame:
         return self.tables[kind]

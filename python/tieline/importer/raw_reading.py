@@ -53,6 +53,8 @@ def _table(kind: str, columns: Columns, keeps_blanks: bool = False) -> pd.DataFr
                     "It is damaged, or a section before it is missing"
                 ) from None
         table[field.name] = np.array(values, dtype=object if isinstance(field.default, str) else float)[codes]
+    if "ckt" in table:
+        table["stated_ckt"] = np.array(columns.get("ckt", [""] * count), dtype=object)
     return pd.DataFrame(table)
 
 
@@ -153,4 +155,4 @@ def case_of_rawx(text: str, area: int | None) -> Case:
         elif stated[name]:
             unread.append(name)
     tables = {kind: _table(kind, stated.get(kind, {})) for kind in LAYOUTS}
-    return Case(35, number_in(heading, 1, 100), tables, area, listed("tables that are not read", unread))
+    return Case(35, number_in(heading, 1, 100), tables, area, listed("tables that are not read", unread), is_rawx=True)

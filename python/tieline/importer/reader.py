@@ -64,7 +64,7 @@ class Reader:
                 source.model.remarks += unbalanced_buses(source.model)
             settle_controls(source, self._options)
             if self._options.area is not None:
-                keep_area(source.model, self._options, self.raw_case.nodes if self.raw_case else {})
+                keep_area(source.model, self._options, self.raw_case)
             if self._options.boundaries is not None:
                 ensure_reference(source.model, self._options.boundaries)
             add_gauges(source.model)
