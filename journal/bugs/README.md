@@ -771,6 +771,7 @@
 - [One cut link between two other centers failed every study](snapshots/one-cut-link-fails-every-study.md)
 - [One replica with a fast clock refused a snapshot for its center](snapshots/one-overdue-replica-refuses-for-its-center.md)
 - [An overload of many members published next to nothing](snapshots/overload-of-many-members-publishes-nothing.md)
+- [Partly linked minorities get a center blamed](snapshots/partly-linked-minorities-blame-a-center.md)
 - [A new disk took a paused replica's late deadline](snapshots/paused-replica-and-a-new-disk-extend-the-deadline.md)
 - [A paused replica gave a snapshot a new deadline](snapshots/paused-replica-extends-the-deadline.md)
 - [A cut-off center called an overtaken snapshot unreachable](snapshots/refusal-changes-its-reason.md)

@@ -104,6 +104,10 @@ bool Liveness::fit(ReplicaId replica) const {
   return trusted(replica) && (isolated_ || replica == context_.self || !peers_.at(replica).isolated);
 }
 
+bool Liveness::is_well_connected(ReplicaId replica) const {
+  return trusted(replica) && !peers_.at(replica).isolated;
+}
+
 bool Liveness::gone(ReplicaId replica) const {
   const Peer& peer = peers_.at(replica);
   return !outbox_.connected(replica) ||

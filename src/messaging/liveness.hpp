@@ -47,6 +47,8 @@ class Liveness {
   [[nodiscard]] bool trusted(ReplicaId replica) const;
   /// Trusted, and has not said that it is isolated. One that is isolated itself can do no better, and ignores that.
   [[nodiscard]] bool fit(ReplicaId replica) const;
+  /// Trusted, and has not said that it is isolated, whether this replica is or not.
+  [[nodiscard]] bool is_well_connected(ReplicaId replica) const;
   /// This replica reaches no majority of its own center or of the centers, or none of a center that a sibling reaches.
   /// Or its ledger has stopped for want of a disk. It answers probes, but cannot finish work.
   [[nodiscard]] bool isolated() const { return isolated_; }

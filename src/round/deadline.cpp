@@ -205,12 +205,33 @@ bool Deadline::few_survey() const {
 
 // They are the same for every snapshot, so that one survey serves all that are due. They are spread over the list of
 // centers, whose neighbours may fail together.
-bool Deadline::is_among_surveyors() const {
+bool Deadline::is_in_a_surveying_center() const {
   const auto& centers = site_.membership.centers;
   const auto rank = std::ranges::find(centers, site_.self.center, &Center::id) - centers.begin();
+  return rank * surveying_centers % std::ssize(centers) < surveying_centers;
+}
+
+bool Deadline::is_first_to_survey() const {
   const auto is_ahead = [this](ReplicaId sibling) { return sibling < site_.self && site_.liveness.fit(sibling); };
-  return rank * surveying_centers % std::ssize(centers) < surveying_centers &&
-         std::ranges::none_of(site_.outbox.siblings(), is_ahead);
+  return is_in_a_surveying_center() && std::ranges::none_of(site_.outbox.siblings(), is_ahead);
+}
+
+bool Deadline::is_among_surveyors() const {
+  return site_.runtime.now() < surveys_until_ || is_first_to_survey();
+}
+
+// A sibling that has just returned may lack some links still, so the one that stood in goes on beside it.
+void Deadline::stand_in() {
+  const Instant now = site_.runtime.now();
+  if (over() || !few_survey() || !is_in_a_surveying_center()) {
+    return;
+  }
+  if (at() - now < std::min<Duration>(survey_span + reconnection_span, site_.settings.deadline / 2)) {
+    site_.liveness.watch_siblings(survey_period);
+  }
+  if (is_first_to_survey()) {
+    surveys_until_ = now + 2 * reconnection_span;
+  }
 }
 
 Duration Deadline::paced(Duration wait) const {
@@ -288,6 +309,7 @@ void Deadline::follow_age() {
 
 void Deadline::tick(Outlook outlook) {
   follow_age();
+  stand_in();
   const Instant now = site_.runtime.now();
   if (now >= at()) {
     end();
@@ -303,9 +325,10 @@ void Deadline::tick(Outlook outlook) {
   if (outlook.quorum_reachable) {
     quorum_seen_at_ = now;
   } else if (now >= at() && !is_overdue_at(site_.center())) {
+    cut_doubted_at_ = now;
     ask_siblings();
-  } else if (now >= at() && now - quorum_seen_at_ > alone_after) {
-    refuse_alone();
+  } else if (now >= at()) {
+    refuse_if_cut_off();
   }
   // One that starts after the deadline first gives the others time to start, or to publish if only its clock is wrong.
   const bool newly_started =
@@ -335,6 +358,35 @@ bool Deadline::is_overdue_at(const Center& center) const {
 
 bool Deadline::is_overdue_somewhere() const {
   return std::ranges::any_of(site_.membership.centers, [this](const Center& center) { return is_overdue_at(center); });
+}
+
+// For a replica without a quorum. The fault may be its own, and then a sibling takes the refusal to the ledger. One
+// that is not yet overdue may not have looked.
+bool Deadline::is_center_cut_off() const {
+  std::uint32_t isolated = 1;
+  for (const ReplicaId sibling : site_.outbox.siblings()) {
+    if (is_overdue_at(sibling) && site_.liveness.trusted(sibling)) {
+      if (site_.liveness.is_well_connected(sibling)) {
+        return false;
+      }
+      ++isolated;
+    }
+  }
+  return isolated >= site_.center().majority();
+}
+
+// What the siblings have said must last, since their links may only just have returned.
+void Deadline::refuse_if_cut_off() {
+  const Instant now = site_.runtime.now();
+  if (!refusing_) {
+    site_.liveness.watch_siblings(alone_after / 4);
+  }
+  if (!is_center_cut_off()) {
+    cut_doubted_at_ = now;
+    ask_siblings();
+  } else if (now - quorum_seen_at_ > alone_after && now - alone_after / 2 > cut_doubted_at_) {
+    refuse_alone();
+  }
 }
 
 void Deadline::ask_siblings() {

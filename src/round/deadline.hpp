@@ -57,7 +57,10 @@ class Deadline {
   [[nodiscard]] std::vector<CenterId> missing(bool refused) const;
   [[nodiscard]] bool is_in_a_crowd() const;
   [[nodiscard]] bool few_survey() const;
+  [[nodiscard]] bool is_in_a_surveying_center() const;
+  [[nodiscard]] bool is_first_to_survey() const;
   [[nodiscard]] bool is_among_surveyors() const;
+  [[nodiscard]] bool is_center_cut_off() const;
   /// In a crowd, a wait grows with the delays that have proved harmless.
   [[nodiscard]] Duration paced(Duration wait) const;
   [[nodiscard]] Duration turn_length() const;
@@ -74,11 +77,13 @@ class Deadline {
   [[nodiscard]] std::optional<peer::Incomplete> verdict() const;
   void end();
   void follow_age();
+  void stand_in();
   void survey(bool may_inquire);
   void inquire();
   void conclude();
   void await_a_center();
   void ask_siblings();
+  void refuse_if_cut_off();
   void refuse_alone();
   void withdraw_another_reason();
   void resolve_doubts();
@@ -105,6 +110,8 @@ class Deadline {
   Instant deferred_until_ = Instant::min();
   Instant quorum_seen_at_;
   Instant cut_off_at_ = Instant::min();  ///< The deadline, or the last time without a quorum since.
+  Instant cut_doubted_at_ = Instant::min();
+  Instant surveys_until_ = Instant::min();
   Instant inquiry_heard_at_ = Instant::min();
   Instant siblings_asked_at_ = Instant::min();
   std::optional<Instant> inquired_at_;

@@ -251,10 +251,9 @@ class ReplicaRounds final : public Rounds {
     return true;
   }
 
-  /// Feeds may skip IDs, so any of them may be the only one that all have.
-  void release_all_fresh() {
+  void release_all() {
     for (SnapshotRound& round : rounds_ | std::views::values | std::views::reverse) {
-      if (round.is_withheld() && !round.is_stale()) {
+      if (round.is_withheld()) {
         round.release();
       }
     }
@@ -274,6 +273,17 @@ class ReplicaRounds final : public Rounds {
     }
   }
 
+  /// While a center is down there is no solve to make room for, and advisory studies wait for the announcements.
+  void withhold_unless_stuck() {
+    const bool is_stuck = std::ranges::any_of(site_.membership.centers, [this](const Center& center) {
+      return site_.liveness.surely_away(center) && site_.liveness.known_down(center);
+    });
+    site_.withholds_announcements = !is_stuck;
+    if (is_stuck) {
+      release_all();
+    }
+  }
+
   /// The snapshot in hand finishes first. Then the highest that all have announced starts, and overtakes the others.
   void choose() {
     if (has_one_in_hand()) {
@@ -284,7 +294,7 @@ class ReplicaRounds final : public Rounds {
     const bool has_waited = pin_awaited_until_ && site_.runtime.now() >= *pin_awaited_until_;
     site_.withholds_announcements &= !has_waited;
     if (has_waited && !is_any) {
-      release_all_fresh();
+      release_all();  // Feeds may skip IDs, so any of them may be the only one that all have.
       if (has_one_in_hand()) {
         return;
       }
@@ -327,6 +337,9 @@ class ReplicaRounds final : public Rounds {
       catch_up(overdue_catch_up_period);
     }
     choose();
+    if (site_.has_many_centers() && has_one_in_hand()) {
+      withhold_unless_stuck();
+    }
     other_jobs_.review();
   }
 

@@ -1,4 +1,4 @@
-"""Runs the disabled scenes of open_load_bugs_test.cpp, overload_test.cpp and lone_refusal_test.cpp."""
+"""Runs the disabled scenes of round_test."""
 
 import subprocess
 
@@ -50,3 +50,8 @@ def test_a_cut_after_the_announcement_changes_no_reason():
 @open_bug("refusal-forgets-a-center-that-was-paused")
 def test_a_paused_center_is_named_though_it_has_restarted_too():
     simulate("OpenBug", "APausedCenterIsNamedThoughItHasRestartedToo", "a paused center is left out")
+
+
+@open_bug("partly-linked-minorities-blame-a-center")
+def test_minorities_that_reach_part_of_a_center_blame_nobody():
+    simulate("OpenBug", "MinoritiesThatReachPartOfACenterBlameNobody", "a healthy center is blamed")

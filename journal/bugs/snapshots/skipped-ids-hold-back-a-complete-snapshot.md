@@ -13,4 +13,5 @@ that all have reached, though one has skipped it. So the complete snapshot waits
 
 **Cost.** That snapshot still waits a tenth of its deadline, and such a burst is announced whole.
 
-The test is in `tests/round/test_skipped_ids_and_paused_centers.py`.
+The test is `Withholding.EndsSoonForACompleteSnapshotBelowSkippedIds`. [An early feed](early-feed-holds-back-a-complete-snapshot.md)
+showed that stale IDs must be released too.
