@@ -2,13 +2,13 @@
 
 import pytest
 from importing import published
-from open_bugs import open_bug, promised
+from open_bugs import promised
 from raw_records import changed, network
 from test_lost_in_import import FEEDERS, study_of
 from test_side_effects_of_imports import STATION
 
 
-@pytest.mark.parametrize("mw", [pytest.param(0.6, marks=open_bug("verify-fails-a-small-loop-of-switches")), 5])
+@pytest.mark.parametrize("mw", [0.01, 0.6, 5])
 def test_its_solution_is_verified(program, tmp_path, mw):
     switches = [f"inode={one} jnode={other} type=2 rate1=65" for one, other in ("12", "13", "32")]
     case = FEEDERS | STATION | network(subnode=[f"inode={node} ibus=2" for node in "123"], subswd=switches)

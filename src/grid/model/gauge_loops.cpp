@@ -94,13 +94,17 @@ void level(Grid& grid, const std::map<std::size_t, Rows>& chains) {
     const double lacking = most - switches_per_gauge(chain);
     for (const std::int32_t row : chain) {
       if (is_gauge(row) && lacking > 0) {
-        grid.branches[row].circuit.x_pu = (1 + lacking) * switch_reactance_pu * grid.base_mva;
+        grid.branches[row].circuit.x_pu = (1 + lacking) * switch_reactance_of(grid);
       }
     }
   }
 }
 
 }  // namespace
+
+double switch_reactance_of(const Grid& grid) {
+  return switch_reactance_pu * grid.base_mva;
+}
 
 void level_gauge_loops(Grid& grid) {
   if (std::ranges::none_of(grid.branches, [](const Branch& branch) { return branch.circuit.is_gauge; })) {

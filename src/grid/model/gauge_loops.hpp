@@ -8,4 +8,7 @@ namespace tieline::grid {
 /// switch its least reactance all the same, so the gauges of such a loop get reactances that make up for it.
 void level_gauge_loops(Grid& grid);
 
+/// On the grid's base. A levelled gauge has a multiple of it, and of the solver's least where that is greater.
+double switch_reactance_of(const Grid& grid);
+
 }  // namespace tieline::grid

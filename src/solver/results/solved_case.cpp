@@ -5,6 +5,7 @@
 #include <map>
 #include <tuple>
 
+#include "grid/model/gauge_loops.hpp"
 #include "grid/model/moved_state.hpp"
 #include "solver/area/disjoint_sets.hpp"
 #include "solver/switched_solver.hpp"
@@ -41,6 +42,9 @@ void take_state(grid::Grid& area, const AreaReport& report) {
   }
   for (grid::Branch& branch : area.branches) {
     branch.circuit.in_service = branch.circuit.in_service && lit(branch.from) && lit(branch.to);
+    if (branch.circuit.is_gauge) {
+      branch.circuit.x_pu *= report.least_impedance_pu / grid::switch_reactance_of(area);
+    }
     if (std::hypot(branch.circuit.r_pu, branch.circuit.x_pu) < report.least_impedance_pu) {
       branch.circuit.r_pu = 0;
       branch.circuit.x_pu = report.least_impedance_pu;
