@@ -29,6 +29,13 @@ grid::Grid network_of(const peer::LastEquivalent& last, SlackRule slack, const s
   return grid;
 }
 
+/// Its units were idle, and shared the slack only because no center had another.
+void hold_at_schedule(grid::Grid& grid) {
+  for (grid::Generator& unit : grid.generators) {
+    unit.pmax_mw = unit.pmin_mw = 0;
+  }
+}
+
 /// A tie that was not live in the equivalent stays open.
 grid::HalfTie& half_of(std::uint32_t id, grid::Grid& grid) {
   const auto tie = std::ranges::find(grid.ties, TieId{id}, &grid::HalfTie::id);
@@ -238,9 +245,17 @@ StandIns stand_ins(const solver::PerCenter<peer::LastEquivalent>& absent,
   for (const peer::Outline& outline : present | std::views::values) {
     std::ranges::transform(outline.halves(), std::inserter(restated, restated.end()), &peer::Half::id);
   }
+  const auto was_idle = [](const peer::LastEquivalent& last) { return last.base().all_share_slack(); };
+  bool all_lack_slack = std::ranges::all_of(present | std::views::values, &peer::Outline::lacks_slack);
+  const bool idle_units_share = all_lack_slack && std::ranges::all_of(absent | std::views::values, was_idle);
+  const auto stops_sharing = [&](CenterId center) { return was_idle(absent.at(center)) && !idle_units_share; };
   solver::PerCenter<grid::Grid> grids;
   for (const auto& [center, last] : absent) {
-    join_to_present(center, last, present, grids[center] = network_of(last, physics.slack, restated, capacitors));
+    grid::Grid& grid = grids[center] = network_of(last, physics.slack, restated, capacitors);
+    if (stops_sharing(center)) {
+      hold_at_schedule(grid);
+    }
+    join_to_present(center, last, present, grid);
   }
   join_to_each_other(solution, grids);
   solver::PerCenter<peer::Outline> outlines = present;
@@ -266,10 +281,14 @@ StandIns stand_ins(const solver::PerCenter<peer::LastEquivalent>& absent,
     stand_in.outline = stand_in.area_case->outline();
     state_as_neighbours_do(present, absent.at(center).base().shared_circuits(), stand_in.outline);
     keep_dead(solution, stand_in.outline);
-    stand_in.outline.set_lacks_slack(absent.at(center).base().all_share_slack());
-    stand_in.headroom = headroom_of(absent.at(center).equivalent());
+    all_lack_slack = all_lack_slack && (stand_in.outline.lacks_slack() || was_idle(absent.at(center)));
+    stand_in.outline.set_lacks_slack(was_idle(absent.at(center)));
+    if (!stops_sharing(center)) {
+      stand_in.headroom = headroom_of(absent.at(center).equivalent());
+    }
     outlines[center] = stand_in.outline;
   }
+  require(idle_units_share || !all_lack_slack, "the equivalents tell how idle units share the slack");
   std::vector<peer::Island> to_confirm;
   if (physics.slack == SlackRule::reference) {
     for (const solver::Part& part : solver::parts_of(outlines, {})) {

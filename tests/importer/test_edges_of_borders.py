@@ -6,7 +6,7 @@ import pytest
 from founding import founded, submitted
 from open_bugs import open_bug, promised
 from raw_records import network, raw, rawx
-from studying import HEADER, done
+from studying import HEADER, ask, done, outcome
 from test_far_ends import pair
 from test_files_that_end_at_the_border import own_files
 from test_idle_members import IDLE, chain, outputs_mw
@@ -43,7 +43,7 @@ def promise_publication(program, folder, far_deg, island_runs):
     promised(ended["state"] == "published", f"it is refused as {ended['reason']}")
 
 
-@pytest.mark.parametrize("far_deg", cases(open_bug("idle-members-are-refused-by-rounding"), 5.7392, 5.7391))
+@pytest.mark.parametrize("far_deg", [5.7392, 5.7391])
 def test_idle_members_are_solved_however_their_file_is_rounded(program, tmp_path, far_deg):
     promise_publication(program, tmp_path, far_deg, island_runs=0)
 
@@ -53,7 +53,7 @@ def test_they_are_solved_beside_an_island_with_its_own_unit(program, tmp_path):
     promise_publication(program, tmp_path, 5.7391, island_runs=1)
 
 
-@pytest.mark.parametrize("absent", cases(open_bug("advisory-keeps-idle-units-sharing"), ["east"], []))
+@pytest.mark.parametrize("absent", [["east"], []])
 def test_a_unit_that_starts_takes_the_slack_from_idle_ones(program, tmp_path, absent):
     content = chain(*IDLE)
     with own_files(program, tmp_path, dict.fromkeys(MEMBERS, content)) as centers:
@@ -62,6 +62,18 @@ def test_a_unit_that_starts_takes_the_slack_from_idle_ones(program, tmp_path, ab
         study = done(west, snapshot=1, absent=absent, changes=HEADER + "gen,B1-G1,pg,1\n")["study"]
         [mw] = outputs_mw(west.get(f"/v1/studies/{study}/area"))
     promised(mw == pytest.approx(12.84, abs=0.1), f"it makes {mw:.2f} of 12.84 MW")
+
+
+def test_no_estimate_is_made_if_the_last_unit_that_produces_stops(program, tmp_path):
+    """The equivalent does not show the idle units that would then share the slack."""
+    content = chain("ibus=1 pg=1 pt=100", "ibus=2 pg=0 pt=300")
+    with own_files(program, tmp_path, dict.fromkeys(MEMBERS, content)) as centers:
+        assert first_outcome(centers, content)["state"] == "published"
+        west = centers["west"][0]
+        stop = HEADER + "gen,B1-G1,status,0\n"
+        done(west, snapshot=1, changes=stop)
+        ended = outcome(west, ask(west, snapshot=1, absent=["east"], changes=stop))
+    assert (ended["state"], ended["reason"]) == ("failed", "no_equivalent")
 
 
 def promise_one_model(watcher, suffix, exports):

@@ -24,6 +24,9 @@ constexpr std::uint32_t most_base_decades = 5;
 /// Files also write "no limit" as the largest number there is. A unit of this weight takes all of the slack just as
 /// well, and the sums of such weights stay within single precision.
 constexpr double greatest_weight_pu = 1e18;
+/// Idle units may go so far below PMIN. The rounded voltages of a solved file leave a surplus as often as a deficit.
+constexpr double rounding_share_of_pmax = 1e-4;
+constexpr double most_rounding_pu = 4e-4;
 
 Complex series_admittance(const grid::Circuit& circuit, const Network& network) {
   const double least_pu = least_impedance_of(network);
@@ -221,6 +224,9 @@ Unit unit_of(const grid::Generator& generator, grid::BusType type, double base_m
     }
     unit.room_up = std::max(generator.pmax_mw - generator.pg_mw, 0.0) / base_mva;
     unit.room_down = std::max(generator.pg_mw - generator.pmin_mw, 0.0) / base_mva;
+    if (generator.always_shares) {
+      unit.room_down = std::max(unit.room_down, std::min(rounding_share_of_pmax * unit.weight, most_rounding_pu));
+    }
   }
   // The least weight keeps a case with no scheduled power solvable.
   unit.spread = std::max(unit.scheduled.real(), 1e-3);
