@@ -350,10 +350,12 @@
 - [A comma still split a number](files/comma-still-splits-a-number.md)
 - [A compensator that regulates a line's reactive flow is given that flow as its own output](files/compensator-takes-a-flow-target-as-its-output.md)
 - [A statement sheds more than it names](files/con-amount-follows-the-imported-load.md)
+- [A `.con` change of load counts a load behind an open breaker](files/con-change-counts-a-dark-load.md)
 - [A change in MW was shared with units that are off](files/con-change-is-shared-with-units-that-are-off.md)
 - [A change of load misses a negative load](files/con-change-misses-a-negative-load.md): A `.con` change in MW never makes a negative load more negative. At a bus with loads of 100 and -80 MW, an increase of 30 MW adds 150.
 - [A plant that a list set to 0 MW stayed at its PMIN](files/con-generation-set-to-zero-stays-at-pmin.md)
 - [An increase ignores the loads that a study switches](files/con-increase-ignores-a-studys-switching.md)
+- [A `.con` list with 17 moves is refused](files/con-list-of-17-moves-is-refused.md)
 - [A `.con` list stayed as it was worked out for the first export](files/con-list-stays-as-in-the-first-export.md)
 - [A move ignores the loads that a study switches](files/con-move-ignores-a-studys-switching.md)
 - [`MOVE` lost the load's reactive power](files/con-move-loses-the-reactive-load.md)
@@ -390,6 +392,7 @@
 - [The first of two joined files was dropped](files/first-of-two-joined-files-dropped.md)
 - [Equivalent injections, and units that the file excludes from balancing, take the slack](files/fixed-injections-take-the-slack.md)
 - [One missing row in a CGMES tap table puts the phase shifter at 0°](files/gap-in-a-tap-table-zeroes-the-phase-shifter.md)
+- [A gap in an SV invents the flow to a non-member](files/gap-in-an-sv-invents-a-flow.md)
 - [A MAT file of version 7.3 with many names is refused](files/hdf5-mat-file-with-many-names-refused.md)
 - [The identifiers 007 and 7 collided](files/identifiers-007-and-7-collide.md)
 - [Idle members are refused if their file is rounded the wrong way](files/idle-members-are-refused-by-rounding.md)
@@ -602,6 +605,7 @@
 - [A growth stopped a center until its history was copied](ledger/growth-stops-a-center-until-its-history-is-copied.md)
 - [A growth waited for one dead replica](ledger/growth-waits-for-one-dead-replica.md)
 - [A held approval waited for a replica that could not start](ledger/held-approval-waits-for-a-replica-that-cannot-start.md)
+- [The last founder's start shuts out a replica that is rolling back](ledger/last-founder-shuts-out-a-rollback.md)
 - [Leads on starts and health that were ruled out](ledger/leads-on-starts-and-health.md)
 - [A center that had left went on serving](ledger/leaver-goes-on-serving.md)
 - [A center that was down when it left went on serving](ledger/leaver-that-was-down-goes-on-serving.md)

@@ -1,0 +1,45 @@
+"""With `--area`, a CGMES export lacks voltages that the flow to a non-member needs."""
+
+import pytest
+from cgmes_case import of, packed, valley
+from founding import founded, own_flows, submitted
+from open_bugs import open_bug, promised
+from test_namesakes_and_mixed_loads import control, trigger
+
+ANGLES = {"Peak": 0, "Glen": -2, "Dyke": -4}
+
+
+def export(parts=(), solved=ANGLES):
+    """Dyke is the other area's, and takes 184 MW."""
+    case = valley(2, nodes=False)
+    case.country = "NL"
+    case.add("GeographicalRegion", "NL")
+    case.add("SubGeographicalRegion", "NL-west", of("SubGeographicalRegion", Region="#NL"))
+    case.place("Dyke").load("Pumps", "Dyke", 184).line("Out", "Glen", "Dyke")
+    for place in solved:
+        voltage = of("SvVoltage", TopologicalNode=f"#{place}", v=400, angle=ANGLES[place])
+        case.add("SvVoltage", f"{place}-sv", voltage, part="SV")
+    return packed(case.files(*parts))
+
+
+def require_right_or_refused(program, folder, content):
+    (first := folder / "first.zip").write_bytes(export())
+    with founded(program, folder, {"west": first}, by_area=True) as centers:
+        if "refused" not in (verdict := centers["west"][1].take("1.zip", content)):
+            submitted(verdict)
+            mw, _ = own_flows(centers, 1)["Out"]
+            promised(mw == pytest.approx(184, abs=2), f"the tie carries {mw:.0f} MW")
+
+
+@pytest.mark.parametrize(
+    "solved", [trigger(["Peak", "Glen"], bug=open_bug("gap-in-an-sv-invents-a-flow")), control(ANGLES)]
+)
+def test_an_sv_lacks_the_far_end(program, tmp_path, solved):
+    require_right_or_refused(program, tmp_path, export(["SSH", "SV"], solved))
+
+
+@pytest.mark.parametrize(
+    "parts", [trigger(["EQ", "TP", "SSH"], bug=open_bug("gap-in-an-sv-invents-a-flow")), control(["TP", "SSH"])]
+)
+def test_an_export_lacks_its_sv(program, tmp_path, parts):
+    require_right_or_refused(program, tmp_path, export(parts))
