@@ -20,3 +20,6 @@ Other models read the tests that are new since c6fd42d for states that they assu
 | `test_a_backup_from_before_a_siblings_move_needs_no_absent_replica` | That a poll every 3 s has come within 4 s | It then has that poll made, and waits for it |
 | `test_a_try_that_one_of_our_clients_gave_up_passes_no_later_registration` | That the read of ranks gets no 503, after which the client would write elsewhere | The proxy tries again |
 | `test_a_quiet_follower_is_told_when_every_center_has_gone_back` | That a start of six replicas takes fewer places in the ledger than three lost snapshots did. It took one or two, and with three this expected failure would have passed | Thirty more snapshots are lost, and it waits until the new ledger is longer than the old |
+
+`test_it_is_called_expired` assumed that the siblings had removed the expired file when the archive was given up. One that had not gave the file back, and the
+read rightly got 200 for good. It failed 5 times of 5 on a crowded machine, and now waits for the siblings. Its assertions and limits are as before.
