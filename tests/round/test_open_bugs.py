@@ -28,7 +28,7 @@ def test_a_rush_of_lagging_feeds_publishes_the_newest():
 
 @open_bug("rush-blames-a-running-center", is_race=True)
 def test_a_rush_names_no_running_center():
-    """Only about one seed in fifteen shows it."""
+    """Only about one seed in fifty shows it."""
     simulate("OpenLoadBug", "ARushNamesNoRunningCenter", "the wrong centers are named")
 
 

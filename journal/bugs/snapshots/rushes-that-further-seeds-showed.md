@@ -18,6 +18,7 @@ outages, and 21 to 43 are refused as `late` in the base case.
 | 18 | 2 | 2 |
 
 **The blame.** With seed 1 and feeds in step, center 9 dies 0.4 s into the rush. Snapshots 5, 6 and 8 also name center 19,
-which runs. Fourteen other runs name only center 9.
+which runs. Fourteen other runs name only center 9. Since `ba61580f` that seed passes, but the fault is not cured: of seeds 1 to 58,
+seed 37 names center 6. So the test now begins there.
 
 **Tests.** Two in `tests/round/test_open_bugs.py`, which are expected to fail. The second is too rare to be strict.

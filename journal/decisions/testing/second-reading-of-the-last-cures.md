@@ -40,6 +40,8 @@ the rounds that one step starts together, and the audit then faulted all six, as
 | A lone refusal for the data is an open bug again | Its scene is unchanged, and strict |
 | A center of a pair must be refused the move of one of its two replicas | Another demand, since no quorum is left to approve that move. The refusal must change nothing, and its advice must lead to the move |
 | Moved loads, flows to non-members and ties that open at one end | Stricter. The scenes stay, and more values are compared |
+| Two tests of skipped IDs became `Withholding.EndsSoon…`, in `ba61580f` | Yes, by reading. Their pauses now end the withholding, so they proved nothing. Both feeds stay, and the limit is a third of the deadline, from two fifths and one fifth. The bug took three quarters |
+| An advisory study among many centers may take 40 s, from 6, in `ba61580f` | Yes. The bug waits for the deadline of 120 s, and the simulator demands the announcements within 3 s |
 
 ## Chance
 
