@@ -14,8 +14,9 @@ Each row was committed before its run began. After a cure, the next run takes a 
 | 4 | 914,000,000 | 924,000,000 | 140,000 |
 | 5 | 915,000,000 | 925,000,000 | 150,000 |
 | 6 | 916,000,000 | 926,000,000 | 160,000 |
+| 7 | 917,000,000 | 927,000,000 | 170,000 |
 
-Run 6 also has 3,000 `--named` models from 945,000,000.
+Run 6 also has 3,000 `--named` models from 945,000,000, and run 7 from 947,000,000.
 
 ## What was run
 
