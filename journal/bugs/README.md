@@ -20,12 +20,12 @@
 - [Empty disks that started first passed for sound ones](backups/copied-ledgers-pass-for-sound-disks.md)
 - [A replaced machine copied nothing that had expired in its archive](backups/emptied-replica-copies-no-expired-archive.md)
 - [Empty disks ended the wait for their sibling's backup](backups/empty-disks-end-the-wait-for-their-backup.md)
-- [An empty disk copies the detail of erased solutions](backups/erased-solutions-detail-returns-for-good.md): Open. A lone replica's notes outlive the solutions.
+- [An empty disk copies the detail of erased solutions](backups/erased-solutions-detail-returns-for-good.md)
 - [What had expired in an archive was not brought back](backups/expired-archive-is-not-copied-back.md)
 - [Expired detail outlasted every limit](backups/expired-detail-outlasts-every-limit.md)
 - [Archived files without a record were never copied](backups/files-without-a-record-are-never-copied.md)
 - [A center that grew from one replica copied no expired detail](backups/grown-center-copies-no-expired-detail.md)
-- [Expired detail fills a newcomer's disk](backups/growth-fills-the-new-disk-with-expired-detail.md): Open. It is copied to the last free byte.
+- [Expired detail fills a newcomer's disk](backups/growth-fills-the-new-disk-with-expired-detail.md)
 - [A replica was healthy just after losing its archive](backups/healthy-just-after-losing-its-archive.md)
 - [A restored center is healthy while one archive has its history](backups/healthy-while-one-archive-has-the-history.md)
 - [A replaced machine was healthy without the last expired copy](backups/healthy-without-the-last-expired-copy.md)

@@ -4,6 +4,7 @@ namespace tieline::store {
 namespace {
 
 constexpr std::size_t erasures_per_sweep = 256;
+constexpr std::uint64_t most_room_for_new_solutions = std::uint64_t{1} << 30;
 
 }  // namespace
 
@@ -36,8 +37,9 @@ void BlobIndex::relink(const std::string& record, const References& before, cons
       // Its file may be here even if it was never referred to: a crash can keep a blob and lose its record.
       discard_if_unused(digest);
     }
-    // Its solution is erased. If the archive has the file, it is spared again.
-    if (after.live.empty() && !before.live.empty()) {
+    // Its solution is erased. If the archive has the file, it is spared again. A new disk may never have seen the
+    // solution kept, but reads the notes of spared files and the erasures in the order in which they happened.
+    if (after.live.empty() && (!before.live.empty() || !before.expired.contains(digest))) {
       let_expire({"", digest});
     }
   }
@@ -162,6 +164,16 @@ bool BlobIndex::let_expire(const Want& want) {
   save(want.digest, blob);
   release(want);
   return true;
+}
+
+bool BlobIndex::must_wait_for_room(const Digest& digest) const {
+  if (!is_only_spared(state(digest))) {
+    return false;
+  }
+  // Without an archive, all solutions may have yet to be copied here.
+  const std::uint64_t solutions = rows_.read<center::StoreHead>(Table::head, "").solution_bytes();
+  const std::uint64_t left_free = std::min(solutions, most_room_for_new_solutions) + (has_archive() ? 0 : solutions);
+  return !rows_.has_room(left_free / 2);  // Rows take twice their size.
 }
 
 std::vector<Want> BlobIndex::wants(std::string_view after, std::size_t limit) const {

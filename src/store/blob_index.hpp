@@ -73,6 +73,8 @@ class BlobIndex {
   bool want_spared(std::string_view digests);
   /// A blob that was only spared has expired after all. False for any other.
   bool let_expire(const Want& want);
+  /// No limit reaches a blob that is only spared, so its copy must not take the room that solutions need.
+  [[nodiscard]] bool must_wait_for_room(const Digest& digest) const;
 
   /// Up to `limit` wants with keys above `after`.
   [[nodiscard]] std::vector<Want> wants(std::string_view after, std::size_t limit) const;

@@ -246,7 +246,7 @@ bool CatchUp::can_go_without(const Want& want, const Finder::Found& found) {
   if (is_only_spared(parts_.blob_index.state(want.digest))) {
     // No vote rests on it, so the replica serves. But the next disk to be replaced may have the last copy.
     awaits_spared_ = awaits_spared_ || found.lacking.size() < context_.siblings.size();
-    lacks_room_ = lacks_room_ || found.refused;
+    lacks_room_ = lacks_room_ || found.refused || found.waits_for_room;
     return !found.refused || !context_.healthy;  // A full disk need not fetch all the others too.
   }
   if (found.refused) {

@@ -90,6 +90,18 @@ void Finder::copy(const Want& want, std::function<void(bool, const Found&)> done
     done(true, {});
     return;
   }
+  if (!context_.siblings.empty() && blob_index_.must_wait_for_room(want.digest)) {
+    blob_index_.read(want.digest, [this, want, done = std::move(done)](const Disk::Read& read) {
+      if (read.blob && !blob_index_.close(want)) {
+        store(want, *read.blob, done);  // It has a file here already.
+        return;
+      }
+      Found outcome;
+      outcome.waits_for_room = !blob_index_.close(want);
+      done(!outcome.waits_for_room, outcome);
+    });
+    return;
+  }
   if (const auto kept = std::ranges::find(refused_, want.digest, &Blob::digest); kept != refused_.end()) {
     store(want, *kept, std::move(done));
     return;

@@ -20,6 +20,7 @@ class Finder {
     std::set<std::uint32_t> out_of_reach;  ///< Those that have a file, or an archive, which they cannot read now.
     std::size_t archived_at = 0;           ///< How many of those have it in an archive.
     bool refused = false;                  ///< It was found, but this disk did not take the copy.
+    bool waits_for_room = false;           ///< No sibling was asked. Other blobs may still fit.
   };
   using Done = std::function<void(const Found&)>;
   /// Upkeep asks the siblings that are connected, and is patient. A read will not be tried again here, so it also asks

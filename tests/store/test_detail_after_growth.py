@@ -1,6 +1,7 @@
 """A lone replica has detail that has expired in its archive, and its center grows."""
 
 import shutil
+import subprocess
 from pathlib import Path
 
 import pytest
@@ -40,7 +41,6 @@ def spare_the_first(federation, lone, folder):
     return names(folder.glob("archive-0/blobs/*/*")) - names(lone.blobs())
 
 
-@open_bug("erased-solutions-detail-returns-for-good")
 def test_an_empty_disk_keeps_no_detail_of_an_erased_solution(program, tmp_path):
     with deploy(program, tmp_path, "--replicas", 1).running() as federation:
         archived = spare_the_first(federation, federation.replicas[0], tmp_path)
@@ -77,7 +77,6 @@ def test_a_newcomer_has_the_detail_once_it_runs_this_program(program, released, 
         promised(within(limit_s, lambda: archived <= names(new.blobs())), "one archive has the only copy")
 
 
-@open_bug("growth-fills-the-new-disk-with-expired-detail", is_race=True)
 @in_namespaces
 def test_expired_detail_leaves_a_newcomer_room_for_snapshots(program, tmp_path):
     study = synth(program, tmp_path, "--areas 2 --buses 1000 --ties 30 --contingencies 1000")
@@ -108,3 +107,9 @@ def test_expired_detail_leaves_a_newcomer_room_for_snapshots(program, tmp_path):
         wait_until(has_stopped_copying, "it has copied what it has room for")
         statuses = {lone.try_submit(snapshot, now(), readings(snapshot), PATIENCE_S) for snapshot in range(61, 64)}
         promised(507 not in statuses, "its center takes no submission")
+
+        archived = names(tmp_path.glob("archive-0/blobs/*/*"))
+        assert not new.is_healthy(), "one archive has the only copy of some"
+        subprocess.run(["mount", "-o", "remount,size=64m", Path(new.data_dir).parent], check=True)
+        wait_until(new.is_healthy, "it has room for the rest")
+        assert archived <= names(new.blobs())
