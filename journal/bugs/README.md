@@ -517,6 +517,7 @@
 - [A step of a tie's second ratio registers a model](files/ties-second-ratio-registers-a-model.md)
 - [A transformer that ends at a boundary point loses its phase shift and its ratio](files/transformer-at-a-boundary-loses-its-taps.md)
 - [Two transformers with one identifier were refused](files/transformers-with-one-identifier-are-refused.md)
+- [One of two transformers is dropped if they are written from opposite ends](files/turned-twin-transformer-is-dropped.md)
 - [Opening a twin tie registers a model](files/twin-tie-registers-a-model.md)
 - [Of two SSHs in one export, one gives the time and the other the readings](files/two-sshs-of-one-owner-are-mixed.md)
 - [UCTE's names are not kept as labels](files/ucte-names-are-not-kept-as-labels.md)

@@ -7,7 +7,7 @@ from founding import founded, submitted
 from open_bugs import open_bug, promised
 from raw_records import network, raw, rawx
 from studying import HEADER, ask, done, outcome
-from test_far_ends import pair
+from test_far_ends import loadings, pair
 from test_files_that_end_at_the_border import own_files
 from test_idle_members import IDLE, chain, outputs_mw
 
@@ -76,37 +76,63 @@ def test_no_estimate_is_made_if_the_last_unit_that_produces_stops(program, tmp_p
     assert (ended["state"], ended["reason"]) == ("failed", "no_equivalent")
 
 
-def promise_one_model(watcher, suffix, exports):
-    models = {submitted(watcher.take(f"{cycle}.{suffix}", each))[1] for cycle, each in enumerate(exports, 1)}
-    promised(len(models) == 1, "a step of the tap registers a model")
+def assessed(centers, exports):
+    """The models that the exports took, and the last one's flows and loadings."""
+    models = set()
+    for cycle, export in enumerate(exports, 1):
+        name = f"{cycle}{export.suffix}"
+        models |= {submitted(watcher.take(name, export.read_bytes()))[1] for _, watcher in centers.values()}
+        assert all(replica.outcome(cycle)["state"] == "published" for replica, _ in centers.values())
+    areas = [replica.get(f"/v1/solutions/{len(exports)}/area") for replica, _ in centers.values()]
+    rows = [row for area in areas for row in area["branches"] + area["ties"]]
+    return models, [row[key] for row in rows for key in row if key.endswith(("_mw", "_mvar"))], loadings(*areas)
 
 
-@pytest.mark.parametrize("ratio", cases(open_bug("ties-second-ratio-registers-a-model"), "windv2", "windv1"))
-def test_a_raw_ties_ratio_needs_no_model(program, tmp_path, ratio):
-    exports = [pair({"transformer": [f"ibus=2 jbus=1 x1_2=0.1 {ratio}={each}"]}) for each in (1.01, 1.02)]
-    with own_files(program, tmp_path, {"solo": exports[0]}) as centers:
-        promise_one_model(centers["solo"][1], "raw", exports)
+def check_one_model_each(program, folder, members, exports):
+    """The last export is judged as on a model of its own."""
+    with founded(program, folder / "kept", dict.fromkeys(members, exports[0]), by_area=True) as centers:
+        models, flows, loaded = assessed(centers, exports)
+    assert len(models) == len(members)
+    with founded(program, folder / "fresh", dict.fromkeys(members, exports[-1]), by_area=True) as centers:
+        _, fresh_flows, fresh_loaded = assessed(centers, exports[-1:])
+    # The far shunt stays that of the first position, which is up to a fifth of its 0.15 MVA off.
+    assert flows and flows == pytest.approx(fresh_flows, abs=0.03)
+    assert loaded and loaded == pytest.approx(fresh_loaded, rel=1e-4)
+
+
+@pytest.mark.parametrize("members", [["solo"], MEMBERS], ids=len)
+@pytest.mark.parametrize("ratio", ["windv2", "windv1"])
+def test_a_raw_ties_ratio_needs_no_model(program, tmp_path, ratio, members):
+    files = [tmp_path / f"{each}.raw" for each in (1.01, 1.05)]
+    for file in files:
+        file.write_bytes(pair({"transformer": [f"ibus=2 jbus=1 x1_2=0.1 wdg1rate1=5 {ratio}={file.stem}"]}))
+    check_one_model_each(program, tmp_path, members, files)
 
 
 WRITE_ZONES = """
 import sys, pandapower as pp
-for position in (1, 2):
+for position in (1, 9):
     net = pp.create_empty_network()
     pp.create_buses(net, 2, [380, 110], zone=[1, 2])
     pp.create_ext_grid(net, 0)
-    pp.create_load(net, 1, 200)
+    pp.create_load(net, 1, 350)
+    pp.create_gen(net, 1, 10, min_p_mw=0, max_p_mw=20)
     tap = dict(tap_side="lv", tap_neutral=0, tap_step_percent=1.25, tap_pos=position, tap_changer_type="Ratio")
     pp.create_transformer_from_parameters(net, 0, 1, 300, 380, 110, 0.3, 14, 100, 0.1, **tap)
+    pp.runpp(net, numba=False)
     pp.to_json(net, f"{sys.argv[1]}/{position}.json")
 """
 
 
-@open_bug("far-shunt-registers-a-model-at-each-tap-step")
-def test_a_pandapower_ties_tap_needs_no_model(program, tmp_path):
+@pytest.mark.parametrize("members", [["solo"], MEMBERS], ids=len)
+def test_a_pandapower_ties_tap_needs_no_model(program, tmp_path, members):
     subprocess.run([program.importers_python, "-c", WRITE_ZONES, tmp_path], check=True)
-    files = [tmp_path / f"{position}.json" for position in (1, 2)]
-    with founded(program, tmp_path, {"solo": files[0]}, by_area=True) as centers:
-        promise_one_model(centers["solo"][1], "json", [file.read_bytes() for file in files])
+    check_one_model_each(program, tmp_path, members, [tmp_path / f"{position}.json" for position in (1, 9)])
+
+
+def test_transformers_of_one_circuit_are_both_kept_when_written_from_opposite_ends(read):
+    model = read(pair({"transformer": ["ibus=2 jbus=1 x1_2=0.1", "ibus=1 jbus=2 x1_2=0.2"]}))
+    assert sorted(float(row["x_pu"]) for row in model.rows("branch")) == pytest.approx([0.1, 0.2])
 
 
 @pytest.mark.parametrize(

@@ -69,6 +69,8 @@ class Model:
     """The only one that will be kept, if any."""
     fixed_ties: tuple[str, ...] = ()
     """The closed ties whose flow comes from the file's voltages, since the charter does not pair them."""
+    far_ratios: dict[str, complex] = field(default_factory=dict)
+    """By tie, the ratio of the neighbour's half. This half's impedance may follow it."""
     gauges: int = 0
     """So many of the last branches only bear the limits of switches."""
     ready: frozenset[str] = frozenset()

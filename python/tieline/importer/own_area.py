@@ -199,6 +199,7 @@ def _cut_branches(model: Model, inside: Any, options: Options, former: Mapping[s
         what = "ties that carry no real flow unless a member has their other half, since the file holds no solution"
         model.remarks += listed(what, branches.name[cut & branches.status])
     flow = np.where(arrives, -flow, flow)
+    model.far_ratios = dict(zip(branches.name[arrives], ratios[arrives], strict=True))
     if model.count("tap"):
         taps, steps = model["tap"], model["tap_step"]
         varies = (steps[["r_factor", "x_factor"]] - 1).abs().max(axis=1) > 1e-9

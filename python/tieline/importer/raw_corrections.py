@@ -5,7 +5,7 @@ from __future__ import annotations
 import numpy as np
 import pandas as pd
 
-from tieline.importer.raw_case import BUS_FIELDS, LOAD_BUS, PLANT_BUS, RATES, TITLES, Case, key_of
+from tieline.importer.raw_case import BUS_FIELDS, LOAD_BUS, PLANT_BUS, RATES, TITLES, Case, key_of, titles_of
 from tieline.importer.raw_controls import MOVES_RATIO
 from tieline.importer.raw_fields import fields_read
 from tieline.importer.refusal import BadInput, listed, refuse
@@ -68,10 +68,12 @@ def _restate_switching_devices(case: Case) -> None:
 
 def _tell_circuits_apart(case: Case) -> None:
     """Converted cases give parallel branches one circuit identifier."""
-    lines = case["acline"]
+    lines, wholes = case["acline"], case["transformer"]
+    # PowSyBl would keep only one of two transformers, whichever end they are written from.
+    turned = wholes.assign(ibus=np.minimum(wholes.ibus, wholes.jbus), jbus=np.maximum(wholes.ibus, wholes.jbus))
     places = {
         "acline": [np.minimum(lines.ibus, lines.jbus), np.maximum(lines.ibus, lines.jbus), lines.ckt.map(str.strip)],
-        "transformer": [case["transformer"].title],
+        "transformer": [wholes.title.where(wholes.kbus != 0, titles_of(turned, TITLES["transformer"]))],
     }
     for kind, place in places.items():
         earlier = (rows := case[kind]).groupby(place).cumcount()

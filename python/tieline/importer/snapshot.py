@@ -10,7 +10,7 @@ import pandas as pd
 
 from tieline.importer.balance import ratios_and_factors
 from tieline.importer.graph import joined_by
-from tieline.importer.model import POOLED, Model
+from tieline.importer.model import FAR_SHUNT, POOLED, Model
 from tieline.importer.open_ends import rows_for_open_ends
 from tieline.importer.powsybl.details import SHARES
 
@@ -49,7 +49,9 @@ def _equipment(model: Model, table: str, is_tapped: Any, is_upgraded: bool) -> p
     state = START + REFERENCE if table == "bus" else list(FIELDS.get(table, ()))
     rows = model.stated(table).drop(columns=state, errors="ignore")
     if table == "branch":
-        rows = rows.drop(columns="open_end", errors="ignore").join(model[table][CIRCUIT][~is_tapped])
+        # No snapshot states a far shunt. It moves no voltage, and only magnetising current follows a ratio.
+        circuits = model[table].filter([*CIRCUIT, *FAR_SHUNT])
+        rows = rows.drop(columns=["open_end", *FAR_SHUNT], errors="ignore").join(circuits[~is_tapped])
     if table == "gen":
         rows = rows.join(model[table][list(POOLED.values())])
     if table == "load" and not is_upgraded:
@@ -61,7 +63,9 @@ def changed_equipment(model: Model, later: Model, is_upgraded: bool = False) -> 
     """The tables with a difference that no snapshot can state, apart from the reference."""
     is_tapped = np.zeros(model.count("branch"), bool)
     if is_upgraded and model.count("branch") == later.count("branch"):
+        moved = {name for name, _ in model.far_ratios.items() ^ later.far_ratios.items()}
         is_tapped = ratios_and_factors(model)[0] != ratios_and_factors(later)[0]
+        is_tapped |= model["branch"].name.isin(moved).to_numpy()
 
     def equipment(of: Model, table: str) -> pd.DataFrame:
         return _equipment(of, table, is_tapped, is_upgraded)
