@@ -3,8 +3,6 @@
 import pytest
 from cgmes_case import of, packed, valley
 from founding import founded, own_flows, submitted
-from open_bugs import open_bug, promised
-from test_namesakes_and_mixed_loads import control, trigger
 
 ANGLES = {"Peak": 0, "Glen": -2, "Dyke": -4}
 
@@ -28,18 +26,14 @@ def require_right_or_refused(program, folder, content):
         if "refused" not in (verdict := centers["west"][1].take("1.zip", content)):
             submitted(verdict)
             mw, _ = own_flows(centers, 1)["Out"]
-            promised(mw == pytest.approx(184, abs=2), f"the tie carries {mw:.0f} MW")
+            assert mw == pytest.approx(184, abs=2)
 
 
-@pytest.mark.parametrize(
-    "solved", [trigger(["Peak", "Glen"], bug=open_bug("gap-in-an-sv-invents-a-flow")), control(ANGLES)]
-)
+@pytest.mark.parametrize("solved", [["Peak", "Glen"], ["Peak", "Dyke"], ANGLES])
 def test_an_sv_lacks_the_far_end(program, tmp_path, solved):
     require_right_or_refused(program, tmp_path, export(["SSH", "SV"], solved))
 
 
-@pytest.mark.parametrize(
-    "parts", [trigger(["EQ", "TP", "SSH"], bug=open_bug("gap-in-an-sv-invents-a-flow")), control(["TP", "SSH"])]
-)
+@pytest.mark.parametrize("parts", [["EQ", "TP", "SSH"], ["TP", "SSH"]])
 def test_an_export_lacks_its_sv(program, tmp_path, parts):
     require_right_or_refused(program, tmp_path, export(parts))

@@ -26,11 +26,13 @@ def test_moved_load_arrives_beside_an_open_bay(program, tmp_path, status):
     promised(mw == pytest.approx(170, abs=0.1), f"{mw - 100:.0f} of 70 MW arrive")
 
 
-@pytest.mark.parametrize("count", [trigger(17, bug=open_bug("con-list-of-17-moves-is-refused")), control(16)])
+@pytest.mark.parametrize("count", [16, 17, 200])
 def test_a_list_may_have_many_moves(program, tmp_path, count):
     (network_file := tmp_path / "case.raw").write_bytes(raw(FEEDERS))
     outages = "".join(f"CONTINGENCY C{number}\n{MOVE}\nEND\n" for number in range(count))
     (listed := tmp_path / "list.con").write_text(f"{outages}END\n")
     result = program.run("import", network_file, tmp_path / "study", "--outages", listed)
-    promised("not understood" not in result.stderr, result.stderr)
     assert result.returncode == 0, result.stderr
+    listed.write_text(f"{outages}SINGLE THING\nEND\n")
+    refusal = program.run("import", network_file, tmp_path / "other", "--outages", listed)
+    assert (refusal.returncode, "SINGLE THING" in refusal.stderr) == (2, True), refusal.stderr

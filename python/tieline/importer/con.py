@@ -67,11 +67,15 @@ def _key(name: str) -> str:
 def _cases(path: Path, raw_case: Case | None) -> tuple[list[Any], list[str]]:
     """Also gives remarks."""
     lines = statements_in(path)
-    parsed = _parsed("".join(f"{for_powerio(line)}\n" for line in lines))
+    given = [f"{for_powerio(line)}\n" for line in lines]
+    parsed = _parsed("".join(given))
     data = parsed["value"]["data"]
     # Those inside an outage are judged with it.
     cases = list(data.get("cases", []))
     inner = tuple(each["text"].splitlines()[0] for case in cases for each in case.get("actions", []) if "text" in each)
+    if kept := {each.get("text") for case in cases for each in case.get("actions", [])} - {None}:
+        # PowerIO stops after 16 notes, and those on such statements would hide the others.
+        parsed = _parsed("".join("\n" if line.strip() in kept else line for line in given))
     findings = (finding["message"] for finding in parsed.get("diagnostics", []))
     refuse("statements that were not understood", (finding for finding in findings if not finding.endswith(inner)))
     statements = [line.upper().split() for line in lines if line]

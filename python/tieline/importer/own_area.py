@@ -198,8 +198,13 @@ def _cut_branches(model: Model, inside: Any, options: Options, former: Mapping[s
     if not model["bus"].va_deg.any():
         what = "ties that carry no real flow unless a member has their other half, since the file holds no solution"
         model.remarks += listed(what, branches.name[cut & branches.status])
-    flow = np.where(arrives, -flow, flow)
     model.far_ratios = dict(zip(branches.name[arrives], ratios[arrives], strict=True))
+    is_unsolved = model["bus"].name.isin(model.unsolved_buses).to_numpy()
+    has_gap = cut & branches.status & (is_unsolved[branches.from_bus] != is_unsolved[branches.to_bus])
+    model.half_solved_ties = tuple(branches.name[has_gap])
+    what = "ties that carry nothing unless a member has their other half, since one end has no voltage"
+    model.remarks += listed(what, model.half_solved_ties)
+    flow = np.where(has_gap, 0, np.where(arrives, -flow, flow))
     if model.count("tap"):
         taps, steps = model["tap"], model["tap_step"]
         varies = (steps[["r_factor", "x_factor"]] - 1).abs().max(axis=1) > 1e-9

@@ -138,7 +138,7 @@ class Export:
         )
         objects = equipment.objects.in_state(solved, hypothesis)
         is_solved = needs_voltages and _has_voltages(objects, brings_topology=bool(_of(profiles, "TP")))
-        is_lost = bool(earlier and earlier.was_solved and not is_solved and not _of(profiles, "EQ"))
+        is_lost = bool(earlier and earlier.was_solved and not is_solved and "EQ" not in changed)
 
         needs = {need for each in hypotheses for need in each.needs}
         is_linked = any(each.id in needs for each in _of(lasting, "EQ"))

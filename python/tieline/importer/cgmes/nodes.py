@@ -91,6 +91,7 @@ def start_buses(objects: Objects, layout: Layout, model: Model) -> None:
     state = state.where((state.vm_pu > 0) & np.isfinite(state).all(axis=1), axis=0)
     for group in (joined_by(model, model["switch"].status), layout.levels):
         state = state.fillna(state.groupby(group).transform("first"))
+    model.unsolved_buses = frozenset(buses.name[state.vm_pu.isna().to_numpy()])
     buses[["vm_pu", "va_deg"]] = state.fillna({"vm_pu": 1.0, "va_deg": 0.0})
 
 
