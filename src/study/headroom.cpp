@@ -22,6 +22,9 @@ struct Reserves {
     CenterId center{};
     std::optional<std::int32_t> generator;  ///< Its row, if it is one of this center's own,
     double output_mw = 0;                   ///< and its schedule.
+
+    /// By another center's, whose true end is not known.
+    [[nodiscard]] double most_given_mw(double slack) const { return end * slack > 0 ? share_mw * slack : 0; }
   };
 
   std::vector<Group> absent;
@@ -35,12 +38,10 @@ struct Reserves {
     constexpr double least_mw = 0.1;
     const double known_slack = std::clamp(slack, std::min(last_slack, 0.0), std::max(last_slack, 0.0));
     double unproved_mw = std::abs(given_mw(slack) - given_mw(known_slack));
-    double added_mw = given_mw(slack) - given_mw(last_slack);
+    double added_mw = added_by_others_mw(last_slack, slack);
     bool has_proof = slack > 0 && !lost.splits;
     for (auto group = present.begin(); unproved_mw > least_mw && group != present.end(); ++group) {
       if (!group->generator) {
-        const auto on_its_side = [&](double each) { return group->end * each > 0 ? each : 0; };
-        added_mw += group->share_mw * (on_its_side(slack) - on_its_side(last_slack));
         has_proof = has_proof && !lost(*group);
       } else if (group->end * slack > 0 && !lost(*group)) {
         const double spare_mw = group->share_mw * std::max(std::abs(group->end) - std::abs(slack), 0.0);
@@ -49,6 +50,39 @@ struct Reserves {
       }
     }
     return unproved_mw <= least_mw || (has_proof && added_mw < proved_mw);
+  }
+
+  [[nodiscard]] double added_by_others_mw(double from, double to) const {
+    double sum_mw = given_mw(to) - given_mw(from);
+    for (const Group& group : present) {
+      sum_mw += group.generator ? 0 : group.most_given_mw(to) - group.most_given_mw(from);
+    }
+    return sum_mw;
+  }
+
+  /// How much less the island draws after an outage of own units, which takes the slack `from` one value `to` another.
+  /// Nothing if one of them shares no slack.
+  [[nodiscard]] std::optional<double> fall_of_demand_mw(const grid::Outage& outage, double from, double to) const {
+    if (!shares_slack(outage)) {
+      return std::nullopt;
+    }
+    double fall_mw = -added_by_others_mw(from, to);
+    for (const Group& group : present) {
+      if (group.generator) {
+        const auto given = [&](double slack) {
+          return group.share_mw * std::clamp(slack, std::min(group.end, 0.0), std::max(group.end, 0.0));
+        };
+        // Each unit has two groups, one for each direction.
+        fall_mw += given(from) -
+                   (std::ranges::count(outage.generators, *group.generator) > 0 ? -group.output_mw / 2 : given(to));
+      }
+    }
+    return fall_mw;
+  }
+
+  [[nodiscard]] bool shares_slack(const grid::Outage& outage) const {
+    return std::ranges::all_of(
+        outage.generators, [&](std::int32_t row) { return std::ranges::count(present, row, &Group::generator) > 0; });
   }
 
   /// By the stand-ins.
@@ -156,39 +190,74 @@ std::map<std::uint32_t, Reserves> reserves_of(const Inputs& own, const peer::Stu
 
 /// The output that an outage of own units took from the latest solution, less all that the other own units could add.
 /// Nothing if it also took a unit that shares no slack, which may have drawn power.
-double proved_by(const grid::Outage& outage, const Reserves& island, double slack) {
+double proved_by(const grid::Outage& outage, const Reserves& island, double slack, double fall_of_demand_mw) {
   /// The network's losses may have fallen, and made up the rest.
   constexpr double least_share_replaced = 0.95;
-  const auto shares = [&](std::int32_t row) {
-    return std::ranges::count(island.present, row, &Reserves::Group::generator) > 0;
-  };
-  if (!std::ranges::all_of(outage.generators, shares)) {
+  if (!island.shares_slack(outage)) {
     return 0;
   }
-  double proved_mw = 0;
+  double lost_mw = 0;
+  double spare_mw = 0;
   for (std::size_t next = 0; next < island.present.size(); next += 2) {
     const Reserves::Group& up = island.present[next];
     const double moved = std::min(std::max(slack, island.present[next + 1].end), up.end);
-    proved_mw += std::ranges::count(outage.generators, up.generator.value()) > 0
-                     ? least_share_replaced * (up.output_mw + up.share_mw * moved)
-                     : -up.share_mw * (up.end - moved);
+    if (std::ranges::count(outage.generators, up.generator.value()) > 0) {
+      lost_mw += up.output_mw + up.share_mw * moved;
+    } else {
+      spare_mw += up.share_mw * (up.end - moved);
+    }
   }
-  return proved_mw;
+  return std::min(least_share_replaced * lost_mw, lost_mw - fall_of_demand_mw) - spare_mw;
+}
+
+double export_mw(const auto& solution, const peer::Island& island, CenterId self) {
+  double sum_mw = 0;
+  for (const peer::TieFlow& tie : solution.ties()) {
+    if (std::ranges::binary_search(island.ties(), tie.id())) {
+      sum_mw += (CenterId{tie.from_center()} == self ? tie.p_from_mw() : 0) +
+                (CenterId{tie.to_center()} == self ? tie.p_to_mw() : 0);
+    }
+  }
+  return sum_mw;
+}
+
+/// What the study has found, by which a proof is corrected.
+struct Findings {
+  std::map<std::uint32_t, double> base_slacks;
+  std::vector<OutageSlack> slacks;
+  std::map<std::uint64_t, Loss> losses;
+};
+
+/// By the key of each outage of own units that the study has solved in that island.
+std::map<std::uint64_t, double> falls_of_demand_mw(const Findings& found, std::uint32_t number,
+                                                   const Reserves& island) {
+  std::map<std::uint64_t, double> falls_mw;
+  for (const OutageSlack& each : found.slacks) {
+    if (const grid::Outage* outage = found.losses.at(each.key).own;
+        each.is_solved && each.island == number && outage != nullptr && !outage->generators.empty()) {
+      if (const auto fall_mw = island.fall_of_demand_mw(*outage, found.base_slacks.at(number), each.slack)) {
+        falls_mw[each.key] = *fall_mw;
+      }
+    }
+  }
+  return falls_mw;
 }
 
 /// What the other centers gave together says nothing of the absent ones, once a present one has other readings.
-void recall(const LastSolution& last, const peer::BaseResult& base, bool others_changed,
+void recall(const LastSolution& last, const peer::BaseResult& base, bool others_changed, const Findings& found,
             std::map<std::uint32_t, Reserves>& reserves) {
   std::map<std::uint32_t, Reserves> before;
-  std::vector<const grid::Outage*> replaced;
+  std::map<std::uint64_t, const grid::Outage*> replaced;
+  double yielding_load_mw = 0;
   if (last.inputs && !others_changed) {
     before = reserves_of(*last.inputs, {}, last.base, {});
+    yielding_load_mw = OwnNetwork(*last.inputs).yielding_load_mw();
     const solver::AreaSolver& solver = *last.inputs->solver;
     for (std::size_t place = 0; place < solver.keys().size(); ++place) {
       if (const grid::Outage& outage = solver.model().outages.at(place);
           !outage.generators.empty() && outage.further.empty() && outage.dc_lines.empty() &&
           last.plainly_solved.contains(solver.keys()[place])) {
-        replaced.push_back(&outage);
+        replaced[raw(solver.keys()[place])] = &outage;
       }
     }
   }
@@ -197,10 +266,18 @@ void recall(const LastSolution& last, const peer::BaseResult& base, bool others_
     for (auto& [place, now] : reserves) {
       const peer::Island& studied = base.islands(static_cast<int>(place));
       now.last_slack = overlap(island, studied) ? slack : now.last_slack;
-      if (std::ranges::equal(island.ties(), studied.ties())) {
-        for (const grid::Outage* outage : replaced) {
-          now.proved_mw = std::max(now.proved_mw, proved_by(*outage, before.at(number), slack));
-        }
+      if (replaced.empty() || !found.base_slacks.contains(place) ||
+          !std::ranges::equal(island.ties(), studied.ties())) {
+        continue;
+      }
+      // A unit that has reached its limit since is in no equivalent's slope. Only the ties show what it has given.
+      const CenterId self = last.inputs->solver->center();
+      const double drawn_mw = export_mw(last.assessment, island, self) - export_mw(base, studied, self);
+      const double spent_mw = std::max(drawn_mw - now.added_by_others_mw(slack, found.base_slacks.at(place)), 0.0);
+      const std::map<std::uint64_t, double> falls_mw = falls_of_demand_mw(found, place, now);
+      for (const auto& [key, outage] : replaced) {
+        const double fall_mw = falls_mw.contains(key) ? falls_mw.at(key) : yielding_load_mw;
+        now.proved_mw = std::max(now.proved_mw, proved_by(*outage, before.at(number), slack, fall_mw) - spent_mw);
       }
     }
   }
@@ -219,13 +296,15 @@ Doubts on_doubtful_headroom(const Inputs& own, const peer::StudyInputs& all, con
   Doubts doubts;
   if (own.solver->physics().slack == SlackRule::shared) {
     std::map<std::uint32_t, Reserves> reserves = reserves_of(own, all, base, others);
-    recall(last, base, last.have_others_changed(own, all), reserves);
-    for (const auto& [island, slack] : shared_base_slacks(record.results)) {
+    const Findings found{.base_slacks = shared_base_slacks(record.results),
+                         .slacks = outage_slacks(record.results, record.states, estimate),
+                         .losses = losses_of(*own.solver, estimate, record.results)};
+    recall(last, base, last.have_others_changed(own, all), found, reserves);
+    for (const auto& [island, slack] : found.base_slacks) {
       doubts.base_case |= !reserves.at(island).cover(slack, Loss());
     }
-    const std::map<std::uint64_t, Loss> losses = losses_of(*own.solver, estimate, record.results);
-    for (const OutageSlack& each : outage_slacks(record.results, record.states, estimate)) {
-      if (each.is_solved && !reserves.at(each.island).cover(each.slack, losses.at(each.key))) {
+    for (const OutageSlack& each : found.slacks) {
+      if (each.is_solved && !reserves.at(each.island).cover(each.slack, found.losses.at(each.key))) {
         doubts.stages.insert(each.key);
       }
     }

@@ -21,6 +21,14 @@ double OwnNetwork::tied_load_mw() const {
   return solver::stake_at(network_, tied).load_mw;
 }
 
+double OwnNetwork::yielding_load_mw() const {
+  double sum_mw = 0;
+  for (const grid::Bus& bus : grid_.buses) {
+    sum_mw += std::max(bus.gs_mw, 0.0) + std::max(bus.current_load_mva.real(), 0.0);
+  }
+  return sum_mw;
+}
+
 std::set<int> OwnNetwork::pieces_in(const peer::Island& island) const {
   std::set<int> inside;
   for (const grid::HalfTie& tie : grid_.ties) {

@@ -19,6 +19,8 @@ class OwnNetwork {
   [[nodiscard]] double base_mva() const { return network_.base_mva; }
   /// Of the buses that reach a tie.
   [[nodiscard]] double tied_load_mw() const;
+  /// What goes with the voltage, of all loads and shunts at 1 pu.
+  [[nodiscard]] double yielding_load_mw() const;
   /// The running generators that reach one of its ties.
   [[nodiscard]] std::vector<solver::Unit> units_in(const peer::Island& island) const;
   /// The lower bound that the finest survey gives for the largest PMAX among them.

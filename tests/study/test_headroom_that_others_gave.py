@@ -1,17 +1,16 @@
 """An outage of the latest solution may have been made up for by something other than the absent center's units."""
 
 import pytest
-from open_bugs import open_bug, promised
+from open_bugs import promised
 from scene import rows_text
 from test_stand_ins import ABSENT, estimate
 from tiny import Bus, Line, Network, Unit
 
 from harness.case import PV, REFERENCE
 
-
-def with_and_without_proof(mark):
-    marked = pytest.param(["Large,generator,2"], marks=mark)
-    return pytest.mark.parametrize("proof", [[], marked], ids=["alone", "beside its proof"])
+with_and_without_proof = pytest.mark.parametrize(
+    "proof", [[], ["Large,generator,2"]], ids=["alone", "beside its proof"]
+)
 
 
 def reason_for_small(area):
@@ -19,7 +18,7 @@ def reason_for_small(area):
     return next((each["reason"] for each in area["no_solution"] if each["contingency"] == key), None)
 
 
-@with_and_without_proof(open_bug("advisory-credits-spent-headroom"))
+@with_and_without_proof
 def test_headroom_that_a_third_center_has_spent_is_not_the_absent_ones(stage, proof):
     buses = [Bus(1, REFERENCE, pd=1020), Bus(2, PV, pd=900), Bus(3, PV, pd=3900)]
     own = [Unit(1, 900, 900), Unit(1, 100, 100), Unit(1, 20, 20)]
@@ -33,7 +32,7 @@ def test_headroom_that_a_third_center_has_spent_is_not_the_absent_ones(stage, pr
     promised(reason_for_small(area), "130 MW of headroom have made up for 145 MW")
 
 
-@with_and_without_proof(open_bug("advisory-credits-a-sagging-load"))
+@with_and_without_proof
 def test_load_that_fell_with_the_voltage_is_no_headroom(stage, proof):
     buses = [Bus(1, REFERENCE, pd=819), Bus(2, PV, pd=900), Bus(1, PV, gs=400)]
     units = [Unit(1, 1140, 1140), Unit(3, 100, 100, vg=1.05), Unit(1, 20, 20), Unit(2, 895, 900), Unit(2, 5, 60)]
