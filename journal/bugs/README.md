@@ -895,6 +895,7 @@
 - [An advisory study kept a cured collapse](studies/advisory-keeps-a-cured-collapse.md)
 - [An absent center's idle units keep the slack](studies/advisory-keeps-idle-units-sharing.md)
 - [An advisory study kept the last survivor](studies/advisory-keeps-the-last-survivor.md)
+- [With no outages, a solution could leave no equivalent](studies/advisory-lacks-an-equivalent-without-outages.md)
 - [An estimate of a published feeder had another state](studies/advisory-leaves-a-feeders-state.md)
 - [An advisory study misses limits that no equivalent tells](studies/advisory-misses-a-hidden-limit.md)
 - [An advisory study missed a shortfall](studies/advisory-misses-a-shortfall.md)
