@@ -535,12 +535,14 @@
 - [A turn on another piece of the curve](hard-outages/a-turn-on-another-piece-of-the-curve.md)
 - [The borders left a public outage undetermined](hard-outages/borders-leave-a-public-outage-undetermined.md)
 - [A collapse at the very end hides a state](hard-outages/collapse-at-the-very-end-hides-a-state.md)
+- [A collapse is called a shortfall](hard-outages/collapse-is-called-a-shortfall.md)
 - [A collapse that no center names](hard-outages/collapse-that-no-center-names.md)
 - [A verdict depended on the other outages in the list](hard-outages/collapse-though-a-solution-lies-beyond.md)
 - [A flat start was never tried beyond a turn](hard-outages/collapse-though-an-ordinary-state-exists.md)
 - [The end of the headroom was called a collapse](hard-outages/collapse-where-the-headroom-ends.md)
 - [Nothing bounded the work of a snapshot's hard outages](hard-outages/collapses-flood-the-links-of-a-small-network.md)
 - [A link passed a small turn](hard-outages/connected-past-a-small-turn.md)
+- [A connected state is not the curve's end](hard-outages/connected-state-is-not-the-curves-end.md)
 - [A slight outage was connected past its last plant's limit](hard-outages/connected-within-a-limits-tolerance.md)
 - [Most collapses of a large network were searched for a root beyond](hard-outages/every-collapse-seeks-a-root-beyond.md)
 - [Three mistakes in what a faint fall of voltage shows](hard-outages/faint-falls-of-voltage.md)

@@ -450,6 +450,17 @@ def test_a_turn_at_the_very_end_is_no_collapse_if_other_limit_states_solve_the_o
     audit(program, 928001785, "--narrow-ranges", "--only", "branch-1")
 
 
+@open_bug("collapse-is-called-a-shortfall")
+def test_a_curve_that_turns_with_headroom_to_spare_is_a_collapse(program):
+    audit(program, 917006112, "--only", "branch-19")
+
+
+@open_bug("connected-state-is-not-the-curves-end")
+@pytest.mark.parametrize("options", ["917015891 --only busbar-19", "171461 --feeders --only tower-1"])
+def test_a_connected_state_lies_at_the_end_of_a_curve_with_no_turn(program, options):
+    audit(program, *options.split())
+
+
 def test_short_links_do_not_creep_past_a_turn(program):
     """A plant's voltage passes its setpoint, but stays within the band of the limit rules to the outage's end."""
     audit(program, 916025741, "--only", "branch-21")

@@ -30,6 +30,9 @@ Run 6 also has 3,000 `--named` models from 945,000,000, and run 7 from 947,000,0
 | 4 | 10,000 | 3,000 | 3,000 | [914002354](../../bugs/hard-outages/fast-path-takes-another-legal-state.md), cured later |
 | 5 | 30,000 | 3,000 | 3,000 | 915019251, cured. [Three right states](../../bugs/hard-outages/unbroken-curve-is-not-connected.md) lacked the mark `connected`, cured later |
 | 6 | 30,000 | 3,000 | 3,000 | [916004707](../../bugs/hard-outages/rounding-feigns-a-collapse-on-a-steep-curve.md), a `collapse` that is a `shortfall`. [916017120](../../bugs/hard-outages/moved-setpoint-hides-a-turn.md) and [916025741](../../bugs/hard-outages/short-links-creep-past-a-turn.md), `connected` past a turn. Those three are cured. [916009216 and 926002389](../../bugs/hard-outages/unbroken-curve-is-not-connected.md) lack the mark `connected` |
+| 7 | 30,000 | 3,000 | 3,000 | [917006112](../../bugs/hard-outages/collapse-is-called-a-shortfall.md), a `shortfall` that is a `collapse`. [917015891 and 171461](../../bugs/hard-outages/connected-state-is-not-the-curves-end.md), wrongly `connected`. 917003618, 917011599, 917021840 and 917026059 lack the mark `connected`. All are open |
+
+Run 7 was of `33032823`, after the last change to the solver. Both solvers solved 2,058,030 of its outages.
 
 Of its named models, run 6 audited 1,000, and faulted 945000326 and 945000826.
 
