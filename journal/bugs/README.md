@@ -825,6 +825,7 @@
 - [A damaged row stopped a running replica](storage/damaged-row-stops-a-running-replica.md)
 - [A disk that had room again still deferred its history](storage/disk-with-room-still-defers-its-history.md)
 - [An emptied replica copied the ledger of a stray](storage/emptied-replica-copies-a-strays-ledger.md)
+- [Expired detail takes the room of newer detail](storage/expired-detail-takes-the-room-of-newer-detail.md): Open. A newcomer leaves room for solutions, but not for the detail that its limits still allow.
 - [A flipped bit in the log left a mixture of pages](storage/flipped-log-bit-after-a-checkpoint-gives-404.md)
 - [A replica whose folder was emptied under it stayed healthy, and empty](storage/folder-emptied-under-a-running-replica.md)
 - [Forecasts were taken on a full disk](storage/forecasts-are-taken-on-a-full-disk.md)
