@@ -373,6 +373,7 @@
 - [Two coupled plants had one share](files/coupled-plants-lose-a-share.md)
 - [In a study, an imported unit of fixed output makes up for its own reduction](files/curtailed-wind-park-takes-the-slack.md)
 - [A damaged MAT file took much memory](files/damaged-mat-file-takes-much-memory.md)
+- [An outsider that is switched off stops the feed](files/dark-outsider-stops-the-feed.md)
 - [An export named by its date became snapshot 2027](files/dated-file-name-becomes-the-snapshot-id.md)
 - [A DC point between two owners was joined as AC](files/dc-boundary-point-becomes-an-ac-line.md)
 - [With `--area`, a DC line is lost at one end only](files/dc-line-between-members-is-lost-at-one-end-only.md)
@@ -528,6 +529,7 @@
 - [Two DC lines of one name are taken for one](files/unrelated-dc-lines-are-paired.md)
 - [Files in UTF-16 were refused](files/utf-16-is-refused.md)
 - [`verify` fails a small network with a loop of rated switches](files/verify-fails-a-small-loop-of-switches.md)
+- [Other gaps in an SV still invent the flow to a non-member](files/wider-gap-in-an-sv-invents-a-flow.md)
 
 ## Hard outages
 

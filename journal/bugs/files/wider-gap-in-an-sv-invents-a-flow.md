@@ -1,0 +1,11 @@
+# Other gaps in an SV still invent the flow to a non-member
+
+`wider-gap-in-an-sv-invents-a-flow`. It was found by a model tester of the last fixes to the importer.
+
+**How it shows.** A tie exports 184 MW. If the SV lacks its far end, but has another busbar of that voltage level, it is
+published with 277 MW. If the SV lacks both ends, it is published with 0 MW. Neither export is refused.
+
+**Cause.** `start_buses` fills a gap from the voltage level before it notes `unsolved_buses`, and `_cut_branches` looks
+only for ties with exactly one such end.
+
+**Test.** `tests/importer/test_dark_outsiders.py`.

@@ -1,0 +1,66 @@
+"""With `--area`, a CGMES export has a non-member that is switched off, or an SV that leaves out one of its busbars."""
+
+import pytest
+from cgmes_case import of, packed, valley
+from founding import founded, own_flows, submitted
+from open_bugs import open_bug, promised
+from test_namesakes_and_mixed_loads import control, trigger
+
+HOME = {"Peak": (400, 0), "Glen": (400, -2)}
+
+
+def with_outsider(case):
+    case.country = "NL"
+    case.add("GeographicalRegion", "NL")
+    case.add("SubGeographicalRegion", "NL-west", of("SubGeographicalRegion", Region="#NL"))
+    return case.place("Dyke").load("Pumps", "Dyke", 184)
+
+
+def solved(case, voltages):
+    for place, (kv, angle) in voltages.items():
+        case.add("SvVoltage", f"{place}-sv", of("SvVoltage", TopologicalNode=f"#{place}", v=kv, angle=angle), part="SV")
+    return packed(case.files())
+
+
+def flow_mw(program, folder, first, later):
+    """Of the tie Out in the later export, or None if that is refused."""
+    (file := folder / "first.zip").write_bytes(first)
+    with founded(program, folder, {"west": file}, by_area=True) as centers:
+        if "refused" in (verdict := centers["west"][1].take("1.zip", later)):
+            return None
+        submitted(verdict)
+        return own_flows(centers, 1)["Out"][0]
+
+
+def feeder(is_open):
+    """The member's own breaker feeds the tie, which alone feeds Dyke."""
+    case = valley(2, nodes=False).place("Bay", beside="Glen").switch("Feeder", "Glen", "Bay", is_open=is_open)
+    return with_outsider(case).line("Out", "Bay", "Dyke")
+
+
+@pytest.mark.parametrize("dark_kv", [trigger(0, bug=open_bug("dark-outsider-stops-the-feed")), control(400)])
+def test_the_feeder_of_an_outsider_may_be_opened(program, tmp_path, dark_kv):
+    first = solved(feeder(is_open=False), HOME | {"Bay": (400, -2), "Dyke": (400, -4)})
+    later = solved(feeder(is_open=True), HOME | dict.fromkeys(["Bay", "Dyke"], (dark_kv, 0)))
+    mw = flow_mw(program, tmp_path, first, later)
+    promised(mw is not None, "a sound export is refused")
+    assert mw == pytest.approx(0, abs=0.01)
+
+
+@pytest.mark.parametrize(
+    "left_out",
+    [
+        *(trigger(each, bug=open_bug("wider-gap-in-an-sv-invents-a-flow")) for each in ("Bar", "Glen Dyke Bar")),
+        control(""),
+    ],
+)
+def test_a_flow_is_right_or_refused(program, tmp_path, left_out):
+    def export(missing):
+        """Bar is Dyke's second busbar, and is not coupled to it."""
+        case = with_outsider(valley(2, nodes=False)).place("Bar", beside="Dyke")
+        case.line("Out", "Glen", "Bar").line("Beyond", "Bar", "Dyke", ohms=15)
+        voltages = HOME | {"Bar": (400, -4), "Dyke": (400, -5)}
+        return solved(case, {place: each for place, each in voltages.items() if place not in missing})
+
+    mw = flow_mw(program, tmp_path, export([]), export(left_out.split()))
+    promised(mw is None or mw == pytest.approx(184, abs=2), f"it is published with {mw} of 184 MW")
