@@ -568,6 +568,7 @@
 - [A margin was cut to fit a last state far before the nose](hard-outages/margin-too-low-in-long-steps.md)
 - [Long steps passed the first nose in networks of plain lines](hard-outages/margin-wrong-without-series-capacitors.md)
 - [A moved setpoint hid a turn](hard-outages/moved-setpoint-hides-a-turn.md)
+- [A named model differs from the audit](hard-outages/named-model-differs-from-the-audit.md)
 - [A false collapse where the search of limit states ended too soon](hard-outages/nose-at-a-flat-curve-is-a-switchback.md)
 - [A margin named the share at which a voltage reached 0.05 pu](hard-outages/nose-at-a-voltage-too-low-to-follow.md)
 - [The nose of another piece gives the margin](hard-outages/nose-of-another-piece-gives-the-margin.md)

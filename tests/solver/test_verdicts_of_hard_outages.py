@@ -501,3 +501,9 @@ def test_schemes_fire_after_an_outage_that_skips_the_lanes(program):
 
 def test_loads_of_both_signs_at_one_bus_both_weigh_for_the_main_part(program):
     audit(program, 946001349, "--named", "--only", "branch-2")
+
+
+@open_bug("named-model-differs-from-the-audit")
+@pytest.mark.parametrize("seed", [947000042, 947000115, 947000248, 947000503, 947001739, 947002347, 947002384])
+def test_a_named_model_has_the_states_and_reasons_of_a_central_solve(program, seed):
+    audit(program, seed, "--named")

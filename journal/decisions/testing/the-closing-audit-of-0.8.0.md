@@ -33,6 +33,8 @@ Run 6 also has 3,000 `--named` models from 945,000,000, and run 7 from 947,000,0
 | 7 | 30,000 | 3,000 | 3,000 | [917006112](../../bugs/hard-outages/collapse-is-called-a-shortfall.md), a `shortfall` that is a `collapse`. [917015891 and 171461](../../bugs/hard-outages/connected-state-is-not-the-curves-end.md), wrongly `connected`. 917003618, 917011599, 917021840 and 917026059 lack the mark `connected`. All are open |
 
 Run 7 was of `33032823`, after the last change to the solver. Both solvers solved 2,058,030 of its outages.
+In its 3,000 named models, 350,295 cases were solved by both, and [seven models were faulted](../../bugs/hard-outages/named-model-differs-from-the-audit.md).
+It counted 13,948 cases as `undetermined`, of which one area solves 197.
 
 Of its named models, run 6 audited 1,000, and faulted 945000326 and 945000826.
 
