@@ -27,8 +27,10 @@ def test_it_is_called_expired(program, released, study, tmp_path, goes_back):  #
             each.settings.write_text(f"{each.settings.read_text()}[retention]\ndetail_hours = 0.0001\n")
             install(federation, each, program)
         wait_until(lambda: counted(replica, "blob_spared"), "the detail has expired")
-        siblings = federation.centers["area-1"][1:]
-        wait_until(lambda: all(counted(each, "blob_collected") for each in siblings), "the archive has the last copy")
+        # A sibling may have removed the file before its restart, so its counters do not tell.
+        archived = {file.name for file in tmp_path.glob("archive/blobs/*/*")}
+        for sibling in federation.centers["area-1"][1:]:
+            wait_until(lambda each=sibling: archived - {file.name for file in each.blobs()}, "it has lost its copy")
         federation.publish(3, federation.snapshot_files(3))
 
         federation.kill(replica)

@@ -88,15 +88,14 @@ def assessed(centers, exports):
     return models, [row[key] for row in rows for key in row if key.endswith(("_mw", "_mvar"))], loadings(*areas)
 
 
-def check_one_model_each(program, folder, members, exports):
+def check_one_model_each(program, folder, members, exports, slack_mva):
     """The last export is judged as on a model of its own."""
     with founded(program, folder / "kept", dict.fromkeys(members, exports[0]), by_area=True) as centers:
         models, flows, loaded = assessed(centers, exports)
     assert len(models) == len(members)
     with founded(program, folder / "fresh", dict.fromkeys(members, exports[-1]), by_area=True) as centers:
         _, fresh_flows, fresh_loaded = assessed(centers, exports[-1:])
-    # The far shunt stays that of the first position, which is up to a fifth of its 0.15 MVA off.
-    assert flows and flows == pytest.approx(fresh_flows, abs=0.03)
+    assert flows and flows == pytest.approx(fresh_flows, abs=slack_mva)
     assert loaded and loaded == pytest.approx(fresh_loaded, rel=1e-4)
 
 
@@ -106,7 +105,7 @@ def test_a_raw_ties_ratio_needs_no_model(program, tmp_path, ratio, members):
     files = [tmp_path / f"{each}.raw" for each in (1.01, 1.05)]
     for file in files:
         file.write_bytes(pair({"transformer": [f"ibus=2 jbus=1 x1_2=0.1 wdg1rate1=5 {ratio}={file.stem}"]}))
-    check_one_model_each(program, tmp_path, members, files)
+    check_one_model_each(program, tmp_path, members, files, 1e-4)
 
 
 WRITE_ZONES = """
@@ -127,7 +126,9 @@ for position in (1, 9):
 @pytest.mark.parametrize("members", [["solo"], MEMBERS], ids=len)
 def test_a_pandapower_ties_tap_needs_no_model(program, tmp_path, members):
     subprocess.run([program.importers_python, "-c", WRITE_ZONES, tmp_path], check=True)
-    check_one_model_each(program, tmp_path, members, [tmp_path / f"{position}.json" for position in (1, 9)])
+    # An outsider's shunt stays that of the first position, which is up to a fifth of its 0.15 MVA off.
+    slack_mva = 1e-4 if members == MEMBERS else 0.03
+    check_one_model_each(program, tmp_path, members, [tmp_path / f"{position}.json" for position in (1, 9)], slack_mva)
 
 
 def test_transformers_of_one_circuit_are_both_kept_when_written_from_opposite_ends(read):

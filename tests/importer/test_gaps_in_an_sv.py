@@ -20,10 +20,11 @@ def export(parts=(), solved=ANGLES):
     return packed(case.files(*parts))
 
 
-def require_right_or_refused(program, folder, content):
+def require_right_or_refused(program, folder, content, is_whole=False):
     (first := folder / "first.zip").write_bytes(export())
     with founded(program, folder, {"west": first}, by_area=True) as centers:
-        if "refused" not in (verdict := centers["west"][1].take("1.zip", content)):
+        verdict = centers["west"][1].take("1.zip", content)
+        if is_whole or "refused" not in verdict:
             submitted(verdict)
             mw, _ = own_flows(centers, 1)["Out"]
             assert mw == pytest.approx(184, abs=2)
@@ -31,7 +32,7 @@ def require_right_or_refused(program, folder, content):
 
 @pytest.mark.parametrize("solved", [["Peak", "Glen"], ["Peak", "Dyke"], ANGLES])
 def test_an_sv_lacks_the_far_end(program, tmp_path, solved):
-    require_right_or_refused(program, tmp_path, export(["SSH", "SV"], solved))
+    require_right_or_refused(program, tmp_path, export(["SSH", "SV"], solved), is_whole=solved == ANGLES)
 
 
 @pytest.mark.parametrize("parts", [["EQ", "TP", "SSH"], ["TP", "SSH"]])

@@ -43,7 +43,25 @@ the rounds that one step starts together, and the audit then faulted all six, as
 | Two tests of skipped IDs became `Withholding.EndsSoon…`, in `ba61580f` | Yes, by reading. Their pauses now end the withholding, so they proved nothing. Both feeds stay, and the limit is a third of the deadline, from two fifths and one fifth. The bug took three quarters |
 | An advisory study among many centers may take 40 s, from 6, in `ba61580f` | Yes. The bug waits for the deadline of 120 s, and the simulator demands the announcements within 3 s |
 
+## The latest changes
+
+Another model, which wrote none of them, read these up to `6bf073ac`. It agrees with the rows above on `ba61580f`, on the paused center
+and on the move of one of two replicas.
+
+| Change | As strict? |
+|---|---|
+| `test_new_federation.py` repeats its registration | Yes. The bug ends only with a solution, and the test makes none |
+| A catch-up whose rows were not synced forgets that it put off the history | No test changed. The next try decides anew, and the default is to copy everything |
+| Flows on a kept model may differ by 0.03 from those on a fresh one | Stricter than before, when only models were counted. But one of the six scenes has the stale far shunt that needs it. **The other five now have 0.0001** |
+| An SV's gaps, and long `.con` lists | Stricter. But a whole SV could pass by being refused. **It must now be taken** |
+| The estimates of feeders have outages | Yes. The same voltages are compared, and a violation must exist. The race without outages has its own open test |
+| A test awaits the siblings' removal of expired detail | Yes, but it could hang. See below |
+| C++ tests claim their ports | Yes. No assertion changed |
+
 ## Chance
+
+`test_it_is_called_expired` waited for a counter at each sibling. Two of three replicas suffice to expire detail, so the third
+could remove its file before its own restart, and then count nothing. This was read, and not seen. The test now looks at the files.
 
 `test_it_can_start_while_a_sibling_is_down` waited for a verdict and then asked again. A second answer of neither kind would have
 passed its strict expected failure, and hidden a fault in its control. It now judges the first verdict.
