@@ -38,19 +38,28 @@ def feeder(is_open):
     return with_outsider(case).line("Out", "Bay", "Dyke")
 
 
-@pytest.mark.parametrize("dark_kv", [trigger(0, bug=open_bug("dark-outsider-stops-the-feed")), control(400)])
+@pytest.mark.parametrize("dark_kv", [0, 400])
 def test_the_feeder_of_an_outsider_may_be_opened(program, tmp_path, dark_kv):
     first = solved(feeder(is_open=False), HOME | {"Bay": (400, -2), "Dyke": (400, -4)})
     later = solved(feeder(is_open=True), HOME | dict.fromkeys(["Bay", "Dyke"], (dark_kv, 0)))
-    mw = flow_mw(program, tmp_path, first, later)
-    promised(mw is not None, "a sound export is refused")
-    assert mw == pytest.approx(0, abs=0.01)
+    assert flow_mw(program, tmp_path, first, later) == pytest.approx(0, abs=0.01)
+
+
+@pytest.mark.parametrize("bay", [{"Bay": (400, -2)}, {}], ids=["its open end has a voltage", "or none"])
+def test_an_outsider_may_be_dark_behind_its_own_breaker(program, tmp_path, bay):
+    def export(is_open, voltages):
+        case = with_outsider(valley(2, nodes=False)).place("Bay", beside="Dyke")
+        return solved(case.switch("Inlet", "Bay", "Dyke", is_open=is_open).line("Out", "Glen", "Bay"), HOME | voltages)
+
+    first, later = export(False, dict.fromkeys(["Bay", "Dyke"], (400, -4))), export(True, bay | {"Dyke": (0, 0)})
+    assert flow_mw(program, tmp_path, first, later) == pytest.approx(0, abs=0.01)
 
 
 @pytest.mark.parametrize(
     "left_out",
     [
-        *(trigger(each, bug=open_bug("wider-gap-in-an-sv-invents-a-flow")) for each in ("Bar", "Glen Dyke Bar")),
+        "Bar",
+        trigger("Glen Dyke Bar", bug=open_bug("wider-gap-in-an-sv-invents-a-flow")),
         control(""),
     ],
 )

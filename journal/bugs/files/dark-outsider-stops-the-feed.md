@@ -10,4 +10,7 @@ open terminal at the member's end does the same, and so does an open breaker bef
 one end is in `unsolved_buses`. The dark node behind the open breaker is not, since it borrows its level's voltage. A tie
 that an open switch or terminal leaves without a flow needs no voltages.
 
-**Test.** `tests/importer/test_dark_outsiders.py`.
+**Fix.** A node no longer counts as solved for borrowing its level's voltage, and a tie with an open end needs none. No
+tester has tried this fix.
+
+**Test.** `tests/importer/test_dark_outsiders.py`, the tester's own case, which failed without the fix.

@@ -8,4 +8,7 @@ published with 277 MW. If the SV lacks both ends, it is published with 0 MW. Nei
 **Cause.** `start_buses` fills a gap from the voltage level before it notes `unsolved_buses`, and `_cut_branches` looks
 only for ties with exactly one such end.
 
+**Half cured.** With one end missing, the export is now [refused](dark-outsider-stops-the-feed.md). With both missing, the
+tie passes for dark. No cure of that was tried.
+
 **Test.** `tests/importer/test_dark_outsiders.py`.

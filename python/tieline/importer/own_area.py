@@ -24,7 +24,7 @@ from tieline.importer.model import NONE, Model, written_label
 from tieline.importer.options import Options
 from tieline.importer.raw_case import Case, key_of
 from tieline.importer.refusal import BadInput, listed, refuse
-from tieline.importer.stated_flows import midpoint_flows
+from tieline.importer.stated_flows import are_half_solved, midpoint_flows
 
 
 def keep_area(model: Model, options: Options, case: Case | None) -> None:
@@ -199,8 +199,7 @@ def _cut_branches(model: Model, inside: Any, options: Options, former: Mapping[s
         what = "ties that carry no real flow unless a member has their other half, since the file holds no solution"
         model.remarks += listed(what, branches.name[cut & branches.status])
     model.far_ratios = dict(zip(branches.name[arrives], ratios[arrives], strict=True))
-    is_unsolved = model["bus"].name.isin(model.unsolved_buses).to_numpy()
-    has_gap = cut & branches.status & (is_unsolved[branches.from_bus] != is_unsolved[branches.to_bus])
+    has_gap = cut & are_half_solved(model)
     model.half_solved_ties = tuple(branches.name[has_gap])
     what = "ties that carry nothing unless a member has their other half, since one end has no voltage"
     model.remarks += listed(what, model.half_solved_ties)

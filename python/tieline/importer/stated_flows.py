@@ -58,12 +58,25 @@ def _last_place(values: Any, least: int) -> float:
     return 10.0 ** -next(fitting, 10)
 
 
+def _are_live(model: Model) -> Any:
+    rows, is_on = model["branch"], model["bus"].status.to_numpy(bool)
+    return (rows.status & (rows.to_bus != NONE)).to_numpy(bool) & is_on[rows.from_bus] & is_on[rows.to_bus]
+
+
+def are_half_solved(model: Model) -> Any:
+    """By branch, whether its flow needs two voltages, and the file has one. With none, the branch is dark."""
+    rows, live, merged = model["branch"], _are_live(model), joined_by(model, model["switch"].status)
+    unstated = _are_unstated(model, merged, [*rows.from_bus[live], *rows.to_bus[live]])[merged]
+    unsolved = model["bus"].name.isin(model.unsolved_buses).to_numpy()
+    is_open = unstated[rows.from_bus] | unstated[rows.to_bus]
+    return live & ~is_open & (unsolved[rows.from_bus] != unsolved[rows.to_bus])
+
+
 def midpoint_flows(model: Model, inside: Any) -> Any:
     """By branch, the power from its from end's half into the other. `inside` marks the center's buses."""
     buses, rows, (ratio, factor) = model["bus"], model["branch"], ratios_and_factors(model)
-    merged, is_on = joined_by(model, model["switch"].status), buses.status.to_numpy(bool)
+    merged, live = joined_by(model, model["switch"].status), _are_live(model)
     one, other = merged[rows.from_bus], merged[rows.to_bus]
-    live = (rows.status & (rows.to_bus != NONE)).to_numpy(bool) & is_on[rows.from_bus] & is_on[rows.to_bus]
     unstated = _are_unstated(model, merged, [*rows.from_bus[live], *rows.to_bus[live]])
 
     impedance = (rows.r_pu * factor["r"] + 1j * rows.x_pu * factor["x"]).to_numpy()

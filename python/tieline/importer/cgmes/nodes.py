@@ -89,9 +89,9 @@ def start_buses(objects: Objects, layout: Layout, model: Model) -> None:
     kv, degrees = objects.numbers("SvVoltage.v", voltages), objects.numbers("SvVoltage.angle", voltages)
     state = pd.DataFrame({"vm_pu": kv / layout.kv, "va_deg": degrees})
     state = state.where((state.vm_pu > 0) & np.isfinite(state).all(axis=1), axis=0)
-    for group in (joined_by(model, model["switch"].status), layout.levels):
-        state = state.fillna(state.groupby(group).transform("first"))
+    state = state.fillna(state.groupby(joined_by(model, model["switch"].status)).transform("first"))
     model.unsolved_buses = frozenset(buses.name[state.vm_pu.isna().to_numpy()])
+    state = state.fillna(state.groupby(layout.levels).transform("first"))
     buses[["vm_pu", "va_deg"]] = state.fillna({"vm_pu": 1.0, "va_deg": 0.0})
 
 
