@@ -73,3 +73,12 @@ def test_a_flow_is_right_or_refused(program, tmp_path, left_out):
 
     mw = flow_mw(program, tmp_path, export([]), export(left_out.split()))
     promised(mw is None or mw == pytest.approx(184, abs=2), f"it is published with {mw} of 184 MW")
+
+
+def test_the_members_end_of_an_outsiders_only_line_may_be_disconnected(program, tmp_path):
+    def radial():
+        return with_outsider(valley(2, nodes=False)).line("Out", "Glen", "Dyke")
+
+    first = solved(radial(), HOME | {"Dyke": (400, -4)})
+    later = solved(radial().disconnect("Out-1"), HOME | {"Dyke": (0, 0)})
+    assert flow_mw(program, tmp_path, first, later) == pytest.approx(0, abs=0.01)
