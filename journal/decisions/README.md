@@ -201,6 +201,7 @@
 - [Tests that were changed](testing/tests-that-were-changed.md): Was the old test wrong, and is the new one as strict?
 - [The closing audit of 0.8.0](testing/the-closing-audit-of-0.8.0.md): Does the oracle fault any verdict of the mended solver, on networks that it was not tuned to?
 - [The closing audit of 0.7.0](testing/the-closing-audit.md): Does the oracle fault any verdict on networks that no version of the solver was tuned to?
+- [The last record of 0.8.0](testing/the-last-record-of-0.8.0.md): After the last fix, does what clients send and get back under faults keep the promises?
 - [Timing beside a twin](testing/timing-beside-a-twin.md): How can a test of real processes show that a fault costs no time, on a machine whose load changes?
 - [What the fixes cost](testing/what-the-fixes-cost.md)
 - [What the history checker found](testing/what-the-history-checker-found.md): What did faults on real processes find?
