@@ -194,9 +194,7 @@ def test_replicas_that_may_have_missed_a_token_do_not_deny_it(program, federatio
     (emptied.folder / "keys/replica-1.named-tokens").unlink()
     federation.start([emptied, absent])
     await_status(absent.token, [absent], 200)
-    wait_until(
-        lambda: "event=connected peer=area-1/1" in federation.log(absent).split("event=started")[-1], "they meet"
-    )
+    wait_until(lambda: absent.call("GET", "/v1/health").json().get("awaiting") == ["area-1/0"], "the two have met")
     assert [absent.call(*call).status for call in [("GET", "/v1/tokens"), ("DELETE", "/v1/tokens/anna")]] == [503] * 2
     assert status_for(anna, absent) == 503
     assert "withdrawn token could" in program.succeed("recover", center)

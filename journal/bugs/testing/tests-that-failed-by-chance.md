@@ -23,3 +23,6 @@ Other models read the tests that are new since c6fd42d for states that they assu
 
 `test_it_is_called_expired` assumed that the siblings had removed the expired file when the archive was given up. One that had not gave the file back, and the
 read rightly got 200 for good. It failed 5 times of 5 on a crowded machine, and now waits for the siblings. Its assertions and limits are as before.
+
+`test_replicas_that_may_have_missed_a_token_do_not_deny_it` took a logged connection for a meeting. It failed once, on a quiet machine: `recover` came 40 ms after the
+connection, before the two replicas had answered each other's polls, and truly said so. It now waits until the replica awaits only the dead one.
