@@ -29,6 +29,7 @@ def federation(program, tmp_path):
     deployment = Deployment(program, Network().write(tmp_path / "study"), tmp_path)
     deployment.move_to_own_folders("area-1")
     with deployment.running():
+        deployment.await_token_lists()
         yield deployment
 
 

@@ -23,6 +23,7 @@ from harness.replica import wait_until
 def federation(program, tmp_path):
     with Deployment(program, Network().write(tmp_path / "study"), tmp_path).running() as started:
         started.must_publish(1)
+        started.await_token_lists()
         yield started
 
 

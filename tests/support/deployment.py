@@ -101,6 +101,11 @@ class Deployment(Federation):
         versions = at_once(self.one_per_center(), lambda replica: replica.load_model(replica.model()))
         self.model_versions = dict(zip(self.centers, versions, strict=True))
 
+    def await_token_lists(self):
+        """For up to 200 ms after it is healthy, a replica may not vouch for its list, and calls on tokens get 503."""
+        for replica in self.centers["area-1"]:
+            replica.get("/v1/tokens")
+
     def down(self):
         self.kill(*self.replicas)
 

@@ -12,3 +12,7 @@ only for ties with exactly one such end.
 tie passes for dark. No cure of that was tried.
 
 **Test.** `tests/importer/test_dark_outsiders.py`.
+
+**Leads, by a second model's reading and not run.** The exemption for open ends also covers star points, so a gap at a
+three-winding transformer's far end may still give a flow. And a dark tie whose near end has a load may take its flow from
+borrowed voltages.

@@ -26,3 +26,7 @@ read rightly got 200 for good. It failed 5 times of 5 on a crowded machine, and 
 
 `test_replicas_that_may_have_missed_a_token_do_not_deny_it` took a logged connection for a meeting. It failed once, on a quiet machine: `recover` came 40 ms after the
 connection, before the two replicas had answered each other's polls, and truly said so. It now waits until the replica awaits only the dead one.
+
+`test_the_log_names_who_did_what_and_outlasts_a_machine` and `test_a_withdrawal_with_an_empty_id_does_not_pass_for_done` each failed once on a 503. A replica vouches
+for its list of tokens only once it has asked its siblings, which it tries every 200 ms, so a call just after a first start can be told to try again. That happened in
+10 of 250 starts, and in none of 250 after a first read of the list. The fixtures of both files now make that read.
