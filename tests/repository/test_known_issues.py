@@ -13,7 +13,7 @@ def marked_as_open():
 
 
 def listed():
-    return set(re.findall(rf"`({NAME})`", (ROOT / "README.md").read_text().partition("\n## Known issues\n")[2]))
+    return set(re.findall(rf"`({NAME})`", (ROOT / "docs/known-issues.md").read_text()))
 
 
 def test_every_open_bug_is_a_known_issue():

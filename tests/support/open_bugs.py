@@ -1,4 +1,4 @@
-"""Marks the test of a bug that is still open. A cure removes the mark, and the line in the README's known issues."""
+"""Marks the test of a bug that is still open. A cure removes the mark, and the line in docs/known-issues.md."""
 
 import time
 
