@@ -140,14 +140,8 @@ class Client:
             warnings.warn(f"{case}: {remark}", stacklevel=2)
         return saved
 
-    def _next_rank(self) -> int | None:
-        """None from a center that runs a release before 0.6.0."""
-        try:
-            return int(self._replicas.open("GET", "/v1/models/ranks", silence_s=RANKS_SILENCE_S).json()["next_rank"])
-        except Refused as refusal:
-            if refusal.error != "not_found":
-                raise
-            return None
+    def _next_rank(self) -> int:
+        return int(self._replicas.open("GET", "/v1/models/ranks", silence_s=RANKS_SILENCE_S).json()["next_rank"])
 
     def submit(
         self,
@@ -265,19 +259,17 @@ class Client:
         ids, possibly_stale = self._present_ids(name)
         while possibly_stale:
             with suppress(TielineError):  # It ends at least at the replicas in reach.
-                self._replicas.open("DELETE", path, {"only": ids}, once=True, optional="only")
+                self._replicas.open("DELETE", path, {"only": ids}, once=True)
             if time.monotonic() > give_up:
                 raise Unavailable("no majority of this center's replicas has saved the withdrawal; make it again")
             time.sleep(PAUSE_S)
             self._replicas.turn_to_sibling()
             ids, possibly_stale = self._present_ids(name)
-        self._replicas.open("DELETE", path, {"only": ids}, optional="only")
+        self._replicas.open("DELETE", path, {"only": ids})
 
-    def _present_ids(self, name: str) -> tuple[str | None, bool]:
-        """Also whether the list may be stale. A replica of 0.7.0 gives no IDs."""
-        listed = self._replicas.open("GET", "/v1/tokens", {"allow_stale": "true"}, optional="allow_stale").json()
-        if "possibly_stale" not in listed:
-            return None, False
+    def _present_ids(self, name: str) -> tuple[str, bool]:
+        """Also whether the list may be stale."""
+        listed = self._replicas.open("GET", "/v1/tokens", {"allow_stale": "true"}).json()
         named = [token for token in listed["tokens"] if token["name"] == name.lower()]
         meant = [token for token in named if not token["withdrawn_at"]] or named[-1:]
         return ",".join(token["id"] for token in meant), listed["possibly_stale"]

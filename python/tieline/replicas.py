@@ -97,19 +97,15 @@ class Replicas:
         silence_s: float = 5,
         stream: bool = False,
         once: bool = False,
-        optional: str = "",
     ) -> httpx.Response:
-        """Tries every replica at least once, starting with the last that answered, until the patience runs out.
-
-        A replica that does not know the parameter `optional` gets the call without it.
-        """
+        """Tries every replica at least once, starting with the last that answered, until the patience runs out."""
         given = {name: value for name, value in (parameters or {}).items() if value is not None}
         timeout = httpx.Timeout(silence_s, connect=3)
         deadline = time.monotonic() + (0 if once else self.patience_s)
 
-        def send(url: str, sent: Mapping[str, str | float]) -> httpx.Response:
+        def send(url: str) -> httpx.Response:
             request = self._http.build_request(
-                method, url + path, params=sent, content=body, headers=headers, timeout=timeout
+                method, url + path, params=given, content=body, headers=headers, timeout=timeout
             )
             return self._http.send(request, stream=stream)
 
@@ -117,9 +113,7 @@ class Replicas:
             causes, refusals = [], []
             for url in list(self._urls):
                 try:
-                    response = send(url, given)
-                    if optional and str(_refusal(response)).startswith(f'unknown parameter "{optional}"'):
-                        response = send(url, {name: value for name, value in given.items() if name != optional})
+                    response = send(url)
                     if response.is_success:
                         return response
                     response.read()

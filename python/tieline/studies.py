@@ -3,7 +3,6 @@
 from __future__ import annotations
 
 import json
-import re
 import secrets
 from collections.abc import Sequence
 from dataclasses import dataclass, field
@@ -17,7 +16,7 @@ import pandas as pd
 
 from tieline.answers import Area, Caution, outage_table, own_keys, table, with_outage_names
 from tieline.frames import snapshot_text
-from tieline.replicas import Refused, Replicas, TielineError
+from tieline.replicas import Replicas, TielineError
 
 Rows: TypeAlias = str | PathLike[str] | pd.DataFrame
 """A file like a snapshot's, or a DataFrame with its columns. It needs no row `end`."""
@@ -192,16 +191,7 @@ class Studies:
 
     def _start(self, order: dict[str, Any]) -> str:
         key, body = {"key": secrets.token_hex(12)}, json.dumps(order).encode()  # So all tries give one study.
-        try:
-            answer = self._replicas.open("POST", "/v1/studies", key, body=body, silence_s=SILENCE_S, optional="key")
-        except Refused as refusal:
-            if '"changes_from_file" is unknown' not in str(refusal) or not order.pop("changes_from_file", False):
-                raise
-            # A replica of 0.7.0 cannot judge the file. It gets one whose last cell cannot be half a number.
-            if not re.search(r'(?i)(\b(status|regulates)\W+[01]|inf|[,;"\s])$', order["changes"]):
-                message = "the file of changes has no last line end, so it may be cut off; if it is whole, end the line"
-                raise Refused(refusal.status, refusal.error, message) from None
-            return self._start(order)
+        answer = self._replicas.open("POST", "/v1/studies", key, body=body, silence_s=SILENCE_S)
         return str(answer.json()["study"])
 
     def get(self, study: str) -> Study:
@@ -242,10 +232,5 @@ class Studies:
 
     def _put_in_turn(self, path: str, parameters: dict[str, str], body: bytes) -> None:
         """Every try has the same rank, so one that is given up and arrives late passes no later write."""
-        try:
-            rank = self._replicas.open("GET", f"{path}/rank", parameters).json()["next_rank"]
-        except Refused as refusal:
-            if refusal.error != "not_found":  # From a replica of 0.7.0.
-                raise
-            rank = None
-        self._replicas.open("PUT", path, {**parameters, "rank": rank}, body=body, silence_s=SILENCE_S, optional="rank")
+        rank = self._replicas.open("GET", f"{path}/rank", parameters).json()["next_rank"]
+        self._replicas.open("PUT", path, {**parameters, "rank": rank}, body=body, silence_s=SILENCE_S)

@@ -12,8 +12,8 @@ namespace tieline {
 
 enum class SlackRule { shared, reference };
 
-/// A stored solution is read back under the rules that it was solved by. CHANGELOG.md lists the differences.
-enum class Rules { before_0_4, before_0_5, before_0_8, current };
+/// A stored solution is read back under the rules that it was solved by, and holds this number. See rules.hpp.
+enum class Rules { of_0_1, of_0_4, of_0_5, of_0_8, of_0_9, current = of_0_9 };
 
 struct Physics {
   SlackRule slack = SlackRule::shared;

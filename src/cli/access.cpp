@@ -66,12 +66,13 @@ Json withdraw(ReplicaClient& replica_client, const std::string& name) {
   std::optional<std::string> meant;
   const auto call = [&](Client& client) {
     const auto end = [&](const std::string& ids) {
-      return client.send_with("only=" + ids, "DELETE", "/v1/tokens/" + escape(name), "text/plain", "", call_timeout);
+      return client.send("DELETE", fmt::format("/v1/tokens/{}?only={}", escape(name), ids), "text/plain", "",
+                         call_timeout);
     };
     if (!meant) {
       Response listed = client.get("/v1/tokens?allow_stale=true", call_timeout);
       if (!listed.ok()) {
-        return listed.status == 400 ? end("") : listed;  // A replica of 0.7.0 knows neither parameter.
+        return listed;
       }
       const Json list = expect(listed);
       if (list.at("possibly_stale")) {

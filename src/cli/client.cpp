@@ -226,19 +226,6 @@ Response Client::send(const char* method, std::string_view path, std::string_vie
                   timeout);
 }
 
-Response Client::send_with(std::string_view parameter, const char* method, const std::string& path,
-                           std::string_view content_type, std::string_view body, Timeout timeout) {
-  if (!parameter.empty()) {
-    const char separator = path.find('?') == std::string::npos ? '?' : '&';
-    Response response = send(method, fmt::format("{}{}{}", path, separator, parameter), content_type, body, timeout);
-    const std::string unknown = fmt::format("unknown parameter \"{}\"", parameter.substr(0, parameter.find('=')));
-    if (response.status != 400 || !response.message().starts_with(unknown)) {
-      return response;
-    }
-  }
-  return send(method, path, content_type, body, timeout);
-}
-
 Response Client::follow(std::string_view path, std::optional<std::string> last_event_id,
                         const std::function<bool(std::string_view)>& line) {
   CURL* handle = handle_.get();

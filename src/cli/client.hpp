@@ -50,9 +50,6 @@ class Client {
   Response get(std::string_view path, Timeout timeout = usual_timeout, const std::stop_token& stop = {});
   Response send(const char* method, std::string_view path, std::string_view content_type, std::string_view body,
                 Timeout timeout = usual_timeout);
-  /// Adds a `parameter` such as "rank=7", unless it is empty. A replica that does not know it gets the call without.
-  Response send_with(std::string_view parameter, const char* method, const std::string& path,
-                     std::string_view content_type, std::string_view body, Timeout timeout = usual_timeout);
   /// Hands each line of an event stream to `line`, until it returns false or the stream ends or falls silent.
   Response follow(std::string_view path, std::optional<std::string> last_event_id,
                   const std::function<bool(std::string_view)>& line);

@@ -181,7 +181,7 @@ std::optional<std::string> loss_text(std::string_view center, const std::optiona
 }
 
 Order read_order(ReplicaClient& replica_client, const std::function<bool()>& keep_trying) {
-  const Json answer = read_ranks(replica_client, keep_trying).value_or(Json::object());
+  const Json answer = read_ranks(replica_client, keep_trying);
   return {answer.value("ranks", Ranks()), answer.value("offered_at", Ranks())};
 }
 
@@ -244,7 +244,6 @@ Loaded load_folder_model(ReplicaClient& replica_client, const fs::path& center, 
   std::vector<std::string> versions = status.at("model_versions");
   Order order = read_order(replica_client, keep_trying);
   Ranks& ranks = order.ranks;
-  const bool has_ranks = !ranks.empty();  // An earlier release's replicas give none.
   const auto is_registered = [&](const std::string& version) { return std::ranges::count(versions, version) > 0; };
   const auto keep_newest_in_place_of = [&](const std::optional<std::string>& own) {
     if (own != versions.back()) {
@@ -281,11 +280,6 @@ Loaded load_folder_model(ReplicaClient& replica_client, const fs::path& center, 
   } else if (is_passed_over) {
     version = versions.back();
     keep_newest_in_place_of(own);
-  } else if (is_known && !has_ranks && is_registered(last.version) &&
-             std::ranges::find(versions, *own) < std::ranges::find(versions, last.version)) {
-    // Those replicas cannot put an earlier model back in force, so the change is left for a later call to find.
-    fmt::print("{} keeps its model {} until an `up` after its replicas have been upgraded.\n", name, versions.back());
-    return {last.version};
   } else if (is_known && (*own == last.version || last.precedes(ranks[*own], order.offers[*own]))) {
     // These files bring nothing that the center has not had in force, or passed over, since the last call.
     version = *own;
@@ -301,7 +295,7 @@ Loaded load_folder_model(ReplicaClient& replica_client, const fs::path& center, 
   Note now{digest, version, std::max(newest, before.rank), own_rank, before.offered_at, before.ranks};
   now.add(order);
   Loaded loaded{.version = version, .unwritten = now.replace(before, center)};
-  const auto noted = has_ranks ? now.lost_above(newest) : std::nullopt;
+  const auto noted = now.lost_above(newest);
   loaded.loss = loss_text(name, noted ? noted : lost_model_in(status), versions.back());
   if (const std::vector<std::string> outdated = outdated_boundaries(); !loaded.loss && !outdated.empty()) {
     loaded.loss = fmt::format("the newest model of {} is from before the amendment that paired the boundary {}", name,

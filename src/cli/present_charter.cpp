@@ -63,9 +63,7 @@ std::map<std::uint32_t, std::string> running_settings(const fs::path& center, st
   std::map<std::uint32_t, std::string> settings;
   if (const std::optional<Filed> filed = filed_charter(center)) {
     for (const auto& [index, answer] : ask_for_charters(center, *filed, passed_over)) {
-      if (answer.contains("settings")) {  // 0.7.0 does not tell them.
-        settings[index] = answer.at("settings");
-      }
+      settings[index] = answer.at("settings");
     }
   }
   return settings;

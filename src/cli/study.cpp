@@ -2,8 +2,6 @@
 
 #include <fmt/format.h>
 
-#include <regex>
-
 #include "base/check.hpp"
 #include "cli/commands.hpp"
 #include "cli/options.hpp"
@@ -39,17 +37,16 @@ struct StudyOptions {
 Response send(ReplicaClient& replica_client, const char* method, const std::string& path, const std::string& place,
               const char* content_type, const std::string& body) {
   replica_client.find_one_that_answers();
-  return replica_client.insist(
-      [&](Client& client) { return client.send_with(place, method, path, content_type, body); },
-      for_seconds(patience_s));
+  const std::string placed = fmt::format("{}{}{}", path, path.find('?') == std::string::npos ? '?' : '&', place);
+  return replica_client.insist([&](Client& client) { return client.send(method, placed, content_type, body); },
+                               for_seconds(patience_s));
 }
 
 /// The parameter that every try of a write has, so that one which is given up and arrives late passes no later write.
 std::string rank_from(ReplicaClient& replica_client, const std::string& path) {
-  constexpr int unknown_call = 404;  // To a replica of 0.7.0.
   const Response response = replica_client.insist(
       [&](Client& client) { return client.get(path, std::chrono::seconds(5)); }, for_seconds(patience_s));
-  return response.status == unknown_call ? "" : "rank=" + expect(response).at("next_rank").dump();
+  return "rank=" + expect(response).at("next_rank").dump();
 }
 
 /// The replica knows the file only by `remote_name`.
@@ -87,22 +84,9 @@ std::string order_of(const StudyOptions& options, std::uint64_t snapshot) {
   }
 }
 
-/// A replica of 0.7.0 cannot be asked whether a file is cut off. It gets one whose last cell cannot be half a number.
 Response start_study(ReplicaClient& replica_client, const std::string& order) {
   const std::string key = "key=" + node::make_secret().substr(0, 24);
-  Response response = send(replica_client, "POST", "/v1/studies", key, "application/json", order);
-  if (response.status != 400 || response.message().find("\"changes_from_file\" is unknown") == std::string::npos) {
-    return response;
-  }
-  Json older = Json::parse(order);
-  older.erase("changes_from_file");
-  const std::string text = older.at("changes");
-  const std::regex whole(R"((\b(status|regulates)\W+[01]|inf|[,;"\s])$)", std::regex::icase);
-  constexpr std::size_t tail = 40;
-  if (!std::regex_search(text.substr(text.size() - std::min(tail, text.size())), whole)) {
-    throw InputError("the file of changes has no last line end, so it may be cut off; if it is whole, end the line");
-  }
-  return send(replica_client, "POST", "/v1/studies", key, "application/json", older.dump());
+  return send(replica_client, "POST", "/v1/studies", key, "application/json", order);
 }
 
 void run_study(const StudyOptions& options) {

@@ -30,11 +30,11 @@ Response submit(ReplicaClient& replica_client, const Submission& submission, con
   return replica_client.insist(put, keep_trying);
 }
 
-std::optional<Json> read_ranks(ReplicaClient& replica_client, const std::function<bool()>& keep_trying) {
+Json read_ranks(ReplicaClient& replica_client, const std::function<bool()>& keep_trying) {
   replica_client.find_one_that_answers();
   const Response response =
       replica_client.insist([](Client& client) { return client.get("/v1/models/ranks", 15s); }, keep_trying);
-  return response.status == 404 ? std::nullopt : std::optional(expect(response));
+  return expect(response);
 }
 
 Registration register_model(ReplicaClient& replica_client, const std::filesystem::path& case_file,
@@ -53,9 +53,9 @@ Registration register_model(ReplicaClient& replica_client, const std::filesystem
   // Old case files have Latin-1 letters in their comments.
   const std::string body = files.dump(-1, ' ', false, Json::error_handler_t::replace);
   // Every try has the same rank, so one that is given up and arrives late passes no later registration.
-  const std::optional<Json> ranks = read_ranks(replica_client, keep_trying);
-  const std::uint64_t asked = ranks ? rank.value_or(ranks->at("next_rank").get<std::uint64_t>()) : 0;
-  const std::string path = ranks ? fmt::format("/v1/models?rank={}", asked) : "/v1/models";
+  const Json ranks = read_ranks(replica_client, keep_trying);
+  const std::uint64_t asked = rank.value_or(ranks.at("next_rank").get<std::uint64_t>());
+  const std::string path = fmt::format("/v1/models?rank={}", asked);
   const auto post = [&](Client& client) { return client.send("POST", path, "application/json", body, 2min); };
   return {replica_client.insist(post, keep_trying), asked};
 }

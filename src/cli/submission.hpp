@@ -22,12 +22,12 @@ struct Submission {
 
 Response submit(ReplicaClient& replica_client, const Submission& submission, const std::function<bool()>& keep_trying);
 
-/// The answer of `/v1/models/ranks`. None from replicas that still run a release before 0.6.0.
-std::optional<Json> read_ranks(ReplicaClient& replica_client, const std::function<bool()>& keep_trying);
+/// The answer of `/v1/models/ranks`.
+Json read_ranks(ReplicaClient& replica_client, const std::function<bool()>& keep_trying);
 
 struct Registration {
   Response response;       ///< It has `model_version`.
-  std::uint64_t rank = 0;  ///< What was asked for, if the replicas take ranks.
+  std::uint64_t rank = 0;  ///< What was asked for.
 };
 
 /// Needs the admin token. The model becomes the newest, unless it is given the `rank` of an earlier registration.

@@ -145,9 +145,6 @@ std::string caution_words(const Json& answer) {
 }
 
 std::string caution_lines(const Json& answer) {
-  if (!answer.contains("cautions")) {
-    return "CAUTIONS ARE LEFT OUT, such as dark and unsolved parts: this replica runs an earlier release\n";
-  }
   std::string lines;
   for (const Json& caution : answer.at("cautions")) {
     lines += text_of(caution.at("message")) + '\n';

@@ -20,12 +20,6 @@ inline constexpr Protocol first_protocol = 8;
 /// Release 0.8.0's. Until it is active, a replica may still go back to 0.7.0.
 inline constexpr Protocol protocol_0_8 = 9;
 
-/// With the rules that every replica of that version solves by.
-constexpr Physics physics_under(Protocol protocol, Physics agreed) {
-  agreed.rules = protocol == first_protocol ? Rules::before_0_8 : Rules::current;
-  return agreed;
-}
-
 struct ProtocolRange {
   Protocol oldest = 0;
   Protocol newest = 0;

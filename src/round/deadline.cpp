@@ -101,7 +101,7 @@ peer::TimeoutReport Deadline::view() const {
       timeout_report.add_away_before_pause(raw(center.id));
     }
   }
-  timeout_report.set_has_not_surveyed(few_survey() && !is_among_surveyors());
+  timeout_report.set_has_not_surveyed(is_in_a_crowd() && !is_among_surveyors());
   timeout_report.set_stage(stage_);
   if (stage_ == peer::STAGE_BASE_CASE) {
     for (const CenterId center : site_.calls.awaited(*announcements_.pin())) {
@@ -198,11 +198,6 @@ bool Deadline::is_in_a_crowd() const {
   return ledger::crowd_of(order_.size()) > 1;
 }
 
-// An earlier program would let those that have not surveyed outvote those that have.
-bool Deadline::few_survey() const {
-  return is_in_a_crowd() && site_.ledger.protocol() >= ledger::protocol_0_8;
-}
-
 // They are the same for every snapshot, so that one survey serves all that are due. They are spread over the list of
 // centers, whose neighbours may fail together.
 bool Deadline::is_in_a_surveying_center() const {
@@ -223,7 +218,7 @@ bool Deadline::is_among_surveyors() const {
 // A sibling that has just returned may lack some links still, so the one that stood in goes on beside it.
 void Deadline::stand_in() {
   const Instant now = site_.runtime.now();
-  if (over() || !few_survey() || !is_in_a_surveying_center()) {
+  if (over() || !is_in_a_crowd() || !is_in_a_surveying_center()) {
     return;
   }
   if (at() - now < std::min<Duration>(survey_span + reconnection_span, site_.settings.deadline / 2)) {
@@ -275,14 +270,14 @@ bool Deadline::my_turn(std::optional<std::int64_t> place_for_backlog) const {
 // only if no inquiry comes, for then it may be cut off.
 void Deadline::survey(bool may_inquire) {
   const Instant now = site_.runtime.now();
-  const Duration span = survey_span + (few_survey() ? 2 * site_.liveness.patience(site_.self.center) : Duration());
+  const Duration span = survey_span + (is_in_a_crowd() ? 2 * site_.liveness.patience(site_.self.center) : Duration());
   const bool is_nearly_due = at() - now < std::min<Duration>(span, site_.settings.deadline / 2);
   if (over() ? !may_inquire || now - began_at_ <= survey_period || (!is_nearly_due && is_in_a_crowd())
              : !is_nearly_due) {
     return;
   }
   const Duration thinned = std::clamp((now - at()) / 2, survey_period, longest_survey_period);
-  if (!few_survey()) {
+  if (!is_in_a_crowd()) {
     site_.liveness.watch_all(is_in_a_crowd() ? thinned : survey_period);
   } else if (is_among_surveyors()) {
     site_.liveness.watch_all_at_once(thinned);
@@ -440,9 +435,7 @@ void Deadline::conclude() {
     queued_at_ = site_.runtime.now() + inquiry_span();
     return;
   }
-  if (site_.ledger.protocol() >= ledger::protocol_0_8) {  // An earlier program reports no times.
-    discount_latecomers(timeout_reports_, site_.membership, site_.settings.deadline);
-  }
+  discount_latecomers(timeout_reports_, site_.membership, site_.settings.deadline);
   std::optional<peer::Incomplete> incomplete = verdict();
   if (!incomplete) {
     if (site_.runtime.now() - inquired_at < inquiry_span() / 2) {

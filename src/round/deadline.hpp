@@ -56,7 +56,6 @@ class Deadline {
   [[nodiscard]] peer::TimeoutReport view() const;
   [[nodiscard]] std::vector<CenterId> missing(bool refused) const;
   [[nodiscard]] bool is_in_a_crowd() const;
-  [[nodiscard]] bool few_survey() const;
   [[nodiscard]] bool is_in_a_surveying_center() const;
   [[nodiscard]] bool is_first_to_survey() const;
   [[nodiscard]] bool is_among_surveyors() const;

@@ -31,15 +31,9 @@ solver::OutageKey outage_key(std::string_view center_key, const grid::Outage& ou
 
 class RecentModels final : public ModelCache {
  public:
-  RecentModels(CenterId center, std::string center_key, std::function<Physics()> physics, Runtime& runtime,
+  RecentModels(CenterId center, std::string center_key, Physics physics, Runtime& runtime,
                store::ReplicatedStore& store)
-      : center_(center),
-        center_key_(std::move(center_key)),
-        physics_(std::move(physics)),
-        store_(store),
-        scope_(runtime) {}
-
-  [[nodiscard]] Physics physics() const override { return physics_(); }
+      : center_(center), center_key_(std::move(center_key)), physics_(physics), store_(store), scope_(runtime) {}
 
   void load(const Digest& model, Loaded done) override {
     std::erase(in_use_, model);
@@ -69,7 +63,7 @@ class RecentModels final : public ModelCache {
     store_.fetch(model, scope_.guard([this, model](const store::ReplicatedStore::Fetched& fetched) {
       scope_.compute(
           Urgency::intake,
-          [center = center_, key = center_key_, physics = physics_(), blob = fetched.blob] {
+          [center = center_, key = center_key_, physics = physics_, blob = fetched.blob] {
             return blob ? prepare_model(center, key, physics, *blob) : nullptr;
           },
           [this, model](const Solver& solver) { finish(model, solver); },
@@ -92,11 +86,6 @@ class RecentModels final : public ModelCache {
   }
 
   void tell(const Digest& model, const Solver& solver) {
-    if (solver && solver->physics() != physics_()) {
-      std::erase_if(ready_, [&](const Ready& ready) { return ready.first == model; });
-      fetch(model);
-      return;
-    }
     const auto waiting = loading_.extract(model);
     for (const Loaded& done : waiting.mapped()) {
       done(solver);
@@ -105,7 +94,7 @@ class RecentModels final : public ModelCache {
 
   CenterId center_;
   std::string center_key_;
-  std::function<Physics()> physics_;
+  Physics physics_;
   store::ReplicatedStore& store_;
   std::list<Ready> ready_;    ///< Most recently used first.
   std::list<Digest> in_use_;  ///< The last that were loaded to solve.
@@ -164,10 +153,9 @@ Blob submission_blob(std::string_view center_key, SnapshotId snapshot, const Dig
   return salted(center_key, std::move(submission));
 }
 
-std::unique_ptr<ModelCache> ModelCache::create(CenterId center, std::string center_key,
-                                               std::function<Physics()> physics, Runtime& runtime,
-                                               store::ReplicatedStore& store) {
-  return std::make_unique<RecentModels>(center, std::move(center_key), std::move(physics), runtime, store);
+std::unique_ptr<ModelCache> ModelCache::create(CenterId center, std::string center_key, Physics physics,
+                                               Runtime& runtime, store::ReplicatedStore& store) {
+  return std::make_unique<RecentModels>(center, std::move(center_key), physics, runtime, store);
 }
 
 }  // namespace tieline::round

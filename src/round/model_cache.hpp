@@ -35,12 +35,10 @@ class ModelCache {
  public:
   using Loaded = std::function<void(std::shared_ptr<const solver::AreaSolver>)>;
 
-  static std::unique_ptr<ModelCache> create(CenterId center, std::string center_key, std::function<Physics()> physics,
-                                            Runtime& runtime, store::ReplicatedStore& store);
+  static std::unique_ptr<ModelCache> create(CenterId center, std::string center_key, Physics physics, Runtime& runtime,
+                                            store::ReplicatedStore& store);
 
   virtual ~ModelCache() = default;
-  /// That of the models which it gives now. Its rules change with the active protocol version.
-  [[nodiscard]] virtual Physics physics() const = 0;
   /// Gives null if no replica in reach has the model.
   virtual void load(const Digest& model, Loaded done) = 0;
   /// The same for a stored solution. However many old models are read, none takes the place of one that is in use.

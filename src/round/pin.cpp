@@ -14,10 +14,10 @@ constexpr int rank_bits = 16;
 
 }  // namespace
 
-std::string settings_digest(const Membership& membership, const Settings& settings, ledger::Protocol protocol) {
-  std::string text = fmt::format("protocol {} revision {} slack {} q_limits {} deadline {} cycle {}", protocol,
-                                 membership.revision, raw(settings.physics.slack), settings.physics.q_limits,
-                                 settings.deadline.count(), settings.cycle.count());
+std::string settings_digest(const Membership& membership, const Settings& settings) {
+  std::string text = fmt::format("revision {} slack {} q_limits {} deadline {} cycle {}", membership.revision,
+                                 raw(settings.physics.slack), settings.physics.q_limits, settings.deadline.count(),
+                                 settings.cycle.count());
   text += settings.physics.settles ? " settle" : "";
   for (const Center& center : membership.centers) {
     text += fmt::format(" center {} of {}", raw(center.id), center.replicas);

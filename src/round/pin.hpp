@@ -7,7 +7,6 @@
 #include <vector>
 
 #include "base/federation.hpp"
-#include "ledger/protocol.hpp"
 #include "messaging/stamped.hpp"
 #include "proto/intra_center.pb.h"
 
@@ -22,7 +21,7 @@ using messaging::same;
 using Announcements = std::map<CenterId, peer::Announcement>;
 
 /// Of all that centers must agree on before they solve together.
-std::string settings_digest(const Membership& membership, const Settings& settings, ledger::Protocol protocol);
+std::string settings_digest(const Membership& membership, const Settings& settings);
 
 /// The stamp of the base case: the snapshot and its pin, which covers every announcement.
 peer::Stamp pin_stamp(SnapshotId snapshot, const Announcements& announcements);

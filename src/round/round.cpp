@@ -58,7 +58,7 @@ class ReplicaRounds final : public Rounds {
 
   void start() override {
     started_ = true;
-    adopt_protocol();
+    site_.agreed_settings = settings_digest(site_.membership, site_.settings);
     site_.start();
     site_.started_at = site_.runtime.now();
     if (const auto latest = site_.ledger.latest_published()) {
@@ -127,9 +127,6 @@ class ReplicaRounds final : public Rounds {
       std::for_each(rounds_.begin(), rounds_.lower_bound(*snapshot),
                     [](auto& lower) { lower.second.supersede(Overtaker::published); });
     }
-    if (entry.record.activates() > 0) {
-      adopt_protocol();
-    }
     // The entries that follow at once may decide the next snapshot too.
     scope_.after({}, [this] { choose(); });
   }
@@ -151,16 +148,6 @@ class ReplicaRounds final : public Rounds {
   [[nodiscard]] bool seems_silent(ReplicaId replica) const override { return !site_.liveness.trusted(replica); }
 
  private:
-  /// A snapshot is solved under one version throughout, so those that have been announced begin again.
-  void adopt_protocol() {
-    site_.settings.physics = site_.model_cache.physics();
-    site_.agreed_settings = settings_digest(site_.membership, site_.settings, site_.ledger.protocol());
-    in_hand_ = {};
-    for (auto& [snapshot, round] : rounds_) {
-      round.restart();
-    }
-  }
-
   /// A replica that has to start again under an amendment cannot do so while its disk is full or hangs. It takes no
   /// part meanwhile.
   Site::Handlers handlers() {

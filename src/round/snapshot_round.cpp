@@ -48,20 +48,6 @@ bool SnapshotRound::needs_threads() const {
   return solvable() || (state() == State::gathering && site_.runtime.now() - began_at_ < usual_spread_of_submissions);
 }
 
-void SnapshotRound::restart() {
-  if (over()) {
-    return;
-  }
-  site_.outbox.count("restarted_for_protocol");
-  work_.reset();
-  announcements_.reset();
-  deadline_.entered(peer::STAGE_SUBMISSIONS);
-  create_work();
-  if (submission_) {
-    work_->area().confirm(*submission_);
-  }
-}
-
 void SnapshotRound::reached(std::string_view phase) {
   std::erase_if(timeline_.phases, [&](const Timeline::Phase& earlier) { return earlier.name == phase; });
   timeline_.phases.push_back({phase, site_.runtime.now() - began_at_});

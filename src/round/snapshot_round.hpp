@@ -11,7 +11,7 @@ namespace tieline::round {
 class SnapshotRound {
  public:
   enum class State : std::uint8_t {
-    gathering,  ///< Some center has yet to announce. A restart comes back to this.
+    gathering,  ///< Some center has yet to announce.
     solvable,   ///< The inputs are pinned. Work::State goes on from here.
     refusing,   ///< It is overdue or superseded, and this replica works on it no more.
     refusal_proposed,
@@ -41,8 +41,6 @@ class SnapshotRound {
   /// As in Work.
   void prepare();
   void begin();
-  /// Drops the announcements and all work, but keeps the deadline.
-  void restart();
   void release();
   void supersede(Overtaker overtaker) { deadline_.supersede(overtaker); }
 

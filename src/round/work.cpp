@@ -69,7 +69,6 @@ void Work::prepare() {
     peer::RoundMessage message = about(context_.snapshot);
     message.mutable_opened()->set_submission(context_.announcements.announcements().at(site_.self.center).submission());
     *message.mutable_opened()->mutable_outline() = open->area_case->outline();
-    message.mutable_opened()->set_protocol(site_.ledger.protocol());
     std::vector<ReplicaId> to{first_fit()};
     if (const auto second = standby()) {
       to.push_back(*second);
@@ -189,9 +188,6 @@ void Work::serve_held() {
 
 // The first replica of a center to have its area open is a good one to ask.
 void Work::receive(ReplicaId from, peer::Opened opened) {
-  if (opened.protocol() != site_.ledger.protocol()) {
-    return;
-  }
   const Offer offer{from.index, share(std::move(*opened.mutable_outline()))};
   offers_.try_emplace(from.center, opened.submission(), offer);
   if (combiner_ && opened.submission() == context_.announcements.announcements().at(from.center).submission()) {

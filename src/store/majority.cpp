@@ -213,7 +213,7 @@ void Majority::find_decision(SnapshotId snapshot, std::function<void(std::option
   Request request;
   request.mutable_refusals()->add_records(name_of(snapshot));
   ask(std::move(request), [done = std::move(done)](const Replies& replies) {
-    std::set<bool> told;  // Release 0.7.0 tells nothing.
+    std::set<bool> told;
     for (const auto& [replica, reply] : replies) {
       told.insert(reply.decided().begin(), reply.decided().end());
     }

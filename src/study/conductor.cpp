@@ -105,7 +105,7 @@ void Conductor::invite(ReplicaId delegate, Instant deadline) {
   }
   join.set_time_left_ms(std::chrono::ceil<std::chrono::milliseconds>(deadline - host_.runtime.now()).count());
   join.set_is_advisory(!order_->absent().empty());
-  join.set_settings(context_.settings_digest());
+  join.set_settings(context_.settings_digest);
   if (order_->automatic()) {
     *join.mutable_shared_without() = order_->absent();
   }
@@ -196,7 +196,7 @@ void Conductor::stand_in(const Delegates::Responses& last, const std::shared_ptr
 
 void Conductor::build_stand_ins(const Delegates::Responses& last,
                                 const std::shared_ptr<const peer::Assessment>& solution, Capacitors capacitors) {
-  const auto build = [last, solution, capacitors, present = outlines_, physics = physics_] {
+  const auto build = [last, solution, capacitors, present = outlines_, physics = context_.settings.physics] {
     solver::PerCenter<peer::LastEquivalent> absent;
     for (const auto& [center, response] : last) {
       absent[center] = response->last_equivalent();
@@ -237,10 +237,6 @@ void Conductor::confirm_slack_units(std::vector<peer::Island> islands) {
     *requests[center].mutable_same_slack_unit() = islands.back();
   }
   islands.pop_back();
-  if (requests.size() > 1 && !context_.speaks_0_8()) {
-    finish(failed(peer::STUDY_FAILURE_NO_EQUIVALENT));
-    return;
-  }
   delegates_.gather(std::move(requests), [this, islands = std::move(islands)](const Delegates::Responses& responses) {
     const bool stands = std::ranges::all_of(responses | std::views::values, [](const auto& response) {
       return response->joined().failure() == peer::STUDY_FAILURE_NONE;
@@ -261,7 +257,8 @@ void Conductor::solve_base_case() {
   };
   delegates_.scope().compute(
       Urgency::long_chain,
-      [outlines = outlines_, physics = physics_, settings = context_.settings, cancellation = own->cancellation()] {
+      [outlines = outlines_, physics = context_.settings.physics, settings = context_.settings,
+       cancellation = own->cancellation()] {
         return solver::conduct_base(outlines, physics, cancellation, settings.precedence);
       },
       [this, stepped](auto driver) { delegates_.drive(std::move(driver), true, stepped); },
@@ -338,8 +335,7 @@ void Conductor::spread(const peer::BaseResult& result) {
 // An outage after some switching may rightly split the network, and switches are too coarse to probe with.
 void Conductor::check_slack(center::StudyOutcome outcome) {
   const bool has_forecast = inputs_.forecasts_given_at_us().count(raw(host_.self.center)) > 0;
-  if (context_.settings.physics.slack != SlackRule::shared || !context_.speaks_0_8() ||
-      (order_->changes().empty() && !has_forecast)) {
+  if (context_.settings.physics.slack != SlackRule::shared || (order_->changes().empty() && !has_forecast)) {
     finish(std::move(outcome));
     return;
   }

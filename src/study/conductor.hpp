@@ -62,7 +62,6 @@ class Conductor {
   Participant* enter(State state);
 
   const Context& context_;
-  Physics physics_ = context_.model_cache.physics();  ///< An attempt keeps the rules that it began under.
   round::SolveHost& host_ = context_.host;
   Runtime& runtime_;
   Instant deadline_;

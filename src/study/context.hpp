@@ -20,10 +20,7 @@ using messaging::Result;
 struct Context {
   round::SolveHost& host;
   Settings settings;
-  /// As in an announcement. It changes with the active protocol version.
-  std::function<std::string()> settings_digest;
-  /// No replica can run release 0.7.0, which knows neither the bound on the slack nor `same_slack_unit`.
-  std::function<bool()> speaks_0_8;
+  std::string settings_digest;  ///< As in an announcement.
   std::function<std::uint64_t()> ledger_position;
   /// The center has recovered without some replica since the study was ordered. See EndRegister.
   std::function<bool(const Study&)> is_in_doubt;

@@ -3,8 +3,6 @@
 #include <algorithm>
 #include <ranges>
 
-#include "base/digest.hpp"
-
 namespace tieline::study {
 namespace {
 
@@ -34,20 +32,6 @@ auto place(const center::StudyOrder& order) {
   return std::tuple(rank_of(order), order.id(), order.home());
 }
 
-/// Release 0.7.0 gives no tag, and keeps none that is proposed to it. So its outcome gets the same one each time.
-Outcome tagged(const Outcome& of_a_sibling) {
-  if (of_a_sibling->tag() != 0) {
-    return of_a_sibling;
-  }
-  EndTag tag = 0;
-  for (const char byte : Digest::of(of_a_sibling->SerializeAsString()).bytes()) {
-    tag = tag << 8 | static_cast<unsigned char>(byte);
-  }
-  center::StudyOutcome outcome = *of_a_sibling;
-  outcome.set_tag(tag | 1);
-  return share(std::move(outcome));
-}
-
 }  // namespace
 
 Jobs::Job* Jobs::job_of(StudyId id) {
@@ -62,7 +46,7 @@ Study Jobs::study(StudyId id) {
 
 bool Jobs::is_overdue(StudyId id) {
   const Job* job = job_of(id);
-  return job != nullptr && (job->is_told_elsewhere || runtime_.now() >= job->deadline);
+  return job != nullptr && runtime_.now() >= job->deadline;
 }
 
 // Any replica may order an automatic study, at any time after the submission.
@@ -215,10 +199,7 @@ void Jobs::serve(const Duty& duty) {
   center::SiblingStudyResponse response;
   if (request.has_keep_order()) {
     Job& job = adopt(request.keep_order(), request.keep_order().home());
-    if (request.has_results()) {
-      job.is_told_elsewhere = true;
-      propose(job.study.id(), tagged(share(request.results())));
-    } else if (request.has_proposed() && !job.study.outcome) {
+    if (request.has_proposed() && !job.study.outcome) {
       job.proposed_at = job.proposals.empty() ? runtime_.now() : job.proposed_at;
       job.proposals[request.proposed().tag()] = share(request.proposed());
       response.set_holds_proposed(true);
@@ -370,9 +351,6 @@ void Jobs::take_outcome(StudyId id, const Result& reply) {
   }
   if (told.chosen() != 0) {
     told.has_outcome() ? finish(*job, told.chosen(), reply.keep(told.outcome())) : conclude(*job, told.chosen());
-  } else if (told.has_outcome()) {
-    job->is_told_elsewhere = true;
-    propose(id, tagged(reply.keep(told.outcome())));
   }
 }
 
@@ -454,11 +432,8 @@ void Jobs::conclude(Job& job, EndTag chosen) {
   request.set_chosen(chosen);
   ask_siblings(host_, *job.ending_scope, request, [this, &job, chosen](const std::vector<Result>& replies) {
     for (const Result& reply : replies) {
-      if (!reply->study().has_outcome()) {
-        continue;
-      }
-      if (const Outcome held = tagged(reply.keep(reply->study().outcome())); held->tag() == chosen) {
-        finish(job, chosen, held);
+      if (reply->study().outcome().tag() == chosen) {
+        finish(job, chosen, reply.keep(reply->study().outcome()));
         return;
       }
     }

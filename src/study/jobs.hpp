@@ -40,7 +40,6 @@ class Jobs {
   /// Its order is null if it is unknown.
   [[nodiscard]] Study study(StudyId id);
   [[nodiscard]] bool is_pending(StudyId id) { return knows(id) && !study(id).outcome; }
-  /// Its deadline has passed, or a sibling that runs release 0.7.0 has told its clients an outcome.
   [[nodiscard]] bool is_overdue(StudyId id);
   [[nodiscard]] std::vector<Study> newest_first() const;
   [[nodiscard]] bool knows(StudyId id) { return job_of(id) != nullptr; }
@@ -73,7 +72,6 @@ class Jobs {
     Instant proposed_at;  ///< The first time, by a sibling.
     std::map<EndTag, Outcome> proposals;
     std::set<std::pair<ReplicaId, EndTag>> holders;  ///< Of this replica's proposal.
-    bool is_told_elsewhere = false;
     int attempts = 0;
     int lost_attempts = 0;
     peer::Stamp collected_under;

@@ -112,7 +112,7 @@ void Participant::open(const Duty& join, const Notes::Forecast& forecast) {
       explain_lack(context_, snapshot, delegates_.scope().guard([this, join](Lack lack) { excuse(join, lack); }));
       return;
     }
-    if (stored->solver->physics() != physics_) {
+    if (stored->solver->physics() != context_.settings.physics) {
       excuse(join, Lack::other);
       return;
     }
@@ -269,16 +269,7 @@ void Participant::take_base(const Duty& duty) {
   if (!base.all_outages() && !order_) {
     return;
   }
-  if (last_ || base.delegates().size() == host_.membership.centers.size()) {
-    begin_outages(base);
-    return;
-  }
-  // A conductor of release 0.7.0 has not said that the study is advisory.
-  const auto go_on = [this, kept = duty.keep(base)](auto last) {
-    last_ = std::move(last);
-    begin_outages(*kept);
-  };
-  load_last_solution(context_, delegates_.scope(), go_on, lost_);
+  begin_outages(base);
 }
 
 void Participant::begin_outages(const peer::StudyBase& base) {
@@ -403,7 +394,6 @@ void Participant::assess(Delegates::Responses responses) {
             outcome.set_base_case_refusal(peer::REASON_UNDETERMINED);
           }
         }
-        outcome.set_rules(raw(inputs->solver->physics().rules));
         outcome.set_readings(grid::encode(inputs->readings));
         outcome.set_assessment(assessment.SerializeAsString());
         outcome.set_results(record.results.SerializeAsString());

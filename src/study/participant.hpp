@@ -76,7 +76,6 @@ class Participant {
   [[nodiscard]] StudiedArea& own_area() { return areas_.at(host_.self.center); }
 
   const Context& context_;
-  Physics physics_ = context_.model_cache.physics();  ///< An attempt keeps the rules that it began under.
   round::SolveHost& host_ = context_.host;
   Runtime& runtime_;
   ReplicaId conductor_;

@@ -151,11 +151,7 @@ class ReplicaStudies final : public Studies {
   Context context_for(const Setup& setup) {
     return {.host = host_,
             .settings = setup.settings,
-            .settings_digest =
-                [this, &ledger = setup.ledger] {
-                  return round::settings_digest(host_.membership, context_.settings, ledger.protocol());
-                },
-            .speaks_0_8 = [&ledger = setup.ledger] { return ledger.protocol() >= ledger::protocol_0_8; },
+            .settings_digest = round::settings_digest(host_.membership, setup.settings),
             .ledger_position = [&ledger = setup.ledger] { return ledger.position(); },
             .is_in_doubt =
                 [this, &ledger = setup.ledger](const Study& study) {
@@ -229,7 +225,7 @@ class ReplicaStudies final : public Studies {
     } else if (std::ranges::count(left_attempts_, stamp.attempt()) > 0) {
       // A hub may repeat the request, and the inputs may no longer be those that the first reply named.
       host_.outbox.decline(duty.received(), peer::DECLINE_REASON_LOST);
-    } else if (asked.settings() != context_.settings_digest() || (own == nullptr && !has_room)) {
+    } else if (asked.settings() != context_.settings_digest || (own == nullptr && !has_room)) {
       refuse_to_join(host_, duty, peer::STUDY_FAILURE_BUSY);
     } else if (own == nullptr && !rate_limit_.admits(duty.from().center, StudyId{asked.study()}, runtime_.now())) {
       host_.outbox.count("study_rate_limited");

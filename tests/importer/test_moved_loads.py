@@ -9,7 +9,6 @@ from studying import HEADER, done
 from test_files_that_end_at_the_border import first_cycle_mw, with_statement
 from test_lost_in_import import FEEDERS, study_of
 from test_namesakes_and_mixed_loads import control, drawn_after, trigger
-from test_upgrade_from_release import released as released
 
 from harness.federation import split
 
@@ -113,10 +112,10 @@ def test_a_rise_from_an_infeed_from_nothing_or_of_an_idle_load(program, tmp_path
         *RISES,
     ],
 )
-def test_replicas_of_the_last_release_move_the_same(program, released, tmp_path, loads, statements, expected):
+def test_a_watched_list_moves_the_same(program, tmp_path, loads, statements, expected):
     (listed := tmp_path / "list.con").write_text(f"CONTINGENCY ONLY\n{statements}\nEND\nEND\n")
     (first := tmp_path / "first.raw").write_bytes(content := raw(FEEDERS | network(load=loads)))
-    federation = split(released, study_of(program, tmp_path, FEEDERS), tmp_path / "federation", "--replicas", 1)
+    federation = split(program, study_of(program, tmp_path, FEEDERS), tmp_path / "federation", "--replicas", 1)
     center = federation.folder / "centers/area-1"
     with federation.running(), Watcher(program, first, center, tmp_path / "exports", "--outages", listed) as watcher:
         submitted(watcher.take("1.raw", content))

@@ -9,7 +9,6 @@ from open_bugs import promised
 from raw_records import LINK, PLAIN, changed, network, raw, record
 from test_lost_in_import import FEEDERS, assessed, iidm, violated
 from test_raw_plants import PLANTS
-from test_upgrade_from_release import released as released
 
 from harness.federation import now, split
 
@@ -112,14 +111,14 @@ def test_a_low_voltage_is_listed_once_across_a_rated_switch(program, tmp_path):
     promised(len(violated(area)) == 1, f"it is listed for {violated(area)}")
 
 
-def test_units_do_not_fight_across_a_rated_switch_before_the_upgrade(program, released, tmp_path):
+def test_units_do_not_fight_across_a_switch_that_gains_a_rating(program, tmp_path):
     case = changed(FEEDERS | STATION, "bus", "ide=2", 1)
     case["generator"] += [record(f"ibus=2 machid='{unit}' pg=20 pb=0 qt=200 qb=-200 vs=1.00{unit}") for unit in "12"]
     case["subterm"] += [record(f"ibus=2 inode={unit} type='M' eqid='{unit}'") for unit in "12"]
     (first := tmp_path / "first.raw").write_bytes(raw(changed(case, "subswd", "rate1=0")))
     program.succeed("import", first, tmp_path / "study")
     program.succeed("import", first, tmp_path / "own", "--own")
-    federation = split(released, tmp_path / "study", tmp_path / "federation", "--replicas", 1)
+    federation = split(program, tmp_path / "study", tmp_path / "federation", "--replicas", 1)
     center, listed = federation.folder / "centers/area-1", tmp_path / "own/contingencies.csv"
     with federation.running(), Watcher(program, first, center, tmp_path / "exports", "--outages", listed) as watcher:
         mvar = []

@@ -110,7 +110,7 @@ TEST_P(OddElement, AVoltageLimitOfZeroIsNoneExceptUnderTheRulesOfOldSolutions) {
   grid.bus(2).vmax_pu = grid.bus(2).vmin_pu = 0;
   const std::vector outages{branch_outage(2)};
   EXPECT_THAT(Federation(grid, outages, conditions).solve()->report().violations, ::testing::IsEmpty());
-  conditions.physics.rules = Rules::before_0_4;
+  conditions.physics.rules = Rules::of_0_1;
   EXPECT_THAT(Federation(grid, outages, conditions).solve()->report().violations, ::testing::SizeIs(2));
 }
 

@@ -174,18 +174,6 @@ TEST(OneEnd, IsAwaitedByAReadPastTheDeadline) {
   EXPECT_TRUE(federation.await<Study>([&](const auto& done) { federation.at(asker).find(id, {}, done); }).outcome);
 }
 
-TEST(OneEnd, ThatAnOldSiblingHasToldIsNotPendingHere) {
-  StudiedFederation federation;
-  wire::CenterEnvelope envelope;
-  center::Request& request = *envelope.mutable_intra_center()->mutable_request();
-  request.mutable_common()->mutable_stamp();
-  (*request.mutable_study()->mutable_keep_order() = of_all_outages(1)).set_id(7);
-  request.mutable_study()->mutable_results()->set_failure(peer::STUDY_FAILURE_INTERRUPTED);
-  federation.siblings().inject(sibling, asker, envelope);
-  EXPECT_TRUE(
-      federation.await<Study>([&](const auto& done) { federation.at(asker).find(StudyId{7}, {}, done); }).outcome);
-}
-
 TEST(OneEnd, NamesAForecastThatEveryReplicaHasDropped) {
   StudiedFederation federation;
   const WallTime time = federation.machine(asker).wall_time() + 2h;

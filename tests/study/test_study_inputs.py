@@ -46,15 +46,10 @@ def test_a_forecast_stays_with_its_load_in_another_model(town):
     assert town.study(1, forecast_for=evening)["reason"] == "bad_readings"
 
 
-def test_a_forecast_from_before_protocol_9_stays_with_its_load_too(start):
-    def hold_back(folder):
-        for settings in folder.glob("centers/*/replica-*.toml"):
-            settings.write_text("newest_protocol = 8\n" + settings.read_text())
-
+def test_a_forecast_stays_with_its_load_in_a_later_and_an_earlier_model(start):
     network = SimpleNamespace(write=lambda folder: write_study(folder, TOWN, []))
-    town, evening = Scene(start(network, "--replicas", 1, edit=hold_back)), tomorrow()
+    town, evening = Scene(start(network, "--replicas", 1)), tomorrow()
     town.publish()
-    assert town[2].get("/v1/status")["protocol"]["active"] == 8
     assert forecast(town, evening, "load,2,p,70").status == 200
     town.revise(2, with_table("load", [HEADER, "Mill,Vale,1,0", HOMES, BARN]))
     town.publish()

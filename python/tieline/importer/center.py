@@ -15,7 +15,6 @@ from tieline.importer.center_files import MODEL, OUTAGES
 from tieline.importer.refusal import BadInput
 from tieline.replicas import UNAUTHORIZED, Refused, Unavailable
 
-PROTOCOL_OF_0_8 = 9
 Role = Literal["submit", "admin"]
 Result = TypeVar("Result")
 
@@ -44,11 +43,6 @@ class Center:
         if latest := self._call("submit", Client.status)["latest"]:
             self._latest = max(self._latest, latest["snapshot"])
         return self._latest
-
-    def is_upgraded(self) -> bool:
-        """Whether it takes the models and snapshots that 0.7.0 does not. A new federation has no active version."""
-        protocol = self._call("submit", Client.status)["protocol"]
-        return bool((protocol["active"] or protocol["newest"]) >= PROTOCOL_OF_0_8)
 
     def register(self, contents: dict[str, bytes], newest: bool) -> str:
         with tempfile.TemporaryDirectory(prefix=".import-", dir=self._folder) as scratch, warnings.catch_warnings():

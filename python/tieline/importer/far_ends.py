@@ -11,7 +11,7 @@ from typing import Any
 import numpy as np
 import pandas as pd
 
-from tieline.importer.model import FAR_SHUNT, NONE, Model
+from tieline.importer.model import FAR_SHUNT, Model
 
 
 def far_limits(model: Model, is_abroad: Any, arrives: Any, turns: Any) -> pd.DataFrame:
@@ -30,16 +30,3 @@ def far_limits(model: Model, is_abroad: Any, arrives: Any, turns: Any) -> pd.Dat
     scale = np.where(limits.unit == "MW", 1, 1 / np.abs(gain)[limits.branch])
     scale *= np.where((limits.unit == "A") & arrives[limits.branch], turns[limits.branch], 1)
     return limits.assign(end="to", value=limits.value * scale)
-
-
-def are_far(model: Model) -> Any:
-    """By limit."""
-    if not model.count("limit"):
-        return np.zeros(0, bool)
-    return (model["limit"].end == "to").to_numpy() & (model["branch"].to_bus.to_numpy()[model["limit"].branch] == NONE)
-
-
-def remove_far_ends(model: Model) -> None:
-    if (far := are_far(model)).any():
-        model.keep("limit", ~far)
-        model.tables["branch"] = model["branch"].drop(columns=FAR_SHUNT, errors="ignore")

@@ -19,7 +19,6 @@ from tieline.importer.inbox import Export
 from tieline.importer.lists import outage_list, require_names
 from tieline.importer.model import Model
 from tieline.importer.numbering import number_at, number_in_name
-from tieline.importer.older_replicas import for_0_7, has_new_forms
 from tieline.importer.open_ends import can_state_open_ends, without_links
 from tieline.importer.options import Options
 from tieline.importer.refusal import BadInput, complain, listed
@@ -82,7 +81,6 @@ class Feed:
         """For want of any export."""
         if self._misfit:
             raise self._misfit
-        self._fit_protocol(self._case)
         self._register(self._case, self._network)
         self._put_in_force(self._case)
 
@@ -158,18 +156,12 @@ class Feed:
         known = self._case
         keep_idle(known.model, reading.model)
         fresh = self._case_of(reading)
-        self._fit_protocol(fresh)
         self._remark_on(reading)
         model, state = known.model, fresh.model
-        if can_state_open_ends(model, state, fresh.outages) and self._center.is_upgraded():
+        if can_state_open_ends(model, state, fresh.outages):
             model, state = without_links(model), without_links(state)
         state = on_known_steps(model, state)
-        if (
-            (changes := changed_equipment(model, state))
-            and set(changes) <= {"branch", "load"}
-            and self._center.is_upgraded()
-        ):
-            changes = changed_equipment(model, state, is_upgraded=True)
+        changes = changed_equipment(model, state)
         if not changes and has_moved_reference(model, state, self._center.settings()["slack"]):
             changes.append("reference")
         if fresh.outages != known.outages:
@@ -179,10 +171,6 @@ class Feed:
         keep_start(known.model, fresh.model)
         fresh.cause = f"of changes in: {', '.join(changes)}"
         return fresh, fresh.model
-
-    def _fit_protocol(self, case: _Case) -> None:
-        if has_new_forms(case.model) and not self._center.is_upgraded():
-            case.model = for_0_7(case.model)
 
     def _case_of(self, reading: Reading) -> _Case:
         """A list's rules and shares follow what is in service, so it is worked out for every export."""

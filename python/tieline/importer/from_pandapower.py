@@ -16,7 +16,7 @@ from tieline.importer.controls import Converted
 from tieline.importer.gauges import rate_switches
 from tieline.importer.graph import spread
 from tieline.importer.injections import UNSTATED_PMAX_MW, add_loads, add_units, choose_reference
-from tieline.importer.model import BASE_MVA, NEW_IN_0_8, NONE, Model
+from tieline.importer.model import BASE_MVA, NONE, OPTIONAL_COLUMNS, Model
 from tieline.importer.refusal import BadInput, listed, refuse
 
 NOT_MODELLED = "motor asymmetric_load asymmetric_sgen svc tcsc ssc vsc vsc_stacked vsc_bipolar bus_dc"
@@ -141,7 +141,7 @@ class _Conversion:
             status=buses.in_service.astype(bool),
             busbar=False,
             hidden=False,
-            **NEW_IN_0_8["bus"],
+            **OPTIONAL_COLUMNS["bus"],
         )
         grids = self._net.ext_grid[self._net.ext_grid.in_service]
         self._model["bus"].loc[self._rows(grids.bus), "va_deg"] = grids.va_degree.to_numpy(float)

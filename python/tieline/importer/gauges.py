@@ -39,16 +39,3 @@ def add_gauges(model: Model) -> None:
     merged = joined_by(model, model["switch"].status)
     bypassed = switches.name[merged[switches.from_bus] == merged[nodes]]
     model.remarks += listed("rated switches that carry nothing here, since unrated ones bypass them", bypassed)
-
-
-def remove_gauges(model: Model) -> None:
-    if not model.gauges:
-        return
-    gauges, switches = model["branch"].tail(model.gauges), model["switch"]
-    node = np.arange(model.count("bus"))
-    stays = ~np.isin(node, gauges.to_bus)
-    node[gauges.to_bus] = gauges.from_bus
-    switches["from_bus"] = node[switches.from_bus]
-    model.keep("bus", stays)
-    model.detailed, model.gauges = model.detailed[stays], 0
-    model.remarks += listed("ratings of switches, left out until protocol version 9 is active", gauges.name)

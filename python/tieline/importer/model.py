@@ -32,12 +32,12 @@ REFERENCES = {
 LOOSE = ("regulated_bus", "transformer")
 """References that a row can do without."""
 
-NEW_IN_0_8: dict[str, dict[str, Any]] = {
+OPTIONAL_COLUMNS: dict[str, dict[str, Any]] = {
     "bus": {"bay": False, "by_output": False},
     "gen": {"converter": False, "dc_end": False, "plant": 0, "pool": 0},
     "action": {"past_limits": False},
 }
-"""Columns with their defaults. They are written only where used, since 0.7.0 refuses them."""
+"""Columns with their defaults. They are written only where used, so that a new one changes no model's version."""
 
 POOLED = {"pmin_mw": "pooled_pmin_mw", "pmax_mw": "pooled_pmax_mw"}
 """For a unit's present range, its lasting part of its pool's. The center is told that, and divides the pool itself."""
@@ -148,7 +148,7 @@ class Model:
                 columns[name] = pd.arrays.IntegerArray(known[rows[name].to_numpy(int)], (rows[name] == NONE).to_numpy())
             if "label" in rows:
                 columns["label"] = list(map(written_label, rows.label))
-            unused = [name for name in NEW_IN_0_8.get(table, ()) if not rows[name].any()]
+            unused = [name for name in OPTIONAL_COLUMNS.get(table, ()) if not rows[name].any()]
             written[table] = rows.assign(**columns).drop(columns=unused)
             if "name" in rows:
                 written[table] = written[table].assign(number=numbers[table]).sort_values("number", kind="stable")

@@ -45,7 +45,7 @@ ACTION_DECIMALS = 6
 """A share that is worked out from other powers differs by its rounding."""
 
 
-def _equipment(model: Model, table: str, is_tapped: Any, is_upgraded: bool) -> pd.DataFrame:
+def _equipment(model: Model, table: str, is_tapped: Any) -> pd.DataFrame:
     state = START + REFERENCE if table == "bus" else list(FIELDS.get(table, ()))
     rows = model.stated(table).drop(columns=state, errors="ignore")
     if table == "branch":
@@ -54,21 +54,19 @@ def _equipment(model: Model, table: str, is_tapped: Any, is_upgraded: bool) -> p
         rows = rows.drop(columns=["open_end", *FAR_SHUNT], errors="ignore").join(circuits[~is_tapped])
     if table == "gen":
         rows = rows.join(model[table][list(POOLED.values())])
-    if table == "load" and not is_upgraded:
-        rows = rows.join(model[table][SHARES])
     return rows.round(ACTION_DECIMALS) if table == "action" else rows
 
 
-def changed_equipment(model: Model, later: Model, is_upgraded: bool = False) -> list[str]:
+def changed_equipment(model: Model, later: Model) -> list[str]:
     """The tables with a difference that no snapshot can state, apart from the reference."""
     is_tapped = np.zeros(model.count("branch"), bool)
-    if is_upgraded and model.count("branch") == later.count("branch"):
+    if model.count("branch") == later.count("branch"):
         moved = {name for name, _ in model.far_ratios.items() ^ later.far_ratios.items()}
         is_tapped = ratios_and_factors(model)[0] != ratios_and_factors(later)[0]
         is_tapped |= model["branch"].name.isin(moved).to_numpy()
 
     def equipment(of: Model, table: str) -> pd.DataFrame:
-        return _equipment(of, table, is_tapped, is_upgraded)
+        return _equipment(of, table, is_tapped)
 
     return [
         table

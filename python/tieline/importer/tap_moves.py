@@ -18,7 +18,7 @@ NEUTRAL = np.array([1.0, 0.0, 1.0, 1.0, 1.0, 1.0])
 ROUNDING = np.array([6e-4, 6e-3, 2e-3, 2e-3, 2e-3, 2e-3])
 """Of a ratio with three decimals, an angle with two, and the factors that follow from them."""
 NEGLIGIBLE_PU = np.array([1e-9, 1e-9, 1e-5, 1e-5])
-"""Of an impedance or an admittance, which 0.7.0's snapshots cannot state."""
+"""Of an impedance or an admittance. A smaller change is not stated."""
 
 
 class _Tap(NamedTuple):

@@ -116,10 +116,6 @@ constexpr bool is_measurement(Field field) {
 /// A measurement at the to end of a tie, of which a center has only its own end.
 bool is_at_far_end(const Grid& grid, Field field, std::int32_t index);
 
-constexpr bool is_unknown_to_0_7(Field field) {
-  return field >= Field::branch_open_end;
-}
-
 /// A tie has no open end, and its impedance and admittance are this center's own only up to a named boundary.
 bool is_fixed_on_tie(const Grid& grid, Field field, std::int32_t index);
 

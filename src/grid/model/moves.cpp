@@ -4,6 +4,7 @@
 #include <set>
 
 #include "base/malformed.hpp"
+#include "base/rules.hpp"
 #include "grid/model/fields.hpp"
 #include "grid/model/topology.hpp"
 
@@ -34,8 +35,8 @@ void work(const ResolvedAction& action, Rules rules, Generator& unit) {
                      ? within(unit.pg_mw, std::min(unit.pmin_mw, 0.0), std::numeric_limits<double>::infinity())
                      : within(unit.pg_mw, unit.pmin_mw, unit.pmax_mw);
   } else {
-    unit.qg_mvar = rules > Rules::before_0_8 ? within(unit.qg_mvar, unit.qmin_mvar, unit.qmax_mvar)
-                                             : action.applied_to(unit.qg_mvar);
+    unit.qg_mvar = rule::bounds_what_schemes_set(rules) ? within(unit.qg_mvar, unit.qmin_mvar, unit.qmax_mvar)
+                                                        : action.applied_to(unit.qg_mvar);
   }
 }
 
@@ -46,7 +47,8 @@ void work(const ResolvedAction& action, Rules rules, Load& load) {
     load.in_service = action.value > 0;
   } else if (action.field == Field::load_p && action.operation == Operation::add && !action.past_limits) {
     power = std::max(action.applied_to(power), std::min(power, 0.0));
-  } else if (action.field == Field::load_p && action.operation == Operation::scale && rules > Rules::before_0_8) {
+  } else if (action.field == Field::load_p && action.operation == Operation::scale &&
+             rule::bounds_what_schemes_set(rules)) {
     power *= std::max(action.value, 0.0);
   } else {
     power = action.applied_to(power);
@@ -79,7 +81,7 @@ void apply_step(const TapStep& step, Circuit& circuit) {
 }
 
 const Circuit* untapped_circuit(const Grid& grid, const HalfTie& tie) {
-  if (!grid.placement || grid.placement->rules <= Rules::before_0_8) {
+  if (!grid.placement || !rule::taps_whole_ties(grid.placement->rules)) {
     return nullptr;
   }
   const auto found = grid.placement->untapped_ties.find(tie.id);
@@ -266,7 +268,7 @@ class Movables::Editor {
     }
     // The neighbour's half of a shared impedance stays as it is, so this half takes the whole change.
     if (const auto tie = place - std::ssize(all_.grid_.branches);
-        tie >= 0 && !all_.grid_.ties[tie].own_half && all_.placement_.rules <= Rules::before_0_8) {
+        tie >= 0 && !all_.grid_.ties[tie].own_half && !rule::taps_whole_ties(all_.placement_.rules)) {
       moved.r_pu += moved.r_pu - all_.grid_.ties[tie].circuit.r_pu;
       moved.x_pu += moved.x_pu - all_.grid_.ties[tie].circuit.x_pu;
     }

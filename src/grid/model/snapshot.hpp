@@ -52,7 +52,7 @@ enum class Field : std::uint8_t {
   branch_q_measured,
   branch_p_to_measured,
   branch_q_to_measured,
-  branch_open_end,  ///< 0.7.0 knows no field from here on.
+  branch_open_end,
   branch_r,
   branch_x,
   branch_g,

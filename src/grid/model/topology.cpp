@@ -5,6 +5,7 @@
 #include <map>
 
 #include "base/malformed.hpp"
+#include "base/rules.hpp"
 #include "grid/model/equipment.hpp"
 #include "grid/model/gauge_loops.hpp"
 #include "grid/model/idle_devices.hpp"
@@ -93,7 +94,7 @@ std::vector<Bus> bare_buses(const Grid& stated, const Topology& topology) {
 bool is_gauge(const Grid& model, std::int32_t branch, Rules rules) {
   const Circuit& circuit = model.branches[branch].circuit;
   return circuit.x_pu == 0 && circuit == Circuit{.ratings = circuit.ratings, .in_service = circuit.in_service} &&
-         rules > Rules::before_0_8 && has_names(model, Table::switchgear) &&
+         rule::keeps_rated_switches(rules) && has_names(model, Table::switchgear) &&
          model.names->identifiers[raw(Table::switchgear)].find(name_at(model, Table::branch, branch));
 }
 
@@ -103,7 +104,7 @@ class Merger {
       : rules_(rules), stated_(stated), equipment_(*stated.equipment), bus_of_(topology.bus_of), places_(stated) {
     grid_.base_mva = stated.base_mva;
     merge_nodes(topology);
-    if (rules > Rules::before_0_8) {
+    if (rule::sees_through_kept_switches(rules)) {
       start_as_true_buses();
     }
     add_branches();
@@ -249,7 +250,7 @@ class Merger {
       grid_.ties.emplace_back(stated_.ties[tie]).bus = bus_of_[stated_.ties[tie].bus];
     }
     const std::vector<bool> is_idle =
-        rules_ > Rules::before_0_8 ? idle_ties(stated_) : std::vector<bool>(stated_.ties.size());
+        rule::hides_idle_outsiders(rules_) ? idle_ties(stated_) : std::vector<bool>(stated_.ties.size());
     for (std::size_t position = 0; position < stated_.ties.size(); ++position) {
       const HalfTie& tie = stated_.ties[position];
       last_branch_number_ = std::max<std::int64_t>(last_branch_number_, tie.element);
@@ -259,7 +260,7 @@ class Merger {
         x_node.pd_mw = is_idle[position] ? 0 : equipment_.ties[position].p_mw;
         x_node.qd_mvar = is_idle[position] ? 0 : equipment_.ties[position].q_mvar;
         x_node.base_kv = tie.base_kv;
-        x_node.hidden = rules_ > Rules::before_0_8;
+        x_node.hidden = rule::hides_idle_outsiders(rules_);
       }
     }
   }
@@ -351,7 +352,8 @@ class Merger {
         type = BusType::pv;
       }
     }
-    rules_ > Rules::before_0_8 ? inherit_setpoints_across_switches(grid_) : inherit_setpoints(grid_.generators);
+    rule::sees_through_kept_switches(rules_) ? inherit_setpoints_across_switches(grid_)
+                                             : inherit_setpoints(grid_.generators);
     grid_.dc_terminals = stated_.dc_terminals;
     for (DcTerminal& terminal : grid_.dc_terminals) {
       terminal.bus = bus_of_[terminal.bus];
@@ -432,13 +434,13 @@ void add_scheme(const Grid& model, const Places& places, std::span<const Resolve
       std::vector<std::int32_t>& lost = is_unit ? outage.generators : outage.branches;
       const std::int32_t place =
           action.field == Field::switch_status ? places.of_switch.at({Table::switchgear, action.row}) : action.row;
-      if (rules > Rules::before_0_8 && std::ranges::count(lost, place) == 0) {
+      if (rule::keeps_tripping_schemes(rules) && std::ranges::count(lost, place) == 0) {
         outage.tripped.push_back({is_unit ? Table::gen : Table::branch, place});
       }
       lost.push_back(place);
     }
   }
-  if (rules > Rules::before_0_8 || has_trigger || !std::ranges::all_of(actions, &ResolvedAction::trips)) {
+  if (rule::keeps_tripping_schemes(rules) || has_trigger || !std::ranges::all_of(actions, &ResolvedAction::trips)) {
     outage.further.push_back({Table::scheme, scheme});
   }
 }

@@ -104,23 +104,4 @@ std::optional<std::int32_t> find_shared_slope(const Grid& grid) {
                                         : std::optional(static_cast<std::int32_t>(found - grid.generators.begin()));
 }
 
-Grid with_keys_by_unit(Grid model) {
-  if (!model.equipment || std::ranges::none_of(model.equipment->units, [](const auto& unit) { return unit.key < 0; })) {
-    return model;
-  }
-  const std::vector<BusIndex> bus_of = topology_of(model).bus_of;
-  std::map<BusIndex, int> running;
-  for (const Generator& unit : model.generators) {
-    running[bus_of[unit.bus]] += unit.in_service && unit.regulates ? 1 : 0;
-  }
-  const auto equipment = std::make_shared<Equipment>(*model.equipment);
-  for (std::size_t unit = 0; unit < model.generators.size(); ++unit) {
-    if (double& key = equipment->units[unit].key; key < 0) {
-      key /= -std::max(running[bus_of[model.generators[unit].bus]], 1);
-    }
-  }
-  model.equipment = equipment;
-  return model;
-}
-
 }  // namespace tieline::grid

@@ -31,7 +31,4 @@ void inherit_setpoints_across_switches(Grid& grid);
 /// A slope is that of one unit. This gives the first that has one and does not regulate alone.
 std::optional<std::int32_t> find_shared_slope(const Grid& grid);
 
-/// For 0.7.0, which has no negative keys: each plant's key is divided among the units that run in the model.
-Grid with_keys_by_unit(Grid model);
-
 }  // namespace tieline::grid

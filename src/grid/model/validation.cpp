@@ -103,7 +103,6 @@ Found flaw_in_numbers(const Grid& grid) {
   return std::nullopt;
 }
 
-template <Rules Under>
 Found flaw_in_names(const Grid& grid) {
   RowFinder finder(grid);
   for (const TableSchema& each : schema()) {
@@ -118,7 +117,7 @@ Found flaw_in_names(const Grid& grid) {
     for (std::int32_t row = 0; !names.empty() && std::cmp_less(row, each.size(grid)); ++row) {
       const auto number = parse_whole_number(names[row]);
       if (number && *number != number_at(grid, table, row) && finder.by_number(space, *number) &&
-          (Under <= Rules::before_0_8 || is_plain_number(names[row]))) {
+          is_plain_number(names[row])) {
         return Flaw{{table, row}, "its name is the number of another row; give each such row its name as its number"};
       }
       if (table == Table::tie && !names[row].empty() && grid.names->identifiers[raw(Table::branch)].find(names[row])) {
@@ -237,9 +236,8 @@ std::optional<Flaw> find_flaw(const Grid& grid, Physics physics) {
   std::vector rules = {flaw_in_buses, flaw_in_ties, flaw_in_dc_lines};
   if (grid.equipment) {
     rules.insert(rules.begin(), flaw_in_numbers);
-    rules.insert(rules.end(),
-                 {physics.rules > Rules::before_0_8 ? flaw_in_names<Rules::current> : flaw_in_names<Rules::before_0_8>,
-                  flaw_in_switches, flaw_in_limits, flaw_in_tables_of_steps, flaw_in_actions, flaw_in_schemes});
+    rules.insert(rules.end(), {flaw_in_names, flaw_in_switches, flaw_in_limits, flaw_in_tables_of_steps,
+                               flaw_in_actions, flaw_in_schemes});
   }
   for (const auto rule : rules) {
     if (Found flaw = rule(grid)) {

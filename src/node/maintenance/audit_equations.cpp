@@ -1,5 +1,7 @@
 #include "node/maintenance/audit_equations.hpp"
 
+#include "base/rules.hpp"
+
 #include <fmt/format.h>
 
 #include <algorithm>
@@ -32,7 +34,7 @@ constexpr double least_impedance_pu = 1e-7;
 
 /// The base that the solver's tolerances were on.
 double base_mva_of(const grid::Grid& grid, Rules rules) {
-  return rules != Rules::before_0_4 ? 100 : grid.base_mva;
+  return rule::works_on_its_own_base(rules) ? 100 : grid.base_mva;
 }
 
 Complex impedance_of(const grid::Circuit& circuit, const grid::Grid& grid, double base_mva) {
@@ -100,9 +102,9 @@ double audit_ties(const grid::Grid& area, const solver::AreaReport& report, cons
     worst = std::max(worst, within_tolerance(here - (tie.from_end ? at_from : at_to), "this end of tie", flow->id()));
     // An open far end takes no power, and that too follows from the whole line.
     const bool is_whole =
-        tie.circuit.in_service && (rules != Rules::before_0_4 || (flow->from_closed() && flow->to_closed()));
+        tie.circuit.in_service && (rule::charges_half_open_ties(rules) || (flow->from_closed() && flow->to_closed()));
     // Only the from end knows what its tap changer has made of the circuit.
-    if (!flow->energised() || !is_whole || tie.own_half || (!tie.from_end && rules > Rules::before_0_8)) {
+    if (!flow->energised() || !is_whole || tie.own_half || (!tie.from_end && rule::taps_whole_ties(rules))) {
       continue;
     }
     const grid::Circuit& circuit = tie.circuit;
@@ -125,7 +127,7 @@ double audit_dc_lines(const grid::Grid& area, const solver::AreaReport& report, 
     const double error_mw = found.power_mva.real() - (found.running ? terminal.p_mw : 0);
     worst = std::max(worst,
                      within_tolerance(error_mw / base_mva_of(area, rules), "the power of DC line", terminal.element));
-    if (rules != Rules::before_0_4 && !report.buses[terminal.bus].unsolved &&
+    if (rule::joins_dc_terminals(rules) && !report.buses[terminal.bus].unsolved &&
         running.try_emplace(terminal.element, found.running).first->second != found.running) {
       throw std::runtime_error(fmt::format("DC line {} runs at one end only", terminal.element));
     }

@@ -124,17 +124,12 @@ void Intake::store_snapshot(std::shared_ptr<const SnapshotFile> file, const Dige
       return;
     }
     const std::string name = fmt::format("snapshot {}", raw(file->snapshot));
-    auto encode = [file, model, format, name, solver = std::move(solver), key = context_.center_key,
-                   has_all_fields = context_.ledger.protocol() >= ledger::protocol_0_8] {
+    auto encode = [file, model, format, name, solver = std::move(solver), key = context_.center_key] {
       const auto coverage = file->partial ? grid::Coverage::partial : grid::Coverage::whole;
       const auto under = [&](Physics physics) {
         return grid::read_snapshot(file->text, name, solver->model().grid, coverage, physics);
       };
       const auto blob_of = [&](const grid::Snapshot& snapshot) {
-        if (!has_all_fields && !snapshot.readings.empty() && grid::is_unknown_to_0_7(snapshot.readings.back().field)) {
-          throw InputError(fmt::format("{}: field is '{}', which needs protocol version {}", name,
-                                       grid::info(snapshot.readings.back().field).name, ledger::protocol_0_8));
-        }
         return round::submission_blob(key, file->snapshot, model, file->measured_at, file->partial, snapshot, format);
       };
       try {

@@ -55,36 +55,6 @@ void refuse_too_many_rows(std::string_view text, std::string_view file_name, boo
   }
 }
 
-/// 0.7.0 could not open a stored model that uses one of these.
-void refuse_columns_of_0_8(const grid::Grid& model, std::string_view file_name) {
-  const auto moves_load = [](const grid::Action& action) { return action.operation >= grid::Operation::share; };
-  if (model.equipment && std::ranges::any_of(model.equipment->actions, moves_load)) {
-    throw InputError(fmt::format("{}: an action that sheds or moves load needs protocol version {}", file_name,
-                                 ledger::protocol_0_8));
-  }
-  const auto is_beyond_a_tie = [&](const grid::FlowLimit& limit) {
-    return limit.at_to_end && limit.branch >= std::ssize(model.branches);
-  };
-  if (std::ranges::any_of(model.limits, is_beyond_a_tie)) {
-    throw InputError(
-        fmt::format("{}: a limit at the far end of a tie needs protocol version {}", file_name, ledger::protocol_0_8));
-  }
-  for (const grid::Table table :
-       {grid::Table::bus, grid::Table::tie, grid::Table::gen, grid::Table::dcline, grid::Table::action}) {
-    const grid::TableSchema& schema = grid::schema_of(table);
-    for (const grid::Column& column : schema.columns) {
-      const bool is_new = column.name == "converter" || column.name == "plant" || column.name == "pool" ||
-                          column.name == "past_limits" || column.name == "bay" || column.name == "by_output" ||
-                          column.name == "dc_end" || column.name.starts_with("far_") ||
-                          (table == grid::Table::dcline && column.name == "unit");
-      if (is_new && model.equipment && column.is_used(model, schema.size(model))) {
-        throw InputError(
-            fmt::format("{}: the column {} needs protocol version {}", file_name, column.name, ledger::protocol_0_8));
-      }
-    }
-  }
-}
-
 class Registering : public std::enable_shared_from_this<Registering> {
  public:
   Registering(const ClientService::Context& context, ModelFiles files, Answered<Registration> done)
@@ -92,8 +62,7 @@ class Registering : public std::enable_shared_from_this<Registering> {
 
   void start() {
     auto read = [self = shared_from_this(), center = context_.self.center, key = context_.center_key,
-                 physics = ledger::physics_under(context_.ledger.protocol(), context_.physics),
-                 boundaries = context_.membership.boundaries] {
+                 physics = context_.physics, boundaries = context_.membership.boundaries] {
       return self->read_files(center, key, physics, boundaries);
     };
     compute_answer(context_.runtime, Urgency::read, std::move(read),
@@ -116,10 +85,6 @@ class Registering : public std::enable_shared_from_this<Registering> {
     }
     case_ = grid::read_case_text(std::exchange(files_.case_text, {}), files_.case_name, physics);
     case_.grid = grid::with_boundaries(std::move(case_.grid), center, boundaries);
-    if (physics.rules <= Rules::before_0_8) {
-      refuse_columns_of_0_8(case_.grid, files_.case_name);
-      case_.grid = grid::with_keys_by_unit(std::move(case_.grid));
-    }
     for (const grid::HalfTie& tie : case_.grid.ties) {
       if (tie.peer == center) {
         throw InputError(fmt::format("{}: tie {} leads to this center itself, so this is a neighbour's model",

@@ -190,9 +190,7 @@ void StudyService::result(const study::Study& study, Answered<SharedResult> done
         }
         auto result = std::make_shared<StudyResult>();
         result->study = study;
-        Physics physics = solver->physics();
-        physics.rules = study.outcome->has_rules() ? static_cast<Rules>(study.outcome->rules()) : Rules::before_0_8;
-        result->solver = round::with_physics(solver, physics);
+        result->solver = solver;
         result->readings = grid::decode_snapshot(study.outcome->readings());
         result->solution.record.set_snapshot(study.order->snapshot());
         *result->solution.record.mutable_areas() = study.outcome->inputs().areas();

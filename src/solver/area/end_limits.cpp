@@ -5,6 +5,7 @@
 #include <numbers>
 
 #include "base/malformed.hpp"
+#include "base/rules.hpp"
 #include "solver/area/equations.hpp"
 
 namespace tieline::solver {
@@ -28,7 +29,7 @@ std::vector<int> ladders_of(const grid::Grid& grid, Rules rules) {
   }
   const auto rung = [&](int at) { return std::pair(gauge_of(grid.limits[at]), -grid.limits[at].duration_s); };
   std::ranges::sort(positions, {}, [&](int at) { return std::tuple(rung(at), grid.limits[at].value, at); });
-  if (rules > Rules::before_0_8) {
+  if (rule::keeps_one_limit_a_rung(rules)) {
     positions.erase(std::ranges::unique(positions, {}, rung).begin(), positions.end());
   }
   return positions;
@@ -74,7 +75,7 @@ std::vector<EndLimit> end_limits(const grid::Grid& grid, const Network& network,
     const bool lasts = limit.duration_s >= lasting_s;
     if (!limits.empty() && limits.back().gauge == found.gauge) {
       limits.back() = lasts && found.threshold_pu > limits.back().threshold_pu ? found : limits.back();
-    } else if (lasts || network.rules > Rules::before_0_8) {
+    } else if (lasts || rule::falls_back_on_short_limits(network.rules)) {
       limits.push_back(found);
     }
   }

@@ -6,6 +6,7 @@
 #include <numbers>
 #include <utility>
 
+#include "base/rules.hpp"
 #include "grid/model/moves.hpp"
 #include "solver/area/reference_bays.hpp"
 #include "solver/area/slack_weight.hpp"
@@ -80,7 +81,7 @@ void add_dc_terminals(const grid::Grid& grid, Physics physics, Network& network)
     }
     const int index = static_cast<int>(network.units.size()) - 1;
     if (const auto [first, is_first] = first_ends.try_emplace(terminal.element, index);
-        !is_first && terminal.link == 0 && physics.rules != Rules::before_0_4) {
+        !is_first && terminal.link == 0 && rule::joins_dc_terminals(physics.rules)) {
       unit.partner = first->second;
       network.units[first->second].partner = index;
     }
@@ -123,7 +124,7 @@ void add_unit(Plant& plant, const Unit& unit) {
 double netted_at(const grid::Bus& bus, Rules rules) {
   constexpr double rounding_mw = 1e-9;
   const double netted_mw = bus.infeed_mw + std::min(bus.pd_mw + bus.impedance_load_mw, 0.0);
-  return rules > Rules::before_0_8 && netted_mw > rounding_mw ? netted_mw : 0;
+  return rule::sums_netted_load(rules) && netted_mw > rounding_mw ? netted_mw : 0;
 }
 
 /// Stops whatever touches a dark bus, and sums the plants anew.
@@ -156,7 +157,7 @@ void propagate(Network& network) {
 }  // namespace
 
 double least_impedance_of(const Network& network) {
-  const double scale = network.rules != Rules::before_0_4 ? network.base_mva / usual_base_mva : 1;
+  const double scale = rule::works_on_its_own_base(network.rules) ? network.base_mva / usual_base_mva : 1;
   return std::max(least_impedance_pu * scale, least_impedance_on_any_base_pu);
 }
 
@@ -216,10 +217,10 @@ Unit unit_of(const grid::Generator& generator, grid::BusType type, double base_m
   limit_reactive(unit, generator.qmin_mvar / base_mva, generator.qmax_mvar / base_mva, physics);
   // Many cases leave the reference unit's PG at 0, for the power flow to find.
   const bool shares = generator.pg_mw > 0 || generator.always_shares ||
-                      (type == grid::BusType::reference && physics.rules != Rules::before_0_4);
+                      (type == grid::BusType::reference && rule::reference_unit_always_shares(physics.rules));
   if (physics.slack == SlackRule::shared && shares && generator.pmax_mw > 0) {
     unit.weight = std::isinf(unit.p_max) ? unlimited_unit_mw / base_mva : unit.p_max;
-    if (physics.rules > Rules::before_0_5) {
+    if (rule::caps_slack_weights(physics.rules)) {
       unit.weight = std::min(unit.weight, greatest_weight_pu);
     }
     unit.room_up = std::max(generator.pmax_mw - generator.pg_mw, 0.0) / base_mva;
@@ -263,7 +264,7 @@ Line line_with(const grid::Grid& grid, const Network& network, int line, const g
 }
 
 Network build_network(const grid::Grid& grid, Physics physics) {
-  Network network{.base_mva = physics.rules != Rules::before_0_4 ? grid.working_base_mva : grid.base_mva,
+  Network network{.base_mva = rule::works_on_its_own_base(physics.rules) ? grid.working_base_mva : grid.base_mva,
                   .rules = physics.rules,
                   .branch_count = static_cast<int>(grid.branches.size())};
   const double per_unit = 1 / network.base_mva;
@@ -293,7 +294,7 @@ Network build_network(const grid::Grid& grid, Physics physics) {
   if (!grid.controllers.empty()) {
     network.zones = std::make_shared<const ControlZones>(grid, network.base_mva);
   }
-  if (physics.rules > Rules::before_0_8) {
+  if (rule::sees_through_kept_switches(physics.rules)) {
     network.reference_bays = ReferenceBays::of(grid, network.base_mva, physics);
   }
   network.energised.resize(network.node_count(), 1);

@@ -5,6 +5,7 @@
 #include <limits>
 #include <set>
 
+#include "base/rules.hpp"
 #include "solver/area/disjoint_sets.hpp"
 
 namespace tieline::solver {
@@ -18,7 +19,7 @@ constexpr double unlimited = std::numeric_limits<double>::infinity();
 Node first_reference(const Network& network, std::span<const Node> references) {
   DisjointSets buses(network.bus_count());
   for (const Line& line : network.lines) {
-    if (line.is_switch && line.live && network.rules > Rules::before_0_8) {
+    if (line.is_switch && line.live && rule::sees_through_kept_switches(network.rules)) {
       buses.join(line.from, line.to);
     }
   }
@@ -92,7 +93,7 @@ std::array<double, 4> claim_of(const Network& network, const Piece& piece, Surve
   const auto measure = [&](Survey::Quantity quantity) {
     return quantity >= first ? measure_of(network, piece, quantity) : 0;
   };
-  const bool has_row = piece.largest_unit && network.rules != Rules::before_0_4;
+  const bool has_row = piece.largest_unit && rule::breaks_ties_by_row(network.rules);
   return {std::round(measure(Survey::LOAD)), measure(Survey::REFERENCE_RANK), measure(Survey::LARGEST_PMAX),
           has_row ? -network.units[*piece.largest_unit].element : 0.0};
 }
@@ -100,12 +101,12 @@ std::array<double, 4> claim_of(const Network& network, const Piece& piece, Surve
 }  // namespace
 
 double counted_load_w(const Network& network, const Bus& bus) {
-  return network.rules != Rules::before_0_4 ? std::round((std::abs(bus.load_mw) + 2 * bus.netted_mw) * 1e6)
-                                            : bus.load_mw * 1e6;
+  return rule::counts_load_by_size(network.rules) ? std::round((std::abs(bus.load_mw) + 2 * bus.netted_mw) * 1e6)
+                                                  : bus.load_mw * 1e6;
 }
 
 double counted_load_w(const Network& network, const Unit& unit) {
-  const bool draws = unit.generates() && unit.scheduled.real() < 0 && network.rules != Rules::before_0_4;
+  const bool draws = unit.generates() && unit.scheduled.real() < 0 && rule::counts_load_by_size(network.rules);
   return draws ? std::round(-unit.scheduled.real() * network.base_mva * 1e6) : 0;
 }
 

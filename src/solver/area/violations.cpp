@@ -5,6 +5,7 @@
 #include <limits>
 #include <set>
 
+#include "base/rules.hpp"
 #include "solver/area/disjoint_sets.hpp"
 #include "solver/area/equations.hpp"
 
@@ -25,7 +26,7 @@ Thresholds plain_thresholds(const grid::Grid& grid, const Network& network, std:
   }
   for (const grid::Bus& bus : grid.buses) {
     thresholds.vm_low.push_back(bus.vmin_pu - voltage_band_pu);
-    const bool unlimited = bus.vmax_pu == 0 && network.rules != Rules::before_0_4;
+    const bool unlimited = bus.vmax_pu == 0 && rule::takes_vmax_of_zero_as_none(network.rules);
     thresholds.vm_high.push_back(unlimited ? std::numeric_limits<double>::infinity() : bus.vmax_pu + voltage_band_pu);
   }
   return thresholds;

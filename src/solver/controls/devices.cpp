@@ -4,6 +4,7 @@
 #include <cmath>
 #include <utility>
 
+#include "base/rules.hpp"
 #include "solver/area/pieces.hpp"
 
 namespace tieline::solver {
@@ -135,7 +136,7 @@ Stake Devices::shed(const std::function<bool(Node)>& is_lit, const Change& chang
   if (!fires_scheme(change.moves)) {
     return {};
   }
-  const bool by_sign = physics_.rules > Rules::before_0_8;
+  const bool by_sign = rule::sheds_by_sign(physics_.rules);
   const auto fall = [](double before, double after) { return std::max(before, 0.0) - std::max(after, 0.0); };
   const auto if_any = [](double mw) { return mw > least_shed_mw ? mw : 0; };
   const grid::Alteration altered = altered_by(change.moves);

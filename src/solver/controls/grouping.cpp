@@ -3,6 +3,7 @@
 #include <cmath>
 #include <map>
 
+#include "base/rules.hpp"
 #include "solver/area/disjoint_sets.hpp"
 #include "solver/controls/controllers.hpp"
 
@@ -100,7 +101,8 @@ void add_plant(const Network& network, const SwitchedPlant& plant, double key, V
     group.units.push_back(regulation->unit);
   }
   const double range = whole.q_max - whole.q_min;
-  const bool is_by_unit = members.size() > 1 && !std::isfinite(range) && network.rules > Rules::before_0_8;
+  const bool is_by_unit =
+      members.size() > 1 && !std::isfinite(range) && rule::shares_unlimited_plants_by_unit(network.rules);
   std::vector<int> moving;
   if (is_by_unit) {
     moving.assign(group.units.end() - std::ssize(plant.units), group.units.end());

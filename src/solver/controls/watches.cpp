@@ -4,6 +4,7 @@
 #include <cmath>
 #include <set>
 
+#include "base/rules.hpp"
 #include "solver/area/equations.hpp"
 #include "solver/controls/transformer_sides.hpp"
 
@@ -50,7 +51,7 @@ class WatchFinder {
   std::vector<Watch> found;
   std::shared_ptr<const TransformerSides> sides;
 
-  [[nodiscard]] bool follows_states() const { return network_.rules > Rules::before_0_8; }
+  [[nodiscard]] bool follows_states() const { return rule::watches_follow_moves(network_.rules); }
 
  private:
   [[nodiscard]] bool is_lit(Node bus) const { return bus != no_row && network_.energised[bus] != 0; }

@@ -12,11 +12,11 @@
 namespace tieline::solver {
 namespace {
 
-/// Each line and peer, and whether that end hangs on a tie. Under the earlier rules, on which.
-auto dc_ends_of(const peer::Outline& outline, Rules rules) {
-  std::multiset<std::tuple<std::uint32_t, std::uint32_t, bool, std::uint32_t>> ends;
+/// Each line and peer, and whether that end hangs on a tie.
+auto dc_ends_of(const peer::Outline& outline) {
+  std::multiset<std::tuple<std::uint32_t, std::uint32_t, bool>> ends;
   for (const peer::DcEnd& end : outline.dc_ends()) {
-    ends.emplace(end.line(), end.peer(), end.has_piece(), rules > Rules::before_0_8 ? 0 : end.piece());
+    ends.emplace(end.line(), end.peer(), end.has_piece());
   }
   return ends;
 }
@@ -79,7 +79,7 @@ Moves AreaControls::schemes_of(int outage) const {
       schemes.push_back({scheme});
     }
   }
-  if (schemes.empty() || solver.physics().rules <= Rules::before_0_8) {
+  if (schemes.empty()) {
     return schemes;
   }
   // An outage that names no equipment is its schemes' actions, as when a list studies a change of load.
@@ -193,10 +193,9 @@ void AreaControls::add_outlines(const Moves& moves, peer::Stepping& stepping) co
     for (const auto& [name, piece] : pieces.all()) {
       tied_excess_w += name < network.tie_count() ? piece.load_w : -piece.load_w;
     }
-    const auto ends_before = dc_ends_of(base.equivalent().outline(), network.rules);
-    const bool loses_dc_line = !ends_before.empty() && dc_ends_of(outline, network.rules) != ends_before;
+    const auto ends_before = dc_ends_of(base.equivalent().outline());
+    const bool loses_dc_line = !ends_before.empty() && dc_ends_of(outline) != ends_before;
     stepping.set_unsolvable(stepping.unsolvable() || tied_excess_w < 0 || loses_dc_line);
-    outline.set_has_untied_piece(outline.has_untied_piece() && network.rules > Rules::before_0_8);
     if (outline.SerializeAsString() != base.equivalent().outline().SerializeAsString()) {
       peer::Stepping::Rewired& rewired = *stepping.add_rewired();
       rewired.set_island(island.number);

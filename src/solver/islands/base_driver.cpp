@@ -73,10 +73,7 @@ class BaseDriver final : public ScriptedDriver {
  private:
   Task<Step> script(Channel& channel) override {
     Step step;
-    peer::Circuits shared;
-    if (physics_.rules > Rules::before_0_8) {
-      shared = co_await agree_on_circuits(channel, outlines_);
-    }
+    peer::Circuits shared = co_await agree_on_circuits(channel, outlines_);
     const bool shares = !shared.halves().empty();
     if (shares) {
       ties_ = match_halves(outlines_);
@@ -195,7 +192,7 @@ class BaseDriver final : public ScriptedDriver {
   Task<peer::BaseResult> solve_tied(Channel& channel, const Part& part) {
     Survey survey(channel, precedence_);
     Island island = co_await scope_out(survey, part, outlines_, physics_, std::nullopt);
-    if (physics_.slack == SlackRule::reference && physics_.rules > Rules::before_0_8) {
+    if (physics_.slack == SlackRule::reference) {
       name_rivals(survey.largest_units(), island);
     }
     island.base_mva = base_mva_at(base_decades_);

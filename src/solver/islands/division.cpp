@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/malformed.hpp"
+#include "base/rules.hpp"
 #include "solver/islands/dc_lines.hpp"
 #include "solver/islands/shared_circuits.hpp"
 
@@ -43,7 +44,7 @@ Division::Division(std::shared_ptr<const ModelSolver> solver, grid::Grid at_snap
   }
   const auto network = std::make_shared<Network>(build_network(*grid, physics));
   pieces_.emplace(*network);
-  if (!grid->dc_terminals.empty() && physics.rules != Rules::before_0_4) {
+  if (!grid->dc_terminals.empty() && rule::joins_dc_terminals(physics.rules)) {
     link_dc_lines(*grid, *pieces_);
     *network = build_network(*grid, physics);
   }

@@ -5,6 +5,7 @@
 #include <set>
 
 #include "base/malformed.hpp"
+#include "base/rules.hpp"
 #include "grid/model/numbering.hpp"
 #include "solver/area/unit_outputs.hpp"
 #include "solver/controls/devices.hpp"
@@ -28,7 +29,7 @@ Stake shed_in(const Interior& state, const BaseSolution& base, const center::Out
               const Moves& moves) {
   const Network& network = *state.problem().network;
   const Stake whole = base.devices->shed(probe_of(network, {}).is_lit, {.moves = moves});
-  if (state.ramp() < 1 || base.network.rules <= Rules::before_0_8) {
+  if (state.ramp() < 1 || !rule::sheds_by_sign(base.network.rules)) {
     return {state.ramp() * std::max(whole.load_mw, 0.0), state.ramp() * whole.generation_mw};
   }
   const Stake dark = stake_at(base.network, darkened_buses(base.network, network));

@@ -80,10 +80,8 @@ class OpenArea final : public AreaCase {
         outline_.set_rejoins(true);
       }
     }
-    if (solver->physics().rules > Rules::before_0_8) {
-      declare_boundaries(registered);
-      outline_.set_lacks_slack(solver->physics().slack == SlackRule::shared && lacks_slack(*whole_.network));
-    }
+    declare_boundaries(registered);
+    outline_.set_lacks_slack(solver->physics().slack == SlackRule::shared && lacks_slack(*whole_.network));
     outline_.set_is_senseless(grid::find_contradiction(*whole_.grid, solver->physics()).has_value());
     outline_.set_may_resonate(grid::may_resonate(*whole_.grid));
     outline_.set_base_decades(base_decades_for(*whole_.grid));

@@ -45,8 +45,7 @@ struct Target {
 std::optional<CenterId> standing_largest(const Effect& effect, const Network& after, const Pieces& own) {
   const BaseSolution& base = *effect.view->area->base();
   const auto ran_before = [](const Unit& now, const Unit& before) { return before.running || !now.running; };
-  if (after.rules > Rules::before_0_8 &&
-      (effect.others_have_stepped || !std::ranges::equal(after.units, base.network.units, ran_before))) {
+  if (effect.others_have_stepped || !std::ranges::equal(after.units, base.network.units, ran_before)) {
     return std::nullopt;
   }
   for (const auto& [center, equivalent] : effect.view->equivalents) {
@@ -178,7 +177,7 @@ Task<bool> find_survivor(Channel& channel, Effect& effect, const TieSet& lost_ti
   Survey of_units(channel, precedence, owner, pieces);
   of_units.recall(recalled_bounds(effect));
   effect.main = co_await scope_out(of_units, effect.survivor, outlines, physics, largest);
-  if (physics.slack == SlackRule::reference && physics.rules > Rules::before_0_8) {
+  if (physics.slack == SlackRule::reference) {
     effect.largest_units = of_units.largest_units();
   }
   effect.is_guessed = !as_before || (physics.slack == SlackRule::reference && of_units.has_guessed()) ||
@@ -235,7 +234,7 @@ class OutageStudy {
     }
     for (const std::uint32_t number : reach.islands) {
       std::shared_ptr<const Remnant>& lit = (*round.remnants)[number];
-      if (!lit && !stepped_.empty() && area_.whole().solver->physics().rules > Rules::before_0_8) {
+      if (!lit && !stepped_.empty()) {
         lit = co_await lit_at_once(number, outage);
       }
       const bool survives = co_await touch(number, elements_in(number, outage, moves_), lit);

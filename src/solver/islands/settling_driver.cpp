@@ -211,7 +211,6 @@ class SettlingDriver final : public SolveDriver {
     if (result.no_solution() != peer::REASON_NONE) {
       return false;
     }
-    const bool joins_answers = owner_.solver->physics().rules > Rules::before_0_8;
     PerCenter<peer::Stepping> before = round.stepped;
     PerCenter<std::set<AnswerId>> moving;
     PerCenter<std::vector<AnswerId>> resting;
@@ -230,18 +229,13 @@ class SettlingDriver final : public SolveDriver {
     }
     for (const auto& [center, ids] : moving) {
       settling.earlier_answers[center] = ids;
-      if (ids.size() > 1 && !joins_answers) {
-        round.stepped[center].set_unsolvable(true);
-      }
     }
     // These know which devices of their islands have been hunting.
     for (const auto& [center, ids] : resting) {
       if (!moving.contains(center)) {
-        settling.earlier_answers[center] = {ids.back()};
+        settling.earlier_answers[center].clear();
       }
-      if (joins_answers) {
-        settling.earlier_answers[center].insert(ids.begin(), ids.end());
-      }
+      settling.earlier_answers[center].insert(ids.begin(), ids.end());
     }
     return !moving.empty();
   }

@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include "base/rules.hpp"
 #include "grid/model/fields.hpp"
 #include "solver/controls/moves.hpp"
 
@@ -32,7 +33,8 @@ void add_readings(const Watches& watches, Band Watch::* band, const grid::Grid& 
   const StateProbe probe = probe_of(network, voltages);
   for (const Watch& watch : watches.all()) {
     if (watches.sense_in(watch, probe,
-                         network.rules > Rules::before_0_8 ? report.moves : std::span<const grid::Move>()) != 0) {
+                         rule::watches_follow_moves(network.rules) ? report.moves : std::span<const grid::Move>()) !=
+        0) {
       const bool is_blind = !watch.gauge && network.energised[watch.bus] == 0;
       const double value = is_blind ? 0 : watch.value(network, voltages);
       const double scale = watch.gauge ? watch.gauge->scale(grid, network) : 1;

@@ -4,6 +4,7 @@
 #include <numbers>
 #include <stdexcept>
 
+#include "base/rules.hpp"
 #include "solver/area/flow_sketch.hpp"
 #include "solver/area/least_squares.hpp"
 #include "solver/area/pieces.hpp"
@@ -40,7 +41,7 @@ class Reading {
       Interior interior = standing_at(base_.state);
       return settle(interior) ? std::optional(std::move(interior)) : std::nullopt;
     }
-    if (base_.network.rules == Rules::before_0_4 && stored_.flow_sketch.empty()) {
+    if (!rule::always_sketches_flows(base_.network.rules) && stored_.flow_sketch.empty()) {
       if (std::optional<Interior> interior = as_first_read()) {
         return interior;
       }

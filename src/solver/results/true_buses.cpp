@@ -5,6 +5,7 @@
 #include <set>
 #include <tuple>
 
+#include "base/rules.hpp"
 #include "grid/model/actions.hpp"
 #include "grid/model/fields.hpp"
 #include "grid/model/topology.hpp"
@@ -27,7 +28,7 @@ class TrueBuses {
         closed_(grid::closed_switches(model_, readings)),
         lowest_pu_(topology_.node_of.size(), 0),
         highest_pu_(topology_.node_of.size(), std::numeric_limits<double>::infinity()) {
-    const bool is_of_0_7 = solver.physics().rules <= Rules::before_0_8;
+    const bool is_of_0_7 = !rule::merges_pieces_in_reports(solver.physics().rules);
     for (std::int32_t row = 0; row < std::ssize(closed_); ++row) {
       if (const grid::Switch& each = model_.equipment->switches[row];
           each.retained && (is_of_0_7 || grid::conducts(model_, each))) {
@@ -233,7 +234,7 @@ std::shared_ptr<const AreaReport> by_true_buses(std::shared_ptr<const AreaReport
   }
   TrueBuses buses(*report, solver, readings, gauges);
   const auto merged = std::make_shared<AreaReport>(*report);
-  if (solver.physics().rules <= Rules::before_0_8) {
+  if (!rule::merges_pieces_in_reports(solver.physics().rules)) {
     pick_violations(buses, merged->violations);
     return merged;
   }

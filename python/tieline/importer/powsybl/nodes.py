@@ -10,7 +10,7 @@ import pandas as pd
 from pypowsybl.network import Network
 
 from tieline.importer.graph import areas_of, components, cut_off_bays, joined_by
-from tieline.importer.model import NEW_IN_0_8, NONE, Model
+from tieline.importer.model import NONE, OPTIONAL_COLUMNS, Model
 from tieline.importer.powsybl.details import Details
 from tieline.importer.powsybl.tables import EQUIPMENT, names_of
 
@@ -123,7 +123,7 @@ class Nodes:
             status=True,
             busbar=False,
             hidden=False,
-            **NEW_IN_0_8["bus"],
+            **OPTIONAL_COLUMNS["bus"],
         )
 
     def _add_buses(self, network: Network) -> None:

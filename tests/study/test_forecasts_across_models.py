@@ -1,22 +1,17 @@
-"""Such a forecast is stored in a form that the last release reads too."""
+"""A forecast stays with its equipment when a new model numbers that otherwise."""
 
 from contextlib import contextmanager
 from datetime import UTC, datetime, timedelta
 from types import SimpleNamespace
 
 import pytest
-from scene import TOWN, Scene, rows_text, with_table, write_study
+from scene import TOWN, Scene, with_table, write_study
 from studying import tomorrow
 from test_study_inputs import BARN, HEADER, HOMES, flows_mw, forecast
 from test_upgrade import install
 from test_upgrade_from_release import released  # noqa: F401
 
 from harness.federation import split
-
-
-def hold_back(folder):
-    for settings in folder.glob("centers/*/replica-*.toml"):
-        settings.write_text("newest_protocol = 8\n" + settings.read_text())
 
 
 def ago(seconds):
@@ -42,7 +37,7 @@ def expect_the_same_load_in_a_new_model(town, is_earlier, meanwhile=lambda: None
 @pytest.mark.parametrize("is_earlier", [False, True])
 def test_it_stays_with_its_load_whenever_the_new_models_readings_were_measured(start, is_earlier):
     network = SimpleNamespace(write=lambda folder: write_study(folder, TOWN, []))
-    expect_the_same_load_in_a_new_model(Scene(start(network, "--replicas", 1, edit=hold_back)), is_earlier)
+    expect_the_same_load_in_a_new_model(Scene(start(network, "--replicas", 1)), is_earlier)
 
 
 @contextmanager
@@ -50,17 +45,6 @@ def town_on(program, folder):
     federation = split(program, write_study(folder / "study", TOWN, []), folder / "federation", "--replicas", 1)
     with federation.running() as running:
         yield Scene(running)
-
-
-def test_the_last_release_reads_it_after_a_rollback(program, released, tmp_path):  # noqa: F811
-    with town_on(released, tmp_path) as town:
-        install(town.federation, town[2], program)
-        town.publish()
-        evening, body = tomorrow(), rows_text("load,2,p,70").encode("utf-8-sig")
-        town[2].succeed("PUT", f"/v1/forecast?for={evening}", body)
-        install(town.federation, town[2], released)
-        town.publish()
-        assert flows_mw(town.study(2, forecast_for=evening))["Lane"] == 70
 
 
 def test_one_that_the_last_release_took_stays_with_its_load(program, released, tmp_path):  # noqa: F811
