@@ -3,7 +3,8 @@
 namespace tieline::ledger {
 
 ProtocolRange supported_protocols() {
-  return {.oldest = first_protocol, .newest = protocol_0_8};
+  constexpr Protocol spoken = 10;
+  return {.oldest = spoken, .newest = spoken};
 }
 
 }  // namespace tieline::ledger

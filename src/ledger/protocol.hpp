@@ -17,8 +17,6 @@ using Protocol = std::uint32_t;
 
 /// The first version that a ledger records.
 inline constexpr Protocol first_protocol = 8;
-/// Release 0.8.0's. Until it is active, a replica may still go back to 0.7.0.
-inline constexpr Protocol protocol_0_8 = 9;
 
 struct ProtocolRange {
   Protocol oldest = 0;
