@@ -135,7 +135,7 @@
 - [A stream that broke before its first event lost outcomes](clients/event-stream-opens-without-an-id.md)
 - [The event stream went silent at a parted replica](clients/events-stall-at-parted-replica.md)
 - [An expired solution kept its figures at one replica](clients/expired-solution-keeps-figures-at-one-replica.md)
-- [A held-back call without a rank acts late](clients/held-back-call-without-a-rank-acts-late.md)
+- [A held-back call without a rank acted late](clients/held-back-call-without-a-rank-acts-late.md)
 - [An island inside a center got no caution](clients/island-inside-a-center-gets-no-caution.md)
 - [The key of a forgotten study got 503 for good](clients/key-of-a-forgotten-study-gets-503.md)
 - [A model within the limit on bytes took gigabytes](clients/large-model-takes-gigabytes.md)
@@ -929,6 +929,7 @@
 - [A study closes a breaker in vain](studies/study-closes-a-breaker-in-vain.md): In CGMES and IIDM, devices behind an open breaker are imported as out of service. A study that closes the breaker leaves them off, and does not say so.
 - [A study judged changes by the curve](studies/study-judges-changes-by-the-curve-and-not-the-snapshot.md)
 - [A study said that an unassessed outage had a solution](studies/study-says-an-unassessed-outage-had-a-solution.md)
+- [A study said "none" beside a neighbour's new violations](studies/study-says-none-beside-a-neighbours-violations.md)
 - [A study took a file that was cut off](studies/study-takes-a-cut-off-file.md)
 - [A study took a file that was cut inside a number](studies/study-takes-a-file-cut-inside-a-number.md)
 - [A trend hid an overload that appears once settled](studies/trend-hides-a-settled-overload.md)

@@ -41,6 +41,10 @@ class Marks:
     """Some centers are absent, so all results are estimates."""
     equivalent_age_s: dict[str, float]
     """By absent center."""
+    not_assessed: tuple[str, ...]
+    """The other centers. Their violations and lost load are in no view, and the study may give them new ones."""
+    scope: str
+    """The same, as a sentence for people."""
 
     @property
     def absent(self) -> tuple[str, ...]:
@@ -48,7 +52,13 @@ class Marks:
 
 
 def _marks(answer: Any) -> dict[str, Any]:
-    return {name: answer[name] for name in ("study", "advisory", "equivalent_age_s")}
+    marks = {name: answer[name] for name in ("study", "advisory", "equivalent_age_s", "scope")}
+    return marks | {"not_assessed": tuple(answer["not_assessed"])}
+
+
+def _marked(frame: pd.DataFrame, answer: Any) -> pd.DataFrame:
+    frame.attrs.update(_marks(answer).items())
+    return frame
 
 
 @dataclass(frozen=True, eq=False)
@@ -60,7 +70,7 @@ class StudyArea(Area, Marks):
 class Differences(Marks):
     compared_with: int
     violations: pd.DataFrame
-    """Each with its `change`: new, standing, cleared or unknown."""
+    """This center's alone, each with its `change`: new, standing, cleared or unknown."""
     unlisted: int
     """The violations after outages, if there are too many to list."""
     outages: pd.DataFrame
@@ -105,14 +115,14 @@ class Study(Marks):
         if contingency is not None:
             contingency = own_keys(self._read("area", False, lists="contingencies")).get(contingency, contingency)
         answer = self._read("area", settled, contingency=contingency)
-        return StudyArea(**_marks(answer), **vars(Area.of(answer)))
+        area = StudyArea(**_marks(answer), **vars(Area.of(answer)))
+        _marked(area.violations, answer)
+        return area
 
     def contingencies(self, *, settled: bool = False) -> pd.DataFrame:
         """Those that were studied, by key. Its `attrs` have the marks."""
         answer = self._read("contingencies", settled)
-        outages = outage_table(answer["contingencies"])
-        outages.attrs.update(_marks(answer).items())
-        return outages
+        return _marked(outage_table(answer["contingencies"]), answer)
 
     def differences(self, solution: int | None = None, *, settled: bool = False) -> Differences:
         """From that solution. By default from the one of the study's snapshot, or else from the latest."""
@@ -123,7 +133,7 @@ class Study(Marks):
         return Differences(
             **_marks(answer),
             compared_with=answer["compared_with"],
-            violations=with_outage_names(table("violations", rows).join(more), outline),
+            violations=_marked(with_outage_names(table("violations", rows).join(more), outline), answer),
             unlisted=answer["unlisted"],
             outages=_frame(answer["outages"], "key center status reason published_reason was_assessed"),
             losses=_frame(answer.get("losses", []), "key center lost_load_mw published_lost_load_mw"),

@@ -86,8 +86,8 @@ struct Request {
   Instant came_at;                                      ///< When its last byte reached this machine.
   bool lacks_room = false;  ///< For its entry in the audit log. It is then told of its flaws, and must not act.
 
-  /// For a write that does not say where it stands among others: whether its client can have moved on to no later one,
-  /// as far as this replica can tell.
+  /// For a change of tokens, which has no rank: whether its client can have moved on to no later one, as far as this
+  /// replica can tell. The age of a call is known only if its body is small enough to have come whole.
   [[nodiscard]] std::function<bool()> timely() const;
 };
 

@@ -75,6 +75,7 @@ void print_area(const Json& study, const Json& area, const StudyView& view) {
   if (!view.contingency) {
     print_troubled_outages(area, view.rows);
   }
+  fmt::print("\n{}\n", text_of(study.at("scope")));
 }
 
 void print_violations(const Json& area, std::size_t rows) {

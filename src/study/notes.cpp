@@ -103,12 +103,14 @@ void Notes::next_rank(std::optional<WallTime> forecast_for, std::function<void(s
   });
 }
 
+// A call without a rank may have been held back for any time, so it can only be the first for its key, or repeat the
+// last. Its version is drawn before the siblings are asked, and so lies below that of any write which begins later.
 void Notes::write(std::string key, std::string value, Turn turn, Written done) {
   store_.sync_with_siblings([this, key = std::move(key), value = std::move(value), turn = std::move(turn),
-                             done = std::move(done)](store::Saved synced) {
+                             first_version = rank_after({}), done = std::move(done)](store::Saved synced) {
     const center::Note last = store_.note(key);
     center::Note note;
-    note.set_version(turn.rank.value_or(rank_after(last)));
+    note.set_version(turn.rank.value_or(last.version() > 0 ? last.version() : first_version));
     // Another model may have come into use between two tries of one forecast.
     const bool is_repeat = note.version() <= last.version() && key != advisory_key &&
                            StoredForecast::decode(value).rows == StoredForecast::decode(last.value()).rows;
@@ -118,7 +120,7 @@ void Notes::write(std::string key, std::string value, Turn turn, Written done) {
     } else if (note.version() == 0 || note.version() > std::max(highest_rank, rank_after(last))) {
       done(Kept::bad_rank);
     } else if (note.version() <= last.version() && note.value() != last.value()) {
-      done(Kept::overtaken);
+      done(turn.rank ? Kept::overtaken : Kept::needs_rank);
     } else if (!turn.may_act()) {
       done(Kept::given_up);
     } else {

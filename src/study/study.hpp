@@ -31,13 +31,13 @@ struct Study {
 
 /// Where a forecast or a setting stands among the others for its key, however late its call arrives.
 struct Turn {
-  /// What its client was given before the first try. Without one, it goes after all that have come so far.
+  /// What its client was given before the first try. Without one, it replaces nothing.
   std::optional<std::uint64_t> rank;
   /// Is asked last, when the place is settled.
   std::function<bool()> may_act = [] { return true; };
 };
 
-enum class Kept : std::uint8_t { yes, no_majority, no_room, disk_full, given_up, overtaken, bad_rank };
+enum class Kept : std::uint8_t { yes, no_majority, no_room, disk_full, given_up, overtaken, bad_rank, needs_rank };
 
 /// What one replica spends on studies.
 struct Limits {

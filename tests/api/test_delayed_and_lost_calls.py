@@ -1,15 +1,16 @@
 """Calls that the network holds back, or keeps from one replica."""
 
+import json
 import re
 import secrets
 
 import pytest
 from deployment import Deployment
 from namespaces import in_namespaces
-from open_bugs import open_bug, promised, within
+from open_bugs import promised, within
 from raw_calls import bearer
 from scene import TOWN, rows_text
-from studying import outcome, tomorrow
+from studying import outcome, put_advisory, put_forecast, tomorrow
 from test_late_registrations import proxy_that_holds_writes
 from tiny import Network
 from wide_area import WideArea
@@ -18,21 +19,39 @@ import tieline
 from harness.replica import at_once, wait_until
 
 
-@open_bug("held-back-call-without-a-rank-acts-late")
-def test_a_plain_forecast_that_a_proxy_delivers_late_replaces_no_newer_one(stage):
+@pytest.mark.parametrize("blank_lines", [0, 500_000])
+def test_a_plain_forecast_that_a_proxy_delivers_late_replaces_no_newer_one(stage, blank_lines):
     scene, hour = stage(TOWN, ["Line,branch,1"]), tomorrow()
     scene.publish()
 
+    def rows(homes_mw):
+        return (rows_text(f"load,1,p,{homes_mw}") + "\n" * blank_lines).encode()
+
     def deliver(homes_mw):
-        return scene[2].call("PUT", f"/v1/forecast?for={hour}", rows_text(f"load,1,p,{homes_mw}").encode()).status
+        return scene[2].call("PUT", f"/v1/forecast?for={hour}", rows(homes_mw))
 
     def imported_mw():
         return round(sum(tie["p_from_mw"] for tie in scene.study(2, forecast_for=hour)["ties"]))
 
-    # The proxy holds the first try of 50 MW. The client's second try and its next forecast pass.
-    assert (deliver(50), deliver(90), imported_mw()) == (200, 200, 110)
-    deliver(50)
-    promised(imported_mw() == 110, "studies use the older forecast again")
+    # The proxy holds the first try of 50 MW. The client's second and third tries and its next forecast pass.
+    assert (deliver(50).status, deliver(50).status, imported_mw()) == (200, 200, 70)
+    put_forecast(scene[2], hour, rows(90))
+    late = deliver(50)
+    assert (late.status, imported_mw()) == (409, 110)
+    assert "/v1/forecast/rank" in late.json()["message"]
+    assert deliver(90).status == 200
+
+
+@pytest.mark.parametrize("first", [True, False])
+def test_a_plain_setting_that_a_proxy_delivers_late_replaces_no_newer_one(stage, first):
+    replica = stage(TOWN, [])[2]
+
+    def deliver():
+        return replica.call("PUT", "/v1/advisory", json.dumps({"every_cycle": first}).encode()).status
+
+    assert (deliver(), deliver()) == (200, 200)
+    put_advisory(replica, not first)
+    assert (deliver(), replica.get("/v1/advisory")["every_cycle"]) == (409, not first)
 
 
 @in_namespaces

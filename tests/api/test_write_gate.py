@@ -11,7 +11,7 @@ from itertools import count
 import pytest
 from deployment import Deployment, with_rows
 from raw_calls import bearer, begin, status_on
-from studying import HEADER, done, tomorrow
+from studying import HEADER, done, put_advisory, put_forecast, ranked, tomorrow
 from tiny import Network
 
 import tieline
@@ -128,8 +128,8 @@ def test_a_clients_try_that_arrives_again_undoes_no_later_write(program, federat
         for each in reversed(entries(replica, "admin") + entries(replica, "submit"))
     }
 
-    replica.succeed("PUT", f"/v1/forecast?for={tomorrow()}", forecast(140))
-    replica.succeed("PUT", "/v1/advisory", b'{"every_cycle": true}')
+    put_forecast(replica, tomorrow(), forecast(140))
+    put_advisory(replica, True)
     anna = add_token(replica, "anna", "read")
     late = {"forecast": forecast(110), "advisory": b'{"every_cycle": false}', "tokens": None}
     assert [replica.call(*sent[subject], body).status for subject, body in late.items()] == [409, 409, 200]
@@ -158,8 +158,8 @@ def test_a_plain_call_that_waited_at_a_paused_replica_undoes_no_later_write(fede
             links.close()
         else:
             time.sleep(5)  # As behind a proxy that has not noticed.
-        sibling.succeed("PUT", f"/v1/forecast?for={tomorrow()}", forecast(140))
-        sibling.succeed("PUT", "/v1/advisory", b'{"every_cycle": true}')
+        put_forecast(sibling, tomorrow(), forecast(140))
+        put_advisory(sibling, True)
         anna = add_token(sibling, "anna", "read")
         paused.resume()
         wait_until(lambda: sum(each["status"] > 0 for each in entries(paused, "slow")) == 3, "the calls have ended")
@@ -201,13 +201,13 @@ def test_no_write_acts_without_its_entry_whenever_its_replica_dies(federation):
     writes = [
         (readings, lambda turn: witness.call("GET", f"/v1/snapshots/{turn}").status == 200),
         (
-            lambda turn: ("PUT", f"/v1/forecast?for={tomorrow()}", forecast(turn)),
+            lambda turn: ("PUT", ranked(witness, f"/v1/forecast?for={tomorrow()}"), forecast(turn)),
             lambda _: studied_load(witness),
         ),
         (
             lambda _: (
                 "PUT",
-                "/v1/advisory",
+                ranked(witness, "/v1/advisory"),
                 json.dumps({k: not v for k, v in witness.get("/v1/advisory").items()}).encode(),
             ),
             lambda _: witness.get("/v1/advisory"),
@@ -221,7 +221,7 @@ def test_no_write_acts_without_its_entry_whenever_its_replica_dies(federation):
         ),
     ]
     anna, turns = add_token(replica, "anna", "admin"), count(50)
-    witness.succeed("PUT", f"/v1/forecast?for={tomorrow()}", forecast(40))
+    put_forecast(witness, tomorrow(), forecast(40))
     for call_of, effect in writes:
         turn = next(turns)
         (method, path, body), before, logged = call_of(turn), effect(turn), len(entries(replica, "anna"))

@@ -62,15 +62,20 @@ class StudiedFederation : public round::testing::Federation {
     return await<Study>([&](const auto& done) { at(id).find(study, 10min, done); });
   }
   Study run(const center::StudyOrder& order) { return ended(asker, start(asker, order)); }
+  Turn next_turn(ReplicaId id, std::optional<WallTime> forecast_for) {
+    return {await<std::optional<std::uint64_t>>([&](const auto& done) { at(id).next_rank(forecast_for, done); })};
+  }
   /// With the readings of that snapshot.
   void set_forecast(ReplicaId id, WallTime time, int snapshot) {
     const std::string rows = grid::write_snapshot(inputs().readings(id.center, snapshot),
                                                   inputs().models().at(id.center).grid, grid::Coverage::study);
-    EXPECT_EQ(await<Studies::Kept>([&](const auto& done) { at(id).set_forecast(time, rows, done); }),
+    const Turn turn = next_turn(id, time);
+    EXPECT_EQ(await<Studies::Kept>([&](const auto& done) { at(id).set_forecast(time, rows, turn, done); }),
               Studies::Kept::yes);
   }
   Studies::Kept set_advisories(ReplicaId id, bool wanted) {
-    return await<Studies::Kept>([&](const auto& done) { at(id).set_advisories(wanted, done); });
+    const Turn turn = next_turn(id, std::nullopt);
+    return await<Studies::Kept>([&](const auto& done) { at(id).set_advisories(wanted, turn, done); });
   }
 
   peer::Assessment published(int snapshot, ReplicaId reader = asker) {

@@ -3,7 +3,7 @@
 import pytest
 from deployment import Deployment
 from open_bugs import open_bug, promised
-from studying import HEADER, ask, outcome, tomorrow
+from studying import HEADER, ask, outcome, put_forecast, tomorrow
 from tiny import Bus, Line, Network, Unit
 
 from harness.case import PV, REFERENCE
@@ -55,7 +55,7 @@ def test_changes_move_the_slack_only_a_little(federation, rows, outages, end):
 def test_only_the_askers_own_forecast_counts_against_it(federation):
     def end_with(own_mw):
         for replica, row in zip(federation.replicas, [f"bus,1,pd,{own_mw}", "bus,2,pd,600"], strict=True):
-            replica.succeed("PUT", f"/v1/forecast?for={tomorrow()}", f"{HEADER}{row}\n".encode())
+            put_forecast(replica, tomorrow(), f"{HEADER}{row}\n".encode())
         return end_of(federation, forecast_for=tomorrow())
 
     assert [end_with(350), end_with(450)] == ["done", "unbalanced"]
@@ -63,7 +63,7 @@ def test_only_the_askers_own_forecast_counts_against_it(federation):
 
 def test_two_forecasts_that_balance_are_studied_at_both_centers(federation):
     for replica, row in zip(federation.replicas, ["bus,1,pd,400", "gen,3,pg,382"], strict=True):
-        replica.succeed("PUT", f"/v1/forecast?for={tomorrow()}", f"{HEADER}{row}\n".encode())
+        put_forecast(replica, tomorrow(), f"{HEADER}{row}\n".encode())
     assert end_of(federation, forecast_for=tomorrow()) == "done"
 
 

@@ -8,7 +8,7 @@ from datetime import UTC, datetime, timedelta
 
 import pytest
 from steps import publish
-from studying import HEADER, ask, counted, done, expect_same_state, outcome, stress, violations, with_rows
+from studying import HEADER, ask, counted, done, expect_same_state, outcome, put_forecast, stress, violations, with_rows
 
 from harness.federation import split
 from harness.replica import at_once
@@ -136,8 +136,8 @@ def test_a_look_ahead_uses_every_centers_forecast(program, federation, tmp_path)
     forecasts = federation.snapshot_files(2)
     del forecasts["area-3"]
     for center, file in forecasts.items():
-        federation.centers[center][0].succeed("PUT", f"/v1/forecast?for={time}", federation.snapshot_files(1)[center])
-        federation.centers[center][2].succeed("PUT", f"/v1/forecast?for={time}", file)
+        put_forecast(federation.centers[center][0], time, federation.snapshot_files(1)[center])
+        put_forecast(federation.centers[center][2], time, file)
     program.succeed("backup", "--config", federation.centers["area-2"][0].command[-1], tmp_path / "backup")
     for replica in federation.centers["area-2"]:
         federation.kill(replica)
@@ -158,7 +158,7 @@ def test_a_look_ahead_uses_every_centers_forecast(program, federation, tmp_path)
 def test_a_forecast_and_the_advisory_setting_outlast_the_replacement_of_every_disk_in_turn(federation):
     time = (datetime.now(UTC) + timedelta(hours=2)).strftime("%Y-%m-%dT%H:00:00Z")
     replicas = federation.centers["area-2"]
-    replicas[0].succeed("PUT", f"/v1/forecast?for={time}", federation.snapshot_files(2)["area-2"])
+    put_forecast(replicas[0], time, federation.snapshot_files(2)["area-2"])
     replicas[0].succeed("PUT", "/v1/advisory", b'{"every_cycle": true}')
     for replica in replicas:
         federation.kill(replica)

@@ -55,6 +55,25 @@ def test_the_study_command_shows_what_a_change_does(program, federation, center,
     assert one["study"] in program.succeed("study", center, "--list")
 
 
+def test_every_view_says_that_other_centers_are_not_assessed(program, federation, center):
+    replica, others, words = federation.replicas[0], ["area-2", "area-3"], "Other centers are NOT ASSESSED"
+    outage = replica.get("/v1/solutions/1/area")["contingencies"][0]
+    printed = json.loads(program.succeed("study", center, "--json"))
+    path = f"/v1/studies/{printed['study']}"
+    views = ("", "/area", f"/area?contingency={outage['key']}", "/contingencies", "/differences")
+    answers = [replica.get(path + view) for view in views] + replica.get("/v1/studies")["studies"]
+    for answer in (printed, printed["area"], printed["differences"], *answers):
+        assert (answer["not_assessed"], words in answer["scope"]) == (others, True)
+    for options in ((), ("--contingency", outage["id"]), ("--absent", "area-3")):
+        assert words in program.succeed("study", center, *options)
+    with Client.from_folder(center) as client:
+        study = client.studies.get(printed["study"])
+        for view in (study, study.area(), study.differences()):
+            assert (list(view.not_assessed), words in repr(view)) == (others, True)
+        for frame in (study.contingencies(), study.area().violations, study.differences().violations):
+            assert words in frame.attrs["scope"]
+
+
 def test_the_commands_name_what_is_wrong(program, federation, center, tmp_path):
     (tmp_path / "bad.csv").write_text("table,element,field,value\nbus,999999,pd,1\n")
     for words in (["study", center, "--changes"], ["forecast", center, tomorrow()]):
@@ -139,6 +158,7 @@ def test_the_console_starts_a_study_and_points_to_an_advisory_one(federation, ce
         find("#study-form button").click()
         see("#study-summary", "60 solved")
         see("#study-mark", "STUDY of snapshot 1, NOT A SOLUTION")
+        see("#study-mark", "those of area-1 alone. Other centers are NOT ASSESSED")
         see("#study-violations tbody tr", f"branch {derated.split(',')[1]}")
         see("#study-violations tbody tr", "NEW")
         see("#study-branches tbody tr", "→ 0.0")

@@ -5,7 +5,7 @@ from types import SimpleNamespace
 import pandas as pd
 import pytest
 from scene import TOWN, Scene, rows_text, with_table, write_study
-from studying import tomorrow
+from studying import ranked, tomorrow
 from tiny import Bus, DcLine, Line, Network
 
 import tieline
@@ -22,7 +22,7 @@ def town(stage):
 
 
 def forecast(scene, time, *rows):
-    return scene[2].call("PUT", f"/v1/forecast?for={time}", rows_text(*rows).encode())
+    return scene[2].call("PUT", ranked(scene[2], f"/v1/forecast?for={time}"), rows_text(*rows).encode())
 
 
 def flows_mw(study):

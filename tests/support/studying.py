@@ -22,6 +22,21 @@ def done(replica, **body):
     return state
 
 
+def ranked(replica, path):
+    """The path of a forecast or of the advisory setting, with the rank that lets it replace the last."""
+    call, _, query = path.partition("?")
+    rank = replica.get(f"{call}/rank?{query}")["next_rank"]
+    return f"{path}{'&' if query else '?'}rank={rank}"
+
+
+def put_forecast(replica, time, rows):
+    return replica.succeed("PUT", ranked(replica, f"/v1/forecast?for={time}"), rows)
+
+
+def put_advisory(replica, wanted):
+    return replica.succeed("PUT", ranked(replica, "/v1/advisory"), json.dumps({"every_cycle": wanted}).encode())
+
+
 def counted(replica, event):
     prefix = f'tieline_events_total{{event="{event}"}} '
     lines = replica.succeed("GET", "/metrics").body.decode().splitlines()

@@ -16,7 +16,6 @@ write when a clock is ahead. Demanding a rank would break every program written 
 
 **Cost.** One more call for each forecast. A client that half-closes its socket must send a rank.
 
-**What remains.** A call without a rank that a proxy holds back, and then delivers on a live connection, cannot be told
-from a new call.
+**Since then,** [a call without a rank replaces nothing](held-back-call-without-a-rank-acts-late.md).
 
 **Test.** `tests/api/test_write_gate.py`.

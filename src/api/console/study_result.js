@@ -49,7 +49,7 @@ const violations = new Table(byId("study-violations"), {
   sortBy: 0,
   pageSize,
   text: (row) => `${elementName(row)} ${outageName(row.contingency, row.center)}`,
-  none: "None in the cases that have a solution.",
+  none: "None here in the cases that have a solution. Other centers are not assessed.",
   views: { "In the study": changed("new", "standing"), New: changed("new"), Gone: changed("cleared", "unknown") },
 });
 
@@ -150,7 +150,7 @@ function showMark(study, readAt = Date.now()) {
   markTimer = study.advisory && setTimeout(showMark, 1000, study, readAt);
   const kind = study.advisory ? "ADVISORY STUDY" : "STUDY";
   const absence = study.advisory ? ` ${absenceText(study, sinceS)}. Absent centers' outages are not studied.` : "";
-  byId("study-mark").textContent = `${kind} of snapshot ${study.snapshot}, NOT A SOLUTION.${absence}`;
+  byId("study-mark").textContent = `${kind} of snapshot ${study.snapshot}, NOT A SOLUTION.${absence} ${study.scope}`;
 }
 
 /** Follows it until it ends, or until another is opened. */

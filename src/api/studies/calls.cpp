@@ -25,8 +25,7 @@ WallTime forecast_time(const Request& request) {
 }
 
 study::Turn turn_of(const Request& request) {
-  const std::optional<std::uint64_t> rank = request.query.count("rank");
-  return {rank, rank ? request.allowed : request.timely()};
+  return {request.query.count("rank"), request.allowed};
 }
 
 /// Other centers see it, and must not be able to confirm a guess at the changes.
@@ -53,7 +52,8 @@ StudyCalls::StudyCalls(const Server::Context& context, std::weak_ptr<ReadQueue> 
 void StudyCalls::start(Request& request, const Respond& respond) {
   auto answer = [self = shared_from_this(), respond](const study::Study& study) {
     JsonWriter json;
-    json.object([&] { write_study(json, study, nullptr, self->runtime_.wall_time(), self->membership_); });
+    json.object(
+        [&] { write_study(json, study, nullptr, self->runtime_.wall_time(), self->center_, self->membership_); });
     respond({.start = json.take()});
   };
   auto start = [self = shared_from_this(), respond, answer](node::StudyRequest asked) {
@@ -86,7 +86,7 @@ void StudyCalls::list(Request& request, const Respond& respond) {
     json.object([&] {
       json.objects("studies", all | std::views::filter(is_wanted) | std::views::take(limit),
                    [&](const study::Study& study) {
-                     write_study(json, study, nullptr, self->runtime_.wall_time(), self->membership_);
+                     write_study(json, study, nullptr, self->runtime_.wall_time(), self->center_, self->membership_);
                    });
     });
     respond({.start = json.take()});
@@ -97,7 +97,8 @@ void StudyCalls::list(Request& request, const Respond& respond) {
 void StudyCalls::state(Request& request, const Respond& respond) {
   const auto answer = [self = shared_from_this(), respond](const study::Study& study, const SharedResult& result) {
     JsonWriter json;
-    json.object([&] { write_study(json, study, result.get(), self->runtime_.wall_time(), self->membership_); });
+    json.object(
+        [&] { write_study(json, study, result.get(), self->runtime_.wall_time(), self->center_, self->membership_); });
     respond({.start = json.take()});
   };
   const auto found = [self = shared_from_this(), respond, answer](const study::Study& study) {
@@ -113,7 +114,7 @@ void StudyCalls::read(const Request& request, const Respond& respond, const Rend
                         wanted = request.wanted](const study::Study& study) {
     const auto answer = or_refuse<Text>(respond, [self, respond, study](Text members) {
       JsonWriter json;
-      write_study_marks(json, study, self->runtime_.wall_time(), self->membership_);
+      write_study_marks(json, study, self->runtime_.wall_time(), self->center_, self->membership_);
       json.field("possibly_stale", false);
       respond({.start = fmt::format("{{{},", json.take()), .rest = std::move(members)});
     });

@@ -28,6 +28,20 @@ void write_centers(JsonWriter& json, std::string_view name, const auto& centers,
   json.key(name).array(names_of(centers, membership), [&](const std::string& center) { json.value(center); });
 }
 
+/// No count of an area's interior may cross, so a study cannot tell what it does there.
+void write_scope(JsonWriter& json, CenterId asker, const Membership& membership) {
+  std::vector<std::uint32_t> others;
+  for (const Center& center : membership.centers) {
+    if (center.id != asker) {
+      others.push_back(raw(center.id));
+    }
+  }
+  write_centers(json, "not_assessed", others, membership);
+  json.field("scope", fmt::format("Violations and lost load are those of {} alone. Other centers are NOT ASSESSED, "
+                                  "and may have new ones.",
+                                  membership.name_of(asker)));
+}
+
 const center::StudyOutcome& outcome_of(const study::Study& study) {
   return study.outcome ? *study.outcome : center::StudyOutcome::default_instance();
 }
@@ -101,13 +115,15 @@ std::string describe_lack(const study::Study& study, const Membership& membershi
   }
 }
 
-void write_study_marks(JsonWriter& json, const study::Study& study, WallTime now, const Membership& membership) {
+void write_study_marks(JsonWriter& json, const study::Study& study, WallTime now, CenterId asker,
+                       const Membership& membership) {
   const peer::StudyInputs& inputs = outcome_of(study).inputs();
   const auto oldest = std::ranges::min_element(inputs.areas(), {}, &peer::SealedArea::measured_at_us);
   json.field("study", node::study_name(study.id()))
       .field("age_s",
              oldest == inputs.areas().end() ? std::nullopt : std::optional(age_s(oldest->measured_at_us(), now)))
       .field("advisory", study.is_advisory());
+  write_scope(json, asker, membership);
   write_centers(json, "absent", study.order->absent(), membership);
   json.key("equivalent_age_s").object([&] {
     for (const std::uint32_t center : study.order->absent()) {
@@ -124,9 +140,9 @@ void write_study_marks(JsonWriter& json, const study::Study& study, WallTime now
 }
 
 void write_study(JsonWriter& json, const study::Study& study, const node::StudyResult* result, WallTime now,
-                 const Membership& membership) {
+                 CenterId asker, const Membership& membership) {
   const center::StudyOrder& order = *study.order;
-  write_study_marks(json, study, now, membership);
+  write_study_marks(json, study, now, asker, membership);
   json.field("state", !study.outcome ? "pending" : (study.has_failed() ? "failed" : "done"))
       .field("snapshot", order.snapshot())
       .field("asked_at", format_time(time_at(order.asked_at_us())))

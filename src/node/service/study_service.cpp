@@ -64,8 +64,9 @@ center::StudyOrder order_for(const StudyRequest& request, study::Inputs inputs) 
   return order;
 }
 
-std::function<void(study::Studies::Kept)> receipt(std::string_view what, Answered<std::monostate> done) {
-  return [what, done = std::move(done)](study::Studies::Kept kept) {
+std::function<void(study::Studies::Kept)> receipt(std::string_view what, std::string_view rank_path,
+                                                  Answered<std::monostate> done) {
+  return [what, rank_path, done = std::move(done)](study::Studies::Kept kept) {
     switch (kept) {
       case study::Kept::yes:
         return done(std::monostate());
@@ -80,6 +81,11 @@ std::function<void(study::Studies::Kept)> receipt(std::string_view what, Answere
       case study::Kept::overtaken:
         return done(Refusal{Obstacle::conflict,
                             fmt::format("{} was not saved: another has come since this call got its rank", what)});
+      case study::Kept::needs_rank:
+        return done(Refusal{Obstacle::conflict,
+                            fmt::format("{} was not saved: it would replace another, which may be newer. Read "
+                                        "next_rank from GET {}, and send it as rank",
+                                        what, rank_path)});
       case study::Kept::bad_rank:
         return done(Refusal{Obstacle::bad_input, "rank must be a next_rank that this center has given"});
       case study::Kept::no_majority:
@@ -240,7 +246,8 @@ void StudyService::set_forecast(WallTime time, std::string rows, const study::Tu
     done(Refusal{Obstacle::conflict, "a forecast is laid over a snapshot, and none has been published yet"});
   } else {
     const auto keep = [this, time, turn, done](std::string checked) {
-      replica_.studies().set_forecast(time, std::move(checked), turn, receipt("the forecast", done));
+      replica_.studies().set_forecast(time, std::move(checked), turn,
+                                      receipt("the forecast", "/v1/forecast/rank?for=TIME", done));
     };
     const auto check = [this, rows = std::move(rows), keep, done](const SharedInputs& inputs) {
       check_forecast(rows, inputs, then<std::string>(done, keep));
@@ -289,8 +296,9 @@ void StudyService::advisories(const Answered<bool>& done) {
 }
 
 void StudyService::set_advisories(bool wanted, const study::Turn& turn, const Answered<std::monostate>& done) {
-  service_.healthy() ? replica_.studies().set_advisories(wanted, turn, receipt("the setting", done))
-                     : done(not_caught_up());
+  service_.healthy()
+      ? replica_.studies().set_advisories(wanted, turn, receipt("the setting", "/v1/advisory/rank", done))
+      : done(not_caught_up());
 }
 
 void StudyService::next_rank(std::optional<WallTime> forecast_for, const Answered<std::uint64_t>& done) {
