@@ -247,23 +247,34 @@ void Solve::seal() {
   }
 }
 
+AreaReport Solve::reduced(AreaReport whole) const {
+  if (conditions_.reduce_report) {
+    conditions_.reduce_report(whole);
+  }
+  return whole;
+}
+
 AreaReport Solve::report() const {
   AreaReport whole;
   for (const auto& [id, center] : centers_) {
     append(whole, report_base(*center.solver, center.snapshot, center.record.results));
   }
-  return whole;
+  return reduced(std::move(whole));
 }
 
 AreaReport Solve::report(const peer::OutageResult& result) const {
   check(result.no_solution() == peer::REASON_NONE || result.no_solution() == peer::REASON_COLLAPSE,
         "the outage has a state");
+  std::call_once(has_reporters_, [this] {
+    for (const auto& [id, center] : centers_) {
+      reporters_[id] = outage_reporter(*center.solver, center.snapshot, center.record.results);
+    }
+  });
   AreaReport whole;
   for (const auto& [id, center] : centers_) {
-    const std::vector<center::OutageState> states = center.states_after(OutageKey{result.key()});
-    append(whole, report_outage(*center.solver, center.snapshot, center.record.results, result, states));
+    append(whole, reporters_.at(id)(result, center.states_after(OutageKey{result.key()})));
   }
-  return whole;
+  return reduced(std::move(whole));
 }
 
 double Solve::last_share(const std::string& outage_id) const {

@@ -32,6 +32,8 @@ struct Conditions {
   const Tamper* tamper = nullptr;
   SharedCancellation cancellation;
   std::vector<CenterId> precedence;  ///< A federation that is cut from a whole case has that of `split`.
+  /// May check each joined report, and drop rows from it.
+  std::function<void(AreaReport&)> reduce_report;
 };
 
 /// What one driver took.
@@ -99,6 +101,7 @@ class Solve {
   void settle();
   std::vector<std::shared_ptr<SolveDriver>> first_drivers();
   void seal();
+  [[nodiscard]] AreaReport reduced(AreaReport whole) const;
 
   Conditions conditions_;
   PerCenter<Center> centers_;
@@ -114,6 +117,9 @@ class Solve {
   std::map<AnswerId, center::Detail> details_;
   std::map<AnswerId, CenterId> answerers_;  ///< The other details are the drivers' own.
   peer::Manifest manifest_;
+
+  mutable std::once_flag has_reporters_;
+  mutable PerCenter<OutageReporter> reporters_;
 };
 
 class Federation {

@@ -19,6 +19,7 @@
 #include "solver_support/named_models.hpp"
 #include "solver_support/narrow_ranges.hpp"
 #include "solver_support/other_cuts.hpp"
+#include "solver_support/padding.hpp"
 #include "solver_support/parallel.hpp"
 #include "solver_support/random_controls.hpp"
 #include "solver_support/random_grids.hpp"
@@ -37,6 +38,8 @@ struct Options {
   int areas = 0;
   int more_buses = 0;
   int idle_buses = 0;
+  bool padded = false;
+  Padding padding{.plants = 33, .loaded_buses = 1501, .ties = 101};
   int other_cuts = 0;
   int snapshots = 3;
   std::size_t outages = 1'000'000;
@@ -166,19 +169,25 @@ std::size_t count_faults(const Solve& run, const grid::Grid& whole, const grid::
   return print(found);
 }
 
+PaddedGrid padded(grid::Grid grid, const Options& options) {
+  enlarge(grid, 0, options.idle_buses);
+  return {std::move(grid), options.padded ? options.padding : Padding()};
+}
+
 Audit survey_small(const std::string& label, RandomStudy study, const Options& options) {
   select(study.outages, options);
-  grid::Grid whole = study.grid;
-  enlarge(whole, 0, options.idle_buses);
+  const PaddedGrid grid = padded(study.grid, options);
+  const grid::Grid& whole = grid.whole();
   study.conditions.threads = 1;
   study.conditions.lanes = study.conditions.lanes && options.conditions.lanes;
   study.conditions.groups = options.conditions.groups;
   if (options.named) {
-    return audit_named(study);
+    return audit_named({whole, study.outages, study.conditions});
   }
   if (options.other_cuts > 0) {
     return {.faults = differences_among_cuts({whole, study.outages, study.conditions}, options.other_cuts)};
   }
+  study.conditions.reduce_report = [&](AreaReport& report) { grid.reduce_to_core(report); };
   const auto run = Federation(whole, study.outages, study.conditions).solve();
   if (options.each_hard_outage) {
     print(*run, true);
@@ -187,9 +196,9 @@ Audit survey_small(const std::string& label, RandomStudy study, const Options& o
   if (options.audit == "none") {
     return {};
   }
-  Audit found = survey(*run, whole, study.outages, study.conditions);
-  if (options.narrow_ranges) {
-    found += {.faults = try_every_limit_state(*run, study, whole).faults};
+  Audit found = survey(*run, grid.core(), study.outages, study.conditions);
+  if (options.narrow_ranges && found.faults.empty()) {
+    found += {.faults = try_every_limit_state(*run, study, grid.core()).faults};
   }
   return found;
 }
@@ -220,7 +229,8 @@ int run_random(const Options& options) {
     const int seed = options.seeds.first + static_cast<int>(index);
     RandomStudy study = draw_study(seed, options);
     if (!options.write.empty()) {
-      write_study_folder(study, options.write / std::to_string(seed));
+      write_study_folder({padded(study.grid, options).whole(), study.outages, study.conditions},
+                         options.write / std::to_string(seed));
     }
     Audit found;
     try {
@@ -255,6 +265,7 @@ int run_controlled(const Options& options) {
     RandomStudy study =
         controlled_study(seed, options.areas > 0 ? options.areas : 1 + seed % 5, options.controls == "tame");
     select(study.outages, options);
+    study.grid = padded(study.grid, options).whole();
     study.conditions.lanes = options.conditions.lanes;
     const auto run = Federation(study.grid, study.outages, study.conditions).solve();
     if (options.each_hard_outage) {
@@ -347,6 +358,15 @@ int main(int argc, char** argv) try {
   app.add_option("--more-buses", options.more_buses, "Give each random network this many more");
   app.add_option("--idle-buses", options.idle_buses,
                  "Hang this many unloaded buses on each, so that it counts as large");
+  CLI::Option* padded = app.add_flag("--padded", options.padded,
+                                     "Make each random or kept network large, with equipment that carries no power");
+  for (const auto& [name, count, what] :
+       {std::tuple("--pad-plants", &options.padding.plants, "Plants added to each area"),
+        {"--pad-loaded", &options.padding.loaded_buses, "Loaded buses added to each area"},
+        {"--pad-idle", &options.padding.idle_buses, "Unloaded buses added to each area"},
+        {"--pad-ties", &options.padding.ties, "Ties added in all"}}) {
+    app.add_option(name, *count, what)->capture_default_str()->check(CLI::NonNegativeNumber)->needs(padded);
+  }
   app.add_flag("--narrow-ranges", options.narrow_ranges,
                "Draw networks of a few units with little reactive range, and try all their limit states");
   app.add_flag("--feeders", options.feeders,
