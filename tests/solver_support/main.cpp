@@ -367,6 +367,10 @@ int main(int argc, char** argv) try {
         {"--pad-ties", &options.padding.ties, "Ties added in all"}}) {
     app.add_option(name, *count, what)->capture_default_str()->check(CLI::NonNegativeNumber)->needs(padded);
   }
+  app.add_option("--pad-centers", options.padding.centers, "New centers in a row, which share those ties")
+      ->capture_default_str()
+      ->check(CLI::Range(2, 100))
+      ->needs(padded);
   app.add_flag("--narrow-ranges", options.narrow_ranges,
                "Draw networks of a few units with little reactive range, and try all their limit states");
   app.add_flag("--feeders", options.feeders,

@@ -72,9 +72,13 @@ PaddedGrid::PaddedGrid(grid::Grid grid, const Padding& padding)
       }
     }
   }
-  const double tie_x_pu = spur_x_pu * padding.ties;
-  const grid::BusIndex near = padding.ties > 0 ? hang(anchors.begin()->second.bus, last_area + 1, spur_x_pu) : 0;
-  const grid::BusIndex far = padding.ties > 0 ? hang(near, last_area + 2, tie_x_pu) : 0;
+  const int borders = std::min(padding.centers - 1, padding.ties);
+  const double tie_x_pu = spur_x_pu * padding.ties / std::max(borders * borders, 1);
+  std::vector<grid::BusIndex> row;
+  for (int center = 0; borders > 0 && center <= borders; ++center) {
+    row.push_back(row.empty() ? hang(anchors.begin()->second.bus, last_area + 1, spur_x_pu)
+                              : hang(row.back(), last_area + 1 + center, tie_x_pu));
+  }
   equip(core_ = whole_, equipment_);
 
   for (const Anchor& spur : spurs) {
@@ -88,8 +92,8 @@ PaddedGrid::PaddedGrid(grid::Grid grid, const Padding& padding)
       hang(spur.bus, whole_.buses[spur.bus].area, spur_x_pu);
     }
   }
-  for (int count = 1; count < padding.ties; ++count) {
-    join(near, far, tie_x_pu);
+  for (int count = borders; count < padding.ties; ++count) {
+    join(row[count % borders], row[count % borders + 1], tie_x_pu);
   }
   equip(whole_, equipment_);
 }

@@ -4,8 +4,8 @@
 // must stay as it was, whatever the solver does otherwise in a large area or among many ties.
 //
 // Each area gets a spur at one of its buses, and on that hang its new plants and loads. The plants have no range, and
-// the loads draw 1e-9 MVAr. The new ties join two new centers, which hang on one more tie. Rows are only appended, so
-// outages keep their meaning.
+// the loads draw 1e-9 MVAr. The new ties join a row of new centers, which hangs on one more tie. Rows are only
+// appended, so outages keep their meaning.
 
 #include "grid/model/equipment.hpp"
 #include "solver/results/report.hpp"
@@ -18,6 +18,7 @@ struct Padding {
   int loaded_buses = 0;
   int idle_buses = 0;
   int ties = 0;
+  int centers = 6;  ///< In a row, with the ties spread between them. An area's work grows with the cube of its ties.
 };
 
 class PaddedGrid {
@@ -25,8 +26,8 @@ class PaddedGrid {
   PaddedGrid(grid::Grid grid, const Padding& padding);
 
   [[nodiscard]] const grid::Grid& whole() const { return whole_; }
-  /// The first rows of the whole: the original, the spurs, one plant on each, and one of the ties. It has the same
-  /// islands, running units and solutions, so the oracle need not solve the rest.
+  /// The first rows of the whole: the original, the spurs, one plant on each, and one tie to each new center. It has
+  /// the same islands, running units and solutions, so the oracle need not solve the rest.
   [[nodiscard]] const grid::Grid& core() const { return core_; }
 
   /// Drops the rows that are not the core's from a report of the whole. Throws std::runtime_error if one of them is
