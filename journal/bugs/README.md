@@ -714,14 +714,14 @@
 - [A late withdrawal ended the name's new token](security/late-withdrawal-ends-the-new-token.md)
 - [The list of named tokens could be open to all](security/list-of-named-tokens-may-be-open-to-all.md)
 - [A named token waited twice for its 503](security/named-token-waits-twice-for-its-503.md)
-- [A neighbour answers a study beyond the bound](security/neighbour-answers-a-study-beyond-the-bound.md)
+- [A neighbour answered a study beyond the bound](security/neighbour-answers-a-study-beyond-the-bound.md)
 - [New replicas' certificates were never extended](security/new-replicas-certificates-are-never-extended.md)
 - [A confirmed token got 401 at a healthy replica](security/new-token-is-401-at-a-healthy-replica.md)
 - [A new token could be denied for a moment](security/new-token-is-denied-for-a-moment.md)
 - [No certificate can be issued while a new authority awaits adoption](security/no-certificate-during-a-change-of-authority.md)
 - [An image from before a growth took a withdrawn token](security/old-image-of-a-grown-center-takes-a-withdrawn-token.md)
 - [Old tokens worked until a restart](security/old-tokens-work-until-a-restart.md)
-- [An outage after switching has no bound](security/outage-after-switching-has-no-bound.md)
+- [An outage after switching had no bound](security/outage-after-switching-has-no-bound.md)
 - [A padded call hid from the audit log](security/padded-call-hides-from-the-audit-log.md)
 - [A neighbour can read off a private limit on a tie](security/private-tie-limit-is-read-off.md)
 - [`recover` did not name withdrawals](security/recover-brings-a-withdrawn-token-back-unannounced.md)

@@ -41,7 +41,7 @@ class Marks:
     """Some centers are absent, so all results are estimates."""
     equivalent_age_s: dict[str, float]
     """By absent center."""
-    not_assessed: tuple[str, ...]
+    not_assessed: tuple[str, ...] | None
     """The other centers. Their violations and lost load are in no view, and the study may give them new ones."""
     scope: str
     """The same, as a sentence for people."""
@@ -52,8 +52,10 @@ class Marks:
 
 
 def _marks(answer: Any) -> dict[str, Any]:
-    marks = {name: answer[name] for name in ("study", "advisory", "equivalent_age_s", "scope")}
-    return marks | {"not_assessed": tuple(answer["not_assessed"])}
+    # While a center is being upgraded, its replicas tell neither of these.
+    others = tuple(answer["not_assessed"]) if "not_assessed" in answer else None
+    scope = {"not_assessed": others, "scope": answer.get("scope", "Other centers are NOT ASSESSED.")}
+    return {name: answer[name] for name in ("study", "advisory", "equivalent_age_s")} | scope
 
 
 def _marked(frame: pd.DataFrame, answer: Any) -> pd.DataFrame:
@@ -100,6 +102,8 @@ class Study(Marks):
     ties: pd.DataFrame
     without_forecast: tuple[str, ...]
     """In a look-ahead, the centers that stand as in the snapshot."""
+    outages_beyond_bound: int
+    """How many are undetermined because the changes make them move the shared slack too far."""
     islands: pd.DataFrame
     """As a solution's, like the next three."""
     areas: pd.DataFrame
@@ -217,6 +221,7 @@ class Studies:
             contingency_counts=answer["contingencies"],
             ties=table("tie_flows", answer["ties"]).set_index("id"),
             without_forecast=tuple(answer["without_forecast"]),
+            outages_beyond_bound=answer.get("outages_beyond_bound", 0),
             islands=table("islands", answer["islands"]),
             areas=table("areas", answer["areas"]),
             settled_counts=answer.get("settled"),

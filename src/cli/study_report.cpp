@@ -67,6 +67,9 @@ void print_heading(const Json& study, bool is_settled) {
   if (!is_settled) {
     print_settled_counts(study);
   }
+  if (const int beyond = study.value("outages_beyond_bound", 0); beyond > 0) {
+    fmt::print("NOT SHOWN: {} outages, which with these changes move the shared slack too far.\n", beyond);
+  }
 }
 
 void print_area(const Json& study, const Json& area, const StudyView& view) {
@@ -75,7 +78,7 @@ void print_area(const Json& study, const Json& area, const StudyView& view) {
   if (!view.contingency) {
     print_troubled_outages(area, view.rows);
   }
-  fmt::print("\n{}\n", text_of(study.at("scope")));
+  fmt::print("\n{}\n", study.value("scope", "Other centers are NOT ASSESSED."));
 }
 
 void print_violations(const Json& area, std::size_t rows) {

@@ -285,7 +285,8 @@ void Conductor::refuse(const peer::BaseResult& result) {
   center::StudyOutcome outcome = failed(peer::STUDY_FAILURE_NO_BASE_CASE, suspects);
   outcome.set_base_case_refusal(result.refusal());
   *outcome.mutable_inputs() = inputs_;
-  finish(std::move(outcome));
+  const bool tells_headroom = result.refusal() == peer::REASON_SHORTFALL || result.refusal() == peer::REASON_DIVERGED;
+  tells_headroom ? check_slack(std::move(outcome)) : finish(std::move(outcome));
 }
 
 // Two are enough for each to tell whether another has changed.
@@ -332,11 +333,14 @@ void Conductor::spread(const peer::BaseResult& result) {
   delegates_.gather(std::move(requests), [](const Delegates::Responses&) {});
 }
 
-// An outage after some switching may rightly split the network, and switches are too coarse to probe with.
 void Conductor::check_slack(center::StudyOutcome outcome) {
   const bool has_forecast = inputs_.forecasts_given_at_us().count(raw(host_.self.center)) > 0;
   if (context_.settings.physics.slack != SlackRule::shared || (order_->changes().empty() && !has_forecast)) {
     finish(std::move(outcome));
+    return;
+  }
+  const Participant* own = enter(state_);
+  if (own == nullptr) {
     return;
   }
   std::vector<const peer::JoinedStudy*> others;
@@ -345,56 +349,54 @@ void Conductor::check_slack(center::StudyOutcome outcome) {
       others.push_back(joined.get());
     }
   }
-  plain_ = plain_span(others);
   const auto done = std::make_shared<center::StudyOutcome>(std::move(outcome));
   delegates_.scope().compute(
       Urgency::long_chain,
-      [done, with_outages = has_forecast || !order_->only_switches()] { return slack_reach(done, with_outages); },
-      [this, done](const SlackReach& reach) {
-        reach.is_near({}, plain_) ? finish(std::move(*done)) : compare_with_unchanged(done, reach);
+      [done, inputs = own->inputs(), plain = plain_span(others)] { return BeyondBound(*done, inputs, plain); },
+      [this, done](const BeyondBound& beyond) {
+        beyond.is_empty() ? finish(std::move(*done)) : compare_with_unchanged(done, beyond);
       },
       host_.refusing("a study's results", lost_));
 }
 
-void Conductor::compare_with_unchanged(const std::shared_ptr<center::StudyOutcome>& outcome, const SlackReach& reach) {
+void Conductor::compare_with_unchanged(const Unjudged& outcome, const BeyondBound& beyond) {
   if (!end()) {
     return;
   }
   state_ = State::comparing;
-  compare(outcome, reach, without_own_changes(*order_, !reach.outages.is_near({}, plain_)));
+  compare(outcome, beyond, without_own_changes(*order_, beyond.has_outages()));
 }
 
-void Conductor::compare(const std::shared_ptr<center::StudyOutcome>& outcome, const SlackReach& reach,
-                        const Order& usual_order) {
+void Conductor::compare(const Unjudged& outcome, const BeyondBound& beyond, const Order& usual_order) {
   // The changes may be what mends a snapshot, or balances a neighbour's forecast. The asker has seen the latest
   // solution.
   const std::uint64_t latest = context_.last_published().snapshot();
   const bool is_last = unchanged_ || latest == 0 || (latest == order_->snapshot() && !order_->has_forecast_for_us());
-  const auto judge = [=, this](const SlackReach& usual) {
-    if (reach.is_near(usual, plain_)) {
-      finish(std::move(*outcome));
-    } else if (is_last) {
-      center::StudyOutcome refusal = failed(peer::STUDY_FAILURE_RATE_LIMITED);
-      refusal.set_moves_slack_too_far(true);
-      finish(std::move(refusal));
+  const auto judge = [=, this](const BeyondBound& left) {
+    if (left.is_empty() || is_last) {
+      delegates_.scope().compute(
+          Urgency::long_chain, [outcome, left] { return left.withhold(std::move(*outcome)); },
+          [this](center::StudyOutcome shown) { finish(std::move(shown)); }, host_.refusing("a study's results", lost_));
     } else {
       auto published = std::make_shared<center::StudyOrder>(*usual_order);
       published->set_snapshot(latest);
       published->clear_forecast_for_us();
-      delegates_.scope().after({}, [=, this] { compare(outcome, reach, published); });
+      delegates_.scope().after({}, [=, this] { compare(outcome, left, published); });
     }
   };
   Events events = events_;
-  events.finished = [this, judge, with_outages = !reach.outages.is_near({}, plain_)](center::StudyOutcome usual) {
+  events.finished = [this, judge, beyond](center::StudyOutcome usual) {
     if (usual.failure() == peer::STUDY_FAILURE_NONE) {
-      delegates_.scope().compute(
-          Urgency::long_chain,
-          [done = share(std::move(usual)), with_outages] { return slack_reach(done, with_outages); }, judge,
-          host_.refusing("a study's results", lost_));
+      const auto work = [beyond, done = share(std::move(usual))] {
+        BeyondBound left = beyond;
+        left.compare(*done);
+        return left;
+      };
+      delegates_.scope().compute(Urgency::long_chain, work, judge, host_.refusing("a study's results", lost_));
     } else if (usual.failure() != peer::STUDY_FAILURE_NO_BASE_CASE) {
       finish(std::move(usual));
     } else {
-      judge({});
+      judge(beyond);
     }
   };
   unchanged_ =

@@ -55,8 +55,9 @@ class Conductor {
   void spread(const peer::BaseResult& result);
   void refuse(const peer::BaseResult& result);
   void check_slack(center::StudyOutcome outcome);
-  void compare_with_unchanged(const std::shared_ptr<center::StudyOutcome>& outcome, const SlackReach& reach);
-  void compare(const std::shared_ptr<center::StudyOutcome>& outcome, const SlackReach& reach, const Order& usual_order);
+  using Unjudged = std::shared_ptr<center::StudyOutcome>;
+  void compare_with_unchanged(const Unjudged& outcome, const BeyondBound& beyond);
+  void compare(const Unjudged& outcome, const BeyondBound& beyond, const Order& usual_order);
   void finish(center::StudyOutcome outcome);
   /// Null if the attempt has ended, or is lost with this replica's participant.
   Participant* enter(State state);
@@ -79,7 +80,6 @@ class Conductor {
   Delegates::Responses last_equivalents_;
   peer::StudyInputs inputs_;
   std::vector<Duty> awaiting_end_;
-  SlackReach::Span plain_;
   /// Once it is there, it stands for this one. See slack_bound.hpp.
   std::unique_ptr<Conductor> unchanged_;
   Delegates delegates_;

@@ -230,6 +230,25 @@ void load_last_solution(const Context& context, const Scope& scope,
   });
 }
 
+std::uint32_t withhold_stages(const std::set<std::uint64_t>& stages, peer::Assessment& assessment,
+                              center::AreaResults& results) {
+  std::uint32_t count = 0;
+  std::set<std::uint64_t> withheld;
+  for (peer::OutageResult& outage : *assessment.mutable_outages()) {
+    const bool is_whole = stages.contains(outage.key());
+    if (is_whole || (outage.has_settled() && stages.contains(outage.settled().key()))) {
+      leave_undetermined(is_whole ? outage : *outage.mutable_settled(), withheld);
+      ++count;
+    }
+  }
+  auto& findings = *results.mutable_findings();
+  findings.erase(
+      std::remove_if(findings.begin(), findings.end(),
+                     [&](const std::string& each) { return withheld.contains(solver::parse_findings(each).key()); }),
+      findings.end());
+  return count;
+}
+
 void withhold_estimates(const peer::Assessment& last, Likeness likeness, const std::set<std::uint64_t>& doubtful,
                         peer::Assessment& estimate, center::AreaResults& results) {
   std::map<std::uint64_t, const peer::OutageResult*> by_key;
@@ -244,22 +263,18 @@ void withhold_estimates(const peer::Assessment& last, Likeness likeness, const s
     return likeness == Likeness::none ? is_solved(now) && !is_solved(*before)
                                       : now.no_solution() != before->no_solution();
   };
-  std::set<std::uint64_t> withheld;
-  for (peer::OutageResult& outage : *estimate.mutable_outages()) {
+  std::set<std::uint64_t> unproved;
+  for (const peer::OutageResult& outage : estimate.outages()) {
     const peer::OutageResult* before = by_key[outage.key()];
-    peer::OutageResult& settled = outage.has_settled() ? *outage.mutable_settled() : outage;
+    const peer::OutageResult& settled = outage.has_settled() ? outage.settled() : outage;
     if (is_unproved(outage, before)) {
-      leave_undetermined(outage, withheld);
+      unproved.insert(outage.key());
     } else if (is_solved(outage) &&
                is_unproved(settled, before != nullptr && before->has_settled() ? &before->settled() : before)) {
-      leave_undetermined(settled, withheld);
+      unproved.insert(settled.key());
     }
   }
-  auto& findings = *results.mutable_findings();
-  findings.erase(
-      std::remove_if(findings.begin(), findings.end(),
-                     [&](const std::string& each) { return withheld.contains(solver::parse_findings(each).key()); }),
-      findings.end());
+  withhold_stages(unproved, estimate, results);
 }
 
 }  // namespace tieline::study

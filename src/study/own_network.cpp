@@ -11,10 +11,27 @@ OwnNetwork::OwnNetwork(const Inputs& inputs)
     : grid_(grid::with_snapshot(inputs.solver->model().grid, inputs.readings)),
       network_(solver::build_network(grid_, inputs.solver->physics())) {}
 
+bool OwnNetwork::is_tied(solver::Node bus) const {
+  const int piece = pieces_.piece_of(bus);
+  return piece >= 0 && piece < network_.tie_count();
+}
+
+double OwnNetwork::tied_surplus_mw(double slack) const {
+  double sum_mw = 0;
+  for (const solver::Unit& unit : network_.units) {
+    sum_mw += unit.running && is_tied(unit.bus) ? (unit.scheduled.real() + unit.move(slack)) * base_mva() : 0;
+  }
+  for (solver::Node node = 0; node < std::ssize(grid_.buses); ++node) {
+    const grid::Bus& bus = grid_.buses[node];
+    sum_mw -= is_tied(node) ? bus.pd_mw + bus.gs_mw + bus.current_load_mva.real() : 0;
+  }
+  return sum_mw;
+}
+
 double OwnNetwork::tied_load_mw() const {
   std::vector<solver::Node> tied;
   for (solver::Node bus = 0; bus < network_.bus_count(); ++bus) {
-    if (const int piece = pieces_.piece_of(bus); piece >= 0 && piece < network_.tie_count()) {
+    if (is_tied(bus)) {
       tied.push_back(bus);
     }
   }

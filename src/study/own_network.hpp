@@ -19,6 +19,8 @@ class OwnNetwork {
   [[nodiscard]] double base_mva() const { return network_.base_mva; }
   /// Of the buses that reach a tie.
   [[nodiscard]] double tied_load_mw() const;
+  /// What those buses have to spare for the losses and the ties, at 1 pu and that slack.
+  [[nodiscard]] double tied_surplus_mw(double slack) const;
   /// What goes with the voltage, of all loads and shunts at 1 pu.
   [[nodiscard]] double yielding_load_mw() const;
   /// The running generators that reach one of its ties.
@@ -27,6 +29,7 @@ class OwnNetwork {
   [[nodiscard]] double surveyed_pmax_in(const peer::Island& island) const;
 
  private:
+  [[nodiscard]] bool is_tied(solver::Node bus) const;
   [[nodiscard]] std::set<int> pieces_in(const peer::Island& island) const;
 
   grid::Grid grid_;

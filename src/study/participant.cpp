@@ -59,8 +59,7 @@ Participant::Participant(const Context& context, Runtime& runtime, Notes& foreca
       order_(std::move(order)),
       delegates_(host_, runtime, join->common().stamp(), lost_) {
   await_end();
-  if (const peer::JoinStudy& asked = join->common().study().join();
-      asked.has_forecast_for_us() && !(order_ && order_->without_own_forecast())) {
+  if (const peer::JoinStudy& asked = join->common().study().join(); asked.has_forecast_for_us() && !is_comparison()) {
     open_with_forecast(join, forecasts, asked.forecast_for_us());
   } else {
     open(join, nullptr);
@@ -292,11 +291,11 @@ void Participant::begin_outages(const peer::StudyBase& base) {
   }
   const bool others_changed = std::ranges::count(base.changed(), raw(host_.self.center)) < base.changed_size();
   const bool has_outages = inputs_->solver->batch_count() > 0;
-  if (!has_outages && !(last_ && collected_)) {
+  if (!has_outages && !(last_ && collected_) && !is_comparison()) {
     for_equivalents.clear();
   }
   delegates_.gather(std::move(for_equivalents), [this, absent, others_changed, has_outages](const auto& equivalents) {
-    equivalents_ = last_ ? equivalents : Delegates::Responses();
+    equivalents_ = last_ || is_comparison() ? equivalents : Delegates::Responses();
     has_outages ? own(equivalents, absent, others_changed) : confirm();
   });
   if (collected_) {
@@ -375,7 +374,7 @@ void Participant::assess(Delegates::Responses responses) {
   delegates_.scope().compute(
       Urgency::long_chain,
       [center = host_.self.center, inputs = inputs_, base = base_, responses = std::move(responses), last = last_,
-       all = study_inputs_, equivalents = equivalents_, find = own_area().details()] {
+       all = study_inputs_, equivalents = equivalents_, find = own_area().details(), is_comparison = is_comparison()] {
         std::vector<const peer::Manifest*> manifests;
         manifests.reserve(responses.size());
         for (const auto& [owner, response] : responses) {
@@ -385,6 +384,9 @@ void Participant::assess(Delegates::Responses responses) {
         peer::Assessment assessment = solver::assess({}, *base, manifests);
         assessment.set_is_settled(inputs->solver->physics().settles);
         center::StudyOutcome outcome;
+        if (is_comparison) {
+          *outcome.mutable_balance() = balance_of(*inputs, record.results, *base, equivalents_in(equivalents));
+        }
         if (last) {
           const Doubts doubts =
               on_doubtful_headroom(*inputs, all, *base, equivalents_in(equivalents), assessment, record, *last);

@@ -29,6 +29,7 @@ class Participant {
   ~Participant() { host_.discard(std::move(inputs_), std::move(owner_), std::move(waiting_)); }
 
   [[nodiscard]] bool has_joined() const { return inputs_ != nullptr; }
+  [[nodiscard]] const std::shared_ptr<const Inputs>& inputs() const { return inputs_; }
   [[nodiscard]] bool has_ended() const { return state_ == State::ended; }
   [[nodiscard]] solver::SharedCancellation cancellation() const { return cancellation_timer_.cancellation(); }
   /// These two must come before the base does.
@@ -73,6 +74,7 @@ class Participant {
   void serve_manifest(const Duty& duty);
   void assess(Delegates::Responses responses);
   void end();
+  [[nodiscard]] bool is_comparison() const { return order_ && order_->is_comparison(); }
   [[nodiscard]] StudiedArea& own_area() { return areas_.at(host_.self.center); }
 
   const Context& context_;
@@ -92,7 +94,7 @@ class Participant {
   std::shared_ptr<const peer::BaseResult> base_;
   peer::StudyInputs study_inputs_;
   std::shared_ptr<const LastSolution> last_;  ///< If the study is advisory.
-  Delegates::Responses equivalents_;          ///< Likewise.
+  Delegates::Responses equivalents_;          ///< Likewise, or if it is a comparison.
   std::shared_ptr<const solver::OutageOwner> owner_;
   std::size_t next_batch_ = 0;
   std::deque<std::shared_ptr<solver::SolveDriver>> waiting_;  ///< Hard outages.

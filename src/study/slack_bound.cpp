@@ -2,12 +2,16 @@
 
 #include <cmath>
 #include <map>
+#include <ranges>
 
 #include "base/malformed.hpp"
 #include "solver/area/slack_weight.hpp"
 #include "solver/codec/boundary_code.hpp"
 #include "solver/island.hpp"
 #include "solver/results/results.hpp"
+#include "study/last_solution.hpp"
+#include "study/own_network.hpp"
+#include "study/ward_equivalent.hpp"
 
 namespace tieline::study {
 namespace {
@@ -19,6 +23,29 @@ double slack_of(const center::OutageState& state, double base_slack) {
              ? state.saved().slack()
              : base_slack + solver::BoundaryGrid(state.batch().exponents()).unpack(state.batch().boundary()).back();
 }
+
+/// Of a study that is done.
+struct Parsed {
+  explicit Parsed(const center::StudyOutcome& outcome) {
+    require(results.ParseFromString(outcome.results()) && assessment.ParseFromString(outcome.assessment()),
+            "a study's results can be read");
+  }
+
+  [[nodiscard]] std::set<std::uint64_t> shortfalls() const {
+    std::set<std::uint64_t> keys;
+    for (const peer::OutageResult& outage : assessment.outages()) {
+      for (const peer::OutageResult* stage : {&outage, &outage.settled()}) {
+        if (stage->no_solution() == peer::REASON_SHORTFALL) {
+          keys.insert(stage->key());
+        }
+      }
+    }
+    return keys;
+  }
+
+  center::AreaResults results;
+  peer::Assessment assessment;
+};
 
 }  // namespace
 
@@ -47,7 +74,7 @@ void declare_plain_span(const grid::Grid& at_snapshot, peer::JoinedStudy& joined
   joined.set_slack_doublings_down(doublings([](const grid::Generator& unit) { return unit.pg_mw - unit.pmin_mw; }));
 }
 
-SlackReach::Span plain_span(const std::vector<const peer::JoinedStudy*>& others) {
+SlackSpan plain_span(const std::vector<const peer::JoinedStudy*>& others) {
   std::uint32_t up = most_doublings;
   std::uint32_t down = most_doublings;
   for (const peer::JoinedStudy* other : others) {
@@ -80,28 +107,108 @@ std::vector<OutageSlack> outage_slacks(const center::AreaResults& results, const
   return slacks;
 }
 
-SlackReach slack_reach(const Outcome& outcome, bool with_outages) {
-  center::AreaResults results;
-  peer::Assessment assessment;
-  require(results.ParseFromString(outcome->results()) &&
-              (!with_outages || assessment.ParseFromString(outcome->assessment())),
-          "a study's results can be read");
-  SlackReach reach;
-  for (const auto& [island, slack] : shared_base_slacks(results)) {
-    reach.base_case.add(slack);
+BeyondBound::BeyondBound(const center::StudyOutcome& outcome, std::shared_ptr<const Inputs> own, SlackSpan plain)
+    : own_(std::move(own)), plain_(plain), is_refused_(outcome.failure() != peer::STUDY_FAILURE_NONE) {
+  if (is_refused_) {
+    return;
   }
-  if (with_outages) {
-    for (const OutageSlack& each : outage_slacks(results, outcome->states(), assessment)) {
-      reach.outages.add(each.slack);
+  const Parsed studied(outcome);
+  const SlackSpan allowed = allowed_around({});
+  for (const auto& [island, slack] : shared_base_slacks(studied.results)) {
+    if (!allowed.contains(slack)) {
+      base_slacks_.push_back(slack);
     }
   }
-  return reach;
+  outage_slacks_ = outage_slacks(studied.results, outcome.states(), studied.assessment);
+  std::erase_if(outage_slacks_, [&](const OutageSlack& each) { return allowed.contains(each.slack); });
+  shortfalls_ = studied.shortfalls();
+}
+
+SlackSpan BeyondBound::allowed_around(const SlackSpan& usual) const {
+  return {std::min(usual.least - widest_slack_move, plain_.least),
+          std::max(usual.most + widest_slack_move, plain_.most)};
+}
+
+// By this center's own schedules, since the neighbours' answers to a study with no solution are what must not show.
+bool BeyondBound::is_made_up_for(const center::StudyOutcome::Balance& usual) const {
+  const OwnNetwork network(*own_);
+  const auto excess_mw = [&](double slack) {
+    return network.tied_surplus_mw(slack) - usual.own_surplus_mw() + usual.others_share_mw() * (slack - usual.slack());
+  };
+  SlackSpan span;
+  span.add(usual.slack());
+  const SlackSpan allowed = allowed_around(span);
+  return excess_mw(allowed.least) <= 0 && excess_mw(allowed.most) >= 0;
+}
+
+void BeyondBound::compare(const center::StudyOutcome& usual) {
+  has_been_compared_ = true;
+  is_refused_ = is_refused_ && !is_made_up_for(usual.balance());
+  const Parsed parsed(usual);
+  SlackSpan base_case;
+  for (const auto& [island, slack] : shared_base_slacks(parsed.results)) {
+    base_case.add(slack);
+  }
+  std::erase_if(base_slacks_, [&](double slack) { return allowed_around(base_case).contains(slack); });
+
+  SlackSpan outages = base_case;
+  for (const OutageSlack& each : outage_slacks(parsed.results, usual.states(), parsed.assessment)) {
+    outages.add(each.slack);
+  }
+  const SlackSpan allowed = allowed_around(outages);
+  std::erase_if(outage_slacks_, [&](const OutageSlack& each) { return allowed.contains(each.slack); });
+  const std::set<std::uint64_t> known = parsed.shortfalls();
+  std::erase_if(shortfalls_, [&](std::uint64_t key) {
+    return known.contains(key) || allowed.contains(usual.balance().others_end());
+  });
+}
+
+// If no comparison has a solution, nothing says that the changes are why the study has none.
+center::StudyOutcome BeyondBound::withhold(center::StudyOutcome outcome) const {
+  if (!base_slacks_.empty() || (is_refused_ && has_been_compared_)) {
+    center::StudyOutcome refusal;
+    refusal.set_failure(peer::STUDY_FAILURE_RATE_LIMITED);
+    refusal.set_moves_slack_too_far(true);
+    return refusal;
+  }
+  if (has_outages()) {
+    std::set<std::uint64_t> stages = shortfalls_;
+    for (const OutageSlack& each : outage_slacks_) {
+      stages.insert(each.key);
+    }
+    Parsed studied(outcome);
+    outcome.set_outages_beyond_bound(withhold_stages(stages, studied.assessment, studied.results));
+    outcome.set_assessment(studied.assessment.SerializeAsString());
+    outcome.set_results(studied.results.SerializeAsString());
+  }
+  return outcome;
+}
+
+center::StudyOutcome::Balance balance_of(const Inputs& own, const center::AreaResults& results,
+                                         const peer::BaseResult& base,
+                                         const solver::PerCenter<peer::Equivalent>& others) {
+  center::StudyOutcome::Balance balance;
+  for (const auto& [island, slack] : shared_base_slacks(results)) {
+    balance.set_slack(std::abs(slack) > std::abs(balance.slack()) ? slack : balance.slack());
+  }
+  balance.set_own_surplus_mw(OwnNetwork(own).tied_surplus_mw(balance.slack()));
+  double up_pu = 0;
+  double down_pu = 0;
+  for (const peer::Equivalent& equivalent : others | std::views::values) {
+    for (const peer::StudyInputs::Headroom& each : headroom_of(equivalent)) {
+      (each.told() > 0 ? up_pu : down_pu) += each.share_pu();
+      // What is told has been rounded down to a power of two.
+      balance.set_others_end(std::max(balance.others_end(), 2 * each.told()));
+    }
+  }
+  balance.set_others_share_mw(std::max(up_pu, down_pu) * solver::base_mva_at(base.base_decades()));
+  return balance;
 }
 
 Order without_own_changes(const center::StudyOrder& order, bool with_outages) {
   auto unchanged = std::make_shared<center::StudyOrder>(order);
   unchanged->clear_changes();
-  unchanged->set_without_own_forecast(true);
+  unchanged->set_is_comparison(true);
   if (!with_outages) {
     unchanged->clear_all_outages();
     unchanged->clear_outages();

@@ -2,7 +2,6 @@
 
 import pytest
 from deployment import Deployment
-from open_bugs import open_bug, promised
 from studying import HEADER, ask, outcome, put_forecast, tomorrow
 from tiny import Bus, Line, Network, Unit
 
@@ -30,7 +29,17 @@ def federation(program, tmp_path_factory):
 def end_of(federation, **order):
     asker = federation.replicas[0]
     state = outcome(asker, ask(asker, snapshot=1, **order))
-    return state["reason"] or state["state"]
+    if not state.get("outages_beyond_bound"):
+        return state["reason"] or state["state"]
+    path = f"/v1/studies/{state['study']}"
+    area = asker.get(f"{path}/area")
+    keys = {outage["contingency"] for outage in area["no_solution"] if outage["reason"] == "undetermined"}
+    assert len(keys) == state["outages_beyond_bound"]
+    assert not [each for each in area["violations"] + area["losses"] if each["contingency"] in keys]
+    for key in keys:
+        for query in ("", "&last_state=true"):
+            assert asker.call("GET", f"{path}/area?contingency={key}{query}").status == 409
+    return "without " + ", ".join(outage["id"] for outage in area["contingencies"] if outage["key"] in keys)
 
 
 @pytest.mark.parametrize(
@@ -44,8 +53,8 @@ def end_of(federation, **order):
         ("bus,1,pd,-150", [], "unbalanced"),
         ("gen,1,pg,20", [], "unbalanced"),
         ("bus,1,pd,500 gen,2,pg,350", [], "done"),
-        ("bus,1,pd,500 gen,2,pg,350", ["gen-2"], "unbalanced"),
-        ("bus,1,pd,500 gen,2,pg,350", "all", "unbalanced"),
+        ("bus,1,pd,500 gen,2,pg,350", ["gen-2"], "without gen-2"),
+        ("bus,1,pd,500 gen,2,pg,350", "all", "without gen-2"),
     ],
 )
 def test_changes_move_the_slack_only_a_little(federation, rows, outages, end):
@@ -76,7 +85,6 @@ def test_a_correction_may_go_as_far_as_the_latest_solution(federation):
     assert [end["reason"] or end["state"] for end in ends] == ["done", "unbalanced"]
 
 
-@open_bug("outage-after-switching-has-no-bound")
 def test_switching_takes_an_outages_slack_no_further_than_other_changes(program, tmp_path):
     """Two lines lead to the asker's plant. With one open, the other's outage moves the slack by a fifth."""
     buses = [Bus(1, PV, pd=300), Bus(2, REFERENCE, pd=300), Bus(1, PV)]
@@ -85,8 +93,10 @@ def test_switching_takes_an_outages_slack_no_further_than_other_changes(program,
     network = Network(buses, units, lines, ["branch-3"])
     with Deployment(program, network.write(tmp_path / "study"), tmp_path, "--replicas", 1).running() as federation:
         federation.must_publish(1)
-        assert end_of(federation, changes=f"{HEADER}branch,4,status,0\nbus,1,pd,301") == "unbalanced"
-        promised(end_of(federation, changes=f"{HEADER}branch,4,status,0") != "done", "the study shows that state")
+        assert end_of(federation, changes=f"{HEADER}branch,4,status,0\nbus,1,pd,301") == "without branch-3"
+        assert end_of(federation, changes=f"{HEADER}branch,4,status,0") == "without branch-3"
+        text = program.succeed("study", federation.replicas[0].folder, "--set", "branch,4,status,0")
+        assert "NOT SHOWN: 1 outages" in text
 
 
 def test_readings_that_are_set_to_zero_do_not_pass_for_switching(program, tmp_path):
@@ -96,12 +106,30 @@ def test_readings_that_are_set_to_zero_do_not_pass_for_switching(program, tmp_pa
     network = Network(buses, units, [*NETWORK.lines, Line(1, 3, x=0.02), Line(1, 3, x=0.02)], ["branch-3"])
     with Deployment(program, network.write(tmp_path / "study"), tmp_path, "--replicas", 1).running() as federation:
         federation.must_publish(1)
-        assert end_of(federation, changes=f"{HEADER}branch,4,status,0\nbus,3,pd,0") == "unbalanced"
+        assert end_of(federation, changes=f"{HEADER}branch,4,status,0\nbus,3,pd,0") == "without branch-3"
 
 
-@open_bug("neighbour-answers-a-study-beyond-the-bound")
-def test_a_study_beyond_the_bound_ends_alike_whatever_the_neighbours_units(federation):
-    """The neighbour's headroom lies between these two loads."""
-    ends = [end_of(federation, changes=f"{HEADER}bus,1,pd,{mw}", outages=[]) for mw in (1250, 1350)]
-    assert ends[0] == "unbalanced"
-    promised(ends[1] == "unbalanced", f"the neighbour's answers have made it a {ends[1]}")
+@pytest.mark.parametrize("more", ["", "bus,1,qd,9000", "gen,1,pmax,150\ngen,2,pmax,150"])
+def test_a_study_beyond_the_bound_ends_alike_whatever_the_neighbours_units(federation, more):
+    """The neighbour's headroom lies among these loads, also where they diverge or the asker has none."""
+    ends = {end_of(federation, changes=f"{HEADER}bus,1,pd,{mw}\n{more}", outages=[]) for mw in (750, 1250, 1350, 9000)}
+    assert ends == {"unbalanced"}
+
+
+def test_an_outage_beyond_the_bound_ends_alike_whatever_the_neighbours_units(federation):
+    """The neighbour's headroom lies between these two outputs."""
+    for mw in (700, 800):
+        rows = f"{HEADER}bus,1,pd,{mw + 150}\ngen,2,pg,{mw}\ngen,2,pmax,900"
+        assert end_of(federation, changes=rows, outages=["gen-2"]) == "without gen-2"
+
+
+def test_a_study_within_the_bound_keeps_its_reason(program, tmp_path, federation):
+    assert end_of(federation, changes=f"{HEADER}bus,1,qd,9000", outages=[]) == "diverged"
+    units = [Unit(1, 290, 300), Unit(1, 10, 10), Unit(2, 300, 310)]
+    network = Network(NETWORK.buses, units, NETWORK.lines, ["gen-2"])
+    with Deployment(program, network.write(tmp_path / "study"), tmp_path, "--replicas", 1).running() as nearly_full:
+        nearly_full.must_publish(1)
+        assert end_of(nearly_full, changes=f"{HEADER}bus,1,pd,325") == "shortfall"
+        asker = nearly_full.replicas[0]
+        state = outcome(asker, ask(asker, snapshot=1, changes=f"{HEADER}bus,1,pd,315"))
+        assert (state["contingencies"]["shortfall"], state["outages_beyond_bound"]) == (1, 0)

@@ -1,9 +1,9 @@
-# A neighbour answers a study beyond the bound
+# A neighbour answered a study beyond the bound
 
-`neighbour-answers-a-study-beyond-the-bound` is left of [a model tester's find](studies-list-a-neighbours-units.md). It is open.
+`neighbour-answers-a-study-beyond-the-bound` was left of [a model tester's find](studies-list-a-neighbours-units.md).
 
-**How it shows.** Only the asker's replica checks the bound, after the solve. It gives no flows, but has had the
-neighbour's answers. Far beyond the bound, a study still ends as `unbalanced` or as a `shortfall` by the neighbour's headroom.
+**How it showed.** Only the asker's replica checks the bound, after the solve. It gives no flows, but has had the
+neighbour's answers. Far beyond the bound, a study still ended as `unbalanced` or as a `shortfall` by the neighbour's headroom.
 
 **Why the neighbour cannot check it.** The bound counts from the same study without the asker's changes, and those stay
 at home. Take a second run, in which the changed values are the asker's readings in a refused snapshot, and the study has
@@ -16,4 +16,24 @@ stays. And it gave a wrong reason. With two units at 300 of 310 MW, 25 MW more l
 move the slack by 1/25, well within the bound. It came back as `unbalanced`. Telling the two apart takes the neighbours'
 headroom, which is the secret.
 
-**Test.** `tests/study/test_slack_bound.py`, which is expected to fail.
+**Fix.** That last sentence was wrong: it takes only the neighbours' share of the slack, which their equivalents tell. A
+study with changes whose base case is a `shortfall` or `diverged` is compared with the same study without them, like any
+that may be too far. If the asker's own change in MW is more than its own units and that share could make up for within
+the bound, it is `unbalanced`, whatever the neighbours answered. Otherwise it keeps its reason, as the 25 MW above do.
+
+`diverged` must count too. With a reactive load that never converges, a sweep of the active load would still turn from
+`diverged` to the other reason at the neighbours' headroom. The asker's own units count with their changed limits, or it
+could set their PMAX to their output and move the slack further with the same MW.
+
+**The same leak in outages.** A user could raise a unit, balanced by a load, until its outage turned from too far into a
+`shortfall`. A new shortfall now stands only if the neighbours' equivalents show that all their headroom ends within the
+bound. Otherwise it is `undetermined`, like an outage that goes too far.
+
+**Cost.** A study with changes and no solution, or with a shortfall among its outages, is solved once or twice more. A
+new shortfall is seldom named, since most neighbours have some unit with more than 1/16 to spare.
+
+**What remains.** A dishonest replica hears the answers, for the reason above. An outage that is a shortfall without the
+changes stays one, so easing it until it is not gives the total headroom. Where no comparison has a solution, the reason
+stands. The change in MW leaves out losses, and takes all of the asker's tied islands as one.
+
+**Test.** `tests/study/test_slack_bound.py`.

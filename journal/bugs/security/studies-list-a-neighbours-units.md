@@ -22,6 +22,6 @@ one large unit. A study that passes 1/16 anywhere takes up to twice as long.
 
 **What remains.** Units that reach a limit within the bound, or within the reach of the unchanged outages, still show.
 The asker's own replica enforces it, so it binds a center's users, while peers are trusted to follow the protocol.
-Outages after mere switching have no bound.
+Outages after mere switching [had no bound](outage-after-switching-has-no-bound.md).
 
 **Test.** `tests/study/test_slack_bound.py`.

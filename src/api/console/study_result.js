@@ -109,6 +109,9 @@ function* summary(study, differences) {
   if (study.changes) {
     yield `Changes: ${some(study.changes.trim().split("\n").slice(1), "; ")}.`;
   }
+  if (study.outages_beyond_bound) {
+    yield `NOT SHOWN: ${count(study.outages_beyond_bound)} outages, which with these changes move the shared slack too far.`;
+  }
   if (study.forecast_for) {
     const without = study.without_forecast.length ? `, with NO FORECAST from ${some(study.without_forecast)}` : "";
     yield `It looks ahead to ${dateAndClock(study.forecast_for)} UTC${without}.`;

@@ -96,8 +96,9 @@ std::string describe_lack(const study::Study& study, const Membership& membershi
                          study.order->snapshot(), centers);
     case peer::STUDY_FAILURE_RATE_LIMITED:
       if (outcome.moves_slack_too_far()) {
-        return "this center's changes or forecast move the shared slack by over 1/16 of the units' PMAX, which would "
-               "show the neighbours' limits; make up for them with this center's own units";
+        return "its base case has no solution within the bound on the shared slack. This center's changes or forecast "
+               "would move that by over 1/16 of the units' PMAX, and show the neighbours' limits; make up for them "
+               "with this center's own units";
       }
       return fmt::format("{} takes part in no more of this center's studies in this minute", centers);
     case peer::STUDY_FAILURE_NO_EQUIVALENT:
@@ -155,7 +156,7 @@ void write_study(JsonWriter& json, const study::Study& study, const node::StudyR
   }
   write_centers(json, "failed_at", outcome_of(study).failed_at(), membership);
   if (result != nullptr) {
-    json.field("changes", order.changes());
+    json.field("changes", order.changes()).field("outages_beyond_bound", study.outcome->outages_beyond_bound());
     json.key("forecast_given_at").object([&] {
       const auto& given = study.outcome->inputs().forecasts_given_at_us();
       for (const auto& [center, at_us] : std::map<std::uint32_t, std::int64_t>(given.begin(), given.end())) {

@@ -33,20 +33,9 @@ std::set<solver::OutageKey> keys_of(const std::vector<std::string>& ids, const s
   return keys;
 }
 
-bool only_switches(const std::vector<grid::Reading>& before, const std::vector<grid::Reading>& after) {
-  const auto whole = [](const grid::Reading& each) { return std::tuple(each.field, each.index, each.value); };
-  std::vector<grid::Reading> changed;
-  std::ranges::set_difference(after, before, std::back_inserter(changed), {}, whole, whole);
-  return std::ranges::all_of(changed, [](const grid::Reading& each) {
-    return each.field == grid::Field::branch_status || each.field == grid::Field::switch_status;
-  });
-}
-
 center::StudyOrder order_for(const StudyRequest& request, study::Inputs inputs) {
-  const std::vector<grid::Reading> before = inputs.readings.readings;
   inputs.apply(request.changes, "changes");
   center::StudyOrder order;
-  order.set_only_switches(only_switches(before, inputs.readings.readings));
   order.set_id(raw(request.id.value_or(study::StudyId{})));
   order.set_snapshot(raw(request.snapshot));
   if (request.forecast_for) {
