@@ -54,6 +54,7 @@ struct Options {
   std::uint64_t cut_seed = 0;
   std::string audit;
   double load_factor = 1;
+  double overload = 1;
   std::pair<int, int> seeds;   ///< The first, and how many.
   std::pair<int, int> shocks;  ///< Likewise.
 };
@@ -169,14 +170,18 @@ std::size_t count_faults(const Solve& run, const grid::Grid& whole, const grid::
   return print(found);
 }
 
-PaddedGrid padded(grid::Grid grid, const Options& options) {
+PaddedGrid padded(const RandomStudy& study, const Options& options) {
+  grid::Grid grid = study.grid;
   enlarge(grid, 0, options.idle_buses);
-  return {std::move(grid), options.padded ? options.padding : Padding()};
+  Padding padding = options.padded ? options.padding : Padding();
+  // With no limits they would hold their voltages.
+  padding.plants = study.conditions.physics.q_limits ? padding.plants : 0;
+  return {std::move(grid), padding};
 }
 
 Audit survey_small(const std::string& label, RandomStudy study, const Options& options) {
   select(study.outages, options);
-  const PaddedGrid grid = padded(study.grid, options);
+  const PaddedGrid grid = padded(study, options);
   const grid::Grid& whole = grid.whole();
   study.conditions.threads = 1;
   study.conditions.lanes = study.conditions.lanes && options.conditions.lanes;
@@ -228,8 +233,12 @@ int run_random(const Options& options) {
   return run_each(options.seeds.second, options, [&](std::size_t index) {
     const int seed = options.seeds.first + static_cast<int>(index);
     RandomStudy study = draw_study(seed, options);
+    for (grid::Bus& bus : study.grid.buses) {
+      bus.pd_mw *= options.overload;
+      bus.qd_mvar *= options.overload;
+    }
     if (!options.write.empty()) {
-      write_study_folder({padded(study.grid, options).whole(), study.outages, study.conditions},
+      write_study_folder({padded(study, options).whole(), study.outages, study.conditions},
                          options.write / std::to_string(seed));
     }
     Audit found;
@@ -265,7 +274,7 @@ int run_controlled(const Options& options) {
     RandomStudy study =
         controlled_study(seed, options.areas > 0 ? options.areas : 1 + seed % 5, options.controls == "tame");
     select(study.outages, options);
-    study.grid = padded(study.grid, options).whole();
+    study.grid = padded(study, options).whole();
     study.conditions.lanes = options.conditions.lanes;
     const auto run = Federation(study.grid, study.outages, study.conditions).solve();
     if (options.each_hard_outage) {
@@ -394,6 +403,7 @@ int main(int argc, char** argv) try {
                  "Shock the case and send its first readings again: the first seed, and how many");
   app.add_option("--cut-seed", options.cut_seed, "Cut the areas at random");
   app.add_option("--load-factor", options.load_factor, "Scale the case's loads and generation");
+  app.add_option("--overload", options.overload, "Scale a random network's loads, and not its generation")->excludes("--named");
   app.add_option("--audit", options.audit, "Judge the outages by the rules and a central solver")
       ->check(CLI::IsMember({"all", "hard", "none"}));
   app.add_option("--verdicts", options.verdicts, "Write every case's verdict to this file, for bench.verdicts");

@@ -136,8 +136,9 @@ void PaddedGrid::reduce_to_core(AreaReport& report) const {
   require(report.buses.size() == whole_.buses.size(), "not every bus is reported once");
   const std::vector<Phasor> voltages = voltages_of(report, whole_);
   for (std::size_t bus = core_.buses.size(); bus < whole_.buses.size(); ++bus) {
-    const double gap_pu = std::abs(voltages[bus] - voltages[hosts_.rbegin()[whole_.buses.size() - 1 - bus]]);
-    require(gap_pu < same_voltage_pu, "padded bus {} is {:.1e} pu from its spur", whole_.buses[bus].number, gap_pu);
+    const Phasor of_spur = voltages[hosts_.rbegin()[whole_.buses.size() - 1 - bus]];
+    require(std::abs(voltages[bus] - of_spur) < same_voltage_pu, "padded bus {} is at {:.5f} pu, {:.1e} from its spur",
+            whole_.buses[bus].number, std::abs(voltages[bus]), std::abs(voltages[bus] - of_spur));
   }
   const int first_unit = next_element(core_.generators);
   for (const GeneratorReport& unit : report.generators) {
