@@ -68,14 +68,6 @@ void AnnouncementSet::receive(CenterId center, const peer::Announcement& announc
   }
 }
 
-void AnnouncementSet::reset() {
-  announcements_.clear();
-  pin_.reset();
-  broadcast_.reset();
-  began_at_ = messenger_.runtime.now();
-  ask_at_next_tick();
-}
-
 void AnnouncementSet::ask_at_next_tick() {
   asked_at_ = messenger_.runtime.now() - messenger_.liveness.stretched(least_period);
 }

@@ -33,8 +33,6 @@ class AnnouncementSet {
   void announce(peer::Announcement own, bool can_wait);
   void release();
   void receive(CenterId center, const peer::Announcement& announcement);
-  /// Forgets all, and asks again at the next tick.
-  void reset();
   void ask_at_next_tick();
   void repeat_to(ReplicaId replica);
   /// Asks for what is missing if it may, and in any case and sooner if others are known to have it.

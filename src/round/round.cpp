@@ -113,14 +113,12 @@ class ReplicaRounds final : public Rounds {
   void decided(const ledger::Entry& entry) override {
     const auto snapshot = subject(entry.record);
     // What the store takes to be undecided at the start, it reports, and that is settled then.
-    if ((!snapshot && entry.record.activates() == 0) || !started_) {
+    if (!snapshot || !started_) {
       return;
     }
-    if (snapshot) {
-      site_.store.settle(*snapshot, seal_of(site_.self.center, entry.record));
-      if (const auto round = rounds_.extract(*snapshot); round && site_.events.finished) {
-        site_.events.finished(round.mapped().decided());
-      }
+    site_.store.settle(*snapshot, seal_of(site_.self.center, entry.record));
+    if (const auto round = rounds_.extract(*snapshot); round && site_.events.finished) {
+      site_.events.finished(round.mapped().decided());
     }
     if (entry.record.has_published()) {
       latest_published_ = *snapshot;

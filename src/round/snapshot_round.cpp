@@ -60,7 +60,6 @@ Timeline SnapshotRound::decided() {
 
 void SnapshotRound::confirmed(const Digest& submission) {
   deadline_.submitted();
-  submission_ = submission_.value_or(submission);
   if (!over()) {
     work_->area().confirm(submission);
   }

@@ -60,7 +60,6 @@ class SnapshotRound {
 
   Site& site_;
   Task pinned_;
-  std::optional<Digest> submission_;
   Instant began_at_;
   Timeline timeline_;
   std::vector<ReplicaId> order_;
