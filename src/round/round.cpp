@@ -302,9 +302,17 @@ class ReplicaRounds final : public Rounds {
     in_hand_ = next->first;
     next->second.release();
     next->second.begin();
-    std::for_each(std::next(next), rounds_.rend(), [](auto& lower) {
-      if ((lower.second.solvable() || lower.second.is_withheld()) && !lower.second.under_way()) {
-        lower.second.supersede(Overtaker::in_hand);
+    overtake_lower();
+  }
+
+  /// In a rush, a center may have announced a lower one, or withheld it, or hear of it only now. All must end alike, or
+  /// those that went on waiting would call it late.
+  void overtake_lower() {
+    std::for_each(rounds_.begin(), rounds_.find(in_hand_), [this](auto& each) {
+      SnapshotRound& lower = each.second;
+      const bool is_rushed = site_.withholds_announcements && lower.announcements().contains(site_.self.center);
+      if ((lower.solvable() || is_rushed) && !lower.over() && !lower.under_way()) {
+        lower.supersede(Overtaker::in_hand);
       }
     });
   }
@@ -324,6 +332,7 @@ class ReplicaRounds final : public Rounds {
     choose();
     if (site_.has_many_centers() && has_one_in_hand()) {
       withhold_unless_stuck();
+      overtake_lower();
     }
     other_jobs_.review();
   }

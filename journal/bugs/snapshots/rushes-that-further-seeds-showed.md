@@ -17,6 +17,12 @@ outages, and 21 to 43 are refused as `late` in the base case.
 | 12 | 3 | 1 |
 | 18 | 2 | 2 |
 
+**One cause, cured.** When the pin lost a field, seed 1 at 6 IDs failed too. A trace showed that `release_all` never ran, which had
+been the suspect. Snapshots 13 to 15 had been announced by some centers when 39 was taken in hand. Only pinned and withheld ones
+were overtaken, and only at that moment, so these ran into their deadline. Now, for as long as a rush has a snapshot in hand, it
+overtakes each lower one that its own center has submitted. All of 8 seeds then pass at 6 IDs, 4 at 12, and none at 18.
+In those that fail, a snapshot runs out of time in hand. One that takes 1 s alone took 3 s beside the refusals of the others.
+
 **The blame.** With seed 1 and feeds in step, center 9 dies 0.4 s into the rush. Snapshots 5, 6 and 8 also name center 19,
 which runs. Fourteen other runs name only center 9. Since `ba61580f` that seed passes, but the fault is not cured: of seeds 1 to 58,
 seed 37 names center 6. So the test now begins there.
