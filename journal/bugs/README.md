@@ -52,7 +52,7 @@
 - [A limit dropped archived solutions from backups](backups/size-limit-drops-archived-solutions-from-backups.md)
 - [What only the archives had saved was never copied again](backups/solutions-that-only-archives-saved-are-never-copied.md)
 - [A stale charter hides why a restore fails](backups/stale-charter-hides-why-a-restore-fails.md)
-- [A replica never copies what it heard of under 0.7.0](backups/upgraded-sibling-never-copies-spared-files.md): Open. Notes of spared files count only as they arrive.
+- [A replica never copies what it heard of under 0.7.0](backups/upgraded-sibling-never-copies-spared-files.md): Notes of spared files counted only as they arrived.
 - [`verify` passed a backup that `restore` refused](backups/verify-passes-a-backup-that-restore-refuses.md)
 - [A whole backup did not restore](backups/whole-backup-does-not-restore.md)
 
@@ -852,6 +852,7 @@
 - [A passed-over disk displaced a submission that was published later](storage/passed-over-disk-with-the-same-ledger.md)
 - [One failed read at a start erased the store](storage/read-error-at-a-start-erases-the-store.md)
 - [A second of read errors set every blob aside](storage/read-error-sets-every-blob-aside.md)
+- [A read-only disk passed for healthy](storage/read-only-disk-passes-for-healthy.md)
 - [Refusals alone used up the reserve of a full disk](storage/refusals-use-up-the-reserve-of-a-full-disk.md)
 - [A model that got 507 kept full replicas from starting](storage/refused-model-keeps-full-replicas-from-starting.md)
 - [Retention could not free a full disk](storage/retention-cannot-free-a-full-disk.md)

@@ -186,6 +186,7 @@
 - [Ledger bugs that the checks found](testing/ledger-bugs-the-checks-found.md): What did Spin and the simulator find?
 - [An operator's mishaps in the history checker](testing/mishaps-in-the-history-checker.md)
 - [Old disks in the history checker](testing/old-disks-in-the-history-checker.md): Why did 131 random faults miss a fork, and what catches it now?
+- [Deleting the branches for earlier protocols](testing/one-protocol-in-the-source.md): What went when the source came to speak one protocol, and how are the tests of old data kept?
 - [One simulator for the whole system](testing/one-simulator-for-the-whole-system.md): What did all faults at once find, and what do they miss?
 - [Planted bugs](testing/planted-bugs.md): Do the checks notice a bug?
 - [The promise check of 0.7.0](testing/promise-check-of-0.7.0.md): Does a record of what clients sent and got, while replicas failed under load, bear out each promise?

@@ -129,6 +129,8 @@ class Disk {
   [[nodiscard]] virtual bool has_rows_set_aside() const { return false; }
   /// Whether rows of so many bytes fit without the room that is kept for a full disk.
   [[nodiscard]] virtual bool has_room(std::size_t /*bytes*/) { return true; }
+  /// Whether a lack of room would explain that a write of so many bytes was refused.
+  [[nodiscard]] virtual bool seems_full(std::size_t /*bytes*/) const { return true; }
   /// Those of the rows that the archive has, if there is one in reach. Without one, `done` may be called at once.
   virtual void get_archived(const std::vector<std::string>& /*keys*/,
                             const std::function<void(std::vector<Row>)>& done) {

@@ -121,6 +121,10 @@ bool BlobIndex::hangs() const {
       storing_, [this](const auto& each) { return context_.runtime.now() - each.second.began_at > longest_write; });
 }
 
+bool BlobIndex::fails_despite_room() const {
+  return !unwritable_.empty();
+}
+
 void BlobIndex::spare_if_archived(std::vector<Digest> digests, const Task& done) {
   std::erase_if(digests, [this](const Digest& digest) { return !expired(digest); });
   disk_.find_archived(digests, [this, done](const std::vector<Digest>& found) {
@@ -140,10 +144,9 @@ void BlobIndex::spare_if_archived(std::vector<Digest> digests, const Task& done)
   });
 }
 
-bool BlobIndex::want_spared(std::string_view digests) {
+bool BlobIndex::want_spared(const std::vector<Digest>& digests) {
   bool is_any_new = false;
-  for (constexpr std::size_t size = sizeof(Digest::value); digests.size() >= size; digests.remove_prefix(size)) {
-    const Digest digest = to_digest(digests.substr(0, size));
+  for (const Digest& digest : digests) {
     if (auto blob = state(digest); !blob.spared()) {
       blob.set_spared(true);
       blob.set_expired(true);
@@ -246,6 +249,9 @@ void BlobIndex::stored(const Digest& digest, bool synced) {
   discard_if_unused(digest);
   if (synced) {
     note_held(digest);
+  } else if (const auto blob = state(digest);
+             blob.references() > 0 && !blob.held() && !disk_.seems_full(storing.mapped().blob.content->size())) {
+    unwritable_.insert(digest);
   }
   for (const Disk::Synced& done : storing.mapped().waiting) {
     done(synced);
@@ -281,6 +287,9 @@ void BlobIndex::lose(const Digest& digest) {
 void BlobIndex::save(const Digest& digest, const center::BlobState& state) {
   const bool matters = state.references() > 0 || state.expired();
   rows_.put(Table::blob, digest.bytes(), matters ? std::optional(state.SerializeAsString()) : std::nullopt);
+  if (state.held() || state.references() == 0) {
+    unwritable_.erase(digest);
+  }
 }
 
 }  // namespace tieline::store

@@ -64,13 +64,15 @@ class BlobIndex {
   /// Looks for the files of these held blobs. One that has none is wanted again.
   void confirm(const std::vector<Digest>& digests, Task done);
   [[nodiscard]] bool hangs() const;
+  /// It still lacks a blob that the disk refused, though that was not full.
+  [[nodiscard]] bool fails_despite_room() const;
   [[nodiscard]] std::uint64_t outside_changes() const { return disk_.outside_changes(); }
   [[nodiscard]] std::uint64_t archives_given_up() const { return disk_.archives_given_up(); }
   [[nodiscard]] bool has_archive() const { return disk_.has_archive(); }
   /// Spares those that the archive has.
   void spare_if_archived(std::vector<Digest> digests, const Task& done = [] {});
   /// For what an earlier disk of this replica had spared, or a sibling for all. True if this lacks any of them.
-  bool want_spared(std::string_view digests);
+  bool want_spared(const std::vector<Digest>& digests);
   /// A blob that was only spared has expired after all. False for any other.
   bool let_expire(const Want& want);
   /// No limit reaches a blob that is only spared, so its copy must not take the room that solutions need.
@@ -106,6 +108,7 @@ class BlobIndex {
   Disk& disk_;
   Events events_;
   std::map<Digest, Storing> storing_;
+  std::set<Digest> unwritable_;
 };
 
 }  // namespace tieline::store

@@ -133,6 +133,11 @@ void Catalog::raise_position(std::uint64_t known) {
   }
 }
 
+// The mark reaches the disk with the next change, so an empty disk stays empty.
+void Catalog::mark_spared_notes_read() {
+  head_.set_has_read_spared_notes(true);
+}
+
 std::vector<Record> Catalog::models() const {
   std::vector<Record> found;
   for (auto row = rows_.scan(Table::record, "", 1); !row.empty(); row = rows_.scan(Table::record, row[0].first, 1)) {

@@ -32,6 +32,7 @@ class Catalog {
   [[nodiscard]] const center::StoreHead& head() const { return head_; }
   [[nodiscard]] std::uint64_t position() const { return position_; }
   void raise_position(std::uint64_t known);
+  void mark_spared_notes_read();
 
   /// The confirmed models, in no order.
   [[nodiscard]] std::vector<Record> models() const;

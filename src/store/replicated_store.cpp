@@ -14,6 +14,7 @@
 #include "store/notes.hpp"
 #include "store/repair.hpp"
 #include "store/server.hpp"
+#include "store/spared_notes.hpp"
 #include "store/takeover.hpp"
 
 namespace tieline::store {
@@ -24,8 +25,6 @@ using namespace std::chrono_literals;
 constexpr Duration first_look = 2ms;
 constexpr Duration longest_look = 100ms;
 constexpr Duration housekeeping_interval = 1s;
-/// What a lone replica spares is among these, since the replicas that join it have had no chance to archive that.
-constexpr std::string_view everybodys_spared = "spared/all/";
 
 Context make_context(ReplicaId self, Center center, Runtime& runtime, Witness& witness,
                      const ReplicatedStore::Events& events) {
@@ -60,18 +59,14 @@ class StoreOfThree final : public ReplicatedStore {
         blob_index_(context_, rows_, disk,
                     {.wanted = [this] { repair_.wake(); },
                      .damaged = [this] { on_damage(); },
-                     .spared =
-                         [this](const std::string& digests) {
-                           note_spared(context_.siblings.empty() ? everybodys_spared : own_spared(), digests,
-                                       [](Saved) {});
-                         }}),
+                     .spared = [this](const std::string& digests) { spared_notes_.note_own(digests); }}),
         catalog_(context_, rows_, blob_index_,
                  [this](const Record& before, const Record& after) {
                    split_votes_.changed(before, after);
                    lost_solutions_.changed(after);
                    regained_.changed(before, after);
                    notes_.changed(after);
-                   take_over_spared(after);
+                   spared_notes_.changed(after);
                    expiry_.changed(before, after);
                    changed(before, after);
                  }),
@@ -103,7 +98,7 @@ class StoreOfThree final : public ReplicatedStore {
     }
     context_.runtime.after({}, [this] {
       catalog_.learn_late_records();
-      scrub_.start([this] { catch_up_.start(); });
+      spared_notes_.read_stored([this] { scrub_.start([this] { catch_up_.start(); }); });
     });
   }
 
@@ -140,6 +135,10 @@ class StoreOfThree final : public ReplicatedStore {
   [[nodiscard]] std::optional<std::string> ailment() const override {
     if (server_.disk_hangs()) {
       return "this replica's disk has not finished a write, and seems to hang";
+    }
+    if (rows_.fail_despite_room() || blob_index_.fails_despite_room()) {
+      return "this replica's disk refuses writes though it has room, as if it were read-only; mend or replace it, and "
+             "stop no sibling meanwhile";
     }
     if (scrub_.may_have_lost_its_archive()) {
       return "this replica's archive is gone or has moved, and it is looking what it lacks; replace no other disk yet";
@@ -418,34 +417,16 @@ class StoreOfThree final : public ReplicatedStore {
     }
   }
 
-  void on_damage() {
-    // A start copies what it has lost before it is healthy.
+  /// A start copies what it lacks before it is healthy.
+  void note_loss() {
     if (context_.healthy) {
       repair_.note_loss();
     }
+  }
+
+  void on_damage() {
+    note_loss();
     scrub_.on_damage();
-  }
-
-  [[nodiscard]] std::string own_spared() const { return "spared/" + std::to_string(context_.self.index) + "/"; }
-
-  /// The siblings then tell this replica's next disk.
-  void note_spared(std::string_view prefix, const std::string& digests, Done done) {
-    center::Note note;
-    note.set_version(1);
-    note.set_value(digests);
-    const std::string key = std::string(prefix) + Digest::of(digests).hex();
-    keep_note(key, note);
-    write_note(key, std::move(note), std::move(done));
-  }
-
-  void take_over_spared(const Record& record) {
-    const bool is_everybodys = record.name().starts_with(name_of_note(everybodys_spared));
-    if (!is_everybodys && !record.name().starts_with(name_of_note(own_spared()))) {
-      return;
-    }
-    if (blob_index_.want_spared(record.note().value()) && is_everybodys && context_.healthy) {
-      repair_.note_loss();
-    }
   }
 
   void keep_house() {
@@ -460,6 +441,16 @@ class StoreOfThree final : public ReplicatedStore {
   Notes notes_{rows_};
   BlobIndex blob_index_;
   Catalog catalog_;
+  SparedNotes spared_notes_{context_,
+                            rows_,
+                            catalog_,
+                            blob_index_,
+                            {.write =
+                                 [this](const std::string& key, center::Note note, Done done) {
+                                   keep_note(key, note);
+                                   write_note(key, std::move(note), std::move(done));
+                                 },
+                             .lacks = [this] { note_loss(); }}};
   Hosts hosts_;
   Calls calls_;
   SplitVotes split_votes_;
@@ -481,7 +472,7 @@ class StoreOfThree final : public ReplicatedStore {
                    blob_index_,
                    finder_,
                    {.roster_of = events_.roster_of, .spare_everywhere = [this](const Digest& model, Done done) {
-                      note_spared(everybodys_spared, model.bytes(), std::move(done));
+                      spared_notes_.note_for_all(model.bytes(), std::move(done));
                     }}};
   LostSolutions lost_solutions_;
   Losses losses_{context_, rows_, catalog_, followers_, lost_solutions_, events_.ready};

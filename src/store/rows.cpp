@@ -62,7 +62,7 @@ std::vector<Disk::Row> Rows::scan(Table table, std::string_view after, std::size
   std::vector<Disk::Row> rows;
   for (auto& [key, value] : merged) {
     if (value && rows.size() < limit) {
-      rows.emplace_back(key.substr(end.size()), std::move(*value));
+      rows.emplace_back(key.substr(full_key(table, "").size()), std::move(*value));
     }
   }
   return rows;
@@ -113,10 +113,12 @@ void Rows::flush_later() {
 void Rows::commit() {
   std::vector<Disk::Write> writes;
   writes.reserve(unsynced_.size());
+  committing_bytes_ = 0;
   const bool leaves_some = optional_bytes_ > 0 && !has_room(0);
   for (const auto& [key, change] : unsynced_) {
     if (!leaves_some || change.optional_bytes == 0) {
       writes.push_back({key, change.value});
+      committing_bytes_ += key.size() + (change.value ? change.value->size() : 0);
     }
   }
   committing_ = serial_;
@@ -126,6 +128,7 @@ void Rows::commit() {
 
 void Rows::committed(bool synced, bool leaves_some) {
   refused_ = !synced;
+  fail_despite_room_ = refused_ && !disk_.seems_full(committing_bytes_);
   left_some_ = leaves_some;
   if (synced) {
     std::erase_if(unsynced_, [&](const auto& row) {

@@ -79,6 +79,7 @@ class Rows {
   [[nodiscard]] bool synced(Table table, std::string_view key) const;
   /// The disk refused the last commit.
   [[nodiscard]] bool refused() const { return refused_; }
+  [[nodiscard]] bool fail_despite_room() const { return fail_despite_room_; }
   [[nodiscard]] bool hangs() const { return committing_ && runtime_.now() - commit_began_at_ > longest_write; }
   /// So much waits for a full disk, or so long for one that hangs, that nothing more should be added.
   [[nodiscard]] bool overflowing() const;
@@ -106,6 +107,8 @@ class Rows {
   bool left_some_ = false;  ///< The last commit had no room for them.
   bool timer_set_ = false;
   bool refused_ = false;
+  bool fail_despite_room_ = false;
+  std::size_t committing_bytes_ = 0;
 };
 
 using Table = Rows::Table;

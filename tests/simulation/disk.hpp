@@ -46,6 +46,9 @@ class SimulatedDisk final : public Disk {
   [[nodiscard]] int looks_in(int group) const { return looks_[group]; }
   /// A full disk refuses every write, except a commit that only erases.
   void set_full(bool full) { full_ = full; }
+  /// It refuses writes as a full one does, though it has room.
+  void set_failing(bool failing) { full_ = failing_ = failing; }
+  [[nodiscard]] bool seems_full(std::size_t /*bytes*/) const override { return !failing_; }
   /// Crashes the machine once `count` more writes are synced, before the program hears of the last. 0 disarms it.
   void crash_after_writes(std::uint64_t count) { writes_to_crash_ = count; }
   /// A planted bug: the disk reports commits as synced, yet loses this many of the latest at a crash.
@@ -84,6 +87,7 @@ class SimulatedDisk final : public Disk {
   Duration last_sync_{};
   std::array<int, blob_groups> looks_{};
   bool full_ = false;
+  bool failing_ = false;
   bool refuses_blobs_ = false;
   bool writes_hang_ = false;
   std::deque<Task> hung_writes_;

@@ -4,17 +4,14 @@ import shutil
 import subprocess
 from pathlib import Path
 
-import pytest
 from amendments import approve, await_adoption
 from deployment import Deployment, synth
 from growth import grow
 from namespaces import in_namespaces, mount_disk
-from open_bugs import open_bug, promised, within
+from open_bugs import promised, within
 from studying import counted, with_rows
 from test_files_on_one_disk import archive_the_first_of_two, deploy, let_detail_expire, names
 from test_replaced_archives import archive, sync
-from test_upgrade import install
-from test_upgrade_from_release import released  # noqa: F401
 
 from harness.federation import now
 from harness.replica import PATIENCE_S, wait_until
@@ -58,23 +55,6 @@ def test_an_empty_disk_keeps_no_detail_of_an_erased_solution(program, tmp_path):
         federation.restart(newcomers[:1])
         within(30, lambda: archived & names(newcomers[0].blobs()))  # A start may leave copies to the background.
         promised(within(5, lambda: not archived & names(newcomers[0].blobs())), "the detail is back")
-
-
-@pytest.mark.parametrize(
-    "joiner",
-    ["this program", pytest.param("the last release", marks=open_bug("upgraded-sibling-never-copies-spared-files"))],
-)
-def test_a_newcomer_has_the_detail_once_it_runs_this_program(program, released, tmp_path, joiner):  # noqa: F811
-    first, limit_s = (program, PATIENCE_S) if joiner == "this program" else (released, 5)
-    with deploy(released, tmp_path, "--replicas", 1).running() as federation:
-        lone = federation.replicas[0]
-        install(federation, lone, program)
-        archived = spare_the_first(federation, lone, tmp_path)
-        new, draft = add_replica(federation, tmp_path, lambda new: new.command.__setitem__(0, str(first.path)))
-        await_adoption(draft, federation.replicas)
-        sync(new)
-        install(federation, new, program)
-        promised(within(limit_s, lambda: archived <= names(new.blobs())), "one archive has the only copy")
 
 
 @in_namespaces

@@ -175,6 +175,8 @@ class FileDisk final : public Disk {
   // A row is written twice: to the log, and then to its place.
   bool has_room(std::size_t bytes) override { return reserve_.leaves_free(2 * bytes + room_for_a_commit); }
 
+  bool seems_full(std::size_t bytes) const override { return reserve_.is_short_of(2 * bytes + room_for_a_commit); }
+
   void get_archived(const std::vector<std::string>& keys, const std::function<void(std::vector<Row>)>& done) override {
     const auto answer = [post = post_, done](std::vector<Row> rows) {
       post([done, rows = std::move(rows)] { done(rows); });

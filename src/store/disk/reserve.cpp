@@ -63,6 +63,12 @@ bool Reserve::leaves_free(std::uintmax_t bytes) {
   return (failure || space.capacity == 0 || space.available >= bytes + (kept_ ? 0 : size_on(space))) && keep();
 }
 
+bool Reserve::is_short_of(std::uintmax_t bytes) const {
+  std::error_code failure;
+  const fs::space_info space = fs::space(file_.parent_path(), failure);
+  return !failure && space.capacity > 0 && space.available < bytes + 2 * size_on(space);
+}
+
 void Reserve::lend(double kept_share, const std::function<void()>& work) {
   std::error_code failure;
   const std::uintmax_t whole = size_on(fs::space(file_.parent_path(), failure));

@@ -25,6 +25,8 @@ class Reserve {
   [[nodiscard]] bool given_up() const { return !kept_; }
   /// Whether the disk has so many bytes free beside it.
   bool leaves_free(std::uintmax_t bytes);
+  /// Whether the disk says that it has no room for so many bytes and for the reserves. It takes none.
+  [[nodiscard]] bool is_short_of(std::uintmax_t bytes) const;
   /// Frees all but `kept_share` of the room while `work` runs, and then takes back what is left of it.
   void lend(double kept_share, const std::function<void()>& work);
   /// Makes it whole again if it is kept but short, and the disk has plenty of room.
