@@ -270,7 +270,7 @@ std::shared_ptr<SolveDriver> AreaOwner::conduct(const std::vector<OutageRound>& 
   std::map<std::uint32_t, std::map<int, OutageRound>> shares;
   for (const OutageRound& round : rounds) {
     const std::set<std::uint32_t> islands = map_->reach_of(round.outage).islands;
-    const bool may_fit = islands.size() == 1;
+    const bool may_fit = islands.size() == 1 && round.dc_reach->empty();
     if (const auto place = may_fit ? place_in(*islands.begin(), round.outage) : std::nullopt) {
       shares[*islands.begin()][*place] = round;
     } else {

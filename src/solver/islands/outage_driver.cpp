@@ -4,6 +4,7 @@
 #include "solver/islands/outage_driver.hpp"
 
 #include <algorithm>
+#include <ranges>
 
 #include "grid/model/dc_lines.hpp"
 #include "solver/area/violations.hpp"
@@ -236,6 +237,10 @@ class OutageStudy {
       std::shared_ptr<const Remnant>& lit = (*round.remnants)[number];
       if (!lit && !stepped_.empty()) {
         lit = co_await lit_at_once(number, outage);
+        note_lost_lines(*round.dc_reach);
+        own_terminals_.clear();
+        far_lines_.clear();
+        far_untied_lines_.clear();
       }
       const bool survives = co_await touch(number, elements_in(number, outage, moves_), lit);
       lit = lit ? effects_.at(number).lit : nullptr;
@@ -246,6 +251,13 @@ class OutageStudy {
     for (const std::uint32_t number : reach.islands) {
       follow_dc_lines(number, effects_.at(number));
     }
+    note_lost_lines(*round.dc_reach);
+    for (const std::uint32_t number : round.dc_reach->islands) {
+      far_lines_.try_emplace(number);
+    }
+    for (const CenterId center : round.dc_reach->untied_at) {
+      far_untied_lines_.try_emplace(center);
+    }
     co_return co_await solve();
   }
 
@@ -253,7 +265,8 @@ class OutageStudy {
     share_ = question.has_share() ? question.share() : 1;
     for (const OwnIsland& island : area_.islands()) {
       if (island.base && island.number >= first_untied_island) {
-        if (std::vector<int> units = converters_of(island.network(), question.dead_dc_lines()); !units.empty()) {
+        const bool may_have_moved = !moves_.empty() && !island.model.grid->dc_terminals.empty();
+        if (std::vector<int> units = converters_of(island.network(), question.dead_dc_lines()); !units.empty() || may_have_moved) {
           own_terminals_[island.number] = std::move(units);
         }
       }
@@ -280,8 +293,17 @@ class OutageStudy {
         .view = map_.view_of(number), .change = elements_in(number, outage, schemes), .last_split = last_.split};
     instant.change.moves = schemes;
     asked_ = {number, true};
-    co_await find_survivor(channel_, instant, lost_ties_, area_.precedence());
+    const bool survives = co_await find_survivor(channel_, instant, lost_ties_, area_.precedence());
+    if (survives) {
+      follow_dc_lines(number, instant);
+    }
     co_return instant.lit;
+  }
+
+  void note_lost_lines(DcReach& reach) const {
+    std::ranges::copy(own_terminals_ | std::views::keys, std::inserter(reach.islands, reach.islands.end()));
+    std::ranges::copy(far_lines_ | std::views::keys, std::inserter(reach.islands, reach.islands.end()));
+    std::ranges::copy(far_untied_lines_ | std::views::keys, std::inserter(reach.untied_at, reach.untied_at.end()));
   }
 
   Task<bool> touch(std::uint32_t number, Change change, std::shared_ptr<const Remnant> lit) {

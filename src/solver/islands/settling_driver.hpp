@@ -4,6 +4,7 @@
 
 #include <functional>
 #include <memory>
+#include <set>
 #include <vector>
 
 #include "solver/islands/area_controls.hpp"
@@ -14,6 +15,15 @@ class Remnant;
 /// By island.
 using Remnants = std::map<std::uint32_t, std::shared_ptr<const Remnant>>;
 
+/// Where an outage has taken out a DC line's end, in any round so far. A scheme may bring the line back, but the
+/// devices that have moved there stay as they are.
+struct DcReach {
+  std::set<std::uint32_t> islands;
+  std::set<CenterId> untied_at;  ///< Other centers, for their islands with no tie.
+
+  [[nodiscard]] bool empty() const { return islands.empty() && untied_at.empty(); }
+};
+
 /// One of the owner's outages, to be solved again after some devices have moved.
 struct OutageRound {
   int outage = 0;
@@ -22,6 +32,7 @@ struct OutageRound {
   PerCenter<peer::Stepping> stepped;  ///< Every area in which one has moved so far, with the last that it said.
   /// The outage's rounds share them, and each that takes the general path brings them up to date.
   std::shared_ptr<Remnants> remnants = std::make_shared<Remnants>();
+  std::shared_ptr<DcReach> dc_reach = std::make_shared<DcReach>();  ///< Likewise.
 };
 
 struct SettlingOwner {
