@@ -4,7 +4,7 @@ import subprocess
 
 import pytest
 from deployment import Deployment, with_rows
-from open_bugs import open_bug, promised
+from open_bugs import promised
 from verdicts import NETWORKS
 
 AREA = 6
@@ -38,7 +38,6 @@ def test_a_sagging_feeder_has_one_state_whoever_owns_some_idle_buses(program, tm
     promised(abs(first - second) < 1e-4, f"{first} and {second} pu")
 
 
-@open_bug("borders-choose-between-two-reasons")
 def test_eight_times_the_load_is_refused_for_one_reason(program, tmp_path):
     def grow(buses):
         for bus in buses:
@@ -48,7 +47,7 @@ def test_eight_times_the_load_is_refused_for_one_reason(program, tmp_path):
     whole = base_case(program, tmp_path / "whole", model, [1] * 19)
     halves = base_case(program, tmp_path / "halves", model, [1] * 9 + [2] * 10)
     assert {whole, halves} <= {"diverged", "shortfall"}
-    promised(whole == halves, f"{whole} and {halves}")
+    assert whole == halves
 
 
 def test_a_root_far_above_the_usual_voltages_is_found_in_every_cut(program, tmp_path):

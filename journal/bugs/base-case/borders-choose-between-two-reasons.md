@@ -7,14 +7,31 @@ Bug `borders-choose-between-two-reasons`, found by the audit's `--other-cuts`. A
 **Fix.** It is a `shortfall` only if a root lies beyond the headroom. That cures four of the five known seeds. Also counting schedules that pass the headroom was tried, but that calls
 a load of a thousand times its size a `shortfall`, where the network could never carry it.
 
-**Still open.** In 753001381 only the losses pass the headroom, and some cuts find that root while others do not. Going by the schedules alone would agree in every cut, but would call every such shortfall `diverged`.
+**What that left.** In 753001381 only the losses pass the headroom, and some cuts find that root while others do not. Going by the schedules alone would agree in every cut, but would call every such shortfall `diverged`.
 
 **A second attempt.** Schedules that pass the headroom [count again](shortfall-behind-a-weak-line-is-diverged.md), by a search in lockstep. That does not reach 753001381. Its cuts meet roots with the same deep sag,
 but the five signs agree in one cut and turn at the weight 0.5 in others. [Loading from nothing](sound-root-beside-a-resonance-is-refused.md) does not settle it, since that curve turns.
 Where the network carries under a tenth of its load, a curve in long steps still decides whether the new search runs.
 
-**Tests.** `ReasonForARefusal.IsThatOfEveryCutUnderTwiceTheLoad`, `test_cuts_agree_on_the_reason_for_a_refusal`, and `test_every_cut_finds_a_root_beyond_the_headroom`, which is expected to fail.
+**Tests.** `ReasonForARefusal.IsThatOfEveryCutUnderTwiceTheLoad`, `test_cuts_agree_on_the_reason_for_a_refusal`, `test_a_sunken_root_beyond_the_headroom_gives_the_reason_in_no_cut` and `test_eight_times_the_load_is_refused_for_one_reason`.
 
 **Since the second attempt.** A model tester of the solver found that 7900070, at eight times its load, is `diverged` in one area and a `shortfall` in two. Before f60c9fe5 it was `diverged` in both.
 That was one of 178 overloaded networks. The cause is the test of a tenth of the load: with the headroom searched whatever that test says, both cuts agreed.
-But a hurried mistake of units then took 94 exchanges, where 52 are allowed, so distant centers would lose its suspect. That was not kept. `test_eight_times_the_load_is_refused_for_one_reason` is expected to fail.
+But a hurried mistake of units then took 94 exchanges, where 52 are allowed, so distant centers would lose its suspect. That was not kept.
+
+**The cure.** Both remains had one cause: the reason rested on what a search happened to see. Each test is now of a figure that every cut shares.
+
+- A root beyond the headroom counts only if no bus has sunk below 0.7 pu. That of 753001381 lies at 0.37 pu, where the losses are those of a collapse. Roots at usual voltages are found in every cut, as solvable base cases are.
+- The headroom is always searched, unless Newton's first step asks the units for over ten times their PMAX. That replaces the test of a tenth of the load, which saw only the X-nodes, and the long steps of the model's curve.
+
+| Gate of the search | Of 400 overloaded networks in four cuts each, those whose reason differs | Exchanges of a hurried refusal, at 100 and 1,000 times one area's load |
+|---|--:|--:|
+| A tenth of the load, or the model's curve passes the headroom | 1 | 45 and 33 |
+| A tenth of the load alone | 1 | Not measured |
+| Ten times PMAX | See below | 48 and 35 |
+
+The networks are `--random 61000000 100 --outages 0 --other-cuts 3`, with `--overload` 1.3, 2, 4 and 8. At 10 to 50 times that area's load the exchanges did not change.
+
+**Not taken.** Letting only the first direct solve give a `shortfall` was proposed. A flat start makes no direct solve, so every case whose losses alone pass the headroom would be `diverged` there.
+
+**Cost.** A network that lacks over ten times its PMAX, and cannot carry its load either, is now `diverged` where it could be a `shortfall`.

@@ -30,6 +30,12 @@ double rank_as_base_case(const Candidate& candidate) {
   return sag > 0 ? std::min(rank, 1.0) - sag : rank;
 }
 
+/// At such voltages the losses that pass the headroom are those of a collapse, and only a lucky search finds the root.
+bool has_sunk_past_headroom(const Candidate& root) {
+  constexpr double deepest_sag_pu = 0.25;
+  return root.reason == peer::REASON_SHORTFALL && sag_of(root.point) > deepest_sag_pu;
+}
+
 /// The areas whose ties the snapshot moves most, against the state that the path starts from: in active power alone for
 /// a shortfall.
 std::vector<CenterId> most_changed(const Parties& parties, const CheckedPoint& start, bool is_shortfall) {
@@ -337,8 +343,8 @@ class BaseCase {
       co_await follow_from_no_load();
     }
     co_await seek_upper_twin();
-    // Before any haste, which must not choose the reason. A mistake of units has no time for it.
-    if (!best_.is_root() && (!is_overwhelmed_ || has_passed_headroom_)) {
+    // Before any haste, which must not choose the reason.
+    if (!best_.is_root()) {
       const CheckedPoint start = co_await begin(problem_.start(Start::MODEL));
       const Candidate end = co_await in_turn(headroom, start);
       has_run_out_ = end.reason == peer::REASON_SHORTFALL;
@@ -391,7 +397,7 @@ class BaseCase {
       has_met_implausible_root_ = has_met_implausible_root_ || candidate.standing == Standing::implausible;
       return;
     }
-    if (candidate.is_root() && (!best_.is_root() || rank_as_base_case(candidate) > rank_as_base_case(best_))) {
+    if (candidate.is_root() && !has_sunk_past_headroom(candidate) && (!best_.is_root() || rank_as_base_case(candidate) > rank_as_base_case(best_))) {
       best_ = std::move(candidate);
     }
   }
@@ -432,7 +438,6 @@ class BaseCase {
     origin_ = start;
     const Candidate candidate = co_await in_turn(given_curve, origin_);
     folded_ = candidate.folded;
-    has_passed_headroom_ = candidate.reason == peer::REASON_SHORTFALL;
     has_come_near_ = !candidate.is_root() && candidate.margin >= nearly_whole_share;
     consider(candidate);
     if (!is_done()) {
@@ -539,7 +544,6 @@ class BaseCase {
   bool has_met_implausible_root_ = false;
   bool was_warm_search_cut_short_ = false;
   bool has_come_near_ = false;  ///< On the curve from the given voltages. Then the one from no load proves nothing.
-  bool has_passed_headroom_ = false;  ///< On that curve too, if only by its losses.
   bool is_overwhelmed_ = false;
   bool has_collapsed_ = false;
   bool has_run_out_ = false;  ///< The headroom ends before the network gives way.

@@ -11,6 +11,9 @@ namespace {
 
 /// The state lies this part of its share past the end of the headroom, so that no rounding hides the excess.
 constexpr double overshoot = 1e-3;
+/// Schedules that leave so many times the units' PMAX to be made up are a mistake of units, and not a shortfall. Unlike
+/// what a curve in long steps shows of the network, that figure is the same in every cut.
+constexpr double absurd_slack = 10;
 
 double slack_in(std::span<const double> boundary) {
   return boundary.rbegin()[1];
@@ -57,6 +60,9 @@ Task<Candidate> follow_until(Coordinator& coordinator, CheckedPoint start, doubl
 }  // namespace
 
 Task<Candidate> exhaust_headroom(Coordinator& coordinator, CheckedPoint start) {
+  if (!start || std::abs(slack_in(start->boundary_step(1))) > absurd_slack) {
+    co_return Candidate{};
+  }
   coordinator.set_budget(coordinator.exchanges() + continuation::brief_search_exchanges);
   const std::optional<double> end = co_await share_at_end_of_headroom(coordinator, start);
   if (!end || !(*end < 1)) {
