@@ -55,7 +55,7 @@ Audit& Audit::operator+=(const Audit& more) {
     (this->*list).insert((this->*list).end(), (more.*list).begin(), (more.*list).end());
   }
   for (const auto count :
-       {&Audit::both_solved, &Audit::neither_solved, &Audit::only_federation_solved, &Audit::unconnected,
+       {&Audit::cases, &Audit::both_solved, &Audit::neither_solved, &Audit::only_federation_solved, &Audit::unconnected,
         &Audit::doubtful, &Audit::collapses, &Audit::by_finest_steps, &Audit::unstudied}) {
     this->*count += more.*count;
   }
@@ -100,6 +100,7 @@ Audit survey(const Solve& run, const grid::Grid& whole, std::span<const grid::Ou
     total += one;
   };
 
+  total.cases = 1;
   std::optional<Reported> base;
   if (run.base().refusal() == peer::REASON_NONE) {
     record("base case", [&](Audit&) { base = check_report(run.report(), whole, conditions.physics, nullptr); });
@@ -119,6 +120,7 @@ Audit survey(const Solve& run, const grid::Grid& whole, std::span<const grid::Ou
     return total;
   }
   const Islands& islands = base->state.islands;
+  total.cases = islands.count() + static_cast<int>(outages.size());
   for (int island = 0; island < islands.count(); ++island) {
     const std::string name = island == 0 ? "base case" : fmt::format("base case of island {}", island);
     record(name, [&](Audit& one) {

@@ -14,6 +14,7 @@ namespace tieline::solver::testing {
 /// A case is an outage's ID, or "base case".
 struct Audit {
   std::vector<std::string> faults;
+  int cases = 0;
   int both_solved = 0;
   int neither_solved = 0;
   int only_federation_solved = 0;

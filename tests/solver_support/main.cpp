@@ -14,6 +14,7 @@
 #include "solver_support/audit.hpp"
 #include "solver_support/controlled_flow.hpp"
 #include "solver_support/feeders.hpp"
+#include "solver_support/grafts.hpp"
 #include "solver_support/kept_case.hpp"
 #include "solver_support/named_audit.hpp"
 #include "solver_support/named_models.hpp"
@@ -56,7 +57,8 @@ struct Options {
   double load_factor = 1;
   double overload = 1;
   std::pair<int, int> seeds;   ///< The first, and how many.
-  std::pair<int, int> shocks;  ///< Likewise.
+  std::pair<int, int> shocks;  ///< Likewise, as is the next.
+  std::pair<int, int> grafts;
 };
 
 void print(std::string_view phase, const Cost& cost) {
@@ -95,6 +97,7 @@ std::size_t print(const Audit& found) {
       found.collapses, found.largest_margin_error, found.roots_beyond_a_nose.size(),
       found.undetermined.size() + found.missed.size(), found.missed.size(), found.unstudied, found.by_finest_steps,
       found.stalls.size(), found.doubtful);
+  fmt::print("  cases {}\n", found.cases);
   const auto list = [](std::string_view label, std::vector<std::string> cases) {
     std::ranges::sort(cases);
     for (const std::string& each : cases) {
@@ -179,7 +182,7 @@ PaddedGrid padded(const RandomStudy& study, const Options& options) {
   return {std::move(grid), padding};
 }
 
-Audit survey_small(const std::string& label, RandomStudy study, const Options& options) {
+Audit survey_one(const std::string& label, RandomStudy study, const Options& options) {
   select(study.outages, options);
   const PaddedGrid grid = padded(study, options);
   const grid::Grid& whole = grid.whole();
@@ -229,10 +232,10 @@ RandomStudy draw_study(int seed, const Options& options) {
   return options.narrow_ranges ? narrow_range_study(seed) : random_study(seed, options.more_buses);
 }
 
-int run_random(const Options& options) {
-  return run_each(options.seeds.second, options, [&](std::size_t index) {
-    const int seed = options.seeds.first + static_cast<int>(index);
-    RandomStudy study = draw_study(seed, options);
+int run_random(std::pair<int, int> seeds, const std::function<RandomStudy(int)>& draw, const Options& options) {
+  return run_each(seeds.second, options, [&](std::size_t index) {
+    const int seed = seeds.first + static_cast<int>(index);
+    RandomStudy study = draw(seed);
     for (grid::Bus& bus : study.grid.buses) {
       bus.pd_mw *= options.overload;
       bus.qd_mvar *= options.overload;
@@ -244,7 +247,7 @@ int run_random(const Options& options) {
     Audit found;
     try {
       grid::refuse_resonant_loops(study.grid, "the case");
-      found = survey_small(std::to_string(seed), std::move(study), options);
+      found = survey_one(std::to_string(seed), std::move(study), options);
     } catch (const InputError& refusal) {
       found.refused_models.emplace_back(refusal.what());
     }
@@ -293,7 +296,7 @@ int run_kept(const Options& options) {
   const std::vector<std::filesystem::path> files = kept_case_files(options.kept);
   return run_each(files.size(), options, [&](std::size_t index) {
     const KeptCase kept = read_kept_case(files[index]);
-    Audit found = survey_small(files[index].parent_path().filename() / files[index].filename(), kept.study, options);
+    Audit found = survey_one(files[index].parent_path().filename() / files[index].filename(), kept.study, options);
     found.demand_solutions(kept.may_collapse);
     found.label(files[index].string() + ", ");
     return found;
@@ -317,6 +320,9 @@ int run(const Options& options) {
   const grid::Study study = load(options);
   if (options.shocks.second > 0) {
     return run_shocks(study.grid, options);
+  }
+  if (options.grafts.second > 0) {
+    return run_random(options.grafts, std::bind_front(&Host::with_feeder, Host(study.grid)), options);
   }
   grid::Grid start = study.grid;
   for (grid::Bus& bus : start.buses) {
@@ -401,9 +407,12 @@ int main(int argc, char** argv) try {
       ->check(CLI::PositiveNumber);
   app.add_option("--shocks", options.shocks,
                  "Shock the case and send its first readings again: the first seed, and how many");
+  app.add_option("--grafts", options.grafts, "Audit the case with a weak feeder on it: the first seed, and how many")
+      ->excludes("--shocks");
   app.add_option("--cut-seed", options.cut_seed, "Cut the areas at random");
   app.add_option("--load-factor", options.load_factor, "Scale the case's loads and generation");
-  app.add_option("--overload", options.overload, "Scale a random network's loads, and not its generation")->excludes("--named");
+  app.add_option("--overload", options.overload, "Scale a random network's loads, and not its generation")
+      ->excludes("--named");
   app.add_option("--audit", options.audit, "Judge the outages by the rules and a central solver")
       ->check(CLI::IsMember({"all", "hard", "none"}));
   app.add_option("--verdicts", options.verdicts, "Write every case's verdict to this file, for bench.verdicts");
@@ -422,7 +431,8 @@ int main(int argc, char** argv) try {
   if (options.study.empty() && !options.controls.empty()) {
     return run_controlled(options);
   }
-  return options.study.empty() ? run_random(options) : run(options);
+  const auto draw = [&](int seed) { return draw_study(seed, options); };
+  return options.study.empty() ? run_random(options.seeds, draw, options) : run(options);
 } catch (const std::exception& error) {
   fmt::print(stderr, "{}\n", error.what());
   return 2;
