@@ -6,6 +6,7 @@
 
 #include "solver/small_grids.hpp"
 #include "solver_support/island_outage.hpp"
+#include "solver_support/padding.hpp"
 #include "solver_support/root_search.hpp"
 #include "solver_support/verdicts.hpp"
 
@@ -375,6 +376,12 @@ TEST(Audit, TellsACollapseFromAShortfallByWhichComesFirst) {
   EXPECT_THAT(fault_of(505, peer::REASON_SHORTFALL), HasSubstr("headroom to spare"));
   EXPECT_EQ(fault_of(475, peer::REASON_SHORTFALL), "");
   EXPECT_THAT(fault_of(475, peer::REASON_COLLAPSE), HasSubstr("the headroom ends at 0.43"));
+  EXPECT_THAT(fault_of(494, peer::REASON_COLLAPSE), HasSubstr("the headroom ends at 0.48"));
+  // Within 0.01 of the turn, either is right.
+  for (const double pmax_mw : {497, 503}) {
+    EXPECT_EQ(fault_of(pmax_mw, peer::REASON_COLLAPSE), "");
+    EXPECT_EQ(fault_of(pmax_mw, peer::REASON_SHORTFALL), "");
+  }
 }
 
 Audit survey_of_forged(double load_mw, const std::function<void(peer::OutageResult&)>& forge) {
@@ -405,6 +412,35 @@ TEST(Audit, CountsAnUndeterminedOutageAndDemandsItIfItIsSolvable) {
   EXPECT_THAT(found.faults, IsEmpty());
   found.demand_solutions();
   EXPECT_THAT(found.faults, ElementsAre(HasSubstr("undetermined")));
+}
+
+TEST(Padding, HasItsSizesAndLeavesTheOracleACoreWithTheSameVerdicts) {
+  const PaddedGrid grid(two_lines(300), {.plants = 3, .loaded_buses = 4, .idle_buses = 5, .ties = 7, .centers = 3});
+  // Each of the two buses is an area, and only the first has a unit.
+  EXPECT_EQ(grid.whole().generators.size(), 1 + 3);
+  EXPECT_EQ(grid.whole().buses.size(), 2 * (1 + 1 + 4 + 5) + 3 + 3);
+  EXPECT_EQ(grid.core().buses.size(), 2 * (1 + 1) + 1 + 3);
+  const std::vector outages{branch_outage(1)};
+  const Conditions conditions{.reduce_report = std::bind_front(&PaddedGrid::reduce_to_core, &grid)};
+  const auto run = Federation(grid.whole(), outages, conditions).solve();
+  EXPECT_EQ(run->base().ties_size(), 2 + 1 + 7);
+  const Audit found = survey(*run, grid.core(), outages, conditions);
+  EXPECT_THAT(found.faults, IsEmpty());
+  EXPECT_EQ(found.collapses, 1);
+}
+
+TEST(Padding, FaultsARowThatTheOracleDoesNotSee) {
+  const PaddedGrid grid(two_lines(100), {.plants = 2, .loaded_buses = 2});
+  const AreaReport report = Federation(grid.whole(), {}).solve()->report();
+  const auto reduce = [&](const std::function<void(AreaReport&)>& forge) {
+    AreaReport forged = report;
+    forge(forged);
+    grid.reduce_to_core(forged);
+  };
+  EXPECT_NO_THROW(reduce([](auto&) {}));
+  EXPECT_THROW(reduce([](auto& each) { each.buses.pop_back(); }), std::runtime_error);
+  EXPECT_THROW(reduce([](auto& each) { each.buses.back().vm_pu += 2e-4; }), std::runtime_error);
+  EXPECT_THROW(reduce([](auto& each) { each.generators.back().power_mva = 1e-3; }), std::runtime_error);
 }
 
 }  // namespace

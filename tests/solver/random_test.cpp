@@ -64,7 +64,8 @@ TEST(RareCurves, CollapseWhereAVoltageFallsToZero) {
 }
 
 TEST(RareCurves, ReachTheirEndThoughAPlantWasSwitchedTooEarly) {
-  EXPECT_EQ(solve_kept("switched-too-early/174001354.m")->outage("busbar-10").no_solution(), peer::REASON_SHORTFALL);
+  // It turns at 0.001. Only beyond that turn, which is 0.012 pu wide, does the headroom end.
+  EXPECT_EQ(solve_kept("switched-too-early/174001354.m")->outage("busbar-10").no_solution(), peer::REASON_COLLAPSE);
   EXPECT_EQ(solve_kept("switched-too-early/174004984.m")->outage("busbar-28").no_solution(), peer::REASON_COLLAPSE);
 }
 

@@ -91,7 +91,7 @@ bool Newton::solve(CentralState& state) {
   return false;
 }
 
-std::vector<std::tuple<double, int, int>> Newton::breaches(const CentralState& state) const {
+std::vector<std::tuple<double, int, int>> Newton::breaches(const CentralState& state, double allowed_pu) const {
   std::vector<std::tuple<double, int, int>> found;
   for (int bus = 0; bus < count_; ++bus) {
     const auto& site = network_.sites[bus];
@@ -102,7 +102,7 @@ std::vector<std::tuple<double, int, int>> Newton::breaches(const CentralState& s
       found.emplace_back(state.limit[bus] * (state.vm[bus] - *site.set_point), bus, 0);
     }
   }
-  std::erase_if(found, [](const auto& breach) { return std::get<0>(breach) <= band_pu; });
+  std::erase_if(found, [&](const auto& breach) { return std::get<0>(breach) <= allowed_pu; });
   std::ranges::sort(found, std::greater{});
   return found;
 }

@@ -47,7 +47,8 @@ class Newton {
   /// All breaches switch together, or ever fewer of the worst while that fails or has been tried.
   bool solve_with_limits(CentralState& state);
   /// After a solve: for each bus that breaks the limit rules, by how much, the bus, and its right limit. Worst first.
-  [[nodiscard]] std::vector<std::tuple<double, int, int>> breaches(const CentralState& state) const;
+  [[nodiscard]] std::vector<std::tuple<double, int, int>> breaches(const CentralState& state,
+                                                                   double allowed_pu = band_pu) const;
 
  private:
   [[nodiscard]] bool is_held(const CentralState& state, int bus) const;

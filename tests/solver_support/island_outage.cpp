@@ -42,6 +42,11 @@ bool IslandOutage::is_unchanged() const {
   return is_complete() && island.distance_pu(state, curve_->start()) < 2 * outage_tolerance_pu;
 }
 
+double IslandOutage::slack_per_share() const {
+  const int own = island.slack.island;
+  return (state.slack[own] - curve_->start().slack[own]) / std::max(share, share_tolerance);
+}
+
 bool IslandOutage::has_event_at_end() {
   if (!has_event_at_end_) {
     const auto is_late = [](double event) { return event >= 1 - share_tolerance; };

@@ -33,6 +33,8 @@ class IslandOutage {
   /// Whether the outage leaves this island's voltages as they were.
   [[nodiscard]] bool is_unchanged() const;
   [[nodiscard]] bool has_event_at_end();
+  /// On average, as far as `share`. Over less than `share_tolerance`, it is understated.
+  [[nodiscard]] double slack_per_share() const;
   [[nodiscard]] const Root& last_root();
   /// A chain of legal states keeps to one branch, so it is the upper one if either end is on that.
   [[nodiscard]] bool is_on_lower_branch();

@@ -21,6 +21,7 @@ using Voltages = std::vector<std::complex<double>>;
 constexpr double same_voltage_pu = 1e-4;
 constexpr double same_angle_rad = 1e-3;
 constexpr double same_output_mva = 0.5;
+constexpr double at_limit_mvar = 1e-4;
 constexpr double same_loss_mw = 1e-3;
 /// Centers compare loads only to 1 in 64.
 constexpr double near_equal = 1 + 2.0 / 64;
@@ -160,20 +161,23 @@ grid::Grid as_snapshot(grid::Grid state, const Shown& shown) {
 grid::Grid with_shown_limits(grid::Grid state, const Shown& shown) {
   const std::vector<int> buses = buses_of_nodes(state);
   std::map<int, double> setpoints_pu;
-  const auto is_low = [&](int node, double own_pu) {
-    return std::abs(shown.voltages[buses[node]]) < setpoints_pu.try_emplace(buses[node], own_pu).first->second;
+  // The others keep the first one's setpoint, though it is held.
+  const auto is_low = [&](int node, double& own_pu) {
+    own_pu = setpoints_pu.try_emplace(buses[node], own_pu).first->second;
+    return std::abs(shown.voltages[buses[node]]) < own_pu;
   };
   for (grid::Generator& unit : state.generators) {
     if (unit.in_service && unit.regulates) {
       const int remote = state.equipment->units[unit.element - 1].regulated_bus;
       unit.qg_mvar = is_low(remote == grid::no_row ? unit.bus : remote, unit.vg_pu) ? unit.qmax_mvar : unit.qmin_mvar;
-      unit.regulates = std::abs(shown.outputs_mva.at(unit.element).imag() - unit.qg_mvar) > 0.01;
+      unit.regulates = std::abs(shown.outputs_mva.at(unit.element).imag() - unit.qg_mvar) > at_limit_mvar;
     }
   }
   for (grid::DcTerminal& end : state.dc_terminals) {
     if (end.in_service && end.vm_pu > 0) {
       end.q_mvar = is_low(end.bus, end.vm_pu) ? end.qmax_mvar : end.qmin_mvar;
-      end.vm_pu = std::abs(shown.converters_mvar.at({end.element, end.bus}) - end.q_mvar) > 0.01 ? end.vm_pu : 0;
+      end.vm_pu =
+          std::abs(shown.converters_mvar.at({end.element, end.bus}) - end.q_mvar) > at_limit_mvar ? end.vm_pu : 0;
     }
   }
   return state;
@@ -181,6 +185,20 @@ grid::Grid with_shown_limits(grid::Grid state, const Shown& shown) {
 
 bool may_survive(double own_mw, double other_mw) {
   return other_mw <= near_equal * own_mw + same_loss_mw;
+}
+
+/// Whether an island that `run` leaves unsolved is so near the most loaded one that other centers may take it for that.
+bool may_lack_main_island(const Solve& run, const grid::Grid& model) {
+  const std::vector<int> islands = islands_of_nodes(model);
+  std::map<int, double> loads_mw = loads_of_islands(model);
+  const Shown shown = Reader(run, model).read(nullptr);
+  double most_solved_mw = 0;
+  for (std::size_t node = 0; node < islands.size(); ++node) {
+    most_solved_mw = std::max(most_solved_mw, shown.lit[node] ? loads_mw[islands[node]] : 0);
+  }
+  return std::ranges::any_of(shown.unsolved, [&](std::size_t node) {
+    return may_survive(loads_mw[islands[node]], most_solved_mw) && may_survive(most_solved_mw, loads_mw[islands[node]]);
+  });
 }
 
 class Judge {
@@ -245,6 +263,7 @@ class Judge {
   bool is_solved(const grid::Outage& outage, const peer::OutageResult& result, const peer::OutageResult& in_one_area) {
     const peer::Reason own = result.no_solution();
     const peer::Reason other = in_one_area.no_solution();
+    ++found.cases;
     if (result.unstudied() != peer::OutageResult::STUDIED) {
       ++found.unstudied;
     } else if (own == peer::REASON_UNDETERMINED) {
@@ -438,11 +457,12 @@ Audit audit_named(const RandomStudy& study) {
   const auto run = Federation(study.grid, study.outages, study.conditions).solve();
   const auto whole = Federation(as_one_area(study.grid), study.outages, study.conditions).solve();
   const bool is_refused = run->base().refusal() != peer::REASON_NONE;
-  if (is_refused != (whole->base().refusal() != peer::REASON_NONE)) {
+  const bool is_whole_refused = whole->base().refusal() != peer::REASON_NONE;
+  if (is_refused != is_whole_refused && !may_lack_main_island(is_refused ? *whole : *run, study.grid)) {
     return {.faults = {fmt::format("base case: {}, but {} in one area", peer::Reason_Name(run->base().refusal()),
                                    peer::Reason_Name(whole->base().refusal()))}};
   }
-  if (is_refused) {
+  if (is_refused || is_whole_refused) {
     return {.neither_solved = 1};
   }
   Judge judge(study, *run, *whole);

@@ -58,8 +58,9 @@ bool is_regulated(const grid::Grid& grid, const CentralState& state) {
   return Island(grid, {}, network, network.slacks.front()).is_regulated(state);
 }
 
-/// Tries every limit state from flat voltages. Only a state between 0.8 and 1.2 pu counts.
-bool has_ordinary_root(const grid::Grid& grid, const Islands& islands) {
+/// Tries every limit state from flat voltages. Only a state between 0.8 and 1.2 pu counts, which breaks no limit rule
+/// by more than `allowed_pu`.
+bool has_ordinary_root(const grid::Grid& grid, const Islands& islands, double allowed_pu) {
   const WholeNetwork network(grid, {}, islands);
   const Island island(grid, {}, network, network.slacks.front());
   Newton newton(network, {.iterations = 10});
@@ -69,7 +70,7 @@ bool has_ordinary_root(const grid::Grid& grid, const Islands& islands) {
       state.limit[unit.bus] = network.sites[unit.bus].set_point ? rest % 3 - 1 : 0;
       rest /= 3;
     }
-    if (island.is_regulated(state) && newton.solve(state) && newton.breaches(state).empty() &&
+    if (island.is_regulated(state) && newton.solve(state) && newton.breaches(state, allowed_pu).empty() &&
         network.spare(state.slack) > 0 && std::ranges::min(state.vm) > 0.8 && std::ranges::max(state.vm) < 1.2 &&
         Root(island, state).is_ordinary()) {
       return true;
@@ -89,21 +90,25 @@ RandomStudy narrow_range_study(int seed) {
 Audit try_every_limit_state(const Solve& run, const RandomStudy& study, const grid::Grid& whole) {
   const auto& [bare, outages, conditions] = study;
   Audit audit;
-  const auto judge = [&](const std::string& name, const std::optional<Reported>& ours, const grid::Grid& solved,
-                         const grid::Grid& without_idle, const Islands& islands) {
+  const auto judge = [&](const std::string& name, peer::Reason reason, const std::optional<Reported>& ours,
+                         const grid::Grid& solved, const grid::Grid& without_idle, const Islands& islands) {
+    // A state that only the band of the rules allows refutes a verdict, but need not be found.
+    const double allowed_pu = reason == peer::REASON_UNDETERMINED ? 0 : band_pu;
     if (ours && is_regulated(solved, ours->state)) {
       ++audit.both_solved;
-    } else if (has_ordinary_root(without_idle, islands)) {
+    } else if (has_ordinary_root(without_idle, islands, allowed_pu)) {
       audit.faults.push_back(name + (ours ? ": no voltage is held" : ": it is not solved") + ", though it could be");
     }
   };
   const bool is_solved = run.base().refusal() == peer::REASON_NONE;
   const auto base = is_solved ? std::optional(check_report(run.report(), whole, {}, nullptr)) : std::nullopt;
-  judge("base case", base, whole, bare, base_islands(bare));
+  judge("base case", run.base().refusal(), base, whole, bare, base_islands(bare));
   for (const grid::Outage& outage : std::span(outages).first(base ? outages.size() : 0)) {
     const grid::Grid after = without(whole, outage);
-    const bool has_state = run.outage(outage.id).no_solution() == peer::REASON_NONE;
-    judge(outage.id, has_state ? std::optional(check_report(run.report(outage.id), after, {}, &*base)) : std::nullopt,
+    const peer::Reason reason = run.outage(outage.id).no_solution();
+    judge(outage.id, reason,
+          reason == peer::REASON_NONE ? std::optional(check_report(run.report(outage.id), after, {}, &*base))
+                                      : std::nullopt,
           after, without(bare, outage), surviving_islands(without(bare, outage), base_islands(bare)));
   }
   return audit;

@@ -16,6 +16,8 @@ using Way = IslandOutage::Way;
 
 constexpr double base_tolerance_pu = 1e-5;
 constexpr double margin_tolerance = 0.05;
+/// If the headroom ends within this share of the turn, either reason is right.
+constexpr double either_reason_share = 0.01;
 /// How far the last state that held may lie from the margin, and from the curve.
 constexpr double last_share_tolerance = 0.1;
 constexpr double last_state_tolerance_pu = 0.02;
@@ -266,14 +268,19 @@ class Judge {
                 std::abs(margin - verdict_.last_share) <= last_share_tolerance,
             "a collapse at {:.3f}, but its last state is at {:.3f}", margin, verdict_.last_share);
     require(network_.is_balanced(), "a collapse, but no unit takes up the imbalance");
+    double first_turn = 1;
+    for (const IslandOutage& each : islands_) {
+      first_turn = std::min(first_turn, each.turns.empty() ? each.share : each.turns.front());
+    }
     double error = std::numeric_limits<double>::infinity();
     for (IslandOutage& each : islands_) {
       require(each.end != Tracer::End::turned ||
                   (margin <= each.share + margin_tolerance && verdict_.last_share <= each.share + share_tolerance),
               "a collapse at {:.3f} with its last state at {:.3f}, but {}", margin, verdict_.last_share,
               course_of(each));
-      require(margin <= each.headroom_end.value_or(1) + margin_tolerance, "a collapse at {:.3f}, but {}", margin,
-              course_of(each));
+      require(margin <= each.headroom_end.value_or(1) + margin_tolerance &&
+                  first_turn <= each.headroom_end.value_or(1) + either_reason_share,
+              "a collapse at {:.3f}, but {}", margin, course_of(each));
       for (const double turn : each.turns) {
         error = std::min(error, std::abs(margin - turn));
       }
@@ -304,9 +311,11 @@ class Judge {
       const bool has_none = each.island.slack.headroom(1) == 0 && each.island.slack.headroom(-1) == 0;
       const double taken_pu = each.state.slack[each.island.slack.island];
       const double headroom_pu = each.island.slack.headroom(taken_pu);
-      constexpr double most_left_pu = 1e-4;
-      const bool turns_at_its_end = !each.is_complete() && headroom_pu - std::abs(taken_pu) <
-                                                               std::min(share_tolerance * headroom_pu, most_left_pu);
+      const double left_pu = headroom_pu - std::abs(taken_pu);
+      constexpr double rounding_pu = 1e-4;
+      const bool turns_at_its_end =
+          !each.is_complete() && (left_pu < std::min(share_tolerance * headroom_pu, rounding_pu) ||
+                                  left_pu < either_reason_share * std::copysign(1, taken_pu) * each.slack_per_share());
       return each.headroom_end || turns_at_its_end || each.has_stalled() ||
              (each.is_complete() ? each.has_event_at_end() : has_none) || each.has_root_past_headroom();
     };

@@ -24,6 +24,8 @@ constexpr double widest_turn_pu = 0.01;
 /// The most share for which their distance from the curve may stand. Searches aim closer, but a driver that hardly
 /// sees the buses that give way cannot steer so well.
 constexpr double roughest_turn = 0.01;
+/// The accuracy of a solved outage.
+constexpr double same_solution_pu = 1e-4;
 
 /// Units that start at one end of their range pass it by rounding, though the outage moves them toward the other. A
 /// turn that the end of the headroom makes is found just short of that.
@@ -64,6 +66,13 @@ bool runs_away_after(const CheckedPoint& last, const CurveEnd& end) {
          last->top_speed() * continuation::doubtful_share < 1 &&
          end.share() > earliest - continuation::doubtful_share &&
          latest < std::min(last->at.parameter + continuation::margin_accuracy, 1 - continuation::doubtful_share);
+}
+
+/// On a flat curve the band of the limit rules spans much of the share, so a state that is solved within the tolerances
+/// may lie beyond a late turn.
+bool is_as_good_as_whole(const CurveEnd& end) {
+  const double rest = 1 - end.share();
+  return rest < roughest_turn && rest * end.last->top_speed() < same_solution_pu;
 }
 
 bool is_ordinary_root(const Candidate& root) {
@@ -155,17 +164,19 @@ Verdict ClosingCheck::judge(const Candidate& own, const CurveEnd& end, const Can
   if (is_connected) {
     return Verdict(peer::REASON_NONE, own.point, true);
   }
-  // A chain that reaches the whole outage within the headroom shows that there is enough, on whichever branch it lies.
-  if (chain_.passes_headroom() || (is_ordinary_root(other) && !own.is_root())) {
+  if (chain_.passes_headroom()) {
     return Verdict(peer::REASON_SHORTFALL);
   }
+  // What the chain meets first outranks a root beyond the headroom, which a search finds in one cut and not in another.
   if (holds(chain_.end()) && (shows_turn(chain_.end(), end) || runs_away_after(chain_.end(), end))) {
     // The equations bend where the headroom ends, which can turn their curve.
-    return has_no_headroom(chain_.end(), end.furthest())
-               ? Verdict(peer::REASON_SHORTFALL)
-               : Verdict(peer::REASON_COLLAPSE, chain_.end(), false, end.share());
+    if (has_no_headroom(chain_.end(), end.furthest())) {
+      return Verdict(peer::REASON_SHORTFALL);
+    }
+    return is_as_good_as_whole(end) ? Verdict() : Verdict(peer::REASON_COLLAPSE, chain_.end(), false, end.share());
   }
-  return {};
+  // A chain that reaches the whole outage within the headroom shows that there is enough, on whichever branch it lies.
+  return is_ordinary_root(other) && !own.is_root() ? Verdict(peer::REASON_SHORTFALL) : Verdict();
 }
 
 Task<Verdict> ClosingCheck::decide(Coordinator& coordinator, CurveEnd end, Candidate other) {

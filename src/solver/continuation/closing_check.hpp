@@ -4,8 +4,8 @@
 //
 //   solved, connected       A chain to the whole outage, within the headroom, whose start or end is upper.
 //   solved, not connected   Any other legal, upper, ordinary root with headroom.
-//   shortfall               A chain past the end of the headroom or such a root beyond it.
-//   collapse                A chain to a last state, and a turn just after that.
+//   shortfall               A chain past the end of the headroom or, if it shows no turn, such a root beyond it.
+//   collapse                A chain to a last state, and a turn just after that and clear of the whole outage.
 //   undetermined            Anything else, and every outage whose searches were cut short.
 
 #include "solver/continuation/chain.hpp"
