@@ -200,6 +200,7 @@
 - [Speed on fresh studies](testing/speed-on-fresh-studies.md): How fast is 0.7.0 on studies that nothing was tuned to, beside 0.6.0, the first version and lightsim2grid?
 - [Running the Python tests side by side, and keeping open bugs in them](testing/tests-side-by-side.md)
 - [Tests that were changed](testing/tests-that-were-changed.md): Was the old test wrong, and is the new one as strict?
+- [The audit at real size](testing/the-audit-at-real-size.md): How can the oracle judge the code that only large networks run, and what does it find there?
 - [The closing audit of 0.8.0](testing/the-closing-audit-of-0.8.0.md): Does the oracle fault any verdict of the mended solver, on networks that it was not tuned to?
 - [The closing audit of 0.7.0](testing/the-closing-audit.md): Does the oracle fault any verdict on networks that no version of the solver was tuned to?
 - [The last record of 0.8.0](testing/the-last-record-of-0.8.0.md): After the last fix, does what clients send and get back under faults keep the promises?

@@ -397,7 +397,8 @@ class BaseCase {
       has_met_implausible_root_ = has_met_implausible_root_ || candidate.standing == Standing::implausible;
       return;
     }
-    if (candidate.is_root() && !has_sunk_past_headroom(candidate) && (!best_.is_root() || rank_as_base_case(candidate) > rank_as_base_case(best_))) {
+    if (candidate.is_root() && !has_sunk_past_headroom(candidate) &&
+        (!best_.is_root() || rank_as_base_case(candidate) > rank_as_base_case(best_))) {
       best_ = std::move(candidate);
     }
   }

@@ -266,7 +266,8 @@ class OutageStudy {
     for (const OwnIsland& island : area_.islands()) {
       if (island.base && island.number >= first_untied_island) {
         const bool may_have_moved = !moves_.empty() && !island.model.grid->dc_terminals.empty();
-        if (std::vector<int> units = converters_of(island.network(), question.dead_dc_lines()); !units.empty() || may_have_moved) {
+        if (std::vector<int> units = converters_of(island.network(), question.dead_dc_lines());
+            !units.empty() || may_have_moved) {
           own_terminals_[island.number] = std::move(units);
         }
       }
