@@ -184,6 +184,7 @@
 - [Gaps in the checks, and which are closed](testing/gaps-in-the-checks.md)
 - [Hubs, clocks and studies in the simulator](testing/hubs-and-studies-in-the-simulator.md)
 - [Ledger bugs that the checks found](testing/ledger-bugs-the-checks-found.md): What did Spin and the simulator find?
+- [Limits that are not bugs](testing/limits-that-are-not-bugs.md): Which open bugs follow from the design, and how are they tested?
 - [An operator's mishaps in the history checker](testing/mishaps-in-the-history-checker.md)
 - [Old disks in the history checker](testing/old-disks-in-the-history-checker.md): Why did 131 random faults miss a fork, and what catches it now?
 - [Deleting the branches for earlier protocols](testing/one-protocol-in-the-source.md): What went when the source came to speak one protocol, and how are the tests of old data kept?

@@ -29,6 +29,16 @@ def test_an_overload_is_not_cleared_when_unnamed_parallel_lines_swap_rows(stage)
     assert "cleared" not in alarms, alarms
 
 
+def test_an_overload_stays_in_view_when_they_swap_rows_and_change_size(stage):
+    scene = stage(TOWN, ["Tie,branch,Tie 1"])
+    for first_pu, second_pu in ((0.01, 0.04), (0.05, 0.012)):
+        rows = [f"11,Vale,Town,{first_pu},100", f"12,Vale,Town,{second_pu},100", "13,Vale,Farm,0.01,100"]
+        scene.revise(2, with_table("branch", ["number,from_bus,to_bus,x_pu,rate_a_mva", *rows]))
+        scene.publish({2: ["load,1,p,200"]})
+    alarms = {(each["element"], each["alarm"]) for each in scene.read(2, "alarms")["violations"]}
+    assert alarms == {(11, "cleared"), (12, "new")}
+
+
 @pytest.mark.parametrize("limits", [["North,from,MVA,30,", "North,from,MVA,90,"], ["North,from,MVA,30,60"]])
 def test_an_overloaded_line_is_exported_with_the_limit_that_it_passes(stage, tmp_path, limits):
     scene = stage(TOWN | {"limit": ["branch,end,unit,value,duration_s", *limits]}, ["Lane,branch,Lane"])

@@ -56,6 +56,26 @@ def withdraw_without_one(replica, name):
     wait_until(lasts, "the center has saved the withdrawal")
 
 
+def test_a_token_works_again_if_every_disk_goes_back_and_can_be_withdrawn_again(program, federation, center, tmp_path):
+    replicas = federation.centers["area-1"]
+    anna = program.succeed("token", center, "--add", "anna").strip()
+    await_status(anna, replicas, 200)
+    federation.kill(*replicas)
+    images = [shutil.copytree(each.folder, tmp_path / f"image-{each.replica}") for each in replicas]
+    federation.restart(replicas)
+    program.succeed("token", center, "--withdraw", "anna")
+    await_status(anna, replicas, 401)
+
+    federation.kill(*replicas)
+    for replica, image in zip(replicas, images, strict=True):
+        shutil.rmtree(replica.folder)
+        shutil.copytree(image, replica.folder)
+    federation.restart(replicas)
+    await_status(anna, replicas, 200)
+    program.succeed("token", center, "--withdraw", "anna")
+    await_status(anna, replicas, 401)
+
+
 def test_one_token_is_withdrawn_with_its_stream_and_the_others_go_on(program, federation, center):
     replicas = federation.centers["area-1"]
     anna = program.succeed("token", center, "--add", "Anna").strip()

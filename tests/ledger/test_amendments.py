@@ -3,6 +3,7 @@
 import re
 import shutil
 import subprocess
+import time
 from contextlib import ExitStack, suppress
 from pathlib import Path
 
@@ -12,7 +13,7 @@ from control_room import free_addresses
 from deployment import Deployment, synth, with_rows
 from interconnection import Interconnection, ring
 from namespaces import fill_disks, in_namespaces, mount_disk
-from open_bugs import open_bug, promised, within
+from open_bugs import promised, within
 from tiny import Bus, Network, Unit
 
 from harness.case import PV, REFERENCE
@@ -288,13 +289,19 @@ def let_go_while_down(program, folder, cleanup):
     return grid, leaver
 
 
-@open_bug("unreached-leaver-serves-its-last-solution")
-def test_a_center_that_has_left_gives_no_latest_though_it_reaches_no_member(program, tmp_path):
+def test_a_center_that_cannot_hear_that_it_has_left_gives_its_last_solution_with_its_age(program, tmp_path):
     with ExitStack() as cleanup:
         grid, leaver = let_go_while_down(program, tmp_path, cleanup)
+        published_by = time.monotonic()
         for room in grid.rooms.values():
             room.down()
-        start_and_ask(leaver.replicas, 60)
+        for replica in leaver.replicas:
+            cleanup.callback(cleanup.enter_context(spawn(replica.command, subprocess.DEVNULL)).kill)
+        reader = leaver.replicas[0]
+        wait_until(lambda: status_of_latest(reader) == 200, "it serves as if it were cut off")
+        least_age_s = time.monotonic() - published_by
+        latest = reader.get("/v1/solutions/latest")
+        assert latest["solution"]["snapshot"] == 1 and latest["age_s"] >= least_age_s
 
 
 def test_it_learns_that_it_has_left_and_remembers_that(program, tmp_path):

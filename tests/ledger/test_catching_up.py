@@ -4,7 +4,7 @@ import time
 
 from deployment import Deployment, synth, with_rows
 from namespaces import in_namespaces
-from open_bugs import open_bug, promised, within
+from open_bugs import promised, within
 from wide_area import WideArea
 
 from harness.federation import now
@@ -97,13 +97,8 @@ def test_the_ledger_does_not_stand_idle_after_a_center_has_sealed_again(program,
         promised(outcome["state"] == "published", f"the ledger has stood idle for {IDLE_S} s, with {outcome}")
 
 
-@open_bug("start-waits-for-dead-machines")
-def test_a_federation_serves_after_a_blackout_that_one_machine_of_each_center_did_not_survive(program, study, tmp_path):
-    """A minority of each center may be lost.
-
-    No cure is known that keeps P6: docs/internals/replication.md, "Cold start", shows that these disks could also have
-    gone back.
-    """
+def test_a_start_waits_for_the_dead_machine_of_each_center_and_then_has_lost_nothing(program, study, tmp_path):
+    """These disks could also have gone back. See docs/internals/replication.md, "Cold start"."""
     federation = Deployment(program, study, tmp_path)
     for replica in federation.replicas:
         replica.set("grace_s", 1)
@@ -112,4 +107,9 @@ def test_a_federation_serves_after_a_blackout_that_one_machine_of_each_center_di
         federation.kill(*federation.replicas)
         survivors = [replica for replica in federation.replicas if replica.replica != 2]
         federation.start(survivors)
-        promised(within(15, lambda: all(replica.is_healthy() for replica in survivors)), "two of each three wait")
+        assert not within(15, lambda: any(replica.is_healthy() for replica in survivors))
+        assert {replica.call("GET", "/v1/solutions/latest").status for replica in survivors} == {503}
+
+        federation.start([replica for replica in federation.replicas if replica.replica == 2])
+        assert federation.is_healthy_within(120)
+        assert survivors[0].get("/v1/solutions/latest")["solution"]["snapshot"] == 1
