@@ -42,9 +42,16 @@ bool IslandOutage::is_unchanged() const {
   return is_complete() && island.distance_pu(state, curve_->start()) < 2 * outage_tolerance_pu;
 }
 
-double IslandOutage::slack_per_share() const {
-  const int own = island.slack.island;
-  return (state.slack[own] - curve_->start().slack[own]) / std::max(share, share_tolerance);
+bool IslandOutage::runs_out_within(double further) {
+  // The pace of the slack has no bound at a nose, so this takes the mean so far. A very short curve understates it.
+  const double taken_pu = state.slack[island.slack.island];
+  const double pace_pu = (taken_pu - curve_->start().slack[island.slack.island]) / std::max(share, share_tolerance);
+  const double ahead_pu = taken_pu + further * pace_pu;
+  if (pace_pu * ahead_pu > 0 && std::abs(ahead_pu) > island.slack.headroom(ahead_pu)) {
+    return true;
+  }
+  std::ignore = roots();
+  return headroom_end_past_turn_ >= share && headroom_end_past_turn_ <= share + further;
 }
 
 bool IslandOutage::has_event_at_end() {
@@ -98,6 +105,7 @@ const std::vector<IslandOutage::Found>& IslandOutage::roots() {
 
 void IslandOutage::seek_past_turn() {
   Tracer::End next = curve_->advance(1, short_jump_pu);
+  headroom_end_past_turn_ = curve_->tracer().headroom_end();
   if (next == Tracer::End::turned) {
     const Point turn = curve_->tracer().turns().back().point;
     const bool is_large = curve_->size() >= static_cast<int>(least_buses_for_cancellation);

@@ -33,8 +33,8 @@ class IslandOutage {
   /// Whether the outage leaves this island's voltages as they were.
   [[nodiscard]] bool is_unchanged() const;
   [[nodiscard]] bool has_event_at_end();
-  /// On average, as far as `share`. Over less than `share_tolerance`, it is understated.
-  [[nodiscard]] double slack_per_share() const;
+  /// Whether the headroom ends within `further` after `share`: at the slack's pace so far, or beyond a short turn.
+  [[nodiscard]] bool runs_out_within(double further);
   [[nodiscard]] const Root& last_root();
   /// A chain of legal states keeps to one branch, so it is the upper one if either end is on that.
   [[nodiscard]] bool is_on_lower_branch();
@@ -63,6 +63,7 @@ class IslandOutage {
   std::unique_ptr<ExactCurve> curve_;
   Point last_point_;
   std::optional<Root> last_root_;
+  std::optional<double> headroom_end_past_turn_;
   std::optional<bool> has_event_at_end_;
   std::optional<std::vector<Found>> roots_;
 };

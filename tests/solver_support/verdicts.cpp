@@ -314,8 +314,8 @@ class Judge {
       const double left_pu = headroom_pu - std::abs(taken_pu);
       constexpr double rounding_pu = 1e-4;
       const bool turns_at_its_end =
-          !each.is_complete() && (left_pu < std::min(share_tolerance * headroom_pu, rounding_pu) ||
-                                  left_pu < either_reason_share * std::copysign(1, taken_pu) * each.slack_per_share());
+          !each.is_complete() &&
+          (left_pu < std::min(share_tolerance * headroom_pu, rounding_pu) || each.runs_out_within(either_reason_share));
       return each.headroom_end || turns_at_its_end || each.has_stalled() ||
              (each.is_complete() ? each.has_event_at_end() : has_none) || each.has_root_past_headroom();
     };

@@ -55,6 +55,12 @@ double share_to_zero_voltage(const Linearisation& earlier, const Linearisation& 
   return share;
 }
 
+/// No equation gives the level of the voltages there, so only rounding turns the determinant's sign.
+bool is_vertical_between(const CheckedPoint& one, const CheckedPoint& other) {
+  return std::min(one->top_speed(), other->top_speed()) * continuation::doubtful_share > 1 &&
+         !other.any(&Answer::holds_voltage);
+}
+
 /// With no voltage held, all can rise without bound as the share nears some value. That is a turn at infinity. A curve
 /// that is vertical already at its last state shows only rounding: it rises in less share than its speed allows.
 bool runs_away_after(const CheckedPoint& last, const CurveEnd& end) {
@@ -89,7 +95,7 @@ bool holds(const CheckedPoint& state) {
 }
 
 bool shows_turn(const CheckedPoint& last, const CurveEnd& end) {
-  if (!end.has_turn() || end.last->sign != last->sign) {
+  if (!end.has_turn() || end.last->sign != last->sign || is_vertical_between(last, end.last)) {
     return false;
   }
   const double latest = last->at.parameter + continuation::margin_accuracy;
