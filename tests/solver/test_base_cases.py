@@ -6,7 +6,7 @@ from pathlib import Path
 
 import pytest
 from deployment import Deployment
-from open_bugs import promised
+from open_bugs import open_bug, promised
 from pytest import approx
 from small_networks import deploy
 from steps import publish
@@ -151,8 +151,8 @@ def test_three_cuts_give_one_base_case(program, tmp_path):
     promised(gap_pu < 1e-4, gap_pu)
 
 
-def cuts_must_agree(program, seed):
-    options = ["--random", str(seed), "1", "--outages", "0", "--other-cuts", "4"]
+def cuts_must_agree(program, seed, *more):
+    options = ["--random", str(seed), "1", "--outages", "0", "--other-cuts", "4", *more]
     command = [program.path.with_name("solve_study"), *options]
     result = subprocess.run(command, capture_output=True, text=True, check=False)
     assert result.returncode == ("FAULT" in result.stdout), result.stderr
@@ -166,6 +166,11 @@ def test_cuts_agree_where_neither_switching_nor_relaxing_finds_a_state(program, 
 
 def test_a_sunken_root_beyond_the_headroom_gives_the_reason_in_no_cut(program):
     cuts_must_agree(program, 753001381)
+
+
+@open_bug("borders-choose-between-two-reasons")
+def test_every_cut_finds_the_state_at_the_end_of_the_headroom(program):
+    cuts_must_agree(program, 61000011, "--overload", "8")
 
 
 @pytest.mark.parametrize("seed", [62002056, 62007087, 62009272, 753000252])

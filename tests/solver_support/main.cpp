@@ -205,7 +205,7 @@ Audit survey_one(const std::string& label, RandomStudy study, const Options& opt
     return {};
   }
   Audit found = survey(*run, grid.core(), study.outages, study.conditions);
-  if (options.narrow_ranges && found.faults.empty()) {
+  if (options.narrow_ranges && options.padding.plant_mva == 0 && found.faults.empty()) {
     found += {.faults = try_every_limit_state(*run, study, grid.core()).faults};
   }
   return found;
@@ -382,6 +382,10 @@ int main(int argc, char** argv) try {
         {"--pad-ties", &options.padding.ties, "Ties added in all"}}) {
     app.add_option(name, *count, what)->capture_default_str()->check(CLI::NonNegativeNumber)->needs(padded);
   }
+  app.add_option("--pad-mva", options.padding.plant_mva,
+                 "Let each padded plant make so many MW, and regulate within so many MVAr")
+      ->check(CLI::NonNegativeNumber)
+      ->needs(padded);
   app.add_option("--pad-centers", options.padding.centers, "New centers in a row, which share those ties")
       ->capture_default_str()
       ->check(CLI::Range(2, 100))

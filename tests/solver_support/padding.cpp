@@ -1,7 +1,9 @@
 #include "solver_support/padding.hpp"
 
 #include <algorithm>
+#include <cmath>
 #include <map>
+#include <numbers>
 
 #include "solver_support/reported.hpp"
 
@@ -58,7 +60,8 @@ int next_element(const auto& rows) {
 }  // namespace
 
 PaddedGrid::PaddedGrid(grid::Grid grid, const Padding& padding)
-    : whole_(std::move(grid)),
+    : padding_(padding),
+      whole_(std::move(grid)),
       equipment_(whole_.equipment ? *whole_.equipment : grid::Equipment()),
       last_number_(std::ranges::max(whole_.buses, {}, &grid::Bus::number).number) {
   const std::map<int, Anchor> anchors = anchors_of(whole_);
@@ -86,7 +89,7 @@ PaddedGrid::PaddedGrid(grid::Grid grid, const Padding& padding)
       add_plant(spur.bus);
     }
     for (int count = 0; count < padding.loaded_buses; ++count) {
-      add_load(spur.bus);
+      add_load(spur.bus, spur.has_running_unit ? padding.plant_mva * padding.plants / padding.loaded_buses : 0);
     }
     for (int count = 0; count < padding.idle_buses; ++count) {
       hang(spur.bus, whole_.buses[spur.bus].area, spur_x_pu);
@@ -96,6 +99,9 @@ PaddedGrid::PaddedGrid(grid::Grid grid, const Padding& padding)
     join(row[count % borders], row[count % borders + 1], tie_x_pu);
   }
   equip(whole_, equipment_);
+  if (padding.plant_mva > 0) {
+    core_ = whole_;
+  }
 }
 
 grid::BusIndex PaddedGrid::hang(grid::BusIndex host, int area, double x_pu) {
@@ -120,14 +126,25 @@ void PaddedGrid::join(grid::BusIndex from, grid::BusIndex to, double x_pu) {
 void PaddedGrid::add_plant(grid::BusIndex spur) {
   const grid::BusIndex bus = hang(spur, whole_.buses[spur].area, spur_x_pu);
   whole_.buses[bus].type = grid::BusType::pv;
-  whole_.generators.push_back({.element = next_element(whole_.generators), .bus = bus});
+  const double mva = padding_.plant_mva;
+  // They reach their limits one after another, between 0.97 and 1.05 pu.
+  const double vg_pu = mva > 0 ? 0.97 + 0.08 * std::fmod(bus * std::numbers::phi, 1) : 1;
+  whole_.generators.push_back({.element = next_element(whole_.generators),
+                               .bus = bus,
+                               .pg_mw = mva,
+                               .qmax_mvar = mva,
+                               .qmin_mvar = 0 - mva,
+                               .vg_pu = vg_pu,
+                               .pmax_mw = 1.5 * mva});
 }
 
-void PaddedGrid::add_load(grid::BusIndex spur) {
+void PaddedGrid::add_load(grid::BusIndex spur, double p_mw) {
   const grid::BusIndex bus = hang(spur, whole_.buses[spur].area, spur_x_pu);
   if (whole_.equipment) {
-    equipment_.loads.push_back({.element = next_element(equipment_.loads), .bus = bus, .q_mvar = trace_mvar});
+    equipment_.loads.push_back(
+        {.element = next_element(equipment_.loads), .bus = bus, .p_mw = p_mw, .q_mvar = trace_mvar});
   } else {
+    whole_.buses[bus].pd_mw = p_mw;
     whole_.buses[bus].qd_mvar = trace_mvar;
   }
 }

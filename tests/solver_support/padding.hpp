@@ -19,6 +19,9 @@ struct Padding {
   int idle_buses = 0;
   int ties = 0;
   int centers = 6;  ///< In a row, with the ties spread between them. An area's work grows with the cube of its ties.
+  /// If not 0, the plants regulate within so many MVAr, and make as many MW, which the loads draw. The network is then
+  /// another one, and its core is the whole.
+  double plant_mva = 0;
 };
 
 class PaddedGrid {
@@ -38,8 +41,9 @@ class PaddedGrid {
   grid::BusIndex hang(grid::BusIndex host, int area, double x_pu);
   void join(grid::BusIndex from, grid::BusIndex to, double x_pu);
   void add_plant(grid::BusIndex spur);
-  void add_load(grid::BusIndex spur);
+  void add_load(grid::BusIndex spur, double p_mw);
 
+  Padding padding_;
   grid::Grid whole_;
   grid::Grid core_;
   grid::Equipment equipment_;  ///< Of a named model.

@@ -19,7 +19,7 @@ Where the network carries under a tenth of its load, a curve in long steps still
 That was one of 178 overloaded networks. The cause is the test of a tenth of the load: with the headroom searched whatever that test says, both cuts agreed.
 But a hurried mistake of units then took 94 exchanges, where 52 are allowed, so distant centers would lose its suspect. That was not kept.
 
-**The cure.** Both remains had one cause: the reason rested on what a search happened to see. Each test is now of a figure that every cut shares.
+**A third attempt.** Both remains had one cause: the reason rested on what a search happened to see. Each test is now of a figure that every cut shares.
 
 - A root beyond the headroom counts only if no bus has sunk below 0.7 pu. That of 753001381 lies at 0.37 pu, where the losses are those of a collapse. Roots at usual voltages are found in every cut, as solvable base cases are.
 - The headroom is always searched, unless Newton's first step asks the units for over ten times their PMAX. That replaces the test of a tenth of the load, which saw only the X-nodes, and the long steps of the model's curve.
@@ -28,9 +28,13 @@ But a hurried mistake of units then took 94 exchanges, where 52 are allowed, so 
 |---|--:|--:|
 | A tenth of the load, or the model's curve passes the headroom | 1 | 45 and 33 |
 | A tenth of the load alone | 1 | Not measured |
-| Ten times PMAX | See below | 48 and 35 |
+| Ten times PMAX | 1 | 48 and 35 |
 
 The networks are `--random 61000000 100 --outages 0 --other-cuts 3`, with `--overload` 1.3, 2, 4 and 8. At 10 to 50 times that area's load the exchanges did not change.
+
+**Still open.** The one in 400 is 61000011 at eight times its load, which has another cause. Every cut agrees that the headroom ends at a share of 0.028, but the curve turns before that among tangled limits, and switching finds the state in four cuts of eight.
+A flat start and five times the exchanges changed nothing. The schedules alone would decide alike in every cut, but would also call it a `shortfall` when a line gives way long before the units.
+`test_every_cut_finds_the_state_at_the_end_of_the_headroom` is expected to fail.
 
 **Not taken.** Letting only the first direct solve give a `shortfall` was proposed. A flat start makes no direct solve, so every case whose losses alone pass the headroom would be `diverged` there.
 

@@ -19,6 +19,9 @@ The audit drew networks of up to 40 buses. The solver took other searches past 3
 
 On `4bc4a1b4`, 250 of the 268 kept cases ended within 40 s each. They had 11 wrong reasons or margins, and over 20 unbroken curves that were not `connected`.
 
+It also showed a fault that is not one of size. One bus whose plant is at a limit has any voltage, and with a spur on it the determinant's sign is that of its rounding.
+A change of that sign was published as a `collapse` at 0 (170034181, `branch-31`). The closing check now takes no turn from a curve that is vertical at its last state too.
+
 ## Grafts
 
 Padding shows no interplay with equipment that works. `--grafts` hangs a random feeder on a public case, and takes the outages near it.
