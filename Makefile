@@ -1,6 +1,7 @@
 # Each target first installs what it needs from scripts/packages.txt.
 #
 #   make build     the program, at build/bin/tieline
+#   make previous  the last release's program, which a replica runs until its federation has upgraded; needs git history
 #   make importer  what `tieline import` needs, in build/lib
 #   make demo      14 centers on this machine; pass options with DEMO='...'
 #   make test      every test
@@ -26,21 +27,38 @@ CTEST = ctest --test-dir build --parallel $(JOBS) --output-on-failure --no-tests
 PYTEST = $(PYTHON) -m pytest --numprocesses=auto --dist=loadgroup --max-worker-restart=0 --durations=20
 CPP_FILES = $(shell find $(wildcard src tests bench experiments fuzz) -name '*.cpp' -o -name '*.hpp')
 IMPORTER := build/lib/tieline/importer
-LAST_RELEASE := 1193265a
-# For the tests of an upgrade, in a checkout that has the history.
-RELEASED := $(if $(shell git rev-parse --quiet --verify '$(LAST_RELEASE)^{commit}' 2>/dev/null),build/released/build/bin/tieline)
+LAST_RELEASE := fc607054
+LAST_VERSION := 0.8.0
+PREVIOUS := build/lib/tieline/protocol-9/tieline
+# The same without the patch, for the tests of an upgrade.
+RELEASED := build/released/tieline
+HAS_HISTORY := $(shell git rev-parse --quiet --verify '$(LAST_RELEASE)^{commit}' 2>/dev/null)
+# Replicas may be running from this checkout, and their next start will need it.
+IS_UPGRADE := $(filter $(LAST_VERSION),$(shell build/bin/tieline --version 2>/dev/null))
 comma := ,
 SANITIZED = build-$(subst $(comma),-,$(SANITIZERS))
 
 configure = cmake -S . -B build -G Ninja --log-level=WARNING -DBUILD_TESTING=$(1) $(CMAKE_FLAGS)
 
-.PHONY: build importer demo test planted-bugs sanitize fuzz lint format install deb package clean everything
+.PHONY: build previous released importer demo test planted-bugs sanitize fuzz lint format install deb package clean everything
 .NOTPARALLEL:
 
-build:
+build: $(if $(IS_UPGRADE),previous)
 	@scripts/install-packages build
 	@test -f build/build.ninja || $(call configure,OFF)
 	cmake --build build --parallel $(JOBS) --target tieline
+
+previous: $(if $(HAS_HISTORY),$(PREVIOUS))
+	@test -f $(PREVIOUS) || echo "Without commit $(LAST_RELEASE), replicas of $(LAST_VERSION) can only upgrade all at once." >&2
+
+$(PREVIOUS): packaging/previous-release.patch
+	rm -rf build/lib/tieline/protocol-*
+	scripts/build-last-release $(LAST_RELEASE) $(@D) $<
+
+released: $(if $(HAS_HISTORY),$(RELEASED)) previous
+
+$(RELEASED):
+	scripts/build-last-release $(LAST_RELEASE) $(@D)
 
 importer: $(IMPORTER)/python
 
@@ -60,7 +78,7 @@ everything:
 	@$(call configure,ON)
 	cmake --build build --parallel $(JOBS)
 
-test: everything importer build/bin/promtool build/matpower $(RELEASED)
+test: everything importer build/bin/promtool build/matpower released
 	$(CTEST)
 	$(PYTEST)
 
@@ -73,12 +91,7 @@ test-%: build/bin/promtool build/matpower | tests/%
 build/bin/promtool:
 	@scripts/unpack-promtool $@
 
-test-cluster: $(RELEASED)
-
-build/released/build/bin/tieline:
-	mkdir -p build/released
-	git archive $(LAST_RELEASE) | tar -x -C build/released
-	$(MAKE) -C build/released build
+test-cluster test-importer: released
 
 # Public cases for the tests.
 build/matpower:
@@ -125,16 +138,16 @@ format: .venv/installed
 	.venv/bin/pip install --quiet --requirement $<
 	@touch $@
 
-install: build
+install: build previous
 	cmake --install build --strip --prefix $(PREFIX)
 	test ! -d $(IMPORTER) || { mkdir -p $(DESTDIR)$(PREFIX)/lib/tieline && cp -rL $(IMPORTER) $(DESTDIR)$(PREFIX)/lib/tieline; }
 
-deb: build importer
+deb: build previous importer
 	@scripts/install-packages package
 	cpack --config build/CPackConfig.cmake -B dist
 	scripts/package-importer deb build dist
 
-package: build importer
+package: build previous importer
 	@scripts/install-packages package
 	scripts/package build/bin/tieline dist
 	scripts/package-importer bundle build dist

@@ -1,5 +1,8 @@
 include(GNUInstallDirs)
 install(TARGETS tieline)
+# The last release's program, if `make previous` has built it.
+install(DIRECTORY ${PROJECT_BINARY_DIR}/lib/tieline DESTINATION lib OPTIONAL USE_SOURCE_PERMISSIONS
+        REGEX "/(lib/tieline/importer|__pycache__)$" EXCLUDE)
 install(FILES tieline@.service DESTINATION lib/systemd/system)
 install(FILES alerts.yml DESTINATION ${CMAKE_INSTALL_DATADIR}/tieline)
 install(DIRECTORY ../python DESTINATION ${CMAKE_INSTALL_DATADIR}/tieline

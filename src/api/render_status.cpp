@@ -60,8 +60,8 @@ void write_replicas(JsonWriter& json, std::string_view key, const std::vector<Re
 void write_protocol(JsonWriter& json, const ledger::ProtocolStatus& protocol, const Membership& membership) {
   json.key("protocol").object([&] {
     json.field("active", protocol.active)
-        .field("oldest", protocol.supported.oldest)
-        .field("newest", protocol.supported.newest)
+        .field("oldest", protocol.own.spoken)
+        .field("newest", protocol.own.offered)
         .field("next", protocol.next);
     write_replicas(json, "held_back_by", protocol.held_back_by, membership);
   });

@@ -11,13 +11,17 @@
 
 #include "api/server.hpp"
 #include "base/check.hpp"
+#include "cli/bequest.hpp"
 #include "cli/commands.hpp"
+#include "cli/hand_back.hpp"
+#include "cli/hand_over.hpp"
 #include "cli/log_sink.hpp"
 #include "cli/newcomer.hpp"
 #include "cli/ownership.hpp"
 #include "cli/processes.hpp"
 #include "cli/restart.hpp"
 #include "cli/stop_signals.hpp"
+#include "node/folder_owner.hpp"
 #include "node/runtime/scheduling.hpp"
 #include "node/succession.hpp"
 
@@ -55,12 +59,49 @@ void restart_with_tuned_heap(const std::filesystem::path& config_file, const nod
 /// What one run in this process begins with.
 struct Run {
   node::NodeConfig config;
-  std::optional<center::LogCursor> stored_before;  ///< See ReplicatedStore::hand_over.
-  bool inherits_seat = false;
+  std::optional<Bequest> bequest;
   ledger::Lineage lineage;
-  bool has_heard_all_siblings = false;
-  std::vector<std::string> http_addresses;
+  std::optional<Successor> successor;
+  bool is_handed_back = false;
 };
+
+void inherit(node::Node& node, const Bequest& bequest) {
+  if (bequest.stored) {
+    node.replica().store().carry_on_from(*bequest.stored);
+    node.certificates().vouch_for_all();
+  }
+  if (bequest.has_heard_all_siblings) {
+    node.access().carry_on_having_heard_all();
+  }
+  if (bequest.seat) {
+    node.replica().ledger().inherit_seat(*bequest.seat);
+  }
+}
+
+Bequest bequest_of(node::Node& node, const api::Server& server, std::optional<center::LogCursor> stored,
+                   ledger::BootId holder) {
+  return {.stored = std::move(stored),
+          .seat = node.replica().ledger().bequeaths_seat() ? std::optional(holder) : std::nullopt,
+          .has_heard_all_siblings = node.access().has_heard_all(),
+          .http_addresses = server.addresses()};
+}
+
+bool is_held_back(const node::NodeConfig& config) {
+  return config.newest_protocol && *config.newest_protocol < config.protocols.spoken;
+}
+
+/// Empty if there is no earlier program. One that stands in for a later program hands over to none.
+Task way_to_previous(const Run& run, Restart& restart) {
+  const std::filesystem::path previous = previous_program();
+  if (run.successor || access(previous.c_str(), X_OK) != 0) {
+    return {};
+  }
+  const auto offers = is_held_back(run.config) ? std::nullopt : std::optional(run.config.protocols.spoken);
+  return [previous, &restart, successor = Successor{restart.program(), offers}] {
+    spdlog::info("event=handing_over program={:?}", previous.string());
+    restart.become(previous, successor.variable());
+  };
+}
 
 /// A replica that has restarted itself has run on these settings, and nobody may be there to start it again. So it
 /// keeps trying, while somebody removes, refills or mends its folder.
@@ -93,15 +134,8 @@ std::optional<Run> serve(Run run, const std::shared_ptr<const node::Tokens>& tok
   constexpr auto parting = std::chrono::milliseconds(250);
   node::require_own_place(run.config);
   node::Node node = open_node(run.config, restart);
-  if (run.stored_before) {
-    node.replica().store().carry_on_from(*run.stored_before);
-    node.certificates().vouch_for_all();
-  }
-  if (run.has_heard_all_siblings) {
-    node.access().carry_on_having_heard_all();
-  }
-  if (run.inherits_seat) {
-    node.replica().ledger().inherit_seat();
+  if (run.bequest) {
+    inherit(node, *run.bequest);
   }
   node.replica().ledger().descend_from(run.lineage);
   const auto hand_on_lineage = [&] { restart.hand_on(node.replica().ledger().lineage()); };
@@ -109,17 +143,8 @@ std::optional<Run> serve(Run run, const std::shared_ptr<const node::Tokens>& tok
   node.replica().subscribe({.decided = [=](const ledger::Entry&) { hand_on_lineage(); }});
   const auto service = node::ClientService::create(node.replica());
   const StopSignals signals(node.runtime().context(), [&] { node.runtime().stop(); });
-  std::optional<node::FederationConfig> next;
-  const auto succeed = [&] {
-    node.replica().store().hand_over([&](std::optional<center::LogCursor> stored) {
-      run.stored_before = std::move(stored);
-      next = node::take_charter(node);
-      if (next) {
-        node.runtime().stop();
-      }
-    });
-  };
-  node.replica().subscribe({.superseded = [&] { node.runtime().after(parting, succeed); }});
+  std::optional<HandOver> hand_over;
+  std::optional<HandBack> hand_back;
   const auto metrics = [&](bool healthy) {
     node.metrics().ready.Set(healthy ? 1 : 0);
     node.metrics().record(node.replica().ledger().protocol_status(), node.config().self.center);
@@ -134,6 +159,16 @@ std::optional<Run> serve(Run run, const std::shared_ptr<const node::Tokens>& tok
   const auto warnings = [&] {
     std::vector<std::string> found = node.warnings();
     std::ranges::move(tokens->warnings(), std::back_inserter(found));
+    if (hand_back && hand_back->warning()) {
+      found.push_back(*hand_back->warning());
+    }
+    return found;
+  };
+  const auto disputes = [&] {
+    std::vector<std::string> found = node.disputes();
+    if (std::optional<std::string> waiting = hand_over ? hand_over->warning() : std::nullopt) {
+      found.push_back(std::move(*waiting));
+    }
     return found;
   };
   node::StudyService studies(node.replica(), *service);
@@ -147,14 +182,48 @@ std::optional<Run> serve(Run run, const std::shared_ptr<const node::Tokens>& tok
                                           .certificates = node.certificates(),
                                           .machine_warnings = warnings,
                                           .disk = [&] { return node.disk_outlook(); },
-                                          .disputes = [&] { return node.disputes(); },
+                                          .disputes = disputes,
                                           .trust_if_pending = std::bind_front(&node::Node::trust_if_pending, &node),
                                           .studies = &studies,
                                           .access = &node.access(),
                                           .store = &node.replica().store(),
-                                          .addresses = run.http_addresses});
+                                          .addresses = run.bequest.value_or(Bequest()).http_addresses});
   spdlog::info("event=started pid={} url={} threads={} revision={}", getpid(), node.config().url(),
                node.config().threads, node.config().federation.membership.revision);
+  std::optional<node::FederationConfig> next;
+  std::optional<center::LogCursor> stored;
+  // A store that is held back has nothing to leave, and its flush would never end.
+  const auto once_stored = [&](const Task& then) {
+    if (node.awaits_own_protocol()) {
+      then();
+      return;
+    }
+    node.replica().store().hand_over([&stored, then](std::optional<center::LogCursor> end) {
+      stored = std::move(end);
+      then();
+    });
+  };
+  const Task take_charter = [&] {
+    next = node::take_charter(node);
+    if (next) {
+      node.runtime().stop();
+    }
+  };
+  const Task give_way = [&] {
+    spdlog::info("event=handing_back program={:?}", restart.program().string());
+    hand_back->abandon_trial();
+    const ledger::BootId boot{node.replica().ledger().seat_claim().boot};
+    restart.become(restart.program(), bequest_of(node, *server, stored, boot).variable());
+  };
+  const auto succeed = [&] {
+    once_stored(node.replica().ledger().protocol() > run.config.protocols.spoken ? give_way : take_charter);
+  };
+  node.replica().subscribe({.superseded = [&] { node.runtime().after(parting, succeed); }});
+  if (run.config.protocols.offered > run.config.protocols.spoken) {
+    hand_back.emplace(node, restart.program(), [&] { once_stored(give_way); });
+  } else {
+    hand_over.emplace(node, run.is_handed_back, way_to_previous(run, restart));
+  }
   std::optional<std::string> objection;
   const auto give_up = [&](const std::string& cause) {
     objection = cause;
@@ -172,10 +241,8 @@ std::optional<Run> serve(Run run, const std::shared_ptr<const node::Tokens>& tok
   if (!next || is_stopped) {
     return std::nullopt;
   }
-  run.inherits_seat = node.replica().ledger().bequeaths_seat();
+  run.bequest = bequest_of(node, *server, stored, {});
   run.lineage = node.replica().ledger().lineage();
-  run.has_heard_all_siblings = node.access().has_heard_all();
-  run.http_addresses = server->addresses();
   run.config = node::under_charter(std::move(run.config), std::move(*next));
   return run;
 }
@@ -199,12 +266,42 @@ void run_node(const std::filesystem::path& config_file) {
   allow_all_descriptors();
   node::schedule_for_messages();
   std::signal(SIGPIPE, SIG_IGN);
-  Restart restart({"node", "--config", config_file});
-  const auto tokens = std::make_shared<const node::Tokens>(config);
-  for (std::optional<Run> run = Run{.config = std::move(config), .lineage = restart.inherited()}; run;) {
+  Run first{.config = std::move(config),
+            .bequest = Bequest::take_from_environment(),
+            .successor = Successor::take_from_environment()};
+  first.is_handed_back = first.bequest.has_value();
+  std::vector<std::string> command = own_command({"node", "--config", config_file});
+  if (first.successor) {  // Only that can tell which of the two should run on the disk that it finds.
+    command.front() = first.successor->program;
+    first.config.protocols.offered = first.successor->offers.value_or(first.config.protocols.spoken);
+  }
+  Restart restart(std::move(command));
+  first.lineage = restart.inherited();
+  if (is_held_back(first.config)) {
+    if (const Task hand_over = way_to_previous(first, restart)) {
+      hand_over();
+    }
+    throw InputError(fmt::format("{}: newest_protocol = {} needs the previous release's program, which is not at {}",
+                                 config_file.string(), *first.config.newest_protocol, previous_program().string()));
+  }
+  const auto tokens = std::make_shared<const node::Tokens>(first.config);
+  for (std::optional<Run> run = std::move(first); run;) {
     run = serve(std::move(*run), tokens, restart);
   }
   spdlog::info("event=stopping");
+}
+
+/// Reads all that a start would, up to the data folder's content, and changes nothing.
+void require_could_speak(const std::filesystem::path& config_file, ledger::Protocol protocol) {
+  const node::NodeConfig config = node::read_node_config(config_file);
+  if (protocol != config.protocols.spoken) {
+    throw InputError(fmt::format("it speaks protocol version {}, not {}", config.protocols.spoken, protocol));
+  }
+  if (is_held_back(config)) {
+    throw InputError(fmt::format("{} has newest_protocol = {}", config_file.string(), *config.newest_protocol));
+  }
+  node::require_own_place(config);
+  node::require_own_folder(config);
 }
 
 }  // namespace
@@ -213,7 +310,10 @@ void add_node(CLI::App& app) {
   auto config_file = std::make_shared<std::filesystem::path>();
   CLI::App& command = *app.add_subcommand("node", "Run one replica in the foreground, logging to standard error");
   command.add_option("--config", *config_file, "The replica's settings, such as replica-0.toml")->required();
-  command.callback([config_file] { run_node(*config_file); });
+  auto protocol = std::make_shared<std::optional<ledger::Protocol>>();
+  command.add_option("--could-speak", *protocol)->group("");  // For the previous release's program.
+  command.callback(
+      [config_file, protocol] { *protocol ? require_could_speak(*config_file, **protocol) : run_node(*config_file); });
 }
 
 }  // namespace tieline::cli

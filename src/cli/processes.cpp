@@ -2,12 +2,14 @@
 
 #include <fcntl.h>
 #include <fmt/format.h>
+#include <spawn.h>
 #include <sys/prctl.h>
 #include <unistd.h>
 
 #include <algorithm>
 #include <chrono>
 #include <csignal>
+#include <cstdlib>
 #include <fstream>
 #include <iterator>
 #include <set>
@@ -115,6 +117,20 @@ std::vector<std::string> own_command(std::vector<std::string> arguments) {
   return arguments;
 }
 
+fs::path library_folder() {
+  return fs::read_symlink("/proc/self/exe").parent_path().parent_path() / "lib/tieline";
+}
+
+std::optional<std::string> take_variable(const char* name) {
+  const char* value = std::getenv(name);
+  if (value == nullptr) {
+    return std::nullopt;
+  }
+  std::string taken = value;
+  unsetenv(name);
+  return taken;
+}
+
 void replace_this_process(const std::vector<std::string>& command, std::vector<std::string> variables) {
   for (char** variable = environ; *variable != nullptr; ++variable) {
     variables.emplace_back(*variable);
@@ -139,6 +155,22 @@ Process spawn(const std::vector<std::string>& command, Lifetime lifetime, const 
   }
   close(output);
   return Process::find(child).value_or(Process{child});
+}
+
+pid_t spawn_into(const std::vector<std::string>& command, int output) {
+  posix_spawn_file_actions_t actions;
+  posix_spawn_file_actions_init(&actions);
+  posix_spawn_file_actions_adddup2(&actions, output, STDOUT_FILENO);
+  posix_spawn_file_actions_adddup2(&actions, output, STDERR_FILENO);
+  posix_spawn_file_actions_addclosefrom_np(&actions, STDERR_FILENO + 1);
+  pid_t child = 0;
+  const int error =
+      posix_spawn(&child, command.front().c_str(), &actions, nullptr, exec_words(command).data(), environ);
+  posix_spawn_file_actions_destroy(&actions);
+  if (error != 0) {
+    throw std::system_error(error, std::generic_category(), command.front());
+  }
+  return child;
 }
 
 std::multimap<fs::path, Process> running_replicas(const fs::path& federation) {

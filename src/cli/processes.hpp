@@ -34,6 +34,12 @@ enum class Lifetime {
 /// This program, followed by `arguments`.
 std::vector<std::string> own_command(std::vector<std::string> arguments);
 
+/// Where the parts lie that are installed with this program.
+std::filesystem::path library_folder();
+
+/// What the program before this one, in the same process, has put in the environment. No later one sees it.
+std::optional<std::string> take_variable(const char* name);
+
 /// `variables`, each `NAME=VALUE`, are added to its environment.
 [[noreturn]] void replace_this_process(const std::vector<std::string>& command,
                                        std::vector<std::string> variables = {});
@@ -41,6 +47,9 @@ std::vector<std::string> own_command(std::vector<std::string> arguments);
 /// With a `log`, the process appends its output there and leaves the terminal's process group.
 Process spawn(const std::vector<std::string>& command, Lifetime lifetime,
               const std::optional<std::filesystem::path>& log);
+
+/// Starts a process that writes all its output to that descriptor. It copies none of this one's memory, however large.
+pid_t spawn_into(const std::vector<std::string>& command, int output);
 
 /// Every `tieline node` of a federation's folder, whoever started it, by the canonical path of its settings.
 std::multimap<std::filesystem::path, Process> running_replicas(const std::filesystem::path& federation);

@@ -5,6 +5,7 @@
 #include <sys/prctl.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <cstdlib>
 #include <sstream>
 #include <system_error>
@@ -26,22 +27,20 @@ constexpr std::size_t most_boots = 4096;
 
 ledger::Lineage take_lineage_from_environment() {
   ledger::Lineage lineage;
-  if (const char* value = std::getenv(lineage_variable)) {
-    std::istringstream words(value);
+  if (const auto value = take_variable(lineage_variable)) {
+    std::istringstream words(*value);
     words >> lineage.since;
     for (std::uint64_t boot = 0; words >> boot;) {
       lineage.boots.push_back(boot);
     }
-    unsetenv(lineage_variable);
   }
   return lineage;
 }
 
 /// The pause is the new program's. The old one would go on answering from a disk that it knows to be lost.
 std::chrono::steady_clock::time_point pause_as_environment_says() {
-  if (const char* value = std::getenv(pause_variable)) {
-    std::this_thread::sleep_for(std::chrono::milliseconds(std::strtol(value, nullptr, 10)));
-    unsetenv(pause_variable);
+  if (const auto value = take_variable(pause_variable)) {
+    std::this_thread::sleep_for(std::chrono::milliseconds(std::strtol(value->c_str(), nullptr, 10)));
   }
   return std::chrono::steady_clock::now();
 }
@@ -65,8 +64,8 @@ void end_if_stopped() {
 
 }  // namespace
 
-Restart::Restart(std::vector<std::string> arguments)
-    : command_(own_command(std::move(arguments))),
+Restart::Restart(std::vector<std::string> command)
+    : command_(std::move(command)),
       has_restarted_(std::getenv(lineage_variable) != nullptr),
       began_at_(pause_as_environment_says()),
       inherited_(take_lineage_from_environment()),
@@ -80,6 +79,17 @@ void Restart::hand_on(ledger::Lineage lineage) {
 }
 
 void Restart::operator()() {
+  run(command_, began_at_ + shortest_run - std::chrono::steady_clock::now(), {});
+}
+
+void Restart::become(const std::filesystem::path& program, std::string variable) {
+  std::vector<std::string> command = command_;
+  command.front() = program;
+  run(command, {}, {std::move(variable)});
+}
+
+void Restart::run(const std::vector<std::string>& command, std::chrono::steady_clock::duration pause,
+                  std::vector<std::string> variables) {
   // Only the main thread has this setting, and only this one will be left.
   prctl(PR_SET_PDEATHSIG, parent_death_signal_);
   // Never released, so no run begins whose boot the next program does not know.
@@ -88,8 +98,8 @@ void Restart::operator()() {
   // The other threads go on opening descriptors. Those stay in a table that ends with them.
   close_range(STDERR_FILENO + 1, ~0U, CLOSE_RANGE_UNSHARE | CLOSE_RANGE_CLOEXEC);
   try {
-    replace_this_process(command_,
-                         environment_for(lineage_, began_at_ + shortest_run - std::chrono::steady_clock::now()));
+    std::ranges::move(environment_for(lineage_, pause), std::back_inserter(variables));
+    replace_this_process(command, std::move(variables));
   } catch (const std::system_error& error) {
     spdlog::error("cannot restart: {}", error.what());
   }

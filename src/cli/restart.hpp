@@ -1,6 +1,7 @@
 #pragma once
 
 #include <chrono>
+#include <filesystem>
 #include <mutex>
 #include <string>
 #include <vector>
@@ -13,8 +14,10 @@ namespace tieline::cli {
 class Restart {
  public:
   /// On the main thread, before there is another. After a restart that has ended a short run, it pauses.
-  explicit Restart(std::vector<std::string> arguments);
+  /// A restart runs `command`, whose first word is a program.
+  explicit Restart(std::vector<std::string> command);
 
+  [[nodiscard]] std::filesystem::path program() const { return command_.front(); }
   /// False if somebody has started this program.
   [[nodiscard]] bool has_restarted() const { return has_restarted_; }
 
@@ -25,8 +28,13 @@ class Restart {
 
   /// On any thread. Exits with code 0 if the process has been told to stop, and 1 if the program cannot be run.
   [[noreturn]] void operator()();
+  /// The same with another program, and no pause. `variable` is a NAME=VALUE for its environment.
+  [[noreturn]] void become(const std::filesystem::path& program, std::string variable);
 
  private:
+  [[noreturn]] void run(const std::vector<std::string>& command, std::chrono::steady_clock::duration pause,
+                        std::vector<std::string> variables);
+
   std::vector<std::string> command_;
   bool has_restarted_;
   std::chrono::steady_clock::time_point began_at_;

@@ -5,12 +5,10 @@
 #include <tuple>
 
 #include "base/ids.hpp"
+#include "ledger/ledger.hpp"
 #include "proto/ledger.pb.h"
 
 namespace tieline::ledger {
-
-/// Drawn at random at every start, and never 0.
-enum class BootId : std::uint64_t {};
 
 inline ReplicaId replica_of(const peer::Boot& boot) {
   return {CenterId{boot.center()}, boot.replica()};

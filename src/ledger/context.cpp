@@ -8,6 +8,9 @@ namespace tieline::ledger {
 using namespace std::chrono_literals;
 
 Standing Context::standing() const {
+  if (is_past_its_protocol()) {
+    return Standing::superseded;
+  }
   const std::uint64_t revision = log.amendment().revision();
   if (revision < membership.revision) {
     return Standing::early;
@@ -47,8 +50,8 @@ void Context::send(std::span<const ReplicaId> to, peer::LedgerMessage message) c
   message.set_boot(raw(boot));
   message.set_position(log.position());
   message.set_chain(log.chain().bytes());
-  message.set_protocol(protocol());
-  message.set_newest_protocol(supported.newest);
+  message.set_protocol(protocols.spoken);
+  message.set_newest_protocol(withholds_offer && message.has_present() ? protocols.spoken : protocols.offered);
   link.send(to, std::move(message));
 }
 

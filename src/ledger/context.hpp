@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <functional>
+#include <optional>
 #include <span>
 #include <string_view>
 #include <vector>
@@ -14,7 +15,7 @@ namespace tieline::ledger {
 
 inline constexpr std::uint32_t wire_format = 1;
 
-/// How a run's membership stands to the charter of its open slot.
+/// How a run's membership stands to the charter of its open slot. A later protocol version supersedes it too.
 enum class Standing { early, in_force, superseded };
 
 /// What the parts of one replica's ledger share.
@@ -23,7 +24,7 @@ struct Context {
   BootId boot{};
   std::vector<ReplicaId> everyone;  ///< This replica too.
   Membership membership;
-  ProtocolRange supported;
+  Protocols protocols;
   Runtime& runtime;
   Link<peer::LedgerMessage>& link;
   Log log;
@@ -37,22 +38,27 @@ struct Context {
   /// more, lest it be seated again.
   bool ended = false;
   /// See Ledger::inherit_seat.
-  bool heir = false;
+  std::optional<BootId> heir_of;
+  /// See Ledger::withhold_offer.
+  bool withholds_offer = false;
   /// See Ledger::come_from_a_backup.
   bool from_a_backup = false;
 
   [[nodiscard]] Standing standing() const;
-  /// The version of this run's ballots and votes.
-  [[nodiscard]] Protocol protocol() const { return std::max(log.protocol(), supported.oldest); }
+  /// Its log has yet to activate the version that it speaks, or has activated a later one.
+  [[nodiscard]] bool is_before_its_protocol() const { return log.protocol() < protocols.spoken; }
+  [[nodiscard]] bool is_past_its_protocol() const { return log.protocol() > protocols.spoken; }
   /// Whether this run counts the open slot's quorums rightly. If not, it proposes nothing.
   [[nodiscard]] bool in_force() const { return standing() == Standing::in_force && !forked && !ended; }
   /// A vote is the same under any charter, so an early run casts it. A superseded one is about to end.
   [[nodiscard]] bool votes() const { return standing() != Standing::superseded && !forked && !ended; }
   /// Whether this boot votes on ordinary ballots in the open slot.
   [[nodiscard]] bool seated() const { return votes() && log.seat(self).boot == boot; }
-  /// It votes like a seated boot until its replica's first seat under this charter is given. No other boot can have
-  /// voted on an ordinary ballot since the amendment, and this one remembers all its votes.
-  [[nodiscard]] bool inherits_seat() const { return heir && in_force() && log.seat(self).boot == BootId{}; }
+  /// It votes like a seated boot until its replica's first seat under this charter and protocol version is given. No
+  /// other boot can have voted on an ordinary ballot since they took effect, and this one remembers all its votes.
+  [[nodiscard]] bool inherits_seat() const {
+    return heir_of == log.seat(self).boot && in_force() && !is_before_its_protocol();
+  }
   /// An operator's override serves for this start only.
   [[nodiscard]] bool overridden() const { return override_given && !seated(); }
   [[nodiscard]] bool restored() const { return from_a_backup && !override_given && !seated(); }

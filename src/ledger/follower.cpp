@@ -125,16 +125,10 @@ std::size_t Follower::batch_size(ReplicaId to, Slot after) {
   return entries;
 }
 
-void Follower::serve(ReplicaId to, Slot after, Protocol newest) {
+void Follower::serve(ReplicaId to, Slot after) {
   std::vector<Entry> entries = context_.log.entries(after, batch_size(to, after));
   if (entries.empty()) {
     return;
-  }
-  // A program that lacks a version would compute other chains for its records, and take them for another history.
-  const auto activation =
-      std::ranges::find_if(entries, [&](const Entry& each) { return each.record.activates() > newest; });
-  if (activation != entries.end()) {
-    entries.erase(std::next(activation), entries.end());
   }
   while (entries.back().record.continues()) {
     entries.push_back(std::move(context_.log.entries(entries.back().slot, 1).at(0)));

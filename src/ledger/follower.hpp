@@ -21,8 +21,7 @@ class Follower {
   void gossip();
   /// Compares positions with all siblings and a few others.
   void ask_around();
-  /// `newest` is the last version that the asker supports.
-  void serve(ReplicaId to, Slot after, Protocol newest);
+  void serve(ReplicaId to, Slot after);
 
  private:
   struct Fetch {

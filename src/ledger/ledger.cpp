@@ -29,16 +29,16 @@ constexpr Duration tick_interval = std::chrono::seconds(1);
 class Replica final : public Ledger {
  public:
   Replica(ReplicaId self, Membership membership, Duration grace, Runtime& runtime, Disk& disk,
-          Link<peer::LedgerMessage>& link, Events events, Provenance provenance, ProtocolRange supported)
+          Link<peer::LedgerMessage>& link, Events events, Provenance provenance, Protocols protocols)
       : events_(std::move(events)),
         context_{.self = self,
                  .boot = BootId{runtime.random() | 1},
                  .everyone = membership.replicas(),
                  .membership = std::move(membership),
-                 .supported = supported,
+                 .protocols = protocols,
                  .runtime = runtime,
                  .link = link,
-                 .log = Log(runtime, disk, supported, [this] { synced(); }),
+                 .log = Log(runtime, disk, protocols.spoken, [this] { synced(); }),
                  .counted = events_.counted},
         survey_(context_, grace, [this] { proposer_.wake(); }),
         follower_(context_),
@@ -67,10 +67,7 @@ class Replica final : public Ledger {
     if (message.hello().answers()) {
       proposer_.answered(from);
     }
-    gate_.hear(from, message);
-    if (stops_for_protocol()) {
-      return;
-    }
+    gate_.connected(from);
     switch (message.body_case()) {
       case peer::LedgerMessage::kFetch:
         answer_fetch(from, message);
@@ -92,10 +89,7 @@ class Replica final : public Ledger {
         proposer_.wake();
         break;
       default:
-        // In one slot, versions differ only if a program is too new for it.
-        if (message.position() != position() || message.protocol() == context_.protocol()) {
-          take_part(from, message);
-        }
+        take_part(from, message);
     }
     if (!forks_.differs(from)) {
       follower_.hear(from, message.position());
@@ -114,7 +108,8 @@ class Replica final : public Ledger {
     }
   }
   void override_wait() override { context_.override_given = true; }
-  void inherit_seat() override { context_.heir = true; }
+  void inherit_seat(BootId holder) override { context_.heir_of = holder; }
+  void withhold_offer(bool withholds) override { context_.withholds_offer = withholds; }
   void come_from_a_backup() override { context_.from_a_backup = true; }
   [[nodiscard]] bool is_from_a_backup() const override { return context_.from_a_backup; }
   void descend_from(Lineage lineage) override {
@@ -131,7 +126,7 @@ class Replica final : public Ledger {
   }
   void hear_of_protocol(ReplicaId replica, Protocol active) override {
     gate_.hear(replica, active);
-    stops_for_protocol();
+    stop_if_too_old();
   }
   Rivalry judge(ReplicaId replica, SeatClaim claim) override {
     return enrolled() ? incumbents_.judge(replica, claim) : Rivalry::none;
@@ -202,7 +197,8 @@ class Replica final : public Ledger {
   };
 
   bool is_intelligible(ReplicaId from, const peer::LedgerMessage& message) {
-    if (!context_.membership.has(from)) {
+    // The transport connects only those that speak one version.
+    if (!context_.membership.has(from) || message.protocol() != context_.protocols.spoken) {
       context_.count("ledger_message_refused");
       return false;
     }
@@ -217,12 +213,11 @@ class Replica final : public Ledger {
     return true;
   }
 
-  bool stops_for_protocol() {
+  void stop_if_too_old() {
     const std::optional<std::string> objection = gate_.objection();
     if (objection && !std::exchange(context_.ended, true) && events_.unsupported) {
       events_.unsupported(*objection);
     }
-    return objection.has_value();
   }
 
   void take_part(ReplicaId from, const peer::LedgerMessage& message) {
@@ -254,7 +249,7 @@ class Replica final : public Ledger {
       return;
     }
     if (corroborated() || (from.center == context_.self.center && !context_.forked && forks_.agrees_with_center())) {
-      follower_.serve(from, fetch.position(), fetch.newest_protocol());
+      follower_.serve(from, fetch.position());
     } else {
       context_.count("ledger_entries_withheld");
     }
@@ -383,7 +378,7 @@ class Replica final : public Ledger {
   }
 
   void report(const Entry& entry) {
-    stops_for_protocol();
+    stop_if_too_old();
     watch_seat();
     gate_.decided(entry.record);
     offers_.slot_filled();
@@ -424,8 +419,8 @@ class Replica final : public Ledger {
       events_.enrolled();
     }
     // Runs under the new charter cannot decide the amendment's slot again, so none may start before a disk has it.
-    if (context_.standing() == Standing::superseded && context_.log.synced_position() >= context_.log.amended_slot() &&
-        events_.superseded) {
+    const Slot needed = context_.is_past_its_protocol() ? position() : context_.log.amended_slot();
+    if (superseded() && context_.log.synced_position() >= needed && events_.superseded && !context_.ended) {
       std::exchange(events_.superseded, nullptr)();
     }
   }
@@ -486,9 +481,9 @@ class Replica final : public Ledger {
 
 std::unique_ptr<Ledger> Ledger::create(ReplicaId self, Membership membership, Duration cold_start_grace,
                                        Runtime& runtime, Disk& disk, Link<peer::LedgerMessage>& link, Events events,
-                                       Provenance provenance, ProtocolRange supported) {
+                                       Provenance provenance, Protocols protocols) {
   return std::make_unique<Replica>(self, std::move(membership), cold_start_grace, runtime, disk, link,
-                                   std::move(events), provenance, supported);
+                                   std::move(events), provenance, protocols);
 }
 
 }  // namespace tieline::ledger

@@ -18,6 +18,9 @@ namespace tieline::ledger {
 /// A place in the log, from 1. Position n means that slots 1 to n are known.
 using Slot = std::uint64_t;
 
+/// Drawn at random at every start, and never 0.
+enum class BootId : std::uint64_t {};
+
 struct Entry {
   Slot slot = 0;
   Digest chain;  ///< Of this record and the chain before it.
@@ -65,8 +68,9 @@ class Ledger {
     std::function<void(const Entry&)> decided;
     /// Optional. Something happened that operators count, such as a cold ballot.
     std::function<void(std::string_view what)> counted;
-    /// Optional. This disk holds a charter that replaces this run's membership, so the run is no longer enrolled. It
-    /// still hands out entries, until the caller starts another under the new charter. Called once.
+    /// Optional. This disk holds a charter that replaces this run's membership, or the activation of the protocol
+    /// version that it has offered. So the run is no longer enrolled. It still hands out entries, until the caller
+    /// starts another under the new charter, or the later program. Called once.
     Task superseded;
     /// Optional. `other_histories` has changed, and perhaps `forked`.
     Task histories_compared;
@@ -77,11 +81,10 @@ class Ledger {
   };
 
   /// Starts at once, and calls no event before it returns. Throws InputError for a disk in an unknown format, or of a
-  /// protocol version after those that are `supported`.
+  /// protocol version after the one that is spoken.
   static std::unique_ptr<Ledger> create(ReplicaId self, Membership membership, Duration cold_start_grace,
                                         Runtime& runtime, Disk& disk, Link<peer::LedgerMessage>& link, Events events,
-                                        Provenance provenance = Provenance::own,
-                                        ProtocolRange supported = supported_protocols());
+                                        Provenance provenance = Provenance::own, Protocols protocols = {});
 
   virtual ~Ledger() = default;
 
@@ -97,8 +100,11 @@ class Ledger {
   virtual void declare(peer::Absence absence) = 0;
   /// An operator accepts the loss of what only this center's absent replicas know. A cold start then goes on without.
   virtual void override_wait() = 0;
-  /// Before any message: the run before this one, in the same process, bequeaths its seat.
-  virtual void inherit_seat() = 0;
+  /// Before any message: the run before this one, in the same process, bequeaths its seat. An amendment leaves
+  /// the seat empty. An activation leaves it with that run's boot, the `holder`.
+  virtual void inherit_seat(BootId holder) = 0;
+  /// While the later program could not take over, this run keeps the version that it has offered from being activated.
+  virtual void withhold_offer(bool withholds) = 0;
   /// Before any message. Another center may be restoring a newer backup, so this disk counts in a cold start only once
   /// every center answers, or after an override.
   virtual void come_from_a_backup() = 0;
@@ -118,11 +124,11 @@ class Ledger {
   virtual void displace() = 0;
 
   [[nodiscard]] virtual bool enrolled() const = 0;
-  /// For a run that is superseded: it was the last to hold its replica's seat, and has cast no vote since.
+  /// For a run that is about to end: it was the last to hold its replica's seat, and has cast no vote since.
   [[nodiscard]] virtual bool bequeaths_seat() const = 0;
   [[nodiscard]] virtual Lineage lineage() const = 0;
   [[nodiscard]] virtual SeatClaim seat_claim() const = 0;
-  /// The version of all that this replica may send and store now. It is 0 until the log has named one.
+  /// The version that is active at `position`. It is 0 until the log has named one.
   [[nodiscard]] virtual Protocol protocol() const = 0;
   [[nodiscard]] virtual ProtocolStatus protocol_status() const = 0;
   /// Its start, or the end of its last pause of over a second or two.
@@ -137,7 +143,7 @@ class Ledger {
   [[nodiscard]] virtual bool forked() const = 0;
   /// A quorum has seated this run, or has a prefix of its history. Until then its disk may be a stray.
   [[nodiscard]] virtual bool corroborated() const = 0;
-  /// It has learnt of a charter that replaces this run's membership.
+  /// It has learnt of a charter or a protocol version that replaces this run's.
   [[nodiscard]] virtual bool superseded() const = 0;
   [[nodiscard]] virtual Kinship kinship(Slot position, std::string_view chain) const = 0;
   [[nodiscard]] virtual Slot position() const = 0;

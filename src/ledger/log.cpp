@@ -48,9 +48,9 @@ std::vector<peer::Record> records_of(peer::Record proposed) {
   return records;
 }
 
-Log::Log(Runtime& runtime, Disk& disk, ProtocolRange supported, Task synced)
+Log::Log(Runtime& runtime, Disk& disk, Protocol spoken, Task synced)
     : runtime_(runtime), disk_(disk), synced_(std::move(synced)) {
-  require_readable(disk_.get(activated_key), supported);
+  require_readable(disk_.get(activated_key), spoken);
   if (const auto format = disk_.get(format_key); format && *format != disk_format) {
     throw InputError(
         fmt::format("the ledger on this disk has format {}, and this program reads format {}", *format, disk_format));

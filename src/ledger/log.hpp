@@ -31,7 +31,7 @@ class Log {
   };
 
   /// Calls `synced` after every commit that succeeds.
-  Log(Runtime& runtime, Disk& disk, ProtocolRange supported, Task synced);
+  Log(Runtime& runtime, Disk& disk, Protocol spoken, Task synced);
 
   [[nodiscard]] Slot position() const { return position_; }
   [[nodiscard]] Slot open_slot() const { return position_ + 1; }

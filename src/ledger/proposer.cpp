@@ -255,7 +255,7 @@ std::optional<Proposer::Kind> Proposer::possible_kind() const {
   if (!context_.seated() && follower_.behind()) {
     return std::nullopt;  // An old list of seats would hide the running quorum.
   }
-  if (context_.log.protocol() > 0 && context_.log.protocol() < context_.supported.oldest && !gate_.joining()) {
+  if (context_.is_before_its_protocol() && !gate_.joining()) {
     return std::nullopt;
   }
   if (!context_.seated() && !survey_.is_asking_all()) {

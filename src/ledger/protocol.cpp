@@ -2,9 +2,8 @@
 
 namespace tieline::ledger {
 
-ProtocolRange supported_protocols() {
-  constexpr Protocol spoken = 10;
-  return {.oldest = spoken, .newest = spoken};
+Protocol own_protocol() {
+  return 10;
 }
 
 }  // namespace tieline::ledger

@@ -65,19 +65,17 @@ bool decode_row(std::string_view row, google::protobuf::MessageLite& message) {
   return row.starts_with(checksum(content)) && message.ParseFromArray(content.data(), static_cast<int>(content.size()));
 }
 
-std::string unsupported(Protocol active, ProtocolRange supported) {
-  const std::string_view remedy = supported_protocols().contains(active) ? "Remove `newest_protocol` from its settings"
-                                                                         : "Install a release that supports it";
+std::string unsupported(Protocol active, Protocol spoken) {
   return fmt::format(
-      "the federation uses protocol version {}, and this replica supports only {}. {}, and start it again with the "
-      "same data folder",
-      active, supported.text(), remedy);
+      "the federation uses protocol version {}, and this replica supports only protocol version {}. Install a release "
+      "that supports it, remove any `newest_protocol` from its settings, and start it again with the same data folder",
+      active, spoken);
 }
 
-void require_readable(const std::optional<std::string>& activated_row, ProtocolRange supported) {
+void require_readable(const std::optional<std::string>& activated_row, Protocol spoken) {
   if (rows::Activated activated;
-      activated_row && decode_row(*activated_row, activated) && activated.protocol() > supported.newest) {
-    throw UnsupportedProtocol(unsupported(activated.protocol(), supported));
+      activated_row && decode_row(*activated_row, activated) && activated.protocol() > spoken) {
+    throw UnsupportedProtocol(unsupported(activated.protocol(), spoken));
   }
 }
 

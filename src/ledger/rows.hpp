@@ -30,8 +30,8 @@ std::string encode_row(const google::protobuf::MessageLite& message);
 [[nodiscard]] bool decode_row(std::string_view row, google::protobuf::MessageLite& message);
 
 /// What to tell the operator of a program that lacks the active version.
-std::string unsupported(Protocol active, ProtocolRange supported);
+std::string unsupported(Protocol active, Protocol spoken);
 /// Throws if the row at `activated_key` says that the disk may hold what this program would misread.
-void require_readable(const std::optional<std::string>& activated_row, ProtocolRange supported);
+void require_readable(const std::optional<std::string>& activated_row, Protocol spoken);
 
 }  // namespace tieline::ledger

@@ -40,7 +40,7 @@ void Survey::set_polling(bool polling) {
             .position = peer.position,
             .first_heard_at = peer.first_heard_at,
             .heard_at = peer.heard_at,
-            .protocols = peer.protocols,
+            .offered = peer.offered,
             .asked_all_at = peer.asked_all_at};
   }
   if (polling) {
@@ -155,7 +155,7 @@ void Survey::hear(ReplicaId from, const peer::LedgerMessage& message) {
   }
   peer.position = std::max(peer.position, message.position());
   peer.heard_at = context_.runtime.now();
-  peer.protocols = {message.protocol(), message.newest_protocol()};
+  peer.offered = message.newest_protocol();
   if (message.hello().asks() && message.hello().asks_all()) {
     peer.asked_all_at = peer.heard_at;
   }
@@ -165,7 +165,7 @@ void Survey::hear(ReplicaId from, const peer::LedgerMessage& message) {
     peer.restored = message.hello().restored();
     peer.never_seated = message.hello().never_seated();
     peer.answered_position = message.position();
-    peer.inherits_seat = message.hello().inherits_seat() && message.position() >= context_.log.amended_slot();
+    peer.inherits_seat = message.hello().inherits_seat();
     peer.says_wait = !message.hello().asks() && message.hello().asks_all();
     peer.asked = false;
     peer.unanswered = {};
@@ -189,8 +189,8 @@ void Survey::hear(ReplicaId from, const peer::LedgerMessage& message) {
 bool Survey::finds_running_quorum() const {
   return is_quorum(context_.membership, [this](ReplicaId replica) {
     const Peer& peer = peers_.at(replica);
-    const BootId holder = context_.log.seat(replica).boot;
-    return present(peer) && (peer.boot == holder || (holder == BootId{} && peer.inherits_seat));
+    const Log::Seat seat = context_.log.seat(replica);
+    return present(peer) && (peer.boot == seat.boot || (peer.inherits_seat && peer.answered_position >= seat.since));
   });
 }
 
@@ -234,7 +234,7 @@ bool Survey::finds_cold_quorum() const {
 
 bool Survey::is_silent(ReplicaId replica) const {
   const Duration unanswered = peers_.at(replica).unanswered;
-  // After an amendment, a process that has run through it has no power cut to allow for.
+  // After an amendment or an activation, a process that has run through it has no power cut to allow for.
   const Duration grace = context_.inherits_seat() ? std::min(grace_, context_.crowd() * presumed_gone) : grace_;
   return unanswered > Duration::zero() && unanswered >= grace;
 }
@@ -272,10 +272,9 @@ peer::Joined Survey::newcomers() const {
   peer::Joined joined;
   for (const auto& [replica, peer] : peers_) {
     const bool is_own = replica == context_.self;
-    const ProtocolRange protocols = is_own ? context_.supported : peer.protocols;
-    if (awaits_seat(replica) && protocols.contains(context_.protocol())) {
+    if (awaits_seat(replica)) {
       peer::Boot& boot = *joined.add_boots() = encode_boot(replica, is_own ? context_.boot : peer.boot);
-      boot.set_newest_protocol(protocols.newest);
+      boot.set_newest_protocol(is_own ? context_.protocols.offered : peer.offered);
     }
   }
   return joined;

@@ -38,7 +38,7 @@ class Survey {
   /// The one that sent the replica's last message.
   [[nodiscard]] BootId last_boot(ReplicaId replica) const { return peers_.at(replica).boot; }
   [[nodiscard]] bool awaits_seat(ReplicaId replica) const;
-  /// The boots that wait for a seat and support this run's protocol version, in order of replica.
+  /// The boots that wait for a seat, in order of replica.
   [[nodiscard]] peer::Joined newcomers() const;
 
  private:
@@ -47,7 +47,7 @@ class Survey {
     Slot position = 0;
     Instant first_heard_at;  ///< This boot.
     Instant heard_at;
-    ProtocolRange protocols;
+    Protocol offered = 0;
     Instant asked_all_at = Instant::min();
     std::optional<Instant> answered_at;  ///< By this boot, in this poll.
     bool overridden = false;

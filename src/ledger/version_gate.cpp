@@ -1,8 +1,8 @@
 #include "ledger/version_gate.hpp"
 
 #include <algorithm>
-#include <map>
 #include <ranges>
+#include <set>
 
 #include "ledger/rows.hpp"
 
@@ -14,7 +14,7 @@ constexpr Duration time_to_answer = std::chrono::seconds(1);
 }  // namespace
 
 ProtocolStatus VersionGate::status_by_seats() const {
-  ProtocolStatus status{.supported = context_.supported};
+  ProtocolStatus status{.own = context_.protocols};
   const Protocol active = context_.log.protocol();
   if (active == 0) {
     return status;
@@ -39,21 +39,53 @@ ProtocolStatus VersionGate::status_by_seats() const {
 // A frozen replica keeps its connections.
 ProtocolStatus VersionGate::status() const {
   ProtocolStatus status = status_by_seats();
-  if (status.next && called_at_ && context_.runtime.now() - *called_at_ > context_.crowd() * time_to_answer) {
-    std::set<ReplicaId> all(status.held_back_by.begin(), status.held_back_by.end());
-    std::ranges::copy(unanswered(), std::inserter(all, all.end()));
-    status.held_back_by.assign(all.begin(), all.end());
+  if (!status.next) {
+    return status;
   }
+  std::set<ReplicaId> all(status.held_back_by.begin(), status.held_back_by.end());
+  std::ranges::copy(withholding(), std::inserter(all, all.end()));
+  if (called_at_ && context_.runtime.now() - *called_at_ > context_.crowd() * time_to_answer) {
+    std::ranges::copy(unanswered(), std::inserter(all, all.end()));
+  }
+  status.held_back_by.assign(all.begin(), all.end());
   return status;
 }
 
+void VersionGate::hear_roll_call(ReplicaId from, const peer::LedgerMessage& message) {
+  roll_call_.hear(from, message);
+  if (message.has_present() && BootId{message.boot()} == context_.log.seat(from).boot) {
+    if (message.newest_protocol() < context_.log.seat(from).newest_protocol) {
+      withholding_[from] = BootId{message.boot()};
+    } else {
+      withholding_.erase(from);
+    }
+  }
+}
+
+std::vector<ReplicaId> VersionGate::withholding() const {
+  std::vector<ReplicaId> replicas;
+  for (const auto& [replica, boot] : withholding_) {
+    if (context_.log.seat(replica).boot == boot) {
+      replicas.push_back(replica);
+    }
+  }
+  if (context_.withholds_offer) {
+    replicas.push_back(context_.self);
+  }
+  return replicas;
+}
+
 // In a crowd, each center looks after its own.
-std::vector<ReplicaId> VersionGate::unanswered() const {
+std::vector<ReplicaId> VersionGate::looked_after() const {
   std::vector<ReplicaId> replicas = context_.others();
-  std::erase_if(replicas, [this](ReplicaId replica) {
-    return !called_at_ || survey_.is_heard_since(replica, *called_at_) ||
-           (context_.crowd() > 1 && replica.center != context_.self.center);
-  });
+  std::erase_if(replicas,
+                [this](ReplicaId each) { return context_.crowd() > 1 && each.center != context_.self.center; });
+  return replicas;
+}
+
+std::vector<ReplicaId> VersionGate::unanswered() const {
+  std::vector<ReplicaId> replicas = looked_after();
+  std::erase_if(replicas, [this](ReplicaId each) { return !called_at_ || survey_.is_heard_since(each, *called_at_); });
   return replicas;
 }
 
@@ -66,41 +98,26 @@ void VersionGate::decided(const peer::Record& record) {
     }
     peer::LedgerMessage call;
     call.set_roll_call(context_.runtime.random());
-    context_.send(unanswered(), std::move(call));
+    context_.send(looked_after(), std::move(call));
   }
 }
 
 std::optional<peer::Record> VersionGate::joining() const {
   peer::Record record;
   *record.mutable_joined() = survey_.newcomers();
-  const bool is_supported = context_.log.protocol() >= context_.supported.oldest;
-  // The first record cannot wait for every founder, and a model that needs a later version gives no solution before it.
-  const auto is_new = [this](const peer::Boot& boot) { return context_.log.seat(replica_of(boot)).since == 0; };
-  const bool is_founding = !context_.log.latest_published() && context_.log.amendment().revision() == 0 &&
-                           std::ranges::any_of(record.joined().boots(), is_new);
-  if (is_supported && !is_founding) {
+  if (!context_.is_before_its_protocol()) {
     return record;
   }
-  std::map<ReplicaId, Protocol> newest;
-  for (const ReplicaId replica : context_.everyone) {
-    newest[replica] = context_.log.seat(replica).newest_protocol;
-  }
-  for (const peer::Boot& boot : record.joined().boots()) {
-    newest[replica_of(boot)] = boot.newest_protocol();
-  }
-  const Protocol common = std::ranges::min(newest | std::views::values);
-  if (is_supported && common <= context_.log.protocol()) {
-    return record;
-  }
-  if (common < context_.supported.oldest && context_.log.protocol() > 0) {
+  // One that is not heard may still run the earlier program, or be on its way back to it.
+  if (context_.log.protocol() > 0 && record.joined().boots_size() < std::ssize(context_.everyone)) {
     return std::nullopt;
   }
-  record.set_activates(std::max(common, context_.supported.oldest));
+  record.set_activates(context_.protocols.spoken);
   return record;
 }
 
 std::optional<Protocol> VersionGate::activated_by(const peer::Record& record) const {
-  if (!record.has_published() || context_.supported.newest <= context_.log.protocol()) {
+  if (!record.has_published() || context_.protocols.offered <= context_.log.protocol()) {
     return std::nullopt;
   }
   const ProtocolStatus upgrade = status_by_seats();
@@ -114,36 +131,29 @@ void VersionGate::expect(const peer::Record& record, Instant until) {
 }
 
 void VersionGate::activate_with(peer::Record& record) const {
-  if (const std::optional<Protocol> next = activated_by(record); next && roll_call_.finds_all()) {
+  if (const std::optional<Protocol> next = activated_by(record);
+      next && roll_call_.finds_all() && withholding().empty()) {
     record.set_activates(*next);
   }
 }
 
-// One whose version is older than this log's is merely behind.
 void VersionGate::hear(ReplicaId replica, Protocol protocol) {
-  if (context_.supported.contains(protocol) || protocol < context_.log.protocol()) {
-    unintelligible_.erase(replica);
+  if (protocol > context_.protocols.offered) {
+    later_[replica] = protocol;
   } else {
-    unintelligible_.insert(replica);
-    theirs_ = protocol;
+    later_.erase(replica);
   }
 }
 
-// A shorter log may lack an activation. A later version counts only once the chain has vouched for its record.
-void VersionGate::hear(ReplicaId replica, const peer::LedgerMessage& message) {
-  const bool is_telling = message.position() >= context_.log.position();
-  hear(replica, is_telling ? std::min(message.protocol(), context_.protocol()) : context_.protocol());
-}
-
+// One peer's word is not enough, since its disk may be a stray.
 std::optional<std::string> VersionGate::objection() const {
-  if (context_.log.protocol() > context_.supported.newest) {
-    return unsupported(context_.log.protocol(), context_.supported);
+  if (context_.log.protocol() > context_.protocols.offered) {
+    return unsupported(context_.log.protocol(), context_.protocols.spoken);
   }
-  if (unintelligible_.empty() || theirs_ < context_.log.protocol() ||
-      is_quorum(context_.membership, [this](ReplicaId replica) { return !unintelligible_.contains(replica); })) {
+  if (later_.empty() || is_quorum(context_.membership, [this](ReplicaId each) { return !later_.contains(each); })) {
     return std::nullopt;
   }
-  return unsupported(theirs_, context_.supported);
+  return unsupported(later_.begin()->second, context_.protocols.spoken);
 }
 
 }  // namespace tieline::ledger

@@ -6,7 +6,7 @@
 namespace tieline::node {
 
 void LedgerGreeter::introduce(wire::Greeting& own) const {
-  own.set_active_protocol(ledger_().protocol());
+  own.set_active_protocol(ledger_().forked() ? 0 : ledger_().protocol());  // Nobody should follow a stray.
   own.set_enrolled(ledger_().enrolled());
   const ledger::SeatClaim claim = ledger_().seat_claim();
   own.set_boot(claim.boot);
@@ -52,6 +52,7 @@ void LedgerGreeter::found_incompatible(ReplicaId peer, const wire::Greeting& gre
   if (greeting.enrolled()) {
     ledger_().hear_of_protocol(peer, greeting.active_protocol());
   }
+  incompatible_(greeting);
 }
 
 }  // namespace tieline::node

@@ -15,9 +15,16 @@ namespace tieline::node {
 /// Tells peers what the ledger knows of this process, and the ledger what they say.
 class LedgerGreeter final : public Greeter {
  public:
+  /// For the greeting of a peer that speaks another protocol version.
+  using Incompatible = std::function<void(const wire::Greeting&)>;
+
   /// The ledger is made after the transport, but before any greeting. `seated_before` is from the SeatFile.
-  LedgerGreeter(const NodeConfig& config, ledger::Slot seated_before, std::function<ledger::Ledger&()> ledger)
-      : config_(config), seated_before_(seated_before), ledger_(std::move(ledger)) {}
+  LedgerGreeter(const NodeConfig& config, ledger::Slot seated_before, std::function<ledger::Ledger&()> ledger,
+                Incompatible incompatible)
+      : config_(config),
+        seated_before_(seated_before),
+        ledger_(std::move(ledger)),
+        incompatible_(std::move(incompatible)) {}
 
   void introduce(wire::Greeting& own) const override;
   [[nodiscard]] bool has_taken_part(CenterId center) const override;
@@ -30,6 +37,7 @@ class LedgerGreeter final : public Greeter {
   const NodeConfig& config_;
   ledger::Slot seated_before_;
   std::function<ledger::Ledger&()> ledger_;
+  Incompatible incompatible_;
   std::optional<std::vector<std::string>> endorsements_;  ///< An amendment starts a new run, so they are read once.
 };
 

@@ -108,7 +108,7 @@ void Metrics::record(const DiskOutlook& disk) {
 
 void Metrics::record(const ledger::ProtocolStatus& protocol, CenterId own) {
   protocol_active_.Set(protocol.active.value_or(0));
-  protocol_newest_.Set(protocol.supported.newest);
+  protocol_newest_.Set(protocol.own.offered);
   holding_back_.Set(static_cast<double>(protocol.held_back_by.size()));
   holding_back_here_.Set(static_cast<double>(std::ranges::count(protocol.held_back_by, own, &ReplicaId::center)));
 }

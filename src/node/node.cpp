@@ -7,7 +7,6 @@
 #include "node/folder_owner.hpp"
 #include "node/host.hpp"
 #include "node/identity/certificates.hpp"
-#include "node/ledger_greeter.hpp"
 #include "node/maintenance/backup.hpp"
 #include "node/runtime/block_cache.hpp"
 #include "node/settings/layout.hpp"
@@ -62,7 +61,8 @@ Node::Node(NodeConfig config, store::RowsFailed rows_failed)
       certificates_(config_),
       runtime_(config_.threads, core_use, reserved_workers, config_.further_threads),
       archive_(config_.archive_link, owner_of(config_)),
-      disk_(store::open_disk(config_.data_dir, runtime_.poster(), &archive_, store::daily, std::move(rows_failed))),
+      disk_(store::open_disk(config_.data_dir, runtime_.poster(), &archive_, store::daily, std::move(rows_failed),
+                             &hold_)),
       provenance_(take_ownership(config_, *disk_)),
       transport_(Transport::start(config_, metrics_, delivery())),
       replica_({.self = config_.self,
@@ -78,6 +78,7 @@ Node::Node(NodeConfig config, store::RowsFailed rows_failed)
                 .study_limits = {.per_minute = config_.studies_per_minute,
                                  .threads = static_cast<int>((config_.threads + 1) / 2)}},
                {runtime_, *disk_, transport_->peers(), transport_->siblings()}) {
+  allow_writes_once_active();
   const auto record_certificate = [this](ReplicaId changed) {
     if (changed == config_.self) {
       metrics_.certificate_expiry_s.Set(std::chrono::system_clock::to_time_t(*expiry(certificates_.own())));
@@ -96,6 +97,12 @@ Node::Node(NodeConfig config, store::RowsFailed rows_failed)
     trust_if_pending(approval.amendment());
   }
   watch_long_snapshots({}, 0);
+}
+
+void Node::allow_writes_once_active() {
+  if (!awaits_own_protocol()) {
+    hold_.lift();
+  }
 }
 
 void Node::trust_if_pending(const peer::Amendment& approved) {
@@ -172,8 +179,9 @@ Transport::Delivery Node::delivery() {
               [this, receive](ReplicaId from, wire::CenterEnvelope envelope) {
                 envelope.has_access() ? access_.receive(from, envelope.access()) : receive(from, std::move(envelope));
               },
-          .greeter = std::make_shared<LedgerGreeter>(config_, seat_file_.slot(),
-                                                     [this]() -> ledger::Ledger& { return replica_.ledger(); })};
+          .greeter = std::make_shared<LedgerGreeter>(
+              config_, seat_file_.slot(), [this]() -> ledger::Ledger& { return replica_.ledger(); },
+              [this](const wire::Greeting& greeting) { incompatible_(greeting); })};
 }
 
 bool Node::send_to_sibling(ReplicaId sibling, const center::AccessMessage& message) {
@@ -248,6 +256,7 @@ Replica::Observer Node::reporter() {
           },
       .decided =
           [this](const ledger::Entry& entry) {
+            allow_writes_once_active();
             metrics_.record_position(replica_.ledger());
             if (replica_.ledger().enrolled()) {
               metrics_.count_outcome(entry.record);

@@ -7,6 +7,7 @@
 #include "node/charter_file.hpp"
 #include "node/disk_forecast.hpp"
 #include "node/identity/access.hpp"
+#include "node/ledger_greeter.hpp"
 #include "node/metrics.hpp"
 #include "node/replica.hpp"
 #include "node/runtime/heap.hpp"
@@ -40,11 +41,17 @@ class Node {
   [[nodiscard]] std::optional<DiskOutlook> disk_outlook() const;
   /// Takes the members' authorities in an amendment of this run's charter, which this center's operator has approved.
   void trust_if_pending(const peer::Amendment& approved);
+  /// Tells of each greeting from a peer that speaks another protocol version.
+  void on_incompatible(LedgerGreeter::Incompatible listener) { incompatible_ = std::move(listener); }
+  /// Until the ledger has activated this program's protocol version, nothing but the ledger is written to the data
+  /// folder. So the release before can still run on it.
+  [[nodiscard]] bool awaits_own_protocol() const { return replica_.ledger().protocol() < config_.protocols.spoken; }
 
  private:
   [[nodiscard]] Transport::Delivery delivery();
   [[nodiscard]] Replica::Observer reporter();
   bool send_to_sibling(ReplicaId sibling, const center::AccessMessage& message);
+  void allow_writes_once_active();
   void review_heap();
   void watch_lifetimes();
   /// A start can be over before a running sibling has connected. So one that has not stopped is given `patience`.
@@ -60,8 +67,10 @@ class Node {
   DiskForecast forecast_;
   HeapWatch heap_;
   store::ArchiveReader archive_;
+  store::WriteHold hold_{"ledger/"};
   std::unique_ptr<Disk> disk_;
   ledger::Provenance provenance_;
+  LedgerGreeter::Incompatible incompatible_ = [](const wire::Greeting&) {};
   std::unique_ptr<Transport> transport_;
   std::set<Digest> trusted_charters_;
   Replica replica_;

@@ -36,7 +36,7 @@ class Replica {
     ledger::Provenance provenance = ledger::Provenance::own;
     std::uint64_t host = 0;  ///< These two are as for ReplicatedStore::create.
     std::optional<std::uint64_t> former_host;
-    ledger::ProtocolRange protocols = ledger::supported_protocols();
+    ledger::Protocols protocols;
     study::Limits study_limits;
   };
 

@@ -1,12 +1,10 @@
-// Linked with the product's own objects, this makes a later release. Once its protocol is active, it sends each round's
-// message in a new field, of which today's program can make nothing. TIELINE_DROPS_PROTOCOL makes it the release after,
-// which no longer supports today's.
+// Linked with the product's own objects, this makes the next release. It speaks a later protocol version, and sends
+// each round's message in a new field, of which today's program can make nothing.
 
 #include <google/protobuf/unknown_field_set.h>
 #include <spdlog/spdlog.h>
 
 #include <atomic>
-#include <cstdlib>
 #include <string>
 
 #include "ledger/protocol.hpp"
@@ -15,26 +13,21 @@
 namespace tieline::node {
 
 // NOLINTBEGIN(misc-use-internal-linkage): the linker calls them.
-ledger::ProtocolRange real_supported() asm("__real_" SUPPORTED_SYMBOL);
-ledger::ProtocolRange next_supported() asm("__wrap_" SUPPORTED_SYMBOL);
+ledger::Protocol real_protocol() asm("__real_" PROTOCOL_SYMBOL);
+ledger::Protocol next_protocol() asm("__wrap_" PROTOCOL_SYMBOL);
 std::string real_serialise(const wire::PeerEnvelope& envelope, bool remote) asm("__real_" SERIALISE_SYMBOL);
 std::string next_serialise(const wire::PeerEnvelope& envelope, bool remote) asm("__wrap_" SERIALISE_SYMBOL);
 bool real_parse(const std::string& bytes, wire::PeerEnvelope& envelope) asm("__real_" PARSE_SYMBOL);
 bool next_parse(const std::string& bytes, wire::PeerEnvelope& envelope) asm("__wrap_" PARSE_SYMBOL);
 // NOLINTEND(misc-use-internal-linkage)
 
-ledger::ProtocolRange next_supported() {
-  const ledger::Protocol today = real_supported().newest;
-  return {std::getenv("TIELINE_DROPS_PROTOCOL") != nullptr ? today + 1 : today, today + 1};
+ledger::Protocol next_protocol() {
+  return real_protocol() + 1;
 }
 
 std::string next_serialise(const wire::PeerEnvelope& envelope, bool remote) {
   constexpr int new_field = 1000;
-  static std::atomic<bool> is_active = false;
-  if (envelope.ledger().position() > 0 && envelope.ledger().protocol() > real_supported().newest) {
-    is_active = true;
-  }
-  if (!is_active || !envelope.has_round()) {
+  if (!envelope.has_round()) {
     return real_serialise(envelope, remote);
   }
   wire::PeerEnvelope changed;

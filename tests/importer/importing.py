@@ -98,6 +98,9 @@ class Watcher:
                 return line
         raise AssertionError(f"the importer ended after: {self.said}")
 
+    def command_line(self):
+        return Path(f"/proc/{self._process.pid}/cmdline").read_text()
+
     def restart(self):
         """With the same command, after a kill."""
         self.kill()

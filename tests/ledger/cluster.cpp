@@ -10,6 +10,12 @@
 #include "ledger/context.hpp"
 
 namespace tieline::ledger {
+namespace {
+
+/// As in `cli::HandOver`.
+constexpr Duration patience = std::chrono::seconds(10);
+
+}  // namespace
 
 peer::Record published(std::uint64_t snapshot, std::string pin) {
   peer::Record record;
@@ -97,32 +103,103 @@ void Cluster::seat_replacement(ReplicaId id, std::uint64_t boot, ReplicaId joine
   world_.run_for(std::chrono::seconds(3));
 }
 
+void Cluster::succeed(ReplicaId id, Succession succession) {
+  successions_[id] = succession;
+  Lineage lineage = ledger(id).lineage();
+  machine(id).restart();
+  if (lives_.at(id).objection.empty()) {
+    ledger(id).descend_from(std::move(lineage));
+  }
+}
+
+void Cluster::hand_over(ReplicaId id) {
+  const auto [spoken, offered] = lives_.at(id).protocols;
+  if (release(id) == Release{spoken} && offered == spoken && ledger(id).protocol() < spoken) {
+    world_.count("handed over");
+    succeed(id, {{spoken - 1, spoken}});
+  }
+}
+
+void Cluster::hand_back(ReplicaId id) {
+  const BootId boot{ledger(id).seat_claim().boot};
+  const Protocol offered = lives_.at(id).protocols.offered;
+  succeed(id, {{offered}, ledger(id).bequeaths_seat() ? std::optional(boot) : std::nullopt, true});
+}
+
+void Cluster::watch_protocol(ReplicaId id, Slot position) {
+  world_.after(patience, [this, id, position, life = machine(id).life()] {
+    if (machine(id).life() != life || !machine(id).up() || ledger(id).protocol() >= spoken(id)) {
+      return;
+    }
+    watch_protocol(id, ledger(id).position());
+    if (!machine(id).paused() && ledger(id).protocol() > 0 && ledger(id).position() == position) {
+      hand_over(id);
+    }
+  });
+}
+
+/// A message between two versions stands for the greetings with which they refuse each other.
+void Cluster::greet(ReplicaId from, ReplicaId to) {
+  const auto runs = [this](ReplicaId id) {
+    return machine(id).up() && !machine(id).paused() && !lives_.at(id).ledger.expired();
+  };
+  if (!runs(from) || !runs(to) || spoken(from) == spoken(to)) {
+    return;
+  }
+  const Life& life = lives_.at(to);
+  const Protocol active = ledger(from).protocol();
+  const auto is_alike = [&](ReplicaId each) { return runs(each) && spoken(each) == spoken(to); };
+  const bool is_stranded = ledger(to).enrolled() ? !is_quorum(files_.at(to), is_alike)
+                                                 : world_.elapsed() - life.began_at > std::chrono::seconds(3);
+  if (ledger(from).enrolled()) {
+    ledger(to).hear_of_protocol(from, active);
+  }
+  if (life.protocols.offered > spoken(to)) {
+    if (active == life.protocols.offered && (ledger(from).enrolled() || is_stranded)) {
+      world_.count("handed back on a hint");
+      hand_back(to);
+    }
+  } else if (std::max(spoken(from), active) < spoken(to) &&
+             (!life.is_handed_back || world_.elapsed() - life.began_at > patience)) {
+    hand_over(to);
+  }
+}
+
 void Cluster::superseded(ReplicaId id) {
-  const Membership& next = drafts_.at(ledger(id).amendment().value().charter());
   if (ledger(id).enrolled()) {
     fail("a superseded replica is enrolled");
   }
+  const auto after_parting = [this, id](const Task& task) {
+    world_.after(world_.random().between({}, std::chrono::milliseconds(100)),
+                 [this, id, task, life = machine(id).life()] {
+                   if (machine(id).life() == life) {
+                     task();
+                   }
+                 });
+  };
+  if (ledger(id).protocol() > spoken(id)) {
+    world_.count("handed back");
+    after_parting([this, id] { hand_back(id); });
+    return;
+  }
+  const Membership& next = drafts_.at(ledger(id).amendment().value().charter());
   if (std::ranges::count(next.replicas(), id) == 0) {
     world_.count("replica left");
     return;
   }
   world_.count(next.revision == files_.at(id).revision ? "rival charter replaced" : "charter replaced");
-  world_.after(world_.random().between({}, std::chrono::milliseconds(100)),
-               [this, id, &next, life = machine(id).life()] {
-                 if (machine(id).life() == life) {
-                   files_.at(id) = next;
-                   if (ledger(id).bequeaths_seat()) {
-                     heirs_.insert(id);
-                   }
-                   Lineage lineage = ledger(id).lineage();
-                   machine(id).restart();
-                   ledger(id).descend_from(std::move(lineage));
-                 }
-               });
+  after_parting([this, id, &next] {
+    if (ledger(id).protocol() > spoken(id)) {
+      hand_back(id);
+      return;
+    }
+    files_.at(id) = next;
+    succeed(id, {lives_.at(id).protocols, ledger(id).bequeaths_seat() ? std::optional(BootId{}) : std::nullopt});
+  });
 }
 
 void Cluster::stop(ReplicaId id, const std::string& objection) {
-  world_.count(program(id).newest < protocol_ ? "program too old" : "program too new");
+  world_.count("program too old");
   lives_.at(id).objection = objection;
   world_.after({}, [this, id, life = machine(id).life()] {
     if (machine(id).life() == life) {
@@ -131,19 +208,19 @@ void Cluster::stop(ReplicaId id, const std::string& objection) {
   });
 }
 
-/// Every seat's program supports a version that replaces another, and so does every one that is seated later.
+/// Every seat offers a version that replaces another, and every boot that is seated speaks the one that it will vote
+/// in.
 bool Cluster::count_protocols(const peer::Record& record) {
   const Protocol before = std::exchange(protocol_, std::max(protocol_, record.activates()));
   bool lawful = record.activates() == 0 || record.activates() > before;
   for (const peer::Boot& boot : record.joined().boots()) {
-    const ProtocolRange seated = programs_by_boot_.try_emplace(boot.id(), todays_program).first->second;
-    seated_programs_[replica_of(boot)] = seated;
-    lawful &= seated.contains(protocol_);
+    const Protocols seated = protocols_by_boot_.try_emplace(boot.id(), Protocols{first_protocol}).first->second;
+    offers_[replica_of(boot)] = seated.offered;
+    lawful &= seated.spoken == protocol_;
   }
   if (before > 0 && protocol_ > before) {
-    world_.count("protocol activated");
-    lawful &= std::ranges::all_of(membership().replicas(),
-                                  [this](ReplicaId id) { return seated_programs_[id].contains(protocol_); });
+    world_.count(record.has_published() ? "protocol activated" : "protocol activated at a start");
+    lawful &= std::ranges::all_of(membership().replicas(), [this](ReplicaId id) { return offers_[id] >= protocol_; });
   }
   return lawful;
 }
@@ -174,26 +251,43 @@ std::shared_ptr<Ledger> Cluster::boot(ReplicaId id) {
   if (stuck_indices_.contains(id.index) && adopted_.front().find(id.center) != nullptr) {
     charter.centers = adopted_.front().centers;
   }
+  auto left = successions_.extract(id);
+  const Succession succession = left ? left.mapped() : Succession{{release(id).speaks}};
   std::shared_ptr<Ledger> ledger;
   try {
     ledger = Ledger::create(id, charter, grace, machine(id), machine(id).disk(), network_.link(id), std::move(events),
-                            Provenance::own, program(id));
+                            Provenance::own, succession.protocols);
   } catch (const UnsupportedProtocol& error) {
     lives_[id] = {};
     world_.count("disk refused for its protocol");
     stop(id, error.what());
     return nullptr;
   }
-  programs_by_boot_[ledger->seat_claim().boot] = program(id);
-  if (heirs_.erase(id) > 0) {
+  protocols_by_boot_[ledger->seat_claim().boot] = succession.protocols;
+  if (succession.seat) {
     world_.count("seat inherited");
-    ledger->inherit_seat();
+    ledger->inherit_seat(*succession.seat);
   }
-  network_.listen(id, [raw = ledger.get()](ReplicaId from, const auto& message) { raw->receive(from, message); });
+  network_.listen(id, [this, id, raw = ledger.get()](ReplicaId from, const peer::LedgerMessage& message) {
+    if (message.protocol() == spoken(id)) {
+      raw->receive(from, message);
+    } else {
+      world_.after({}, [=, this] {
+        greet(from, id);
+        greet(id, from);
+      });
+    }
+  });
   lives_[id] = {.ledger = ledger,
                 .position = ledger->position(),
                 .decided_before_start = history_.size(),
-                .charter = charter.charter};
+                .charter = charter.charter,
+                .protocols = succession.protocols,
+                .began_at = world_.elapsed(),
+                .is_handed_back = succession.is_handed_back};
+  if (release(id).has_previous) {
+    watch_protocol(id, ledger->position());
+  }
   return ledger;
 }
 

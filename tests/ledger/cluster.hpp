@@ -22,9 +22,16 @@ inline ReplicaId replica(std::uint32_t center, std::uint32_t index) {
   return {CenterId{center}, index};
 }
 
-inline constexpr ProtocolRange todays_program{first_protocol, first_protocol};
-inline constexpr ProtocolRange next_program{first_protocol, first_protocol + 1};
-inline constexpr ProtocolRange program_after_next{first_protocol + 1, first_protocol + 2};
+/// What is installed on a machine: a program, and perhaps that of the release before.
+struct Release {
+  Protocol speaks = 0;
+  bool has_previous = true;
+
+  bool operator==(const Release&) const = default;
+};
+
+inline constexpr Release todays_release{first_protocol, false};
+inline constexpr Release next_release{first_protocol + 1};
 
 /// Ledgers in a simulated world, under an observer that holds every reported entry against one history.
 class Cluster {
@@ -57,8 +64,10 @@ class Cluster {
   /// The charter that a replica starts from. Like a real one, it saves the ledger's there and restarts.
   Membership& charter_file(ReplicaId id) { return files_.at(id); }
 
-  /// What a replica supports from its next start.
-  ProtocolRange& program(ReplicaId id) { return programs_.try_emplace(id, todays_program).first->second; }
+  /// What a replica runs from its next start. As in a real one, the two programs hand over and back.
+  Release& release(ReplicaId id) { return releases_.try_emplace(id, todays_release).first->second; }
+  /// The version of the program that it runs now.
+  [[nodiscard]] Protocol spoken(ReplicaId id) const { return lives_.at(id).protocols.spoken; }
   /// Why its last run stopped for its protocol versions, if it did. The machine is then down.
   [[nodiscard]] std::string objection(ReplicaId id) const { return lives_.at(id).objection; }
   /// The version that is active at the end of the history.
@@ -97,9 +106,24 @@ class Cluster {
     Digest charter;
     bool enrolled = false;
     std::string objection;
+    Protocols protocols;
+    Duration began_at{};
+    bool is_handed_back = false;
+  };
+
+  /// What a run leaves to the next in its process.
+  struct Succession {
+    Protocols protocols;
+    std::optional<BootId> seat;
+    bool is_handed_back = false;
   };
 
   std::shared_ptr<Ledger> boot(ReplicaId id);
+  void succeed(ReplicaId id, Succession succession);
+  void hand_over(ReplicaId id);
+  void hand_back(ReplicaId id);
+  void watch_protocol(ReplicaId id, Slot position);
+  void greet(ReplicaId from, ReplicaId to);
   void install(ReplicaId id, const Membership& charter);
   void superseded(ReplicaId id);
   void stop(ReplicaId id, const std::string& objection);
@@ -119,11 +143,11 @@ class Cluster {
   std::set<std::uint32_t> stuck_indices_;
   std::vector<ReplicaId> everyone_;
   std::map<ReplicaId, Life> lives_;
-  std::map<ReplicaId, ProtocolRange> programs_;
-  std::map<std::uint64_t, ProtocolRange> programs_by_boot_;
-  std::map<ReplicaId, ProtocolRange> seated_programs_;
+  std::map<ReplicaId, Release> releases_;
+  std::map<std::uint64_t, Protocols> protocols_by_boot_;
+  std::map<ReplicaId, Protocol> offers_;  ///< By seat.
   Protocol protocol_ = 0;
-  std::set<ReplicaId> heirs_;
+  std::map<ReplicaId, Succession> successions_;
   std::set<ReplicaId> amnesiacs_;
   std::vector<Entry> history_;
   std::map<std::uint64_t, Slot> outcomes_;

@@ -310,6 +310,7 @@ TEST(Faults, StrangersOtherFormatsAndOtherHistoriesAreRefused) {
   const Entry last = cluster.history().back();
   Message sound;
   sound.set_format(1);
+  sound.set_protocol(first_protocol);
   sound.set_position(last.slot + 1);
   sound.mutable_entries()->set_first_slot(last.slot + 1);
   *sound.mutable_entries()->add_records() = published(1);

@@ -105,7 +105,7 @@ class Storm {
     }
     if (programs_ == Programs::mixed) {
       actions_.insert(actions_.end(), 6, &Storm::upgrade);
-      actions_.insert(actions_.end(), 1, &Storm::roll_back);
+      actions_.insert(actions_.end(), {&Storm::roll_back, &Storm::upgrade_all});
     }
   }
 
@@ -177,27 +177,34 @@ class Storm {
     }
   }
 
-  /// Each release supports two versions. An operator may install one before the older of them is active.
+  /// An operator may install a release too early, or without the program of the one before.
   void upgrade(ReplicaId id) {
-    const Protocol oldest = std::max(cluster_.protocol(), first_protocol) + (random_.chance(0.1) ? 1 : 0);
-    install(id, {oldest, oldest + 1});
+    const Protocol next = std::max(cluster_.protocol(), first_protocol) + (random_.chance(0.03) ? 2 : 1);
+    install(id, {next, random_.chance(0.95)});
+  }
+
+  /// A few replicas at random seldom come to have one release all at once.
+  void upgrade_all(ReplicaId /*any*/) {
+    const Release next{std::max(cluster_.protocol(), first_protocol) + 1};
+    std::ranges::for_each(cluster_.everyone(), [&](ReplicaId id) { install(id, next); });
   }
 
   void roll_back(ReplicaId id) {
-    const auto [oldest, newest] = cluster_.program(id);
-    install(id, {std::max(oldest - 1, first_protocol), std::max(newest - 1, first_protocol)});
+    const Protocol last = cluster_.release(id).speaks - 1;
+    install(id, last > first_protocol ? Release{last} : todays_release);
   }
 
-  void install(ReplicaId id, ProtocolRange program) {
-    if (std::exchange(cluster_.program(id), program).newest != program.newest) {
+  void install(ReplicaId id, Release release) {
+    if (std::exchange(cluster_.release(id), release) != release) {
       restart(id);
     }
   }
 
-  /// A proposal that is under way may yet activate another version, so the last program supports all.
+  /// Nothing but a vote that has been cast can activate a version beyond these.
   void install_programs_that_fit() {
+    const Release last{std::max(cluster_.protocol(), first_protocol) + 1};
     for (const ReplicaId id : cluster_.everyone()) {
-      cluster_.program(id) = {first_protocol, first_protocol + steps};
+      cluster_.release(id) = last;
       if (!gone_.contains(id)) {
         restart(id);
       }

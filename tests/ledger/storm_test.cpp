@@ -84,8 +84,8 @@ TEST(Storm, SurvivesUpgradesAndRollbacks) {
   const std::uint64_t seeds = from_environment("TIELINE_SEEDS", 500);
   for (const Members members : {Members::fixed, Members::changing}) {
     simulation::Counters totals = run_seeds(seeds, members, Programs::mixed);
-    for (const char* path :
-         {"protocol activated", "program too old", "program too new", "disk refused for its protocol"}) {
+    for (const char* path : {"protocol activated", "protocol activated at a start", "program too old", "handed over",
+                             "handed back", "handed back on a hint", "disk refused for its protocol"}) {
       EXPECT_TRUE(seeds < 500 || totals[path] > 0) << path << " never ran";
     }
   }

@@ -97,7 +97,7 @@ class TransportTest : public testing::Test {
   }
 
   std::string call_b1(wire::Service service, const Credential& credential, const std::string& payload,
-                      std::uint32_t version = ledger::supported_protocols().oldest) {
+                      std::uint32_t version = ledger::own_protocol()) {
     wire::Frame first = greeting(service);
     first.mutable_greeting()->set_protocol(version);
     wire::Frame frame;
@@ -331,7 +331,7 @@ TEST_F(TransportTest, TheCentersServiceRefusesOtherCenters) {
 
 TEST_F(TransportTest, AnotherProtocolVersionIsRefusedByName) {
   start(b1);
-  EXPECT_THAT(call_b1(wire::SERVICE_PEER, own(a0), "future", 77), HasSubstr("protocol versions 77 to"));
+  EXPECT_THAT(call_b1(wire::SERVICE_PEER, own(a0), "future", 77), HasSubstr("protocol version 77"));
   expect_only_a_true_caller_is_heard();
 }
 

@@ -66,8 +66,7 @@ void Federation::install(ReplicaId id) {
         node::Replica::Setup{.self = id,
                              .membership = amended_.contains(id) ? membership_ : founding_,
                              .settings = settings_,
-                             .center_key = center_key(id.center),
-                             .protocols = programs_.try_emplace(id, ledger::supported_protocols()).first->second},
+                             .center_key = center_key(id.center)},
         connections ? node::Replica::Ports{*connections, machine(id).disk(), *connections, siblings_.link(id)}
                     : node::Replica::Ports{machine(id), machine(id).disk(), peers_.link(id), siblings_.link(id)});
     const auto receive = [raw = replica.get()](ReplicaId from, const auto& envelope) { raw->receive(from, envelope); };
@@ -99,11 +98,6 @@ void Federation::install(ReplicaId id) {
     replicas_[id] = replica;
     return std::make_shared<std::pair<std::shared_ptr<void>, std::shared_ptr<void>>>(connections, replica);
   });
-}
-
-void Federation::upgrade(ReplicaId id, ledger::ProtocolRange program) {
-  programs_[id] = program;
-  machine(id).restart();
 }
 
 void Federation::grow(CenterId center) {
@@ -149,7 +143,7 @@ void Federation::take_new_charter(ReplicaId id) {
       machine(id).restart();
       replica(id)->ledger().descend_from(std::move(lineage));
       if (inherits) {
-        replica(id)->ledger().inherit_seat();
+        replica(id)->ledger().inherit_seat({});
       }
     }
   });

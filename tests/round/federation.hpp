@@ -60,8 +60,6 @@ class Federation {
   void offer_model(ReplicaId at, const grid::Model& model);
   /// Starts two more replicas of a center of three, and has all centers approve that. `membership` has them at once.
   void grow(CenterId center);
-  /// Restarts it with a program that supports these versions.
-  void upgrade(ReplicaId id, ledger::ProtocolRange program);
   void each_replica_of(CenterId center, void (simulation::Machine::*action)());
   /// Leaves the machine down, with `image` on its disk.
   void lose_disk(ReplicaId id, simulation::SimulatedDisk::Image image = {});
@@ -126,7 +124,6 @@ class Federation {
   std::optional<int> hubs_;
   Connections::Directory connections_;
   std::map<ReplicaId, std::weak_ptr<node::Replica>> replicas_;
-  std::map<ReplicaId, ledger::ProtocolRange> programs_;
   std::map<CenterId, Model> models_;
   std::map<std::pair<SnapshotId, CenterId>, Drafts> submitted_;
   std::map<SnapshotId, Duration> first_submitted_at_;

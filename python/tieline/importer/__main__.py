@@ -9,10 +9,12 @@ import signal
 import sys
 from pathlib import Path
 
+from tieline.importer.center import Center
 from tieline.importer.feed import Feed
 from tieline.importer.folders import summary, write_folder
 from tieline.importer.options import Options
 from tieline.importer.refusal import BadInput, complain
+from tieline.importer.releases import Releases
 from tieline.importer.watch import Watch
 from tieline.replicas import TielineError
 
@@ -41,7 +43,8 @@ def run(words: argparse.Namespace) -> None:
         outage_rating=words.outage_rating,
     )
     if words.watch:
-        Watch(Feed(words.network, words.folder, words.outages, options), words.watch, words.folder).run()
+        feed = Feed(words.network, words.folder, words.outages, options)
+        Watch(feed, words.watch, words.folder, Releases(words.program, Center(words.folder).active_protocol)).run()
         return
     model = write_folder(words.program, words.network, words.folder, words.outages, options)
     for remark in model.remarks:

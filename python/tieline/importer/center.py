@@ -44,6 +44,10 @@ class Center:
             self._latest = max(self._latest, latest["snapshot"])
         return self._latest
 
+    def active_protocol(self) -> int | None:
+        active: int | None = self._call("submit", Client.status)["protocol"]["active"]
+        return active
+
     def register(self, contents: dict[str, bytes], newest: bool) -> str:
         with tempfile.TemporaryDirectory(prefix=".import-", dir=self._folder) as scratch, warnings.catch_warnings():
             warnings.simplefilter("ignore")  # The center's remarks are those of `tieline check`.

@@ -9,6 +9,7 @@ from tieline.importer.center_files import CenterFiles
 from tieline.importer.feed import Feed
 from tieline.importer.inbox import Export, Inbox
 from tieline.importer.refusal import BadInput, complain
+from tieline.importer.releases import Releases
 from tieline.replicas import TielineError, Unavailable
 
 POLL_S = 0.05
@@ -18,7 +19,8 @@ MOST_BAD_FILES = 5
 
 
 class Watch:
-    def __init__(self, feed: Feed, folder: Path, center: Path) -> None:
+    def __init__(self, feed: Feed, folder: Path, center: Path, releases: Releases) -> None:
+        self._releases = releases
         self._feed, self._folder, self._inbox = feed, folder, Inbox(folder, center)
         if not (folder.is_dir() or CenterFiles(center).were_ever_written()):
             raise BadInput(f"{folder} is no folder")
@@ -44,6 +46,7 @@ class Watch:
             fresh = [export for export in waiting if not self._inbox.has_returned(export)]
             if not waiting:
                 self._is_behind, self._fault = bool(self._fault), ""
+                self._releases.follow_while_idle()
             elif self._is_behind:
                 self._catch_up(fresh or waiting)
             else:
@@ -52,6 +55,7 @@ class Watch:
     def _start(self) -> bool:
         try:
             if not self._inbox.resume() and not self._inbox.has_ever_saved():
+                self._releases.follow()
                 self._feed.register_first()
         except (OSError, Unavailable) as error:
             self._hold_on(f"{error}; waiting for it")
@@ -80,6 +84,7 @@ class Watch:
         """False if the file is bad. After a passing fault it goes on waiting."""
         receipt, is_good = None, True
         try:
+            self._releases.follow()
             receipt = self._feed.submit(export)
         except (Unavailable, OSError) as error:
             self._inbox.put_back(export)

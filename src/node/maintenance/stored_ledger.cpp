@@ -10,7 +10,7 @@
 namespace tieline::node {
 
 void require_supported(store::Database& rows) {
-  ledger::require_readable(rows.get(ledger::activated_key), ledger::supported_protocols());
+  ledger::require_readable(rows.get(ledger::activated_key), ledger::own_protocol());
 }
 
 ledger::Slot read_ledger(store::Database& rows, const std::function<void(const peer::Record&, const Digest&)>& visit) {

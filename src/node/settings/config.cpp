@@ -232,9 +232,8 @@ NodeConfig read_node_config(const fs::path& file, std::optional<FederationConfig
     config.studies_per_minute = static_cast<int>(table.integer("studies_per_minute", 0, 10'000));
   }
   if (table.has("newest_protocol")) {
-    const std::int64_t most =
-        table.integer("newest_protocol", config.protocols.oldest, std::numeric_limits<ledger::Protocol>::max());
-    config.protocols.newest = std::min(config.protocols.newest, static_cast<ledger::Protocol>(most));
+    config.newest_protocol =
+        table.integer("newest_protocol", ledger::first_protocol, std::numeric_limits<ledger::Protocol>::max());
   }
   if (table.has("retention")) {
     config.retention = read_retention(table.table("retention"));

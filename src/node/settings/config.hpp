@@ -55,8 +55,8 @@ struct NodeConfig : DataConfig {
   std::chrono::milliseconds grace = std::chrono::seconds(10);
   store::Retention retention;
   std::string shared_settings;  ///< See shared_settings.hpp.
-  /// The program's, up to the setting `newest_protocol`.
-  ledger::ProtocolRange protocols = ledger::supported_protocols();
+  ledger::Protocols protocols;
+  std::optional<ledger::Protocol> newest_protocol;
 
   [[nodiscard]] std::string url() const { return http.url_for(card().replicas.at(self.index)); }
 };

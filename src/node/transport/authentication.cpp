@@ -3,6 +3,15 @@
 #include <fmt/format.h>
 
 namespace tieline::node {
+namespace {
+
+/// Programs up to release 0.8.0 speak two.
+std::string versions_text(ledger::Protocol first, std::uint32_t later = 0) {
+  return later == 0 ? fmt::format("protocol version {}", first)
+                    : fmt::format("protocol versions {} to {}", first, first + later);
+}
+
+}  // namespace
 
 Authentication::Authentication(const NodeConfig& config, KnownCertificates& certificates, Metrics& metrics,
                                std::shared_ptr<Greeter> greeter)
@@ -44,7 +53,7 @@ void Authentication::load_authority_of(const std::string& certificate_pem) {
 }
 
 wire::Frame Authentication::introduction(wire::Service service) const {
-  wire::Frame frame = greeting(service, config_.protocols);
+  wire::Frame frame = greeting(service);
   founding_.declare(*frame.mutable_greeting());
   greeter_->introduce(*frame.mutable_greeting());
   return frame;
@@ -52,24 +61,23 @@ wire::Frame Authentication::introduction(wire::Service service) const {
 
 std::optional<std::string> Authentication::compare(ReplicaId peer, const Connection& connection,
                                                    const wire::Greeting& greeting) {
-  const ledger::ProtocolRange theirs{greeting.protocol(), greeting.protocol() + greeting.later_protocols()};
-  if (config_.protocols.overlaps(theirs)) {
+  if (greeting.protocol() == ledger::own_protocol()) {
     other_protocols_.erase(peer);
     return founding_.compare(peer, greeting, *greeter_);
   }
-  other_protocols_[peer] = theirs.text();
+  const std::string& theirs = other_protocols_[peer] = versions_text(greeting.protocol(), greeting.later_protocols());
   if (is_trusted(peer, connection)) {
     greeter_->found_incompatible(peer, greeting);
   }
-  return fmt::format("{} supports {}, and {} {}", config_.federation.name_of(peer), theirs.text(),
-                     config_.federation.name_of(config_.self), config_.protocols.text());
+  return fmt::format("{} supports {}, and {} {}", config_.federation.name_of(peer), theirs,
+                     config_.federation.name_of(config_.self), versions_text(ledger::own_protocol()));
 }
 
 std::vector<std::string> Authentication::disputes() const {
   std::vector<std::string> found = founding_.disputes();
   for (const auto& [protocols, names] : names_by_difference(other_protocols_, config_.federation)) {
     found.push_back(fmt::format("the program at {} supports {}, and this one {}, so they cannot connect", names,
-                                protocols, config_.protocols.text()));
+                                protocols, versions_text(ledger::own_protocol())));
   }
   return found;
 }
@@ -158,7 +166,7 @@ bool Authentication::dismiss(const std::string& other_end, Connection& connectio
     return false;
   }
   refused_peers_.Increment();
-  wire::Frame refusal = greeting(wire::SERVICE_PEER, config_.protocols);
+  wire::Frame refusal = greeting(wire::SERVICE_PEER);
   refusal.mutable_greeting()->set_refusal("the caller's center has left the federation");
   refusal.mutable_greeting()->set_has_left(true);
   log_.report(other_end, "refused here: " + refusal.greeting().refusal());

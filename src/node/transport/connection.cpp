@@ -62,10 +62,9 @@ std::size_t wire_bytes(const wire::Frame& frame) {
   return bytes + (bytes + record_bytes - 1) / record_bytes * record_overhead;
 }
 
-wire::Frame greeting(wire::Service service, ledger::ProtocolRange protocols) {
+wire::Frame greeting(wire::Service service) {
   wire::Frame frame;
-  frame.mutable_greeting()->set_protocol(protocols.oldest);
-  frame.mutable_greeting()->set_later_protocols(protocols.newest - protocols.oldest);
+  frame.mutable_greeting()->set_protocol(ledger::own_protocol());
   frame.mutable_greeting()->set_service(service);
   return frame;
 }

@@ -31,7 +31,7 @@ boost::asio::ssl::context peer_tls(const NodeConfig& config);
 std::string encode(const wire::Frame& frame);
 /// Its size in the TCP stream, with the overhead of TLS 1.3.
 std::size_t wire_bytes(const wire::Frame& frame);
-wire::Frame greeting(wire::Service service, ledger::ProtocolRange protocols = ledger::supported_protocols());
+wire::Frame greeting(wire::Service service);
 
 /// Frames over one TLS connection. It lives while an operation is under way, and after any failure it is closed and
 /// every operation fails. One read and one write may be under way at a time.

@@ -47,8 +47,9 @@ bool touches(Table table, std::span<const Disk::Write> writes) {
 class FileDisk final : public Disk {
  public:
   FileDisk(const fs::path& folder, std::function<void(Task)> post, ArchiveReader* archive,
-           Duration database_scrub_interval, RowsFailed rows_failed)
+           Duration database_scrub_interval, RowsFailed rows_failed, WriteHold* hold)
       : folder_(folder),
+        hold_(hold),
         rows_failed_(std::move(rows_failed)),
         post_(std::move(post)),
         archive_(archive),
@@ -73,6 +74,10 @@ class FileDisk final : public Disk {
   }
 
   void commit(std::vector<Write> writes, Synced done) override {
+    if (is_held(writes.empty() ? std::string_view() : writes.front().key)) {
+      hold_->once_lifted([this, writes = std::move(writes), done = std::move(done)] { commit(writes, done); });
+      return;
+    }
     const std::lock_guard guard(group_mutex_);
     std::ranges::move(writes, std::back_inserter(group_.writes));
     group_.waiting.push_back(std::move(done));
@@ -92,6 +97,10 @@ class FileDisk final : public Disk {
   }
 
   void put_blob(Blob blob, Synced done) override {
+    if (is_held()) {
+      hold_->once_lifted([this, blob = std::move(blob), done = std::move(done)] { put_blob(blob, done); });
+      return;
+    }
     const auto& strand = strand_of(blob.digest);
     asio::post(strand, [this, blob = std::move(blob), done = std::move(done)]() mutable {
       post_([done = std::move(done), synced = store(blob)] { done(synced); });
@@ -115,6 +124,10 @@ class FileDisk final : public Disk {
   }
 
   void erase_blob(const Digest& digest) override {
+    if (is_held()) {
+      hold_->once_lifted([this, digest] { erase_blob(digest); });
+      return;
+    }
     asio::post(strand_of(digest),
                [this, digest] { blob_watch_.expect(digest, [&] { return files_.erase(digest) ? -1 : 0; }); });
   }
@@ -192,6 +205,8 @@ class FileDisk final : public Disk {
     std::vector<Write> writes;
     std::vector<Synced> waiting;
   };
+
+  [[nodiscard]] bool is_held(std::string_view key = {}) const { return hold_ != nullptr && hold_->holds(key); }
 
   /// Before the reader opens. That would make a removed log anew, and the writer's would be another.
   std::unique_ptr<FileWatch> watch_folder() const {
@@ -303,6 +318,7 @@ class FileDisk final : public Disk {
   }
 
   fs::path folder_;
+  WriteHold* hold_;
   RowsFailed rows_failed_;
   std::function<void(Task)> post_;
   ArchiveReader* archive_;
@@ -346,10 +362,10 @@ bool may_pass(const std::runtime_error& error) {
 }  // namespace
 
 std::unique_ptr<Disk> open_disk(const fs::path& folder, std::function<void(Task)> post, ArchiveReader* archive,
-                                Duration database_scrub_interval, RowsFailed rows_failed) {
+                                Duration database_scrub_interval, RowsFailed rows_failed, WriteHold* hold) {
   try {
-    return std::make_unique<FileDisk>(folder, std::move(post), archive, database_scrub_interval,
-                                      std::move(rows_failed));
+    return std::make_unique<FileDisk>(folder, std::move(post), archive, database_scrub_interval, std::move(rows_failed),
+                                      hold);
   } catch (const std::runtime_error& error) {
     const std::string message = fmt::format("cannot use the data folder {}: {}", folder.string(), error.what());
     if (may_pass(error)) {

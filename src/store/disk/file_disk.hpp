@@ -8,6 +8,7 @@
 #include "base/check.hpp"
 #include "base/ports.hpp"
 #include "store/disk/archive_reader.hpp"
+#include "store/disk/write_hold.hpp"
 
 namespace tieline::store {
 
@@ -28,12 +29,12 @@ constexpr Duration daily = std::chrono::hours(24);
 /// no rows. For damage that is found later, see RowsFailed. Throws UnusableFolder, or another std::runtime_error if
 /// it is in use or being removed, or the disk is full or fails.
 ///
-/// A blob that the folder lacks is sought in `archive`, which must outlive the disk.
+/// A blob that the folder lacks is sought in `archive`, which must outlive the disk. So must the `hold`.
 ///
 /// The disk has threads of its own. They call `post` to run each `done` on the protocol thread, until the disk's
 /// destructor, which finishes the writes in hand, has returned.
 std::unique_ptr<Disk> open_disk(const std::filesystem::path& folder, std::function<void(Task)> post,
                                 ArchiveReader* archive = nullptr, Duration database_scrub_interval = daily,
-                                RowsFailed rows_failed = {});
+                                RowsFailed rows_failed = {}, WriteHold* hold = nullptr);
 
 }  // namespace tieline::store

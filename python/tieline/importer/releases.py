@@ -1,0 +1,61 @@
+"""A feed runs the importer of the release whose protocol version is active, as the center's replicas do its program.
+
+So no replica is sent a model or a snapshot in a form that it does not know yet.
+"""
+
+from __future__ import annotations
+
+import json
+import os
+import sys
+import time
+from collections.abc import Callable
+from contextlib import suppress
+from pathlib import Path
+from typing import NoReturn
+
+from tieline.replicas import TielineError
+
+SUCCESSOR = "TIELINE_IMPORTER_SUCCESSOR"
+IDLE_GAP_S = 1
+
+
+class Releases:
+    def __init__(self, program: Path, active_protocol: Callable[[], int | None]) -> None:
+        self._program, self._active_protocol = program, active_protocol
+        self._successor = json.loads(os.environ.pop(SUCCESSOR, "null"))
+        self._previous = max(program.parents[1].glob("lib/tieline/protocol-*"), key=_protocol_of, default=None)
+        self._asked_at_s = 0.0
+
+    def follow(self) -> None:
+        """Before anything is sent. It ends this run as a kill would, if another importer is due."""
+        if self._successor:
+            if (self._active_protocol() or 0) > self._successor["after"]:
+                _become(self._successor["command"], self._successor["path"], "The upgrade is active.")
+        elif self._previous and (active := self._active_protocol()):
+            if active <= _protocol_of(self._previous):
+                self._hand_over(self._previous)
+            self._previous = None
+
+    def follow_while_idle(self) -> None:
+        """So that no export waits for an importer to start."""
+        if time.monotonic() - self._asked_at_s >= IDLE_GAP_S:
+            with suppress(TielineError, OSError, ValueError):
+                self.follow()
+            self._asked_at_s = time.monotonic()
+
+    def _hand_over(self, previous: Path) -> NoReturn:
+        path = os.environ["PYTHONPATH"]
+        os.environ[SUCCESSOR] = json.dumps({"after": _protocol_of(previous), "command": sys.orig_argv, "path": path})
+        command = [str(previous / "tieline") if word == str(self._program) else word for word in sys.orig_argv]
+        news = "The previous release's importer runs until the upgrade is active."
+        _become(command, f"{previous / 'python'}:{path}", news)
+
+
+def _protocol_of(folder: Path) -> int:
+    return int(folder.name.removeprefix("protocol-"))
+
+
+def _become(command: list[str], path: str, news: str) -> NoReturn:
+    print(news)
+    os.execve(sys.executable, command, os.environ | {"PYTHONPATH": path})
