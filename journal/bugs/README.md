@@ -389,11 +389,13 @@
 - [An export from before the first file brought its topology back](files/export-older-than-the-first-file-brings-its-topology-back.md)
 - [A far end's shunt registers a model at each step of a tap](files/far-shunt-registers-a-model-at-each-tap-step.md)
 - [A fault was traced through a disconnected line](files/fault-spreads-through-a-disconnected-line.md)
+- [Fields that the importer passed over, and files that it refused](files/fields-that-the-importer-passed-over.md)
 - [A file cut inside its last number was taken](files/file-cut-inside-its-last-number-is-taken.md)
 - [The first of two joined files was dropped](files/first-of-two-joined-files-dropped.md)
 - [Equivalent injections, and units that the file excludes from balancing, take the slack](files/fixed-injections-take-the-slack.md)
 - [One missing row in a CGMES tap table puts the phase shifter at 0°](files/gap-in-a-tap-table-zeroes-the-phase-shifter.md)
 - [A gap in an SV invents the flow to a non-member](files/gap-in-an-sv-invents-a-flow.md)
+- [Missing voltages gave a tie to a non-member no flow](files/gaps-in-a-files-voltages.md)
 - [A MAT file of version 7.3 with many names is refused](files/hdf5-mat-file-with-many-names-refused.md)
 - [The identifiers 007 and 7 collided](files/identifiers-007-and-7-collide.md)
 - [Idle members are refused if their file is rounded the wrong way](files/idle-members-are-refused-by-rounding.md)
@@ -526,6 +528,7 @@
 - [A UCTE line to an X-node has all its charging at one end](files/ucte-tie-has-all-its-charging-at-one-end.md)
 - [A UCTE X-node with a second line loses its power, and is no tie](files/ucte-x-node-with-two-lines-loses-its-power.md)
 - [A unit that regulates a busbar stops when one particular line there is switched off](files/unit-stops-regulating-when-a-line-is-switched-off.md)
+- [Units without a reactive range lost their setpoints](files/units-without-a-reactive-range.md)
 - [Two DC lines of one name are taken for one](files/unrelated-dc-lines-are-paired.md)
 - [Files in UTF-16 were refused](files/utf-16-is-refused.md)
 - [`verify` fails a small network with a loop of rated switches](files/verify-fails-a-small-loop-of-switches.md)

@@ -3,8 +3,6 @@
 import pytest
 from cgmes_case import of, packed, valley
 from founding import founded, own_flows, submitted
-from open_bugs import open_bug, promised
-from test_namesakes_and_mixed_loads import control, trigger
 
 HOME = {"Peak": (400, 0), "Glen": (400, -2)}
 
@@ -55,14 +53,7 @@ def test_an_outsider_may_be_dark_behind_its_own_breaker(program, tmp_path, bay):
     assert flow_mw(program, tmp_path, first, later) == pytest.approx(0, abs=0.01)
 
 
-@pytest.mark.parametrize(
-    "left_out",
-    [
-        "Bar",
-        trigger("Glen Dyke Bar", bug=open_bug("wider-gap-in-an-sv-invents-a-flow")),
-        control(""),
-    ],
-)
+@pytest.mark.parametrize("left_out", ["Bar", "Glen Dyke Bar", "Peak Glen Dyke Bar", ""])
 def test_a_flow_is_right_or_refused(program, tmp_path, left_out):
     def export(missing):
         """Bar is Dyke's second busbar, and is not coupled to it."""
@@ -72,7 +63,7 @@ def test_a_flow_is_right_or_refused(program, tmp_path, left_out):
         return solved(case, {place: each for place, each in voltages.items() if place not in missing})
 
     mw = flow_mw(program, tmp_path, export([]), export(left_out.split()))
-    promised(mw is None or mw == pytest.approx(184, abs=2), f"it is published with {mw} of 184 MW")
+    assert mw == pytest.approx(184, abs=2) or (left_out and mw is None)
 
 
 def test_the_members_end_of_an_outsiders_only_line_may_be_disconnected(program, tmp_path):

@@ -65,7 +65,7 @@ def test_an_outage_rating_holds_though_it_is_the_lower(program, tmp_path):
 
 def test_a_winding_that_is_rated_only_abroad_is_judged_at_home(read):
     case = changed(changed(PLAIN, "bus", "area=2"), "transformer", "wdg3rate1=50", row=0)
-    model, name = read(raw(case), own=True, area=1), "T-3-4-5-1 winding 3"
+    model, name = read(raw(case).replace(b"0,100,35", b"0,100,35,1"), own=True, area=1), "T-3-4-5-1 winding 3"
     kv = float(model.row("bus", "T-3-4-5-1 star")["base_kv"])
     assert model.limits(name, "tie") == {(end, "A", inf): pytest.approx(50e3 / kv / sqrt(3)) for end in ("from", "to")}
 

@@ -154,3 +154,13 @@ def test_a_caution_counts_a_bus_once_across_a_rated_switch(program, tmp_path, ra
         [area] = areas(federation)
     [count] = (each["count"] for each in area["cautions"] if each["kind"] == "unsolved_here")
     promised(count == 1, f"it counts {count} buses")
+
+
+def test_twins_of_unlike_ratings_get_the_same_public_names_in_any_order(read):
+    def points(area, *ratings):
+        model = read(with_ties(*(f"xpu=0.2 rate1={mva}" for mva in ratings)), own=True, area=area)
+        return dict(
+            zip(ratings, (model.row("tie", name)["boundary"] for name in ("L-1-3-1", "L-1-3-1#2")), strict=True)
+        )
+
+    assert points(1, 120, 300) == points(2, 300, 120)

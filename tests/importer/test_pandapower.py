@@ -2,6 +2,7 @@
 
 import json
 import subprocess
+from math import inf
 from pathlib import Path
 
 import pytest
@@ -38,3 +39,18 @@ def test_zones_keep_their_numbers_or_are_told_theirs(read, nets):
 def test_only_its_own_zones_motor_gets_a_center_refused(read, nets):
     file = (nets / "numbered zones with a motor.json").read_bytes()
     assert read(file, own=True, area=10).refuses("motor 0") and read(file, own=True, area=2).text
+
+
+def test_limits_for_after_an_outage_are_read_or_listed(read, nets):
+    model = read((nets / "prepared for outages.json").read_bytes())
+    at_from = {
+        name: {seconds: value for (end, _, seconds), value in model.limits(name).items() if end == "from"}
+        for name in ("line 0", "line 1", "trafo 0")
+    }
+    assert at_from["line 0"] == {inf: 1000, 600: 2000} and at_from["line 1"] == {inf: 1200}
+    assert at_from["trafo 0"][600] == pytest.approx(1.2 * at_from["trafo 0"][inf])
+    assert model.lists("lower loading", "line 1") and model.lists("min_vm_nminus1_pu", "bus 2")
+
+
+def test_a_controller_of_the_owners_own_class_is_listed(read, nets):
+    assert read((nets / "own controller.json").read_bytes()).lists("controller 0")

@@ -26,8 +26,8 @@ NEEDS |= {"ibus1": "ibus1=2", "nreg": "swreg=3", "cz": "r1_2=0.01", "pwf1": "sma
 VALUES = {"stat": 0, "dgenm": 0, "wmod": 2, "mode": 0, "mdc": 0, "ide": 4, "cw": 1, "type": 3, "vm": 1.01, "va": 2}
 VALUES |= {f"s{n}": 0 for n in range(1, 9)} | dict.fromkeys(("nreg", "node1", "node2", "node3"), 5)
 VALUES |= dict.fromkeys(("swreg", "vsreg1", "vsreg2"), 3)
-ELSEWHERE = {"bus": {"zone", "owner"}, "subswd": {"xpu"}, "vscdc": {"dcset1"}}
-"""They count in subsystems, between two areas, and for losses, which are named as estimates."""
+ELSEWHERE = {"bus": {"zone", "owner"}, "subswd": {"xpu"}, "vscdc": {"dcset1"}, "transformer": {"zcod"}}
+"""They count in subsystems, between two areas, for losses, which are named as estimates, and with a table."""
 
 
 def other_value(field, row):

@@ -130,6 +130,47 @@ def test_a_correction_table_says_by_its_range_what_it_goes_by(read, points, code
     assert read(raw(case)).numbers("branch", "T-2-4-1", "x_pu") == [0.15]
 
 
+@pytest.mark.parametrize("impedances", ["", "cz=2 x2_3=0.05 sbase2_3=50"])
+def test_a_correction_table_scales_one_of_three_windings(read, impedances):
+    case = changed(PLAIN, "transformer", f"tab2=1 {impedances}", row=0) | network(impcor=["points=0.9,1;1.1,2"])
+    found = [float(read(raw(case)).row("branch", f"T-3-4-5-1 winding {side}")["x_pu"]) for side in "123"]
+    assert found == pytest.approx([0.05, 0.075, 0.05])
+    assert read(raw(changed(case, "transformer", "zcod=1", row=0))).refuses("ZCOD", "T-3-4-5-1")
+
+
+@pytest.mark.parametrize(
+    ("heading", "line", "winding"),
+    [("", "A", "MVA"), (",0,0", "MVA", "MVA"), (",1,1", "A", "A"), (",1,-1", "MVA", "A")],
+)
+def test_ratings_are_in_the_units_that_the_first_line_declares(read, heading, line, winding):
+    case = changed(changed(PLAIN, "acline", "rate1=100 rate2=120"), "transformer", "wdg1rate1=100 wdg1rate2=120")
+    model = read(raw(case).replace(b"0,100,35", f"0,100,35{heading}".encode()), outage_rating=2)
+    for branch, unit in (("L-1-2-1", line), ("T-2-4-1", winding)):
+        limits, scale = model.limits(branch), 1 if unit == "MVA" else 1000 / 230 / 3**0.5
+        assert {each for _, each, _ in limits} == {unit}
+        assert [limits["from", unit, seconds] / scale for seconds in (float("inf"), 600)] == pytest.approx([100, 120])
+
+
+def test_a_swing_unit_holds_its_own_bus(read):
+    model = read(raw(changed(PLAIN, "generator", "ireg=3", row=0)))
+    assert model.row("gen", "B1-G1")["regulated_bus"] == "" and model.lists("IREG", "B1-G1")
+
+
+@pytest.mark.parametrize("encoding", ["utf-8", "cp1252"])
+def test_names_keep_their_accents(read, encoding):
+    content = raw(changed(PLAIN, "bus", "name='Cœur'")).decode().encode(encoding)
+    assert read(content).row("bus", "B5")["label"] == "Cœur"
+
+
+def test_transformers_may_join_any_number_of_buses(read):
+    turbines = range(500_000, 500_040)
+    farm = network(
+        bus=[f"ibus={bus} baskv=20" for bus in turbines], transformer=[f"ibus=2 jbus={bus} x1_2=1" for bus in turbines]
+    )
+    model = read(raw(PLAIN | {kind: PLAIN[kind] + rows for kind, rows in farm.items()}))
+    assert max(len(row["name"]) for row in model.rows("substation")) <= 200
+
+
 @pytest.mark.parametrize("revision", [33, 34, 35])
 def test_legal_forms_give_the_same_model(read, revision):
     case = changed(changed(PLAIN, "bus", "name='O'HARE'"), "acline", "ckt='1'")

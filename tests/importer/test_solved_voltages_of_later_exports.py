@@ -3,6 +3,7 @@
 import pytest
 from cgmes_case import of, packed, valley
 from founding import founded, own_flows, submitted
+from test_far_ends import TIES, pair
 
 
 def export(*parts, lag=2, load="Pumps", far_node="Dyke", lines=("Out",)):
@@ -60,3 +61,17 @@ def test_a_tie_between_members_needs_no_voltages_and_a_new_one_is_named(program,
         flow_after(centers, 2, export(lag=1, lines=("Out", "Second")))
         for _, watcher in centers.values():
             assert any("the charter does not pair them (1): Second" in line for line in watcher.said)
+
+
+def test_new_equipment_does_not_excuse_the_voltages(program, tmp_path):
+    (first := tmp_path / "first.zip").write_bytes(export())
+    with founded(program, tmp_path, {"west": first}, by_area=True) as centers:
+        for number, parts in enumerate((["EQ", "TP", "SSH"], ["SSH"]), 1):
+            assert "export the SV with it" in centers["west"][1].take(f"{number}.zip", export(*parts, load="Mill"))
+        assert flow_after(centers, 3, export("SSH", "SV", load="Mill")) == pytest.approx(184, abs=2)
+
+
+def test_a_flat_raw_file_does_not_follow_a_solved_one(program, tmp_path):
+    (first := tmp_path / "first.raw").write_bytes(pair(TIES["charged line"], far_deg=-1))
+    with founded(program, tmp_path, {"west": first}, by_area=True) as centers:
+        assert "export a solved state" in centers["west"][1].take("1.raw", pair(TIES["charged line"]))

@@ -81,3 +81,11 @@ def test_each_pole_of_a_bipole_is_a_dc_line(read):
         ends = sorted((row["name"], float(row["p_mw"])) for row in read(case).rows("dc_terminal"))
         assert ends == [("Cable", -100), ("Cable", 100), ("Cable2", -100), ("Cable2", 100)]
         case.dc_element("DCLineSegment", "Return", "Sender-return", "Receiver-return")
+
+
+@pytest.mark.parametrize(("offset", "value", "cause"), [(8, 1, "password"), (10, 9, "compression method")])
+def test_an_archive_that_cannot_be_unpacked_is_refused_by_name(read, offset, value, cause):
+    """The offsets are those of a member's flags and of its method, in the archive's directory."""
+    content = bytearray(packed({"case.raw": raw(PLAIN)}))
+    content[content.rindex(b"PK\x01\x02") + offset] = value
+    assert read(bytes(content)).refuses("case.raw", cause)

@@ -6,6 +6,11 @@ import sys
 from pathlib import Path
 
 import pandapower
+import pandapower.control
+
+
+class OwnController(pandapower.control.basic_controller.Controller):
+    pass
 
 
 def feeder():
@@ -43,6 +48,11 @@ def main():
     nets["named zones"].bus["zone"] = [None, "West", "East", "East", "West"]
     pandapower.create_motor(with_motor := copy.deepcopy(nets["numbered zones"]), 3, 1, 0.9)
     nets["numbered zones with a motor"] = with_motor
+    studied = nets["prepared for outages"] = feeder()
+    studied.line[["max_loading_percent", "max_loading_percent_nminus1"]] = [[50.0, 100.0], [80.0, 60.0]]
+    studied.trafo["max_loading_nminus1_percent"] = 120.0
+    studied.bus.loc[2, "min_vm_nminus1_pu"] = 0.85
+    OwnController(nets.setdefault("own controller", feeder()))
     for name, net in nets.items():
         write(name, net)
 

@@ -9,7 +9,7 @@ published with 277 MW. If the SV lacks both ends, it is published with 0 MW. Nei
 only for ties with exactly one such end.
 
 **Half cured.** With one end missing, the export is now [refused](dark-outsider-stops-the-feed.md). With both missing, the
-tie passes for dark. No cure of that was tried.
+tie passed for dark. That is [now cured](gaps-in-a-files-voltages.md) too.
 
 **Test.** `tests/importer/test_dark_outsiders.py`.
 

@@ -21,6 +21,8 @@ DECOMPRESSORS: dict[bytes, Callable[[IO[bytes]], Any]] = {
     b"BZh": bz2.open,
     b"\xfd7zXZ": lzma.open,
 }
+ENCRYPTED = 1
+"""Among the flags of a ZIP's member."""
 MOST_NESTED_ARCHIVES = 4
 MOST_GB = 4
 
@@ -53,20 +55,29 @@ def _unpacked(name: str, content: bytes, depth: int = 0) -> Iterator[tuple[str, 
         for member in archive.infolist():
             if not member.is_dir() and not Path(member.filename).name.startswith("."):
                 path = f"{name}/{member.filename}"
-                yield from _unpacked(path, _content(path, archive.open(member)), depth + 1)
+                try:
+                    stream = archive.open(member)
+                except RuntimeError as error:
+                    fault = "has a password" if member.flag_bits & ENCRYPTED else f"cannot be unpacked ({error})"
+                    raise BadInput(f"{path} {fault}; pack it in a plain ZIP") from error
+                yield from _unpacked(path, _content(path, stream), depth + 1)
 
 
 def without_utf16(content: bytes) -> bytes:
-    """Windows tools save text so. UCTE-DEF needs a byte for each letter, and all else becomes UTF-8."""
+    """Windows tools save text so. It becomes UTF-8."""
     if not content.startswith((codecs.BOM_UTF16_LE, codecs.BOM_UTF16_BE)):
         return content
     text = re.sub(r"\A<\?xml[^>]*>", '<?xml version="1.0"?>', content.decode("utf-16", "replace"))
-    return text.encode("latin-1" if text.startswith("##") else "utf-8", "replace")
+    return text.encode()
 
 
 def text_of(content: bytes) -> str:
-    """Only labels can have other letters than ASCII's."""
-    return io.TextIOWrapper(io.BytesIO(content), "utf-8-sig", "replace").read()
+    """RAW and UCTE-DEF state no encoding, and their writers use either of these."""
+    try:
+        text = content.removeprefix(codecs.BOM_UTF8).decode()
+    except UnicodeDecodeError:
+        text = content.removeprefix(codecs.BOM_UTF8).decode("cp1252", "replace")
+    return io.StringIO(text, newline=None).read()
 
 
 def _content(name: str, stream: IO[bytes]) -> bytes:

@@ -200,3 +200,4 @@ class _Borders:
             add_loads(model, *place, point.drawn.real, point.drawn.imag + made_mvar, is_fed)
         if point.holder:
             add_units(model, *place, is_fed, regulates=True, **point.holder)
+            model.external_grids |= set(place[0])

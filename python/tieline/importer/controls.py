@@ -5,8 +5,10 @@ from __future__ import annotations
 from collections.abc import Sequence
 from dataclasses import dataclass
 
+from tieline.importer.injections import drop_shared_slopes
 from tieline.importer.model import Model
 from tieline.importer.options import Options
+from tieline.importer.reactive_ranges import settle_narrow_ranges
 from tieline.importer.refusal import BadInput
 
 
@@ -14,9 +16,16 @@ from tieline.importer.refusal import BadInput
 class Converted:
     model: Model
     other_controls: Sequence[str] = ()
+    has_stale_voltages: bool = False
+    """Any that it has belong to another topology."""
+    states_outputs: bool = True
+    """The format has a reactive output for each unit, also for one that regulates."""
 
 
 def settle_controls(source: Converted, options: Options) -> None:
+    if source.states_outputs:
+        settle_narrow_ranges(source.model)
+    drop_shared_slopes(source.model)
     found = source.other_controls
     if found and not options.hold_controls:
         advice = "--hold-controls holds them at their schedules. Results are then only approximate."

@@ -14,8 +14,9 @@ import pandas as pd
 from tieline.importer.model import FAR_SHUNT, Model
 
 
-def far_limits(model: Model, is_abroad: Any, arrives: Any, turns: Any) -> pd.DataFrame:
-    """Of whole branches, which get their far shunts. `turns` has the ratio of each one's voltages."""
+def far_limits(model: Model, is_abroad: Any, arrives: Any, turns: Any, rise: Any) -> pd.DataFrame:
+    """Of whole branches, which get their far shunts. `turns` has the ratio of each one's voltages, and `rise` the
+    midpoint's voltage over the far end's."""
     branches, limits = model["branch"], model["limit"][is_abroad]
     if limits.empty:
         return limits
@@ -29,4 +30,5 @@ def far_limits(model: Model, is_abroad: Any, arrives: Any, turns: Any) -> pd.Dat
         branches[FAR_SHUNT] = np.column_stack([(shunt / gain).real, (shunt / gain).imag]) + 0.0
     scale = np.where(limits.unit == "MW", 1, 1 / np.abs(gain)[limits.branch])
     scale *= np.where((limits.unit == "A") & arrives[limits.branch], turns[limits.branch], 1)
+    scale *= np.where(limits.unit == "MVA", rise[limits.branch], 1)
     return limits.assign(end="to", value=limits.value * scale)

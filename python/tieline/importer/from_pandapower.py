@@ -16,6 +16,7 @@ from tieline.importer.controls import Converted
 from tieline.importer.gauges import rate_switches
 from tieline.importer.graph import spread
 from tieline.importer.injections import UNSTATED_PMAX_MW, add_loads, add_units, choose_reference
+from tieline.importer.limits import AFTER_AN_OUTAGE_S
 from tieline.importer.model import BASE_MVA, NONE, OPTIONAL_COLUMNS, Model
 from tieline.importer.refusal import BadInput, listed, refuse
 
@@ -26,6 +27,8 @@ BRANCH_ENDS = {
     "impedance": ("", "from_bus", "to_bus"),
 }
 """The kind of switch that may stand at an end, and the ends."""
+LOADINGS_AFTER_AN_OUTAGE = "max_loading_percent_nminus1", "max_loading_nminus1_percent"
+"""pandapower's contingency analysis reads the first, and its check of the results the second."""
 READ_OPTIONS = "consider_line_temperature voltage_depend_loads trafo_model"
 HARMLESS_OPTIONS = """
     algorithm check_connectivity copy_constraints_to_ppc init init_results init_va_degree init_vm_pu lightsim2grid
@@ -41,7 +44,7 @@ ASSUMED_OPTIONS = {
 
 def convert(text: str, area: int | None) -> Converted:
     try:
-        net = pandapower.from_json_string(text, convert=True)
+        net = pandapower.from_json_string(text, convert=True, ignore_unknown_objects=True)
     except (UserWarning, ValueError, KeyError, AttributeError, ImportError) as error:
         raise BadInput(f"pandapower cannot read it: {error}") from error
     try:
@@ -81,6 +84,7 @@ class _Conversion:
     def __init__(self, net: Any, area: int | None) -> None:
         self._net, self._model = net, Model(own_area=area)
         self._options = net.get("user_pf_options") or {}
+        self._lower_after_an_outage: list[str] = []
 
     def run(self) -> Converted:
         net, model = self._net, self._model
@@ -98,10 +102,12 @@ class _Conversion:
         self._add_units()
         self._add_dc_lines()
         self._add_branches()
+        what = "branches whose lower loading for after an outage holds in the base case too"
+        model.remarks += listed(what, self._lower_after_an_outage)
         model.detailed = np.zeros(model.count("bus"), bool)
         slack = [*net.ext_grid.bus[net.ext_grid.in_service], *net.gen.bus[net.gen.slack & net.gen.in_service]]
         choose_reference(model, self._rows(slack))
-        return Converted(model)
+        return Converted(model, states_outputs=False)
 
     def _rows(self, buses: Any) -> Any:
         rows = self._net.bus.index.get_indexer(buses)
@@ -143,6 +149,12 @@ class _Conversion:
             hidden=False,
             **OPTIONAL_COLUMNS["bus"],
         )
+        self._model.unsolved_buses = frozenset(_names("bus", buses)[~(_column(stored, "vm_pu", 0) > 0)])
+        for edge in ("min", "max"):
+            lasting = _column(buses, f"{edge}_vm_pu", 0)
+            what = f"buses whose {edge}_vm_nminus1_pu is left out, so that {edge}_vm_pu holds after an outage"
+            differ = _column(buses, f"{edge}_vm_nminus1_pu", lasting) != lasting
+            self._model.remarks += listed(what, _names("bus", buses)[differ])
         grids = self._net.ext_grid[self._net.ext_grid.in_service]
         self._model["bus"].loc[self._rows(grids.bus), "va_deg"] = grids.va_degree.to_numpy(float)
         couplers = self._net.switch[self._net.switch.et == "b"]
@@ -320,9 +332,21 @@ class _Conversion:
         )
 
     def _add_limits(self, kind: str, branches: Any, end: str, kiloamperes: Any) -> None:
-        value = 10 * np.asarray(kiloamperes, float) * _column(self._net[kind], "max_loading_percent", 100)
-        rated = np.isfinite(value) & (value > 0)
-        self._model.add("limit", branch=branches[rated], end=end, unit="A", value=value[rated], duration_s=np.inf)
+        """The base case's limit is never above the one for after an outage."""
+        table = self._net[kind]
+        lasting = _column(table, "max_loading_percent", 100)
+        after = np.fmin(*(_column(table, name, np.nan) for name in LOADINGS_AFTER_AN_OUTAGE))
+        is_lower = (after > 0) & (after < lasting)
+        self._lower_after_an_outage += list(_names(kind, table)[is_lower])
+        for percent, duration_s in (
+            (np.where(is_lower, after, lasting), np.inf),
+            (np.where((after > lasting) & (lasting > 0), after, np.nan), AFTER_AN_OUTAGE_S),
+        ):
+            value = 10 * np.asarray(kiloamperes, float) * percent
+            rated = np.isfinite(value) & (value > 0)
+            self._model.add(
+                "limit", branch=branches[rated], end=end, unit="A", value=value[rated], duration_s=duration_s
+            )
 
     def _add_branches(self) -> None:
         net, parameters = self._net, self._parameters()

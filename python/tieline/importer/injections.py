@@ -20,6 +20,11 @@ FITTED_LOADS = "loads whose exponents became parts of constant power, current an
 UNUSED_FACTORS = "units with a participation factor, which share the slack by their PMAX like all others"
 
 
+def has_reactive_range(units: pd.DataFrame) -> pd.Series:
+    """One whose curve stands in place of its limits has."""
+    return ~(units.qmax_mvar - units.qmin_mvar < LEAST_RANGE_MVAR)
+
+
 def shares_of_exponent(n: Any) -> tuple[Any, Any]:
     """Of current and impedance: the parabola with the slope and curvature of V^n at 1 pu, exact for 0, 1 and 2."""
     return n * (2 - n), n * (n - 1) / 2
@@ -145,6 +150,7 @@ def choose_reference(model: Model, stated_buses: Any, is_alone: bool = False) ->
     merged = joined_by(model, model["switch"].status)[running.bus]
     running = running.assign(produces=(running.pg_mw > 0).groupby(merged).transform("all"))
     running = running.assign(has_range=running.pmax_mw > running.pmin_mw, turns=~running.converter)
+    running = running.assign(regulates=running.regulates & has_reactive_range(running))
     chosen = running.bus[running.bus.isin(stated_buses)]
     rank = 0 if len(chosen) else 1
     if not len(chosen):

@@ -7,6 +7,8 @@ import pandas as pd
 
 from tieline.importer.model import Model
 
+AFTER_AN_OUTAGE_S = 600.0
+"""An outage is judged by the highest limit that may last this long."""
 GAUGE = ["branch", "end", "unit"]
 
 

@@ -71,10 +71,14 @@ class Model:
     """The closed ties whose flow comes from the file's voltages, since the charter does not pair them."""
     far_ratios: dict[str, complex] = field(default_factory=dict)
     """By tie, the ratio of the neighbour's half. This half's impedance may follow it."""
+    external_grids: frozenset[str] = frozenset()
+    """The units that stand for a whole network."""
     unsolved_buses: frozenset[str] = frozenset()
     """Those that the file's solution leaves out."""
     half_solved_ties: tuple[str, ...] = ()
-    """The closed ties that have one end among those, so that their flow is not known."""
+    """The live ties whose flow needs the voltage of one of those."""
+    is_solved: bool = False
+    """The file has the voltages from which the flows to other areas come. Set only with `own_area`."""
     gauges: int = 0
     """So many of the last branches only bear the limits of switches."""
     ready: frozenset[str] = frozenset()

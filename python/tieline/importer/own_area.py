@@ -22,9 +22,10 @@ from tieline.importer.graph import components
 from tieline.importer.injections import add_converters_as_units, choose_reference
 from tieline.importer.model import NONE, Model, written_label
 from tieline.importer.options import Options
-from tieline.importer.raw_case import Case, key_of
+from tieline.importer.raw_case import RATES, Case, key_of
 from tieline.importer.refusal import BadInput, listed, refuse
-from tieline.importer.stated_flows import are_half_solved, midpoint_flows
+from tieline.importer.stated_flows import lack_voltages, midpoint_flows
+from tieline.importer.stated_voltages import holds_solution
 
 
 def keep_area(model: Model, options: Options, case: Case | None) -> None:
@@ -36,7 +37,7 @@ def keep_area(model: Model, options: Options, case: Case | None) -> None:
     switches = model["switch"]
     refuse("switches between areas", switches.name[inside[switches.from_bus] != inside[switches.to_bus]])
     _cut_dc_lines(model, inside, options.boundaries or frozenset(), case.nodes if case else {})
-    _cut_branches(model, inside, options, former_names(case) if case else {})
+    _cut_branches(model, inside, options, case)
     for table in ("shunt", "tap"):
         if model.count(table) and "regulated_bus" in (rows := model[table]):
             abroad = (rows.regulated_bus != NONE) & ~inside[rows.regulated_bus]
@@ -126,12 +127,17 @@ def _names_of_midpoint(name: str, is_symmetric: bool) -> list[str]:
     return [*(start + spelling + winding for spelling in spellings for start in starts), name]
 
 
-def _names_by_impedance(ties: pd.DataFrame, names: pd.Series) -> pd.Series:
+def _names_by_impedance(ties: pd.DataFrame, names: pd.Series, case: Case | None) -> pd.Series:
     """For branches that share a circuit identifier, which neighbours may list in any order, or leave out. The rank is
-    a half's reactance, and `federate` and the center pair the nearest."""
+    a half's reactance, and `federate` and the center pair the nearest. Twins go by their status before their ratings,
+    since neighbours may rate a line differently, and a live half must never meet an open one."""
     shared = names.str.replace(r"(?<=[^-])#\d+$", "", regex=True).str.replace(" ", "")
     ties = ties.assign(shared=shared)[shared.str.match(r"[LT]-\d+-\d+-") & shared.duplicated(keep=False)]
-    ties = ties.round(9).sort_values(["x_pu", "r_pu", "b_pu", "status"], ascending=False, kind="stable")
+    order = ["x_pu", "r_pu", "b_pu", "status"]
+    if case and len(ties):
+        rated, order = case.ratings(), [*order, *RATES[:3]]
+        ties = ties.assign(key=ties.name.map(key_of)).join(rated[RATES].set_axis(rated.title.map(key_of)), on="key")
+    ties = ties.round(9).sort_values(order, ascending=False, kind="stable")
     ranked = pd.Series([f"{tie.shared} rank {tie.x_pu / 2:.4g}" for tie in ties.itertuples()], ties.index, dtype=object)
     return ranked + ["+" * earlier for earlier in ranked.groupby(ranked).cumcount()]
 
@@ -157,12 +163,12 @@ def _add_former_names(names: dict[int, list[str]], former: dict[int, str], paire
             names[row].append(former[row])
 
 
-def _name_midpoints(model: Model, cut: Any, options: Options, former: Mapping[str, str]) -> None:
-    branches, kv = model["branch"], model["bus"].base_kv
+def _name_midpoints(model: Model, cut: Any, options: Options, case: Case | None) -> None:
+    branches, kv, former = model["branch"], model["bus"].base_kv, former_names(case) if case else {}
     branches.loc[cut, "boundary"], ties = "", branches[cut]
     names = {tie.Index: _names_of_midpoint(tie.name, kv[tie.from_bus] == kv[tie.to_bus]) for tie in ties.itertuples()}
     public = pd.Series([each[0] for each in names.values()], ties.index, dtype=object)
-    ranked = _names_by_impedance(ties, public)
+    ranked = _names_by_impedance(ties, public, case)
     renamed = {row: former[key] for row, key in ties.name.map(key_of).items() if key in former}
     for rows in ties.groupby(public.str.extract(r"^([LT]-\d+-\d+)-", expand=False)).groups.values() if renamed else ():
         if not renamed.keys().isdisjoint(rows):
@@ -188,22 +194,22 @@ def _note_unpaired(model: Model, ties: pd.DataFrame, far_areas: Any, paired: fro
         model.remarks += listed(what, ties.name[is_fixed & (far_areas == area)])
 
 
-def _cut_branches(model: Model, inside: Any, options: Options, former: Mapping[str, str]) -> None:
+def _cut_branches(model: Model, inside: Any, options: Options, case: Case | None) -> None:
     """The from end's half has the transformer. Each half has its own end's shunt and limits."""
     branches = model["branch"]
     has_from, has_to = inside[branches.from_bus], inside[branches.to_bus] & (branches.to_bus != NONE)
     leaves, arrives = (has_from & ~has_to & (branches.to_bus != NONE)).to_numpy(), (has_to & ~has_from).to_numpy()
     cut = leaves | arrives
-    flow, (ratios, _) = midpoint_flows(model, inside), ratios_and_factors(model)
-    if not model["bus"].va_deg.any():
+    (flow, start, end), (ratios, _) = midpoint_flows(model, inside), ratios_and_factors(model)
+    model.is_solved, (lacks_voltage, has_gap) = holds_solution(model), lack_voltages(model, inside)
+    if not model.is_solved:
         what = "ties that carry no real flow unless a member has their other half, since the file holds no solution"
         model.remarks += listed(what, branches.name[cut & branches.status])
     model.far_ratios = dict(zip(branches.name[arrives], ratios[arrives], strict=True))
-    has_gap = cut & are_half_solved(model)
-    model.half_solved_ties = tuple(branches.name[has_gap])
-    what = "ties that carry nothing unless a member has their other half, since one end has no voltage"
+    model.half_solved_ties = tuple(branches.name[cut & has_gap & model.is_solved])
+    what = "ties that carry nothing unless a member has their other half, since an end has no voltage"
     model.remarks += listed(what, model.half_solved_ties)
-    flow = np.where(has_gap, 0, np.where(arrives, -flow, flow))
+    flow = np.where(lacks_voltage, 0, np.where(arrives, -flow, flow))
     if model.count("tap"):
         taps, steps = model["tap"], model["tap_step"]
         varies = (steps[["r_factor", "x_factor"]] - 1).abs().max(axis=1) > 1e-9
@@ -219,13 +225,15 @@ def _cut_branches(model: Model, inside: Any, options: Options, former: Mapping[s
         is_sole = is_abroad & ~limits.branch.isin(limits.branch[~is_abroad]).to_numpy()
         kv = model["bus"].base_kv.to_numpy()
         by_branch = np.abs(ratios) * kv[branches.from_bus] / kv[branches.to_bus]
-        far, turns = far_limits(model, is_abroad, arrives, by_branch), by_branch[limits.branch]
+        far_pu = np.abs(np.where(arrives, start, end))
+        rise = np.divide(np.abs(start + end) / 2, far_pu, out=np.ones(len(cut)), where=(flow != 0) & (far_pu > 0))
+        far, turns = far_limits(model, is_abroad, arrives, by_branch, rise), by_branch[limits.branch]
         limits["value"] *= np.where(is_sole & (limits.unit == "A"), np.where(limits.end == "from", turns, 1 / turns), 1)
         limits.loc[cut[limits.branch], "end"] = "from"
         model.keep("limit", ~is_abroad | is_sole)
         model.add("limit", **dict(far.items()))
 
-    _name_midpoints(model, cut, options, former)
+    _name_midpoints(model, cut, options, case)
     if options.boundaries is not None and cut.any():
         far_buses = np.where(arrives, branches.from_bus, branches.to_bus)[cut]
         _note_unpaired(model, branches[cut], model["bus"].area.to_numpy()[far_buses], options.boundaries)

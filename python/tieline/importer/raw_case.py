@@ -66,6 +66,10 @@ class Case:
     nodes: dict[int, list[str]] = field(default_factory=dict)
     """By bus, the names of the nodes that it has become in the model."""
     is_rawx: bool = False
+    rates_transformers_in_mva: bool = True
+    """XFRRAT. Otherwise a rating is a current, stated as the MVA that it makes at the nominal voltage."""
+    rates_lines_in_mva: bool = False
+    """NXFRAT, which covers switches too."""
 
     def __getitem__(self, kind: str) -> pd.DataFrame:
         return self.tables[kind]
@@ -91,6 +95,11 @@ class Case:
     def refuse(self, what: str, rows: pd.DataFrame) -> None:
         """A neighbour's equipment is no part of the model, and so no reason."""
         refuse(what, rows.title[rows.is_own])
+
+    def ratings(self) -> pd.DataFrame:
+        """A row for each line and each winding."""
+        rated = self["acline"], self.windings()
+        return pd.concat([rows[["title", "is_own", *RATES]] for rows in rated], ignore_index=True)
 
     def windings(self) -> pd.DataFrame:
         """A row for each branch of a transformer. Columns lose the winding's number."""

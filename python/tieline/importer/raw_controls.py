@@ -16,6 +16,8 @@ from tieline.importer.raw_nodes import Nodes
 MOVES_RATIO, MOVES_ANGLE = [1, 2], [3, 5]
 """Values of COD. A negative one has the same steps, and does not regulate."""
 HOLDS_VOLTAGE, ASYMMETRIC = 1, 5
+FOLLOWS_POWER_FACTOR = [2, 3]
+"""Values of WMOD with which a wind unit's reactive limits come from its output."""
 
 
 def complete_taps(case: Case, windings: pd.DataFrame, nodes: Nodes, model: Model) -> None:
@@ -40,11 +42,15 @@ def complete_taps(case: Case, windings: pd.DataFrame, nodes: Nodes, model: Model
 
 
 def _regulators(case: Case) -> pd.DataFrame:
-    """Units and compensators. One holds its own bus unless it names another of type 1 or 2."""
+    """Units and compensators. Each holds its own bus unless it names another of type 1 or 2, and is no swing unit."""
     units, devices = case["generator"], case["facts"]
-    able = np.isin(case.of_buses("ide", units.ibus), [PLANT_BUS, SWING_BUS]) & (units.qt - units.qb >= LEAST_RANGE_MVAR)
-    devices = devices.rename(columns={"fcreg": "ireg", "vset": "vs", "mode": "stat"}).assign(able=True)
-    rows = pd.concat([units.assign(able=able), devices], join="inner", ignore_index=True)
+    kind, has_range = case.of_buses("ide", units.ibus), units.qt - units.qb >= LEAST_RANGE_MVAR
+    able = np.isin(kind, [PLANT_BUS, SWING_BUS]) & (has_range | ~units.wmod.isin(FOLLOWS_POWER_FACTOR))
+    is_overruled = (kind == SWING_BUS) & (units.ireg != 0) & (units.ireg != units.ibus)
+    case.remark("swing units, which hold their own bus and not their IREG", units[is_overruled])
+    units = units.assign(able=able, has_range=has_range, ireg=units.ireg.mask(is_overruled, 0.0))
+    devices = devices.rename(columns={"fcreg": "ireg", "vset": "vs", "mode": "stat"})
+    rows = pd.concat([units, devices.assign(able=True, has_range=True)], join="inner", ignore_index=True)
     is_valid = np.isin(case.of_buses("ide", rows.ireg), [LOAD_BUS, PLANT_BUS])
     is_sane = rows.vs.between(*SETPOINTS_PU)
     case.remark("units with a senseless setpoint, which keep their Q", rows[rows.able & ~is_sane & (rows.stat != 0)])
@@ -56,10 +62,10 @@ def _regulators(case: Case) -> pd.DataFrame:
 def _keys(rows: pd.DataFrame) -> Any:
     """RMPCT is the share of a whole plant, which a negative key states."""
     able = rows[rows.able]
-    plants = able.groupby("ibus").rmpct
+    plants = able.groupby(["ibus", "has_range"]).rmpct
     keys = plants.transform("first").clip(lower=0)
     keys = keys.where(plants.transform("size") == 1, 0.0 - keys)
-    is_shared = able.groupby("ireg").ibus.transform("nunique") > 1
+    is_shared = able.groupby(["ireg", "has_range"]).ibus.transform("nunique") > 1
     return keys[is_shared].reindex(rows.index, fill_value=0.0).to_numpy(float)
 
 

@@ -10,20 +10,21 @@ import pandas as pd
 
 from tieline.importer.controls import Converted
 from tieline.importer.gauges import rate_switches
+from tieline.importer.limits import AFTER_AN_OUTAGE_S
 from tieline.importer.model import Model
 from tieline.importer.options import Options
 from tieline.importer.powsybl.conversion import Loaded, convert
 from tieline.importer.raw import SECTIONS, Raw
-from tieline.importer.raw_case import ISOLATED_BUS, RATES, Case, rows_in
+from tieline.importer.raw_case import ISOLATED_BUS, Case, rows_in
 from tieline.importer.raw_controls import MOVES_ANGLE, MOVES_RATIO, complete_taps, complete_units
 from tieline.importer.raw_fields import KIND_OF_SECTION, Field, fields_of_lines
 from tieline.importer.raw_nodes import Nodes
 from tieline.importer.raw_shunts import add_switched_shunts, set_shunt_controls
 from tieline.importer.refusal import BadInput, listed
 
-AFTER_AN_OUTAGE_S = 600.0
 LEAST_REACTANCE_PU = 1e-9
 """PowSyBl refuses a transformer with none. To the solver this is none."""
+LONGEST_NAME = 200
 PLAIN_REVISION = 35
 WITHHELD = {
     "bus": "zone owner nvhi nvlo evhi evlo",
@@ -31,7 +32,7 @@ WITHHELD = {
     "fixed shunt": "",
     "generator": "ireg nreg rt xt gtap rmpct baslod wmod wpf",
     "branch": "",
-    "transformer": " ".join(name + side for name in ("node", "vma", "vmi", "tab", "cnxa") for side in "123"),
+    "transformer": "zcod " + " ".join(name + side for name in ("node", "vma", "vmi", "tab", "cnxa") for side in "123"),
     "two-terminal DC": "",
     "VSC DC": "vsreg1 vsreg2",
     "FACTS": "fcreg nreg",
@@ -101,16 +102,18 @@ def convert_case(case: Case, plain: Loaded, options: Options) -> Converted:
     model.remarks = []  # They are about what was withheld.
     _complete_buses(case, model)
     _complete_three_windings(windings[windings.kbus != 0], model)
-    _add_outage_ratings(case, windings, model, options.outage_rating)
+    _add_outage_ratings(case, model, options.outage_rating)
     empty = rows_in(model, "shunt", case["fixshunt"].title[_have_no_size(case["fixshunt"])])
     model["shunt_step"].loc[model["shunt_step"].shunt.isin(empty), "b_mvar"] = 0.0
     add_switched_shunts(case, model)
     nodes = Nodes(case, model)
     if len(nodes.switches):
         _rate_substation_switches(nodes.switches, model, options.outage_rating)
+    _restate_ratings_in_mva(case, windings, model)
     set_shunt_controls(case, nodes, model)
     complete_taps(case, windings, nodes, model)
     complete_units(case, nodes, model)
+    _shorten_names_of_places(model)
     model.detailed = nodes.are_detailed()
     model.remarks += case.remarks
     return Converted(model, _estimated_dc_lines(case))
@@ -123,6 +126,14 @@ def _complete_buses(case: Case, model: Model) -> None:
     buses.loc[rows, "status"] = (stated.ide != ISOLATED_BUS).to_numpy()
     buses.loc[rows, ["vmin_pu", "vmax_pu"]] = stated[["nvlo", "nvhi"]].to_numpy()
     buses.loc[rows, "label"] = stated.name.to_numpy()
+
+
+def _shorten_names_of_places(model: Model) -> None:
+    """They are named by all their buses. No bus is in two, so the first ones tell them apart."""
+    for table in ("substation", "voltage_level"):
+        names = model[table].name
+        shortened = names.str[: LONGEST_NAME - 4].str.replace(r"-\d*$", "-etc", regex=True)
+        model[table]["name"] = names.where(names.str.len() <= LONGEST_NAME, shortened)
 
 
 def _complete_three_windings(windings: pd.DataFrame, model: Model) -> None:
@@ -148,6 +159,27 @@ def _amperes(mva: pd.Series, kv: Any) -> Any:
     return 1000 * mva.to_numpy() / (np.sqrt(3) * np.asarray(kv))
 
 
+def _restate_ratings_in_mva(case: Case, windings: pd.DataFrame, model: Model) -> None:
+    """PowSyBl makes currents of them all, whatever the file declares."""
+    kv = model["bus"].base_kv.to_numpy()
+
+    def restate(limits: pd.DataFrame, buses: Any, in_mva: Any) -> None:
+        limits["value"] = np.where(in_mva, (limits.value * np.sqrt(3) * kv[buses] / 1000).round(9), limits.value)
+        limits["unit"] = limits.unit.mask(np.broadcast_to(in_mva, len(limits)), "MVA")
+
+    if model.count("limit"):
+        limits = model["limit"]
+        branches, is_winding = (
+            model["branch"].iloc[limits.branch],
+            limits.branch.isin(rows_in(model, "branch", windings.title)),
+        )
+        in_mva = np.where(is_winding, case.rates_transformers_in_mva, case.rates_lines_in_mva)
+        restate(limits, np.where(limits.end == "from", branches.from_bus, branches.to_bus), in_mva)
+    if model.count("switch_limit"):
+        limits = model["switch_limit"]
+        restate(limits, model["switch"].from_bus.to_numpy()[limits.switch], case.rates_lines_in_mva)
+
+
 def _rate_substation_switches(switches: pd.DataFrame, model: Model, outage_rating: int) -> None:
     is_lower = (named := switches[f"rate{outage_rating}"]).between(0, switches.rate1, inclusive="neither")
     model.remarks += listed("switches whose lower outage rating holds in the base case too", switches.title[is_lower])
@@ -161,9 +193,9 @@ def _rate_substation_switches(switches: pd.DataFrame, model: Model, outage_ratin
             model.add("limit", branch=rows, end=end, unit="A", value=amperes, duration_s=duration_s)
 
 
-def _add_outage_ratings(case: Case, windings: pd.DataFrame, model: Model, which: int) -> None:
+def _add_outage_ratings(case: Case, model: Model, which: int) -> None:
     """As currents at the nominal voltage, like the first rating."""
-    rated = pd.concat([rows[["title", "is_own", *RATES]] for rows in (case["acline"], windings)], ignore_index=True)
+    rated = case.ratings()
     if which == 1:
         higher = rated[np.maximum(rated.rate2, rated.rate3) > rated.rate1]
         case.remark("branches with higher ratings than the first, left out without --outage-rating", higher)

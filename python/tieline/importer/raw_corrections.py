@@ -6,8 +6,9 @@ import numpy as np
 import pandas as pd
 
 from tieline.importer.raw_case import BUS_FIELDS, LOAD_BUS, PLANT_BUS, RATES, TITLES, Case, key_of, titles_of
-from tieline.importer.raw_controls import MOVES_RATIO
+from tieline.importer.raw_controls import FOLLOWS_POWER_FACTOR, MOVES_RATIO
 from tieline.importer.raw_fields import fields_read
+from tieline.importer.raw_impedance_tables import correct_impedances
 from tieline.importer.refusal import BadInput, listed, refuse
 
 LEAST_LOAD_MW = 1e-5
@@ -49,7 +50,7 @@ def correct(case: Case) -> None:
     _restate_vsc_lines(case)
     _keep_converters_within_ratings(case)
     _complete_transformers(case)
-    _correct_impedances(case)
+    correct_impedances(case)
     _fix_taps_without_a_range(case)
 
 
@@ -140,7 +141,7 @@ def _restate_units(case: Case) -> None:
     """A wind unit's limits may follow from its power factor. One without a range makes what its limits say."""
     units = case["generator"]
     units["mbase"] = units.mbase.where(units.mbase > 0, case.base_mva)
-    follows, has_factor = units.wmod.isin([2, 3]), units.wpf.abs().between(0, 1, inclusive="right")
+    follows, has_factor = units.wmod.isin(FOLLOWS_POWER_FACTOR), units.wpf.abs().between(0, 1, inclusive="right")
     case.refuse("wind units without a power factor", units[follows & ~has_factor])
     mvar = units.pg * np.tan(np.arccos(units.wpf.where(has_factor, 1.0)))
     units["qt"] = units.qt.mask(follows, mvar.where(units.wmod == 3, mvar.abs()))
@@ -209,24 +210,3 @@ def _fix_taps_without_a_range(case: Case) -> None:
         has_none = (high < low) | (code.abs().isin(MOVES_RATIO) & (low <= 0))
         case.remark("tap controls whose RMA and RMI are no range, left out", rows[has_none & (code > 0)])
         rows[f"cod{side}"] = code.mask(has_none, 0.0)
-
-
-def _correct_impedances(case: Case) -> None:
-    """PowSyBl passes over the tables. The factor at the present ratio or angle goes into the impedance."""
-    rows, points = case["transformer"], case["impcor"]
-    points = points.assign(factor=points.refact + 1j * points.imfact).sort_values("tap", kind="stable")
-    tables = dict(list(points[points.factor != 0].groupby("itable")))
-    corrected, beyond = [], []
-    for row in rows[(rows.tab1 != 0) | ((rows.kbus != 0) & rows[["tab2", "tab3"]].any(axis=1))].itertuples():
-        table = tables.get(row.tab1)
-        by_angle = table is not None and (table.tap.min() < 0.5 or table.tap.max() > 1.5)
-        in_kv = table is not None and row.cw == 2 and table.tap.min() >= 0.5 and abs(row.cod1) not in (3, 5)
-        if table is None or row.kbus or row.cz == 3 or in_kv or (row.cw == 2 and not by_angle):
-            beyond.append(row.Index)
-            continue
-        factor = np.interp(row.ang1 if by_angle else row.windv1, table.tap, table.factor)
-        impedance = complex(row.r1_2, row.x1_2) * factor
-        rows.loc[row.Index, ["r1_2", "x1_2"]] = impedance.real, impedance.imag
-        corrected.append(row.Index)
-    case.refuse("impedance corrections of three windings, with CW 2 or CZ 3, or without a table", rows.loc[beyond])
-    case.remark("transformers whose impedance correction is that of the present position", rows.loc[corrected])

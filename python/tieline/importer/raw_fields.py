@@ -60,7 +60,7 @@ LAYOUTS = {
         ibus jbus ckt='1' xpu=0.0001 {1..12: rate#=0@34-35} rsetnam=''@36 stat=1 ~nstat=1 ~met=1 ~stype=1 name=''
     """,
     "transformer": f"""
-        ibus jbus kbus=0 ckt='1' cw=1 cz=1 cm=1 mag1=0 mag2=0 ~nmet=2 name='' stat=1 {_OWNERS} ~vecgrp='' ~zcod=0;
+        ibus jbus kbus=0 ckt='1' cw=1 cz=1 cm=1 mag1=0 mag2=0 ~nmet=2 name='' stat=1 {_OWNERS} ~vecgrp='' zcod=0;
         r1_2=0 x1_2 sbase1_2=nan r2_3=0 x2_3=nan sbase2_3=nan r3_1=0 x3_1=nan sbase3_1=nan ~vmstar=1 ~anstar=0;
         {_lines(_WINDING, "123")}
     """,

@@ -104,6 +104,14 @@ def _substation_records(raw: Raw) -> Iterator[tuple[str, Record]]:
             yield "subterm", [station[0], *terminal[:at], *[""] * (5 - at), *terminal[at:][-1:]]
 
 
+def _units_of_ratings(heading: Record) -> dict[str, Any]:
+    """A file that does not say has PSS/E's defaults."""
+    return {
+        "rates_transformers_in_mva": number_in(heading, 3, 0) <= 0,
+        "rates_lines_in_mva": number_in(heading, 4, 1) <= 0,
+    }
+
+
 def case_of_raw(text: str, area: int | None) -> Case:
     raw = Raw.of(text)
     loose: dict[str, list[list[Record]]] = {kind: [] for kind in LAYOUTS if kind not in KIND_OF_SECTION.values()}
@@ -126,7 +134,7 @@ def case_of_raw(text: str, area: int | None) -> Case:
     tables |= {
         kind: _table(kind, _columns(kind, raw.revision, records), keeps_blanks) for kind, records in loose.items()
     }
-    return Case(raw.revision, number_in(raw.heading, 1, 100), tables, area)
+    return Case(raw.revision, number_in(raw.heading, 1, 100), tables, area, **_units_of_ratings(raw.heading))
 
 
 def _columns_of_rawx(name: str, table: Any) -> Columns:
@@ -145,7 +153,7 @@ def case_of_rawx(text: str, area: int | None) -> Case:
     if not isinstance(network := json.loads(text).get("network"), dict):
         raise BadInput("it has no network")
     stated = {name.lower(): _columns_of_rawx(name, table) for name, table in network.items()}
-    heading = [stated.get("caseid", {}).get(field, [""])[0] for field in ("ic", "sbase")]
+    heading = [stated.get("caseid", {}).get(field, [""])[0] for field in ("ic", "sbase", "rev", "xfrrat", "nxfrat")]
     if number_in(heading, 0) != 0:
         raise BadInput("it only changes another case (IC is 1); save the whole case")
     unread = []
@@ -155,4 +163,5 @@ def case_of_rawx(text: str, area: int | None) -> Case:
         elif stated[name]:
             unread.append(name)
     tables = {kind: _table(kind, stated.get(kind, {})) for kind in LAYOUTS}
-    return Case(35, number_in(heading, 1, 100), tables, area, listed("tables that are not read", unread), is_rawx=True)
+    remarks = listed("tables that are not read", unread)
+    return Case(35, number_in(heading, 1, 100), tables, area, remarks, is_rawx=True, **_units_of_ratings(heading))

@@ -52,8 +52,9 @@ class Reader:
         """Of the last file, if that was RAW."""
         self.lasting: set[str] = set()
         """The kinds of CGMES profile in the last file that later files may leave out."""
+        self._was_solved = False
         self.has_lost_voltages = False
-        """The last file lacks the solution that those had on which it rests."""
+        """The last file lacks a solution, and an earlier one had it."""
 
     def read(self, path: Path, check_balance: bool = False) -> Model:
         try:
@@ -65,6 +66,9 @@ class Reader:
             settle_controls(source, self._options)
             if self._options.area is not None:
                 keep_area(source.model, self._options, self.raw_case)
+                is_solved = source.model.is_solved and not source.has_stale_voltages
+                self.has_lost_voltages = self._was_solved and not is_solved
+                self._was_solved |= is_solved
             if self._options.boundaries is not None:
                 ensure_reference(source.model, self._options.boundaries)
             add_gauges(source.model)
@@ -75,12 +79,11 @@ class Reader:
             raise BadInput(f"{path}: {error.strerror or error}") from error
 
     def _read(self, members: dict[str, bytes]) -> Converted:
-        self.raw_case, self.lasting, self.has_lost_voltages = None, set(), False
+        self.raw_case, self.lasting = None, set()
         if is_cgmes(members):
             profiles = profiles_of(members)
             self._cgmes = Export.of(profiles, self._cgmes, needs_voltages=self._options.area is not None)
             self.lasting = {profile.kind for profile in profiles}.intersection(LASTING)
-            self.has_lost_voltages = self._cgmes.has_lost_voltages
             return convert_export(self._cgmes, self._options)
         if len(members) != 1:
             raise BadInput(f"it holds {len(members)} files, and they are not CGMES")

@@ -9,8 +9,9 @@ from scipy.sparse import coo_array, identity
 from scipy.sparse.linalg import spsolve
 
 from tieline.importer.balance import consumed, ratios_and_factors
-from tieline.importer.graph import joined_by
+from tieline.importer.graph import components, joined_by
 from tieline.importer.model import BASE_MVA, NONE, Model
+from tieline.importer.stated_voltages import are_unsolved
 
 LEAST_IMPEDANCE_PU = 1e-7j
 LEAK_PU = 1e-9
@@ -63,17 +64,33 @@ def _are_live(model: Model) -> Any:
     return (rows.status & (rows.to_bus != NONE)).to_numpy(bool) & is_on[rows.from_bus] & is_on[rows.to_bus]
 
 
-def are_half_solved(model: Model) -> Any:
-    """By branch, whether its flow needs two voltages, and the file has one. With none, the branch is dark."""
+def lack_voltages(model: Model, inside: Any) -> tuple[Any, Any]:
+    """By branch, whether its flow needs a voltage that the file lacks, and whether the center may feel that flow.
+
+    The voltage of a star point or an open end follows from those of its neighbours, so a gap there counts too. An
+    island with no voltage at all is dark, unless a unit makes power in it.
+    """
     rows, live, merged = model["branch"], _are_live(model), joined_by(model, model["switch"].status)
-    unstated = _are_unstated(model, merged, [*rows.from_bus[live], *rows.to_bus[live]])[merged]
-    unsolved = model["bus"].name.isin(model.unsolved_buses).to_numpy()
-    is_open = unstated[rows.from_bus] | unstated[rows.to_bus]
-    return live & ~is_open & (unsolved[rows.from_bus] != unsolved[rows.to_bus])
+    unstated = _are_unstated(model, merged, [*rows.from_bus[live], *rows.to_bus[live]])
+    one, other, is_unsolved = merged[rows.from_bus], merged[rows.to_bus], are_unsolved(model)
+    is_gap = np.isin(np.arange(len(merged)), merged[is_unsolved]) & ~unstated
+    inner = live & unstated[one] & unstated[other]
+    star = components(len(merged), one[inner], other[inner])
+    beside_gap = star[np.concatenate([one[live & is_gap[other]], other[live & is_gap[one]]])]
+    is_unknown = is_gap | (unstated & np.isin(star, beside_gap))
+    is_spur = unstated & (np.bincount([*one[live], *other[live]], minlength=len(merged)) == 1)
+    is_open_here = (is_spur[one] & inside[rows.from_bus]) | (is_spur[other] & inside[rows.to_bus])
+    lacks = live & (is_unknown[one] | is_unknown[other])
+
+    island, units = components(len(merged), one[live], other[live]), model["gen"]
+    is_solved = ~is_unsolved & ~model["bus"].hidden.to_numpy(bool) & ~unstated[merged]
+    sources = np.append(merged[is_solved], merged[units.bus[units.status & (units.pg_mw != 0)]])
+    return lacks, lacks & np.isin(island[one], island[sources]) & ~is_open_here
 
 
-def midpoint_flows(model: Model, inside: Any) -> Any:
-    """By branch, the power from its from end's half into the other. `inside` marks the center's buses."""
+def midpoint_flows(model: Model, inside: Any) -> tuple[Any, Any, Any]:
+    """By branch, the power from its from end's half into the other, and the voltages at the ends of its impedance.
+    `inside` marks the center's buses."""
     buses, rows, (ratio, factor) = model["bus"], model["branch"], ratios_and_factors(model)
     merged, live = joined_by(model, model["switch"].status), _are_live(model)
     one, other = merged[rows.from_bus], merged[rows.to_bus]
@@ -111,4 +128,4 @@ def midpoint_flows(model: Model, inside: Any) -> Any:
         rounding_pu = _last_place(shown.vm_pu, least=4) + np.radians(_last_place(shown.va_deg, least=2))
         doubt = np.where((start == end)[jumpers], np.inf, BASE_MVA * rounding_pu * weight / JUMPER_PU)
         flow[jumpers] += np.where(np.abs(rest) <= doubt, rest, 0)
-    return flow
+    return flow, start, end

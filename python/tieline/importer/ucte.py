@@ -4,11 +4,12 @@ from __future__ import annotations
 
 from collections import Counter, defaultdict
 from dataclasses import dataclass
+from math import inf
 
 import pandas as pd
 
+from tieline.importer.archives import text_of
 from tieline.importer.gauges import rate_switches
-from tieline.importer.injections import LEAST_RANGE_MVAR
 from tieline.importer.model import Model
 from tieline.importer.refusal import BadInput, listed, refuse
 
@@ -31,6 +32,8 @@ GAPS = {
     "##T": (8, 17, 19, 21, 27, 33, 39, 46, 53, 62, 69, 76),
 }
 """By block, the columns between its fields."""
+WHOLE_LENGTHS = {"##L": 51, "##T": 76, "##R": 68, "##E": 0, "##C": 0}
+"""By block, where the last field ends that bears on the flows."""
 
 
 @dataclass
@@ -43,9 +46,7 @@ class Ucte:
     @classmethod
     def of(cls, content: bytes, earlier_outline: list[str]) -> Ucte:
         """The format has no last line, so only the file before shows a clean cut."""
-        lines = content.removeprefix(b"\xef\xbb\xbf").decode("latin-1").replace("\r\n", "\n").split("\n")
-        if lines[-1].strip() and not lines[-1].startswith("##"):
-            raise BadInput("its last record has no line end, so it may be cut off")
+        lines = list(map(_in_columns, text_of(content).split("\n")))
         ucte, block = cls(lines, defaultdict(list), []), ""
         for line in filter(str.strip, lines):
             if line.startswith("##"):
@@ -54,6 +55,8 @@ class Ucte:
             elif block != "##C":
                 ucte.blocks[block].append(line)
                 ucte.outline.append(line[NODE if block == "##Z" else ELEMENT])
+        if lines[-1].strip() and not lines[-1].startswith("##") and len(lines[-1]) < WHOLE_LENGTHS.get(block, inf):
+            raise BadInput("its last record is short and has no line end, so it may be cut off")
         if "##L" not in ucte.outline and "##T" not in ucte.outline:
             raise BadInput("it is cut off: it has neither lines nor transformers")
         if len(ucte.outline) < len(earlier_outline) and ucte.outline == earlier_outline[: len(ucte.outline)]:
@@ -68,9 +71,9 @@ class Ucte:
         nodes, branches = self.blocks["##Z"], self.blocks["##L"] + self.blocks["##T"]
         shifted = (
             line[NODE if block == "##Z" else ELEMENT]
-            for block, gaps in GAPS.items()
+            for block in GAPS
             for line in self.blocks[block]
-            if any(line[gap : gap + 1].strip() for gap in gaps)
+            if not _fits(line, block)
         )
         refuse("records whose fields are not in their columns", shifted)
         for codes in (
@@ -83,6 +86,8 @@ class Ucte:
             "branches at a node that the file lacks",
             (line[ELEMENT] for line in branches if {line[NODE], line[FAR_NODE]} - known),
         )
+        closed = (line[ELEMENT] for line in self._lines_between_x_nodes() if line[STATUS] in OPENED)
+        refuse("lines in operation between two X-nodes, which no center owns", closed)
         transformers = {line[ELEMENT] for line in self.blocks["##T"]}
         refuse(
             "taps of a transformer that the file lacks",
@@ -93,12 +98,17 @@ class Ucte:
         regulating = (line for line in own if line[NODE_TYPE] in ("2", "3"))
         refuse("regulating nodes without a voltage", (line[NODE] for line in regulating if not _number(line[SETPOINT])))
 
+    def _lines_between_x_nodes(self) -> list[str]:
+        return [line for line in self.blocks["##L"] if line[NODE].startswith("X") and line[FAR_NODE].startswith("X")]
+
     def complete(self, model: Model) -> None:
         """Sets what PowSyBl has changed or passed over."""
         tabled = model["branch"][model["branch"].name.isin([line[ELEMENT].strip() for line in self.blocks["##TT"]])]
         what = "transformers with a table by tap (##TT), which PowSyBl does not read"
         abroad = set(tabled.name[~model.is_own(tabled.from_bus, tabled.to_bus)])
         refuse(what, (line[ELEMENT] for line in self.blocks["##TT"] if line[ELEMENT].strip() not in abroad))
+        idle = (line[ELEMENT] for line in self._lines_between_x_nodes())
+        model.remarks += listed("lines out of operation between two X-nodes, left out", idle)
         self._set_labels(model)
         self._set_limits_of_units(model)
         self._set_phase_controls(model)
@@ -136,9 +146,7 @@ class Ucte:
         holds = units.regulates.astype(bool)
         units["qmin_mvar"] = low.where(holds).fillna(units.qmin_mvar)
         units["qmax_mvar"] = high.where(holds).fillna(units.qmax_mvar)
-        is_fixed = holds & (high - low < LEAST_RANGE_MVAR)
-        units["regulates"], units["vg_pu"] = holds & ~is_fixed, units.vg_pu.mask(is_fixed, 1.0)
-        beyond = ~units.regulates & ((units.qg_mvar < low) | (units.qg_mvar > high))
+        beyond = ~holds & ((units.qg_mvar < low) | (units.qg_mvar > high))
         model.remarks += listed("units that keep a reactive output beyond their limits", units.name[beyond])
         low, high = stated(LEAST_OUTPUT, MOST_OUTPUT)
         beyond = (units.pg_mw < low) | (units.pg_mw > high)
@@ -181,7 +189,21 @@ class Ucte:
             for line in self.blocks["##L"]
             if line[ELEMENT] in crowded
         }
-        return "\n".join(opened.get(line, line) for line in self.lines).encode("latin-1")
+        ownerless = set(self._lines_between_x_nodes())
+        text = "\n".join(opened.get(line, line) for line in self.lines if line not in ownerless)
+        return text.encode("latin-1", "replace")
+
+
+def _fits(line: str, block: str) -> bool:
+    return not any(line[gap : gap + 1].strip() for gap in GAPS[block])
+
+
+def _in_columns(line: str) -> str:
+    """Some writers of UTF-8 pad a node's name to 12 bytes, and others to 12 letters."""
+    label = LABELS["##Z"]
+    name = line[label.start :].encode()[: label.stop - label.start].decode(errors="ignore")
+    padded = line[: label.start] + name.ljust(label.stop - label.start) + line[label.start + len(name) :]
+    return padded if not _fits(line, "##Z") and _fits(padded, "##Z") else line
 
 
 def _number(field: str) -> float:

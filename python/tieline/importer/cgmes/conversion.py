@@ -16,7 +16,7 @@ from tieline.importer.cgmes.objects import PADDING
 from tieline.importer.cgmes.points import are_halves, points_of
 from tieline.importer.circuits import finish_branches
 from tieline.importer.controls import Converted
-from tieline.importer.injections import choose_reference, drop_shared_slopes
+from tieline.importer.injections import choose_reference
 from tieline.importer.limits import keep_strictest
 from tieline.importer.model import Model
 from tieline.importer.options import Options
@@ -48,7 +48,6 @@ def convert_export(export: Export, options: Options) -> Converted:
     cut_borders(model, points_of(equipment, objects, devices, model), options)
     finish_branches(model)
     keep_strictest(model)
-    drop_shared_slopes(model)
     model.detailed = np.full(model.count("bus"), layout.detailed)
     leave_unprotected_parts(model)
     choose_reference(model, model["gen"].bus[model["gen"].name.isin(devices.references)])
@@ -58,4 +57,4 @@ def convert_export(export: Export, options: Options) -> Converted:
             rows["name"] = np.array([name.replace(PADDING, "") for name in rows.name], dtype=object)
     require_one_value(objects)
     model.remarks += unread(objects)
-    return Converted(model, devices.held)
+    return Converted(model, devices.held, has_stale_voltages=not export.is_solved)

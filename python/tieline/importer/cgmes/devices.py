@@ -15,10 +15,10 @@ from tieline.importer.cgmes.regulation import controls_of, sign_at, voltage_band
 from tieline.importer.graph import cut_off_bays, joined_by
 from tieline.importer.injections import (
     FITTED_LOADS,
-    LEAST_RANGE_MVAR,
     active_ranges,
     add_loads,
     add_units,
+    has_reactive_range,
     shares_of_exponent,
     voltage_regulation,
 )
@@ -276,7 +276,8 @@ class Devices:
         )
         is_curved = np.isin(np.arange(len(names)), list(curves))
         by_itself, own_kv = self.holds_voltage(names)
-        holds = (by_itself | (controls["mode"] == "voltage")) & (high - low >= LEAST_RANGE_MVAR)
+        holds = by_itself | (controls["mode"] == "voltage")
+        model.external_grids |= set(objects.of("ExternalNetworkInjection", "EquivalentInjection"))
         target_kv, watched = (
             np.where(by_itself, own_kv, controls.target),
             controls.bus.where(controls.bus != NONE, place[2]),
@@ -304,7 +305,7 @@ class Devices:
         units = self._model["gen"].iloc[rows].query("status and regulates")
         watched = self._merged[units.regulated_bus.where(units.regulated_bus != NONE, units.bus)]
         is_machine = self._objects.classes_of(units.name) == "SynchronousMachine"
-        setpoints = units.vg_pu.where(is_machine).groupby(watched).transform("first")
+        setpoints = units.vg_pu.where(is_machine & has_reactive_range(units)).groupby(watched).transform("first")
         yielding = units.index[~is_machine & ((units.vg_pu - setpoints).abs() > 1e-9)]
         self._model["gen"].loc[yielding, "vg_pu"] = setpoints[yielding]
         self._model.remarks += listed("infeeds whose setpoint gives way to a machine's", units.name[yielding])

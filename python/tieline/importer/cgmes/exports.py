@@ -116,10 +116,8 @@ class Export:
     """The SSH names the equipment that it depends on."""
     open_within: set[str]
     """The switches that were open already when the topology put both their ends on one bus."""
-    was_solved: bool
-    """The equipment, or a state of it since, came with voltages."""
-    has_lost_voltages: bool
-    """Yet this export has none, or has them for another topology."""
+    is_solved: bool
+    """It has voltages, and not for another topology."""
 
     @classmethod
     def of(cls, profiles: list[Profile], earlier: Export | None, needs_voltages: bool) -> Export:
@@ -138,7 +136,6 @@ class Export:
         )
         objects = equipment.objects.in_state(solved, hypothesis)
         is_solved = needs_voltages and _has_voltages(objects, brings_topology=bool(_of(profiles, "TP")))
-        is_lost = bool(earlier and earlier.was_solved and not is_solved and "EQ" not in changed)
 
         needs = {need for each in hypotheses for need in each.needs}
         is_linked = any(each.id in needs for each in _of(lasting, "EQ"))
@@ -164,18 +161,7 @@ class Export:
         if len(set(times.values())) > 1:
             remarks += listed("SSH files for unlike times, of which the earliest counts", times)
         time = min(times.values(), default=None)
-        return cls(
-            equipment,
-            objects,
-            time,
-            remarks,
-            lasting,
-            hypothesis,
-            is_linked,
-            open_within,
-            is_solved or is_lost,
-            is_lost,
-        )
+        return cls(equipment, objects, time, remarks, lasting, hypothesis, is_linked, open_within, is_solved)
 
 
 def _has_voltages(objects: Objects, brings_topology: bool) -> bool:

@@ -8,10 +8,10 @@ import pandas as pd
 from tieline.importer.cgmes.classes import BREAKERS, SWITCHES
 from tieline.importer.cgmes.layout import Layout
 from tieline.importer.cgmes.objects import Objects
-from tieline.importer.graph import joined_by
 from tieline.importer.injections import add_loads
 from tieline.importer.model import NONE, Model
 from tieline.importer.refusal import listed, refuse
+from tieline.importer.stated_voltages import set_voltages
 
 
 def add_buses(objects: Objects, layout: Layout, model: Model) -> None:
@@ -81,18 +81,13 @@ def buses_by_topology(objects: Objects, layout: Layout) -> pd.Series:
 
 
 def start_buses(objects: Objects, layout: Layout, model: Model) -> None:
-    """At the voltages of the SV. A node without one takes that of its bus, or else of its level."""
-    buses, stated = model["bus"], {node: each for each, node in objects["SvVoltage.TopologicalNode"].items()}
+    """At the voltages of the SV."""
+    stated = {node: each for each, node in objects["SvVoltage.TopologicalNode"].items()}
     if not stated:
         return
     voltages = [stated.get(node, "") for node in buses_by_topology(objects, layout).index]
     kv, degrees = objects.numbers("SvVoltage.v", voltages), objects.numbers("SvVoltage.angle", voltages)
-    state = pd.DataFrame({"vm_pu": kv / layout.kv, "va_deg": degrees})
-    state = state.where((state.vm_pu > 0) & np.isfinite(state).all(axis=1), axis=0)
-    state = state.fillna(state.groupby(joined_by(model, model["switch"].status)).transform("first"))
-    model.unsolved_buses = frozenset(buses.name[state.vm_pu.isna().to_numpy()])
-    state = state.fillna(state.groupby(layout.levels).transform("first"))
-    buses[["vm_pu", "va_deg"]] = state.fillna({"vm_pu": 1.0, "va_deg": 0.0})
+    set_voltages(model, pd.DataFrame({"vm_pu": kv / layout.kv, "va_deg": degrees}), layout.levels)
 
 
 def add_mismatches(objects: Objects, layout: Layout, model: Model) -> None:

@@ -11,7 +11,7 @@ from pypowsybl.network import Network
 from tieline.importer.borders import cut_borders
 from tieline.importer.circuits import finish_branches
 from tieline.importer.controls import Converted
-from tieline.importer.injections import choose_reference, drop_shared_slopes
+from tieline.importer.injections import choose_reference
 from tieline.importer.limits import keep_strictest
 from tieline.importer.model import Model
 from tieline.importer.options import Options
@@ -46,7 +46,6 @@ def convert(loaded: Loaded, options: Options) -> Converted:
     cut_borders(model, Branches(network, equipment, nodes, model).add_all(loaded.details, options.own), options)
     finish_branches(model)
     keep_strictest(model)
-    drop_shared_slopes(model)
     model.detailed = nodes.are_detailed()
     choose_reference(model, model["gen"].bus[: len(is_reference)][is_reference])
     add_overload_management(network, model)

@@ -84,7 +84,7 @@ class Devices:
             squared_kv = self._nodes.kv[bus[of]] ** 2
             self._model.add("shunt_step", shunt=rows[of], position=position, g_mw=g * squared_kv, b_mvar=b * squared_kv)
 
-    def _regulation(self, kind: str, able: Any) -> dict[str, Any]:
+    def _regulation(self, kind: str, has_range: Any = True) -> dict[str, Any]:
         """One whose regulated terminal is disconnected keeps its reactive output."""
         table, own = self._equipment[kind], self._nodes.of(kind)
         watched = own.copy()
@@ -94,7 +94,7 @@ class Devices:
         )
         holds_voltage = table.regulating.astype(bool) & table.regulation_mode.astype(str).str.startswith("VOLTAGE")
         has_bus = (table.regulated_bus_id != "") | (self._is_cut_off[own] & ~elsewhere)
-        regulates = (holds_voltage & able & has_bus).to_numpy(bool)
+        regulates = (holds_voltage & has_bus & (has_range | (watched != NONE))).to_numpy(bool)
         refuse("devices that regulate a bus that was not found", table.index[regulates & (watched == NONE)])
         blind = table.index[holds_voltage & table.connected.astype(bool) & (table.regulated_bus_id == "")]
         self._model.remarks += listed("units that regulate a disconnected terminal, which keep their Q", blind)
@@ -125,7 +125,7 @@ class Devices:
             qmin_mvar=np.where(curved, np.nan, low),
             qmax_mvar=np.where(curved, np.nan, high),
             key=shares.reindex(units.index).fillna(0).clip(lower=0),
-            **self._regulation("generators", high - low >= LEAST_RANGE_MVAR),
+            **self._regulation("generators", has_range=high - low >= LEAST_RANGE_MVAR),
         )
         points = self._network.get_reactive_capability_curve_points()
         unit = units.index.get_indexer(points.index.get_level_values(0))
@@ -148,7 +148,7 @@ class Devices:
             qmax_mvar=bounded(compensators.b_max.clip(-1e30, 1e30) * kv**2),
             slope_pu=(compensators.slope * BASE_MVA / kv).where(sloped).fillna(0),
             compensator=True,
-            **self._regulation("static_var_compensators", True),
+            **self._regulation("static_var_compensators"),
         )
 
     def _add_batteries(self) -> None:
@@ -159,7 +159,7 @@ class Devices:
 
     def _stations(self) -> pd.DataFrame:
         kind = "vsc_converter_stations"
-        voltage_source, regulation = self._equipment[kind], self._regulation(kind, True)
+        voltage_source, regulation = self._equipment[kind], self._regulation(kind)
         remote = regulation["regulates"] & (voltage_source.regulated_bus_id != voltage_source.bus_id)
         remote &= self._model.is_own(self._nodes.of(kind))
         refuse("converters that regulate another bus, which Tieline does not model", voltage_source.index[remote])

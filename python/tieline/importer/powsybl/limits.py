@@ -10,6 +10,7 @@ import numpy as np
 import pandas as pd
 from pypowsybl.network import Network
 
+from tieline.importer.limits import AFTER_AN_OUTAGE_S
 from tieline.importer.model import Model
 from tieline.importer.refusal import listed
 
@@ -19,8 +20,6 @@ SIDES = {"": "NONE", "1": "ONE", "2": "TWO", "3": "THREE"}
 COLUMNS = ["element_id", "side", "group_name", "selected", "type", "acceptable_duration", "value"]
 ANY_FLOW = 1e9
 """For the last step of a ladder, which has no value. To the solver an infinite limit is none."""
-OUTAGE_S = 600
-"""An outage is judged by the highest limit that may last this long."""
 
 
 def _ladder(limits: Element) -> Iterator[tuple[float, float]]:
@@ -59,8 +58,8 @@ def add_limits(network: Network, stated: pd.DataFrame | None, ends: pd.DataFrame
 
     lasts = limits.acceptable_duration.between(0, np.iinfo(np.int32).max, inclusive="left")
     limits = limits.assign(duration_s=np.where(lasts, limits.acceptable_duration, np.inf))
-    is_open_ended = (limits.value >= 1e30) & (limits.duration_s >= OUTAGE_S)
-    what = f"last steps of limits that allow any flow for {OUTAGE_S} s or more, left out"
+    is_open_ended = (limits.value >= 1e30) & (limits.duration_s >= AFTER_AN_OUTAGE_S)
+    what = f"last steps of limits that allow any flow for {AFTER_AN_OUTAGE_S:g} s or more, left out"
     model.remarks += listed(what, limits.element[is_open_ended & lasts])
     keys = ["branch", "end", "type", "group_name", "duration_s"]
     limits = limits[~is_open_ended].groupby(keys, as_index=False, sort=False).value.min()

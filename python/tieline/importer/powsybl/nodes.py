@@ -13,6 +13,7 @@ from tieline.importer.graph import areas_of, components, cut_off_bays, joined_by
 from tieline.importer.model import NONE, OPTIONAL_COLUMNS, Model
 from tieline.importer.powsybl.details import Details
 from tieline.importer.powsybl.tables import EQUIPMENT, names_of
+from tieline.importer.stated_voltages import set_voltages
 
 NODE_BITS = 32
 SWITCH_COLUMNS = "name kind open fictitious voltage_level_id node1 node2 bus_breaker_bus1_id bus_breaker_bus2_id"
@@ -199,9 +200,6 @@ class Nodes:
         buses["bay"] &= ~(connected & cut_off_bays(self._model))
 
     def _start_nodes(self, network: Network) -> None:
-        """One without a voltage takes that of its level."""
         buses = self._model["bus"]
         state = self.voltages(network) if self._has_nodes.any() else buses[["vm_pu", "va_deg"]]
-        state = state.where(state.vm_pu > 0, axis=0)
-        state = state.fillna(state.groupby(buses.voltage_level).transform("first"))
-        buses[["vm_pu", "va_deg"]] = state.fillna({"vm_pu": 1.0, "va_deg": 0.0})
+        set_voltages(self._model, state, buses.voltage_level)
