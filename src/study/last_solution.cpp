@@ -212,21 +212,28 @@ void load_last_solution(const Context& context, const Scope& scope,
     done(share(LastSolution()));
     return;
   }
-  const auto with_results = [=, &context, &scope, name = record.assessment()](const Blob& results) {
+  const auto with_results = [=, &context, &scope, name = record.assessment()](const Blob& states, const Blob& results) {
     fetch(name, [=, &context, &scope](const Blob& assessment) {
       fetch(solver::roster_of(*assessment.content).value_or(""), [=, &context, &scope](const Blob& roster) {
         load_inputs(context, scope, SnapshotId{record.snapshot()}, [=, &context, &scope](const auto& inputs) {
           const auto work = [=] {
-            return share(unpack({.record = record, .inputs = inputs}, self, assessment, roster, results));
+            return share(unpack({.record = record, .states = states.content, .inputs = inputs}, self, assessment,
+                                roster, results));
           };
           scope.compute(Urgency::long_chain, work, done, context.host.refusing("a stored solution", lost));
         });
       });
     });
   };
-  fetch(own->seal(), [=](const Blob& stored) {
+  fetch(own->seal(), [=, &context, &scope](const Blob& stored) {
     center::Seal seal;
-    seal.ParseFromString(*stored.content) ? fetch(seal.results(), with_results) : lost();
+    const bool is_whole = seal.ParseFromString(*stored.content);
+    // Without the states, less is proved.
+    const auto go_on = [=](const store::ReplicatedStore::Fetched& states) {
+      fetch(seal.results(), std::bind_front(with_results, states.blob.value_or(Blob::of(""))));
+    };
+    const std::optional<Digest> states = Digest::from_bytes(seal.outage_states());
+    is_whole&& states ? context.store.fetch(*states, scope.guard(go_on)) : lost();
   });
 }
 

@@ -25,6 +25,7 @@ struct LastSolution {
   peer::Published record;
   peer::BaseResult base;
   center::AreaResults area;                                           ///< Only its islands.
+  std::shared_ptr<const std::string> states = share(std::string());   ///< After its outages, unless they have expired.
   std::shared_ptr<const Inputs> inputs;                               ///< This center's, if they could be read.
   std::map<solver::OutageKey, solver::Recollection::Outage> outages;  ///< Of this center.
   std::map<solver::OutageKey, double> margins;  ///< Of its outages that collapsed, in either stage.

@@ -8,6 +8,7 @@
 #include "study/forecast.hpp"
 #include "study/headroom.hpp"
 #include "study/last_state.hpp"
+#include "study/reactive_support.hpp"
 #include "study/slack_bound.hpp"
 
 namespace tieline::study {
@@ -41,6 +42,15 @@ solver::PerCenter<peer::Equivalent> equivalents_in(const Delegates::Responses& r
     equivalents[center] = response->equivalent();
   }
   return equivalents;
+}
+
+std::vector<const peer::Manifest*> manifests_in(const Delegates::Responses& responses) {
+  std::vector<const peer::Manifest*> manifests;
+  manifests.reserve(responses.size());
+  for (const auto& [owner, response] : responses) {
+    manifests.push_back(&response->manifest());
+  }
+  return manifests;
 }
 
 }  // namespace
@@ -232,6 +242,8 @@ void Participant::serve(const Duty& duty) {
     take_base(duty);
   } else if (request.has_manifest()) {
     serve_manifest(duty);
+  } else if (request.has_doubts()) {
+    own_area().when_settled([this, duty](const auto& /*settled*/) { serve_doubts(duty); });
   } else {
     area->second.serve(duty);
   }
@@ -265,28 +277,30 @@ void Participant::take_base(const Duty& duty) {
   for (auto& [center, area] : areas_) {
     area.settle(base_);
   }
-  if (!base.all_outages() && !order_) {
-    return;
-  }
-  begin_outages(base);
-}
-
-void Participant::begin_outages(const peer::StudyBase& base) {
-  solver::PerCenter<peer::StudyRequest> for_equivalents;
-  solver::PerCenter<peer::StudyRequest> for_manifests;
-  std::set<CenterId> absent;
   for (const Center& center : host_.membership.centers) {
     const auto delegate = base.delegates().find(raw(center.id));
     const bool is_present = delegate != base.delegates().end();
     delegates_.appoint(center.id, is_present ? ReplicaId{center.id, delegate->second} : conductor_);
     if (!is_present) {
-      absent.insert(center.id);
+      absent_.insert(center.id);
+    } else if (base.all_outages() || center.id == conductor_.center) {
+      owners_.insert(center.id);
     }
+  }
+  if (owners_.contains(host_.self.center)) {
+    begin_outages(base);
+  }
+}
+
+void Participant::begin_outages(const peer::StudyBase& base) {
+  solver::PerCenter<peer::StudyRequest> for_equivalents;
+  solver::PerCenter<peer::StudyRequest> for_doubts;
+  for (const Center& center : host_.membership.centers) {
     if (center.id != host_.self.center) {
       for_equivalents[center.id].mutable_equivalent();
     }
-    if (base.all_outages() ? is_present : center.id == host_.self.center) {
-      for_manifests[center.id].mutable_manifest();
+    if (!absent_.contains(center.id) && !base.changed().empty()) {
+      for_doubts[center.id].mutable_doubts();
     }
   }
   const bool others_changed = std::ranges::count(base.changed(), raw(host_.self.center)) < base.changed_size();
@@ -294,20 +308,30 @@ void Participant::begin_outages(const peer::StudyBase& base) {
   if (!has_outages && !(last_ && collected_) && !is_comparison()) {
     for_equivalents.clear();
   }
-  delegates_.gather(std::move(for_equivalents), [this, absent, others_changed, has_outages](const auto& equivalents) {
+  delegates_.gather(std::move(for_equivalents), [this, others_changed, has_outages](const auto& equivalents) {
     equivalents_ = last_ || is_comparison() ? equivalents : Delegates::Responses();
-    has_outages ? own(equivalents, absent, others_changed) : confirm();
+    has_outages ? own(equivalents, others_changed) : confirm();
   });
   if (collected_) {
-    delegates_.gather(std::move(for_manifests), [this](auto manifests) { assess(std::move(manifests)); });
+    gather_manifests([this, for_doubts = std::move(for_doubts)](const Delegates::Responses& manifests) {
+      delegates_.gather(for_doubts, std::bind_front(&Participant::assess, this, manifests));
+    });
   }
 }
 
-void Participant::own(const Delegates::Responses& equivalents, const std::set<CenterId>& absent, bool others_changed) {
-  own_area().when_settled([this, equivalents, absent, others_changed](const auto& settled) {
+void Participant::gather_manifests(std::function<void(Delegates::Responses)> done) {
+  solver::PerCenter<peer::StudyRequest> requests;
+  for (const CenterId owner : owners_) {
+    requests[owner].mutable_manifest();
+  }
+  delegates_.gather(std::move(requests), std::move(done));
+}
+
+void Participant::own(const Delegates::Responses& equivalents, bool others_changed) {
+  own_area().when_settled([this, equivalents, others_changed](const auto& settled) {
     delegates_.scope().compute(
         Urgency::long_chain,
-        [settled, equivalents, absent, others_changed, inputs = inputs_, last = last_, base = base_,
+        [settled, equivalents, absent = absent_, others_changed, inputs = inputs_, last = last_, base = base_,
          cancellation = cancellation()] {
           auto owner = settled->own(equivalents_in(equivalents), cancellation);
           if (last) {
@@ -370,16 +394,50 @@ void Participant::serve_manifest(const Duty& duty) {
   });
 }
 
-void Participant::assess(Delegates::Responses responses) {
+void Participant::serve_doubts(const Duty& duty) {
+  solver::PerCenter<peer::StudyRequest> requests;
+  for (const grid::HalfTie& tie : inputs_->solver->model().grid.ties) {
+    if (absent_.contains(tie.peer)) {
+      requests[tie.peer].mutable_equivalent();
+    }
+  }
+  if (requests.empty() || !last_) {
+    respond(host_, duty);
+    return;
+  }
+  doubts_.when([this, duty](const auto& response) { respond(host_, duty, *response); });
+  if (!std::exchange(seeks_doubts_, true)) {
+    requests[host_.self.center].mutable_equivalent();
+    delegates_.gather(std::move(requests), [this](const Delegates::Responses& equivalents) {
+      gather_manifests(std::bind_front(&Participant::find_doubts, this, equivalents));
+    });
+  }
+}
+
+void Participant::find_doubts(Delegates::Responses equivalents, Delegates::Responses manifests) {
   delegates_.scope().compute(
       Urgency::long_chain,
-      [center = host_.self.center, inputs = inputs_, base = base_, responses = std::move(responses), last = last_,
-       all = study_inputs_, equivalents = equivalents_, find = own_area().details(), is_comparison = is_comparison()] {
-        std::vector<const peer::Manifest*> manifests;
-        manifests.reserve(responses.size());
-        for (const auto& [owner, response] : responses) {
-          manifests.push_back(&response->manifest());
-        }
+      [center = host_.self.center, inputs = inputs_, base = base_, last = last_, equivalents = std::move(equivalents),
+       responses = std::move(manifests), find = own_area().details()] {
+        const std::vector<const peer::Manifest*> all = manifests_in(responses);
+        solver::PerCenter<peer::Equivalent> absent = equivalents_in(equivalents);
+        const auto own = absent.extract(center);
+        peer::StudyResponse response;
+        *response.mutable_doubts() = on_doubtful_support(*inputs, own.mapped(), absent, solver::assess({}, *base, all),
+                                                         solver::collect(center, *base, all, find), *last);
+        return response;
+      },
+      [this](peer::StudyResponse response) { doubts_.set(share(std::move(response))); },
+      host_.refusing("a manifest or a detail", lost_));
+}
+
+void Participant::assess(Delegates::Responses responses, Delegates::Responses support) {
+  delegates_.scope().compute(
+      Urgency::long_chain,
+      [center = host_.self.center, inputs = inputs_, base = base_, responses = std::move(responses),
+       support = std::move(support), last = last_, all = study_inputs_, equivalents = equivalents_,
+       find = own_area().details(), is_comparison = is_comparison()] {
+        const std::vector<const peer::Manifest*> manifests = manifests_in(responses);
         solver::AreaRecord record = solver::collect(center, *base, manifests, find);
         peer::Assessment assessment = solver::assess({}, *base, manifests);
         assessment.set_is_settled(inputs->solver->physics().settles);
@@ -388,9 +446,13 @@ void Participant::assess(Delegates::Responses responses) {
           *outcome.mutable_balance() = balance_of(*inputs, record.results, *base, equivalents_in(equivalents));
         }
         if (last) {
-          const Doubts doubts =
+          Doubts doubts =
               on_doubtful_headroom(*inputs, all, *base, equivalents_in(equivalents), assessment, record, *last);
           const Likeness likeness = last->likeness_to(*inputs, all, assessment);
+          for (const auto& [neighbour, response] : likeness == Likeness::none ? support : Delegates::Responses()) {
+            doubts.base_case |= response->doubts().base_case();
+            doubts.stages.insert(response->doubts().stages().begin(), response->doubts().stages().end());
+          }
           withhold_estimates(last->assessment, likeness, doubts.stages, assessment, record.results);
           if (doubts.base_case && likeness == Likeness::none) {
             outcome.set_base_case_refusal(peer::REASON_UNDETERMINED);

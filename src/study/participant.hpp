@@ -67,12 +67,15 @@ class Participant {
   void confirm_slack_unit(const Duty& duty);
   void take_base(const Duty& duty);
   void begin_outages(const peer::StudyBase& base);
-  void own(const Delegates::Responses& equivalents, const std::set<CenterId>& absent, bool others_changed);
+  void own(const Delegates::Responses& equivalents, bool others_changed);
   void start_drivers();
   void drive(std::shared_ptr<solver::SolveDriver> driver);
   void confirm();
   void serve_manifest(const Duty& duty);
-  void assess(Delegates::Responses responses);
+  void gather_manifests(std::function<void(Delegates::Responses)> done);
+  void serve_doubts(const Duty& duty);
+  void find_doubts(Delegates::Responses equivalents, Delegates::Responses manifests);
+  void assess(Delegates::Responses responses, Delegates::Responses support);
   void end();
   [[nodiscard]] bool is_comparison() const { return order_ && order_->is_comparison(); }
   [[nodiscard]] StudiedArea& own_area() { return areas_.at(host_.self.center); }
@@ -93,6 +96,8 @@ class Participant {
   solver::PerCenter<StudiedArea> areas_;
   std::shared_ptr<const peer::BaseResult> base_;
   peer::StudyInputs study_inputs_;
+  std::set<CenterId> absent_;
+  std::set<CenterId> owners_;                 ///< Of the outages that are studied.
   std::shared_ptr<const LastSolution> last_;  ///< If the study is advisory.
   Delegates::Responses equivalents_;          ///< Likewise, or if it is a comparison.
   std::shared_ptr<const solver::OutageOwner> owner_;
@@ -101,6 +106,8 @@ class Participant {
   int running_ = 0;
   peer::Manifest finished_;
   Later<peer::Manifest> manifest_;  ///< Once every area has confirmed it.
+  bool seeks_doubts_ = false;
+  Later<peer::StudyResponse> doubts_;
   Delegates delegates_;
 };
 

@@ -3,12 +3,11 @@
 import re
 
 import pytest
-from open_bugs import open_bug, promised
 from studying import done
 from test_estimates_of_random_networks import running
 
 
-@pytest.mark.parametrize("factor", [1, pytest.param(1.002, marks=open_bug("advisory-invents-a-collapse"))])
+@pytest.mark.parametrize("factor", [1, 1.002, 1.05, 1.1])
 def test_a_little_more_load_brings_no_collapse(program, tmp_path, factor):
     with running(program, tmp_path, 30053, "reference") as federation:
         files, asker = federation.snapshot_files(1), federation.replicas[0]
@@ -17,4 +16,4 @@ def test_a_little_more_load_brings_no_collapse(program, tmp_path, factor):
             assert federation.publish(snapshot, readings, federation.replicas).solution
         assert not asker.get("/v1/solutions/1")["solution"]["contingencies"]["collapse"]
         collapses = done(asker, snapshot=1, absent=["area-3"])["contingencies"]["collapse"]
-    promised(not collapses, f"{collapses} outages collapse")
+    assert not collapses

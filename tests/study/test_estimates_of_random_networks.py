@@ -6,7 +6,7 @@ from collections import Counter
 from contextlib import contextmanager
 
 import pytest
-from open_bugs import promised
+from open_bugs import open_bug, promised
 from studying import HEADER, done, with_rows
 
 from harness.federation import split
@@ -99,6 +99,19 @@ def test_nothing_is_invented_when_the_last_solution_had_other_loads(program, tmp
         for snapshot, readings in enumerate((files | {asker: more.encode()}, files), 1):
             assert federation.publish(snapshot, readings, federation.replicas).solution
         assert list(estimates(federation, Counter()))
+
+
+@open_bug("advisory-misses-a-collapse-in-transit")
+def test_a_collapse_that_a_heavier_transfer_through_the_absent_area_causes_is_not_missed(program, tmp_path):
+    with running(program, tmp_path, 7300021, "reference") as federation:
+        files, asker = federation.snapshot_files(1), federation.replicas[0]
+        more = re.sub(r"(?<=,[pq]d,)\S+", lambda load: str(2 * float(load[0])), files[asker.center].decode())
+        for snapshot, readings in enumerate((files | {asker.center: more.encode()}, files), 1):
+            assert federation.publish(snapshot, readings, federation.replicas).solution
+        known = verdicts_and_losses(asker, "/v1/solutions/1")
+        told = verdicts_and_losses(asker, f"/v1/studies/{done(asker, snapshot=1, absent=['area-2'])['study']}")
+    missed = [key for key, verdict in told.items() if known[key] == "collapse" and not isinstance(verdict, str)]
+    promised(not missed, f"{len(missed)} collapses are estimated")
 
 
 def test_a_collapse_that_the_asker_has_cured_is_not_kept(program, tmp_path):

@@ -196,8 +196,8 @@ def test_bad_requests_name_their_cause_and_start_nothing(federation):
 def test_a_change_with_no_solution_fails_and_has_no_results(federation):
     replica = federation.replicas[0]
     bus = replica.get("/v1/solutions/1/area")["buses"][0]["bus"]
-    state = outcome(replica, ask(replica, snapshot=1, changes=f"{HEADER}bus,{bus},pd,90000"))
-    assert (state["state"], state["reason"] in ("diverged", "shortfall")) == ("failed", True), state
+    state = outcome(replica, ask(replica, snapshot=1, changes=f"{HEADER}bus,{bus},qd,90000"))
+    assert (state["state"], state["reason"]) == ("failed", "diverged"), state
     answer = replica.call("GET", f"/v1/studies/{state['study']}/area")
     assert (answer.status, state["message"] in answer.json()["message"]) == (409, True)
 

@@ -1,7 +1,6 @@
 """An advisory study beside the published solution of the same readings, with nothing changed at the absent center."""
 
 import pytest
-from open_bugs import open_bug, promised
 from pytest import approx
 from test_stand_ins import chain, estimate, verdicts
 from tiny import Bus, Line, Network, Unit
@@ -41,7 +40,6 @@ def test_a_base_case_that_needs_a_small_units_headroom_of_all_does_not_look_secu
     assert any("BASE CASE" in caution["message"] for caution in study["area"]["cautions"])
 
 
-@open_bug("advisory-misses-a-hidden-limit")
 def test_a_collapse_that_the_absent_plants_reactive_limit_causes_is_not_missed(stage):
     buses = [Bus(1, REFERENCE), Bus(1, pd=100, qd=10), Bus(2, PV, pd=10)]
     units = [Unit(1, 100, 2000, qmax=2000), Unit(3, 10, 10, qmax=40)]
@@ -50,7 +48,20 @@ def test_a_collapse_that_the_absent_plants_reactive_limit_causes_is_not_missed(s
     scene.publish({1: heavier})
     assert [outage["reason"] for outage in scene.read(1)["no_solution"]] == ["collapse"]
     scene.publish()
-    promised(verdicts(estimate(scene, *heavier)), "40 Mvar have held the voltage")
+    assert verdicts(estimate(scene, *heavier)) == ["undetermined"], "40 Mvar have held the voltage"
+    assert verdicts(estimate(scene, "bus,2,pd,90", "gen,1,pg,90")) == [], "the absent center has given that much"
+
+
+@pytest.mark.parametrize("outages", ["all", ["Line"]])
+def test_nor_is_it_missed_behind_a_third_center(stage, outages):
+    buses = [Bus(1, REFERENCE), Bus(1, pd=100, qd=10), Bus(2), Bus(3, PV, pd=10)]
+    units = [Unit(1, 100, 2000, qmax=2000), Unit(4, 10, 10, qmax=40)]
+    lines = [Line(x=0.01), Line(x=0.3), Line(2, 3, 0.02), Line(3, 4, 0.03)]
+    scene = stage(Network(buses, units, lines), ["Line,branch,1"])
+    scene.publish({1: ["bus,2,pd,230", "gen,1,pg,230"]})
+    assert [outage["reason"] for outage in scene.read(1)["no_solution"]] == ["collapse"]
+    scene.publish()
+    assert verdicts(scene.study(1, snapshot=1, absent=["area-3"], outages=outages)) == ["undetermined"]
 
 
 def test_the_trip_of_the_unit_that_took_the_slack_is_noticed(stage):

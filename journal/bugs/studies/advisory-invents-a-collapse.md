@@ -22,4 +22,6 @@ asker's readings, the mirror of the rule that recalls a known one.
 
 It hides the error for small changes and leaves the cause, so it was taken out.
 
+**Fix.** [Only a local nose is believed](estimates-that-lean-on-a-stand-in.md).
+
 **Test.** `tests/study/test_collapses_that_estimates_invent.py`.

@@ -26,12 +26,12 @@ Asking the third center would let more cross.
 asker. The solved outages that became `undetermined` rose from 964 to 1,766 of 5,608. With 2% more load, in a third of them, they rose
 from 152 to 266 of 1,723. Neither sample had a misjudged shortfall before or after. A small asker loses most.
 
-**Still open.** Reactive limits have no fix. A plant that makes 10 Mvar has the same equivalent with a QMAX of 40 or
+**Reactive limits** were [bounded later](estimates-that-lean-on-a-stand-in.md). Here we found no fix. A plant that makes 10 Mvar has the same equivalent with a QMAX of 40 or
 2,000, and the last solution has the same verdicts. With more load only the first collapses. So a rule that is right for
 both withholds every outage that draws more reactive power from the absent center, which leaves no study. The
 false `shortfall` was not traced.
 
-**Test.** `tests/study/test_what_estimates_miss.py`. Its test of a reactive limit is expected to fail. The third
+**Test.** `tests/study/test_what_estimates_miss.py`. The third
 center's is in `tests/study/test_headroom_that_outages_prove.py`.
 
 **Second reading of the changed tests,** by a model that did not write the fix. `test_a_reference_unit_with_no_output…`

@@ -36,10 +36,8 @@ struct Recollection {
 /// An absent center newly takes the whole slack, and its equivalent does not tell over which of its ties.
 bool guesses_slack_ties(const OwnerView& view, const Island& main, const std::set<CenterId>& absent);
 
-/// Whether a collapse may be the stand-ins' own. Each is right only near the base case, so the further the outage has
-/// moved it, the further short of the whole outage the curve must end. `last` is the last state that held, if known,
-/// at `share` of the outage.
-bool may_be_invented(const OwnerView& view, const Island& main, const Linearisation* last, double share,
-                     const std::set<CenterId>& absent);
+/// Whether a collapse may be the stand-ins' own. Each is right only near the base case, so it must have no part in the
+/// nose. `last` is the last state that held, if known.
+bool may_be_invented(const Island& main, const Linearisation* last, const std::set<CenterId>& absent);
 
 }  // namespace tieline::solver

@@ -121,6 +121,7 @@ std::map<std::string, std::size_t> list_bounds(const PublicSizes& sizes) {
       {"JoinStudy.shared_without", centers},
       {"StudyBase.changed", 2},
       {"StudyBase.delegates", centers},
+      {"StudyDoubts.stages", stages * centers * outages},
       {"StudyInputs.areas", centers},
       {"StudyInputs.forecasts_given_at_us", centers},
       {"StudyInputs.stand_ins", centers},

@@ -1,0 +1,174 @@
+#include "study/reactive_support.hpp"
+
+#include <algorithm>
+#include <cmath>
+#include <map>
+
+#include "base/malformed.hpp"
+#include "solver/area/jacobian.hpp"
+#include "solver/islands/island_report.hpp"
+#include "solver/results/saved_state.hpp"
+#include "solver/switched_solver.hpp"
+#include "study/ward_equivalent.hpp"
+
+namespace tieline::study {
+namespace {
+
+/// Ordinary changes from one cycle to the next draw that much more in the worst outage of a tie.
+constexpr double least_mvar = 5;
+/// So much counts even at a tie with no plant behind it, since loads that hang on it may give way.
+constexpr double least_fall_pu = 0.005;
+/// A base case whose ties would sag less without the unproved support does not hang on it.
+constexpr double least_sag_pu = 0.02;
+
+using ByTie = std::map<std::uint32_t, double>;
+
+/// Calls `visit` with each island's Jacobian, if it has ties.
+void for_each_island(const peer::Equivalent& whole, const auto& visit) {
+  for (const peer::Equivalent* island : islands_of(whole)) {
+    if (const int ties = island->has_island() ? island->outline().halves_size() : 0; ties > 0) {
+      visit(*island, solver::unpack(island->jacobian(), ties));
+    }
+  }
+}
+
+/// The Mvar that an absent center gives more for each pu that the tie's voltage falls.
+ByTie absent_stiffness_mvar(const solver::PerCenter<peer::Equivalent>& absent, double base_mva) {
+  ByTie stiffness;
+  const auto add = [&](const peer::Equivalent& island, const solver::Matrix& jacobian) {
+    for (int tie = 0; tie < island.outline().halves_size(); ++tie) {
+      stiffness[island.outline().halves(tie).id()] =
+          std::max(std::abs(jacobian[2 * tie + 1][2 * tie + 1]) * base_mva, least_mvar / least_fall_pu);
+    }
+  };
+  for (const auto& [center, equivalent] : absent) {
+    for_each_island(equivalent, add);
+  }
+  return stiffness;
+}
+
+/// The same of this center, as the voltages of all those `ties` fall together.
+ByTie own_stiffness_mvar(const peer::Equivalent& own, const ByTie& ties, double base_mva) {
+  ByTie stiffness;
+  for_each_island(own, [&](const peer::Equivalent& island, const solver::Matrix& jacobian) {
+    const auto& halves = island.outline().halves();
+    for (int tie = 0; tie < halves.size(); ++tie) {
+      for (int other = 0; other < halves.size(); ++other) {
+        stiffness[halves[tie].id()] +=
+            ties.contains(halves[other].id()) ? jacobian[2 * tie + 1][2 * other + 1] * base_mva : 0;
+      }
+    }
+  });
+  return stiffness;
+}
+
+/// At some of this center's ties, in the states of a solution or a study.
+struct TieVoltages {
+  ByTie base_case;
+  std::map<std::uint64_t, ByTie> stages;  ///< Those that are solved, by key.
+
+  TieVoltages(const Inputs& inputs, const peer::BaseResult& base, const center::AreaResults& results,
+              const std::string& states, const peer::Assessment& assessment, const ByTie& wanted) {
+    const solver::AreaAtSnapshot area = solver::at_snapshot(*inputs.solver, inputs.readings);
+    const solver::Division division(area.solver, area.grid, solver::Division::Terms::of(base));
+    const solver::StateIndex index({std::shared_ptr<void>(), &states}, assessment.outages());
+    for (const solver::AreaIsland& island : division.islands_in(base, results.islands()).all) {
+      const auto is_wanted = [&](const grid::HalfTie& tie) { return wanted.contains(raw(tie.id)); };
+      if (island.saved != nullptr && std::ranges::any_of(island.model.grid->ties, is_wanted)) {
+        add(island, index, assessment, wanted);
+      }
+    }
+  }
+
+ private:
+  void add(const solver::AreaIsland& island, const solver::StateIndex& index, const peer::Assessment& assessment,
+           const ByTie& wanted) {
+    const auto settled = solver::IslandReport(island).settle();
+    const solver::BaseSolution& base = *settled->base();
+    const int buses = base.network.bus_count();
+    const auto id_of = [&](int tie) { return raw(island.model.grid->ties[tie].id); };
+    std::vector<int> ties = solver::live_ties(base.network);
+    std::erase_if(ties, [&](int tie) { return !wanted.contains(id_of(tie)); });
+    for (const int tie : ties) {
+      base_case[id_of(tie)] = base.state.vm[buses + tie];
+    }
+    const auto add_stage = [&](const peer::OutageResult& stage) {
+      if (stage.no_solution() != peer::REASON_NONE) {
+        return;
+      }
+      for (const auto& state :
+           index.find(solver::OutageKey{stage.key()}).value_or(std::vector<center::OutageState>())) {
+        if (state.island() != island.number || !(state.has_saved() || state.has_batch())) {
+          continue;
+        }
+        const solver::StoredOutage stored = solver::load_outage(state, base);
+        for (const int tie : ties) {
+          if (std::ranges::count(state.saved().scope().dead_ties(), id_of(tie)) == 0 &&
+              std::ranges::count(stored.change.lines, base.network.branch_count + tie) == 0) {
+            stages[stage.key()][id_of(tie)] = stored.state.vm[buses + tie];
+          }
+        }
+      }
+    };
+    for (const peer::OutageResult& outage : assessment.outages()) {
+      add_stage(outage);
+      if (outage.has_settled()) {
+        add_stage(outage.settled());
+      }
+    }
+  }
+};
+
+ByTie lowest_in(const LastSolution& last, const ByTie& wanted) {
+  if (!last.inputs) {
+    return {};
+  }
+  // After an amendment of the physics, the saved states may not fit.
+  ByTie lowest;
+  std::ignore = flaw_in([&] {
+    const TieVoltages seen(*last.inputs, last.base, last.area, *last.states, last.assessment, wanted);
+    lowest = seen.base_case;
+    for (const auto& [key, voltages] : seen.stages) {
+      for (const auto& [tie, vm_pu] : voltages) {
+        lowest[tie] = std::min(lowest[tie], vm_pu);
+      }
+    }
+  });
+  return lowest;
+}
+
+}  // namespace
+
+peer::StudyDoubts on_doubtful_support(const Inputs& own, const peer::Equivalent& own_equivalent,
+                                      const solver::PerCenter<peer::Equivalent>& absent,
+                                      const peer::Assessment& estimate, const solver::AreaRecord& record,
+                                      const LastSolution& last) {
+  peer::BaseResult base;
+  require(base.ParseFromString(record.results.base_result()), "a study's results have a base case");
+  const double base_mva = solver::base_mva_at(base.base_decades());
+  const ByTie stiffness = absent_stiffness_mvar(absent, base_mva);
+  ByTie own_stiffness = own_stiffness_mvar(own_equivalent, stiffness, base_mva);
+  const TieVoltages now(own, base, record.results, record.states, estimate, stiffness);
+  ByTie lowest = lowest_in(last, stiffness);
+  bool hangs_on_support = false;
+  for (const auto& [tie, vm_pu] : now.base_case) {
+    const double fall_pu = lowest.try_emplace(tie, vm_pu).first->second - vm_pu;
+    hangs_on_support |= fall_pu * stiffness.at(tie) > std::max(least_mvar, least_sag_pu * own_stiffness[tie]);
+  }
+  peer::StudyDoubts doubts;
+  doubts.set_base_case(hangs_on_support);
+  // An outage that draws no more than the base case stands or falls with that.
+  for (const auto& [key, voltages] : now.stages) {
+    const auto draws_more = [&](const auto& each) {
+      const auto& [tie, vm_pu] = each;
+      const double proved_pu = hangs_on_support ? lowest.at(tie) : std::min(lowest.at(tie), now.base_case.at(tie));
+      return (proved_pu - vm_pu) * stiffness.at(tie) > least_mvar;
+    };
+    if (std::ranges::any_of(voltages, draws_more)) {
+      doubts.add_stages(key);
+    }
+  }
+  return doubts;
+}
+
+}  // namespace tieline::study
