@@ -3,6 +3,9 @@
 import pytest
 from cgmes_case import of, packed, valley
 from founding import founded, own_flows, submitted
+from test_dark_outsiders import HOME, with_outsider
+from test_dark_outsiders import solved as with_voltages
+from test_iidm import network
 
 ANGLES = {"Peak": 0, "Glen": -2, "Dyke": -4}
 
@@ -38,3 +41,18 @@ def test_an_sv_lacks_the_far_end(program, tmp_path, solved):
 @pytest.mark.parametrize("parts", [["EQ", "TP", "SSH"], ["TP", "SSH"]])
 def test_an_export_lacks_its_sv(program, tmp_path, parts):
     require_right_or_refused(program, tmp_path, export(parts))
+
+
+@pytest.mark.parametrize("far", ['v="400" angle="-1"', ""])
+def test_an_iidm_file_may_lack_the_far_end_too(read, far):
+    content = network().replace(b'<bus id="A"/>', b'<bus id="A" v="400" angle="1"/>')
+    model = read(content.replace(b'<bus id="B"/>', f'<bus id="B" {far}/>'.encode()), own=True, area=1)
+    assert model.lists("no voltage", "Main") == (float(model.row("tie", "Main")["p_mw"]) == 0) == (not far)
+
+
+@pytest.mark.parametrize("solved", [["Dyke", "Works"], ["Works"]])
+def test_a_gap_behind_a_star_point_counts(read, solved):
+    case = with_outsider(valley(2, nodes=False)).place("Works").load("Mill", "Works", 10)
+    case.transformer("Triple", "Dyke", "Glen", "Works")
+    model = read(with_voltages(case, HOME | dict.fromkeys(solved, (400, -4))), own=True, area=1)
+    assert model.text and model.lists("no voltage", "Triple winding 2") == ("Dyke" not in solved)
