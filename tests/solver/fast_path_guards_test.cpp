@@ -7,6 +7,7 @@
 #include "solver/small_grids.hpp"
 #include "solver_support/feeders.hpp"
 #include "solver_support/kept_case.hpp"
+#include "solver_support/padding.hpp"
 #include "solver_support/random_grids.hpp"
 
 namespace tieline::solver::testing {
@@ -55,6 +56,61 @@ TEST(FastPath, PassesNoWideTurnOfAResistiveFeeder) {
 TEST(FastPath, HandsOnTheSameWhateverIdleBusesThereAre) {
   EXPECT_TRUE(is_handed_on("only-the-lottery-finds-it/4116540.m", "generator-1"));
   EXPECT_TRUE(is_handed_on("only-the-lottery-finds-it/4116540.m", "generator-1", 120));
+}
+
+/// In areas with few plants and with many, and with few buses and with many.
+void expect_handed_on_at_any_size(RandomStudy study, const std::string& id) {
+  std::erase_if(study.outages, [&](const grid::Outage& outage) { return outage.id != id; });
+  for (const Padding& padding :
+       {Padding{}, {.plants = 40}, {.idle_buses = 120}, {.plants = 200, .loaded_buses = 200}}) {
+    const PaddedGrid padded(study.grid, padding);
+    EXPECT_TRUE(Federation(padded.whole(), study.outages, study.conditions).solve()->hard_outages.contains(id))
+        << id << " with " << padding.plants << " plants";
+  }
+}
+
+TEST(FastPath, HandsOnPlantsThatSwitchBehindAResistanceInAnAreaOfAnySize) {
+  expect_handed_on_at_any_size(feeder_study(31'562), "generator-3");
+  expect_handed_on_at_any_size(feeder_study(111'006), "generator-2");
+  expect_handed_on_at_any_size(feeder_study(8427), "branch-4");
+  expect_handed_on_at_any_size(feeder_study(4747), "generator-5");
+}
+
+// The neighbour's plant, just across the capacitor, works against it.
+TEST(FastPath, HandsOnAPlantThatSwitchesAtABorderCapacitorInAnAreaOfAnySize) {
+  expect_handed_on_at_any_size(random_study(914'002'354), "branch-2");
+}
+
+TEST(FastPath, HandsOnAMovedSetpointAmongSwitchingPlantsInAnAreaOfAnySize) {
+  expect_handed_on_at_any_size(random_study(916'017'120), "generator-16");
+  expect_handed_on_at_any_size(random_study(918'001'456), "generator-9");
+}
+
+/// The plant at bus 2 reaches its limit when branch 3 is lost. Resistive spurs hang on the source.
+SmallGrid with_a_resistive_line(bool behind_the_plant, int spurs) {
+  SmallGrid grid(3 + spurs);
+  grid.unit(1, 20);
+  grid.unit(2, 0).qmax_mvar = 8;
+  grid.load(3, 20, 10);
+  grid.line(3, 2, 0.02).r_pu = behind_the_plant ? 0.04 : 0;
+  grid.line(1, 3);
+  grid.line(1, 3);
+  for (int spur = 0; spur < spurs; ++spur) {
+    grid.line(1, 4 + spur, 0.02).r_pu = 0.04;
+  }
+  grid.set_areas(std::vector(grid.buses.size(), 1));
+  return grid;
+}
+
+TEST(FastPath, MindsOnlyTheResistiveLinesThatItsSwitchingPlantsFeel) {
+  for (const int spurs : {1, 100}) {
+    for (const bool behind_the_plant : {false, true}) {
+      const auto run =
+          Federation(with_a_resistive_line(behind_the_plant, spurs), std::vector{branch_outage(3)}).solve();
+      EXPECT_EQ(run->hard_outages.contains("branch-3"), behind_the_plant) << spurs;
+      EXPECT_LT(bus_of(run->report("branch-3"), 2).vm_pu, 0.9999);
+    }
+  }
 }
 
 // Each of the plants at buses 2 and 3 raises its voltage by making more. Across a capacitor of under 0.2 pu, the two

@@ -68,13 +68,21 @@ inline constexpr double weak_sag_toward_nose_pu = 0.14;
 /// Below this voltage, so does a fall to this share, since limits that the outage reaches bring the nose nearer.
 inline constexpr double lowest_vm_pu = 0.7;
 inline constexpr double slight_sag = 0.95;
-/// An area with up to this many plants watches them all. Any other watches those within so many lines of a series
-/// capacitor. A watched plant counts as switching if it moves by this share of its distance from a limit.
-inline constexpr int few_plants = 32;
-inline constexpr int lines_to_a_capacitor = 2;
+/// A plant counts as switching if it moves by this share of its distance from a limit, and is within so many lines of a
+/// series capacitor.
 inline constexpr double near_limit_share = 0.25;
-/// In an area with few plants and a series capacitor, the general path takes a move of this much once one has switched.
-inline constexpr double far_among_limits_pu = 0.05;
+inline constexpr int lines_to_a_capacitor = 2;
+/// Any other counts if it moves by this share, and so far that its limit could shift a voltage by the second.
+inline constexpr double plain_near_limit_share = 0.75;
+inline constexpr double notable_shift_pu = 0.0025;
+/// The doubts of contrary_lines.hpp. Every turn that was missed behind a resistance had an E of over 3 K.
+inline constexpr double resistive_doubt = 10;
+/// The first stands for a capacitor that cancels three quarters of its path, which a winding's negative reactance
+/// seldom does. The second is added for each pu by which a plant's voltage has moved.
+inline constexpr double least_capacitor_doubt = 1.0 / 3;
+inline constexpr double capacitor_doubt_by_move = 20;
+/// An anchor needs the base modes' gains to hold with its plants switched, and so a much smaller part of capacitors.
+inline constexpr double anchors_capacitor_doubt = 10;
 /// A dark island drifts with the steps. Its lost line's current is added to the live end's and taken out again, which
 /// would round that bus's residual away if the drift had no bound.
 inline constexpr double wildest_dark_vm_pu = 10;

@@ -11,6 +11,7 @@
 #include "solver/batch/border.hpp"
 #include "solver/batch/detour.hpp"
 #include "solver/batch/kept_voltages.hpp"
+#include "solver/batch/one_state.hpp"
 #include "solver/batch/overlay.hpp"
 #include "solver/results/constants.hpp"
 #include "solver/results/rebuild.hpp"
@@ -27,14 +28,6 @@ constexpr double least_voltage_stiffness_kept = 0.6;
 
 bool must_give_up(const LaneCase& each) {
   return each.weakness.is_too_much() || each.correction.is_exhausted() || each.regroups;
-}
-
-/// Reactive power hardly moves a voltage behind one, so plants can work against each other there too.
-bool has_resistive_line(const Network& network) {
-  constexpr double least_ratio = 1.25;
-  return std::ranges::any_of(network.lines, [](const Line& line) {
-    return line.live && series_admittance(line).real() > least_ratio * std::abs(series_admittance(line).imag());
-  });
 }
 
 class Group {
@@ -166,17 +159,14 @@ class Group {
     });
   }
 
-  /// Near a nose or behind a series capacitor the limits can allow several states, far apart, and the base voltages
-  /// show too little of a distant one. An area with few plants can afford the general path for that.
+  /// Near a nose or beside a contrary line the limits can allow several states, far apart, and the base voltages show
+  /// too little of a distant one.
   [[nodiscard]] bool may_have_left_curve(int lane) const {
     const LaneCase& each = *cases_[lane];
-    if (tables_.has_few_plants() && each.weakness.of_steps() > batch::weak_steps &&
-        !each.correction.ever_switched().empty()) {
+    if (each.weakness.of_steps() > batch::weak_steps && !each.correction.ever_switched().empty()) {
       return true;
     }
-    if (!tables_.has_few_plants() || each.correction.switches().empty()) {
-      return false;
-    }
+    const std::vector<Correction::Switch>& switches = each.correction.switches();
     // No corner is traced for a plant whose setpoint moves, though it may leave that and come back as others switch.
     const auto has_moved_set_point = [](const Correction::Switch& change) {
       return change.altered && change.held != 0 && change.q_min < change.q_max;
@@ -184,32 +174,36 @@ class Group {
     const auto has_switched = [this](const Correction::Switch& change) {
       return change.mode != tables_.regulators[change.plant].mode;
     };
-    if (std::ranges::any_of(each.correction.switches(), has_moved_set_point) &&
-        std::ranges::any_of(each.correction.switches(), has_switched)) {
+    if (std::ranges::any_of(switches, has_moved_set_point) && std::ranges::any_of(switches, has_switched)) {
       return true;
     }
-    // That is how a curve doubles back, and the state on its other side may hardly differ from the base case's.
-    const auto has_crossed_its_range = [this](const Correction::Switch& change) {
-      const auto [low, high] = std::minmax(tables_.regulators[change.plant].mode, change.mode);
-      return low == Mode::at_q_min && high == Mode::at_q_max && change.q_min < change.q_max;
-    };
-    const bool has_crossed = std::ranges::any_of(each.correction.switches(), has_crossed_its_range);
-    if (!tables_.has_series_capacitor) {
-      return (has_crossed || is_small(area_.base->network)) && has_resistive_line(area_.base->network);
+    return !switches.empty() && tables_.contrary_lines.rows() > 0 && switches_near_contrary_lines(lane);
+  }
+
+  /// In a held area it also notes the lesser doubt that rules out an anchor.
+  [[nodiscard]] bool switches_near_contrary_lines(int lane) const {
+    LaneCase& each = *cases_[lane];
+    std::vector<int> plants;
+    std::vector<double> doubts;
+    bool is_at_border = false;
+    for (const Correction::Switch& change : each.correction.switches()) {
+      const Tables::Regulator& regulator = tables_.regulators[change.plant];
+      const double voltage = voltages_.regulators(change.plant, regulator.mode == Mode::holding ? 0 : 1, lane);
+      const double move_pu = std::abs(voltage - regulator.base_output) / regulator.stiffness;
+      plants.push_back(change.plant);
+      doubts.push_back(batch::least_capacitor_doubt + batch::capacitor_doubt_by_move * move_pu);
+      is_at_border = is_at_border || regulator.is_at_border_capacitor;
     }
-    // A neighbour's plant may work against it, and an area that proves its response tells of no plant near a switch.
-    const auto is_at_border = [this](const Correction::Switch& change) {
-      return std::ranges::binary_search(tables_.plants_at_border_capacitors, change.plant);
+    const auto lean = [&](std::span<const double> doubts_of_plants) {
+      return lean_on_contrary_lines(model_, each.correction.cuts(), plants, doubts_of_plants);
     };
-    if (has_crossed || std::ranges::any_of(each.correction.switches(), is_at_border)) {
-      return true;
+    if (!is_owner()) {
+      each.switches_near_capacitor = lean(std::vector(plants.size(), batch::anchors_capacitor_doubt));
+      return each.switches_near_capacitor && lean(doubts);
     }
-    const std::vector<Complex> voltages = voltages_of(lane);
-    return std::ranges::any_of(std::views::iota(0, tables_.bus_count), [&](Node bus) {
-      return area_.base->network.energised[bus] != 0 && !each.is_dark(area_.position_of(bus)) &&
-             std::abs(std::abs(voltages[tables_.evaluation.arrival_of[bus]]) - area_.base->state.vm[bus]) >
-                 batch::far_among_limits_pu;
-    });
+    // A neighbour's plant may work against one at the border, and the neighbour cannot know that it should tell of it.
+    // The held X-node stands for that plant.
+    return lean(doubts) || (is_at_border && lean_on_contrary_lines(area_.held, {}, plants, doubts));
   }
 
   /// Across a resistance the angle drives reactive power. Where it has turned far, as behind a unit that exports at a
@@ -241,13 +235,11 @@ class Group {
   /// No step shows where the curve leads between the base case and the solution. It may touch the limit of any plant
   /// that has moved by a good part of its distance from there.
   void note_near_switches(int lane) const {
-    for (const int plant : tables_.watched_plants) {
-      const double before = tables_.regulators[plant].base_output;
-      const double moved = std::abs(voltages_.regulators(plant, 1, lane) - before);
-      const double room = std::min(before - tables_.lowest[plant], tables_.highest[plant] - before);
-      if (moved > tables_.switch_margin_pu && moved > batch::near_limit_share * room) {
+    for (int plant = 0; const Tables::Regulator& regulator : tables_.regulators) {
+      if (!regulator.is_quiet_at(voltages_.regulators(plant, 1, lane))) {
         cases_[lane]->correction.note_near_switch(plant);
       }
+      ++plant;
     }
   }
 
@@ -274,6 +266,7 @@ class Group {
     }
     linear_.leaves_out_x_nodes = !is_owner();
     PerLane<double> residuals = border_.balance();
+    const double unseen_weight = std::min(grid_.largest_weight(), batch::pending_flow_pu / batch::weak_aim_pu);
     for (int lane = 0; lane < count(); ++lane) {
       if (moving_[lane] != 0) {
         Accuracy& accuracy = cases_[lane]->accuracy;
@@ -283,7 +276,11 @@ class Group {
         accuracy.pending_flow_pu = forward_is_due_ ? inside.at_ties[lane] * grid_.largest_weight()
                                                    : at_border * batch::pending_flow_pu / interior_tolerance_pu;
         accuracy.remainder_pu = {inside.remainder.largest[lane], inside.remainder.pending[lane]};
-        residuals[lane] = std::max(accuracy.mismatch_pu, at_border);
+        // What a plant takes up in the base factors leaves through the ties once it has switched.
+        const double unseen_pu = cases_[lane]->correction.switches().empty() ? 0 : accuracy.mismatch_pu * unseen_weight;
+        accuracy.pending_flow_pu = std::max(accuracy.pending_flow_pu, unseen_pu);
+        residuals[lane] =
+            std::max({accuracy.mismatch_pu, at_border, unseen_pu * interior_tolerance_pu / batch::pending_flow_pu});
       }
     }
     return residuals;

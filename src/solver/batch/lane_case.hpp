@@ -31,7 +31,7 @@ struct LaneCase {
   /// For a held area: it has the base case's network, and is not weak.
   [[nodiscard]] bool may_have_anchor() const {
     return !is_declined && change.lines.empty() && change.moves.empty() && dark.empty() && !weakness.is_notable() &&
-           trial_voltages.empty();
+           trial_voltages.empty() && !switches_near_capacitor;
   }
 
   /// For an owner: it has moved a tie flow so far that it may need another exchange.
@@ -82,6 +82,7 @@ struct LaneCase {
   std::optional<double> residual_pu;
   Accuracy accuracy;
   bool dips = false;                     ///< Its curve takes the ties on a shallow detour: see area/near_nose.hpp.
+  bool switches_near_capacitor = false;  ///< Its switches may have taken the area toward a resonance.
   std::shared_ptr<const Anchor> anchor;  ///< At a held area: where its next question may be proved from.
   std::vector<double> flow_changes_pu;
   FlowSketch flow_sketch{};

@@ -78,6 +78,9 @@ class LaterBound::Proof {
       } else {
         const double now = held ? after.q : after.voltage;
         error = std::max(now - tables_.highest[plant], tables_.lowest[plant] - now);
+        if (!regulator.is_quiet_at(now)) {
+          case_.correction.note_near_switch(plant);
+        }
       }
       plant_error_pu_ = std::max(plant_error_pu_, (error + rounding) * strictness);
       if (regulator.is_group) {
@@ -206,10 +209,7 @@ class LaterBound::Proof {
   Effects<double> of_switches_;
 };
 
-LaterBound::LaterBound(const LaneArea& area)
-    : area_(area),
-      is_usable_(area.linear_bound().is_accurate() &&
-                 !(area.tables.has_few_plants() && area.tables.has_series_capacitor)) {
+LaterBound::LaterBound(const LaneArea& area) : area_(area), is_usable_(area.linear_bound().is_accurate()) {
   if (is_usable_) {
     add_groups();
     add_lines();
@@ -388,7 +388,8 @@ void LaterBound::add_plants() {
             static_cast<float>(bound::step_rounding) * (std::abs(entry.by_angle) + std::abs(entry.by_magnitude));
       }
     }
-    OutputRange range{tables.lowest[index], tables.highest[index]};
+    OutputRange range{std::max<double>(tables.lowest[index], regulator.base_output - regulator.quiet_move),
+                      std::min<double>(tables.highest[index], regulator.base_output + regulator.quiet_move)};
     if (regulator.is_group) {
       const GroupTables::Entry& entry = tables.groups.entries[area_.base->network.buses[regulator.bus].plant.group];
       plant.has_slope = entry.slope != 0;

@@ -33,12 +33,6 @@ bool has_drooping_controller(const Tables& tables) {
   });
 }
 
-/// Behind a series capacitor a group may work against itself, so the curve turns where it touches a limit. The bound
-/// speaks only of the curve's end, whereas an evaluation also tells of the plants that came near their limits.
-bool may_hide_a_turn(const Tables& tables) {
-  return tables.has_few_plants() && tables.has_series_capacitor && !tables.groups.entries.empty();
-}
-
 /// A common turn of the X-nodes turns every bus alike. Near a resonance, factors in single precision miss that by far.
 bool has_accurate_responses(const Tables& tables) {
   LinearLanes linear(tables, fewest_lanes);
@@ -57,9 +51,7 @@ bool has_accurate_responses(const Tables& tables) {
 }  // namespace
 
 LinearBound::LinearBound(const LaneArea& area)
-    : area_(area),
-      is_accurate_(has_accurate_responses(area.tables) && !has_drooping_controller(area.tables) &&
-                   !may_hide_a_turn(area.tables)) {
+    : area_(area), is_accurate_(has_accurate_responses(area.tables) && !has_drooping_controller(area.tables)) {
   const BaseSolution& base = *area.base;
   for (const int tie : area.live_ties) {
     const Line& line = base.network.lines[base.network.branch_count + tie];

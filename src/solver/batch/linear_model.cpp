@@ -7,6 +7,23 @@
 #include "solver/sort_unique.hpp"
 
 namespace tieline::solver {
+namespace {
+
+/// Those of the positions, and of their ancestors, that lie before the trunk. They come in descending order.
+std::vector<int> twigs_of(const SolveOrder& solves, std::span<const int> positions) {
+  std::vector<int> twigs;
+  std::vector<bool> is_listed(solves.trunk_start);
+  for (const int position : positions) {
+    for (int bus = position; bus >= 0 && bus < solves.trunk_start && !is_listed[bus]; bus = solves.parents[bus]) {
+      is_listed[bus] = true;
+      twigs.push_back(bus);
+    }
+  }
+  std::ranges::sort(twigs, std::greater{});
+  return twigs;
+}
+
+}  // namespace
 
 LinearModel::LinearModel(const Tables& tables, std::span<const int> live_ties, const Surroundings* surroundings,
                          std::vector<int> watched)
@@ -15,13 +32,8 @@ LinearModel::LinearModel(const Tables& tables, std::span<const int> live_ties, c
     watched_.push_back(tables.solves.position_of[*reference]);
   }
   sort_unique(watched_);
-  for (const int position : watched_) {
-    for (int bus = position; bus >= 0 && bus < tables.solves.trunk_start; bus = tables.solves.parents[bus]) {
-      probed_twigs_.push_back(bus);
-    }
-  }
-  sort_unique(probed_twigs_);
-  std::ranges::reverse(probed_twigs_);
+  probed_twigs_ = twigs_of(tables.solves, watched_);
+  contrary_twigs_ = twigs_of(tables.solves, tables.contrary_lines.ends());
 }
 
 void LinearModel::add_step(std::span<const Side> sides, LinearLanes& linear) const {
@@ -97,7 +109,7 @@ const float* LinearModel::lanes_at(const LinearLanes& linear, int place) const {
 const SingleMatrix& LinearModel::boundary_responses() const {
   std::call_once(boundary_once_, [this] {
     const int rows = 2 * static_cast<int>(live_ties_.size()) + 1;
-    boundary_responses_ = SingleMatrix(static_cast<int>(response_size()), rows);
+    boundary_responses_ = SingleMatrix(probed_size(), rows);
     LinearLanes linear(tables_, most_lanes);
     for (int first = 0; first < rows; first += most_lanes) {
       const int count = std::min(most_lanes, rows - first);
@@ -125,10 +137,17 @@ void LinearModel::compute(std::span<const Row> rows) const {
   }
   add_step(sides, linear);
   probe(nullptr, linear);
+  for (const int bus : contrary_twigs_) {
+    kernels_for(linear.width).backward(tables_, bus, bus + 1, linear);
+  }
+  const LaneArray<float, 1> across = tables_.contrary_lines.measure(linear);
 
   const int size = static_cast<int>(response_size());
   LaneArray<float, 1> block((static_cast<int>(rows.size()) + 3) / 4 * 4, (size + 3) / 4 * 4);
-  transpose([&](int place) { return lanes_at(linear, std::min(place, size - 1)); }, block);
+  const auto lanes_of = [&](int place) {
+    return place < probed_size() ? lanes_at(linear, place) : across.row(place - probed_size());
+  };
+  transpose([&](int place) { return lanes_of(std::min(place, size - 1)); }, block);
   const std::scoped_lock lock(mutex_);
   for (int lane = 0; lane < std::ssize(rows); ++lane) {
     responses_.try_emplace(rows[lane], block.row(lane));

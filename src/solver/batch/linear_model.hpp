@@ -58,7 +58,9 @@ class LinearModel {
   [[nodiscard]] std::vector<const float*> responses(std::span<const Row> rows) const;
   /// The same, as a column, for a unit step of each row of the boundary while the others stand still.
   [[nodiscard]] const SingleMatrix& boundary_responses() const;
-  [[nodiscard]] std::size_t response_size() const { return tables_.lowest.size() + 2 * watched_.size(); }
+  [[nodiscard]] std::size_t response_size() const { return probed_size() + tables_.contrary_lines.rows(); }
+  /// The rows of ContraryLines::measure, with which a response ends.
+  [[nodiscard]] const float* across_contrary_lines(const float* response) const { return response + probed_size(); }
   [[nodiscard]] bool watches(int position) const { return std::ranges::binary_search(watched_, position); }
   /// Where a response has the steps of a watched position.
   [[nodiscard]] int place_of(int position) const;
@@ -66,6 +68,7 @@ class LinearModel {
   [[nodiscard]] Side side_of(Row row, int lane, float units) const;
 
  private:
+  [[nodiscard]] int probed_size() const { return static_cast<int>(tables_.lowest.size() + 2 * watched_.size()); }
   void unfold_probed(LinearLanes& linear) const;
   void compute(std::span<const Row> rows) const;
   /// The lanes of one place in the responses.
@@ -75,7 +78,8 @@ class LinearModel {
   std::span<const int> live_ties_;
   const Surroundings* surroundings_;
   std::vector<int> watched_;
-  std::vector<int> probed_twigs_;  ///< Those that are watched and their ancestors, in descending order.
+  std::vector<int> probed_twigs_;    ///< Those that are watched and their ancestors, in descending order.
+  std::vector<int> contrary_twigs_;  ///< The same for the ends of the contrary lines, which only a response needs.
   mutable std::mutex mutex_;
   mutable std::unordered_map<Row, const float*> responses_;
   mutable std::vector<LaneArray<float, 1>> blocks_;  ///< They hold those.

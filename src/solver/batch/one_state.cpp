@@ -35,34 +35,34 @@ double output_scale(const Tables& tables, int plant) {
   return 1 / (tables.regulators[plant].stiffness * tables.regulators[plant].base_vm);
 }
 
-/// What is left of a square matrix once its first `count` unknowns have been eliminated.
+/// What is left of a matrix once its first `count` unknowns have been eliminated by its first rows.
 Matrix schur_complement(const Matrix& whole, int count) {
-  const int size = whole.rows() - count;
   Matrix first(count, count);
-  Matrix response(count, size);
-  Matrix rest(size, size);
+  Matrix rest(whole.rows() - count, whole.columns() - count);
+  Matrix response(count, rest.columns());
   for (int row = 0; row < count; ++row) {
     std::copy_n(whole[row], count, first[row]);
-    std::copy_n(whole[row] + count, size, response[row]);
+    std::copy_n(whole[row] + count, rest.columns(), response[row]);
   }
-  for (int row = 0; row < size; ++row) {
-    std::copy_n(whole[count + row] + count, size, rest[row]);
+  for (int row = 0; row < rest.rows(); ++row) {
+    std::copy_n(whole[count + row] + count, rest.columns(), rest[row]);
   }
-  if (count > 0 && size > 0) {
+  if (count > 0 && rest.columns() > 0) {
     DenseLu(std::move(first)).solve(response.view());
-    multiply_add(rest.view(), -1, whole.view().part(count, 0, size, count), response.view());
+    multiply_add(rest.view(), -1, whole.view().part(count, 0, rest.rows(), count), response.view());
   }
   return rest;
 }
 
-/// The owner's inputs and outputs: those of the lost lines, of the plants that can hold no voltage any more, and of
+/// An area's inputs and outputs: those of the lost lines, of the plants that can hold no voltage any more, and of
 /// those that switch. The outage makes the outputs of the first two kinds vanish.
 class OwnPorts {
  public:
-  OwnPorts(const LinearModel& model, const Correction& correction)
-      : model_(model), cuts_(correction.cuts()), plants_(correction.lost_regulators()) {
+  OwnPorts(const LinearModel& model, std::span<const Correction::Cut> cuts, std::vector<int> lost,
+           std::span<const int> switching)
+      : model_(model), cuts_(cuts), plants_(std::move(lost)) {
     fixed_count_ = static_cast<int>(cuts_.size() + plants_.size());
-    std::ranges::copy(correction.ever_switched(), std::back_inserter(plants_));
+    std::ranges::copy(switching, std::back_inserter(plants_));
     std::ranges::transform(cuts_, std::back_inserter(responses_), &Correction::Cut::response);
     std::ranges::copy(responses_of(model, plants_), std::back_inserter(responses_));
   }
@@ -112,6 +112,16 @@ class OwnPorts {
                              [plant, scale = output_scale(model_.tables(), plant)](const float* response) {
                                return scale * response[plant];
                              });
+    }
+  }
+
+  /// A row for each of ContraryLines::measure.
+  void write_contrary_steps(View<double> steps) const {
+    for (int column = 0; column < count(); ++column) {
+      const float* across = model_.across_contrary_lines(responses_[column]);
+      for (int row = 0; row < steps.rows; ++row) {
+        steps[row][column] = across[row];
+      }
     }
   }
 
@@ -233,7 +243,8 @@ class JointTest {
       }
       solve_for(pass, columns);
       for (; first != end; ++first) {
-        const OwnPorts own(model_, first->attempt->own.correction);
+        const Correction& correction = first->attempt->own.correction;
+        const OwnPorts own(model_, correction.cuts(), correction.lost_regulators(), correction.ever_switched());
         first->attempt->failed |= !is_p_matrix(own.after_outage(form_of(own, first->others)), own.switching_groups());
       }
     }
@@ -369,6 +380,31 @@ peer::PlantResponse response_of(const LaneArea& area, std::span<const int> plant
 }
 
 }  // namespace
+
+bool lean_on_contrary_lines(const LinearModel& model, std::span<const Correction::Cut> cuts,
+                            std::span<const int> plants, std::span<const double> capacitor_doubts) {
+  const ContraryLines& lines = model.tables().contrary_lines;
+  const OwnPorts ports(model, cuts, {}, plants);
+  Matrix whole(ports.count() + lines.rows(), ports.count());
+  ports.write_own_outputs(whole.view());
+  ports.write_contrary_steps(whole.view().part(ports.count(), 0, lines.rows(), ports.count()));
+  const Matrix rest = schur_complement(whole, ports.fixed_count());
+
+  const int count = rest.columns();
+  Matrix form(count, count);
+  std::copy(rest[0], rest[count], form[0]);
+  Matrix doubts(lines.rows(), count);
+  Matrix turned(count, lines.rows());
+  for (int plant = 0; plant < count; ++plant) {
+    const double by_capacitor = std::sqrt(capacitor_doubts[plant]);
+    for (int row = 0; row < lines.rows(); ++row) {
+      const double scale = row < lines.capacitor_rows() ? by_capacitor : std::sqrt(batch::resistive_doubt);
+      doubts[row][plant] = turned[plant][row] = scale * rest[count + row][plant];
+    }
+  }
+  multiply_add(form.view(), -1, turned.view(), doubts.view());
+  return !is_positive_definite(form);
+}
 
 peer::PlantResponse held_plant_response(const LaneArea& area, std::span<const int> plants, double tie_weight,
                                         bool is_loose) {

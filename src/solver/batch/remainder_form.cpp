@@ -178,9 +178,14 @@ class Builder {
     const Tables::Regulator& regulator = tables_.regulators[plant];
     const bool is_holding = regulator.mode == Mode::holding;
     const double past_pu = is_holding ? bound::past_limit_pu / strictness_at(regulator.bus) : bound::past_set_point_pu;
-    const Bounds output{tables_.lowest[plant] - past_pu, tables_.highest[plant] + past_pu};
+    // A proof speaks only of the curve's end, so it must not cover a plant of which an evaluation would tell.
+    const Bounds output{std::max(tables_.lowest[plant] - past_pu, regulator.base_output - regulator.quiet_move),
+                        std::min(tables_.highest[plant] + past_pu, regulator.base_output + regulator.quiet_move)};
     if (const int group = base_.network.buses[regulator.bus].plant.group; group >= 0) {
       is_holding ? add_holding_group(regulator, group) : add_limited_group(regulator, group, output);
+      if (is_holding && std::isfinite(regulator.quiet_move)) {
+        add_close(tables_.outputs[plant], {-regulator.quiet_move, regulator.quiet_move});
+      }
     } else if (!is_holding) {
       keep_between(regulator.bus, regulator.set_point + output.lowest / regulator.stiffness,
                    regulator.set_point + output.highest / regulator.stiffness);

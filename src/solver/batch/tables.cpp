@@ -25,12 +25,6 @@ Tables::SingleBlock single(const Block& block) {
           static_cast<float>(block.q_by_angle), static_cast<float>(block.q_by_magnitude)};
 }
 
-/// Beyond the rounding of a shift, which a line with no reactance may have.
-bool is_capacitive(const Line& line) {
-  const Complex series = series_admittance(line);
-  return series.imag() > 1e-6 * std::abs(series.real());
-}
-
 double squared(double value) {
   return std::copysign(value * value, value);
 }
@@ -148,7 +142,7 @@ Tables::Tables(const Schedule& schedule, const BaseSolution& solution)
   add_lines();
   add_shares();
   add_regulators();
-  add_watched_plants();
+  add_quiet_moves();
   const LinearLanes rises = rises_of(*this);
   add_voltage_bounds(rises);
   add_supports(rises);
@@ -284,19 +278,21 @@ void Tables::add_regulators() {
   highest.resize(padded, unbounded);
 }
 
-void Tables::add_watched_plants() {
+void Tables::add_quiet_moves() {
   const Network& network = base.network;
   const std::vector<std::uint8_t> is_near = nodes_near(network, is_capacitive);
   const std::vector<std::uint8_t> is_at_border =
       nodes_near(network, [&](const Line& line) { return line.to >= network.bus_count() && is_near[line.to] != 0; });
-  has_series_capacitor = std::ranges::count(is_near, 1) > 0;
-  for (int plant = 0; plant < std::ssize(regulators); ++plant) {
-    if (is_near[regulators[plant].bus] != 0 || has_few_plants()) {
-      watched_plants.push_back(plant);
-    }
-    if (is_near[regulators[plant].bus] != 0 && is_at_border[regulators[plant].bus] != 0) {
-      plants_at_border_capacitors.push_back(plant);
-    }
+  for (int plant = 0; Regulator & regulator : regulators) {
+    const double room = std::min(regulator.base_output - lowest[plant], highest[plant] - regulator.base_output);
+    const double output_by_voltage = regulator.mode == Mode::holding
+                                         ? 1 / std::max(hidden_impedance_pu, impedance.at(regulator.bus))
+                                         : regulator.stiffness;
+    regulator.quiet_move = is_near[regulator.bus] != 0 ? std::max(batch::near_limit_share * room, switch_margin_pu)
+                                                       : std::max(batch::plain_near_limit_share * room,
+                                                                  batch::notable_shift_pu * output_by_voltage);
+    regulator.is_at_border_capacitor = is_near[regulator.bus] != 0 && is_at_border[regulator.bus] != 0;
+    ++plant;
   }
 }
 

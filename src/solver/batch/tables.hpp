@@ -9,6 +9,7 @@
 #include "solver/area/equations.hpp"
 #include "solver/area/impedance.hpp"
 #include "solver/batch/constants.hpp"
+#include "solver/batch/contrary_lines.hpp"
 #include "solver/batch/group_tables.hpp"
 #include "solver/batch/schedule.hpp"
 #include "solver/batch/sweep_tables.hpp"
@@ -62,14 +63,17 @@ struct Tables {
     float base_vm = 0;
     bool is_group = false;
     double set_growth = 0;  ///< The g of sweep_tables.hpp at which it is at its setpoint.
+    double quiet_move = 0;  ///< If its output moves further, the curve may have touched one of its limits.
+    bool is_at_border_capacitor = false;  ///< It is within a few lines of both a series capacitor and a tie.
     double support = 0;  ///< Its share of the reactive power with which the area's plants resist a rise of the X-nodes.
+
+    [[nodiscard]] bool is_quiet_at(double output) const { return !(std::abs(output - base_output) > quiet_move); }
   };
 
   /// Both must outlive the tables.
   Tables(const Schedule& schedule, const BaseSolution& solution);
 
   [[nodiscard]] int tie_count() const { return node_count - bus_count; }
-  [[nodiscard]] bool has_few_plants() const { return std::ssize(regulators) <= batch::few_plants; }
   [[nodiscard]] Terminal terminal(Node node) const { return {voltages[solves.position_of[node]], base.state.vm[node]}; }
   /// The side of a node's second equation for one pu of residual. Where a bus holds its voltage, that is in its input.
   [[nodiscard]] float q_side_of_unit(int position) const {
@@ -85,6 +89,7 @@ struct Tables {
   int node_count = 0;
   const InteriorImpedance impedance;
   const GroupTables groups;
+  const ContraryLines contrary_lines{solves, base.network};
   /// A plant switches past this. It is below the tolerance, so that a mode that is left alone passes the check.
   const double switch_margin_pu = impedance.narrowed(interior_tolerance_pu) / 2;
 
@@ -106,11 +111,8 @@ struct Tables {
 
   std::vector<Regulator> regulators;  ///< In the order of their stations.
   int holding_count = 0;
-  bool has_series_capacitor = false;
-  std::vector<int> watched_plants;               ///< In order: the regulators that may work against another.
-  std::vector<int> plants_at_border_capacitors;  ///< Those of them that are near both a series capacitor and a tie.
-  Rows<Sensitivity> outputs;                     ///< By regulator: how its output follows a step.
-  std::vector<float> lowest;                     ///< Bounds on the outputs, padded to whole vectors.
+  Rows<Sensitivity> outputs;  ///< By regulator: how its output follows a step.
+  std::vector<float> lowest;  ///< Bounds on the outputs, padded to whole vectors.
   std::vector<float> highest;
 
   SweepTables sweep;
@@ -126,7 +128,7 @@ struct Tables {
   void add_lines();
   void add_shares();
   void add_regulators();
-  void add_watched_plants();
+  void add_quiet_moves();
   void add_voltage_bounds(const LinearLanes& rises);
   void add_supports(const LinearLanes& rises);
   /// The lines and the grip are those of the bus that it regulates.
