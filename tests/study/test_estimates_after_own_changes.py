@@ -87,6 +87,16 @@ def test_a_deep_collapse_of_an_own_feeder_is_told(stage, qmax):
     assert told == ["collapse"], told
 
 
+def test_the_collapse_of_a_feeder_that_the_absent_center_supplies_is_told(stage):
+    buses = [Bus(1), Bus(1, pd=300), Bus(2, REFERENCE)]
+    lines = [Line(), Line(), Line(1, 3, 0.0005)]
+    scene = stage(Network(buses, [Unit(3, 600, 2000, qmax=9000)], lines), ["Line,branch,1"])
+    scene.publish({1: ["bus,2,pd,600"]})
+    assert [outage["reason"] for outage in scene.read(1)["no_solution"]] == ["collapse"]
+    scene.publish()
+    assert verdicts(estimate(scene, "bus,2,pd,600")) == ["collapse"]
+
+
 @pytest.mark.parametrize("pmax", [9999, math.inf])
 def test_the_absent_reference_unit_may_be_unlimited(stage, pmax):
     scene = stage(chain([Unit(1, 100, 250), Unit(3, 100, pmax)], (0, 100, 100), reference=3), [])

@@ -37,6 +37,11 @@ of 26 networks whose truth has one. They have 155 new collapses and 1,490 solved
 
 The rule for noses alone decides the columns "Told" and "False", and the rule for voltages the first.
 
+**Which noses are local.** We first demanded that no tie at all move by 0.001 pu for the whole outage. That withheld the
+plain collapse of a feeder that the absent center supplies over a short tie. Now only that center's ties count, and they
+must move less than a hundredth as fast as the fastest voltage. That is the third row's rule, which told 7 and invented
+none. The other rows and the first table were measured with the stricter one.
+
 **Why 5 Mvar.** With 1, an ordinary cycle of a synthetic study of 60 outages lost three more estimates, and with 5 none.
 
 **Wrong guess.** Eight of the first ten misses had a third center at the absent one's ties, so we expected the neighbours'

@@ -451,7 +451,7 @@ class OutageStudy {
         co_await solve_island_outage(channel_, *effect.view, key_, effect.change, effect.main, share_, handover_);
     const CurvePoint last_point = std::exchange(outcome.last_point, nullptr);  // It holds the area's factors.
     if (outcome.result().no_solution() == peer::REASON_COLLAPSE && !last_.collapsed &&
-        may_be_invented(effect.main, last_point.get(), map_.recollection.absent)) {
+        may_be_invented(*effect.view, effect.main, last_point.get(), map_.recollection.absent)) {
       outcome.step.finished.mutable_outages(0)->set_no_solution(peer::REASON_UNDETERMINED);
     }
     if (outcome.step.detail) {

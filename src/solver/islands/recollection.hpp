@@ -38,6 +38,7 @@ bool guesses_slack_ties(const OwnerView& view, const Island& main, const std::se
 
 /// Whether a collapse may be the stand-ins' own. Each is right only near the base case, so it must have no part in the
 /// nose. `last` is the last state that held, if known.
-bool may_be_invented(const Island& main, const Linearisation* last, const std::set<CenterId>& absent);
+bool may_be_invented(const OwnerView& view, const Island& main, const Linearisation* last,
+                     const std::set<CenterId>& absent);
 
 }  // namespace tieline::solver
