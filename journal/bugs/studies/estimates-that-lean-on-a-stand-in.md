@@ -14,12 +14,12 @@ would take a solve of the area for each outage.
 
 **Measured** against the published solution of the same readings, with each other center absent in turn and the slack
 rules alternating. The asker's loads were scaled against the latest solution. Ordinary networks are those of
-`solve_study --random` from 7100000 and 7101000: 58 networks and 359 studies.
+`solve_study --random` from 7100000 and 7101000: 62 networks and 383 studies.
 
-| Of the outages that have a solution | Loads +2%, of 6,894 | Loads +30%, of 6,709 |
+| Of the outages that have a solution | Loads +2%, of 7,626 | Loads +30%, of 7,441 |
 |---|---|---|
 | False `collapse`, before and after | 7, 0 | 8, 0 |
-| `undetermined`, before and after | 7.4%, 8.1% | 16.7%, 17.9% |
+| `undetermined`, before and after | 6.9%, 7.5% | 16.1%, 17.2% |
 
 Those had no new collapse. So we drew 255 more, a part of them feeders, with 2 to 4 times the load, and kept the 67 studies
 of 26 networks whose truth has one. They have 155 new collapses and 1,490 solved outages. The thresholds were chosen on these.
@@ -31,16 +31,17 @@ of 26 networks whose truth has one. They have 155 new collapses and 1,490 solved
 | The same with 5 Mvar, and a nose judged by the absent center's ties alone | 11 | 7 | 0 | 336 |
 | Every neighbour's ties, where plants hold a voltage, 1 Mvar | 10 | 6 | 0 | 426 |
 | Also ties with no plant behind them, 1 Mvar | 6 | 6 | 0 | 626 |
-| **The same with 5 Mvar** | 7 | 6 | 0 | 611 |
+| The same with 5 Mvar | 7 | 6 | 0 | 611 |
 | The same with 10 Mvar | 8 | 6 | 0 | 593 |
 | 5 Mvar, but the 0.005 pu not counted in the base case | 9 | 6 | 0 | 541 |
+| **Chosen:** every tie, 5 Mvar, and the third row's noses | 7 | 7 | 0 | 611 |
 
 The rule for noses alone decides the columns "Told" and "False", and the rule for voltages the first.
 
 **Which noses are local.** We first demanded that no tie at all move by 0.001 pu for the whole outage. That withheld the
 plain collapse of a feeder that the absent center supplies over a short tie. Now only that center's ties count, and they
 must move less than a hundredth as fast as the fastest voltage. That is the third row's rule, which told 7 and invented
-none. The other rows and the first table were measured with the stricter one.
+none. The rows that tell 6 have the stricter one.
 
 **Why 5 Mvar.** With 1, an ordinary cycle of a synthetic study of 60 outages lost three more estimates, and with 5 none.
 
