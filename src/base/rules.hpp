@@ -60,9 +60,4 @@ inline constexpr Since keeps_one_limit_a_rung{Rules::of_0_8};
 /// An end whose limits are all too short-lived is judged by the longest.
 inline constexpr Since falls_back_on_short_limits{Rules::of_0_8};
 
-/// In a named model, a unit that holds no voltage and shares no slack keeps no island alive.
-inline constexpr Since fixed_plants_carry_no_island{Rules::of_0_9};
-/// A part that only non-members can feed is live.
-inline constexpr Since outsiders_feed_pockets{Rules::of_0_9};
-
 }  // namespace tieline::rule

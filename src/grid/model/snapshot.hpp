@@ -63,7 +63,6 @@ enum class Field : std::uint8_t {
   load_p_impedance,
   load_q_current,
   load_q_impedance,
-  tie_vm,
 };
 
 struct Reading {
