@@ -2,14 +2,13 @@
 
 import pytest
 from named_networks import write_study
-from open_bugs import open_bug, promised
 from test_taps_of_ties import transformer
 
 from harness.federation import split
 
 
-@pytest.mark.parametrize("first", [pytest.param(-1, marks=open_bug("tap-tables-of-one-reactance-are-refused")), 0])
-def test_a_common_step_is_found(program, tmp_path, first):
+@pytest.mark.parametrize(("first", "other_first"), [(-1, 0), (0, -1), (0, 0)])
+def test_a_common_step_is_found(program, tmp_path, first, other_first):
     def divided(name, b_pu, steps):
         rows = (f"Tap,{step},{1 - step / 50},{(-0.2 - step / 100) / b_pu}" for step in steps)
         tables = transformer(2) | {"tap_step": ";".join(["tap,position,ratio,b_factor", *rows])}
@@ -18,7 +17,7 @@ def test_a_common_step_is_found(program, tmp_path, first):
         return split(program, study, tmp_path / name, "--replicas", 1)
 
     model, federation = "centers/area-2/model.csv", divided("mixed", -0.1, range(first, 3))
-    (federation.folder / model).write_text((divided("other", -0.3, range(3)).folder / model).read_text())
+    (federation.folder / model).write_text((divided("other", -0.3, range(other_first, 3)).folder / model).read_text())
     with federation.running():
         publication = federation.publish(1, federation.snapshot_files(1))
-    promised(publication.solution, f"both stand at the same step, yet {publication.outcome}")
+    assert publication.solution, f"both stand at the same step, yet {publication.outcome}"

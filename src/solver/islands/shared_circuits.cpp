@@ -12,6 +12,19 @@
 namespace tieline::solver {
 namespace {
 
+constexpr std::array circuit_values{&grid::Circuit::x_pu, &grid::Circuit::r_pu,      &grid::Circuit::b_pu,
+                                    &grid::Circuit::g_pu, &grid::Circuit::b_asym_pu, &grid::Circuit::g_asym_pu};
+
+/// The order of a table's steps: by the first value in which they differ by more than two owners' roundings do.
+bool precedes(const grid::Circuit& a, const grid::Circuit& b) {
+  for (const auto value : circuit_values) {
+    if (!grid::same_tie_value(a.*value, b.*value)) {
+      return a.*value < b.*value;
+    }
+  }
+  return false;
+}
+
 /// The other half of a tie, if its peer declares one.
 peer::Half* counterpart(const peer::Half& half, PerCenter<peer::Outline>& outlines) {
   const auto outline = outlines.find(CenterId{half.peer()});
@@ -58,7 +71,8 @@ PerCenter<peer::Question> offers_of_steps(const PerCenter<peer::Question>& asked
   PerCenter<peer::Question> offers;
   for (const auto& [id, by_owner] : first_steps) {
     if (by_owner.size() == 2) {
-      const peer::Half* const later = std::ranges::max(by_owner | std::views::values, {}, &peer::Half::x_pu);
+      const peer::Half* const later = std::ranges::max(by_owner | std::views::values, precedes,
+                                                       [](const peer::Half* step) { return circuit_of(*step); });
       for (const auto& [owner, step] : by_owner) {
         add_offer(*later, owner, offers);
       }
@@ -88,10 +102,7 @@ void state_circuit(const grid::Circuit& circuit, peer::Half& half) {
 }
 
 bool same_values(const grid::Circuit& a, const grid::Circuit& b) {
-  using grid::Circuit;
-  return std::ranges::all_of(std::array{&Circuit::r_pu, &Circuit::x_pu, &Circuit::b_pu, &Circuit::g_pu,
-                                        &Circuit::g_asym_pu, &Circuit::b_asym_pu},
-                             [&](auto value) { return grid::same_tie_value(a.*value, b.*value); });
+  return std::ranges::all_of(circuit_values, [&](auto value) { return grid::same_tie_value(a.*value, b.*value); });
 }
 
 std::vector<int> share_circuits(const peer::Circuits& offered, grid::Grid& grid) {
@@ -129,7 +140,7 @@ void add_first_steps(const peer::Circuits& offered, const grid::Grid& grid, peer
     if (!circuits.empty()) {
       peer::Half& step = *answer.add_first_steps();
       step.set_id(half.id());
-      state_circuit(rebased(std::ranges::min(circuits, {}, &grid::Circuit::x_pu), grid.base_mva, usual_base_mva), step);
+      state_circuit(rebased(std::ranges::min(circuits, precedes), grid.base_mva, usual_base_mva), step);
     }
   }
 }
