@@ -188,6 +188,7 @@ TEST(Snapshot, ANumberThatACommaHasSplitIntoTheRemarksIsRefused) {
            header + "bus,2,qd,20.5,7\nbus,2,pd,1,104.00\n",
            header + "bus,2,pd,1,25E+02\nbus,2,qd,2,00E+00\n",
            header + "bus,2,pd,1,104\nbus,2,qd,20.5,checked\n",
+           header + "bus,2,pd,1,104\nbus,2,qd,20.5,104\n",
            std::string("table,element,field,value,name,note\nbus,2,pd,1,104.00,North\nbus,2,qd,20.5,North\n"),
            std::string("table,field,element,value,comment\nbus,pd,2,345,50.0,\n"),
        }) {
@@ -196,7 +197,7 @@ TEST(Snapshot, ANumberThatACommaHasSplitIntoTheRemarksIsRefused) {
 }
 
 TEST(Snapshot, RemarksMayBeNumbersWhereNoCommaCanHaveSplitOne) {
-  for (const char* rows : {"bus,2,pd,1,104\nbus,2,qd,20.5,104\n", "bus,2,pd,1,\"104\"\nbus,2,qd,20.5\n",
+  for (const char* rows : {"bus,2,pd,1,1040\nbus,2,qd,20.5,1040\n", "bus,2,pd,1,\"104\"\nbus,2,qd,20.5\n",
                            "bus,2,pd,1.0,104\nbus,2,qd,20.5\n"}) {
     const Snapshot snapshot = read(std::string("table,element,field,value,name\n") + rows);
     EXPECT_EQ(encode(snapshot), encode(read("table,element,field,value\nbus,2,pd,1\nbus,2,qd,20.5\n"))) << rows;

@@ -45,14 +45,9 @@ void SplitNumbers::take_row(std::span<const std::string_view> cells, std::size_t
   if (std::ranges::any_of(read_places_, [&](auto place) { return place >= cells.size() || cells[place].empty(); })) {
     return;
   }
-  has_short_rows_ = has_short_rows_ || cells.size() < width_;
-  const std::optional<Suspect> suspect = examine(cells, line);
-  for (std::size_t place = 0; place < cells.size() && read_places_.size() > 1; ++place) {
-    if (leading_digits(cells[place]) == 3 && std::ranges::count(remark_places_, place) > 0) {
-      Rows& rows = remarked_[{std::string(cells[read_places_[0]]), std::string(cells[read_places_[1]]),
-                              std::string(cells[place])}];
-      rows = {suspect, rows.count + 1};
-    }
+  // A row that someone has typed may lack its remark, whatever the other rows have.
+  if (const std::optional<Suspect> suspect = examine(cells, line)) {
+    refuse(*suspect);
   }
 }
 
@@ -88,14 +83,8 @@ std::optional<SplitNumbers::Suspect> SplitNumbers::examine(std::span<const std::
 void SplitNumbers::require_certain() const {
   // A program that writes every cell, empty ones too, gives a row with a split number one cell more than the header.
   for (const auto& [first_suspect, has_sure_ones] : remarks_) {
-    if (first_suspect && (has_short_rows_ || !has_sure_ones)) {
+    if (first_suspect && !has_sure_ones) {
       refuse(*first_suspect);
-    }
-  }
-  // A row that someone has typed may still lack its remark, unless another row of its element has that very one.
-  for (const auto& [remark, rows] : remarked_) {
-    if (rows.suspect && rows.count == 1) {
-      refuse(*rows.suspect);
     }
   }
 }

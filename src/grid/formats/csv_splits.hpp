@@ -2,7 +2,6 @@
 
 #include <array>
 #include <cstddef>
-#include <map>
 #include <optional>
 #include <span>
 #include <string>
@@ -37,11 +36,6 @@ class SplitNumbers {
     bool has_sure_ones = false;  ///< Which no comma can have split off.
   };
 
-  struct Rows {
-    std::optional<Suspect> suspect;
-    int count = 0;
-  };
-
   /// Gives the number that a comma may have split.
   std::optional<Suspect> examine(std::span<const std::string_view> cells, std::size_t line);
   Remarks& like(std::string_view remark) { return remarks_.at(remark.find('.') == std::string_view::npos ? 0 : 1); }
@@ -52,9 +46,6 @@ class SplitNumbers {
   std::vector<std::size_t> remark_places_;  ///< For each of those, the first one after it that is not read.
   std::size_t width_;
   std::array<Remarks, 2> remarks_;  ///< Whole numbers, then those with a decimal point.
-  /// By element, which the first two columns that are read name, and by a remark of three digits.
-  std::map<std::array<std::string, 3>, Rows> remarked_;
-  bool has_short_rows_ = false;
 };
 
 }  // namespace tieline::grid
