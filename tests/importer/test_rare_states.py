@@ -27,7 +27,6 @@ def test_a_dc_line_that_a_study_has_closed_is_lost_whole(program, tmp_path):
     promised(found == pytest.approx(expected, abs=0.1), f"a line carries {found:.0f} MVAr for {expected:.0f}")
 
 
-@open_bug("listed-switch-leaks-into-its-loop")
 def test_an_unrated_switch_that_is_listed_keeps_its_whole_flow(program, tmp_path):
     switches = [
         f"inode={one} jnode={other} type=2 rate1={mva}" for one, other, mva in ((1, 2, 0), (1, 3, 65), (3, 2, 65))
@@ -37,4 +36,4 @@ def test_an_unrated_switch_that_is_listed_keeps_its_whole_flow(program, tmp_path
     with published(program, study_of(program, tmp_path, case, "--outages", listed)) as federation:
         [area] = areas(federation)
     mw = [each["p_from_mw"] for each in area["branches"] if "Sw" in each["name"]]
-    promised(mw == pytest.approx([0, 0], abs=0.05), f"the rated ones carry {mw} MW")
+    assert mw == pytest.approx([0, 0], abs=0.01)

@@ -4,6 +4,7 @@ import random
 
 import pytest
 from named_networks import VALLEY, Solution, extended, rows_of
+from open_bugs import open_bug, promised
 
 BREAKER = "name,from_bus,to_bus; Breaker,{},Bay"
 
@@ -143,3 +144,41 @@ def test_only_true_buses_of_the_model_give_way(solve_named):
     solution = solve_named(tables, "North,branch,North; Town,load,Town; Breaker,switch,Breaker")
     (collapse,) = [row for row in solution.listed("no_solution", "North") if row["gave_way"]]
     assert [row.get("name") for row in collapse["gave_way"]] in (["Vale"], ["Vale", "Hill"])
+
+
+def remote_plants(big_range):
+    return extended(
+        VALLEY,
+        bus="East,400,,1,,1; Bay,400,,1,,; West,400,,1,,1",
+        branch="Up,East,Vale,0,0.1,1; Down,West,Vale,0,0.1,1",
+        switch=BREAKER.format("East"),
+    ) | {
+        "gen": "name,bus,pg_mw,pmax_mw,qmin_mvar,qmax_mvar,vg_pu,regulated_bus; Main,Hill,300,900,,,1,;"
+        f"Small,Bay,10,100,-5,5,1.01,Vale; Big,East,10,100,{big_range},1.01,Vale; Other,West,10,100,-300,300,1.01,Vale"
+    }
+
+
+@pytest.mark.parametrize("big_range", [",", ",60", "-20,"])
+def test_a_small_unit_behind_a_breaker_passes_no_share_to_another_plant(solve_named, big_range):
+    short = check_listing_everything(solve_named, remote_plants(big_range))
+    assert short.values("generators", "q_mvar")["Small"] == pytest.approx(5)
+
+
+@pytest.mark.parametrize("big_range", [",", ",60"])
+def test_that_breaker_opens_in_an_outage_as_in_a_snapshot(solve_named, big_range):
+    after = solve_named(remote_plants(big_range), "Open,switch,Breaker")
+    opened = solve_named(remote_plants(big_range), "North,branch,North", readings="switch,Breaker,status,0")
+    assert after.values("buses", "vm_pu", "Open")["East"] == pytest.approx(
+        opened.values("buses", "vm_pu")["East"], abs=1e-4
+    )
+    after.verify()
+
+
+@open_bug("rated-breaker-moves-a-remote-share")
+def test_nor_does_it_behind_a_rated_breaker(solve_named):
+    plain = remote_plants(",")
+    rated = extended(plain, bus="Post,400,,1,,", branch="Breaker,Post,Bay,0,0,1") | {
+        "switch": "name,from_bus,to_bus; Breaker,East,Post"
+    }
+    without, with_rating = (solve_named(each, "North,branch,North").values("buses", "vm_pu") for each in (plain, rated))
+    promised(with_rating["East"] == pytest.approx(without["East"], abs=1e-4), (without, with_rating))

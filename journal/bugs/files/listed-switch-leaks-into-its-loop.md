@@ -1,7 +1,7 @@
 # A listed switch leaks into its loop
 
 `listed-switch-leaks-into-its-loop`. It is what the fix of `listing-a-rated-breaker-moves-its-flow` left, and the model
-that wrote that fix noted it. **It is still open.**
+that wrote that fix noted it.
 
 **How it shows.** If an outage list names an unrated switch in a loop with rated ones, about 1% of its flow goes by
 those.
@@ -20,9 +20,11 @@ and like breakers shared unevenly. `line_with` now scales them alike.
 | 1e-7 | 1e-3 | 0.005 | Its outage lowers the voltage by 1.2e-3 pu, in place of nothing |
 | 1e-9 | 1e-5 | 0.005 | The whole area's tolerance grows from 2e-7 to 2e-5 pu |
 
-The last solved this case, and the CGMES microgrid with every switch listed. It stays out since the floor under the
-residuals follows the area's stiffest line (`rounding_share`), so one loop would loosen every bus's balance. A floor for
-each bus would allow it.
+The last solved this case, but the floor under the residuals follows the area's stiffest line, so one loop would have
+loosened every bus's balance.
 
-**Test.** `tests/importer/test_rare_states.py`, which is expected to fail. The small bases are in
-`test_namesakes_and_mixed_loads.py` beside it.
+**Fix.** Only a kept switch that shorts gauges gets 1e-9 pu. It does not count as the stiffest line. Its rounding, 1e-6 pu, is
+excused at its own two ends, as that of a busbar's many bays already was. The leak is then a ten-thousandth of the flow.
+On a working base of 10 MVA or less it is a thousandth, since voltages cannot state the flow in a smaller reactance.
+
+**Test.** `tests/importer/test_rare_states.py`. The small bases are in `test_namesakes_and_mixed_loads.py` beside it.

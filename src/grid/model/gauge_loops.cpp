@@ -4,6 +4,8 @@
 #include <boost/pending/disjoint_sets.hpp>
 #include <map>
 
+#include "base/rules.hpp"
+
 namespace tieline::grid {
 namespace {
 
@@ -11,6 +13,8 @@ namespace {
 constexpr double switch_reactance_pu = 1e-9;
 /// So many switches does a gauge count for, where one cannot be made up for. More would move the voltages further.
 constexpr double dominant_weight = 100;
+/// An unrated switch beside those counts for so little. Voltages could not state the flow in a smaller one.
+constexpr double shorting_weight = 0.01;
 
 using Rows = std::vector<std::int32_t>;
 using Sets = boost::disjoint_sets_with_storage<>;
@@ -80,7 +84,7 @@ std::vector<bool> tapped_buses(const Grid& grid) {
 }
 
 /// The branches of a chain are in series. Each chain gets the same reactance for each of its gauges.
-void level(Grid& grid, const std::map<std::size_t, Rows>& chains) {
+void level(Grid& grid, const std::map<std::size_t, Rows>& chains, Rules rules) {
   const auto is_gauge = [&](std::int32_t row) { return grid.branches[row].circuit.is_gauge; };
   const auto switches_per_gauge = [&](const Rows& chain) {
     const auto gauges = static_cast<double>(std::ranges::count_if(chain, is_gauge));
@@ -90,11 +94,16 @@ void level(Grid& grid, const std::map<std::size_t, Rows>& chains) {
   for (const auto& [_, chain] : chains) {
     most = std::max(most, switches_per_gauge(chain));
   }
-  for (const auto& [_, chain] : chains) {
-    const double lacking = most - switches_per_gauge(chain);
-    for (const std::int32_t row : chain) {
+  const auto is_rated = [&](const auto& each) { return std::ranges::any_of(each.second, is_gauge); };
+  const bool has_shorts = rule::shorts_rated_switches(rules) && std::ranges::any_of(chains, is_rated);
+  for (const auto& each : chains) {
+    const double lacking = most - switches_per_gauge(each.second);
+    const bool shorts = has_shorts && !is_rated(each);
+    for (const std::int32_t row : each.second) {
       if (is_gauge(row) && lacking > 0) {
         grid.branches[row].circuit.x_pu = (1 + lacking) * switch_reactance_of(grid);
+      } else if (shorts) {
+        grid.branches[row].circuit.x_pu = shorting_weight * switch_reactance_of(grid);
       }
     }
   }
@@ -106,7 +115,7 @@ double switch_reactance_of(const Grid& grid) {
   return switch_reactance_pu * grid.base_mva;
 }
 
-void level_gauge_loops(Grid& grid) {
+void level_gauge_loops(Grid& grid, Rules rules) {
   if (std::ranges::none_of(grid.branches, [](const Branch& branch) { return branch.circuit.is_gauge; })) {
     return;
   }
@@ -129,7 +138,7 @@ void level_gauge_loops(Grid& grid) {
   }
   Sets loops = loops_of(grid, switches_at);
   for (const auto& [_, loop] : grouped(closed, loops)) {
-    level(grid, grouped(loop, chains));
+    level(grid, grouped(loop, chains), rules);
   }
 }
 

@@ -117,7 +117,7 @@ class Merger {
     apply_taps();
     add_far_shunts();
     add_units();
-    level_gauge_loops(grid_);
+    level_gauge_loops(grid_, rules);
     grid_.limits = stated.limits;
     for (FlowLimit& limit : grid_.limits) {
       limit.branch = place_of(limit.branch);

@@ -21,6 +21,8 @@ constexpr double unlimited = std::numeric_limits<double>::infinity();
 constexpr double least_impedance_pu = 1e-7;
 /// The same impedance is less in pu of a smaller base, down to this.
 constexpr double least_impedance_on_any_base_pu = 1e-8;
+/// The last bits of two voltages drive 1e-6 pu through this.
+constexpr double most_admittance_pu = 1e9;
 constexpr std::uint32_t most_base_decades = 5;
 /// Files also write "no limit" as the largest number there is. A unit of this weight takes all of the slack just as
 /// well, and the sums of such weights stay within single precision.
@@ -251,10 +253,11 @@ Line line_with(const grid::Grid& grid, const Network& network, int line, const g
                          : half_of(half, x_node, network, untapped);
   }
   const grid::Branch& branch = grid.branches[line];
-  // A gauge's reactance is a multiple of a switch's, which stops shrinking with the base.
+  // In a loop with gauges, a reactance is a multiple of a switch's, which stops shrinking with the base.
   const double shrinking = least_impedance_pu * (network.base_mva / usual_base_mva) / least_impedance_of(network);
-  const Complex series = circuit.is_gauge && circuit.x_pu > 0 ? Complex(0, -shrinking / circuit.x_pu)
-                                                              : series_admittance(circuit, network);
+  const Complex series = circuit.is_switch && circuit.x_pu > 0
+                             ? Complex(0, -std::min(shrinking / circuit.x_pu, most_admittance_pu))
+                             : series_admittance(circuit, network);
   Line built = line_of(branch.from, branch.to, circuit, series, circuit.shunt_pu(true), circuit.shunt_pu(false));
   if (branch.from == branch.to) {  // Each end is then a shunt, and no bus is coupled to itself.
     built.y_ff += std::exchange(built.y_ft, 0);

@@ -8,6 +8,11 @@
 namespace tieline::solver {
 namespace {
 
+/// A switch of less than the least impedance. Its rounding is excused at its own ends, and loosens no other bus.
+bool is_short(const Network& network, const Line& line) {
+  return line.is_switch && std::abs(line.y_ft.imag()) * least_impedance_of(network) > 2;
+}
+
 void add_lines(const Network& network, PackedNetwork& packed) {
   double largest_square = 1;
   for (int index = 0; index < std::ssize(network.lines); ++index) {
@@ -21,7 +26,8 @@ void add_lines(const Network& network, PackedNetwork& packed) {
       packed.own[line.to] += line.y_tt;
       packed.to_ground[line.from] += line.y_ff + line.y_ft;
       packed.to_ground[line.to] += line.y_tt + line.y_ft;
-      largest_square = std::max(largest_square, std::norm(line.y_tt));
+      largest_square = std::max(
+          largest_square, is_short(network, line) ? std::pow(least_impedance_of(network), -2) : std::norm(line.y_tt));
       if (std::abs(line.shift_rad) > std::numbers::pi / 4) {
         packed.shifting_lines.push_back(index);
       }
@@ -45,7 +51,7 @@ void add_bays(const Network& network, PackedNetwork& packed) {
   }
   for (const Line& link : links) {
     const auto [node, busbar] = std::minmax(link.from, link.to, [&](Node a, Node b) { return counts[a] < counts[b]; });
-    if (counts[busbar] >= fewest_bays) {
+    if (counts[busbar] >= fewest_bays || is_short(network, link)) {
       packed.bays.push_back({node, busbar, 4 * std::numeric_limits<double>::epsilon() * std::abs(link.y_ft)});
     }
   }

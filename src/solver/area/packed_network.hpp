@@ -42,7 +42,7 @@ struct PackedNetwork : AdmittanceRows {
     Plant plant;
   };
 
-  /// One of many nodes that links of almost no impedance join to one bus.
+  /// One of many nodes that links of almost no impedance join to one bus, or an end of a shorting switch.
   struct Bay {
     Node node = 0;
     Node busbar = 0;

@@ -40,8 +40,12 @@ std::vector<double> share_reactive(std::span<const Unit* const> units, const Pla
 void share_member(const Network& network, const State& state, const VoltageGroup& group, const GroupMember& member,
                   double drawn, std::span<Complex> outputs) {
   const double vm = state.vm[member.bus];
-  std::vector<int> indices = group.units;
-  std::erase_if(indices, [&](int index) { return network.units[index].bus != member.bus; });
+  std::vector<int> indices;
+  for (std::size_t place = 0; place < group.units.size(); ++place) {
+    if (group.hosts[place] == member.bus) {
+      indices.push_back(group.units[place]);
+    }
+  }
   std::vector<Unit> at_voltage(indices.size());
   std::vector<const Unit*> units;
   for (const int index : indices) {
@@ -106,6 +110,21 @@ std::vector<Complex> shared_across_switches(const Network& network, std::vector<
       auto index = indices.begin();
       for (const double share : share_reactive(units, {.q_max = widest_reactive_range_pu}, total)) {
         outputs[*index++].imag(share);
+      }
+    }
+  }
+  return outputs;
+}
+
+std::vector<Complex> gathered_at_hosts(const Network& network, std::vector<Complex> outputs) {
+  for (const VoltageGroup& group : network.groups) {
+    for (std::size_t place = 0; place < group.units.size(); ++place) {
+      if (const int guest = group.units[place]; network.units[guest].bus != group.hosts[place]) {
+        const auto is_host = [&](int unit) {
+          return network.units[unit].bus == group.hosts[place] && !network.units[unit].is_converter;
+        };
+        outputs[*std::ranges::find_if(group.units, is_host)] += Complex(0, outputs[guest].imag());
+        outputs[guest].imag(0);
       }
     }
   }

@@ -11,6 +11,8 @@ std::vector<Complex> unit_powers(const Network& network, const State& state, std
 
 /// Those outputs, once the units of each true bus share as they do where no switch has cut it into pieces.
 std::vector<Complex> shared_across_switches(const Network& network, std::vector<Complex> outputs);
+/// As the equations have them: a unit at a member's bus also makes the reactive power of those that it hosts.
+std::vector<Complex> gathered_at_hosts(const Network& network, std::vector<Complex> outputs);
 
 /// Whether the unit's group holds its setpoint, while the unit, which makes `reactive`, is within its limits.
 bool regulates_in_group(const Unit& unit, const State& state, double reactive);

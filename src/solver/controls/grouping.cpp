@@ -1,6 +1,7 @@
 #include "solver/controls/grouping.hpp"
 
 #include <cmath>
+#include <functional>
 #include <map>
 
 #include "base/rules.hpp"
@@ -90,17 +91,29 @@ void add_unit(const Unit& unit, GroupMember& member) {
   add(unit.q_max, member.q_max, member.b_max);
 }
 
-/// Its buses go through their ranges together, as the units of one bus do.
-void add_plant(const Network& network, const SwitchedPlant& plant, double key, VoltageGroup& group) {
-  std::map<Node, GroupMember> members;
+/// Its buses go through their ranges together, as the units of one bus do. An endless range has no such parts: a piece
+/// that reached its limit would pass the rest of its share to other plants. So one piece is the host of all those that
+/// `piece_of` gives the same bus, whose switches have no flow that anybody reads.
+void add_plant(const Network& network, const SwitchedPlant& plant, double key,
+               const std::function<Node(Node)>& piece_of, VoltageGroup& group) {
   GroupMember whole;
   for (const Regulation* regulation : plant.units) {
-    const Unit& unit = network.units[regulation->unit];
-    add_unit(unit, members.try_emplace(unit.bus, GroupMember{unit.bus}).first->second);
-    add_unit(unit, whole);
-    group.units.push_back(regulation->unit);
+    add_unit(network.units[regulation->unit], whole);
   }
   const double range = whole.q_max - whole.q_min;
+  const bool pools = !std::isfinite(range) && rule::pools_unlimited_pieces(network.rules);
+  std::map<Node, GroupMember> members;
+  std::map<Node, Node> hosts;
+  std::map<int, Node> host_of;
+  for (const Regulation* regulation : plant.units) {
+    const Unit& unit = network.units[regulation->unit];
+    members.try_emplace(unit.bus, GroupMember{unit.bus});
+    const Node host =
+        pools && !unit.is_converter ? hosts.try_emplace(piece_of(unit.bus), unit.bus).first->second : unit.bus;
+    add_unit(unit, members.at(host));
+    group.units.push_back(regulation->unit);
+    group.hosts.push_back(host_of[regulation->unit] = host);
+  }
   const bool is_by_unit =
       members.size() > 1 && !std::isfinite(range) && rule::shares_unlimited_plants_by_unit(network.rules);
   std::vector<int> moving;
@@ -115,7 +128,7 @@ void add_plant(const Network& network, const SwitchedPlant& plant, double key, V
       member.key = part * key;
       member.offset = member.q_min - part * whole.q_min;
     } else if (member.q_min < member.q_max) {
-      const auto is_here = [&, here = bus](int unit) { return network.units[unit].bus == here; };
+      const auto is_here = [&, here = bus](int unit) { return host_of.at(unit) == here; };
       member.key = is_by_unit ? key * static_cast<double>(std::ranges::count_if(moving, is_here)) /
                                     static_cast<double>(moving.size())
                               : key / static_cast<double>(members.size());
@@ -124,16 +137,37 @@ void add_plant(const Network& network, const SwitchedPlant& plant, double key, V
   }
 }
 
+/// Buses that switches join. The lowest stands for them all.
+class Joined {
+ public:
+  void join(const Line& line) {
+    if (const auto [low, high] = std::minmax({find(line.from), find(line.to)}); low != high) {
+      joined_to_[high] = low;
+    }
+  }
+
+  [[nodiscard]] Node find(Node bus) const {
+    for (auto next = joined_to_.find(bus); next != joined_to_.end(); next = joined_to_.find(bus)) {
+      bus = next->second;
+    }
+    return bus;
+  }
+
+ private:
+  std::map<Node, Node> joined_to_;
+};
+
 class Grouping {
  public:
   Grouping(const Network& network, const ControlZone& zone, const Change& change)
       : network_(network), zone_(zone), change_(change) {
     for (const int index : zone.switches) {
       const Line& line = network.lines[index];
-      const Node from = switched_bus(line.from);
-      const Node to = switched_bus(line.to);
-      if (line.live && !has(change.lines, index) && from != to) {
-        joined_to_[std::max(from, to)] = std::min(from, to);
+      if (line.live && !has(change.lines, index)) {
+        switched_.join(line);
+        if (!line.is_gauge) {
+          unrated_.join(line);
+        }
       }
     }
   }
@@ -154,13 +188,7 @@ class Grouping {
   }
 
  private:
-  [[nodiscard]] Node switched_bus(Node bus) const {
-    for (auto next = joined_to_.find(bus); next != joined_to_.end(); next = joined_to_.find(bus)) {
-      bus = next->second;
-    }
-    return bus;
-  }
-
+  [[nodiscard]] Node switched_bus(Node bus) const { return switched_.find(bus); }
   [[nodiscard]] bool is_dark(Node bus) const { return network_.energised[bus] == 0 || has(change_.dark, bus); }
 
   /// Gives the idle units.
@@ -228,7 +256,7 @@ class Grouping {
     std::vector<double> keys = keys_of({sorted.begin(), fixed.begin()});
     keys.resize(sorted.size());
     for (std::size_t index = 0; index < sorted.size(); ++index) {
-      add_plant(network_, *sorted[index], keys[index], group);
+      add_plant(network_, *sorted[index], keys[index], [this](Node bus) { return unrated_.find(bus); }, group);
     }
     if (fixed.size() == sorted.size()) {
       group.members.front().key = 1;
@@ -238,7 +266,8 @@ class Grouping {
   const Network& network_;
   const ControlZone& zone_;
   const Change& change_;
-  std::map<Node, Node> joined_to_;
+  Joined switched_;
+  Joined unrated_;
   std::vector<SwitchedPlant> plants_;
   std::map<Node, std::size_t> plant_at_;
 };

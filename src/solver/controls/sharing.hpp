@@ -15,7 +15,7 @@
 
 namespace tieline::solver {
 
-/// The regulating units of one bus.
+/// The regulating units of one bus, with those that it hosts.
 struct GroupMember {
   Node bus = 0;
   double key = 0;
@@ -39,6 +39,7 @@ struct VoltageGroup {
   double slope = 0;  ///< The measured voltage is the regulated bus's, plus this times the total.
   std::vector<GroupMember> members;
   std::vector<int> units;
+  std::vector<Node> hosts;  ///< By place in `units`: the member that makes its reactive power.
   /// The units of each plant that switches have cut into several members, and whose range is unlimited.
   std::vector<std::vector<int>> unlimited_plants;
 };

@@ -186,12 +186,13 @@ void IslandReport::describe(const Network& network, const State& state, double r
   add_readings(watches_, &limits == &in_base_case_ ? &Watch::stated : &Watch::band, grid_, network, voltages, report);
   const std::vector<Complex> outputs = unit_powers(network, state, voltages, stand_ins);
   const std::vector<Complex> shared = shared_across_switches(network, outputs);
+  const std::vector<Complex> gathered = gathered_at_hosts(network, outputs);
   const int generator_count = static_cast<int>(grid_.generators.size());
   for (int index = 0; index < std::ssize(outputs); ++index) {
     if (const Unit& unit = network.units[index]; unit.running && !unit.is_converter) {
       GeneratorReport& row = report.generators[model.in_area(&Selection::generators, index)];
       row.power_mva = shared[index] * network.base_mva;
-      row.across_switches_mvar = (shared[index] - outputs[index]).imag() * network.base_mva;
+      row.across_switches_mvar = (shared[index] - gathered[index]).imag() * network.base_mva;
       row.regulates_in_group = regulates_in_group(unit, state, shared[index].imag());
       report.slack_mw += unit.move(state.slack) * network.base_mva;
     } else if (unit.running) {

@@ -42,7 +42,7 @@ void take_state(grid::Grid& area, const AreaReport& report) {
   }
   for (grid::Branch& branch : area.branches) {
     branch.circuit.in_service = branch.circuit.in_service && lit(branch.from) && lit(branch.to);
-    if (branch.circuit.is_gauge) {
+    if (branch.circuit.is_switch) {
       branch.circuit.x_pu *= report.least_impedance_pu / grid::switch_reactance_of(area);
     }
     if (std::hypot(branch.circuit.r_pu, branch.circuit.x_pu) < report.least_impedance_pu) {
