@@ -338,7 +338,7 @@ bool offer(LoadRamp& ramp, ClosingCheck& check, const std::vector<CheckedPoint>&
 }
 
 CurveEnd follow(LoadRamp& ramp, ClosingCheck& check) {
-  return ramp.run([&](Coordinator& each) { return follow_outage_curve(each, check.chain(), true); });
+  return ramp.run([&](Coordinator& each) { return follow_outage_curve(each, check.chain()); });
 }
 
 Verdict decide(LoadRamp& ramp, ClosingCheck& check, const CurveEnd& end, const CheckedPoint& root = {}) {

@@ -463,7 +463,13 @@ void Interior::renew_factors(const Tangent& earlier, std::vector<Node> changed) 
   add_changed_rows(earlier.group_terms.get(), terms.get(), changed);
   // A bus's impedance is at most that of its best path, so such an error changes its steps by this part at most.
   const BorderedLu::Allowance allowance = [this](Node node) {
-    return continuation::kept_row_error / std::max(continuation::least_path_impedance_pu, packed_->impedance.at(node));
+    // A long tie is taken to lead to surroundings that are weaker still, as on a feeder.
+    constexpr double surroundings_per_half = 10;
+    const int tie = node - network_->bus_count();
+    const double impedance_pu =
+        tie < 0 ? packed_->impedance.at(node)
+                : surroundings_per_half / std::abs(network_->lines[network_->branch_count + tie].y_ft);
+    return continuation::kept_row_error / std::max(continuation::least_path_impedance_pu, impedance_pu);
   };
   const bool may_keep =
       !has_cheap_factors(*network_) && !problem_->anchor && problem_->tolerance_pu >= interior_tolerance_pu / 10;

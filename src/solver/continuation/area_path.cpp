@@ -113,8 +113,9 @@ void flatten(Interior& area, const peer::NewtonStep& flat) {
 void switch_plants(Interior& area, const peer::NewtonStep& step) {
   std::vector<Mode> modes = step.resets_plants() ? area.problem().stated_modes : area.state().modes;
   require(modes.size() == area.state().modes.size(), "only a base case has stated limit states");
-  if (step.releases()) {
-    std::ranges::replace_if(modes, [](Mode mode) { return mode != Mode::scheduled; }, Mode::holding);
+  for (Node bus = 0; step.releases() && bus < std::ssize(modes); ++bus) {
+    const Plant& plant = area.network().buses[bus].plant;
+    modes[bus] = modes[bus] != Mode::scheduled && plant.q_min < plant.q_max ? Mode::holding : modes[bus];
   }
   std::vector<Breach> breaches = area.breaches();
   std::ranges::stable_sort(breaches, std::greater{}, &Breach::size);
@@ -391,6 +392,7 @@ PathPoint PathPoint::after(const peer::Move& move, bool is_base_case) const {
   if (answer.has_slack_range() && &next.area.network() == &area.network()) {
     *next.answer.mutable_slack_range() = answer.slack_range();
   }
+  next.answer.set_has_opposed_plants(answer.has_opposed_plants());
   describe_state(next.area, next.answer);
   if (!is_base_case && next.area.ramp() == 1 && is_solved(next.answer) &&
       is_too_rough_for_a_result(next.area, area, move)) {

@@ -82,6 +82,7 @@ class BaseCase {
   /// only if no start that is always the same leads to one.
   Task<Candidate> solve() {
     CheckedPoint direct = co_await begin_directly(Start::MODEL);
+    count_halves_of_plants(direct);
     if (!direct || direct.any(&Answer::has_opposed_plants)) {
       const CheckedPoint start = co_await begin(problem_.start(Start::MODEL));
       if (start && start.any(&Answer::has_opposed_plants)) {
@@ -141,8 +142,17 @@ class BaseCase {
 
   [[nodiscard]] bool must_restart() const { return problem_.parties->slack_ends.must_restart(); }
 
-  /// An exchange is then cheap enough for the widest search. The areas' sizes are private, and their ties are not.
-  [[nodiscard]] bool has_few_ties() const { return problem_.parties->x_count <= continuation::small_network_ties; }
+  /// The widest search can then be afforded, and get somewhere. The areas' sizes are private, and their ties are not.
+  [[nodiscard]] bool has_few_ties() const { return halves_of_plants_ <= 2 * continuation::small_network_ties; }
+
+  /// An area that has no plant adds no limit states to search among.
+  void count_halves_of_plants(const CheckedPoint& start) {
+    for (std::size_t party = 0; party < problem_.parties->others.size(); ++party) {
+      if (!start || shows_plants(start.others()[party]->answer)) {
+        halves_of_plants_ += std::ssize(problem_.parties->others[party].x_nodes);
+      }
+    }
+  }
 
   /// With few ties it looks beyond a sound root, unless that has headroom, and is ordinary or what the model states.
   [[nodiscard]] bool is_settled() const {
@@ -541,6 +551,7 @@ class BaseCase {
   std::unique_ptr<BaseCase> warm_;  ///< The search from the last solution, once it has begun.
   std::array<EarlySearch, loading + 1> early_;
   CheckedPoint lower_;  ///< The root whose twin is sought.
+  std::ptrdiff_t halves_of_plants_ = 0;
   bool has_sought_twin_ = false;
   bool has_met_implausible_root_ = false;
   bool was_warm_search_cut_short_ = false;

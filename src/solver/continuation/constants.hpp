@@ -153,7 +153,10 @@ inline constexpr double negligible_along_a_step = 0.03;
 inline constexpr double stiffest_update_pu = 100;
 /// A whole Jacobian has the driver reduce the boundary system again, which costs more than an update of this rank.
 inline constexpr int affordable_rank = 32;
-/// It judges that as if the rest of the interconnection were this weak at each X-node, which errs toward sending more.
+/// An area with up to this many X-nodes can afford an update in every direction, which is as good as a whole Jacobian.
+inline constexpr int most_x_nodes_of_a_full_update = 24;
+/// An area judges a change as if the rest of the interconnection were this weak at each X-node, which errs toward
+/// sending more.
 inline constexpr double weak_surroundings_pu = 2;
 /// With fewer X-nodes, a base case sends a new Jacobian however little it has moved.
 inline constexpr int fewest_x_nodes_to_keep = 12;
@@ -252,10 +255,13 @@ inline constexpr int modest_group_fill = 8;
 /// A search's points grow with the square of the ties. With more than this in all, a modest area groups as a large one:
 /// outages that are under way together add up their memory, and are all lost when the snapshot's bytes run out.
 inline constexpr std::size_t most_ties_of_wide_groups = 32;
+/// Lockstep and pivoting take two exchanges for each limit, so among more plants than this they get nowhere. Another
+/// area does not tell how many it has, and counts as one for each of its ties if it has any.
+inline constexpr int most_plants_of_a_wide_search = 200;
 /// Up to this many ties in all, and buses in the driver's area, the work of a search does not matter.
 inline constexpr int small_area_buses = 100;
 inline constexpr int small_network_ties = 100;
-/// Up to this many buses, it can still afford to go from limit to limit.
+/// Up to this many buses, it can still afford to go from limit to limit among any number of plants.
 inline constexpr int modest_area_buses = 1500;
 /// An area with up to this many buses makes all its factors anew whenever it needs any.
 inline constexpr int cheaply_factored_buses = 500;

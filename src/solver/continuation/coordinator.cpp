@@ -22,6 +22,11 @@ constexpr int moves_of_a_base_case = 6;
 /// With more X-nodes, repeating those moves takes longer than a round trip, and in every snapshot.
 constexpr int most_repeated_x_nodes = 1000;
 
+/// A search is among the states of plants, so buses and ties far from any must not shorten it. Nor does a question
+/// count as more than the second, so that a search that has begun tries some dozens of states in a network of any size.
+constexpr int searched_buses_per_plant = 4;
+constexpr std::int64_t most_searched_buses = 1000;
+
 /// One area's form of a move.
 peer::Move placed(peer::Move move, std::span<const double> boundary, std::span<const int> x_nodes) {
   const auto place = [&](std::span<const double> whole, auto* list) {
@@ -171,6 +176,7 @@ void Coordinator::spend(Work work) {
 void Coordinator::charge_question(const Position& position, const EquivalentList& asked) {
   int areas = 1;
   int buses = position.area ? position.area->network().bus_count() : 0;
+  std::int64_t searched_areas = 1;
   std::int64_t bytes = 0;
   const auto own_x_count = std::max<std::ptrdiff_t>(std::ssize(parties_->own_x_nodes), 1);
   for (std::size_t party = 0; party < asked.size(); ++party) {
@@ -178,15 +184,21 @@ void Coordinator::charge_question(const Position& position, const EquivalentList
       ++areas;
       // No area tells its size. One with fewer ties than this one is taken to be that much smaller.
       buses += static_cast<int>(parties_->own_active_buses * std::min(x_count, own_x_count) / own_x_count);
-      bytes += x_count * (continuation::x_node_bytes + x_count * continuation::x_node_pair_bytes);
+      if (parties_->others[party].has_plants) {
+        ++searched_areas;
+        bytes +=
+            x_count * (continuation::x_node_bytes + (wants_updates() ? 0 : x_count * continuation::x_node_pair_bytes));
+      }
     }
   }
   if (searched_) {
-    *searched_ = {searched_->buses + std::int64_t{areas} * parties_->own_active_buses, searched_->bytes + bytes};
+    const int own_buses = std::min(parties_->own_active_buses, searched_buses_per_plant * (parties_->own_plants + 1));
+    searched_->buses += std::min(searched_areas * own_buses, most_searched_buses);
+    searched_->bytes += bytes;
   }
   traffic_->questions += has_left_curve_ ? 1 : 0;
   // With updates the boundary system is not reduced again, and most areas keep their factors.
-  const bool is_light = parties_->send_updates && !wants_whole_jacobians_;
+  const bool is_light = wants_updates();
   const double pairs = std::pow(parties_->x_count, 2) / (is_light ? 16 : 1);
   buses /= is_light ? 3 : 1;
   spend({.cpu_us = std::llround(areas * continuation::area_cpu_us + buses * continuation::bus_cpu_us +
@@ -231,7 +243,7 @@ void Coordinator::adopt(const Coordinator& other, int first) {
 peer::Move Coordinator::plain_move() const {
   peer::Move move;
   move.set_stops_at_set_points(stops_at_set_points_);
-  move.set_wants_updates(parties_->send_updates && !wants_whole_jacobians_);
+  move.set_wants_updates(wants_updates());
   if (slack_range_) {
     move.mutable_slack_range()->set_least(slack_range_->least);
     move.mutable_slack_range()->set_most(slack_range_->most);
@@ -357,24 +369,23 @@ Task<CheckedPoint> Coordinator::step_in_lockstep(const CurvePoint& from, double 
   position.parameter = position.boundary.back() = share;
   peer::Move move = plain_move();
   *move.mutable_newton() = std::move(step);
-  return ask_in_lockstep(std::move(position), std::move(move), {});
+  return ask_in_lockstep(std::move(position), std::move(move));
 }
 
 Task<CheckedPoint> Coordinator::lift_limits(const CurvePoint& from, std::size_t party, int rank) {
   peer::Move move = plain_move();
   move.mutable_newton()->set_droops(true);
   move.mutable_newton()->set_unlimited_rank(rank);
-  return ask_in_lockstep(from->at, std::move(move), party);
+  return ask_in_lockstep(from->at, std::move(move), only(party));
 }
 
-Task<CheckedPoint> Coordinator::ask_in_lockstep(Position position, peer::Move move,
-                                                std::optional<std::size_t> only_party) {
+Task<CheckedPoint> Coordinator::ask_in_lockstep(Position position, peer::Move move, std::vector<bool> asked) {
   equivalents_at(position).release_factors();
   Answer own;
-  if (position.area && only_party.value_or(parties_->others.size()) == parties_->others.size()) {
+  if (position.area && (asked.empty() || asked.back())) {
     solver::step_in_lockstep(*position.area, placed(move, position.boundary, parties_->own_x_nodes), own);
   }
-  return ask(std::move(position), {.move = std::move(move), .only_switcher = only_party}, std::move(own));
+  return ask(std::move(position), {.move = std::move(move), .asked = std::move(asked)}, std::move(own));
 }
 
 Task<CheckedPoint> Coordinator::step_along_curve(const CurvePoint& from, const CurveStep& step) {
@@ -395,18 +406,36 @@ Task<CheckedPoint> Coordinator::step_along_curve(const CurvePoint& from, const C
   slack = step.length < std::min(rest, 1.0) && step.length != 0
               ? slack
               : slack_range_.value().toward(from->at.boundary.rbegin()[1], slack);
-  return ask_in_lockstep(std::move(position), std::move(move), {});
+  return ask_in_lockstep(std::move(position), std::move(move));
+}
+
+std::vector<bool> Coordinator::only(std::size_t party) const {
+  std::vector<bool> asked(parties_->others.size() + 1);
+  asked[party] = true;
+  return asked;
+}
+
+peer::Move Coordinator::prediction(const Linearisation& from, double share, PlantSwitch change) const {
+  peer::Move move = plain_move();
+  peer::CurveStep& curve = *move.mutable_curve();
+  curve.mutable_corrector()->Assign(from.corrector.boundary.begin(), from.corrector.boundary.end());
+  curve.mutable_tangent()->Assign(from.tangent.boundary.begin(), from.tangent.boundary.end());
+  curve.set_length(share - from.at.parameter);
+  curve.set_switching_rank(change.rank);
+  curve.set_to_other_limit(change.to_other_limit);
+  return move;
 }
 
 Task<CheckedPoint> Coordinator::predict_limits(const CurvePoint& from, double share, PlantSwitch change) {
-  peer::Move move = plain_move();
-  peer::CurveStep& curve = *move.mutable_curve();
-  curve.mutable_corrector()->Assign(from->corrector.boundary.begin(), from->corrector.boundary.end());
-  curve.mutable_tangent()->Assign(from->tangent.boundary.begin(), from->tangent.boundary.end());
-  curve.set_length(share - from->at.parameter);
-  curve.set_switching_rank(change.rank);
-  curve.set_to_other_limit(change.to_other_limit);
-  return ask_in_lockstep(from->at, std::move(move), change.rank > 0 ? std::optional(change.party) : std::nullopt);
+  return ask_in_lockstep(from->at, prediction(*from, share, change),
+                         change.rank > 0 ? only(change.party) : std::vector<bool>());
+}
+
+Task<CheckedPoint> Coordinator::renew_factors(const CurvePoint& from, std::vector<bool> parties) {
+  peer::Move move = prediction(*from, from->at.parameter, {});
+  move.set_wants_updates(false);
+  parties.push_back(true);
+  return ask_in_lockstep(from->at, std::move(move), std::move(parties));
 }
 
 Task<CheckedPoint> Coordinator::test_branch(CheckedPoint point) {
@@ -514,7 +543,7 @@ Task<CheckedPoint> Coordinator::ask(Position position, Request request, Answer o
   EquivalentList areas = before.areas();
   std::vector<std::shared_ptr<Equivalent>> moved(areas.size());
   for (std::size_t party = 0; party < areas.size(); ++party) {
-    if (request.only_switcher.value_or(party) == party && (!request.only_unknown || !areas[party]->part)) {
+    if ((request.asked.empty() || request.asked[party]) && (!request.only_unknown || !areas[party]->part)) {
       areas[party] = moved[party] = std::make_shared<Equivalent>(*areas[party]);
     }
     if (moved[party] && request.move) {

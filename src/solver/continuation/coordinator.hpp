@@ -77,7 +77,7 @@ class Coordinator {
   /// Of the path that it has last begun.
   [[nodiscard]] const SlackRange& slack_range() const { return slack_range_.value(); }
   /// For its jobs. Those of a base case watch each other, and so do searches that have an extent.
-  [[nodiscard]] bool may_use_threads() const { return outage_ != OutageKey{} && parties_->is_large(); }
+  [[nodiscard]] bool may_use_threads() const { return outage_ != OutageKey{} && parties_->is_large() && !extent_; }
   /// The count of exchanges at which it stops.
   [[nodiscard]] int budget() const { return budget_; }
   void set_budget(int exchanges) {
@@ -145,6 +145,8 @@ class Coordinator {
   /// Nothing moves. Each area says whether Newton's step to `share` would break a limit rule, or one plant
   /// switches, and only its area is asked.
   Task<CheckedPoint> predict_limits(const CurvePoint& from, double share, PlantSwitch change = {});
+  /// Nothing moves. The driver's own area and those `parties` factor their Jacobians again, and send them whole.
+  Task<CheckedPoint> renew_factors(const CurvePoint& from, std::vector<bool> parties);
   /// The same point, with the areas' blends in their answers. It may exceed the budget.
   Task<CheckedPoint> test_branch(CheckedPoint point);
   /// Puts its question to each party, about the way between two points. Gives nothing if the budget is spent.
@@ -160,7 +162,7 @@ class Coordinator {
     bool concludes = false;
     CurvePoint nose;
     bool relieves = false;
-    std::optional<std::size_t> only_switcher;
+    std::vector<bool> asked;  ///< By party, and last the driver's own area. Empty for all.
     bool tests_branch = false;
     std::vector<peer::LinkQuestion> links;  ///< By party, as is the next.
     EquivalentList linked_from;
@@ -178,15 +180,18 @@ class Coordinator {
 
   Task<CheckedPoint> ask(Position position, Request request, peer::PathAnswer own);
   /// The same for a move that the driver's own area makes as the others do.
-  Task<CheckedPoint> ask_in_lockstep(Position position, peer::Move move, std::optional<std::size_t> only_party);
+  Task<CheckedPoint> ask_in_lockstep(Position position, peer::Move move, std::vector<bool> asked = {});
   Task<PerCenter<peer::Answer>> exchange(const EquivalentList& areas, const Request& request);
   [[nodiscard]] peer::PathQuestion question_for(std::size_t party, const Equivalent& area, const Request& request,
                                                 bool whole_path) const;
   [[nodiscard]] bool is_searching() const;
+  [[nodiscard]] bool wants_updates() const { return parties_->send_updates && !wants_whole_jacobians_; }
   void spend(Work work);
   /// A null area is not asked.
   void charge_question(const Position& position, const EquivalentList& asked);
   [[nodiscard]] peer::Move plain_move() const;
+  [[nodiscard]] peer::Move prediction(const Linearisation& from, double share, PlantSwitch change) const;
+  [[nodiscard]] std::vector<bool> only(std::size_t party) const;
   /// Only an area that may have the island's end is asked for it closely.
   Task<SlackRange> learn_slack_range(const CheckedPoint& first);
   [[nodiscard]] bool must_restart_at(const Position& position) const;

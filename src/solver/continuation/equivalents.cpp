@@ -104,6 +104,20 @@ std::shared_ptr<const Reduction> reduction_of(const Parties& parties, const Equi
 
 }  // namespace
 
+void Parties::note_own_area(const Network& network) {
+  own_active_buses = active_buses_of(network);
+  own_plants = static_cast<int>(std::ranges::count_if(
+      network.buses, [](const Bus& bus) { return bus.plant.regulates && bus.plant.q_min < bus.plant.q_max; }));
+}
+
+bool Parties::has_few_plants() const {
+  std::ptrdiff_t plants = own_plants;
+  for (const Party& party : others) {
+    plants += party.has_plants ? std::ssize(party.x_nodes) : 0;
+  }
+  return plants <= continuation::most_plants_of_a_wide_search;
+}
+
 Equivalents::Equivalents(std::shared_ptr<const Parties> parties, EquivalentList areas, const Equivalents* earlier)
     : parties_(std::move(parties)), areas_(std::move(areas)) {
   const bool is_same = earlier != nullptr && earlier->reduction_ &&

@@ -21,6 +21,11 @@
 
 namespace tieline::solver {
 
+/// Of a PathAnswer or an Equivalent: its area has a plant that holds a voltage, or shares the slack.
+bool shows_plants(const auto& told) {
+  return told.holds_voltage() || told.slack_range().least() < told.slack_range().most();
+}
+
 /// The areas that a driver asks, and where they stand in its boundaries.
 struct Parties {
   struct Party {
@@ -29,6 +34,7 @@ struct Parties {
     std::vector<int> x_nodes;
     std::optional<int> voltage_exponent;  ///< Set if its questions and answers travel rounded.
     std::vector<std::uint32_t> pieces;    ///< In a base case: behind each of its X-nodes.
+    bool has_plants = true;               ///< False if it is known to have none that regulates or shares the slack.
   };
 
   std::vector<Party> others;
@@ -36,6 +42,7 @@ struct Parties {
   int x_count = 0;
   /// Those with a load or a unit. No area tells its size, so work is estimated as if each had as many as the owner.
   int own_active_buses = 0;
+  int own_plants = 0;         ///< Those with a reactive range.
   bool send_updates = false;  ///< A whole Jacobian would have all of a large island reduced again.
   mutable SlackEnds slack_ends;
   /// Kept unless it is large, as its own area and the X-nodes show them. The X-nodes alone would not tell the roots of
@@ -43,9 +50,17 @@ struct Parties {
   mutable std::vector<std::vector<double>> lower_roots;
   std::shared_ptr<const BoundaryPart> own_base_part;  ///< In an outage: the owner's at the base solution.
 
-  /// Too large to go from limit to limit.
+  void note_own_area(const Network& network);
+  /// The work of a search does not matter.
+  [[nodiscard]] bool is_small() const {
+    return x_count <= continuation::small_network_ties && own_active_buses <= continuation::small_area_buses;
+  }
+  /// A search can pass all their limits, however many buses and ties lie between them.
+  [[nodiscard]] bool has_few_plants() const;
+  /// Going from limit to limit is a last resort, and jobs are worth a thread each.
   [[nodiscard]] bool is_large() const {
-    return x_count > continuation::small_network_ties || own_active_buses > continuation::modest_area_buses;
+    return (x_count > continuation::small_network_ties || own_active_buses > continuation::modest_area_buses) &&
+           !has_few_plants();
   }
 };
 

@@ -1,11 +1,15 @@
 #include "solver/continuation/hard_outage.hpp"
 
+#include <array>
+
+#include "solver/area/opposed_plants.hpp"
 #include "solver/continuation/outage_curve.hpp"
 #include "solver/continuation/plan.hpp"
 #include "solver/continuation/relaxation.hpp"
 #include "solver/continuation/stride.hpp"
 #include "solver/continuation/switchback.hpp"
 #include "solver/continuation/switching.hpp"
+#include "solver/continuation/tracer.hpp"
 #include "solver/continuation/upper_branch.hpp"
 
 namespace tieline::solver {
@@ -18,21 +22,6 @@ constexpr double steepest_switchback_tangent = 1;
 
 bool is_steeper(const CurveEnd& end, double tangent) {
   return end.has_turn() && end.last->top_speed() > tangent;
-}
-
-/// Limit states to try never run out, so what can be afforded decides. The owner judges that by the ties, which are
-/// public, and by its own area, in which idle buses do not count.
-enum class Effort : std::uint8_t {
-  sparing,
-  thorough,   ///< It goes from limit to limit, and tries other limit states at a turn.
-  exhaustive  ///< It also pivots from drawn limit states.
-};
-
-Effort effort_for(const Parties& parties) {
-  if (parties.is_large()) {
-    return Effort::sparing;
-  }
-  return parties.own_active_buses > continuation::small_area_buses ? Effort::thorough : Effort::exhaustive;
 }
 
 /// Of the X-nodes and the driver's own buses, the voltage that moves fastest along the curve rises.
@@ -82,16 +71,57 @@ Task<CheckedPoint> leave_vertical_start(Coordinator& coordinator, CheckedPoint s
   co_return held.point&& held.point.any(&Answer::holds_voltage) ? held.point : start;
 }
 
+/// Of the owner's series capacitors, those that the outage does not reach are taken for reactors.
+bool reaches_opposed_plants(const Interior& area) {
+  constexpr double least_felt_flow_pu = 0.02;
+  const State& start = area.problem().start;
+  const auto step_at = [&](Node node) {
+    return Complex(area.state().vm[node] - start.vm[node], area.state().va[node] - start.va[node]);
+  };
+  Network near = area.network();
+  for (Line& line : near.lines) {
+    if (line.y_tt.imag() > 0 && std::abs(line.y_tt * (step_at(line.from) - step_at(line.to))) < least_felt_flow_pu) {
+      for (Complex* admittance : {&line.y_ff, &line.y_ft, &line.y_tf, &line.y_tt}) {
+        *admittance = -*admittance;
+      }
+    }
+  }
+  return may_have_opposed_plants(*area.problem().layout, near);
+}
+
+/// Plants that work against each other can give the limit rules several states. Among few plants any such count, and
+/// among many those that the outage reaches.
+bool is_tangled(const Parties& parties, const CheckedPoint& start, const CurveEnd& end) {
+  constexpr double least_felt_move_pu = 0.002;
+  const CheckedPoint& far = end.beyond ? end.beyond : end.last;
+  for (std::size_t party = 0; party < parties.others.size(); ++party) {
+    if (far.others()[party]->answer.has_opposed_plants() &&
+        (parties.has_few_plants() || move_at(parties.others[party].x_nodes, start->at, far->at) > least_felt_move_pu)) {
+      return true;
+    }
+  }
+  const Interior& own = far->at.area.value();
+  return parties.has_few_plants() ? may_have_opposed_plants(*own.problem().layout, own.network())
+                                  : has_series_capacitor(own.network()) && reaches_opposed_plants(own);
+}
+
+Task<Candidate> solve_by_textbook(Coordinator& coordinator, CheckedPoint start, Tolerance tolerance) {
+  return solve_as_central_solver(coordinator, std::move(start), tolerance, rank_of);
+}
+
 /// Where limits work against each other, an ordinary root may lie on no curve from the base case.
 class SearchOffCurve {
  public:
-  SearchOffCurve(const Chain& chain, CurveEnd end, Effort effort, bool starts_upper)
+  SearchOffCurve(const Parties& parties, const Chain& chain, CurveEnd end, bool starts_upper)
       : start_(chain.start()),
         end_(std::move(end)),
-        effort_(effort),
         starts_upper_(starts_upper),
         is_short_(chain.passes_headroom()),
-        is_collapse_(!is_short_ && shows_turn(chain.end(), end_)) {}
+        is_collapse_(!is_short_ && shows_turn(chain.end(), end_)),
+        is_tangled_(is_tangled(parties, start_, end_)) {}
+
+  /// After `run`. The reason that the curve gives may not hold in other limit states, and those were too many to try.
+  [[nodiscard]] bool leaves_doubt() const { return is_tangled_ && !is_wide_ && (is_short_ || is_flat()); }
 
   /// Gives the best root.
   Task<Candidate> run(Coordinator& coordinator) {
@@ -100,14 +130,13 @@ class SearchOffCurve {
     // A root that the curve leads to past a narrow turn comes before any other.
     const std::function<bool(const Candidate&)> is_nearest = [this](const Candidate&) { return nearest_.has_value(); };
     const std::vector<Candidate> found =
-        co_await in_parallel(coordinator, searches(coordinator.parties()->x_count), is_nearest);
+        co_await in_parallel(coordinator, searches(*coordinator.parties()), is_nearest);
     Candidate best;
     for (const Candidate& each : found) {
       best = each.is_sound() && (!best.point || rank(each) > rank(best)) ? each : best;
     }
     best = nearest_.value_or(best);
-    const bool may_lose_control =
-        effort_ != Effort::exhaustive && !is_at_root() && rests_on_few_plants(end_.furthest());
+    const bool may_lose_control = !is_wide_ && !is_at_root() && rests_on_few_plants(end_.furthest());
     if (!is_solution(best) && (coordinator.has_lost_voltage_control() || may_lose_control)) {
       const Candidate regained = co_await regain_voltage_control(coordinator, start_, outage_tolerance);
       best = regained.is_sound() && (!best.point || is_solution(regained)) ? regained : best;
@@ -117,51 +146,51 @@ class SearchOffCurve {
   }
 
  private:
-  /// A steep turn on the upper branch, or the end of the headroom at usual voltages, hardly ever hides a root unless a
-  /// series capacitor sets plants against each other. Only an exhaustive search allows for one in another area.
-  std::vector<Job<Candidate>> searches(int x_count) {
+  /// What the curve shows decides which searches are due. Size decides only two things: a small island also makes those
+  /// that are not due, and one with many plants cannot make the wide ones, which go from limit to limit.
+  std::vector<Job<Candidate>> searches(const Parties& parties) {
+    const bool has_ended = !is_at_root();
+    const bool is_below = !has_ended && !starts_upper_;
+    if (is_below && parties.is_large()) {
+      // No verdict rests on these searches, since it has none without a root.
+      return {[this](Coordinator& each) { return solve_alone_first(each, solve_from_flat); }};
+    }
     const bool is_astray = !starts_upper_ || !(is_short_ || is_collapse_) ||
                            !end_.furthest().any(&Answer::holds_voltage) || end_.last.any(&Answer::implausible);
-    const bool has_capacitor = effort_ == Effort::thorough && has_series_capacitor(start_->at.area.value().network());
-    const bool is_flat = is_collapse_ && end_.last->top_speed() < continuation::steep_tangent;
-    const bool runs_upward = is_collapse_ && is_rising(*end_.last.point);
-    const bool is_below = is_at_root() && !starts_upper_;
     const bool is_in_doubt =
-        is_astray || has_capacitor || is_flat || has_overwhelmed_group(*start_.point) || effort_ == Effort::exhaustive;
+        is_astray || is_tangled_ || is_flat() || may_be_narrow() || has_overwhelmed_group(*start_.point);
+    const bool runs_upward = is_collapse_ && is_rising(*end_.last.point);
+    is_wide_ = parties.is_small() || (is_in_doubt && parties.has_few_plants());
+    const std::array<std::pair<bool, Job<Candidate>>, 8> all{{
+        {has_ended && (is_in_doubt || is_wide_), [this](Coordinator& each) { return pass_switchbacks(each); }},
+        {is_wide_, [this](Coordinator& each) { return try_limit_states(each); }},
+        {(is_wide_ || may_be_narrow()) && end_.beyond, [this](Coordinator& each) { return go_round(each); }},
+        {is_astray || runs_upward || (has_ended && (is_in_doubt || is_wide_)),
+         [this](Coordinator& each) { return solve_from_start(each, relax); }},
+        {is_astray || (is_tangled_ && !is_wide_),
+         [this](Coordinator& each) { return solve_from_start(each, solve_by_textbook); }},
+        {is_wide_, [this](Coordinator& each) { return try_flat_start(each); }},
+        {!is_short_ || !parties.is_large(),
+         [this](Coordinator& each) { return solve_alone_first(each, solve_from_flat); }},
+        {is_below, [this](Coordinator& each) { return solve_from_above(each, end_.last, start_, outage_tolerance); }},
+    }};
     std::vector<Job<Candidate>> jobs;
-    if (is_below && x_count > continuation::small_network_ties) {
-      return jobs;
-    }
-    if (is_in_doubt && !is_at_root()) {
-      jobs.emplace_back([this](Coordinator& each) { return pass_switchbacks(each); });
-    }
-    if (effort_ == Effort::exhaustive) {
-      jobs.emplace_back([this](Coordinator& each) { return try_limit_states(each); });
-      if (end_.beyond) {
-        jobs.emplace_back([this](Coordinator& each) { return go_round(each); });
+    for (const auto& [is_due, job] : all) {
+      if (is_due) {
+        jobs.push_back(job);
       }
     }
-    if (is_astray || runs_upward || (is_in_doubt && !is_at_root())) {
-      jobs.emplace_back([this](Coordinator& each) { return solve_from_start(each, relax); });
-    }
-    if ((is_astray && (effort_ != Effort::sparing || !is_below)) || (has_capacitor && !is_at_root())) {
-      jobs.emplace_back([this](Coordinator& each) {
-        return solve_from_start(each, [](Coordinator& own, CheckedPoint start, Tolerance tolerance) {
-          return solve_as_central_solver(own, std::move(start), tolerance, rank_of);
-        });
-      });
-    }
-    if (effort_ == Effort::exhaustive) {
-      jobs.emplace_back([this](Coordinator& each) { return try_flat_start(each); });
-    }
-    if (effort_ != Effort::sparing || !is_short_) {
-      jobs.emplace_back([this](Coordinator& each) { return solve_alone_first(each, solve_from_flat); });
-    }
-    if (is_below && effort_ != Effort::sparing) {
-      jobs.emplace_back(
-          [this](Coordinator& each) { return solve_from_above(each, end_.last, start_, outage_tolerance); });
-    }
     return jobs;
+  }
+
+  [[nodiscard]] bool is_flat() const { return is_collapse_ && end_.last->top_speed() < continuation::steep_tangent; }
+
+  /// The curve may come forward again soon after its turn: it has been seen to, a limit sends the voltages back
+  /// the way that they came, as at the bottom of a dip, or the whole curve is no longer than a switchback.
+  [[nodiscard]] bool may_be_narrow() const {
+    const bool is_faint = start_->top_speed() < continuation::steep_tangent &&
+                          distance_between(start_->at, end_.last->at) < continuation::longest_switchback;
+    return end_.beyond && (end_.may_come_forward || !turns_back(*end_.last.point, *end_.beyond.point) || is_faint);
   }
 
   [[nodiscard]] bool is_at_root() const { return end_.last->at.parameter == 1 && !end_.has_turn(); }
@@ -189,7 +218,9 @@ class SearchOffCurve {
           end.furthest()->at.parameter < share - continuation::margin_resolution / 4) {
         co_return Candidate{};
       }
-      const bool searches = effort_ != Effort::sparing && !is_steeper(end, steepest_switchback_tangent);
+      const bool is_large = coordinator.parties()->is_large();
+      const bool searches =
+          (!is_large || is_tangled_ || may_be_narrow()) && !is_steeper(end, steepest_switchback_tangent);
       const CheckedPoint past = co_await pass_in_lockstep(coordinator, end, searches);
       if (!past) {
         co_return Candidate{};
@@ -197,9 +228,9 @@ class SearchOffCurve {
       share = past->at.parameter;
       has_shifted = has_shifted || past.any(&Answer::has_shifted);
       coordinator.set_budget(last_exchange);
-      if (effort_ == Effort::sparing) {
+      if (is_large) {
         Chain piece(past);
-        end = co_await follow_outage_curve(coordinator, piece, false);
+        end = co_await follow_outage_curve(coordinator, piece);
       } else {
         const Stretch piece = co_await follow_in_lockstep(coordinator, past, outage_tolerance);
         end = piece.end;
@@ -258,7 +289,7 @@ class SearchOffCurve {
 
   /// Where a large network has hardly felt the whole curve, the owner searches alone, and has only a root checked.
   Task<Candidate> solve_from_start(Coordinator& coordinator, decltype(&relax) solve) const {
-    if (effort_ == Effort::sparing && !is_felt_elsewhere(start_->at, end_.last->at) &&
+    if (coordinator.parties()->is_large() && !is_felt_elsewhere(start_->at, end_.last->at) &&
         end_.furthest().own.holds_voltage()) {
       return solve_alone_first(coordinator, solve);
     }
@@ -289,19 +320,18 @@ class SearchOffCurve {
 
   CheckedPoint start_;
   CurveEnd end_;
-  Effort effort_;
   bool starts_upper_;
   bool is_short_;     ///< The chain has passed the end of the headroom.
   bool is_collapse_;  ///< Unless a root is found.
+  bool is_tangled_;
+  bool is_wide_ = false;  ///< It goes from limit to limit, wherever that leads.
   std::optional<Candidate> nearest_;
   Candidate narrowly_short_;
 };
 
 /// Nearly every verdict needs the start's branch, and that test needs nothing of the curve.
-Task<CurveEnd> follow_and_test_start(Coordinator& coordinator, ClosingCheck& check, Chain& chain, Effort effort) {
-  const Job<CurveEnd> follow = [&](Coordinator& each) {
-    return follow_outage_curve(each, chain, effort != Effort::sparing);
-  };
+Task<CurveEnd> follow_and_test_start(Coordinator& coordinator, ClosingCheck& check, Chain& chain) {
+  const Job<CurveEnd> follow = [&](Coordinator& each) { return follow_outage_curve(each, chain); };
   const Job<CurveEnd> test = [&](Coordinator& each) -> Task<CurveEnd> {
     co_await check.starts_on_upper_branch(each);
     co_return CurveEnd{};
@@ -325,10 +355,9 @@ Task<Verdict> solve_outage(Channel& channel, const IslandProblem& problem, Outag
   // No link leads along a vertical curve, so what lies beyond it is only a search.
   const CheckedPoint released = co_await leave_vertical_start(coordinator, start);
   Chain beyond_leap(released);
-  const Effort effort = effort_for(*problem.parties);
   ClosingCheck check(start);
   Chain& chain = released.point == start.point ? check.chain() : beyond_leap;
-  const CurveEnd end = co_await follow_and_test_start(coordinator, check, chain, effort);
+  const CurveEnd end = co_await follow_and_test_start(coordinator, check, chain);
   const Candidate own = co_await check.root_of_chain(coordinator);
   // Only part of the outage is asked for once another island has collapsed. Its margin is the first turn in any.
   if (start->at.area.value().problem().scope.has_share() && shows_turn(chain.end(), end)) {
@@ -340,12 +369,15 @@ Task<Verdict> solve_outage(Channel& channel, const IslandProblem& problem, Outag
   }
   if (!is_solution(own) && !is_solution(other)) {
     const bool starts_upper = co_await check.starts_on_upper_branch(coordinator);
-    SearchOffCurve search(chain, end, effort, starts_upper);
+    SearchOffCurve search(*problem.parties, chain, end, starts_upper);
     const Candidate found = co_await search.run(coordinator);
     other = found.point ? found : other;
+    if (!is_solution(other) && search.leaves_doubt()) {
+      co_return Verdict();
+    }
   }
   const bool is_lost = !end.has_turn() && !own.is_root() && released.point == start.point;
-  if (is_lost && is_solution(other) && effort == Effort::exhaustive) {
+  if (is_lost && is_solution(other)) {
     co_await check.link_to(coordinator, other);
   }
   co_return co_await check.decide(coordinator, end, std::move(other));

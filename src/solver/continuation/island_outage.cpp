@@ -44,9 +44,9 @@ double stiffness_of(const BoundaryPart& part, const Interconnection& whole) {
 std::shared_ptr<const Parties> parties_of(const OwnerView& view, const Island& main) {
   const Interconnection& whole = *view.interconnection;
   const int x_count = static_cast<int>(whole.x_nodes.size());
-  auto parties = std::make_shared<Parties>(Parties{.x_count = x_count,
-                                                   .own_active_buses = active_buses_of(view.area->base()->network),
-                                                   .send_updates = x_count > continuation::small_network_ties});
+  auto parties = std::make_shared<Parties>(
+      Parties{.x_count = x_count, .send_updates = x_count > continuation::small_network_ties});
+  parties->note_own_area(view.area->base()->network);
   for (const auto& [center, part] : whole.parts) {
     std::vector<int> x_nodes = part.x_nodes;
     std::erase_if(x_nodes, [&](int x_node) { return !main.live_ties.contains(raw(whole.x_nodes[x_node].id)); });
@@ -57,6 +57,7 @@ std::shared_ptr<const Parties> parties_of(const OwnerView& view, const Island& m
       parties->others.push_back(
           {center, main.scopes.at(center), std::move(x_nodes),
            parties->send_updates ? std::optional(voltage_exponent(stiffness_of(part, whole))) : std::nullopt});
+      parties->others.back().has_plants = shows_plants(view.equivalents.at(center));
     }
   }
   return parties;

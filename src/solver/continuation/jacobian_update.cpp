@@ -29,6 +29,10 @@ constexpr int most_flow_count = 8191;
 /// Jacobian has changed there by the second part.
 constexpr double feeder_stiffness_pu = continuation::weak_surroundings_pu / 2;
 constexpr double negligible_on_feeder = 0.01;
+/// Where more have changed, it sends those that have changed most.
+constexpr std::size_t most_feeder_rows = 16;
+/// Beside a nose, even a change of the step by a hundredth can turn the determinant's sign.
+constexpr double negligible_in_a_full_update = 1e-3;
 
 /// Gives the unit of the counts.
 double add_rounded(std::span<const double> values, int most_count, Counts& counts) {
@@ -87,18 +91,27 @@ class Directions {
   /// Z takes the surroundings to be far stiffer than those of a feeder, where it would pass over every change.
   void add_changed_feeders(const Interior& area) {
     const Network& network = area.network();
+    std::vector<std::pair<double, int>> changed;
     for (int row = 0; row < size_; ++row) {
       const Line& tie = network.lines[network.branch_count + area.ties()[row / 2]];
       const bool is_weak = std::abs(tie.y_tt) * batch::firm_impedance_pu < 1 || area.packed().impedance.is_high();
       const double stiffness_pu = own_block_of(known_.exact, row / 2 * 2);
-      if (is_weak && stiffness_pu < feeder_stiffness_pu &&
-          own_block_of(change_, row / 2 * 2) > negligible_on_feeder * stiffness_pu) {
-        std::vector<double> direction(size_);
-        direction[row] = 1;
-        add(direction);
+      const double part = own_block_of(change_, row / 2 * 2) / stiffness_pu;
+      if (is_weak && stiffness_pu < feeder_stiffness_pu && part > negligible_on_feeder) {
+        changed.emplace_back(-part, row);
       }
     }
+    std::ranges::sort(changed);
+    for (const int row : changed | std::views::take(most_feeder_rows) | std::views::values) {
+      add_row(row);
+    }
     has_feeder_ = count() > 0;
+  }
+
+  void add_row(int row) {
+    std::vector<double> direction(size_);
+    direction[row] = 1;
+    add(direction);
   }
 
   /// A plant that switches changes one direction by far more than the weak surroundings of a nose could hide. The
@@ -132,8 +145,8 @@ class Directions {
     return block.size() == block_size;
   }
 
-  /// Leaves out those along which the step has changed too little to matter.
-  void prune() {
+  /// Leaves out those along which the step has changed by no more than that part.
+  void prune(double negligible) {
     if (has_feeder_) {
       return;
     }
@@ -144,7 +157,7 @@ class Directions {
     }
     found_.resize(1);
     for (std::size_t index = 0; index < directions.size(); ++index) {
-      if (length_of(steps[index]) > continuation::negligible_along_a_step) {
+      if (length_of(steps[index]) > negligible) {
         found_.push_back(directions[index]);
       }
     }
@@ -233,6 +246,14 @@ bool find_update(const ReducedArea& area, const KnownJacobian& known, UpdateHist
     return false;
   }
   directions.add_changed_feeders(area.area());
+  if (known.exact.rows() <= 2 * continuation::most_x_nodes_of_a_full_update) {
+    for (int row = 0; row < known.exact.rows(); ++row) {
+      directions.add_row(row);
+    }
+    directions.prune(negligible_in_a_full_update);
+    directions.write(update);
+    return true;
+  }
   const std::shared_ptr<const BorderedLu>& factors = area.area().tangent().factors;
   if (history.searched == factors->border_mark()) {
     for (const std::vector<double>& direction : history.directions) {
@@ -252,7 +273,7 @@ bool find_update(const ReducedArea& area, const KnownJacobian& known, UpdateHist
   }
   history.searched = factors->border_mark();
   history.directions = directions.found();
-  directions.prune();
+  directions.prune(continuation::negligible_along_a_step);
   directions.write(update);
   return true;
 }

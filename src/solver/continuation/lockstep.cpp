@@ -29,7 +29,12 @@ class Lockstep {
 
   Task<Stretch> run_round(int forward_sign, bool roams) {
     const double least_share = roams ? -1 : here()->at.parameter - continuation::lockstep_share;
-    const auto has_strayed = [&] { return here().any(roams ? &Answer::implausible : &Answer::has_jumped); };
+    const auto has_strayed = [&] {
+      // Among many plants, no budget would reach the end of a long way back.
+      const bool is_lost = coordinator_.parties()->is_large() && here()->sign != forward_sign &&
+                           distance_between(passed_.front()->at, here()->at) > continuation::longest_switchback;
+      return is_lost || here().any(roams ? &Answer::implausible : &Answer::has_jumped);
+    };
     sign_ = forward_sign;
     passes_noses_ = true;
     longest_scale_ = scale_ = roams ? 1 : 0.5;

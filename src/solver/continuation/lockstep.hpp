@@ -14,6 +14,7 @@ struct CurveEnd {
   CheckedPoint beyond;       ///< Just past the turn.
   bool is_at_limit = false;  ///< A plant or a unit reaches a limit just there.
   bool has_no_voltage_left = false;  ///< The curve ends with no turn, as a bus with no load does at no voltage at all.
+  bool may_come_forward = false;     ///< It seems to, where a plant switches just past the turn.
 
   [[nodiscard]] bool has_turn() const { return beyond || has_no_voltage_left; }
   [[nodiscard]] const CheckedPoint& furthest() const { return is_at_limit ? beyond : last; }

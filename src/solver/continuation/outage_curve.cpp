@@ -88,8 +88,8 @@ Task<std::vector<CheckedPoint>> states_of(Coordinator& coordinator, std::vector<
 
 class OutageCurve {
  public:
-  OutageCurve(Coordinator& coordinator, Chain& chain, bool lockstep_is_cheap)
-      : coordinator_(coordinator), chain_(chain), lockstep_is_cheap_(lockstep_is_cheap) {}
+  OutageCurve(Coordinator& coordinator, Chain& chain)
+      : coordinator_(coordinator), chain_(chain), lockstep_is_cheap_(!coordinator.parties()->is_large()) {}
 
   Task<CurveEnd> follow() {
     for (bool goes_on = true; goes_on && !has_ended() && coordinator_.has_budget();) {
@@ -99,6 +99,14 @@ class OutageCurve {
         goes_on = co_await advance_in_lockstep();
       } else {
         co_await advance_by_plan();
+      }
+      if (chain_.share() < 1 && end_.beyond && (has_ended() || !goes_on) && !coordinator_.parties()->is_small()) {
+        const std::optional<CurveEnd> turn = co_await review_turn(coordinator_, end_);
+        end_ = turn.value_or(CurveEnd{});
+        if (!turn) {
+          coordinator_.ask_for_whole_jacobians();
+          note_failure(chain_.share());
+        }
       }
     }
     leave_out_runaway();
@@ -111,10 +119,9 @@ class OutageCurve {
       return chain_.share() == 1;
     }
     // A nearer and more exact last state tells operators more, and a small network hardly feels the exchanges.
-    const bool is_small =
-        lockstep_is_cheap_ && coordinator_.parties()->own_active_buses <= continuation::small_area_buses;
-    return !is_small || (end_.share() - chain_.share() < 2 * continuation::last_state_clearance &&
-                         chain_.end()->length_of(0) < continuation::same_place);
+    return !coordinator_.parties()->is_small() ||
+           (end_.share() - chain_.share() < 2 * continuation::last_state_clearance &&
+            chain_.end()->length_of(0) < continuation::same_place);
   }
 
   /// Where the voltages rise without end at one share, a state from that stretch tells nothing of where they gave way.
@@ -323,8 +330,8 @@ class OutageCurve {
 
 }  // namespace
 
-Task<CurveEnd> follow_outage_curve(Coordinator& coordinator, Chain& chain, bool lockstep_is_cheap) {
-  OutageCurve curve(coordinator, chain, lockstep_is_cheap);
+Task<CurveEnd> follow_outage_curve(Coordinator& coordinator, Chain& chain) {
+  OutageCurve curve(coordinator, chain);
   co_return co_await curve.follow();
 }
 

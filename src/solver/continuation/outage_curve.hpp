@@ -12,7 +12,7 @@
 namespace tieline::solver {
 
 /// From the chain's end to a share of 1 or the first turn, within the coordinator's budget. The chain may end sooner.
-/// Unless lockstep `is_cheap`, it only gets over the places where planning has failed again and again.
-Task<CurveEnd> follow_outage_curve(Coordinator& coordinator, Chain& chain, bool lockstep_is_cheap);
+/// Where lockstep is dear, it only gets over the places at which planning has failed again and again.
+Task<CurveEnd> follow_outage_curve(Coordinator& coordinator, Chain& chain);
 
 }  // namespace tieline::solver

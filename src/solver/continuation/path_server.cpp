@@ -1,6 +1,7 @@
 #include "solver/continuation/path_server.hpp"
 
 #include "base/malformed.hpp"
+#include "solver/area/opposed_plants.hpp"
 #include "solver/codec/path_code.hpp"
 #include "solver/continuation/hard_outage.hpp"
 #include "solver/continuation/link.hpp"
@@ -12,8 +13,7 @@ namespace tieline::solver {
 Reply PathServer::answer(const peer::PathQuestion& question, AnswerId id) const {
   Reply reply;
   if (question.has_slack_end()) {
-    const auto start = [&] { return start_(question.scope(), question.start()); };
-    const PathCache::Point point = cache_.reach(question, start);
+    const PathCache::Point point = reach(question);
     require(point != nullptr, "a question about the slack's range has its whole path");
     *reply.answer.mutable_path()->mutable_slack_range() = told_slack_range(point->area.network(), question.slack_end());
   } else if (question.scope().has_whole_island()) {
@@ -26,7 +26,7 @@ Reply PathServer::answer(const peer::PathQuestion& question, AnswerId id) const 
     dark.set_ramp(1);
     dark.evaluate();
     reply.detail = conclude_(dark, question, *reply.answer.mutable_path());
-  } else if (auto point = cache_.reach(question, [&] { return start_(question.scope(), question.start()); }); !point) {
+  } else if (auto point = reach(question); !point) {
     reply.answer.mutable_path()->set_lacks_path(true);
   } else {
     peer::PathAnswer& answer = *reply.answer.mutable_path() = point->answer;
@@ -51,6 +51,23 @@ Reply PathServer::answer(const peer::PathQuestion& question, AnswerId id) const 
   return reply;
 }
 
+PathCache::Point PathServer::reach(const peer::PathQuestion& path) const {
+  return cache_.reach(path, [&] {
+    PathPoint start = start_(path.scope(), path.start());
+    start.answer.set_has_opposed_plants(path.outage() != 0 && has_opposed_plants(start.area));
+    return start;
+  });
+}
+
+bool PathServer::has_opposed_plants(const Interior& start) const {
+  const auto test = [&] { return may_have_opposed_plants(*start.problem().layout, start.network()); };
+  if (!start.tangent().is_base) {
+    return test();
+  }
+  std::call_once(opposed_once_, [&] { has_opposed_plants_ = test(); });
+  return has_opposed_plants_;
+}
+
 void PathServer::tell_branch(const Interior& area, bool is_base_case, peer::PathAnswer& answer) const {
   if (is_base_case || !area.tangent().is_base || area.ramp() != 0 || area.state().slack != area.problem().start.slack ||
       area.slack_range().is_spent_at(area.state().slack) ||
@@ -66,7 +83,7 @@ peer::PathAnswer PathServer::answer_about_link(const peer::PathQuestion& questio
   const auto end_of = [&](peer::PathQuestion path) {
     path.set_outage(question.outage());
     *path.mutable_scope() = question.scope();
-    return cache_.reach(path, [&] { return start_(question.scope(), path.start()); });
+    return reach(path);
   };
   const PathCache::Point from = end_of(question.link().from());
   const PathCache::Point to = end_of(question);
@@ -94,7 +111,7 @@ Reply PathServer::solve_alone(const peer::PathQuestion& question) const {
                           return position;
                         }};
   const Position start = problem.start(peer::PathStart::LAST_SOLUTION);
-  parties->own_active_buses = active_buses_of(start.area->network());
+  parties->note_own_area(start.area->network());
   Reply reply;
   peer::PathAnswer& answer = *reply.answer.mutable_path();
   peer::PathQuestion final = question;

@@ -20,6 +20,9 @@ class PathServer {
   [[nodiscard]] Reply answer(const peer::PathQuestion& question, AnswerId id) const;
 
  private:
+  /// Null if the replica does not know the move that `path` continues.
+  [[nodiscard]] PathCache::Point reach(const peer::PathQuestion& path) const;
+  [[nodiscard]] bool has_opposed_plants(const Interior& start) const;
   void tell_branch(const Interior& area, bool is_base_case, peer::PathAnswer& answer) const;
   [[nodiscard]] peer::PathAnswer answer_about_link(const peer::PathQuestion& question) const;
   [[nodiscard]] Reply solve_alone(const peer::PathQuestion& question) const;
@@ -29,6 +32,8 @@ class PathServer {
   mutable PathCache cache_;
   mutable std::once_flag base_blends_once_;
   mutable peer::PathAnswer base_blends_;  ///< At the start of every outage that leaves this area alone.
+  mutable std::once_flag opposed_once_;
+  mutable bool has_opposed_plants_ = false;  ///< Likewise.
 };
 
 }  // namespace tieline::solver

@@ -136,15 +136,25 @@ class Planner {
 
 }  // namespace
 
-bool is_felt_elsewhere(const Position& from, const Position& to) {
-  const std::vector<double> start = from.own_part(from.boundary);
-  const std::vector<double> end = to.own_part(to.boundary);
+double spread_of(std::span<const double> step) {
   std::vector<double> turns{0};
-  for (std::size_t row = 0; row + 2 < end.size(); row += 2) {
-    turns.push_back(end[row] - start[row] - end[0] + start[0]);
+  double moved_pu = 0;
+  for (std::size_t row = 0; row + 2 < step.size(); row += 2) {
+    turns.push_back(step[row] - step[0]);
+    moved_pu = std::max(moved_pu, std::abs(step[row + 1]));
   }
   const auto [least, most] = std::ranges::minmax(turns);
-  return std::max(x_node_distance(from.boundary, to.boundary), continuation::angle_weight * (most - least)) >
+  return std::max(moved_pu, continuation::angle_weight * (most - least));
+}
+
+double move_at(std::span<const int> x_nodes, const Position& from, const Position& to) {
+  std::vector<double> step = part_of(to.boundary, x_nodes);
+  std::ranges::transform(step, part_of(from.boundary, x_nodes), step.begin(), std::minus{});
+  return spread_of(step);
+}
+
+bool is_felt_elsewhere(const Position& from, const Position& to) {
+  return std::max(x_node_distance(from.boundary, to.boundary), move_at(from.condition->own_x_nodes(), from, to)) >
          unfelt_move_pu;
 }
 

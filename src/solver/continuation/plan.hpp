@@ -18,6 +18,12 @@ struct Plan {
 /// No two waypoints lie over `widest_share` apart.
 Plan plan_curve(const CurvePoint& from, double until, double widest_share);
 
+/// Of a step of an area's boundary: the most that it moves a magnitude, or the weighted angle between two X-nodes.
+double spread_of(std::span<const double> step);
+
+/// The same of the step between two positions, for an area with those X-nodes.
+double move_at(std::span<const int> x_nodes, const Position& from, const Position& to);
+
 /// Whether the other areas' equivalents are likely to mislead over that move.
 bool is_felt_elsewhere(const Position& from, const Position& to);
 

@@ -67,8 +67,7 @@ bool rests_on_few_plants(const CheckedPoint& point) {
   // Another area does not tell how many it has, so it counts as one, which may hold if it has not been asked.
   for (const auto& area : point.others()) {
     const Answer& answer = area->answer;
-    const bool has_plant = answer.holds_voltage() || answer.slack_range().least() < answer.slack_range().most();
-    plants += has_plant ? 1 : 0;
+    plants += shows_plants(answer) ? 1 : 0;
     holding += answer.holds_voltage() || !area->path ? 1 : 0;
   }
   return holding <= relaxation::few_plants && plants > 1;

@@ -170,7 +170,8 @@ class Tracer {
       return false;
     }
     const bool is_cheap = is_small(before.at.area->network());
-    if (!is_cheap && before.length_of(1) > continuation::flat_tangent) {
+    if (!is_cheap && !before.at.area->problem().has_opposed_plants &&
+        before.length_of(1) > continuation::flat_tangent) {
       return false;
     }
     return jump_past(before, nose,

@@ -7,6 +7,7 @@
 #include "solver/continuation/constants.hpp"
 #include "solver/continuation/jobs.hpp"
 #include "solver/continuation/link.hpp"
+#include "solver/continuation/plan.hpp"
 #include "solver/continuation/stride.hpp"
 #include "solver/continuation/switching.hpp"
 #include "solver/continuation/tracer.hpp"
@@ -26,14 +27,13 @@ constexpr int most_rounds = 10;
 constexpr int most_parts = 4;
 
 /// With no voltage held the curve bends sharply, and may only pass close by a piece on which a plant holds one. And a
-/// smooth nose lies twice as far as the tangent at `from` says. Limits can move it much further, so that raises a doubt
-/// only where lockstep is cheap.
-bool may_lie_on_another_piece(const CheckedPoint& from, const CurveEnd& end, const Parties& parties) {
+/// smooth nose lies twice as far as the tangent at `from` says.
+bool may_lie_on_another_piece(const CheckedPoint& from, const CurveEnd& end) {
   constexpr double furthest_by_tangent = 4;
   const double explained_pu = furthest_by_tangent * from->top_speed() * (end.share() - from->at.parameter);
   const bool is_far = distance_between(from->at, end.last->at) > widest_gap_pu + explained_pu;
   return (!end.last.any(&peer::PathAnswer::holds_voltage) && end.beyond.any(&peer::PathAnswer::holds_voltage)) ||
-         (is_far && !parties.is_large());
+         is_far;
 }
 
 /// With no voltage held, the level can be so nearly free that a residual in another area turns the determinant's sign.
@@ -45,7 +45,48 @@ bool may_be_rounding(const CheckedPoint& from, const CurveEnd& end) {
          from->top_speed() > std::min(continuation::vertical_speed, end.last->top_speed());
 }
 
+Task<bool> keeps_its_sign(Coordinator& coordinator, CurvePoint side, std::vector<bool> parties) {
+  if (std::ranges::count(parties, true) == 0) {
+    co_return linearise(side->at, 0)->sign == side->sign;
+  }
+  const CheckedPoint renewed = co_await coordinator.renew_factors(side, std::move(parties));
+  co_return renewed && renewed->sign == side->sign;
+}
+
+/// One step further, the curve leads forward again, or its plants do not settle.
+Task<bool> may_come_forward(Coordinator& coordinator, CurvePoint beyond, bool asks_others) {
+  const StepBounds bounds{-beyond->sign, continuation::longest_switchback};
+  std::optional<LinearStep> step = step_from(std::move(beyond), Aim::onward, bounds);
+  if (!step || step->point->sign == bounds.sign || !asks_others) {
+    co_return !step || step->point->sign == bounds.sign;
+  }
+  const CurvePoint further = point_after(std::move(*step), 1, continuation::driver_refactor_distance);
+  if (!further) {
+    co_return false;
+  }
+  const CheckedPoint checked = co_await coordinator.check(further->at);
+  co_return checked && checked->sign == bounds.sign;
+}
+
 }  // namespace
+
+Task<std::optional<CurveEnd>> review_turn(Coordinator& coordinator, CurveEnd turn) {
+  // An area's weight in a nose goes with the square of its X-nodes' part in the tangent.
+  constexpr double least_part = 0.2;
+  std::vector<bool> giving_way;
+  for (const Parties::Party& party : coordinator.parties()->others) {
+    const double speed = spread_of(part_of(turn.last->tangent.boundary, party.x_nodes));
+    giving_way.push_back(speed > least_part * turn.last->top_speed());
+  }
+  const bool asks_others = std::ranges::count(giving_way, true) > 0;
+  std::vector<Job<bool>> jobs{
+      [&](Coordinator& each) { return keeps_its_sign(each, turn.last.point, giving_way); },
+      [&](Coordinator& each) { return keeps_its_sign(each, turn.beyond.point, giving_way); },
+      [&](Coordinator& each) { return may_come_forward(each, turn.beyond.point, asks_others); }};
+  const std::vector<bool> answers = co_await in_parallel(coordinator, std::move(jobs));
+  turn.may_come_forward = answers[2];
+  co_return answers[0] && answers[1] ? std::optional(turn) : std::nullopt;
+}
 
 bool TurnSearch::take(CheckedPoint point) {
   // No link joins these points, so each must lie plainly ahead of the last, and not on another piece of the curve.
@@ -150,7 +191,7 @@ Task<bool> TurnSearch::close_in(Coordinator& coordinator) {
     }
     take_all(co_await in_parallel(coordinator, std::move(jobs)));
   }
-  if (is_found() && (may_lie_on_another_piece(from_, end_, *coordinator.parties()) || may_be_rounding(from_, end_))) {
+  if (is_found() && (may_lie_on_another_piece(from_, end_) || may_be_rounding(from_, end_))) {
     may_be_off_curve_ = true;
   } else if (is_found()) {
     may_be_off_curve_ = co_await may_leave_before_turn(coordinator, from_, end_.beyond, end_.share());
