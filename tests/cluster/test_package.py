@@ -1,12 +1,14 @@
-"""The Debian package, unpacked outside the checkout."""
+"""The Debian package and the bundle, unpacked outside the checkout."""
 
+import platform
 import shutil
 import subprocess
 import sys
 
 import pytest
+from upgrading import LAST_RELEASE, ROOT, await_program, install_everywhere, publish, require_last_release, running_program
 
-from harness.federation import Federation, Program
+from harness.federation import Federation, Program, split
 
 
 def run(*words, **options):
@@ -37,6 +39,34 @@ def test_the_demo_and_the_python_example_run_from_it(root, tmp_path):
         example = client / "examples/publish.py"
         said = run(sys.executable, example, federation.folder, cwd=tmp_path, env={"PYTHONPATH": "site"})
     assert "Snapshot 2 is published" in said
+
+
+@pytest.fixture
+def deb(root):
+    return root / "usr"
+
+
+@pytest.fixture
+def bundle(program, tmp_path):
+    if not shutil.which("patchelf"):
+        pytest.skip("the bundle is made with patchelf")
+    run(ROOT / "scripts/package", program.path, tmp_path)
+    return tmp_path / f"tieline-{program.succeed('--version').strip()}-linux-{platform.machine()}"
+
+
+@pytest.mark.parametrize("form", ["deb", "bundle"])
+def test_it_upgrades_the_last_release_one_replica_at_a_time(form, request, study, tmp_path):
+    require_last_release()
+    prefix = request.getfixturevalue(form)
+    program = Program(prefix / "bin/tieline")
+    with split(Program(LAST_RELEASE), study, tmp_path / "federation").running() as federation:
+        install_everywhere(federation, program)
+        (previous,) = {running_program(each) for each in federation.replicas}
+        assert previous.is_relative_to(prefix / "lib")
+        assert (f"=> {prefix}" in run("ldd", previous)) == (form == "bundle")
+        publish(federation, 1)
+        await_program(federation.replicas, program)
+        publish(federation, 2)
 
 
 @pytest.mark.skipif(not shutil.which("systemd-analyze"), reason="this system has no systemd")

@@ -183,6 +183,29 @@ def test_a_new_program_that_cannot_start_holds_it_back_and_says_why(upgrade, fed
     await_program(federation.replicas, upgrade.new)
 
 
+def test_the_new_commands_work_with_the_last_releases_replicas(study, tmp_path):
+    upgrade = from_last_release(tmp_path / "installed")
+    new = upgrade.new
+    with split(upgrade.old, study, tmp_path / "federation").running() as federation:
+        center, replica = federation.folder / "centers/area-1", federation.replicas[0]
+        new.succeed("up", federation.folder)
+        assert len(replica.get("/v1/status")["model_versions"]) == 1
+        assert new.succeed("replay", federation.folder, "--period", 0).count("published") >= 4
+        for command in "status", "show", "alarms", "causes", "history":
+            assert new.succeed(command, center)
+        assert "done" in new.succeed("study", center, "--json")
+
+        settings = "--config", center / "replica-0.toml"
+        new.succeed("verify", *settings)
+        new.succeed("archive", *settings, tmp_path / "archive", "--keep", 1)
+        new.succeed("backup", *settings, tmp_path / "backup")
+        federation.kill(replica)
+        shutil.rmtree(replica.data_dir)
+        upgrade.old.succeed("restore", *settings, tmp_path / "backup")
+        federation.restart([replica])
+        assert all(replica.get(f"/v1/solutions/{snapshot}/area")["buses"] for snapshot in range(1, 5))
+
+
 def stored_by_the_store(replica):
     folder = Path(replica.data_dir)
     with closing(sqlite3.connect(f"file:{folder}/rows.db?mode=ro", uri=True)) as rows:

@@ -2,14 +2,15 @@
 
 import pytest
 from deployment import Deployment
-from open_bugs import promised, within
-from test_upgrade_from_release import released  # noqa: F401
+from upgrading import choose, from_last_release
 
-from harness.replica import PATIENCE_S, wait_until
+from harness.replica import wait_until
 
 
 @pytest.mark.parametrize("restorer", ["the last release", "this program"])
-def test_one_dead_machine_does_not_hold_the_start_up(program, released, study, tmp_path, restorer):  # noqa: F811
+def test_one_dead_machine_does_not_hold_the_start_up(study, tmp_path, restorer):
+    upgrade = from_last_release(tmp_path / "installed")
+    released, program = upgrade.old, upgrade.new
     federation = Deployment(released, study, tmp_path)
     center, (*alive, _) = federation.centers["area-1"], federation.replicas
     tool = program if restorer == "this program" else released
@@ -32,6 +33,6 @@ def test_one_dead_machine_does_not_hold_the_start_up(program, released, study, t
 
         federation.down()
         for replica in alive:
-            replica.command[0] = str(program.path)
+            choose(replica, program)
         federation.start(alive)
-        promised(within(PATIENCE_S, center[0].is_healthy), "it waits as if its disk had not served since the restore")
+        wait_until(center[0].is_healthy, "it no longer takes its disk for one that has just been restored")
