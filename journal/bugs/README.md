@@ -513,6 +513,7 @@
 - [Thousands comma splits a model's number](files/thousands-comma-splits-a-models-number.md)
 - [1,104.00 MW was read as 1 MW](files/thousands-separator-read-as-comment.md)
 - [Three closed lines at an X-node were refused](files/three-lines-at-an-x-node-are-refused.md)
+- [A tie of a whole network cannot be listed by the file's name](files/tie-cannot-be-listed-by-the-files-identifier.md)
 - [In a node-breaker file, a tie that is disconnected at the boundary point carries power](files/tie-open-at-its-boundary-end-carries-power.md)
 - [A tie that opened at its from end got every export refused](files/tie-open-at-its-from-end-stops-the-feed.md)
 - [A tie that is open at the boundary point gives its charging to the wrong country](files/tie-open-at-the-boundary-charges-the-wrong-side.md)

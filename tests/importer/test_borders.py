@@ -9,6 +9,7 @@ import raw_case
 from cgmes_case import Case, of, packed, valley
 from founding import founded, own_flows, submitted
 from importing import areas, published
+from reading import Read
 
 from harness.replica import Refused
 
@@ -200,6 +201,31 @@ def test_a_fault_on_a_tie_is_traced_in_each_country_apart(program, tmp_path):
     program.succeed("split", tmp_path / "study", tmp_path / "FED", "--replicas", 1)
     lists = [file.read_text() for file in sorted(tmp_path.glob("FED/centers/*/contingencies.csv"))]
     assert [len(re.findall("BE-X . NL-X to breakers.*switch", text)) for text in lists] == [2, 2]
+
+
+@pytest.mark.parametrize(
+    "text",
+    [
+        "id,kind,element\nBorder,branch,Out\nUnit,generator,Wind\nend,,\n",
+        '\ufeffKind;Element;ID\r\n\r\nBranch; "In";Border\r\ngenerator;Wind;Unit\r\n;;end\r\n',
+        "id,kind,element\nBorder,branch,Out\nBorder,branch,In\nUnit,generator,Wind\nend,,\n",
+    ],
+    ids=["first", "second", "both"],
+)
+def test_either_halfs_name_lists_a_tie_of_a_whole_network(program, tmp_path, text):
+    west, east = linked()
+    west.point("A").line("Ash", "Peak", "A")
+    east.point("A").line("Alder", "A", "Dyke")
+    (tmp_path / "whole.zip").write_bytes(packed(west.files() | east.files()))
+    (tmp_path / "list.csv").write_text(text)
+    program.succeed("import", tmp_path / "whole.zip", tmp_path / "study", "--outages", tmp_path / "list.csv")
+    program.succeed("split", tmp_path / "study", tmp_path / "FED", "--replicas", 1)
+    [(center, number)] = [
+        (center, number)
+        for center in tmp_path.glob("FED/centers/*")
+        for number in re.findall(r"Border,branch,(\d+)", (center / "contingencies.csv").read_text())
+    ]
+    assert Read("", (center / "model.csv").read_text()).name("tie", number) == "In + Out"
 
 
 def test_a_file_without_its_boundary_set_keeps_its_exchanges_but_founds_no_center(read):

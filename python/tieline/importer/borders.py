@@ -131,9 +131,11 @@ class _Borders:
                 half[["from_siemens", "to_siemens"]] = 0j
         middle, series = one.to_siemens + other.to_siemens, one.ohms + other.ohms
         ohms = series + one.ohms * other.ohms * middle
+        name = line.name if line else f"{one['name']} + {other['name']}"
+        self._model.joined_halves |= {one["name"]: name, other["name"]: name}
         self._set(
             first,
-            name=line.name if line else f"{one['name']} + {other['name']}",
+            name=name,
             label=line.label if line else " + ".join(sorted({one.label, other.label} - {""})),
             to_bus=other.from_bus,
             to_closed=other.from_closed,

@@ -65,6 +65,8 @@ class Model:
     """By bus, whether the breakers around it are among the switches."""
     outage_ids: dict[str, str] = field(default_factory=dict)
     """By unit, the ID of its outage in the default list, where its own name would mislead."""
+    joined_halves: dict[str, str] = field(default_factory=dict)
+    """By the file's name for each half of a line through a boundary point, the branch that both became."""
     own_area: int | None = None
     """The only one that will be kept, if any."""
     fixed_ties: tuple[str, ...] = ()
