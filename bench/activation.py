@@ -67,7 +67,9 @@ def measure(federation: Federation, new: Program) -> None:
         for line in log.read_text().partition("event=protocol_activated")[2].splitlines()[1:]
         if "event=ready" in line or "event=handing_back" in line
     ]
-    print(f"From the first hand-back to the last replica's readiness: {(max(stamps) - min(stamps)).total_seconds():.2f} s")
+    print(
+        f"From the first hand-back to the last replica's readiness: {(max(stamps) - min(stamps)).total_seconds():.2f} s"
+    )
 
 
 def main() -> None:

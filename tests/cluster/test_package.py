@@ -6,7 +6,15 @@ import subprocess
 import sys
 
 import pytest
-from upgrading import LAST_RELEASE, ROOT, await_program, install_everywhere, publish, require_last_release, running_program
+from upgrading import (
+    LAST_RELEASE,
+    ROOT,
+    await_program,
+    install_everywhere,
+    publish,
+    require_last_release,
+    running_program,
+)
 
 from harness.federation import Federation, Program, split
 
