@@ -7,6 +7,7 @@
 #include "solver_support/audit.hpp"
 #include "solver_support/feeders.hpp"
 #include "solver_support/kept_case.hpp"
+#include "solver_support/narrow_ranges.hpp"
 #include "solver_support/padding.hpp"
 
 namespace tieline::solver::testing {
@@ -63,7 +64,6 @@ RandomStudy among_many_plants(RandomStudy study) {
       grid.generators.back().vg_pu = vg_pu;
     }
   }
-  study.conditions.lanes = false;
   return study;
 }
 
@@ -137,6 +137,16 @@ TEST(AmongManyPlants, ATurnAtTheBottomOfADipIsPassed) {
 
 TEST(AmongManyPlants, ANoseIsPassedIfALimitJustBeyondBringsTheCurveForward) {
   expect_reason(outcome_of(among_many_plants(only("tower-2", feeder_study(861000529)))), peer::REASON_NONE);
+}
+
+TEST(AmongManyPlants, TheCurveIsFollowedRoundAllTheirTurns) {
+  const Padding padding{.plants = 33, .loaded_buses = 20, .plant_mva = 0.1};
+  expect_reason(outcome_of(only("generator-2", narrow_range_study(2227)), padding), peer::REASON_NONE);
+}
+
+TEST(AmongManyPlants, AFlatTurnWithNoVoltageHeldIsNoCollapse) {
+  const Padding padding{.plants = 33, .plant_mva = 0.1};
+  EXPECT_THAT(outcome_of(only("generator-3", narrow_range_study(1125)), padding).faults, IsEmpty());
 }
 
 }  // namespace

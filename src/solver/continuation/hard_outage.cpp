@@ -121,7 +121,12 @@ class SearchOffCurve {
         is_tangled_(is_tangled(parties, start_, end_)) {}
 
   /// After `run`. The reason that the curve gives may not hold in other limit states, and those were too many to try.
-  [[nodiscard]] bool leaves_doubt() const { return is_tangled_ && !is_wide_ && (is_short_ || is_flat()); }
+  [[nodiscard]] bool leaves_doubt(const Parties& parties) const {
+    // With no voltage held and a start that fails the test of the branch, every limit can make a flat turn.
+    const bool is_adrift = is_flat() && !starts_upper_ && !end_.last.any(&Answer::holds_voltage) &&
+                           parties.own_plants > continuation::switchback_breadth;
+    return (is_tangled_ && !is_wide_ && (is_short_ || is_flat())) || (is_collapse_ && is_still_under_way_) || is_adrift;
+  }
 
   /// Gives the best root.
   Task<Candidate> run(Coordinator& coordinator) {
@@ -244,9 +249,21 @@ class SearchOffCurve {
   }
 
   /// The curve itself may come forward again, however far it has turned back.
-  Task<Candidate> go_round(Coordinator& coordinator) const {
+  Task<Candidate> go_round(Coordinator& coordinator) {
     coordinator.set_budget(coordinator.exchanges() + continuation::search_exchanges);
-    const Stretch round = co_await follow_round_turn(coordinator, end_, outage_tolerance, 1, true);
+    Stretch round = co_await follow_round_turn(coordinator, end_, outage_tolerance, 1, true);
+    const auto is_under_way = [&] {
+      return !round.has_arrived && coordinator.exchanges() >= coordinator.budget() &&
+             round.end.last->at.parameter > end_.share() + continuation::margin_accuracy &&
+             distance_between(end_.last->at, round.end.last->at) < continuation::longest_switchback;
+    };
+    // Many plants with little range each make a turn as they hand over.
+    if (is_under_way()) {
+      coordinator.set_budget(coordinator.exchanges() + continuation::curve_exchanges / 2);
+      const CurveEnd reached{.last = end_.last, .beyond = round.end.last, .is_at_limit = true};
+      round = co_await follow_round_turn(coordinator, reached, outage_tolerance, 1, true);
+      is_still_under_way_ = is_under_way();
+    }
     if (!round.has_arrived) {
       co_return Candidate{};
     }
@@ -324,7 +341,8 @@ class SearchOffCurve {
   bool is_short_;     ///< The chain has passed the end of the headroom.
   bool is_collapse_;  ///< Unless a root is found.
   bool is_tangled_;
-  bool is_wide_ = false;  ///< It goes from limit to limit, wherever that leads.
+  bool is_wide_ = false;             ///< It goes from limit to limit, wherever that leads.
+  bool is_still_under_way_ = false;  ///< Past the turn and near it, when the budget of the way round ended.
   std::optional<Candidate> nearest_;
   Candidate narrowly_short_;
 };
@@ -372,7 +390,7 @@ Task<Verdict> solve_outage(Channel& channel, const IslandProblem& problem, Outag
     SearchOffCurve search(*problem.parties, chain, end, starts_upper);
     const Candidate found = co_await search.run(coordinator);
     other = found.point ? found : other;
-    if (!is_solution(other) && search.leaves_doubt()) {
+    if (!is_solution(other) && search.leaves_doubt(*problem.parties)) {
       co_return Verdict();
     }
   }
