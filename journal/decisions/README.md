@@ -141,6 +141,7 @@
 
 ## Snapshots
 
+- [A center's own word clears it](snapshots/a-centers-own-word-clears-it.md): Who is believed when others accuse a center that says it ran?
 - [A late failure in a long list](snapshots/a-late-failure-in-a-long-list.md): What does a replica that fails near the end of `faults-65k` add, and what would cut that?
 - [A snapshot's critical path](snapshots/a-snapshots-critical-path.md): What is the floor across a wide area, and which queues stood in its way?
 - [A study is a job](snapshots/a-study-is-a-job.md): How does a solve that is never published run beside the live ones?

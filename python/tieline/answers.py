@@ -151,14 +151,19 @@ class Outcome:
     unfinished_areas: tuple[str, ...] = ()
     disputed_dc_lines: tuple[int, ...] = ()
     overdue: bool = False
-    """Past its deadline with no word from the ledger. `missing_areas` are then only those that this center lacks, and
-    it may itself be the one cut off."""
+    """Past its deadline with no word from the ledger."""
     alarms: AlarmSummary | None = None
     """On a solution's event, if `Client.events` was asked for them."""
 
     @property
     def published(self) -> bool:
         return self.state == "published"
+
+    @property
+    def provisional(self) -> bool:
+        """This center has refused it alone, and may itself be the one cut off. It stays refused, but the ledger may
+        record another `reason` and other `missing_areas`."""
+        return self.state == "incomplete" and self.overdue
 
     @classmethod
     def of(cls, answer: Any, event_id: str | None = None) -> Outcome:

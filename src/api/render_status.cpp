@@ -16,6 +16,11 @@
 namespace tieline::api {
 namespace {
 
+/// This center has refused it alone, and cannot know what the others will record as the reason.
+bool is_provisional(const node::SnapshotState& state) {
+  return state.stage == node::SnapshotState::Stage::incomplete && !state.slot;
+}
+
 double seconds(Duration duration) {
   return std::chrono::duration<double>(duration).count();
 }
@@ -34,7 +39,8 @@ void write_state(JsonWriter& json, const node::SnapshotState& state, const Membe
       .array(state.disputed_ties, [&](TieId tie) { json.value(raw(tie)); })
       .key("disputed_dc_lines")
       .array(state.disputed_dc_lines, [&](std::uint32_t line) { json.value(line); })
-      .field("overdue", state.overdue || (state.stage == node::SnapshotState::Stage::incomplete && !state.slot))
+      .field("overdue", state.overdue || is_provisional(state))
+      .field("provisional", is_provisional(state))
       .field("age_s", state.age_s);
   write_combiner(json, membership, state.combiner);
   json.key("unfinished");

@@ -70,7 +70,7 @@ std::string explain(const Json& state) {
   }
   const std::string reason = text_of(state.at("reason"));
   if (is_own_verdict(state)) {
-    return fmt::format("{}: so says this center alone, which may be the one cut off{}", reason,
+    return fmt::format("{} (provisional): so says this center alone, which may be the one cut off{}", reason,
                        missing.empty() ? "" : "; it lacks " + missing);
   }
   std::string cause;

@@ -127,6 +127,17 @@ bool testifies(const TimeoutReports& timeout_reports, const Center& center) {
   return std::ranges::distance(given_by(timeout_reports, center)) >= center.majority();
 }
 
+/// Those that ran and heard a quorum when the first center's deadline came.
+std::map<CenterId, std::uint32_t> replicas_in_touch(const TimeoutReports& timeout_reports,
+                                                    const Membership& membership) {
+  const std::int64_t overdue_ms = most_overdue_ms(timeout_reports, membership);
+  std::map<CenterId, std::uint32_t> counts;
+  for (const auto& [replica, timeout_report] : timeout_reports) {
+    counts[replica.center] += timeout_report.has_in_touch_ms() && timeout_report.in_touch_ms() > overdue_ms ? 1 : 0;
+  }
+  return counts;
+}
+
 /// Its replicas answer the other centers, but none of them heard a majority of its own.
 bool has_fallen_apart(const TimeoutReports& timeout_reports, const Center& center) {
   auto witnesses = given_by(timeout_reports, center) | std::views::filter(&peer::TimeoutReport::witness);
@@ -180,9 +191,10 @@ bool has_overslept(const TimeoutReports& timeout_reports, const Center& center) 
 /// If nobody else is missing or was down, a center that has refused alone was the one out of reach.
 void keep_the_reason_told(const TimeoutReports& timeout_reports, const Membership& membership,
                           peer::Incomplete& incomplete) {
+  const std::set<CenterId> present = cleared(timeout_reports, membership);
   std::set<std::uint32_t> alone;
   for (const auto& [replica, timeout_report] : timeout_reports) {
-    if (timeout_report.refused_alone()) {
+    if (timeout_report.refused_alone() && !present.contains(replica.center)) {
       alone.insert(raw(replica.center));
       incomplete.set_reason(peer::REASON_UNREACHABLE);
     }
@@ -194,7 +206,8 @@ void keep_the_reason_told(const TimeoutReports& timeout_reports, const Membershi
   std::set<std::uint32_t> missing(incomplete.missing_centers().begin(), incomplete.missing_centers().end());
   const std::set<CenterId> awake = awake_throughout(timeout_reports, membership);
   for (const Center& center : membership.centers) {
-    if (!awake.contains(center.id) && (!alone.contains(raw(center.id)) || has_overslept(timeout_reports, center))) {
+    if (!awake.contains(center.id) && !present.contains(center.id) &&
+        (!alone.contains(raw(center.id)) || has_overslept(timeout_reports, center))) {
       missing.insert(raw(center.id));
     }
   }
@@ -203,6 +216,16 @@ void keep_the_reason_told(const TimeoutReports& timeout_reports, const Membershi
 }
 
 }  // namespace
+
+std::set<CenterId> cleared(const TimeoutReports& timeout_reports, const Membership& membership) {
+  std::set<CenterId> found;
+  for (const auto& [center, count] : replicas_in_touch(timeout_reports, membership)) {
+    if (count >= membership.at(center).majority()) {
+      found.insert(center);
+    }
+  }
+  return found;
+}
 
 void discount_latecomers(TimeoutReports& timeout_reports, const Membership& membership,
                          std::chrono::milliseconds deadline) {
@@ -227,18 +250,23 @@ peer::Incomplete blame(const TimeoutReports& given, const Membership& membership
     }
   }
   const bool unwitnessed = std::ranges::none_of(timeout_reports | std::views::values, &peer::TimeoutReport::witness);
+  const std::set<CenterId> present = cleared(given, membership);
   peer::Incomplete incomplete;
   incomplete.set_reason(peer::REASON_LATE);
   for (const Center& center : membership.centers) {
-    const auto unreachable = [&](const peer::TimeoutReport& each) { return lists(each.unreachable(), center.id); };
+    const bool is_cleared = present.contains(center.id);
+    const auto unreachable = [&](const peer::TimeoutReport& each) {
+      return !is_cleared && lists(each.unreachable(), center.id);
+    };
     const bool is_excused = was_held_up(timeout_reports, membership, center);
     const auto absent = [&](const peer::TimeoutReport& each) {
       return unreachable(each) || (!is_excused && lists(each.unannounced(), center.id));
     };
-    const bool away = most_accuse(timeout_reports, membership, center.id, unreachable) ||
-                      most_accuse(timeout_reports, membership, center.id, unreachable, has_surveyed) ||
-                      has_fallen_apart(given, center) || is_away_unwitnessed(timeout_reports, membership, center) ||
-                      (unwitnessed && witnesses_of_own_cut[center.id] >= center.majority());
+    const bool away =
+        !is_cleared && (most_accuse(timeout_reports, membership, center.id, unreachable) ||
+                        most_accuse(timeout_reports, membership, center.id, unreachable, has_surveyed) ||
+                        has_fallen_apart(given, center) || is_away_unwitnessed(timeout_reports, membership, center) ||
+                        (unwitnessed && witnesses_of_own_cut[center.id] >= center.majority()));
     if (away || most_accuse(timeout_reports, membership, center.id, absent) || admits(timeout_reports, center)) {
       incomplete.add_missing_centers(raw(center.id));
     }
@@ -251,15 +279,26 @@ peer::Incomplete blame(const TimeoutReports& given, const Membership& membership
 }
 
 bool is_in_doubt(const TimeoutReports& timeout_reports, const Membership& membership) {
-  return std::ranges::any_of(membership.centers, [&](const Center& center) {
-    const auto unreachable = [&](const peer::TimeoutReport& each) { return lists(each.unreachable(), center.id); };
-    return !testifies(timeout_reports, center) && most_missed(timeout_reports, membership, center.id) &&
-           !most_accuse(timeout_reports, membership, center.id, unreachable, has_surveyed);
+  std::map<CenterId, std::uint32_t> in_touch = replicas_in_touch(timeout_reports, membership);
+  return std::ranges::any_of(silent_centers(timeout_reports, membership), [&](CenterId center) {
+    const auto is_sure = [&](const peer::TimeoutReport& each) {
+      // One that has been held up since its deadline cannot say who is away now.
+      return lists(each.unreachable(), center) &&
+             (lists(each.away_now(), center) || each.awake_ms() < each.overdue_ms());
+    };
+    return most_missed(timeout_reports, membership, center) &&
+           (in_touch[center] > 0 || !most_accuse(timeout_reports, membership, center, is_sure, has_surveyed));
   });
 }
 
-bool all_testify(const TimeoutReports& timeout_reports, const Membership& membership) {
-  return std::ranges::all_of(membership.centers, std::bind_front(testifies, std::cref(timeout_reports)));
+std::vector<CenterId> silent_centers(const TimeoutReports& timeout_reports, const Membership& membership) {
+  std::vector<CenterId> silent;
+  for (const Center& center : membership.centers) {
+    if (!testifies(timeout_reports, center)) {
+      silent.push_back(center.id);
+    }
+  }
+  return silent;
 }
 
 std::vector<CenterId> gone_since(const TimeoutReports& timeout_reports, const Membership& membership) {

@@ -2,6 +2,7 @@
 
 #include <chrono>
 #include <map>
+#include <set>
 #include <vector>
 
 #include "base/federation.hpp"
@@ -18,17 +19,23 @@ void discount_latecomers(TimeoutReports& timeout_reports, const Membership& memb
 
 /// The missing centers and the reason, `unreachable` or `late`.
 ///
-/// A center is missing if most of the other centers that bear witness say so, or if a majority of its own replicas
-/// testify and admit to having no submission or no working storage. A center that was on the smaller side
-/// of a cut, or paused, blames nobody. With no witness at all, it is missing if it is out of reach now, or if it is
-/// known to have been on that side.
+/// No center is called unreachable if a majority of its replicas say that they ran and heard a quorum at the deadline.
+///
+/// Otherwise a center is missing if most of the other centers that bear witness say so, or if a majority of its own
+/// replicas testify and admit to having no submission or no working storage. A center that was on the smaller side of a
+/// cut, or paused, blames nobody. With no witness at all, it is missing if it is out of reach now, or if it is known to
+/// have been on that side.
 peer::Incomplete blame(const TimeoutReports& timeout_reports, const Membership& membership);
 
-/// Some center does not testify, and most others cannot tell yet whether it is away.
+/// Some center is accused, does not testify, and may yet: one of its replicas says that it was in touch, or its
+/// accusers are not sure that it was away and still is.
 bool is_in_doubt(const TimeoutReports& timeout_reports, const Membership& membership);
 
-/// A majority of every center testifies.
-bool all_testify(const TimeoutReports& timeout_reports, const Membership& membership);
+/// The centers that no number of accusations makes unreachable: a majority of each says that it was in touch.
+std::set<CenterId> cleared(const TimeoutReports& timeout_reports, const Membership& membership);
+
+/// The centers of which no majority testifies.
+std::vector<CenterId> silent_centers(const TimeoutReports& timeout_reports, const Membership& membership);
 
 /// The centers that do not testify, and that most others cannot reach any more.
 std::vector<CenterId> gone_since(const TimeoutReports& timeout_reports, const Membership& membership);

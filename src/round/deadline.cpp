@@ -30,6 +30,13 @@ constexpr Duration longest_wait_for_word = 2500ms;
 /// Replicas hear of a snapshot at slightly different times.
 constexpr Duration as_good_as_due = 500ms;
 
+/// They are the same for every snapshot, so that one survey serves all that are due. They are spread over the list of
+/// centers, whose neighbours may fail together.
+bool surveys(CenterId center, const Membership& membership) {
+  const auto rank = std::ranges::find(membership.centers, center, &Center::id) - membership.centers.begin();
+  return rank * surveying_centers % std::ssize(membership.centers) < surveying_centers;
+}
+
 }  // namespace
 
 Deadline::Deadline(Site& site, SnapshotId snapshot, const AnnouncementSet& announcements,
@@ -48,17 +55,23 @@ std::vector<CenterId> Deadline::missing(bool refused) const {
   std::vector<CenterId> centers;
   for (const Center& center : site_.membership.centers) {
     const bool is_unheard = !announcements_.announcements().contains(center.id);
-    if ((is_unheard && !(refused && site_.liveness.untried(center))) || site_.liveness.away(center)) {
+    // The mark of a refusal shows that this center's majority was together, however slow its siblings seem now.
+    const bool is_away = site_.liveness.away(center) && !(refused && center.id == site_.self.center);
+    if ((is_unheard && !(refused && site_.liveness.untried(center))) || is_away) {
       centers.push_back(center.id);
     }
   }
   return centers;
 }
 
+// A sibling may have written the mark.
+bool Deadline::has_refused() const {
+  return lone_refusal_ == LoneRefusal::written || site_.store.has_refused(snapshot_);
+}
+
 Pending Deadline::pending() const {
   const Instant now = site_.runtime.now();
-  // A sibling may have written the mark.
-  const bool refused = refused_alone_ || site_.store.has_refused(snapshot_);
+  const bool refused = has_refused();
   std::vector<CenterId> centers = refused_for_ ? *refused_for_ : missing(refused);
   if (refused_before_ && submitted_) {  // A run that begins overdue announces nothing.
     std::erase(centers, site_.self.center);
@@ -67,8 +80,8 @@ Pending Deadline::pending() const {
           .overdue = now >= at() || refused,
           .refused = refused,
           .in_doubt = over() && now >= at() && !refused && now - quorum_seen_at_ > 2 * alone_after,
-          .superseded = outdated_,
-          .missing = refused && outdated_ ? std::vector<CenterId>() : std::move(centers)};
+          .superseded = is_outdated(),
+          .missing = refused && is_outdated() ? std::vector<CenterId>() : std::move(centers)};
 }
 
 // Others may have given up their connections during a long pause, or have started meanwhile.
@@ -96,8 +109,10 @@ peer::TimeoutReport Deadline::view() const {
     } else if (!site_.liveness.present(center)) {
       timeout_report.add_doubted(raw(center.id));
     }
-    if (has_known_long && !timeout_report.witness() &&
-        (center.id == site_.self.center ? now - at_ > as_good_as_due : site_.liveness.away_before_pause(center))) {
+    const bool was_paused = has_known_long && !timeout_report.witness();
+    if (center.id == site_.self.center
+            ? (was_paused && now - at_ > as_good_as_due) || site_.store.has_overslept(snapshot_)
+            : was_paused && site_.liveness.away_before_pause(center)) {
       timeout_report.add_away_before_pause(raw(center.id));
     }
   }
@@ -125,20 +140,25 @@ void Deadline::stored(store::Saved saved) {
 }
 
 bool Deadline::tells_unreachable() const {
-  return !outdated_ && (refusal_under_way_ || refused_alone_ || site_.store.has_refused(snapshot_));
+  return !is_outdated() && (lone_refusal_ == LoneRefusal::writing || has_refused());
 }
 
 void Deadline::supersede(Overtaker overtaker) {
-  if (overtaker == Overtaker::published && (!over() || superseded_)) {
-    outdated_ = outdated_ || refused_before_ || !tells_unreachable();
+  if (!over()) {
+    overtaken_ = Overtaken::in_hand;
   }
-  superseded_ = superseded_ || !over();
+  if (overtaker == Overtaker::published && is_superseded() && (refused_before_ || !tells_unreachable())) {
+    overtaken_ = Overtaken::published;
+  }
   end();
 }
 
 void Deadline::end() {
   if (!over()) {
     final_view_ = view();
+    if (std::ranges::count(final_view_->away_before_pause(), raw(site_.self.center)) > 0) {
+      site_.store.note_overslept(snapshot_);
+    }
     ended_at_ = queued_at_ = quorum_seen_at_ = site_.runtime.now();
   }
 }
@@ -167,6 +187,9 @@ void Deadline::testify_to(ReplicaId inquirer) {
   timeout_report.set_in_time(now + as_good_as_due < at_);
   timeout_report.set_overdue_ms((now - due_at_) / 1ms);
   timeout_report.set_awake_ms((now - awake_since) / 1ms);
+  if (in_touch_since_ && !tells_unreachable()) {
+    timeout_report.set_in_touch_ms((now - *in_touch_since_) / 1ms);
+  }
   timeout_report.set_submitted(submitted_);
   timeout_report.set_refused_alone(tells_unreachable());
   for (const Center& center : site_.membership.centers) {
@@ -188,6 +211,9 @@ void Deadline::receive(ReplicaId from, const peer::TimeoutReport& timeout_report
     answered_.insert(from);
     kept.set_overdue_ms(kept.overdue_ms() - later_ms);
     kept.set_awake_ms(kept.awake_ms() - later_ms);
+    if (kept.has_in_touch_ms()) {
+      kept.set_in_touch_ms(kept.in_touch_ms() - later_ms);
+    }
   }
   if (!timeout_report.in_time()) {
     overdue_replicas_.insert(from);
@@ -198,12 +224,8 @@ bool Deadline::is_in_a_crowd() const {
   return ledger::crowd_of(order_.size()) > 1;
 }
 
-// They are the same for every snapshot, so that one survey serves all that are due. They are spread over the list of
-// centers, whose neighbours may fail together.
 bool Deadline::is_in_a_surveying_center() const {
-  const auto& centers = site_.membership.centers;
-  const auto rank = std::ranges::find(centers, site_.self.center, &Center::id) - centers.begin();
-  return rank * surveying_centers % std::ssize(centers) < surveying_centers;
+  return surveys(site_.self.center, site_.membership);
 }
 
 bool Deadline::is_first_to_survey() const {
@@ -306,6 +328,10 @@ void Deadline::tick(Outlook outlook) {
   follow_age();
   stand_in();
   const Instant now = site_.runtime.now();
+  if (!over() || now < at()) {
+    const bool is_in_touch = outlook.quorum_reachable && site_.liveness.reachable(site_.center()) && !has_just_woken();
+    in_touch_since_ = is_in_touch ? std::optional(in_touch_since_.value_or(now)) : std::nullopt;
+  }
   if (now >= at()) {
     end();
   }
@@ -327,11 +353,11 @@ void Deadline::tick(Outlook outlook) {
   }
   // One that starts after the deadline first gives the others time to start, or to publish if only its clock is wrong.
   const bool newly_started =
-      !superseded_ && now - began_at_ < std::min<Duration>(survey_span, site_.settings.deadline / 2);
+      !is_superseded() && now - began_at_ < std::min<Duration>(survey_span, site_.settings.deadline / 2);
   if (inquired_at_) {
     conclude();
   } else if (!outlook.quorum_reachable || !outlook.may_inquire || (newly_started && now >= at()) ||
-             (now < deferred_until_ && !outdated_)) {
+             (now < deferred_until_ && !is_outdated())) {
     queued_at_ = now;
   } else if (!proposed() && my_turn(outlook.place_for_backlog)) {
     inquire();
@@ -373,7 +399,7 @@ bool Deadline::is_center_cut_off() const {
 // What the siblings have said must last, since their links may only just have returned.
 void Deadline::refuse_if_cut_off() {
   const Instant now = site_.runtime.now();
-  if (!refusing_) {
+  if (lone_refusal_ == LoneRefusal::none) {
     site_.liveness.watch_siblings(alone_after / 4);
   }
   if (!is_center_cut_off()) {
@@ -400,7 +426,7 @@ bool Deadline::awaits_reconnection() const {
   const bool was_cut_off = 2 * final_view_->unreachable_size() > std::ssize(site_.membership.centers);
   const bool is_unwitnessed =
       std::ranges::none_of(timeout_reports_ | std::views::values, &peer::TimeoutReport::witness);
-  return !superseded_ &&
+  return !is_superseded() &&
          ((was_cut_off && recently < cut_off_at_) ||
           (is_unwitnessed && recently < std::max(ended_at_, site_.ledger.awake_since()))) &&
          std::ranges::any_of(site_.membership.centers, [this](const Center& center) {
@@ -420,6 +446,9 @@ void Deadline::conclude() {
   if (!(complete && enough) && site_.runtime.now() - *inquired_at_ < inquiry_span()) {
     return;
   }
+  if (enough) {
+    survey_for_the_absent();
+  }
   const bool is_doubtful = enough && awaits_certainty();
   if (is_doubtful && site_.runtime.now() - *inquired_at_ < inquiry_span() / 4) {
     return;
@@ -429,7 +458,7 @@ void Deadline::conclude() {
   if (!enough || is_doubtful) {
     return;
   }
-  if (!superseded_ && !is_overdue_somewhere()) {
+  if (!is_superseded() && !is_overdue_somewhere()) {
     site_.outbox.count("deadline_not_shared");
     timeout_reports_.clear();
     queued_at_ = site_.runtime.now() + inquiry_span();
@@ -461,16 +490,20 @@ void Deadline::await_a_center() {
 std::optional<peer::Incomplete> Deadline::verdict() const {
   peer::Incomplete incomplete;
   // Its time has not run out, so no center can be said to have missed it.
-  if (superseded_ && std::ranges::none_of(timeout_reports_ | std::views::values, &peer::TimeoutReport::refused_alone)) {
+  if (is_superseded() &&
+      std::ranges::none_of(timeout_reports_ | std::views::values, &peer::TimeoutReport::refused_alone)) {
     incomplete.set_reason(peer::REASON_SUPERSEDED);
   } else {
     incomplete = blame(timeout_reports_, site_.membership);
   }
   TimeoutReports fresh = timeout_reports_;
   std::erase_if(fresh, [this](const auto& each) { return !answered_.contains(each.first); });
-  if (incomplete.reason() != peer::REASON_UNREACHABLE && !outdated_ && !all_testify(fresh, site_.membership)) {
-    const std::vector<CenterId> gone = gone_since(fresh, site_.membership);
-    if (site_.runtime.now() < at_ && superseded_) {
+  if (incomplete.reason() != peer::REASON_UNREACHABLE && !is_outdated() &&
+      !silent_centers(fresh, site_.membership).empty()) {
+    std::vector<CenterId> gone = gone_since(fresh, site_.membership);
+    const std::set<CenterId> present = cleared(timeout_reports_, site_.membership);
+    std::erase_if(gone, [&](CenterId center) { return present.contains(center); });
+    if (site_.runtime.now() < at_ && is_superseded()) {
       return std::nullopt;
     }
     if (!gone.empty()) {
@@ -496,30 +529,64 @@ bool Deadline::awaits_word_of_all() const {
 }
 
 void Deadline::resolve_doubts() {
+  const bool stands_in = surveyed_alone_at_ && !final_view_->has_not_surveyed();
   for (const std::uint32_t id : final_view_->doubted()) {
     const Center& center = site_.membership.at(CenterId{id});
-    if (site_.liveness.away_since(center, ended_at_) && site_.liveness.surely_away(center) &&
+    if ((stands_in || site_.liveness.away_since(center, ended_at_)) && site_.liveness.surely_away(center) &&
         std::ranges::count(final_view_->unreachable(), id) == 0) {
       final_view_->add_unreachable(id);
     }
   }
 }
 
+// If no surveyor bears witness, the inquirer probes the centers that have not answered it. Long after the deadline
+// their silence would say nothing about this snapshot.
+void Deadline::survey_for_the_absent() {
+  const Instant now = site_.runtime.now();
+  const auto has_surveyed = [](const auto& each) { return each.second.witness() && !each.second.has_not_surveyed(); };
+  const auto is_a_surveyors = [&](const auto& each) {
+    return has_surveyed(each) && surveys(each.first.center, site_.membership);
+  };
+  if (surveyed_alone_at_ || is_superseded() || !is_in_a_crowd() ||
+      std::ranges::any_of(timeout_reports_, is_a_surveyors)) {
+    return;
+  }
+  surveyed_alone_at_ = now;
+  // If an earlier inquirer stands in, this one waits for it. Its own survey would only outvote one that is further on.
+  if (!final_view_->witness() || now - at_ > paced(reconnection_span) ||
+      std::ranges::any_of(timeout_reports_, has_surveyed)) {
+    return;
+  }
+  final_view_->set_has_not_surveyed(false);
+  for (const CenterId center : silent_centers(timeout_reports_, site_.membership)) {
+    if (std::ranges::count(final_view_->doubted(), raw(center)) == 0) {
+      final_view_->add_doubted(raw(center));
+    }
+    site_.liveness.probe_center(center);
+  }
+  if (const auto own = timeout_reports_.find(site_.self); own != timeout_reports_.end()) {
+    own->second.set_has_not_surveyed(false);
+    *own->second.mutable_doubted() = final_view_->doubted();
+  }
+}
+
 bool Deadline::awaits_certainty() const {
-  return !superseded_ && site_.runtime.now() - reconnection_span < std::max(ended_at_, cut_off_at_) &&
+  const Instant now = site_.runtime.now();
+  const bool awaits_stand_in = surveyed_alone_at_ && now - *surveyed_alone_at_ < paced(reconnection_span);
+  return !is_superseded() && (awaits_stand_in || now - reconnection_span < std::max(ended_at_, cut_off_at_)) &&
          is_in_doubt(timeout_reports_, site_.membership);
 }
 
 void Deadline::fix_missing() {
-  if (refused_alone_ && !refused_for_ && std::ranges::none_of(site_.membership.centers, [this](const Center& center) {
-        return site_.liveness.untried(center);
-      })) {
+  if (lone_refusal_ == LoneRefusal::written && !refused_for_ &&
+      std::ranges::none_of(site_.membership.centers,
+                           [this](const Center& center) { return site_.liveness.untried(center); })) {
     refused_for_ = missing(true);
   }
 }
 
 void Deadline::withdraw_another_reason() {
-  if (proposal_ && !outdated_ && proposal_->incomplete().reason() != peer::REASON_UNREACHABLE) {
+  if (proposal_ && !is_outdated() && proposal_->incomplete().reason() != peer::REASON_UNREACHABLE) {
     site_.outbox.count("refusal_withdrawn");
     timeout_reports_.clear();
     site_.ledger.propose(*std::exchange(proposal_, std::nullopt), site_.runtime.now());
@@ -529,14 +596,13 @@ void Deadline::withdraw_another_reason() {
 // The mark `refused` on a majority excludes a seal by this center, without which nothing is published. If the center
 // has sealed already, the snapshot stays pending until the ledger is in reach.
 void Deadline::refuse_alone() {
-  if (std::exchange(refusing_, true)) {
+  if (lone_refusal_ != LoneRefusal::none) {
     return;
   }
-  refusal_under_way_ = true;
+  lone_refusal_ = LoneRefusal::writing;
   site_.store.refuse(snapshot_, scope_.guard([this](store::Saved saved) {
-    refusal_under_way_ = false;
+    lone_refusal_ = saved == store::Saved::yes ? LoneRefusal::written : LoneRefusal::failed;
     if (saved == store::Saved::yes) {
-      refused_alone_ = true;
       fix_missing();
       withdraw_another_reason();
       site_.outbox.count("refused_alone");
@@ -544,7 +610,7 @@ void Deadline::refuse_alone() {
         site_.events.refused(snapshot_);
       }
     } else if (saved != store::Saved::conflict) {
-      scope_.after(alone_after, [this] { refusing_ = false; });
+      scope_.after(alone_after, [this] { lone_refusal_ = LoneRefusal::none; });
     }
   }));
 }

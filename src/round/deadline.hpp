@@ -53,6 +53,18 @@ class Deadline {
   void tick(Outlook outlook);
 
  private:
+  /// What a higher snapshot has done to this one before its deadline.
+  enum class Overtaken {
+    no,
+    in_hand,
+    published,  ///< And this one was not refused for another reason before that.
+  };
+  /// This run's attempt to write the mark `refused`.
+  enum class LoneRefusal { none, writing, failed, written };
+
+  [[nodiscard]] bool is_superseded() const { return overtaken_ != Overtaken::no; }
+  [[nodiscard]] bool is_outdated() const { return overtaken_ == Overtaken::published; }
+  [[nodiscard]] bool has_refused() const;
   [[nodiscard]] peer::TimeoutReport view() const;
   [[nodiscard]] std::vector<CenterId> missing(bool refused) const;
   [[nodiscard]] bool is_in_a_crowd() const;
@@ -77,6 +89,7 @@ class Deadline {
   void end();
   void follow_age();
   void stand_in();
+  void survey_for_the_absent();
   void survey(bool may_inquire);
   void inquire();
   void conclude();
@@ -101,8 +114,9 @@ class Deadline {
   bool submitted_ = false;
   peer::Stage stage_ = peer::STAGE_SUBMISSIONS;
   std::optional<store::Saved> seal_;
-  bool superseded_ = false;
-  bool outdated_ = false;  ///< Superseded by a solution, and not refused for another reason before that.
+  Overtaken overtaken_ = Overtaken::no;
+  /// It ran and heard a quorum from then until its deadline, or until now if that is still to come.
+  std::optional<Instant> in_touch_since_;
   std::optional<peer::TimeoutReport> final_view_;
   Instant ended_at_;
   Instant queued_at_;  ///< Turns count from here.
@@ -120,9 +134,8 @@ class Deadline {
   std::set<ReplicaId> answered_;  ///< The last inquiry.
   std::set<ReplicaId> overdue_replicas_;
   std::optional<peer::Record> proposal_;
-  bool refusing_ = false;
-  bool refusal_under_way_ = false;
-  bool refused_alone_ = false;
+  LoneRefusal lone_refusal_ = LoneRefusal::none;
+  std::optional<Instant> surveyed_alone_at_;
   std::optional<std::vector<CenterId>> refused_for_;  ///< Once that is known.
   Scope scope_;
 };

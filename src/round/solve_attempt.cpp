@@ -127,10 +127,22 @@ void SolveAttempt::serve(const Duty& duty) {
   } else if (common.has_manifest()) {
     lead_.serve(duty);
   } else if (common.has_seal()) {
-    sealer_.serve(duty);
+    serve_seal(duty);
   } else if (common.has_base_result()) {
     whole_.serve(duty);
   }
+}
+
+// Advisory studies need the others' equivalents. Only a batch waits for them, so with none the seal has to.
+void SolveAttempt::serve_seal(const Duty& duty) {
+  solve_.area.open(solve_.scope.guard([this, duty](const auto& open) {
+    if (open->solver->batch_count() > 0 || owner_.get()) {
+      sealer_.serve(duty);
+      return;
+    }
+    gather_equivalents();
+    others_.when([this, duty](const auto&) { sealer_.serve(duty); });
+  }));
 }
 
 // It takes about as long to answer as to wake a thread and send the answer by itself.

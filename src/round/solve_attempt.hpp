@@ -38,6 +38,7 @@ class SolveAttempt {
   [[nodiscard]] bool is_light(const peer::Question& question) const;
   void own_when_ready();
   void own(std::shared_ptr<const solver::AreaBase> settled, std::shared_ptr<const Equivalents::All> others);
+  void serve_seal(const Duty& duty);
   void serve_question(const Duty& duty);
 
   Solve solve_;

@@ -117,6 +117,13 @@ void Catalog::change_vote(const Record& proposal) {
   rows_.put(Table::record, record.name(), record.SerializeAsString());
 }
 
+void Catalog::note_overslept(const std::string& name) {
+  if (Record record = get(name); is_undecided(record)) {
+    record.set_overslept(true);
+    rows_.put(Table::record, name, record.SerializeAsString());
+  }
+}
+
 void Catalog::keep_ages() {
   for (Record& record : undecided()) {
     if (record.age_may_grow()) {

@@ -28,6 +28,7 @@ class Catalog {
   void learn_late_records();
   /// Makes the proposed submission this boot's vote, in place of another.
   void change_vote(const Record& proposal);
+  void note_overslept(const std::string& name);
 
   [[nodiscard]] const center::StoreHead& head() const { return head_; }
   [[nodiscard]] std::uint64_t position() const { return position_; }

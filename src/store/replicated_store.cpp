@@ -225,6 +225,12 @@ class StoreOfThree final : public ReplicatedStore {
     return catalog_.get(name_of(snapshot)).mark().confirmed() == "refused";
   }
 
+  void note_overslept(SnapshotId snapshot) override { catalog_.note_overslept(name_of(snapshot)); }
+
+  [[nodiscard]] bool has_overslept(SnapshotId snapshot) const override {
+    return catalog_.get(name_of(snapshot)).overslept();
+  }
+
   [[nodiscard]] std::uint64_t confirmed_after_slot(SnapshotId snapshot) const override {
     return catalog_.get(name_of(snapshot)).confirmed_after_slot();
   }

@@ -171,6 +171,9 @@ class ReplicatedStore {
   virtual void refuse(SnapshotId snapshot, Done done) = 0;
   /// This replica knows that mark to be confirmed.
   [[nodiscard]] virtual bool has_refused(SnapshotId snapshot) const = 0;
+  /// This replica was paused when the deadline of that submission came. The note is its own, and outlasts a restart.
+  virtual void note_overslept(SnapshotId snapshot) = 0;
+  [[nodiscard]] virtual bool has_overslept(SnapshotId snapshot) const = 0;
   /// The ledger's length when the snapshot's submission was confirmed. 0 if it has not been.
   [[nodiscard]] virtual std::uint64_t confirmed_after_slot(SnapshotId snapshot) const = 0;
   /// Those of `snapshots` for which one of a majority knows of a vote for that mark, or if `or_decided` of the ledger's

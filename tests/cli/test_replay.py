@@ -37,10 +37,11 @@ def test_the_ledgers_outcome_comes_before_a_cut_off_centers_own(program, tmp_pat
                     with tieline.Client.from_folder(federation.center_folder(center)) as client:
                         outcome = client.wait(snapshot)
                     promised((outcome.missing_areas, outcome.overdue) == (missing, center == "area-1"), outcome)
+                    assert outcome.provisional == (center == "area-1")
                 told = program.run("status", federation.folder, snapshot).stdout
                 promised("missing: area-1; call them first" in told, told)
                 told = program.run("status", federation.center_folder("area-1"), snapshot).stdout
-                promised("may be the one cut off" in told and "call them" not in told, told)
+                promised("(provisional)" in told and "may be the one cut off" in told and "call them" not in told, told)
                 promised("missing: area-1" in watch.communicate(timeout=60)[0], "watch names another")
             finally:
                 watch.kill()

@@ -83,12 +83,24 @@ TEST_P(HealedMinority, BlamesNoCenterWhoseLinksAreTheLastToReturn) {
 
 INSTANTIATE_TEST_SUITE_P(Moments, HealedMinority, ::testing::Range(1, 5));
 
-TEST(OpenBug, DISABLED_MinoritiesThatReachPartOfACenterBlameNobody) {
+TEST(PartlyLinkedMinorities, BlameNobody) {
   Waiting waiting(1);
   waiting.cut_minorities_from(is_most_of_center_3);
   const peer::Incomplete incomplete = waiting.federation.outcome(2).incomplete();
   ASSERT_THAT(incomplete.missing_centers(), ::testing::Contains(raw(stopped)));
   EXPECT_EQ(incomplete.missing_centers_size(), 1) << "a healthy center is blamed";
+}
+
+TEST(AbsentSurveyors, HideNoCenterThatFrozeAfterItSubmitted) {
+  Waiting waiting(1);
+  std::vector<std::uint32_t> missing{2, raw(stopped)};
+  waiting.federation.each_replica_of(CenterId{2}, &simulation::Machine::pause);
+  for (const std::uint32_t surveyor : {1, 5, 8, 11, 14, 17, 20}) {
+    waiting.federation.each_replica_of(CenterId{surveyor}, &simulation::Machine::crash);
+    missing.push_back(surveyor);
+  }
+  EXPECT_THAT(waiting.federation.outcome(2).incomplete().missing_centers(),
+              ::testing::UnorderedElementsAreArray(missing));
 }
 
 }  // namespace

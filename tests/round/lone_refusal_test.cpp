@@ -1,5 +1,4 @@
-// What a center has told its clients alone, and what the ledger records of the same snapshot. test_open_bugs.py runs
-// the disabled scenes, and expects them to fail.
+// What a center has told its clients alone, and what the ledger records of the same snapshot.
 
 #include <gmock/gmock.h>
 
@@ -27,6 +26,27 @@ void expect_one_reason(Federation& federation, int snapshot) {
     ASSERT_TRUE(told.refused);
     EXPECT_EQ(peer::Reason_Name(told.reason()), peer::Reason_Name(record.incomplete().reason()))
         << "a refusal changes its reason";
+  }
+}
+
+/// Where a lone center cannot know the reason, it says `unreachable` until it has the record, and the record from then
+/// on.
+void expect_provisional_reason(Federation& federation, peer::Reason recorded) {
+  ASSERT_TRUE(federation.world().run_until([&] { return federation.refused_alone(1, lone); }, 20s));
+  federation.world().run_for(1s);
+  EXPECT_EQ(federation.outcome(1).incomplete().reason(), recorded);
+  const std::vector<ReplicaId> replicas = federation.membership().replicas_of(lone);
+  for (const ReplicaId id : replicas) {
+    const Pending told = federation.replica(id)->rounds().pending(SnapshotId{1}).value_or(Pending());
+    EXPECT_TRUE(told.refused && told.overdue);
+    EXPECT_EQ(told.reason(), peer::REASON_UNREACHABLE);
+  }
+  federation.world().heal();
+  federation.world().run_for(5s);
+  for (const ReplicaId id : replicas) {
+    EXPECT_FALSE(federation.replica(id)->rounds().pending(SnapshotId{1}));
+    const auto entry = federation.replica(id)->ledger().outcome(SnapshotId{1});
+    EXPECT_TRUE(entry && entry->record.incomplete().reason() == recorded);
   }
 }
 
@@ -70,14 +90,14 @@ TEST(LoneRefusal, KeepsItsReasonIfOnlyOneSideOfTheCutHasTakenAHigherSnapshot) {
   }
 }
 
-TEST(OpenBug, DISABLED_ACutAfterTheAnnouncementChangesNoReason) {
+TEST(LoneRefusal, IsProvisionalAfterACutThatFollowsTheAnnouncement) {
   Federation federation(1, {.deadline = deadline});
   federation.submit(1, lone, 31s);
   federation.world().run_for(1s);
   federation.cut_off(lone);
   federation.submit(1, first);
   federation.submit(1, third);
-  expect_one_reason(federation, 1);
+  expect_provisional_reason(federation, peer::REASON_MEASUREMENTS_APART);
 }
 
 TEST(LoneRefusal, TakesThePlaceOfAProposalThatStillWaits) {
@@ -97,7 +117,7 @@ TEST(LoneRefusal, TakesThePlaceOfAProposalThatStillWaits) {
   EXPECT_THAT(federation.outcome(1).incomplete().missing_centers(), ElementsAre(3));
 }
 
-TEST(OpenBug, DISABLED_ACutAfterTheTestimonyChangesNoReason) {
+TEST(LoneRefusal, IsProvisionalAfterACutThatFollowsTheTestimony) {
   Federation federation(1, {.replicas = 1, .deadline = deadline});
   spread_out(federation);
   federation.submit(1, first);
@@ -108,7 +128,7 @@ TEST(OpenBug, DISABLED_ACutAfterTheTestimonyChangesNoReason) {
         return from.center == lone && to.center != lone && sent.has_timeout_report();
       },
       [&](ReplicaId, ReplicaId, const auto&) { federation.world().after(30ms, [&] { federation.cut_off(lone); }); });
-  expect_one_reason(federation, 1);
+  expect_provisional_reason(federation, peer::REASON_LATE);
 }
 
 /// The first center survives, refuses alone and restarts. One that was paused wakes before the dead one returns.
@@ -138,7 +158,7 @@ TEST(LoneRefusal, DoesNotExcuseACenterThatWasPaused) {
   }
 }
 
-TEST(OpenBug, DISABLED_APausedCenterIsNamedThoughItHasRestartedToo) {
+TEST(LoneRefusal, NamesAPausedCenterThoughItHasRestartedToo) {
   Federation federation(1, {.deadline = deadline});
   pause_one_and_kill_one(federation);
   ASSERT_TRUE(federation.world().run_until([&] { return federation.refused_alone(1, lone); }, 10s));

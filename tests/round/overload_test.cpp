@@ -322,7 +322,7 @@ INSTANTIATE_TEST_SUITE_P(Seeds, DeathInARush,
 
 // test_open_bugs.py expects the next two to fail. Any change to the messages gives a seed another run, so they try
 // many.
-TEST(OpenLoadBug, DISABLED_ARushNamesNoRunningCenter) {
+TEST(Overload, ARushNamesNoRunningCenter) {
   for (std::uint64_t seed = 37; seed <= 46 && !HasFailure(); ++seed) {
     SCOPED_TRACE(seed);
     Federation federation(seed, rushed);

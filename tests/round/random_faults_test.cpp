@@ -395,6 +395,55 @@ TEST(RandomFaults, WithStrayDisksBreakNoPromise) {
                 0, 100);
 }
 
+/// One center's feed has stopped, or all but one's have, and one replica of every center is struck. Another center may
+/// fail whole, for a moment or for good. All the rest run and are connected, and have submitted unless the ID is a
+/// stray.
+simulation::Counters run_blame(std::uint64_t seed) {
+  constexpr Duration deadline = 6s;
+  const int centers = seed % 10 == 0 ? 22 : 3 + static_cast<int>(seed % 4);
+  Federation federation(
+      seed, {.centers = centers, .buses = 20 * centers, .outages = centers, .ties_per_center = 2, .deadline = 6s});
+  simulation::World& world = federation.world();
+  simulation::Random& random = world.random();
+  federation.publish(1);
+  const bool is_stray = random.chance(0.3);
+  const CenterId odd = random.pick(federation.membership().centers).id;
+  std::set<std::uint32_t> at_fault;
+  for (const Center& center : federation.membership().centers) {
+    if ((center.id == odd) == is_stray) {
+      federation.submit(2, center.id);
+    } else {
+      at_fault.insert(raw(center.id));
+    }
+  }
+  const bool fails_whole = random.chance(0.5);
+  const CenterId victim = random.pick(federation.membership().centers).id;
+  for (const Center& center : federation.membership().centers) {
+    const bool is_whole = fails_whole && center.id == victim;
+    const ReplicaId id{center.id, static_cast<std::uint32_t>(random.below(center.replicas))};
+    const Duration at = random.between(500ms, deadline + 500ms);
+    const Duration span = random.between(100ms, 2 * deadline);
+    for (const ReplicaId struck : is_whole ? federation.membership().replicas_of(center.id) : std::vector{id}) {
+      world.after(at,
+                  [&federation, struck, span] { federation.world().after(span, strike_replica(federation, struck)); });
+    }
+  }
+  if (fails_whole) {
+    at_fault.insert(raw(victim));
+  }
+  const peer::Incomplete refusal = federation.outcome(2).incomplete();
+  EXPECT_TRUE(refusal.reason() == peer::REASON_LATE || (fails_whole && refusal.reason() == peer::REASON_UNREACHABLE))
+      << refusal.ShortDebugString();
+  for (const std::uint32_t named : refusal.missing_centers()) {
+    EXPECT_TRUE(at_fault.contains(named)) << named << " ran and had submitted: " << refusal.ShortDebugString();
+  }
+  return {{peer::Reason_Name(refusal.reason()), 1}};
+}
+
+TEST(RandomFaults, GetNoRunningCenterNamed) {
+  for_each_seed(run_blame, {"REASON_LATE", "REASON_UNREACHABLE"}, 1, 100);
+}
+
 TEST(RandomFaults, ReplayFromTheirSeed) {
   for (std::uint64_t seed = 0; seed < 20; ++seed) {
     EXPECT_EQ(run_storm(seed, Twist::none), run_storm(seed, Twist::none)) << "seed " << seed;

@@ -26,32 +26,6 @@ def test_a_rush_of_lagging_feeds_publishes_the_newest():
     simulate("OpenLoadBug", "ARushOfLaggingFeedsPublishesTheNewest", "the newest is refused")
 
 
-@open_bug("rush-blames-a-running-center", is_race=True)
-def test_a_rush_names_no_running_center():
-    """Only about one seed in fifty shows it."""
-    simulate("OpenLoadBug", "ARushNamesNoRunningCenter", "the wrong centers are named")
-
-
 @open_bug("starved-replicas-refuse-and-blame")
 def test_starved_replicas_blame_no_running_center():
     simulate("OpenLoadBug", "StarvedReplicasBlameNoRunningCenter", "a running center is blamed")
-
-
-@open_bug("cut-during-the-decision-changes-a-reason")
-def test_a_cut_after_the_testimony_changes_no_reason():
-    simulate("OpenBug", "ACutAfterTheTestimonyChangesNoReason", "a refusal changes its reason")
-
-
-@open_bug("cut-during-the-decision-changes-a-reason")
-def test_a_cut_after_the_announcement_changes_no_reason():
-    simulate("OpenBug", "ACutAfterTheAnnouncementChangesNoReason", "a refusal changes its reason")
-
-
-@open_bug("refusal-forgets-a-center-that-was-paused")
-def test_a_paused_center_is_named_though_it_has_restarted_too():
-    simulate("OpenBug", "APausedCenterIsNamedThoughItHasRestartedToo", "a paused center is left out")
-
-
-@open_bug("partly-linked-minorities-blame-a-center")
-def test_minorities_that_reach_part_of_a_center_blame_nobody():
-    simulate("OpenBug", "MinoritiesThatReachPartOfACenterBlameNobody", "a healthy center is blamed")

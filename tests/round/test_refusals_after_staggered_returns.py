@@ -18,7 +18,7 @@ def three_centers(program, tmp_path):
 def missing_in_the_ledger(replica):
     def is_recorded():
         answer = replica.call("GET", "/v1/snapshots/1").json()
-        return answer.get("state") == "incomplete" and not answer["overdue"]
+        return answer.get("state") == "incomplete" and not answer["provisional"]
 
     wait_until(is_recorded, "the ledger has the refusal")
     return replica.outcome(1)["missing_areas"]

@@ -3,14 +3,12 @@
 import subprocess
 
 import pytest
-from open_bugs import open_bug, promised
 from scene import rows_text
 from studying import ask, outcome, with_rows
 
 from harness.federation import split
 
 
-@open_bug("advisory-lacks-an-equivalent-without-outages", is_race=True)
 @pytest.mark.parametrize("federation_number", range(8))
 def test_the_first_solution_leaves_an_equivalent(program, tmp_path, federation_number):
     """A new federation has no earlier equivalent to hide a lost race, so each gives one try."""
@@ -22,5 +20,4 @@ def test_the_first_solution_leaves_an_equivalent(program, tmp_path, federation_n
         files["area-1"] = with_rows(files["area-1"], rows_text("branch,25,status,0"))
         assert federation.publish(1, files).solution
         reason = outcome(replica, ask(replica, snapshot=1, absent=["area-2"]))["reason"]
-    promised(reason != "no_equivalent", "the solution has left no equivalent")
     assert reason is None

@@ -35,3 +35,5 @@ It is new for a snapshot that all had superseded, where the cut-off center used 
 solution, and says `superseded` where it had run out of time at the others.
 
 **Tests.** The suite `LoneRefusal`. What is left shows in the two tests of a changed reason in `tests/round/test_open_bugs.py`.
+
+**Since then,** what was left open here has been [settled](../../decisions/snapshots/a-centers-own-word-clears-it.md).

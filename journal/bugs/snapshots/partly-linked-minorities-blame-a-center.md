@@ -1,6 +1,6 @@
 # Partly linked minorities get a center blamed
 
-Open. `partly-linked-minorities-blame-a-center` was found by a model developer in the simulator, while fixing
+`partly-linked-minorities-blame-a-center` was found by a model developer in the simulator, while fixing
 [a minority's return](healed-minority-gets-healthy-centers-blamed.md). It has not been tried with processes.
 
 **How it showed.** Of 22 centers with three replicas, one did not submit. Replica 0 of each center reached only one
@@ -14,3 +14,5 @@ aside, only if it reaches none of that center's replicas.
 Not tried: a surveyor could have its siblings probe just the centers that it accuses.
 
 **Test.** `OpenBug.DISABLED_MinoritiesThatReachPartOfACenterBlameNobody`, which `tests/round/test_open_bugs.py` runs.
+
+**Since then,** what was left open here has been [settled](../../decisions/snapshots/a-centers-own-word-clears-it.md).

@@ -16,3 +16,5 @@ time. Naming both would bring back [the blamed survivor](lone-survivor-is-blamed
 
 **Tests.** `LoneRefusal.DoesNotExcuseACenterThatWasPaused` takes the place of a race among real processes. What is open shows in
 `test_a_paused_center_is_named_though_it_has_restarted_too` of `tests/round/test_open_bugs.py`.
+
+**Since then,** what was left open here has been [settled](../../decisions/snapshots/a-centers-own-word-clears-it.md).

@@ -28,3 +28,5 @@ which runs. Fourteen other runs name only center 9. Since `ba61580f` that seed p
 seed 37 names center 6. So the test now begins there.
 
 **Tests.** Two in `tests/round/test_open_bugs.py`, which are expected to fail. The second is too rare to be strict.
+
+**Since then,** the blame has been [settled](../../decisions/snapshots/a-centers-own-word-clears-it.md).

@@ -17,3 +17,5 @@ the healthy center 5 beside the paused hub. That snapshot never comes to a seal,
 simulation onto a wrong blame that is there already. This was not traced, and the wait was taken out.
 
 **Test.** `tests/study/test_estimates_without_outages.py` runs the race eight times.
+
+**Since then,** what was left open here has been [settled](../../decisions/snapshots/a-centers-own-word-clears-it.md).

@@ -21,9 +21,9 @@ export function presentFailure({ status, latest }) {
 }
 
 export function explain(state) {
-  if (state.state === "incomplete" && state.overdue) {
+  if (state.provisional) {
     const lacked = state.missing_areas.length ? `; it lacks ${some(state.missing_areas)}` : "";
-    return `${reasons[state.reason]}; so says this center alone, which may be the one cut off${lacked}`;
+    return `${reasons[state.reason]} (provisional); so says this center alone, which may be the one cut off${lacked}`;
   }
   const parts = [];
   if (state.reason) {
