@@ -56,7 +56,7 @@ std::vector<CenterId> Deadline::missing(bool refused) const {
   for (const Center& center : site_.membership.centers) {
     const bool is_unheard = !announcements_.announcements().contains(center.id);
     // The mark of a refusal shows that this center's majority was together, however slow its siblings seem now.
-    const bool is_away = site_.liveness.away(center) && !(refused && center.id == site_.self.center);
+    const bool is_away = site_.liveness.away(center) && (!refused || center.id != site_.self.center);
     if ((is_unheard && !(refused && site_.liveness.untried(center))) || is_away) {
       centers.push_back(center.id);
     }
