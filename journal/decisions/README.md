@@ -89,6 +89,7 @@
 - [One span for the other areas](hard-outages/one-span-for-the-other-areas.md): Must every area solve every waypoint of a hard outage, and test every link?
 - [Proving cheaply that an outage has no solution](hard-outages/outages-with-no-solution.md): How is `no_solution` shown cheaply, and not falsely? *Superseded.*
 - [Relaxing the limits](hard-outages/relaxing-the-limits.md): What closed the false `no_solution` of tangled limits, and how is a lower branch recognised? *Superseded.*
+- [Searches by what the curve shows](hard-outages/searches-by-what-the-curve-shows.md): How does a large network get the verdicts of a small one, without paying for every search?
 - [Small networks in lockstep, from limit to limit](hard-outages/small-networks-in-lockstep.md): How is a leap to another legal state ruled out? *Partly superseded.*
 - [The last state that held](hard-outages/the-last-state-that-held.md): Why did it lie past the nose, what does correcting it cost, and how do several islands come to one share? *Partly superseded.*
 - [Turns by the curve's length, and what hard outages still cost](hard-outages/turns-by-the-curves-length.md): How is a turn found in a few exchanges, and what do hard outages still cost? *Partly superseded.*

@@ -84,9 +84,10 @@ RandomStudy with_split_ties(RandomStudy study) {
     circuit.r_pu *= parts;
     circuit.x_pu *= parts;
     circuit.b_pu /= parts;
+    grid::Branch twin = grid.branches[row];
     for (int part = 1; part < parts; ++part) {
-      grid.branches.push_back(grid::Branch(grid.branches[row]));
-      grid.branches.back().element = static_cast<int>(grid.branches.size());
+      twin.element = static_cast<int>(grid.branches.size()) + 1;
+      grid.branches.push_back(twin);
     }
   }
   return study;
@@ -109,6 +110,7 @@ TEST(AmongManyTies, OpposedPlantsHaveTheirLimitStatesSearched) {
 
 TEST(AmongManyLoads, OpposedPlantsHaveTheirLimitStatesSearched) {
   for (const auto& [name, outage] : {std::pair("limits-coupled-across-a-border/17561", "branch-21"),
+                                     {"nose-that-limits-explain/1314295", "branch-9"},
                                      {"shortfall-only-at-another-root/10809079", "generator-4"}}) {
     SCOPED_TRACE(name);
     expect_reason(outcome_of(kept(name, outage), {.loaded_buses = many_buses}), peer::REASON_NONE);

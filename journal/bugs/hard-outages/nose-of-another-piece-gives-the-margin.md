@@ -13,5 +13,6 @@ Bug `nose-of-another-piece-gives-the-margin`, found by the audit in 932005011 wi
 **Cost.** The 54 collapses of `case300` and 22 of a strained `case2383wp` take no exchange more.
 
 **Limits.** With over 100 ties, or 1,500 loaded buses in the owner's area, lockstep is dear and the doubt is not raised. No such network has shown the fault.
+[It is now raised at any size](../../decisions/hard-outages/searches-by-what-the-curve-shows.md).
 
 **Test.** `test_a_nose_far_from_the_last_state_gives_no_margin`.
