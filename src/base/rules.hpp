@@ -64,5 +64,7 @@ inline constexpr Since falls_back_on_short_limits{Rules::of_0_8};
 inline constexpr Since pools_unlimited_pieces{Rules::of_0_9};
 /// An unrated switch that is kept as a branch still shorts the rated ones in its loop.
 inline constexpr Since shorts_rated_switches{Rules::of_0_9};
+/// A load or a unit that is cut off bears no part of what a scheme shares out.
+inline constexpr Since shares_past_what_is_cut_off{Rules::of_0_9};
 
 }  // namespace tieline::rule

@@ -1,7 +1,6 @@
 """A `.con` list that has many moves, or that changes a bus with a load behind an open breaker."""
 
 import pytest
-from open_bugs import open_bug, promised
 from raw_records import network, raw
 from test_lost_in_import import FEEDERS, MOVE
 from test_namesakes_and_mixed_loads import control, drawn_after, trigger
@@ -19,11 +18,35 @@ BAY = network(
 """The second load of bus 2 is behind an open breaker."""
 
 
-@pytest.mark.parametrize("status", [trigger(1, bug=open_bug("con-change-counts-a-dark-load")), control(0)])
-def test_moved_load_arrives_beside_an_open_bay(program, tmp_path, status):
+@pytest.mark.parametrize("status", [trigger(1), control(0)])
+@pytest.mark.parametrize(
+    ("statement", "expected_mw"),
+    [
+        ("MOVE 70 MW LOAD FROM BUS 3 TO BUS 2", 170),
+        ("MOVE 70 MW LOAD FROM BUS 2 TO BUS 3", 30),
+        ("INCREASE BUS 2 LOAD BY 70 MW", 170),
+        ("SET BUS 2 LOAD TO 70 MW", 70),
+    ],
+)
+def test_a_load_behind_an_open_breaker_bears_no_part(program, tmp_path, status, statement, expected_mw):
     loads = network(load=["ibus=2 pl=100", f"ibus=2 loadid='2' pl=100 stat={status}", "ibus=3 pl=70"])
+    mw, _ = drawn_after(program, tmp_path, FEEDERS | loads | BAY, statement)
+    assert mw == pytest.approx(expected_mw, abs=0.1)
+
+
+def test_an_idle_load_receives_where_the_only_running_one_is_cut_off(program, tmp_path):
+    loads = network(load=["ibus=2 pl=100 stat=0", "ibus=2 loadid='2' pl=100", "ibus=3 pl=70"])
     mw, _ = drawn_after(program, tmp_path, FEEDERS | loads | BAY, "MOVE 70 MW LOAD FROM BUS 3 TO BUS 2")
-    promised(mw == pytest.approx(170, abs=0.1), f"{mw - 100:.0f} of 70 MW arrive")
+    assert mw == pytest.approx(70, abs=0.1)
+
+
+def test_a_unit_behind_an_open_breaker_bears_no_part(program, tmp_path):
+    case = FEEDERS | network(load=["ibus=2 pl=100", "ibus=2 loadid='2' stat=0"]) | BAY
+    units = network(generator=["ibus=2 machid='1' pg=20 pt=0 pb=0", "ibus=2 machid='2' pg=20 pt=100 pb=0"])
+    terminals = network(subterm=[f"ibus=2 inode={node} type='M' eqid='{node}'" for node in "12"])
+    case |= {table: case[table] + rows for table, rows in (units | terminals).items()}
+    mw, _ = drawn_after(program, tmp_path, case, "INCREASE BUS 2 GENERATION BY 30 MW")
+    assert mw == pytest.approx(50, abs=0.1)
 
 
 @pytest.mark.parametrize("count", [16, 17, 200])

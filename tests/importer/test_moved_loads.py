@@ -3,7 +3,7 @@
 import pytest
 from founding import submitted
 from importing import Watcher, flows_in
-from open_bugs import open_bug, promised
+from open_bugs import promised
 from raw_records import network, raw
 from studying import HEADER, done
 from test_files_that_end_at_the_border import first_cycle_mw, with_statement
@@ -47,13 +47,13 @@ def test_a_move_to_a_bus_whose_loads_are_all_removed_is_refused(read, tmp_path):
     assert model.refuses("ONE", "B2-L1"), model.said
 
 
-def studied_mw(program, folder, content, statement, studies):
-    """What bus 2 draws after the outage in each study, which is the statuses that it gives to loads."""
+def studied_mw(program, folder, content, statement, studies, table="load"):
+    """What bus 2 draws after the outage in each study, which is the statuses that it gives in `table`."""
     with with_statement(program, folder, content, statement) as centers:
         first_cycle_mw(centers, {"solo": content})
         replica, drawn = centers["solo"][0], []
         for statuses in studies:
-            changes = HEADER + "".join(f"load,{name},status,{status}\n" for name, status in statuses.items())
+            changes = HEADER + "".join(f"{table},{name},status,{status}\n" for name, status in statuses.items())
             study = done(replica, snapshot=1, changes=changes)["study"]
             [outage] = replica.get(path := f"/v1/studies/{study}/area")["contingencies"]
             drawn.append(flows_in([replica.get(f"{path}?contingency={outage['key']}")])["L-1-2-1"][0])
@@ -80,11 +80,31 @@ def test_a_bus_gains_all_of_an_increase_though_a_study_stops_a_load_there(progra
     promised(mw == pytest.approx(170, abs=0.1), f"it gains {mw - 100:.0f} of 70 MW")
 
 
-@pytest.mark.parametrize("exported", [trigger(1, bug=open_bug("con-set-ignores-a-studys-switching")), control(0)])
+@pytest.mark.parametrize("exported", [trigger(1), control(0)])
 def test_a_bus_draws_what_is_set_though_a_study_stops_a_load_there(program, tmp_path, exported):
     content = raw(with_loads(f"ibus=2 loadid='2' pl=100 stat={exported}"))
     [mw] = studied_mw(program, tmp_path, content, "SET BUS 2 LOAD TO 70 MW", [{"B2-L2": 0}])
-    promised(mw == pytest.approx(70, abs=0.1), f"it draws {mw:.0f} of 70 MW")
+    assert mw == pytest.approx(70, abs=0.1)
+
+
+@pytest.mark.parametrize(
+    ("statement", "made_mw"),
+    [
+        ("SET BUS 2 GENERATION TO 45 MW", [45, 45, 45, 0]),
+        ("INCREASE BUS 2 GENERATION BY 30 MW", [90, 50, 100, 0]),
+        ("DECREASE BUS 2 GENERATION BY 30 MW", [30, 0, 40, 0]),
+        ("MOVE 15 MW GENERATION FROM BUS 1 TO BUS 2", [75, 35, 85, 0]),
+        ("REMOVE MACHINE 2 FROM BUS 2\nSET BUS 2 GENERATION TO 45 MW", [45, 20, 45, 0]),
+    ],
+)
+def test_a_change_of_generation_goes_by_the_units_that_run_in_a_study(program, tmp_path, statement, made_mw):
+    """With a PMAX of 0 they share no slack. An outage of an idle unit does nothing further."""
+    outputs = ["machid='1' pg=20", "machid='2' pg=40", "machid='3' pg=10 stat=0"]
+    units = network(generator=[f"ibus=2 pt=0 pb=0 {each}" for each in outputs])["generator"]
+    content = raw(with_loads() | {"generator": FEEDERS["generator"] + units})
+    studies = [{"B2-G1": 1}, {"B2-G2": 0}, {"B2-G3": 1}, {"B2-G1": 0, "B2-G2": 0}]
+    drawn = studied_mw(program, tmp_path, content, statement, studies, table="gen")
+    assert [100 - mw for mw in drawn] == pytest.approx(made_mw, abs=0.1)
 
 
 RISE = "INCREASE BUS 2 LOAD BY 60 MW"
@@ -109,6 +129,9 @@ def test_a_rise_from_an_infeed_from_nothing_or_of_an_idle_load(program, tmp_path
         (["ibus=2 pl=100", "ibus=2 loadid='2' pl=9 stat=0", "ibus=3 pl=140 ql=20"], MOVE, (170, 10)),
         (["ibus=2 pl=100 ql=30 stat=0", "ibus=3 pl=140 ql=20"], f"{MOVE}\nDECREASE BUS 2 LOAD BY 35 MW", (35, 5)),
         (["ibus=1 pl=300", "ibus=2 pl=-40 ql=-20"], "DECREASE BUS 2 LOAD BY 30 MW", (-70, -35)),
+        (["ibus=2 pl=100 ql=20", "ibus=2 loadid='2' pl=40 ql=8"], "SET BUS 2 LOAD TO 70 MW", (70, 14)),
+        (["ibus=2 pl=0 ql=5", "ibus=2 loadid='2' pl=0"], "SET BUS 2 LOAD TO 70 MW", (70, 5)),
+        (["ibus=2 pl=100 stat=0", "ibus=3 pl=140 ql=20"], f"{MOVE}\nSET BUS 2 LOAD TO 35 MW", (35, 5)),
         *RISES,
     ],
 )

@@ -1,23 +1,30 @@
 """Uncommon states at borders, in bays and in loops of switches give the results that the file means."""
 
 import pytest
-from cgmes_case import packed, valley
-from importing import areas, flows_in, imported, published
+from cgmes_case import of, packed, valley
+from importing import areas, flows_in, published
 from open_bugs import open_bug, promised
 from raw_records import network
 from studying import HEADER, done
 from test_lost_in_import import FEEDERS, study_of
 from test_side_effects_of_imports import STATION
-from test_switched_bays import DEVICES
 
 
-@open_bug("closed-converter-outlives-its-line")
-def test_a_dc_line_that_a_study_has_closed_is_lost_whole(program, tmp_path):
+@pytest.mark.parametrize("centers", [1, pytest.param(2, marks=open_bug("converter-outlives-a-line-between-centers"))])
+def test_a_dc_line_that_a_study_has_closed_is_lost_whole(program, tmp_path, centers):
+    (listed := tmp_path / "list.csv").write_text("id,kind,element\nCable,dcline,Cable\nend,,\n")
+
     def mvar_after(is_open):
         case = valley().place("Far", beside="Peak", busbar=False).switch("Feeder", "Peak", "Far", is_open)
-        content = packed(DEVICES["voltage source"](case).files())
-        with imported(program, tmp_path / f"export-{is_open}", content, "--areas", 1) as federation:
-            replica = federation.replicas[0]
+        content = packed(case.dc_line("Far", "Glen", 90).set("Receiver", of("VsConverter", targetQpcc=-60)).files())
+        (export := tmp_path / f"export-{is_open}").write_bytes(content)
+        program.succeed("import", export, folder := tmp_path / f"study-{is_open}", "--outages", listed)
+        with published(program, folder, "--areas", centers) as federation:
+            [replica] = (
+                replica
+                for replica, area in zip(federation.one_per_center(), areas(federation), strict=True)
+                if "Dam" in (unit["name"] for unit in area["generators"])
+            )
             study = done(replica, snapshot=1, changes=HEADER + "switch,Feeder,status,1\n")["study"]
             outages = replica.get(path := f"/v1/studies/{study}/area")["contingencies"]
             [key] = (each["key"] for each in outages if each["id"] == "Cable")

@@ -1,12 +1,23 @@
 # A `.con` change of load counts a load behind an open breaker
 
-`con-change-counts-a-dark-load`. It was found by a model tester of the changes of load in `.con` lists. **It is still
-open.**
+`con-change-counts-a-dark-load`. It was found by a model tester of the changes of load in `.con` lists.
 
-**How it shows.** A RAW bus has two loads of 100 MW, and one is behind an open breaker, in the export or in a study. Of
-70 MW that are moved there, 35 arrive and 35 are lost load. A rise or fall of 70 MW is one of 35. With that load's
-status 0, all is right.
+**How it showed.** A RAW bus has two loads of 100 MW, and one is behind an open breaker, in the export or in a study. Of
+70 MW that were moved there, 35 arrived and 35 were lost load. A rise or fall of 70 MW was one of 35. With that load's
+status 0, all was right. A unit behind an open breaker took its part of a change of generation in the same way.
 
-**Cause.** `Movables::Editor` shares among the loads that are in service, whether or not their node is live.
+**Cause.** `Movables::Editor` shared among the loads that were in service, whether or not their node was live.
 
-**Test.** `tests/importer/test_lists_of_load_changes.py`, which is expected to fail.
+**Fix.** The topology step notes the buses that are cut off: their connected part has no running unit and no closed tie,
+or nothing for a unit to feed. What stands there bears no part. That is one pass over the branches for each snapshot, and
+only in a model with an action that shares. Solutions of 0.8.0 keep the old way, by `shares_past_what_is_cut_off`.
+
+**Options that were not built.**
+
+- Asking the solver which buses are lit. It knows about the far side of ties, but `Movables` also works on one island
+  and on stored solutions, and all must agree on the shares. So a part whose only tie leads to a dark neighbour still
+  counts as live. That matters only if a bus's loads are split between such a part and a live one.
+- Judging after the outage. Load that the outage itself leaves dark is just what a `MOVE` is there to pick up.
+- Making RAW's nodes `bay` nodes. It would leave models of other sources, and loads behind a dead stub line, as they were.
+
+**Test.** `tests/importer/test_lists_of_load_changes.py`.

@@ -15,9 +15,8 @@ from typing import Any
 import pandas as pd
 import powerio
 
-from tieline.importer.con_actions import for_powerio, load_moves, power_changes, sheds_or_moves, understood
+from tieline.importer.con_actions import for_powerio, power_changes, understood
 from tieline.importer.con_rules import expanded, statements_in
-from tieline.importer.load_moves import WorkedLoads, running_loads
 from tieline.importer.model import Model
 from tieline.importer.outages import list_text, rows_of, single_outages
 from tieline.importer.raw_case import Case
@@ -93,7 +92,6 @@ class _Equipment:
     def __init__(self, model: Model, nodes: dict[int, list[str]]) -> None:
         self._model, self._nodes = model, nodes
         self.idle: list[str] = []
-        self._loads = running_loads(model["load"])
         self._known: dict[str, list[Row]] = {}
         by_name = (rows_of(model, table, model[table].name) for table in ("bus", "branch", *AT_BUS))
         for rows in (*single_outages(model).values(), *by_name):
@@ -111,9 +109,8 @@ class _Equipment:
             raise LookupError(prefix)
         return self._model[table].iloc[self._at_bus[prefix]]
 
-    def effect(self, action: Any, switched: dict[str, bool], done: list[Action]) -> tuple[list[Row], list[Action]]:
-        """What a statement takes out, and what else it does, after earlier ones have `switched` those on or off, and
-        `done` that.
+    def effect(self, action: Any, switched: dict[str, bool]) -> tuple[list[Row], list[Action]]:
+        """What a statement takes out, and what else it does, after earlier ones have `switched` those on or off.
 
         Raises LookupError, with a name, or BadInput.
         """
@@ -122,18 +119,12 @@ class _Equipment:
             table, letters = INJECTIONS[kind]
             prefix = f"B{action['bus']}-{letters}"
             if "change" in action:
-                changed = self._all_at(table, prefix)
-                if table == "load":  # As the outage's earlier statements have left them.
-                    drawn = WorkedLoads(self._loads, done).drawn
-                    powers = [drawn.get(name, 0j) for name in changed.name]
-                    changed = changed.assign(p_mw=[each.real for each in powers], q_mvar=[each.imag for each in powers])
-                changed = changed.assign(status=list(map(switched.get, changed.name, changed.status)))
-                change = action["change"]
-                if not changed.status.any() and (table, change["op"]) != ("load", "receive"):
+                changed, change = self._all_at(table, prefix), action["change"]
+                runs = any(map(switched.get, changed.name, changed.status))
+                if not runs and (table, change["op"]) != ("load", "receive"):
                     self.idle.append(prefix)
-                if sheds_or_moves(table, change):
-                    return [], load_moves(list(changed.name), {name for name in switched if not switched[name]}, change)
-                return [], power_changes(table, changed, change)
+                removed = {name for name in switched if not switched[name]}
+                return [], power_changes(table, list(changed.name), removed, change)
             names = [prefix + action["id"]] if "id" in action else self._all_at(table, prefix).name
             return [row for name in names for row in self._first_of([name])], []
         if kind == "disconnect_bus" and action["bus"] in self._nodes:
@@ -184,7 +175,7 @@ def con_list(path: Path, model: Model, raw_case: Case | None, by_name: bool) -> 
             switched: dict[str, bool] = {}
             for action in (each for statement in case["actions"] for each in understood(statement)):
                 try:
-                    rows, actions = equipment.effect(action, switched, schemes.get(case["name"] + SCHEME, []))
+                    rows, actions = equipment.effect(action, switched)
                 except LookupError as name:
                     unknown.append(f"{case['name']} ({name})")
                 except BadInput as cause:

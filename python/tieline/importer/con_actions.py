@@ -3,15 +3,12 @@
 from __future__ import annotations
 
 import re
-from dataclasses import replace
 from typing import Any
-
-import pandas as pd
 
 from tieline.importer.refusal import BadInput
 from tieline.importer.schemes import Action
 
-_LOAD_FIELDS = {"p": "p_mw", "q": "q_mvar"}
+_FIELDS = {"load": ("p", "q"), "gen": ("pg",)}
 _AMOUNT = r"(?P<amount>[-+]?(?:\d+\.?\d*|\.\d+)) (?P<unit>MW|PERCENT)"
 _WHAT = r"(?P<what>LOAD|GENERATION)"
 _CIRCUIT = r"(?: (?:CKT|CIRCUIT) ['\"]? ?([^\s'\"]+) ?['\"]?)?"
@@ -53,57 +50,27 @@ def understood(statement: Any) -> list[Any]:
     ]
 
 
-def sheds_or_moves(table: str, change: Any) -> bool:
-    """A rise in MW is a negative amount to shed."""
-    return table == "load" and change["op"] != "set" and change["unit"] != "percent"
-
-
-def load_moves(names: list[str], removed: set[str], change: Any) -> list[Action]:
-    """For the loads of one bus, idle ones too: the center works out in each state which run, and how much they bear."""
-    left = [name for name in names if name not in removed]
-    if change["op"] == "receive":
+def power_changes(table: str, names: list[str], removed: set[str], change: Any) -> list[Action]:
+    """For the loads or units of one bus, idle ones too: the center works out in each state which run, and how much each
+    bears. A statement stops a unit neither at its PMIN nor at its PMAX."""
+    amount = float(-change["amount"] if change["op"] == "decrease" else change["amount"])
+    if change["unit"] == "percent" or (change["op"], amount) == ("set", 0):
+        return _scaled(table, names, amount / 100 + (change["op"] != "set"))
+    field, left = _FIELDS[table][0], [name for name in names if name not in removed]
+    if (table, change["op"]) == ("load", "receive"):
         if not left:
             raise BadInput(f"it moves load to a bus after removing {', '.join(names)}, which leaves none to take it")
-        last = Action("load", left[-1], "p", 1, "receive")
-    elif left:
-        last = Action("load", left[-1], "p", 0 - _signed(change), "shed", past_limits="moves" not in change)
-    else:
-        last = Action("load", names[-1], "p", 0, "shed")
-    return [*(Action("load", name, "p", 0, "share") for name in left[:-1]), last]
+        last = Action(table, left[-1], field, 1, "receive")
+    elif not left:
+        last = Action(table, names[-1], field, 0, "shed")
+    elif change["op"] == "set":
+        last = Action(table, left[-1], field, amount, "total")
+    else:  # A rise is a negative amount to shed.
+        last = Action(table, left[-1], field, 0 - amount, "shed", past_limits=table == "gen" or "moves" not in change)
+    return [*(Action(table, name, field, 0, "share") for name in left[:-1]), last]
 
 
-def power_changes(table: str, rows: pd.DataFrame, change: Any) -> list[Action]:
-    """Any other change, for the loads or units of one bus."""
-    actions = _shared_out(table, rows, change)
-    return list(map(_past_limits, actions)) if table == "gen" else actions
-
-
-def _signed(change: Any) -> float:
-    return float(-change["amount"] if change["op"] == "decrease" else change["amount"])
-
-
-def _past_limits(action: Action) -> Action:
-    """A statement stops a unit neither at its PMIN nor at its PMAX."""
-    if action.operation == "set" or (action.operation, action.value) == ("scale", 0):
-        return replace(action, operation="set")
-    return replace(action, past_limits=True)
-
-
-def _shared_out(table: str, rows: pd.DataFrame, change: Any) -> list[Action]:
-    """They share megawatts as they share the bus's power now, and a load keeps its power factor. If none is in service,
-    the change has no effect."""
-    fields = _LOAD_FIELDS if table == "load" else {"pg": "pg_mw"}
-    amount = _signed(change)
-    if change["unit"] == "percent" or (change["op"], amount) == ("set", 0):
-        factor = amount / 100 + (change["op"] != "set")
-        return [Action(table, name, field, factor, "scale") for name in rows.name for field in fields]
-    running = rows[rows.status] if rows.status.any() else rows.assign(**dict.fromkeys(fields.values(), 0.0))
-    (real, column), *_ = fields.items()
-    operation, total_mw = "set" if change["op"] == "set" else "add", running[column].sum()
-    if total_mw == 0:
-        return [Action(table, name, real, amount / len(running), operation) for name in running.name]
-    return [
-        Action(table, name, field, amount * power / total_mw, operation)
-        for field, column in fields.items()
-        for name, power in zip(running.name, running[column], strict=True)
-    ]
+def _scaled(table: str, names: list[str], factor: float) -> list[Action]:
+    operation = "set" if (table, factor) == ("gen", 0) else "scale"
+    past_limits = table == "gen" and factor != 0
+    return [Action(table, name, field, factor, operation, past_limits) for name in names for field in _FIELDS[table]]

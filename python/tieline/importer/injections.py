@@ -54,6 +54,7 @@ def add_units(model: Model, names: Any, labels: Any, bus: Any, status: Any, pg_m
         "compensator": False,
         "converter": False,
         "dc_end": False,
+        "dc_line": NONE,
         "plant": 0,
         "pool": 0,
         "pooled_pmin_mw": 0.0,
@@ -117,7 +118,7 @@ def add_dc_lines(
     )
 
 
-def add_converters_as_units(model: Model, names: Any, labels: Any, ends: pd.DataFrame, dc_end: bool = False) -> None:
+def add_converters_as_units(model: Model, names: Any, labels: Any, ends: pd.DataFrame, **stated: Any) -> None:
     """`ends` has the columns of DC terminals."""
     add_units(
         model,
@@ -128,7 +129,7 @@ def add_converters_as_units(model: Model, names: Any, labels: Any, ends: pd.Data
         regulates=ends.vm_pu > 0,
         vg_pu=ends.vm_pu.where(ends.vm_pu > 0, 1.0),
         converter=True,
-        dc_end=dc_end,
+        **stated,
     )
 
 
@@ -136,9 +137,9 @@ def add_lone_converters(model: Model, names: Any, is_live: Any) -> None:
     """Of the last DC terminals, the voltage source converters that are live give reactive power without their line."""
     ends = model["dc_terminal"].tail(len(names))
     alone = (is_live & ~ends.status.astype(bool) & ((ends.vm_pu > 0) | (ends.q_mvar != 0))).to_numpy()
-    add_converters_as_units(model, names[alone], "", ends[alone].assign(status=True, p_mw=0.0))
-    # A study that switches the other end in must not get that reactive power twice.
-    model["dc_terminal"].loc[ends.index[alone & ends.name.isin(model.ready)], ["q_mvar", "vm_pu"]] = 0.0
+    add_converters_as_units(
+        model, names[alone], "", ends[alone].assign(status=True, p_mw=0.0), dc_line=ends.index[alone]
+    )
     model.remarks += listed("converters whose DC line is off, taken as units of reactive power", names[alone])
 
 

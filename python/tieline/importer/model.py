@@ -23,18 +23,19 @@ REFERENCES = {
     "switch": "switch",
     "shunt": "shunt",
     "gen": "gen",
+    "dc_line": "dc_terminal",
     "branch": "branch",
     "transformer": "transformer",
     "scheme": "scheme",
     "watched_branch": "branch",
 }
 """By column, the table that it refers to."""
-LOOSE = ("regulated_bus", "transformer")
+LOOSE = ("regulated_bus", "transformer", "dc_line")
 """References that a row can do without."""
 
 OPTIONAL_COLUMNS: dict[str, dict[str, Any]] = {
     "bus": {"bay": False, "by_output": False},
-    "gen": {"converter": False, "dc_end": False, "plant": 0, "pool": 0},
+    "gen": {"converter": False, "dc_end": False, "dc_line": NONE, "plant": 0, "pool": 0},
     "action": {"past_limits": False},
 }
 """Columns with their defaults. They are written only where used, so that a new one changes no model's version."""
@@ -154,7 +155,7 @@ class Model:
                 columns[name] = pd.arrays.IntegerArray(known[rows[name].to_numpy(int)], (rows[name] == NONE).to_numpy())
             if "label" in rows:
                 columns["label"] = list(map(written_label, rows.label))
-            unused = [name for name in OPTIONAL_COLUMNS.get(table, ()) if not rows[name].any()]
+            unused = [name for name in OPTIONAL_COLUMNS.get(table, ()) if not columns.get(name, rows[name]).any()]
             written[table] = rows.assign(**columns).drop(columns=unused)
             if "name" in rows:
                 written[table] = written[table].assign(number=numbers[table]).sort_values("number", kind="stable")

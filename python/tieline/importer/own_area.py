@@ -105,6 +105,8 @@ def _cut_dc_lines(model: Model, inside: Any, paired: frozenset[str], nodes: Mapp
     is_cut_off = alone & terminals.status & _are_dead(model, inside)[far_buses]
     model.remarks += listed("DC lines that are off since their bus in another area is dead", terminals.name[is_cut_off])
     ends = terminals.assign(status=terminals.status & ~is_cut_off, far_bus=far_buses)[alone]
+    # Both of a converter's units may then run, and it must not give its reactive power twice.
+    ends.loc[ends.index.isin(model["gen"].dc_line) & ends.name.isin(model.ready), ["q_mvar", "vm_pu"]] = 0.0
     bus_of = {node: f"B{bus}" for bus, names in nodes.items() for node in names}
     buses = [bus_of.get(name, name) for name in model["bus"].name]
     places = ("-".join(sorted([buses[end.bus], buses[end.far_bus]])) for end in ends.itertuples())

@@ -4,7 +4,6 @@ from __future__ import annotations
 
 from collections.abc import Sequence
 from dataclasses import dataclass
-from typing import Any
 
 import numpy as np
 import pandas as pd
@@ -21,10 +20,6 @@ class Action:
     value: float
     operation: str = "set"
     past_limits: bool = False
-
-
-def applied(action: Any, present: Any) -> Any:
-    return {"set": action.value, "add": present + action.value, "scale": present * action.value}[action.operation]
 
 
 @dataclass(frozen=True)

@@ -41,8 +41,6 @@ FIELDS = {
 
 ALWAYS_STATED = {("load", "p_mw"), ("load", "q_mvar"), ("gen", "pg_mw")}
 START, REFERENCE = ["vm_pu", "va_deg"], ["reference", "reference_rank"]
-ACTION_DECIMALS = 6
-"""A share that is worked out from other powers differs by its rounding."""
 
 
 def _equipment(model: Model, table: str, is_tapped: Any) -> pd.DataFrame:
@@ -54,7 +52,7 @@ def _equipment(model: Model, table: str, is_tapped: Any) -> pd.DataFrame:
         rows = rows.drop(columns=["open_end", *FAR_SHUNT], errors="ignore").join(circuits[~is_tapped])
     if table == "gen":
         rows = rows.join(model[table][list(POOLED.values())])
-    return rows.round(ACTION_DECIMALS) if table == "action" else rows
+    return rows
 
 
 def changed_equipment(model: Model, later: Model) -> list[str]:

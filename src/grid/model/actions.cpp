@@ -56,11 +56,16 @@ std::string flaw_of(const Action& action, const Grid& model, RowFinder& finder) 
   if (action.operation != Operation::set && range != Range::finite) {
     return "only a power can be added to or scaled";
   }
-  if (action.operation >= Operation::share && *field != Field::load_p) {
-    return "share, shed and receive are only for a load's p";
+  if (action.operation == Operation::receive && *field != Field::load_p) {
+    return "receive is only for a load's p";
   }
-  if (action.past_limits && *field != Field::gen_pg && *field != Field::load_p) {
-    return "past_limits is only for a unit's pg or a load's p";
+  if (*field != Field::gen_pg && *field != Field::load_p) {
+    if (action.operation >= Operation::share) {
+      return "share, shed and total are only for a unit's pg or a load's p";
+    }
+    if (action.past_limits) {
+      return "past_limits is only for a unit's pg or a load's p";
+    }
   }
   if (*table == Table::branch && *row >= std::ssize(model.branches)) {
     return fmt::format("{} is a tie, which no scheme can switch; an outage can take it",

@@ -138,8 +138,8 @@ struct Scheme {
   [[nodiscard]] bool has_trigger() const { return watched_bus != no_row || watched_branch != no_row; }
 };
 
-/// Those from `share` on move load, and are new in 0.8.0.
-enum class Operation : std::uint8_t { set, add, scale, share, shed, receive };
+/// Those from `share` on work several loads or units at once.
+enum class Operation : std::uint8_t { set, add, scale, share, shed, receive, total };
 
 /// As a row of a snapshot.
 struct Action {

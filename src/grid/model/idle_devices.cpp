@@ -41,10 +41,33 @@ std::vector<bool> cut_off_bays(const Grid& grid) {
   return is_cut_off;
 }
 
+/// The unit that stands for the terminal's converter while its line is off, if any.
+Generator* stand_in_for(Grid& grid, const DcTerminal& terminal) {
+  for (std::size_t row = 0; row < grid.generators.size(); ++row) {
+    if (grid.equipment->units[row].dc_line == terminal.element && grid.generators[row].bus == terminal.bus) {
+      return &grid.generators[row];
+    }
+  }
+  return nullptr;
+}
+
+/// A converter gives its reactive power once. Whether a line to another center runs is not known here, so the unit
+/// keeps that task.
+void rest_stand_ins(Grid& grid) {
+  for (DcTerminal& terminal : grid.dc_terminals) {
+    Generator* unit = terminal.in_service ? stand_in_for(grid, terminal) : nullptr;
+    if (unit != nullptr && terminal.peer == CenterId{}) {
+      unit->in_service = false;
+    } else if (unit != nullptr) {
+      terminal.q_mvar = terminal.vm_pu = 0;
+    }
+  }
+}
+
 /// A voltage source converter at the other end goes on giving reactive power. A line with a dark end would be out, so
 /// the end that is cut off then stands beside it, and does nothing.
-void stop_line(DcTerminal& cut_off, DcTerminal& other, bool is_other_cut_off) {
-  if (is_other_cut_off || other.qmax_mvar <= other.qmin_mvar || (other.vm_pu == 0 && other.q_mvar == 0)) {
+void stop_line(DcTerminal& cut_off, DcTerminal& other, bool stops_other) {
+  if (stops_other || other.qmax_mvar <= other.qmin_mvar || (other.vm_pu == 0 && other.q_mvar == 0)) {
     cut_off.in_service = other.in_service = false;
     return;
   }
@@ -67,7 +90,7 @@ void rest_bays(Grid& grid, Equipment& equipment) {
     DcTerminal& terminal = grid.dc_terminals[end];
     if (const auto ends = ends_of(grid, end); terminal.in_service && is_cut_off[terminal.bus] && ends.size() == 2) {
       DcTerminal& other = grid.dc_terminals[ends.front() == end ? ends.back() : ends.front()];
-      stop_line(terminal, other, is_cut_off[other.bus]);
+      stop_line(terminal, other, is_cut_off[other.bus] || stand_in_for(grid, other) != nullptr);
     }
   }
 }
@@ -77,6 +100,9 @@ void rest_bays(Grid& grid, Equipment& equipment) {
 void rest_idle_devices(Grid& grid, Equipment& equipment) {
   if (std::ranges::any_of(equipment.nodes, &NodeDetail::bay)) {
     rest_bays(grid, equipment);
+  }
+  if (std::ranges::any_of(equipment.units, &UnitControl::dc_line)) {
+    rest_stand_ins(grid);
   }
   for (Generator& unit : grid.generators) {
     if (equipment.nodes[unit.bus].by_output && !unit.regulates && unit.pg_mw == 0 && unit.qg_mvar == 0) {

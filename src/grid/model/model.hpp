@@ -76,9 +76,10 @@ struct UnitControl {
   double slope_pu = 0;
   bool compensator = false;
   bool converter = false;
-  bool dc_end = false;     ///< Its name is the public one of a DC line, whose other end may be a member's.
-  std::int32_t plant = 0;  ///< Units with the same one, other than 0, have one key between them.
-  std::int32_t pool = 0;   ///< Likewise, one range of real power.
+  bool dc_end = false;       ///< Its name is the public one of a DC line, whose other end may be a member's.
+  std::int32_t plant = 0;    ///< Units with the same one, other than 0, have one key between them.
+  std::int32_t pool = 0;     ///< Likewise, one range of real power.
+  std::int32_t dc_line = 0;  ///< If not 0, it stands for the converter of that line at its bus, while the line is off.
 
   bool operator==(const UnitControl&) const = default;
 };

@@ -6,6 +6,7 @@
 #include "base/malformed.hpp"
 #include "base/rules.hpp"
 #include "grid/model/fields.hpp"
+#include "grid/model/islands.hpp"
 #include "grid/model/topology.hpp"
 
 namespace tieline::grid {
@@ -55,7 +56,53 @@ void work(const ResolvedAction& action, Rules rules, Load& load) {
   }
 }
 
+/// By bus, whether nothing can feed it, or its units have nothing to feed.
+std::vector<bool> cut_off_buses(const Grid& grid, const Placement& placement) {
+  const std::vector<BusIndex> island = islands_of(grid);
+  std::vector<bool> is_fed(island.size());
+  std::vector<bool> can_draw(island.size());
+  const auto mark = [&](std::vector<bool>& marks, BusIndex bus, bool does) {
+    if (does && grid.buses[bus].type != BusType::isolated) {
+      marks[island[bus]] = true;
+    }
+  };
+  for (const Generator& unit : grid.generators) {
+    mark(is_fed, unit.bus, unit.in_service);
+  }
+  for (const HalfTie& tie : grid.ties) {
+    mark(is_fed, tie.bus, tie.circuit.in_service);
+    mark(can_draw, tie.bus, tie.circuit.in_service);
+  }
+  for (const Branch& branch : grid.branches) {
+    mark(can_draw, branch.from, branch.circuit.in_service && !branch.circuit.is_switch);
+  }
+  for (const DcTerminal& terminal : grid.dc_terminals) {
+    mark(can_draw, terminal.bus, terminal.in_service);
+  }
+  for (std::size_t row = 0; row < placement.bus_of_load.size(); ++row) {
+    mark(can_draw, placement.bus_of_load[row], placement.equipment->loads[row].in_service);
+  }
+  std::vector<bool> is_cut_off(island.size());
+  for (std::size_t bus = 0; bus < island.size(); ++bus) {
+    is_cut_off[bus] = !is_fed[island[bus]] || !can_draw[island[bus]];
+  }
+  return is_cut_off;
+}
+
 }  // namespace
+
+void note_sharers(const Grid& grid, Placement& placement) {
+  if (std::ranges::none_of(placement.actions, [](const auto& each) { return each.operation >= Operation::share; })) {
+    return;
+  }
+  placement.is_cut_off = rule::shares_past_what_is_cut_off(placement.rules) ? cut_off_buses(grid, placement)
+                                                                            : std::vector<bool>(grid.buses.size());
+  for (const ResolvedAction& action : placement.actions) {
+    if (info(action.field).table == Table::gen) {
+      placement.worked_units.try_emplace(action.row, grid.generators[action.row]);
+    }
+  }
+}
 
 void Alteration::apply_to(Grid& grid) const {
   for (const auto& [position, bus] : buses) {
@@ -119,6 +166,7 @@ class Movables::Editor {
       const auto [table, row] = move.device;
       if (table == Table::scheme) {
         sharing_.clear();
+        sharing_units_.clear();
         shed_mva_ = 0;
         std::ranges::for_each(all.actions_of(row), [this](const ResolvedAction& action) { take(action); });
       } else {
@@ -145,6 +193,9 @@ class Movables::Editor {
     const std::int32_t place = all_.place_of(table, action.row);
     if (table == Table::load) {
       work_load(action);  // Also in another island, since it may move from there.
+    } else if (table == Table::gen) {
+      work_unit(action);
+      return;
     }
     if (place == no_row) {
       return;
@@ -153,15 +204,56 @@ class Movables::Editor {
       (table == Table::tap ? taps_ : shunts_).insert(action.row);
     } else if (table == Table::branch || table == Table::switchgear) {
       circuit(place).in_service = action.value > 0;
-    } else if (table == Table::gen) {
-      Generator& unit = altered.generators.try_emplace(place, all_.grid_.generators[place]).first->second;
-      work(action, all_.placement_.rules, unit);
     } else {
       const std::int32_t earlier = groups_.try_emplace(action.row, action.scheme).first->second;
       for (auto& [row, group] : groups_) {
         group = group == earlier ? action.scheme : group;
       }
     }
+  }
+
+  /// Null for one in another island, unless it may share with this one's.
+  Generator* unit_at(std::int32_t row) {
+    if (const std::int32_t place = all_.place_of(Table::gen, row); place != no_row) {
+      return &altered.generators.try_emplace(place, all_.grid_.generators[place]).first->second;
+    }
+    const auto found = all_.placement_.worked_units.find(row);
+    return found == all_.placement_.worked_units.end() ? nullptr : &other_units_.insert(*found).first->second;
+  }
+
+  void work_unit(const ResolvedAction& action) {
+    Generator* unit = unit_at(action.row);
+    if (unit == nullptr) {
+      return;
+    }
+    if (action.operation < Operation::share) {
+      work(action, all_.placement_.rules, *unit);
+      return;
+    }
+    if (!all_.placement_.is_cut_off[all_.placement_.worked_units.at(action.row).bus]) {
+      sharing_units_[action.row] = unit;
+    }
+    if (action.operation != Operation::share) {
+      share_among_units(action);
+    }
+  }
+
+  /// By their outputs, or equally if those add up to nothing.
+  void share_among_units(const ResolvedAction& action) {
+    std::erase_if(sharing_units_, [](const auto& each) { return !each.second->in_service; });
+    double made_mw = 0;
+    for (const auto& [row, unit] : sharing_units_) {
+      made_mw += unit->pg_mw;
+    }
+    const bool sets = action.operation == Operation::total;
+    for (const auto& [row, unit] : sharing_units_) {
+      const double part = made_mw != 0 ? unit->pg_mw / made_mw : 1 / static_cast<double>(sharing_units_.size());
+      ResolvedAction own = action;
+      own.operation = sets ? Operation::set : Operation::add;
+      own.value *= sets ? part : -part;
+      work(own, all_.placement_.rules, *unit);
+    }
+    sharing_units_.clear();
   }
 
   void work_load(const ResolvedAction& action) {
@@ -175,17 +267,41 @@ class Movables::Editor {
       shed(action);
     } else if (action.operation == Operation::receive) {
       receive(action.value * shed_mva_);
+    } else if (action.operation == Operation::total) {
+      set_total(action.value);
     }
   }
 
-  [[nodiscard]] bool is_stopped(std::int32_t row) const { return !loads_.at(row).in_service; }
+  [[nodiscard]] bool is_cut_off(std::int32_t row) const {
+    return all_.placement_.is_cut_off[all_.placement_.bus_of_load[row]];
+  }
 
-  void shed(const ResolvedAction& action) {
-    std::erase_if(sharing_, [this](std::int32_t row) { return is_stopped(row); });
+  /// Leaves only those among the sharing loads that run, and gives what they draw.
+  std::complex<double> keep_running_loads() {
+    std::erase_if(sharing_, [this](std::int32_t row) { return !loads_.at(row).in_service || is_cut_off(row); });
     std::complex<double> drawn;
     for (const std::int32_t row : sharing_) {
       drawn += std::complex(loads_.at(row).p_mw, loads_.at(row).q_mvar);
     }
+    return drawn;
+  }
+
+  void set_total(double total_mw) {
+    const double drawn_mw = keep_running_loads().real();
+    for (const std::int32_t row : sharing_) {
+      Load& load = loads_.at(row);
+      if (drawn_mw == 0) {  // There is no power factor to keep.
+        load.p_mw = total_mw / static_cast<double>(sharing_.size());
+      } else {
+        load.p_mw *= total_mw / drawn_mw;
+        load.q_mvar *= total_mw / drawn_mw;
+      }
+    }
+    sharing_.clear();
+  }
+
+  void shed(const ResolvedAction& action) {
+    const std::complex<double> drawn = keep_running_loads();
     const bool rises = action.value < 0;
     if (rises && drawn.real() == 0 && !sharing_.empty()) {  // There is no power factor to keep.
       shed_mva_ = action.value;
@@ -202,9 +318,11 @@ class Movables::Editor {
     shed_mva_ = part * drawn;
   }
 
-  /// All of it arrives. If none of the loads runs, they start without their own power.
+  /// All of it arrives, unless all the loads are cut off. If none of the others runs, they start without their own
+  /// power.
   void receive(std::complex<double> mva) {
-    const auto stopped = [this](std::int32_t row) { return is_stopped(row); };
+    std::erase_if(sharing_, [this](std::int32_t row) { return is_cut_off(row); });
+    const auto stopped = [this](std::int32_t row) { return !loads_.at(row).in_service; };
     if (std::ranges::all_of(sharing_, stopped)) {
       for (const std::int32_t row : sharing_) {
         Load& load = loads_.at(row);
@@ -282,9 +400,11 @@ class Movables::Editor {
   std::set<std::int32_t> taps_;
   std::set<std::int32_t> shunts_;
   std::map<std::int32_t, Load> loads_;
-  std::map<std::int32_t, std::int32_t> groups_;  ///< By load: the last scheme of its group.
-  std::set<std::int32_t> sharing_;               ///< The loads of the next `shed` or `receive`.
-  std::complex<double> shed_mva_;                ///< What the last `shed` took.
+  std::map<std::int32_t, std::int32_t> groups_;       ///< By load: the last scheme of its group.
+  std::set<std::int32_t> sharing_;                    ///< The loads of the next `shed`, `receive` or `total`.
+  std::map<std::int32_t, Generator*> sharing_units_;  ///< Likewise, by row.
+  std::map<std::int32_t, Generator> other_units_;     ///< Those of other islands.
+  std::complex<double> shed_mva_;                     ///< What the last `shed` took.
 };
 
 Movables::Movables(const Grid& grid)

@@ -26,8 +26,13 @@ struct Placement {
   std::map<std::int32_t, std::int32_t> branch_of_switch;
   std::vector<Circuit> untapped;  ///< By tap changer: its branch before any position was applied.
   std::vector<ResolvedAction> actions;
-  std::map<TieId, Circuit> untapped_ties;  ///< The same for the ties that have a peer.
+  std::map<TieId, Circuit> untapped_ties;          ///< The same for the ties that have a peer.
+  std::vector<bool> is_cut_off;                    ///< By bus, if any action shares. What stands there bears no part.
+  std::map<std::int32_t, Generator> worked_units;  ///< Likewise. A part of the grid may lack some that share.
 };
+
+/// Adds what the actions from `share` on need to know of the whole of `grid`.
+void note_sharers(const Grid& grid, Placement& placement);
 
 /// The rows of a grid that some moves change, with their new values.
 struct Alteration {

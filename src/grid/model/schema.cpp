@@ -206,23 +206,26 @@ TableSchema gen_table() {
   constexpr auto rows = &Grid::generators;
   constexpr auto details = &Equipment::units;
   return table<Table::gen, rows, details>(
-      "gen",
-      {field<rows, &Generator::element>(number()), field<rows, &Generator::bus>(reference("bus", Table::bus)),
-       field<rows, &Generator::pg_mw>(real("pg_mw")), field<rows, &Generator::qg_mvar>(real("qg_mvar")),
-       field<rows, &Generator::pmin_mw>(real("pmin_mw", 0, Range::lower_limit)),
-       field<rows, &Generator::pmax_mw>(real("pmax_mw", required, Range::upper_limit)),
-       field<rows, &Generator::qmin_mvar>(real("qmin_mvar", -unlimited, Range::lower_limit)),
-       field<rows, &Generator::qmax_mvar>(real("qmax_mvar", unlimited, Range::upper_limit)),
-       field<rows, &Generator::vg_pu>(real("vg_pu", 1)), field<rows, &Generator::in_service>(flag("status", true)),
-       field<rows, &Generator::regulates>(flag("regulates", true)),
-       field<details, &UnitControl::regulated_bus>(reference("regulated_bus", Table::bus, no_row)),
-       field<details, &UnitControl::key>(real("key")),
-       field<details, &UnitControl::slope_pu>(real("slope_pu", 0, Range::not_negative)),
-       field<details, &UnitControl::compensator>(flag("compensator", false)),
-       field<details, &UnitControl::converter>(flag("converter", false)),
-       field<details, &UnitControl::dc_end>(flag("dc_end", false)),
-       field<details, &UnitControl::plant>(integer("plant", 0, 0)),
-       field<details, &UnitControl::pool>(integer("pool", 0, 0))});
+      "gen", {field<rows, &Generator::element>(number()),
+              field<rows, &Generator::bus>(reference("bus", Table::bus)),
+              field<rows, &Generator::pg_mw>(real("pg_mw")),
+              field<rows, &Generator::qg_mvar>(real("qg_mvar")),
+              field<rows, &Generator::pmin_mw>(real("pmin_mw", 0, Range::lower_limit)),
+              field<rows, &Generator::pmax_mw>(real("pmax_mw", required, Range::upper_limit)),
+              field<rows, &Generator::qmin_mvar>(real("qmin_mvar", -unlimited, Range::lower_limit)),
+              field<rows, &Generator::qmax_mvar>(real("qmax_mvar", unlimited, Range::upper_limit)),
+              field<rows, &Generator::vg_pu>(real("vg_pu", 1)),
+              field<rows, &Generator::in_service>(flag("status", true)),
+              field<rows, &Generator::regulates>(flag("regulates", true)),
+              field<details, &UnitControl::regulated_bus>(reference("regulated_bus", Table::bus, no_row)),
+              field<details, &UnitControl::key>(real("key")),
+              field<details, &UnitControl::slope_pu>(real("slope_pu", 0, Range::not_negative)),
+              field<details, &UnitControl::compensator>(flag("compensator", false)),
+              field<details, &UnitControl::converter>(flag("converter", false)),
+              field<details, &UnitControl::dc_end>(flag("dc_end", false)),
+              field<details, &UnitControl::dc_line>(integer("dc_line", 0, 0)),
+              field<details, &UnitControl::plant>(integer("plant", 0, 0)),
+              field<details, &UnitControl::pool>(integer("pool", 0, 0))});
 }
 
 TableSchema dc_terminal_table() {
@@ -343,7 +346,7 @@ TableSchema action_table() {
       {field<rows, &Action::scheme>(reference("scheme", Table::scheme)),
        field<rows, &Action::table>(text("table", required)), field<rows, &Action::element>(text("element", required)),
        field<rows, &Action::field>(text("field", required)), field<rows, &Action::value>(real("value", required)),
-       field<rows, &Action::operation>(word("operation", {"set", "add", "scale", "share", "shed", "receive"})),
+       field<rows, &Action::operation>(word("operation", {"set", "add", "scale", "share", "shed", "receive", "total"})),
        field<rows, &Action::past_limits>(flag("past_limits", false))});
 }
 

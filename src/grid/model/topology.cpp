@@ -288,6 +288,7 @@ class Merger {
       }
     }
     placement_.actions = resolved_actions(stated_);
+    note_sharers(grid_, placement_);
     grid_.placement = std::make_shared<const Placement>(std::move(placement_));
   }
 

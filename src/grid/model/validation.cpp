@@ -138,6 +138,17 @@ Found flaw_in_switches(const Grid& grid) {
   });
 }
 
+Found flaw_in_stand_ins(const Grid& grid) {
+  return first_flaw(Table::gen, grid.equipment->units, [&](const UnitControl& unit, std::int32_t position) {
+    const auto is_its_end = [&](const DcTerminal& terminal) {
+      return terminal.element == unit.dc_line && terminal.bus == grid.generators[position].bus;
+    };
+    return unit.dc_line == 0 || std::ranges::any_of(grid.dc_terminals, is_its_end)
+               ? ""
+               : "its dc_line is not the number of a DC line that ends at its bus";
+  });
+}
+
 Found flaw_in_limits(const Grid& grid) {
   return first_flaw(Table::limit, grid.limits, [&](const FlowLimit& limit) {
     if (const auto tie = limit.branch - std::ssize(grid.branches); limit.at_to_end && tie >= 0) {
@@ -236,8 +247,8 @@ std::optional<Flaw> find_flaw(const Grid& grid, Physics physics) {
   std::vector rules = {flaw_in_buses, flaw_in_ties, flaw_in_dc_lines};
   if (grid.equipment) {
     rules.insert(rules.begin(), flaw_in_numbers);
-    rules.insert(rules.end(), {flaw_in_names, flaw_in_switches, flaw_in_limits, flaw_in_tables_of_steps,
-                               flaw_in_actions, flaw_in_schemes});
+    rules.insert(rules.end(), {flaw_in_names, flaw_in_switches, flaw_in_stand_ins, flaw_in_limits,
+                               flaw_in_tables_of_steps, flaw_in_actions, flaw_in_schemes});
   }
   for (const auto rule : rules) {
     if (Found flaw = rule(grid)) {
