@@ -8,27 +8,41 @@ from __future__ import annotations
 import argparse
 import tempfile
 import time
+from contextlib import suppress
 from datetime import datetime
+from http import HTTPStatus
 from pathlib import Path
 
 from harness.federation import Federation, Program, now, split
 from harness.physics import expect
-from harness.replica import Replica, at_once, wait_until
+from harness.replica import PATIENCE_S, Answer, Replica, at_once, wait_until
+
+RETRY_S = 0.5
+
+
+def call(replica: Replica, method: str, path: str, body: bytes | None = None) -> Answer:
+    """It pauses between tries, or many clients would take the cores from the replicas that they wait for."""
+    give_up_s = time.monotonic() + 3 * PATIENCE_S
+    while time.monotonic() < give_up_s:
+        with suppress(ConnectionError):
+            if (answer := replica.call(method, path, body)).status != HTTPStatus.SERVICE_UNAVAILABLE:
+                expect(answer.status < HTTPStatus.MULTIPLE_CHOICES, f"{path}: {answer}")
+                return answer
+        time.sleep(RETRY_S)
+    raise TimeoutError(path)
 
 
 def publish(federation: Federation, snapshot: int) -> float:
-    """The seconds until every center has read the solution. A client tries again if it gets no connection."""
+    """The seconds until every center has read the solution."""
     files, measured_at, began_s = federation.snapshot_files(1), now(), time.perf_counter()
 
-    def has_read(replica: Replica) -> bool:
-        try:
-            outcome, _ = federation.submit_and_read(replica, snapshot, measured_at, files[replica.center])
-        except ConnectionError:
-            return False
+    def read(replica: Replica) -> None:
+        call(replica, "PUT", f"/v1/snapshots/{snapshot}?measured_at={measured_at}", files[replica.center])
+        outcome = call(replica, "GET", f"/v1/snapshots/{snapshot}?wait=60").json()
         expect(outcome["state"] == "published", f"snapshot {snapshot}: {outcome}")
-        return True
+        call(replica, "GET", f"/v1/solutions/{snapshot}")
 
-    at_once(federation.one_per_center(), lambda replica: wait_until(lambda: has_read(replica), "it has read"))
+    at_once(federation.one_per_center(), read)
     return time.perf_counter() - began_s
 
 
