@@ -1,0 +1,55 @@
+"""The central oracle faults no verdict where the areas are as large, and the ties as many, as in a real federation."""
+
+import re
+import subprocess
+from pathlib import Path
+
+import pytest
+from verdicts import PUBLIC_CASES
+
+KEPT = Path(__file__).with_name("cases")
+WORKING_PLANTS = ["--pad-mva", 0.1, "--pad-loaded", 101, "--pad-ties", 0]
+
+
+def audit(program, *options, least_solved):
+    command = [program.path.with_name("solve_study"), *map(str, options)]
+    result = subprocess.run(command, capture_output=True, text=True, check=False)
+    assert result.returncode == 0, result.stdout + result.stderr
+    assert int(re.search(r"solved by both (\d+)", result.stdout)[1]) >= least_solved
+
+
+@pytest.mark.parametrize("padding", [[], WORKING_PLANTS], ids=["idle", "working"])
+@pytest.mark.parametrize(
+    "networks",
+    [[100_000_000, 8], [1000, 12, "--narrow-ranges"], [1000, 6, "--feeders"]],
+    ids=["small", "narrow-ranges", "feeders"],
+)
+def test_padded_random_networks(program, networks, padding):
+    audit(program, "--random", *networks, "--padded", *padding, least_solved=40)
+
+
+def test_padded_named_models(program):
+    audit(program, "--random", 100_000_000, 4, "--named", "--outages", 10, "--padded", least_solved=30)
+
+
+@pytest.mark.parametrize(
+    ("case", "outages"),
+    [
+        ("curve-runs-away/174001494", "busbar-2"),
+        ("legal-state-behind-a-nose/5200753", "busbar-73"),
+        ("interior-moves-more-than-the-x-nodes/705692", "branch-13"),
+        ("limits-coupled-across-a-border/17561", "branch-21,branch-30,busbar-37"),
+        ("long-way-among-limits/35185", "busbar-55"),
+        ("only-the-lottery-finds-it/4116540", "generator-1"),
+        ("only-many-draws-find-it/12577899", "generator-9"),
+        ("shortfall-only-at-another-root/10809079", "generator-4"),
+        ("shortfall-with-no-curve/170034181", "branch-31"),
+    ],
+)
+def test_padded_outages_that_only_small_networks_used_to_get_right(program, case, outages):
+    audit(program, "--kept", KEPT / f"{case}.m", "--only", outages, "--padded", least_solved=1)
+
+
+@pytest.mark.parametrize("case", ["case1888rte", "case2383wp", "case3120sp"])
+def test_weak_feeders_on_a_public_case(program, case):
+    audit(program, PUBLIC_CASES / f"{case}.m", "--grafts", 0, 4, least_solved=40)
