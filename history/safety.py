@@ -119,6 +119,11 @@ def check_latest(record: Record) -> Iterator[Violation]:
                     break
 
 
+def _told_by(event: Call) -> object:
+    """A record may span an upgrade, and 0.8.0's events lack a field that is false in every event."""
+    return {"provisional": False} | event.answer | {"age_s": 0}
+
+
 def check_events(record: Record) -> Iterator[Violation]:
     """All streams tell one story, without a gap or a repeat, in which the published IDs rise."""
     events = list(record.answered("event"))
@@ -135,7 +140,7 @@ def check_events(record: Record) -> Iterator[Violation]:
     for call in events:
         if (call.sent["after"], _event_id(call)) not in ordered:
             yield Violation("events", call.end_s, f"{call} does not follow event {call.sent['after']}")
-        if call.answer | {"age_s": 0} != story[_event_id(call)].answer | {"age_s": 0}:
+        if _told_by(call) != _told_by(story[_event_id(call)]):
             yield Violation("events", call.end_s, f"{story[_event_id(call)]} and {call}")
     for calls in grouped(story.values(), lambda call: call.snapshot).values():
         if len(calls) > 1:

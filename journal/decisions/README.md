@@ -98,10 +98,11 @@
 ## Ledger
 
 - [Changing the members of a running federation](ledger/changing-the-members.md): How does a running federation admit, lose or grow a center?
+- [Handing over to the previous program](ledger/handing-over.md): How can each program speak one protocol version, while centers still upgrade one replica at a time?
 - [Ballots without a leader](ledger/ledger-ballots-without-a-leader.md): What keeps 42 proposers out of each other's way?
 - [No wait ends in a guess](ledger/no-wait-ends-in-a-guess.md): When may a start go on without a replica, and what did safety cost?
 - [Reads that never go backwards](ledger/reads-that-never-go-backwards.md): How does `latest` rise, whichever replica is asked?
-- [The version gate](ledger/the-version-gate.md): How does a protocol version take effect with nobody stopping, and what may a program do that lacks it?
+- [The version gate](ledger/the-version-gate.md): How does a protocol version take effect with nobody stopping, and what may a program do that lacks it? *Partly superseded.*
 - [Thinning the ledger's traffic](ledger/thinning-the-ledger.md): What went from all to all among 300 centers, and what does it cost to stop that?
 
 ## Network

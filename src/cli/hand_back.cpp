@@ -3,11 +3,14 @@
 #include <fmt/format.h>
 #include <spdlog/spdlog.h>
 #include <sys/mman.h>
+#include <sys/stat.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <array>
 #include <csignal>
+#include <ranges>
 #include <system_error>
 
 #include "cli/processes.hpp"
@@ -20,7 +23,7 @@ using namespace std::chrono_literals;
 
 constexpr const char* successor_variable = "TIELINE_SUCCESSOR";
 constexpr Duration watch_gap = 250ms;
-/// For what `stamps` does not show, such as keys and libraries.
+/// For what `stamps` does not show, such as libraries.
 constexpr Duration trial_gap = 60s;
 constexpr Duration longest_trial = 30s;
 constexpr Duration time_to_enrol = 3s;
@@ -61,10 +64,20 @@ bool HandBack::is_stranded() const {
 }
 
 HandBack::Stamps HandBack::stamps() const {
+  const node::NodeConfig& config = node_.config();
+  std::vector<std::filesystem::path> files{successor_, config.settings_file, config.federation_file};
+  std::ranges::copy(config.token_files | std::views::values, std::back_inserter(files));
+  std::error_code failed;
+  for (std::filesystem::directory_iterator each(config.keys_dir, failed), end; each != end; each.increment(failed)) {
+    if (each->path().extension() == ".key" || each->path().extension() == ".pem") {
+      files.push_back(each->path());
+    }
+  }
   Stamps found;
-  for (const auto& file : {successor_, node_.config().settings_file, node_.config().federation_file}) {
-    std::error_code absent;
-    found.push_back(last_write_time(file, absent));
+  for (const std::filesystem::path& file : files) {
+    if (struct stat status{}; stat(file.c_str(), &status) == 0) {
+      found[file] = {status.st_ctim.tv_sec, status.st_ctim.tv_nsec};
+    }
   }
   return found;
 }

@@ -5,9 +5,10 @@
 #include <sys/types.h>
 
 #include <filesystem>
+#include <map>
 #include <optional>
 #include <string>
-#include <vector>
+#include <utility>
 
 #include "node/node.hpp"
 
@@ -39,7 +40,8 @@ class HandBack {
   void abandon_trial();
 
  private:
-  using Stamps = std::vector<std::filesystem::file_time_type>;
+  /// When each file last changed, in its content or its mode.
+  using Stamps = std::map<std::filesystem::path, std::pair<time_t, long>>;
 
   /// A run of the successor that only reads the settings and keys.
   struct Trial {

@@ -10,6 +10,7 @@ from pathlib import Path
 import pytest
 from deployment import Deployment
 from namespaces import in_namespaces
+from open_bugs import within
 from test_console import see
 from upgrading import (
     await_program,
@@ -161,19 +162,28 @@ def test_every_view_says_who_holds_it_back(upgrade, federation):
         see(browser, "#upgrade", sentence)
 
 
-@pytest.mark.parametrize("slip", ["settings", "program"])
+@pytest.mark.parametrize("slip", ["settings", "key", "token", "program"])
 def test_a_new_program_that_cannot_start_holds_it_back_and_says_why(upgrade, federation, slip):
     install_everywhere(federation, upgrade.new)
     viewer, replica = federation.replicas[0], federation.replicas[-1]
-    file, cause = (replica.settings, "treads") if slip == "settings" else (upgrade.new.path, "No such file")
-    sound = file.rename(file.with_suffix(".sound"))
+    file, cause = {
+        "settings": (replica.settings, "treads"),
+        "key": (replica.folder / "keys/center.key", "center.key"),
+        "token": (replica.folder / "keys/read.token", "read.token"),
+        "program": (upgrade.new.path, "No such file"),
+    }[slip]
+    sound = shutil.copy2(file, file.with_suffix(".sound"))
     if slip == "settings":
-        file.write_text(f"treads = 2\n{sound.read_text()}")
+        file.write_text(f"treads = 2\n{file.read_text()}")
+    elif slip == "key":
+        file.chmod(0o644)
+    else:
+        file.unlink()
 
     def warnings():
         return [each for each in replica.get("/v1/status")["warnings"] if "holds the upgrade back" in each]
 
-    wait_until(lambda: any(cause in each for each in warnings()), "it says why")
+    assert within(30, lambda: any(cause in each for each in warnings())), "only the trial of each minute would find it"
     federation.must_publish(2)
     wait_until(lambda: name(replica) in protocol(viewer)["held_back_by"], "the others name it")
     assert protocol(viewer)["active"] == upgrade.protocol - 1

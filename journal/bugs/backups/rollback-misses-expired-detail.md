@@ -1,6 +1,6 @@
 # After a rollback, expired detail is missed
 
-`rollback-misses-expired-detail`. A model noted it while [erasing such detail](expired-detail-outlasts-every-limit.md). It is open.
+`rollback-misses-expired-detail`. A model noted it while [erasing such detail](expired-detail-outlasts-every-limit.md). It ended with protocol 8, in 0.9.0.
 
 **How it shows.** Detail expires in an archive, the replica goes back to 0.7.0, and the last copy is lost. That release
 answers 503 in place of 410, until the replica is upgraded again.

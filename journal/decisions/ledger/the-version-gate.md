@@ -2,6 +2,8 @@
 
 > How does a protocol version take effect with nobody stopping, and what may a program do that lacks it?
 
+**Partly superseded** by [handing over](handing-over.md): a program now speaks one version.
+
 **Problem.** Peers refused any protocol number but their own, so every release had all utilities stop at one moment.
 [docs/upgrades.md](../../../docs/upgrades.md) describes what replaced that. The options below were weighed on paper, unless a test is named.
 
