@@ -195,7 +195,7 @@ class Storm {
   }
 
   void install(ReplicaId id, Release release) {
-    if (std::exchange(cluster_.release(id), release) != release) {
+    if (std::exchange(cluster_.release(id), release) != release && !gone_.contains(id)) {
       restart(id);
     }
   }
@@ -365,8 +365,10 @@ class Storm {
       return;
     }
     const bool prompt = cluster_.settle(Cluster::grace / 2);
-    // One cold start may let an amendment through, which needs another.
-    for (std::size_t charters = 0; std::exchange(charters, cluster_.adopted().size()) != cluster_.adopted().size();) {
+    // One cold start may let an amendment through, or an activation that seats boots which have ended. That needs
+    // another.
+    const auto turns = [this] { return cluster_.adopted().size() + cluster_.protocol(); };
+    for (std::size_t seen = 0; std::exchange(seen, turns()) != turns();) {
       world_.run_for(Cluster::grace + 10s);
     }
     bool waiting = false;

@@ -69,3 +69,10 @@ cores from the hubs: 89 and 103 s, with 409 CPU-seconds in the first. They now w
 
 **Cost.** The patch of 0.8.0 has about 950 lines with its context, and a package grows by 18 MB. The tests' two builds of 0.8.0 share a folder, so
 the second compiles only the third of the files that the patch reaches.
+
+## What the tests got wrong
+
+- The storm with upgrades failed 2 of 6,000 runs, beyond its usual seeds. Its new step that upgrades all also restarted machines
+  that were gone for good, and it allowed a second cold start only after an amendment. One is needed too where a cold ballot
+  recovers an activation that seats boots which have ended.
+- The history checker called an event of 0.8.0 different from the same one of 0.9.0, for the new field `provisional`.
