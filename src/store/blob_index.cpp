@@ -125,6 +125,19 @@ bool BlobIndex::fails_despite_room() const {
   return !unwritable_.empty();
 }
 
+// No repair writes a blob that every replica has refused, so nothing else would show that the disk has been mended.
+void BlobIndex::try_refused_again(Task on_lack) {
+  if (unwritable_.empty()) {
+    last_refused_.reset();
+  } else if (last_refused_ && !storing_.contains(last_refused_->digest)) {
+    store(*last_refused_, [this, on_lack = std::move(on_lack)](bool synced) {
+      if (synced && !std::exchange(unwritable_, {}).empty()) {
+        on_lack();
+      }
+    });
+  }
+}
+
 void BlobIndex::spare_if_archived(std::vector<Digest> digests, const Task& done) {
   std::erase_if(digests, [this](const Digest& digest) { return !expired(digest); });
   disk_.find_archived(digests, [this, done](const std::vector<Digest>& found) {
@@ -252,6 +265,7 @@ void BlobIndex::stored(const Digest& digest, bool synced) {
   } else if (const auto blob = state(digest);
              blob.references() > 0 && !blob.held() && !disk_.seems_full(storing.mapped().blob.content->size())) {
     unwritable_.insert(digest);
+    last_refused_ = storing.mapped().blob;
   }
   for (const Disk::Synced& done : storing.mapped().waiting) {
     done(synced);

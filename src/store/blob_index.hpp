@@ -66,6 +66,8 @@ class BlobIndex {
   [[nodiscard]] bool hangs() const;
   /// It still lacks a blob that the disk refused, though that was not full.
   [[nodiscard]] bool fails_despite_room() const;
+  /// Writes the last of those again. If the disk takes it and others are still lacking, `on_lack` is called.
+  void try_refused_again(Task on_lack);
   [[nodiscard]] std::uint64_t outside_changes() const { return disk_.outside_changes(); }
   [[nodiscard]] std::uint64_t archives_given_up() const { return disk_.archives_given_up(); }
   [[nodiscard]] bool has_archive() const { return disk_.has_archive(); }
@@ -109,6 +111,7 @@ class BlobIndex {
   Events events_;
   std::map<Digest, Storing> storing_;
   std::set<Digest> unwritable_;
+  std::optional<Blob> last_refused_;
 };
 
 }  // namespace tieline::store

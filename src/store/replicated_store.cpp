@@ -438,6 +438,10 @@ class StoreOfThree final : public ReplicatedStore {
   void keep_house() {
     expiry_.step();
     blob_index_.empty_trash();
+    blob_index_.try_refused_again([this] {
+      note_loss();
+      repair_.wake();
+    });
     context_.runtime.after(housekeeping_interval, [this] { keep_house(); });
   }
 

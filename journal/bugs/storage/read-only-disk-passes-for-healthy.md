@@ -15,4 +15,10 @@ succeeds. For a file it ends when that file is held or no longer needed, so one 
 **A wrong guess.** `has_room` seemed to tell the two apart already. But a failed commit gives up the reserve, and a read-only
 disk cannot take it back, so it too has no room by that test.
 
+**It then never ended,** as a model tester found. If every replica has refused a submission, no repair has a copy to write, and
+the file stays needed. Health was still 503 at all three replicas 40 to 80 s after their disks were mended. A lone replica
+needed only one failed write for that. A replica now keeps the last refused file in memory, and tries it each second. Once
+that is saved, it is unhealthy only until a pass of the repair has copied what its siblings have. Keeping every refused file
+would need memory without bound, and waiting for the next write would leave a replica that gets no calls unhealthy.
+
 **Tests.** `tests/store/failing_disk_test.cpp` and `tests/store/test_failing_disks.py`.
