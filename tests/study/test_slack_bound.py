@@ -36,6 +36,10 @@ def end_of(federation, **order):
     keys = {outage["contingency"] for outage in area["no_solution"] if outage["reason"] == "undetermined"}
     assert len(keys) == state["outages_beyond_bound"]
     assert not [each for each in area["violations"] + area["losses"] if each["contingency"] in keys]
+    rows = [row for row in asker.get(f"{path}/contingencies")["contingencies"] if row["key"] in keys]
+    assert [(row["reason"], row["margin"], row["overloaded_ties"]) for row in rows] == [
+        ("undetermined", None, [])
+    ] * len(keys)
     for key in keys:
         for query in ("", "&last_state=true"):
             assert asker.call("GET", f"{path}/area?contingency={key}{query}").status == 409
