@@ -48,6 +48,7 @@
 - [Drafts in single precision](fast-path/drafts-in-single-precision.md): How near are the lanes to their roofline, and why did cheaper evaluations gain only a tenth? *Superseded.*
 - [Estimates in single precision](fast-path/estimates-in-single-precision.md): What does the fast path spend where ties are many, and how much of that needs double precision?
 - [Fewer sweeps for each outage](fast-path/fewer-exchanges-per-outage.md): What spares the other areas their sweeps?
+- [The fast path's guards at any size](fast-path/guards-at-any-size.md): How can a large area have the guards of a small one, without handing on a thousand outages?
 - [Impedance by bus](fast-path/impedance-by-bus.md): Why did one weak feeder slow its whole area?
 - [Later questions from an anchor](fast-path/later-questions-from-an-anchor.md): How does an area answer nearly the same question again, without a sweep?
 - [The lanes as long loops](fast-path/long-loops-for-the-lanes.md): Why did a schedule of long loops then beat that walk?

@@ -108,6 +108,12 @@ TEST(AmongManyTies, OpposedPlantsHaveTheirLimitStatesSearched) {
                 peer::REASON_NONE);
 }
 
+// The owner's own blends take the start for a lower root.
+TEST(AmongManyTies, OnlyTheWholeTestTurnsARootDown) {
+  expect_reason(outcome_of(kept("nose-of-failed-equivalents/582945", "branch-12"), {.ties = many_ties}),
+                peer::REASON_NONE);
+}
+
 TEST(AmongManyLoads, OpposedPlantsHaveTheirLimitStatesSearched) {
   for (const auto& [name, outage] : {std::pair("limits-coupled-across-a-border/17561", "branch-21"),
                                      {"nose-that-limits-explain/1314295", "branch-9"},
@@ -149,6 +155,12 @@ TEST(AmongManyPlants, TheCurveIsFollowedRoundAllTheirTurns) {
 TEST(AmongManyPlants, AFlatTurnWithNoVoltageHeldIsNoCollapse) {
   const Padding padding{.plants = 33, .plant_mva = 0.1};
   EXPECT_THAT(outcome_of(only("generator-3", narrow_range_study(1125)), padding).faults, IsEmpty());
+}
+
+TEST(AmongManyPlants, TheFastPathPassesNoSuchNose) {
+  RandomStudy study = among_many_plants(only("tower-2", feeder_study(861000529)));
+  study.conditions.lanes = true;
+  expect_reason(outcome_of(study), peer::REASON_NONE);
 }
 
 }  // namespace

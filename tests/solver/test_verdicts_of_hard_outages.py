@@ -427,8 +427,10 @@ def test_the_state_at_the_end_of_an_unbroken_curve_is_connected(program, seed):
     audit(program, seed)
 
 
-@open_bug("unbroken-curve-is-not-connected")
-@pytest.mark.parametrize(("seed", "options"), [(916009216, []), (926002389, ["--narrow-ranges"])])
+@pytest.mark.parametrize(
+    ("seed", "options"),
+    [pytest.param(916009216, [], marks=open_bug("unbroken-curve-is-not-connected")), (926002389, ["--narrow-ranges"])],
+)
 def test_two_plants_that_switch_within_the_band_of_the_limit_rules_feign_no_turn(program, seed, options):
     audit(program, seed, *options)
 
@@ -456,10 +458,17 @@ def test_either_reason_is_right_if_the_headroom_ends_beside_the_turn(program):
     audit(program, 917006112, "--only", "branch-19")
 
 
-@open_bug("connected-state-is-not-the-curves-end")
-@pytest.mark.parametrize("options", ["917015891 --only busbar-19", "171461 --feeders --only tower-1"])
-def test_a_connected_state_lies_at_the_end_of_a_curve_with_no_turn(program, options):
-    audit(program, *options.split())
+@pytest.mark.parametrize("padding", ["", "--padded"])
+@pytest.mark.parametrize(
+    "options",
+    [
+        pytest.param("917015891 --only busbar-19", id="a turn where the slack passes to other units"),
+        pytest.param("171461 --feeders --only tower-1", id="feeders that the outage leaves weak"),
+        pytest.param("924001496 --narrow-ranges --only generator-3", id="another curve close to the base case"),
+    ],
+)
+def test_a_connected_state_lies_at_the_end_of_a_curve_with_no_turn(program, options, padding):
+    audit(program, *options.split(), *padding.split())
 
 
 def test_short_links_do_not_creep_past_a_turn(program):

@@ -10,5 +10,6 @@ The general path is right, so the fast path's test of the limits should have han
 **Fix.** An area with few plants hands on an outage that switches a plant near both a series capacitor and a tie.
 
 **Limits.** Areas of over 32 plants, and a capacitor in the area that proves its response, are not covered. No network has shown either. Narrowing the linear bound would cover them, and cost most small members their proofs.
+Both were [covered later](../../decisions/fast-path/guards-at-any-size.md).
 
 **Test.** `test_the_fast_path_ends_with_the_plants_at_the_limits_of_the_curve`.

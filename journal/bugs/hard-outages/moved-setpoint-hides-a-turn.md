@@ -12,6 +12,6 @@ The neighbour's plant holds its voltage at both ends, so the test of the limits 
 **Fix.** An area with few plants hands on an outage that both moves a plant's setpoint and changes the limit state of one of its plants.
 At first that had to be the same plant. Then 918001456, `generator-9`, from 1,500 new networks, showed one that holds its voltage at both ends, and is at QMAX in between.
 
-**Limits.** Areas of over 32 plants are not covered, nor outages in which only another area's plants end in other limit states. No network has shown either.
+**Limits.** Outages in which only another area's plants end in other limit states are not covered. No network has shown one. Areas of over 32 plants were [covered later](../../decisions/fast-path/guards-at-any-size.md).
 
 **Tests.** `test_a_plant_that_reaches_its_limit_on_the_way_to_a_new_setpoint_hides_no_turn` and `test_a_plant_that_leaves_its_moving_setpoint_and_comes_back_hides_no_turn`.

@@ -38,3 +38,5 @@ ended at a rough state with the wrong limits, from which no link led on. Linking
 **Still open,** from run 6: 916009216, `branch-19`, and 926002389 with narrow ranges, `branch-20`. Both have the right state. Two plants switch within 0.0002 of the outage, and lockstep takes them in the wrong order, which feigns a turn.
 In the second the voltages move by 0.002 pu per outage, so the band of the limit rules alone delays a switch by 0.0005. Linking by halving across such a turn was tried, and cured neither: in the second, the links just after the two switches
 fail the test of the limits however short they are, and in the first no state halfway is found. A cure would have to order the switches with no band, which areas cannot tell each other today.
+
+**Since.** 926002389 is connected, after [changes to the links and to linking by halving](connected-state-is-not-the-curves-end.md). Which of them did it was not traced, and 916009216 stays open.

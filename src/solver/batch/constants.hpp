@@ -81,8 +81,10 @@ inline constexpr double resistive_doubt = 10;
 /// seldom does. The second is added for each pu by which a plant's voltage has moved.
 inline constexpr double least_capacitor_doubt = 1.0 / 3;
 inline constexpr double capacitor_doubt_by_move = 20;
-/// An anchor needs the base modes' gains to hold with its plants switched, and so a much smaller part of capacitors.
-inline constexpr double anchors_capacitor_doubt = 10;
+/// Plants that fail with this doubt may take their area toward a resonance as they switch. So may lost lines, if
+/// capacitors make up the second share of the way round them.
+inline constexpr double resonance_doubt = 10;
+inline constexpr double least_resonant_share = 0.2;
 /// A dark island drifts with the steps. Its lost line's current is added to the live end's and taken out again, which
 /// would round that bus's residual away if the drift had no bound.
 inline constexpr double wildest_dark_vm_pu = 10;
@@ -109,6 +111,10 @@ inline constexpr double weak_aim_pu = interior_tolerance_pu / 100;
 inline constexpr int most_passes = 5;
 /// In an area with a high impedance, a case goes on until its step is this short.
 inline constexpr float last_step_pu = 1e-5F;
+/// In any other, so does a case that takes many iterations. What is left is seldom as long as the last step.
+inline constexpr float last_bent_step_pu = 5e-5F;
+/// One step seldom takes a larger residual within the tolerance.
+inline constexpr double nearly_solved_pu = 10 * interior_tolerance_pu;
 
 // The exchanges.
 

@@ -3,6 +3,7 @@
 #include <Eigen/LU>
 #include <algorithm>
 #include <cmath>
+#include <numeric>
 
 #include "solver/algebra/reversed_modes.hpp"
 #include "solver/controls/reactive_limits.hpp"
@@ -428,6 +429,27 @@ double Correction::voltage_stiffness_kept() const {
     }
   }
   return active.empty() ? 1 : kept.determinant() / std::pow(kept(active, active).determinant(), 2);
+}
+
+double Correction::capacitor_share() {
+  std::vector<double> across(tables_.contrary_lines.capacitor_rows());
+  if (cuts_.empty() || across.empty()) {
+    return 0;
+  }
+  factor_if_due();
+  Matrix weights(static_cast<int>(responses_.size()), 1);
+  std::ranges::transform(cuts_, weights[0], &Cut::base_flow);
+  factors_.value().solve(weights.view());
+  double product = 0;
+  for (int column = 0; column < weights.rows(); ++column) {
+    const double weight = weights[column][0];
+    std::transform(across.begin(), across.end(), model_.across_contrary_lines(responses_[column]), across.begin(),
+                   [weight](double sum, float step) { return sum + weight * step; });
+    for (const Cut& cut : cuts_) {
+      product += weight * cut.base_flow * responses_[column][cut.near_place + raw(cut.row) % 2];
+    }
+  }
+  return std::transform_reduce(across.begin(), across.end(), across.begin(), 0.0) / std::abs(product);
 }
 
 bool Correction::reverses_a_mode() const {

@@ -115,6 +115,9 @@ class Correction {
   /// The part of their stiffness that the lost lines leave the magnitudes, over the part that they leave the angles. In
   /// a passive network that is 1, and plants raise it. The case has been solved, and has no dark bus.
   [[nodiscard]] double voltage_stiffness_kept() const;
+  /// After a solve: the capacitors' E of contrary_lines.hpp for the step that the lost lines alone cause, over the
+  /// product of their powers with that step. It is the part of the way round them that capacitors make up.
+  [[nodiscard]] double capacitor_share();
   /// Several lost lines have turned some mode round. Two such modes leave every determinant its sign.
   [[nodiscard]] bool reverses_a_mode() const;
 

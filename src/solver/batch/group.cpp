@@ -127,11 +127,17 @@ class Group {
     return most;
   }
 
+  /// An outage that bends so far may have left a bus behind a high impedance, or near its nose.
+  [[nodiscard]] bool is_bent() const { return iteration_ >= straight_iterations; }
+
   /// Behind a high impedance, a residual within the tolerance can stand for a large error, which the steps show. In an
   /// area with no tie it can also be a lack of power, which no step need show.
   [[nodiscard]] bool may_be_far_out(int lane, double residual) const {
-    if (!tables_.impedance.is_high() || residual < tables_.impedance.narrowed(interior_tolerance_pu) / 5) {
+    if (residual < tables_.impedance.narrowed(interior_tolerance_pu) / 5) {
       return false;
+    }
+    if (!tables_.impedance.is_high()) {
+      return is_bent() && !(step_lengths_[lane] < batch::last_bent_step_pu);
     }
     const bool is_as_in_base = cases_[lane]->cut_lines.empty() && !area_.weak_lines.lead_to_plant();
     const bool is_calm =
@@ -144,8 +150,10 @@ class Group {
     weak_steps_ = area_.weak_lines.steps(linear_);
     step_lengths_ = kernels_.largest_steps(tables_, linear_);
     for (int lane = 0; lane < count(); ++lane) {
-      // A dark bus drifts.
-      if (!cases_[lane]->dark.empty() && step_lengths_[lane] >= batch::last_step_pu && !moves_live_bus(lane)) {
+      // A dark bus drifts. That matters only to a case that may end with this step.
+      const bool may_end = moving_[lane] != 0 && (tables_.impedance.is_high() || best_[lane] < batch::nearly_solved_pu);
+      if (may_end && !cases_[lane]->dark.empty() && step_lengths_[lane] >= batch::last_step_pu &&
+          !moves_live_bus(lane)) {
         step_lengths_[lane] = 0;
       }
     }
@@ -180,7 +188,7 @@ class Group {
     return !switches.empty() && tables_.contrary_lines.rows() > 0 && switches_near_contrary_lines(lane);
   }
 
-  /// In a held area it also notes the lesser doubt that rules out an anchor.
+  /// A held area first tries the larger doubt that rules out an anchor, which most pass.
   [[nodiscard]] bool switches_near_contrary_lines(int lane) const {
     LaneCase& each = *cases_[lane];
     std::vector<int> plants;
@@ -198,7 +206,7 @@ class Group {
       return lean_on_contrary_lines(model_, each.correction.cuts(), plants, doubts_of_plants);
     };
     if (!is_owner()) {
-      each.switches_near_capacitor = lean(std::vector(plants.size(), batch::anchors_capacitor_doubt));
+      each.switches_near_capacitor = lean(std::vector(plants.size(), batch::resonance_doubt));
       return each.switches_near_capacitor && lean(doubts);
     }
     // A neighbour's plant may work against one at the border, and the neighbour cannot know that it should tell of it.
@@ -339,7 +347,7 @@ class Group {
     if (iteration_ >= first_mixed - 1) {
       accelerate();
     }
-    if (tables_.impedance.is_high()) {
+    if (tables_.impedance.is_high() || is_bent()) {
       measure_steps();
     }
     if (is_owner()) {
@@ -371,7 +379,12 @@ class Group {
            (is_owner() && each.correction.reverses_a_mode());
   }
 
-  [[nodiscard]] bool needs_trial_read(const LaneCase& each) const {
+  /// Of the area when it is held at its X-nodes, which an owner's solve does not show.
+  [[nodiscard]] static bool may_have_made_resonance(LaneCase& each) {
+    return each.residual_pu && each.correction.capacitor_share() > batch::least_resonant_share;
+  }
+
+  [[nodiscard]] bool needs_trial_read(LaneCase& each) const {
     const Network& network = area_.base->network;
     // Within the lanes' reach, a group's level is in doubt only where a stiff link pins the voltage of its bus.
     constexpr double pinned_pu = 5e3;
@@ -382,7 +395,7 @@ class Group {
     };
     return each.keeps_voltages || each.weakness.of_steps() > batch::weak_steps ||
            (area_.base->resonates && (is_owner() || each.iterations > reading::few_iterations)) ||
-           (is_owner() && is_small(network)) || (area_.live_ties.empty() && is_modest(network)) ||
+           (area_.live_ties.empty() ? each.weakness.is_notable() : is_owner() && may_have_made_resonance(each)) ||
            changes_controls(network, each.change, has_switched);
   }
 
@@ -455,8 +468,8 @@ class Group {
   Border border_;
   std::optional<History> history_;
   PerLane<float> moving_{};        ///< 1 or 0.
-  PerLane<float> step_lengths_{};  ///< Measured only in an area with a high impedance, as are the next two.
-  PerLane<float> weak_steps_{};
+  PerLane<float> step_lengths_{};  ///< Measured only once it is bent, or in an area with a high impedance.
+  PerLane<float> weak_steps_{};    ///< Measured only in such an area, as is the next.
   PerLane<float> weak_residuals_{};
   PerLane<double> best_{};
   PerLane<int> best_at_{};

@@ -32,7 +32,7 @@ bool has_come_back(const LaneArea& area, const LaneCase& solved, const LaneCase&
 }  // namespace
 
 void spare_trial_reads(const LaneArea& area, const BoundaryGrid& grid, std::span<LaneCase* const> solved) {
-  if (area.live_ties.empty() || is_small(area.base->network)) {
+  if (area.live_ties.empty()) {
     return;
   }
   std::vector<LaneCase*> tried;

@@ -152,7 +152,15 @@ Task<bool> ClosingCheck::link_to(Coordinator& coordinator, Candidate root) {
     chain.cut_at(std::nextafter(chain.share(), 0.0));
   }
   Coordinator apart = coordinator.for_an_extra(continuation::curve_exchanges / 2);
-  const bool is_linked = co_await chain.extend(apart, std::vector(1, root.point), find, most_halvings);
+  std::vector<CheckedPoint> states{root.point};
+  // They still show where the curve runs. Halving alone could leave it for another that passes close by.
+  if (chain_.share() > chain.share() + continuation::margin_accuracy) {
+    const double share = chain_.share() - continuation::last_state_clearance;
+    if (const Candidate found = co_await solve_briefly(apart, chain_.end(), share, outage_tolerance); found.point) {
+      states.insert(states.begin(), found.point);
+    }
+  }
+  const bool is_linked = co_await chain.extend(apart, std::move(states), find, most_halvings);
   if (is_linked) {
     chain_ = std::move(chain);
     root_ = std::move(root);

@@ -68,6 +68,20 @@ double length_of(const Interior& area, std::span<const Pair> step) {
   return longest;
 }
 
+/// How far the voltages and the slack go between the ends of a link, or along a tangent.
+struct Extents {
+  double voltages_pu = 0;
+  double slack = 0;
+};
+
+/// A curve also turns where the slack passes to units that lose more on the way than they add, and turns again where it
+/// passes on. Neither end shows that, nor does r. But the slack and the voltages then go further than a tangent leads.
+bool has_room_for_turn(Extents whole, std::array<Extents, 2> tangents) {
+  constexpr double slack_rounding = 1e-6;
+  return whole.voltages_pu > std::min(tangents[0].voltages_pu, tangents[1].voltages_pu) + largest_miss_pu &&
+         std::abs(whole.slack) > std::min(std::abs(tangents[0].slack), std::abs(tangents[1].slack)) + slack_rounding;
+}
+
 /// The way between two states of one area.
 class Way {
  public:
@@ -94,6 +108,8 @@ class Way {
       remainder_[node] = from.network().energised[node] != 0 ? Pair{remainder.real(), remainder.imag()} : Pair{};
     }
   }
+
+  [[nodiscard]] double distance() const { return distance_; }
 
   /// `elsewhere` is a distance that some other part of the island moves.
   [[nodiscard]] double allowed_miss(double elsewhere) const {
@@ -292,12 +308,19 @@ class Link {
   std::array<End, 2> ends_;
 };
 
-/// Ends that lie much further apart have an all but vertical stretch between them, where plants hand over. The limits'
-/// test is to first order, and cannot tell whether that leans forward or back.
 bool tangents_explain_distance(const Linearisation& from, const Linearisation& to) {
   constexpr double most_steepening = 4;
-  const double along_pu = std::max(from.top_speed(), to.top_speed()) * (to.at.parameter - from.at.parameter);
-  return distance_between(from.at, to.at) <= std::max(largest_miss_pu, most_steepening * along_pu);
+  const double share = to.at.parameter - from.at.parameter;
+  const double distance_pu = distance_between(from.at, to.at);
+  const auto along = [share](const Linearisation& end) {
+    return Extents{share * end.top_speed(), end.boundary_step(share).rbegin()[1]};
+  };
+  const Extents whole{distance_pu, to.at.boundary.rbegin()[1] - from.at.boundary.rbegin()[1]};
+  // Where plants hand over, the curve is all but vertical. The limits' test is to first order, and cannot tell whether
+  // that leans forward or back.
+  return distance_pu <=
+             std::max(largest_miss_pu, most_steepening * share * std::max(from.top_speed(), to.top_speed())) &&
+         !has_room_for_turn(whole, {along(from), along(to)});
 }
 
 bool is_straight(std::span<const peer::LinkAnswer> answers) {
@@ -465,6 +488,7 @@ peer::LinkAnswer answer_link(const Interior& from, const Interior& to, const pee
   const Way way(from, to);
   std::array<std::vector<Pair>, 2> steps;
   std::array<double, 2> shares{};
+  std::array<Extents, 2> tangents;
   for (const int end : {0, 1}) {
     const Interior& area = end == 0 ? from : to;
     const ReducedArea bent = way.bent_at(area);
@@ -475,14 +499,20 @@ peer::LinkAnswer answer_link(const Interior& from, const Interior& to, const pee
       *told.mutable_remainder() = round_to(remainder_exponent, bent.flows(ReducedArea::by_share));
       std::vector<double> step = restore(question.ends(end).step(), rows);
       shares[end] = std::abs(step.back());
+      tangents[end].slack = step.rbegin()[1];
       std::tie(steps[end], miss) = step_and_miss(bent, std::move(step), boundary_miss);
+      tangents[end].voltages_pu = length_of(area, steps[end]);
     } else {
       miss = bent.expand(boundary_miss, false);
     }
     answer.set_bends(answer.bends() || !(length_of(area, miss) <= way.allowed_miss(question.distance())));
   }
   if (is_first) {
-    auto responses = responses_of(from, to, steps[0], steps[1], shares[1] < shares[0] - same_state);
+    const bool stops_short = shares[1] < shares[0] - same_state;
+    const Extents whole{way.distance(), to.state().slack - from.state().slack};
+    auto responses = has_room_for_turn(whole, {tangents[0], tangents[stops_short ? 0 : 1]})
+                         ? std::nullopt
+                         : responses_of(from, to, steps[0], steps[1], stops_short);
     for (int end = 0; end < 2; ++end) {
       peer::PlantResponse& told = *answer.mutable_ends(end)->mutable_plants();
       // A bend is judged again without the steps, so it cannot stand for a detour.

@@ -98,10 +98,10 @@ bool is_hardly_felt(const BoundaryPart& before, const BoundaryPart& after) {
 }
 
 /// If the other areas hardly feel the outage, only the owner's buses can have changed their branch, and the others'
-/// equivalents serve at every weight. Nothing if they feel it.
-std::optional<bool> is_upper_for_owner(const Parties& parties, const CheckedPoint& point) {
+/// equivalents serve at every weight. False proves nothing: their own blends may explain what the owner sees.
+bool is_upper_for_owner(const Parties& parties, const CheckedPoint& point) {
   if (!parties.own_base_part || parties.own_x_nodes.empty() || parties.own_base_part->x_nodes != parties.own_x_nodes) {
-    return std::nullopt;
+    return false;
   }
   const Interior& own = point->at.area.value();
   Matrix outside = equivalents_at(point->at).surroundings().jacobian;
@@ -117,14 +117,13 @@ std::optional<bool> is_upper_for_owner(const Parties& parties, const CheckedPoin
   std::vector<Blend> blends = blends_of(own);
   const BoundaryPart after = closed(blends.back().jacobian, outside);
   if (!is_hardly_felt({after.x_nodes, std::move(before)}, after)) {
-    return std::nullopt;
+    return false;
   }
   for (Blend& blend : blends) {
     blend.jacobian = closed(std::move(blend.jacobian), outside).jacobian;
   }
   const AreaBlends whole{after.x_nodes, blends, hides_two_noses(own, blends)};
-  const Noses noses = noses_of({&whole, 1}, static_cast<int>(whole.x_nodes.size()));
-  return noses == Noses::uncounted ? std::nullopt : std::optional(noses == Noses::none);
+  return noses_of({&whole, 1}, static_cast<int>(whole.x_nodes.size())) == Noses::none;
 }
 
 std::vector<double> place_of(const Position& root) {
@@ -172,11 +171,9 @@ void test_branch(const Interior& area, bool is_base_case, Answer& answer) {
 Task<bool> is_upper(Coordinator& coordinator, CheckedPoint point) {
   // Before any other area has been asked, they stand at the base solution, which has passed.
   const auto is_asked = [](const auto& area) { return area->path != nullptr; };
-  if (point->at.parameter == 0 && std::ranges::none_of(point.others(), is_asked)) {
-    const std::optional<bool> is_upper = is_upper_for_owner(*coordinator.parties(), point);
-    if (is_upper == true || (is_upper == false && coordinator.parties()->send_updates)) {
-      co_return *is_upper;
-    }
+  if (point->at.parameter == 0 && std::ranges::none_of(point.others(), is_asked) &&
+      is_upper_for_owner(*coordinator.parties(), point)) {
+    co_return true;
   }
   const CheckedPoint tested = co_await coordinator.test_branch(point);
   co_return co_await passes_test(coordinator, tested);
@@ -191,8 +188,7 @@ Task<Candidate> with_standing(Coordinator& coordinator, Candidate candidate, boo
   if (!is_known_upper) {
     const Parties& parties = *coordinator.parties();
     candidate.standing = Standing::lower_branch;
-    // With many ties the whole test is dear, so the owner's word is enough to turn a root down.
-    if (has_failed_before(parties, root->at) || (parties.send_updates && is_upper_for_owner(parties, root) == false)) {
+    if (has_failed_before(parties, root->at)) {
       co_return candidate;
     }
     if (equivalents_at(root->at).is_assumed()) {
