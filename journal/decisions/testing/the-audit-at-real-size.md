@@ -44,3 +44,38 @@ Each row was committed before its run began. After a cure, the next run of that 
 | 3 | 983,000,000 | 993,000,000 | 430,000 | 530,000 |
 
 The five are `case1888rte`, `case_ACTIVSg2000`, `case2383wp`, `case2869pegase` and `case3120sp`.
+
+## Run 1
+
+It was of `ffbe780e`, on a crowded machine, and **was not finished**. Each range was taken from its start, in pieces.
+
+| Range | Run of it | Cases | Faults | `undetermined` | 0.8.0, same seeds, unpadded | CPU s |
+|---|--:|--:|--:|--:|--:|--:|
+| Small | 4,000 of 10,000 | 278,019 | 1 | 1.26% | 1.25% | 832 |
+| Narrow ranges | 1,000 | 8,394 | 0 | 0.32% | 0.30% | 141 |
+| Feeders | 1,000 | 20,699 | 0 | 0.56% | 0.56% | 115 |
+| Named | 425 of 1,000 | 74,104 | 0 | 2.9% | Not compared | 421 |
+| Small, padded | 200 of 500 | 13,793 | 0 | 1.60% | 1.60% | 473 |
+| Narrow, padded | 100 of 250 | 863 | 0 | **0.81%** | 0.23% | 417 |
+| Feeders, padded | 110 of 250 | 2,118 | 0 | **2.74%** | 1.04% | 792 |
+| Kept, padded | 22 of 268 | 902 | 0 | 4 cases | | 693 |
+| Grafts | 96 of 200 | 2,304 | 0 | 0 | | 431 |
+
+The shares are of the lines of `--verdicts`, which count the outages of unsolved islands too.
+
+- The fault is 951001289, `branch-11`: the right state, but not marked `connected`. Version 0.8.0 has it too.
+- Two padded ranges miss the aim of at most 0.2 points more `undetermined`. Of the feeders' 36, 33 lose their only real unit. Unpadded that is a `shortfall` with no solve, but padded plants keep the island running with no voltage held.
+  The other 3, and the narrow ranges' 5, were collapses. Three that were looked at take about 100 exchanges without the ties, and are given up after 430 with them.
+- Among the small networks, 81 shortfalls became collapses, since [a turn now outranks a root beyond it](../../bugs/hard-outages/named-model-differs-from-the-audit.md). The oracle passes them all.
+  Ten collapses and five shortfalls became `undetermined`. Two of four that were looked at come from the rule for vertical curves.
+
+Before that run, on other seeds:
+
+| What | Found |
+|---|---|
+| 1,200 small networks from 949,000,000, and 1,200 named models from 948,000,000 | Nothing |
+| 150 grafts | Nothing |
+| `--pad-mva`, whose plants regulate: 1,300 narrow ranges, 1,400 feeders and 200 small networks | All among the narrow ranges: five false collapses (1026, 1125, 1179, 2227, 100000025), and one state `connected` past a turn (1242) |
+
+So plants that work find more than idle ones, at a seventh of the cost, since they need neither the ties nor the 1,501 loads.
+`tests/solver/test_audits_at_real_size.py` runs a part of each kind, in 5 CPU-minutes.
