@@ -497,6 +497,7 @@
 - [Rounded voltages decided the flow over a border breaker](files/rounded-voltages-decide-a-border-breakers-flow.md)
 - [Rows above the header were dropped](files/rows-above-the-header-dropped.md)
 - [Short rows of a model take gigabytes](files/short-rows-of-a-model-take-gigabytes.md)
+- [A solar plant makes a cut-off feeder the main part](files/solar-plant-makes-a-cut-off-feeder-the-main-part.md)
 - [A center with a second line to one boundary point cannot import its file](files/spare-line-at-a-boundary-point-refuses-the-center.md)
 - [A study closes a line to an outsider in vain](files/study-closes-an-outer-line-in-vain.md)
 - [A .sub file for transfer studies was refused](files/sub-file-with-participation-is-refused.md)

@@ -108,7 +108,8 @@ class AreaWriter {
       names_.write_node(node);
       json_.field("vm_pu", if_energised(bus.vm_pu)).field("va_deg", if_energised(bus.va_deg));
     });
-    list("generators", report_.generators, [&](const solver::GeneratorReport& generator) {
+    const auto of_model = std::span(report_.generators).first(model.generators.size());
+    list("generators", of_model, [&](const solver::GeneratorReport& generator) {
       json_.field("element", generator.element);
       names_.write_name(Table::gen, &generator - report_.generators.data());
       power("p_mw", "q_mvar", generator.power_mva, generator.unsolved);

@@ -66,5 +66,9 @@ inline constexpr Since pools_unlimited_pieces{Rules::of_0_9};
 inline constexpr Since shorts_rated_switches{Rules::of_0_9};
 /// A load or a unit that is cut off bears no part of what a scheme shares out.
 inline constexpr Since shares_past_what_is_cut_off{Rules::of_0_9};
+/// In a named model, a unit that holds no voltage and shares no slack keeps no island alive.
+inline constexpr Since fixed_plants_carry_no_island{Rules::of_0_9};
+/// A part that only non-members can feed is live.
+inline constexpr Since outsiders_feed_pockets{Rules::of_0_9};
 
 }  // namespace tieline::rule

@@ -49,7 +49,7 @@ void describe(const fs::path& file, const grid::Grid& model) {
     ties_by_peer[tie.peer].push_back(raw(tie.id));
   }
   fmt::print("{}: {} buses, {} generators, {} branches, {} ties; {:.1f} MW of load, {:.1f} MW of generation\n",
-             file.string(), grid.buses.size(), grid.generators.size(), grid.branches.size(), grid.ties.size(), load_mw,
+             file.string(), grid.buses.size(), model.generators.size(), grid.branches.size(), grid.ties.size(), load_mw,
              generation_mw);
   if (model.equipment) {
     const grid::Equipment& equipment = *model.equipment;

@@ -9,6 +9,7 @@
 
 #include "grid/formats/named_text.hpp"
 #include "grid/model/schema.hpp"
+#include "grid/model/topology.hpp"
 #include "solver_support/federation.hpp"
 #include "solver_support/random_controls.hpp"
 #include "synth/synth.hpp"
@@ -102,6 +103,57 @@ grid::Grid feeders_through(int switches, double load_mw) {
                   "[gen]\nbus,pg_mw,pmax_mw\nHill,{2},9000\n[load]\nbus,p_mw,q_mvar\nTown,{2},400\n[end]\n",
                   buses, links, load_mw),
       "case.csv", {});
+}
+
+/// The greater load is at the end of a feeder, beside a plant with those columns.
+grid::Grid feeder_with(std::string_view plant) {
+  return grid::read_named_text(
+      fmt::format(
+          "tieline model,1\nbase_mva,100\n[bus]\nname,base_kv,reference\nHill,110,1\nFarm,110,\n"
+          "[branch]\nfrom_bus,to_bus,x_pu\nHill,Farm,0.05\n[load]\nbus,p_mw\nHill,20\nFarm,60\n"
+          "[gen]\nbus,pg_mw,pmin_mw,pmax_mw,regulates,qmin_mvar,qmax_mvar\nHill,75,0,200,1,-99,99\nFarm,{}\n[end]\n",
+          plant),
+      "case.csv", {});
+}
+
+TEST(Plants, OneThatHoldsNoVoltageAndSharesNoSlackCarriesNoIsland) {
+  const std::vector<grid::Outage> feeder{{.id = "feeder", .branches = {0}}};
+  for (const auto& [plant, load_mw, generation_mw] : {std::tuple("5,0,0,0,-9,9", 60, 5),
+                                                      {"5,5,5,1,0,0", 60, 5},
+                                                      {"0,0,8,0,-9,9", 60, 0},
+                                                      {"-5,-8,8,0,-9,9", 65, 0}}) {
+    SCOPED_TRACE(plant);
+    const auto run = Federation(feeder_with(plant), feeder).solve();
+    ASSERT_EQ(run->outage("feeder").no_solution(), peer::REASON_NONE);
+    const AreaReport report = run->report("feeder");
+    EXPECT_TRUE(report.buses[0].energised);
+    EXPECT_NEAR(report.lost_load_mw, load_mw, 1e-9);
+    EXPECT_NEAR(report.lost_generation_mw, generation_mw, 1e-9);
+  }
+  EXPECT_FALSE(Federation(feeder_with("5,0,90,1,-50,50"), feeder).solve()->report("feeder").buses[0].energised);
+}
+
+TEST(Plants, AnOldSolutionKeepsTheIslandOfOneWithAFixedOutput) {
+  const grid::Grid stated = feeder_with("5,0,0,0,-9,9");
+  EXPECT_TRUE(grid::bus_branch_grid(stated, grid::topology_of(stated)).generators[1].keeps_output);
+  EXPECT_FALSE(grid::bus_branch_grid(stated, grid::topology_of(stated), Rules::of_0_8).generators[1].keeps_output);
+}
+
+TEST(Boundaries, OneThatDeliversPowerFeedsAPocketAtItsStoredVoltage) {
+  const auto fed_with = [](double drawn_mw) {
+    return grid::read_named_text(
+        fmt::format("tieline model,1\nbase_mva,100\n[bus]\nname,base_kv,reference,vm_pu\nHill,110,1,1\nFarm,110,,1.04\n"
+                    "[tie]\nbus,base_kv,boundary,x_pu,tap,p_mw,q_mvar\nFarm,110,X,0.1,1.05,{},-23.7\n"
+                    "[load]\nbus,p_mw,q_mvar\nHill,70,0\nFarm,60,19.6\n[gen]\nbus,pg_mw,pmax_mw\nHill,70,200\n[end]\n",
+                    drawn_mw),
+        "case.csv", {});
+  };
+  const grid::Grid fed = fed_with(-60);
+  EXPECT_THAT(grid::topology_of(fed).feeding_ties, ::testing::ElementsAre(0));
+  EXPECT_THAT(grid::topology_of(fed_with(60)).feeding_ties, ::testing::IsEmpty());
+  EXPECT_EQ(grid::bus_branch_grid(fed, grid::topology_of(fed), Rules::of_0_8).generators.size(), 1);
+  const grid::Generator outsider = grid::with_snapshot(fed, {}).generators.at(1);
+  EXPECT_NEAR(outsider.vg_pu, std::abs(std::complex(1.04 / 1.05 + 0.0196 * 1.05 / 1.04, 0.06 * 1.05 / 1.04)), 1e-4);
 }
 
 TEST(Switches, ListingOneKeepsTheOrderOfEqualReferences) {

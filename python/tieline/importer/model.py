@@ -178,6 +178,6 @@ def _part_ties(branches: pd.DataFrame) -> tuple[pd.DataFrame, pd.DataFrame]:
         return branches, branches[:0]
     is_tie = branches.boundary.notna()
     inner = branches[~is_tie].drop(
-        columns=["boundary", "former_boundary", "base_kv", "p_mw", "q_mvar", *FAR_SHUNT], errors="ignore"
+        columns=["boundary", "former_boundary", "base_kv", "p_mw", "q_mvar", "vm_pu", *FAR_SHUNT], errors="ignore"
     )
     return inner, branches[is_tie].drop(columns=["to_bus", "transformer"]).rename(columns={"from_bus": "bus"})

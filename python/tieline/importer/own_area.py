@@ -19,13 +19,17 @@ from tieline.importer.borders import tie_names
 from tieline.importer.far_ends import far_limits
 from tieline.importer.former_names import former_names
 from tieline.importer.graph import components
-from tieline.importer.injections import add_converters_as_units, choose_reference
-from tieline.importer.model import NONE, Model, written_label
+from tieline.importer.injections import SETPOINTS_PU, add_converters_as_units, choose_reference, has_reactive_range
+from tieline.importer.model import BASE_MVA, NONE, Model, written_label
 from tieline.importer.options import Options
 from tieline.importer.raw_case import RATES, Case, key_of
 from tieline.importer.refusal import BadInput, listed, refuse
 from tieline.importer.stated_flows import lack_voltages, midpoint_flows
 from tieline.importer.stated_voltages import holds_solution
+
+MIDPOINT_ITERATIONS = 20
+LEAST_INFEED_MW = 0.1
+"""A far end without units may seem to deliver less, by the rounding of the file's voltages."""
 
 
 def keep_area(model: Model, options: Options, case: Case | None) -> None:
@@ -79,20 +83,35 @@ def _drop_schemes_abroad(model: Model) -> None:
     model.keep("scheme", ~abroad)
 
 
+def _reach_units(model: Model, within: Any, is_live: bool) -> Any:
+    """By bus, whether a way through the buses `within` leads to a unit that can carry an island. With `is_live`, the
+    way must be closed and the unit must run."""
+    units = model["gen"]
+    carries = (units.regulates & has_reactive_range(units)) | (units.pmax_mw > units.pmin_mw.clip(lower=0))
+    units = units[carries & ~(units.compensator | units.converter).astype(bool) & (units.status | (not is_live))]
+    is_open = np.append(within & (model["bus"].status.to_numpy(bool) | (not is_live)), False)
+    links = np.vstack([model[table][["from_bus", "to_bus", "status"]].to_numpy(int) for table in ("branch", "switch")])
+    conducts = is_open[links[:, :2]].all(axis=1) & ((links[:, 2] > 0) | (not is_live))
+    island = components(model.count("bus"), *links[conducts, :2].T)
+    return np.isin(island, island[units.bus[is_open[units.bus]]])
+
+
 def _are_dead(model: Model, inside: Any) -> Any:
     """By bus of another area, whether it is off or has lost its units. A mere stub has none to lose."""
-    is_on, units = np.append(model["bus"].status.to_numpy(bool), False), model["gen"]
-    units = units[~(units.compensator | units.converter).astype(bool)]
-    links = np.vstack([model[table][["from_bus", "to_bus", "status"]].to_numpy(int) for table in ("branch", "switch")])
-    ends, is_closed = links[:, :2], links[:, 2] > 0
+    is_fed = _reach_units(model, np.ones_like(inside), is_live=True)
+    return ~model["bus"].status.to_numpy(bool) | (_reach_units(model, ~inside, is_live=False) & ~is_fed)
 
-    def reached(conducts: Any, sources: Any) -> Any:
-        island = components(model.count("bus"), *ends[conducts].T)
-        return np.isin(island, island[sources])
 
-    is_fed = reached(is_closed & is_on[ends].all(axis=1), units.bus[units.status & is_on[units.bus]])
-    has_units = reached(np.append(~inside, False)[ends].all(axis=1), units.bus)
-    return ~is_on[:-1] | (has_units & ~is_fed)
+def _feeding_voltages(model: Model, inside: Any, arrives: Any, near: Any, flow: Any) -> Any:
+    """By branch, the voltage at its midpoint if the far end can feed the center, and otherwise 0. `flow` leaves the
+    center. Worked out from that and the `near` voltage, those of parallel jumpers agree despite the file's rounding."""
+    branches = model["branch"]
+    can_feed = _reach_units(model, ~inside, is_live=True)
+    can_feed = can_feed[np.where(arrives, branches.from_bus, branches.to_bus)] | (flow.real < -LEAST_INFEED_MW)
+    half, midpoint = (branches.r_pu + 1j * branches.x_pu).to_numpy() / 2, np.where(near == 0, 1, near)
+    for _ in range(MIDPOINT_ITERATIONS):
+        midpoint = np.where(near == 0, 1, near - half * np.conj(flow / BASE_MVA / midpoint))
+    return can_feed * np.where(pd.Series(np.abs(midpoint)).between(*SETPOINTS_PU), np.abs(midpoint).round(12), 1)
 
 
 def _cut_dc_lines(model: Model, inside: Any, paired: frozenset[str], nodes: Mapping[int, Iterable[str]]) -> None:
@@ -212,6 +231,7 @@ def _cut_branches(model: Model, inside: Any, options: Options, case: Case | None
     what = "ties that carry nothing unless a member has their other half, since an end has no voltage"
     model.remarks += listed(what, model.half_solved_ties)
     flow = np.where(lacks_voltage, 0, np.where(arrives, -flow, flow))
+    feeding_pu = _feeding_voltages(model, inside, arrives, np.where(arrives, end, start), flow)
     if model.count("tap"):
         taps, steps = model["tap"], model["tap_step"]
         varies = (steps[["r_factor", "x_factor"]] - 1).abs().max(axis=1) > 1e-9
@@ -241,6 +261,7 @@ def _cut_branches(model: Model, inside: Any, options: Options, case: Case | None
         _note_unpaired(model, branches[cut], model["bus"].area.to_numpy()[far_buses], options.boundaries)
     branches.loc[cut, "base_kv"] = model["bus"].base_kv.to_numpy()[branches.to_bus[cut]]
     branches.loc[cut, "p_mw"], branches.loc[cut, "q_mvar"] = flow.real[cut], flow.imag[cut]
+    branches.loc[cut, "vm_pu"] = feeding_pu[cut]
     branches.loc[cut, ["r_pu", "x_pu"]] /= 2
     for part in "gb":
         branches.loc[arrives, f"{part}_pu"] += branches[f"{part}_asym_pu"]

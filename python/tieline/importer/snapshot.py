@@ -32,7 +32,7 @@ FIELDS = {
         "status": "status",
     },
     "branch": {"status": "status", "p_mw": "p", "q_mvar": "q", "tap": "tap", "shift_deg": "shift"}
-    | {"rate_c_mva": "rate_c"}
+    | {"rate_c_mva": "rate_c", "vm_pu": "vm"}
     | {column: column.removesuffix("_pu") for column in CIRCUIT},
     "tap": {"position": "position"},
     "limit": {"value": "value"},
@@ -121,7 +121,7 @@ def snapshot_text(model: Model, later: Model) -> str:
             if not stated.any():
                 continue
             numbers = model.numbers(table) if numbers is None else numbers
-            kind = "boundary" if table == "branch" and column in ("p_mw", "q_mvar") else table
+            kind = "boundary" if table == "branch" and column in ("p_mw", "q_mvar", "vm_pu") else table
             rows = zip(numbers[stated].tolist(), now[stated].tolist(), strict=True)
             lines += [f"{kind},{number},{fields[column]},{repr(value).removesuffix('.0')}" for number, value in rows]
     return "\n".join([*lines, "end,,,", ""])

@@ -87,6 +87,9 @@ class Comparison {
     }
     Numbering units(usual_, Table::gen);
     for (const Generator& unit : grid_.generators) {
+      if (unit.is_outsider) {
+        continue;
+      }
       const auto before = units.find(unit.element);
       compare(unit, before ? usual_.generators[*before] : Generator());
       if (before && unit.in_service) {
@@ -122,7 +125,8 @@ class Comparison {
       });
       compare(terminal, before != usual_.dc_terminals.end() ? *before : DcTerminal());
     }
-    find_removed(usual_.generators, Table::gen, &Generator::bus, &Generator::in_service);
+    find_removed(usual_.generators, Table::gen, &Generator::bus,
+                 [](const Generator& row) { return row.in_service && !row.is_outsider; });
     find_removed(usual_.branches, Table::branch, &Branch::from,
                  [](const Branch& row) { return row.circuit.in_service; });
     return std::move(found_);

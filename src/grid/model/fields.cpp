@@ -110,6 +110,9 @@ void put(Grid& grid, Equipment& equipment, const Reading& reading) {
     case Field::tie_q:
       (field == Field::tie_p ? equipment.ties[index].p_mw : equipment.ties[index].q_mvar) = value;
       break;
+    case Field::tie_vm:
+      equipment.ties[index].vm_pu = value;
+      break;
     case Field::branch_open_end:
       equipment.branches[index].open_end = value == 1 ? OpenEnd::from : value == 2 ? OpenEnd::to : OpenEnd::none;
       break;

@@ -26,7 +26,7 @@ inline constexpr std::array<std::string_view, table_count> table_names = {
     "load", "shunt", "shunt_step", "curve",  "limit", "tap",        "tap_step",      "scheme",      "action"};
 
 /// By Field.
-inline constexpr std::array<FieldInfo, 51> field_infos = {{
+inline constexpr std::array<FieldInfo, 52> field_infos = {{
     {Table::bus, "pd", Range::finite},
     {Table::bus, "qd", Range::finite},
     {Table::bus, "gs", Range::finite},
@@ -78,6 +78,7 @@ inline constexpr std::array<FieldInfo, 51> field_infos = {{
     {Table::load, "p_impedance", Range::finite},
     {Table::load, "q_current", Range::finite},
     {Table::load, "q_impedance", Range::finite},
+    {Table::tie, "vm", Range::setpoint_or_none},
 }};
 
 constexpr const FieldInfo& info(Field field) {

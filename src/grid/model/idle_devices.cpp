@@ -8,23 +8,6 @@
 namespace tieline::grid {
 namespace {
 
-Topology connected_parts(const Grid& grid, bool parts_at_open_ends) {
-  std::vector<NodePair> links;
-  for (const Switch& each : grid.equipment->switches) {
-    if (each.closed && conducts(grid, each)) {
-      links.emplace_back(each.from, each.to);
-    }
-  }
-  for (std::size_t row = 0; row < grid.branches.size(); ++row) {
-    const Branch& each = grid.branches[row];
-    if (each.circuit.in_service && conducts(grid, each) &&
-        (!parts_at_open_ends || grid.equipment->branches[row].open_end == OpenEnd::none)) {
-      links.emplace_back(each.from, each.to);
-    }
-  }
-  return topology_of(grid, links);
-}
-
 /// By node, whether it is joined to nothing but bays.
 std::vector<bool> cut_off_bays(const Grid& grid) {
   const Topology parts = connected_parts(grid, false);

@@ -99,6 +99,8 @@ struct Generator {
   bool regulates = true;       ///< If not, it keeps `qg_mvar` on any type of bus.
   UnitControl control;         ///< Not stored. The topology step takes it from the equipment.
   bool always_shares = false;  ///< Not stored. It shares the slack whatever its output, as at a reference bus.
+  bool keeps_output = false;   ///< Not stored. The topology step has found that it shares no slack.
+  bool is_outsider = false;    ///< Not stored. The topology step has added it for the network behind a tie.
 
   [[nodiscard]] BusIndex regulated_bus() const { return control.regulated_bus == no_row ? bus : control.regulated_bus; }
 

@@ -199,7 +199,8 @@ TableSchema tie_table() {
            field<details, &TieDetail::transformer>(reference("transformer", Table::transformer, no_row)),
            field<details, &TieDetail::former_boundary>(text("former_boundary")),
            field<details, &TieDetail::far_g_pu>(real("far_g_pu")),
-           field<details, &TieDetail::far_b_pu>(real("far_b_pu"))}));
+           field<details, &TieDetail::far_b_pu>(real("far_b_pu")),
+           field<details, &TieDetail::vm_pu>(real("vm_pu", 0, Range::setpoint_or_none))}));
 }
 
 TableSchema gen_table() {

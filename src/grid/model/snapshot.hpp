@@ -63,6 +63,7 @@ enum class Field : std::uint8_t {
   load_p_impedance,
   load_q_current,
   load_q_impedance,
+  tie_vm,
 };
 
 struct Reading {

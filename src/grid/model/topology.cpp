@@ -11,6 +11,7 @@
 #include "grid/model/idle_devices.hpp"
 #include "grid/model/moves.hpp"
 #include "grid/model/names.hpp"
+#include "grid/model/pockets.hpp"
 #include "grid/model/range.hpp"
 #include "grid/model/unit_limits.hpp"
 
@@ -91,6 +92,21 @@ std::vector<Bus> bare_buses(const Grid& stated, const Topology& topology) {
   return buses;
 }
 
+/// One that makes no power shares the slack only at a reference bus.
+void mark_fixed_outputs(Grid& grid) {
+  const std::vector<BusIndex> true_bus = true_buses(grid);
+  std::vector<bool> is_reference(grid.buses.size());
+  for (std::size_t bus = 0; bus < grid.buses.size(); ++bus) {
+    if (grid.buses[bus].type == BusType::reference) {
+      is_reference[true_bus[bus]] = true;
+    }
+  }
+  for (Generator& unit : grid.generators) {
+    unit.keeps_output =
+        unit.pmax_mw <= std::max(unit.pmin_mw, 0.0) || (unit.pg_mw <= 0 && !is_reference[true_bus[unit.bus]]);
+  }
+}
+
 bool is_gauge(const Grid& model, std::int32_t branch, Rules rules) {
   const Circuit& circuit = model.branches[branch].circuit;
   return circuit.x_pu == 0 && circuit == Circuit{.ratings = circuit.ratings, .in_service = circuit.in_service} &&
@@ -117,6 +133,14 @@ class Merger {
     apply_taps();
     add_far_shunts();
     add_units();
+    if (rule::fixed_plants_carry_no_island(rules)) {
+      mark_fixed_outputs(grid_);
+    }
+    if (rule::outsiders_feed_pockets(rules)) {
+      for (const std::int32_t tie : topology.feeding_ties) {
+        add_outsider(places_.of_tie[tie], equipment_.ties[tie].vm_pu, grid_);
+      }
+    }
     level_gauge_loops(grid_, rules);
     grid_.limits = stated.limits;
     for (FlowLimit& limit : grid_.limits) {
@@ -492,6 +516,7 @@ Topology topology_of(const Grid& stated) {
       topology.open_ends[branch] = end;
     }
   }
+  topology.feeding_ties = feeding_ties(stated);
   return topology;
 }
 
@@ -499,6 +524,23 @@ Topology topology_of(const Grid& model, const Snapshot& snapshot) {
   const std::vector<bool> closed = closed_switches(model, snapshot);
   return join_nodes(
       model, [&](std::size_t position) { return closed[position] && !model.equipment->switches[position].retained; });
+}
+
+Topology connected_parts(const Grid& stated, bool parts_at_open_ends) {
+  std::vector<NodePair> links;
+  for (const Switch& each : stated.equipment->switches) {
+    if (each.closed && conducts(stated, each)) {
+      links.emplace_back(each.from, each.to);
+    }
+  }
+  for (std::size_t row = 0; row < stated.branches.size(); ++row) {
+    const Branch& each = stated.branches[row];
+    if (each.circuit.in_service && conducts(stated, each) &&
+        (!parts_at_open_ends || stated.equipment->branches[row].open_end == OpenEnd::none)) {
+      links.emplace_back(each.from, each.to);
+    }
+  }
+  return topology_of(stated, links);
 }
 
 void add_load(const Load& load, Bus& bus, double times) {

@@ -4,7 +4,8 @@
 //
 // Generators and DC terminals keep their positions, and so do the branches. After those come the ties that have no
 // peer, each as a branch to a load, and then the switches that outages open: the model's, and one for each load and
-// shunt that an outage takes. Stored results depend on this order.
+// shunt that an outage takes. After the generators comes one for each tie that feeds a pocket. Stored results depend on
+// this order.
 
 #include <map>
 #include <optional>
@@ -25,6 +26,7 @@ struct Topology {
   std::vector<BusIndex> node_of;
   /// By branch. Each such end gets a hidden bus, after all others.
   std::map<std::int32_t, OpenEnd> open_ends;
+  std::vector<std::int32_t> feeding_ties;  ///< See grid/model/pockets.hpp.
 
   bool operator==(const Topology&) const = default;
 };
@@ -48,6 +50,9 @@ Topology topology_of(const Grid& model, const Snapshot& snapshot);
 using NodePair = std::pair<BusIndex, BusIndex>;
 /// The same, if those pairs alone are joined.
 Topology topology_of(const Grid& model, const std::vector<NodePair>& links);
+
+/// The nodes that closed switches and branches join.
+Topology connected_parts(const Grid& stated, bool parts_at_open_ends);
 
 /// What a load in service adds to its bus. With `times` -1, it is taken away.
 void add_load(const Load& load, Bus& bus, double times = 1);

@@ -40,6 +40,9 @@ void rate_by_limits(grid::Grid& grid, Physics physics) {
 std::string standalone_case(const AreaRead& area, std::optional<solver::OutageKey> outage, std::string title) {
   const grid::Grid& model = area.solver->model().grid;
   std::size_t row = model.generators.size();
+  while (row < area.report->generators.size()) {
+    title += fmt::format("\nRow {} of mpc.gen is a non-member that feeds its buses.", ++row);
+  }
   for (const solver::TieReport& tie : area.report->ties) {
     title += fmt::format("\nRow {} of mpc.gen is the power from tie {}.", ++row, raw(tie.id));
   }

@@ -40,16 +40,17 @@ Holdings::Holdings(const Network& network) : network_(network) {
     if (const Unit& unit = network.units[index]; unit.generates()) {
       load_w_ += counted_load_w(network, unit);
       units_.emplace(unit.bus, index);
+      carriers_ += unit.carries_island() ? 1 : 0;
     }
   }
 }
 
 Holdings::Split Holdings::after(const Change& change) const {
-  Split split{.units_left = static_cast<int>(units_.size())};
+  Split split{.units_left = carriers_};
   double running_w = load_w_;
   for (const int unit : change.units) {
     running_w -= counted_load_w(network_, network_.units[unit]);
-    split.units_left -= network_.units[unit].generates() ? 1 : 0;
+    split.units_left -= network_.units[unit].carries_island() ? 1 : 0;
   }
   double dark_w = 0;
   for (const Node bus : change.dark) {
@@ -57,7 +58,7 @@ Holdings::Split Holdings::after(const Change& change) const {
     for (auto [unit, end] = units_.equal_range(bus); unit != end; ++unit) {
       if (!std::ranges::binary_search(change.units, unit->second)) {
         dark_w += counted_load_w(network_, network_.units[unit->second]);
-        ++split.units_cut_off;
+        split.units_cut_off += network_.units[unit->second].carries_island() ? 1 : 0;
       }
     }
   }

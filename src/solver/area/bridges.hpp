@@ -41,6 +41,7 @@ class Holdings {
  private:
   const Network& network_;
   std::multimap<Node, int> units_;  ///< The running generators.
+  int carriers_ = 0;                ///< How many of them can carry an island.
   double load_w_ = 0;
 };
 

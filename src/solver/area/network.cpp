@@ -213,10 +213,12 @@ Unit unit_of(const grid::Generator& generator, grid::BusType type, double base_m
             .needs_voltage = generator.control.converter,
             .may_regulate = generator.regulates && (type == grid::BusType::pv || type == grid::BusType::reference),
             .is_compensator = generator.control.compensator,
+            .is_outsider = generator.is_outsider,
             .scheduled = Complex(generator.pg_mw, generator.qg_mvar) / base_mva,
             .set_point = generator.vg_pu,
             .p_max = generator.pmax_mw / base_mva};
   limit_reactive(unit, generator.qmin_mvar / base_mva, generator.qmax_mvar / base_mva, physics);
+  unit.follows_grid = generator.keeps_output && unit.q_min == unit.q_max;
   // Many cases leave the reference unit's PG at 0, for the power flow to find.
   const bool shares = generator.pg_mw > 0 || generator.always_shares ||
                       (type == grid::BusType::reference && rule::reference_unit_always_shares(physics.rules));

@@ -66,6 +66,8 @@ struct Unit {
   bool needs_voltage = false;      ///< A generator that stands for a converter.
   bool may_regulate = false;       ///< If not, both its reactive limits are its schedule.
   bool is_compensator = false;     ///< Its reactive limits go with the square of its voltage.
+  bool follows_grid = false;       ///< It holds no voltage and shares no slack, as a solar plant.
+  bool is_outsider = false;        ///< It stands for the network behind a tie, so what it draws is not the area's load.
   std::optional<Node> controller;  ///< Set if its reactive power is that of a group, and not of its own bus's plant.
   int partner = -1;                ///< The other end of a DC line within one piece.
   DcLink link;                     ///< Of any other DC line.
@@ -82,6 +84,7 @@ struct Unit {
 
   /// Converters and static compensators need a voltage to work from, and so keep no island alive.
   [[nodiscard]] bool generates() const { return running && !is_converter && !needs_voltage && !is_compensator; }
+  [[nodiscard]] bool carries_island() const { return generates() && !follows_grid; }
   /// How far the unit moves from its schedule at a value of the slack scalar.
   [[nodiscard]] double move(double slack) const { return std::clamp(weight * slack, -room_down, room_up); }
   /// Its derivative. At a slack of zero, headroom in either direction counts, so that Newton's method falls short of

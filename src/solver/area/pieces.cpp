@@ -42,7 +42,7 @@ std::optional<int> slack_unit(const Network& network) {
   std::optional<int> first;
   for (int index = 0; index < std::ssize(network.units); ++index) {
     const Unit& unit = network.units[index];
-    if (unit.generates() && unit.reference_rank && (!first || rank(index) < rank(*first))) {
+    if (unit.carries_island() && unit.reference_rank && (!first || rank(index) < rank(*first))) {
       first = index;
     }
   }
@@ -70,8 +70,10 @@ std::map<Node, Piece> weigh(const Network& network, DisjointSets& sets) {
     if (const Unit& unit = network.units[index]; unit.generates()) {
       Piece& piece = pieces.at(sets.find(unit.bus));
       piece.load_w += counted_load_w(network, unit);
-      offer_unit(network, piece.largest_unit, index);
-      lower(piece.reference_unit_rank, unit.reference_rank);
+      if (unit.carries_island()) {
+        offer_unit(network, piece.largest_unit, index);
+        lower(piece.reference_unit_rank, unit.reference_rank);
+      }
     }
   }
   return pieces;
@@ -106,7 +108,8 @@ double counted_load_w(const Network& network, const Bus& bus) {
 }
 
 double counted_load_w(const Network& network, const Unit& unit) {
-  const bool draws = unit.generates() && unit.scheduled.real() < 0 && rule::counts_load_by_size(network.rules);
+  const bool draws =
+      unit.generates() && !unit.is_outsider && unit.scheduled.real() < 0 && rule::counts_load_by_size(network.rules);
   return draws ? std::round(-unit.scheduled.real() * network.base_mva * 1e6) : 0;
 }
 
@@ -237,7 +240,7 @@ Change Pieces::beyond(const peer::Scope& scope, const grid::Grid& grid) const {
 std::optional<int> largest_unit(const Network& network) {
   std::optional<int> largest;
   for (int index = 0; index < std::ssize(network.units); ++index) {
-    if (network.units[index].generates()) {
+    if (network.units[index].carries_island()) {
       offer_unit(network, largest, index);
     }
   }

@@ -21,7 +21,7 @@ struct Piece {
   double load_w = 0;
   std::optional<std::int32_t> reference_rank;
   std::optional<std::int32_t> reference_unit_rank;
-  std::optional<int> largest_unit;  ///< Absent if no generator runs.
+  std::optional<int> largest_unit;  ///< Absent if none can carry an island.
 };
 
 class Pieces {
@@ -57,7 +57,7 @@ class Pieces {
 double counted_load_w(const Network& network, const Bus& bus);
 double counted_load_w(const Network& network, const Unit& unit);
 
-/// The first of the running generators with the largest PMAX.
+/// The first of the generators that can carry an island, with the largest PMAX.
 std::optional<int> largest_unit(const Network& network);
 
 /// The first reference bus that is energised or, failing that, the bus of the largest unit.

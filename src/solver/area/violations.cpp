@@ -169,7 +169,7 @@ Stake stake_at(const Network& network, std::span<const Node> buses, bool negativ
     }
   }
   for (const Unit& unit : network.units) {
-    if (unit.generates() && is_among[unit.bus]) {
+    if (unit.generates() && !unit.is_outsider && is_among[unit.bus]) {
       const double power_mw = unit.scheduled.real() * network.base_mva;
       (power_mw < 0 ? stake.load_mw : stake.generation_mw) += std::abs(power_mw);
     }

@@ -58,7 +58,8 @@ void declare_circuit(const grid::Grid& grid, const Network& network, int positio
 
 /// A reference of a later rank is only somebody's choice of an angle.
 bool lacks_slack(const Network& network) {
-  return std::ranges::none_of(network.units, [](const Unit& unit) { return unit.running && unit.weight > 0; }) &&
+  return std::ranges::none_of(network.units,
+                              [](const Unit& unit) { return unit.running && unit.weight > 0 && !unit.is_outsider; }) &&
          std::ranges::none_of(network.buses,
                               [](const Bus& bus) { return bus.is_reference && bus.reference_rank == 0; });
 }
