@@ -12,7 +12,7 @@ cores, so the times say little about a larger one.
 |---|---|
 | A rolling upgrade with `--settle`, three replicas rolled back and upgraded again | 1,521 reads the same. Readers waited 1.3 s at most. Tokens, the audit log, forecasts, the advisory setting and history stayed |
 | 185 small models, among them those of the tests of switches, schemes and taps, with all replicas restarted at once | Every state, alarm and cause the same, `verify` passed, and the same readings were published again |
-| 8 runs with replicas killed, paused, emptied or rolled back around the activation, with and without hubs | Nothing lost or refused. The slowest snapshot took 12.3 s, with a paused replica in each of two hubs |
+| 8 runs with replicas killed, paused, emptied or rolled back around the activation, with and without hubs | Nothing lost or refused. The slowest snapshot took 12.3 s, which includes the client's waits of 4 s at paused replicas |
 | 8 runs with centers of one or two replicas, killed or paused for up to 12 s just after it | Nothing lost or refused |
 | A center, two of its replicas, or all replicas cut off for 14 s just after it, also at a round trip of 0.4 s | The same solutions everywhere. This used the tests' own network and client |
 | `up`, `down`, `backup`, `restore`, `archive`, an amendment and a center's growth in mid-upgrade. Approvals on both sides of the activation | All worked |
@@ -25,9 +25,12 @@ cores, so the times say little about a larger one.
 ## Found
 
 - **A slip in `keys/` in the minute before the activation did not hold it back.** The replica then exited as it handed back.
-  Only the program, the settings and the charter were watched, and by a time that `chmod` does not change.
+  Only the program, the settings and the charter were watched, and by a time that `chmod` does not change. With the cure, all
+  five slips that were tried hold it back.
 - **A mended disk stayed unhealthy for good,** if every replica had refused the same file.
   [That entry](../../bugs/storage/read-only-disk-passes-for-healthy.md) has the cure.
+
+After both cures, the rolling upgrade, the models and 5 more runs with faults were repeated, with no find.
 
 A wrong guess was that a lack of inodes should count as a full disk. It is an ailment on purpose, so that change was dropped.
 
