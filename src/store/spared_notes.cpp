@@ -73,17 +73,17 @@ std::uint64_t SparedNotes::first_unheeded() const {
   return first;
 }
 
-void SparedNotes::read_stored(Task done) {
+void SparedNotes::read_stored(const Task& done) {
   if (catalog_.head().has_read_spared_notes()) {
     done();
     return;
   }
   const std::uint64_t first = first_unheeded();
-  replay(first == 0 ? catalog_.head().change() : first - 1, std::move(done));
+  replay(first == 0 ? catalog_.head().change() : first - 1, done);
 }
 
 // A file's row looks the same whether it was let go or never asked for. Only the order of the log tells them apart.
-void SparedNotes::replay(std::uint64_t after, Task done) {
+void SparedNotes::replay(std::uint64_t after, const Task& done) {
   const std::vector<Disk::Row> page = rows_.scan(Table::log, sortable(after), rows_per_step);
   for (const auto& [change, name] : page) {
     const Record record = catalog_.get(name);

@@ -26,7 +26,7 @@ class SparedNotes {
   void note_for_all(const std::string& digests, ReplicatedStore::Done done);
   void changed(const Record& record);
   /// Release 0.7.0 stored these notes without acting on them. This reads them once for each disk, before it catches up.
-  void read_stored(Task done);
+  void read_stored(const Task& done);
 
  private:
   [[nodiscard]] std::string own_prefix() const;
@@ -34,7 +34,7 @@ class SparedNotes {
   void note(const std::string& prefix, const std::string& digests, ReplicatedStore::Done done);
   /// Where the log has the first note with a file that is not spared here, or 0.
   [[nodiscard]] std::uint64_t first_unheeded() const;
-  void replay(std::uint64_t after, Task done);
+  void replay(std::uint64_t after, const Task& done);
 
   const Context& context_;
   Rows& rows_;

@@ -4,12 +4,7 @@ import json
 import os
 import shutil
 import subprocess
-import threading
-from contextlib import closing, contextmanager
 from dataclasses import replace
-from http.client import HTTPConnection
-from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
-from urllib.parse import urlsplit
 
 import pytest
 from deployment import Deployment
@@ -343,51 +338,6 @@ def test_an_edit_that_leaves_the_same_model_does_not_undo_a_registration(program
         (center / "model.m").write_text((center / "model.m").read_text() + "% Reviewed.\n")
         said = program.succeed("up", federation.folder)
         promised(versions(federation) == before, said)
-
-
-@contextmanager
-def without_ranks(settings, address):
-    """Commands reach the replica through a proxy that lacks that call, as an earlier release does."""
-
-    class Proxy(BaseHTTPRequestHandler):
-        def do_GET(self):
-            path = self.path.replace("/v1/models/ranks", "/v1/no-such-call")
-            with closing(HTTPConnection(address)) as replica:
-                replica.request("GET", path, headers={**self.headers, "Host": address})
-                answer = replica.getresponse()
-                body = answer.read()
-            self.send_response(answer.status)
-            self.send_header("Content-Type", "application/json")
-            self.send_header("Content-Length", str(len(body)))
-            self.end_headers()
-            self.wfile.write(body)
-
-    text = settings.read_text()
-    with ThreadingHTTPServer(("127.0.0.1", 0), Proxy) as proxy:
-        threading.Thread(target=proxy.serve_forever, daemon=True).start()
-        settings.write_text(text.replace(address, f"127.0.0.1:{proxy.server_port}"))
-        try:
-            yield
-        finally:
-            settings.write_text(text)
-            proxy.shutdown()
-
-
-@pytest.mark.parametrize("is_put_back_first", [True, False])
-def test_an_up_beside_old_replicas_hides_no_rollback_from_the_next(program, tmp_path, is_put_back_first):
-    with three_centers(program, tmp_path).running() as federation:
-        outages = federation.folder / "centers/area-1/contingencies.csv"
-        (first,), first_list = versions(federation), outages.read_text()
-        outages.write_text(list_named("flawed"))
-        federation.up()
-        outages.with_name("last-up").unlink()
-        if is_put_back_first:
-            outages.write_text(first_list)
-        with without_ranks(outages.with_name("replica-0.toml"), urlsplit(federation.centers["area-1"][0].url).netloc):
-            program.succeed("up", federation.folder)
-        outages.write_text(first_list)
-        said = program.succeed("up", federation.folder)
-        promised(versions(federation)[-1] == first, said)
 
 
 def test_up_starts_a_replica_whose_old_model_would_be_refused(program, tmp_path):

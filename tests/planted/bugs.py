@@ -534,16 +534,16 @@ BUGS = (
     ),
     Bug(
         "fast-path-sees-no-near-limit",
-        "src/solver/batch/group.cpp",
-        "moved > batch::near_limit_share * room",
-        "room < 0",
+        "src/solver/batch/tables.cpp",
+        "std::max(batch::near_limit_share * room, switch_margin_pu)",
+        "std::max(room, switch_margin_pu)",
         (gtest("solver", "solver", "FastPath.*OfAllAreasTogether"),),
     ),
     Bug(
         "fast-path-keeps-distant-state",
         "src/solver/batch/group.cpp",
-        "!tables_.has_few_plants()",
-        "true",
+        "!switches.empty() && tables_.contrary_lines.rows() > 0",
+        "false",
         (gtest("solver", "solver", "FastPath.HandsOnADistantState*"),),
     ),
     Bug(
@@ -850,8 +850,8 @@ BUGS = (
     Bug(
         "turn-at-the-end-of-headroom",
         "src/solver/continuation/closing_check.cpp",
-        "has_no_headroom(chain_.end(), end.furthest()) ?",
-        "has_no_headroom(chain_.end(), chain_.end()) ?",
+        "has_no_headroom(chain_.end(), end.furthest())",
+        "has_no_headroom(chain_.end(), chain_.end())",
         (gtest("solver", "solver", "TheClosingCheck.GivesNoMargin*"),),
     ),
     Bug(
