@@ -181,6 +181,7 @@
 - [Auditing named models](testing/auditing-named-models.md): How are switches, ladders of limits and schemes audited at random, when the oracle knows none of them?
 - [Comparing with other solvers](testing/comparing-with-other-solvers.md): When two solvers differ, which is right?
 - [Cost of the cures of 0.8.0](testing/cost-of-the-cures-of-0.8.0.md): How much speed did the fixes of 0.8.0 cost, taken together?
+- [Cost of the cures of 0.9.0](testing/cost-of-the-cures-of-0.9.0.md): What did guards at any size cost a whole federation?
 - [Earlier speed across a wide area](testing/earlier-speed-across-a-wide-area.md): How fast was version 0.4.0 on separate machines, with and without faults, and what limited it?
 - [Earlier speed on one machine](testing/earlier-speed-on-one-machine.md): How fast were the versions up to protocol 8, and their commands, store, ledger and importer?
 - [Earlier validation](testing/earlier-validation.md): How did the versions up to protocol 8 agree with other solvers and the oracle, and which long runs of faults did they pass?
@@ -213,3 +214,4 @@
 - [Timing beside a twin](testing/timing-beside-a-twin.md): How can a test of real processes show that a fault costs no time, on a machine whose load changes?
 - [What the fixes cost](testing/what-the-fixes-cost.md)
 - [What the history checker found](testing/what-the-history-checker-found.md): What did faults on real processes find?
+- [Where the time of CI goes](testing/where-the-time-of-ci-goes.md): Which stages are long, and would precompiled headers help?
