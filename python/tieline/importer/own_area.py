@@ -28,8 +28,6 @@ from tieline.importer.stated_flows import lack_voltages, midpoint_flows
 from tieline.importer.stated_voltages import holds_solution
 
 MIDPOINT_ITERATIONS = 20
-LEAST_INFEED_MW = 0.1
-"""A far end without units may seem to deliver less, by the rounding of the file's voltages."""
 
 
 def keep_area(model: Model, options: Options, case: Case | None) -> None:
@@ -107,7 +105,7 @@ def _feeding_voltages(model: Model, inside: Any, arrives: Any, near: Any, flow: 
     center. Worked out from that and the `near` voltage, those of parallel jumpers agree despite the file's rounding."""
     branches = model["branch"]
     can_feed = _reach_units(model, ~inside, is_live=True)
-    can_feed = can_feed[np.where(arrives, branches.from_bus, branches.to_bus)] | (flow.real < -LEAST_INFEED_MW)
+    can_feed = can_feed[np.where(arrives, branches.from_bus, branches.to_bus)]
     half, midpoint = (branches.r_pu + 1j * branches.x_pu).to_numpy() / 2, np.where(near == 0, 1, near)
     for _ in range(MIDPOINT_ITERATIONS):
         midpoint = np.where(near == 0, 1, near - half * np.conj(flow / BASE_MVA / midpoint))

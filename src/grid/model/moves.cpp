@@ -67,7 +67,8 @@ std::vector<bool> cut_off_buses(const Grid& grid, const Placement& placement) {
     }
   };
   for (const Generator& unit : grid.generators) {
-    mark(is_fed, unit.bus, unit.in_service);
+    const bool follows_grid = unit.keeps_output && (!unit.regulates || unit.qmin_mvar == unit.qmax_mvar);
+    mark(is_fed, unit.bus, unit.in_service && !follows_grid);
   }
   for (const HalfTie& tie : grid.ties) {
     mark(is_fed, tie.bus, tie.circuit.in_service);

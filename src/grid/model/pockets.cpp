@@ -17,8 +17,9 @@ enum class Sign : std::uint8_t { none, takes_surplus, delivers_power, has_voltag
 struct Part {
   bool has_member = false;
   bool holds_voltage = false;
-  bool has_prime_mover = false;
+  bool has_prime_mover = false;  ///< Or a reference that its owner has stated, where the balance is found.
   double surplus_mw = 0;
+  double infeed_mw = 0;  ///< From all non-members.
   Sign strongest = Sign::none;
 
   [[nodiscard]] bool is_pocket() const { return !has_member && !(holds_voltage && has_prime_mover); }
@@ -37,7 +38,10 @@ std::vector<Part> weigh_parts(const Grid& stated, const Topology& joined) {
     }
   }
   for (std::size_t node = 0; node < stated.buses.size(); ++node) {
-    parts[joined.bus_of[node]].surplus_mw -= stated.buses[node].pd_mw;
+    const Bus& bus = stated.buses[node];
+    Part& part = parts[joined.bus_of[node]];
+    part.surplus_mw -= bus.pd_mw;
+    part.has_prime_mover = part.has_prime_mover || (bus.type == BusType::reference && bus.reference_rank == 0);
   }
   for (const Load& load : stated.equipment->loads) {
     parts[joined.bus_of[load.bus]].surplus_mw -= load.in_service ? load.p_mw : 0;
@@ -45,8 +49,10 @@ std::vector<Part> weigh_parts(const Grid& stated, const Topology& joined) {
   for (const DcTerminal& terminal : stated.dc_terminals) {
     parts[joined.bus_of[terminal.bus]].surplus_mw += terminal.in_service ? terminal.p_mw : 0;
   }
-  for (const HalfTie& tie : stated.ties) {
+  for (std::size_t row = 0; row < stated.ties.size(); ++row) {
+    const HalfTie& tie = stated.ties[row];
     Part& part = parts[joined.bus_of[tie.bus]];
+    part.infeed_mw -= tie.circuit.in_service && tie.peer == CenterId{} ? stated.equipment->ties[row].p_mw : 0;
     part.has_member = part.has_member || (tie.circuit.in_service && tie.peer != CenterId{});
   }
   return parts;
@@ -56,8 +62,9 @@ Sign sign_of(const TieDetail& tie, const Part& part) {
   if (tie.vm_pu > 0) {
     return Sign::has_voltage;
   }
+  // A flow that covers little of the part's need was measured before it was cut off, and may be a small plant's.
   if (tie.p_mw < 0) {
-    return Sign::delivers_power;
+    return 2 * part.infeed_mw >= -part.surplus_mw ? Sign::delivers_power : Sign::none;
   }
   return tie.p_mw > 0 && part.surplus_mw > 0 ? Sign::takes_surplus : Sign::none;
 }
