@@ -79,3 +79,21 @@ Before that run, on other seeds:
 
 So plants that work find more than idle ones, at a seventh of the cost, since they need neither the ties nor the 1,501 loads.
 `tests/solver/test_audits_at_real_size.py` runs a part of each kind, in 5 CPU-minutes.
+
+## Run 2
+
+It was of `98797bb3`, and each range was run whole. The grafts and the padded kept cases were not run, and 0.8.0 was not run on these seeds.
+
+| Range | Lines of `--verdicts` | Faults | `undetermined` |
+|---|--:|--:|--:|
+| Small | 685,786 | 0 | 1.31% |
+| Narrow ranges | 8,729 | 0 | 0.25% |
+| Feeders | 21,007 | 0 | 0.61% |
+| Named | Not counted | 6 | Not counted |
+| Small, padded | 34,893 | 0 | 1.21% |
+| Narrow, padded | 2,334 | 0 | **1.11%** |
+| Feeders, padded | 4,973 | 0 | **2.23%** |
+
+The six faults are in 972000013, 972000124, 972000138, 972000680 and 972000738. In each, a part with more load goes dark. The audit's `judge_survivors`
+still takes any running unit to carry an island, and since `322d9566` one that holds no voltage and shares no slack does not. All five seeds pass
+with the solver before that commit, and with a trial of the audit that skips such units. That change to the audit is not made yet. It needs a second reader, and then a new range.
