@@ -85,17 +85,7 @@ class Comparison {
       const auto before = buses.find(grid_.buses[index].number);
       compare(index, grid_.buses[index], before ? usual_.buses[*before] : Bus());
     }
-    Numbering units(usual_, Table::gen);
-    for (const Generator& unit : grid_.generators) {
-      if (unit.is_outsider) {
-        continue;
-      }
-      const auto before = units.find(unit.element);
-      compare(unit, before ? usual_.generators[*before] : Generator());
-      if (before && unit.in_service) {
-        compare_place(unit.bus, usual_.generators[*before].bus, Table::gen, unit.element, "bus");
-      }
-    }
+    compare_units();
     Numbering branches(usual_, Table::branch);
     const auto compare_circuits = [&](BusIndex bus, std::int32_t element, const Circuit& circuit) {
       const auto before = branches.find(element);
@@ -133,6 +123,20 @@ class Comparison {
   }
 
  private:
+  void compare_units() {
+    Numbering units(usual_, Table::gen);
+    for (const Generator& unit : grid_.generators) {
+      if (unit.is_outsider) {
+        continue;
+      }
+      const auto before = units.find(unit.element);
+      compare(unit, before ? usual_.generators[*before] : Generator());
+      if (before && unit.in_service) {
+        compare_place(unit.bus, usual_.generators[*before].bus, Table::gen, unit.element, "bus");
+      }
+    }
+  }
+
   void add(BusIndex bus, Field field, std::int64_t element, double value, double usual, double effect_pu) {
     add({grid_.buses[bus].number, name(info(field).table), element, info(field).name, value, usual, effect_pu});
   }
