@@ -1,0 +1,1 @@
+"""Shows where a snapshot's time goes, on one machine or on many."""
