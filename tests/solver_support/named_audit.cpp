@@ -183,6 +183,20 @@ grid::Grid with_shown_limits(grid::Grid state, const Shown& shown) {
   return state;
 }
 
+/// By docs/controls.md, it must hold a voltage or share the slack, and be neither a converter nor a compensator.
+bool carries_island(const grid::Generator& unit, const grid::Grid& state, Physics physics) {
+  const grid::UnitControl& control = state.equipment->units[unit.element - 1];
+  const bool holds_voltage = unit.regulates && (unit.qmin_mvar < unit.qmax_mvar || !physics.q_limits);
+  const auto stands_at_reference = [&] {
+    const std::vector<int> buses = buses_of_nodes(state);
+    return std::ranges::any_of(std::views::iota(std::size_t{0}, buses.size()), [&](std::size_t node) {
+      return buses[node] == buses[unit.bus] && state.buses[node].type == grid::BusType::reference;
+    });
+  };
+  return unit.in_service && !control.converter && !control.compensator &&
+         (holds_voltage || (unit.pmax_mw > std::max(unit.pmin_mw, 0.0) && (unit.pg_mw > 0 || stands_at_reference())));
+}
+
 bool may_survive(double own_mw, double other_mw) {
   return other_mw <= near_equal * own_mw + same_loss_mw;
 }
@@ -355,7 +369,7 @@ class Judge {
     return has_lost;
   }
 
-  /// Of each island of the base case, one part survives: the most loaded of those with a unit that was lit until then.
+  /// Of each island of the base case, one part survives: the most loaded of those that a lit unit can carry.
   void judge_survivors(const grid::Outage& outage, const grid::Grid& state, const Shown& shown,
                        const std::optional<Shown>& instant) {
     const std::vector<int> before = islands_of_nodes(model_);
@@ -363,7 +377,8 @@ class Judge {
     std::map<int, double> loads_mw = loads_of_islands(state);
     std::map<int, std::set<int>> powered;
     for (const grid::Generator& unit : state.generators) {
-      if (unit.in_service && ((instant ? *instant : base_shown_).lit[unit.bus] || shown.lit[unit.bus])) {
+      if (carries_island(unit, state, study_.conditions.physics) &&
+          ((instant ? *instant : base_shown_).lit[unit.bus] || shown.lit[unit.bus])) {
         powered[before[unit.bus]].insert(parts[unit.bus]);
       }
     }

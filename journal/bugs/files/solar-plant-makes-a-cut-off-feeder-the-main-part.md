@@ -20,3 +20,8 @@ islands are known. MATPOWER cases, and solutions of 0.8.0, keep their rule.
 A part that has only such plants and a tie to a non-member is [a pocket](pocket-fed-by-an-outsider-is-dark.md).
 
 **Test.** `Plants` in `tests/solver/named_model_test.cpp`.
+
+**The audit lagged behind.** Its `judge_survivors` still took any running unit for a source, and reported faults on the named
+seeds 972000013, 124, 138, 680 and 738. A model that wrote neither side read both against `docs/controls.md`. The solver is right: an island
+with no unit that holds a voltage or shares the slack has no equation for either. The audit now states that rule in its own words,
+with the unit at a reference bus, converters, compensators and `--no-q-limits`, which a first trial had left out.
