@@ -394,6 +394,7 @@
 - [A file cut inside its last number was taken](files/file-cut-inside-its-last-number-is-taken.md)
 - [The first of two joined files was dropped](files/first-of-two-joined-files-dropped.md)
 - [Equivalent injections, and units that the file excludes from balancing, take the slack](files/fixed-injections-take-the-slack.md)
+- [A plant without a reactive range ignored its stated output](files/fixed-plant-ignores-its-qg.md)
 - [One missing row in a CGMES tap table puts the phase shifter at 0°](files/gap-in-a-tap-table-zeroes-the-phase-shifter.md)
 - [A gap in an SV invents the flow to a non-member](files/gap-in-an-sv-invents-a-flow.md)
 - [Missing voltages gave a tie to a non-member no flow](files/gaps-in-a-files-voltages.md)

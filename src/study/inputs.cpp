@@ -1,7 +1,6 @@
 #include "study/inputs.hpp"
 
-#include <algorithm>
-
+#include "grid/model/overlay.hpp"
 #include "proto/stored.pb.h"
 
 namespace tieline::study {
@@ -18,10 +17,7 @@ void Inputs::apply(std::string_view rows, std::string_view file_name) {
 
 void Inputs::lay_over(const grid::Snapshot& changes) {
   is_changed = true;
-  const auto place = [](const grid::Reading& reading) { return std::pair(reading.field, reading.index); };
-  std::vector<grid::Reading> merged;
-  std::ranges::set_union(changes.readings, readings.readings, std::back_inserter(merged), {}, place, place);
-  readings.readings = std::move(merged);
+  readings = grid::laid_over(solver->model().grid, readings, changes);
 }
 
 void load_inputs(const Context& context, const Scope& scope, SnapshotId snapshot,

@@ -70,7 +70,6 @@ def test_a_grid_that_its_reference_unit_balances_is_no_pocket(program, tmp_path)
     assert lowest_pu == pytest.approx(0.943, abs=0.001)
 
 
-@open_bug("fixed-plant-ignores-its-qg")
 def test_a_plant_without_a_reactive_range_makes_what_a_study_states(program, tmp_path):
     case = network(
         bus=["ibus=1 baskv=230 ide=3", "ibus=2 baskv=230 ide=2"],
@@ -81,7 +80,7 @@ def test_a_plant_without_a_reactive_range_makes_what_a_study_states(program, tmp
     with published(program, study_of(program, tmp_path, case)) as federation:
         units = studied(federation.replicas[0], "gen,B2-G1,qg,-20")["generators"]
     [mvar] = (unit["q_mvar"] for unit in units if unit["name"] == "B2-G1")
-    promised(mvar == pytest.approx(-20), f"it makes {mvar} MVAr")
+    assert mvar == pytest.approx(-20)
 
 
 @open_bug("pocket-without-load-goes-dark")

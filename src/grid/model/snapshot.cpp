@@ -13,6 +13,7 @@
 #include "grid/model/bus_cells.hpp"
 #include "grid/model/fields.hpp"
 #include "grid/model/names.hpp"
+#include "grid/model/overlay.hpp"
 #include "grid/model/validation.hpp"
 
 namespace tieline::grid {
@@ -29,7 +30,7 @@ class SnapshotReader {
         coverage_(coverage),
         readings_(grid) {}
 
-  /// Without `physics`, the state is not judged.
+  /// Without `physics`, the rows are changes to a state that is not known here, and so are not judged.
   Snapshot read(std::optional<Physics> physics) {
     if (!read_rows() && coverage_ != Coverage::study) {
       const std::string missing = describe_missing();
@@ -41,7 +42,7 @@ class SnapshotReader {
       throw InputError(fmt::format("{}: the file lacks {}; state every load and running unit, or submit it as partial",
                                    file_name_, missing));
     }
-    Snapshot snapshot = readings_.snapshot();
+    Snapshot snapshot = physics ? laid_over(grid_, {}, readings_.snapshot()) : readings_.snapshot();
     if (physics) {
       judge_state(grid_, snapshot, file_name_, *physics);
     }
