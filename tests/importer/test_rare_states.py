@@ -3,14 +3,13 @@
 import pytest
 from cgmes_case import of, packed, valley
 from importing import areas, flows_in, published
-from open_bugs import open_bug, promised
 from raw_records import network
 from studying import HEADER, done
 from test_lost_in_import import FEEDERS, study_of
 from test_side_effects_of_imports import STATION
 
 
-@pytest.mark.parametrize("centers", [1, pytest.param(2, marks=open_bug("converter-outlives-a-line-between-centers"))])
+@pytest.mark.parametrize("centers", [1, 2])
 def test_a_dc_line_that_a_study_has_closed_is_lost_whole(program, tmp_path, centers):
     (listed := tmp_path / "list.csv").write_text("id,kind,element\nCable,dcline,Cable\nend,,\n")
 
@@ -28,10 +27,12 @@ def test_a_dc_line_that_a_study_has_closed_is_lost_whole(program, tmp_path, cent
             study = done(replica, snapshot=1, changes=HEADER + "switch,Feeder,status,1\n")["study"]
             outages = replica.get(path := f"/v1/studies/{study}/area")["contingencies"]
             [key] = (each["key"] for each in outages if each["id"] == "Cable")
-            return flows_in([replica.get(f"{path}?contingency={key}")])["Upper"][1]
+            states = "/v1/solutions/1/area", path, f"{path}?contingency={key}"
+            return [flows_in([replica.get(state)])["Upper"][1] for state in states]
 
-    found, expected = mvar_after(True), mvar_after(False)
-    promised(found == pytest.approx(expected, abs=0.1), f"a line carries {found:.0f} MVAr for {expected:.0f}")
+    (alone, *found), (_, running, lost) = mvar_after(True), mvar_after(False)
+    assert found == pytest.approx([running, lost], abs=0.1)
+    assert abs(alone - lost) > 20, "with its line off, the converter gives reactive power"
 
 
 def test_an_unrated_switch_that_is_listed_keeps_its_whole_flow(program, tmp_path):

@@ -22,9 +22,9 @@ Older models lack the column, so their stored solutions need no rule.
   the other.
 - The terminal's column `unit`. Six places read it as a unit that has the end's real power too.
 
-**What is left.** A center does not know, when it reads its snapshot, whether a line to another center runs. There the
-unit keeps the reactive power as before, and is lost only by its own outage. That is
-`converter-outlives-a-line-between-centers`, **which is still open.** Giving the unit its terminal's `link` would lose it
-with the line, but also stop it when the base case finds the line dead, which is when it must run.
+**Between centers: `converter-outlives-a-line-between-centers`.** A center does not know, when it reads its snapshot, whether a line
+to another center runs. At first the unit kept the reactive power there, and was lost only by its own outage. Giving it its terminal's
+`link` would lose it with the line, but also stop it when the base case finds the line dead, which is when it must run. Now both are on until the
+island's scope is known. That stops the terminal of a dead line, as before, and otherwise the unit. Nothing new crosses.
 
 **Test.** `tests/importer/test_rare_states.py`.

@@ -34,15 +34,12 @@ Generator* stand_in_for(Grid& grid, const DcTerminal& terminal) {
   return nullptr;
 }
 
-/// A converter gives its reactive power once. Whether a line to another center runs is not known here, so the unit
-/// keeps that task.
+/// A converter gives its reactive power once. Only the base case finds whether a line to another center runs, so the
+/// solver rests those units.
 void rest_stand_ins(Grid& grid) {
-  for (DcTerminal& terminal : grid.dc_terminals) {
-    Generator* unit = terminal.in_service ? stand_in_for(grid, terminal) : nullptr;
-    if (unit != nullptr && terminal.peer == CenterId{}) {
+  for (const DcTerminal& terminal : grid.dc_terminals) {
+    if (Generator* unit = terminal.in_service && terminal.peer == CenterId{} ? stand_in_for(grid, terminal) : nullptr) {
       unit->in_service = false;
-    } else if (unit != nullptr) {
-      terminal.q_mvar = terminal.vm_pu = 0;
     }
   }
 }

@@ -7,6 +7,7 @@
 
 #include "base/rules.hpp"
 #include "solver/area/disjoint_sets.hpp"
+#include "solver/sort_unique.hpp"
 
 namespace tieline::solver {
 namespace {
@@ -98,6 +99,25 @@ std::array<double, 4> claim_of(const Network& network, const Piece& piece, Surve
   const bool has_row = piece.largest_unit && rule::breaks_ties_by_row(network.rules);
   return {std::round(measure(Survey::LOAD)), measure(Survey::REFERENCE_RANK), measure(Survey::LARGEST_PMAX),
           has_row ? -network.units[*piece.largest_unit].element : 0.0};
+}
+
+/// The generators that stand for a converter whose line runs, since it is not among the `dead` terminals.
+std::vector<int> spare_stand_ins(const Network& network, const grid::Grid& grid, std::span<const int> dead) {
+  const int first_terminal = static_cast<int>(grid.generators.size());
+  std::vector<int> units;
+  for (int end = first_terminal; end < std::ssize(network.units); ++end) {
+    const Unit& terminal = network.units[end];
+    if (!terminal.running || terminal.link.peer == 0 || std::ranges::count(dead, end) > 0) {
+      continue;
+    }
+    for (int unit = 0; unit < first_terminal; ++unit) {
+      if (grid.generators[unit].control.dc_line == terminal.element && network.units[unit].bus == terminal.bus &&
+          network.units[unit].running) {
+        units.push_back(unit);
+      }
+    }
+  }
+  return units;
 }
 
 }  // namespace
@@ -217,6 +237,8 @@ std::size_t Pieces::greatest(const Survey& question) const {
 
 Change Pieces::beyond(const peer::Scope& scope, const grid::Grid& grid) const {
   Change change{.units = converters_of(network_, scope.dead_dc_lines())};
+  std::ranges::copy(spare_stand_ins(network_, grid, change.units), std::back_inserter(change.units));
+  sort_unique(change.units);
   const std::set<std::uint32_t> dead(scope.dead_ties().begin(), scope.dead_ties().end());
   std::vector<std::uint8_t> live(network_.tie_count() + pieces_.size());
   if (scope.has_whole_island()) {
