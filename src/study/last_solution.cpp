@@ -238,7 +238,7 @@ void load_last_solution(const Context& context, const Scope& scope,
 }
 
 std::uint32_t withhold_stages(const std::set<std::uint64_t>& stages, peer::Assessment& assessment,
-                              center::AreaResults& results) {
+                              center::AreaResults& results, const std::set<std::uint64_t>& indicative) {
   std::uint32_t count = 0;
   std::set<std::uint64_t> withheld;
   for (peer::OutageResult& outage : *assessment.mutable_outages()) {
@@ -248,11 +248,17 @@ std::uint32_t withhold_stages(const std::set<std::uint64_t>& stages, peer::Asses
       ++count;
     }
   }
-  auto& findings = *results.mutable_findings();
-  findings.erase(
-      std::remove_if(findings.begin(), findings.end(),
-                     [&](const std::string& each) { return withheld.contains(solver::parse_findings(each).key()); }),
-      findings.end());
+  for (std::string& each : std::exchange(*results.mutable_findings(), {})) {
+    center::OutageFindings findings = solver::parse_findings(each);
+    if (!withheld.contains(findings.key())) {
+      results.add_findings(std::move(each));
+    } else if (indicative.contains(findings.key()) && !findings.violations().empty()) {
+      findings.clear_lost_load_mw();
+      findings.clear_lost_generation_mw();
+      findings.clear_dark_buses();
+      results.add_findings(findings.SerializeAsString());
+    }
+  }
   return count;
 }
 
@@ -281,7 +287,7 @@ void withhold_estimates(const peer::Assessment& last, Likeness likeness, const s
       unproved.insert(settled.key());
     }
   }
-  withhold_stages(unproved, estimate, results);
+  withhold_stages(unproved, estimate, results, doubtful);
 }
 
 }  // namespace tieline::study

@@ -49,13 +49,15 @@ struct LastSolution {
 void load_last_solution(const Context& context, const Scope& scope,
                         const std::function<void(std::shared_ptr<const LastSolution>)>& done, const Task& lost);
 
-/// Leaves the stages with those keys undetermined, and without findings. Gives the number of their outages.
+/// Leaves the stages with those keys undetermined, and without findings but for the violations of the `indicative`.
+/// Gives the number of their outages.
 std::uint32_t withhold_stages(const std::set<std::uint64_t>& stages, peer::Assessment& assessment,
-                              center::AreaResults& results);
+                              center::AreaResults& results, const std::set<std::uint64_t>& indicative = {});
 
 /// A stand-in lacks most of its center's limits. So an outage that had no solution in `last` becomes undetermined, if
 /// the `estimate` has one. So does any other new verdict while nothing has changed, since the stand-in may be its
-/// only cause. The `doubtful` stages keep their estimate only if `last` has solved the very same.
+/// only cause. The `doubtful` stages keep their verdict only if `last` has solved the very same. They keep their
+/// violations in any case: if the absent center gives less than was assumed, things are no better.
 void withhold_estimates(const peer::Assessment& last, Likeness likeness, const std::set<std::uint64_t>& doubtful,
                         peer::Assessment& estimate, center::AreaResults& results);
 

@@ -14,12 +14,13 @@
 namespace tieline::study {
 namespace {
 
-/// Ordinary changes from one cycle to the next draw that much more in the worst outage of a tie.
+/// Ordinary changes from one cycle to the next lower a tie by more in one outage of a hundred.
+constexpr double least_fall_pu = 0.003;
+/// A base case does not hang on less unproved support than this, nor if its ties would sag less without it.
 constexpr double least_mvar = 5;
-/// So much counts even at a tie with no plant behind it, since loads that hang on it may give way.
-constexpr double least_fall_pu = 0.005;
-/// A base case whose ties would sag less without the unproved support does not hang on it.
 constexpr double least_sag_pu = 0.02;
+/// In Mvar for each pu. It counts even at a tie with no plant behind it, since loads that hang on it may give way.
+constexpr double least_stiffness = 1000;
 
 using ByTie = std::map<std::uint32_t, double>;
 
@@ -38,7 +39,7 @@ ByTie absent_stiffness_mvar(const solver::PerCenter<peer::Equivalent>& absent, d
   const auto add = [&](const peer::Equivalent& island, const solver::Matrix& jacobian) {
     for (int tie = 0; tie < island.outline().halves_size(); ++tie) {
       stiffness[island.outline().halves(tie).id()] =
-          std::max(std::abs(jacobian[2 * tie + 1][2 * tie + 1]) * base_mva, least_mvar / least_fall_pu);
+          std::max(std::abs(jacobian[2 * tie + 1][2 * tie + 1]) * base_mva, least_stiffness);
     }
   };
   for (const auto& [center, equivalent] : absent) {
@@ -67,6 +68,7 @@ struct TieVoltages {
   ByTie base_case;
   std::map<std::uint64_t, ByTie> stages;  ///< Those that are solved, by key.
 
+  TieVoltages() = default;
   TieVoltages(const Inputs& inputs, const peer::BaseResult& base, const center::AreaResults& results,
               const std::string& states, const peer::Assessment& assessment, const ByTie& wanted) {
     const solver::AreaAtSnapshot area = solver::at_snapshot(*inputs.solver, inputs.readings);
@@ -78,6 +80,14 @@ struct TieVoltages {
         add(island, index, assessment, wanted);
       }
     }
+  }
+
+  [[nodiscard]] double lowest_at(std::uint32_t tie) const {
+    double lowest = base_case.at(tie);
+    for (const auto& [key, voltages] : stages) {
+      lowest = voltages.contains(tie) ? std::min(lowest, voltages.at(tie)) : lowest;
+    }
+    return lowest;
   }
 
  private:
@@ -119,22 +129,13 @@ struct TieVoltages {
   }
 };
 
-ByTie lowest_in(const LastSolution& last, const ByTie& wanted) {
-  if (!last.inputs) {
-    return {};
-  }
+TieVoltages seen_in(const LastSolution& last, const ByTie& wanted) {
+  TieVoltages seen;
   // After an amendment of the physics, the saved states may not fit.
-  ByTie lowest;
-  std::ignore = flaw_in([&] {
-    const TieVoltages seen(*last.inputs, last.base, last.area, *last.states, last.assessment, wanted);
-    lowest = seen.base_case;
-    for (const auto& [key, voltages] : seen.stages) {
-      for (const auto& [tie, vm_pu] : voltages) {
-        lowest[tie] = std::min(lowest[tie], vm_pu);
-      }
-    }
-  });
-  return lowest;
+  if (last.inputs) {
+    std::ignore = flaw_in([&] { seen = {*last.inputs, last.base, last.area, *last.states, last.assessment, wanted}; });
+  }
+  return seen;
 }
 
 }  // namespace
@@ -149,20 +150,18 @@ peer::StudyDoubts on_doubtful_support(const Inputs& own, const peer::Equivalent&
   const ByTie stiffness = absent_stiffness_mvar(absent, base_mva);
   ByTie own_stiffness = own_stiffness_mvar(own_equivalent, stiffness, base_mva);
   const TieVoltages now(own, base, record.results, record.states, estimate, stiffness);
-  ByTie lowest = lowest_in(last, stiffness);
-  bool hangs_on_support = false;
-  for (const auto& [tie, vm_pu] : now.base_case) {
-    const double fall_pu = lowest.try_emplace(tie, vm_pu).first->second - vm_pu;
-    hangs_on_support |= fall_pu * stiffness.at(tie) > std::max(least_mvar, least_sag_pu * own_stiffness[tie]);
-  }
+  TieVoltages seen = seen_in(last, stiffness);
   peer::StudyDoubts doubts;
-  doubts.set_base_case(hangs_on_support);
-  // An outage that draws no more than the base case stands or falls with that.
+  for (const auto& [tie, vm_pu] : now.base_case) {
+    seen.base_case.try_emplace(tie, vm_pu);
+    if ((seen.lowest_at(tie) - vm_pu) * stiffness.at(tie) > std::max(least_mvar, least_sag_pu * own_stiffness[tie])) {
+      doubts.set_base_case(true);
+    }
+  }
   for (const auto& [key, voltages] : now.stages) {
-    const auto draws_more = [&](const auto& each) {
+    const auto draws_more = [&, &before = seen.stages[key]](const auto& each) {
       const auto& [tie, vm_pu] = each;
-      const double proved_pu = hangs_on_support ? lowest.at(tie) : std::min(lowest.at(tie), now.base_case.at(tie));
-      return (proved_pu - vm_pu) * stiffness.at(tie) > least_mvar;
+      return (before.contains(tie) ? before : seen.base_case).at(tie) - vm_pu > least_fall_pu;
     };
     if (std::ranges::any_of(voltages, draws_more)) {
       doubts.add_stages(key);

@@ -1,9 +1,10 @@
 #pragma once
 
 // An equivalent tells no reactive limit, so a stand-in's plants have none. They give more as the voltage at a tie
-// falls, and the latest solution has shown only that the absent center holds out down to the lowest voltage that the
-// tie had in any of its states. A state that leans on more may be a collapse. Only a tie's present owner has those
-// states, so each neighbour of an absent center judges its own ties.
+// falls. The latest solution has shown only that the absent center holds out in the same outage down to the voltages
+// that its ties had then: another outage may have taken one tie lower, but not all of them at once. A state that leans
+// on more may be a collapse. Only a tie's present owner has those states, so each neighbour of an absent center judges
+// its own ties.
 
 #include "solver/results/results.hpp"
 #include "study/last_solution.hpp"

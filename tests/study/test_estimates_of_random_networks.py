@@ -6,8 +6,8 @@ from collections import Counter
 from contextlib import contextmanager
 
 import pytest
-from open_bugs import open_bug, promised
-from studying import HEADER, done, with_rows
+from open_bugs import promised
+from studying import HEADER, done, violations, with_rows
 
 from harness.federation import split
 
@@ -101,7 +101,6 @@ def test_nothing_is_invented_when_the_last_solution_had_other_loads(program, tmp
         assert list(estimates(federation, Counter()))
 
 
-@open_bug("advisory-misses-a-collapse-in-transit")
 def test_a_collapse_that_a_heavier_transfer_through_the_absent_area_causes_is_not_missed(program, tmp_path):
     with running(program, tmp_path, 7300021, "reference") as federation:
         files, asker = federation.snapshot_files(1), federation.replicas[0]
@@ -109,9 +108,13 @@ def test_a_collapse_that_a_heavier_transfer_through_the_absent_area_causes_is_no
         for snapshot, readings in enumerate((files | {asker.center: more.encode()}, files), 1):
             assert federation.publish(snapshot, readings, federation.replicas).solution
         known = verdicts_and_losses(asker, "/v1/solutions/1")
-        told = verdicts_and_losses(asker, f"/v1/studies/{done(asker, snapshot=1, absent=['area-2'])['study']}")
+        study = f"/v1/studies/{done(asker, snapshot=1, absent=['area-2'])['study']}"
+        told = verdicts_and_losses(asker, study)
+        true, found = (violations(asker.get(f"{path}/area")) for path in ("/v1/solutions/1", study))
     missed = [key for key, verdict in told.items() if known[key] == "collapse" and not isinstance(verdict, str)]
     promised(not missed, f"{len(missed)} collapses are estimated")
+    in_doubt = {each for each in true if told.get(each[0]) == "undetermined"}
+    assert len(in_doubt & found.keys()) > len(in_doubt) / 2 > 10, "an outage in doubt keeps its violations"
 
 
 def test_a_collapse_that_the_asker_has_cured_is_not_kept(program, tmp_path):

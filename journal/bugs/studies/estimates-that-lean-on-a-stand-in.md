@@ -52,7 +52,7 @@ shows. Most of the gain came with the ties behind which no plant holds a voltage
 **Cost.** Nine in ten of the new collapses that were told are now `undetermined`, and under such stress so are two fifths
 of the sound outages. An advisory study with changed readings takes three more round trips. Snapshots pay nothing.
 
-**Still open.** `advisory-misses-a-collapse-in-transit`: seven are left, and most give way partly inside the absent area
+**Left open** then, and [taken up later](advisory-misses-a-collapse-in-transit.md): seven are left, and most give way partly inside the absent area
 while no tie's voltage is lower than was seen. We take the heavier transfer through that area for the cause, and have not
 traced it. A bound on the angles between its ties was not tried. Nor was a second solve with stand-ins that have no
 reactive reserve, which would double a study's time. No false `shortfall` showed in these runs.
