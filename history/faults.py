@@ -10,8 +10,9 @@ from contextlib import contextmanager
 from history.episode import CLOCK_ERRORS_S, Episode
 from history.impostor import Impostor
 from history.machines import Machine, lose_packets
-from history.record import now_s
+from history.record import DECISION_S, now_s
 
+DETOUR_S = 8
 AIMED_STRIKES = 8
 READABLE_S = 15
 """How long a replica may take from its restart to its first `latest`."""
@@ -193,6 +194,13 @@ class Faults(Episode):
         one, other = (self._centers[center] for center in self._fault.may_miss)
         self._cut(one, other, both_ways=self._draw.random() < 0.5)
         self._hold()
+
+    def lose_a_route(self) -> None:
+        """The same for long enough that they must go round it."""
+        self.cut_two_centers_apart()
+        time.sleep(DETOUR_S)
+        self._fault.bridged_s = now_s()
+        time.sleep(2 * self._deadline_s + DECISION_S)
 
     def cut_center(self) -> None:
         center = self._lose_center()

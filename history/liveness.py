@@ -83,7 +83,8 @@ def _check_timely_inputs(record: Record, life: Life, outcome: Call) -> Iterator[
 
 def _check_refusal(record: Record, life: Life, outcome: Call, overtaken: bool) -> Iterator[Violation]:
     reason, missing = outcome.answer["reason"], set(outcome.answer["missing_areas"])
-    faults = record.faults_during(life.start_s, outcome.end_s)
+    during = record.faults_during(life.start_s, outcome.end_s)
+    faults = [fault for fault in during if fault.bridged_s is None or life.start_s < fault.bridged_s]
     may_miss = life.unsubmitted(record).union(*(fault.may_miss for fault in faults))
     took_s, due_s = outcome.end_s - life.start_s, life.start_s + record.run.deadline_s
     pauses = (pause for fault in faults for pause in fault.paused_centers)

@@ -91,6 +91,8 @@ class Fault:
     struck: list[str] = field(default_factory=list)
     may_miss: list[str] = field(default_factory=list)
     """The centers that a refusal may name. With none, the fault excuses no refusal."""
+    bridged_s: float | None = None
+    """It excuses no refusal of a snapshot that began after this, since the replicas have gone round its cut."""
     paused_centers: list[tuple[str, float, float]] = field(default_factory=list)
     """Each with the time of a pause that is too brief to excuse a refusal."""
     absent_s: tuple[float, float] | None = None

@@ -911,6 +911,7 @@
 - [An advisory study kept the last survivor](studies/advisory-keeps-the-last-survivor.md)
 - [With no outages, a solution could leave no equivalent](studies/advisory-lacks-an-equivalent-without-outages.md)
 - [An estimate of a published feeder had another state](studies/advisory-leaves-a-feeders-state.md)
+- [An estimate missed collapses, and withheld the violations that it had found](studies/advisory-misses-a-collapse-in-transit.md)
 - [An advisory study misses limits that no equivalent tells](studies/advisory-misses-a-hidden-limit.md)
 - [An advisory study missed a shortfall](studies/advisory-misses-a-shortfall.md)
 - [An advisory study missed the trip of the slack's heir](studies/advisory-misses-the-trip-of-the-slacks-heir.md)

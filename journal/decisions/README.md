@@ -112,6 +112,7 @@
 - [After a cut](network/after-a-cut.md): Why was a replica silent for seconds on a network that had healed?
 - [Bytes and queues on a wide-area link](network/bytes-and-queues-on-a-wide-area-link.md): Where does the time go when links are slow?
 - [Credit for long answers](network/credit-for-long-answers.md): Why was `areas-70k` refused on 52 machines that were mostly idle?
+- [Going round a lost route](network/going-round-a-lost-route.md): Where does relaying sit, so that it needs no setting and the relay can forge nothing?
 - [Hubs](network/hubs.md): How do hundreds of replicas reach each other without a connection, and a wake-up, for every pair?
 - [Messages among many centers](network/messages-among-many-centers.md): What did 120 centers spend on messages and connections, and why do all replicas still connect? *Partly superseded.*
 - [One pace for all connections](network/one-pace-for-all-connections.md): Why did 189 kB take 363 ms on an idle link?

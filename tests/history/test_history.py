@@ -21,7 +21,7 @@ ROOT = Path(__file__).resolve().parents[2]
 FAULTS = (
     "kill_minority pause_minority cut_minority_one_way cut_inside_centers empty_disks old_disks damaged_disks "
     "fill_center wrong_clocks pause_center_briefly kill_center kill_everything kill_mid_solve pause_mid_solve impostor "
-    "old_disks_beside_silence mistyped_retention blackout restart_in_turn_while_alone"
+    "old_disks_beside_silence mistyped_retention blackout restart_in_turn_while_alone lose_a_route"
 )
 SILENCES = ("--grace", "2", "--silence", "20")
 EVERY_FORGERY = [(rule, each) for table in (FORGERIES, FORGED_CLAIMS) for rule in table for each in table[rule]]

@@ -24,24 +24,28 @@ constexpr int most_doublings = 2;
 /// By then a member has been dialled by those that run.
 constexpr Duration first_knock = 2 * redial_gap;
 constexpr Duration knock_gap = 1s;
+/// Longer than any round trip.
+constexpr Duration unanswered_after = 500ms;
 
 }  // namespace
 
 Dialer::Dialer(asio::io_context& loop, Authentication& authentication, Admission& admission, Gates& gates,
-               const NodeConfig& config, ReplicaId peer, wire::Service service, PeerChannel& channel,
-               std::function<Need()> need)
+               Detours& detours, const NodeConfig& config, ReplicaId peer, wire::Service service, PeerChannel& channel,
+               std::function<Need()> need, Way way)
     : loop_(loop),
       authentication_(authentication),
       admission_(admission),
       gates_(gates),
-      federation_(config.federation),
-      own_center_(config.self.center),
+      detours_(detours),
+      config_(config),
       peer_(peer),
       log_field_("peer=" + federation_.name_of(peer)),
       only_knocks_(peer < config.self),
       service_(service),
       channel_(channel),
       need_(std::move(need)),
+      way_(way),
+      patience_(loop),
       timer_(loop),
       lookup_(loop, address()) {
   dial_after(asks_for_welcome() ? first_knock : Duration());
@@ -94,6 +98,9 @@ void Dialer::dial() {
   const Duration gap = asks_for_welcome() ? knock_gap * admission_.crowd() : redial_gap;
   if (need_() == Need::none) {
     sleeps_ = true;
+    is_unanswered_ = false;
+  } else if (way_ == Way::detour) {
+    go_round();
   } else if (only_knocks_ && channel_.connected()) {
     channel_.when_closed([this, gap] { dial_after(gap / 2); });
   } else if (has_no_need_to_knock()) {
@@ -113,7 +120,34 @@ void Dialer::limit(const std::shared_ptr<Connection>& connection, Duration time)
   });
 }
 
+void Dialer::go_round_unless_answered() {
+  if (only_knocks_ || peer_.center == own_center_ || std::exchange(is_unanswered_, true)) {
+    return;
+  }
+  patience_.expires_after(unanswered_after * admission_.crowd());
+  patience_.async_wait([this](error_code cancelled) {
+    if (cancelled || !is_unanswered_) {
+      return;
+    }
+    if (!detour_) {
+      const auto need = [this] { return is_unanswered_ && !channel_.connected() ? need_() : Need::none; };
+      detour_ = std::make_unique<Dialer>(loop_, authentication_, admission_, gates_, detours_, config_, peer_, service_,
+                                         channel_, need, Way::detour);
+    }
+    detour_->wake();
+  });
+}
+
+void Dialer::go_round() {
+  const auto connection = std::make_shared<Connection>(loop_, authentication_.tls());
+  limit(connection, 2 * connect_limit);
+  detours_.connect(peer_, connection, [this, connection](error_code failed) {
+    failed ? back_off() : in_turn(gates_.tls, [this, connection] { shake_hands(connection); });
+  });
+}
+
 void Dialer::connect() {
+  go_round_unless_answered();
   const auto connection = std::make_shared<Connection>(loop_, authentication_.tls());
   limit(connection, connect_limit);
   // An address that never answers takes a whole attempt, so the next begins with another.
@@ -121,6 +155,7 @@ void Dialer::connect() {
   std::ranges::rotate(order, order.begin() + (order.empty() ? 0 : timeouts_ % std::ssize(order)));
   asio::async_connect(connection->socket(), order, [this, connection](error_code failed, const Tcp::endpoint&) {
     channel_.set_refused(failed == asio::error::connection_refused);
+    is_unanswered_ = is_unanswered_ && failed;
     if (channel_.refused()) {
       failures_ = 0;  // The next to listen there is another process.
     }

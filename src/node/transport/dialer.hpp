@@ -9,6 +9,7 @@
 
 #include "node/transport/admission.hpp"
 #include "node/transport/authentication.hpp"
+#include "node/transport/detours.hpp"
 #include "node/transport/handshake_gate.hpp"
 #include "node/transport/name_lookup.hpp"
 #include "node/transport/peer_channel.hpp"
@@ -19,7 +20,8 @@ namespace tieline::node {
 ///
 /// Only the lower of two replicas opens connections. The higher one's dialer only knocks while it has none: at a
 /// sibling to learn whether it has stopped or is out of reach, and at other centers to be dialled, or without a quorum
-/// to hear whether its own has left.
+/// to hear whether its own has left. While another center's address does not answer, a second dialer goes round
+/// through a third center. The first goes on trying, and its connection takes the detour's place.
 class Dialer {
  public:
   /// Shared by a replica's dialers. Opening a connection costs little, but hundreds at once overflow queues on the way.
@@ -38,9 +40,11 @@ class Dialer {
     own,     ///< The peer learns of it only by a knock.
   };
 
+  enum class Way : bool { direct, detour };
+
   Dialer(boost::asio::io_context& loop, Authentication& authentication, Admission& admission, Gates& gates,
-         const NodeConfig& config, ReplicaId peer, wire::Service service, PeerChannel& channel,
-         std::function<Need()> need);
+         Detours& detours, const NodeConfig& config, ReplicaId peer, wire::Service service, PeerChannel& channel,
+         std::function<Need()> need, Way way = Way::direct);
 
   void wake();
 
@@ -50,6 +54,8 @@ class Dialer {
   [[nodiscard]] bool has_no_need_to_knock() const;
   void dial();
   void connect();
+  void go_round();
+  void go_round_unless_answered();
   void limit(const std::shared_ptr<Connection>& connection, Duration time);
   void in_turn(HandshakeGate& gate, Task step);
   void shake_hands(const std::shared_ptr<Connection>& connection);
@@ -67,15 +73,21 @@ class Dialer {
   Authentication& authentication_;
   Admission& admission_;
   Gates& gates_;
-  const FederationConfig& federation_;
-  CenterId own_center_;
+  Detours& detours_;
+  const NodeConfig& config_;
+  const FederationConfig& federation_ = config_.federation;
+  CenterId own_center_ = config_.self.center;
   ReplicaId peer_;
   std::string log_field_;
   bool only_knocks_;
   wire::Service service_;
   PeerChannel& channel_;
   std::function<Need()> need_;
+  Way way_;
   bool sleeps_ = false;
+  bool is_unanswered_ = false;  ///< No attempt has got as far as a handshake since the last that did.
+  boost::asio::steady_timer patience_;
+  std::unique_ptr<Dialer> detour_;
   boost::asio::steady_timer timer_;  ///< Limits an attempt, or the pause after one.
   NameLookup lookup_;
   HandshakeGate::Done turn_;

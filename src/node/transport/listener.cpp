@@ -38,10 +38,11 @@ Tcp::acceptor listen_for_peers(asio::io_context& loop, const Address& address) {
   return acceptor;
 }
 
-Listener::Listener(asio::io_context& loop, Authentication& authentication, const NodeConfig& config, Admitted admitted,
-                   Knocked knocked)
+Listener::Listener(asio::io_context& loop, Authentication& authentication, Detours& detours, const NodeConfig& config,
+                   Admitted admitted, Knocked knocked)
     : loop_(loop),
       authentication_(authentication),
+      detours_(detours),
       config_(config),
       admitted_(std::move(admitted)),
       knocked_(std::move(knocked)),
@@ -83,6 +84,10 @@ void Listener::meet(const std::shared_ptr<Connection>& connection) {
   close_on_exec(connection->socket().native_handle());
   // The caller may be waiting for a turn of its own. One that has said nothing takes none here.
   connection->socket().async_wait(Tcp::socket::wait_read, [this, connection](error_code) {
+    if (Detours::shows_ticket(*connection)) {
+      detours_.admit(connection, [this, connection] { std::erase(unknown_, connection); });
+      return;
+    }
     awaiting_turn_.insert(connection.get());
     gate_.await_turn([this, connection](const HandshakeGate::Done& done) {
       awaiting_turn_.erase(connection.get());

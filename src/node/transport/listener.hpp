@@ -10,6 +10,7 @@
 #include <string>
 
 #include "node/transport/authentication.hpp"
+#include "node/transport/detours.hpp"
 #include "node/transport/handshake_gate.hpp"
 
 namespace tieline::node {
@@ -24,8 +25,8 @@ class Listener {
   using Knocked = std::function<void(ReplicaId)>;
 
   /// Listens before it returns. Throws if the address cannot be used, which may pass.
-  Listener(boost::asio::io_context& loop, Authentication& authentication, const NodeConfig& config, Admitted admitted,
-           Knocked knocked);
+  Listener(boost::asio::io_context& loop, Authentication& authentication, Detours& detours, const NodeConfig& config,
+           Admitted admitted, Knocked knocked);
 
   /// Hangs up on callers that have not said who they are for several ticks. The wait for their turn does not count.
   void tick();
@@ -38,6 +39,7 @@ class Listener {
 
   boost::asio::io_context& loop_;
   Authentication& authentication_;
+  Detours& detours_;
   const NodeConfig& config_;
   Admitted admitted_;
   Knocked knocked_;

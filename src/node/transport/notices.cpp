@@ -27,7 +27,7 @@ std::vector<ReplicaId> strangers_to(ReplicaId self, const std::map<ReplicaId, Pe
 }  // namespace
 
 Notices::Notices(ReplicaId self, std::map<ReplicaId, PeerChannel>& channels, AgreedClock& clock,
-                 KnownCertificates& certificates, Metrics& metrics)
+                 KnownCertificates& certificates, Detours& detours, Metrics& metrics)
     : self_(self),
       channels_(channels),
       clock_(clock),
@@ -35,6 +35,7 @@ Notices::Notices(ReplicaId self, std::map<ReplicaId, PeerChannel>& channels, Agr
           clock, strangers_to(self, channels), [&channels](ReplicaId peer) { return channels.at(peer).connected(); },
           std::chrono::steady_clock::now()),
       certificates_(certificates),
+      detours_(detours),
       metrics_(metrics) {
   certificates_.subscribe([this](ReplicaId certified) { pass_on(certified); });
 }
@@ -87,6 +88,7 @@ void Notices::tell(ReplicaId peer, wire::Notice notice) {
 }
 
 void Notices::connection_changed(ReplicaId peer, bool connected) {
+  detours_.connection_changed(peer, connected);
   if (connected) {
     untold_[peer] = {certificates_.of([&](ReplicaId certified) { return concerns(peer, certified); })};
     tell(peer, own_certificates());
@@ -105,6 +107,7 @@ void Notices::sibling_connection_changed(ReplicaId sibling, PeerChannel& channel
 }
 
 void Notices::receive(ReplicaId from, PeerChannel& channel, const wire::Notice& notice) {
+  detours_.receive(from, notice);
   if (notice.clock_answer_us() != 0) {
     clocks_.read(from, notice, {});
     if (untold_.contains(from)) {

@@ -9,6 +9,7 @@
 #include "node/identity/known_certificates.hpp"
 #include "node/metrics.hpp"
 #include "node/transport/clock_exchange.hpp"
+#include "node/transport/detours.hpp"
 #include "node/transport/peer_channel.hpp"
 
 namespace tieline::node {
@@ -21,7 +22,7 @@ class Notices {
  public:
   /// `channels` are those of the peer service.
   Notices(ReplicaId self, std::map<ReplicaId, PeerChannel>& channels, AgreedClock& clock,
-          KnownCertificates& certificates, Metrics& metrics);
+          KnownCertificates& certificates, Detours& detours, Metrics& metrics);
 
   void connection_changed(ReplicaId peer, bool connected);
   /// Of the center's own service. A sibling's clock is then read before its word can make this replica healthy.
@@ -58,6 +59,7 @@ class Notices {
   AgreedClock& clock_;
   ClockExchange clocks_;
   KnownCertificates& certificates_;
+  Detours& detours_;
   Metrics& metrics_;
   std::map<ReplicaId, Untold> untold_;  ///< Of the peers that are connected.
   std::uint64_t ticks_ = 0;

@@ -27,8 +27,9 @@ class TlsTransport final : public Transport {
                std::move(delivery.from_peer)),
         siblings_({config, metrics, delivery.loop, uplink_, admission_, notices_},
                   config.federation.membership.replicas_of(config.self.center), std::move(delivery.from_sibling)),
+        detours_(delivery.loop, config, metrics, peers_.channels(), admission_.crowd()),
         listener_(
-            delivery.loop, authentication_, config,
+            delivery.loop, authentication_, detours_, config,
             [this](ReplicaId peer, wire::Service service, std::shared_ptr<Connection> connection) {
               channels(service).at(peer).open(std::move(connection), [] {});
             },
@@ -41,7 +42,7 @@ class TlsTransport final : public Transport {
         ticker_(delivery.loop),
         second_timer_(delivery.loop) {
     delivery.clock.set_center(config.center(), config.federation.membership.replicas().size());
-    notices_.emplace(config.self, peers_.channels(), delivery.clock, certificates_, metrics);
+    notices_.emplace(config.self, peers_.channels(), delivery.clock, certificates_, detours_, metrics);
     certificates_.subscribe([this, &loop = delivery.loop, own = config.self.center](ReplicaId renewed) {
       // Later, since the news may come from the very channel that it closes.
       boost::asio::post(loop, [this, renewed, is_own = renewed.center == own] {
@@ -109,8 +110,8 @@ class TlsTransport final : public Transport {
       return peers_.router()->reaches(peer) ? Dialer::Need::shared : Dialer::Need::own;
     };
     dialers_
-        .try_emplace({peer, service}, loop_, authentication_, admission_, dialing_gates_, config_, peer, service,
-                     channels(service).at(peer), need)
+        .try_emplace({peer, service}, loop_, authentication_, admission_, dialing_gates_, detours_, config_, peer,
+                     service, channels(service).at(peer), need)
         .first->second.wake();
   }
 
@@ -169,6 +170,7 @@ class TlsTransport final : public Transport {
   Admission admission_;
   ServiceLink<wire::PeerEnvelope> peers_;
   ServiceLink<wire::CenterEnvelope> siblings_;
+  Detours detours_;
   Listener listener_;
   Dialer::Gates dialing_gates_;
   std::map<std::pair<ReplicaId, wire::Service>, Dialer> dialers_;

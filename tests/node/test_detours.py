@@ -1,0 +1,50 @@
+"""Two centers that have lost the route between them go round it through a third."""
+
+import socket
+
+from deployment import synth
+from namespaces import in_namespaces
+from open_bugs import within
+from studying import counted
+from wide_area import WideArea
+
+SIZES = "--areas 4 --buses 400 --ties 16 --contingencies 40"
+
+
+@in_namespaces
+def test_snapshots_publish_while_a_route_is_lost_and_the_first_to_carry_them_fails(program, tmp_path):
+    with WideArea(program, synth(program, tmp_path, SIZES), tmp_path, "--deadline", 60).running() as federation:
+        one, other, *thirds = federation.centers.values()
+        federation.must_publish(1)
+        federation.part(one, other)
+        federation.must_publish(2)
+        assert within(30, lambda: all(counted(each, "detour_taken") >= len(other) for each in one))
+        federation.kill(*(center[0] for center in thirds))
+        federation.must_publish(3, federation.one_per_center(1))
+        assert within(
+            30, lambda: all(each.metric("connected_peers") == len(federation.replicas) - 3 for each in one + other)
+        )
+
+
+@in_namespaces
+def test_a_healed_route_takes_the_detours_place(program, tmp_path):
+    study = synth(program, tmp_path, SIZES)
+    with WideArea(program, study, tmp_path, "--deadline", 60, "--replicas", 1).running() as federation:
+        one, other, *_ = federation.replicas
+        federation.must_publish(1)
+        federation.part([one], [other])
+        federation.must_publish(2)
+        connected = federation.log(one).count("event=connected peer=area-2/0")
+        federation.part([], [])
+        assert within(30, lambda: federation.log(one).count("event=connected peer=area-2/0") > connected)
+        federation.must_publish(3)
+
+
+@in_namespaces
+def test_a_ticket_that_was_never_given_opens_no_tunnel(program, tmp_path):
+    with WideArea(program, synth(program, tmp_path, SIZES), tmp_path, "--replicas", 1).running() as federation:
+        host, http_port = federation.replicas[2].url.removeprefix("https://").split(":")
+        with socket.create_connection((host, int(http_port) - 1), timeout=30) as caller:
+            caller.sendall(b"T" + bytes(16))
+            assert caller.recv(1) == b""
+        federation.must_publish(1)
