@@ -187,6 +187,17 @@ bool Liveness::surely_away(const Center& center) const {
           std::ranges::count_if(context_.membership.replicas_of(center.id), is_connected) < center.majority());
 }
 
+bool Liveness::is_slow(const Center& center) const {
+  const auto replies_late = [this](ReplicaId replica) {
+    const Peer& peer = peers_.at(replica);
+    return outbox_.connected(replica) && peer.last_delay > long_pause &&
+           peer.heard_at > context_.runtime.now() - 2 * peer.last_delay;
+  };
+  const auto replies = [&](ReplicaId replica) { return trusted(replica) || replies_late(replica); };
+  const std::vector<ReplicaId> replicas = context_.membership.replicas_of(center.id);
+  return std::ranges::any_of(replicas, replies_late) && std::ranges::count_if(replicas, replies) >= center.majority();
+}
+
 bool Liveness::away_since(const Center& center, Instant time) const {
   const auto absence = absences_.find(center.id);
   return absence != absences_.end() && absence->second.since <= time && away(center);
@@ -516,6 +527,7 @@ Instant Liveness::replied(ReplicaId replica, const peer::Probe& reply) {
     look_for_loss(replica.center, context_.runtime.now() - *since);
   }
   heard(replica);
+  peers_.at(replica).last_delay = context_.runtime.now() - sent_at;
   peers_.at(replica).isolated = reply.isolated() || reply.parted();
   if (!std::exchange(peers_.at(replica).parted, reply.parted()) && reply.parted()) {
     probe_center(replica.center);
@@ -578,6 +590,9 @@ void Liveness::tick(Duration stalled, Duration idle) {
   strain_.allow_for(context_.peers.backlog());  // A probe that has yet to leave cannot be answered.
   review_sluggishness();
   send_queued_probes();
+  if (std::exchange(was_stalled_, stalled > long_pause) && was_stalled_) {
+    starved_at_ = context_.runtime.now();
+  }
   if (stalled > long_pause) {
     woke_at_ = context_.runtime.now();
     paused_at_ = *woke_at_ - stalled;

@@ -88,6 +88,11 @@ class Liveness {
   /// When this replica itself last came out of a long pause.
   [[nodiscard]] std::optional<Instant> woke_at() const { return woke_at_; }
 
+  /// When it last ran, but far behind. A pause makes one tick late, and a shortage of CPU one after the other.
+  [[nodiscard]] Instant starved_at() const { return starved_at_; }
+  /// A majority of it still replies, though perhaps far too late to be trusted. A paused replica sends nothing.
+  [[nodiscard]] bool is_slow(const Center& center) const;
+
   /// Also asks whether the requests with these nonces are being served. A probe of another center waits for its turn,
   /// and the wait for its reply starts when it leaves.
   void probe(ReplicaId replica, std::span<const std::uint64_t> nonces);
@@ -126,6 +131,7 @@ class Liveness {
     Instant heard_at = Instant::min();
     Instant revived_at = Instant::min();
     Instant probed_at{};
+    Duration last_delay{};  ///< Of a probe's reply.
     Instant asked_to_vouch_at = Instant::min();
     std::optional<Instant> waiting_since;  ///< The first probe since the last reply.
     std::vector<Instant> following;        ///< When the probes of `follow_siblings` left that may be under way.
@@ -197,6 +203,8 @@ class Liveness {
   std::map<CenterId, Loss> lost_;
   std::map<CenterId, Absence> absences_;
   Instant paused_at_ = Instant::min();
+  Instant starved_at_ = Instant::min();
+  bool was_stalled_ = false;
   bool has_said_parted_ = false;
   bool isolated_ = false;
   bool sluggish_ = false;

@@ -224,6 +224,14 @@ std::set<CenterId> cleared(const TimeoutReports& timeout_reports, const Membersh
       found.insert(center);
     }
   }
+  if (std::ranges::any_of(timeout_reports | std::views::values, &peer::TimeoutReport::starved)) {
+    const std::vector<CenterId> gone = gone_since(timeout_reports, membership);
+    for (const Center& center : membership.centers) {
+      if (!given_by(timeout_reports, center).empty() && std::ranges::count(gone, center.id) == 0) {
+        found.insert(center.id);
+      }
+    }
+  }
   return found;
 }
 

@@ -32,6 +32,8 @@ peer::Incomplete blame(const TimeoutReports& timeout_reports, const Membership& 
 bool is_in_doubt(const TimeoutReports& timeout_reports, const Membership& membership);
 
 /// The centers that no number of accusations makes unreachable: a majority of each says that it was in touch.
+/// If some replica was starved of CPU, a silence that has ended may have been a wait in its queue. Then so are all that
+/// have answered, and are not gone again.
 std::set<CenterId> cleared(const TimeoutReports& timeout_reports, const Membership& membership);
 
 /// The centers of which no majority testifies.

@@ -190,6 +190,7 @@ void Deadline::testify_to(ReplicaId inquirer) {
   if (in_touch_since_ && !tells_unreachable()) {
     timeout_report.set_in_touch_ms((now - *in_touch_since_) / 1ms);
   }
+  timeout_report.set_starved(site_.liveness.starved_at() > began_at_);
   timeout_report.set_submitted(submitted_);
   timeout_report.set_refused_alone(tells_unreachable());
   for (const Center& center : site_.membership.centers) {
@@ -573,8 +574,10 @@ void Deadline::survey_for_the_absent() {
 bool Deadline::awaits_certainty() const {
   const Instant now = site_.runtime.now();
   const bool awaits_stand_in = surveyed_alone_at_ && now - *surveyed_alone_at_ < paced(reconnection_span);
-  return !is_superseded() && (awaits_stand_in || now - reconnection_span < std::max(ended_at_, cut_off_at_)) &&
-         is_in_doubt(timeout_reports_, site_.membership);
+  const auto is_slow = [this](CenterId center) { return site_.liveness.is_slow(site_.membership.at(center)); };
+  return !is_superseded() && (((awaits_stand_in || now - reconnection_span < std::max(ended_at_, cut_off_at_)) &&
+                               is_in_doubt(timeout_reports_, site_.membership)) ||
+                              std::ranges::any_of(silent_centers(timeout_reports_, site_.membership), is_slow));
 }
 
 void Deadline::fix_missing() {

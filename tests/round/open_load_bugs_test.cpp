@@ -65,8 +65,9 @@ TEST(Starvation, DuelsInTheLedgerGetNoRunningCenterBlamed) {
   expect_no_blame_with(0.01);
 }
 
-TEST(OpenLoadBug, DISABLED_StarvedReplicasBlameNoRunningCenter) {
+TEST(Starvation, AHubThatIsFarBehindGetsNoRunningCenterBlamed) {
   expect_no_blame_with(0.005);
+  expect_no_blame_with(0.002);
 }
 
 }  // namespace

@@ -24,8 +24,3 @@ def test_restarts_cost_few_messages():
 @open_bug("rush-of-lagging-feeds-ends-late")
 def test_a_rush_of_lagging_feeds_publishes_the_newest():
     simulate("OpenLoadBug", "ARushOfLaggingFeedsPublishesTheNewest", "the newest is refused")
-
-
-@open_bug("starved-replicas-refuse-and-blame")
-def test_starved_replicas_blame_no_running_center():
-    simulate("OpenLoadBug", "StarvedReplicasBlameNoRunningCenter", "a running center is blamed")

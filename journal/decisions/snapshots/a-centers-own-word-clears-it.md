@@ -35,7 +35,7 @@ whose siblings were slow listed its own center in a lone refusal. The mark shows
   delays near its cap did, and clearing the centers that reported one took the starved scene past its first seed only. But a paused hub raises
   that allowance too, so `FailingHubs.LeaveALoneRefusalItsReason` recorded `late` for centers that had really been away. It was taken out.
 
-**Still open:** `starved-replicas-refuse-and-blame`. In its scene hardly anybody hears a quorum, so nobody is cleared. In the second seed the hub's
+**Not cured by this:** [`starved-replicas-refuse-and-blame`](../../bugs/snapshots/starved-replicas-refuse-and-blame.md). In its scene hardly anybody hears a quorum, so nobody is cleared. In the second seed the hub's
 center has one replica paused and one that sends no report, and nothing in the reports tells that from two paused replicas.
 
 **Tests.** `RandomFaults.GetNoRunningCenterNamed`, which `scripts/simulate blame` runs on further seeds, and the scenes of those bugs.

@@ -26,6 +26,9 @@ constexpr std::size_t reviews_remembered = 8;
 constexpr int ticks_until_slow = 3;
 constexpr std::uint64_t reviews_to_connect = 2;
 constexpr std::uint64_t reviews_after_a_knock = 10;
+constexpr int reviews_until_starved = 3;
+/// For so long after it was last seen behind, a hub's own silence says nothing.
+constexpr std::uint64_t reviews_starved = 60;
 /// It doubles for a hub that is slow again as soon as it is used.
 constexpr std::uint64_t least_reviews_passed_over = 8;
 constexpr std::uint64_t most_reviews_passed_over = 512;
@@ -80,7 +83,11 @@ Duration Router::backlog() const {
 // A connection that has only just opened has carried no answer yet.
 bool Router::is_untried(ReplicaId id) const {
   const Peer& peer = peers_.at(id);
-  if (id.center == home_ || bit_of(id) != 0 || (peer.is_dropped && !peer.is_reached)) {
+  if (const HubSet hub = bit_of(id); hub != 0) {
+    return id.center != home_ && (connected_ & hub) != 0 &&
+           reviews_ < hubs_[std::countr_zero(hub)].starved_until_review;
+  }
+  if (id.center == home_ || (peer.is_dropped && !peer.is_reached)) {
     return false;
   }
   if (does_without_hubs_) {
@@ -178,11 +185,12 @@ bool Router::receive(ReplicaId from, wire::Relayed relayed) {
   if (bit == 0) {
     return false;
   }
+  HubLink& hub = hubs_[std::countr_zero(bit)];
+  hub.has_worked = true;
   if (relayed.has_delivery()) {
     return take_delivery(std::move(*relayed.mutable_delivery()));
   }
-  relayed.has_roster() ? take_roster(bit, relayed.roster())
-                       : take_receipt(hubs_[std::countr_zero(bit)], relayed.receipt());
+  relayed.has_roster() ? take_roster(bit, relayed.roster()) : take_receipt(hub, relayed.receipt());
   return true;
 }
 
@@ -274,6 +282,7 @@ void Router::take_receipt(HubLink& hub, std::uint64_t sequence) {
     update_reach();
   }
   is_changing_hubs_ = false;
+  hub.is_behind = sequence <= hub.sequences_at_reviews[0] && sequence < hub.last_sequence;
   hub.quiet_ticks = 0;
   hub.heard_since_review = true;
 }
@@ -410,6 +419,17 @@ void Router::retell_of_silent_hubs() {
   }
 }
 
+// A hub that is short of CPU falls ever further behind, until its silences are as long as a pause.
+void Router::look_for_starvation(HubLink& hub) const {
+  hub.sequences_at_reviews = {hub.sequences_at_reviews[1], hub.last_sequence};
+  if (std::exchange(hub.has_worked, false)) {
+    hub.reviews_behind = hub.is_behind ? hub.reviews_behind + 1 : 0;
+    if (hub.reviews_behind >= reviews_until_starved) {
+      hub.starved_until_review = reviews_ + reviews_starved;
+    }
+  }
+}
+
 void Router::review() {
   review_quorum();
   update_reach();
@@ -427,6 +447,7 @@ void Router::review() {
   const std::optional<ReplicaId> first = needs_hub ? first_hub() : std::nullopt;
   for (HubLink& hub : hubs_) {
     hub.is_compared = false;
+    look_for_starvation(hub);
     hub.prompt_at_tick.reset();
     slow_ &= reviews_ < hub.slow_until_review ? ~HubSet{} : ~bit_of(hub.id);
     if (!std::exchange(hub.heard_since_review, false) && hub.id == first && hub.unconfirmed.empty()) {

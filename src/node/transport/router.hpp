@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <boost/container/flat_map.hpp>
 #include <deque>
 #include <string>
@@ -82,7 +83,12 @@ class Router {
     int quiet_ticks = 0;
     bool heard_since_review = false;
     bool is_compared = false;  ///< It has been asked for a receipt since the last review, because another was late.
-    std::optional<std::int64_t> prompt_at_tick;  ///< When it last gave a receipt without delay.
+    std::optional<std::int64_t> prompt_at_tick;           ///< When it last gave a receipt without delay.
+    std::array<std::uint64_t, 2> sequences_at_reviews{};  ///< The last two, the older first.
+    bool is_behind = false;                               ///< Its last receipt was for a parcel from before the older.
+    bool has_worked = false;                              ///< Since the last review.
+    int reviews_behind = 0;  ///< In a row, of those in which it worked. The end of a pause takes one or two.
+    std::uint64_t starved_until_review = 0;
     std::uint64_t slow_until_review = 0;
     std::uint64_t reviews_passed_over = 0;  ///< The last time that it was slow.
   };
@@ -108,6 +114,7 @@ class Router {
   void review_quorum();
   void tell_of_silent_hubs();
   void retell_of_silent_hubs();
+  void look_for_starvation(HubLink& hub) const;
   void review();
 
   RelayPorts ports_;
