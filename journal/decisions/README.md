@@ -62,6 +62,7 @@
 - [The lane kernel: one walk of the elimination tree](fast-path/the-lane-kernel.md): Why one walk of the elimination tree, and not five loops? *Superseded.*
 - [The owner's iterations](fast-path/the-owners-iterations.md): What makes an owner's solve shorter, and why is it not a window?
 - [Weak spots without contagion](fast-path/weak-spots-without-contagion.md): How does one village stop slowing 3,000 outages, and when should the lanes give up?
+- [Weighing each dip](fast-path/weighing-each-dip.md): When may a shallow dip pass, and how does that not depend on which replica answers?
 - [What each outage costs each area](fast-path/what-a-pair-costs.md): What is left beside the sweeps, in time and in bytes?
 
 ## Files

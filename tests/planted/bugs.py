@@ -731,8 +731,8 @@ BUGS = (
     Bug(
         "link-passes-a-recovery",
         "src/solver/continuation/link.cpp",
-        "detours.recovery_pu > least_dip_pu",
-        "false",
+        ".recovery_pu = detours.recovery_pu,",
+        "",
         (audited_network("dip-among-four-plants"),),
     ),
     Bug(

@@ -174,7 +174,7 @@ TEST(ALink, PassesNoPlantThatReachesALimitAndComesBack) {
   }
 }
 
-/// What the grid's only area would tell an owner of the way from the start to that share. The step from there goes
+/// What the grid's first area would tell an owner of the way from the start to that share. The step from there goes
 /// `back` so far.
 peer::LinkAnswer told_of_link(const SmallGrid& grid, double share, double back) {
   LoadRamp ramp(grid);
@@ -193,9 +193,11 @@ TEST(ALink, TellsOfAShallowDipThatNeitherTangentsVoltagesShow) {
   for (const double qmax_mvar : {0.2, 100.0}) {
     SmallGrid grid = dip(1, 0.02);
     grid.unit(4, 0).qmax_mvar = qmax_mvar;
+    grid.buses.push_back({.number = 6, .area = 2, .base_kv = 380});
+    grid.line(4, 6, 0.01);
     const peer::LinkAnswer answer = told_of_link(grid, 0.75, 0.75);
     EXPECT_FALSE(answer.ends(0).plants().is_singular());
-    EXPECT_EQ(answer.dips(), qmax_mvar < 0.46);
+    EXPECT_EQ(answer.dip() > 0, qmax_mvar < 0.46);
   }
 }
 

@@ -162,52 +162,6 @@ TEST(FastPath, JudgesThePlantsOfEachOutageAsIfItWereAlone) {
   }
 }
 
-/// Unit 4 makes reactive power beside bus 2, and unit 5 absorbs twice as much beside bus 3. As both are lost, bus 2
-/// falls until the plant at bus 3 stops at QMIN, and then comes back. Bus 7 hangs on it by a long feeder.
-SmallGrid with_a_dip(double qmax_mvar, double qmin_mvar, bool has_plant) {
-  SmallGrid grid(7);
-  grid.line(1, 2);
-  grid.line(2, 3);
-  grid.line(2, 4, 0.001);
-  grid.line(3, 5, 0.001);
-  grid.line(2, 6, 0.002);
-  grid.line(6, 7, 2);
-  grid.load(7, has_plant ? 30.7 : 30, 0);
-  grid.bus(7).bs_mvar = 10;
-  grid.unit(1, 31);
-  grid.unit(6, 0).qmax_mvar = qmax_mvar;
-  grid.bus(6).type = has_plant ? grid::BusType::pv : grid::BusType::pq;
-  grid.unit(3, 0).qmin_mvar = qmin_mvar;
-  for (const auto& [bus, mvar] : {std::pair(4, 100), {5, -200}}) {
-    grid.unit(bus, 0).qg_mvar = grid.bus(bus).qd_mvar = mvar;
-    grid.bus(bus).type = grid::BusType::pq;
-  }
-  return grid;
-}
-
-TEST(FastPath, HandsOnAnOutageWhoseVoltagesDipAndComeBack) {
-  const std::vector<grid::Outage> both{{.id = "both", .generators = {3, 4}}};
-  for (const std::vector<int>& areas :
-       {std::vector(7, 1), {1, 1, 1, 1, 1, 1, 2}, {1, 1, 1, 1, 1, 2, 2}, {1, 2, 1, 1, 1, 2, 2}}) {
-    const auto solved = [&](SmallGrid grid) {
-      grid.set_areas(areas);
-      return Federation(grid, both).solve();
-    };
-    const auto is_handed_on = [&](const SmallGrid& grid) { return solved(grid)->hard_outages.contains("both"); };
-    EXPECT_TRUE(is_handed_on(with_a_dip(32, -85, true)));
-    EXPECT_TRUE(is_handed_on(with_a_dip(0, -40, false)));
-    const SmallGrid shielded = with_a_dip(300, -190, true);
-    EXPECT_TRUE(solved(shielded)->outage("both").connected());
-    if (areas[5] == 1) {
-      EXPECT_FALSE(is_handed_on(shielded)) << "the owner sees that its plant shields the weak feeder";
-    }
-    // Where bus 2 is a neighbour's too, the owner must infer the dip from its ties' flows.
-    SmallGrid sound = areas[1] == 1 ? shielded : with_a_dip(300, -197, true);
-    sound.bus(7).pd_mw = 28;
-    EXPECT_FALSE(is_handed_on(sound)) << "the dip is shallow, and no bus is near its nose";
-  }
-}
-
 TEST(FastPath, HandsOnAStateAboveThePlausibleVoltages) {
   for (const double bs_mvar : {305.0, 345.0}) {
     SmallGrid grid = one_line(10);

@@ -187,7 +187,7 @@ std::vector<std::shared_ptr<SolveDriver>> Solve::first_drivers() {
         others[other_id] = carried(other.bases.front()->equivalent());
       }
     }
-    for (const auto& base : center.bases) {
+    for (const auto& base : std::span(center.bases).last(conditions_.siblings_reduce ? center.bases.size() : 1)) {
       add_beside(owning, [&] { owners_.push_back(base->own(others, conditions_.cancellation)); });
     }
     const std::shared_ptr<const OutageOwner>& owner = owners_.back();

@@ -25,6 +25,9 @@ struct Conditions {
   int threads = 1;      ///< For the outages.
   bool lanes = true;    ///< If not, every outage takes the general path.
   bool groups = false;  ///< Hard outages share their exchanges as in a node, so their costs count as the batches'.
+  /// If not, only the last replica gets the others' equivalents, as in a node whose siblings are still waiting for
+  /// them.
+  bool siblings_reduce = true;
   /// Sees every question and its answer, from the thread that asks.
   const Tap* tap = nullptr;
   SnapshotBudget* budget = nullptr;  ///< Bounds the outages that skip the lanes, which have no other.

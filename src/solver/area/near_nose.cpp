@@ -6,6 +6,7 @@
 #include <set>
 #include <utility>
 
+#include "base/malformed.hpp"
 #include "solver/batch/constants.hpp"
 
 namespace tieline::solver {
@@ -15,6 +16,8 @@ namespace {
 constexpr double feeder_gain = 2;
 /// With less of it left, a shallow dip is under `least_dip_pu`.
 constexpr double least_transfer = 0.02;
+/// A dip of this grade harms at any frailty that counts, and a frailty of this grade makes any dip harm.
+constexpr std::uint32_t highest_grade = 6;
 
 /// An area's plants push an X-node up about as hard as they would resist its rise. Only what that differs by from a
 /// rise of one is solved for, so Jacobians that lack their latest updates will do.
@@ -59,7 +62,7 @@ std::vector<Pair> magnifications_of(const Interior& area) {
   return rises_of(area, [](Node /*bus*/) { return true; });
 }
 
-double frailty_of(const Interior& area) {
+double frailty_of(const Interior& area, std::span<const Pair> magnifications) {
   std::set<Node> yielding;
   std::vector<Pair> exposures;
   for (bool has_grown = true; std::exchange(has_grown, false);) {
@@ -71,7 +74,6 @@ double frailty_of(const Interior& area) {
       }
     }
   }
-  const std::vector<Pair> magnifications = magnifications_of(area);
   return std::transform_reduce(
       exposures.begin(), exposures.end(), magnifications.begin(), 0.0, std::ranges::max,
       [](Pair exposure, Pair magnification) { return std::abs(exposure.q * magnification.q); });
@@ -87,18 +89,46 @@ double largest_magnification(const Interior& area) {
   return largest;
 }
 
-bool has_bus_near_nose(const Interior& area, double own_dip_pu) {
-  const double magnification = largest_magnification(area);
-  return magnification > batch::weak_magnification &&
-         (is_harmful(own_dip_pu, magnification * magnification) || is_harmful(most_dip_at_x_node_pu, frailty_of(area)));
+std::uint32_t grade_of(double value, double least) {
+  std::uint32_t grade = 0;
+  while (grade < highest_grade && !(value <= std::ldexp(least, static_cast<int>(grade)))) {
+    ++grade;
+  }
+  return grade;
 }
 
-std::vector<bool> reaches_a_nose(std::span<const AreaWeakness> areas, int x_count,
-                                 const std::function<void(Matrix&)>& solve) {
+double value_of_grade(std::uint32_t grade, double least) {
+  require(grade <= highest_grade, "a grade is at most the highest");
+  return grade == 0 ? 0 : std::ldexp(least, static_cast<int>(grade));
+}
+
+void WeakBuses::add(const Interior& area) {
+  const std::size_t before = buses.size();
+  const std::vector<Pair> magnifications = magnifications_of(area);
+  for (Node node = 0; node < std::ssize(magnifications); ++node) {
+    if (const double own = std::abs(magnifications[node].q); own > batch::weak_magnification) {
+      buses.push_back({node, own});
+      magnification = std::max(magnification, own);
+    }
+  }
+  frailty = std::max(frailty, buses.size() > before ? frailty_of(area, magnifications) : 0);
+}
+
+std::vector<double> frailties_within_reach(std::span<const AreaWeakness> areas, int x_count,
+                                           const std::function<void(Matrix&)>& solve) {
   std::vector<bool> reaches;
-  std::ranges::transform(areas, std::back_inserter(reaches), &AreaWeakness::has_bus_near_nose);
+  double frailest = 0;
+  for (const AreaWeakness& area : areas) {
+    reaches.push_back(area.frailty > least_frailty);
+    frailest = std::max(frailest, area.frailty);
+  }
+  const auto frailties = [&] {
+    std::vector<double> felt(areas.size());
+    std::ranges::transform(reaches, felt.begin(), [&](bool is_reached) { return is_reached ? frailest : 0; });
+    return felt;
+  };
   if (std::ranges::all_of(areas, [](const AreaWeakness& area) { return area.part->x_nodes.empty(); })) {
-    return reaches;
+    return frailties();
   }
   const auto add_areas_above = [&](double least, const Matrix& boundary) {
     const auto is_above = [&](int x_node) { return std::abs(boundary[2 * x_node + 1][0]) > least; };
@@ -115,9 +145,15 @@ std::vector<bool> reaches_a_nose(std::span<const AreaWeakness> areas, int x_coun
     }
     return ones;
   };
-  add_areas_above(batch::weak_magnification, x_node_magnifications(areas, x_count, solve));
+  const Matrix magnifications = x_node_magnifications(areas, x_count, solve);
+  add_areas_above(batch::weak_magnification, magnifications);
   if (std::ranges::count(reaches, true) == 0) {
-    return reaches;
+    return frailties();
+  }
+  for (int x_node = 0; x_node < x_count; ++x_node) {
+    if (const double own = std::abs(magnifications[2 * x_node + 1][0]); own > batch::weak_magnification) {
+      frailest = std::max(frailest, own * own);
+    }
   }
   // A neighbour's plant shields a weak bus in the equivalents, but not once it is at a limit.
   add_areas_above(0, ones_at_their_x_nodes());
@@ -132,7 +168,7 @@ std::vector<bool> reaches_a_nose(std::span<const AreaWeakness> areas, int x_coun
     count += sources[row][0];
   }
   add_areas_above(least_transfer * sum / std::max(count, 1.0), rises);
-  return reaches;
+  return frailties();
 }
 
 }  // namespace tieline::solver

@@ -1,12 +1,12 @@
 #include "solver/area/plant_response.hpp"
 
 #include <cmath>
+#include <limits>
 #include <map>
 #include <numeric>
 
 #include "base/malformed.hpp"
 #include "solver/algebra/boundary_system.hpp"
-#include "solver/area/near_nose.hpp"
 #include "solver/codec/path_code.hpp"
 #include "solver/continuation/constants.hpp"
 #include "solver/continuation/linearisation.hpp"
@@ -91,6 +91,7 @@ class UnitInputs {
   struct Effect {
     std::vector<double> outputs;  ///< By regulator.
     std::vector<double> sums;     ///< As in a HeldResponse.
+    double harm = 0;              ///< The most that it moves a weak bus, times that one's magnification.
 
     /// Over all the ties, in either direction.
     [[nodiscard]] double reactive_flow_pu() const {
@@ -102,7 +103,8 @@ class UnitInputs {
     }
   };
 
-  explicit UnitInputs(const Interior& area) : area_(area), rows_(2 * static_cast<int>(area.ties().size())) {}
+  explicit UnitInputs(const Interior& area, std::span<const WeakBuses::Bus> weak = {})
+      : area_(area), weak_(weak), rows_(2 * static_cast<int>(area.ties().size())) {}
 
   /// Three take one pass over the factors.
   void solve_for(std::span<const Node> plants) {
@@ -187,6 +189,9 @@ class UnitInputs {
       effect.outputs[other] =
           output_of(weights_at(other), side) + (anchor ? slack * output_of(weights_at(other), by_slack_) : 0);
     }
+    for (const auto& [node, magnification] : weak_) {
+      effect.harm = std::max(effect.harm, std::abs(side[node].q) * magnification);
+    }
     std::ranges::fill(side, Pair{});
     for (const auto& [node, weight] : weights_at(place_of(plant))) {
       side[node] = {side[node].p + weight.p, side[node].q + weight.q};
@@ -197,6 +202,7 @@ class UnitInputs {
   }
 
   const Interior& area_;
+  std::span<const WeakBuses::Bus> weak_;
   int rows_;
   std::vector<Pair> by_slack_;
   Weights weights_;
@@ -265,8 +271,89 @@ std::vector<Overshoot> add_touched(const Interior& end, const PlantValues& here,
   return overshoots;
 }
 
+/// By regulator: how far one that is at QMAX at neither end may pass it on the way.
+std::vector<double> excesses_on_the_way(const Interior& from, const Interior& to, std::span<const Overshoot> ahead,
+                                        std::span<const Overshoot> behind) {
+  std::vector<double> excesses_pu(ahead.size());
+  for (std::size_t place = 0; place < ahead.size(); ++place) {
+    const Node bus = from.packed().regulators[place].bus;
+    if (from.state().modes[bus] != Mode::at_q_max && to.state().modes[bus] != Mode::at_q_max) {
+      // If other areas' plants give the curve two corners, each lies on one tangent only.
+      excesses_pu[place] = std::max({std::min(ahead[place].of_q_max, behind[place].of_q_max),
+                                     ahead[place].of_q_max_by_tangent, behind[place].of_q_max_by_tangent});
+    }
+  }
+  return excesses_pu;
+}
+
+/// Where a dip lands: as in Detours.
+struct Landing {
+  double tie_dip_pu = 0;
+  double harm_pu = 0;
+};
+
+/// The plants that hold their voltages at `end` give up their excesses together, and so their voltages fall. Any other
+/// that would then lack the reserve at either end falls with them. It is unbounded if that goes on and on.
+Landing landing_of(const Interior& end, const Interior& other, std::span<const double> excesses_pu,
+                   UnitInputs& inputs) {
+  constexpr int most_rounds = 4;
+  constexpr std::size_t most_falling = 64;
+  const auto& regulators = end.packed().regulators;
+  std::vector<double> taken_up_pu(regulators.size());
+  std::vector<std::size_t> places;
+  std::vector<Node> falling;
+  Landing landing;
+  for (int round = 0; round < most_rounds; ++round) {
+    const std::size_t known = places.size();
+    for (std::size_t place = 0; place < regulators.size(); ++place) {
+      const auto& [bus, end_coupling, load, plant] = regulators[place];
+      const bool yields = excesses_pu[place] > 0 ||
+                          (taken_up_pu[place] > interior_tolerance_pu &&
+                           2 * taken_up_pu[place] > plant.q_max - std::max(end.reactive(bus), other.reactive(bus)));
+      if (yields && is_held(end.state(), bus) && std::ranges::count(places, place) == 0) {
+        places.push_back(place);
+        falling.push_back(bus);
+      }
+    }
+    if (places.size() == known) {
+      return landing;
+    }
+    if (places.size() > most_falling) {
+      break;
+    }
+    Matrix falls(static_cast<int>(places.size()), 1);
+    std::ranges::transform(places, falls[0], [&](std::size_t place) { return excesses_pu[place]; });
+    DenseLu(inputs.response_of(falling).outputs).solve(falls.view());
+    if (!is_finite(falls)) {
+      break;
+    }
+    landing = {};
+    std::ranges::fill(taken_up_pu, 0);
+    for (int index = 0; index < falls.rows(); ++index) {
+      const UnitInputs::Effect& effect = inputs.of(falling[index]);
+      const double fall_pu = falls[index][0];
+      landing.tie_dip_pu += std::abs(fall_pu) * effect.reactive_flow_pu() * hidden_impedance_pu;
+      landing.harm_pu += std::abs(fall_pu) * effect.harm;
+      std::ranges::transform(taken_up_pu, effect.outputs, taken_up_pu.begin(),
+                             [fall_pu](double sum, double output) { return sum - fall_pu * output; });
+    }
+  }
+  return {std::numeric_limits<double>::infinity(), std::numeric_limits<double>::infinity()};
+}
+
+/// The dip is as if the plants stood behind a high impedance. Most of it stays near them.
+void add_landing(const Interior& from, const Interior& to, std::span<const double> excesses_pu, const WeakBuses& weak,
+                 std::array<UnitInputs, 2>& inputs, Detours& detours) {
+  if (detours.dip_pu > least_dip_pu) {
+    const Landing first = landing_of(from, to, excesses_pu, inputs[0]);
+    const Landing last = landing_of(to, from, excesses_pu, inputs[1]);
+    detours.tie_dip_pu = std::min(detours.dip_pu, std::max(first.tie_dip_pu, last.tie_dip_pu));
+    detours.harm_pu = std::min(detours.dip_pu * std::pow(weak.magnification, 2), std::max(first.harm_pu, last.harm_pu));
+  }
+}
+
 Detours detours_of(const Interior& from, const Interior& to, std::span<const Overshoot> ahead,
-                   std::span<const Overshoot> behind) {
+                   std::span<const Overshoot> behind, std::span<const double> excesses_pu) {
   Detours detours;
   for (std::size_t place = 0; place < ahead.size(); ++place) {
     const Node bus = from.packed().regulators[place].bus;
@@ -279,13 +366,8 @@ Detours detours_of(const Interior& from, const Interior& to, std::span<const Ove
           std::max(detours.stray_pu, std::min(ahead[place].of_any_limit, behind[place].of_any_limit) * to_voltage);
       detours.stray_ahead_pu = std::max(detours.stray_ahead_pu, ahead[place].of_any_limit * to_voltage);
     }
-    if (first != Mode::at_q_max && last != Mode::at_q_max) {
-      // If other areas' plants give the curve two corners, each lies on one tangent only.
-      const double excess_pu = std::max({std::min(ahead[place].of_q_max, behind[place].of_q_max),
-                                         ahead[place].of_q_max_by_tangent, behind[place].of_q_max_by_tangent});
-      detours.dip_pu =
-          std::max(detours.dip_pu, excess_pu * std::max(hidden_impedance_pu, from.packed().impedance.at(bus)));
-    }
+    detours.dip_pu =
+        std::max(detours.dip_pu, excesses_pu[place] * std::max(hidden_impedance_pu, from.packed().impedance.at(bus)));
   }
   return detours;
 }
@@ -307,13 +389,16 @@ void add_neighbours_dip(const Interior& from, const Interior& to, const std::arr
     moved_pu = std::max(moved_pu, eases ? std::abs(ends[1].vm[bus] - ends[0].vm[bus]) : 0);
   }
   detours.recovery_pu = std::min(moved_pu, hidden_impedance_pu * easing_pu);
-  detours.dip_pu = std::max(detours.dip_pu, std::min(detours.recovery_pu, hidden_impedance_pu * straining_pu));
+  const double dip_pu = std::min(detours.recovery_pu, hidden_impedance_pu * straining_pu);
+  detours.dip_pu = std::max(detours.dip_pu, dip_pu);
+  detours.tie_dip_pu = std::max(detours.tie_dip_pu, dip_pu);
 }
 
 }  // namespace
 
 std::optional<SwitchingPlants> plants_switching(const Interior& from, const Interior& to,
-                                                std::span<const Pair> step_from, std::span<const Pair> step_to) {
+                                                std::span<const Pair> step_from, std::span<const Pair> step_to,
+                                                const WeakBuses& weak) {
   std::vector<Node> switched;
   for (const PackedNetwork::Regulator& regulator : from.packed().regulators) {
     if (from.state().modes[regulator.bus] != to.state().modes[regulator.bus]) {
@@ -323,7 +408,7 @@ std::optional<SwitchingPlants> plants_switching(const Interior& from, const Inte
   if (switched.size() > most_plants) {
     return std::nullopt;
   }
-  std::array inputs{UnitInputs(from), UnitInputs(to)};
+  std::array inputs{UnitInputs(from, weak.buses), UnitInputs(to, weak.buses)};
   std::vector<Node> plants = switched;
   const std::array ends{PlantValues(from), PlantValues(to)};
   const std::vector<Overshoot> ahead =
@@ -338,7 +423,9 @@ std::optional<SwitchingPlants> plants_switching(const Interior& from, const Inte
   if (plants.size() > most_plants) {
     return std::nullopt;
   }
-  Detours detours = detours_of(from, to, ahead, behind);
+  const std::vector<double> excesses_pu = excesses_on_the_way(from, to, ahead, behind);
+  Detours detours = detours_of(from, to, ahead, behind, excesses_pu);
+  add_landing(from, to, excesses_pu, weak, inputs, detours);
   add_neighbours_dip(from, to, ends, switched, inputs, detours);
   return SwitchingPlants{plants, {inputs[0].response_of(plants), inputs[1].response_of(plants)}, detours};
 }

@@ -20,6 +20,7 @@
 #include "proto/solve.pb.h"
 #include "solver/algebra/quadratic_form.hpp"
 #include "solver/area/interior.hpp"
+#include "solver/area/near_nose.hpp"
 
 namespace tieline::solver {
 
@@ -38,6 +39,8 @@ struct Detours {
   double stray_pu = 0;        ///< Either way, while a plant is past a limit from which it comes back.
   double stray_ahead_pu = 0;  ///< The same as the first end alone shows it.
   double dip_pu = 0;          ///< A fall from which it recovers, here or behind a neighbour's plant.
+  double tie_dip_pu = 0;      ///< What the ties see of that.
+  double harm_pu = 0;         ///< What a weak bus of the area sees of it, times its magnification.
   double recovery_pu = 0;     ///< In another area, from the plants that leave QMAX or reach QMIN.
 };
 
@@ -52,7 +55,8 @@ struct SwitchingPlants {
 /// or the curve may take it to another legal state. Each step is by node, along the tangent, toward the other
 /// state. Both are evaluated and have factors. Nothing if they are too many to be tested at once.
 std::optional<SwitchingPlants> plants_switching(const Interior& from, const Interior& to,
-                                                std::span<const Pair> step_from, std::span<const Pair> step_to);
+                                                std::span<const Pair> step_from, std::span<const Pair> step_to,
+                                                const WeakBuses& weak = {});
 
 struct Fineness {
   int bits = 10;                ///< That the sums keep of the largest.

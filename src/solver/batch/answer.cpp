@@ -5,6 +5,7 @@
 #include <numeric>
 
 #include "base/malformed.hpp"
+#include "solver/area/near_nose.hpp"
 #include "solver/batch/batches.hpp"
 #include "solver/batch/detour.hpp"
 #include "solver/batch/group.hpp"
@@ -28,6 +29,13 @@ std::vector<int> first_numbers(std::size_t count) {
   std::vector<int> numbers(count);
   std::iota(numbers.begin(), numbers.end(), 0);
   return numbers;
+}
+
+peer::GradeInOutage graded(int place, double value, double least) {
+  peer::GradeInOutage message;
+  message.set_outage(place);
+  message.set_grade(grade_of(value, least));
+  return message;
 }
 
 /// A key's position in the question is its *place*. The matrices have a *column* for each of `places_`.
@@ -75,7 +83,7 @@ class BatchAnswerer {
       is_plain_.at(assumed.outage()) = false;
     }
     answer_.set_without_prediction(question.equivalent() != area.prediction.fingerprint());
-    answer_.set_near_nose(is_near_nose(area.tables, area.owner().get()));
+    answer_.set_frailty(grade_of(frailty_in_base(area.tables, question.others_hold_voltage()), least_frailty));
     answer_.mutable_reference_turns_rad()->Resize(area.base->reference ? count_ : 0, 0);
   }
 
@@ -239,11 +247,11 @@ class BatchAnswerer {
       } else {
         has_failed_[place] = true;
       }
-      if (each.dips) {
-        answer_.add_dips(place);
+      if (each.dip_pu > least_dip_pu) {
+        *answer_.add_dips() = graded(place, each.dip_pu, least_dip_pu);
       }
       if (each.weakness.is_here()) {
-        answer_.add_weak(place);
+        *answer_.add_weak() = graded(place, frailty_after(area_.tables, each), least_frailty);
       }
       for (const TieId tie : overloaded_ties(each.violations, area_.settled->model_grid())) {
         peer::TieInOutage& overloaded = *answer_.add_overloaded();

@@ -85,22 +85,6 @@ class CornerState {
   std::function<double(Node)> end_vm_;
 };
 
-/// Where several other areas hold theirs firmly, one area's last plant is not the island's.
-bool others_hold_the_voltage(const Owner& owner) {
-  constexpr int several = 4;
-  const auto is_firm = [&](const Owner::Party& party) {
-    const Matrix& jacobian = owner.interconnection->parts.at(party.center).jacobian;
-    double stiffness_pu = 0;
-    for (int row = 1; row < jacobian.rows(); row += 2) {
-      for (int column = 1; column < jacobian.rows(); column += 2) {
-        stiffness_pu += jacobian[row][column];
-      }
-    }
-    return stiffness_pu * hidden_impedance_pu > 1;
-  };
-  return std::ranges::distance(owner.others | std::views::filter(is_firm) | std::views::take(several)) == several;
-}
-
 /// Its steps show by how much the base case understates both factors of the frailty. An area that has only lost its
 /// plants' support is weak in another sense.
 bool ends_near_a_nose(const Tables& tables, const LaneCase& own) {
@@ -118,7 +102,7 @@ void fail_where_the_curve_dips(const LaneArea& area, const LinearModel& model, s
   const Tables& tables = area.tables;
   std::vector<std::pair<int, Corner>> corners;
   for (int lane = 0; lane < std::ssize(cases); ++lane) {
-    cases[lane]->dips = false;
+    cases[lane]->dip_pu = 0;
     if (cases[lane]->residual_pu) {
       for (Corner& corner : corners_of(model, cases[lane]->correction, voltages, lane, least_dip_pu)) {
         corners.emplace_back(lane, std::move(corner));
@@ -144,7 +128,7 @@ void fail_where_the_curve_dips(const LaneArea& area, const LinearModel& model, s
                               [&](Node node) { return std::sqrt(std::norm(voltage(node, lane))); });
       // The plants that switch cause the dip, so no sound bus falls further below its line than they do.
       const double dip_pu = std::min(state.dip_elsewhere_pu(), some[place].second.depth_pu);
-      each.dips = each.dips || dip_pu > least_dip_pu;
+      each.dip_pu = std::max(each.dip_pu, dip_pu);
       if (dip_pu > most_dip_at_x_node_pu || state.takes_a_bus_toward_its_nose()) {
         each.residual_pu.reset();
       }
@@ -152,26 +136,38 @@ void fail_where_the_curve_dips(const LaneArea& area, const LinearModel& model, s
   }
 }
 
-bool is_near_nose(const Tables& tables, const Owner* owner) {
+double frailty_in_base(const Tables& tables, bool others_hold_voltage) {
   double reserve_pu = 0;
   for (int plant = 0; const Tables::Regulator& regulator : tables.regulators) {
     reserve_pu += regulator.mode == Mode::holding ? tables.highest[plant] - regulator.base_output : 0;
     ++plant;
   }
-  return (!tables.weak_arrivals.empty() && is_harmful(most_dip_at_x_node_pu, tables.frailty)) ||
-         (tables.holding_count > 0 && reserve_pu * hidden_impedance_pu < most_dip_at_x_node_pu &&
-          (owner == nullptr || !others_hold_the_voltage(*owner)));
+  if (!others_hold_voltage && tables.holding_count > 0 && reserve_pu * hidden_impedance_pu < most_dip_at_x_node_pu) {
+    return utmost_frailty;
+  }
+  return tables.weak_arrivals.empty() ? 0 : tables.frailty;
+}
+
+// The plants that shielded a weak bus may have reached their limits. And where most of the area's have, the base case
+// says nothing of it.
+double frailty_after(const Tables& tables, const LaneCase& solved) {
+  return solved.correction.lost_support() > batch::weak_loss_of_support
+             ? utmost_frailty
+             : std::pow(tables.largest_magnification * solved.weakness.of_steps(), 2);
 }
 
 void fail_where_a_dip_reaches_a_nose(const Owner& owner, const PerCenter<peer::Answer>& answers, Attempts attempts) {
+  const Tables& tables = owner.area->tables;
   for (const auto& attempt : attempts) {
     const LaneCase& own = attempt->own;
-    const bool nears_a_nose = attempt->weakens_another_area || ends_near_a_nose(owner.area->tables, own);
-    const auto is_near = [&](CenterId center) {
-      return nears_a_nose || owner.areas_near_a_nose(answers).contains(center);
+    const auto harms = [&](const std::pair<CenterId, double>& dip) {
+      const auto& [center, depth_pu] = dip;
+      return depth_pu > least_dip_pu &&
+             is_harmful(depth_pu, std::max({owner.frailties_in_reach(answers).at(center), attempt->frailty_elsewhere,
+                                            ends_near_a_nose(tables, own) ? frailty_after(tables, own) : 0}));
     };
-    if (attempt->closed_within_pu && ((own.dips && is_near(owner.area->base->solver->center())) ||
-                                      std::ranges::any_of(attempt->dipping_areas, is_near))) {
+    if (attempt->closed_within_pu &&
+        (harms({tables.base.solver->center(), own.dip_pu}) || std::ranges::any_of(attempt->others_dips_pu, harms))) {
       attempt->failed = true;
     }
   }

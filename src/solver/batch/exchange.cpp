@@ -8,6 +8,7 @@
 
 #include "base/malformed.hpp"
 #include "solver/algebra/wide_loops.hpp"
+#include "solver/area/near_nose.hpp"
 #include "solver/batch/questions.hpp"
 #include "solver/batch/remaining_error.hpp"
 
@@ -69,13 +70,15 @@ void read_findings(CenterId center, const peer::BatchAnswer& answer, Attempts at
   for (const std::uint32_t index : answer.failed()) {
     at(index).failed = true;
   }
-  for (const std::uint32_t index : answer.weak()) {
-    at(index).own.weakness.note_in_another_area();
-    at(index).looseness.note_magnified();
-    at(index).weakens_another_area = true;
+  for (const peer::GradeInOutage& weak : answer.weak()) {
+    OutageIteration& attempt = at(weak.outage());
+    attempt.own.weakness.note_in_another_area();
+    attempt.looseness.note_magnified();
+    attempt.frailty_elsewhere = std::max(attempt.frailty_elsewhere, value_of_grade(weak.grade(), least_frailty));
   }
-  for (const std::uint32_t index : answer.dips()) {
-    at(index).dipping_areas.insert(center);
+  for (const peer::GradeInOutage& dip : answer.dips()) {
+    double& deepest_pu = at(dip.outage()).others_dips_pu[center];
+    deepest_pu = std::max(deepest_pu, value_of_grade(dip.grade(), least_dip_pu));
   }
   for (const peer::TieInOutage& overloaded : answer.overloaded()) {
     at(overloaded.outage()).result.add_overloaded_ties(overloaded.tie());

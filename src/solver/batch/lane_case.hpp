@@ -81,7 +81,7 @@ struct LaneCase {
   /// The worst residual at the end, unless the solve failed. The fields below go with it.
   std::optional<double> residual_pu;
   Accuracy accuracy;
-  bool dips = false;                     ///< Its curve takes the ties on a shallow detour: see area/near_nose.hpp.
+  double dip_pu = 0;  ///< Of the shallow detour on which its curve takes the ties: see area/near_nose.hpp.
   bool switches_near_capacitor = false;  ///< Its switches may have taken the area toward a resonance.
   std::shared_ptr<const Anchor> anchor;  ///< At a held area: where its next question may be proved from.
   std::vector<double> flow_changes_pu;

@@ -1,7 +1,6 @@
 #pragma once
 
 #include <memory>
-#include <set>
 #include <span>
 
 #include "solver/batch/anderson.hpp"
@@ -31,8 +30,8 @@ struct OutageIteration {
   std::vector<double> answered;     ///< The sum of the c_a at z.
   AreaCorrections by_area;
   PerCenter<peer::PlantResponse> others_plants;  ///< The last that each has told.
-  std::set<CenterId> dipping_areas;              ///< The others that have told of a shallow dip.
-  bool weakens_another_area = false;
+  PerCenter<double> others_dips_pu;              ///< The deepest that each has told.
+  double frailty_elsewhere = 0;                  ///< Of the areas that it leaves weak.
   bool starts_from_memory = false;
   /// In the base modes it leaves an X-node weak. A group that has lost its path does that only until it is at a limit.
   bool seems_to_weaken = false;

@@ -100,6 +100,29 @@ std::vector<double> impedances_of(const Owner& owner) {
   return impedances;
 }
 
+/// The few that resist a common rise of their X-nodes most, if that many resist it firmly.
+std::set<CenterId> firmest_areas(const Interconnection& whole) {
+  constexpr std::size_t several = 4;
+  std::vector<std::pair<double, CenterId>> firm;
+  for (const auto& [center, part] : whole.parts) {
+    double stiffness_pu = 0;
+    for (int row = 1; row < part.jacobian.rows(); row += 2) {
+      for (int column = 1; column < part.jacobian.rows(); column += 2) {
+        stiffness_pu += part.jacobian[row][column];
+      }
+    }
+    if (stiffness_pu * hidden_impedance_pu > 1) {
+      firm.emplace_back(stiffness_pu, center);
+    }
+  }
+  std::ranges::sort(firm, std::greater{});
+  std::set<CenterId> firmest;
+  for (const auto& [stiffness_pu, center] : std::span(firm).first(firm.size() < several ? 0 : several)) {
+    firmest.insert(center);
+  }
+  return firmest;
+}
+
 }  // namespace
 
 Surroundings empty_surroundings(const LaneArea& area) {
@@ -121,7 +144,8 @@ Owner::Owner(std::shared_ptr<const LaneArea> own_area, std::shared_ptr<const Int
       general(std::move(general_path)),
       memory(outage_memory),
       halves(interconnection->x_nodes.size()),
-      batches_(std::move(batches)) {
+      batches_(std::move(batches)),
+      firmest_(firmest_areas(*interconnection)) {
   const CenterId center = area->base->solver->center();
   const BoundaryPart& own = area->base->part;
   if (own.x_nodes.empty() && !area->base->reference) {
@@ -186,22 +210,21 @@ const SingleMatrix& Owner::steps_by_own_rows() const {
   return steps_by_own_rows_;
 }
 
-const std::set<CenterId>& Owner::areas_near_a_nose(const PerCenter<peer::Answer>& answers) const {
-  std::call_once(near_nose_once_, [&] {
+const PerCenter<double>& Owner::frailties_in_reach(const PerCenter<peer::Answer>& answers) const {
+  std::call_once(frailties_once_, [&] {
     std::vector<AreaWeakness> areas;
     for (const auto& [center, part] : interconnection->parts) {
-      const bool is_own = center == area->base->solver->center();
-      areas.push_back({&part, is_own ? is_near_nose(area->tables, this) : answers.at(center).batch().near_nose()});
+      areas.push_back({&part, center == area->base->solver->center()
+                                  ? frailty_in_base(area->tables, others_hold_voltage(center))
+                                  : value_of_grade(answers.at(center).batch().frailty(), least_frailty)});
     }
-    const std::vector<bool> reaches =
-        reaches_a_nose(areas, static_cast<int>(halves.size()), [this](Matrix& sides) { solve_boundary(*this, sides); });
+    const std::vector<double> frailties = frailties_within_reach(
+        areas, static_cast<int>(halves.size()), [this](Matrix& sides) { solve_boundary(*this, sides); });
     for (std::size_t index = 0; const auto& [center, part] : interconnection->parts) {
-      if (reaches[index++]) {
-        areas_near_a_nose_.insert(center);
-      }
+      frailties_in_reach_[center] = frailties[index++];
     }
   });
-  return areas_near_a_nose_;
+  return frailties_in_reach_;
 }
 
 std::shared_ptr<SolveDriver> Owner::conduct(std::size_t batch) const {

@@ -51,9 +51,13 @@ class Owner : public OutageOwner, public std::enable_shared_from_this<Owner> {
   void solve_reduced(SingleMatrix& sides) const;
   /// How the whole boundary follows a unit step of each of `own_rows`.
   [[nodiscard]] const SingleMatrix& steps_by_own_rows() const;
-  /// The areas from which a shallow dip may reach a bus near its nose in the base case. Any batch's answers give the
-  /// same.
-  [[nodiscard]] const std::set<CenterId>& areas_near_a_nose(const PerCenter<peer::Answer>& answers) const;
+  /// Several areas hold the island's voltages firmly, and more so than that one. Its last plant is then not the
+  /// island's.
+  [[nodiscard]] bool others_hold_voltage(CenterId center) const {
+    return !firmest_.empty() && !firmest_.contains(center);
+  }
+  /// The frailties in the base case that a shallow dip in each area may reach. Any batch's answers give the same.
+  [[nodiscard]] const PerCenter<double>& frailties_in_reach(const PerCenter<peer::Answer>& answers) const;
 
   const std::shared_ptr<const LaneArea> area;
   const std::shared_ptr<const Interconnection> interconnection;
@@ -76,8 +80,9 @@ class Owner : public OutageOwner, public std::enable_shared_from_this<Owner> {
   std::vector<std::vector<int>> batches_;
   mutable std::once_flag steps_once_;
   mutable SingleMatrix steps_by_own_rows_;
-  mutable std::once_flag near_nose_once_;
-  mutable std::set<CenterId> areas_near_a_nose_;
+  std::set<CenterId> firmest_;  ///< Empty if too few are firm.
+  mutable std::once_flag frailties_once_;
+  mutable PerCenter<double> frailties_in_reach_;
   mutable std::once_flag rounded_once_;
   mutable std::optional<RoundedReduction> rounded_;
 };

@@ -104,6 +104,7 @@ PerCenter<peer::Question> Questions::outline(Attempts attempts) const {
     peer::BatchQuestion& question = *questions[party.center].mutable_batch();
     question.set_exponents(party.grid.exponents());
     question.set_flow_bits(party.grid.flow_bits());
+    question.set_others_hold_voltage(owner_.others_hold_voltage(party.center));
     question.set_equivalent(party.prediction.fingerprint());
     question.mutable_keys()->Reserve(static_cast<int>(attempts.size()));
     for (const auto& attempt : attempts) {

@@ -211,6 +211,7 @@ void Tables::add_voltage_bounds(const LinearLanes& rises) {
       const double magnification = std::abs(rises.steps(solves.position_of[bus], 1, with_set_points));
       const double exposure = std::abs(rises.steps(solves.position_of[bus], 1, with_yielding));
       frailty = std::max(frailty, magnification * exposure);
+      largest_magnification = std::max(largest_magnification, magnification);
       const double sag_pu =
           magnification > batch::weak_magnification ? batch::weak_sag_toward_nose_pu : batch::sag_toward_nose_pu;
       lowest_vm[bus] =

@@ -103,7 +103,8 @@ struct Tables {
   std::vector<Arrival> arrivals;
   std::vector<double> lowest_vm;   ///< By bus. Below it, the root could be the low one.
   std::vector<int> weak_arrivals;  ///< The buses that are near their noses.
-  double frailty = 0;              ///< The largest: see area/near_nose.hpp.
+  double frailty = 0;              ///< The largest, as is the next: see area/near_nose.hpp.
+  double largest_magnification = 1;
   std::vector<Equation> equations;
   std::vector<Complex> currents;  ///< By equation, at one pu. Empty if no bus has any.
   std::vector<Complex> mutuals;   ///< Beside the entries of the order's `neighbours`.

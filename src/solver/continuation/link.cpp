@@ -6,7 +6,6 @@
 
 #include "base/malformed.hpp"
 #include "solver/algebra/boundary_system.hpp"
-#include "solver/area/near_nose.hpp"
 #include "solver/area/plant_response.hpp"
 #include "solver/codec/path_code.hpp"
 #include "solver/continuation/method.hpp"
@@ -171,25 +170,30 @@ bool creeps_past_a_limit(const Interior& from, const Interior& to) {
 
 struct Responses {
   std::array<peer::PlantResponse, 2> plants;
-  bool dips = false;  ///< Limits may take the voltages on a shallow detour.
-  bool eases = false;
-  bool is_near_nose = false;
+  Dips dips;
 };
 
+/// How far a step along either tangent takes a node's voltage down, and so away from the other end.
+double fall_at(Node node, const Interior& from, const Interior& to, std::span<const Pair> step_from,
+               std::span<const Pair> step_to) {
+  const double rise_pu = to.state().vm[node] - from.state().vm[node];
+  return std::max(rise_pu >= 0 ? -step_from[node].q : 0, rise_pu <= 0 ? -step_to[node].q : 0);
+}
+
 /// Gives both ends' responses of the plants that switch. Each step is by node, along the tangent to the other end.
-/// Nothing if limits may take the voltages on a deep detour, or too many plants switch. A step back that `stops_short`
-/// cannot rule one out.
+/// Nothing if limits may take the voltages on a detour that is deep or harms one of the area's buses, or too many
+/// plants switch. A step back that `stops_short` cannot rule one out.
 std::optional<Responses> responses_of(const Interior& from, const Interior& to, std::span<const Pair> step_from,
                                       std::span<const Pair> step_to, bool stops_short = false) {
-  const auto is_near_nose = [&](double dip_pu) {
-    return has_bus_near_nose(from, dip_pu) || has_bus_near_nose(to, dip_pu);
-  };
+  WeakBuses weak;
+  weak.add(from);
+  weak.add(to);
   // Plants with no impedance between them hand over all at once, and their limit states make no difference.
   if (std::abs(to.ramp() - from.ramp()) < same_state && from.distance_from(to.state()) < same_state &&
       !creeps_past_a_limit(from, to)) {
-    return Responses{.is_near_nose = is_near_nose(0)};
+    return Responses{.dips = {.frailty = weak.frailty}};
   }
-  const std::optional<SwitchingPlants> switching = plants_switching(from, to, step_from, step_to);
+  const std::optional<SwitchingPlants> switching = plants_switching(from, to, step_from, step_to, weak);
   if (!switching) {
     return std::nullopt;
   }
@@ -200,16 +204,25 @@ std::optional<Responses> responses_of(const Interior& from, const Interior& to, 
   if (detour_pu > largest_miss_pu / 2 || std::max({fall_pu, away[0].max, away[1].max}) > largest_miss_pu) {
     return std::nullopt;
   }
+  Dips dips{.recovery_pu = detours.recovery_pu, .frailty = weak.frailty};
+  if (detours.dip_pu > least_dip_pu || fall_pu > least_step_away_pu) {
+    const auto harms = [&](const WeakBuses::Bus& bus) {
+      return detours.harm_pu + fall_at(bus.node, from, to, step_from, step_to) * bus.magnification > harmless_pu;
+    };
+    if (std::ranges::any_of(weak.buses, harms)) {
+      return std::nullopt;
+    }
+    dips.depth_pu = detours.tie_dip_pu;
+    for (const int tie : from.ties()) {
+      dips.depth_pu = std::max(dips.depth_pu, fall_at(from.network().bus_count() + tie, from, to, step_from, step_to));
+    }
+  }
   // If these are all that hold a voltage, the level may be all but free between them, and its sign lost in rounding.
   const auto holds_throughout = [&](const PackedNetwork::Regulator& each) {
     return is_held(from.state(), each.bus) && !std::ranges::binary_search(switching->plants, each.bus);
   };
   const Fineness fineness = std::ranges::any_of(from.packed().regulators, holds_throughout) ? Fineness{} : Fineness{18};
-  const double dip_pu = std::max({detours.dip_pu, detours.recovery_pu, fall_pu});
-  return Responses{{told(switching->responses[0], fineness), told(switching->responses[1], fineness)},
-                   detours.dip_pu > least_dip_pu || fall_pu > least_step_away_pu,
-                   detours.recovery_pu > least_dip_pu,
-                   is_near_nose(dip_pu)};
+  return Responses{{told(switching->responses[0], fineness), told(switching->responses[1], fineness)}, dips};
 }
 
 /// Whether that step from the last state would ease a plant that is in the same limit state `beyond` the turn.
@@ -294,9 +307,7 @@ class Link {
         std::move(responses->plants),
         {equivalents_at(from.at).solver_with(ends_[0].bent), equivalents_at(to.at).solver_with(ends_[1].bent)},
         {ends_[0].part(), ends_[1].part()},
-        responses->dips,
-        responses->eases,
-        responses->is_near_nose};
+        responses->dips};
   }
 
  private:
@@ -352,27 +363,25 @@ bool OwnLink::dips_near_a_nose(const Parties& parties, std::span<const peer::Lin
   const bool several_switch =
       std::ranges::count_if(answers, has_plants) + (plants[0].ByteSizeLong() + plants[1].ByteSizeLong() > 0 ? 1 : 0) >
       1;
-  std::vector<std::size_t> dipping;
-  for (std::size_t party = 0; party < answers.size(); ++party) {
-    if (answers[party].dips() || (several_switch && answers[party].eases())) {
-      dipping.push_back(party);
-    }
-  }
-  if (dips || (several_switch && eases)) {
-    dipping.push_back(answers.size());
-  }
-  if (dipping.empty()) {
+  std::vector<Dips> all(answers.size() + 1, dips);
+  std::ranges::transform(answers, all.begin(), [](const peer::LinkAnswer& answer) {
+    return Dips{value_of_grade(answer.dip(), least_dip_pu), value_of_grade(answer.recovery(), least_dip_pu),
+                value_of_grade(answer.frailty(), least_frailty)};
+  });
+  const auto depth_pu = [&](const Dips& each) {
+    return std::max(each.depth_pu, several_switch ? each.recovery_pu : 0);
+  };
+  if (std::ranges::none_of(all, [&](const Dips& each) { return depth_pu(each) > least_dip_pu; })) {
     return false;
   }
   return std::ranges::any_of(std::array{0, 1}, [&](int end) {
     std::vector<AreaWeakness> areas;
-    areas.reserve(answers.size() + 1);
-    for (std::size_t party = 0; party < answers.size(); ++party) {
-      areas.push_back({ends[end].others()[party]->part.get(), answers[party].near_nose()});
+    areas.reserve(all.size());
+    for (std::size_t area = 0; area < all.size(); ++area) {
+      areas.push_back({area < answers.size() ? ends[end].others()[area]->part.get() : &parts[end], all[area].frailty});
     }
-    areas.push_back({&parts[end], is_near_nose});
-    const std::vector<bool> reaches = reaches_a_nose(areas, parties.x_count, solvers[end]);
-    return std::ranges::any_of(dipping, [&](std::size_t area) { return reaches[area]; });
+    return !std::ranges::equal(all, frailties_within_reach(areas, parties.x_count, solvers[end]),
+                               [&](const Dips& each, double frailty) { return !is_harmful(depth_pu(each), frailty); });
   });
 }
 
@@ -518,9 +527,10 @@ peer::LinkAnswer answer_link(const Interior& from, const Interior& to, const pee
       // A bend is judged again without the steps, so it cannot stand for a detour.
       responses ? told.Swap(&responses->plants[end]) : told.set_is_singular(true);
     }
-    answer.set_dips(responses && responses->dips);
-    answer.set_eases(responses && responses->eases);
-    answer.set_near_nose(responses && responses->is_near_nose);
+    const Dips dips = responses ? responses->dips : Dips();
+    answer.set_dip(grade_of(dips.depth_pu, least_dip_pu));
+    answer.set_recovery(grade_of(dips.recovery_pu, least_dip_pu));
+    answer.set_frailty(grade_of(dips.frailty, least_frailty));
   }
   return answer;
 }

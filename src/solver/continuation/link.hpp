@@ -8,9 +8,10 @@
 // 3. The limits of the plants that switch, or that may touch a limit on the way, allow one state only: see
 //    area/plant_response.hpp. The first condition then holds in the other end's limit states too.
 // 4. Those limits take no voltage on a detour, in which a nose could lie: the tangent does not lead away from the other
-//    end, and no plant goes well past a limit and comes back. Within reach of a bus that is near its nose, even a
-//    shallow detour counts: see area/near_nose.hpp.
+//    end, and no plant goes well past a limit and comes back. A shallow detour is weighed against the buses near
+//    their noses that it reaches: see area/near_nose.hpp.
 
+#include "solver/area/near_nose.hpp"
 #include "solver/continuation/coordinator.hpp"
 
 namespace tieline::solver {
@@ -42,9 +43,7 @@ struct OwnLink {
   std::array<peer::PlantResponse, 2> plants;
   std::array<std::function<void(Matrix&)>, 2> solvers;
   std::array<BoundaryPart, 2> parts;
-  bool dips = false;  ///< As in a LinkAnswer, as are the next two.
-  bool eases = false;
-  bool is_near_nose = false;
+  Dips dips;
 
   /// Condition 4, for shallow detours. The other areas count with their equivalents at those `ends`.
   [[nodiscard]] bool dips_near_a_nose(const Parties& parties, std::span<const peer::LinkAnswer> answers,

@@ -78,7 +78,7 @@ Span::Sections Span::sections_between(const CurvePoint& from, const CurvePoint& 
   const CurvePoint& planned = to == to_.point ? expected_ : to;
   if (std::optional<OwnLink> link = link_in_own_area(parties_, *from, *to, largest_own_bend)) {
     // It may end a dip that another section has begun, and the other areas see neither.
-    link->dips = link->dips || link->eases;
+    link->dips.depth_pu = std::max(link->dips.depth_pu, link->dips.recovery_pu);
     return {{std::move(*link), planned->length_of(0), to->top_speed()}};
   }
   const CurvePoint middle = halvings > 0 ? find_(from, planned) : nullptr;
