@@ -79,7 +79,7 @@ class Snapshot:
         }
 
     def phases(self) -> Figures:
-        """Shares are counted from when nine tenths of the replicas had ended the phase before, to when they end this."""
+        """Shares run from when nine tenths of the replicas had ended the phase before, to when they end this one."""
         rows, since = {}, self.start
         for phase in PHASES:
             if not (ends := self._ends(phase)):

@@ -218,4 +218,5 @@
 - [Timing beside a twin](testing/timing-beside-a-twin.md): How can a test of real processes show that a fault costs no time, on a machine whose load changes?
 - [What the fixes cost](testing/what-the-fixes-cost.md)
 - [What the history checker found](testing/what-the-history-checker-found.md): What did faults on real processes find?
+- [Where the time goes](testing/where-the-time-goes.md): Each phase of the slowest snapshot, beside the limit. On one machine the cores are busy with outages, so each must do less.
 - [Where the time of CI goes](testing/where-the-time-of-ci-goes.md): Which stages are long, and would precompiled headers help?

@@ -1,0 +1,96 @@
+# Where the time goes
+
+> Each phase of the slowest snapshot, beside the limit. On one machine the cores are busy with outages, so each must do less.
+
+## The problem
+
+The benchmark gave each phase's mean end at the latest center. That hid the tail, and said nothing of what the cores did
+meanwhile. `bench.timeline` now samples every replica from outside, and joins that with the phases in its log.
+[The benchmark's README](../../../bench/README.md#where-the-time-goes) defines the columns.
+
+Sampling every thread would also show waiting for a core. It was not built: a replica has over 25 threads, so 360
+replicas would need about 10,000 reads for a sample. A machine that is over 90% busy tells the same.
+
+## The limit
+
+A limit is the larger of two bounds, plus the phases that cannot overlap the outages.
+
+- **Work.** The fast path visits 317 million buses in groups of 16 for `faults-65k`. One visit moves 24 cache lines and needs
+  60 to 120 ns, so with its bounds the floor is about 45 CPU-s. A true collapse needs about 15 linearisations of 4 ms, or
+  60 ms. The messages that cannot be avoided cost their handlers' 30 µs each.
+- **The chain.** Saving, opening, the base case, the equivalents, sealing and the ledger need about 0.13 s in a row among
+  14 centers. The longest outage adds its own 60 ms, and its round trips.
+
+The 45 CPU-s, the 15 linearisations and the 0.13 s are estimates from profiles of `fc607054` on Zen 5 cores. The cores below took
+1.7 times as long for the same program (548 CPU-s for 327), so the limits are scaled by that.
+
+| Study | Fast path, CPU-s | Collapses | Messages | Work over 32 cores, s | Chain, s | Limit, s |
+|---|--:|--:|--:|--:|--:|--:|
+| `stitched-62k` | 3.4 | 0.2 | 0.3 | 0.21 | 0.22 | 0.4 |
+| `strained-62k` | 3.4 | 3 | 0.4 | 0.36 | 0.22 | 0.6 |
+| `faults-65k` | 45 | 7.5 | 3 | 2.9 | 0.22 | 3.2 |
+| `members-120` | 17 | 2 | 6 | 1.3 | 0.5 | 1.8 |
+
+The fast path of the other lists is scaled from `faults-65k` by the number of outages. In `members-120`, every area's check of every outage adds 4 CPU-s.
+
+## Before the speed work: `dbfc1bcf`, one machine
+
+32 AMD EPYC cores, three replicas in each center, TLS and synced disks. Each table is the slowest snapshot of one run, whose
+last base case and one outage passed the check. Times are from when the first replica heard of the snapshot.
+
+| Study | Snapshots | Slowest, s | CPU-s | The same work, spread evenly, s | Limit, s | Times the limit | `fc607054`: s, CPU-s |
+|---|--:|--:|--:|--:|--:|--:|---|
+| `stitched-62k` | 8 | 1.38 | 28 | 0.88 | 0.4 | 3.5 | 1.38, 27 |
+| `strained-62k` | 4 | 17.8 | 403 | 12.6 | 0.6 | 30 | 17.9, 377 |
+| `europe-13k` | 2 | 4.5 | 49 | 1.5 | | | 4.1, 41 |
+| `faults-65k` | 1 | 24.7 | 651 | 20.4 | 3.2 | 8 | 20.3, 548 |
+| `members-120` | 1 | 21.4 | 600 | 18.7 | 1.8 | 12 | 20.2, 564 |
+
+The four shares are percentages, up to the phase's nine tenths.
+
+| Study | Phase | Half, s | Nine tenths | Last | Computing | Messages | Idle | Disk | The idle cores wait for |
+|---|---|--:|--:|--:|--:|--:|--:|--:|---|
+| `stitched-62k` | Opened | 0.01 | 0.02 | 0.03 | 19 | 10 | 71 | 12 | The submissions' sync |
+| | Base case | 0.25 | 0.25 | 0.25 | 14 | 3 | 83 | 1 | The largest area and the combiner, in turn |
+| | Equivalents | 0.29 | 0.30 | 0.31 | 37 | 11 | 51 | 0 | The largest area's factors |
+| | Outages | 1.25 | 1.25 | 1.28 | 72 | 9 | 19 | 0 | The last hard outages |
+| | Sealed | 1.32 | 1.35 | 1.37 | 31 | 6 | 63 | 17 | Packing, and a sync |
+| | Decided | 1.38 | 1.38 | 1.38 | 8 | 7 | 85 | 8 | The ledger |
+| `strained-62k` | Base case | 0.38 | 0.38 | 0.39 | 10 | 3 | 87 | 0 | As above |
+| | Outages | 17.5 | 17.7 | 17.7 | 66 | 6 | 28 | 0 | Chains of exchanges of hard outages |
+| | Decided | 17.8 | 17.8 | 17.8 | 14 | 6 | 80 | 34 | |
+| `europe-13k` | Base case | 0.63 | 0.64 | 0.64 | 8 | 4 | 88 | 1 | The combiner |
+| | Equivalents | 0.69 | 0.70 | 1.14 | 27 | 12 | 61 | 1 | |
+| | Outages | 3.8 | 4.3 | 4.3 | 33 | 6 | 62 | 0 | Hard outages, one step after another |
+| | Decided | 4.5 | 4.5 | 4.5 | 9 | 5 | 85 | 4 | |
+| `faults-65k` | Base case | 0.38 | 0.39 | 0.39 | 9 | 2 | 88 | 0 | As above |
+| | Equivalents | 0.46 | 0.49 | 0.49 | 36 | 8 | 57 | 0 | |
+| | Outages | 23.2 | 23.5 | 24.3 | 82 | 5 | 13 | 0 | The largest center's last outages |
+| | Sealed | 24.5 | 24.6 | 24.7 | 43 | 7 | 50 | 4 | Packing |
+| `members-120` | Base case | 0.59 | 0.61 | 0.61 | 21 | 15 | 64 | 32 | The combiner, and 360 syncs |
+| | Equivalents | 1.04 | 1.66 | 2.27 | 62 | 21 | 17 | 1 | |
+| | Outages | 20.5 | 20.5 | 20.6 | 69 | 22 | 9 | 0 | |
+| | Sealed | 21.1 | 21.1 | 21.1 | 35 | 16 | 49 | 54 | 360 replicas' syncs on one disk |
+| | Decided | 21.3 | 21.4 | 21.4 | 35 | 17 | 49 | 56 | The same |
+
+The last column is read from the design and from profiles. The watcher measures only that the cores were idle.
+
+**Why the last were last.** In the outages of `faults-65k`, `strained-62k` and `members-120` it is more work. The last replica
+belongs to the busiest center, and had used 122, 21 and 65 CPU-s, against medians of 3, 4 and 0.5. In its tail the machine was
+7 to 50% busy, so the tail is a chain, and no lack of cores. In the equivalents of `members-120` and `europe-13k` it is
+a lack of cores: the machine was over 90% busy with the others' first batches.
+
+**The tail among replicas is short, and that misleads.** Every center takes part in every hard outage, so even the median
+replica ends with the slowest chain. The idle share of the outages shows the real tail: 13% in `faults-65k`, and 62% in `europe-13k`.
+
+## What follows
+
+The cores are busy, so each must do less: fewer outages off the fast path, and cheaper ones there. A third to two thirds of
+`strained-62k` and `europe-13k` is waiting for chains, which only fewer exchanges cure. Outside the outages, the base
+case is the largest phase, and it leaves over 80% of the cores idle.
+
+## A question for separate machines
+
+On one machine a round trip costs nothing, and the busiest center can use all cores. With a machine for each center, 40 ms
+apart, is the time in the busiest center's work, or in round trips? That decides whether CPU or exchanges come first.
+Fourteen machines answer it.
