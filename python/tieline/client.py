@@ -6,7 +6,7 @@ import secrets
 import time
 import tomllib
 import warnings
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 from contextlib import suppress
 from datetime import datetime
 from os import PathLike
@@ -19,6 +19,7 @@ import pandas as pd
 from tieline import mat_file
 from tieline.alarms import Alarms, Causes, solution_table, trend_table
 from tieline.answers import COLUMNS, Area, LastState, Outcome, Registration, Solution, outage_table, own_keys
+from tieline.constraints import Acknowledged, Constraints, Estimate, Handover
 from tieline.frames import snapshot_text
 from tieline.replicas import PAUSE_S, Refused, Replicas, TielineError, Unavailable, is_loopback
 from tieline.studies import Studies
@@ -192,6 +193,34 @@ class Client:
         """Every outcome from this call on, or after the event `after`; 0 gives all. None is skipped or repeated."""
         start = self.status()["event_id"] if after is None else str(after)
         return (Outcome.of(data, event_id) for event_id, data in self._replicas.events(start, alarms))
+
+    def estimates(self) -> Iterator[Estimate]:
+        """The estimate that the live list has now, if any, and each later one. A failing replica may skip some."""
+        seen = set()
+        for _, data in self._replicas.events(self.status()["event_id"], estimates=True):
+            if data.get("source") == "estimate" and data["study"] not in seen:
+                seen.add(data["study"])
+                yield Estimate.of(data)
+
+    def constraints(self, snapshot: SolutionId | None = None) -> Constraints:
+        """The live list with its alarms, which may be of an estimate. Or else those of one solution."""
+        path = "/v1/constraints" if snapshot is None else f"/v1/solutions/{snapshot}/constraints"
+        return Constraints.of(self._replicas.get(path))
+
+    def acknowledge(self, ids: str | Iterable[str], *, snapshot: int, note: str | None = None) -> Acknowledged:
+        """`snapshot` is that of the list which was seen. One ID that cannot be acknowledged raises `Refused`."""
+        body: dict[str, Any] = {"snapshot": int(snapshot), "note": note}
+        if isinstance(ids, str):
+            path = f"/v1/constraints/{quote(ids, safe='')}/acknowledgement"
+        else:
+            path, body["constraints"] = "/v1/constraints/acknowledgement", list(ids)
+        return Acknowledged.of(self._replicas.open("PUT", path, body=json.dumps(body).encode()).json())
+
+    def handover(self, since: datetime) -> Handover:
+        """What was raised in a shift or stands from before it, for how long, and who acknowledged it."""
+        if since.utcoffset() is None:
+            raise ValueError("since needs a time zone")
+        return Handover.of(self._replicas.get("/v1/constraints/handover", since=since.isoformat()))
 
     def solution(self, snapshot: SolutionId = "latest") -> Solution:
         return Solution.of(self._replicas.get(f"/v1/solutions/{snapshot}"))

@@ -136,16 +136,16 @@ class Replicas:
     def get(self, path: str, **parameters: str | float | None) -> Any:
         return self.open("GET", path, parameters).json()
 
-    def events(self, after: str, alarms: bool = False) -> Iterator[tuple[str, Any]]:
+    def events(self, after: str, alarms: bool = False, estimates: bool = False) -> Iterator[tuple[str, Any]]:
         """The ID and data of each event after `after`, resumed at another replica whenever a stream ends."""
         while True:
             headers = {"Last-Event-ID": after}
-            wanted = {"alarms": "true" if alarms else None}
+            wanted = {"alarms": "true" if alarms else None, "estimates": "true" if estimates else None}
             response = self.open("GET", "/v1/events", wanted, headers=headers, silence_s=LONGEST_SILENCE_S, stream=True)
             serving = self._urls[0]
             try:
                 for event in _whole_events(response):
-                    after = event["id"]
+                    after = event.get("id", after)
                     yield after, json.loads(event["data"])
             except httpx.TransportError:
                 pass

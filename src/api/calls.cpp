@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "api/constraints/desk.hpp"
 #include "api/json_writer.hpp"
 #include "api/render_solution.hpp"
 #include "api/verdicts.hpp"
@@ -35,7 +36,9 @@ Calls::Calls(const Server::Context& context, const Queues& queues)
       computed_reads_(queues.computed_reads),
       large_models_(queues.large_models),
       solutions_(runtime_, 3),
-      areas_(runtime_, 1) {}
+      areas_(runtime_, 1),
+      live_lists_(runtime_, 3),
+      desk_(context.replica != nullptr ? Desk::start(*context.replica, service_, *context.studies) : nullptr) {}
 
 void Calls::post_read(node::Wanted wanted, Task task) {
   post_([tasks = reader_tasks_, wanted = std::move(wanted), task = std::move(task)] {
@@ -85,11 +88,14 @@ void Calls::metrics(Request& /*request*/, const Respond& respond) {
           // The rules take the worst of all replicas, so one that is left behind would keep an alert firing.
           const auto* read = healthy ? std::get_if<node::SolutionRead>(&answer) : nullptr;
           const std::string verdicts = read != nullptr ? render_verdict_metrics(read->solution->assessment) : "";
-          const auto send = [=](const std::string& alarms) {
-            respond({.content_type = "text/plain; version=0.0.4; charset=utf-8",
-                     .start = self->metrics_(healthy) + verdicts + alarms});
+          const auto send = [=, first = std::make_shared<std::optional<std::string>>()](const std::string& part) {
+            if (const std::optional<std::string> other = std::exchange(*first, part)) {
+              respond({.content_type = "text/plain; version=0.0.4; charset=utf-8",
+                       .start = self->metrics_(healthy) + verdicts + *other + part});
+            }
           };
           read != nullptr ? self->alarm_metrics(*read->solution, send) : send("");
+          read != nullptr ? self->constraint_metrics(send) : send("");
         });
   });
 }

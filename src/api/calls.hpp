@@ -14,6 +14,8 @@
 
 namespace tieline::api {
 
+class Desk;
+
 inline constexpr std::chrono::seconds longest_wait(600);
 
 /// Answers a refusal, and hands a value to `next`.
@@ -74,6 +76,10 @@ class Calls : public std::enable_shared_from_this<Calls> {
   void causes(Request& request, const Respond& respond);
   void list_solutions(Request& request, const Respond& respond);
   void trend(Request& request, const Respond& respond);
+  void constraints(Request& request, const Respond& respond);
+  void live_list(Request& request, const Respond& respond);
+  void acknowledge(Request& request, const Respond& respond);
+  void handover(Request& request, const Respond& respond);
   void events(Request& request, const Respond& respond);
   void metrics(Request& request, const Respond& respond);
 
@@ -84,15 +90,30 @@ class Calls : public std::enable_shared_from_this<Calls> {
  private:
   using Render = std::function<void(const std::shared_ptr<const node::Solution>&, node::Answered<Text>)>;
 
+  /// How far a reader of events has come.
+  struct Stream {
+    ledger::Slot last = 0;
+    bool with_alarms = false;
+    std::optional<std::uint64_t> turn;  ///< Of the live list, if it wants estimates.
+    node::Wanted wanted;
+  };
+
   /// `render(solution, done)` gives the members that follow the age in the answer, up to its closing brace.
   void read(const Request& request, const Respond& respond, Render render);
-  Response event_piece(std::string text, ledger::Slot last, bool with_alarms, const node::Wanted& wanted);
+  Response event_piece(std::string text, const Stream& stream);
+  /// Answers with the next events, or with a comment once it is `heartbeat_at`.
+  void await_events(const Stream& stream, Instant heartbeat_at, const Respond& respond);
+  /// The estimates that the live list has shown since `turn`, which it moves on.
+  std::string estimate_events(std::uint64_t& turn) const;
   /// Of the first `snapshots`: as many as a short time allows, and one at least. One that cannot be read within
   /// `patience` is null.
   void summaries(std::vector<SnapshotId> snapshots, Duration patience,
                  std::function<void(std::vector<std::shared_ptr<const AlarmSummary>>)> done);
   /// If those of `newest` take long, it gives the last that were made.
   void alarm_metrics(const node::Solution& newest, std::function<void(std::string)> done);
+  /// Likewise for the live list.
+  void constraint_metrics(std::function<void(std::string)> done);
+  Desk* desk_or_refuse(const Respond& respond) const;
 
   node::ClientService& service_;
   Runtime& runtime_;
@@ -110,6 +131,9 @@ class Calls : public std::enable_shared_from_this<Calls> {
   std::weak_ptr<ReadQueue> large_models_;
   node::AnswerCache<Digest, std::string> solutions_;
   node::AnswerCache<Digest, std::string> areas_;
+  node::AnswerCache<std::tuple<Digest, std::uint64_t, std::uint64_t>, std::string> live_lists_;
+  std::shared_ptr<Desk> desk_;
+  std::string constraint_metrics_;
   std::shared_ptr<History> history_ = std::make_shared<History>(service_, runtime_, identity_.membership);
 };
 

@@ -42,9 +42,20 @@ constexpr Duration presence_period = 2s;
 constexpr Duration read_presence_period = 100ms;
 
 /// The console is the only page, and it loads nothing from outside and runs no inline script.
-constexpr beast::string_view content_policy =
-    "default-src 'none'; script-src 'self'; style-src 'self'; connect-src 'self'; img-src 'self'; base-uri 'none'; "
-    "form-action 'none'; frame-ancestors 'none'; require-trusted-types-for 'script'";
+std::string content_policy(const std::vector<std::string>& consoles) {
+  return fmt::format(
+      "default-src 'none'; script-src 'self'; style-src 'self'; connect-src 'self' {}; img-src 'self'; "
+      "base-uri 'none'; form-action 'none'; frame-ancestors 'none'; require-trusted-types-for 'script'",
+      fmt::join(consoles, " "));
+}
+
+/// A browser asks this before it lets a sibling's console send a token.
+Response permit_calls() {
+  return {.start = "{}",
+          .headers = {{"Access-Control-Allow-Methods", "GET, PUT, POST, DELETE"},
+                      {"Access-Control-Allow-Headers", "Authorization"},
+                      {"Access-Control-Max-Age", "600"}}};
+}
 
 std::string_view view(beast::string_view text) {
   return {text.data(), text.size()};
@@ -187,9 +198,15 @@ class Connection : public std::enable_shared_from_this<Connection<Stream>> {
     head_only_ = head.method() == http::verb::head;
     keep_alive_ = head.keep_alive() && parser_->is_done();  // After a refusal, an unread body is in the way.
     target_ = origin_form(view(head.target()));
+    const auto is_origin = [&](const std::string& url) { return beast::iequals(url, head[http::field::origin]); };
+    console_ = std::ranges::any_of(hub_->consoles, is_origin) ? std::string(head[http::field::origin]) : "";
     if (std::optional<Response> refusal = refusal_of(head)) {
       keep_alive_ = false;  // Where its body ends may be unknown.
       answer_at_once(std::move(*refusal));
+      return;
+    }
+    if (head.method() == http::verb::options && !console_.empty()) {
+      answer_at_once(permit_calls());
       return;
     }
     follow(hub_->service->admit(asked()));
@@ -322,7 +339,10 @@ class Connection : public std::enable_shared_from_this<Connection<Stream>> {
     head.set(http::field::cache_control, "no-store");
     head.set("X-Content-Type-Options", "nosniff");
     head.set("Referrer-Policy", "no-referrer");
-    head.set("Content-Security-Policy", content_policy);
+    head.set("Content-Security-Policy", content_policy(hub_->consoles));
+    if (!console_.empty()) {
+      head.set(http::field::access_control_allow_origin, console_);
+    }
     for (const auto& [name, value] : response.headers) {
       head.set(view(name), value);
     }
@@ -397,7 +417,8 @@ class Connection : public std::enable_shared_from_this<Connection<Stream>> {
   beast::flat_buffer buffer_{read_buffer_bytes};
   std::optional<http::request_parser<http::string_body>> parser_;
   std::size_t head_bytes_ = 0;
-  std::string target_;  ///< Once the head is whole.
+  std::string console_;  ///< That has made this request, if it is one of this center's.
+  std::string target_;   ///< Once the head is whole.
   Service::Admitted admitted_;
   Response response_;
   std::string outgoing_;

@@ -20,6 +20,8 @@ struct Hub {
   std::optional<boost::asio::ssl::context> tls;
   std::optional<node::HandshakeLog> handshakes;  ///< With `tls`.
   ConnectionTable connections;
+  /// Those of this center's replicas. A page from any of them may call any other, so that it outlasts its own.
+  std::vector<std::string> consoles;
 };
 
 /// Speaks HTTP/1.1 on `socket` until either side closes it.

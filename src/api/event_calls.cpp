@@ -4,6 +4,7 @@
 
 #include "api/alarms/render_alarms.hpp"
 #include "api/calls.hpp"
+#include "api/constraints/render.hpp"
 #include "api/event_id.hpp"
 #include "api/render_solution.hpp"
 
@@ -11,6 +12,8 @@ namespace tieline::api {
 namespace {
 
 constexpr Duration heartbeat_period = std::chrono::seconds(5);
+/// The desk takes in estimates once a second, and tells nobody.
+constexpr Duration estimates_period = std::chrono::seconds(1);
 /// For an event that a sibling has already sent.
 constexpr Duration catching_up_wait = std::chrono::seconds(2);
 
@@ -44,6 +47,7 @@ void Calls::events(Request& request, const Respond& respond) {
   const ledger::Slot last = request.last_event_id ? slot_of_event(*request.last_event_id) : service_.position();
   const auto open = [=, self = shared_from_this(), given = request.last_event_id,
                      with_alarms = request.query.flag("alarms").value_or(false),
+                     with_estimates = desk_ && request.query.flag("estimates").value_or(false),
                      wanted = request.wanted](const auto& /*outcomes*/) {
     // It may be of another history, or ahead in this one, and nothing tells which until the ledger has grown.
     if (const ledger::Slot position = self->service_.position(); last > position) {
@@ -60,8 +64,9 @@ void Calls::events(Request& request, const Respond& respond) {
                        "with 0 for all that this one has"}));
       return;
     }
+    const Stream stream{last, with_alarms, with_estimates ? std::optional<std::uint64_t>(0) : std::nullopt, wanted};
     // An id with no data fires no event, but a standard client resumes from it if the stream breaks before the first.
-    respond(self->event_piece(given ? "" : fmt::format("id: {}\n\n", id), last, with_alarms, wanted));
+    respond(self->event_piece(given ? "" : fmt::format("id: {}\n\n", id), stream));
   };
   service_.check_health([=, self = shared_from_this()](const auto& unready_reason) {
     if (unready_reason) {
@@ -74,25 +79,46 @@ void Calls::events(Request& request, const Respond& respond) {
   });
 }
 
-Response Calls::event_piece(std::string text, ledger::Slot last, bool with_alarms, const node::Wanted& wanted) {
-  auto more = [self = shared_from_this(), last, with_alarms, wanted](const Respond& respond) {
-    auto answer = [=](const std::vector<node::SnapshotState>& states) {
-      std::vector<SnapshotId> solved;
-      for (const node::SnapshotState& state : states) {
-        if (with_alarms && state.stage == node::SnapshotState::Stage::published) {
-          solved.push_back(state.snapshot);
-        }
+std::string Calls::estimate_events(std::uint64_t& turn) const {
+  const AlarmBook& book = desk_->known_book();
+  // A new stream is told of the estimate that stands, and of no earlier one.
+  const std::uint64_t first = turn == 0 ? book.shown().turn() : turn + 1;
+  std::string events;
+  for (const AlarmSource& source : book.recent()) {
+    if (source.has_study() && source.turn() >= first) {
+      events += render_estimate_event(source, identity_.self.center, identity_.membership);
+    }
+  }
+  turn = std::max(turn, book.shown().turn());
+  return events;
+}
+
+void Calls::await_events(const Stream& stream, Instant heartbeat_at, const Respond& respond) {
+  auto answer = [=, self = shared_from_this()](const std::vector<node::SnapshotState>& states) {
+    std::vector<SnapshotId> solved;
+    for (const node::SnapshotState& state : states) {
+      if (stream.with_alarms && state.stage == node::SnapshotState::Stage::published) {
+        solved.push_back(state.snapshot);
       }
-      self->summaries(std::move(solved), heartbeat_period, [=](const auto& summaries) {
-        ledger::Slot sent = last;
-        std::string events =
-            render_events(states, with_alarms ? &summaries : nullptr, self->identity_.membership, sent);
-        respond(self->event_piece(std::move(events), sent, with_alarms, wanted));
-      });
-    };
-    self->post_read(wanted, [=] {
-      self->service_.outcomes(last, heartbeat_period, or_refuse<std::vector<node::SnapshotState>>(respond, answer));
+    }
+    self->summaries(std::move(solved), heartbeat_period, [=](const auto& summaries) {
+      Stream next = stream;
+      std::string events =
+          render_events(states, next.with_alarms ? &summaries : nullptr, self->identity_.membership, next.last);
+      events += next.turn ? self->estimate_events(*next.turn) : "";
+      events.empty() && next.turn && self->runtime_.now() < heartbeat_at
+          ? self->await_events(next, heartbeat_at, respond)
+          : respond(self->event_piece(std::move(events), next));
     });
+  };
+  service_.outcomes(stream.last, stream.turn ? estimates_period : heartbeat_period,
+                    or_refuse<std::vector<node::SnapshotState>>(respond, answer));
+}
+
+Response Calls::event_piece(std::string text, const Stream& stream) {
+  auto more = [self = shared_from_this(), stream](const Respond& respond) {
+    self->post_read(stream.wanted,
+                    [=] { self->await_events(stream, self->runtime_.now() + heartbeat_period, respond); });
   };
   return {.content_type = "text/event-stream",
           .start = text.empty() ? ": no new outcome yet\n\n" : std::move(text),

@@ -12,6 +12,7 @@
 #include <unordered_set>
 
 #include "api/alarms/cautions.hpp"
+#include "api/constraints/elements.hpp"
 #include "api/equipment_names.hpp"
 #include "api/names.hpp"
 #include "api/verdicts.hpp"
@@ -206,6 +207,10 @@ class AreaWriter {
   void write_names() {
     list("contingencies", std::views::iota(std::size_t{0}, solver_.keys().size()), [&](std::size_t index) {
       json_.field("id", solver_.model().outages[index].id).field("key", key_name(raw(solver_.keys()[index])));
+      const grid::Outage& outage = solver_.model().outages[index];
+      if (const std::string title = title_of(solver_.model().grid, outage); title != outage.id) {
+        json_.field("title", title);
+      }
     });
   }
 

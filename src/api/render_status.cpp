@@ -120,8 +120,21 @@ std::vector<std::string> warnings(const node::Overview& overview, const Identity
 }  // namespace
 
 Identity identity_of(const node::NodeConfig& config) {
-  return {config.self, config.federation.membership, config.federation.settings, node::expiry(config.certificate_pem),
-          node::renewal_due(config.certificate_pem)};
+  return {config.self,
+          config.federation.membership,
+          config.federation.settings,
+          node::expiry(config.certificate_pem),
+          node::renewal_due(config.certificate_pem),
+          consoles_of(config)};
+}
+
+std::vector<std::string> consoles_of(const node::NodeConfig& config) {
+  std::vector<std::string> urls;
+  for (const node::Address& chartered : config.card().replicas) {
+    const node::Address http{chartered.host, static_cast<std::uint16_t>(chartered.port + 1)};
+    urls.push_back(urls.size() == config.self.index ? config.url() : http.url());
+  }
+  return urls;
 }
 
 std::string render_state(const node::SnapshotState& state, const Membership& membership) {
@@ -192,6 +205,7 @@ std::string render_status(const node::Overview& overview, const Identity& identi
     std::vector<std::string> all = warnings(overview, identity, disk, now);
     all.insert(all.end(), machine_warnings.begin(), machine_warnings.end());
     json.key("warnings").array(all, write_text);
+    json.key("consoles").array(identity.consoles, write_text);
     write_disk(json, disk);
     write_protocol(json, overview.protocol, membership);
     json.key("model_versions");

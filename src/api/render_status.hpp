@@ -16,7 +16,11 @@ struct Identity {
   Settings settings;
   std::optional<WallTime> certificate_ends;
   std::optional<WallTime> certificate_due;
+  std::vector<std::string> consoles;
 };
+
+/// Where each replica of this center serves its console. A sibling is taken to use the port after its chartered one.
+std::vector<std::string> consoles_of(const node::NodeConfig& config);
 
 Identity identity_of(const node::NodeConfig& config);
 

@@ -20,6 +20,7 @@ constexpr std::size_t most_charter_bytes = 4 << 20;  // A card takes 0.9 kB, and
 constexpr std::size_t most_certificate_bytes = 16 << 10;
 constexpr std::size_t most_forecast_bytes = 8 << 20;  // It is one row of the database that the ledger commits to.
 constexpr std::size_t most_setting_bytes = 1 << 10;
+constexpr std::size_t most_acknowledgement_bytes = 256 << 10;  // Of over 10,000 alarms at once.
 constexpr std::size_t most_ranks_bytes = 1 << 20;
 constexpr std::size_t most_model_bytes = 128 << 20;
 
@@ -328,7 +329,24 @@ const std::vector<Route>& routes() {
        {"allow_stale", "before", "branch", "bus", "limit", "numbered_as", "until"},
        0,
        &Calls::trend},
-      {"GET", "/v1/events", Role::read, {"alarms"}, 0, &Calls::events, CallKind::stream},
+      {"GET", "/v1/solutions/{id}/constraints", Role::read, {"allow_stale", "limit", "stage"}, 0, &Calls::constraints},
+      {"GET", "/v1/constraints", Role::read, {"allow_stale", "limit"}, 0, &Calls::live_list},
+      {"GET", "/v1/constraints/handover", Role::read, {"since"}, 0, &Calls::handover},
+      {"PUT",
+       "/v1/constraints/acknowledgement",
+       Role::submit,
+       {},
+       most_acknowledgement_bytes,
+       &Calls::acknowledge,
+       CallKind::write},
+      {"PUT",
+       "/v1/constraints/{id}/acknowledgement",
+       Role::submit,
+       {},
+       most_acknowledgement_bytes,
+       &Calls::acknowledge,
+       CallKind::write},
+      {"GET", "/v1/events", Role::read, {"alarms", "estimates"}, 0, &Calls::events, CallKind::stream},
       {"GET", "/v1/tokens", Role::admin, {"allow_stale"}, 0, &AccessCalls::list_tokens, CallKind::write},
       {"PUT", "/v1/tokens/{id}", Role::admin, {"role"}, most_setting_bytes, &AccessCalls::add_token, CallKind::write},
       {"DELETE", "/v1/tokens/{id}", Role::admin, {"only"}, 0, &AccessCalls::withdraw_token, CallKind::write},

@@ -109,6 +109,7 @@ class BeastServer final : public Server {
     }
     hub_->connections = ConnectionTable(descriptors_for_clients(context.config));
     hub_->loop = loop_;
+    hub_->consoles = consoles_of(context.config);
     hub_->service = make_router(context);
     if (!context.config.http.is_loopback()) {
       hub_->tls = tls_context(context.config);

@@ -18,6 +18,7 @@
 
 namespace tieline::node {
 class Access;
+class Replica;
 class StudyService;
 }  // namespace tieline::node
 
@@ -47,6 +48,7 @@ class Server {
     node::StudyService* studies = nullptr;    ///< Without it, the calls for studies answer 503.
     node::Access* access = nullptr;           ///< Likewise for named tokens and the audit log.
     store::ReplicatedStore* store = nullptr;  ///< For approvals that are held.
+    node::Replica* replica = nullptr;         ///< With `studies`, for constraints.
     /// The `addresses` of the server before it in this process. With them it waits for no name server.
     std::vector<std::string> addresses;
   };

@@ -51,6 +51,12 @@ void alarms(const AlarmsOptions& options) {
   }
   const std::string own = fmt::format("{}/area?lists=contingencies&allow_stale={}",
                                       solution_path(answer.at("snapshot")), options.allow_stale);
+  // A replica of 0.8.0 has no live list.
+  if (const Response live = options.snapshot == 0 ? replica_client.get("/v1/constraints?limit=0") : Response();
+      live.ok() && expect(live).at("source") == "estimate") {
+    fmt::print("A NEWER ESTIMATE exists, of snapshot {}: see `tieline constraints`\n",
+               text_of(expect(live).at("snapshot")));
+  }
   print_alarms(answer, names_in(expect(replica_client.get(own, Client::usual_timeout))), options.rows);
 }
 

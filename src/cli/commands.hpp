@@ -42,6 +42,7 @@ void add_submit(CLI::App& app);
 void add_status(CLI::App& app);
 void add_show(CLI::App& app);
 void add_watch(CLI::App& app);
+void add_constraints(CLI::App& app);
 void add_alarms(CLI::App& app);
 void add_causes(CLI::App& app);
 void add_history(CLI::App& app);

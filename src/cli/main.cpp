@@ -45,6 +45,7 @@ void add_commands(CLI::App& app) {
   add_status(app);
   add_show(app);
   add_watch(app);
+  add_constraints(app);
   add_alarms(app);
   add_causes(app);
   add_history(app);

@@ -187,6 +187,7 @@ std::optional<Run> serve(Run run, const std::shared_ptr<const node::Tokens>& tok
                                           .studies = &studies,
                                           .access = &node.access(),
                                           .store = &node.replica().store(),
+                                          .replica = &node.replica(),
                                           .addresses = run.bequest.value_or(Bequest()).http_addresses});
   spdlog::info("event=started pid={} url={} threads={} revision={}", getpid(), node.config().url(),
                node.config().threads, node.config().federation.membership.revision);

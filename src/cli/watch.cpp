@@ -2,7 +2,9 @@
 
 #include <algorithm>
 #include <cstdio>
+#include <set>
 #include <thread>
+#include <utility>
 
 #include "cli/commands.hpp"
 #include "cli/replica_discovery.hpp"
@@ -15,6 +17,7 @@ struct WatchOptions {
   ReplicaDiscovery where;
   bool from_start = false;
   std::size_t count = 0;
+  bool estimates = false;
   bool json = false;
 };
 
@@ -37,7 +40,9 @@ class Watcher {
   void run(ReplicaClient& replica_client) {
     const auto follow = [&](Client& client) {
       heartbeats_ = 0;
-      return client.follow("/v1/events?alarms=true", after_, [&](std::string_view line) { return take(line); });
+      is_estimate_ = false;
+      return client.follow(options_.estimates ? "/v1/events?alarms=true&estimates=true" : "/v1/events?alarms=true",
+                           after_, [&](std::string_view line) { return take(line); });
     };
     while (options_.count == 0 || printed_ < options_.count) {
       has_heard_ = false;
@@ -73,6 +78,10 @@ class Watcher {
       coming_id_ = line.substr(4);
     } else if (line.starts_with(':')) {
       return ++heartbeats_ < 2;  // The first opens the stream.
+    } else if (line.starts_with("data: ") && std::exchange(is_estimate_, false)) {
+      print_estimate(line.substr(6));
+    } else if (line == "event: estimate") {
+      is_estimate_ = true;
     } else if (line.starts_with("data: ")) {
       const Json state = Json::parse(line.substr(6), nullptr, false);
       if (options_.json || !state.is_object()) {
@@ -88,7 +97,25 @@ class Watcher {
     return true;
   }
 
+  /// Each stream begins with the one that stands.
+  void print_estimate(std::string_view data) {
+    const Json estimate = Json::parse(data, nullptr, false);
+    if (!estimate.is_object() || !estimates_.insert(text_of(estimate.at("study"))).second) {
+      return;
+    }
+    if (options_.json) {
+      fmt::print("{}\n", printable(data));
+      return;
+    }
+    fmt::print(
+        "ESTIMATE of snapshot {} without {}. At {}, elements violated: {} now, {} after an outage; alarms raised: {}\n",
+        text_of(estimate.at("snapshot")), text_of(estimate.at("absent")), text_of(estimate.at("center")),
+        text_of(estimate.at("now")), text_of(estimate.at("after_outage")), text_of(estimate.at("raised")));
+  }
+
   const WatchOptions& options_;
+  bool is_estimate_ = false;  ///< The event that is coming.
+  std::set<std::string> estimates_;
   std::string after_;  ///< Where the next stream begins.
   std::string coming_id_;
   std::size_t printed_ = 0;
@@ -105,6 +132,7 @@ void add_watch(CLI::App& app) {
   options->where.declare(command);
   command.add_flag("--from-start", options->from_start, "Begin with the federation's first outcome");
   command.add_option("--count", options->count, "Stop after this many outcomes")->check(CLI::PositiveNumber);
+  command.add_flag("--estimates", options->estimates, "Also print the estimate of each snapshot that lacks a center");
   command.add_flag("--json", options->json, "Print one JSON object per line");
   command.callback([options] {
     ReplicaClient replica_client =

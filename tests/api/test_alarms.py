@@ -259,7 +259,7 @@ def test_a_large_federation_is_shown_around_one_center(start, browser):  # noqa:
     run = start(Network(buses, lines=[Line(bus, bus + 1, x=0.01) for bus in range(1, size)]), "--replicas", 1)
     publish(run, 1)
     replica = run.centers["area-5"][0]
-    browser.get(f"{replica.url}/#token={replica.token}")
+    browser.get(f"{replica.url}/#token={replica.token}&page=system")
 
     def on_the_map():
         return {each.text for each in browser.find_elements(By.CSS_SELECTOR, "#map .name")}
@@ -270,4 +270,4 @@ def test_a_large_federation_is_shown_around_one_center(start, browser):  # noqa:
     for area in range(16, size + 1):
         run.kill(run.centers[f"area-{area}"][0])
     see(browser, "#centers tbody tr", "area-16 CUT OFF")
-    see(browser, "#alarms", "too few to publish; and 3 more")
+    see(browser, "#warnings", "too few to publish; and 3 more")

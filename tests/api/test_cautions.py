@@ -321,7 +321,7 @@ def test_the_map_has_this_centers_own_limits_and_dc_lines(stage, browser, tmp_pa
     limits = ["branch,end,unit,value", "Tie 1,to,A,250", "North,from,A,200"]
     scene = stage(TOWN | {"dc_terminal": link, "limit": limits}, ["Lane,branch,Lane"])
     scene.publish({2: ["bus,Town,vm_measured,1"]})
-    browser.get(scene.link(2))
+    browser.get(scene.link(2, "&page=system"))
     see(browser, "#ties tbody tr", "157.")
     title = browser.find_element("css selector", "#map .corridor.alarm title").get_attribute("textContent")
     assert title == "area-1 to area-2: 100 MW over 3 ties, the most loaded 157%; 400 MW by DC"

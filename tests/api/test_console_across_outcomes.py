@@ -56,6 +56,7 @@ def test_it_stays_behind_many_superseded_snapshots(program, federation, browser)
     for first in range(1, 300, 20):
         at_once(range(first, first + 20), federation.decide)
     federation.decide(999)
+    browser.find_element(By.ID, "open-system").click()
     assert shows(browser, "snapshots", "999")
     assert BANNER in alarms(browser)
 
@@ -89,6 +90,7 @@ def test_it_stays_while_the_replica_has_lost_its_siblings(federation, browser):
     federation.kill(*federation.centers["area-1"][1:])
     assert shows(browser, "alarms", "NOT UPDATING: no majority")
     assert BANNER in alarms(browser)
+    browser.find_element(By.ID, "open-system").click()
     assert "refused" in browser.find_element(By.ID, "snapshots").text
 
 

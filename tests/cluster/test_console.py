@@ -130,8 +130,10 @@ def test_it_says_when_it_is_not_to_be_trusted(federation, browser):
 
     for each in federation.centers["area-3"]:
         federation.kill(each)
+    browser.find_element(By.ID, "open-system").click()
     see(browser, "#map .center.alarm", "area-3")
-    federation.kill(replica)
+    for each in federation.centers[replica.center]:
+        federation.kill(each)
     see(browser, "#alarms", "NOT UPDATING")
     see(browser, "#map .center.own", "unknown")
     assert "Solution 3," in text(browser, "#solution")
@@ -139,11 +141,12 @@ def test_it_says_when_it_is_not_to_be_trusted(federation, browser):
 
 def test_ids_that_differ_beyond_double_precision_are_told_apart(federation, browser):
     replica = federation.replicas[0]
-    browser.get(f"{replica.url}/#token={replica.token}")
+    browser.get(f"{replica.url}/#token={replica.token}&page=system")
     for snapshot in (2**53, 2**53 + 1, 2**63 - 1):
         publish(federation, snapshot)
         see(browser, "#solution", f"Solution {snapshot},")
         see(browser, "#snapshots tbody tr", str(snapshot))
+    browser.find_element(By.ID, "open-system").click()
     see(browser, "#tiles", f"new since solution {2**53 + 1}")
 
 

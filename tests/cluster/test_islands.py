@@ -118,7 +118,7 @@ def test_an_island_with_no_solution_is_marked_and_an_export_says_so(start, progr
     assert (told["snapshot"], told["age_s"] > 0) == (1, True)
 
     with chromium() as browser:
-        browser.get(f"{first.url}/#token={first.token}")
+        browser.get(f"{first.url}/#token={first.token}&page=system")
         WebDriverWait(browser, PATIENCE_S).until(lambda _: "unsolved" in browser.find_element(By.ID, "ties").text)
         assert "unsolved" in browser.find_element(By.ID, "map").text
         assert [entry for entry in browser.get_log("browser") if entry["source"] != "network"] == []

@@ -158,7 +158,7 @@ def test_every_view_says_who_holds_it_back(upgrade, federation):
     metrics = "protocol_active", "protocol_newest", "upgrade_held_back_by", "upgrade_held_back_here"
     assert [viewer.metric(each) for each in metrics] == [today, today + 1, 3, 2]
     with chromium() as browser:
-        browser.get(f"{viewer.url}/#token={viewer.token}")
+        browser.get(f"{viewer.url}/#token={viewer.token}&page=system")
         see(browser, "#upgrade", sentence)
 
 

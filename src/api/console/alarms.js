@@ -1,7 +1,8 @@
 // The banners that say when the page is not to be trusted as the present state of the grid.
 
-import { byId, html, some } from "./dom.js";
+import { byId, count, html, some } from "./dom.js";
 import { link } from "./links.js";
+import { ageOf } from "./reading.js";
 import { explain, presentFailure } from "./snapshots.js";
 
 /** A solution is normally replaced when it is one cycle old, plus the time that the next one takes. */
@@ -13,9 +14,20 @@ export const cautionBanners = (cautions) =>
 /** What the map shows anyway must not push out a warning about this replica's disk or keys. */
 const ownFirst = (a, b) => a.includes("replicas in reach") - b.includes("replicas in reach");
 
-function* alarms({ status, latest, past, problem }, ageS) {
+/** The present state first, then what outages do here, and then what they do anywhere. */
+function cautionsOf({ latest, past, live }) {
+  const list = past ? past.list : live;
+  const cautions = (list?.source === "estimate" ? list : (past ?? latest)?.area ?? list)?.cautions ?? [];
+  const ofLevel = (wanted) => cautions.filter(({ level }) => level === wanted);
+  return [...ofLevel("alarm"), ...(list?.risks ?? []), ...ofLevel("caution")];
+}
+
+function* alarms(view, ageS) {
+  const { status, latest, past, live, problem, liveProblem } = view;
   if (problem) {
     yield ["alarm", `NOT UPDATING: ${problem}`];
+  } else if (liveProblem) {
+    yield ["alarm", `THE CONSTRAINTS ARE NOT UPDATING: ${liveProblem}.`];
   }
   if (!status) {
     return;
@@ -33,7 +45,11 @@ function* alarms({ status, latest, past, problem }, ageS) {
       yield ["alarm", `LOOK IN THIS CENTER'S DATA: ${failed.where_to_look.message}.`];
     }
   }
-  if (latest?.possibly_stale) {
+  if (live?.source === "estimate" && !past) {
+    const old = ageOf(live) > 2 * staleAfterS(status) ? ` It is over ${2 * staleAfterS(status)} s old.` : "";
+    yield ["alarm", `ESTIMATE: the constraints are of snapshot ${live.snapshot}, without ${some(live.absent)} and its outages.${old}`];
+  }
+  if (latest?.possibly_stale || (live?.possibly_stale && !problem)) {
     yield ["alarm", "POSSIBLY STALE: this replica cannot reach its siblings, so a newer solution may exist."];
   }
   if (past) {
@@ -41,20 +57,26 @@ function* alarms({ status, latest, past, problem }, ageS) {
     const present = now ? ` The latest is ${latest.solution.snapshot}; violations now: ${now.new + now.standing}.` : "";
     yield ["held", `NOT LIVE: this page is held at solution ${past.solution.snapshot}.${present}`];
   }
-  for (const { level, message } of (past ?? latest)?.area.cautions ?? []) {
+  for (const { level, message } of cautionsOf(view)) {
     yield [level, `${message}.`];
   }
-  if (status.warnings.length) {
-    yield ["caution", `Warning: ${some(status.warnings.toSorted(ownFirst), "; ")}.`];
-  }
+}
+
+function showWarnings(warnings) {
+  byId("open-system").textContent = warnings.length ? `System ⚠ ${count(warnings.length)}` : "System";
+  byId("open-system").classList.toggle("caution-text", warnings.length > 0);
+  byId("warnings").replaceChildren(...(warnings.length
+    ? [html("p", { class: "caution" }, `⚠ Warning: ${some(warnings.toSorted(ownFirst), "; ")}.`)] : []));
 }
 
 let banners = "";
 
 export function showAlarms(view, ageS) {
   const all = [...alarms(view, ageS)];
-  if (JSON.stringify(all) !== banners) { // A screen reader speaks at every change.
-    banners = JSON.stringify(all);
+  const warnings = view.status?.warnings ?? [];
+  if (JSON.stringify([all, warnings]) !== banners) { // A screen reader speaks at every change.
+    banners = JSON.stringify([all, warnings]);
+    showWarnings(warnings);
     byId("alarms").replaceChildren(...all.map(([level, text]) => html("p", { class: level }, `⚠ ${text}`,
       ...(level === "held" ? [" ", link("Back to live", { solution: "latest" })] : []))));
   }

@@ -40,8 +40,12 @@ export function age(seconds) {
   return seconds < 7200 ? `${Math.floor(seconds / 60)} min` : `${(seconds / 3600).toFixed(1)} h`;
 }
 
-/** Equipment's number, with its label or else its identifier, if it has one. */
-export const withName = (number, row) => [number, row.label ?? row.name ?? []].flat().join(" ");
+/** Null for an identifier that only programs can read, such as a UUID. */
+export const readable = (name = null) => (/(?:[\da-f]-?){20}/i.test(name) ? null : name);
+
+/** Equipment's number, with its label or else its identifier. A label that is a number is the owner's own, and stands alone. */
+export const withName = (number, row) =>
+  (/^\d+$/.test(row.label) ? row.label : [number, row.label ?? readable(row.name) ?? []].flat().join(" "));
 
 export const clock = (time) => new Date(time).toISOString().slice(11, 19);
 export const dateAndClock = (time) => `${new Date(time).toISOString().slice(0, 10)} ${clock(time)}`;

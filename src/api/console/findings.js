@@ -1,5 +1,6 @@
 // What the solution means for this center: the tiles, and the tables of violations, unsolved outages and lost load.
 
+import { visitConstraints } from "./constraints.js";
 import { deviceColumns, deviceName, moveColumns } from "./devices.js";
 import { byId, count, fixed, html, redraw } from "./dom.js";
 import { openOutage } from "./outage.js";
@@ -11,11 +12,12 @@ import { elementName, placeOf, violationColumns, worstOfEachOutage } from "./vio
 let reading = null;
 let settledArea = null;
 let names = new Map();
+let keys = new Map();
 
 const label = (row) =>
   row.contingency === null ? "base case" : (names.get(row.contingency) ?? `${row.center} ${row.contingency}`);
 const isOwn = (row) => names.has(row.contingency);
-const searchText = (row) => `${label(row)} ${row.contingency ?? ""} ${row.center ?? ""}`;
+const searchText = (row) => `${label(row)} ${row.contingency ?? ""} ${row.center ?? ""} ${row.id ?? ""}`;
 const identity = (found) => `${found.contingency} ${found.kind} ${found.element} ${found.end} ${found.unit}`;
 const isPresent = (found) => found.alarm === "new" || found.alarm === "standing";
 const present = (violations) => violations.filter(isPresent);
@@ -32,7 +34,7 @@ const outageColumn = { title: "Outage", value: label, cell: outageCell };
 const stagedOutageColumn = { ...outageColumn, cell: (row) => [outageCell(row), stageNote(row)] };
 const tables = {
   violations: new Table(byId("violations"), {
-    title: "Violations here", columns: [...violationColumns, outageColumn], sortBy: 0, pageSize: 14,
+    title: "Every violation of the solution", columns: [...violationColumns, outageColumn], sortBy: 0, pageSize: 14,
     text: (found) => `${elementName(found)} ${found.name ?? ""} ${placeOf(found)} ${found.kind} ${searchText(found)}`,
     views: {
       All: present,
@@ -92,7 +94,17 @@ function tile(title, figure, level, note, onclick) {
     html("dt", {}, heading), html("dd", { class: "figure" }, count(figure)), html("dd", { class: "note" }, note));
 }
 
-function showTiles({ solution, area }, unsolved, losses) {
+let tiled = [];
+
+/** `estimate` is the live list, if that is newer than the solution. Its violations then stand in the solution's place. */
+export function showTiles({ solution, area, settled }, estimate) {
+  if (tiled[0] === area && tiled[1] === estimate?.constraints) {
+    return;
+  }
+  tiled = [area, estimate?.constraints];
+  const [unsolved, losses] = [unsolvedOutages(area, settled), lossesOf(area, settled)];
+  const estimated = (title, figure, level) =>
+    tile(`${title}, ESTIMATED`, figure, level, `Elements, in snapshot ${estimate.snapshot}`, visitConstraints);
   const { base_case: now, after_outages: after, compared_with: earlier } = area.alarms;
   const fresh = earlier === null ? "No earlier solution to compare with"
     : `${count(after.new)} new since solution ${earlier}, ${count(after.cleared)} cleared`
@@ -105,13 +117,14 @@ function showTiles({ solution, area }, unsolved, losses) {
   const margin = marginNote(solution.smallest_margin);
   const settledMargin = marginNote(unsolved.find((row) => row.isSettled)?.margin);
   redraw(byId("tiles"), [
-    tile("Violations now", now.new + now.standing, "alarm",
+    estimate ? estimated("Violated now", estimate.levels.now, "alarm") : tile("Violations now", now.new + now.standing, "alarm",
       `${count(area.unrated_branches)} branches have no rating`, () => tables.violations.visit("Now")),
     tile("Load lost now, MW", Math.round(10 * area.lost_load_mw) / 10, "alarm",
       `Slack taken here: ${fixed(area.slack_mw, 1)} MW`),
     ...(area.lost_generation_mw
       ? [tile("Generation lost now, MW", Math.round(10 * area.lost_generation_mw) / 10, "alarm", "At dark buses")] : []),
-    tile("Violations after an outage", after.new + after.standing, "caution", fresh, () => tables.violations.visit("All")),
+    estimate ? estimated("After an outage", estimate.levels.after_outage, "caution")
+      : tile("Violations after an outage", after.new + after.standing, "caution", fresh, () => tables.violations.visit("All")),
     tile("Outages without a solution", counts.no_solution, "alarm",
       `${count(area.no_solution.filter(isOwn).length)} here; ${count(counts.total)} listed in all centers${margin}`,
       () => tables.unsolved.visit()),
@@ -140,13 +153,13 @@ export function showFindings(shown) {
   const { area, settled } = shown;
   reading = shown;
   settledArea = settled;
-  names = new Map(area.contingencies.map((own) => [own.key, own.id]));
+  names = new Map(area.contingencies.map((own) => [own.key, own.title ?? own.id]));
+  keys = new Map(area.contingencies.map((own) => [own.id, own.key]));
   for (const found of area.violations) {
     found.isNew = area.alarms.compared_with !== null && found.alarm === "new";
     found.numberedAs = isPresent(found) ? undefined : area.alarms.compared_with;
   }
   const [unsolved, losses, unconnected] = [unsolvedOutages, lossesOf, unconnectedOutages].map((list) => list(area, settled));
-  showTiles(shown, unsolved, losses);
   const elsewhere = area.cautions.find(({ kind }) => kind === "unlisted" || kind === "settled_violation");
   tables.violations.show(area.violations, elsewhere && `None in this list. ${elsewhere.message}.`);
   byId("violations").classList.toggle("partial", area.mayHaveMore);
@@ -155,16 +168,16 @@ export function showFindings(shown) {
   showDevices(area);
   tables.unconnected.show(unconnected);
   byId("unconnected").hidden = unconnected.length === 0;
-  tables.own.show(area.contingencies.map((own, rank) => ({ contingency: own.key, center: area.center, rank })));
+  tables.own.show(area.contingencies.map((own, rank) => ({ contingency: own.key, center: area.center, id: own.id, rank })));
 }
 
 export const outageName = (key) => names.get(key) ?? key;
 
 /** By any center's key, or by this center's name for it. */
-export function openOutageNamed(text) {
-  const key = [...names].find(([, name]) => name === text)?.[0] ?? text.toLowerCase();
+export function openOutageNamed(text, isSettled = false) {
+  const key = keys.get(text) ?? [...names].find(([, name]) => name === text)?.[0] ?? text.toLowerCase();
   if (reading) {
-    openOutage(key, outageName(key), reading);
+    openOutage(key, outageName(key), reading, isSettled);
   }
 }
 

@@ -3,25 +3,30 @@
 import "./access.js";
 import { showAlarms, staleAfterS } from "./alarms.js";
 import { showCauses } from "./causes.js";
+import { showConstraints } from "./constraints.js";
 import { age, byId, clock, dateAndClock, html, some } from "./dom.js";
-import { openOutageNamed, showFindings } from "./findings.js";
+import { openOutageNamed, showFindings, showTiles } from "./findings.js";
+import "./handover.js";
 import { openHistory } from "./history.js";
+import { soundNewAlarms } from "./horn.js";
 import { showMap } from "./map.js";
 import { showMeasurements } from "./measurements.js";
-import { readTheRest, withAreas } from "./reading.js";
-import { follow, get, Refusal, token } from "./replica.js";
+import { ageOf, now, readLiveList, readTheRest, withAreas } from "./reading.js";
+import { follow, get, getIfAny, learnSiblings, moveToASibling, Refusal, token } from "./replica.js";
 import { showSnapshots } from "./snapshots.js";
 import { showStudies } from "./studies.js";
 import { extendTrend, openTrend } from "./trend.js";
 
 // Outcomes arrive as events. Polling is for who is in reach, and for a stream that has silently died.
 const pollMs = 3000;
+/** A replica that is paused holds up the page for so long. */
+const statusTimeoutMs = 6000;
 
 /**
  * `latest` is the answer for the latest solution, with this center's `area` and the time `readAt`. `past` is that for a
- * solution which the operator has opened in its place.
+ * solution which the operator has opened in its place, with its `list` of constraints. `live` is the live list.
  */
-const view = { status: null, latest: null, past: null, problem: null };
+const view = { status: null, latest: null, past: null, live: null, problem: null, liveProblem: null };
 /** The parameters of a link that is yet to be followed. */
 let asked = null;
 /** Since a solution was shown. It may be another federation's. */
@@ -37,9 +42,7 @@ function upgradeNote({ active, next, held_back_by: replicas }) {
 
 function tick() {
   const { status, latest } = view;
-  // Whichever clock says more: the monotonic one stops while the computer sleeps, and the other can be set back.
-  const sinceMs = latest && Math.max(performance.now() - latest.readAt.steady, Date.now() - latest.readAt.wall);
-  const ageS = latest && latest.age_s + sinceMs / 1000;
+  const ageS = latest && ageOf(latest);
   const alarmed = showAlarms(view, ageS);
   document.body.classList.toggle("past", view.past !== null);
   if (view.past) {
@@ -59,18 +62,6 @@ function tick() {
   document.title = `${alarmed ? "⚠ " : ""}Tieline ${status?.center ?? ""}`;
 }
 
-/** Gives null where there is no such thing, or no longer. */
-async function getIfAny(path) {
-  try {
-    return await get(path);
-  } catch (error) {
-    if ([404, 410].includes(error.status)) {
-      return null;
-    }
-    throw error;
-  }
-}
-
 /** After a restore, or with another federation at this address. Only a stale answer can go back in one history. */
 function isOfAnotherHistory(latest, shown) {
   if (latest?.solution.snapshot === shown.snapshot) {
@@ -88,7 +79,7 @@ async function takeLatest(latest) {
     return;
   }
   const { snapshot } = latest.solution;
-  latest.readAt = { steady: performance.now(), wall: Date.now() };
+  latest.readAt = now();
   view.latest = snapshot === view.latest?.solution.snapshot ? { ...view.latest, ...latest }
     : await withAreas(latest, view.latest === null);
 }
@@ -103,6 +94,10 @@ function draw() {
     showMeasurements(shown);
     showFindings(shown);
   }
+  if (shown) {
+    showTiles(shown, !view.past && view.live?.source === "estimate" ? view.live : null);
+  }
+  showConstraints(view.past ? view.past.list : view.live);
   if (view.status) {
     showMap(view);
   }
@@ -125,22 +120,32 @@ async function complete() {
 
 async function openSolution(id) {
   const answer = id === "latest" ? null : await get(`/v1/solutions/${encodeURIComponent(id)}?allow_stale=true`);
-  view.past = answer && await withAreas(answer);
+  const list = answer && get(`/v1/solutions/${answer.solution.snapshot}/constraints?allow_stale=true`);
+  view.past = answer && Object.assign(...await Promise.all([withAreas(answer), list.then((read) => ({ list: read }))]));
   document.querySelectorAll("dialog").forEach((dialog) => dialog.close());
   draw();
   complete();
 }
 
+function showSystem(isWanted) {
+  byId("open-system").ariaPressed = isWanted;
+  byId("system").hidden = !isWanted;
+  byId("desk").hidden = isWanted;
+}
+
 /** Opens what the last link has asked for. */
 async function obeyLink() {
-  const { solution, outage, branch, bus, numbered_as: numberedAs } = asked ?? {};
+  const { solution, outage, stage, page, branch, bus, numbered_as: numberedAs } = asked ?? {};
   asked = null;
   try {
     if (solution) {
       await openSolution(solution);
     }
     if (outage) {
-      openOutageNamed(outage);
+      openOutageNamed(outage, stage === "settled");
+    }
+    if (page) {
+      showSystem(page === "system");
     }
     if (branch || bus) {
       openTrend(branch ? "branch" : "bus", branch ?? bus, view, numberedAs);
@@ -161,9 +166,9 @@ function askForToken(problem) {
 }
 
 /** A replica that does not serve still describes itself, and may have a solution. What it said of snapshots stays. */
-async function readStatus() {
+async function readOneStatus() {
   try {
-    return await get("/v1/status");
+    return await get("/v1/status", statusTimeoutMs);
   } catch (error) {
     if (error.body?.centers) {
       const { pending, recent, refusal } = view.status ?? error.body;
@@ -173,11 +178,56 @@ async function readStatus() {
   }
 }
 
+/** Null if the page has moved to a sibling. */
+async function readStatus() {
+  try {
+    const status = await readOneStatus();
+    learnSiblings(status.consoles);
+    return !status.healthy && await moveToASibling() ? null : status;
+  } catch (error) {
+    if ((error.status ?? 503) === 503 && await moveToASibling()) {
+      return null;
+    }
+    throw error;
+  }
+}
+
+/** One at a time. Whatever happens during it brings one more. */
+function inTurn(task) {
+  let [isRunning, isWanted] = [false, false];
+  return async () => {
+    isWanted = true;
+    while (isWanted && !isRunning && token.get()) {
+      [isWanted, isRunning] = [false, true];
+      await task().finally(() => (isRunning = false));
+    }
+  };
+}
+
+/** An alarm waits for nothing else that the page reads. */
+const refreshLiveList = inTurn(async () => {
+  try {
+    const list = await readLiveList(view.live);
+    if (list?.constraints !== view.live?.constraints || !list) {
+      soundNewAlarms(list?.constraints ?? []);
+    }
+    [view.live, view.liveProblem] = [list, null];
+  } catch (error) {
+    view.liveProblem = error.message;
+  }
+  draw();
+});
+
 async function read() {
   try {
     const latest = getIfAny("/v1/solutions/latest?allow_stale=true");
     latest.catch(() => {}); // If the status fails too, that is the failure to show.
-    view.status = await readStatus();
+    const status = await readStatus();
+    if (!status) {
+      refresh();
+      return;
+    }
+    view.status = status;
     showSnapshots(view.status);
     await takeLatest(await latest);
     view.problem = view.status.healthy ? null : `${view.status.message}.`;
@@ -187,7 +237,7 @@ async function read() {
       return;
     }
     view.problem = error instanceof Refusal ? `${error.message}.`
-      : "this replica does not answer. Open a sibling's console.";
+      : "this replica does not answer, and no sibling serves.";
   }
   byId("sign-in").hidden = true;
   document.querySelectorAll("main, nav").forEach((part) => (part.hidden = false));
@@ -198,21 +248,19 @@ async function read() {
   complete();
 }
 
-let reading = false;
-let wanted = false;
 let following = false;
 
-/** One read at a time. Whatever happens during it brings one more. */
-async function refresh() {
-  wanted = true;
-  while (wanted && !reading && token.get()) {
-    [wanted, reading] = [false, true];
-    await read().finally(() => (reading = false));
-    if (!following && !view.problem && token.get()) {
-      following = true;
-      follow(refresh).catch(() => {}).finally(() => (following = false)); // The next poll shows why it broke.
-    }
+const refreshTheRest = inTurn(async () => {
+  await read();
+  if (!following && !view.problem && token.get()) {
+    following = true;
+    follow(refresh).catch(() => {}).finally(() => (following = false)); // The next poll shows why it broke.
   }
+});
+
+function refresh() {
+  refreshLiveList();
+  refreshTheRest();
 }
 
 function signIn(value) {
@@ -238,6 +286,8 @@ function followLink() {
   given ? signIn(given) : askForToken("");
 }
 
+byId("open-system").addEventListener("click", () => showSystem(byId("system").hidden));
+addEventListener("acknowledged", refreshLiveList);
 byId("open-history").addEventListener("click", () => openHistory());
 byId("open-trend").addEventListener("click", () => openTrend("branch", "", view));
 

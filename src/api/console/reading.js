@@ -1,11 +1,17 @@
 // Reads what the page shows of one solution.
 
-import { get } from "./replica.js";
+import { get, getIfAny } from "./replica.js";
 import { bothStages } from "./stages.js";
 
 const areaLists = "ties,dc_terminals,contingencies,no_solution,unconnected,losses,devices,moves,measurements";
 /** Of each kind of alarm. When somebody waits, the worst are shown at once, and the rest follow. */
 const firstRows = 500;
+
+export const now = () => ({ steady: performance.now(), wall: Date.now() });
+
+/** By whichever clock says more: the monotonic one stops while the computer sleeps, and the other can be set back. */
+export const ageOf = ({ age_s: ageS, readAt }) =>
+  ageS + Math.max(performance.now() - readAt.steady, Date.now() - readAt.wall) / 1000;
 
 const alarmsPath = (snapshot, stage) => `/v1/solutions/${snapshot}/alarms?allow_stale=true&stage=${stage}`;
 
@@ -32,6 +38,15 @@ async function readCauses(snapshot, hasSettled) {
     }
     throw error;
   }
+}
+
+/** It reads the rows only if they differ from those of `shown`. Null while there is no solution. */
+export async function readLiveList(shown) {
+  const path = "/v1/constraints?allow_stale=true";
+  const head = shown && await getIfAny(`${path}&limit=0`);
+  const isSame = head && head.revision === shown.revision && head.snapshot === shown.snapshot;
+  const list = isSame ? { ...head, constraints: shown.constraints } : await getIfAny(path);
+  return list && { ...list, readAt: now() };
 }
 
 /** Adds this center's `area` and `causes` to a solution's answer, and `settled`: that of the settled stage, or null. */

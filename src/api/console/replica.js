@@ -1,6 +1,33 @@
-// Calls to the replica that served this page.
+// Calls to the replica that served this page, or to a sibling once that has failed.
 
 const timeoutMs = 15000;
+/** A replica that has lost its siblings says so within two seconds. */
+const healthTimeoutMs = 3000;
+
+let replica = location.origin;
+let consoles = [];
+/** Ends the calls to a replica that the page leaves. */
+let stay = new AbortController();
+
+export function learnSiblings(urls = []) {
+  consoles = urls;
+}
+
+/** Says whether it has found one that serves. */
+export async function moveToASibling() {
+  const from = replica;
+  const ifHealthy = async (url) => {
+    const response = await fetch(`${url}/v1/health`, { signal: AbortSignal.timeout(healthTimeoutMs) });
+    return response.ok ? url : Promise.reject(new Error("it does not serve"));
+  };
+  const found = await Promise.any(consoles.filter((url) => url !== from).map(ifHealthy)).catch(() => null);
+  if (found && replica === from) {
+    replica = found;
+    stay.abort(new Error("the page has moved to another replica"));
+    stay = new AbortController();
+  }
+  return replica !== from;
+}
 
 export class Refusal extends Error {
   constructor(status, body) {
@@ -16,9 +43,10 @@ export const token = {
   forget: () => sessionStorage.removeItem("token"),
 };
 
-async function open(path, signal, { bearer, ...request } = {}) {
+async function open(path, patienceMs, { bearer, ...request } = {}) {
   const headers = { Authorization: `Bearer ${bearer || token.get()}` };
-  const response = await fetch(path, { headers, signal, ...request });
+  const signal = AbortSignal.any([stay.signal, ...(patienceMs ? [AbortSignal.timeout(patienceMs)] : [])]);
+  const response = await fetch(replica + path, { headers, signal, ...request });
   if (!response.ok) {
     throw new Refusal(response.status, await response.json());
   }
@@ -45,14 +73,26 @@ function reviveIds(value) {
 }
 
 /** Snapshot IDs come as BigInt, since a number is exact only up to 2^53. */
-export async function get(path) {
-  const text = await (await open(path, AbortSignal.timeout(timeoutMs))).text();
+export async function get(path, patienceMs = timeoutMs) {
+  const text = await (await open(path, patienceMs)).text();
   return reviveIds(JSON.parse(text.replace(idPattern, '"$1":"$2"')));
+}
+
+/** Gives null where there is no such thing, or no longer. */
+export async function getIfAny(path) {
+  try {
+    return await get(path);
+  } catch (error) {
+    if ([404, 410].includes(error.status)) {
+      return null;
+    }
+    throw error;
+  }
 }
 
 /** `bearer` may be another token than the page's. */
 export async function send(method, path, body, bearer = "") {
-  return (await open(path, AbortSignal.timeout(timeoutMs), { method, body, bearer: bearer.trim() })).json();
+  return (await open(path, timeoutMs, { method, body, bearer: bearer.trim() })).json();
 }
 
 /** The pages of a list of solutions, until they have `count` rows. */

@@ -75,6 +75,16 @@ export class Table {
     this.#filter();
   }
 
+  /** The rows of the view that fit the search. */
+  get found() {
+    return this.#found;
+  }
+
+  /** Those of them that are in sight. */
+  get page() {
+    return this.#found.slice(this.#page * this.pageSize, (this.#page + 1) * this.pageSize);
+  }
+
   #choose(view) {
     this.view = view;
     this.#page = 0;
@@ -99,7 +109,7 @@ export class Table {
     const lastPage = Math.max(0, Math.ceil(this.#found.length / this.pageSize) - 1);
     this.#page = Math.min(Math.max(this.#page + pages, 0), lastPage);
     const first = this.#page * this.pageSize;
-    const rows = this.#found.slice(first, first + this.pageSize);
+    const rows = this.page;
     this.range.textContent =
       rows.length ? `${count(first + 1)}–${count(first + rows.length)} of ${count(this.#found.length)}` : "";
     this.earlier.hidden = this.later.hidden = lastPage === 0;

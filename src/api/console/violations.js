@@ -1,6 +1,6 @@
 // How violations are ranked and shown.
 
-import { fixed, html, signed, withName } from "./dom.js";
+import { fixed, html, readable, signed, withName } from "./dom.js";
 import { link } from "./links.js";
 
 const isFlow = (found) => found.kind === "flow";
@@ -10,7 +10,7 @@ export const elementName = (found) => `${isFlow(found) ? "branch" : "bus"} ${wit
 
 /** Where it is: a branch's ends, or a bus's substation. */
 export function placeOf(found) {
-  const end = (bus, name) => (bus === null ? "the border" : (name ?? bus));
+  const end = (bus, name) => (bus === null ? "the border" : (readable(name) ?? bus));
   return isFlow(found) ? `${end(found.from_bus, found.from_name)} to ${end(found.to_bus, found.to_name)}`
     : (found.substation ?? found.voltage_level ?? "");
 }
@@ -19,7 +19,7 @@ function limitText(found) {
   if (found.end === undefined) {
     return amount(found, found.limit);
   }
-  const name = found.limit_label ?? found.limit_name ?? `limit ${found.limit_element}`;
+  const name = found.limit_label ?? readable(found.limit_name) ?? `limit ${found.limit_element}`;
   return `${amount(found, found.limit)} (${name}, ${found.end} end; ${fixed(found.allowed_s, 0)} s allowed)`;
 }
 

@@ -67,10 +67,12 @@ class AnswerCache {
   using Shared = std::shared_ptr<const Value>;
 
   /// Short, so that an idle replica holds nothing, and what has expired on the disk does not live on here.
-  static constexpr Duration lifetime = std::chrono::seconds(10);
+  static constexpr Duration usual_lifetime = std::chrono::seconds(10);
 
-  AnswerCache(Runtime& runtime, std::size_t capacity) : runtime_(runtime), state_(std::make_shared<State>()) {
+  AnswerCache(Runtime& runtime, std::size_t capacity, Duration lifetime = usual_lifetime)
+      : runtime_(runtime), state_(std::make_shared<State>()) {
     state_->capacity = capacity;
+    state_->lifetime = lifetime;
   }
 
   /// Whether `get` would do without a load of its own.
@@ -104,6 +106,7 @@ class AnswerCache {
 
   struct State {
     std::size_t capacity = 0;
+    Duration lifetime{};
     std::list<Kept> kept;  ///< Most recently used first.
     std::map<Key, std::vector<Answered<Shared>>> loading;
   };
@@ -113,7 +116,7 @@ class AnswerCache {
     if (state->kept.size() > state->capacity) {
       state->kept.pop_back();
     }
-    runtime.after(lifetime,
+    runtime.after(state->lifetime,
                   [state, key] { state->kept.remove_if([&](const Kept& kept) { return kept.first == key; }); });
   }
 

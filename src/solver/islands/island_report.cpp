@@ -86,13 +86,6 @@ void IslandReport::add_base(AreaReport& report) const {
 
 void IslandReport::note_limits(AreaReport& report) const {
   const IslandModel& model = island_.model;
-  for (Node bus = 0; bus < network_.bus_count(); ++bus) {
-    if (network_.energised[bus] != 0) {
-      BusReport& row = report.buses[model.in_area(&Selection::buses, bus)];
-      row.has_lower_limit = in_base_case_.vm_low[bus] > 0;
-      row.has_upper_limit = std::isfinite(in_base_case_.vm_high[bus]);
-    }
-  }
   for (int line = 0; line < std::ssize(limits_); ++line) {
     const auto bits = [line](const Thresholds& thresholds) {
       std::uint8_t all = std::isfinite(thresholds.flow_pu[line]) ? Rated::rating : 0;
@@ -179,6 +172,10 @@ void IslandReport::describe(const Network& network, const State& state, double r
     if (network.energised[bus] != 0) {
       BusReport& row = report.buses[model.in_area(&Selection::buses, bus)];
       row.energised = true;
+      row.has_lower_limit = limits.vm_low[bus] > 0;
+      row.has_upper_limit = std::isfinite(limits.vm_high[bus]);
+      row.vmin_pu = grid_.buses[bus].vmin_pu;
+      row.vmax_pu = grid_.buses[bus].vmax_pu;
       row.vm_pu = state.vm[bus];
       row.va_deg = (state.va[bus] + rotation_rad) * 180 / std::numbers::pi;
     }

@@ -22,6 +22,8 @@ struct BusReport {
   bool unsolved = false;  ///< It has no voltage because its island has no solution.
   bool has_lower_limit = false;
   bool has_upper_limit = false;
+  double vmin_pu = 0;  ///< Where it has that limit, like the next.
+  double vmax_pu = 0;
 };
 
 // An element is `unsolved` if it is in service in an island that has no solution. Its powers are then unknown.

@@ -1,0 +1,293 @@
+#include "api/constraints/constraints.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <limits>
+
+#include "api/equipment_names.hpp"
+#include "api/names.hpp"
+#include "api/verdicts.hpp"
+
+namespace tieline::api {
+namespace {
+
+using center::VIOLATION_KIND_FLOW;
+using center::VIOLATION_KIND_HIGH_VOLTAGE;
+using center::VIOLATION_KIND_LOW_VOLTAGE;
+using grid::Table;
+using grid::TableRow;
+using solver::OutageKey;
+using solver::ViolationReport;
+
+Stress stress_of(const solver::BusReport& bus) {
+  const bool is_low =
+      bus.has_lower_limit && (!bus.has_upper_limit || bus.vm_pu - bus.vmin_pu < bus.vmax_pu - bus.vm_pu);
+  return {bus.energised ? bus.vm_pu : NAN, is_low ? bus.vmin_pu : (bus.has_upper_limit ? bus.vmax_pu : NAN), "pu",
+          is_low ? VIOLATION_KIND_LOW_VOLTAGE : VIOLATION_KIND_HIGH_VOLTAGE};
+}
+
+Stress stress_of(const solver::Loading& loading, double mva, bool is_unsolved) {
+  return loading.limit > 0 ? Stress{loading.share * loading.limit, loading.limit, unit_name(loading.unit)}
+                           : Stress{is_unsolved ? NAN : mva, NAN, "MVA"};
+}
+
+Stress stress_at(const solver::AreaReport& report, Table table, std::int32_t place) {
+  if (table == Table::bus) {
+    return stress_of(report.buses[place]);
+  }
+  if (place >= std::ssize(report.branches)) {
+    const solver::TieReport& tie = report.ties[place - report.branches.size()];
+    return stress_of(tie.loading, std::abs(tie.power_mva), tie.unsolved);
+  }
+  const solver::BranchReport& branch = report.branches[place];
+  return stress_of(branch.loading, std::max(std::abs(branch.from_mva), std::abs(branch.to_mva)), branch.unsolved);
+}
+
+}  // namespace
+
+Stress Stress::of(const ViolationReport& violation) {
+  const std::string_view flow_unit = violation.passed ? unit_name(violation.passed->unit) : "MVA";
+  return {violation.value, violation.limit, violation.kind == VIOLATION_KIND_FLOW ? flow_unit : "pu", violation.kind};
+}
+
+double Stress::share_past() const {
+  const double share = (side == VIOLATION_KIND_LOW_VOLTAGE ? limit - value : value - limit) / limit;
+  return std::isnan(share) ? -std::numeric_limits<double>::infinity() : share;
+}
+
+double Stress::excess() const {
+  return side == VIOLATION_KIND_FLOW || std::isnan(limit) ? share_past() : share_past() * limit;
+}
+
+const Stress& Constraint::leading() const {
+  const bool is_worse = worst && (level == Level::after_outage ||
+                                  (level == Level::warning && worst->stress.share_past() > base.share_past()));
+  return is_worse ? worst->stress : base;
+}
+
+bool comes_before(const Constraint& first, const Constraint& second) {
+  const auto place = [](const Constraint& each) {
+    return std::tuple(each.level, -each.leading().share_past(), each.row, each.id);
+  };
+  return place(first) < place(second);
+}
+
+class Constraints::Builder {
+ public:
+  Builder(Constraints& result, const node::AreaRead& area, const Membership& membership)
+      : result_(result), area_(area), membership_(membership), names_(*area.solver, *area.readings, unused_) {
+    index_outages();
+    index_elements();
+  }
+
+  void add(Stage stage) {
+    const auto report =
+        solver::by_true_buses(in_stage(area_.report, stage, assessment_), *area_.solver, *area_.readings);
+    for (const auto* list : {&report->violations, &report->worst_unlisted}) {
+      for (const ViolationReport& violation : *list) {
+        violation.outage ? add_violation_after_outage(violation, stage) : add_base_violation(violation);
+      }
+    }
+    for (const solver::LossReport& loss : report->losses) {
+      if (loss.lost_load_mw > 0) {
+        lost_mw_[loss.outage] = std::max(lost_mw_[loss.outage], loss.lost_load_mw);
+      }
+    }
+    for (const peer::OutageResult& outage : assessment_.outages()) {
+      const OutageKey key{outage.key()};
+      const auto margin = margin_of(stage == Stage::settled && outage.has_settled() ? outage.settled() : outage);
+      if (margin && (CenterId{outage.center()} == result_.center() || report->gave_way.contains(key))) {
+        margins_.try_emplace(key, *margin);
+      }
+    }
+  }
+
+  void finish() {
+    for (std::int32_t position = 0; position < std::ssize(result_.branches_); ++position) {
+      if (result_.branches_[position].base.share_past() >= result_.warning_percent_ / 100 - 1) {
+        row_at({Table::branch, position});
+      }
+    }
+    for (const ViolationReport& standing : area_.report->past_outage_limits) {
+      if (const std::int32_t place = result_.element(row_of(standing)).in_rows; place != grid::no_row) {
+        note_excess(result_.rows_[place], Stress::of(standing));
+      }
+    }
+    std::ranges::sort(result_.rows_, comes_before);
+    for (std::int32_t place = 0; Constraint & each : result_.rows_) {
+      element(each.row).in_rows = place++;
+      std::ranges::sort(each.outages);
+      each.outages.erase(std::ranges::unique(each.outages).begin(), each.outages.end());
+    }
+    add_risks();
+    const grid::Snapshot& readings = *area_.readings;
+    const Fit fit = fit_of(measurements_in(model_, readings, *area_.report, names_), model_, readings, *area_.report);
+    result_.cautions_ = cautions_of(*result_.solution_, area_, std::nullopt, fit, membership_);
+  }
+
+ private:
+  void index_outages() {
+    result_.outages_.reserve(assessment_.outages_size());
+    for (const peer::OutageResult& outage : assessment_.outages()) {
+      const OutageKey key{outage.key()};
+      result_.outages_[key].owner = CenterId{outage.center()};
+      if (outage.no_solution() != peer::REASON_NONE || outage.settled().no_solution() != peer::REASON_NONE) {
+        result_.unsolved_.push_back(key);
+      }
+      if (outage.has_settled()) {
+        instant_keys_[OutageKey{outage.settled().key()}] = key;
+      }
+    }
+    for (std::int32_t position = 0; const OutageKey key : area_.solver->keys()) {
+      result_.outages_[key] = {result_.center(), position++};
+    }
+  }
+
+  void index_elements() {
+    const solver::AreaReport& report = *area_.report;
+    result_.buses_.resize(ids_.buses.size());
+    result_.branches_.resize(ids_.branches.size());
+    result_.by_id_.reserve(ids_.buses.size() + ids_.branches.size());
+    const auto add = [&](TableRow row, std::int32_t place) {
+      element(row) = {stress_at(report, row.table, place), place};
+      result_.by_id_[ids_.at(row)] = row;
+    };
+    for (const grid::BusIndex node : names_.shown_nodes()) {
+      add({Table::bus, node}, names_.bus_of(node));
+    }
+    std::int32_t place = 0;
+    for (const solver::BranchReport& branch : report.branches) {
+      if (const auto position = names_.position_of(Table::branch, branch.element)) {
+        add({Table::branch, *position}, place);
+      }
+      ++place;
+    }
+    for (const solver::TieReport& tie : report.ties) {
+      add({Table::branch, names_.position_of(tie.id)}, place++);
+    }
+  }
+
+  Element& element(TableRow row) {
+    return (row.table == Table::bus ? result_.buses_ : result_.branches_)[row.position];
+  }
+
+  TableRow row_of(const ViolationReport& violation) {
+    const Table table = violation.kind == VIOLATION_KIND_FLOW ? Table::branch : Table::bus;
+    return {table, names_.position_of(table, violation.element).value()};
+  }
+
+  Constraint& row_at(TableRow row) {
+    Element& found = element(row);
+    if (found.in_rows == grid::no_row) {
+      found.in_rows = static_cast<std::int32_t>(result_.rows_.size());
+      result_.rows_.push_back({.id = ids_.at(row), .row = row, .base = found.base});
+    }
+    return result_.rows_[found.in_rows];
+  }
+
+  void add_base_violation(const ViolationReport& violation) {
+    Constraint& each = row_at(row_of(violation));
+    if (const Stress stress = Stress::of(violation);
+        std::exchange(each.level, Level::now) != Level::now || stress.share_past() > each.base.share_past()) {
+      each.base = stress;
+    }
+  }
+
+  void add_violation_after_outage(ViolationReport violation, Stage stage) {
+    // The worst of too many to list are under their stored keys.
+    if (const auto instant = instant_keys_.find(*violation.outage); instant != instant_keys_.end()) {
+      violation.outage = instant->second;
+      stage = Stage::settled;
+    }
+    Constraint& each = row_at(row_of(violation));
+    each.level = std::min(each.level, Level::after_outage);
+    each.outages.push_back(*violation.outage);
+    note_outage(each, {Stress::of(violation), *violation.outage, stage});
+  }
+
+  static void note_outage(Constraint& each, const Constraint::Worst& found) {
+    note_excess(each, found.stress);
+    if (!each.worst || found.stress.share_past() > each.worst->stress.share_past()) {
+      each.worst = found;
+    }
+  }
+
+  static void note_excess(Constraint& each, const Stress& stress) {
+    double& most =
+        stress.side == VIOLATION_KIND_LOW_VOLTAGE ? each.low_excess_after_outage : each.high_excess_after_outage;
+    most = std::max(most, stress.excess());
+  }
+
+  [[nodiscard]] std::string called(OutageKey key) const {
+    const std::string title = result_.outage_title(key);
+    return title.empty() ? fmt::format("{} of {}", key_name(raw(key)), membership_.name_of(result_.owner_of(key)))
+                         : title;
+  }
+
+  void add_risks() {
+    const auto second = [](const auto& entry) { return entry.second; };
+    if (!margins_.empty()) {
+      const auto [key, margin] = *std::ranges::min_element(margins_, {}, second);
+      result_.risks_.push_back(
+          {"collapse_here", margins_.size(), key,
+           fmt::format("Outages: {} COLLAPSE HERE or are this center's own. The worst is {}, with a margin of {:.2f}",
+                       margins_.size(), called(key), margin)});
+    }
+    if (!lost_mw_.empty()) {
+      const auto [key, mw] = *std::ranges::max_element(lost_mw_, {}, second);
+      result_.risks_.push_back({"loss_here", lost_mw_.size(), key,
+                                fmt::format("Outages: {} LOSE LOAD HERE. The worst is {}, with {:.1f} MW",
+                                            lost_mw_.size(), called(key), mw)});
+    }
+  }
+
+  Constraints& result_;
+  const node::AreaRead& area_;
+  const Membership& membership_;
+  const peer::Assessment& assessment_ = result_.solution_->assessment;
+  const grid::Grid& model_ = result_.model();
+  ElementIds ids_{model_};
+  JsonWriter unused_;
+  EquipmentNames names_;
+  absl::flat_hash_map<OutageKey, OutageKey> instant_keys_;  ///< By that of the settled state.
+  std::map<OutageKey, double> lost_mw_;
+  std::map<OutageKey, float> margins_;
+};
+
+Constraints::Constraints(std::shared_ptr<const node::Solution> solution, const node::AreaRead& area,
+                         std::optional<Stage> stage, const Membership& membership)
+    : solution_(std::move(solution)), solver_(area.solver), lists_all_outages_(area.report->unlisted_violations == 0) {
+  Builder builder(*this, area, membership);
+  builder.add(stage.value_or(Stage::instant));
+  if (!stage && solution_->assessment.is_settled()) {
+    builder.add(Stage::settled);
+  }
+  builder.finish();
+}
+
+bool Constraints::has_row(ConstraintId id) const {
+  const auto found = by_id_.find(id);
+  return found != by_id_.end() && element(found->second).in_rows != grid::no_row;
+}
+
+std::optional<Constraint> Constraints::find(ConstraintId id) const {
+  const auto found = by_id_.find(id);
+  if (found == by_id_.end()) {
+    return std::nullopt;
+  }
+  const Element& each = element(found->second);
+  return each.in_rows == grid::no_row ? Constraint{.id = id, .row = found->second, .base = each.base}
+                                      : rows_[each.in_rows];
+}
+
+Stress Constraints::stress_in(const solver::AreaReport& report, TableRow row) const {
+  return stress_at(report, row.table, element(row).in_report);
+}
+
+std::string Constraints::outage_title(OutageKey outage) const {
+  const std::int32_t position = outages_.at(outage).own_position;
+  return position == grid::no_row ? "" : title_of(model(), solver_->model().outages[position]);
+}
+
+}  // namespace tieline::api

@@ -1,0 +1,121 @@
+#pragma once
+
+// Keeps a center's book of alarms. This is protocol code, and belongs to the protocol thread.
+//
+// The book is a note in the store, so it outlasts restarts and empty disks. Any replica brings it up to date: it reads
+// the newest book from a majority, takes in the solutions, estimates and acknowledgements that the book lacks, and
+// saves the next version. Two that do so at once nearly always save the same bytes. Otherwise one of the books
+// prevails, and the next pass takes in again what that one lacks. So an acknowledgement is first saved in its replica's
+// inbox, which nobody else writes.
+
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "api/constraints/book.hpp"
+#include "node/service/answers.hpp"
+
+namespace tieline::node {
+class StudyService;
+}
+
+namespace tieline::api {
+
+struct LiveList {
+  std::shared_ptr<const AlarmBook> book;
+  Digest revision;     ///< Of the book.
+  AlarmSource source;  ///< The one that the book shows, or its solution if no replica has that estimate any more.
+  std::shared_ptr<const Constraints> constraints;
+  bool possibly_stale = false;
+};
+
+struct AcknowledgementRequest {
+  std::vector<ConstraintId> ids;
+  SnapshotId snapshot{};
+  std::string by;
+  std::string note;
+  std::function<bool()> may_act = [] { return true; };
+};
+
+struct Acknowledged {
+  enum class Result : std::uint8_t { saved, no_alarm, raised_since };
+
+  std::vector<Result> results;  ///< One for each ID.
+  std::shared_ptr<const AlarmBook> book;
+};
+
+struct Handover {
+  std::shared_ptr<const AlarmBook> book;
+  std::vector<center::Alarm> alarms;  ///< The oldest first.
+};
+
+class Desk : public std::enable_shared_from_this<Desk> {
+ public:
+  template <typename Value>
+  using Shared = std::shared_ptr<const Value>;
+
+  /// It also works unasked, between solves, so that no reader finds a backlog. All three must last for as long as the
+  /// ports call back.
+  static std::shared_ptr<Desk> start(node::Replica& replica, node::ClientService& service, node::StudyService& studies);
+
+  Desk(node::Replica& replica, node::ClientService& service, node::StudyService& studies);
+
+  void constraints(const Shared<node::Solution>& solution, std::optional<Stage> stage,
+                   node::Answered<Shared<Constraints>> done);
+  /// It has all that any replica of this center has shown or confirmed before, unless it is marked as possibly stale.
+  void live(bool allow_stale, node::Answered<LiveList> done);
+  /// Answers once a majority has saved it.
+  void acknowledge(AcknowledgementRequest request, node::Answered<Acknowledged> done);
+  /// The alarms that stand, and those that have ended since then.
+  void handover(WallTime since, node::Answered<Handover> done);
+
+  /// As of this replica's last pass.
+  [[nodiscard]] const AlarmBook& known_book() const { return *known_.book; }
+
+ private:
+  class Pass;
+
+  struct Edition {
+    Shared<center::Note> note = std::make_shared<const center::Note>();
+    Shared<AlarmBook> book = std::make_shared<const AlarmBook>();
+    Digest digest;
+    std::vector<std::uint64_t> inbox_versions;  ///< That it is known to have taken in.
+    bool possibly_stale = false;
+  };
+
+  struct Reader {
+    bool allows_stale = false;
+    node::Answered<Edition> done;
+  };
+
+  struct Writer {
+    AcknowledgementRequest request;
+    node::Answered<Acknowledged> done;
+    std::vector<Acknowledged::Result> results;
+  };
+
+  void update(bool allow_stale, node::Answered<Edition> done);
+  void start_pass();
+  /// Once a second.
+  void review();
+  void constraints_of(const AlarmSource& source, const node::Answered<Shared<Constraints>>& done);
+  void constraints_of_estimate(const AlarmSource& source, const node::Answered<Shared<Constraints>>& done);
+  /// Those of refused snapshots that this replica has, and `book` has not taken. The oldest comes first.
+  [[nodiscard]] std::vector<AlarmSource> new_estimates(const AlarmBook& book) const;
+
+  node::Replica& replica_;
+  node::ClientService& service_;
+  node::StudyService& studies_;
+  Runtime& runtime_;
+  store::ReplicatedStore& store_;
+  node::AnswerCache<std::pair<Digest, std::optional<Stage>>, Constraints> constraints_;
+  Edition known_;
+  bool is_passing_ = false;
+  std::vector<Reader> readers_;  ///< For the next pass, like the next.
+  std::vector<Writer> writers_;
+  int seconds_behind_ = 0;
+  std::optional<Instant> unreadable_since_;  ///< Of a solution that holds up the later ones.
+};
+
+}  // namespace tieline::api
