@@ -773,7 +773,7 @@ BUGS = (
     Bug(
         "turn-on-another-piece",
         "src/solver/continuation/outage_curve.cpp",
-        "|| turn.may_be_off_curve()",
+        "|| sequel.may_be_off_curve",
         "",
         (audited_network("limit-just-before-a-nose"),),
     ),

@@ -458,7 +458,7 @@ std::shared_ptr<const GroupTerms> Interior::group_terms() const {
   return groups_ ? std::make_shared<const GroupTerms>(groups_->jacobian_terms(state_.modes, gain_at)) : nullptr;
 }
 
-void Interior::renew_factors(const Tangent& earlier, std::vector<Node> changed) {
+void Interior::renew_factors(const Tangent& earlier, std::vector<Node> changed, bool divided) {
   std::shared_ptr<const GroupTerms> terms = group_terms();
   add_changed_rows(earlier.group_terms.get(), terms.get(), changed);
   // A bus's impedance is at most that of its best path, so such an error changes its steps by this part at most.
@@ -473,7 +473,7 @@ void Interior::renew_factors(const Tangent& earlier, std::vector<Node> changed) 
   };
   const bool may_keep =
       !has_cheap_factors(*network_) && !problem_->anchor && problem_->tolerance_pu >= interior_tolerance_pu / 10;
-  tangent_.factors = refactored(earlier, changed, jacobian_rows(true, terms), may_keep ? allowance : nullptr);
+  tangent_.factors = refactored(earlier, changed, jacobian_rows(divided, terms), may_keep ? allowance : nullptr);
   tangent_.is_base = false;
   tangent_.group_terms = std::move(terms);
 }
@@ -501,9 +501,9 @@ void Interior::refactor(bool divided) {
       std::make_shared<BorderedLu>(problem_->layout->pattern, jacobian_rows(divided, tangent_.group_terms));
 }
 
-void Interior::refactor_moved(double oldest, std::vector<Node> changed) {
+void Interior::refactor_moved(double oldest, std::vector<Node> changed, bool divided) {
   if (!tangent_.factors || oldest == 0 || has_cheap_factors(*network_)) {
-    refactor();
+    refactor(divided);
     return;
   }
   const State& earlier = *tangent_.state;
@@ -532,7 +532,7 @@ void Interior::refactor_moved(double oldest, std::vector<Node> changed) {
     }
     ++node;
   }
-  renew_factors(tangent_, std::move(changed));
+  renew_factors(tangent_, std::move(changed), divided);
   tangent_.state = std::make_shared<const State>(state_);
   tangent_.ages = std::move(ages);
 }

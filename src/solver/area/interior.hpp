@@ -147,7 +147,7 @@ class Interior {
   void refactor(bool divided = true);
   /// Factors again only the rows whose surroundings have moved further than `oldest` since they were taken, and those
   /// that depend on them. Most of a large area hardly feels a step.
-  void refactor_moved(double oldest, std::vector<Node> changed = {});
+  void refactor_moved(double oldest, std::vector<Node> changed = {}, bool divided = true);
   /// The same from the factors of another state or network of this model, which has the same anchor.
   void refactor_from(const Interior& other);
   /// `set_modes`, after which only the rows that the switches reach are factored again.
@@ -166,7 +166,7 @@ class Interior {
   [[nodiscard]] BorderedLu::RowFiller jacobian_rows(bool divided, std::shared_ptr<const GroupTerms> terms) const;
   [[nodiscard]] std::shared_ptr<const GroupTerms> group_terms() const;
   /// From the `earlier` factors, of which the rows of `changed` and those of the groups' changed terms are stale.
-  void renew_factors(const Tangent& earlier, std::vector<Node> changed);
+  void renew_factors(const Tangent& earlier, std::vector<Node> changed, bool divided = true);
   [[nodiscard]] std::vector<double> measured_voltages() const;
   [[nodiscard]] std::vector<Pair> newton_side(double length) const;
   [[nodiscard]] double stride_of(std::span<const Pair> step) const;

@@ -74,6 +74,10 @@ void set_slack_range(Interior& area, const peer::Move& move) {
   area.evaluate();
 }
 
+bool is_outage(const Interior& area) {
+  return area.problem().stated_modes.empty();
+}
+
 /// Most areas of a large island hardly move in a step, and then their factors serve the next one as well. That can
 /// cost exchanges, so it is for areas whose factors are dear.
 void renew_factors(Interior& area, const peer::Move& move) {
@@ -81,6 +85,12 @@ void renew_factors(Interior& area, const peer::Move& move) {
   const bool may_keep = !has_cheap_factors(area.network()) && tangent.factors && !move.newton().droops();
   if (may_keep && (!move.has_curve() || move.wants_updates()) &&
       area.is_within(continuation::driver_refactor_distance, *tangent.state)) {
+    return;
+  }
+  if (may_keep && move.has_newton() && is_outage(area)) {
+    // Rows that have moved by a small part of the step are no further off than Newton's method is anyway.
+    const double oldest = std::max(continuation::driver_refactor_distance, area.distance_from(*tangent.state) / 8);
+    area.refactor_moved(oldest, {}, !move.newton().undivided());
     return;
   }
   area.refactor(!move.newton().undivided());
@@ -123,7 +133,8 @@ void switch_plants(Interior& area, const peer::NewtonStep& step) {
   for (const Breach& breach : breaches) {
     modes[breach.bus] = breach.wanted;
   }
-  area.set_modes(std::move(modes));
+  const bool keeps_factors = is_outage(area) && !has_cheap_factors(area.network()) && !step.releases();
+  keeps_factors ? area.switch_and_refactor(std::move(modes)) : area.set_modes(std::move(modes));
 }
 
 /// Keyed with the buses' voltages, so that a peer cannot try all limit states until one fits.

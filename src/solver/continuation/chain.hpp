@@ -27,6 +27,7 @@ class Chain {
 
   [[nodiscard]] const CheckedPoint& start() const { return states_.front(); }
   [[nodiscard]] const CheckedPoint& end() const { return states_.back(); }
+  [[nodiscard]] std::span<const CheckedPoint> states() const { return states_; }
   [[nodiscard]] double share() const { return end()->at.parameter; }
   /// Some state has units past their headroom. No grid gets any further.
   [[nodiscard]] bool passes_headroom() const;

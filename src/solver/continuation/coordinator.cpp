@@ -459,7 +459,7 @@ Task<std::optional<std::vector<peer::LinkAnswer>>> Coordinator::ask_about_link(
   const Request request{.links = std::move(questions), .linked_from = from.others()};
   const PerCenter<peer::Answer> answers = co_await exchange(to.others(), request);
   std::vector<peer::LinkAnswer> links;
-  for (const Parties::Party& party : parties_->others) {
+  for (const Parties::Party& party : std::span(parties_->others).first(to.others().size())) {
     const Answer& answer = answers.at(party.center).path();
     if (answer.failed()) {
       traffic_->was_cut_short = true;

@@ -1,8 +1,11 @@
 #include "solver/continuation/hard_outage.hpp"
 
 #include <array>
+#include <atomic>
+#include <ranges>
 
 #include "solver/area/opposed_plants.hpp"
+#include "solver/continuation/alone.hpp"
 #include "solver/continuation/outage_curve.hpp"
 #include "solver/continuation/plan.hpp"
 #include "solver/continuation/relaxation.hpp"
@@ -91,11 +94,13 @@ bool reaches_opposed_plants(const Interior& area) {
 
 /// Plants that work against each other can give the limit rules several states. Among few plants any such count, and
 /// among many those that the outage reaches.
-bool is_tangled(const Parties& parties, const CheckedPoint& start, const CurveEnd& end) {
+bool is_tangled(const Parties& parties, const Chain& chain, const CurveEnd& end) {
   constexpr double least_felt_move_pu = 0.002;
   const CheckedPoint& far = end.beyond ? end.beyond : end.last;
+  const CheckedPoint& start = chain.start();
+  const EquivalentList& others = (is_alone(far) ? chain.end() : far).others();
   for (std::size_t party = 0; party < parties.others.size(); ++party) {
-    if (far.others()[party]->answer.has_opposed_plants() &&
+    if (others[party]->answer.has_opposed_plants() &&
         (parties.has_few_plants() || move_at(parties.others[party].x_nodes, start->at, far->at) > least_felt_move_pu)) {
       return true;
     }
@@ -114,18 +119,19 @@ class SearchOffCurve {
  public:
   SearchOffCurve(const Parties& parties, const Chain& chain, CurveEnd end, bool starts_upper)
       : start_(chain.start()),
+        last_state_(chain.end()),
         end_(std::move(end)),
         starts_upper_(starts_upper),
         is_short_(chain.passes_headroom()),
         is_collapse_(!is_short_ && shows_turn(chain.end(), end_)),
-        is_tangled_(is_tangled(parties, start_, end_)) {}
+        is_tangled_(is_tangled(parties, chain, end_)) {}
 
   /// After `run`. The reason that the curve gives may not hold in other limit states, and those were too many to try.
   [[nodiscard]] bool leaves_doubt(const Parties& parties) const {
     // With no voltage held and a start that fails the test of the branch, every limit can make a flat turn.
     const bool is_adrift = is_flat() && !starts_upper_ && !end_.last.any(&Answer::holds_voltage) &&
                            parties.own_plants > continuation::switchback_breadth;
-    return (is_tangled_ && !is_wide_ && (is_short_ || is_flat())) || (is_collapse_ && is_still_under_way_) || is_adrift;
+    return (is_tangled_ && !is_wide_ && (is_short_ || is_flat())) || (is_collapse_ && is_unsettled_) || is_adrift;
   }
 
   /// Gives the best root.
@@ -141,7 +147,8 @@ class SearchOffCurve {
       best = each.is_sound() && (!best.point || rank(each) > rank(best)) ? each : best;
     }
     best = nearest_.value_or(best);
-    const bool may_lose_control = !is_wide_ && !is_at_root() && rests_on_few_plants(end_.furthest());
+    const bool may_lose_control =
+        !is_wide_ && !is_at_root() && rests_on_few_plants(is_alone(end_.last) ? last_state_ : end_.furthest());
     if (!is_solution(best) && (coordinator.has_lost_voltage_control() || may_lose_control)) {
       const Candidate regained = co_await regain_voltage_control(coordinator, start_, outage_tolerance);
       best = regained.is_sound() && (!best.point || is_solution(regained)) ? regained : best;
@@ -161,7 +168,8 @@ class SearchOffCurve {
       return {[this](Coordinator& each) { return solve_alone_first(each, solve_from_flat); }};
     }
     const bool is_astray = !starts_upper_ || !(is_short_ || is_collapse_) ||
-                           !end_.furthest().any(&Answer::holds_voltage) || end_.last.any(&Answer::implausible);
+                           !end_.furthest().any(&Answer::holds_voltage) || end_.last.any(&Answer::implausible) ||
+                           (is_alone(end_.last) && last_state_.any(&Answer::implausible));
     const bool is_in_doubt =
         is_astray || is_tangled_ || is_flat() || may_be_narrow() || has_overwhelmed_group(*start_.point);
     const bool runs_upward = is_collapse_ && is_rising(*end_.last.point);
@@ -176,7 +184,9 @@ class SearchOffCurve {
          [this](Coordinator& each) { return solve_from_start(each, solve_by_textbook); }},
         {is_wide_, [this](Coordinator& each) { return try_flat_start(each); }},
         {!is_short_ || !parties.is_large(),
-         [this](Coordinator& each) { return solve_alone_first(each, solve_from_flat); }},
+         [this, is_plain = !is_in_doubt && !is_wide_](Coordinator& each) {
+           return solve_alone_first(each, is_plain ? solve_once_from_flat : solve_from_flat);
+         }},
         {is_below, [this](Coordinator& each) { return solve_from_above(each, end_.last, start_, outage_tolerance); }},
     }};
     std::vector<Job<Candidate>> jobs;
@@ -212,10 +222,39 @@ class SearchOffCurve {
     return !end.has_turn() && end.last.any(&Answer::implausible);
   }
 
+  /// The curve's end, at which all areas stand. Nothing if that is a quiet turn, and the owner finds no way on alone.
+  Task<CurveEnd> turn_worth_asking(Coordinator& coordinator, Job<bool> finds_way_on) {
+    if (!is_alone(end_.last)) {
+      co_return end_;
+    }
+    Coordinator apart = coordinator;
+    bool is_worth_it = is_tangled_;
+    if (!is_worth_it) {
+      is_worth_it = co_await finds_way_on(apart);
+    }
+    if (!is_worth_it) {
+      co_return CurveEnd{};
+    }
+    const CurveEnd checked = co_await checked_by_all(coordinator, last_state_, end_);
+    is_unsettled_ = is_unsettled_ || !checked.has_turn();
+    co_return checked;
+  }
+
   /// From one piece of the curve to the next.
   Task<Candidate> pass_switchbacks(Coordinator& coordinator) {
     const int last_exchange = coordinator.exchanges() + continuation::curve_exchanges / 2;
-    CurveEnd end = end_;
+    const bool is_large = coordinator.parties()->is_large();
+    const auto pass = [&](Coordinator& each, const CurveEnd& end) {
+      const bool searches =
+          (!is_large || is_tangled_ || may_be_narrow()) && !is_steeper(end, steepest_switchback_tangent);
+      return pass_in_lockstep(each, end, searches);
+    };
+    const CurveEnd first = co_await turn_worth_asking(
+        coordinator, [&](Coordinator& each) -> Task<bool> { co_return static_cast<bool>(co_await pass(each, end_)); });
+    CurveEnd end = first;
+    if (!end.last) {
+      co_return Candidate{};
+    }
     bool has_shifted = false;
     for (double share = 0; !outage_tolerance.is_met_at(end.last);) {
       // The last jump may have led back to where it began.
@@ -223,10 +262,7 @@ class SearchOffCurve {
           end.furthest()->at.parameter < share - continuation::margin_resolution / 4) {
         co_return Candidate{};
       }
-      const bool is_large = coordinator.parties()->is_large();
-      const bool searches =
-          (!is_large || is_tangled_ || may_be_narrow()) && !is_steeper(end, steepest_switchback_tangent);
-      const CheckedPoint past = co_await pass_in_lockstep(coordinator, end, searches);
+      const CheckedPoint past = co_await pass(coordinator, end);
       if (!past) {
         co_return Candidate{};
       }
@@ -251,7 +287,15 @@ class SearchOffCurve {
   /// The curve itself may come forward again, however far it has turned back.
   Task<Candidate> go_round(Coordinator& coordinator) {
     coordinator.set_budget(coordinator.exchanges() + continuation::search_exchanges);
-    Stretch round = co_await follow_round_turn(coordinator, end_, outage_tolerance, 1, true);
+    const CurveEnd turn = co_await turn_worth_asking(coordinator, [this](Coordinator& each) -> Task<bool> {
+      const Stretch round = co_await follow_round_turn(each, end_, outage_tolerance, 1, true);
+      co_return std::ranges::count(round.passed | std::views::drop(1), start_->sign,
+                                   [](const auto& point) { return point->sign; }) > 0;
+    });
+    if (!turn.last) {
+      co_return Candidate{};
+    }
+    Stretch round = co_await follow_round_turn(coordinator, turn, outage_tolerance, 1, true);
     const auto is_under_way = [&] {
       return !round.has_arrived && coordinator.exchanges() >= coordinator.budget() &&
              round.end.last->at.parameter > end_.share() + continuation::margin_accuracy &&
@@ -260,9 +304,9 @@ class SearchOffCurve {
     // Many plants with little range each make a turn as they hand over.
     if (is_under_way()) {
       coordinator.set_budget(coordinator.exchanges() + continuation::curve_exchanges / 2);
-      const CurveEnd reached{.last = end_.last, .beyond = round.end.last, .is_at_limit = true};
+      const CurveEnd reached{.last = turn.last, .beyond = round.end.last, .is_at_limit = true};
       round = co_await follow_round_turn(coordinator, reached, outage_tolerance, 1, true);
-      is_still_under_way_ = is_under_way();
+      is_unsettled_ = is_unsettled_ || is_under_way();
     }
     if (!round.has_arrived) {
       co_return Candidate{};
@@ -317,17 +361,12 @@ class SearchOffCurve {
   /// It takes no exchange unless the other areas' equivalents leave the owner a root.
   Task<Candidate> solve_alone_first(Coordinator& coordinator, decltype(&relax) solve) const {
     coordinator.set_budget(coordinator.exchanges() + continuation::brief_search_exchanges);
-    const auto with = [](Position position, std::shared_ptr<const BoundaryCondition> others) {
-      position.condition = std::move(others);
-      return std::make_shared<const Linearisation>(std::move(position));
-    };
-    const CheckedPoint alone{with(start_->at, equivalents_at(start_->at).assumed()), start_.own};
-    const Candidate found = co_await solve(coordinator, alone, outage_tolerance);
+    const Candidate found = co_await solve(coordinator, alone(start_), outage_tolerance);
     if (!found.point) {
       co_return Candidate{};
     }
     coordinator.set_budget(coordinator.exchanges() + continuation::brief_search_exchanges);
-    const CurvePoint expected = with(found.point->at, start_->at.condition);
+    const CurvePoint expected = with_condition(found.point.point, start_->at.condition);
     const CheckedPoint root = co_await confirm(coordinator, expected, expected->sign, 1, Role::waypoint);
     if (!root || !outage_tolerance.is_met_at(root)) {
       co_return co_await solve(coordinator, start_, outage_tolerance);
@@ -336,13 +375,15 @@ class SearchOffCurve {
   }
 
   CheckedPoint start_;
+  CheckedPoint last_state_;
   CurveEnd end_;
   bool starts_upper_;
   bool is_short_;     ///< The chain has passed the end of the headroom.
   bool is_collapse_;  ///< Unless a root is found.
   bool is_tangled_;
-  bool is_wide_ = false;             ///< It goes from limit to limit, wherever that leads.
-  bool is_still_under_way_ = false;  ///< Past the turn and near it, when the budget of the way round ended.
+  bool is_wide_ = false;  ///< It goes from limit to limit, wherever that leads.
+  /// A search round the turn was still near it when its budget ended, or the other areas would not follow it there.
+  std::atomic<bool> is_unsettled_ = false;
   std::optional<Candidate> nearest_;
   Candidate narrowly_short_;
 };

@@ -235,6 +235,17 @@ bool eases_in_passing(const Interior& last, const Interior& beyond, std::span<co
                              });
 }
 
+/// Whether that step takes a plant so far past a limit that a voltage may be off by that much.
+bool passes_a_limit(const Interior& area, std::span<const Pair> step, double share, double least_pu) {
+  const std::vector<Mode>& modes = area.state().modes;
+  return std::ranges::any_of(area.breaches(modes, area.regulated_after(step, share), area.reactive_after(step, share)),
+                             [&](const Breach& breach) {
+                               const double impedance_pu =
+                                   std::max(hidden_impedance_pu, area.packed().impedance.at(breach.bus));
+                               return breach.size * (modes[breach.bus] == Mode::holding ? impedance_pu : 1) > least_pu;
+                             });
+}
+
 /// The driver's view of one end.
 struct End {
   End(const Linearisation& point, const Way& way)
@@ -336,6 +347,14 @@ bool tangents_explain_distance(const Linearisation& from, const Linearisation& t
 
 bool is_straight(std::span<const peer::LinkAnswer> answers) {
   return std::ranges::none_of(answers, &peer::LinkAnswer::bends);
+}
+
+/// `eases_in_passing` in any other area or, if the ends are one, `passes_a_limit`. True if the budget ends.
+Task<bool> eases_elsewhere(Coordinator& coordinator, std::array<CheckedPoint, 2> ends, std::vector<double> step,
+                           double allowed_pu) {
+  auto questions = questions_about(ends, allowed_pu, {}, {std::move(step), {}});
+  const auto answers = co_await coordinator.ask_about_link(ends[0], ends[1], std::move(questions));
+  co_return !answers || std::ranges::any_of(*answers, &peer::LinkAnswer::eases);
 }
 
 }  // namespace
@@ -471,9 +490,13 @@ Task<bool> may_leave_before_turn(Coordinator& coordinator, CheckedPoint last, Ch
   if (eases_in_passing(last->at.area.value(), beyond->at.area.value(), last->node_step(share, 1), share)) {
     co_return true;
   }
-  auto questions = questions_about({last, beyond}, largest_miss_pu, {}, {last->boundary_step(share), {}});
-  const auto answers = co_await coordinator.ask_about_link(last, beyond, std::move(questions));
-  co_return !answers || std::ranges::any_of(*answers, &peer::LinkAnswer::eases);
+  std::array ends{last, beyond};
+  co_return co_await eases_elsewhere(coordinator, std::move(ends), last->boundary_step(share), largest_miss_pu);
+}
+
+Task<bool> passes_limits_elsewhere(Coordinator& coordinator, const CheckedPoint& state, std::vector<double> step,
+                                   double allowed_pu) {
+  return eases_elsewhere(coordinator, {state, state}, std::move(step), allowed_pu / 2);
 }
 
 peer::LinkAnswer answer_link(const Interior& from, const Interior& to, const peer::LinkQuestion& question) {
@@ -485,7 +508,9 @@ peer::LinkAnswer answer_link(const Interior& from, const Interior& to, const pee
   answer.add_ends();
   if (!question.ends(0).has_miss()) {
     const std::vector<double> step = restore(question.ends(0).step(), rows);
-    answer.set_eases(eases_in_passing(from, to, ReducedArea(from, from.state().slack).expand(step, true), step.back()));
+    const std::vector<Pair> by_node = ReducedArea(from, from.state().slack).expand(step, true);
+    answer.set_eases(from.state().va == to.state().va ? passes_a_limit(from, by_node, step.back(), question.distance())
+                                                      : eases_in_passing(from, to, by_node, step.back()));
     return answer;
   }
   if (&from == &to && !is_first) {

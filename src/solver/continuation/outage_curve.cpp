@@ -5,6 +5,7 @@
 #include <numeric>
 #include <ranges>
 
+#include "solver/continuation/alone.hpp"
 #include "solver/continuation/closing_check.hpp"
 #include "solver/continuation/method.hpp"
 #include "solver/continuation/plan.hpp"
@@ -22,6 +23,8 @@ constexpr int halvings_in_lockstep = 10;
 constexpr double short_share = 0.03;
 constexpr int most_setbacks = 8;
 constexpr int sections_before_a_failure = 4;
+/// So many plans may follow each other before their links are tested, which then share their exchanges.
+constexpr int most_legs = 6;
 /// Each time that lockstep stalls, or passes a place that no link does, it sets out again in steps so much shorter.
 constexpr double finer_scale = 1.0 / 8;
 constexpr int most_breaks = 3;
@@ -86,6 +89,28 @@ Task<std::vector<CheckedPoint>> states_of(Coordinator& coordinator, std::vector<
   co_return states;
 }
 
+std::vector<CheckedPoint>::const_iterator first_beyond(const std::vector<CheckedPoint>& points, int forward_sign) {
+  return std::ranges::find(points, -forward_sign, [](const CheckedPoint& each) { return each->sign; });
+}
+
+/// Of the first `most`. Corrections may have moved one behind the one before it, or up to the turn.
+std::vector<CheckedPoint> fit_for_chain(const CheckedPoint& from, const std::vector<CheckedPoint>& points,
+                                        std::size_t most) {
+  const auto beyond = first_beyond(points, from->sign);
+  double latest = 1;
+  if (beyond != points.begin() && beyond != points.end()) {
+    latest = bracket_between(*beyond[-1].point, *beyond->point).upper - continuation::last_state_clearance / 4;
+  }
+  std::vector<CheckedPoint> states;
+  for (const CheckedPoint& state : std::span(points.begin(), beyond) | std::views::take(most)) {
+    const double share = state->at.parameter;
+    if (share <= latest && share > (states.empty() ? from : states.back())->at.parameter) {
+      states.push_back(state);
+    }
+  }
+  return states;
+}
+
 class OutageCurve {
  public:
   OutageCurve(Coordinator& coordinator, Chain& chain)
@@ -95,13 +120,16 @@ class OutageCurve {
     for (bool goes_on = true; goes_on && !has_ended() && coordinator_.has_budget();) {
       const bool is_stuck =
           failure_ && (lockstep_is_cheap_ || setbacks_ > most_setbacks || *failure_ < chain_.share() + short_share);
-      if (is_stuck) {
+      if (is_stuck && !works_alone()) {
         goes_on = co_await advance_in_lockstep();
+      } else if (is_stuck) {
+        co_await advance_in_own_lockstep();
       } else {
         co_await advance_by_plan();
       }
-      if (chain_.share() < 1 && end_.beyond && (has_ended() || !goes_on) && !coordinator_.parties()->is_small()) {
-        const std::optional<CurveEnd> turn = co_await review_turn(coordinator_, end_);
+      if (chain_.share() < 1 && end_.beyond && !is_alone(end_.beyond) && (has_ended() || !goes_on) &&
+          !coordinator_.parties()->is_small()) {
+        const std::optional<CurveEnd> turn = co_await review_turn(coordinator_, chain_.end(), end_);
         end_ = turn.value_or(CurveEnd{});
         if (!turn) {
           coordinator_.ask_for_whole_jacobians();
@@ -114,6 +142,11 @@ class OutageCurve {
   }
 
  private:
+  /// Not again where the other areas have just failed to bear it out.
+  [[nodiscard]] bool works_alone() const {
+    return !lockstep_is_cheap_ && chain_.share() >= alone_from_ && !chain_.end().others().empty();
+  }
+
   [[nodiscard]] bool has_ended() const {
     if (chain_.share() == 1 || !holds(chain_.end()) || !shows_turn(chain_.end(), end_)) {
       return chain_.share() == 1;
@@ -149,40 +182,126 @@ class OutageCurve {
       until = std::max(0.0, end_.share() - 1.5 * continuation::last_state_clearance);
       chain_.cut_at(until - continuation::last_state_clearance);
     }
-    const double from = chain_.share();
-    Plan plan = plan_curve(chain_.end().point, until, failure_ ? (until - from) / sections_before_a_failure : 1);
-    Shortcut shortcut = failure_ ? Shortcut{} : take_shortcut(plan);
-    const std::vector<CheckedPoint> points =
-        co_await check(coordinator_, plan, until, ends_at_turn || plan.turn.beyond);
-    const std::vector<CheckedPoint> states = fit_for_chain(points, plan.waypoints.size());
-    // It sets out from the state that the chain is to end with, so its turn is on the same curve.
-    TurnSearch turn(states.empty() ? nullptr : (states.size() > 1 ? states.rbegin()[1] : chain_.end()).point,
-                    states.empty() ? chain_.end() : states.back());
-    const auto rest = std::ranges::find(points, turn.end().last.point, &CheckedPoint::point);
-    turn.take_all({rest == points.end() ? points.begin() : rest + 1, points.end()});
-    const bool is_borne_out = points.size() >= plan.waypoints.size();
-    const bool seeks_turn = turn.end().beyond || (plan.turn.beyond && is_borne_out);
-    std::vector<Job<bool>> tests{[&](Coordinator& each) {
-      return chain_.extend(each, states, reach_halfway, halvings_of_a_plan + (lockstep_is_cheap_ ? 0 : 2),
-                           std::move(shortcut));
-    }};
-    if (seeks_turn) {
-      tests.emplace_back([&](Coordinator& each) { return turn.close_in(each); });
+    const double widest_share = failure_ ? (until - chain_.share()) / sections_before_a_failure : 1;
+    return offer(plan_curve(chain_.end().point, until, widest_share), until);
+  }
+
+  /// The owner goes from limit to limit against the equivalents, and the states of that chain are its plan.
+  Task<bool> advance_in_own_lockstep() {
+    const CheckedPoint from = chain_.end();
+    Coordinator apart = coordinator_;
+    Chain own(alone(from));
+    OutageCurve curve(apart, own);
+    for (bool goes_on = true; goes_on && own.states().size() == 1 && !curve.has_ended() && apart.has_budget();) {
+      goes_on = co_await curve.advance_in_lockstep();
     }
+    Plan plan{.turn = curve.has_ended() && own.share() < 1 ? curve.end_ : CurveEnd{}};
+    for (const CheckedPoint& state : own.states().subspan(1)) {
+      plan.waypoints.push_back(with_condition(state.point, from->at.condition));
+    }
+    if (!is_felt_elsewhere(from->at, own.end()->at) &&
+        (plan.turn.has_turn() ? is_quiet(*own.end().point, plan.turn) : !plan.waypoints.empty())) {
+      end_ = {};
+      co_await offer(std::move(plan), 1);
+    }
+    if (failure_ || chain_.end().point == from.point) {
+      alone_from_ = chain_.share() + short_share;
+    }
+    co_return true;
+  }
+
+  /// What the other areas have made of some plans in a row.
+  struct Offer {
+    std::vector<CheckedPoint> states;
+    std::vector<CheckedPoint> points;  ///< Of the last plan: its waypoints and the sides of its turn.
+    CurveEnd quiet_turn;               ///< If it has one instead.
+    bool is_borne_out = false;         ///< Each of its waypoints has a point.
+  };
+
+  /// What lies beyond the states of an offer.
+  struct Sequel {
+    bool is_sought = false;
+    bool has_turned = false;
+    bool may_be_off_curve = false;
+    CurveEnd turn;  ///< If it has been found.
+  };
+
+  /// Leaves the last plan in `plan`.
+  Task<Offer> check_legs(Plan& plan, double until) {
+    Offer offer;
+    for (int legs = 1;; ++legs) {
+      const CheckedPoint from = offer.states.empty() ? chain_.end() : offer.states.back();
+      const bool ends_before_turn = end_.has_turn() || plan.turn.beyond;
+      if (works_alone() && is_quiet(*(plan.waypoints.empty() ? from.point : plan.waypoints.back()), plan.turn)) {
+        offer.quiet_turn = std::exchange(plan.turn, {});
+      }
+      offer.points = co_await check(coordinator_, plan, until, ends_before_turn);
+      offer.is_borne_out = offer.points.size() >= plan.waypoints.size();
+      const std::vector<CheckedPoint> states = fit_for_chain(from, offer.points, plan.waypoints.size());
+      offer.states.insert(offer.states.end(), states.begin(), states.end());
+      const bool is_on_its_way = !states.empty() && states.size() == plan.waypoints.size() &&
+                                 states.back()->at.parameter < until &&
+                                 !states.back().any(&peer::PathAnswer::overdrawn);
+      if (!is_on_its_way || ends_before_turn || plan.is_lost || failure_ || lockstep_is_cheap_ || legs == most_legs) {
+        co_return offer;
+      }
+      plan = plan_curve(states.back().point, until, 1);
+    }
+  }
+
+  /// It sets out from the state that the chain is to end with, so its turn is on the same curve.
+  static Task<Sequel> seek_turn(Coordinator& coordinator, const Offer& offer, CheckedPoint chain_end,
+                                bool is_expected) {
+    const auto& [states, points, quiet_turn, is_borne_out] = offer;
+    const CheckedPoint last = states.empty() ? chain_end : states.back();
+    const CurvePoint earlier = states.empty() ? nullptr : (states.size() > 1 ? states.rbegin()[1] : chain_end).point;
+    TurnSearch search(earlier, last);
+    const auto rest = std::ranges::find(points, last.point, &CheckedPoint::point);
+    search.take_all({rest == points.end() ? points.begin() : rest + 1, points.end()});
+    Sequel sequel{.is_sought = search.end().beyond || (is_expected && is_borne_out)};
+    if (sequel.is_sought) {
+      const bool is_found = co_await search.close_in(coordinator);
+      sequel.turn = is_found ? search.end() : CurveEnd{};
+      sequel.may_be_off_curve = search.may_be_off_curve();
+    } else if (quiet_turn.beyond && is_borne_out) {
+      sequel.turn = co_await find_quiet_turn(coordinator, earlier, last, quiet_turn);
+    }
+    sequel.has_turned = search.end().beyond || first_beyond(points, chain_end->sign) != points.end();
+    co_return sequel;
+  }
+
+  /// Has the other areas check the plan, and extends the chain by it.
+  Task<bool> offer(Plan plan, double until) {
+    const bool ends_at_turn = end_.has_turn();
+    const CheckedPoint from = chain_.end();
+    Shortcut shortcut = failure_ ? Shortcut{} : take_shortcut(plan);
+    const Offer offer = co_await check_legs(plan, until);
+    Sequel sequel;
+    std::vector<Job<bool>> tests{[&](Coordinator& each) {
+                                   return chain_.extend(each, offer.states, reach_halfway,
+                                                        halvings_of_a_plan + (lockstep_is_cheap_ ? 0 : 2),
+                                                        std::move(shortcut));
+                                 },
+                                 [&](Coordinator& each) -> Task<bool> {
+                                   sequel = co_await seek_turn(each, offer, from, plan.turn.has_turn());
+                                   co_return true;
+                                 }};
     const std::vector<bool> passed = co_await in_parallel(coordinator_, std::move(tests));
-    const bool has_turned = turn.end().beyond || first_beyond(points) != points.end();
-    if (!passed.front() || turn.may_be_off_curve()) {
+    if (!passed.front() || sequel.may_be_off_curve) {
       end_ = {};
       note_failure(chain_.share());
-    } else if (seeks_turn && passed.back()) {
-      end_ = turn.end();
+    } else if (sequel.turn.has_turn()) {
+      end_ = sequel.turn;
       ends_at_turn ? note_failure(chain_.share()) : failure_.reset();
-    } else if (!is_borne_out) {
+    } else if (!offer.is_borne_out) {
       end_ = {};
-      note_failure(plan.waypoints[points.size()]->at.parameter);
-    } else if (ends_at_turn || plan.is_lost || chain_.share() == from ||
-               ((has_turned || seeks_turn) &&
-                ++setbacks_ > (has_turned && lockstep_is_cheap_ ? 0 : most_setbacks / 2))) {
+      note_failure(plan.waypoints[offer.points.size()]->at.parameter);
+    } else if (offer.quiet_turn.beyond && !sequel.is_sought) {
+      alone_from_ = chain_.share() + short_share;
+      failure_.reset();
+    } else if (ends_at_turn || plan.is_lost || chain_.end().point == from.point ||
+               ((sequel.has_turned || sequel.is_sought) &&
+                ++setbacks_ > (sequel.has_turned && lockstep_is_cheap_ ? 0 : most_setbacks / 2))) {
       note_failure(chain_.share());
     } else {
       failure_.reset();
@@ -232,28 +351,6 @@ class OutageCurve {
       add(plan.turn.beyond.point, 1 - continuation::doubtful_share, Role::side_of_turn);
     }
     return states_of(coordinator, std::move(jobs));
-  }
-
-  [[nodiscard]] std::vector<CheckedPoint>::const_iterator first_beyond(const std::vector<CheckedPoint>& points) const {
-    return std::ranges::find(points, -chain_.end()->sign, [](const CheckedPoint& each) { return each->sign; });
-  }
-
-  /// Of the first `most`. Corrections may have moved one behind the one before it, or up to the turn.
-  [[nodiscard]] std::vector<CheckedPoint> fit_for_chain(const std::vector<CheckedPoint>& points,
-                                                        std::size_t most) const {
-    const auto beyond = first_beyond(points);
-    double latest = 1;
-    if (beyond != points.begin() && beyond != points.end()) {
-      latest = bracket_between(*beyond[-1].point, *beyond->point).upper - continuation::last_state_clearance / 4;
-    }
-    std::vector<CheckedPoint> states;
-    for (const CheckedPoint& state : std::span(points.begin(), beyond) | std::views::take(most)) {
-      const double share = state->at.parameter;
-      if (share <= latest && share > (states.empty() ? chain_.end() : states.back())->at.parameter) {
-        states.push_back(state);
-      }
-    }
-    return states;
   }
 
   /// False if there is no way on.
@@ -323,6 +420,7 @@ class OutageCurve {
   bool lockstep_is_cheap_;
   CurveEnd end_;
   std::optional<double> failure_;  ///< The share at which a plan has failed, unless lockstep has got further since.
+  double alone_from_ = 0;  ///< Before this share, the other areas have not borne out what the owner found alone.
   int setbacks_ = 0;
   int breaks_ = 0;
   double scale_ = 1;  ///< Of the steps in lockstep.

@@ -153,9 +153,12 @@ double move_at(std::span<const int> x_nodes, const Position& from, const Positio
   return spread_of(step);
 }
 
+double x_node_move(const Position& from, const Position& to) {
+  return std::max(x_node_distance(from.boundary, to.boundary), move_at(from.condition->own_x_nodes(), from, to));
+}
+
 bool is_felt_elsewhere(const Position& from, const Position& to) {
-  return std::max(x_node_distance(from.boundary, to.boundary), move_at(from.condition->own_x_nodes(), from, to)) >
-         unfelt_move_pu;
+  return x_node_move(from, to) > unfelt_move_pu;
 }
 
 Plan plan_curve(const CurvePoint& from, double until, double widest_share) {

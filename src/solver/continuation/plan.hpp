@@ -24,6 +24,8 @@ double spread_of(std::span<const double> step);
 /// The same of the step between two positions, for an area with those X-nodes.
 double move_at(std::span<const int> x_nodes, const Position& from, const Position& to);
 
+/// The most that any X-node's magnitude moves, or the weighted angle between two of the driver's own.
+double x_node_move(const Position& from, const Position& to);
 /// Whether the other areas' equivalents are likely to mislead over that move.
 bool is_felt_elsewhere(const Position& from, const Position& to);
 

@@ -101,7 +101,7 @@ class SwitchingTrial {
       const bool goes_on = here && here.any(&Answer::wants_switching);
       last = goes_on ? here : last;
       failures = goes_on && passed.add(last) ? 0 : failures + 1;
-      if (failures == continuation::most_failures || !coordinator_.has_budget() || (is_brief && !here)) {
+      if (failures == search_.most_failures || !coordinator_.has_budget() || (is_brief && !here)) {
         break;
       }
       peer::NewtonStep step = plain_step(0);
@@ -151,6 +151,16 @@ Task<Candidate> attempt(Coordinator& coordinator, const Search& search, int numb
   co_return co_await one.run();
 }
 
+Task<Candidate> search_from_flat(Coordinator& coordinator, CheckedPoint start, Tolerance tolerance, int most_failures) {
+  const Search search{.starts = {std::move(start)},
+                      .tolerance = tolerance,
+                      .rank = [](const Candidate&) { return 1.0; },
+                      .tries_flat_start = true,
+                      .most_failures = most_failures,
+                      .takes_whole_steps = true};
+  co_return co_await switch_between_solves(coordinator, search);
+}
+
 }  // namespace
 
 std::ranges::minmax_result<double> voltage_range_of(const Position& position) {
@@ -194,12 +204,11 @@ Task<Candidate> solve_as_central_solver(Coordinator& coordinator, CheckedPoint s
 }
 
 Task<Candidate> solve_from_flat(Coordinator& coordinator, CheckedPoint start, Tolerance tolerance) {
-  const Search search{.starts = {std::move(start)},
-                      .tolerance = tolerance,
-                      .rank = [](const Candidate&) { return 1.0; },
-                      .tries_flat_start = true,
-                      .takes_whole_steps = true};
-  co_return co_await switch_between_solves(coordinator, search);
+  return search_from_flat(coordinator, std::move(start), tolerance, continuation::most_failures);
+}
+
+Task<Candidate> solve_once_from_flat(Coordinator& coordinator, CheckedPoint start, Tolerance tolerance) {
+  return search_from_flat(coordinator, std::move(start), tolerance, 1);
 }
 
 Task<Candidate> solve_from_above(Coordinator& coordinator, CheckedPoint lower, CheckedPoint start,

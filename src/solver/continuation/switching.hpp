@@ -27,6 +27,7 @@ struct Search {
   int drawing_exchanges = 0;
   bool tries_flat_start = false;  ///< The last attempt does, since the base case may itself lie on a lower branch.
   bool raises = false;  ///< Every attempt starts from the highest plausible voltages, at the angles of its start.
+  int most_failures = continuation::most_failures;  ///< Solves in a row that fail, or that find nothing new.
   bool takes_whole_steps = false;  ///< As long as any that can be trusted. Shorter ones lead to other roots from afar.
 };
 
@@ -42,6 +43,8 @@ Task<Candidate> solve_as_central_solver(Coordinator& coordinator, CheckedPoint s
 
 /// Newton's method from flat voltages, with every plant holding its own.
 Task<Candidate> solve_from_flat(Coordinator& coordinator, CheckedPoint start, Tolerance tolerance);
+/// The same, until it first fails. Beyond a plain nose, fewer switches only lead to the same failure again.
+Task<Candidate> solve_once_from_flat(Coordinator& coordinator, CheckedPoint start, Tolerance tolerance);
 
 /// A root on the lower branch may have a twin across its nose, to which Newton's method comes down from above. This
 /// tries the angles of that root and of `start`, with a budget of its own.

@@ -45,12 +45,13 @@ bool may_be_rounding(const CheckedPoint& from, const CurveEnd& end) {
          from->top_speed() > std::min(continuation::vertical_speed, end.last->top_speed());
 }
 
-Task<bool> keeps_its_sign(Coordinator& coordinator, CurvePoint side, std::vector<bool> parties) {
+/// With fresh factors, and whole Jacobians of those parties.
+Task<CheckedPoint> renewed(Coordinator& coordinator, CheckedPoint side, std::vector<bool> parties) {
   if (std::ranges::count(parties, true) == 0) {
-    co_return linearise(side->at, 0)->sign == side->sign;
+    side.point = linearise(side->at, 0);
+    co_return side;
   }
-  const CheckedPoint renewed = co_await coordinator.renew_factors(side, std::move(parties));
-  co_return renewed && renewed->sign == side->sign;
+  co_return co_await coordinator.renew_factors(side.point, std::move(parties));
 }
 
 /// One step further, the curve leads forward again, or its plants do not settle.
@@ -68,24 +69,47 @@ Task<bool> may_come_forward(Coordinator& coordinator, CurvePoint beyond, bool as
   co_return checked && checked->sign == bounds.sign;
 }
 
-}  // namespace
-
-Task<std::optional<CurveEnd>> review_turn(Coordinator& coordinator, CurveEnd turn) {
+/// Gives both sides anew, and sets `may_come_forward`.
+Task<std::vector<CheckedPoint>> renew_sides(Coordinator& coordinator, CurveEnd& turn) {
   // An area's weight in a nose goes with the square of its X-nodes' part in the tangent.
   constexpr double least_part = 0.2;
   std::vector<bool> giving_way;
-  for (const Parties::Party& party : coordinator.parties()->others) {
+  for (const Parties::Party& party : std::span(coordinator.parties()->others).first(turn.last.others().size())) {
     const double speed = spread_of(part_of(turn.last->tangent.boundary, party.x_nodes));
     giving_way.push_back(speed > least_part * turn.last->top_speed());
   }
-  const bool asks_others = std::ranges::count(giving_way, true) > 0;
-  std::vector<Job<bool>> jobs{
-      [&](Coordinator& each) { return keeps_its_sign(each, turn.last.point, giving_way); },
-      [&](Coordinator& each) { return keeps_its_sign(each, turn.beyond.point, giving_way); },
-      [&](Coordinator& each) { return may_come_forward(each, turn.beyond.point, asks_others); }};
-  const std::vector<bool> answers = co_await in_parallel(coordinator, std::move(jobs));
-  turn.may_come_forward = answers[2];
-  co_return answers[0] && answers[1] ? std::optional(turn) : std::nullopt;
+  const Job<CheckedPoint> look_further = [&](Coordinator& each) -> Task<CheckedPoint> {
+    turn.may_come_forward =
+        co_await may_come_forward(each, turn.beyond.point, std::ranges::count(giving_way, true) > 0);
+    co_return CheckedPoint{};
+  };
+  std::vector<Job<CheckedPoint>> jobs{[&](Coordinator& each) { return renewed(each, turn.last, giving_way); },
+                                      [&](Coordinator& each) { return renewed(each, turn.beyond, giving_way); },
+                                      look_further};
+  co_return co_await in_parallel(coordinator, std::move(jobs));
+}
+
+bool keeps_its_signs(const CurveEnd& turn, std::span<const CheckedPoint> sides) {
+  return sides[0] && sides[0]->sign == turn.last->sign && sides[1] && sides[1]->sign == turn.beyond->sign;
+}
+
+}  // namespace
+
+Task<std::optional<CurveEnd>> review_turn(Coordinator& coordinator, CheckedPoint last_state, CurveEnd turn) {
+  std::vector<CheckedPoint> sides = co_await renew_sides(coordinator, turn);
+  if (keeps_its_signs(turn, sides)) {
+    co_return turn;
+  }
+  // Mostly one side lay so near the nose that it has proved to be the other.
+  TurnSearch search(nullptr, std::move(last_state));
+  search.take_all(sides);
+  const bool is_found = co_await search.close_in(coordinator);
+  if (!is_found || search.may_be_off_curve()) {
+    co_return std::nullopt;
+  }
+  turn = search.end();
+  sides = co_await renew_sides(coordinator, turn);
+  co_return keeps_its_signs(turn, sides) ? std::optional(turn) : std::nullopt;
 }
 
 bool TurnSearch::take(CheckedPoint point) {

@@ -47,8 +47,8 @@ class TurnSearch {
 
 /// Large areas keep old rows of their factors, and send their Jacobians' changes only in part. Where the determinant is
 /// nearly 0, either can turn its sign. So this renews both for the owner, and for the areas whose ties give way, and
-/// gives nothing if the turn was feigned. It also looks whether the curve may come forward again. It takes an exchange
-/// only if there are such areas.
-Task<std::optional<CurveEnd>> review_turn(Coordinator& coordinator, CurveEnd turn);
+/// closes in again if a sign has changed. It gives nothing if the turn was feigned. It also looks whether the curve may
+/// come forward again. It takes an exchange only if there are such areas.
+Task<std::optional<CurveEnd>> review_turn(Coordinator& coordinator, CheckedPoint last_state, CurveEnd turn);
 
 }  // namespace tieline::solver

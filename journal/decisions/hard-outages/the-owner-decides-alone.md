@@ -1,0 +1,41 @@
+# The owner decides alone
+
+> Which of a hard outage's exchanges can its owner do without?
+
+## The problem
+
+Between distant centers each exchange is a round trip, and each makes every other area solve. At `311f6ffe`, six drifted snapshots of `strained-62k` had
+240 collapses. Most took two or three exchanges, but 14 took over 12, and up to 46. Traces of those showed four causes:
+
+| Cause | Exchanges | Example |
+|---|--:|---|
+| A side of the turn lay so near the nose that fresh factors put it on the other. All areas then went in lockstep, with whole Jacobians | 11 to 22, and 8 to 18 MB | `generator-6437` |
+| A plant of the owner's eased just before the nose, or its plan was lost at a corner. All areas went in lockstep, though the X-nodes moved by under 0.001 pu | 17 to 25 | `corridor-24529` |
+| The turn seemed narrow, and all areas went round it | 7 to 100 | The same |
+| A link failed for a dip, and was halved | Up to 46 | Cured by weighing dips |
+
+The CPU had other causes. Of 29 CPU-s in the first snapshot's hard outages, the test of the branch took 30%, links 20%, the flat start beyond a nose 15%,
+plans 11%, and the other areas' points 11%. The flat start nearly always used up its 40 steps, each with a whole factorisation.
+After its first failure it switched a quarter of the plants, and then a sixteenth, and went the same way to the same failure, since the worst few decide.
+
+## What changed
+
+Against equivalents that are taken for exact, every search already ran with no exchange. So no new search was needed, only rules for what may be left unconfirmed.
+
+| Change | By itself |
+|---|---|
+| A quiet turn is found against the last state's equivalents. The others only say whether the step to it passes a limit | 206 of 240 collapses. The other areas solve one or two points for three or four |
+| Where the plan is lost, the owner goes from limit to limit alone, and offers those states as a plan | With the row above, the 37 collapses of `case6470rte` in `collapse_effort_test.cpp` take 151 exchanges for 187, and at most 10 for 31 |
+| A turn whose review changes a sign is closed in on again, from the renewed sides | All 9 such turns were found again, with no lockstep. The collapses' bytes fell from 154 MB to 48 |
+| The searches round a quiet turn are made alone first | 3 of 4 then ask nobody |
+| The links of several plans in a row share their exchanges | Two fewer for each further plan, where the others feel the outage |
+| Beyond a plain nose, the flat start ends at its first failure, and keeps the rows that have not moved | From 41 steps to 12 to 26. Its share fell from about 110 ms a collapse to 30 |
+
+Together with the weighing of dips, 7 of the 554 hard outages of those snapshots take over 12 exchanges, where 65 of 782 did. No verdict changed.
+
+## What failed, and wrong guesses
+
+- **Any switch in another area spoils a quiet turn.** Among thousands of plants one nearly always sits at a limit, and 79 of 210 turns were refused.
+  A plant now counts if it could move a voltage by a tenth of the last step, and 2 are.
+- **The owner's lockstep for any turn.** One that was not quiet was refused by the others, sought alone again, and so on until the budget ended: two kept cases became `undetermined`.
+  What has failed once is not tried alone again until the chain has got further.
