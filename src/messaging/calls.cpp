@@ -43,8 +43,8 @@ void Calls::start(const Scope& scope, const peer::Stamp& stamp, Call call) {
   launch(prepare(scope, stamp, std::move(call)));
 }
 
-Duration Calls::usual_latency(const Call& call) const {
-  const auto found = latencies_.find({call.center, call.call_kind});
+Duration Calls::usual_latency(CenterId center, CallKind call_kind) const {
+  const auto found = latencies_.find({center, call_kind});
   return found == latencies_.end() ? Duration() : found->second.mean;
 }
 
@@ -69,11 +69,11 @@ void Calls::gather(const Scope& scope, const peer::Stamp& stamp, std::vector<Cal
   if (*open > few_centers && calls.front().call_kind != CallKind::waiting) {
     exchanges_.push_back(open);
     for (const Call& call : calls) {
-      slack = std::max(slack, usual_latency(call) / 2);
+      slack = std::max(slack, usual_latency(call.center, call.call_kind) / 2);
     }
   }
   for (Call& call : calls) {
-    const Duration usual = usual_latency(call);
+    const Duration usual = usual_latency(call.center, call.call_kind);
     const bool is_quick = usual > Duration() && usual <= slack;
     if (const ReplicaId partner = partner_in(call.center); is_quick && !call.preferred && !liveness_.lagging(partner)) {
       call.preferred = partner.index;

@@ -56,6 +56,8 @@ class Calls {
   void tick();
   /// How long the slowest center has lately taken over a question about a path, and so how long such an exchange takes.
   [[nodiscard]] Duration longest_exchange() const;
+  /// How long that center has lately taken over such calls. Zero if it has had none.
+  [[nodiscard]] Duration usual_latency(CenterId center, CallKind call_kind) const;
   /// The centers whose response to a call with this stamp is still to come.
   [[nodiscard]] std::set<CenterId> awaited(const peer::Stamp& stamp) const;
 
@@ -82,7 +84,6 @@ class Calls {
   Running prepare(const Scope& scope, const peer::Stamp& stamp, Call call);
   void launch(Running call);
   void release_held();
-  [[nodiscard]] Duration usual_latency(const Call& call) const;
   [[nodiscard]] ReplicaId partner_in(CenterId center) const;
   [[nodiscard]] bool suits(const Call& call, ReplicaId replica) const;
   [[nodiscard]] ReplicaId first_choice(const Call& call);

@@ -48,6 +48,8 @@ class Screen {
       manifest(message.response().study().manifest());
     } else if (message.response().has_manifest()) {
       manifest(message.response().manifest().manifest());
+    } else if (message.response().has_manifests()) {
+      manifests(message.response().manifests());
     }
   }
 
@@ -58,6 +60,8 @@ class Screen {
       sealed(message.response().common().sealed());
     } else if (message.response().common().has_manifest()) {
       manifest(message.response().common().manifest().manifest());
+    } else if (message.response().common().has_manifests()) {
+      manifests(message.response().common().manifests());
     } else if (message.response().has_batch()) {
       manifest(message.response().batch());
     } else if (message.has_finished()) {
@@ -179,6 +183,10 @@ class Screen {
       std::ranges::transform(island.members(), std::inserter(listed, listed.end()), &peer::Island::Member::center);
     }
     members(listed);
+    for (const auto& [center, delegate] : base.delegates()) {
+      member(center);
+      require(base.delegates().contains(delegate), "a delegate is in a region");
+    }
     for (const Center& center : membership_.centers) {
       expect_of_members(base.leads().contains(raw(center.id)) && listed.contains(raw(center.id)));
     }
@@ -198,6 +206,12 @@ class Screen {
       member(used.center());
       require(std::ranges::all_of(used.outages(), [&](auto position) { return position < manifest.outages_size(); }),
               "an answer is used for outages of its manifest");
+    }
+  }
+
+  void manifests(const peer::NamedManifests& all) {
+    for (const peer::NamedManifest& named : all.each()) {
+      manifest(named.manifest());
     }
   }
 

@@ -143,10 +143,11 @@ void Batches::conduct(std::uint32_t batch, std::shared_ptr<solver::SolveDriver> 
   run(solve_.host, *batches_[batch].scope, solve_.details,
       {.stamp = solve_.stamp(),
        .driver = std::move(driver),
+       .base = solve_.base,
        .urgency = conducted->is_fast_path ? Urgency::batch : Urgency::long_chain,
        .head_start = batch == 0 ? first_batch_head_start : 0,
        .credit = is_hard_task ? &credit_ : nullptr,
-       .stepped = [this, conducted](solver::Step& step, const Delegates&) { stepped(*conducted, step); },
+       .stepped = [this, conducted](solver::Step& step, const Answerers&) { stepped(*conducted, step); },
        .lost = solve_.lost});
 }
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "round/base_summary.hpp"
+#include "round/regions.hpp"
 #include "round/relay_tree.hpp"
 #include "round/suspects.hpp"
 
@@ -82,7 +83,7 @@ void Combiner::conduct() {
   Exchange exchange{.stamp = *announcements_.pin(),
                     .spare = standby_,
                     .stepped =
-                        [this](solver::Step& step, const Delegates& answerers) {
+                        [this](solver::Step& step, const Answerers& answerers) {
                           if (step.base && standby_) {
                             scope_->after(
                                 host_.liveness.patience(host_.self.center) / 2,
@@ -117,7 +118,7 @@ void Combiner::conduct() {
       host_.refusing("an outline", [this] { start_over(); }));
 }
 
-void Combiner::conclude(peer::BaseResult result, const Delegates& answerers) {
+void Combiner::conclude(peer::BaseResult result, const Answerers& answerers) {
   if (result.refusal() != peer::REASON_NONE) {
     peer::Incomplete incomplete;
     incomplete.set_reason(result.refusal());
@@ -134,13 +135,16 @@ void Combiner::conclude(peer::BaseResult result, const Delegates& answerers) {
     return;
   }
   std::vector<const peer::Outline*> outlines;
+  solver::PerCenter<const peer::Outline*> by_center;
   solver::PerCenter<int> ties;
   for (const auto& [center, offered] : offers_) {
-    outlines.push_back(offered.outline.get());
+    outlines.push_back(by_center[center] = offered.outline.get());
     ties[center] = offered.outline->halves_size();
   }
   peer::Base base = summary(result, outlines);
   plan_relays(ties, base);
+  const auto latency = [this](CenterId center) { return host_.calls.usual_latency(center, CallKind::newton); };
+  plan_regions(by_center, latency, host_.peers.reaches_far(), SnapshotId{announcements_.pin()->snapshot()}, base);
   *base.mutable_stamp() = *announcements_.pin();
   base.mutable_stamp()->set_attempt(next_attempt(followed_, rank_));
   base.mutable_stamp()->set_base(digest_of(result));

@@ -43,7 +43,7 @@ class Combiner {
  private:
   void next_stage();
   void conduct();
-  void conclude(peer::BaseResult result, const Delegates& answerers);
+  void conclude(peer::BaseResult result, const Answerers& answerers);
   void request_seal(CenterId center, std::uint32_t replica, const peer::WantSeal& wanted);
   void compare_seals();
   void publish();

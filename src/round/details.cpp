@@ -4,6 +4,7 @@
 #include <cmath>
 #include <ranges>
 
+#include "base/spare_threads.hpp"
 #include "solver/results/results.hpp"
 
 namespace tieline::round {
@@ -12,6 +13,7 @@ namespace {
 constexpr std::size_t response_bytes = 4 << 20;
 /// Twice as many answers as one driver can get, so that the word keeps up with them, and a question stays short.
 constexpr std::ptrdiff_t most_unused_reported = 400;
+constexpr Duration unused_gap = std::chrono::milliseconds(500);
 /// A detail lets other traffic pass for 0.3 s, then has its turn, and a failure takes a while to notice.
 constexpr Duration questions_kept_for = std::chrono::seconds(1);
 /// Few chains of exchanges are longer, and the details of one that is are not restored.
@@ -58,26 +60,31 @@ std::vector<ReplicaId> Details::keepers(const peer::Stamp& stamp) const {
   return siblings;
 }
 
-void Details::send(const peer::Stamp& stamp, solver::AnswerId answer, std::span<const ReplicaId> to) {
-  for (const ReplicaId keeper : to) {
-    other_holders_[answer].insert(keeper.index);
+void Details::send(const peer::Stamp& stamp, std::span<const solver::AnswerId> answers, std::span<const ReplicaId> to) {
+  if (answers.empty() || to.empty()) {
+    return;
   }
   center::IntraCenterMessage message;
   message.set_snapshot(stamp.snapshot());
-  message.mutable_detail()->set_answer(raw(answer));
-  message.mutable_detail()->set_detail(*held_.at(answer));
-  message.mutable_detail()->set_of_outages(!stamp.base().empty());
+  message.mutable_details()->set_of_outages(!stamp.base().empty());
+  for (const solver::AnswerId answer : answers) {
+    for (const ReplicaId keeper : to) {
+      other_holders_[answer].insert(keeper.index);
+    }
+    center::SharedDetail& shared = *message.mutable_details()->add_details();
+    shared.set_answer(raw(answer));
+    shared.set_detail(*held_.at(answer));
+  }
   host_.outbox.tell(to, std::move(message));
 }
 
 void Details::publish(const peer::Stamp& stamp, solver::AnswerId answer, std::optional<std::string> detail) {
   if (detail) {
     hold(answer, std::move(*detail));
-    send(stamp, answer, keepers(stamp));
+    send(stamp, {&answer, 1}, keepers(stamp));
   }
 }
 
-// The asker turns to a sibling, and in time to this replica again.
 Scope::Refused Details::declining(const Duty& duty) {
   return host_.refusing("a question",
                         [this, duty] { host_.outbox.decline(duty.received(), peer::DECLINE_REASON_BUSY); });
@@ -98,22 +105,85 @@ void Details::give(const Duty& duty, const peer::Question& question, solver::Ans
   publish(stamp, id, std::move(detail));
 }
 
+// The details leave first, so that a replica that fails between the two has given no answer.
+void Details::answer_merged(const Scope& scope, const Duty& duty, std::shared_ptr<const solver::AreaBase> area,
+                            bool worth_sharing) {
+  struct Reply {
+    solver::AnswerId id{};
+    std::string answer;
+    std::optional<std::string> detail;
+    std::optional<std::string> flaw;
+  };
+  take_unused(duty->common());
+  const auto merged = duty.keep(duty->common().merged_questions());
+  std::vector<Reply> replies(merged->questions_size());
+  for (Reply& reply : replies) {
+    reply.id = solver::AnswerId{host_.runtime.random()};
+  }
+  const auto answer_all = [area = std::move(area), merged, replies = std::move(replies), worth_sharing] {
+    std::vector<Reply> all = replies;
+    const auto answer_one = [&](int index) {
+      all[index].flaw = flaw_in([&] {
+        peer::Question question;
+        require(question.ParseFromString(merged->questions(index)), "a question can be read");
+        const solver::Reply reply = area->answer(question, all[index].id);
+        all[index] = {all[index].id, reply.answer.SerializeAsString(), pack(reply.detail)};
+      });
+    };
+    for_each_index(static_cast<int>(all.size()), answer_one, worth_sharing);
+    return all;
+  };
+  scope.compute(
+      urgency_of(duty->common()), answer_all,
+      [this, duty](std::vector<Reply> all) {
+        center::Response response;
+        peer::SerialisedAnswers& answers = *response.mutable_common()->mutable_merged_answers();
+        std::vector<solver::AnswerId> with_details;
+        for (Reply& reply : all) {
+          answers.add_each(std::move(reply.answer));
+          if (reply.flaw) {
+            host_.refusing("a question", [] {})(*reply.flaw);
+          } else if (reply.detail) {
+            hold(with_details.emplace_back(reply.id), std::move(*reply.detail));
+          }
+        }
+        send(duty->common().stamp(), with_details, keepers(duty->common().stamp()));
+        host_.outbox.respond(duty, std::move(response));
+      },
+      declining(duty));
+}
+
+std::shared_ptr<const Details::Answered> Details::follow_up(Answered next, std::shared_ptr<const Answered> last) {
+  const peer::Question& question = *next.question;
+  const bool stands_alone =
+      !question.has_settling() && (question.has_batch() ? !question.batch().has_after() : question.path().has_start());
+  next.earlier = stands_alone ? nullptr : std::move(last);
+  return share(std::move(next));
+}
+
 void Details::note_answered(std::shared_ptr<const Answered> answered) {
-  auto& chains = answered_[answered->result.from()];
+  auto& chains = answered_[answered->answerer];
   if (answered->earlier) {
     std::erase(chains, answered->earlier);
   }
   chains.push_back(std::move(answered));
 }
 
+bool Details::may_be_on_its_way(Instant answered_at) const {
+  return answered_at >= host_.runtime.now() - questions_kept_for;
+}
+
+bool Details::needs_restoring(ReplicaId answerer) const {
+  return !host_.liveness.trusted(answerer) && host_.liveness.reachable(host_.membership.at(answerer.center));
+}
+
 void Details::restore_from_siblings(const Scope& scope) {
-  const Instant oldest = host_.runtime.now() - questions_kept_for;
   for (auto next = answered_.begin(); next != answered_.end();) {
     auto& [answerer, chains] = *next;
-    while (!chains.empty() && chains.front()->at < oldest) {
+    while (!chains.empty() && !may_be_on_its_way(chains.front()->at)) {
       chains.pop_front();
     }
-    if (!host_.liveness.trusted(answerer) && host_.liveness.reachable(host_.membership.at(answerer.center))) {
+    if (needs_restoring(answerer)) {
       for (const auto& last : std::exchange(chains, {})) {
         ask_sibling(scope, *last);
       }
@@ -123,17 +193,17 @@ void Details::restore_from_siblings(const Scope& scope) {
 }
 
 void Details::ask_sibling(const Scope& scope, const Answered& last) {
-  Calls::Call call{.center = last.result.from().center, .done = [](const Result&) {}, .lost = [] {}};
+  Calls::Call call{.center = last.answerer.center, .done = [](const Result&) {}, .lost = [] {}};
   peer::Request& request = *call.request.mutable_common();
   for (const Answered* each = &last; each != nullptr && request.repeats_size() < most_repeats;
        each = each->earlier.get()) {
     peer::Repeat& repeat = *request.add_repeats();
-    repeat.set_answer(each->result->common().answer().id());
-    repeat.set_digest(digest_of(each->result->common().answer()));
+    repeat.set_answer(each->answer->id());
+    repeat.set_digest(digest_of(*each->answer));
     *(each == &last ? request.mutable_question() : repeat.mutable_question()) = *each->question;
   }
   std::reverse(request.mutable_repeats()->begin(), request.mutable_repeats()->end());
-  host_.calls.start(scope, last.result->common().stamp(), std::move(call));
+  host_.calls.start(scope, *last.stamp, std::move(call));
 }
 
 void Details::restore(const Scope& scope, const Duty& duty,
@@ -172,19 +242,22 @@ void Details::follow(const peer::Base& base) {
   for (const solver::AnswerId named : solver::base_answers(host_.self.center, base.result())) {
     if (withheld_.erase(named) > 0) {
       host_.outbox.count("base_detail_sent_late");
-      send(pin_stamp(base.stamp()), named, host_.outbox.siblings());
+      send(pin_stamp(base.stamp()), {&named, 1}, host_.outbox.siblings());
     }
   }
 }
 
-void Details::keep(ReplicaId from, center::SharedDetail shared) {
-  const solver::AnswerId answer{shared.answer()};
+void Details::keep(ReplicaId from, center::Details shared) {
+  Siblings holders;
   for (const ReplicaId sibling : host_.outbox.siblings()) {
     if (sibling == from || !shared.of_outages() || host_.liveness.siblings_far()) {
-      other_holders_[answer].insert(sibling.index);
+      holders.insert(sibling.index);
     }
   }
-  hold(answer, std::move(*shared.mutable_detail()));
+  for (center::SharedDetail& each : *shared.mutable_details()) {
+    other_holders_[solver::AnswerId{each.answer()}].insert(holders.begin(), holders.end());
+    hold(solver::AnswerId{each.answer()}, std::move(*each.mutable_detail()));
+  }
 }
 
 void Details::replenish(ReplicaId sibling, const peer::Stamp& stamp) {
@@ -192,7 +265,7 @@ void Details::replenish(ReplicaId sibling, const peer::Stamp& stamp) {
     other_holders_[answer].erase(sibling.index);
     if (other_holders_[answer].size() + 1 < host_.center().majority()) {
       host_.outbox.count("detail_replenished");
-      send(stamp, answer, std::span(&sibling, 1));
+      send(stamp, {&answer, 1}, {&sibling, 1});
     }
   }
 }
@@ -207,27 +280,35 @@ void Details::hold(solver::AnswerId answer, std::string detail) {
   }
 }
 
-void Details::report_unused(CenterId center, peer::Request& request) {
+void Details::report_unused(CenterId center, google::protobuf::RepeatedField<std::uint64_t>& to) {
   std::vector<std::uint64_t>& answers = unused_[center];
   const auto first = answers.end() - std::min(std::ssize(answers), most_unused_reported);
-  request.mutable_unused_answers()->Add(first, answers.end());
+  to.Add(first, answers.end());
   answers.erase(first, answers.end());
 }
 
-void Details::pass_on_unused(const peer::Request& request) {
-  if (request.unused_answers().empty()) {
-    return;
+void Details::take_unused(const peer::Request& request) {
+  if (!request.unused_answers().empty()) {
+    center::UnusedAnswers unused;
+    *unused.mutable_answers() = request.unused_answers();
+    drop(unused);
+    dropped_.set_snapshot(request.stamp().snapshot());
+    dropped_.mutable_unused()->MergeFrom(unused);
+    pass_on_unused();
   }
-  center::IntraCenterMessage message;
-  message.set_snapshot(request.stamp().snapshot());
-  *message.mutable_unused()->mutable_answers() = request.unused_answers();
-  drop(message.unused());
-  host_.outbox.tell(host_.outbox.siblings(), std::move(message));
+}
+
+void Details::pass_on_unused() {
+  if (dropped_.has_unused() && host_.runtime.now() - unused_gap >= passed_on_at_) {
+    passed_on_at_ = host_.runtime.now();
+    host_.outbox.tell(host_.outbox.siblings(), std::exchange(dropped_, {}));
+  }
 }
 
 void Details::drop(const center::UnusedAnswers& unused) {
   for (const std::uint64_t answer : unused.answers()) {
     if (held_.erase(solver::AnswerId{answer}) > 0) {
+      other_holders_.erase(solver::AnswerId{answer});
       host_.outbox.count("detail_dropped");
     }
   }

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/malformed.hpp"
+#include "round/regions.hpp"
 #include "round/relay_tree.hpp"
 #include "solver/area/jacobian.hpp"
 
@@ -24,6 +25,10 @@ void Equivalents::gather(std::uint32_t fetchers, const std::function<void(All)>&
   }
   const auto all = std::make_shared<All>();
   std::vector<Calls::Call> calls;
+  const std::optional<CenterId> delegate = delegate_of(host.self.center, *solve_.base);
+  if (delegate) {
+    calls.push_back(call_to_delegate(*delegate));
+  }
   for (const Center& center : host.membership.centers) {
     if (center.id == host.self.center) {
       continue;
@@ -34,6 +39,9 @@ void Equivalents::gather(std::uint32_t fetchers, const std::function<void(All)>&
         done(std::move(*all));
       }
     });
+    if (delegate && delegate_of(center.id, *solve_.base)) {
+      continue;
+    }
     if (const std::uint32_t fetcher = fetcher_at(host.self.center, fetchers, center.id); fetcher != host.self.index) {
       calls.push_back(call_to({host.self.center, fetcher}, center.id));
     } else if (known_[center.id].claim()) {
@@ -107,6 +115,43 @@ void Equivalents::serve(const Duty& duty) {
   });
 }
 
+void Equivalents::serve_members(const Duty& duty) {
+  std::vector<Later<Forms>*> all;
+  std::vector<Calls::Call> calls;
+  for (const CenterId author : members_of(*solve_.base)) {
+    all.push_back(&known_[author]);
+    if (author != solve_.host.self.center && known_[author].claim()) {
+      calls.push_back(call_to_source(author));
+    }
+  }
+  solve_.gather(std::move(calls));
+  when_all<Forms>(std::move(all), [this, duty](const auto& known) {
+    center::Response response;
+    for (const auto& forms : known) {
+      *response.mutable_common()->mutable_members_equivalents()->add_each() = *forms->whole;
+    }
+    solve_.host.outbox.respond(duty, std::move(response));
+  });
+}
+
+Calls::Call Equivalents::call_to_delegate(CenterId delegate) {
+  Calls::Call call{.center = delegate, .preferred = members_answerer, .done = [this](const Result& result) {
+                     const auto& given = result->common().members_equivalents().each();
+                     const std::vector<CenterId> authors = members_of(*solve_.base);
+                     if (given.size() != std::ssize(authors)) {
+                       solve_.refusing("a delegate's equivalents")("some are missing");
+                       return;
+                     }
+                     for (int index = 0; index < given.size(); ++index) {
+                       if (authors[index] != solve_.host.self.center) {
+                         keep(authors[index], {result.keep(given[index])});
+                       }
+                     }
+                   }};
+  call.request.mutable_common()->mutable_members_equivalents();
+  return call;
+}
+
 std::uint32_t Equivalents::fetcher_at(CenterId center, std::uint32_t fetchers, CenterId author) const {
   const std::vector<Center>& centers = solve_.host.membership.centers;
   const auto place = std::ranges::lower_bound(centers, author, {}, &Center::id) - centers.begin();
@@ -117,6 +162,9 @@ std::uint32_t Equivalents::fetcher_at(CenterId center, std::uint32_t fetchers, C
 Calls::Call Equivalents::call_to_source(CenterId author) {
   const Membership& membership = solve_.host.membership;
   const CenterId self = solve_.host.self.center;
+  if (delegate_of(author, *solve_.base)) {
+    return call_to({author, members_answerer}, author);
+  }
   const CenterId source = source_of(author, self, *solve_.base, membership);
   return call_to({source, source == author ? raw(self) : fetcher_at(source, membership.at(source).replicas, author)},
                  author);

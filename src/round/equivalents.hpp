@@ -20,6 +20,8 @@ class Equivalents {
   void offer(peer::Equivalent own);
   /// A request for this center's, or for one that this replica passes on: to a sibling, or down a relay tree.
   void serve(const Duty& duty);
+  /// As a delegate.
+  void serve_members(const Duty& duty);
 
  private:
   struct Forms {
@@ -33,6 +35,7 @@ class Equivalents {
   [[nodiscard]] std::shared_ptr<const peer::Equivalent> earlier(CenterId author) const;
   void keep(CenterId author, Forms forms);
   void take(CenterId author, std::shared_ptr<const peer::Equivalent> given);
+  Calls::Call call_to_delegate(CenterId delegate);
   Calls::Call call_to_source(CenterId author);
   Calls::Call call_to(ReplicaId holder, CenterId author);
 

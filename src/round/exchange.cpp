@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <ranges>
 
+#include "round/regions.hpp"
+
 namespace tieline::round {
 namespace {
 
@@ -11,6 +13,62 @@ constexpr int few_outages = 16;
 
 bool is_short(const peer::Question& question) {
   return question.batch().keys_size() <= few_outages;
+}
+
+/// What a computing thread takes from one step of a driver to the next.
+struct Progress {
+  std::shared_ptr<solver::SolveDriver> driver;
+  /// Answers about outages that no step has used so far, and who gave them.
+  std::map<std::uint64_t, CenterId> unnamed;
+};
+
+/// A response, and the centers that it answers for if it is a delegate's.
+struct Given {
+  Result result;
+  google::protobuf::RepeatedField<std::uint32_t> centers;
+};
+
+struct Advanced {
+  Progress progress;
+  solver::Step step;
+  std::optional<std::string> detail;
+  bool are_short = false;
+  solver::PerCenter<peer::Question> direct;
+  solver::PerCenter<peer::RegionQuestions> by_delegate;
+};
+
+/// `base` is null in a base case.
+Advanced step_on(Progress progress, const std::vector<Given>& responses, solver::AnswerId id, CenterId self,
+                 const peer::Base* base) {
+  solver::PerCenter<peer::Answer> answers;
+  for (const auto& [result, centers] : responses) {
+    if (centers.empty()) {
+      answers[result.from().center] = result->common().answer();
+    } else {
+      read_answers(centers, result->common().region_answers(), answers);
+    }
+  }
+  Advanced advanced{.step = progress.driver->advance(answers, id)};
+  solver::Step& step = advanced.step;
+  advanced.detail = Details::pack(std::exchange(step.detail, std::nullopt));
+  advanced.are_short = std::ranges::all_of(step.questions | std::views::values, is_short);
+  for (auto& [center, question] : step.questions) {
+    advanced.direct.emplace_hint(advanced.direct.end(), center, std::move(question));
+  }
+  if (base != nullptr) {
+    for (const auto& [center, answer] : answers) {
+      progress.unnamed[answer.id()] = center;
+    }
+    for (const peer::UsedAnswer& used : step.finished.used()) {
+      progress.unnamed.erase(used.answer());
+    }
+    advanced.by_delegate = take_for_regions(advanced.direct, self, *base);
+  }
+  if (step.questions.empty()) {
+    progress.driver.reset();
+  }
+  advanced.progress = std::move(progress);
+  return advanced;
 }
 
 /// It lives as long as one of its calls or computations does.
@@ -24,29 +82,13 @@ class Driver : public std::enable_shared_from_this<Driver> {
     const solver::AnswerId id{host_.runtime.random()};
     scope_.compute(
         urgency_,
-        [driver = std::move(exchange_.driver), results = std::exchange(results_, {}), id]() mutable {
-          solver::PerCenter<peer::Answer> answers;
-          for (const Result& result : results) {
-            answers[result.from().center] = result->common().answer();
-          }
-          Advanced advanced{.step = driver->advance(answers, id), .driver = std::move(driver)};
-          advanced.detail = Details::pack(std::exchange(advanced.step.detail, std::nullopt));
-          if (advanced.step.questions.empty()) {
-            advanced.driver.reset();
-          }
-          return advanced;
-        },
+        [progress = std::move(progress_), given = std::exchange(given_, {}), id, self = host_.self.center,
+         base = exchange_.base]() mutable { return step_on(std::move(progress), given, id, self, base.get()); },
         [self = shared_from_this(), id](Advanced advanced) { self->take(id, std::move(advanced)); },
         host_.refusing("an answer", exchange_.lost));
   }
 
  private:
-  struct Advanced {
-    solver::Step step;
-    std::shared_ptr<solver::SolveDriver> driver;
-    std::optional<std::string> detail;
-  };
-
   [[nodiscard]] Urgency urgency_at(int exchange) const {
     return exchange < exchange_.head_start ? Urgency::long_chain : exchange_.urgency;
   }
@@ -57,45 +99,42 @@ class Driver : public std::enable_shared_from_this<Driver> {
   }
 
   void take(solver::AnswerId id, Advanced advanced) {
-    exchange_.driver = std::move(advanced.driver);
+    progress_ = std::move(advanced.progress);
     details_.publish(exchange_.stamp, id, std::move(advanced.detail));
-    for (const peer::UsedAnswer& used : advanced.step.finished.used()) {
-      unnamed_.erase(used.answer());
-    }
     if (advanced.step.questions.empty()) {
-      for (const auto& [answer, center] : unnamed_) {
+      for (const auto& [answer, center] : progress_.unnamed) {
         details_.note_unused(center, answer);
       }
     }
-    const bool are_short = std::ranges::all_of(advanced.step.questions | std::views::values, is_short);
-    urgency_ = are_short ? std::min(exchange_.urgency, Urgency::long_chain) : urgency_at(exchanges_++);
-    asked_ = advanced.step.questions.size();
-    needs_credit(advanced.step) ? ask_on_credit(advanced.step) : ask_at_once(advanced.step);
+    urgency_ = advanced.are_short ? std::min(exchange_.urgency, Urgency::long_chain) : urgency_at(exchanges_++);
+    asked_ = advanced.direct.size() + advanced.by_delegate.size();
+    std::vector<Calls::Call> calls;
+    if (needs_credit(advanced.direct)) {
+      ask_on_credit(std::exchange(advanced.direct, {}));
+    }
+    for (auto& [center, question] : advanced.direct) {
+      calls.push_back(call_for(center, share(std::move(question))));
+    }
+    for (auto& [delegate, questions] : advanced.by_delegate) {
+      calls.push_back(call_for(delegate, std::move(questions)));
+    }
+    host_.calls.gather(scope_, exchange_.stamp, std::move(calls));
     exchange_.stepped(advanced.step, exchange_.answerers);
   }
 
-  [[nodiscard]] bool needs_credit(const solver::Step& step) const {
+  [[nodiscard]] bool needs_credit(const solver::PerCenter<peer::Question>& questions) const {
     if (exchange_.credit == nullptr || !host_.peers.reaches_far()) {
       return false;
     }
     std::int64_t bytes = 0;
-    for (const auto& [center, question] : step.questions) {
+    for (const auto& [center, question] : questions) {
       bytes += jacobian_bytes(host_, center, question);
     }
     return bytes > AnswerCredit::least_exchange_bytes;
   }
 
-  void ask_at_once(solver::Step& step) {
-    std::vector<Calls::Call> calls;
-    calls.reserve(asked_);
-    for (auto& [center, question] : step.questions) {
-      calls.push_back(call_for(center, share(std::move(question))));
-    }
-    host_.calls.gather(scope_, exchange_.stamp, std::move(calls));
-  }
-
-  void ask_on_credit(solver::Step& step) {
-    for (auto& [center, question] : step.questions) {
+  void ask_on_credit(solver::PerCenter<peer::Question> questions) {
+    for (auto& [center, question] : questions) {
       const std::int64_t bytes = jacobian_bytes(host_, center, question);
       auto ask = [this, call = call_for(center, share(std::move(question)))](Task answered) mutable {
         call.call_kind = CallKind::waiting;  // For the link, which a second copy would only fill.
@@ -112,10 +151,10 @@ class Driver : public std::enable_shared_from_this<Driver> {
   }
 
   bool give_up(int step) {
-    if (step == steps_ && exchange_.driver->can_give_up()) {
-      exchange_.driver->give_up();
+    if (step == steps_ && progress_.driver->can_give_up()) {
+      progress_.driver->give_up();
       host_.outbox.count("long_exchange_given_up");
-      results_.clear();
+      given_.clear();
       advance();
     }
     return step != steps_;
@@ -137,28 +176,59 @@ class Driver : public std::enable_shared_from_this<Driver> {
       call.preferred = last->second;
     } else if (center == host_.self.center) {
       call.preferred = host_.self.index;
+    } else if (exchange_.base && delegate_of(center, *exchange_.base)) {
+      call.preferred = members_answerer;
     } else if (!question->batch().assumed().empty() && !all_propose(center) && !host_.liveness.lagging({center, 0})) {
       // A proposal needs the reduced equivalents. The home of the first batch has them, and its siblings may be spared.
       call.preferred = 0;
     }
     *call.request.mutable_common()->mutable_question() = *question;
     call.request.mutable_common()->set_can_wait(urgency_ == Urgency::batch || exchange_.spare);
-    details_.report_unused(center, *call.request.mutable_common());
+    details_.report_unused(center, *call.request.mutable_common()->mutable_unused_answers());
+    return call;
+  }
+
+  // A member's silence makes it late, which a second copy would not mend.
+  Calls::Call call_for(CenterId delegate, peer::RegionQuestions questions) {
+    Calls::Call call{
+        .center = delegate,
+        .preferred = members_answerer,
+        .done =
+            [self = shared_from_this(), centers = questions.centers(), step = steps_](const Result& result) {
+              if (step == self->steps_) {
+                self->add({result, centers});
+              }
+            },
+        .lost = exchange_.lost};
+    peer::RegionQuestions::Unused unused;
+    for (const std::uint32_t center : questions.centers()) {
+      details_.report_unused(CenterId{center}, *unused.mutable_answers());
+      if (!unused.answers().empty()) {
+        unused.set_center(center);
+        *questions.add_unused() = std::exchange(unused, {});
+      }
+    }
+    chain_ = chain_ != 0 ? chain_ : host_.runtime.random();
+    questions.set_chain(chain_);
+    *call.request.mutable_common()->mutable_region_questions() = std::move(questions);
+    call.request.mutable_common()->set_can_wait(urgency_ == Urgency::batch);
     return call;
   }
 
   void answered(std::shared_ptr<const peer::Question> question, const Result& result) {
-    const bool stands_alone = !question->has_settling() &&
-                              (question->has_batch() ? !question->batch().has_after() : question->path().has_start());
+    const peer::Response& response = result->common();
     auto& last = last_answered_[result.from().center];
-    last = share(Details::Answered{std::move(question), result, host_.runtime.now(), stands_alone ? nullptr : last});
+    last = Details::follow_up({result.keep(response.stamp()), std::move(question), result.keep(response.answer()),
+                               result.from(), host_.runtime.now()},
+                              last);
     details_.note_answered(last);
     exchange_.answerers[result.from().center] = result.from().index;
-    if (!exchange_.stamp.base().empty()) {
-      unnamed_[result->common().answer().id()] = result.from().center;
-    }
-    results_.push_back(result);
-    if (results_.size() == asked_) {
+    add({result});
+  }
+
+  void add(Given given) {
+    given_.push_back(std::move(given));
+    if (given_.size() == asked_) {
       advance();
     }
   }
@@ -167,15 +237,15 @@ class Driver : public std::enable_shared_from_this<Driver> {
   const Scope& scope_;
   Details& details_;
   Exchange exchange_;
+  Progress progress_{std::move(exchange_.driver)};
   Urgency urgency_;  ///< Of the exchange under way, and the step after it.
   int number_ = exchange_.credit != nullptr ? exchange_.credit->number_driver() : 0;
   int exchanges_ = 0;
   int steps_ = 0;  ///< Answers may still come to an earlier one that was given up.
   std::size_t asked_ = 0;
-  std::vector<Result> results_;
+  std::uint64_t chain_ = 0;  ///< Drawn when a delegate is first asked.
+  std::vector<Given> given_;
   solver::PerCenter<std::shared_ptr<const Details::Answered>> last_answered_;
-  /// Answers about outages that no step has used so far, and who gave them.
-  std::map<std::uint64_t, CenterId> unnamed_;
 };
 
 }  // namespace

@@ -9,12 +9,14 @@
 namespace tieline::round {
 
 /// For each center, the index of one of its replicas.
-using Delegates = solver::PerCenter<std::uint32_t>;
+using Answerers = solver::PerCenter<std::uint32_t>;
 
 /// Drives one driver to its end, taking its questions to the areas and their answers back.
 struct Exchange {
   peer::Stamp stamp;
   std::shared_ptr<solver::SolveDriver> driver;
+  /// For outages. It names the delegates.
+  std::shared_ptr<const peer::Base> base;
   Urgency urgency = Urgency::critical;
   /// So many of its first exchanges count as those of a long chain. After them it has no more to go than the others.
   int head_start = 0;
@@ -23,9 +25,9 @@ struct Exchange {
   /// If set, questions with long answers wait for it. It must last as long as the scope.
   AnswerCredit* credit = nullptr;
   /// Who answered last. A Newton question goes there again, since that replica has the factors.
-  Delegates answerers;
-  /// Sees every step. The last one has no questions.
-  std::function<void(solver::Step&, const Delegates& answerers)> stepped;
+  Answerers answerers;
+  /// Sees every step, less the content of its questions. The last one has none.
+  std::function<void(solver::Step&, const Answerers& answerers)> stepped;
   /// An area can no longer answer under this stamp.
   Task lost;
 };

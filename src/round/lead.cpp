@@ -6,6 +6,7 @@
 
 #include "base/malformed.hpp"
 #include "round/manifests.hpp"
+#include "round/regions.hpp"
 
 namespace tieline::round {
 
@@ -20,14 +21,10 @@ void Lead::serve(const Duty& duty) {
       return;
     }
     center::Response response;
-    peer::NamedManifest& named = *response.mutable_common()->mutable_manifest();
-    named.set_digest(joined->digest);
-    *named.mutable_manifest()->mutable_outages() = joined->whole.outages();
-    for (const peer::UsedAnswer& used : joined->whole.used()) {
-      if (CenterId{used.center()} == duty.from().center) {
-        *named.mutable_manifest()->add_used() = used;
-      }
-    }
+    *response.mutable_common()->mutable_manifest() = side_of(joined->digest, joined->whole, [&](CenterId center) {
+      return duty.from().center ==
+             (duty->common().manifest().for_region() ? delegate_of(center, *solve_.base) : center);
+    });
     solve_.host.outbox.respond(duty, std::move(response));
   });
 }

@@ -21,6 +21,19 @@ peer::Manifest merged(const std::vector<std::shared_ptr<const peer::Manifest>>& 
   return whole;
 }
 
+peer::NamedManifest side_of(const std::string& digest, const peer::Manifest& manifest,
+                            const std::function<bool(CenterId)>& is_wanted) {
+  peer::NamedManifest named;
+  named.set_digest(digest);
+  *named.mutable_manifest()->mutable_outages() = manifest.outages();
+  for (const peer::UsedAnswer& used : manifest.used()) {
+    if (is_wanted(CenterId{used.center()})) {
+      *named.mutable_manifest()->add_used() = used;
+    }
+  }
+  return named;
+}
+
 std::set<std::uint64_t> outages_resting_on(const peer::Manifest& manifest, const std::set<std::uint64_t>& answers) {
   std::set<std::uint64_t> keys;
   for (const peer::UsedAnswer& used : manifest.used()) {

@@ -2,6 +2,9 @@
 
 #include <algorithm>
 
+#include "round/manifest_relay.hpp"
+#include "round/regions.hpp"
+
 namespace tieline::round {
 
 void Sealer::serve(const Duty& duty) {
@@ -26,23 +29,47 @@ void Sealer::request_manifests(Job& job, const peer::WantSeal& wanted) {
   const SolveHost& host = solve_.host;
   job.manifests.clear();
   job.relayed = wanted.manifests().empty() && host.liveness.siblings_far();
-  int position = 0;
+  const bool has_delegate = delegate_of(host.self.center, *solve_.base).has_value();
   std::vector<Calls::Call> calls;
-  for (const Center& center : host.membership.centers) {
-    Calls::Call call{.center = center.id,
-                     .preferred = center.id == host.self.center ? host.self.index : solve_.lead_of(center.id),
-                     .done = [this, &job](const Result& result) {
-                       take(job, result.from().center, result.keep(result->common().manifest()));
-                     }};
-    peer::WantManifest& manifest = *call.request.mutable_common()->mutable_manifest();
-    if (position < wanted.manifests_size()) {
-      const peer::ManifestName& name = wanted.manifests(position++);
-      manifest.set_digest(name.digest());
-      call.preferred = name.holder();
+  // Each of the large ones comes by itself, as soon as it is ready. The members' come together.
+  std::map<std::optional<CenterId>, peer::WantManifests> from_delegate;
+  for (int position = 0; const Center& center : host.membership.centers) {
+    const bool is_named = position < wanted.manifests_size();
+    const peer::ManifestName& name = is_named ? wanted.manifests(position++) : peer::ManifestName::default_instance();
+    if (has_delegate && center.id != host.self.center) {
+      auto& part = from_delegate[delegate_of(center.id, *solve_.base) ? std::nullopt : std::optional(center.id)];
+      part.add_owners(raw(center.id));
+      *part.add_names() = name;
+      continue;
     }
-    calls.push_back(std::move(call));
+    Calls::Call& call = calls.emplace_back(call_for_manifest(solve_, center.id, name));
+    if (center.id == host.self.center && !is_named) {
+      call.preferred = host.self.index;
+    }
+    call.done = [this, &job](const Result& result) {
+      take(job, result.from().center, result.keep(result->common().manifest()));
+    };
+  }
+  for (auto& [owner, part] : from_delegate) {
+    calls.push_back(call_to_delegate(job, std::move(part)));
   }
   solve_.gather(std::move(calls));
+}
+
+Calls::Call Sealer::call_to_delegate(Job& job, peer::WantManifests wanted) {
+  Calls::Call call{.center = delegate_of(solve_.host.self.center, *solve_.base).value(), .preferred = members_answerer};
+  call.done = [this, &job, owners = wanted.owners()](const Result& result) {
+    const auto& manifests = result->common().manifests().each();
+    if (manifests.size() != owners.size()) {
+      solve_.refusing("a delegate's manifests")("some are missing");
+      return;
+    }
+    for (int index = 0; index < owners.size(); ++index) {
+      take(job, CenterId{owners[index]}, result.keep(manifests[index]));
+    }
+  };
+  *call.request.mutable_common()->mutable_manifests() = std::move(wanted);
+  return call;
 }
 
 void Sealer::take(Job& job, CenterId owner, std::shared_ptr<const peer::NamedManifest> manifest) {

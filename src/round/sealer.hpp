@@ -26,6 +26,7 @@ class Sealer {
   };
 
   void request_manifests(Job& job, const peer::WantSeal& wanted);
+  Calls::Call call_to_delegate(Job& job, peer::WantManifests wanted);
   void take(Job& job, CenterId owner, std::shared_ptr<const peer::NamedManifest> manifest);
   void pack(Job& job);
   void store(Job& job, store::Bundle bundle);

@@ -10,6 +10,26 @@
 
 namespace tieline::round {
 
+/// Gives the values in their order, once all are known. There is at least one.
+template <typename Value>
+void when_all(std::vector<Later<Value>*> all,
+              std::function<void(const std::vector<std::shared_ptr<const Value>>&)> done) {
+  struct Wait {
+    std::vector<std::shared_ptr<const Value>> values;
+    std::size_t missing;
+    decltype(done) then;
+  };
+  const auto wait = std::make_shared<Wait>(decltype(Wait::values)(all.size()), all.size(), std::move(done));
+  for (std::size_t index = 0; index < all.size(); ++index) {
+    all[index]->when([wait, index](const auto& value) {
+      wait->values[index] = value;
+      if (--wait->missing == 0) {
+        wait->then(wait->values);
+      }
+    });
+  }
+}
+
 /// What the roles in one attempt at one replica share.
 struct Solve {
   SolveHost& host;

@@ -5,6 +5,12 @@
 #include "round/base_summary.hpp"
 
 namespace tieline::round {
+namespace {
+
+/// Up to this size, a question about a path takes about as long as waking a thread.
+constexpr int most_light_buses = 1000;
+
+}  // namespace
 
 SolveAttempt::SolveAttempt(Site& site, Solve solve, const SolveAttempt* earlier)
     : solve_(std::move(solve)),
@@ -121,6 +127,16 @@ void SolveAttempt::serve(const Duty& duty) {
     batches_.serve(duty);
   } else if (common.has_question()) {
     serve_question(duty);
+  } else if (common.has_merged_questions()) {
+    when_able(common.merged_questions().wants_proposals(), [this, duty] {
+      solve_.details.answer_merged(solve_.scope, duty, settled_.get(), buses_ > most_light_buses);
+    });
+  } else if (common.has_region_questions()) {
+    merger_.serve(duty);
+  } else if (common.has_members_equivalents()) {
+    equivalents_.serve_members(duty);
+  } else if (common.has_manifests()) {
+    manifest_relay_.serve(duty);
   } else if (common.has_equivalent() &&
              solve_.host.membership.find(CenterId{common.equivalent().center()}) != nullptr) {
     equivalents_.serve(duty);
@@ -148,23 +164,27 @@ void SolveAttempt::serve_seal(const Duty& duty) {
 // It takes about as long to answer as to wake a thread and send the answer by itself.
 bool SolveAttempt::is_light(const peer::Question& question) const {
   constexpr int outages_worth_a_path = 64;
-  constexpr int most_bus_outages = 1000 * outages_worth_a_path;
+  constexpr int most_bus_outages = most_light_buses * outages_worth_a_path;
   const int outages = question.has_batch() ? question.batch().keys_size()
                                            : outages_worth_a_path * std::max(1, question.several().each_size());
   return solve_.host.has_many_centers() && buses_ && *buses_ * outages <= most_bus_outages;
 }
 
 void SolveAttempt::serve_question(const Duty& duty) {
-  solve_.reached("outages");
-  const auto answer = [this, duty](const auto&) {
+  when_able(!duty->common().question().batch().assumed().empty(), [this, duty] {
     solve_.details.answer(is_light(duty->common().question()) ? light_scope_ : solve_.scope, duty, settled_.get());
-  };
-  if (duty->common().question().batch().assumed().empty()) {
-    settled_.when(answer);
-  } else {
-    // A proposal is solved against the other areas' equivalents.
+  });
+}
+
+// A proposal is solved against the other areas' equivalents.
+void SolveAttempt::when_able(bool to_propose, const Task& answer) {
+  solve_.reached("outages");
+  const auto go_on = [answer](const auto&) { answer(); };
+  if (to_propose) {
     own_when_ready();
-    owner_.when(answer);
+    owner_.when(go_on);
+  } else {
+    settled_.when(go_on);
   }
 }
 

@@ -7,6 +7,8 @@
 #include "round/equivalents.hpp"
 #include "round/job_bundler.hpp"
 #include "round/lead.hpp"
+#include "round/manifest_relay.hpp"
+#include "round/question_merger.hpp"
 #include "round/sealer.hpp"
 
 namespace tieline::round {
@@ -23,6 +25,7 @@ class SolveAttempt {
   [[nodiscard]] bool settled() const { return settled_.get() != nullptr; }
   void serve(const Duty& duty);
   void review_batches();
+  void review_answerers() { merger_.review(); }
   /// Gives a sibling that has restarted what would otherwise be lost with the next one.
   void brief(ReplicaId sibling);
   void keep(ReplicaId from, center::FinishedBatch finished);
@@ -40,6 +43,7 @@ class SolveAttempt {
   void own(std::shared_ptr<const solver::AreaBase> settled, std::shared_ptr<const Equivalents::All> others);
   void serve_seal(const Duty& duty);
   void serve_question(const Duty& duty);
+  void when_able(bool to_propose, const Task& answer);
 
   Solve solve_;
   std::uint32_t fetchers_ = solve_.host.center().replicas;
@@ -55,6 +59,8 @@ class SolveAttempt {
   WholeResult whole_{solve_};
   Sealer sealer_;
   Copyist copyist_;
+  QuestionMerger merger_{solve_};
+  ManifestRelay manifest_relay_{solve_};
 };
 
 }  // namespace tieline::round

@@ -314,8 +314,8 @@ void Work::compare_bases(ReplicaId with) {
 }
 
 void Work::receive(ReplicaId from, center::IntraCenterMessage message) {
-  if (message.has_detail()) {
-    details_.keep(from, std::move(*message.mutable_detail()));
+  if (message.has_details()) {
+    details_.keep(from, std::move(*message.mutable_details()));
     if (attempt_) {
       attempt_->review_batches();
     }
@@ -356,7 +356,9 @@ void Work::tick(std::optional<Instant> next_deadline) {
     }
   }
   details_.restore_from_siblings(scope_);
+  details_.pass_on_unused();
   if (attempt_) {
+    attempt_->review_answerers();
     attempt_->review_batches();
   }
 }

@@ -19,16 +19,19 @@ void scale_loads(grid::Snapshot& readings, double factor) {
 
 }  // namespace
 
-TappedRun::TappedRun(const MarkedStudy& study, std::uint64_t seed)
+TappedRun::TappedRun(const MarkedStudy& study, std::uint64_t seed, Duration one_way)
     : study_(study),
       audit_(study.marks(), PublicSizes::of(study.models(), replicas)),
-      federation_(seed, {.centers = MarkedStudy::centers, .replicas = replicas, .settles = study.has_devices()}) {
+      federation_(seed, {.centers = static_cast<int>(study.models().size()),
+                         .replicas = replicas,
+                         .buses = std::max(150, 15 * static_cast<int>(study.models().size())),
+                         .settles = study.has_devices()}) {
   federation_.peers().tap([this](ReplicaId from, ReplicaId to, const wire::PeerEnvelope& envelope) {
     if (from.center != to.center) {
       audit_.inspect(traffic_.emplace_back(envelope));
     }
   });
-  federation_.world().conditions().between_centers = {10ms, 11ms};
+  federation_.world().conditions().between_centers = {one_way, one_way + 1ms};
 }
 
 void TappedRun::submit(CenterId center, const Edit& edit, Duration measured_ago) {

@@ -13,7 +13,7 @@ namespace tieline::privacy {
 /// An outcome that is not the one described fails the running test.
 class TappedRun {
  public:
-  TappedRun(const MarkedStudy& study, std::uint64_t seed);
+  TappedRun(const MarkedStudy& study, std::uint64_t seed, Duration one_way = std::chrono::milliseconds(10));
 
   [[nodiscard]] const Audit& audit() const { return audit_; }
   [[nodiscard]] const std::vector<wire::PeerEnvelope>& traffic() const { return traffic_; }

@@ -190,7 +190,7 @@ TEST(Round, ModelAndSnapshotThatArriveMidSolveWaitTheirTurn) {
 TEST(Round, DetailsThatWereNotSharedAreFetchedFromTheirAuthor) {
   Federation federation(1, busy);
   federation.siblings().drop_if(
-      [](ReplicaId, ReplicaId, const auto& envelope) { return envelope.intra_center().has_detail(); });
+      [](ReplicaId, ReplicaId, const auto& envelope) { return envelope.intra_center().has_details(); });
   federation.publish(1);
   EXPECT_GT(federation.counted("details_fetched"), 0);
   EXPECT_EQ(federation.counted("fresh_attempt"), 0);
@@ -203,7 +203,7 @@ enum class Victim : std::uint8_t { only_answered, solved_a_batch };
 bool publish_with_lost_details(Federation& federation, Victim victim) {
   spread_out(federation);
   federation.siblings().drop_if(
-      [](ReplicaId, ReplicaId, const auto& envelope) { return envelope.intra_center().has_detail(); });
+      [](ReplicaId, ReplicaId, const auto& envelope) { return envelope.intra_center().has_details(); });
   std::set<ReplicaId> askers;
   bool has_struck = false;
   federation.on_first(

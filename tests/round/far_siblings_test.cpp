@@ -102,7 +102,7 @@ TEST(FarSiblings, LostDetailsReopenTheirBatchesAndKeepTheBase) {
     return envelope.round().request().repeats_size() > 0;  // Or a sibling would restore them.
   });
   federation.siblings().drop_if([&](ReplicaId from, ReplicaId, const auto& envelope) {
-    return from == victim && envelope.intra_center().detail().of_outages();
+    return from == victim && envelope.intra_center().details().of_outages();
   });
   federation.on_first(manifests.match(),
                       [&](ReplicaId, ReplicaId, const auto&) { federation.machine(*victim).crash(); });
@@ -167,7 +167,7 @@ TEST(FarSiblings, AReplicaThatPausesWithItsDetailsUnsentCostsUnderHalfASecond) {
     Federation federation(1, busy);
     const auto pause = [&](ReplicaId victim) {
       federation.siblings().drop_if([victim](ReplicaId from, ReplicaId, const auto& envelope) {
-        return from == victim && envelope.intra_center().has_detail();
+        return from == victim && envelope.intra_center().has_details();
       });
       federation.world().after(100ms, [&, victim] { federation.machine(victim).pause(); });
     };
@@ -185,7 +185,7 @@ TEST(FarSiblings, ABatchWhoseWorkerFailsBeforeItsDetailsHaveComeIsSolvedAgainAtO
     if (from == victim && envelope.intra_center().has_finished()) {
       federation.world().after(1ms, [&] { federation.machine(victim).pause(); });
     }
-    return from == victim && envelope.intra_center().detail().of_outages();
+    return from == victim && envelope.intra_center().details().of_outages();
   });
   federation.publish(2);
   EXPECT_GT(federation.counted("batch_lost_with_its_worker"), 0);

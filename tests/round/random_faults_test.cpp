@@ -143,10 +143,12 @@ simulation::Counters run_anything(std::uint64_t seed) {
   return run_anything_in(federation, siblings);
 }
 
+template <int one_way_ms = 20>
 simulation::Counters run_minorities_in(Federation& federation, Siblings siblings) {
   simulation::World& world = federation.world();
   simulation::Random& random = world.random();
-  world.conditions() = {.loss = random.chance(0.5) ? 0.01 : 0, .between_centers = {19ms, 21ms}};
+  world.conditions() = {.loss = random.chance(0.5) ? 0.01 : 0,
+                        .between_centers = {(one_way_ms - 1) * 1ms, (one_way_ms + 1) * 1ms}};
   place(siblings, world);
   for (int snapshot = 1; snapshot <= snapshots; ++snapshot) {
     std::vector<Task> repairs;
@@ -305,7 +307,7 @@ TEST(RandomFaults, AmongRelaysBreakNoPromise) {
 }
 
 TEST(RandomFaults, InMinoritiesAmongRelaysRefuseNoSnapshot) {
-  for_each_seed(run_with_relays<run_minorities_in>, {"hedge_for_silence"}, 1, 2);
+  for_each_seed(run_with_relays<run_minorities_in<>>, {"hedge_for_silence"}, 1, 2);
 }
 
 TEST(RandomFaults, AmongManyCentersBreakNoPromise) {
@@ -313,8 +315,26 @@ TEST(RandomFaults, AmongManyCentersBreakNoPromise) {
 }
 
 TEST(RandomFaults, InMinoritiesOfManyCentersRefuseNoSnapshot) {
-  for_each_seed(run_among_many<run_minorities_in>, {"hedge_for_silence"}, 1, 4);
+  for_each_seed(run_among_many<run_minorities_in<>>, {"hedge_for_silence"}, 1, 4);
 }
+
+class AmongRegions : public ::testing::TestWithParam<int> {};
+
+TEST_P(AmongRegions, BreakNoPromise) {
+  constexpr std::uint64_t seeds = 4;
+  for_each_seed([](std::uint64_t seed) { return run_storm(seed, Twist::regions); },
+                {"published", "questions_merged", "hedge_for_silence"}, GetParam() * seeds, seeds);
+}
+
+TEST_P(AmongRegions, InMinoritiesRefuseNoSnapshot) {
+  const auto run = [](std::uint64_t seed) {
+    Federation federation(seed, {.centers = 33, .buses = 400, .outages = 66, .ties_per_center = 2, .sizes = {1, 5}});
+    return run_minorities_in<7>(federation, seed % 2 == 0 ? Siblings::near : Siblings::far);
+  };
+  for_each_seed(run, {"questions_merged", "hedge_for_silence"}, GetParam(), 1);
+}
+
+INSTANTIATE_TEST_SUITE_P(RandomFaults, AmongRegions, ::testing::Range(0, 2));
 
 /// In parts, which ctest runs side by side.
 class WholeSystem : public ::testing::TestWithParam<int> {};

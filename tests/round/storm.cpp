@@ -21,7 +21,10 @@ Federation::Shape draw_shape(std::uint64_t seed, Twist twist) {
     shape.hubs = random.pick(std::array{0, 1, 1, 2});
     shape.centers += *shape.hubs > 0 ? 1 : 0;
   }
-  const bool mixed = random.chance(0.4);
+  if (twist == Twist::regions) {
+    shape = {.centers = 33, .buses = 400, .outages = 40, .ties_per_center = 2, .deadline = 4s};
+  }
+  const bool mixed = twist == Twist::regions || random.chance(0.4);
   for (int center = 0; center < shape.centers; ++center) {
     shape.sizes.push_back(mixed || center == 0 ? random.pick(std::array{1U, 3U, 3U, 5U}) : shape.sizes.front());
   }
@@ -76,14 +79,14 @@ class Storm {
   static constexpr Duration longest_silence = 40s;
 
   void draw_conditions() {
-    const Duration farthest = random_.pick(std::array<Duration, 3>{2ms, 10ms, 30ms});
+    const Duration farthest = twist_ == Twist::regions ? 4ms : random_.pick(std::array<Duration, 3>{2ms, 10ms, 30ms});
     world_.conditions() = {.loss = random_.pick(std::array{0.0, 0.01, 0.05}),
                            .duplication = random_.pick(std::array{0.0, 0.05}),
                            .late = random_.pick(std::array{0.0, 0.01}),
                            .between_centers = {farthest / 10, farthest},
                            .sync = {100us, random_.pick(std::array<Duration, 2>{3ms, 30ms})}};
     solve_ = 20 * farthest + 4 * world_.conditions().sync.most;
-    if (twist_ == Twist::far_siblings) {
+    if (twist_ == Twist::far_siblings || (twist_ == Twist::regions && random_.chance(0.3))) {
       world_.conditions().within_center = {6ms, 15ms};
       solve_ += 20 * world_.conditions().within_center.most;
     }
@@ -120,7 +123,8 @@ class Storm {
       if (desk_) {
         schedule_studies(at, snapshot);
       }
-      for (std::uint64_t faults = faults_.empty() ? 0 : random_.below(5); faults > 0; --faults) {
+      for (std::uint64_t faults = faults_.empty() ? 0 : random_.below(twist_ == Twist::regions ? 12 : 5); faults > 0;
+           --faults) {
         world_.after(at + random_.between(0s, 2 * solve_), [this] { strike(); });
       }
     }

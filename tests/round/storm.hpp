@@ -12,6 +12,7 @@ enum class Twist {
   far_siblings,  ///< They are a wide-area link apart, and so each builds the seal.
   studies,       ///< Centers order studies too, agree on the time, and talk over connections, mostly through hubs.
   strays,        ///< Replicas also start on disks of another federation, and on passed-over ones.
+  regions,       ///< So many centers that they deal with each other through delegates.
 };
 
 /// The whole system under every kind of fault at once, within the assumption about disks. The seed draws the

@@ -27,7 +27,7 @@ CancellationLevel cancellation_of(const wire::CenterEnvelope& envelope, std::siz
   }
   const bool patient = envelope.store().request().has_write() || envelope.store().reply().records_size() > 0 ||
                        envelope.intra_center().response().has_details() ||
-                       (envelope.intra_center().detail().of_outages() && bytes > most_hasty_bytes);
+                       (envelope.intra_center().details().of_outages() && bytes > most_hasty_bytes);
   return patient ? CancellationLevel::patient : cancellation_of(envelope.intra_center().common(), bytes);
 }
 

@@ -75,6 +75,16 @@ bool holds_mark(const Marks& marks, std::string_view bytes) {
   return short_matches >= telling_matches;
 }
 
+/// A delegate gets the answers of its whole region.
+std::size_t most_of_one_center(const peer::Manifest& manifest) {
+  std::map<std::uint32_t, std::size_t> counts;
+  std::size_t most = 0;
+  for (const peer::UsedAnswer& used : manifest.used()) {
+    most = std::max(most, ++counts[used.center()]);
+  }
+  return most;
+}
+
 }  // namespace
 
 std::string name_of(const Field& field) {
@@ -83,8 +93,10 @@ std::string name_of(const Field& field) {
 
 bool holds_digests(const Field& field) {
   static const std::set<std::string> codes{
-      "BatchQuestion.boundaries", "BatchQuestion.exponents", "BatchQuestion.flow_bits", "BatchAnswer.corrections",
-      "Jacobian.rounded",         "Rounded.counts",          "Corrections.flows"};
+      "BatchQuestion.boundaries",  "BatchQuestion.exponents",   "BatchQuestion.flow_bits",
+      "BatchAnswer.corrections",   "Jacobian.rounded",          "Rounded.counts",
+      "Corrections.flows",         "RegionQuestions.questions", "RegionQuestions.common",
+      "MergedQuestions.questions", "SerialisedAnswers.each"};
   return field.cpp_type() == Field::CPPTYPE_STRING && !codes.contains(name_of(field));
 }
 
@@ -104,16 +116,57 @@ void Audit::inspect(const wire::PeerEnvelope& envelope) {
   const peer::Response& response = envelope.round().response();
   for (const peer::Equivalent* equivalent :
        {&response.equivalent(), &response.study().equivalent(), &response.study().last_equivalent().equivalent()}) {
-    expect_coarse(equivalent->slack_range(), {}, "Equivalent.slack_range");
-    for (const peer::Equivalent& other : equivalent->other_islands()) {
-      expect_coarse(other.slack_range(), {}, "Equivalent.slack_range");
-    }
+    inspect_equivalent(*equivalent);
   }
+  for (const peer::Equivalent& equivalent : response.members_equivalents().each()) {
+    inspect_equivalent(equivalent);
+  }
+  inspect_serialised(envelope.round());
   if (response.has_answer() || response.study().has_answer()) {
     const peer::Answer& answer = response.has_answer() ? response.answer() : response.study().answer();
     const auto question = questions_.find(response.nonce());
     inspect_answer(question == questions_.end() ? peer::Question::default_instance() : question->second, answer,
                    answer.id());
+  }
+}
+
+void Audit::inspect_equivalent(const peer::Equivalent& equivalent) {
+  expect_coarse(equivalent.slack_range(), {}, "Equivalent.slack_range");
+  for (const peer::Equivalent& other : equivalent.other_islands()) {
+    inspect_equivalent(other);
+  }
+}
+
+template <typename Inner>
+Inner Audit::unpack(const std::string& bytes, std::string_view field, std::size_t joints) {
+  constexpr std::size_t most_header_bytes = 4;
+  Inner inner;
+  expect(inner.ParseFromString(bytes) && bytes.size() <= inner.ByteSizeLong() + joints * most_header_bytes, field,
+         "bytes that are no such message");
+  walk(inner, bytes.size());
+  return inner;
+}
+
+void Audit::inspect_serialised(const peer::RoundMessage& message) {
+  const peer::Request& request = message.request();
+  std::vector<peer::Question> questions;
+  for (const std::string& own : request.region_questions().questions()) {
+    questions.push_back(
+        unpack<peer::Question>(request.region_questions().common() + own, "RegionQuestions.questions", 1));
+  }
+  for (const std::string& whole : request.merged_questions().questions()) {
+    questions.push_back(unpack<peer::Question>(whole, "MergedQuestions.questions", 1));
+  }
+  for (const peer::Question& question : questions) {
+    inspect_question(question);
+    serialised_[request.nonce()].push_back(question);
+  }
+  const peer::Response& response = message.response();
+  const auto& answers = (response.has_region_answers() ? response.region_answers() : response.merged_answers()).each();
+  for (std::size_t index = 0; const std::string& bytes : answers) {
+    const std::vector<peer::Question>& asked = serialised_[response.nonce()];
+    const auto answer = unpack<peer::Answer>(bytes, "SerialisedAnswers.each");
+    inspect_answer(index < asked.size() ? asked[index++] : peer::Question::default_instance(), answer, answer.id());
   }
 }
 
@@ -176,7 +229,9 @@ void Audit::walk(const Message& message, std::size_t envelope_bytes) {
 void Audit::inspect_list(const Message& message, const Field& field) {
   const std::string name = name_of(field);
   const auto bound = bounds_.find(name);
-  const std::size_t size = message.GetReflection()->FieldSize(message, &field);
+  const auto* manifest = name == "Manifest.used" ? dynamic_cast<const peer::Manifest*>(&message) : nullptr;
+  const std::size_t size =
+      manifest != nullptr ? most_of_one_center(*manifest) : message.GetReflection()->FieldSize(message, &field);
   expect(bound != bounds_.end() && size <= bound->second, name, "more entries than ties and outages explain");
   if (field.cpp_type() == Field::CPPTYPE_FLOAT) {
     std::set<float> matches;

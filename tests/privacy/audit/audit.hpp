@@ -44,6 +44,12 @@ class Audit {
   void inspect_rounded(const std::string& bytes);
   void inspect_counts(const Field& field, const peer::Rounded& rounded);
 
+  void inspect_equivalent(const peer::Equivalent& equivalent);
+  /// Those that pass through a delegate.
+  void inspect_serialised(const peer::RoundMessage& message);
+  /// It must be written again to as many bytes, or something else rides in them.
+  template <typename Inner>
+  Inner unpack(const std::string& bytes, std::string_view field, std::size_t joints = 0);
   void inspect_question(const peer::Question& question);
   void inspect_answer(const peer::Question& question, const peer::Answer& answer, std::uint64_t id);
   void inspect_moves(const peer::PathQuestion& question);
@@ -64,7 +70,8 @@ class Audit {
   const Marks& marks_;
   std::size_t halves_;
   std::map<std::string, std::size_t> bounds_;
-  std::map<std::uint64_t, peer::Question> questions_;  ///< By nonce.
+  std::map<std::uint64_t, peer::Question> questions_;                ///< By nonce.
+  std::map<std::uint64_t, std::vector<peer::Question>> serialised_;  ///< Likewise.
   Changes changes_;
   std::set<std::string, std::less<>> digests_;
   std::set<std::string> findings_;

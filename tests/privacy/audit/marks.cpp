@@ -72,8 +72,9 @@ bool Marks::has_value(double value, double relative_tolerance) const {
          (size < 1e18 && size == std::floor(size) && has_integer(static_cast<std::int64_t>(size)));
 }
 
-MarkedStudy::MarkedStudy(int buses, int numbering, int ties) : first_row_(1'919'000'000 + numbering * 1'234'567) {
-  const synth::Options options{.areas = centers,
+MarkedStudy::MarkedStudy(int buses, int numbering, int ties, int areas)
+    : first_row_(1'919'000'000 + numbering * 1'234'567) {
+  const synth::Options options{.areas = areas,
                                .buses = buses,
                                .ties = ties,
                                .contingencies = 40,

@@ -38,7 +38,7 @@ class MarkedStudy {
   static constexpr int snapshots = 12;
 
   /// Studies that differ only in `numbering` differ only in their bus numbers and rows.
-  explicit MarkedStudy(int buses, int numbering = 0, int ties = 12);
+  explicit MarkedStudy(int buses, int numbering = 0, int ties = 12, int areas = centers);
 
   [[nodiscard]] const Marks& marks() const { return marks_; }
   /// Its rows are positions in a file, and so have no marks.
