@@ -94,3 +94,34 @@ case is the largest phase, and it leaves over 80% of the cores idle.
 On one machine a round trip costs nothing, and the busiest center can use all cores. With a machine for each center, 40 ms
 apart, is the time in the busiest center's work, or in round trips? That decides whether CPU or exchanges come first.
 Fourteen machines answer it.
+
+## Before the speed work: `311f6ffe`, a machine for each center
+
+Fourteen virtual machines of 8 AMD EPYC cores, 40 ms and 100 Mbit/s apart, each with one center's three replicas. Their speeds
+vary, and their traffic passes through tunnels on the same cores. The deadline was 60 s. The last snapshot's base case and one to three outages passed the check.
+
+The limit adds eight round trips to the one-machine chain: four of the protocol, three of the base case and one for a batch. A hard outage needs
+three more. The work is the busiest center's share of the floor, on its 8 cores.
+
+| Study | Each snapshot, s | CPU-s of the slowest | The busiest machine's work, s | Limit, s | Times the limit |
+|---|---|--:|--:|--:|--:|
+| `stitched-62k` | 4.0, 2.7, 2.9, 2.3, 2.7 | 33 | 0.9 | 0.9 | 4.4 |
+| `strained-62k` | 6.0, 45.1, 43.4, 15.2 | 462 | 12.1 | 1.1 | 41 |
+| `faults-65k` | 32.5, after a first of 49 | 458 | 27.4 | 6.5 | 5 |
+
+| Study | Phase | Half, s | Nine tenths | Last | Computing | Messages | Idle | Disk | The last replica |
+|---|---|--:|--:|--:|--:|--:|--:|--:|---|
+| `stitched-62k` | Base case | 0.92 | 0.92 | 0.93 | 1 | 1 | 97 | 1 | Waited |
+| | Equivalents | 1.07 | 1.11 | 1.11 | 8 | 3 | 89 | 0 | Waited |
+| | Outages | 2.7 | 3.6 | 3.7 | 7 | 2 | 91 | 0 | Waited, on 0.1 cores, with no more work than the median |
+| | Decided | 3.90 | 3.91 | 3.93 | 1 | 2 | 97 | 5 | Waited |
+| `strained-62k` | Base case | 0.83 | 0.84 | 0.84 | 1 | 2 | 97 | 0 | Waited |
+| | Outages | 35.4 | 44.6 | 44.7 | 8 | 1 | 91 | 0 | Waited, on 0.2 cores |
+| | Decided | 45.0 | 45.0 | 45.0 | 1 | 2 | 97 | 2 | |
+| `faults-65k` | Base case | 0.84 | 0.85 | 0.86 | 2 | 2 | 97 | 1 | Waited |
+| | Outages | 29.6 | 30.0 | 31.9 | 12 | 2 | 87 | 0 | More work: 80 CPU-s, for a median of 3 |
+| | Decided | 32.4 | 32.4 | 32.4 | 3 | 4 | 93 | 2 | |
+
+The answer is both, by study. A long list is bound by the busiest center's cores, which were 84% full while the other thirteen machines idled.
+The other two are bound by round trips. The base case alone takes 0.8 s, and one of `strained-62k` took about 14 s. Two of its four snapshots
+would have been hurried at the default deadline of 30 s, which no run on one machine shows.
