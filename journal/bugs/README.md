@@ -248,7 +248,7 @@
 - [Iron losses stayed when a transformer opened](controls/iron-losses-stay-when-a-transformer-opens.md)
 - [A huge PMAX got the snapshot refused](controls/largest-number-as-pmax.md)
 - [A huge reactive limit gave a unit 0 MVAr](controls/largest-number-as-reactive-limit.md)
-- [A listed breaker moved a remote share](controls/listed-breaker-moves-a-remote-share.md): Cured for unrated breakers. Behind a rated one it is open.
+- [A listed breaker moved a remote share](controls/listed-breaker-moves-a-remote-share.md)
 - [Listing a switch changed the base case's start](controls/listed-switch-changes-the-start.md)
 - [Listed switches moved other states](controls/listed-switches-move-other-states.md)
 - [Listing a breaker changes reactive shares](controls/listing-a-breaker-changes-reactive-shares.md)

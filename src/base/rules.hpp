@@ -60,7 +60,7 @@ inline constexpr Since keeps_one_limit_a_rung{Rules::of_0_8};
 /// An end whose limits are all too short-lived is judged by the longest.
 inline constexpr Since falls_back_on_short_limits{Rules::of_0_8};
 
-/// The pieces of a plant with an endless range take the share of the whole, where no rated switch parts them.
+/// The pieces of a plant with an endless range take the share of the whole.
 inline constexpr Since pools_unlimited_pieces{Rules::of_0_9};
 /// An unrated switch that is kept as a branch still shorts the rated ones in its loop.
 inline constexpr Since shorts_rated_switches{Rules::of_0_9};

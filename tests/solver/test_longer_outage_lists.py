@@ -4,7 +4,6 @@ import random
 
 import pytest
 from named_networks import VALLEY, Solution, extended, rows_of
-from open_bugs import open_bug, promised
 
 BREAKER = "name,from_bus,to_bus; Breaker,{},Bay"
 
@@ -174,11 +173,37 @@ def test_that_breaker_opens_in_an_outage_as_in_a_snapshot(solve_named, big_range
     after.verify()
 
 
-@open_bug("rated-breaker-moves-a-remote-share")
-def test_nor_does_it_behind_a_rated_breaker(solve_named):
-    plain = remote_plants(",")
-    rated = extended(plain, bus="Post,400,,1,,", branch="Breaker,Post,Bay,0,0,1") | {
+def with_rated_breaker(tables):
+    return extended(tables, bus="Post,400,,1,,", branch="Breaker,Post,Bay,0,0,1") | {
         "switch": "name,from_bus,to_bus; Breaker,East,Post"
     }
-    without, with_rating = (solve_named(each, "North,branch,North").values("buses", "vm_pu") for each in (plain, rated))
-    promised(with_rating["East"] == pytest.approx(without["East"], abs=1e-4), (without, with_rating))
+
+
+def check_rating_it(solve_named, plain, outages):
+    without, with_rating = (solve_named(each, outages) for each in (plain, with_rated_breaker(plain)))
+    for outage in (None, *without.keys):
+        for name, field, tolerance in ("buses", "vm_pu", 1e-4), ("generators", "q_mvar", 0.1):
+            expected, found = (each.values(name, field, outage) for each in (without, with_rating))
+            assert {key: found[key] for key in expected} == pytest.approx(expected, abs=tolerance), outage
+        small_mvar = without.values("generators", "q_mvar", outage)["Small"]
+        assert with_rating.values("branches", "q_to_mvar", outage)["Breaker"] == pytest.approx(small_mvar, abs=0.1)
+    with_rating.verify()
+    return without
+
+
+@pytest.mark.parametrize("big_range", [",", ",60", "-20,"])
+def test_nor_does_it_behind_a_rated_breaker(solve_named, big_range):
+    check_rating_it(solve_named, remote_plants(big_range), "North,branch,North; Big,gen,Big; Other,gen,Other")
+
+
+@pytest.mark.parametrize("is_compensator", [0, 1])
+def test_nor_if_it_reaches_its_limit_only_after_an_outage(solve_named, is_compensator):
+    plain = remote_plants(",") | {
+        "gen": "name,bus,pg_mw,pmax_mw,qmin_mvar,qmax_mvar,vg_pu,regulated_bus,compensator; Main,Hill,300,900,,,1,,0;"
+        f"Small,Bay,0,0,-20,20,0.985,Vale,{is_compensator}; Big,East,10,100,,,0.985,Vale,0;"
+        "Other,West,10,100,-300,300,0.985,Vale,0"
+    }
+    solution = check_rating_it(solve_named, plain, "North,branch,North; Tie,branch,Tie; Port,load,Port")
+    before, after = (solution.values("generators", "q_mvar", outage) for outage in (None, "North"))
+    assert before["Small"] == pytest.approx(before["Big"], abs=0.1) or is_compensator
+    assert before["Small"] < 20 <= after["Small"] + 0.01 < after["Big"]

@@ -91,10 +91,19 @@ void add_unit(const Unit& unit, GroupMember& member) {
   add(unit.q_max, member.q_max, member.b_max);
 }
 
-/// Its buses go through their ranges together, as the units of one bus do. An endless range has no such parts: a piece
-/// that reached its limit would pass the rest of its share to other plants. So one piece is the host of all those that
-/// `piece_of` gives the same bus, whose switches have no flow that anybody reads.
-void add_plant(const Network& network, const SwitchedPlant& plant, double key,
+void share_as_one(std::span<GroupMember> pieces, int number) {
+  const auto moves = [](const GroupMember& piece) { return piece.key > 0; };
+  if (std::ranges::count_if(pieces, moves) > 1) {
+    for (GroupMember& piece : pieces) {
+      piece.plant = moves(piece) ? number : -1;
+    }
+  }
+}
+
+/// Its buses go through their ranges together, as the units of one bus do. An endless range has no such parts. There
+/// one piece is the host of all those that `piece_of` gives the same bus, so that listing a switch moves no rated flow.
+/// If it `has_rivals`, the hosts share as one, or one at its limit would pass the rest of its share to other plants.
+void add_plant(const Network& network, const SwitchedPlant& plant, double key, bool has_rivals,
                const std::function<Node(Node)>& piece_of, VoltageGroup& group) {
   GroupMember whole;
   for (const Regulation* regulation : plant.units) {
@@ -134,6 +143,9 @@ void add_plant(const Network& network, const SwitchedPlant& plant, double key,
                               : key / static_cast<double>(members.size());
     }
     group.members.push_back(member);
+  }
+  if (pools && has_rivals) {
+    share_as_one(std::span(group.members).last(members.size()), static_cast<int>(plant.own));
   }
 }
 
@@ -256,7 +268,9 @@ class Grouping {
     std::vector<double> keys = keys_of({sorted.begin(), fixed.begin()});
     keys.resize(sorted.size());
     for (std::size_t index = 0; index < sorted.size(); ++index) {
-      add_plant(network_, *sorted[index], keys[index], [this](Node bus) { return unrated_.find(bus); }, group);
+      add_plant(
+          network_, *sorted[index], keys[index], sorted.size() - fixed.size() > 1,
+          [this](Node bus) { return unrated_.find(bus); }, group);
     }
     if (fixed.size() == sorted.size()) {
       group.members.front().key = 1;

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 #include <limits>
+#include <map>
 
 namespace tieline::solver {
 namespace {
@@ -119,6 +120,117 @@ class Sharing {
   std::span<MemberShare> shares_;
 };
 
+/// Gives the level.
+double share_among(std::span<const GroupMember> members, double total, std::span<MemberShare> shares) {
+  double least = 0;
+  double most = 0;
+  for (std::size_t index = 0; index < members.size(); ++index) {
+    least += members[index].least(shares[index].vm);
+    most += members[index].most(shares[index].vm);
+  }
+  Sharing sharing(members, total, shares);
+  if (total >= most || total <= least) {
+    sharing.pass_limit(total >= most ? 1 : -1);
+  } else {
+    sharing.find_level();
+  }
+  return sharing.finish();
+}
+
+/// The pieces of one plant.
+struct SplitPlant {
+  std::vector<int> places;
+  GroupMember whole;  ///< With its limits at the pieces' voltages.
+};
+
+std::map<int, SplitPlant> split_plants(std::span<const GroupMember> members, std::span<const MemberShare> shares) {
+  std::map<int, SplitPlant> plants;
+  for (int place = 0; place < std::ssize(members); ++place) {
+    if (const GroupMember& piece = members[place]; piece.plant >= 0) {
+      SplitPlant& plant = plants[piece.plant];
+      plant.places.push_back(place);
+      plant.whole.key += piece.key;
+      plant.whole.q_min += piece.least(shares[place].vm);
+      plant.whole.q_max += piece.most(shares[place].vm);
+    }
+  }
+  return plants;
+}
+
+void share_within(const SplitPlant& plant, const MemberShare& whole, std::span<const GroupMember> members,
+                  std::span<MemberShare> shares) {
+  std::vector<GroupMember> pieces;
+  std::vector<MemberShare> own;
+  for (const int place : plant.places) {
+    pieces.push_back(members[place]);
+    cut_off(members[place], whole.reactive == plant.whole.q_max ? 1 : -1, own.emplace_back(shares[place]));
+  }
+  if (whole.by_push > 0) {
+    share_among(pieces, whole.reactive, own);
+  }
+  for (auto share = own.begin(); const int place : plant.places) {
+    shares[place] = *share++;
+    shares[place].by_push *= whole.by_push;
+  }
+}
+
+/// As `share_among`. In the first of the two sharings, a split plant has the place of its first piece.
+double share_by_plants(std::span<const GroupMember> members, double total, std::span<MemberShare> shares) {
+  const std::map<int, SplitPlant> plants = split_plants(members, shares);
+  if (plants.empty()) {
+    return share_among(members, total, shares);
+  }
+  std::vector<GroupMember> wholes(members.begin(), members.end());
+  for (const auto& [number, plant] : plants) {
+    for (const int place : plant.places) {
+      wholes[place] = place == plant.places.front() ? plant.whole : GroupMember();
+    }
+  }
+  const double level = share_among(wholes, total, shares);
+  for (const auto& [number, plant] : plants) {
+    share_within(plant, MemberShare(shares[plant.places.front()]), members, shares);
+  }
+  return level;
+}
+
+/// The level moves by the push over `keys`.
+void add_bends(int place, const GroupMember& member, const MemberShare& share, double level, double keys,
+               std::vector<ShareBend>& bends) {
+  const bool is_free = share.by_push > 0;
+  for (const double side : {-1, 1}) {
+    const double inside = side * (limit_of(member, share.vm, side) - wanted_of(member, level));
+    const bool is_at_it = !is_free && share.reactive == limit_of(member, share.vm, side);
+    if (member.key > 0 && std::isfinite(inside) && (is_free || is_at_it)) {
+      const double sign = is_free ? 1 : -1;
+      bends.push_back({place, sign * side * member.key / keys, -sign * side * (side > 0 ? member.b_max : member.b_min),
+                       sign * inside});
+    }
+  }
+}
+
+void add_bends(const SplitPlant& plant, std::span<const GroupMember> members, std::span<const MemberShare> shares,
+               double level, double keys, std::vector<ShareBend>& bends) {
+  const int first = plant.places.front();
+  const auto free = std::ranges::find_if(plant.places, [&](int place) { return shares[place].by_push > 0; });
+  if (std::ranges::any_of(plant.places, [&](int place) { return members[place].compensates(); })) {
+    // What a compensator's limit loses with its voltage goes to the other pieces, and not by the push. No range is
+    // straight.
+    bends.push_back({first, 1, 0, -1});
+    bends.push_back({first, -1, 0, -1});
+  } else if (free != plant.places.end()) {
+    const double key = members[*free].key;
+    for (const int place : plant.places) {
+      add_bends(place, members[place], shares[place], shares[*free].reactive / key, key / shares[*free].by_push, bends);
+    }
+  } else {
+    MemberShare whole;
+    for (const int place : plant.places) {
+      whole.reactive += shares[place].reactive;
+    }
+    add_bends(first, plant.whole, whole, level, keys, bends);
+  }
+}
+
 }  // namespace
 
 GroupShare share_out(const VoltageGroup& group, double total, std::span<MemberShare> shares) {
@@ -131,13 +243,7 @@ GroupShare share_out(const VoltageGroup& group, double total, std::span<MemberSh
     most += members[index].most(shares[index].vm);
     stated_range += members[index].q_max - members[index].q_min;
   }
-  Sharing sharing(members, total, shares);
-  if (total >= most || total <= least) {
-    sharing.pass_limit(total >= most ? 1 : -1);
-  } else {
-    sharing.find_level();
-  }
-  GroupShare whole{.total = total, .level = sharing.finish(), .output = total};
+  GroupShare whole{.total = total, .level = share_by_plants(members, total, shares), .output = total};
 
   // With one limit, the output is as far from that as the total is from the true one.
   double part = std::isinf(most) ? 0 : 1;
@@ -156,23 +262,23 @@ GroupShare share_out(const VoltageGroup& group, double total, std::span<MemberSh
 
 std::vector<ShareBend> bends_of(const VoltageGroup& group, const GroupShare& whole,
                                 std::span<const MemberShare> shares) {
+  const std::span members(group.members);
+  const std::map<int, SplitPlant> plants = split_plants(members, shares);
+  const auto is_free = [&](int place) { return shares[place].by_push > 0; };
   double free_keys = 0;
-  for (std::size_t index = 0; index < shares.size(); ++index) {
-    free_keys += shares[index].by_push > 0 ? group.members[index].key : 0;
+  for (int place = 0; place < std::ssize(members); ++place) {
+    const int plant = members[place].plant;
+    free_keys +=
+        (plant < 0 ? is_free(place) : std::ranges::any_of(plants.at(plant).places, is_free)) ? members[place].key : 0;
   }
   std::vector<ShareBend> bends;
-  for (int index = 0; index < std::ssize(shares); ++index) {
-    const GroupMember& member = group.members[index];
-    const bool is_free = shares[index].by_push > 0;
-    for (const double side : {-1, 1}) {
-      const double inside = side * (limit_of(member, shares[index].vm, side) - wanted_of(member, whole.level));
-      const bool is_at_it = !is_free && shares[index].reactive == limit_of(member, shares[index].vm, side);
-      if (member.key > 0 && std::isfinite(inside) && (is_free || is_at_it)) {
-        const double sign = is_free ? 1 : -1;
-        bends.push_back({index, sign * side * member.key / free_keys,
-                         -sign * side * (side > 0 ? member.b_max : member.b_min), sign * inside});
-      }
+  for (int place = 0; place < std::ssize(members); ++place) {
+    if (members[place].plant < 0) {
+      add_bends(place, members[place], shares[place], whole.level, free_keys, bends);
     }
+  }
+  for (const auto& [number, plant] : plants) {
+    add_bends(plant, members, shares, whole.level, free_keys, bends);
   }
   return bends;
 }

@@ -4,6 +4,9 @@
 //
 //   offset + key * level        cut off at its limits
 //
+// The pieces of a plant with an endless range reach their limits one by one. They share as one member, and then share
+// what that makes in the same way, by a level of their own.
+//
 // So the group's total decides what each makes. To the limit rules the group is one plant: its *output* lies between
 // two fixed limits, and it holds its *measured* voltage at the setpoint.
 #pragma once
@@ -24,6 +27,7 @@ struct GroupMember {
   double q_max = 0;
   double b_min = 0;  ///< The compensators' part of those, which goes with the square of the voltage.
   double b_max = 0;
+  int plant = -1;  ///< If not negative, it is a piece of such a plant, with the others that have this number.
 
   [[nodiscard]] double least(double vm) const { return q_min + b_min * (vm * vm - 1); }
   [[nodiscard]] double most(double vm) const { return q_max + b_max * (vm * vm - 1); }
