@@ -465,6 +465,7 @@
 - [A phase shifter that is to hold a line's flow holds its own, and steps the wrong way](files/phase-shifter-holds-its-own-flow-for-a-lines.md)
 - [A plant behind step-up transformers lost share with a unit](files/plant-behind-step-ups-loses-its-share.md)
 - [Buses that only a non-member feeds are dark](files/pocket-fed-by-an-outsider-is-dark.md)
+- [A pocket is an island, and an outsider has no size](files/pockets-are-islands.md)
 - [A rated switch doubled a bus in the results](files/rated-switch-doubles-a-bus.md)
 - [Units fought across a rated switch during an upgrade](files/rated-switch-parts-a-plant-under-0-7.md)
 - [The limit of a busbar coupler is dropped without a word](files/ratings-of-couplers-are-dropped.md)

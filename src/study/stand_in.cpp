@@ -10,6 +10,7 @@
 #include "solver/area/starts.hpp"
 #include "solver/islands/parts.hpp"
 #include "solver/islands/shared_circuits.hpp"
+#include "solver/islands/shared_pockets.hpp"
 
 namespace tieline::study {
 namespace {
@@ -281,6 +282,7 @@ StandIns stand_ins(const solver::PerCenter<peer::LastEquivalent>& absent,
     stand_in.outline = stand_in.area_case->outline();
     state_as_neighbours_do(present, absent.at(center).base().shared_circuits(), stand_in.outline);
     keep_dead(solution, stand_in.outline);
+    solver::recall_supplies(absent.at(center).base(), stand_in.outline);
     all_lack_slack = all_lack_slack && (stand_in.outline.lacks_slack() || was_idle(absent.at(center)));
     stand_in.outline.set_lacks_slack(was_idle(absent.at(center)));
     if (!stops_sharing(center)) {
@@ -305,7 +307,8 @@ void open_survey_bounds(const peer::Question& question, peer::Answer& answer) {
     open_survey_bounds(question.several().each(place), *answer.mutable_several()->mutable_each(place));
   }
   const peer::SurveyQuestion::Quantity quantity = question.survey().quantity();
-  if (answer.has_survey() && quantity != peer::SurveyQuestion::REFERENCE_RANK) {
+  if (answer.has_survey() && quantity != peer::SurveyQuestion::REFERENCE_RANK &&
+      !solver::asks_for_supply(question.survey())) {
     std::ranges::fill(*answer.mutable_survey()->mutable_lows(),
                       quantity == peer::SurveyQuestion::LOAD ? 0 : -unlimited);
     std::ranges::fill(*answer.mutable_survey()->mutable_highs(), unlimited);

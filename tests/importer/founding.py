@@ -16,24 +16,33 @@ class OwnCenter(Federation):
 
 
 @contextmanager
-def founded(program, folder, files, *shared_options, by_area=False):
-    """By name, each center's replica and importer. Only cards and the charter pass between their folders."""
-    options = {name: [*shared_options, *(["--area", str(index)] * by_area)] for index, name in enumerate(files, 1)}
-    for index, (name, file) in enumerate(files.items(), 1):
+def federated(program, folder, names, *settings):
+    """By name, a center on the model in `folder / name / "model"`. Only cards and the charter pass between them."""
+    for index, name in enumerate(names, 1):
         own = folder / name
-        program.succeed("import", file, own / "model", "--own", *options[name])
         program.succeed(
             *("init", own / "FED", "--name", name, "--id", index, "--replica", f"127.0.0.1:{21000 + 2 * index}"),
             *("--model", own / "model/model.csv", "--contingencies", own / "model/contingencies.csv"),
         )
         shutil.copy(own / f"FED/centers/{name}/card.toml", folder / f"{name}.toml")
-    program.succeed("federate", *(folder / f"{name}.toml" for name in files), "--out", folder / "federation.toml")
+    cards = (folder / f"{name}.toml" for name in names)
+    program.succeed("federate", *cards, "--out", folder / "federation.toml", *settings)
     with ExitStack() as stack:
-        centers = {}
-        federations = [OwnCenter(program, folder / name / "FED") for name in files]
+        federations = [OwnCenter(program, folder / name / "FED") for name in names]
         for federation in federations:
             shutil.copy(folder / "federation.toml", federation.folder)
-        for name, federation in zip(files, up_together(stack, federations), strict=True):
+        yield dict(zip(names, up_together(stack, federations), strict=True))
+
+
+@contextmanager
+def founded(program, folder, files, *shared_options, by_area=False):
+    """By name, each center's replica and importer."""
+    options = {name: [*shared_options, *(["--area", str(index)] * by_area)] for index, name in enumerate(files, 1)}
+    for name, file in files.items():
+        program.succeed("import", file, folder / name / "model", "--own", *options[name])
+    with federated(program, folder, files) as federations, ExitStack() as stack:
+        centers = {}
+        for name, federation in federations.items():
             watcher = Watcher(
                 program, files[name], federation.folder / "centers" / name, folder / name / "exports", *options[name]
             )

@@ -3,7 +3,6 @@
 import pytest
 from founding import OwnCenter, founded, submitted
 from importing import published
-from open_bugs import open_bug, promised
 from raw_records import network, raw
 from studying import HEADER, done
 from test_lists_of_load_changes import BAY
@@ -83,7 +82,6 @@ def test_a_plant_without_a_reactive_range_makes_what_a_study_states(program, tmp
     assert mvar == pytest.approx(-20)
 
 
-@open_bug("pocket-without-load-goes-dark")
 def test_either_tie_of_a_solar_farm_takes_over_from_the_other(program, tmp_path):
     export = raw(
         network(
@@ -105,8 +103,7 @@ def test_either_tie_of_a_solar_farm_takes_over_from_the_other(program, tmp_path)
         area = results(1, export)
     outages = {each["key"]: each["id"] for each in area["contingencies"]}
     overloading = {outages[each["contingency"]] for each in area["violations"]}
-    assert overloading
-    promised(overloading == {"L-2-3-1", "L-2-3-2"}, f"only {overloading} overloads the other tie")
+    assert overloading == {"L-2-3-1", "L-2-3-2"}
 
 
 def test_a_load_beside_a_solar_plant_behind_an_open_breaker_bears_no_part(program, tmp_path):

@@ -6,7 +6,6 @@ from contextlib import contextmanager
 
 import pytest
 from founding import founded, submitted
-from open_bugs import open_bug, promised
 from raw_records import network, raw
 
 X_PU = 0.05
@@ -123,7 +122,6 @@ def test_an_outsider_without_units_feeds_nothing(program, tmp_path):
         assert results(1, export(0))["lost_load_mw"] == pytest.approx(50)
 
 
-@open_bug("pocket-of-two-members-is-dark")
 def test_a_pocket_may_reach_into_a_second_member(program, tmp_path):
     """Bus 3 is the first member's and bus 4 the second's, and neither has a unit there."""
     export = raw(
@@ -146,4 +144,4 @@ def test_a_pocket_may_reach_into_a_second_member(program, tmp_path):
         replica = centers["east"][0]
         assert replica.outcome(1)["state"] == "published"
         area = replica.get("/v1/solutions/1/area")
-    promised(area["lost_load_mw"] == 0, f"it says: {area['cautions']}")
+    assert area["lost_load_mw"] == 0, area["cautions"]

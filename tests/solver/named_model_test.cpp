@@ -149,8 +149,8 @@ TEST(Boundaries, OneThatDeliversPowerFeedsAPocketAtItsStoredVoltage) {
         "case.csv", {});
   };
   const grid::Grid fed = fed_with(-60);
-  EXPECT_THAT(grid::topology_of(fed).feeding_ties, ::testing::ElementsAre(0));
-  EXPECT_THAT(grid::topology_of(fed_with(60)).feeding_ties, ::testing::IsEmpty());
+  EXPECT_TRUE(grid::with_snapshot(fed, {}).generators.at(1).in_service);
+  EXPECT_FALSE(grid::with_snapshot(fed_with(60), {}).generators.at(1).in_service);
   EXPECT_EQ(grid::bus_branch_grid(fed, grid::topology_of(fed), Rules::of_0_8).generators.size(), 1);
   const grid::Generator outsider = grid::with_snapshot(fed, {}).generators.at(1);
   EXPECT_NEAR(outsider.vg_pu, std::abs(std::complex(1.04 / 1.05 + 0.0196 * 1.05 / 1.04, 0.06 * 1.05 / 1.04)), 1e-4);

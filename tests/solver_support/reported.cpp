@@ -102,8 +102,8 @@ class Check : public Reported {
 
   void read_outputs(const AreaReport& report, const grid::Grid& grid) {
     outputs.resize(network_.sources.size());
-    for (const auto& [element, power_mva, is_unsolved, in_group, across_mvar] : report.generators) {
-      outputs.at(element - 1) = power_mva / central_base_mva;
+    for (const GeneratorReport& unit : report.generators) {
+      outputs.at(unit.element - 1) = unit.power_mva / central_base_mva;
     }
     for (const auto& row : report.dc_terminals) {
       const auto terminal = std::ranges::find_if(grid.dc_terminals, [&](const grid::DcTerminal& each) {

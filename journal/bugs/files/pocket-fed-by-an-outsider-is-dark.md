@@ -21,7 +21,7 @@ unit also stayed where the neighbour was a member.
 
 The first two were only reasoned.
 
-**Fix.** The third. `Topology::feeding_ties` lists the ties, and the topology step turns the load at each far bus into a
+**Fix.** The third. The topology lists the ties, and the topology step turns the load at each far bus into a
 unit without limits, after the model's own. Results leave those rows out. Its bus is a reference of the last rank. Its
 power is neither load for the choice of the main part, nor ever lost, and it does not count as a unit that shares the
 slack when the centers ask whether any has one. Solutions of 0.8.0 are read without it. The search costs a center that
@@ -37,8 +37,6 @@ All such ties of a pocket feed it. With only the largest, its outage would darke
 **Wrong guess.** The unit's power was first counted like any other's, so the outage of one of two exporting ties
 published 35 MW of lost load, though no customer lost any.
 
-**Still open: `pocket-of-two-members-is-dark`.** A part with a closed half of a tie to a member is no pocket, because a
-center cannot know alone whether that member feeds it. The driver knows from the outlines, and would have to tell the
-areas, as it does when all units must share the slack.
+This first cure bred others. [The rule that replaced it](pockets-are-islands.md) also covers pockets of several members.
 
 **Test.** `tests/importer/test_pockets_fed_by_outsiders.py`, and `Boundaries` in `tests/solver/named_model_test.cpp`.

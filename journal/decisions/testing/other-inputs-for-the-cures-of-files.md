@@ -46,4 +46,4 @@ The first, second and fifth are cured. The importer gives a tie a voltage only w
 alone shows a live network only if the ties cover half of the part's need. A stated reference bus counts as a prime mover, and a plant that
 follows the grid feeds no load's share. Nobody else has tested these cures.
 
-The third and fourth are open. Letting `qg` move a closed range would change how stored snapshots are read, and that step knows no rules by release yet.
+The [third](../../bugs/files/fixed-plant-ignores-its-qg.md) and the [fourth](../../bugs/files/pockets-are-islands.md) were cured later.

@@ -1,19 +1,60 @@
 #pragma once
 
-// A pocket is a part of a center that has no closed tie to a member, and no units that could run it as an island.
-// Its ties to non-members cannot be mere loads: the networks behind them hold its voltage and balance it.
+// A pocket is an island whose own units cannot run it: none holds a voltage, or none has a prime mover. Its ties to
+// non-members cannot be mere loads, so the networks behind them, its *outsiders*, hold its voltage and balance it.
+//
+// The topology step puts an outsider, which is off, behind each such tie of a part that cannot run itself. Whoever sees
+// the whole island starts them: that step if the part has no tie to a member, and otherwise the base case's driver.
 
+#include <bitset>
+#include <functional>
 #include <vector>
 
 #include "grid/model/model.hpp"
 
 namespace tieline::grid {
 
-/// The positions of the ties that feed a pocket of a named model in this state.
-std::vector<std::int32_t> feeding_ties(const Grid& stated);
+/// What shows that a network behind a tie is live, from the weakest sign to the strongest. As peer::FedPiece::Sign.
+enum class Sign : std::uint8_t { none, takes_surplus, delivers_power, has_voltage };
 
-/// In a bus-branch grid, turns the load at the to end of such a tie into a unit without limits. That holds `vm_pu`, or
-/// at 0 the voltage that follows from the load and the stored voltage of the from end.
+/// An outsider's bus is a reference of the last rank.
+inline constexpr std::int32_t outsider_rank = std::numeric_limits<std::int32_t>::max();
+
+/// What a part of an island has to run on.
+struct Supply {
+  bool holds_voltage = false;
+  bool has_prime_mover = false;  ///< Or a reference that its owner has stated, where the balance is found.
+  std::bitset<raw(Sign::has_voltage) + 1> signs;  ///< Of its outsiders that are off.
+  double infeed_mw = 0;                           ///< From those.
+  double surplus_mw = 0;                          ///< Without those.
+
+  void add(const Supply& other);
+  [[nodiscard]] bool runs_itself() const { return holds_voltage && has_prime_mover; }
+  [[nodiscard]] bool has(Sign sign) const { return sign != Sign::none && signs[raw(sign)]; }
+  /// Of a whole island: which of its outsiders feed it.
+  [[nodiscard]] Sign feeders() const;
+  /// Whether that depends on its powers.
+  [[nodiscard]] bool goes_by_flows() const;
+};
+
+/// The positions of the ties of a named model that get an outsider in this state.
+std::vector<std::int32_t> outsider_ties(const Grid& stated);
+
+// The rest is for bus-branch grids.
+
+/// At the to end of such a tie. It would hold `vm_pu`, or at 0 the voltage that follows from the load there and the
+/// stored voltage of the from end.
 void add_outsider(std::int32_t branch, double vm_pu, Grid& grid);
+/// Turns the load at its bus into its output, which has no limits. The bus keeps its angle, since the solver takes a
+/// reference's angle from the model, whatever the snapshot.
+void start_outsider(Generator& outsider, Grid& grid);
+/// Those whose sign is the one that `feeders_at` gives for their bus.
+void start_outsiders(const std::function<Sign(BusIndex)>& feeders_at, Grid& grid);
+/// Those of the pockets that have no tie to a member.
+void feed_own_pockets(Grid& grid);
+void remove_idle_outsiders(Grid& grid);
+
+/// By part. `part_of` is by bus, and negative for one that is in none.
+std::vector<Supply> supplies_of(const Grid& grid, const std::vector<int>& part_of);
 
 }  // namespace tieline::grid

@@ -137,9 +137,10 @@ class Merger {
       mark_fixed_outputs(grid_);
     }
     if (rule::outsiders_feed_pockets(rules)) {
-      for (const std::int32_t tie : topology.feeding_ties) {
+      for (const std::int32_t tie : topology.outsider_ties) {
         add_outsider(places_.of_tie[tie], equipment_.ties[tie].vm_pu, grid_);
       }
+      feed_own_pockets(grid_);
     }
     level_gauge_loops(grid_, rules);
     grid_.limits = stated.limits;
@@ -516,7 +517,7 @@ Topology topology_of(const Grid& stated) {
       topology.open_ends[branch] = end;
     }
   }
-  topology.feeding_ties = feeding_ties(stated);
+  topology.outsider_ties = outsider_ties(stated);
   return topology;
 }
 
@@ -678,6 +679,7 @@ Grid matpower_view(const Grid& model) {
     return model;
   }
   Grid view = with_snapshot(model, {});
+  remove_idle_outsiders(view);
   view.names = names_of_buses(view, model);
   return view;
 }

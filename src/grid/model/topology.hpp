@@ -4,8 +4,8 @@
 //
 // Generators and DC terminals keep their positions, and so do the branches. After those come the ties that have no
 // peer, each as a branch to a load, and then the switches that outages open: the model's, and one for each load and
-// shunt that an outage takes. After the generators comes one for each tie that feeds a pocket. Stored results depend on
-// this order.
+// shunt that an outage takes. After the generators comes one for each tie that may feed a pocket. Stored results depend
+// on this order.
 
 #include <map>
 #include <optional>
@@ -26,7 +26,7 @@ struct Topology {
   std::vector<BusIndex> node_of;
   /// By branch. Each such end gets a hidden bus, after all others.
   std::map<std::int32_t, OpenEnd> open_ends;
-  std::vector<std::int32_t> feeding_ties;  ///< See grid/model/pockets.hpp.
+  std::vector<std::int32_t> outsider_ties;  ///< See grid/model/pockets.hpp.
 
   bool operator==(const Topology&) const = default;
 };

@@ -61,6 +61,7 @@ std::map<Node, Piece> weigh(const Network& network, DisjointSets& sets) {
       }
       Piece& piece = last->second;
       ++piece.bus_count;
+      piece.fed_unit_pu = network.buses[bus].hidden ? piece.fed_unit_pu : 0;
       piece.load_w += counted_load_w(network, network.buses[bus]);
       if (network.buses[bus].is_reference) {
         lower(piece.reference_rank, network.buses[bus].reference_rank);
@@ -71,6 +72,8 @@ std::map<Node, Piece> weigh(const Network& network, DisjointSets& sets) {
     if (const Unit& unit = network.units[index]; unit.generates()) {
       Piece& piece = pieces.at(sets.find(unit.bus));
       piece.load_w += counted_load_w(network, unit);
+      piece.fed_unit_pu =
+          unit.is_outsider ? piece.fed_unit_pu : std::max(piece.fed_unit_pu, std::abs(unit.scheduled.real()));
       if (unit.carries_island()) {
         offer_unit(network, piece.largest_unit, index);
         lower(piece.reference_unit_rank, unit.reference_rank);
@@ -87,7 +90,11 @@ double measure_of(const Network& network, const Piece& piece, Survey::Quantity q
   if (quantity == Survey::REFERENCE_RANK) {
     return piece.reference_rank ? -*piece.reference_rank : -unlimited;
   }
-  return piece.largest_unit ? network.units[*piece.largest_unit].p_max * network.base_mva : -unlimited;
+  if (!piece.largest_unit) {
+    return -unlimited;
+  }
+  const Unit& largest = network.units[*piece.largest_unit];
+  return (largest.is_outsider ? piece.fed_unit_pu : largest.p_max) * network.base_mva;
 }
 
 /// Greater for the piece that wins by `first`, among equals by the quantities after it, and last by its largest unit's
@@ -215,6 +222,7 @@ Piece Pieces::joined(std::span<const std::uint32_t> names) const {
   for (const std::uint32_t name : names) {
     const Piece& piece = pieces_.at(static_cast<int>(name));
     together.load_w += piece.load_w;
+    together.fed_unit_pu = std::max(together.fed_unit_pu, piece.fed_unit_pu);
     lower(together.reference_rank, piece.reference_rank);
     if (piece.largest_unit) {
       offer_unit(network_, together.largest_unit, *piece.largest_unit);

@@ -22,6 +22,9 @@ struct Piece {
   std::optional<std::int32_t> reference_rank;
   std::optional<std::int32_t> reference_unit_rank;
   std::optional<int> largest_unit;  ///< Absent if none can carry an island.
+  /// An outsider's claim is that of what it feeds: the largest output of the area's own units, 0 without any, and less
+  /// if there is no bus that results show either.
+  double fed_unit_pu = -1;
 };
 
 class Pieces {

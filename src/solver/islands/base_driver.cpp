@@ -9,6 +9,7 @@
 #include "solver/islands/dc_lines.hpp"
 #include "solver/islands/resonance.hpp"
 #include "solver/islands/shared_circuits.hpp"
+#include "solver/islands/shared_pockets.hpp"
 #include "solver/islands/ties.hpp"
 #include "solver/side_by_side.hpp"
 #include "solver/sort_unique.hpp"
@@ -51,8 +52,7 @@ class BaseDriver final : public ScriptedDriver {
         cancellation_(std::move(cancellation)),
         precedence_(std::move(precedence)),
         ties_(match_halves(outlines_)),
-        parts_(parts_of(outlines_, ties_.dead)),
-        dc_lines_(match_dc_ends(outlines_, parts_)) {
+        parts_(parts_of(outlines_, ties_.dead)) {
     for (const auto& [center, outline] : outlines_) {
       require(outline.stored_voltages_size() == 2 * outline.halves_size(), "an outline has a voltage for every half");
       base_decades_ = std::min(base_decades_, outline.base_decades());
@@ -64,20 +64,17 @@ class BaseDriver final : public ScriptedDriver {
         *outline.mutable_seeded_voltages() = outline.stored_voltages();
       }
     }
-    std::ranges::stable_sort(parts_, std::greater{},
-                             [](const Part& part) { return std::pair(part.has_unit, part.ties.size()); });
-    std::ranges::copy_if(parts_, std::back_inserter(energised_),
-                         [](const Part& part) { return part.has_unit && !part.ties.empty(); });
   }
 
  private:
   Task<Step> script(Channel& channel) override {
     Step step;
-    peer::Circuits shared = co_await agree_on_circuits(channel, outlines_);
-    const bool shares = !shared.halves().empty();
-    if (shares) {
+    shared_circuits_ = co_await agree_on_circuits(channel, outlines_);
+    if (!shared_circuits_.halves().empty()) {
       ties_ = match_halves(outlines_);
     }
+    fed_pieces_ = co_await feed_pockets(channel, parts_, outlines_);
+    find_islands();
     if (!ties_.disputed.empty() || !dc_lines_.disputed.empty()) {
       step.base = disagreement();
       co_return step;
@@ -94,11 +91,7 @@ class BaseDriver final : public ScriptedDriver {
     jobs.emplace_back([this](Channel& own) { return ask_untied(own); });
     jobs.emplace_back([this](Channel& own) { return refuse_resonance(own); });
     const QuestionLabel name_island = [&](std::size_t job, CenterId center, peer::Question& question) {
-      question.set_base_decades(base_decades_);
-      question.set_all_share_slack(all_share_slack_);
-      if (shares) {
-        *question.mutable_shared_circuits() = shared;
-      }
+      state_terms(question);
       if (question.has_path()) {
         const std::vector<std::uint32_t>& pieces = energised_[job].pieces.at(center);
         question.set_island(job);
@@ -118,11 +111,7 @@ class BaseDriver final : public ScriptedDriver {
     const peer::BaseResult untied = std::move(outcomes_.back());
     outcomes_.pop_back();
     peer::BaseResult result = join(untied);
-    result.set_base_decades(base_decades_);
-    result.set_all_share_slack(all_share_slack_);
-    if (shares) {
-      *result.mutable_shared_circuits() = shared;
-    }
+    state_terms(result);
     for (const CenterId center : precedence_) {
       result.add_precedence(raw(center));
     }
@@ -137,8 +126,7 @@ class BaseDriver final : public ScriptedDriver {
       co_return step;
     }
     if (failures > 0) {
-      Survey survey(channel, precedence_);
-      const std::size_t main = co_await main_part(survey, energised_);
+      const std::size_t main = co_await main_island(channel);
       if (outcomes_[main].refusal() != peer::REASON_NONE) {
         result = outcomes_[main];
       } else if (has_reached(cancellation_, CancellationLevel::ends_last_resorts)) {
@@ -149,6 +137,38 @@ class BaseDriver final : public ScriptedDriver {
     }
     step.base = std::move(result);
     co_return step;
+  }
+
+  void find_islands() {
+    dc_lines_ = match_dc_ends(outlines_, parts_);
+    std::ranges::stable_sort(parts_, std::greater{},
+                             [](const Part& part) { return std::pair(part.has_unit, part.ties.size()); });
+    std::ranges::copy_if(parts_, std::back_inserter(energised_),
+                         [](const Part& part) { return part.has_unit && !part.ties.empty(); });
+  }
+
+  /// As Division::Terms reads them, in a question or in the result.
+  void state_terms(auto& message) const {
+    message.set_base_decades(base_decades_);
+    message.set_all_share_slack(all_share_slack_);
+    if (!shared_circuits_.halves().empty()) {
+      *message.mutable_shared_circuits() = shared_circuits_;
+    }
+    *message.mutable_fed_pieces() = fed_pieces_;
+  }
+
+  /// The terms say which outsiders run, whose power is no load.
+  Task<std::size_t> main_island(Channel& channel) {
+    std::vector<std::function<Task<std::size_t>(Channel&)>> job;
+    job.emplace_back([this](Channel& own) { return survey_loads(own); });
+    const QuestionLabel label = [this](std::size_t, CenterId, peer::Question& question) { state_terms(question); };
+    const auto found = co_await side_by_side<std::size_t>(channel, std::move(job), nullptr, label);
+    co_return found.front().value();
+  }
+
+  Task<std::size_t> survey_loads(Channel& channel) {
+    Survey survey(channel, precedence_);
+    co_return co_await main_part(survey, energised_);
   }
 
   [[nodiscard]] peer::BaseResult disagreement() const {
@@ -300,6 +320,8 @@ class BaseDriver final : public ScriptedDriver {
   std::uint32_t base_decades_ = UINT32_MAX;
   bool forget_ = false;
   bool all_share_slack_ = true;
+  peer::Circuits shared_circuits_;
+  FedPieces fed_pieces_;
   TieList ties_;
   std::vector<Part> parts_;
   DcLineList dc_lines_;

@@ -6,6 +6,7 @@
 #include "base/rules.hpp"
 #include "solver/islands/dc_lines.hpp"
 #include "solver/islands/shared_circuits.hpp"
+#include "solver/islands/shared_pockets.hpp"
 
 namespace tieline::solver {
 namespace {
@@ -44,6 +45,10 @@ Division::Division(std::shared_ptr<const ModelSolver> solver, grid::Grid at_snap
   }
   const auto network = std::make_shared<Network>(build_network(*grid, physics));
   pieces_.emplace(*network);
+  if (start_outsiders(terms.fed_pieces, solver->center(), *pieces_, *grid)) {
+    *network = build_network(*grid, physics);
+    pieces_.emplace(*network);
+  }
   if (!grid->dc_terminals.empty() && rule::joins_dc_terminals(physics.rules)) {
     link_dc_lines(*grid, *pieces_);
     *network = build_network(*grid, physics);

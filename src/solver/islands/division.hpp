@@ -54,13 +54,14 @@ class Division {
     std::uint32_t base_decades = 0;
     peer::Circuits shared_circuits;
     bool all_share_slack = false;
+    google::protobuf::RepeatedPtrField<peer::FedPiece> fed_pieces;
 
     /// Of a question of the base case, or of its result.
     static Terms of(const auto& message) {
-      return {message.base_decades(), message.shared_circuits(), message.all_share_slack()};
+      return {message.base_decades(), message.shared_circuits(), message.all_share_slack(), message.fed_pieces()};
     }
     [[nodiscard]] bool are_usual() const {
-      return base_decades == 0 && shared_circuits.halves().empty() && !all_share_slack;
+      return base_decades == 0 && shared_circuits.halves().empty() && !all_share_slack && fed_pieces.empty();
     }
   };
 

@@ -13,6 +13,7 @@
 #include "solver/islands/resonance.hpp"
 #include "solver/islands/settled_area.hpp"
 #include "solver/islands/shared_circuits.hpp"
+#include "solver/islands/shared_pockets.hpp"
 
 namespace tieline::solver {
 namespace {
@@ -86,6 +87,7 @@ class OpenArea final : public AreaCase {
     outline_.set_is_senseless(grid::find_contradiction(*whole_.grid, solver->physics()).has_value());
     outline_.set_may_resonate(grid::may_resonate(*whole_.grid));
     outline_.set_base_decades(base_decades_for(*whole_.grid));
+    declare_supplies(*whole_.grid, division_->pieces(), outline_);
     declare_dc_lines(*whole_.grid, division_->pieces(), outline_);
   }
 
@@ -175,8 +177,10 @@ class OpenArea final : public AreaCase {
   [[nodiscard]] Reply answer_one(const peer::Question& question, AnswerId id) const {
     Reply reply;
     reply.answer.set_id(raw(id));
-    if (question.has_survey()) {
-      *reply.answer.mutable_survey() = answer_survey(division_->pieces(), question.survey());
+    if (asks_for_supply(question.survey())) {
+      *reply.answer.mutable_survey() = answer_supply(*whole_.grid, division_->pieces(), question.survey());
+    } else if (question.has_survey()) {
+      *reply.answer.mutable_survey() = answer_survey(as_agreed(Terms::of(question))->pieces(), question.survey());
     } else if (question.path().wants_no_load_angles()) {
       const std::vector<double> angles = no_load_state(*whole_.network, {}).va;
       reply.answer.mutable_path()->mutable_no_load_angles()->Assign(angles.begin() + whole_.network->bus_count(),
@@ -199,8 +203,19 @@ class OpenArea final : public AreaCase {
   }
 
   [[nodiscard]] std::shared_ptr<const IslandCase> case_of(const IslandModel& model, bool forget) const {
-    return std::make_shared<const IslandCase>(model.solver, model.grid, model.network, share_of(stored_, model),
-                                              share_of(forget ? stored_ : seeded_, model));
+    const auto start_from = [&](const State& whole) {
+      State state = share_of(whole, model);
+      // The driver may have started an outsider since.
+      for (const Unit& unit : model.network->units) {
+        if (unit.is_outsider && unit.running) {
+          state.modes[unit.bus] = Mode::holding;
+          state.vm[unit.bus] = unit.set_point;
+        }
+      }
+      return state;
+    };
+    return std::make_shared<const IslandCase>(model.solver, model.grid, model.network, start_from(stored_),
+                                              start_from(forget ? stored_ : seeded_));
   }
 
   [[nodiscard]] std::shared_ptr<const IslandCase> tied_case(const Names& pieces, const Division& division,
@@ -224,7 +239,8 @@ class OpenArea final : public AreaCase {
 
   void solve_untied(const peer::Question& asked, peer::UntiedAnswer& answer, center::Detail& detail) const {
     const peer::UntiedQuestion& question = asked.untied();
-    const Pieces& pieces = division_->pieces();
+    const std::shared_ptr<const Division> agreed = as_agreed(Terms::of(asked));
+    const Pieces& pieces = agreed->pieces();
     const int greatest = whole_.network->tie_count();
     std::vector<Names> islands;
     for (const auto& [name, piece] : pieces.all()) {
@@ -238,7 +254,7 @@ class OpenArea final : public AreaCase {
     const Names& heaviest = *std::ranges::max_element(islands, {}, load_w);
     const bool is_outweighed = std::ranges::any_of(
         question.tied(), [&](const auto& tied) { return load_w(tied.pieces()) >= load_w(heaviest); });
-    const std::vector<IslandModel> models = as_agreed(Terms::of(asked))->models_of(islands);
+    const std::vector<IslandModel> models = agreed->models_of(islands);
     for (std::uint32_t place = 0; place < islands.size(); ++place) {
       const std::uint32_t name = islands[place].front();
       center::IslandState& state = add_state(first_untied_island + place, islands[place], detail);

@@ -10,17 +10,6 @@ namespace {
 
 using Question = peer::SurveyQuestion;
 
-/// Calls `visit(center, half)` for the closed halves of the part's pieces.
-void for_each_half(const Part& part, const PerCenter<peer::Outline>& outlines, const auto& visit) {
-  for (const auto& [center, pieces] : part.pieces) {
-    for (const peer::Half& half : outlines.at(center).halves()) {
-      if (half.breaker() == peer::Half::CLOSED && part.holds(center, half.piece())) {
-        visit(center, half);
-      }
-    }
-  }
-}
-
 /// Of the centers whose pieces have it, the one with the lowest rank, and then with the lowest number.
 std::optional<CenterId> first_with(const Part& part, const PerCenter<peer::Outline>& outlines,
                                    bool (peer::Half::*has)() const, std::uint32_t (peer::Half::*rank)() const) {

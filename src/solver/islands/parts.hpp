@@ -18,6 +18,17 @@ struct Part {
   [[nodiscard]] bool holds(CenterId center, std::uint32_t piece) const;
 };
 
+/// Calls `visit(center, half)` for the closed halves of the part's pieces.
+void for_each_half(const Part& part, const PerCenter<peer::Outline>& outlines, const auto& visit) {
+  for (const auto& [center, pieces] : part.pieces) {
+    for (const peer::Half& half : outlines.at(center).halves()) {
+      if (half.breaker() == peer::Half::CLOSED && part.holds(center, half.piece())) {
+        visit(center, half);
+      }
+    }
+  }
+}
+
 /// Of the pieces with a closed half. The ties in `dead` are open at both ends.
 std::vector<Part> parts_of(const PerCenter<peer::Outline>& outlines, const TieSet& dead);
 

@@ -176,6 +176,12 @@ bool are_in_one_center(const std::vector<PieceNames>& rivals, const std::vector<
 
 }  // namespace
 
+void add_bounds(double value, const Question& question, peer::SurveyAnswer& answer) {
+  const Bounds bounds = bounds_of(value, question.quantity(), question.precision());
+  answer.add_lows(bounds.low);
+  answer.add_highs(bounds.high);
+}
+
 peer::SurveyAnswer answer_survey(const Pieces& pieces, const Question& question) {
   peer::SurveyAnswer answer;
   if (question.precision() == Question::CHOICE) {
@@ -184,10 +190,7 @@ peer::SurveyAnswer answer_survey(const Pieces& pieces, const Question& question)
   }
   for (const Question::Group& group : question.groups()) {
     const std::vector<std::uint32_t> names(group.pieces().begin(), group.pieces().end());
-    const Bounds bounds =
-        bounds_of(pieces.measure(question.quantity(), names), question.quantity(), question.precision());
-    answer.add_lows(bounds.low);
-    answer.add_highs(bounds.high);
+    add_bounds(pieces.measure(question.quantity(), names), question, answer);
   }
   return answer;
 }
@@ -200,7 +203,7 @@ Task<std::size_t> Survey::greatest(const std::vector<PieceNames>& rivals, Questi
   std::vector<std::size_t> open = owners;
   const auto is_settled = [&] { return open.size() == 1 || are_in_one_center(entrants, open); };
   Question::Quantity quantity = first;
-  for (int next = first; next <= Question::Quantity_MAX && !is_settled(); ++next) {
+  for (int next = first; next <= Question::LARGEST_PMAX && !is_settled(); ++next) {
     quantity = static_cast<Question::Quantity>(next);
     if (quantity == Question::LARGEST_PMAX) {
       for (const std::size_t rival : std::exchange(open, {})) {

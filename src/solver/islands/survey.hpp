@@ -17,6 +17,8 @@ namespace tieline::solver {
 /// In order, for each center.
 using PieceNames = PerCenter<std::vector<std::uint32_t>>;
 
+/// Of one group, no closer than the question asks.
+void add_bounds(double value, const peer::SurveyQuestion& question, peer::SurveyAnswer& answer);
 peer::SurveyAnswer answer_survey(const Pieces& pieces, const peer::SurveyQuestion& question);
 
 class Survey {

@@ -86,7 +86,9 @@ class Baseline {
       blank_.buses.push_back({.bus = grid.buses[bus].number, .unsolved = is_unsolved(bus)});
     }
     for (const grid::Generator& unit : grid.generators) {
-      blank_.generators.push_back({.element = unit.element, .unsolved = unit.in_service && is_unsolved(unit.bus)});
+      blank_.generators.push_back({.element = unit.element,
+                                   .unsolved = unit.in_service && is_unsolved(unit.bus),
+                                   .feeds_pocket = unit.is_outsider && unit.in_service});
     }
     for (const grid::Branch& branch : grid.branches) {
       blank_.branches.push_back(

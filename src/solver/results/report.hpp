@@ -34,6 +34,7 @@ struct GeneratorReport {
   bool unsolved = false;
   bool regulates_in_group = false;  ///< Its group holds the setpoint, and it is within its own limits.
   double across_switches_mvar = 0;  ///< The part of its output that the equations have at other pieces of its bus.
+  bool feeds_pocket = false;        ///< It stands for a non-member's network, and runs in the base case.
 };
 
 /// Against the limit that a line is nearest to, or furthest past.

@@ -7,6 +7,7 @@
 
 #include "grid/model/gauge_loops.hpp"
 #include "grid/model/moved_state.hpp"
+#include "grid/model/pockets.hpp"
 #include "solver/area/disjoint_sets.hpp"
 #include "solver/switched_solver.hpp"
 
@@ -130,6 +131,11 @@ void choose_references(grid::Grid& area) {
 grid::Grid solved_case(const AreaSolver& solver, const grid::Snapshot& snapshot, const AreaReport& report,
                        std::optional<OutageKey> outage) {
   auto [prepared, area] = at_snapshot(solver, snapshot);
+  for (std::size_t index = 0; index < area.generators.size(); ++index) {
+    if (grid::Generator& unit = area.generators[index]; report.generators[index].feeds_pocket && !unit.in_service) {
+      grid::start_outsider(unit, area);
+    }
+  }
   if (!report.moves.empty()) {
     grid::Movables(area).altered_by(report.moves).apply_to(area);
   }
@@ -140,6 +146,7 @@ grid::Grid solved_case(const AreaSolver& solver, const grid::Snapshot& snapshot,
   area.buses.resize(report.buses.size());
   area.controllers.clear();
   take_state(area, report);
+  grid::remove_idle_outsiders(area);
   move_branch_shunts_to_buses(area);
   add_injections(area, report);
   choose_references(area);

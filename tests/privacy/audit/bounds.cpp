@@ -52,6 +52,8 @@ std::map<std::string, std::size_t> list_bounds(const PublicSizes& sizes) {
       {"LoopAnswer.admittances", 2 * halves * halves},
       {"LoopAnswer.injections", 2 * halves},
       {"Question.pieces", halves},
+      {"Question.fed_pieces", 2 * ties},
+      {"BaseResult.fed_pieces", 2 * ties},
       {"Questions.each", std::max(halves + 2, side_by_side)},
       {"Answers.each", std::max(halves + 2, side_by_side)},
       {"Island.members", centers},

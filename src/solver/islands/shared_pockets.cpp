@@ -1,0 +1,159 @@
+#include "solver/islands/shared_pockets.hpp"
+
+#include <algorithm>
+#include <map>
+#include <set>
+
+#include "base/malformed.hpp"
+#include "grid/model/pockets.hpp"
+
+namespace tieline::solver {
+namespace {
+
+using grid::Sign;
+using grid::Supply;
+using Question = peer::SurveyQuestion;
+
+static_assert(peer::FedPiece::Sign_MAX == raw(Sign::has_voltage));
+
+std::vector<Supply> supplies_by_piece(const grid::Grid& grid, const Pieces& pieces) {
+  std::vector<int> piece_of(grid.buses.size());
+  for (Node bus = 0; bus < std::ssize(piece_of); ++bus) {
+    piece_of[bus] = pieces.piece_of(bus);
+  }
+  return grid::supplies_of(grid, piece_of);
+}
+
+/// Without its powers.
+Supply supply_behind(const peer::Half& half) {
+  const peer::Supply& told = half.supply();
+  return half.has_supply() ? Supply{told.holds_voltage(), told.has_prime_mover(), told.signs()} : Supply{true, true};
+}
+
+Task<double> sum_over(Channel& channel, const Part& part, Question::Quantity quantity) {
+  for (const auto& [center, pieces] : part.pieces) {
+    Question& question = *channel.questions[center].mutable_survey();
+    question.set_quantity(quantity);
+    question.set_precision(Question::ONE_IN_64);
+    question.add_groups()->mutable_pieces()->Assign(pieces.begin(), pieces.end());
+  }
+  co_await channel.exchange();
+  double sum = 0;
+  for (const auto& [center, pieces] : part.pieces) {
+    const peer::SurveyAnswer& answer = channel.answers->at(center).survey();
+    require(answer.lows_size() == 1, "a survey has bounds for each group");
+    sum += answer.lows(0);
+  }
+  co_return sum;
+}
+
+void add_outsider(std::uint32_t piece, peer::Outline& outline) {
+  for (peer::Half& half : *outline.mutable_halves()) {
+    if (half.breaker() == peer::Half::CLOSED && half.piece() == piece) {
+      half.set_reference_rank(half.reaches_reference() ? half.reference_rank() : grid::outsider_rank);
+      half.set_reference_unit_rank(half.reaches_reference_unit() ? half.reference_unit_rank() : grid::outsider_rank);
+      half.set_reaches_unit(true);
+      half.set_reaches_reference(true);
+      half.set_reaches_reference_unit(true);
+    }
+  }
+}
+
+bool was_fed(const peer::Island& island, const FedPieces& fed) {
+  return std::ranges::any_of(fed, [&](const peer::FedPiece& each) {
+    const auto member = std::ranges::find(island.members(), each.center(), &peer::Island::Member::center);
+    return member != island.members().end() && std::ranges::count(member->pieces(), each.piece()) > 0;
+  });
+}
+
+}  // namespace
+
+void declare_supplies(const grid::Grid& grid, const Pieces& pieces, peer::Outline& outline) {
+  const std::vector<Supply> supplies = supplies_by_piece(grid, pieces);
+  for (peer::Half& half : *outline.mutable_halves()) {
+    if (half.breaker() == peer::Half::CLOSED && !supplies[half.piece()].runs_itself()) {
+      Supply supply = supplies[half.piece()];
+      half.mutable_supply()->set_holds_voltage(supply.holds_voltage);
+      half.mutable_supply()->set_has_prime_mover(supply.has_prime_mover);
+      half.mutable_supply()->set_signs(supply.signs.reset(raw(Sign::none)).to_ulong());
+    }
+  }
+}
+
+bool asks_for_supply(const Question& question) {
+  return question.quantity() == Question::SURPLUS || question.quantity() == Question::INFEED;
+}
+
+peer::SurveyAnswer answer_supply(const grid::Grid& grid, const Pieces& pieces, const Question& question) {
+  const std::vector<Supply> supplies = supplies_by_piece(grid, pieces);
+  peer::SurveyAnswer answer;
+  for (const Question::Group& group : question.groups()) {
+    Supply together;
+    for (const std::uint32_t piece : group.pieces()) {
+      require(piece < std::min(supplies.size(), grid.ties.size()) && !supplies[piece].runs_itself(),
+              "only a pocket is asked for its supply");
+      together.add(supplies[piece]);
+    }
+    add_bounds(question.quantity() == Question::SURPLUS ? together.surplus_mw : together.infeed_mw, question, answer);
+  }
+  return answer;
+}
+
+Task<FedPieces> feed_pockets(Channel& channel, std::vector<Part>& parts, PerCenter<peer::Outline>& outlines) {
+  FedPieces fed;
+  for (Part& part : parts) {
+    Supply whole;
+    for_each_half(part, outlines, [&](CenterId, const peer::Half& half) { whole.add(supply_behind(half)); });
+    if (whole.goes_by_flows()) {
+      whole.surplus_mw = co_await sum_over(channel, part, Question::SURPLUS);
+      whole.infeed_mw = co_await sum_over(channel, part, Question::INFEED);
+    }
+    const Sign sign = whole.feeders();
+    std::set<std::pair<CenterId, std::uint32_t>> feeding;
+    for_each_half(part, outlines, [&](CenterId center, const peer::Half& half) {
+      if (supply_behind(half).has(sign)) {
+        feeding.emplace(center, half.piece());
+      }
+    });
+    for (const auto& [center, name] : feeding) {
+      peer::FedPiece& piece = *fed.Add();
+      piece.set_center(raw(center));
+      piece.set_piece(name);
+      piece.set_sign(static_cast<peer::FedPiece::Sign>(sign));
+      add_outsider(name, outlines.at(center));
+      part.has_unit = true;
+    }
+  }
+  co_return fed;
+}
+
+bool start_outsiders(const FedPieces& fed, CenterId center, const Pieces& pieces, grid::Grid& grid) {
+  std::map<std::int64_t, Sign> own;
+  for (const peer::FedPiece& each : fed) {
+    require(peer::FedPiece::Sign_IsValid(each.sign()), "a pocket's sign is a known one");
+    if (CenterId{each.center()} == center) {
+      own[each.piece()] = static_cast<Sign>(each.sign());
+    }
+  }
+  if (own.empty()) {
+    return false;
+  }
+  grid::start_outsiders([&](grid::BusIndex bus) { return own[pieces.piece_of(bus)]; }, grid);
+  return true;
+}
+
+void recall_supplies(const peer::BaseResult& last, peer::Outline& outline) {
+  for (peer::Half& half : *outline.mutable_halves()) {
+    if (!half.reaches_unit()) {
+      continue;
+    }
+    half.clear_supply();
+    for (const peer::Island& island : last.islands()) {
+      if (was_fed(island, last.fed_pieces()) && std::ranges::count(island.ties(), half.id()) > 0) {
+        half.mutable_supply()->set_signs(1U << raw(Sign::has_voltage));
+      }
+    }
+  }
+}
+
+}  // namespace tieline::solver
