@@ -358,6 +358,7 @@
 - [An increase ignores the loads that a study switches](files/con-increase-ignores-a-studys-switching.md)
 - [A `.con` list with 17 moves is refused](files/con-list-of-17-moves-is-refused.md)
 - [A `.con` list stayed as it was worked out for the first export](files/con-list-stays-as-in-the-first-export.md)
+- [Lists that move a percentage, or open a multi-section line, were refused](files/con-lists-with-percent-moves-and-long-lines.md)
 - [A move ignores the loads that a study switches](files/con-move-ignores-a-studys-switching.md)
 - [`MOVE` lost the load's reactive power](files/con-move-loses-the-reactive-load.md)
 - [Moving a whole load registers a model in each cycle](files/con-move-registers-a-model-each-cycle.md)

@@ -3,7 +3,7 @@
 import csv
 
 import pytest
-from raw_records import PLAIN, SPLIT, changed, raw
+from raw_records import PLAIN, SPLIT, changed, network, raw
 
 CASE = changed(changed(PLAIN, "bus", "area=2 zone=7", row=3), "bus", "area=2 owner=9")
 RULE, LINES = "SINGLE BRANCH IN SUBSYSTEM 'Grid'", {"L_1_2_1", "L_1_3_1"}
@@ -58,3 +58,37 @@ def test_a_rule_leaves_other_areas_to_their_centers(listing):
 def test_a_statement_takes_what_it_names(listing, statement, elements):
     model = listing(f"CONTINGENCY 'A/B'\n{statement}\nEND", case=SPLIT)
     assert [row["element"] for row in csv.DictReader(model.outages.splitlines())] == [*elements, ""], model.said
+
+
+LONG_LINE = network(
+    bus=["ibus=1 baskv=230 ide=3", *(f"ibus={bus} baskv=230" for bus in (2, 8, 9))],
+    load=["ibus=2 pl=100"],
+    generator=["ibus=1 pg=100 pt=300 pb=0"],
+    acline=[f"{ends} xpu=0.05" for ends in ("ibus=1 jbus=2", "ibus=1 jbus=9", "ibus=8 jbus=9 ckt=2", "ibus=8 jbus=2")],
+    msline=["ibus=1 jbus=-2 mslid='&1' dum1=9 dum2=8"],
+)
+
+
+@pytest.mark.parametrize(
+    ("line", "elements"),
+    [
+        ("1 TO BUS 2 CKT &1", ["L-1-9-1", "L-8-9-2", "L-8-2-1"]),
+        ("2 TO BUS 1 CKT '&1'", ["L-1-9-1", "L-8-9-2", "L-8-2-1"]),
+        ("1 TO BUS 2 CKT 1", ["L-1-2-1"]),
+    ],
+)
+def test_a_multi_section_line_opens_whole(listing, line, elements):
+    model = listing(f"CONTINGENCY LONG\nOPEN LINE FROM BUS {line}\nEND", case=LONG_LINE)
+    assert [row["element"] for row in csv.DictReader(model.outages.splitlines())] == [*elements, ""], model.said
+
+
+@pytest.mark.parametrize(
+    "statement",
+    [
+        "OPEN LINE FROM BUS 1 TO BUS 2 CKT &2",
+        "MOVE 101 PERCENT LOAD FROM BUS 2 TO BUS 2",
+        "MOVE 10 PERCENT GENERATION FROM BUS 1 TO BUS 1",
+    ],
+)
+def test_a_statement_that_has_no_meaning_here_is_named(listing, statement):
+    assert listing(f"CONTINGENCY ODD\n{statement}\nEND", case=LONG_LINE).refuses("ODD")

@@ -24,6 +24,8 @@ BAY = network(
     [
         ("MOVE 70 MW LOAD FROM BUS 3 TO BUS 2", 170),
         ("MOVE 70 MW LOAD FROM BUS 2 TO BUS 3", 30),
+        ("MOVE 100 PERCENT LOAD FROM BUS 3 TO BUS 2", 170),
+        ("MOVE 40 PERCENT LOAD FROM BUS 2 TO BUS 3", 60),
         ("INCREASE BUS 2 LOAD BY 70 MW", 170),
         ("SET BUS 2 LOAD TO 70 MW", 70),
     ],

@@ -8,7 +8,7 @@ import re
 from collections import Counter
 from collections.abc import Iterator
 from dataclasses import replace
-from itertools import permutations
+from itertools import pairwise, permutations
 from pathlib import Path
 from typing import Any
 
@@ -86,11 +86,30 @@ def _cases(path: Path, raw_case: Case | None) -> tuple[list[Any], list[str]]:
     return cases + further, empty
 
 
+def _sections_of_lines(case: Case | None) -> dict[tuple[int, int, str], list[str]]:
+    """By a multi-section line's buses, in either order, and its identifier: the names of its sections."""
+    if case is None or case["msline"].empty:
+        return {}
+    between: dict[frozenset[float], list[str]] = {}
+    for rows in (case["acline"], case["transformer"].query("kbus == 0")):
+        for branch in rows.itertuples():
+            between.setdefault(frozenset((branch.ibus, branch.jbus)), []).append(branch.title)
+    lines = {}
+    for line, dummies in zip(case["msline"].itertuples(), case["msline"].filter(regex=r"^dum").to_numpy(), strict=True):
+        sections = [
+            between.get(frozenset(ends), []) for ends in pairwise([line.ibus, *dummies[dummies != 0], line.jbus])
+        ]
+        if all(len(parallel) == 1 for parallel in sections):
+            for one, other in permutations([int(line.ibus), int(line.jbus)]):
+                lines[one, other, _key(line.mslid)] = [name for [name] in sections]
+    return lines
+
+
 class _Equipment:
     """Finds what statements name."""
 
-    def __init__(self, model: Model, nodes: dict[int, list[str]]) -> None:
-        self._model, self._nodes = model, nodes
+    def __init__(self, model: Model, case: Case | None) -> None:
+        self._model, self._nodes, self._sections = model, case.nodes if case else {}, _sections_of_lines(case)
         self.idle: list[str] = []
         self._known: dict[str, list[Row]] = {}
         by_name = (rows_of(model, table, model[table].name) for table in ("bus", "branch", *AT_BUS))
@@ -131,7 +150,7 @@ class _Equipment:
             return [row for name in self._nodes[action["bus"]] for row in self._first_of([name])], []
         if not (candidates := _candidates(action)):
             raise BadInput(action.get("text", kind).splitlines()[0])
-        rows = self._first_of(candidates)
+        rows = self._whole_line(action) or self._first_of(candidates)
         if table_closed := {"close_branch": "branch", "add_machine": "gen"}.get(kind):
             return [], [Action(table_closed, name, "status", 1) for _, _, name in rows]
         return rows, []
@@ -142,6 +161,13 @@ class _Equipment:
             return action
         letters = list(dict.fromkeys(name[0] for name in _candidates(action) if _key(name) in self._known))
         return action | {"letter": letters[1]} if len(letters) > 1 else action
+
+    def _whole_line(self, action: Any) -> list[Row]:
+        """Empty unless the statement names a multi-section line."""
+        if action["kind"] not in ("open_branch", "close_branch"):
+            return []
+        sections = self._sections.get((int(action["from"]), int(action["to"]), _key(action["circuit"])), [])
+        return [row for name in sections for row in self._first_of([name])]
 
     def _first_of(self, names: list[str]) -> list[Row]:
         for name in names:
@@ -159,7 +185,7 @@ def _other_readings(cases: list[Any], equipment: _Equipment) -> Iterator[Any]:
 
 def con_list(path: Path, model: Model, raw_case: Case | None, by_name: bool) -> tuple[str, Model]:
     """An outage that does more than take equipment out lists a scheme of its own name, which joins the model."""
-    equipment = _Equipment(model, raw_case.nodes if raw_case else {})
+    equipment = _Equipment(model, raw_case)
     try:
         cases, remarks = _cases(path, raw_case)
         cases += (twins := list(_other_readings(cases, equipment)))

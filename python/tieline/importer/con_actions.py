@@ -25,6 +25,11 @@ def for_powerio(line: str) -> str:
     return re.sub(rf"{_OPEN}THREEWINDING\s+AT\b", "OPEN WINDING AT", line, flags=re.I)
 
 
+def _can_move(move: re.Match[str]) -> bool:
+    """Only a load can receive what another has shed, and none can give more than it has."""
+    return move["unit"] == "MW" or (move["what"] == "LOAD" and 0 <= float(move["amount"]) <= 100)
+
+
 def understood(statement: Any) -> list[Any]:
     """PowerIO keeps a few common statements as text. Those that this does not know either stay so."""
     if statement["kind"] != "unrecognized":
@@ -35,8 +40,7 @@ def understood(statement: Any) -> list[Any]:
     if winding := _WINDING.fullmatch(text):
         return [{"kind": "open_winding", "buses": winding.group(1, 2, 3), "circuit": winding[4] or "1"}]
     found = _CHANGE.fullmatch(text) or _MOVE.fullmatch(text)
-    # A share of one bus's power is no fixed amount at the other.
-    if not found or (found.re is _MOVE and found["unit"] != "MW"):
+    if not found or (found.re is _MOVE and not _can_move(found)):
         return [statement]
     amount = {"amount": float(found["amount"]), "unit": found["unit"].lower()}
     rise = {"kind": f"change_{found['what'].lower()}", "bus": int(found["bus"]), "change": amount | {"op": "increase"}}
@@ -54,7 +58,8 @@ def power_changes(table: str, names: list[str], removed: set[str], change: Any) 
     """For the loads or units of one bus, idle ones too: the center works out in each state which run, and how much each
     bears. A statement stops a unit neither at its PMIN nor at its PMAX."""
     amount = float(-change["amount"] if change["op"] == "decrease" else change["amount"])
-    if change["unit"] == "percent" or (change["op"], amount) == ("set", 0):
+    is_fraction, is_move = change["unit"] == "percent", "moves" in change or change["op"] == "receive"
+    if (is_fraction and not is_move) or (change["op"], amount) == ("set", 0):
         return _scaled(table, names, amount / 100 + (change["op"] != "set"))
     field, left = _FIELDS[table][0], [name for name in names if name not in removed]
     if (table, change["op"]) == ("load", "receive"):
@@ -63,6 +68,8 @@ def power_changes(table: str, names: list[str], removed: set[str], change: Any) 
         last = Action(table, left[-1], field, 1, "receive")
     elif not left:
         last = Action(table, names[-1], field, 0, "shed")
+    elif is_fraction:
+        last = Action(table, left[-1], field, change["amount"] / 100, "shed_fraction")
     elif change["op"] == "set":
         last = Action(table, left[-1], field, amount, "total")
     else:  # A rise is a negative amount to shed.

@@ -114,7 +114,9 @@ def _account_for_what_is_not_modelled(case: Case) -> None:
     units, idle = case["generator"], case["droop"].name[case["droop"].stat == 0]
     drooping = units[~units.droopname.isin(["", *idle]) & (units.stat != 0)]
     case.refuse("units under voltage droop control, which Tieline does not model", drooping)
-    case.remark("multi-section lines, left out", case["msline"])
+    case.remark(
+        "multi-section lines, whose sections are outages of their own unless a .con list names the line", case["msline"]
+    )
     case.remark("interfaces, left out", case["interface"])
     buses = case["bus"]
     differ = ((buses.evhi != buses.nvhi) & (buses.evhi != 1.1)) | ((buses.evlo != buses.nvlo) & (buses.evlo != 0.9))

@@ -71,7 +71,7 @@ LAYOUTS = {
     "vscdc": f"name='' mdc=1 rdc {_OWNERS}; {_lines(_CONVERTER, '12')}",
     "impcor": "itable tap refact imfact=0",
     "ntermdcconv": "name='' ib",
-    "msline": "ibus jbus mslid='&1'",
+    "msline": "ibus jbus mslid='&1' ~met=1 {1..9: dum#=0}",
     "facts": """
         name='' ibus jbus=0 mode=1 ~pdes=0 ~qdes=0 vset=1 shmx=9999 ~trmx=9999 ~vtmn=0.9 ~vtmx=1.1 ~vsmx=1 ~imx=0
         ~linx=0.05 rmpct=100 ~owner=1 ~set1=0 ~set2=0 ~vsref=0 fcreg=0 nreg=0@35 ~mname='' nreg=0@34-34

@@ -140,7 +140,7 @@ struct Scheme {
 };
 
 /// Those from `share` on work several loads or units at once.
-enum class Operation : std::uint8_t { set, add, scale, share, shed, receive, total };
+enum class Operation : std::uint8_t { set, add, scale, share, shed, receive, total, shed_fraction };
 
 /// As a row of a snapshot.
 struct Action {

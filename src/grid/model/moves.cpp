@@ -266,6 +266,8 @@ class Movables::Editor {
     sharing_.insert(action.row);
     if (action.operation == Operation::shed) {
       shed(action);
+    } else if (action.operation == Operation::shed_fraction) {
+      shed({.value = action.value * std::max(keep_running_loads().real(), 0.0)});
     } else if (action.operation == Operation::receive) {
       receive(action.value * shed_mva_);
     } else if (action.operation == Operation::total) {

@@ -347,7 +347,8 @@ TableSchema action_table() {
       {field<rows, &Action::scheme>(reference("scheme", Table::scheme)),
        field<rows, &Action::table>(text("table", required)), field<rows, &Action::element>(text("element", required)),
        field<rows, &Action::field>(text("field", required)), field<rows, &Action::value>(real("value", required)),
-       field<rows, &Action::operation>(word("operation", {"set", "add", "scale", "share", "shed", "receive", "total"})),
+       field<rows, &Action::operation>(
+           word("operation", {"set", "add", "scale", "share", "shed", "receive", "total", "shed_fraction"})),
        field<rows, &Action::past_limits>(flag("past_limits", false))});
 }
 
