@@ -6,25 +6,18 @@ from math import inf
 
 import pytest
 import raw_case
-from cgmes_case import Case, of, packed, valley
+import raw_records
+from assessing import flows_of, study_of
+from cgmes_case import of, packed, valley
 from founding import founded, own_flows, submitted
 from importing import areas, published
+from raw_records import PLAIN, changed, network, raw
 from reading import Read
+from sample_networks import FEEDERS, FORK, countries, linked_countries, neighbours_at_a_point
 
 from harness.replica import Refused
 
 CHARGING_SIEMENS = 1e-4
-
-
-def countries(version=3, nodes=(True, True)):
-    west = Case(version, nodes[0]).place("Peak").unit("Dam", "Peak", 300, priority=1).control("Dam", "Dam-1", 408)
-    east = Case(version, nodes[1], "NL").place("Dyke").unit("Wind", "Dyke", 100).load("Port", "Dyke", 400, 60)
-    return west, east
-
-
-def linked(version=3, nodes=(True, True)):
-    west, east = countries(version, nodes)
-    return west.point("X", 300).line("Out", "Peak", "X"), east.point("X", -300).line("In", "X", "Dyke")
 
 
 def add_side(case, name, ends, dice):
@@ -94,16 +87,21 @@ def boundaries(model):
 
 
 def test_neighbours_name_a_point_alike_with_nodes_and_with_buses(read):
-    assert [boundaries(read(case, own=True)) for case in linked(2, (True, False))] == [["TN X"]] * 2
+    assert [boundaries(read(case, own=True)) for case in linked_countries(2, (True, False))] == [["TN X"]] * 2
 
 
 def test_two_points_of_one_name_are_told_apart(read):
-    west = linked()[0].point("Y").line("Other", "Peak", "Y").set("Y-node", of("IdentifiedObject", name="X"), "EQBD")
+    west = (
+        linked_countries()[0]
+        .point("Y")
+        .line("Other", "Peak", "Y")
+        .set("Y-node", of("IdentifiedObject", name="X"), "EQBD")
+    )
     assert boundaries(read(west, own=True)) == ["X X-node", "X Y-node"]
 
 
 def test_a_charter_keeps_a_tie_that_it_knows_by_the_points_other_name(program, tmp_path):
-    cases = dict(zip(("west", "east"), linked(2), strict=True))
+    cases = dict(zip(("west", "east"), linked_countries(2), strict=True))
     files = {name: tmp_path / f"{name}.zip" for name in cases}
     for name, case in cases.items():
         files[name].write_bytes(packed({part: text.replace("TN X", "X") for part, text in case.files().items()}))
@@ -145,7 +143,7 @@ def test_a_raw_transformer_that_neighbours_write_from_opposite_ends_founds_no_fe
 
 
 def test_a_limit_at_a_ties_boundary_end_holds(read):
-    west, east = linked()
+    west, east = linked_countries()
     west.limit("Out-1", 500).limit("Out-2", 400)
     east.limit("In-1", 300)
     assert read(west, own=True).limits("Out", "tie") == {("from", "A", inf): 400}
@@ -153,7 +151,7 @@ def test_a_limit_at_a_ties_boundary_end_holds(read):
 
 
 def test_the_connected_injections_at_a_point_add_up(read):
-    west = linked()[0].injection("More", "X", 60, 5).injection("Gone", "X", 70).disconnect("Gone-1")
+    west = linked_countries()[0].injection("More", "X", 60, 5).injection("Gone", "X", 70).disconnect("Gone-1")
     assert read(west, own=True).numbers("tie", "Out", "p_mw", "q_mvar") == [360, 5]
     assert read(west).numbers("load", "Out boundary", "p_mw", "q_mvar") == [360, 5]
 
@@ -172,20 +170,21 @@ def test_the_connected_injections_at_a_point_add_up(read):
     ids=["equipment", "dataset", "none", "newer class"],
 )
 def test_a_boundary_set_is_one_under_any_header(read, old, new):
-    west = linked()[0]
+    west = linked_countries()[0]
     boundary = {"BE_EQBD.xml": re.sub(old, new, west.text("EQBD"))}
     assert read(west.files() | boundary, west.files("SSH") | boundary, own=True) == read(west, own=True)
 
 
 def test_two_archives_may_name_their_files_alike(read):
     archives = {
-        f"{case.country}.zip": packed({name[3:]: text for name, text in case.files().items()}) for case in linked()
+        f"{case.country}.zip": packed({name[3:]: text for name, text in case.files().items()})
+        for case in linked_countries()
     }
     assert [row["name"] for row in read(archives).rows("bus")] == ["Peak", "Dyke"]
 
 
 def test_a_tee_belongs_to_the_country_round_it(read):
-    west, east = linked()
+    west, east = linked_countries()
     east.place("Tee", busbar=False).add("Line", "Coast").line("Spur", "Dyke", "Tee")
     east.set("Tee-node", of("ConnectivityNode", ConnectivityNodeContainer="#Coast"), "EQ")
     assert read(west.files() | east.files()).row("bus", "Tee-node")["area"] == "2"
@@ -213,7 +212,7 @@ def test_a_fault_on_a_tie_is_traced_in_each_country_apart(program, tmp_path):
     ids=["first", "second", "both"],
 )
 def test_either_halfs_name_lists_a_tie_of_a_whole_network(program, tmp_path, text):
-    west, east = linked()
+    west, east = linked_countries()
     west.point("A").line("Ash", "Peak", "A")
     east.point("A").line("Alder", "A", "Dyke")
     (tmp_path / "whole.zip").write_bytes(packed(west.files() | east.files()))
@@ -263,3 +262,68 @@ def test_an_x_node_may_have_three_closed_lines(read):
     model = read((X_NODE + lines).encode(), own=True)
     assert [row["status"] for row in model.rows("branch")] == ["1"] * 3 and not model.rows("switch")
     assert model.numbers("tie", "XPOINT11 tie", "p_mw", "status") == [400, 1]
+
+
+def test_an_equivalent_branch_takes_no_ratio_from_the_neighbours_nominal_voltage(program, tmp_path):
+    flows = []
+    for kind in ("ACLineSegment", "EquivalentBranch"):
+        west, east = neighbours_at_a_point(2, west_kv=380)
+        east.element(kind, "In", ["Dyke", "X"], of(kind, r=2, x=20) | of("ConductingEquipment", BaseVoltage="#kv400"))
+        (folder := tmp_path / kind).mkdir()
+        flows.append(flows_of(program, folder, east.files() | west.files("EQ", "SSH", "TP"))["Inland"])
+    assert flows[1] == pytest.approx(flows[0], abs=0.1), flows
+
+
+def test_an_iidm_tie_line_keeps_its_identifier(program, tmp_path):
+    unit = '<generator id="Dam" energySource="OTHER" minP="0" maxP="500" voltageRegulatorOn="true" targetP="100" '
+    unit += 'targetV="400" @><minMaxReactiveLimits minQ="-500" maxQ="500"/></generator>'
+    stations = "".join(
+        f'<substation id="S{bus}" country="BE"><voltageLevel id="V{bus}" nominalV="400" topologyKind="BUS_BREAKER">'
+        f'<busBreakerTopology><bus id="{bus}"/></busBreakerTopology>{inside}'
+        f'<danglingLine id="Half{bus}" p0="0" q0="0" r="1" x="9" g="0" b="0" pairingKey="X" @/>'
+        "</voltageLevel></substation>".replace("@", f'bus="{bus}" connectableBus="{bus}"')
+        for bus, inside in (("A", unit), ("B", '<load id="Town" loadType="UNDEFINED" p0="100" q0="0" @/>'))
+    )
+    file = (
+        '<network xmlns="http://www.powsybl.org/schema/iidm/1_12" id="n" caseDate="2027-01-01T00:00:00Z" '
+        f'forecastDistance="0" sourceFormat="test" minimumValidationLevel="STEADY_STATE_HYPOTHESIS">{stations}'
+        '<tieLine id="Link" danglingLineId1="HalfA" danglingLineId2="HalfB"/></network>'
+    )
+    flows = flows_of(program, tmp_path, {"network.xiidm": file})
+    assert "Link" in flows, flows
+
+
+def test_a_network_is_split_though_a_tie_holds_its_far_bus(program, tmp_path):
+    case = changed(FEEDERS, "bus", "area=2") | network(transformer=["ibus=1 jbus=3 x1_2=0.1 cod1=1 cont1=3 windv2=1"])
+    parted = program.run("split", study_of(program, tmp_path, case), tmp_path / "federation")
+    assert parted.returncode == 0, parted.stderr
+
+
+def test_a_tie_has_one_public_name_in_every_revision(read):
+    case = changed(changed(FEEDERS, "bus", "area=2"), "acline", "ckt='_2'")
+    files = (raw_records.raw(case, revision).replace(b"'_2'", b"' 2'") for revision in (33, 34))
+    one, other = (read(file, own=True, area=area).rows("tie")[0]["boundary"] for area, file in enumerate(files, 1))
+    assert one == other, f"its names are {one!r} and {other!r}"
+
+
+@pytest.mark.parametrize(("circuit", "revision"), [(" A", 33), (" A", 34), ("a", 35)])
+def test_a_tie_has_one_public_name_however_its_circuit_is_spelled(read, circuit, revision):
+    case = changed(PLAIN, "bus", "area=2", row=1)
+    case = raw(changed(changed(case, "acline", "ckt='?'"), "transformer", "ckt='?'"), revision).replace(
+        b"?", circuit.encode()
+    )
+    ties = read(case, own=True, area=2).rows("tie")
+    assert [tie["boundary"] for tie in ties] == ["L-1-2-A", "T-2-4-A"]
+    old = [tie["name"] for tie in ties]
+    assert [tie.get("former_boundary") or tie["boundary"] for tie in ties] == old
+    assert [tie["boundary"] for tie in read(case, own=True, area=2, boundaries=old).rows("tie")] == old
+
+
+def test_a_tap_that_watches_the_far_end_of_its_tie_is_held(program, tmp_path):
+    case = changed(FORK, "bus", "area=2", row=1) | network(
+        transformer=["ibus=1 jbus=2 ckt='T' x1_2=0.1 cod1=1 cont1=2"]
+    )
+    (tmp_path / "case.raw").write_bytes(raw(case))
+    program.succeed("import", tmp_path / "case.raw", tmp_path / "study")
+    with published(program, tmp_path / "study", "--settle") as federation:
+        assert {device["status"] for area in areas(federation) for device in area["devices"]} == {"held"}

@@ -7,6 +7,7 @@ import pytest
 import raw_case
 from founding import founded, own_flows, submitted
 from importing import Watcher, assert_flows, write_networks
+from sample_networks import country_file
 
 
 @pytest.fixture(scope="module")
@@ -143,32 +144,14 @@ def test_each_center_takes_its_own_area_from_a_raw_file(program, tmp_path):
     assert flows == expected
 
 
-def ucte(own, load_mw, made_mw):
-    """Two nodes, a transformer, and a line to the X-node."""
-    high, low = f"{own[0] * 6}11", f"{own[0] * 6}21"
-    limits = "".join(f"{value:8.1f}" for value in (0, -900, 900, -900))
-    return f"""##C 2007.05.01
-##N
-##Z{own}
-{high}              0 2 400.00     0.0     0.0 {-made_mw:7.1f}     0.0{limits}
-{low}              0 0        {load_mw:7.1f}    10.0     0.0     0.0
-##ZXX
-XBORDE11              1 0            0.0     0.0     0.0     0.0
-##L
-{high} XBORDE11 1 0 0.0000 5.0000 0.000000   1000
-##T
-{high} {low} 1 0 380.0 220.0 500.0 0.0000 10.000 0.000000 0.0000   2000
-"""
-
-
 def test_ucte_files_meet_at_their_x_node(program, tmp_path):
     files = {"be": tmp_path / "be.uct", "fr": tmp_path / "fr.uct"}
-    files["be"].write_text(ucte("BE", 100, 100))
-    files["fr"].write_text(ucte("FR", 100, 100))
+    files["be"].write_text(country_file("BE", 100, 100))
+    files["fr"].write_text(country_file("FR", 100, 100))
     with founded(program, tmp_path, files) as centers:
         be, fr = centers["be"][1], centers["fr"][1]
-        assert "cut off" in be.take("7.uct", ucte("BE", 100, 160).partition("##T")[0].encode())
-        good, line = ucte("BE", 100, 160), "BBBBBB11 XBORDE11 1"
+        assert "cut off" in be.take("7.uct", country_file("BE", 100, 160).partition("##T")[0].encode())
+        good, line = country_file("BE", 100, 160), "BBBBBB11 XBORDE11 1"
         for old, new, cause in (
             ("##T", f"{line} 0 0.0000 9.0000 0.000000   1000\n##T", f"used twice (1): {line}"),
             ("0.000000   1000", "0.000000    1000", f"not in their columns (1): {line}"),
@@ -179,8 +162,8 @@ def test_ucte_files_meet_at_their_x_node(program, tmp_path):
             ("2000\n", "2000\n##TT\nBBBBBB11 BBBBBB21 1\n", "##TT"),
         ):
             assert cause in be.take(f"{100 + len(be.said)}.uct", good.replace(old, new).encode())
-        submitted(be.take("7.uct", ucte("BE", 100, 160).encode()))
-        submitted(fr.take("7.uct", ucte("FR", 160, 100).encode()))
+        submitted(be.take("7.uct", country_file("BE", 100, 160).encode()))
+        submitted(fr.take("7.uct", country_file("FR", 160, 100).encode()))
         flows = own_flows(centers, 7)
     assert flows["BBBBBB11 XBORDE11 1"][0] == pytest.approx(60, abs=0.01)
     assert flows["FFFFFF11 XBORDE11 1"][0] == pytest.approx(-60, abs=0.01)

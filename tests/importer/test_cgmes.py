@@ -4,7 +4,9 @@ import re
 from math import inf
 
 import pytest
+from assessing import imported_area, regulating_taps
 from cgmes_case import of, packed, valley
+from feeders import edited, write_feeders
 from importing import areas, published
 
 OUT = of("Equipment", inService=False)
@@ -332,3 +334,17 @@ def test_two_files_of_one_kind_for_one_network_are_refused(read):
     for part in ("SSH", "EQ"):
         assert read(valley().files() | {"old.xml": old.text(part)}).refuses("old.xml", f"BE_{part}.xml")
     assert read({"a.zip": packed(valley().files()), "b.zip": packed(valley().files())}) == read(valley())
+
+
+def test_cgmes_identifiers_may_differ_by_a_blank(read):
+    files = valley(2, nodes=False).files()
+    padded = {name: text.replace('_Glen"', '_Glen+"').replace('_Glen-level"', '_Glen"') for name, text in files.items()}
+    assert read(padded).rows("bus") == read(files).rows("bus")
+
+
+def test_a_cgmes_tap_on_manual_does_not_regulate(program, tmp_path):
+    file, profiles = write_feeders(program, tmp_path) / "tapped.zip", ("EQ", "TP", "SSH")
+    manual = edited(file, profiles, (r"(?<=<cim:TapChanger.controlEnabled>)true", "false"))
+    assert regulating_taps(imported_area(program, tmp_path, "automatic.zip", edited(file, profiles))[1])
+    taps = regulating_taps(imported_area(program, tmp_path, "manual.zip", manual)[1])
+    assert not taps, f"{taps} regulate"

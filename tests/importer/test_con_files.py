@@ -4,6 +4,8 @@ import csv
 
 import pytest
 from raw_records import PLAIN, SPLIT, changed, network, raw
+from raw_ring import Ring
+from sample_networks import FEEDERS, MOVE_ALL, ring_with
 
 CASE = changed(changed(PLAIN, "bus", "area=2 zone=7", row=3), "bus", "area=2 owner=9")
 RULE, LINES = "SINGLE BRANCH IN SUBSYSTEM 'Grid'", {"L_1_2_1", "L_1_3_1"}
@@ -92,3 +94,53 @@ def test_a_multi_section_line_opens_whole(listing, line, elements):
 )
 def test_a_statement_that_has_no_meaning_here_is_named(listing, statement):
     assert listing(f"CONTINGENCY ODD\n{statement}\nEND", case=LONG_LINE).refuses("ODD")
+
+
+@pytest.mark.parametrize("count", [16, 17, 200])
+def test_a_list_may_have_many_moves(program, tmp_path, count):
+    (network_file := tmp_path / "case.raw").write_bytes(raw(FEEDERS))
+    outages = "".join(f"CONTINGENCY C{number}\n{MOVE_ALL}\nEND\n" for number in range(count))
+    (listed := tmp_path / "list.con").write_text(f"{outages}END\n")
+    result = program.run("import", network_file, tmp_path / "study", "--outages", listed)
+    assert result.returncode == 0, result.stderr
+    listed.write_text(f"{outages}SINGLE THING\nEND\n")
+    refusal = program.run("import", network_file, tmp_path / "other", "--outages", listed)
+    assert (refusal.returncode, "SINGLE THING" in refusal.stderr) == (2, True), refusal.stderr
+
+
+OWN_AREA = "SUBSYSTEM 'A'\nAREA 1\nEND\n"
+
+
+def each_branch(folder, subsystems):
+    (folder / "list.sub").write_text(subsystems + "END\n")
+    (folder / "list.con").write_text("SINGLE BRANCH IN SUBSYSTEM 'A'\nEND\n")
+    return str(folder / "list.con")
+
+
+def test_a_rule_covers_a_transformer_with_the_circuit_of_a_line(read, tmp_path):
+    rule = each_branch(tmp_path, OWN_AREA)
+    apart, alike = read(Ring().raw(), outages=rule), read(ring_with(b"1,2,0,'P'", b"1,2,0,'1'"), outages=rule)
+    assert len(alike.outage_ids()) == len(apart.outage_ids()) or "T-1-2-1" in alike.said, "an outage is missing"
+
+
+def test_a_subsystem_may_have_participation_factors(read, tmp_path):
+    rule = each_branch(tmp_path, OWN_AREA + "SUBSYSTEM 'EXPORT'\nBUS 1\nPARTICIPATE\nBUS 1 100\nEND\nEND\n")
+    model = read(Ring().raw(), outages=rule)
+    assert model.text, model.said
+
+
+def test_a_list_may_name_a_fixed_shunt_of_no_size(read, tmp_path):
+    (listed := tmp_path / "list.con").write_text("CONTINGENCY BANK\nREMOVE SHUNT 1 FROM BUS 2\nEND\nEND\n")
+    sized, empty = (
+        read(raw(changed(PLAIN, "fixshunt", f"bl={mvar}")), own=True, outages=str(listed)) for mvar in (5, 0)
+    )
+    assert sized.outage_ids() == {"BANK"}, sized.said
+    assert empty.text or empty.refuses("B2-SH1"), empty.said
+    assert empty.outage_ids() == {"BANK"}, empty.said
+
+
+def test_a_statement_that_fits_a_line_and_a_transformer_has_both_studied(read, tmp_path):
+    (listed := tmp_path / "list.con").write_text("CONTINGENCY ONE\nOPEN BRANCH FROM BUS 1 TO BUS 2\nEND\nEND\n")
+    model = read(raw(changed(PLAIN, "transformer", "ibus=1 jbus=2")), own=True, outages=str(listed))
+    assert model.outages.splitlines()[1:-1] == ["ONE,branch,L-1-2-1", "ONE other branch,branch,T-1-2-1"]
+    assert model.lists("both a line and a transformer", "ONE")

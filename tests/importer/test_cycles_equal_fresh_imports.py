@@ -2,16 +2,17 @@
 
 import random
 import re
+import subprocess
 
 import pytest
-from cgmes_case import packed, valley
+from assessing import assessment, loadings
+from cgmes_case import of, packed, valley
 from drawn_networks import TwoStations, pandapower_states
 from feeders import edited, write_feeders
 from founding import founded, own_flows, submitted
-from importing import flows_in
-from open_bugs import promised
-from raw_records import PLAIN, changed, raw
+from raw_records import LINK, PLAIN, changed, raw
 from raw_ring import Ring
+from sample_networks import FEEDERS, MEMBERS, pair
 
 from harness.federation import now
 
@@ -27,25 +28,6 @@ CONTINGENCY SHEDDING
 END
 END
 """
-
-
-def assessment(replica, snapshot, must_solve_all=True):
-    """The angles, and the flows in the base case and after each outage."""
-    assert (outcome := replica.outcome(snapshot))["state"] == "published", outcome
-    base = replica.get(path := f"/v1/solutions/{snapshot}/area")
-    unsolved = {each["contingency"] for each in base["no_solution"]}
-    assert not (must_solve_all and unsolved)
-    states = {"": base} | {
-        each["id"]: replica.get(f"{path}?contingency={each['key']}")
-        for each in base["contingencies"]
-        if each["key"] not in unsolved
-    }
-    return {bus["name"]: bus["va_deg"] for bus in base["buses"]} | {
-        (outage, name, part): power
-        for outage, state in states.items()
-        for name, flow in flows_in([state]).items()
-        for part, power in enumerate(flow)
-    }
 
 
 def fresh_assessment(program, folder, replica, export, *options):
@@ -124,7 +106,7 @@ def test_a_tap_moves_without_a_new_model_though_its_transformer_is_magnetised(pr
             for cycle, ratio in enumerate((1.0125, 1.0125, 1.02), 1)
         )
     assert still == before
-    promised(moved == before, "it has registered a model")
+    assert moved == before, "it has registered a model"
 
 
 @pytest.mark.parametrize("far_bus", [2, 5], ids=["inner", "tie"])
@@ -180,7 +162,7 @@ def test_a_line_opens_at_one_end_without_a_new_model(program, tmp_path):
     with founded(program, tmp_path, {"solo": network}) as centers:
         _, closed = submitted(centers["solo"][1].take("1.zip", edited(network, "SSH")))
         _, opened = submitted(centers["solo"][1].take("2.zip", edited(network, "SSH", one_end)))
-    promised(opened == closed, "it has registered a model")
+    assert opened == closed, "it has registered a model"
 
 
 @pytest.mark.parametrize("seed", [1, 2])
@@ -256,3 +238,117 @@ def test_the_parts_of_a_load_drift(program, tmp_path):
         running = assessment(replica, 2, must_solve_all=False)
         fresh = fresh_assessment(program, tmp_path, replica, watcher.exports / "2.raw")
         assert running == pytest.approx(fresh, abs=0.002)
+
+
+def assessed(centers, exports):
+    """The models that the exports took, and the last one's flows and loadings."""
+    models = set()
+    for cycle, export in enumerate(exports, 1):
+        name = f"{cycle}{export.suffix}"
+        models |= {submitted(watcher.take(name, export.read_bytes()))[1] for _, watcher in centers.values()}
+        assert all(replica.outcome(cycle)["state"] == "published" for replica, _ in centers.values())
+    areas = [replica.get(f"/v1/solutions/{len(exports)}/area") for replica, _ in centers.values()]
+    rows = [row for area in areas for row in area["branches"] + area["ties"]]
+    return models, [row[key] for row in rows for key in row if key.endswith(("_mw", "_mvar"))], loadings(*areas)
+
+
+def check_one_model_each(program, folder, members, exports, slack_mva):
+    """The last export is judged as on a model of its own."""
+    with founded(program, folder / "kept", dict.fromkeys(members, exports[0]), by_area=True) as centers:
+        models, flows, loaded = assessed(centers, exports)
+    assert len(models) == len(members)
+    with founded(program, folder / "fresh", dict.fromkeys(members, exports[-1]), by_area=True) as centers:
+        _, fresh_flows, fresh_loaded = assessed(centers, exports[-1:])
+    assert flows and flows == pytest.approx(fresh_flows, abs=slack_mva)
+    assert loaded and loaded == pytest.approx(fresh_loaded, rel=1e-4)
+
+
+@pytest.mark.parametrize("members", [["solo"], MEMBERS], ids=len)
+@pytest.mark.parametrize("ratio", ["windv2", "windv1"])
+def test_a_raw_ties_ratio_needs_no_model(program, tmp_path, ratio, members):
+    files = [tmp_path / f"{each}.raw" for each in (1.01, 1.05)]
+    for file in files:
+        file.write_bytes(pair({"transformer": [f"ibus=2 jbus=1 x1_2=0.1 wdg1rate1=5 {ratio}={file.stem}"]}))
+    check_one_model_each(program, tmp_path, members, files, 1e-4)
+
+
+WRITE_ZONES = """
+import sys, pandapower as pp
+for position in (1, 9):
+    net = pp.create_empty_network()
+    pp.create_buses(net, 2, [380, 110], zone=[1, 2])
+    pp.create_ext_grid(net, 0)
+    pp.create_load(net, 1, 350)
+    pp.create_gen(net, 1, 10, min_p_mw=0, max_p_mw=20)
+    tap = dict(tap_side="lv", tap_neutral=0, tap_step_percent=1.25, tap_pos=position, tap_changer_type="Ratio")
+    pp.create_transformer_from_parameters(net, 0, 1, 300, 380, 110, 0.3, 14, 100, 0.1, **tap)
+    pp.runpp(net, numba=False)
+    pp.to_json(net, f"{sys.argv[1]}/{position}.json")
+"""
+
+
+@pytest.mark.parametrize("members", [["solo"], MEMBERS], ids=len)
+def test_a_pandapower_ties_tap_needs_no_model(program, tmp_path, members):
+    subprocess.run([program.importers_python, "-c", WRITE_ZONES, tmp_path], check=True)
+    # An outsider's shunt stays that of the first position, which is up to a fifth of its 0.15 MVA off.
+    slack_mva = 1e-4 if members == MEMBERS else 0.03
+    check_one_model_each(program, tmp_path, members, [tmp_path / f"{position}.json" for position in (1, 9)], slack_mva)
+
+
+@pytest.mark.parametrize("by_admittance", [20, 0])
+def test_a_load_drifts_without_a_new_model(program, tmp_path, by_admittance):
+    case = changed(FEEDERS, "load", f"yp={by_admittance}", 0)
+    (first := tmp_path / "first.raw").write_bytes(raw(case))
+    with founded(program, tmp_path, {"solo": first}) as centers:
+        models = {
+            submitted(centers["solo"][1].take(f"{cycle}.raw", raw(changed(case, "load", f"pl=10{cycle}", 0))))[1]
+            for cycle in (1, 2, 3)
+        }
+    assert len(models) == 1, f"three cycles have {len(models)} models"
+
+
+@pytest.mark.parametrize("drift", ["generator pg=10", "bus vm=1.00", "acline rate2=15"])
+def test_a_reading_drifts_without_a_new_model(program, tmp_path, drift):
+    case = changed(changed(PLAIN, "generator", "pb=70"), "acline", "rate1=200")
+    case |= changed(LINK, "vscdc", "ibus2=5 imax2=5000")
+    kind, field = drift.split()
+    (first := tmp_path / "first.raw").write_bytes(raw(case))
+    (listed := tmp_path / "list.con").write_text(
+        "CONTINGENCY HALF\nDECREASE BUS 2 GENERATION BY 50 PERCENT\nEND\nEND\n"
+    )
+    with founded(program, tmp_path, {"solo": first}, "--outages", listed, "--outage-rating", "2") as centers:
+        before, still, moved = (
+            submitted(centers["solo"][1].take(f"{cycle}.raw", raw(changed(case, kind, field + digit))))[1]
+            for cycle, digit in enumerate("112", 1)
+        )
+    assert still == before
+    assert moved == before, "it has registered a model"
+
+
+def export(*opened):
+    """Dyke is the other area's. The line Out runs to it, and In from it."""
+    case = valley(2, nodes=False)
+    case.country = "NL"
+    case.add("GeographicalRegion", "NL")
+    case.add("SubGeographicalRegion", "NL-west", of("SubGeographicalRegion", Region="#NL"))
+    case.place("Dyke").line("Out", "Glen", "Dyke", siemens=2e-4).line("In", "Dyke", "Glen", siemens=2e-4)
+    return packed(case.line("Spare", "Peak", "Dyke").load("Pumps", "Dyke", 50).disconnect(*opened).files())
+
+
+@pytest.mark.parametrize("members", [["west"], ["west", "east"]], ids="+".join)
+@pytest.mark.parametrize("end", ["Out-1", "In-1"])
+def test_a_tie_that_opens_at_one_end_gives_the_flows_of_a_fresh_import(program, tmp_path, members, end):
+    def last_flows(folder, at_first, *later):
+        folder.mkdir()
+        (first := folder / "first.zip").write_bytes(export(*at_first))
+        with founded(program, folder, dict.fromkeys(members, first), by_area=True) as centers:
+            for number, opened in enumerate(later, 1):
+                for _, watcher in centers.values():
+                    submitted(watcher.take(f"{number}.zip", export(*opened)))
+                flows = own_flows(centers, number)
+            return flows
+
+    both = [end, "Upper-1"]
+    fed = last_flows(tmp_path / "fed", [], ["Upper-1"], [end], [], [end], both)
+    fresh = last_flows(tmp_path / "fresh", both, both)
+    assert fed == {name: pytest.approx(flow, abs=1e-3) for name, flow in fresh.items()}

@@ -1,32 +1,10 @@
 """A tie to a non-member is judged at both ends, as the whole file's import judges it."""
 
 import pytest
+from assessing import loadings, own_files
 from founding import submitted
 from importing import areas, imported
-from raw_records import network, raw
-from test_files_that_end_at_the_border import own_files
-
-TIES = {
-    "charged line": {"acline": ["ibus=1 jbus=2 rpu=0.01 xpu=0.1 bpu=0.6 rate1=40"]},
-    "reactor at its own end": {"acline": ["ibus=2 jbus=1 xpu=0.1 bpu=0.2 bj=-0.3 rate1=10"]},
-    "reactor at the far end": {"acline": ["ibus=2 jbus=1 xpu=0.1 bpu=0.2 bi=-0.9 gi=0.01 rate1=10"]},
-    "own transformer": {"transformer": ["ibus=1 jbus=2 x1_2=0.1 windv1=1.08 wdg1rate1=10"]},
-    "outsider's transformer": {"transformer": ["ibus=2 jbus=1 x1_2=0.1 windv1=0.93 wdg1rate1=10"]},
-}
-
-
-def pair(tie, far_deg=0.0):
-    far_kv = 115 if "transformer" in tie else 230
-    buses = ["ibus=1 baskv=230 ide=3", f"ibus=2 baskv={far_kv} area=2 ide=2 vm=0.97 va={far_deg:.6f}"]
-    units = ["ibus=1 pg=70 pt=200 pb=0", "ibus=2 pg=0 pt=0 pb=0 vs=0.97"]
-    return raw(network(bus=buses, load=["ibus=1 pl=50", "ibus=2 pl=20"], generator=units, **tie))
-
-
-def loadings(*results):
-    rows = (
-        row for area in results for row in area["violations"] if "limit_element" in row and not row.get("contingency")
-    )
-    return sorted(row["value"] / row["limit"] for row in rows)
+from sample_networks import TIES, pair
 
 
 def solved_whole(program, folder, tie):

@@ -4,37 +4,8 @@ import json
 from math import inf
 
 import pytest
-
-UNIT = """<generator id="{0}" energySource="OTHER" minP="0" maxP="900" targetP="{1}" localTargetQ="0" @>
-<minMaxReactiveLimits minQ="-90" maxQ="90"/></generator>"""
-
-
-def line(name, one, other, inside="", more=""):
-    ends = " ".join(
-        f'bus{k}="{bus}" connectableBus{k}="{bus}" voltageLevelId{k}="V{bus}"' for k, bus in ((1, one), (2, other))
-    )
-    return f'<line id="{name}" r="1" x="9" g1="0" b1="0" g2="0" b2="0" {ends} {more}>{inside}</line>'
-
-
-def network(at_b="", rest=None, version="1_18"):
-    """The buses A in Belgium, B in the Netherlands, and T in no country."""
-    sites = (
-        ("A", 'country="BE"', UNIT.format("Dam", 100) * (version == "1_18")),
-        ("B", 'country="NL"', at_b),
-        ("T", "", ""),
-    )
-    stations = "".join(
-        f'<substation id="S{bus}" {country}><voltageLevel id="V{bus}" nominalV="400" topologyKind="BUS_BREAKER">'
-        f'<busBreakerTopology><bus id="{bus}"/></busBreakerTopology>'
-        + inside.replace("@", f'bus="{bus}" connectableBus="{bus}"')
-        + "</voltageLevel></substation>"
-        for bus, country, inside in sites
-    )
-    return (
-        f'<network xmlns="http://www.powsybl.org/schema/iidm/{version}" id="n" caseDate="2027-01-01T00:00:00Z" '
-        f'forecastDistance="0" sourceFormat="test" minimumValidationLevel="STEADY_STATE_HYPOTHESIS">'
-        f"{stations}{line('Main', 'A', 'B')}{rest or ''}</network>"
-    ).encode()
+from cgmes_case import valley
+from sample_networks import IIDM_UNIT, iidm_line, iidm_network
 
 
 def extended(file, element, tag, space, values):
@@ -57,7 +28,7 @@ def group(name, permanent, *steps):
 
 def limited(selected, *groups):
     chosen = f'selectedOperationalLimitsGroupIds1="{selected}"' * bool(selected)
-    return network(rest=line("Side", "A", "B", "".join(groups), chosen))
+    return iidm_network(rest=iidm_line("Side", "A", "B", "".join(groups), chosen))
 
 
 def amperes(model):
@@ -81,7 +52,7 @@ def test_a_ladder_of_either_kind_keeps_its_last_step(read, ladder):
 @pytest.mark.parametrize(("mode", "mvar"), [("OFF", 0), ("REACTIVE_POWER", 120)])
 def test_a_compensator_that_is_off_makes_nothing(read, mode, mvar):
     own = f'<staticVarCompensator id="SVC" bMin="-1" bMax="1" reactivePowerSetpoint="-120" regulationMode="{mode}" @/>'
-    assert read(network(own, version="1_12")).numbers("gen", "SVC", "qg_mvar") == [mvar]
+    assert read(iidm_network(own, version="1_12")).numbers("gen", "SVC", "qg_mvar") == [mvar]
 
 
 @pytest.mark.parametrize(
@@ -89,17 +60,21 @@ def test_a_compensator_that_is_off_makes_nothing(read, mode, mvar):
     [('participate="false"', [0, 0]), ('participate="true" minTargetP="50" maxTargetP="80"', [50, 80])],
 )
 def test_a_unit_balances_only_as_far_as_the_file_lets_it(read, values, limits):
-    file = extended(network(UNIT.format("Mill", 70)), "Mill", "activePowerControl", "active_power_control/1_2", values)
+    file = extended(
+        iidm_network(IIDM_UNIT.format("Mill", 70)), "Mill", "activePowerControl", "active_power_control/1_2", values
+    )
     assert read(file).numbers("gen", "Mill", "pmin_mw", "pmax_mw") == limits
 
 
 def test_the_slack_terminal_is_the_reference_at_no_output(read):
-    model = read(extended(network(UNIT.format("Grid", 0)), "VB", "slackTerminal", "slack_terminal/1_5", 'id="Grid"'))
+    model = read(
+        extended(iidm_network(IIDM_UNIT.format("Grid", 0)), "VB", "slackTerminal", "slack_terminal/1_5", 'id="Grid"')
+    )
     assert [row["name"] for row in model.rows("bus") if row["reference"] == "1"] == ["B"]
 
 
 def test_an_extension_that_is_not_read_is_named(read):
-    assert read(extended(network(), "Dam", "booster", "booster/1_0", "")).lists("booster", "Dam")
+    assert read(extended(iidm_network(), "Dam", "booster", "booster/1_0", "")).lists("booster", "Dam")
 
 
 @pytest.mark.parametrize("watched", ["Shifter", "Main"])
@@ -110,13 +85,13 @@ def test_a_phase_shifter_that_watches_a_line_does_not_keep_its_own_flow(read, wa
     <phaseTapChanger lowTapPosition="0" tapPosition="0" targetDeadband="9" regulationMode="ACTIVE_POWER_CONTROL"
     regulationValue="50" regulating="true"><terminalRef id="{watched}" side="TWO"/>{steps}</phaseTapChanger>
     </twoWindingsTransformer></substation><substation id="ST" """
-    model = read(network(version="1_12").replace(b'</substation><substation id="ST" ', shifter.encode()))
+    model = read(iidm_network(version="1_12").replace(b'</substation><substation id="ST" ', shifter.encode()))
     assert model.numbers("tap", "Shifter phase", "regulates") == [int(watched == "Shifter")]
     assert model.lists("other branches", "Shifter") == (watched == "Main")
 
 
 def test_a_level_without_a_country_goes_with_its_neighbours(read):
-    assert [row["area"] for row in read(network(rest=line("Spur", "B", "T"))).rows("bus")] == ["1", "2", "2"]
+    assert [row["area"] for row in read(iidm_network(rest=iidm_line("Spur", "B", "T"))).rows("bus")] == ["1", "2", "2"]
 
 
 def test_json_is_known_by_its_content(read):
@@ -135,3 +110,10 @@ def test_json_is_known_by_its_content(read):
     whole |= {"sourceFormat": "test", "minimumValidationLevel": "STEADY_STATE_HYPOTHESIS", "voltageLevels": [level]}
     whole["lines"] = [{"id": "Main", "r": 1, "x": 16, "g1": 0, "b1": 0, "g2": 0, "b2": 0} | ends]
     assert read(json.dumps(whole).encode()).numbers("branch", "Main", "x_pu") == [0.01]
+
+
+def test_a_node_may_have_the_identifier_of_its_level_and_a_blank(read):
+    files = {name: text.replace('_Glen-level"', '_BGLEN_1"') for name, text in valley(2, nodes=False).files().items()}
+    assert read(files).text
+    model = read({name: text.replace('_Glen"', '_BGLEN_1+"') for name, text in files.items()})
+    assert model.text, model.said

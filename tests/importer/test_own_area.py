@@ -3,10 +3,11 @@
 import math
 
 import pytest
+import raw_records
 from cgmes_case import of
 from raw_records import LINK, PLAIN, SPLIT, changed, network, raw
-from test_borders import linked
-from test_ucte_columns import SHIFTER, ucte
+from raw_ring import Ring
+from sample_networks import FEEDERS, SHIFTER, linked_countries, ucte
 
 EAST = changed(PLAIN, "bus", "area=2", row=3)
 """Bus 4 is the neighbour's."""
@@ -49,7 +50,7 @@ def test_only_a_centers_own_equipment_gets_its_file_refused(read, equipment):
 
 @pytest.mark.parametrize("equipment", ["Clamp", "EquivalentBranch", "StaticVarCompensator"])
 def test_nor_does_a_neighbours_equipment_in_cgmes(read, equipment):
-    west, east = linked()
+    west, east = linked_countries()
     if equipment == "StaticVarCompensator":
         west.compensator("Odd", "Peak").control("Odd", "Out-1", 10, "reactivePower")
     elif equipment == "EquivalentBranch":
@@ -89,3 +90,19 @@ def test_a_senseless_value_counts_only_at_home_and_in_service(read, kind, fields
     case = changed(changed(EAST, "transformer", "jbus=3 x1_2=0"), kind, fields)
     assert read(raw(case), own=True, area=2).text and read(raw(changed(case, kind, "stat=0")), own=True, area=1).text
     assert name in read(raw(case), own=True, area=1).said
+
+
+def test_an_idle_unit_of_another_area_needs_no_setpoint(read):
+    case = changed(FEEDERS, "bus", "area=2 ide=2")
+    case["generator"].append(raw_records.record("ibus=3 stat=0"))
+    assert read(raw_records.raw(case), own=True, area=1).text
+    model = read(raw_records.raw(changed(case, "generator", "vs=0")), own=True, area=1)
+    assert model.text, model.said
+
+
+def test_a_tie_of_no_impedance_carries_an_outsiders_load(read):
+    """A solved case has one voltage at both its ends."""
+    ring = Ring(swing_deg=5, outsider_deg=0)
+    ring.loads["5,'1'"] = 40
+    model = read(ring.raw().replace(b"2,5,'1',0.005,0.05,0.02", b"2,5,'1',0,0.0001,0"), own=True, area=1)
+    assert float(model.row("tie", "L-2-5-1")["p_mw"]) or "L-2-5-1" in model.said, "it carries nothing"

@@ -3,12 +3,15 @@
 from math import inf, sqrt
 
 import pytest
+import raw_case
+from assessing import assessed_with, assessment, imported_area, mvar_at, study_of, violated
 from cgmes_case import packed, valley
-from importing import areas, imported
-from open_bugs import promised
-from raw_records import SPLIT, changed, raw
-from test_cycles_equal_fresh_imports import assessment
-from test_ucte_columns import COUPLER, ucte
+from founding import submitted
+from importing import Watcher, areas, imported, published
+from raw_records import SPLIT, changed, network, raw, record
+from sample_networks import COUPLER, FEEDERS, STATION, replaced, ucte
+
+from harness.federation import split
 
 
 def test_a_coupler_above_its_rating_is_a_violation(program, tmp_path):
@@ -16,7 +19,7 @@ def test_a_coupler_above_its_rating_is_a_violation(program, tmp_path):
     with imported(program, tmp_path / "town.uct", ucte().partition(b"##R")[0]) as federation:
         (area,) = areas(federation)
     assert area["lost_load_mw"] == 0 and max(bus["vm_pu"] for bus in area["buses"]) < 1.1
-    promised(COUPLER in str(area["violations"]), "577 A are no violation")
+    assert COUPLER in str(area["violations"]), "577 A are no violation"
 
 
 def two_busbars():
@@ -58,3 +61,122 @@ def test_a_switch_between_two_areas_keeps_its_rating(read):
 
 def test_a_rated_switch_that_an_unrated_one_bypasses_is_named(read):
     assert read(two_busbars().switch("Spare", "Glen", "Glade").limit("Coupler", 100)).lists("bypass", "Coupler")
+
+
+@pytest.mark.parametrize(
+    "outage",
+    ["switch,VL2-Sw-1-2-1", "branch,L-1-3-1"],
+)
+def test_two_like_breakers_share_a_flow_whatever_is_listed(program, tmp_path, outage):
+    case = FEEDERS | STATION | network(subswd=[f"inode=1 jnode=2 swdid='{each}' type=2 rate1=65" for each in "12"])
+    (listed := tmp_path / "list.csv").write_text(f"id,kind,element\nOnly,{outage}\nend,,\n")
+    with published(program, study_of(program, tmp_path, case, "--outages", listed)) as federation:
+        [area] = areas(federation)
+    mw = [each["p_from_mw"] for each in area["branches"] if "Sw" in each["name"]]
+    assert mw == pytest.approx([50, 50], abs=0.5), f"they carry {mw} MW, and {violated(area)} is overloaded"
+
+
+@pytest.mark.parametrize("mw", [5, 0.5, 0.05])
+def test_they_do_so_in_a_small_network_too(program, tmp_path, mw):
+    case = FEEDERS | STATION | network(subswd=[f"inode=1 jnode=2 swdid='{each}' type=2 rate1=65" for each in "12"])
+    case = changed(changed(case, "load", f"pl={mw} ql=0", 0), "generator", f"pg={mw}")
+    (listed := tmp_path / "list.csv").write_text("id,kind,element\nOnly,switch,VL2-Sw-1-2-1\nend,,\n")
+    with published(program, study_of(program, tmp_path, case, "--outages", listed)) as federation:
+        [area] = areas(federation)
+    assert [each["p_from_mw"] for each in area["branches"] if "Sw" in each["name"]] == pytest.approx(
+        [mw / 2] * 2, rel=1e-3
+    )
+
+
+@pytest.mark.parametrize("rating", [900, 0], ids=["trigger", "control"])
+def test_a_caution_counts_a_bus_once_across_a_rated_switch(program, tmp_path, rating):
+    case = changed(changed(FEEDERS | STATION, "subswd", f"rate1={rating}"), "acline", "stat=0", 0)
+    case["load"].append(record("ibus=1 pl=500"))
+    case["generator"].append(record("ibus=2 pg=10 pt=20 pb=0"))
+    with published(program, study_of(program, tmp_path, case)) as federation:
+        [area] = areas(federation)
+    [count] = (each["count"] for each in area["cautions"] if each["kind"] == "unsolved_here")
+    assert count == 1, f"it counts {count} buses"
+
+
+def test_an_unrated_switch_that_is_listed_keeps_its_whole_flow(program, tmp_path):
+    switches = [
+        f"inode={one} jnode={other} type=2 rate1={mva}" for one, other, mva in ((1, 2, 0), (1, 3, 65), (3, 2, 65))
+    ]
+    case = FEEDERS | STATION | network(subnode=[f"inode={node} ibus=2" for node in "123"], subswd=switches)
+    (listed := tmp_path / "list.csv").write_text("id,kind,element\nOnly,switch,VL2-Sw-1-2-1\nend,,\n")
+    with published(program, study_of(program, tmp_path, case, "--outages", listed)) as federation:
+        [area] = areas(federation)
+    mw = [each["p_from_mw"] for each in area["branches"] if "Sw" in each["name"]]
+    assert mw == pytest.approx([0, 0], abs=0.01)
+
+
+def test_a_low_voltage_is_listed_once_across_a_rated_switch(program, tmp_path):
+    with imported(program, tmp_path / "case.raw", raw(changed(FEEDERS, "bus", "nvlo=0.99", 1) | STATION)) as federation:
+        [area] = areas(federation)
+    assert violated(area)
+    assert len(violated(area)) == 1, f"it is listed for {violated(area)}"
+
+
+def test_units_do_not_fight_across_a_switch_that_gains_a_rating(program, tmp_path):
+    case = changed(FEEDERS | STATION, "bus", "ide=2", 1)
+    case["generator"] += [record(f"ibus=2 machid='{unit}' pg=20 pb=0 qt=200 qb=-200 vs=1.00{unit}") for unit in "12"]
+    case["subterm"] += [record(f"ibus=2 inode={unit} type='M' eqid='{unit}'") for unit in "12"]
+    (first := tmp_path / "first.raw").write_bytes(raw(changed(case, "subswd", "rate1=0")))
+    program.succeed("import", first, tmp_path / "study")
+    program.succeed("import", first, tmp_path / "own", "--own")
+    federation = split(program, tmp_path / "study", tmp_path / "federation", "--replicas", 1)
+    center, listed = federation.folder / "centers/area-1", tmp_path / "own/contingencies.csv"
+    with federation.running(), Watcher(program, first, center, tmp_path / "exports", "--outages", listed) as watcher:
+        mvar = []
+        for cycle, export in enumerate((first.read_bytes(), raw(case)), 1):
+            submitted(watcher.take(f"{cycle}.raw", export))
+            assert federation.replicas[0].outcome(cycle)["state"] == "published"
+            mvar.append(mvar_at(areas(federation, cycle)[0], "B2-G1"))
+    assert mvar[1] == pytest.approx(mvar[0], abs=0.5), f"the rating moves a unit's MVAr: {mvar}"
+
+
+def test_a_dark_bus_counts_once_across_a_rated_switch(program, tmp_path):
+    area = assessed_with(program, tmp_path, FEEDERS | STATION, "OPEN LINE FROM BUS 1 TO BUS 2")
+    assert [row["dark_buses"] for row in area["losses"]] == [1]
+
+
+@pytest.mark.parametrize("mw", [0.01, 0.6, 5])
+def test_a_small_loop_of_rated_switches_is_verified(program, tmp_path, mw):
+    switches = [f"inode={one} jnode={other} type=2 rate1=65" for one, other in ("12", "13", "32")]
+    case = FEEDERS | STATION | network(subnode=[f"inode={node} ibus=2" for node in "123"], subswd=switches)
+    case = changed(changed(case, "load", f"pl={mw} ql=0", 0), "generator", f"pg={mw}")
+    (listed := tmp_path / "list.csv").write_text("id,kind,element\nOnly,switch,VL2-Sw-1-2-1\nend,,\n")
+    with published(program, study_of(program, tmp_path, case, "--outages", listed)) as federation:
+        verified = program.run("verify", "--config", federation.folder / "centers/area-1/replica-0.toml", 1)
+    assert verified.returncode == 0, verified.stderr
+
+
+def test_a_switching_device_has_its_rating_set(program, tmp_path):
+    last_unit = "200,0,0,1,1.0\r\n0 / END OF DATA\r\n"
+    text = replaced(raw_case.raw(36), last_unit, f"{last_unit}'SMALL',1{',0' * 11}\r\n")
+    text = replaced(text, "0.0001,' '", "0.0001,'SMALL'")
+    said, area = imported_area(program, tmp_path, "case.raw", text.encode())
+    overloaded = {violation["name"] for violation in area["violations"]}
+    assert "L-2-3-@1" in overloaded or "2-3-@1" in said, "its overload is not listed, and nothing names it"
+
+
+@pytest.mark.parametrize(
+    ("switches", "outages", "expected_mw"),
+    [
+        (["1 2 65", "1 3 0", "3 2 65"], ["1-3", "3-2"], [50, 50]),
+        (["1 2 65", "1 3 65", "3 2 65"], ["1-2"], [66.7, 33.3, 33.3]),
+        (["1 2 65", "1 3 65", "3 2 65"], ["1-3"], [66.7, 33.3, 33.3]),
+        (["1 2 0", "1 3 65", "3 2 65"], ["1-2"], [0, 0]),
+    ],
+)
+def test_listed_switches_leave_a_loops_flows_alone(program, tmp_path, switches, outages, expected_mw):
+    """A switch has its nodes and its rating."""
+    records = ["inode={} jnode={} type=2 rate1={}".format(*each.split()) for each in switches]
+    case = FEEDERS | STATION | network(subnode=[f"inode={node} ibus=2" for node in "123"], subswd=records)
+    rows = "".join(f"{each},switch,VL2-Sw-{each}-1\n" for each in outages)
+    (listed := tmp_path / "list.csv").write_text(f"id,kind,element\n{rows}end,,\n")
+    with published(program, study_of(program, tmp_path, case, "--outages", listed)) as federation:
+        [area] = areas(federation)
+    mw = [each["p_from_mw"] for each in area["branches"] if "Sw" in each["name"]]
+    assert mw == pytest.approx(expected_mw, abs=0.5)

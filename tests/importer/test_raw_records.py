@@ -1,7 +1,13 @@
 """RAW's records mean in the model what they mean to PSS/E."""
 
+import json
+
 import pytest
+import raw_case
+from assessing import imported_area, regulating_taps
 from raw_records import LINK, PLAIN, SPLIT, changed, network, raw
+from raw_ring import Ring
+from sample_networks import replaced, ring_with
 
 UNCOUPLED = SPLIT | {"subswd": SPLIT["subswd"][:-1]}
 BAND = "vma1=1.0 vmi1=0.97"
@@ -190,3 +196,58 @@ def test_another_layout_is_refused_with_its_cause(read):
 def test_a_phase_shifters_band_is_one_of_power(read, code):
     model = read(raw(changed(PLAIN, "transformer", f"cod1={code} rma1=30 rmi1=-30 vma1=170 vmi1=50")))
     assert model.row("tap", "T-2-4-1 phase")["controls"] == "power"
+
+
+def test_a_phase_shifter_holds_megawatts(read):
+    controls = read(Ring().raw()).row("tap", "T-1-2-P phase")["controls"]
+    assert controls == "power", f"it controls the {controls}"
+
+
+def test_the_swing_bus_stays_the_reference_with_a_step_up_transformer(read):
+    unit = b"1,'1',100,0,300,-300,1.02,0,100,0,1,0,0"
+    assert read(ring_with(unit, unit + b".15")).row("bus", "B1")["reference"] == "1", "the reference has moved"
+
+
+def test_names_of_revision_34_have_no_leading_blank(read):
+    names = [row["name"] for row in read(raw_case.raw(34).replace("1,3,'B '", "1,3,' B'").encode()).rows("branch")]
+    assert "L-1-3-B" in names, f"the names are {names}"
+
+
+def test_a_tap_that_is_off_needs_no_range(read):
+    model = read(ring_with(b"0,0,1.1,0.9,1.1,0.9,33", b"-1,0,0,0,1.1,0.9,33"))
+    assert model.text, model.said
+
+
+def table(fields, *rows):
+    return {"fields": fields.split(), "data": list(rows)}
+
+
+NETWORK = {
+    "caseid": {"fields": ["ic", "sbase", "rev"], "data": [0, 100.0, 35]},
+    "bus": table("ibus name baskv ide area", [1, "A", 230.0, 3, 1], [2, "B", 230.0, 1, 1]),
+    "load": table("ibus loadid stat pl ql", [2, "1", 1, 150.0, 10.0]),
+    "generator": table("ibus machid pg qt qb vs stat pt pb", [1, "1", 150.0, 300.0, -300.0, 1.02, 1, 600.0, 0.0]),
+    "acline": table("ibus jbus ckt rpu xpu stat bp", [1, 2, "1", 0.0, 0.05, 1, 0]),
+}
+NOT_MODELLED = {
+    "induction": {"indmach": table("ibus imid stat mbase ratekv pcode pset", [2, "1", 1, 100.0, 230.0, 2, 80.0])},
+    "FACTS": {"facts": table("name ibus jbus mode pdes qdes vset shmx", ["F", 1, 2, 1, 80.0, 0.0, 1.0, 50.0])},
+    "bypassed": {"acline": table("ibus jbus ckt rpu xpu stat bp", [1, 2, "1", 0.0, 0.05, 1, 1])},
+}
+
+
+@pytest.mark.parametrize("cause", NOT_MODELLED)
+def test_equipment_that_is_not_modelled_is_refused(program, tmp_path, cause):
+    (file := tmp_path / "case.rawx").write_text(json.dumps({"network": NETWORK | NOT_MODELLED[cause]}))
+    result = program.run("import", file, tmp_path / "study")
+    assert result.returncode != 0, "the file is imported without it"
+    assert cause in result.stderr.replace(str(file), "")
+
+
+def test_a_raw_tap_regulates_a_bus_on_its_own_side(program, tmp_path):
+    def taps(cont):
+        text = replaced(raw_case.raw(33), "1.05,0,0,500,0,0,0,0,", f"1.05,0,0,500,0,0,1,{cont},")
+        return regulating_taps(imported_area(program, tmp_path, f"cont{cont}.raw", text.encode())[1])
+
+    assert taps(4)
+    assert taps(-3), "the tap does not regulate"

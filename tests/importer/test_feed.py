@@ -1,20 +1,45 @@
-"""Ordinary exports, restarts and passing faults stop no feed."""
+"""Ordinary exports, restarts, amendments and passing faults stop no feed."""
 
+import copy
 import re
+import shutil
 import subprocess
 import time
-from contextlib import contextmanager
+from contextlib import ExitStack, contextmanager
 from datetime import UTC, datetime
 
 import pytest
+import raw_case
+from cgmes_case import of, packed, valley
 from feeders import edited, write_feeders
 from founding import OwnCenter, founded, own_flows, submitted
+from importing import Watcher
 from raw_ring import with_circuits
-from test_centers import ucte
+from sample_networks import country_file
 
-from harness.replica import PATIENCE_S
+from harness.replica import PATIENCE_S, wait_until
 
-CENTER = "solo/FED/centers/solo"
+
+def test_a_running_importer_goes_on_after_a_restore_has_lost_its_model(program, tmp_path):
+    (file := tmp_path / "case.raw").write_text(raw_case.raw(33))
+    extended = raw_case.raw(33).replace("\n1,3,'B '", "\n1,3,'N',0,0.3\n1,3,'B '").encode()
+    federation = OwnCenter(program, tmp_path / "solo/FED")
+    backup = "--config", federation.folder / "centers/solo/replica-0.toml", tmp_path / "backup"
+    with founded(program, tmp_path, {"solo": file}) as centers:
+        replica, watcher = centers["solo"]
+        submitted(watcher.take("1.raw", file.read_bytes()))
+        own_flows(centers, 1)
+        program.succeed("backup", *backup)
+        submitted(watcher.take("2.raw", extended))
+        federation.kill(replica)
+        shutil.rmtree(replica.data_dir)
+        program.succeed("restore", *backup)
+        try:
+            federation.restart([replica])
+            verdict = watcher.take("3.raw", extended)
+        finally:
+            federation.down()
+    assert "submitted snapshot 3" in verdict, verdict
 
 
 @contextmanager
@@ -22,6 +47,37 @@ def fed(program, folder, content, *options):
     (first := folder / "first").write_bytes(content)
     with founded(program, folder, {"solo": first}, *options) as centers:
         yield centers["solo"]
+
+
+def test_an_export_from_before_the_first_file_does_not_bring_its_topology_back(program, tmp_path):
+    case = valley(2, nodes=False).place("Ford").line("Spur", "Peak", "Ford")
+    old, case.time = packed(case.files()), "2027-01-01T01:00:00Z"
+    case.set("Town-1", of("Terminal", TopologicalNode="#Ford"), "TP")
+    with fed(program, tmp_path, packed(case.files())) as center:
+        center[1].take("1.zip", old)
+        case.time = "2027-01-01T01:00:30Z"
+        submitted(center[1].take("122.zip", packed(case.files("SSH"))))
+        mw, _ = own_flows({"solo": center}, 122)["Spur"]
+    assert mw > 299, mw
+
+
+def test_exports_rest_on_what_held_at_their_own_time_across_restarts(program, tmp_path):
+    old = valley(2, nodes=False).place("Ford").line("Spur", "Peak", "Ford")
+    (new := copy.deepcopy(old)).set("Town-1", of("Terminal", TopologicalNode="#Ford"), "TP")
+    new.time = "2027-01-01T01:00:00Z"
+    cycles = [("00:00", old, ()), ("00:01", old, ("SSH",)), ("01:01", new, ("SSH",)), ("01:02", new, ("SSH",))]
+    cycles += [("01:03", old, ("SSH", "TP")), ("01:04", old, ("SSH",))]
+    with fed(program, tmp_path, packed(new.files())) as center:
+        for cycle, (clock, case, parts) in enumerate(cycles, 1):
+            case.time = f"2027-01-01T{clock}:00Z"
+            submitted(center[1].take(f"{cycle}.zip", packed(case.files(*parts))))
+            assert (own_flows({"solo": center}, cycle)["Spur"][0] > 299) == (case is new), time
+            if cycle % 2:
+                center[1].restart()
+                center[1].wait_for("submitted")
+
+
+CENTER = "solo/FED/centers/solo"
 
 
 def test_a_restart_takes_a_list_that_names_later_equipment(program, tmp_path):
@@ -37,7 +93,7 @@ def test_a_restart_takes_a_list_that_names_later_equipment(program, tmp_path):
 def test_an_idle_ucte_unit_or_load_is_a_reading(program, tmp_path, has_list):
     def export(load_mw, solar_mw):
         node = f"{load_mw:7.1f}     0.0 {-solar_mw:7.1f}"
-        return ucte("BE", 300, 200).replace("  300.0    10.0     0.0", node).encode()
+        return country_file("BE", 300, 200).replace("  300.0    10.0     0.0", node).encode()
 
     (outages := tmp_path / "list.csv").write_text(
         "id,kind,element\nSolar,generator,BBBBBB21_generator\nWorks,load,BBBBBB21_load\nend,,\n"
@@ -135,7 +191,7 @@ def test_neither_a_refused_nor_a_late_export_replaces_the_model(program, tmp_pat
 
 
 def test_the_refusal_of_a_shortened_ucte_file_names_a_way_out(program, tmp_path):
-    shortened = ucte("BE", 100, 100)
+    shortened = country_file("BE", 100, 100)
     whole = shortened + re.sub(" 1 0 ", " 2 0 ", shortened.splitlines(keepends=True)[-1])
     with fed(program, tmp_path, whole.encode()) as (_, watcher):
         assert "start the importer with it" in watcher.take("1.uct", shortened.encode())
@@ -184,3 +240,80 @@ importer.main()
 def test_sigterm_ends_the_importer_although_a_finalizer_swallows_it(program):
     words = "program", "network", "center", "--watch=exports", "--outage-rating=1"
     subprocess.run([program.importers_python, "-c", SIGNAL_IN_A_FINALIZER, *words], check=True, timeout=PATIENCE_S)
+
+
+@pytest.fixture(scope="module")
+def feeders(program, tmp_path_factory):
+    return write_feeders(program, tmp_path_factory.mktemp("feeders")) / "feeders.zip"
+
+
+def test_a_restart_keeps_the_topology_of_the_newest_export(program, feeders, tmp_path):
+    more_load = r"(?<=<cim:EnergyConsumer.p>)[^<]+", "320"
+    to_the_west = r'(?s)(<cim:Terminal rdf:about="#_?Town[^"]*">.*?resource="#_?)E"', r'\1W"'
+    with founded(program, tmp_path, {"solo": feeders}) as centers:
+        with centers["solo"][1] as first:
+            submitted(first.take("1.zip", edited(feeders, ("TP", "SSH"), to_the_west)))
+            assert own_flows(centers, 1)["West"][0] == pytest.approx(300, abs=0.1)
+            submitted(first.take("2.zip", edited(feeders, ("TP", "SSH"), more_load)))
+            assert own_flows(centers, 2)["East"][0] == pytest.approx(320, abs=0.1)
+        with Watcher(program, feeders, tmp_path / "solo/FED/centers/solo", first.exports) as second:
+            second.wait_for("submitted", "refused")
+            submitted(second.take("3.zip", edited(feeders, "SSH", more_load)))
+            east_mw = own_flows(centers, 3)["East"][0]
+    assert east_mw == pytest.approx(320, abs=0.1), f"the eastern line carries {east_mw} MW"
+
+
+def test_exports_are_published_after_the_cycle_is_lengthened(program, feeders, tmp_path):
+    charter, center = tmp_path / "solo/FED/federation.toml", tmp_path / "solo/FED/centers/solo"
+    with founded(program, tmp_path, {"solo": feeders}) as centers:
+        replica, watcher = centers["solo"]
+
+        def outcome(age_s):
+            moment = f"{datetime.fromtimestamp(time.time() - age_s, UTC):%FT%TZ}"
+            export = edited(feeders, "SSH", (r"(?<=<md:Model.scenarioTime>)[^<]+", moment))
+            return replica.outcome(submitted(watcher.take(f"state-{age_s}.zip", export))[0])
+
+        assert outcome(120)["state"] == "published"
+        draft = tmp_path / "next.toml"
+        program.succeed("federate", center / "card.toml", "--amend", charter, "--cycle", 60, "--out", draft)
+        program.succeed("approve", center, draft)
+        wait_until(lambda: "cycle_s = 60" in charter.read_text() and replica.is_healthy(), "the cycle is 60 s")
+        later = outcome(0)
+    assert later["state"] == "published", f"the next export is {later['reason']}"
+
+
+def test_old_exports_do_not_hold_up_a_new_one_after_the_folder_looked_empty(program, tmp_path):
+    (file := tmp_path / "case.raw").write_text(raw_case.raw(33))
+    with founded(program, tmp_path, {"solo": file}) as centers:
+        watcher = centers["solo"][1]
+        for snapshot in (1, 2, 3):
+            submitted(watcher.take(f"{snapshot}.raw", file.read_bytes()))
+        share = watcher.exports.rename(tmp_path / "share")
+        watcher.exports.mkdir()
+        assert "refused" in watcher.take("mount-point", b"")  # So it has seen the folder without the exports.
+        watcher.exports.rename(tmp_path / "beneath")
+        (share / "4.raw").write_bytes(file.read_bytes())
+        share.rename(watcher.exports)
+        sent = []
+        while 4 not in sent:
+            sent.append(submitted(watcher.wait_for("submitted"))[0])
+        own_flows(centers, 4)
+    assert sent[0] >= 3, f"it submitted the snapshots {sent}"
+
+
+def test_the_importer_outlasts_the_loss_of_its_folder_and_its_center_together(program, tmp_path):
+    (file := tmp_path / "case.raw").write_text(raw_case.raw(33))
+    federation = OwnCenter(program, tmp_path / "solo/FED")
+    with founded(program, tmp_path, {"solo": file}) as centers, ExitStack() as stack:
+        watcher = centers["solo"][1]
+        federation.down()
+        # Its remark on the new line shows that it has read the export, and turns to the center.
+        (draft := tmp_path / "draft").write_text(raw_case.raw(33).replace("\n1,3,'B '", "\n1,3,'B ',0,0.3\n1,3,'B '"))
+        draft.rename(watcher.exports / "1.raw")
+        watcher.wait_for("L-1-3-B#2")
+        share = watcher.exports.rename(tmp_path / "share")
+        watcher.wait_for("not submitted")
+        watcher.wait_for("No such file")
+        share.rename(watcher.exports)
+        stack.enter_context(federation.running())
+        watcher.wait_for("submitted snapshot")

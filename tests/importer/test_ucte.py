@@ -1,29 +1,7 @@
 """UCTE-DEF's columns that PowSyBl changes or passes over."""
 
 import pytest
-
-SHIFTER, COUPLER = "BHILL_11 BHILL_12 1", "BTOWN_11 BTOWN_12 1"
-
-
-def ucte(mvar=0, low=-50, high=50):
-    def node(code, label, kind, *numbers):
-        return f"{code} {label:12} 0 {kind} 400.00" + "".join(f" {number:7.1f}" for number in numbers)
-
-    lines = [
-        *("##C 2007.05.01", "##N", "##ZBE"),
-        node("BHILL_11", "Hilltop", 3, 0, 0, -300, 0, 0, -900, 900, -900),
-        node("BHILL_12", "", 0, 0, 0, 0, 0),
-        node("BTOWN_11", "", 2, 0, 0, -100, -mvar, 0, -200, -low, -high),
-        node("BTOWN_12", "", 0, 400, 0, 0, 0),
-        "##L",
-        "BHILL_12 BTOWN_11 1 0 0.0000 40.000 0.000000   2000 North line",
-        f"{COUPLER} 2 0.0000 0.0000 0.000000    500 Coupler",
-        "##T",
-        f"{SHIFTER} 0 400.0 400.0 500.0 0.0000 40.000 0.000000 0.0000   2000 Shifter",
-        "##R",
-        f"{SHIFTER} {'':18}  0.50 90.00 30   0  -100 SYMM",
-    ]
-    return "\n".join([*lines, ""]).encode()
+from sample_networks import COUPLER, SHIFTER, ucte
 
 
 @pytest.mark.parametrize(("mvar", "low", "high", "regulates"), [(20, 20, 20, 1), (0, 0, 0, 1), (80, -50, 50, 1)])
