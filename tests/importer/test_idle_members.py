@@ -67,7 +67,7 @@ def first_outcome(centers, content):
     return [replica.outcome(1) for replica, _ in centers.values()][-1]
 
 
-def promise_publication(program, folder, far_deg, island_runs):
+def promise_publication(program, folder, far_deg, island_runs, far_area=2):
     """At 5.7392 degrees the outsider sends all that bus 1 draws."""
     content = raw(
         network(
@@ -75,10 +75,11 @@ def promise_publication(program, folder, far_deg, island_runs):
                 *(f"ibus={bus} baskv=230 area={bus} ide=2" for bus in (1, 2)),
                 f"ibus=3 baskv=230 area=3 ide=3 va={far_deg}",
                 "ibus=4 baskv=20 area=2 ide=2",
+                f"ibus=5 baskv=20 area={far_area}",
             ],
             load=["ibus=1 pl=100", "ibus=4 pl=2"],
             generator=[f"{unit} pb=0" for unit in (*IDLE, "ibus=3 pg=100 pt=200", f"ibus=4 pg=2 stat={island_runs}")],
-            acline=["ibus=1 jbus=2 xpu=0.1", "ibus=2 jbus=3 xpu=0.1"],
+            acline=["ibus=1 jbus=2 xpu=0.1", "ibus=2 jbus=3 xpu=0.1", "ibus=4 jbus=5 xpu=0.1"],
         )
     )
     with own_files(program, folder, dict.fromkeys(MEMBERS, content)) as centers:
@@ -91,9 +92,13 @@ def test_idle_members_are_solved_however_their_file_is_rounded(program, tmp_path
     promise_publication(program, tmp_path, far_deg, island_runs=0)
 
 
-@open_bug("another-island-keeps-idle-units-idle")
 def test_they_are_solved_beside_an_island_with_its_own_unit(program, tmp_path):
     promise_publication(program, tmp_path, 5.7391, island_runs=1)
+
+
+@open_bug("another-island-keeps-idle-units-idle")
+def test_that_island_may_reach_into_a_second_member(program, tmp_path):
+    promise_publication(program, tmp_path, 5.7391, island_runs=1, far_area=1)
 
 
 @pytest.mark.parametrize("absent", [["east"], []])

@@ -5,6 +5,7 @@
 #include "base/malformed.hpp"
 #include "base/rules.hpp"
 #include "solver/islands/dc_lines.hpp"
+#include "solver/islands/idle_units.hpp"
 #include "solver/islands/shared_circuits.hpp"
 #include "solver/islands/shared_pockets.hpp"
 
@@ -40,12 +41,12 @@ Division::Division(std::shared_ptr<const ModelSolver> solver, grid::Grid at_snap
   const auto grid = std::make_shared<grid::Grid>(std::move(at_snapshot));
   grid->working_base_mva = base_mva_at(terms.base_decades);
   share_circuits(terms.shared_circuits, *grid);
-  for (grid::Generator& unit : grid->generators) {
-    unit.always_shares = terms.all_share_slack;
-  }
   const auto network = std::make_shared<Network>(build_network(*grid, physics));
   pieces_.emplace(*network);
-  if (start_outsiders(terms.fed_pieces, solver->center(), *pieces_, *grid)) {
+  if (terms.all_share_slack) {
+    let_idle_units_share(*network, *pieces_, *grid);
+  }
+  if (start_outsiders(terms.fed_pieces, solver->center(), *pieces_, *grid) || terms.all_share_slack) {
     *network = build_network(*grid, physics);
     pieces_.emplace(*network);
   }

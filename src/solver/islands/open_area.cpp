@@ -10,6 +10,7 @@
 #include "solver/area/violations.hpp"
 #include "solver/continuation/island_base.hpp"
 #include "solver/islands/dc_lines.hpp"
+#include "solver/islands/idle_units.hpp"
 #include "solver/islands/resonance.hpp"
 #include "solver/islands/settled_area.hpp"
 #include "solver/islands/shared_circuits.hpp"
@@ -57,14 +58,6 @@ void declare_circuit(const grid::Grid& grid, const Network& network, int positio
   half.set_own_half(tie.own_half || is_shunt);
 }
 
-/// A reference of a later rank is only somebody's choice of an angle.
-bool lacks_slack(const Network& network) {
-  return std::ranges::none_of(network.units,
-                              [](const Unit& unit) { return unit.running && unit.weight > 0 && !unit.is_outsider; }) &&
-         std::ranges::none_of(network.buses,
-                              [](const Bus& bus) { return bus.is_reference && bus.reference_rank == 0; });
-}
-
 class OpenArea final : public AreaCase {
  public:
   OpenArea(const std::shared_ptr<const ModelSolver>& solver, grid::Grid at_snapshot, const grid::Grid& registered)
@@ -83,7 +76,8 @@ class OpenArea final : public AreaCase {
       }
     }
     declare_boundaries(registered);
-    outline_.set_lacks_slack(solver->physics().slack == SlackRule::shared && lacks_slack(*whole_.network));
+    outline_.set_lacks_slack(solver->physics().slack == SlackRule::shared &&
+                             lacks_slack(*whole_.network, division_->pieces()));
     outline_.set_is_senseless(grid::find_contradiction(*whole_.grid, solver->physics()).has_value());
     outline_.set_may_resonate(grid::may_resonate(*whole_.grid));
     outline_.set_base_decades(base_decades_for(*whole_.grid));
