@@ -188,6 +188,7 @@
 - [Earlier speed across a wide area](testing/earlier-speed-across-a-wide-area.md): How fast was version 0.4.0 on separate machines, with and without faults, and what limited it?
 - [Earlier speed on one machine](testing/earlier-speed-on-one-machine.md): How fast were the versions up to protocol 8, and their commands, store, ledger and importer?
 - [Earlier validation](testing/earlier-validation.md): How did the versions up to protocol 8 agree with other solvers and the oracle, and which long runs of faults did they pass?
+- [Filing the importer's and the commands' tests by subject](testing/filing-the-importers-tests.md): Where did each test go, and was anything lost?
 - [Five leads in the solver](testing/five-leads-in-the-solver.md): Do five doubts from reading the code hide a wrong or lost verdict? None was shown to, so nothing changed.
 - [Folders and names](testing/folders-and-names.md): What was moved and renamed, what do the old words mean, and why are headers not precompiled?
 - [Gaps in the checks, and which are closed](testing/gaps-in-the-checks.md)

@@ -1,20 +1,23 @@
-"""`backup`, `restore` and `archive` beside running replicas."""
+"""`backup`, `restore`, `archive` and `verify` beside running replicas."""
 
 import os
 import shutil
 import signal
+import sqlite3
 import subprocess
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import contextmanager
+from contextlib import closing, contextmanager
+from itertools import count
 from pathlib import Path
 
 import pytest
 from amendments import approve, await_adoption, draft_command, write_cards
 from deployment import Deployment
+from lone_center import alone
 from namespaces import in_namespaces
-from open_bugs import promised, within
+from open_bugs import within
 from shims import build_shim
 from tiny import Network
 from wide_area import WideArea
@@ -58,8 +61,16 @@ def test_verify_passes_it(program, study, tmp_path):
                 held.send_signal(signal.SIGCONT)
         assert held.returncode == 0
         result = program.run("verify", "--config", replica.settings, "--data", archive)
-        promised(result.returncode == 0, result.stderr)
+        assert result.returncode == 0, result.stderr
         assert "NOT CHECKED" in result.stdout
+
+
+def names(folder):
+    return {path.name for path in Path(folder).glob("blobs/*/*")}
+
+
+def mount_of(federation, replica):
+    return federation.folder.with_name(f"archive-{replica.replica}")
 
 
 # A sibling's archive that is mounted in the place of a replica's own is not a further copy.
@@ -81,14 +92,6 @@ def federation(program, study, tmp_path):
         yield started
 
 
-def names(folder):
-    return {path.name for path in Path(folder).glob("blobs/*/*")}
-
-
-def mount_of(federation, replica):
-    return federation.folder.with_name(f"archive-{replica.replica}")
-
-
 def mount_in_its_place(federation, replica, folder):
     mount = mount_of(federation, replica)
     mount.rename(mount.with_suffix(".unmounted"))
@@ -108,7 +111,7 @@ def test_machines_that_are_lost_one_at_a_time_lose_no_solution(program, federati
         if restored:
             program.succeed("restore", "--config", replica.settings, backup)
         federation.restart([replica])
-        promised(within(30, lambda own=replica.data_dir: names(own) >= archived), "it has no copy of its own")
+        assert within(30, lambda own=replica.data_dir: names(own) >= archived), "it has no copy of its own"
     federation.wipe(last)
     shutil.rmtree(mount_of(federation, last))
     assert replaced[0].get("/v1/solutions/1/area")["buses"] == area
@@ -123,7 +126,7 @@ def test_archives_that_change_places_are_reported_and_still_read(federation):
         alert = b"\ntieline_archive_out_of_reach 1" in replica.succeed("GET", "/metrics").body
         return alert and "event=foreign_archive" in federation.log(replica)
 
-    promised(within(30, lambda: all(map(is_reported, center))), "nothing tells of it")
+    assert within(30, lambda: all(map(is_reported, center))), "nothing tells of it"
     assert all(replica.get("/v1/solutions/1/area")["buses"] for replica in center)
 
 
@@ -137,7 +140,7 @@ def test_a_replica_that_the_writer_cannot_reach_is_backed_up_with_the_model(prog
             version = writer.load_model(writer.model().replace("\t1\t100\t", f"\t1\t{load}\t"))
             backup = tmp_path / f"backup-{load}"
             program.succeed("backup", "--config", excused.settings, backup)
-            promised(any(backup.glob(f"blobs/*/{version}*")), f"{backup.name} lacks model {version}")
+            assert any(backup.glob(f"blobs/*/{version}*")), f"{backup.name} lacks model {version}"
 
 
 # Only the folder's lock shows that a replica has stopped. One that gives no answer may have missed anything.
@@ -151,7 +154,7 @@ def test_a_paused_replica_is_not_backed_up(program, study, tmp_path):
             result = program.run("backup", "--config", replica.settings, tmp_path / "backup")
         finally:
             replica.resume()
-        promised(result.returncode == 1 and "may lack what its center has saved" in result.stderr, result)
+        assert result.returncode == 1 and "may lack what its center has saved" in result.stderr, result
 
 
 @in_namespaces
@@ -161,7 +164,7 @@ def test_a_replica_that_listens_at_all_addresses_is_asked_for_its_health(program
     replica.set("http", f"0.0.0.0:{replica.url.rpartition(':')[2]}")
     with federation.running():
         result = program.run("backup", "--config", replica.settings, tmp_path / "backup")
-        promised((result.returncode, result.stderr) == (0, ""), result)
+        assert (result.returncode, result.stderr) == (0, ""), result
 
 
 def test_restore_and_health_name_the_revision_and_the_backup_has_the_charter(program, study, tmp_path):
@@ -242,7 +245,7 @@ def test_a_replica_with_far_siblings_is_backed_up_beside_a_monitor(program, tmp_
     deployment.set_apart(ROUND_TRIP_S, siblings_too=True)
     with deployment.running() as federation, monitored(replica := federation.replicas[0]):
         result = program.run("backup", "--config", replica.settings, tmp_path / "backup")
-        promised(result.returncode == 0, result.stderr)
+        assert result.returncode == 0, result.stderr
 
 
 BAD_INPUT = 2
@@ -274,5 +277,139 @@ def test_the_run_that_is_overtaken_is_refused(program, study, tmp_path, index, f
                 program.succeed("archive", "--config", center[0].settings, tmp_path / "archive")
             finally:
                 overtaken.send_signal(signal.SIGCONT)
-        promised(overtaken.returncode == BAD_INPUT, f"it ended with {overtaken.returncode}")
+        assert overtaken.returncode == BAD_INPUT, f"it ended with {overtaken.returncode}"
         assert [link.readlink() for link in center[0].folder.glob("*.archive")] == [tmp_path / "archive"]
+
+
+STOPS_BEFORE_EACH_COPY_OF_THE_ROWS = """
+#include <signal.h>
+#include <string.h>
+#include <unistd.h>
+
+int remove(const char* path) {
+  if (strstr(path, "/rows.db")) {
+    raise(SIGSTOP);
+  }
+  return unlink(path) == 0 ? 0 : rmdir(path);
+}
+"""
+
+
+def outcomes_on_the_disk(replica):
+    with closing(sqlite3.connect(f"file:{Path(replica.data_dir) / 'rows.db'}?mode=ro", uri=True)) as rows:
+        return sum(key.startswith(b"ledger/outcome") for (key,) in rows.execute("SELECT key FROM rows"))
+
+
+def stops(process):
+    return os.waitid(os.P_PID, process.pid, os.WSTOPPED | os.WEXITED | os.WNOWAIT).si_code == os.CLD_STOPPED
+
+
+@in_namespaces
+def test_a_backup_ends_though_the_records_lag_whenever_the_rows_are_copied(program, tmp_path):
+    shimmed = os.environ | {"LD_PRELOAD": str(build_shim(STOPS_BEFORE_EACH_COPY_OF_THE_ROWS, tmp_path))}
+    with WideArea(program, Network().write(tmp_path / "study"), tmp_path).running() as federation:
+        center = *siblings, lagging = federation.centers["area-1"]
+        saved, snapshots = tmp_path / "saved", count(1)
+        federation.must_publish(next(snapshots))
+        command = [program.path, "backup", "--config", lagging.settings, saved]
+        with subprocess.Popen(command, env=shimmed, stderr=subprocess.PIPE, text=True) as backup:
+            try:
+                while stops(backup):
+                    federation.part([lagging], siblings)
+                    federation.must_publish(last := next(snapshots))
+                    wait_until(lambda: outcomes_on_the_disk(lagging) == last, "its ledger has the solution")
+                    (draft,) = tmp_path.glob("saved.*")
+                    (draft / "format").unlink(missing_ok=True)
+                    backup.send_signal(signal.SIGCONT)
+                    wait_until((draft / "format").exists, "the rows are copied")
+                    federation.part([], [])
+                assert backup.wait() == 0, backup.stderr.read()
+            finally:
+                backup.kill()
+
+        program.succeed("verify", "--config", lagging.settings, "--data", saved)
+        area = lagging.get(f"/v1/solutions/{last}/area")["buses"]
+        federation.wipe(*center)
+        assert "NOT WHOLE" not in program.run("restore", "--config", lagging.settings, saved).stderr
+        federation.restart(center)
+        federation.wipe(lagging)
+        federation.restart([lagging])
+        assert [each.get(f"/v1/solutions/{last}/area")["buses"] for each in center] == [area] * 3
+
+
+def test_a_backup_ends_though_files_keep_arriving_for_longer_than_it_waits(program, tmp_path):
+    with Deployment(program, Network().write(tmp_path / "study"), tmp_path, "--replicas", 1).running() as federation:
+        replica, arrivals, known = federation.replicas[0], [], set()
+        for snapshot in range(1, 15):
+            federation.must_publish(snapshot)
+            arrivals.append(set(replica.blobs()) - known)
+            known |= arrivals[-1]
+    for blob in known:
+        blob.rename(tmp_path / blob.name)
+    command = [program.path, "backup", "--config", replica.settings, tmp_path / "saved"]
+    with subprocess.Popen(command, stderr=subprocess.PIPE, text=True) as backup:
+        for blobs in arrivals:
+            time.sleep(1)
+            for blob in blobs:
+                (tmp_path / blob.name).rename(blob)
+        assert backup.wait(PATIENCE_S) == 0, backup.stderr.read()
+    program.succeed("verify", "--config", replica.settings, "--data", tmp_path / "saved")
+
+
+def test_an_archive_made_with_a_copy_of_the_settings_is_served_and_verifies(program, tmp_path):
+    with alone(program, tmp_path).running() as federation:
+        replica, archive = federation.replicas[0], tmp_path / "archive"
+        for snapshot in (1, 2, 3):
+            federation.must_publish(snapshot)
+        copy = shutil.copy(replica.settings, replica.folder / "nightly.toml")
+        program.succeed("archive", "--config", copy, archive, "--keep", 1)
+        federation.kill(replica)
+        federation.restart([replica])
+        assert replica.get("/v1/solutions/1/area")
+        assert "solution 2 has the digest" in program.succeed("verify", "--config", copy, "--data", archive)
+
+
+def test_a_backup_from_before_the_first_solution_verifies(program, tmp_path):
+    with alone(program, tmp_path).running() as federation:
+        replica, backup = federation.replicas[0], tmp_path / "backup"
+        program.succeed("backup", "--config", replica.settings, backup)
+    verify = "verify", "--config", replica.settings, "--data", backup
+    assert "The backup has the records and blobs" in program.succeed(*verify)
+    for blob in backup.glob("blobs/*/*"):
+        blob.unlink()
+    assert program.run(*verify).returncode == 1
+
+
+@in_namespaces
+def test_a_stopped_folder_is_backed_up_from_a_read_only_mount(program, tmp_path):
+    with alone(program, tmp_path).running() as federation:
+        replica = federation.replicas[0]
+        federation.must_publish(1)
+        program.succeed("down", federation.folder)
+    assert not Path(replica.data_dir, "rows.db-wal").exists()
+    subprocess.run(["mount", "--bind", "-o", "ro", federation.folder, federation.folder], check=True)
+    assert "1 solutions" in program.succeed("backup", "--config", replica.settings, tmp_path / "backup")
+    program.succeed("verify", "--config", replica.settings)
+
+
+SLOW_SYNCS = """
+#include <sys/syscall.h>
+#include <unistd.h>
+static void wait_if_slow(void) { if (access("SWITCH", F_OK) == 0) usleep(700000); }
+int fsync(int file) { wait_if_slow(); return syscall(SYS_fsync, file); }
+int fdatasync(int file) { wait_if_slow(); return syscall(SYS_fdatasync, file); }
+"""
+
+
+def test_a_solution_that_the_replica_has_shown_is_not_denied(program, tmp_path):
+    switch = tmp_path / "slow"
+    shim = build_shim(SLOW_SYNCS.replace("SWITCH", str(switch)), tmp_path)
+    with Deployment(program, Network().write(tmp_path / "study"), tmp_path).running() as federation:
+        slow = federation.replicas[0]
+        federation.kill(slow)
+        federation.restart([slow], os.environ | {"LD_PRELOAD": str(shim)})
+        switch.touch()
+        federation.must_publish(1)
+
+        told = program.run("verify", "--config", slow.settings, 1).stderr
+        assert "no such solution" not in told, told

@@ -1,12 +1,18 @@
 """Which model `replay` solves, and which centers it blames."""
 
 import json
+import re
 import shutil
 import subprocess
+import threading
+import time
+from contextlib import closing
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 
 import pytest
 from namespaces import in_namespaces
-from open_bugs import promised, within
+from open_bugs import within
+from steps import with_load_in_kilowatts
 from tiny import Bus, Line, Network
 from wide_area import WideArea
 
@@ -31,18 +37,18 @@ def test_the_ledgers_outcome_comes_before_a_cut_off_centers_own(program, tmp_pat
                 federation.part([lone], others)
 
                 replayed = json.loads(program.run("replay", federation.folder, "--json").stdout)
-                promised(replayed["missing_areas"] == ["area-1"], replayed)
+                assert replayed["missing_areas"] == ["area-1"], replayed
                 assert lone.outcome(snapshot)["missing_areas"] == ["area-2", "area-3"]
                 for center, missing in ("area-1", ("area-2", "area-3")), ("area-2", ("area-1",)):
                     with tieline.Client.from_folder(federation.center_folder(center)) as client:
                         outcome = client.wait(snapshot)
-                    promised((outcome.missing_areas, outcome.overdue) == (missing, center == "area-1"), outcome)
+                    assert (outcome.missing_areas, outcome.overdue) == (missing, center == "area-1"), outcome
                     assert outcome.provisional == (center == "area-1")
                 told = program.run("status", federation.folder, snapshot).stdout
-                promised("missing: area-1; call them first" in told, told)
+                assert "missing: area-1; call them first" in told, told
                 told = program.run("status", federation.center_folder("area-1"), snapshot).stdout
-                promised("(provisional)" in told and "may be the one cut off" in told and "call them" not in told, told)
-                promised("missing: area-1" in watch.communicate(timeout=60)[0], "watch names another")
+                assert "(provisional)" in told and "may be the one cut off" in told and "call them" not in told, told
+                assert "missing: area-1" in watch.communicate(timeout=60)[0], "watch names another"
             finally:
                 watch.kill()
 
@@ -64,7 +70,7 @@ def test_a_model_that_up_replaced_can_be_loaded_again(program, tmp_path):
         program.succeed("submit", center, "--model", center / "model.m", "--contingencies", longer)
         program.succeed("replay", federation.folder, "--period", 0)
         counts = federation.replicas[0].get("/v1/solutions/latest")["solution"]["contingencies"]
-        promised(counts["total"] == 2, counts)
+        assert counts["total"] == 2, counts
 
 
 def test_a_model_that_is_registered_again_is_the_newest_until_another_is(program, tmp_path):
@@ -77,7 +83,7 @@ def test_a_model_that_is_registered_again_is_the_newest_until_another_is(program
             federation.up()  # Its files have not changed, so it must not put them back.
             program.succeed("replay", federation.folder, "--period", 0)
             counts = federation.replicas[0].get("/v1/solutions/latest")["solution"]["contingencies"]
-            promised(counts["total"] == total, counts)
+            assert counts["total"] == total, counts
 
 
 def test_a_restart_does_not_put_back_files_that_were_registered_and_replaced(program, tmp_path):
@@ -92,7 +98,7 @@ def test_a_restart_does_not_put_back_files_that_were_registered_and_replaced(pro
         federation.down()
         said = program.succeed("up", federation.folder)
         federation.up()
-        promised(federation.replicas[0].get("/v1/status")["model_versions"] == versions, said)
+        assert federation.replicas[0].get("/v1/status")["model_versions"] == versions, said
         assert f"keeps its model {versions[-1]}" in said
 
 
@@ -117,4 +123,49 @@ def test_a_restart_does_not_undo_a_rollback(program, tmp_path, is_second_try):
             good = client.register_model(model, saved)
         federation.down()
         federation.up()
-        promised(federation.replicas[0].get("/v1/status")["model_versions"][-1] == good, "the flawed list is in force")
+        assert federation.replicas[0].get("/v1/status")["model_versions"][-1] == good, "the flawed list is in force"
+
+
+def lagging(replica, lag_s):
+    """Passes calls on, but knows of no snapshot until so long after its submission."""
+
+    class Relay(BaseHTTPRequestHandler):
+        knows_from_s = 0
+
+        def relay(self):
+            body = self.rfile.read(int(self.headers.get("Content-Length", 0)))
+            with closing(replica.connect()) as connection:
+                connection.request(self.command, self.path, body, {"Authorization": self.headers["Authorization"]})
+                response = connection.getresponse()
+                status, answer = response.status, response.read()
+            if self.command == "PUT":
+                Relay.knows_from_s = time.monotonic() + lag_s
+            elif "/snapshots/" in self.path and time.monotonic() < Relay.knows_from_s:
+                time.sleep(0.2)
+                status, answer = 404, b'{"message": "no such snapshot"}'
+            self.send_response(status)
+            self.send_header("Content-Length", str(len(answer)))
+            self.end_headers()
+            self.wfile.write(answer)
+
+        do_GET = do_PUT = relay
+
+    return ThreadingHTTPServer(("127.0.0.1", 0), Relay)
+
+
+def test_a_center_that_learns_of_a_refusal_late_still_says_where_to_look(program, study, tmp_path):
+    with split(program, study, tmp_path / "federation", "--replicas", 1).running() as federation:
+        copy = shutil.copytree(
+            federation.folder, tmp_path / "copy", ignore=shutil.ignore_patterns("data", "nodes.json")
+        )
+        readings, settings = copy / "centers/area-2/snapshots/1.csv", copy / "centers/area-2/replica-0.toml"
+        text, bus = with_load_in_kilowatts(readings.read_bytes())
+        readings.write_bytes(text)
+        with lagging(federation.centers["area-2"][0], 6) as relay:
+            threading.Thread(target=relay.serve_forever, daemon=True).start()
+            address = f'http = "127.0.0.1:{relay.server_port}"'
+            settings.write_text(re.sub(r"(?m)^http = .*", address, settings.read_text()))
+            said = program.run("replay", copy, "--count", 1).stdout
+            relay.shutdown()
+    assert relay.RequestHandlerClass.knows_from_s > 0
+    assert f"where to look in area-2: bus {bus}: pd is" in said

@@ -11,6 +11,10 @@ from tiny import Network
 from harness.replica import wait_until
 
 
+def backup_of(replica):
+    return replica.folder / f"backup-{replica.replica}"
+
+
 @pytest.fixture
 def federation(program, tmp_path):
     with Deployment(program, Network().write(tmp_path / "study"), tmp_path).running() as started:
@@ -18,10 +22,6 @@ def federation(program, tmp_path):
         for replica in started.centers["area-2"]:
             program.succeed("backup", "--config", replica.settings, backup_of(replica))
         yield started
-
-
-def backup_of(replica):
-    return replica.folder / f"backup-{replica.replica}"
 
 
 def restore_all(federation):

@@ -8,7 +8,7 @@ from dataclasses import replace
 
 import pytest
 from deployment import Deployment
-from open_bugs import promised, within
+from open_bugs import within
 from shims import build_shim
 from tiny import Bus, Line, Network
 
@@ -40,9 +40,9 @@ def test_they_are_found_running_and_are_stopped(program, tmp_path):
     center.symlink_to(center.rename(tmp_path / "another disk"))
     with federation.running():
         again = program.run("up", federation.folder)
-        promised("Replicas started: 0." in again.stdout, again.stdout)
+        assert "Replicas started: 0." in again.stdout, again.stdout
         program.succeed("down", federation.folder)
-        promised(within(10, lambda: all(each.has_ended() for each in federation.replicas)), "some run on")
+        assert within(10, lambda: all(each.has_ended() for each in federation.replicas)), "some run on"
 
 
 @pytest.mark.parametrize("unwritable", ["nodes.json", "last-up"])
@@ -105,7 +105,7 @@ def test_the_newest_model_is_in_force_again(program, tmp_path, order, command):
         assert len(versions) == 3
 
         newest = newest_after_a_restore(federation, tmp_path / "backup", [machines[each] for each in order])
-        promised(newest == versions[-1], "an outdated model is in force")
+        assert newest == versions[-1], "an outdated model is in force"
 
 
 @pytest.mark.parametrize("order", [("returned", "withdrawn"), ("withdrawn", "returned")], ids=" then ".join)
@@ -131,7 +131,7 @@ def test_a_return_to_an_earlier_model_is_made_again(program, tmp_path, order, ba
         assert len(versions) == 2
 
         newest = newest_after_a_restore(federation, tmp_path / "backup", [machines[each] for each in order])
-        promised(newest == versions[-1], "the withdrawn model is in force")
+        assert newest == versions[-1], "the withdrawn model is in force"
 
 
 @pytest.mark.parametrize("has_every_rank", [True, False], ids=["note", "note of an earlier release"])
@@ -201,7 +201,7 @@ def test_a_return_to_a_model_whose_files_are_elsewhere_is_made_again(program, tm
         program.succeed(*load, other)
         returned = federation.replicas[0].get("/v1/status")["model_versions"][-1]
 
-        promised(newest_after_a_restore(federation, tmp_path / "backup", [{}]) == returned, "the withdrawn is in force")
+        assert newest_after_a_restore(federation, tmp_path / "backup", [{}]) == returned, "the withdrawn is in force"
 
 
 def test_a_return_that_was_undone_is_not_made_again(program, tmp_path):
@@ -218,7 +218,7 @@ def test_a_return_that_was_undone_is_not_made_again(program, tmp_path):
         versions = federation.replicas[0].get("/v1/status")["model_versions"]
 
         newest = newest_after_a_restore(federation, tmp_path / "backup", [{}])
-        promised(newest == versions[-1], "the model that was left is in force")
+        assert newest == versions[-1], "the model that was left is in force"
 
 
 def test_files_that_an_upgrade_reads_anew_keep_the_rank_of_their_model(program, tmp_path):
@@ -245,9 +245,7 @@ def test_files_that_an_upgrade_reads_anew_keep_the_rank_of_their_model(program, 
         federation.up()
         assert len(federation.replicas[0].get("/v1/status")["model_versions"]) == 2
 
-        promised(
-            newest_after_a_restore(federation, tmp_path / "backup", [{}]) != first, "the outdated model is in force"
-        )
+        assert newest_after_a_restore(federation, tmp_path / "backup", [{}]) != first, "the outdated model is in force"
 
 
 # `up` loads files that have changed since the last `up` of their center.
@@ -280,7 +278,7 @@ def test_an_edit_before_an_upgrade_is_loaded_though_other_centers_start_first(pr
 
         of_unchanged_files = program.succeed("up", federation.folder, "--only", "area-2", "--only", "area-3")
         said = program.succeed("up", federation.folder, "--only", "area-1")
-        promised(len(versions(federation)) == 2, said)
+        assert len(versions(federation)) == 2, said
         assert "keeps its model" not in of_unchanged_files
 
 
@@ -295,7 +293,7 @@ def test_files_that_are_put_back_are_loaded_after_a_registration_from_elsewhere(
         program.succeed("submit", center, "--model", center / "model.m", "--contingencies", fix)
         outages.write_text(first_list)
         said = program.succeed("up", federation.folder)
-        promised(versions(federation)[-1] == first, said)
+        assert versions(federation)[-1] == first, said
 
 
 @pytest.mark.parametrize("keeps_its_time", [False, True])
@@ -310,7 +308,7 @@ def test_files_that_are_put_back_before_an_upgrade_are_loaded(program, tmp_path,
         if keeps_its_time:
             os.utime(outages, (1, 1))
         said = program.succeed("up", federation.folder)
-        promised(versions(federation)[-1] == first, said)
+        assert versions(federation)[-1] == first, said
 
 
 @pytest.mark.parametrize("was_folder_copied", [False, True])
@@ -325,7 +323,7 @@ def test_a_file_with_an_old_time_is_loaded_at_an_upgrade_unless_all_were_copied(
         if was_folder_copied:
             os.utime(outages.parent / "keys/center.key")
         federation.up()
-        promised(len(versions(federation)) == (1 if was_folder_copied else 2), versions(federation))
+        assert len(versions(federation)) == (1 if was_folder_copied else 2), versions(federation)
 
 
 def test_an_edit_that_leaves_the_same_model_does_not_undo_a_registration(program, tmp_path):
@@ -337,7 +335,7 @@ def test_an_edit_that_leaves_the_same_model_does_not_undo_a_registration(program
         before = versions(federation)
         (center / "model.m").write_text((center / "model.m").read_text() + "% Reviewed.\n")
         said = program.succeed("up", federation.folder)
-        promised(versions(federation) == before, said)
+        assert versions(federation) == before, said
 
 
 def test_up_starts_a_replica_whose_old_model_would_be_refused(program, tmp_path):
@@ -378,7 +376,7 @@ def test_a_second_try_that_is_rolled_back_stays_so(program, tmp_path):
             assert client.status()["model_versions"] == versions
         federation.down()
         federation.up()
-        promised(federation.replicas[0].get("/v1/status")["model_versions"] == versions, "the flawed list is in force")
+        assert federation.replicas[0].get("/v1/status")["model_versions"] == versions, "the flawed list is in force"
 
 
 def test_files_that_are_put_back_are_loaded_though_a_program_has_repeated_the_newest(program, tmp_path):

@@ -1,122 +1,86 @@
-"""The commands with which operators found and keep a federation."""
+"""The commands that move a center's replicas or change its authority."""
 
 import json
-import re
 import shutil
 import subprocess
-from pathlib import Path
+import tomllib
 
 import pytest
 from amendments import approve, await_adoption, draft_command, write_cards
 from control_room import free_addresses
-from deployment import Deployment, with_rows
+from deployment import Deployment
+from growth import grow, place, start_new_replica
 from namespaces import in_namespaces
-from tiny import DcLine, Network
+from open_bugs import within
+from tiny import Network
 
 import tieline
-from harness.federation import split
-
-# `federate` finds a DC line whose ends do not match, before every snapshot is refused for it.
-
-LINE, STATUS, FROM_END = 0, 4, 6
+from harness.replica import PATIENCE_S
 
 
-def federate(program, folder, changes, edit_card=lambda text: text):
-    """`changes` are to the second center's terminal, by column."""
-    made = split(program, Network(dc_lines=[DcLine(1, 2, 20)]).write(folder / "study"), folder / "split")
-
-    def change(terminals):
-        terminals[0][:] = [changes.get(column, cell) for column, cell in enumerate(terminals[0])]
-
-    for number in 1, 2:
-        model = made.folder / f"centers/area-{number}/model.m"
-        if number == 2:
-            model.write_text(with_rows(model.read_text(), "dc_terminal", change))
-        names = "--name", f"area-{number}", "--id", number, "--replica", f"127.0.0.1:{7000 + 2 * number}"
-        program.succeed("init", folder / "own", *names, "--model", model)
-    cards = sorted(folder.glob("own/centers/*/card.toml"))
-    cards[1].write_text(edit_card(cards[1].read_text()))
-    return program.run("federate", *cards)
+def adopt(federation, draft):
+    for center in reversed(federation.centers):
+        is_approved = within(PATIENCE_S, lambda center=center: approve(federation, center, draft).returncode == 0)
+        assert is_approved, f"{center} cannot approve"
+    await_adoption(draft, federation.replicas)
 
 
-@pytest.mark.parametrize(
-    ("changes", "fault"),
-    [
-        ({}, ""),
-        ({STATUS: "0"}, ""),
-        ({LINE: "9"}, "DC line 9: area-2 declares it, and area-1 does not"),
-        ({FROM_END: "1"}, "DC line 1: area-1 and area-2 both claim the from end"),
-    ],
-)
-def test_the_ends_of_a_dc_line_are_compared(program, tmp_path, changes, fault):
-    result = federate(program, tmp_path, changes)
-    assert (result.returncode, fault in result.stderr) == (2 if fault else 0, True), result.stderr
+def move_the_first(federation, folder):
+    cards, draft = write_cards(federation), folder / "moved.toml"
+    federation.kill(federation.replicas[0])
+    assert place(federation, 0).returncode == 0
+    federation.program.succeed(*draft_command(federation, cards, draft))
+    new = federation.replicas[0] = federation.pack("area-1", 0, folder / "moved")
+    shutil.copy(draft, folder / "moved/federation.toml")
+    federation.start([new])
+    adopt(federation, draft)
 
 
-def test_a_card_of_an_earlier_version_is_not_taken_to_lack_them(program, tmp_path):
-    def as_of_0_4_0(text):
-        return re.sub(r"lists_dc_lines.*\n", "", text).partition("[[dc_lines]]")[0]
-
-    assert federate(program, tmp_path, {}, as_of_0_4_0).returncode == 0
+def contents(folder):
+    return {file: file.read_bytes() for file in folder.rglob("*") if file.is_file()}
 
 
-# The operator's commands, on settings and folders that are sound but less usual.
-
-
-def alone(program, tmp_path):
-    return Deployment(program, Network().write(tmp_path / "study"), tmp_path, "--replicas", 1)
-
-
-@in_namespaces
-def test_a_replica_that_listens_at_all_addresses_is_called_by_its_host(program, tmp_path):
-    federation = alone(program, tmp_path)
-    replica = federation.replicas[0]
-    port = replica.url.rpartition(":")[2]
-    replica.set("http", f"0.0.0.0:{port}")
-    try:
-        program.succeed("up", federation.folder, "--timeout", 10)
-        assert json.loads((federation.folder / "nodes.json").read_text())[0]["url"] == f"https://127.0.0.1:{port}"
-        assert "area-1/0, healthy" in program.succeed("status", replica.folder)
-        with tieline.Client.from_folder(replica.folder, patience_s=5) as client:
-            assert client.status()["healthy"]
-    finally:
-        program.run("down", federation.folder)
-
-
-def test_an_archive_made_with_a_copy_of_the_settings_is_served_and_verifies(program, tmp_path):
-    with alone(program, tmp_path).running() as federation:
-        replica, archive = federation.replicas[0], tmp_path / "archive"
-        for snapshot in (1, 2, 3):
-            federation.must_publish(snapshot)
-        copy = shutil.copy(replica.settings, replica.folder / "nightly.toml")
-        program.succeed("archive", "--config", copy, archive, "--keep", 1)
-        federation.kill(replica)
-        federation.restart([replica])
-        assert replica.get("/v1/solutions/1/area")
-        assert "solution 2 has the digest" in program.succeed("verify", "--config", copy, "--data", archive)
-
-
-def test_a_backup_from_before_the_first_solution_verifies(program, tmp_path):
-    with alone(program, tmp_path).running() as federation:
-        replica, backup = federation.replicas[0], tmp_path / "backup"
-        program.succeed("backup", "--config", replica.settings, backup)
-    verify = "verify", "--config", replica.settings, "--data", backup
-    assert "The backup has the records and blobs" in program.succeed(*verify)
-    for blob in backup.glob("blobs/*/*"):
-        blob.unlink()
-    assert program.run(*verify).returncode == 1
-
-
-@in_namespaces
-def test_a_stopped_folder_is_backed_up_from_a_read_only_mount(program, tmp_path):
-    with alone(program, tmp_path).running() as federation:
-        replica = federation.replicas[0]
+def test_among_three_centers_one_of_two_replicas_moves(program, study, tmp_path):
+    federation = Deployment(program, study, tmp_path, "--replicas", 2)
+    federation.move_to_own_folders("area-1")
+    with federation.running():
+        move_the_first(federation, tmp_path)
         federation.must_publish(1)
-        program.succeed("down", federation.folder)
-    assert not Path(replica.data_dir, "rows.db-wal").exists()
-    subprocess.run(["mount", "--bind", "-o", "ro", federation.folder, federation.folder], check=True)
-    assert "1 solutions" in program.succeed("backup", "--config", replica.settings, tmp_path / "backup")
-    program.succeed("verify", "--config", replica.settings)
+
+
+def test_one_of_a_pair_is_told_to_grow_first_and_that_works(program, tmp_path):
+    federation = Deployment(program, Network().write(tmp_path / "study"), tmp_path, "--replicas", 2)
+    federation.move_to_own_folders("area-1")
+    with federation.running():
+        federation.kill(old := federation.replicas[0])
+        before = contents(federation.center_folder("area-1"))
+        refusal = place(federation, 0)
+        assert refusal.returncode != 0, "a move is prepared that can never be approved"
+        assert "without area-1/0" in refusal.stderr and "to three replicas" in refusal.stderr
+        assert contents(federation.center_folder("area-1")) == before
+        federation.restart([old])
+
+        grow(federation, 2, draft := tmp_path / "grown.toml")
+        start_new_replica(federation, 2, draft)
+        adopt(federation, draft)
+        move_the_first(federation, tmp_path)
+        federation.must_publish(1)
+
+
+def test_moves_that_together_leave_no_quorum_get_no_draft(program, study, tmp_path):
+    federation, addresses = Deployment(program, study, tmp_path, "--replicas", 2), free_addresses()
+    cards, draft = write_cards(federation), tmp_path / "next.toml"
+    for center in ("area-1", "area-2"):
+        program.succeed("place", federation.center_folder(center), 1, next(addresses))
+    refusal = program.run(*draft_command(federation, cards, draft))
+    assert not draft.exists(), "an amendment is drafted that can never be approved"
+    assert refusal.returncode != 0 and "without area-1/1 and area-2/1" in refusal.stderr
+
+
+def test_a_replica_of_a_pair_may_be_placed_where_it_is(program, tmp_path):
+    federation = Deployment(program, Network().write(tmp_path / "study"), tmp_path, "--replicas", 2)
+    folder = federation.center_folder("area-1")
+    program.succeed("place", folder, 0, tomllib.loads((folder / "replica-0.toml").read_text())["address"])
 
 
 def test_approve_soon_leaves_a_paused_replica(program, tmp_path):
@@ -252,10 +216,3 @@ def test_every_folder_finds_the_replicas_after_a_move_and_a_growth(program, guid
         assert client.status()["healthy"]
     packed = guide.federation.pack("area-1", 0, guide.new_path())
     assert "revision = 2" in (packed.folder.parents[1] / "federation.toml").read_text()
-
-
-def test_pack_takes_an_outage_list_whose_name_has_another_letter_case(program, study, tmp_path):
-    federation = Deployment(program, study, tmp_path)
-    center = federation.center_folder("area-1")
-    listed = (center / "contingencies.csv").rename(center / "Contingencies.CSV")
-    assert (federation.pack("area-1", 0, tmp_path / "machine").folder / listed.name).read_text() == listed.read_text()
