@@ -241,6 +241,7 @@
 
 - [Activation refuses a tapped tie](controls/activation-refuses-a-tapped-tie.md)
 - [The audit faulted right stages of named models](controls/audit-faults-right-stages.md)
+- [A condenser that watches another island ended the base case](controls/condenser-that-watches-another-island-throws.md)
 - [Outages ignored a DC setpoint that only the snapshot gave](controls/converter-starts-to-hold-voltage.md)
 - [A dead tie fired its scheme](controls/dead-tie-fires-its-scheme.md)
 - [A neighbour's devices left a solvable stage undetermined](controls/devices-in-two-islands-leave-a-stage-undetermined.md)

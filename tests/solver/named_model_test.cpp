@@ -133,6 +133,18 @@ TEST(Plants, OneThatHoldsNoVoltageAndSharesNoSlackCarriesNoIsland) {
   EXPECT_FALSE(Federation(feeder_with("5,0,90,1,-50,50"), feeder).solve()->report("feeder").buses[0].energised);
 }
 
+TEST(Plants, AnIslandWhoseOnlyOneWatchesAnotherIslandIsShortAndRefusesNothing) {
+  const grid::Grid grid = grid::read_named_text(
+      "tieline model,1\nbase_mva,100\n[bus]\nname,base_kv,reference\nHill,110,1\nVale,110,\nFarm,110,\n"
+      "[branch]\nfrom_bus,to_bus,x_pu\nHill,Vale,0.05\n[load]\nbus,p_mw\nVale,50\nFarm,10\n"
+      "[gen]\nbus,pg_mw,pmax_mw,qmin_mvar,qmax_mvar,regulated_bus\nHill,50,200,-99,99,\nFarm,0,0,-9,9,Vale\n[end]\n",
+      "case.csv", {});
+  const auto run = Federation(grid, {}).solve();
+  ASSERT_EQ(run->base().refusal(), peer::REASON_NONE);
+  EXPECT_TRUE(run->report().buses[1].energised);
+  EXPECT_TRUE(run->report().buses[2].unsolved);
+}
+
 TEST(Plants, AnOldSolutionKeepsTheIslandOfOneWithAFixedOutput) {
   const grid::Grid stated = feeder_with("5,0,0,0,-9,9");
   EXPECT_TRUE(grid::bus_branch_grid(stated, grid::topology_of(stated)).generators[1].keeps_output);

@@ -107,8 +107,10 @@ Grid part_of(const Grid& grid, const Selection& selection) {
   renumber(part.dc_terminals, &DcTerminal::bus);
   for (Generator& unit : part.generators) {
     if (BusIndex& regulated = unit.control.regulated_bus; regulated != no_row) {
-      // A unit whose regulated bus is in another island keeps its QG.
+      // A unit whose regulated bus is in another island keeps its QG. Its own island was found live before that was
+      // known, so it must still count as a unit that can carry one.
       regulated = place_in(selection.buses, regulated).value_or(no_row);
+      unit.keeps_output = unit.keeps_output && (!unit.regulates || regulated != no_row);
       unit.regulates = unit.regulates && regulated != no_row;
     }
   }
