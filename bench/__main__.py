@@ -10,6 +10,7 @@ from pathlib import Path
 
 from bench.cli import add_study_options, positive, rules_of, run_command, study_folder
 from bench.measure import Figures, Run
+from bench.strikes import time_strikes
 from bench.workload import Workload
 from harness.federation import Program, split
 
@@ -24,6 +25,7 @@ def options() -> argparse.ArgumentParser:
     parser.add_argument("--sample", type=int, default=12, help="outages to check in each (%(default)s)")
     parser.add_argument("--read-snapshots", type=int, default=10, help="more, to time reads under (%(default)s)")
     parser.add_argument("--memory-snapshots", type=int, default=0, help="more, to find the peak in (%(default)s)")
+    parser.add_argument("--strikes", type=int, default=0, help="more, in which a replica fails (%(default)s)")
     parser.add_argument("--keep", type=Path, help="a new folder in which to keep the federation and its logs")
     parser.add_argument("--retain-gb", type=float, help="each replica's limit on solutions, to spare the disk")
     return parser
@@ -41,6 +43,7 @@ def benchmark(arguments: argparse.Namespace, scratch: Path) -> Figures:
         figures = {"study": arguments.study, "cores": len(os.sched_getaffinity(0)), "up_s": time.monotonic() - started}
         run = Run(study, federation, Workload(study, federation, arguments.seed), arguments.period)
         figures |= run.time_snapshots(arguments.snapshots)
+        figures |= time_strikes(run, arguments.strikes) if arguments.strikes > 0 else {}
         every_outage = "--contingencies=all" in arguments.split
         figures |= run.check_answers(rules, every_outage, arguments.checks, arguments.sample)
         figures |= run.sample_memory(arguments.memory_snapshots) if arguments.memory_snapshots > 0 else {}

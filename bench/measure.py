@@ -47,7 +47,7 @@ class Run:
 
     def publish_next(self) -> Publication:
         snapshot, due = self.first_snapshot + len(self.publications), time.monotonic() + self.period_s
-        publication = self.federation.publish(snapshot, self.workload.files(snapshot))
+        publication = self.federation.publish(snapshot, self.workload.files(snapshot), turns_to_siblings=True)
         if publication.solution is None:
             print(f"snapshot {snapshot}: {publication.outcome}", file=sys.stderr)
         else:

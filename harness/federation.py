@@ -17,7 +17,7 @@ from typing import Any
 
 from harness.physics import expect
 from harness.processes import describe_end, spawn
-from harness.replica import PATIENCE_S, Refused, Replica, at_once, wait_until
+from harness.replica import PATIENCE_S, Refused, Replica, at_once, first_to_answer, wait_until
 
 
 @dataclass(frozen=True)
@@ -148,13 +148,31 @@ class Federation:
         outcome = replica.outcome(snapshot)
         return outcome, replica.solution(snapshot, outcome)
 
-    def publish(self, snapshot: int, files: Mapping[str, bytes], through: Sequence[Replica] = ()) -> Publication:
+    def _submit_and_read_at_either(
+        self, replica: Replica, snapshot: int, measured_at: str, body: bytes
+    ) -> tuple[Any, bytes]:
+        """As a center's own client would, it does not wait for a replica that has failed."""
+        replicas = self.centers[replica.center]
+        both = [replica, *(each for each in replicas if each is not replica)][:2]
+        query = self._model_queries.get(replica.center, "")
+        both, _ = first_to_answer(both, lambda each: each.submit(snapshot, measured_at, body, query))
+        both, outcome = first_to_answer(both, lambda each: each.outcome(snapshot))
+        return outcome, first_to_answer(both, lambda each: each.solution(snapshot, outcome))[1]
+
+    def publish(
+        self,
+        snapshot: int,
+        files: Mapping[str, bytes],
+        through: Sequence[Replica] = (),
+        turns_to_siblings: bool = False,
+    ) -> Publication:
         """Submits each center's file at once, through one of its replicas, and reads the result there."""
         measured_at = now()
+        submit_and_read = self._submit_and_read_at_either if turns_to_siblings else self.submit_and_read
 
         def timed(replica: Replica) -> tuple[float, float, Any, bytes]:
             started = time.perf_counter()
-            outcome, body = self.submit_and_read(replica, snapshot, measured_at, files[replica.center])
+            outcome, body = submit_and_read(replica, snapshot, measured_at, files[replica.center])
             return started, time.perf_counter(), outcome, body
 
         starts, ends, outcomes, bodies = zip(*at_once(through or self.one_per_center(snapshot), timed), strict=True)

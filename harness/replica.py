@@ -7,7 +7,7 @@ import os
 import re
 import time
 from collections.abc import Callable, Sequence
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import FIRST_COMPLETED, Future, ThreadPoolExecutor, wait
 from contextlib import suppress
 from dataclasses import dataclass, field
 from http.client import HTTPConnection, HTTPException
@@ -20,11 +20,26 @@ PATIENCE_S = 120
 
 Item = TypeVar("Item")
 Result = TypeVar("Result")
-_THREADS = ThreadPoolExecutor(1024)
+_THREADS = ThreadPoolExecutor(4096)
+_SLOW_S = 0.5
 
 
 def at_once(items: Sequence[Item], action: Callable[[Item], Result]) -> list[Result]:
     return list(_THREADS.map(action, items))
+
+
+def first_to_answer(items: Sequence[Item], action: Callable[[Item], Result]) -> tuple[list[Item], Result]:
+    """Tries the next as well when one fails or is slow. Gives the items with the winner first, and its result."""
+    untried = list(items)
+    running: dict[Future[Result], Item] = {}
+    while True:
+        if untried:
+            item = untried.pop(0)
+            running[_THREADS.submit(action, item)] = item
+        for done in wait(running, _SLOW_S if untried else None, FIRST_COMPLETED).done:
+            item = running.pop(done)
+            if not isinstance(done.exception(), OSError | HTTPException) or not (running or untried):
+                return sorted(items, key=lambda each: each is not item), done.result()
 
 
 def wait_until(holds: Callable[[], object], what: str) -> None:
