@@ -197,10 +197,9 @@ bool Node::send_to_sibling(ReplicaId sibling, const center::AccessMessage& messa
 void Node::review_heap() {
   // By then the snapshot's memory has been freed, and its solution read.
   constexpr auto delay = std::chrono::milliseconds(50);
-  // The next snapshot will need as much again, so more is kept than in the course of one.
-  Task tidy = [spare = 4 * config_.spare_heap_bytes] {
+  Task tidy = [sharers = config_.replicas_on_host] {
     empty_block_cache();
-    trim_heap_if_much_is_free(spare);
+    trim_heap_to_its_share(sharers);
   };
   if (heap_.is_swollen(resident_bytes())) {
     metrics_.count("heap_trimmed");
@@ -217,7 +216,7 @@ void Node::watch_long_snapshots(SnapshotId oldest, int seconds) {
     const SnapshotId now = pending.empty() ? SnapshotId{} : pending.front().snapshot;
     const int age = !pending.empty() && now == oldest ? seconds + 1 : 0;
     const Task go_on = [=, this] { watch_long_snapshots(now, age); };
-    const Task trim = [spare = config_.spare_heap_bytes] { trim_heap_if_much_is_free(spare); };
+    const Task trim = [sharers = config_.replicas_on_host] { trim_heap_to_its_share(sharers); };
     const bool is_due = age >= least_seconds && std::has_single_bit(static_cast<unsigned>(age));
     is_due ? runtime_.compute(Urgency::background, trim, go_on) : go_on();
   });

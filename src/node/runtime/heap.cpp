@@ -8,13 +8,14 @@
 
 #include "node/runtime/block_cache.hpp"
 #include "node/runtime/large_blocks.hpp"
+#include "node/runtime/limits.hpp"
 
 namespace tieline::node {
 
 bool HeapWatch::is_swollen(std::size_t resident_bytes) {
   // Like snapshots differ by less than this.
-  constexpr double slack = 1.25;
-  constexpr double growth = 1.1;
+  constexpr double slack = 1.5;
+  constexpr double growth = 1.2;
   const auto resident = static_cast<double>(resident_bytes);
   usual_bytes_ = std::min(usual_bytes_, resident);
   const bool is_swollen = resident > slack * usual_bytes_;
@@ -41,6 +42,10 @@ void trim_heap_if_much_is_free(std::size_t much_bytes) {
       resident_bytes() > heap.uordblks + heap.hblkhd + large_bytes_in_use() + much_bytes) {
     trim_heap();
   }
+}
+
+void trim_heap_to_its_share(unsigned replicas_on_host) {
+  trim_heap_if_much_is_free(available_bytes() / replicas_on_host);
 }
 
 }  // namespace tieline::node

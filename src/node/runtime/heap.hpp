@@ -23,5 +23,8 @@ void trim_heap();
 /// The same, if they exceed that. A long list of outages goes through stages, and what its first batches have freed
 /// is in pieces too small for its seal.
 void trim_heap_if_much_is_free(std::size_t much_bytes);
+/// The same, if they exceed this replica's share of the memory that is available. What is given back must be faulted
+/// in again, which pays only if others lack it.
+void trim_heap_to_its_share(unsigned replicas_on_host);
 
 }  // namespace tieline::node

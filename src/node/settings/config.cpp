@@ -11,7 +11,7 @@
 #include "base/check.hpp"
 #include "base/files.hpp"
 #include "node/identity/certificates.hpp"
-#include "node/runtime/cpu_quota.hpp"
+#include "node/runtime/limits.hpp"
 #include "node/settings/layout.hpp"
 #include "node/settings/shared_settings.hpp"
 #include "node/settings/toml_table.hpp"
@@ -106,7 +106,7 @@ unsigned replicas_on_host(const DataConfig& config) {
 // A batch's hard outages stay at its replica, which must therefore be able to fill a small machine alone.
 unsigned default_threads(const DataConfig& config) {
   constexpr unsigned most_shares = 6;
-  const unsigned shares = std::min((replicas_on_host(config) + 1) / 2, most_shares);
+  const unsigned shares = std::min((config.replicas_on_host + 1) / 2, most_shares);
   const unsigned cores = usable_cores();
   return std::max(std::clamp(cores, 2U, 4U), (cores + shares - 1) / shares);
 }
@@ -126,10 +126,9 @@ DataConfig data_config(const fs::path& file, const TomlTable& table, std::option
   config.settings_file = fs::canonical(file);
   config.archive_link = fs::path(config.settings_file).replace_extension(".archive");
   config.center_key = read_secret(table, "center_key");
+  config.replicas_on_host = replicas_on_host(config);
   config.threads = table.has("threads") ? table.integer("threads", 1, 1024) : default_threads(config);
   config.further_threads = table.has("threads") ? 0 : std::max(usable_cores(), config.threads) - config.threads;
-  // What is given back must be faulted in again, which pays only where many replicas would each keep it.
-  config.spare_heap_bytes = std::clamp((1U << 30) / replicas_on_host(config), 2U << 20, 384U << 20);
   return config;
 }
 

@@ -32,8 +32,8 @@ struct DataConfig {
   std::filesystem::path archive_link;
   std::string center_key;
   unsigned threads = 1;
-  unsigned further_threads = 0;      ///< They solve only while the machine has idle cores.
-  std::size_t spare_heap_bytes = 0;  ///< Free memory that it keeps in the course of a snapshot.
+  unsigned further_threads = 0;  ///< They solve only while the machine has idle cores.
+  unsigned replicas_on_host = 1;
 
   [[nodiscard]] const Center& center() const { return federation.membership.at(self.center); }
   [[nodiscard]] const Card& card() const { return federation.cards.at(self.center); }

@@ -22,7 +22,7 @@ class LaneArray {
   LaneArray(int rows, int width)
       : width_(width),
         size_(static_cast<std::size_t>(rows) * Parts * width),
-        values_(hwy::AllocateAligned<Value>(size_ + 1)) {}
+        values_(hwy::AllocateAligned<Value>(size_ + 1, take, give_back, nullptr)) {}
 
   [[nodiscard]] int width() const { return width_; }
   [[nodiscard]] int rows() const { return static_cast<int>(size_ / (Parts * width_)); }
@@ -54,6 +54,10 @@ class LaneArray {
   }
 
  private:
+  // Highway's default is malloc, which would be a second heap beside the program's own.
+  static void* take(void* /*opaque*/, std::size_t bytes) { return operator new(bytes); }
+  static void give_back(void* /*opaque*/, void* block) { operator delete(block); }
+
   int width_;
   std::size_t size_;
   hwy::AlignedFreeUniquePtr<Value[]> values_;
