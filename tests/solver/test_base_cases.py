@@ -6,7 +6,7 @@ from pathlib import Path
 
 import pytest
 from deployment import Deployment
-from open_bugs import open_bug, promised
+from open_bugs import promised
 from pytest import approx
 from small_networks import deploy
 from steps import publish
@@ -168,7 +168,6 @@ def test_a_sunken_root_beyond_the_headroom_gives_the_reason_in_no_cut(program):
     cuts_must_agree(program, 753001381)
 
 
-@open_bug("borders-choose-between-two-reasons")
 def test_every_cut_finds_the_state_at_the_end_of_the_headroom(program):
     cuts_must_agree(program, 61000011, "--overload", "8")
 

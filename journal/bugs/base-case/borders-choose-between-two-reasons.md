@@ -32,9 +32,21 @@ But a hurried mistake of units then took 94 exchanges, where 52 are allowed, so 
 
 The networks are `--random 61000000 100 --outages 0 --other-cuts 3`, with `--overload` 1.3, 2, 4 and 8. At 10 to 50 times that area's load the exchanges did not change.
 
-**Still open.** The one in 400 is 61000011 at eight times its load, which has another cause. Every cut agrees that the headroom ends at a share of 0.028, but the curve turns before that among tangled limits, and switching finds the state in four cuts of eight.
+**What that left.** The one in 400 is 61000011 at eight times its load, which has another cause. Every cut agrees that the headroom ends at a share of 0.028, but the curve turns before that among tangled limits, and switching finds the state in four cuts of eight.
 A flat start and five times the exchanges changed nothing. The schedules alone would decide alike in every cut, but would also call it a `shortfall` when a line gives way long before the units.
-`test_every_cut_finds_the_state_at_the_end_of_the_headroom` is expected to fail.
+
+**The last cure.** The model's start has plants just at their limits, and its curve turns at a share of 1e-7, with no voltage moving. So the question was never whether a legal state can be found, but whether the network gives way.
+It has not if Newton's method, in the limit states of the start, reaches the end of the headroom with no voltage moved by 0.03 pu. That is no search, so every cut agrees. It runs beside the two searches.
+
+| Tried on 61000011, in nine cuts | Cuts that say `diverged` |
+|---|--:|
+| As before | 4 |
+| Following the curve round its turn | 4 |
+| Trying other limit states at the turn, up to three times | 4 |
+| The start's limit states, only where an area tells of opposed plants | 0, but 61000079 at four times its load then differs by cut, since a border can feign opposed plants |
+| **The start's limit states, always** | 0 |
+
+The test is `test_every_cut_finds_the_state_at_the_end_of_the_headroom`.
 
 **Not taken.** Letting only the first direct solve give a `shortfall` was proposed. A flat start makes no direct solve, so every case whose losses alone pass the headroom would be `diverged` there.
 

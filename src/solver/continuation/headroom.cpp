@@ -57,6 +57,24 @@ Task<Candidate> follow_until(Coordinator& coordinator, CheckedPoint start, doubl
                                                            : Candidate{};
 }
 
+/// Tangled limits can end the curve anywhere, and whether a search then finds a legal state is luck. The network has
+/// not given way if, in the limit states of the start, it gets to that share with its voltages all but unmoved.
+Task<Candidate> reach_in_same_limit_states(Coordinator& coordinator, CheckedPoint here, double share) {
+  constexpr int most_steps = 10;
+  peer::NewtonStep step;
+  for (int steps = 0; steps <= most_steps; ++steps) {
+    here = co_await coordinator.step_in_lockstep(here.point, share, step);
+    if (!here || here.any(&peer::PathAnswer::has_shifted)) {
+      break;
+    }
+    if (here.all(&peer::PathAnswer::is_balanced) && here.mismatch_pu() < outage_tolerance.mismatch_pu) {
+      co_return here.any(&peer::PathAnswer::overdrawn) ? Candidate{peer::REASON_SHORTFALL, here} : Candidate{};
+    }
+    step.set_length(1);
+  }
+  co_return Candidate{};
+}
+
 }  // namespace
 
 Task<Candidate> exhaust_headroom(Coordinator& coordinator, CheckedPoint start) {
@@ -74,7 +92,8 @@ Task<Candidate> exhaust_headroom(Coordinator& coordinator, CheckedPoint start) {
                       .tolerance = outage_tolerance,
                       .rank = [](const Candidate& state) { return is_short(state) ? 1.0 : 0.0; }};
   std::vector<Job<Candidate>> jobs{[&](Coordinator& each) { return switch_between_solves(each, search); },
-                                   [&](Coordinator& each) { return follow_until(each, start, search.share); }};
+                                   [&](Coordinator& each) { return follow_until(each, start, search.share); },
+ [&](Coordinator& each) { return reach_in_same_limit_states(each, start, search.share); }};
   const std::function<bool(const Candidate&)> is_enough = is_short;
   const std::vector<Candidate> states = co_await in_parallel(coordinator, std::move(jobs), is_enough);
   const auto state = std::ranges::find_if(states, is_short);

@@ -8,7 +8,7 @@
 
 namespace tieline::solver {
 
-/// A shortfall with a legal state just past the headroom, on the way from `start` to the true equations. Nothing if the
+/// A shortfall with a state just past the headroom, on the way from `start` to the true equations. Nothing if the
 /// schedules are within the headroom, or if no such state is found. It has a budget of its own.
 Task<Candidate> exhaust_headroom(Coordinator& coordinator, CheckedPoint start);
 
