@@ -507,15 +507,15 @@ BUGS = (
     Bug(
         "neighbours-pocket-unseen",
         "src/solver/continuation/upper_branch.cpp",
-        "!is_hardly_felt({after.x_nodes, std::move(before)}, after)",
-        "!is_hardly_felt(after, after)",
+        "if (shown == StartBranch::upper) {",
+        "if (shown == StartBranch::upper || (base && point->at.area->network().bus_count() == 1)) {",
         (gtest("solver", "solver", "TheStartOfAnOutage.*"),),
     ),
     Bug(
         "owners-pocket-unseen",
-        "src/solver/continuation/upper_branch.cpp",
-        "const AreaBlends whole{after.x_nodes, blends, hides_two_noses(own, blends)};",
-        "for (Blend& blend : blends) { blend.sign = 1; } const AreaBlends whole{after.x_nodes, blends};",
+        "src/solver/continuation/start_branch.cpp",
+        "!std::ranges::equal(unloaded.turned, loaded.turned, is_same_mode)",
+        "!std::ranges::equal(loaded.turned, loaded.turned, is_same_mode)",
         (gtest("solver", "solver", "TheStartOfAnOutage.*"),),
     ),
     Bug(

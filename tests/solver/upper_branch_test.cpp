@@ -192,6 +192,30 @@ TEST(TheStartOfAnOutage, IsNotUpperWhereverItsPocketLies) {
   });
 }
 
+// A ring of six buses in three areas, of which each line is lost in turn.
+TEST(TheStartOfAnOutage, TakesNoBlendsThoughATieIsLost) {
+  SmallGrid grid(6);
+  grid.set_areas({1, 1, 2, 2, 3, 3});
+  grid.unit(1, 100);
+  std::vector<grid::Outage> outages;
+  for (int bus = 1; bus <= 6; ++bus) {
+    grid.load(bus, 15, 3);
+    grid.line(bus, bus % 6 + 1, 0.05);
+    outages.push_back(branch_outage(bus));
+  }
+  int asked = 0;
+  const Tap tap = [&](CenterId, peer::Question question, const peer::Answer&) {
+    for_each_question(question, [&](peer::Question& each) {
+      asked += each.path().outage() != 0 && each.path().tests_branch() ? 1 : 0;
+    });
+  };
+  const auto run = Federation(grid, outages, {.lanes = false, .tap = &tap}).solve();
+  for (const grid::Outage& outage : outages) {
+    EXPECT_TRUE(run->outage(outage.id).connected()) << outage.id;
+  }
+  EXPECT_EQ(asked, 0);
+}
+
 // Two pockets that are both below their noses leave the determinant its sign. They pass them at different loads.
 TEST_P(NetworkOfAnySize, LeavesTwoLowerRootsThatHideEachOther) {
   for (const auto& [one_mw, other_mw] : {std::pair(200.0, 480.0), {200.0, 499.0}, {480.0, 499.9}}) {

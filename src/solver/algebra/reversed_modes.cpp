@@ -2,6 +2,7 @@
 
 #include <Eigen/Eigenvalues>
 #include <algorithm>
+#include <limits>
 #include <random>
 
 namespace tieline::solver {
@@ -93,6 +94,16 @@ std::vector<ReversedMode> reversed_modes(int size, const ModeRatio& ratio) {
     }
   }
   return modes;
+}
+
+std::vector<std::complex<double>> eigenvalues_of(const Matrix& matrix) {
+  // Eigen reads it by columns, and the transpose has the same.
+  const Eigen::EigenSolver<MatrixXd> solver(MatrixXd(MatrixXd::Map(matrix[0], matrix.rows(), matrix.rows())), false);
+  std::vector<std::complex<double>> values(matrix.rows(), std::numeric_limits<double>::quiet_NaN());
+  if (solver.info() == Eigen::Success) {
+    std::ranges::copy(solver.eigenvalues(), values.begin());
+  }
+  return values;
 }
 
 }  // namespace tieline::solver

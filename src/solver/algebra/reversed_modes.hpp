@@ -8,6 +8,8 @@
 #include <span>
 #include <vector>
 
+#include "solver/algebra/matrix.hpp"
+
 namespace tieline::solver {
 
 /// Either matrix may be singular, so only B = (1 - t) J0 + t J is solved with, at this t.
@@ -24,5 +26,8 @@ using ModeRatio = std::function<std::vector<double>(std::span<const double>)>;
 
 /// Of matrices of that size. A complex pair counts as two. Where there are dozens, it gives the strongest.
 std::vector<ReversedMode> reversed_modes(int size, const ModeRatio& ratio);
+
+/// Of a small square matrix. They are not finite if they cannot be found.
+std::vector<std::complex<double>> eigenvalues_of(const Matrix& matrix);
 
 }  // namespace tieline::solver

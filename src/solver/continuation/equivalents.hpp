@@ -21,6 +21,8 @@
 
 namespace tieline::solver {
 
+class BaseBranch;
+
 /// Of a PathAnswer or an Equivalent: its area has a plant that holds a voltage, or shares the slack.
 bool shows_plants(const auto& told) {
   return told.holds_voltage() || told.slack_range().least() < told.slack_range().most();
@@ -48,7 +50,8 @@ struct Parties {
   /// Kept unless it is large, as its own area and the X-nodes show them. The X-nodes alone would not tell the roots of
   /// a small feeder apart.
   mutable std::vector<std::vector<double>> lower_roots;
-  std::shared_ptr<const BoundaryPart> own_base_part;  ///< In an outage: the owner's at the base solution.
+  /// In an outage that takes nothing from the other areas but their halves of the owner's ties.
+  std::shared_ptr<const BaseBranch> base_branch;
 
   void note_own_area(const Network& network);
   /// The work of a search does not matter.

@@ -91,9 +91,10 @@ Task<Candidate> exhaust_headroom(Coordinator& coordinator, CheckedPoint start) {
                       .attempts = continuation::textbook_attempts,
                       .tolerance = outage_tolerance,
                       .rank = [](const Candidate& state) { return is_short(state) ? 1.0 : 0.0; }};
-  std::vector<Job<Candidate>> jobs{[&](Coordinator& each) { return switch_between_solves(each, search); },
-                                   [&](Coordinator& each) { return follow_until(each, start, search.share); },
- [&](Coordinator& each) { return reach_in_same_limit_states(each, start, search.share); }};
+  std::vector<Job<Candidate>> jobs{
+      [&](Coordinator& each) { return switch_between_solves(each, search); },
+      [&](Coordinator& each) { return follow_until(each, start, search.share); },
+      [&](Coordinator& each) { return reach_in_same_limit_states(each, start, search.share); }};
   const std::function<bool(const Candidate&)> is_enough = is_short;
   const std::vector<Candidate> states = co_await in_parallel(coordinator, std::move(jobs), is_enough);
   const auto state = std::ranges::find_if(states, is_short);

@@ -52,13 +52,22 @@ std::shared_ptr<const Parties> parties_of(const OwnerView& view, const Island& m
     std::erase_if(x_nodes, [&](int x_node) { return !main.live_ties.contains(raw(whole.x_nodes[x_node].id)); });
     if (center == view.area->base()->solver->center()) {
       parties->own_x_nodes = std::move(x_nodes);
-      parties->own_base_part = {view.interconnection, &part};
     } else {
       parties->others.push_back(
           {center, main.scopes.at(center), std::move(x_nodes),
            parties->send_updates ? std::optional(voltage_exponent(stiffness_of(part, whole))) : std::nullopt});
       parties->others.back().has_plants = shows_plants(view.equivalents.at(center));
     }
+  }
+  const auto& own_halves = view.area->equivalent().outline().halves();
+  const auto loses_only_own_ties = [&](Parties::Party party) {
+    const auto is_own = [&](std::uint32_t tie) { return std::ranges::count(own_halves, tie, &peer::Half::id) > 0; };
+    const bool are_all_own = std::ranges::all_of(party.scope.dead_ties(), is_own);
+    party.scope.clear_dead_ties();
+    return are_all_own && leaves_alone(party.scope, view.equivalents.at(party.center));
+  };
+  if (std::ranges::all_of(parties->others, loses_only_own_ties)) {
+    parties->base_branch = view.base_branch;
   }
   return parties;
 }

@@ -5,6 +5,7 @@
 #include "base/malformed.hpp"
 #include "base/spare_threads.hpp"
 #include "solver/area/jacobian.hpp"
+#include "solver/continuation/start_branch.hpp"
 
 namespace tieline::solver {
 namespace {
@@ -75,6 +76,8 @@ std::shared_ptr<const OwnerView> view_interconnection(std::shared_ptr<const Sett
   whole->reduction = std::make_shared<const Reduction>(parts, std::ssize(whole->x_nodes),
                                                        whole->parts.at(own.solver->center()).x_nodes);
   whole->base_mismatch_pu = area->base_mismatch_pu();
+  view->base_branch = std::make_shared<const BaseBranch>(
+      [area] { return area->start({}, area->equivalent().scope()).area; }, whole->reduction);
   view->area = std::move(area);
   view->interconnection = std::move(whole);
   return view;

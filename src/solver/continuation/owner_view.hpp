@@ -6,11 +6,14 @@
 
 namespace tieline::solver {
 
+class BaseBranch;
+
 /// What an owner conducts its hard outages from.
 struct OwnerView {
   std::shared_ptr<const Settled> area;
   PerCenter<peer::Equivalent> equivalents;  ///< Of every area. The values of their Jacobians are in the parts instead.
   std::shared_ptr<const Interconnection> interconnection;
+  std::shared_ptr<const BaseBranch> base_branch;
 };
 
 /// `others` has the equivalents of the other areas in the same island.

@@ -13,6 +13,7 @@
 #include "solver/area/line_angles.hpp"
 #include "solver/continuation/island_blends.hpp"
 #include "solver/continuation/method.hpp"
+#include "solver/continuation/start_branch.hpp"
 #include "solver/continuation/switching.hpp"
 #include "solver/continuation/tracer.hpp"
 
@@ -21,9 +22,6 @@ namespace {
 
 using Answer = peer::PathAnswer;
 
-/// An outage that changes the stiffness of the owner's X-nodes by less than this part, in every direction, leaves the
-/// other areas on their branch.
-constexpr double hardly_felt = 0.5;
 /// Two solves of one root differ by less.
 constexpr double same_root = 1e-5;
 
@@ -73,59 +71,6 @@ Task<bool> passes_test(Coordinator& coordinator, CheckedPoint tested) {
   co_return !co_await has_upper_twin(coordinator, std::move(tested));
 }
 
-/// The owner's X-nodes, numbered from 0, with its own Jacobian and that of all other areas.
-BoundaryPart closed(Matrix own, const Matrix& outside) {
-  std::transform(own[0], own[own.rows()], outside[0], own[0], std::plus{});
-  BoundaryPart part{std::vector<int>(own.rows() / 2), std::move(own)};
-  std::iota(part.x_nodes.begin(), part.x_nodes.end(), 0);
-  return part;
-}
-
-/// Bounds the spectral radius of before^-1 (after - before) by the norm of its 16th power.
-bool is_hardly_felt(const BoundaryPart& before, const BoundaryPart& after) {
-  constexpr int squarings = 4;
-  const int size = before.jacobian.columns();
-  Matrix change(size, size);
-  std::transform(after.jacobian[0], after.jacobian[size - 1], before.jacobian[0], change[0],
-                 [](double now, double then) { return (now - then) / hardly_felt; });
-  GaugedLu(before).solve(change);
-  for (int squaring = 0; squaring < squarings; ++squaring) {
-    Matrix square(size, size);
-    multiply_add(square.view(), 1, change.view(), change.view());
-    change = std::move(square);
-  }
-  return std::transform_reduce(change[0], change[size], change[0], 0.0) < 1;
-}
-
-/// If the other areas hardly feel the outage, only the owner's buses can have changed their branch, and the others'
-/// equivalents serve at every weight. False proves nothing: their own blends may explain what the owner sees.
-bool is_upper_for_owner(const Parties& parties, const CheckedPoint& point) {
-  if (!parties.own_base_part || parties.own_x_nodes.empty() || parties.own_base_part->x_nodes != parties.own_x_nodes) {
-    return false;
-  }
-  const Interior& own = point->at.area.value();
-  Matrix outside = equivalents_at(point->at).surroundings().jacobian;
-  Matrix before = closed(parties.own_base_part->jacobian, outside).jacobian;
-  // The blends are by the logarithms of the magnitudes.
-  const std::vector<double> boundary = own.boundary();
-  for (int row = 0; row < outside.rows(); ++row) {
-    for (int column = 1; column < outside.rows(); column += 2) {
-      outside[row][column] *= boundary[column];
-      before[row][column] *= boundary[column];
-    }
-  }
-  std::vector<Blend> blends = blends_of(own);
-  const BoundaryPart after = closed(blends.back().jacobian, outside);
-  if (!is_hardly_felt({after.x_nodes, std::move(before)}, after)) {
-    return false;
-  }
-  for (Blend& blend : blends) {
-    blend.jacobian = closed(std::move(blend.jacobian), outside).jacobian;
-  }
-  const AreaBlends whole{after.x_nodes, blends, hides_two_noses(own, blends)};
-  return noses_of({&whole, 1}, static_cast<int>(whole.x_nodes.size())) == Noses::none;
-}
-
 std::vector<double> place_of(const Position& root) {
   std::vector<double> place = root.coordinates();
   place.push_back(root.boundary.rbegin()[1]);
@@ -169,11 +114,16 @@ void test_branch(const Interior& area, bool is_base_case, Answer& answer) {
 }
 
 Task<bool> is_upper(Coordinator& coordinator, CheckedPoint point) {
-  // Before any other area has been asked, they stand at the base solution, which has passed.
-  const auto is_asked = [](const auto& area) { return area->path != nullptr; };
-  if (point->at.parameter == 0 && std::ranges::none_of(point.others(), is_asked) &&
-      is_upper_for_owner(*coordinator.parties(), point)) {
+  const auto& base = coordinator.parties()->base_branch;
+  const StartBranch shown = base && point->at.parameter == 0 ? base->of_start(*point.point) : StartBranch::unknown;
+  if (shown == StartBranch::upper) {
     co_return true;
+  }
+  if (shown == StartBranch::upper_unless_opposed) {
+    const CheckedPoint asked = co_await coordinator.check(point->at);
+    if (asked && !asked.any(&Answer::has_opposed_plants)) {
+      co_return true;
+    }
   }
   const CheckedPoint tested = co_await coordinator.test_branch(point);
   co_return co_await passes_test(coordinator, tested);

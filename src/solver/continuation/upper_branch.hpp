@@ -12,7 +12,7 @@ namespace tieline::solver {
 void test_branch(const Interior& area, bool is_base_case, peer::PathAnswer& answer);
 
 /// At any share. That takes one exchange beyond the budget, in which every area sends five Jacobians. The start of an
-/// outage takes none if it is upper, and the other areas hardly feel what the owner has lost.
+/// outage is mostly shown to be upper without those: see start_branch.hpp.
 Task<bool> is_upper(Coordinator& coordinator, CheckedPoint point);
 
 /// Gives a root its `standing`, and leaves any other candidate as it is. An outage's root that `is_known_upper`, as the

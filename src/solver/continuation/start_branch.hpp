@@ -1,0 +1,51 @@
+#pragma once
+
+// An outage's start has the voltages of the base solution, which is on the upper branch, and its matrices of
+// area/blend.hpp differ from that one's in a few rows: M + U V^T in place of M. As the outage fades in,
+//
+//   det(M + s U V^T) = det(M) det(1 + s V^T M^-1 U)
+//
+// so a mode turns round for each negative eigenvalue of the small matrix R = 1 + V^T M^-1 U. The start is upper too if
+// the same modes turn with the whole load as with none. Mostly none does, unless a series capacitor is lost.
+//
+// An owner knows the other areas only with their load. So R is exact with the whole load, and with none it is right as
+// far as they hardly feel the outage, or have no negative reactance that could turn a mode there.
+
+#include <functional>
+#include <memory>
+#include <mutex>
+#include <vector>
+
+#include "solver/continuation/linearisation.hpp"
+
+namespace tieline::solver {
+
+class Reduction;
+
+enum class StartBranch : std::uint8_t {
+  unknown,
+  upper_unless_opposed,  ///< Unless another area has opposed plants.
+  upper
+};
+
+/// One for all outages of an owner. Its threads share it, and the first factors it.
+class BaseBranch {
+ public:
+  /// `base` gives the owner's area at the base solution, evaluated. `others` is reduced to its X-nodes.
+  BaseBranch(std::function<Interior()> base, std::shared_ptr<const Reduction> others);
+  ~BaseBranch();
+
+  /// The other areas have lost nothing but their halves of the owner's dead ties.
+  [[nodiscard]] StartBranch of_start(const Linearisation& start) const;
+
+ private:
+  class Factored;
+
+  std::function<Interior()> make_base_;
+  std::shared_ptr<const Reduction> others_;
+  mutable std::once_flag once_;
+  mutable std::optional<Interior> base_;
+  mutable std::array<std::unique_ptr<const Factored>, 2> factored_;  ///< With no load, and with the whole.
+};
+
+}  // namespace tieline::solver
