@@ -57,14 +57,15 @@ Task<Candidate> follow_until(Coordinator& coordinator, CheckedPoint start, doubl
                                                            : Candidate{};
 }
 
-/// Tangled limits can end the curve anywhere, and whether a search then finds a legal state is luck. The network has
-/// not given way if, in the limit states of the start, it gets to that share with its voltages all but unmoved.
+/// Tangled limits can end the curve anywhere, and whether a search then finds a legal state is luck. The lines have
+/// not given way if they carry that share in the limit states of the start.
 Task<Candidate> reach_in_same_limit_states(Coordinator& coordinator, CheckedPoint here, double share) {
   constexpr int most_steps = 10;
+  const int sign = here->sign;
   peer::NewtonStep step;
   for (int steps = 0; steps <= most_steps; ++steps) {
     here = co_await coordinator.step_in_lockstep(here.point, share, step);
-    if (!here || here.any(&peer::PathAnswer::has_shifted)) {
+    if (!here || here->sign != sign || here.any(&peer::PathAnswer::implausible)) {
       break;
     }
     if (here.all(&peer::PathAnswer::is_balanced) && here.mismatch_pu() < outage_tolerance.mismatch_pu) {
