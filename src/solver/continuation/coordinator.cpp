@@ -52,15 +52,16 @@ std::shared_ptr<const Path> extended(const Equivalent& area, const Parties::Part
   return std::make_shared<const Path>(Path{area.path, std::move(move)});
 }
 
-/// By its last move alone, if it has more than `most_moves`.
+/// By its last move alone, if it has more than `most_moves`, and by that move's ID if those are none.
 void name_path(const Equivalent& area, int most_moves, std::optional<int> exponent, peer::PathQuestion& question) {
   std::vector<const Path*> steps;
   for (const Path* step = area.path.get(); step != nullptr; step = step->earlier.get()) {
     steps.push_back(step);
   }
   if (std::ssize(steps) > most_moves) {
-    question.set_after(steps[1]->move.id());
-    steps.resize(1);
+    const int told = std::min(most_moves, 1);
+    question.set_after(steps[told]->move.id());
+    steps.resize(told);
   } else {
     *question.mutable_start() = area.start;
   }
@@ -494,8 +495,10 @@ peer::PathQuestion Coordinator::question_for(std::size_t party, const Equivalent
   }
   question.set_tests_branch(request.tests_branch);
   const bool repeats = outage_ == OutageKey{} && parties_->x_count <= most_repeated_x_nodes;
-  const int most_moves = whole_path ? std::numeric_limits<int>::max() : (repeats ? moves_of_a_base_case : 1);
   const std::optional<int> exponent = parties_->others[party].voltage_exponent;
+  // The area has answered at both ends of a link.
+  const int new_moves = request.links.empty() ? 1 : 0;
+  const int most_moves = whole_path ? std::numeric_limits<int>::max() : (repeats ? moves_of_a_base_case : new_moves);
   name_path(area, most_moves, exponent, question);
   if (!request.links.empty()) {
     *question.mutable_link() = request.links[party];

@@ -13,13 +13,13 @@ PathCache::Point PathCache::reach(const peer::PathQuestion& question, const std:
   if (!point) {
     point = question.has_after() ? find(question.after()) : start_of(question, start);
   }
-  if (point && done == question.moves_size() && done > 0 && !point->answer.failed() && point->area.voltages().empty()) {
+  if (point && done == question.moves_size() && !point->answer.failed() && point->area.voltages().empty()) {
     auto whole = std::make_shared<PathPoint>(*point);
     whole->area.evaluate();
     if (!whole->area.tangent().factors) {
       whole->area.refactor();
     }
-    keep(question.moves(done - 1).id(), point = std::move(whole));
+    keep(done > 0 ? question.moves(done - 1).id() : question.after(), point = std::move(whole));
   }
   for (; point && !point->answer.failed() && done < question.moves_size(); ++done) {
     peer::Move move = question.moves(done);
