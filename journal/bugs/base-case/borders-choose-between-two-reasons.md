@@ -36,7 +36,7 @@ The networks are `--random 61000000 100 --outages 0 --other-cuts 3`, with `--ove
 A flat start and five times the exchanges changed nothing. The schedules alone would decide alike in every cut, but would also call it a `shortfall` when a line gives way long before the units.
 
 **The last cure.** The model's start has plants just at their limits, and its curve turns at a share of 1e-7, with no voltage moving. So the question was never whether a legal state can be found, but whether the network gives way.
-It has not if Newton's method, in the limit states of the start, reaches the end of the headroom at plausible voltages, with the start's sign. That is no search, so every cut agrees. It runs beside the two searches.
+It has not if Newton's method, at the end of the headroom, finds a plausible state after each of four rounds of switching, legal or not. That is no search, so every cut agrees. It runs beside the two searches.
 
 | Tried on 61000011, in nine cuts | Cuts that say `diverged` |
 |---|--:|
@@ -44,9 +44,8 @@ It has not if Newton's method, in the limit states of the start, reaches the end
 | Following the curve round its turn | 4 |
 | Trying other limit states at the turn, up to three times | 4 |
 | The start's limit states, if no voltage has shifted by 0.03 | 0, but 61000079 at four times its load then differs by cut: an area sees only half of a tie's angle |
-| **The start's limit states, however far the voltages move** | 0 |
-
-A base case that lacks both reactive reserve and headroom is now a `shortfall`, whichever would end first. It does lack the headroom.
+| The start's limit states, however far the voltages move | 0, but a network whose reactive reserve ends first is then a `shortfall` too, which a test caught |
+| **Four rounds of switching, each with a state** | 0 |
 
 The test is `test_every_cut_finds_the_state_at_the_end_of_the_headroom`.
 

@@ -57,23 +57,30 @@ Task<Candidate> follow_until(Coordinator& coordinator, CheckedPoint start, doubl
                                                            : Candidate{};
 }
 
-/// Tangled limits can end the curve anywhere, and whether a search then finds a legal state is luck. The lines have
-/// not given way if they carry that share in the limit states of the start.
-Task<Candidate> reach_in_same_limit_states(Coordinator& coordinator, CheckedPoint here, double share) {
-  constexpr int most_steps = 10;
-  const int sign = here->sign;
+/// In the limit states that it has. Null if Newton's method does not get there at once.
+Task<CheckedPoint> balance(Coordinator& coordinator, CheckedPoint here) {
   peer::NewtonStep step;
-  for (int steps = 0; steps <= most_steps; ++steps) {
-    here = co_await coordinator.step_in_lockstep(here.point, share, step);
-    if (!here || here->sign != sign || here.any(&peer::PathAnswer::implausible)) {
-      break;
-    }
+  step.set_length(1);
+  for (int steps = 0; here && steps < continuation::most_corrections && !here.any(&peer::PathAnswer::implausible);
+       ++steps) {
     if (here.all(&peer::PathAnswer::is_balanced) && here.mismatch_pu() < outage_tolerance.mismatch_pu) {
-      co_return here.any(&peer::PathAnswer::overdrawn) ? Candidate{peer::REASON_SHORTFALL, here} : Candidate{};
+      co_return here;
     }
-    step.set_length(1);
+    here = co_await coordinator.step_in_lockstep(here.point, here->at.parameter, step);
   }
-  co_return Candidate{};
+  co_return CheckedPoint{};
+}
+
+/// Tangled limits can end the curve anywhere, and whether a search then finds a legal state is luck. But a network that
+/// gives way has no state left once its plants have switched, and a tangled one has one after every round.
+Task<Candidate> carry_through_switching(Coordinator& coordinator, CheckedPoint here, double share) {
+  constexpr int rounds = 4;
+  peer::NewtonStep step;
+  for (int round = 0; here && round <= rounds; ++round) {
+    here = co_await balance(coordinator, co_await coordinator.step_in_lockstep(here.point, share, step));
+    step.set_switching_share(1);
+  }
+  co_return here&& here.any(&peer::PathAnswer::overdrawn) ? Candidate{peer::REASON_SHORTFALL, here} : Candidate{};
 }
 
 }  // namespace
@@ -95,7 +102,7 @@ Task<Candidate> exhaust_headroom(Coordinator& coordinator, CheckedPoint start) {
   std::vector<Job<Candidate>> jobs{
       [&](Coordinator& each) { return switch_between_solves(each, search); },
       [&](Coordinator& each) { return follow_until(each, start, search.share); },
-      [&](Coordinator& each) { return reach_in_same_limit_states(each, start, search.share); }};
+      [&](Coordinator& each) { return carry_through_switching(each, start, search.share); }};
   const std::function<bool(const Candidate&)> is_enough = is_short;
   const std::vector<Candidate> states = co_await in_parallel(coordinator, std::move(jobs), is_enough);
   const auto state = std::ranges::find_if(states, is_short);
