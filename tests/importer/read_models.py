@@ -15,8 +15,8 @@ for line in sys.stdin:
     reader = Reader(options := Options(**options))
     try:
         model = [reader.read(Path(file)) for file in files][-1]
-        outages = outage_list(listed and Path(listed), model, reader.raw_case, options)[0].decode()
-        answer = {"text": model.text(), "said": "\n".join(model.remarks), "outages": outages}
+        outages, model = outage_list(listed and Path(listed), model, reader.raw_case, options)
+        answer = {"text": model.text(), "said": "\n".join(model.remarks), "outages": outages.decode()}
     except BadInput as error:
         answer = {"said": str(error)}
     except Exception as error:

@@ -3,7 +3,7 @@
 import csv
 
 import pytest
-from raw_records import PLAIN, SPLIT, changed, network, raw
+from raw_records import LINK, PLAIN, SPLIT, changed, network, raw
 from raw_ring import Ring
 from sample_networks import FEEDERS, MOVE_ALL, ring_with
 
@@ -60,6 +60,42 @@ def test_a_rule_leaves_other_areas_to_their_centers(listing):
 def test_a_statement_takes_what_it_names(listing, statement, elements):
     model = listing(f"CONTINGENCY 'A/B'\n{statement}\nEND", case=SPLIT)
     assert [row["element"] for row in csv.DictReader(model.outages.splitlines())] == [*elements, ""], model.said
+
+
+NAMED = changed(changed(PLAIN, "bus", "name='MILL'", row=0), "bus", "name='DAM2'", row=1)
+NAMED = changed(NAMED, "bus", "name='MILL'", row=3) | LINK | network(swshunt=["ibus=2 binit=10 n1=1 b1=10"])
+
+
+@pytest.mark.parametrize(
+    ("statement", "plain"),
+    [
+        ("OPEN LINE FROM BUS 'Mill    230.00' TO BUS 'DAM2'", "OPEN LINE FROM BUS 1 TO BUS 2"),
+        ('OPEN LINE FROM BUS "DAM2230.0" TO BUS "MILL 115"', "OPEN LINE FROM BUS 2 TO BUS 4"),
+        ("REMOVE SWSHUNT '1 ' FROM BUS 2", "REMOVE SWSHUNT FROM BUS 2"),
+        ("DISCONNECT LOAD 1 FROM BUS 3", "REMOVE LOAD 1 FROM BUS 3"),
+        ("TRIP UNIT 1 FROM BUS 2", "REMOVE MACHINE 1 FROM BUS 2"),
+        ("REDUCE BUS 3 LOAD BY 10 MW", "DECREASE BUS 3 LOAD BY 10 MW"),
+        ("MOVE 10 % LOAD FROM BUS 3 TO BUS 2", "MOVE 10 PERCENT LOAD FROM BUS 3 TO BUS 2"),
+    ],
+)
+def test_a_statement_may_be_spelled_otherwise(listing, statement, plain):
+    found = listing(f"BUSNAMES\nCONTINGENCY \"BUS 'X'\"\n{statement}\nEND", case=NAMED)
+    assert found.text, found.said
+    assert found == listing(f"BUSNUMBERS\nCONTINGENCY \"BUS 'X'\"\n{plain}\nEND", case=NAMED)
+
+
+@pytest.mark.parametrize(("name", "cause"), [("MILL", "several buses"), ("MILL 20", "no bus"), ("DAM", "no bus")])
+def test_a_name_must_fit_one_bus(listing, name, cause):
+    assert listing(f"CONTINGENCY ONLY\nDISCONNECT BUS '{name}'\nEND", case=NAMED).refuses("list.con", cause, name)
+
+
+def test_a_dc_line_may_be_blocked(listing):
+    model = listing("CONTINGENCY ONLY\nBLOCK VSCDC 'Link'\nEND", case=NAMED)
+    assert {(row["kind"], row["element"]) for row in csv.DictReader(model.outages.splitlines())} == {
+        ("dcline", "VscDcTransmissionLine-LINK"),
+        ("", ""),
+    }, model.said
+    assert listing("CONTINGENCY ONLY\nBLOCK TWOTERMDC 'LINK'\nEND", case=NAMED).refuses("lacks", "ONLY")
 
 
 LONG_LINE = network(

@@ -10,3 +10,6 @@ source's loads out equally. A percentage of generation is still refused, since n
 another area, is still refused by name.
 
 **Tests.** `test_con_files.py`, and the changes of load beside it in `tests/importer`.
+
+**Other spellings.** Of 17 statements in PSS/E's style that were then tried, 8 were refused. `BUSNUMBERS`, `BUSNAMES` and buses by name, `REDUCE`, `DISCONNECT LOAD`,
+a switched shunt's identifier and `BLOCK` of a DC line are now read. A name must fit exactly one bus. A change in MVAr, and bare numbers without keywords, are still refused by name.

@@ -30,3 +30,4 @@ changed. The bus now keeps the stored angle of the tie's own end.
 center's outsiders that have only a flow then keep that flow.
 
 **Tests.** `tests/importer/test_pockets_between_members.py` holds each kind of pocket against the same network in one center, with its outages, `verify` and both estimates.
+A throwaway run did the same for 40 drawn networks of three to five buses, cut at random, with outsiders on both sides, open ties, both kinds of slack and `--settle`. All agreed.

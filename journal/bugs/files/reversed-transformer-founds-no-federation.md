@@ -21,6 +21,10 @@ importer turned it, the snapshot was published with 100 MW there, since both hal
 single import cannot tell whether such a charter exists. Nor can the center turn the halves: if each file has the
 neighbour's bus first, neither model has the ratio.
 
+Two more were weighed for 0.9.0, and not built. Turning under a new public name is safe, but a center of an existing federation that imports once with `--own` would
+lose the tie from its charter. Turning only where the charter asks for it needs no guess, but a tap changer that is turned round has an impedance that follows its
+taps, which a tie may not have.
+
 ## Test
 
 `test_a_transformer_may_be_written_from_either_end`, in `tests/importer/test_random_borders.py`. It is expected to fail.

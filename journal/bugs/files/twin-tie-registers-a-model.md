@@ -13,4 +13,8 @@ snapshot was published with 0 MW on both ties for 90. Nothing in one center's fi
 **Weighed.** Swapping the statuses in the snapshot would publish the flow under the wrong line's name. Switches between
 the twins and their points would turn existing ties into links of other names.
 
-**Test.** `tests/importer/test_namesakes_and_mixed_loads.py`, which is expected to fail.
+Two more were weighed for 0.9.0, and not built. One X-node for both twins is exact in the base case, but an outage would then take only the owner's half of one.
+And the center could give the live twins the lowest tie IDs in each snapshot. But names, constraints, measured flows and histories all find a tie's line by its ID
+in the model, in more than ten places. Which line an ID means is so a part of the model, and a new model is the honest way to say that it has changed.
+
+**Test.** `tests/importer/test_parallel_ties.py`, which is expected to fail.

@@ -9,6 +9,7 @@ from collections import Counter
 from collections.abc import Iterator
 from dataclasses import replace
 from itertools import pairwise, permutations
+from math import isclose
 from pathlib import Path
 from typing import Any
 
@@ -19,7 +20,7 @@ from tieline.importer.con_actions import for_powerio, power_changes, understood
 from tieline.importer.con_rules import expanded, statements_in
 from tieline.importer.model import Model
 from tieline.importer.outages import list_text, rows_of, single_outages
-from tieline.importer.raw_case import Case
+from tieline.importer.raw_case import TITLES, Case
 from tieline.importer.refusal import BadInput, listed, refuse
 from tieline.importer.schemes import Action, Scheme, add_schemes
 
@@ -54,6 +55,8 @@ def _candidates(action: Any) -> list[str]:
             return [f"T-{a}-{b}-{c}-{action['circuit']} winding {(a, b, c).index(bus) + 1}" for a, b, c in orders]
         case "remove_machine" | "add_machine":
             return [f"B{action['bus']}-G{action['id']}"]
+        case "block_dc_line":
+            return [TITLES[action["table"]].format(name=action["name"])]
         case "disconnect_bus":
             return [f"B{action['bus']}"]
     return []
@@ -63,9 +66,37 @@ def _key(name: str) -> str:
     return name.replace(" ", "").upper()
 
 
+def _with_bus_numbers(lines: list[str], case: Case | None) -> list[str]:
+    """A bus may be given by its name in quotes, with its nominal voltage after that if others have the name too."""
+    named = re.compile(r"""(?<=\bBUS)\s+(?:'([^']*)'|"([^"]*)")""", re.I)
+    places = [index for index, line in enumerate(lines) if named.search(line) and not re.match("(?i)CONTINGENCY", line)]
+    if not places or case is None:
+        return lines
+    buses: dict[str, list[tuple[float, int]]] = {}
+    for bus in case["bus"].itertuples():
+        buses.setdefault(" ".join(bus.name.upper().split()), []).append((bus.baskv, int(bus.ibus)))
+
+    def number_of(found: re.Match[str]) -> str:
+        text = " ".join((found[1] or found[2] or "").upper().split())
+        numbers = {number for _, number in buses.get(text, [])}
+        for cut in range(len(text)):  # A name of the full width runs into its voltage.
+            if re.fullmatch(r"\d+\.?\d*", stated := text[cut:]):
+                numbers |= {
+                    number
+                    for kv, number in buses.get(text[:cut].rstrip(), [])
+                    if isclose(kv, float(stated), rel_tol=1e-4)
+                }
+        if len(numbers) != 1:
+            raise BadInput(f"{'several buses are' if numbers else 'no bus is'} named {text}")
+        return f" {numbers.pop()}"
+
+    numbered = {index: named.sub(number_of, lines[index]) for index in places}
+    return [numbered.get(index, line) for index, line in enumerate(lines)]
+
+
 def _cases(path: Path, raw_case: Case | None) -> tuple[list[Any], list[str]]:
     """Also gives remarks."""
-    lines = statements_in(path)
+    lines = _with_bus_numbers(statements_in(path), raw_case)
     given = [f"{for_powerio(line)}\n" for line in lines]
     parsed = _parsed("".join(given))
     data = parsed["value"]["data"]

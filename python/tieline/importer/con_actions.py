@@ -9,20 +9,31 @@ from tieline.importer.refusal import BadInput
 from tieline.importer.schemes import Action
 
 _FIELDS = {"load": ("p", "q"), "gen": ("pg",)}
-_AMOUNT = r"(?P<amount>[-+]?(?:\d+\.?\d*|\.\d+)) (?P<unit>MW|PERCENT)"
+_AMOUNT = r"(?P<amount>[-+]?(?:\d+\.?\d*|\.\d+)) (?P<unit>MW|PERCENT|%)"
 _WHAT = r"(?P<what>LOAD|GENERATION)"
-_CIRCUIT = r"(?: (?:CKT|CIRCUIT) ['\"]? ?([^\s'\"]+) ?['\"]?)?"
+_WORD = r"['\"]? ?([^\s'\"]+) ?['\"]?"
+_CIRCUIT = rf"(?: (?:CKT|CIRCUIT) {_WORD})?"
 _OPEN = r"^(?:OPEN|TRIP|DISCONNECT)\s+"
 _CLOSE = re.compile(rf"CLOSE (?:BRANCH|LINE) FROM BUS (\d+) TO BUS (\d+){_CIRCUIT}")
 _WINDING = re.compile(rf"OPEN WINDING AT BUS (\d+) TO BUS (\d+) TO BUS (\d+){_CIRCUIT}")
 _CHANGE = re.compile(rf"(?:CHANGE|ALTER|MODIFY) BUS (?P<bus>\d+) {_WHAT} BY {_AMOUNT}")
+_SWITCHED_SHUNT = re.compile(rf"REMOVE SWSHUNT {_WORD} FROM BUS (\d+)")
+_BLOCK = re.compile(r"BLOCK (TWOTERMDC|VSCDC) ['\"]?([^'\"]+)['\"]?")
 _MOVE = re.compile(rf"MOVE {_AMOUNT} {_WHAT} FROM BUS (?P<bus>\d+) TO BUS (?P<other>\d+)")
+_SPELLINGS = {
+    rf"{_OPEN}BUS\b": "DISCONNECT BUS",
+    rf"{_OPEN}(?=(?:LOAD|UNIT|MACHINE|SHUNT|SWSHUNT)\b)": "REMOVE ",
+    rf"{_OPEN}THREEWINDING\s+AT\b": "OPEN WINDING AT",
+    r"^REDUCE\b": "DECREASE",
+    r"^BUS(?:NUMBERS|NAMES)$": "",
+}
+"""PowerIO knows fewer verbs, and would take the statement that opens one winding for all three."""
 
 
 def for_powerio(line: str) -> str:
-    """It knows one verb for a bus, and would take the statement that opens one winding for all three."""
-    line = re.sub(rf"{_OPEN}BUS\b", "DISCONNECT BUS", line, flags=re.I)
-    return re.sub(rf"{_OPEN}THREEWINDING\s+AT\b", "OPEN WINDING AT", line, flags=re.I)
+    for spelling, known in _SPELLINGS.items():
+        line = re.sub(spelling, known, line, flags=re.I)
+    return line
 
 
 def _can_move(move: re.Match[str]) -> bool:
@@ -39,10 +50,14 @@ def understood(statement: Any) -> list[Any]:
         return [{"kind": "close_branch", "from": closing[1], "to": closing[2], "circuit": closing[3] or "1"}]
     if winding := _WINDING.fullmatch(text):
         return [{"kind": "open_winding", "buses": winding.group(1, 2, 3), "circuit": winding[4] or "1"}]
+    if shunt := _SWITCHED_SHUNT.fullmatch(text):
+        return [{"kind": "remove_switched_shunt", "bus": int(shunt[2]), "id": shunt[1]}]
+    if blocked := _BLOCK.fullmatch(text):
+        return [{"kind": "block_dc_line", "table": blocked[1].lower(), "name": blocked[2]}]
     found = _CHANGE.fullmatch(text) or _MOVE.fullmatch(text)
     if not found or (found.re is _MOVE and not _can_move(found)):
         return [statement]
-    amount = {"amount": float(found["amount"]), "unit": found["unit"].lower()}
+    amount = {"amount": float(found["amount"]), "unit": "mw" if found["unit"] == "MW" else "percent"}
     rise = {"kind": f"change_{found['what'].lower()}", "bus": int(found["bus"]), "change": amount | {"op": "increase"}}
     if found.re is _CHANGE:
         return [rise]
