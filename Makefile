@@ -125,7 +125,7 @@ lint: everything .venv/installed
 	.venv/bin/ruff check
 	.venv/bin/ruff format --check
 	.venv/bin/mypy
-	run-clang-tidy-19 -p build -j $(JOBS) -quiet '^$(CURDIR)/(src|tests|bench|experiments)/'
+	run-clang-tidy-22 -p build -j $(JOBS) -quiet '^$(CURDIR)/(src|tests|bench|experiments)/'
 
 format: .venv/installed
 	@scripts/install-packages lint

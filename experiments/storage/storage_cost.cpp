@@ -208,7 +208,7 @@ void measure_opening(const Job& job) {
 }  // namespace
 }  // namespace tieline::store
 
-int main(int count, char** arguments) {
+int main(int count, char** arguments) {  // NOLINT(bugprone-exception-escape): an abort ends the trial well enough.
   using namespace tieline::store;
   tieline::check(count == 5, "usage: storage_cost latency|empty|growth|open FOLDER KB SNAPSHOTS");
   const std::string_view mode = arguments[1];

@@ -182,7 +182,7 @@ std::multimap<fs::path, Process> running_replicas(const fs::path& federation) {
   }
   std::multimap<fs::path, Process> replicas;
   for (const fs::directory_entry& entry : fs::directory_iterator("/proc")) {
-    const auto process = Process::find(std::atoi(entry.path().filename().c_str()));
+    const auto process = Process::find(static_cast<pid_t>(std::strtol(entry.path().filename().c_str(), nullptr, 10)));
     const auto config = process ? config_of(process->pid) : std::nullopt;
     if (config && (config->parent_path().parent_path() == centers || folders.contains(config->parent_path()))) {
       replicas.emplace(*config, *process);

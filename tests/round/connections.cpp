@@ -99,7 +99,7 @@ class Connections::Stream : public std::enable_shared_from_this<Stream> {
   std::deque<std::pair<Duration, Frame>> frames_;
 };
 
-Connections::Channel::~Channel() {
+Connections::Channel::~Channel() {  // NOLINT(bugprone-exception-escape): a shared pointer holds the stream.
   if (outgoing) {
     outgoing->hang_up();
   }

@@ -45,7 +45,7 @@ Root best_reading(const Island& island, const Reported& report) {
       best = !best || std::pair(root.side, root.is_usual()) > std::pair(best->side, best->is_usual()) ? root : best;
     }
   }
-  return *best;
+  return best.value();
 }
 
 /// Near a fold, small mismatches do not show that a state is close to a solution. Infinite if there is none.

@@ -47,6 +47,7 @@ const peer::OutageResult* Findings::outage(solver::OutageKey key) const {
 }
 
 const peer::OutageResult& Findings::staged(const peer::OutageResult& outage) const {
+  // NOLINTNEXTLINE(bugprone-return-const-ref-from-parameter): outages live in the assessment.
   return stage_ == Stage::settled && outage.has_settled() ? outage.settled() : outage;
 }
 

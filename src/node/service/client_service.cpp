@@ -600,7 +600,7 @@ class ReplicaService final : public ClientService {
       overview.refusal = state_in(*refusal);
     }
     for (const ledger::Entry& entry : recent_.outcomes()) {
-      SnapshotState state = *state_in(entry);
+      SnapshotState state = state_in(entry).value();
       const auto timeline = std::ranges::find(timelines_, state.snapshot, &round::Timeline::snapshot);
       overview.recent.push_back(
           {std::move(state), timeline == timelines_.end() ? std::nullopt : std::optional(*timeline)});

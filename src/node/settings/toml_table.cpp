@@ -92,11 +92,11 @@ std::vector<std::string> TomlTable::texts(std::string_view key) const {
 }
 
 bool TomlTable::flag(std::string_view key) const {
-  return *at(key, toml::node_type::boolean, "true or false").value<bool>();
+  return at(key, toml::node_type::boolean, "true or false").ref<bool>();
 }
 
 std::int64_t TomlTable::integer(std::string_view key, std::int64_t least, std::int64_t most) const {
-  const std::int64_t value = *at(key, toml::node_type::integer, "a whole number").value<std::int64_t>();
+  const std::int64_t value = at(key, toml::node_type::integer, "a whole number").ref<std::int64_t>();
   if (value < least || value > most) {
     refuse(key, fmt::format("must be from {} to {}", least, most));
   }

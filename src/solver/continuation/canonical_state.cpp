@@ -77,9 +77,10 @@ class Sequence {
     releasing.set_releases(true);
     const std::array steps{resetting(true), resetting(false), releasing};
     CheckedPoint here;
-    for (const auto* step = steps.begin(); !here && step != steps.end(); ++step) {
-      here = co_await approach(co_await take(start, *step), step->droops());
-      peer::NewtonStep last = step->droops() ? drooping(1, true) : peer::NewtonStep();
+    for (std::size_t tried = 0; !here && tried < steps.size(); ++tried) {
+      const peer::NewtonStep& step = steps[tried];
+      here = co_await approach(co_await take(start, step), step.droops());
+      peer::NewtonStep last = step.droops() ? drooping(1, true) : peer::NewtonStep();
       last.set_length(1);
       here = co_await take(co_await take(here, last), last);
     }

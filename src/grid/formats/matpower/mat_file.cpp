@@ -232,8 +232,8 @@ class MatReader {
       const std::size_t bytes = text == nullptr || text->data == nullptr ? 0 : text->nbytes;
       const std::size_t width = bytes == 0 ? 0 : Mat_SizeOf(text->data_type);
       const auto as = [&]<typename Letter>(Letter /*type*/) {
-        const auto* const first = static_cast<const Letter*>(text->data);
-        return boost::locale::conv::utf_to_utf<char>(first, first + bytes / sizeof(Letter));
+        const std::span letters(static_cast<const Letter*>(text->data), bytes / sizeof(Letter));
+        return boost::locale::conv::utf_to_utf<char>(letters.data(), letters.data() + letters.size());
       };
       texts.push_back(width == 1 ? as(char{}) : width == 2 ? as(char16_t{}) : width == 4 ? as(char32_t{}) : "");
     }
