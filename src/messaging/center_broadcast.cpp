@@ -10,9 +10,8 @@ CenterBroadcast::CenterBroadcast(Messenger& messenger, peer::RoundMessage messag
   const Center& home = messenger.center();
   std::vector<ReplicaId> to = messenger.membership.replicas();
   std::erase_if(to, [&](ReplicaId replica) {
-    return replica.center == home.id
-               ? replica == self
-               : messenger.has_many_centers() || (self.index + replica.index) % home.replicas >= home.majority();
+    return replica.center == home.id || messenger.has_many_centers() ||
+           (self.index + replica.index) % home.replicas >= home.majority();
   });
   messenger.outbox.send(to, message_);
   tick();

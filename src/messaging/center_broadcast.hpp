@@ -6,9 +6,9 @@
 
 namespace tieline::messaging {
 
-/// A message that every replica of this center has, on its way to all other replicas. Among few centers each of those
-/// hears it from a majority, so that no failure delays it. Among many the siblings divide them, and one takes over the
-/// share of another that has failed.
+/// A message that every replica of this center has, on its way to those of the other centers. Among few centers each of
+/// those hears it from a majority, so that no failure delays it. Among many the siblings divide them, and one takes
+/// over the share of another that has failed.
 class CenterBroadcast {
  public:
   /// Sends this replica's share at once.

@@ -411,20 +411,20 @@ bool Liveness::starting(ReplicaId replica) {
   return true;
 }
 
-void Liveness::announce_change() {
+void Liveness::announce_change(std::span<const ReplicaId> to) {
   peer::RoundMessage message;
   message.mutable_probe_reply()->set_changed(true);
   message.mutable_probe_reply()->set_parted(parted());
   has_said_parted_ = has_said_parted_ && parted();
   message.mutable_probe_reply()->set_isolated(steps_aside());
-  outbox_.send(context_.membership.replicas(), std::move(message));
+  outbox_.send(to, std::move(message));
 }
 
 // Until it may do so again, only its replies say so. It is always so in a crowd, where overload has many step aside.
 void Liveness::announce_change_if_due() {
   if (const Instant now = context_.runtime.now(); now >= may_announce_at_ && ledger::crowd_of(peers_.size()) == 1) {
     may_announce_at_ = now + stretched(announcement_gap);
-    announce_change();
+    announce_change(context_.membership.replicas());
   }
 }
 

@@ -114,8 +114,8 @@ class Liveness {
   bool reported_silent(ReplicaId replica);
   /// It says itself that it takes no part yet. False if that is no news.
   bool starting(ReplicaId replica);
-  /// Tells everyone of a change that others would otherwise learn of only at their next probe.
-  void announce_change();
+  /// Tells of a change that others would otherwise learn of only at their next probe.
+  void announce_change(std::span<const ReplicaId> to);
   void changed(ReplicaId replica, const peer::Probe& news);
   /// Gives the time at which the probe was sent.
   Instant replied(ReplicaId replica, const peer::Probe& reply);

@@ -10,7 +10,10 @@ Messenger::Messenger(Context context, Handlers handlers)
 
 void Messenger::start() {
   started_ = true;
-  liveness.announce_change();
+  // Among many centers, any others that have missed it find out by their probes.
+  kept_waiting_.insert(outbox.siblings().begin(), outbox.siblings().end());
+  liveness.announce_change(has_many_centers() ? std::vector(kept_waiting_.begin(), kept_waiting_.end())
+                                              : membership.replicas());
 }
 
 void Messenger::wake() {
@@ -82,6 +85,7 @@ bool Messenger::admits(ReplicaId sender) {
     peer::RoundMessage message;
     message.mutable_probe_reply()->set_starting(true);
     outbox.send(sender, std::move(message));
+    kept_waiting_.insert(sender);
   }
   return takes_part;
 }

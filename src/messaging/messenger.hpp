@@ -2,6 +2,7 @@
 
 #include <functional>
 #include <optional>
+#include <set>
 
 #include "base/scope.hpp"
 #include "messaging/calls.hpp"
@@ -57,6 +58,7 @@ class Messenger : public Context {
 
   Handlers handlers_;
   bool started_ = false;
+  std::set<ReplicaId> kept_waiting_;  ///< They have been told that it is starting.
   std::optional<Instant> tick_due_at_;
   Instant ran_at_;
   Duration idle_{};  ///< The longest time for which nothing ran, although a tick was due.

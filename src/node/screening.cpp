@@ -34,8 +34,14 @@ class Screen {
 
   void operator()(const peer::RoundMessage& message) {
     if (message.has_announcement()) {
-      digest(message.announcement().model());
-      digest(message.announcement().submission());
+      announcement(message.announcement());
+    } else if (message.has_to_gather()) {
+      announcement(message.to_gather());
+    } else if (message.has_announcements()) {
+      require(message.announcements().centers_size() == message.announcements().each_size(),
+              "an announcement is of a center");
+      members(message.announcements().centers());
+      std::ranges::for_each(message.announcements().each(), announcement);
     } else if (message.has_base()) {
       base(message.base());
     } else if (message.has_timeout_report()) {
@@ -97,6 +103,11 @@ class Screen {
  private:
   static void digest(const std::string& bytes) {
     require(Digest::from_bytes(bytes).has_value(), "a digest has 32 bytes");
+  }
+
+  static void announcement(const peer::Announcement& announced) {
+    digest(announced.model());
+    digest(announced.submission());
   }
 
   static void reason(peer::Reason reason) { require(peer::Reason_IsValid(reason), "a reason is a known one"); }

@@ -1,6 +1,9 @@
 #pragma once
 
+#include <deque>
 #include <optional>
+#include <set>
+#include <span>
 #include <vector>
 
 #include "messaging/center_broadcast.hpp"
@@ -8,49 +11,52 @@
 
 namespace tieline::round {
 
-/// How long all centers get to release a snapshot that they have withheld.
-inline Duration release_span(const messaging::Context& context) {
-  return context.deadline / 10;
-}
-
-/// Who has announced one snapshot. A center speaks only for itself.
+/// Who has announced one snapshot.
+///
+/// A center tells all replicas itself, unless the centers are many and near. They then share machines or hubs, which
+/// announcements from all to all would fill in a rush of snapshots. So one center gathers them, and tells all at once.
+/// Whoever lacks some asks for them, and any replica gives those that it has.
 class AnnouncementSet {
  public:
-  /// An announcement counts only under `agreed_settings`, which must outlive the set.
-  AnnouncementSet(messaging::Messenger& messenger, const std::string& agreed_settings, SnapshotId snapshot);
+  /// An announcement counts only under `agreed_settings`. That and the snapshot's `order` must outlive the set.
+  AnnouncementSet(messaging::Messenger& messenger, const std::string& agreed_settings, SnapshotId snapshot,
+                  std::span<const ReplicaId> order);
 
   [[nodiscard]] const Announcements& announcements() const { return announcements_; }
   [[nodiscard]] std::vector<CenterId> unannounced() const;
   /// Known once every center has announced.
   [[nodiscard]] const std::optional<peer::Stamp>& pin() const { return pin_; }
 
-  /// This center's announcement is known here, and has not been sent.
-  [[nodiscard]] bool is_withheld() const { return !broadcast_ && announcements_.contains(messenger_.self.center); }
-  /// Another center announced it so long ago that the feeds may have gone on since.
-  [[nodiscard]] bool is_stale() const { return messenger_.runtime.now() - release_span(messenger_) > first_heard_at_; }
-
-  /// If it `can_wait`, it is withheld until `release`.
-  void announce(peer::Announcement own, bool can_wait);
-  void release();
+  void announce(peer::Announcement own);
   void receive(CenterId center, const peer::Announcement& announcement);
+  /// The same, for one that this center is to pass on.
+  void gather(CenterId center, const peer::Announcement& announcement);
+  /// This center's own is known only from its store, or from a sibling.
+  void receive(const peer::Announcements& passed_on);
   void ask_at_next_tick();
-  void repeat_to(ReplicaId replica);
+  void serve(ReplicaId asker, const peer::WantAnnouncements& wanted);
   /// Asks for what is missing if it may, and in any case and sooner if others are known to have it.
   void tick(bool urgent, bool may_ask, bool is_one_of_many);
 
  private:
+  [[nodiscard]] bool are_gathered() const;
   [[nodiscard]] peer::RoundMessage own_message() const;
+  [[nodiscard]] peer::RoundMessage message_with(const std::vector<CenterId>& centers) const;
+  void pass_on();
+  [[nodiscard]] std::vector<ReplicaId> whom_to_ask(bool urgent, bool is_one_of_many) const;
 
   messaging::Messenger& messenger_;
   const std::string& agreed_settings_;
   SnapshotId snapshot_;
+  std::span<const ReplicaId> order_;
   Announcements announcements_;
   std::optional<peer::Stamp> pin_;
-  std::optional<messaging::CenterBroadcast> broadcast_;
-  bool is_released_ = false;
+  std::deque<messaging::CenterBroadcast> broadcasts_;
+  std::set<CenterId> gathered_;
+  std::vector<CenterId> to_pass_on_;
   Instant began_at_;
   Instant asked_at_;
-  Instant first_heard_at_ = Instant::max();
+  Instant passed_on_at_;
   std::optional<Instant> urgent_since_;
   std::uint32_t times_asked_ = 0;
 };

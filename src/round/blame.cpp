@@ -155,7 +155,7 @@ bool admits(const TimeoutReports& timeout_reports, const Center& center) {
          (cannot_seal || std::ranges::none_of(own, &peer::TimeoutReport::submitted));
 }
 
-/// Among many centers an announcement may have been withheld, or have waited behind a rush of others.
+/// Among many centers an announcement may have waited at its gatherer, or behind a rush of others.
 bool was_held_up(const TimeoutReports& timeout_reports, const Membership& membership, const Center& center) {
   const auto had_it = [&](const peer::TimeoutReport& each) {
     return each.witness() && each.submitted() && !lists(each.unannounced(), center.id);

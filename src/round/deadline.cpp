@@ -99,7 +99,7 @@ peer::TimeoutReport Deadline::view() const {
   const bool has_known_long = now - began_at_ >= site_.settings.deadline / 4;
   timeout_report.set_witness(has_known_long && !has_just_woken());
   for (const CenterId center : announcements_.unannounced()) {
-    if (!site_.liveness.untried(site_.membership.at(center)) && !announcements_.is_withheld()) {
+    if (!site_.liveness.untried(site_.membership.at(center))) {
       timeout_report.add_unannounced(raw(center));
     }
   }

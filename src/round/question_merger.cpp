@@ -10,9 +10,10 @@ namespace {
 
 using namespace std::chrono_literals;
 
-/// Questions wait for company only as far as it is likely to come, so a lone chain of exchanges is not held up.
-constexpr Duration gap_per_order = 2ms;
-constexpr Duration longest_gap = 40ms;
+/// Questions leave at most three times in what an owner takes from an answer to its next question. That never holds
+/// up a lone chain of exchanges, and merges most when the owners are short of CPU.
+constexpr int gaps_per_step = 3;
+constexpr Duration longest_step = 300ms;
 /// Enough for a round trip. What a slow member cannot take waits here, and is merged further.
 constexpr int most_calls = 4;
 constexpr std::size_t most_call_bytes = 512 << 10;
@@ -41,7 +42,9 @@ void QuestionMerger::serve(const Duty& duty) {
     order->response.mutable_common()->mutable_region_answers()->add_each();
     queues_[{CenterId{asked.centers(index)}, duty->common().can_wait()}].waiting.push_back({order, index});
   }
-  ++open_orders_;
+  if (const auto last = answered_at_.find(asked.chain()); last != answered_at_.end()) {
+    usual_step_ += (std::min(solve_.host.runtime.now() - last->second, longest_step) - usual_step_) / 4;
+  }
   send_soon();
 }
 
@@ -56,8 +59,7 @@ void QuestionMerger::send_soon() {
     return;
   }
   const Instant now = solve_.host.runtime.now();
-  const Duration gap = std::min((open_orders_ - 1) * gap_per_order, longest_gap);
-  solve_.scope.after(std::max(sent_at_ + gap, now) - now, [this] {
+  solve_.scope.after(std::max(sent_at_ + usual_step_ / gaps_per_step, now) - now, [this] {
     will_send_ = false;
     sent_at_ = solve_.host.runtime.now();
     for (auto& [key, queue] : queues_) {
@@ -106,7 +108,7 @@ void QuestionMerger::take(Answered answered) {
     if (--order->unanswered > 0) {
       continue;
     }
-    --open_orders_;
+    answered_at_[order->duty->common().region_questions().chain()] = answered.at;
     if (std::ranges::any_of(given.each(), &std::string::empty)) {
       solve_.host.outbox.decline(order->duty.received(), peer::DECLINE_REASON_BUSY);
     } else {

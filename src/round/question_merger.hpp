@@ -62,7 +62,8 @@ class QuestionMerger {
   const Solve& solve_;
   std::map<std::pair<CenterId, bool>, Queue> queues_;  ///< By member, and by whether they can wait.
   solver::PerCenter<Log> logs_;
-  int open_orders_ = 0;
+  std::map<std::uint64_t, Instant> answered_at_;  ///< By chain.
+  Duration usual_step_ = std::chrono::milliseconds(60);
   bool will_send_ = false;
   Instant sent_at_ = Instant::min();
 };

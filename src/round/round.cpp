@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <map>
 #include <ranges>
-#include <set>
 
 #include "round/snapshot_round.hpp"
 #include "round/upkeep.hpp"
@@ -193,7 +192,7 @@ class ReplicaRounds final : public Rounds {
     if (!may_create || raw(snapshot) == 0 || site_.ledger.outcome(snapshot)) {
       return nullptr;
     }
-    SnapshotRound& round = rounds_.try_emplace(snapshot, site_, snapshot, [this] { pinned(); }).first->second;
+    SnapshotRound& round = rounds_.try_emplace(snapshot, site_, snapshot, [this] { choose(); }).first->second;
     if (snapshot < latest_published_) {
       round.supersede(Overtaker::published);
     }
@@ -219,99 +218,21 @@ class ReplicaRounds final : public Rounds {
     return found != rounds_.end() && found->second.solvable();
   }
 
-  void pinned() {
-    const auto next = highest_solvable();
-    !has_one_in_hand() && next != rounds_.rend() && !next->second.is_stale() ? take_highest() : choose();
-  }
-
-  /// One at a time and the highest first, since the next that is solved overtakes the rest.
-  bool release_highest(SnapshotId above) {
-    const auto highest =
-        std::find_if(rounds_.rbegin(), rounds_.rend(), [](const auto& each) { return each.second.is_withheld(); });
-    if (highest == rounds_.rend() || highest->first <= above) {
-      return false;
-    }
-    pin_awaited_until_ = site_.runtime.now() + release_span(site_);
-    highest->second.release();
-    return true;
-  }
-
-  void release_all() {
-    for (SnapshotRound& round : rounds_ | std::views::values | std::views::reverse) {
-      if (round.is_withheld()) {
-        round.release();
-      }
-    }
-  }
-
-  /// Feeds are not in step, so the highest that all have is the one that the slowest has released.
-  void release_common() {
-    std::set<CenterId> as_far;
-    for (auto& [snapshot, round] : rounds_ | std::views::reverse) {
-      std::ranges::copy(round.announcements() | std::views::keys, std::inserter(as_far, as_far.end()));
-      if (as_far.size() == site_.membership.centers.size()) {
-        if (!round.is_stale()) {
-          round.release();
-        }
-        return;
-      }
-    }
-  }
-
-  /// While a center is down there is no solve to make room for, and advisory studies wait for the announcements.
-  void withhold_unless_stuck() {
-    const bool is_stuck = std::ranges::any_of(site_.membership.centers, [this](const Center& center) {
-      return site_.liveness.surely_away(center) && site_.liveness.known_down(center);
-    });
-    site_.withholds_announcements = !is_stuck;
-    if (is_stuck) {
-      release_all();
-    }
-  }
-
   /// The snapshot in hand finishes first. Then the highest that all have announced starts, and overtakes the others.
   void choose() {
-    if (has_one_in_hand()) {
-      return;
-    }
     const auto next = highest_solvable();
-    const bool is_any = next != rounds_.rend();
-    const bool has_waited = pin_awaited_until_ && site_.runtime.now() >= *pin_awaited_until_;
-    site_.withholds_announcements &= !has_waited;
-    if (has_waited && !is_any) {
-      release_all();  // Feeds may skip IDs, so any of them may be the only one that all have.
-      if (has_one_in_hand()) {
-        return;
-      }
-    }
-    const bool is_due = is_any && (has_waited || next->second.under_way());
-    if (!is_due && pin_awaited_until_ && !has_waited) {
-      release_common();
-    } else if (is_due || !release_highest(is_any ? next->first : SnapshotId{})) {
-      take_highest();
-    }
-  }
-
-  void take_highest() {
-    const auto next = highest_solvable();
-    pin_awaited_until_.reset();
-    site_.withholds_announcements = next != rounds_.rend() && site_.has_many_centers();
-    if (next == rounds_.rend()) {
+    if (has_one_in_hand() || next == rounds_.rend()) {
       return;
     }
     in_hand_ = next->first;
-    next->second.release();
     next->second.begin();
     overtake_lower();
   }
 
-  /// In a rush, a center may have announced a lower one, or withheld it, or hear of it only now. All must end alike, or
-  /// those that went on waiting would call it late.
+  /// Lower ones may be complete only later, since each has its own gatherer.
   void overtake_lower() {
-    std::for_each(rounds_.begin(), rounds_.find(in_hand_), [this](auto& each) {
-      SnapshotRound& lower = each.second;
-      const bool is_rushed = site_.withholds_announcements && lower.announcements().contains(site_.self.center);
-      if ((lower.solvable() || is_rushed) && !lower.over() && !lower.under_way()) {
+    std::for_each(rounds_.begin(), rounds_.find(in_hand_), [](auto& each) {
+      if (SnapshotRound& lower = each.second; lower.solvable() && !lower.under_way()) {
         lower.supersede(Overtaker::in_hand);
       }
     });
@@ -331,7 +252,6 @@ class ReplicaRounds final : public Rounds {
     }
     choose();
     if (site_.has_many_centers() && has_one_in_hand()) {
-      withhold_unless_stuck();
       overtake_lower();
     }
     other_jobs_.review();
@@ -346,7 +266,6 @@ class ReplicaRounds final : public Rounds {
   Digest newest_model_;
   SnapshotId in_hand_{};
   SnapshotId latest_published_{};
-  std::optional<Instant> pin_awaited_until_;  ///< Of a snapshot that has just been released.
   Instant caught_up_at_ = Instant::min();
   Scope scope_;
 };

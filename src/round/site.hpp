@@ -40,8 +40,6 @@ struct Site : SolveHost {
   Rounds::Events events;
   std::string agreed_settings;  ///< From the start on.
   Instant started_at;
-  /// Among many centers: a snapshot is in hand, whose messages must not queue behind those of later ones.
-  bool withholds_announcements = false;
   Instant inquiry_heard_at = Instant::min();  ///< From another center, about any snapshot.
   std::int64_t replica_count = std::ssize(membership.replicas());
   /// The replicas that refuse a backlog sooner than this one. The order is the same for all snapshots, so that one

@@ -10,7 +10,7 @@ SnapshotRound::SnapshotRound(Site& site, SnapshotId snapshot, Task pinned)
       began_at_(site.runtime.now()),
       timeline_{.snapshot = snapshot},
       order_(rendezvous_order(snapshot, site.membership)),
-      announcements_(site, site.agreed_settings, snapshot),
+      announcements_(site, site.agreed_settings, snapshot, order_),
       deadline_(site, snapshot, announcements_, order_) {
   create_work();
   // It has missed the announcements. Until it has joined the solve, its center has too few copies of the details.
@@ -30,7 +30,7 @@ void SnapshotRound::create_work() {
   work_->area().announcement([this](const peer::Announcement& own) {
     reached("announced");
     const State before = state();
-    announcements_.announce(own, site_.withholds_announcements);
+    announcements_.announce(own);
     announced(before);
   });
 }
@@ -75,12 +75,6 @@ void SnapshotRound::begin() {
   work_->begin();
 }
 
-void SnapshotRound::release() {
-  if (!over()) {
-    announcements_.release();
-  }
-}
-
 void SnapshotRound::announced(State before) {
   if (before == State::gathering && state() == State::solvable) {
     reached("pinned");
@@ -111,13 +105,21 @@ void SnapshotRound::receive(ReplicaId from, peer::RoundMessage message) {
 }
 
 void SnapshotRound::work_on(ReplicaId from, peer::RoundMessage message) {
+  const State before = state();
   switch (message.kind_case()) {
     case peer::RoundMessage::kAnnouncement:
       take_announcement(from.center, message.announcement());
       break;
+    case peer::RoundMessage::kToGather:
+      announcements_.gather(from.center, message.to_gather());
+      announced(before);
+      break;
+    case peer::RoundMessage::kAnnouncements:
+      announcements_.receive(message.announcements());
+      announced(before);
+      break;
     case peer::RoundMessage::kWantAnnouncement:
-      release();
-      announcements_.repeat_to(from);
+      announcements_.serve(from, message.want_announcement());
       break;
     case peer::RoundMessage::kOpened:
       work_->receive(from, std::move(*message.mutable_opened()));
@@ -142,7 +144,6 @@ void SnapshotRound::take_announcement(CenterId from, const peer::Announcement& a
     announcements_.receive(from, announcement);
     announced(before);
   } else if (const auto submission = Digest::from_bytes(announcement.submission())) {
-    release();
     confirmed(*submission);  // A sibling's word that the submission is confirmed is as good as the store's.
   }
 }
@@ -159,14 +160,10 @@ void SnapshotRound::tick(Outlook outlook) {
     work_.reset();
     return;
   }
-  // No center may be named as missing for what it has only withheld.
+  // No center may be named as missing because nobody has asked for its announcement.
   const bool is_last_call = site_.has_many_centers() && announcements().contains(site_.self.center) &&
                             deadline_.at() - site_.runtime.now() < site_.deadline / 4;
-  if (is_last_call) {
-    release();
-  }
-  const bool may_ask =
-      is_last_call ? outlook.may_ask || announcements().size() > 1 : outlook.may_ask && !site_.withholds_announcements;
+  const bool may_ask = outlook.may_ask || (is_last_call && announcements().size() > 1);
   announcements_.tick(work_->behind(), may_ask, outlook.is_one_of_many);
   work_->tick(outlook.next_deadline);
 }

@@ -29,8 +29,6 @@ class SnapshotRound {
   /// It is being solved, here or by others.
   [[nodiscard]] bool is_awaited() const { return solvable() || (work_ && work_->behind()); }
   [[nodiscard]] const Announcements& announcements() const { return announcements_.announcements(); }
-  [[nodiscard]] bool is_withheld() const { return !over() && announcements_.is_withheld(); }
-  [[nodiscard]] bool is_stale() const { return announcements_.is_stale(); }
   [[nodiscard]] bool under_way() const { return work_ && work_->under_way(); }
   [[nodiscard]] Instant deadline() const { return deadline_.at(); }
   [[nodiscard]] Pending pending() const { return deadline_.pending(); }
@@ -41,7 +39,6 @@ class SnapshotRound {
   /// As in Work.
   void prepare();
   void begin();
-  void release();
   void supersede(Overtaker overtaker) { deadline_.supersede(overtaker); }
 
   void serve(const Asked& asked);

@@ -38,6 +38,7 @@ struct Solve {
   const Scope& scope;
   const Announcements& announcements;
   std::shared_ptr<const peer::Base> base;
+  bool is_latecomer = false;  ///< It keeps its siblings' details, and prepares for no work of its own.
   Later<peer::BaseResult>& whole;
   Instant deadline;
   solver::SharedCancellation cancellation;

@@ -33,7 +33,7 @@ SolveAttempt::SolveAttempt(Site& site, Solve solve, const SolveAttempt* earlier)
   if (!settled_.get()) {
     solve_.area.open(solve_.scope.guard([this](const auto& open) { settle(open->area_case); }));
   }
-  if (owner_.get()) {
+  if (owner_.get() || solve_.is_latecomer) {
     return;
   }
   if (!solve_.host.has_many_centers()) {

@@ -142,7 +142,7 @@ void Work::serve(const Asked& asked) {
   const auto& pin = context_.announcements.pin();
   if (pin && !same(pin_stamp(stamp), *pin)) {
     site_.outbox.count("dropped_for_pin");
-  } else if ((base_ && catching_up(asked)) ||
+  } else if ((base_ && (catching_up(asked) || leaves_to_siblings(asked))) ||
              (!asked->message.has_details() && !site_.liveness.reachable(site_.center()))) {
     // Without its siblings, the details of its answers would be nowhere else, and it could not seal them.
     site_.outbox.decline(*asked, peer::DECLINE_REASON_BUSY);
@@ -273,6 +273,7 @@ void Work::adopt(std::shared_ptr<const peer::Base> base) {
             .scope = *attempt_scope_,
             .announcements = context_.announcements.announcements(),
             .base = base_,
+            .is_latecomer = is_latecomer(),
             .whole = whole_results_[base_->stamp().base()],
             .deadline = context_.deadline.at(),
             .cancellation = cancellation_timer_.cancellation(),
@@ -391,6 +392,19 @@ bool Work::catching_up(const Asked& asked) const {
   const bool ready = state_ == State::given_up || (state_ == State::outages && attempt_->settled());
   return arrival_ == Arrival::missed_base && !ready && !site_.outbox.siblings().empty() &&
          !asked->message.common().stamp().base().empty();
+}
+
+// They have done the work or begun it, and among many centers a second lead or sealer would ask all of those again. A
+// caller that comes back has found no other.
+bool Work::leaves_to_siblings(const Asked& asked) {
+  return is_latecomer() && !asked->message.common().stamp().base().empty() &&
+         left_to_siblings_.insert(asked->message.common().nonce()).second;
+}
+
+bool Work::is_latecomer() const {
+  const auto is_fit = [this](ReplicaId sibling) { return site_.liveness.fit(sibling); };
+  return arrival_ == Arrival::missed_base && site_.has_many_centers() &&
+         std::ranges::count_if(site_.outbox.siblings(), is_fit) >= site_.center().majority();
 }
 
 // The wait counts from when the last one seemed to fail, which all see at about the same time.

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <memory>
 #include <optional>
+#include <set>
 #include <span>
 #include <vector>
 
@@ -82,6 +83,9 @@ class Work {
   void adopt(std::shared_ptr<const peer::Base> base);
   void compare_bases(ReplicaId with);
   [[nodiscard]] bool catching_up(const Asked& asked) const;
+  bool leaves_to_siblings(const Asked& asked);
+  /// Among many centers: it has started during the solve, and its center can do without it.
+  [[nodiscard]] bool is_latecomer() const;
   void review_held();
   /// False while the last one is given more time.
   bool has_its_turn(ReplicaId combiner);
@@ -102,6 +106,7 @@ class Work {
   Instant next_turn_at_ = Instant::min();
   int handovers_ = 0;
   std::optional<Instant> compared_at_;
+  std::set<std::uint64_t> left_to_siblings_;                 ///< Nonces.
   std::vector<Held> held_;                                   ///< Requests that are ahead of this replica's pin or base.
   solver::PerCenter<std::pair<std::string, Offer>> offers_;  ///< Each with the submission that it was made from.
   std::optional<Received<peer::Base>> early_base_;

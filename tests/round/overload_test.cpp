@@ -320,8 +320,7 @@ TEST_P(DeathInARush, NamesNoCenterButTheOneThatDies) {
 INSTANTIATE_TEST_SUITE_P(Seeds, DeathInARush,
                          ::testing::Values(std::tuple(1, 1), std::tuple(2, 0), std::tuple(3, 1), std::tuple(4, 0)));
 
-// test_open_bugs.py expects the next two to fail. Any change to the messages gives a seed another run, so they try
-// many.
+// Any change to the messages gives a seed another run, so the next two try many.
 TEST(Overload, ARushNamesNoRunningCenter) {
   for (std::uint64_t seed = 37; seed <= 46 && !HasFailure(); ++seed) {
     SCOPED_TRACE(seed);
@@ -331,16 +330,13 @@ TEST(Overload, ARushNamesNoRunningCenter) {
   }
 }
 
-TEST(OpenLoadBug, DISABLED_ARushOfLaggingFeedsPublishesTheNewest) {
-  for (int lag = 3; lag > 0 && !HasFailure(); --lag) {
-    for (std::uint64_t seed = 1; seed <= 10 && !HasFailure(); ++seed) {
-      Federation federation(seed, rushed);
-      begin_rush(federation, lag);
-      EXPECT_TRUE(federation.outcome(last_rushed).has_published())
-          << "the newest is refused, with seed " << seed << " and lag " << lag;
-    }
-  }
+using LaggingRush = Rush;
+
+TEST_P(LaggingRush, PublishesTheNewest) {
+  EXPECT_TRUE(federation.outcome(last_rushed).has_published());
 }
+
+INSTANTIATE_TEST_SUITE_P(Seeds, LaggingRush, ::testing::Combine(::testing::Range(1, 11), ::testing::Range(1, 4)));
 
 TEST(Overload, OneCentersStrayIdsLeaveTheLiveSnapshotsTheirTime) {
   constexpr int centers = 22;

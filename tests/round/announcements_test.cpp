@@ -1,10 +1,11 @@
-// Among many centers, announcements are withheld while a snapshot is in hand. That must hold nothing else up.
+// Announcements among many centers.
 
 #include <gmock/gmock.h>
 
 #include <ranges>
 
 #include "round/phases.hpp"
+#include "round/pin.hpp"
 
 namespace tieline::round::testing {
 namespace {
@@ -34,7 +35,7 @@ void submit_burst(Federation& federation, CenterId center) {
   }
 }
 
-TEST(Withholding, EndsSoonForACompleteSnapshotBelowSkippedIds) {
+TEST(Announcements, OfACompleteSnapshotBelowSkippedIdsComeSoon) {
   for (const bool one_feed_is_early : {false, true}) {
     SCOPED_TRACE(one_feed_is_early);
     Federation federation(1, many(1, std::nullopt));
@@ -79,7 +80,7 @@ void expect_to_await_only_the_absent(const Federation::Shape& shape, const std::
   }
 }
 
-TEST(Withholding, EndsWhenTheSnapshotInHandHasLostACenter) {
+TEST(Announcements, ComeThoughTheSnapshotInHandHasLostACenter) {
   for (const Federation::Shape& shape : {many(1, std::nullopt), many(3, 3)}) {
     SCOPED_TRACE(shape.replicas);
     for (const auto fault : {&simulation::Machine::crash, &simulation::Machine::pause}) {
@@ -87,6 +88,44 @@ TEST(Withholding, EndsWhenTheSnapshotInHandHasLostACenter) {
     }
     expect_to_await_only_the_absent(shape, [](Federation& federation) { federation.cut_off(last); });
   }
+}
+
+TEST(GatheredAnnouncements, CostAFewMessagesForEachReplica) {
+  Federation federation(1, many(3, std::nullopt));
+  int sent = 0;
+  federation.peers().drop_if([&](ReplicaId, ReplicaId, const wire::PeerEnvelope& envelope) {
+    const peer::RoundMessage& message = envelope.round();
+    sent += message.has_announcement() || message.has_to_gather() || message.has_announcements() ? 1 : 0;
+    return false;
+  });
+  federation.publish(1);
+  EXPECT_LE(sent, 4 * 3 * centers);
+}
+
+TEST(GatheredAnnouncements, PassAGathererOfWhichOneReplicaIsPaused) {
+  for (const std::uint32_t index : {0, 1, 2}) {
+    Federation federation(1, many(3, std::nullopt));
+    const Duration usual = federation.publish(1);
+    federation.machine({rendezvous_order(SnapshotId{2}, federation.membership()).front().center, index}).pause();
+    EXPECT_LT(federation.publish(2), usual + 1s) << index;
+  }
+}
+
+TEST(GatheredAnnouncements, ReachAllThoughTheGathererIsAway) {
+  Federation federation(1, many(3, std::nullopt));
+  federation.publish(1);
+  const CenterId gatherer = rendezvous_order(SnapshotId{2}, federation.membership()).front().center;
+  federation.each_replica_of(gatherer, &simulation::Machine::pause);
+  std::vector<Center> others = federation.membership().centers;
+  std::erase_if(others, [&](const Center& center) { return center.id == gatherer; });
+  for (const Center& center : others) {
+    federation.submit(2, center.id);
+  }
+  federation.world().run_for(5s);
+  for (const Center& center : others) {
+    EXPECT_THAT(federation.replica({center.id, 0})->rounds().pending(SnapshotId{2})->missing, ElementsAre(gatherer));
+  }
+  EXPECT_THAT(federation.outcome(2, deadline).incomplete().missing_centers(), ElementsAre(raw(gatherer)));
 }
 
 }  // namespace

@@ -1,5 +1,4 @@
-// Bugs that a shortage of CPU still causes. test_open_bugs.py runs the disabled scenes, and expects them to fail. Each
-// tries several seeds, since any change to the messages gives a seed another run.
+// Scenes with a shortage of CPU. Each tries several seeds, since any change to the messages gives a seed another run.
 
 #include "round/federation.hpp"
 
@@ -26,7 +25,7 @@ void leave_half_a_core(Federation& federation) {
   federation.world().run_for(5s);
 }
 
-TEST(OpenLoadBug, DISABLED_RestartsCostFewMessages) {
+TEST(Restarts, CostFewMessages) {
   until_a_seed_fails(behind_hubs(30s), [](Federation& federation) {
     simulation::World& world = federation.world();
     const auto cost_of = [&](int snapshot) {
