@@ -4,7 +4,7 @@ install(TARGETS tieline)
 install(DIRECTORY ${PROJECT_BINARY_DIR}/lib/tieline DESTINATION lib OPTIONAL USE_SOURCE_PERMISSIONS
         REGEX "/(lib/tieline/importer|__pycache__)$" EXCLUDE)
 install(FILES tieline@.service DESTINATION lib/systemd/system)
-install(FILES alerts.yml DESTINATION ${CMAKE_INSTALL_DATADIR}/tieline)
+install(FILES alerts.yml dashboard.json DESTINATION ${CMAKE_INSTALL_DATADIR}/tieline)
 install(DIRECTORY ../python DESTINATION ${CMAKE_INSTALL_DATADIR}/tieline
         REGEX "/(__pycache__|build|.*\\.egg-info)$" EXCLUDE)
 install(FILES ../README.md ../CHANGELOG.md TYPE DOC)

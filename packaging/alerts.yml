@@ -126,3 +126,12 @@ groups:
         for: 2m
         labels: {severity: warning}
         annotations: {summary: "The solution is far from {{ $value }} measurements here. `tieline show` lists them."}
+      - alert: TielineViolationInAnEstimate
+        expr: max(tieline_constraints{source="estimate",level="now"}) > 0
+        labels: {severity: critical}
+        annotations: {summary: "A center is absent, and the ESTIMATE has {{ $value }} elements here past a limit."}
+      - alert: TielineAlarmsUnacknowledged
+        expr: max(sum by (instance) (tieline_constraint_alarms{alarm!="acknowledged"})) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $value }} alarms await their acknowledgement. `tieline constraints` lists them."}

@@ -77,6 +77,7 @@ std::shared_ptr<const solver::AreaReport> in_stage(std::shared_ptr<const solver:
     }
   };
   select(staged->violations, [&](solver::ViolationReport& row) { return !row.outage || is_shown(*row.outage); });
+  select(staged->warnings, [&](solver::ViolationReport& row) { return is_shown(*row.outage); });
   select(staged->losses, [&](solver::LossReport& row) { return is_shown(row.outage); });
   select(staged->moved, [&](solver::MoveReport& row) { return is_shown(row.outage); });
   for (auto& [stored, buses] : std::exchange(staged->gave_way, {})) {

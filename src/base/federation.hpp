@@ -20,8 +20,13 @@ struct Physics {
   bool q_limits = true;
   Rules rules = Rules::current;
   bool settles = false;  ///< Each solved outage also gets the state after its taps, shunts and schemes have acted.
+  /// Of a limit, from which a flow is a warning. It is each center's own, and changes no verdict, so it is not
+  /// compared.
+  std::uint32_t warning_percent = 90;
 
-  bool operator==(const Physics&) const = default;
+  bool operator==(const Physics& other) const {
+    return slack == other.slack && q_limits == other.q_limits && rules == other.rules && settles == other.settles;
+  }
 };
 
 /// What all centers have agreed on. It is part of every pin.

@@ -27,6 +27,12 @@ NodeConfig with_own_folder(NodeConfig config) {
   return config;
 }
 
+Settings own_settings(const NodeConfig& config) {
+  Settings settings = config.federation.settings;
+  settings.physics.warning_percent = config.warning_percent;
+  return settings;
+}
+
 void log_outcome(const FederationConfig& federation, const ledger::Entry& entry) {
   if (entry.record.has_published()) {
     const peer::Published& published = entry.record.published();
@@ -67,7 +73,7 @@ Node::Node(NodeConfig config, store::RowsFailed rows_failed)
       transport_(Transport::start(config_, metrics_, delivery())),
       replica_({.self = config_.self,
                 .membership = config_.federation.membership,
-                .settings = config_.federation.settings,
+                .settings = own_settings(config_),
                 .center_key = config_.center_key,
                 .grace = config_.grace,
                 .retention = config_.retention,

@@ -32,6 +32,7 @@ Bundled bundle_of(CenterId center, std::string_view center_key, Physics physics,
   std::string rotations;
   const std::array<Task, 2> parts{[&] {
                                     record = solver::collect(center, base, manifests, find);
+                                    record.results.set_warning_percent(physics.warning_percent);
                                     results = solver::pack(std::move(record.results));
                                   },
                                   [&] {

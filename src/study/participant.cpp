@@ -439,6 +439,7 @@ void Participant::assess(Delegates::Responses responses, Delegates::Responses su
        find = own_area().details(), is_comparison = is_comparison()] {
         const std::vector<const peer::Manifest*> manifests = manifests_in(responses);
         solver::AreaRecord record = solver::collect(center, *base, manifests, find);
+        record.results.set_warning_percent(inputs->solver->physics().warning_percent);
         peer::Assessment assessment = solver::assess({}, *base, manifests);
         assessment.set_is_settled(inputs->solver->physics().settles);
         center::StudyOutcome outcome;

@@ -5,6 +5,7 @@ import shutil
 import subprocess
 from dataclasses import replace
 from datetime import UTC, datetime, timedelta
+from types import SimpleNamespace
 
 import pytest
 from constraining import (
@@ -21,6 +22,7 @@ from constraining import (
     reactive,
 )
 from scene import Scene, with_table, write_study
+from steps import publish
 from test_cautions import DANGERS, in_the_valley
 from test_named_models import TWO_STATIONS
 from tiny import Bus, Line, Network
@@ -335,3 +337,59 @@ def test_a_handover_has_the_alarms_that_have_left_the_book(stage):
     scene.federation.restart([scene[2]])
     with scene.client(2) as client:
         assert client.handover(start).acknowledgements["note"].value_counts().to_dict() == {"0": 120, "1": 120}
+
+
+@pytest.mark.parametrize("percent", [90, 70])
+def test_a_branch_has_a_warning_from_the_centers_own_level(start, percent):
+    def set_the_level(folder):
+        file = folder / "centers/area-2/replica-0.toml"
+        file.write_text(f"warning_percent = {percent}\n" * (percent != 90) + file.read_text())
+
+    network = SimpleNamespace(write=lambda folder: write_study(folder, SHIRE, OUTAGES))
+    scene = Scene(start(network, "--replicas", 1, edit=set_the_level))
+    scene.publish({2: [f"load,1,p,{percent - 1}", f"load,2,p,{percent - 1}"]})
+    assert live(scene[2])["constraints"] == []
+    scene.publish({2: [f"load,1,p,{percent + 2}", f"load,2,p,{percent + 1}"]})
+    south, lane = live(scene[2])["constraints"]
+    assert (south["level"], south["alarm"], south["outages"], south["contingency_title"]) == (
+        "warning",
+        None,
+        0,
+        "North",
+    )
+    assert (south["worst_value"], lane["base_value"]) == pytest.approx((percent + 2, percent + 1), abs=0.1)
+    assert lane["contingency"] is None, "no outage makes it worse"
+    assert (scene.read(2)["violations"], live(scene[1])["warning_percent"]) == ([], 90)
+
+
+def test_a_tie_that_is_near_its_limit_is_not_told_to_others_as_overloaded(shire):
+    shire.publish({center: ["branch,Tie 2,rate_a,75"] for center in (1, 2)})
+    for center in (1, 2):
+        (tie,) = live(shire[center])["constraints"]
+        assert (tie["level"], round(tie["worst_value"])) == ("warning", 70)
+    assert [outage["overloaded_ties"] for outage in shire.read(3, "contingencies")["contingencies"]] == [[], []]
+
+
+def test_every_flow_near_a_limit_has_the_row_that_the_states_after_all_outages_give(program, study, tmp_path):
+    with split(program, study, tmp_path, "--replicas", 1).running() as federation:
+        solved = [outage["key"] for outage in publish(federation, 1).outages.values() if outage["status"] == "solved"]
+        warned = 0
+        for replica in federation.replicas:
+
+            def loadings(query, replica=replica):
+                area = replica.get(f"/v1/solutions/1/area?lists=branches,ties{query}")
+                return {line["element"]: line for line in area["branches"] + area["ties"] if line["limit"]}
+
+            rows = {row["element"]: row for row in live(replica)["constraints"] if row["kind"] == "flow"}
+            before, highest = loadings(""), {}
+            for key in solved:
+                for element, line in loadings(f"&contingency={key}").items():
+                    base = before[element]["loading_percent"] * before[element]["limit"] / line["limit"]
+                    if line["loading_percent"] > max(90.5, base + 2.5):
+                        highest[element] = max(highest.get(element, 0), line["loading_percent"])
+            for element, percent in highest.items():
+                assert 100 * rows[element]["worst_value"] / rows[element]["worst_limit"] == pytest.approx(
+                    percent, abs=0.1
+                )
+                warned += rows[element]["level"] == "warning"
+        assert warned > 0

@@ -115,3 +115,16 @@ tests:
           - {labels: '{alertname="TielineOutagesNewlyLosingLoad"}', value: 1}
           - {labels: '{alertname="TielineOwnDataUnbalanced"}', value: 1}
           - {labels: '{alertname="TielineMeasurementsDiffer"}', value: 1}
+  - name: an estimate raises an alarm, which nobody acknowledges
+    interval: 30s
+    input_series:
+      - {series: 'tieline_constraints{instance="a",source="estimate",level="now"}', values: 0x4 1x20}
+      - {series: 'tieline_constraint_alarms{instance="a",alarm="acknowledged"}', values: 7x25}
+      - {series: 'tieline_constraint_alarms{instance="a",alarm="unacknowledged"}', values: 0x4 1x20}
+    promql_expr_test:
+      - {expr: ALERTS, eval_time: 1m, exp_samples: []}
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 9m
+        exp_samples:
+          - {labels: '{alertname="TielineViolationInAnEstimate"}', value: 1}
+          - {labels: '{alertname="TielineAlarmsUnacknowledged"}', value: 1}

@@ -15,6 +15,7 @@ from steps import publish
 from harness.federation import split
 
 ALERTS = Path(__file__).parents[2] / "packaging/alerts.yml"
+DASHBOARD = ALERTS.with_name("dashboard.json")
 
 
 @pytest.fixture(scope="module")
@@ -46,11 +47,11 @@ def test_status_names_a_paused_sibling_which_still_looks_connected(program, fede
     assert f"{paused.url} does not answer" in said
 
 
-def test_the_alerts_use_metrics_that_replicas_serve(federation):
+def test_the_alerts_and_the_dashboard_use_metrics_that_replicas_serve(federation):
     served = {}
     for replica in federation.replicas:
         served |= re.findall(r"^(\w+)\S* (\S+)$", replica.succeed("GET", "/metrics").body.decode(), re.M)
-    used = set(re.findall(r"\btieline_\w+", ALERTS.read_text()))
+    used = set(re.findall(r"\btieline_\w+", ALERTS.read_text() + DASHBOARD.read_text()))
     assert len(used) > 5
     assert used - set(served) == set()
     assert float(served["tieline_disk_size_bytes"]) == shutil.disk_usage(federation.folder).total
@@ -67,6 +68,13 @@ def promtool(program):
 
 def test_the_alerts_fire_when_they_should(promtool):
     subprocess.run([promtool, "test", "rules", Path(__file__).with_name("alerts_test.yml")], check=True)
+
+
+def test_prometheus_takes_every_query_of_the_dashboard(promtool, tmp_path):
+    queries = [target["expr"] for panel in json.loads(DASHBOARD.read_text())["panels"] for target in panel["targets"]]
+    rules = [{"record": f"panel_{place}", "expr": query} for place, query in enumerate(queries)]
+    (tmp_path / "rules.yml").write_text(json.dumps({"groups": [{"name": "dashboard", "rules": rules}]}))
+    subprocess.run([promtool, "check", "rules", tmp_path / "rules.yml"], check=True)
 
 
 def test_prometheus_finds_no_fault_with_the_metrics(promtool, federation):

@@ -424,6 +424,7 @@ int main(int argc, char** argv) try {
   app.add_flag("--flat", options.flat, "Forget the stored voltages");
   app.add_flag("!--no-lanes", options.conditions.lanes, "Send every outage down the general path");
   app.add_flag("--settle", options.conditions.physics.settles);
+  app.add_option("--warning-percent", options.conditions.physics.warning_percent, "100 finds no warnings");
   app.add_flag("!--no-q-limits", options.conditions.physics.q_limits);
   app.add_flag_callback("--reference-slack", [&] { options.conditions.physics.slack = tieline::SlackRule::reference; });
   app.add_flag("--each", options.each_hard_outage, "Print the cost of each outage on the general path");

@@ -4,7 +4,8 @@ const timeoutMs = 15000;
 /** A replica that has lost its siblings says so within two seconds. */
 const healthTimeoutMs = 3000;
 
-let replica = location.origin;
+/** Empty for the one that served this page. */
+let replica = "";
 let consoles = [];
 /** Ends the calls to a replica that the page leaves. */
 let stay = new AbortController();
@@ -20,7 +21,7 @@ export async function moveToASibling() {
     const response = await fetch(`${url}/v1/health`, { signal: AbortSignal.timeout(healthTimeoutMs) });
     return response.ok ? url : Promise.reject(new Error("it does not serve"));
   };
-  const found = await Promise.any(consoles.filter((url) => url !== from).map(ifHealthy)).catch(() => null);
+  const found = await Promise.any(consoles.filter((url) => url !== (from || location.origin)).map(ifHealthy)).catch(() => null);
   if (found && replica === from) {
     replica = found;
     stay.abort(new Error("the page has moved to another replica"));

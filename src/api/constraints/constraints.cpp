@@ -89,6 +89,9 @@ class Constraints::Builder {
         violation.outage ? add_violation_after_outage(violation, stage) : add_base_violation(violation);
       }
     }
+    for (const ViolationReport& warning : report->warnings) {
+      note_outage(row_at(row_of(warning)), {Stress::of(warning), *warning.outage, stage});
+    }
     for (const solver::LossReport& loss : report->losses) {
       if (loss.lost_load_mw > 0) {
         lost_mw_[loss.outage] = std::max(lost_mw_[loss.outage], loss.lost_load_mw);
@@ -258,6 +261,8 @@ class Constraints::Builder {
 Constraints::Constraints(std::shared_ptr<const node::Solution> solution, const node::AreaRead& area,
                          std::optional<Stage> stage, const Membership& membership)
     : solution_(std::move(solution)), solver_(area.solver), lists_all_outages_(area.report->unlisted_violations == 0) {
+  warns_after_outages_ = area.report->warning_percent > 0;
+  warning_percent_ = warns_after_outages_ ? area.report->warning_percent : Physics().warning_percent;
   Builder builder(*this, area, membership);
   builder.add(stage.value_or(Stage::instant));
   if (!stage && solution_->assessment.is_settled()) {

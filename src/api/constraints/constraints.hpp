@@ -130,7 +130,7 @@ class Constraints {
   std::vector<Caution> cautions_;
   std::vector<Risk> risks_;
   bool lists_all_outages_;
-  double warning_percent_ = 90;
+  double warning_percent_ = 0;
   bool warns_after_outages_ = false;
 };
 

@@ -299,9 +299,12 @@ std::string render_constraint_metrics(const LiveList& list, const Membership& me
   gauges("constraints_snapshot", "The solution or estimate that the live list is of.")
       .Add({source})
       .Set(static_cast<double>(list.source.snapshot()));
-  gauges("constraints_measured_seconds", "When this center measured that, since the epoch.")
+  gauges("constraints_measured_timestamp_seconds", "When this center measured that, since the epoch.")
       .Add({source})
       .Set(std::chrono::duration<double>(time_at(list.source.measured_at_us()).time_since_epoch()).count());
+  gauges("constraints_absent_centers", "How many the estimate does without, or 0.")
+      .Add({})
+      .Set(list.source.absent_size());
   auto& absent = gauges("constraints_absent", "1 for each center that the estimate does without.");
   for (const std::uint32_t center : list.source.absent()) {
     absent.Add({{"absent", membership.name_of(CenterId{center})}}).Set(1);

@@ -138,7 +138,7 @@ TomlTable read_replica_settings(const fs::path& file) {
   TomlTable settings = versioned(TomlTable::read(file));
   settings.allow_only({"format", "federation", "center", "replica", "address", "data_dir", "http", "certificate",
                        "private_key", "center_key", "tokens", "threads", "grace_s", "retention", "newest_protocol",
-                       "studies_per_minute"});
+                       "studies_per_minute", "warning_percent"});
   return settings;
 }
 
@@ -229,6 +229,9 @@ NodeConfig read_node_config(const fs::path& file, std::optional<FederationConfig
   }
   if (table.has("studies_per_minute")) {
     config.studies_per_minute = static_cast<int>(table.integer("studies_per_minute", 0, 10'000));
+  }
+  if (table.has("warning_percent")) {
+    config.warning_percent = table.integer("warning_percent", 50, 100);
   }
   if (table.has("newest_protocol")) {
     config.newest_protocol =

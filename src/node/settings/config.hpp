@@ -52,6 +52,7 @@ struct NodeConfig : DataConfig {
   std::map<Role, std::string> tokens;                        ///< As they were at the start. See Tokens.
   std::map<Role, std::filesystem::path> token_files;
   int studies_per_minute = 120;  ///< Of each other center.
+  std::uint32_t warning_percent = Physics().warning_percent;
   std::chrono::milliseconds grace = std::chrono::seconds(10);
   store::Retention retention;
   std::string shared_settings;  ///< See shared_settings.hpp.

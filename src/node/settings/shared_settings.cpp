@@ -20,7 +20,7 @@ using Values = std::map<Name, double>;
 
 Values values_in(const toml::table& settings) {
   Values values;
-  for (const char* key : {"grace_s", "newest_protocol", "studies_per_minute"}) {
+  for (const char* key : {"grace_s", "newest_protocol", "studies_per_minute", "warning_percent"}) {
     if (const std::optional<double> value = settings[key].value<double>()) {
       values[{"", key}] = *value;
     }

@@ -29,6 +29,8 @@ struct Thresholds {
   std::vector<EndLimit> ends;  ///< In order of gauge.
   /// By line. An evaluation leaves these to `Devices::read`, and a bound must prove them.
   std::multimap<int, WatchedFlow> watched_flows;
+  /// By a violation's index, and 0 or absent if its threshold has not been drawn in. Up to this, it is only a warning.
+  std::vector<double> warning_up_to_pu;
 };
 
 /// One area at the base solution. It never changes: outages are overlays on it.

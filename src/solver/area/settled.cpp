@@ -170,7 +170,9 @@ Settled::Settled(std::shared_ptr<const AreaSolver> solver, std::shared_ptr<const
   auto base = std::make_shared<BaseSolution>(
       BaseSolution{std::move(solver), std::move(network), std::move(state), std::move(factors)});
   base->p_by_slack = slack_slopes(base->network, base->state.slack);
-  base->thresholds = outage_thresholds(grid, line_limits(grid, result), base->network, base->state, voltages);
+  const std::vector<FlowLimits> limits = line_limits(grid, result);
+  base->thresholds = outage_thresholds(grid, limits, base->network, base->state, voltages);
+  add_warning_level(grid, limits, base->network, voltages, base->solver->physics().warning_percent, base->thresholds);
   if (devices && base->solver->physics().settles) {
     devices->watch(base->network, voltages, base->thresholds);
   }

@@ -4,6 +4,7 @@
 #include <cmath>
 #include <limits>
 #include <set>
+#include <utility>
 
 #include "base/rules.hpp"
 #include "solver/area/disjoint_sets.hpp"
@@ -16,6 +17,9 @@ constexpr double voltage_band_pu = 1e-6;
 /// A standing violation is listed again once an outage makes it this much worse.
 constexpr double worse_flow_share = 0.02;
 constexpr double worse_voltage_pu = 0.005;
+/// A flow that stands just below the warning level must rise by this share of its limit. Otherwise every outage would
+/// list it, and no bound would hold in its area.
+constexpr double least_warning_rise = 0.004;
 
 Thresholds plain_thresholds(const grid::Grid& grid, const Network& network, std::span<const FlowLimits> limits,
                             double FlowLimits::* which, double lasting_s) {
@@ -102,24 +106,48 @@ Thresholds outage_thresholds(const grid::Grid& grid, std::span<const FlowLimits>
   return thresholds;
 }
 
+void add_warning_level(const grid::Grid& grid, std::span<const FlowLimits> limits, const Network& network,
+                       std::span<const Complex> voltages, std::uint32_t percent, Thresholds& thresholds) {
+  const Thresholds plain = emergency_thresholds(grid, network, limits);
+  const auto draw_in = [&](int index, double flow, double limit, double& threshold) {
+    const double level = limit * percent / 100;
+    const double warning =
+        flow > level ? flow + worse_flow_share * limit : std::max(level, flow + least_warning_rise * limit);
+    if (warning < threshold) {
+      std::vector<double>& up_to = thresholds.warning_up_to_pu;
+      up_to.resize(std::max<std::size_t>(up_to.size(), index + 1));
+      up_to[index] = std::exchange(threshold, warning);
+    }
+  };
+  const auto line_count = static_cast<int>(network.lines.size());
+  for (int line = 0; line < std::ssize(limits); ++line) {
+    draw_in(line, judged_flow_pu(network, line, voltages), plain.flow_pu[line], thresholds.flow_pu[line]);
+  }
+  for (std::size_t end = 0; end < plain.ends.size(); ++end) {
+    const auto& [gauge, position, limit_pu] = plain.ends[end];
+    draw_in(gauge.index(line_count), gauge.value_pu(network, voltages), limit_pu, thresholds.ends[end].threshold_pu);
+  }
+}
+
 center::OutageFindings find_violations(const Network& network, const State& state, std::span<const Complex> voltages,
                                        const Thresholds& thresholds) {
   center::OutageFindings findings;
   for (int line = 0; line < std::ssize(network.lines); ++line) {
     if (const double flow = judged_flow_pu(network, line, voltages); flow > thresholds.flow_pu[line]) {
-      add_violation(findings, center::VIOLATION_KIND_FLOW, line, flow);
+      add_violation(findings, thresholds, center::VIOLATION_KIND_FLOW, line, flow);
     }
   }
   for (const auto& [gauge, position, threshold_pu] : thresholds.ends) {
     if (const double flow = gauge.value_pu(network, voltages); flow > threshold_pu) {
-      add_violation(findings, center::VIOLATION_KIND_FLOW, gauge.index(static_cast<int>(network.lines.size())), flow);
+      add_violation(findings, thresholds, center::VIOLATION_KIND_FLOW,
+                    gauge.index(static_cast<int>(network.lines.size())), flow);
     }
   }
   for (Node bus = 0; bus < network.bus_count(); ++bus) {
     if (network.energised[bus] != 0 && state.vm[bus] < thresholds.vm_low[bus]) {
-      add_violation(findings, center::VIOLATION_KIND_LOW_VOLTAGE, bus, state.vm[bus]);
+      add_violation(findings, thresholds, center::VIOLATION_KIND_LOW_VOLTAGE, bus, state.vm[bus]);
     } else if (network.energised[bus] != 0 && state.vm[bus] > thresholds.vm_high[bus]) {
-      add_violation(findings, center::VIOLATION_KIND_HIGH_VOLTAGE, bus, state.vm[bus]);
+      add_violation(findings, thresholds, center::VIOLATION_KIND_HIGH_VOLTAGE, bus, state.vm[bus]);
     }
   }
   return findings;
@@ -129,17 +157,21 @@ void add_violations_of(const Network& network, int line, const Line& like, Compl
                        const Thresholds& thresholds, center::OutageFindings& findings) {
   if (const double flow = judged_of(line_flows(like, from, to), line < network.branch_count);
       flow > thresholds.flow_pu[line]) {
-    add_violation(findings, center::VIOLATION_KIND_FLOW, line, flow);
+    add_violation(findings, thresholds, center::VIOLATION_KIND_FLOW, line, flow);
   }
   for (const auto& [gauge, position, threshold_pu] : limits_on(thresholds.ends, line)) {
     if (const double flow = gauge.value_pu(like, from, to); flow > threshold_pu) {
-      add_violation(findings, center::VIOLATION_KIND_FLOW, gauge.index(static_cast<int>(network.lines.size())), flow);
+      add_violation(findings, thresholds, center::VIOLATION_KIND_FLOW,
+                    gauge.index(static_cast<int>(network.lines.size())), flow);
     }
   }
 }
 
-void add_violation(center::OutageFindings& findings, center::ViolationKind kind, int index, double value_pu) {
-  center::Violation& violation = *findings.add_violations();
+void add_violation(center::OutageFindings& findings, const Thresholds& thresholds, center::ViolationKind kind,
+                   int index, double value_pu) {
+  const bool is_warning = kind == center::VIOLATION_KIND_FLOW && index < std::ssize(thresholds.warning_up_to_pu) &&
+                          value_pu <= thresholds.warning_up_to_pu[index];
+  center::Violation& violation = is_warning ? *findings.add_warnings() : *findings.add_violations();
   violation.set_kind(kind);
   violation.set_index(index);
   violation.set_value_pu(value_pu);

@@ -34,6 +34,10 @@ Thresholds emergency_thresholds(const grid::Grid& grid, const Network& network, 
 Thresholds outage_thresholds(const grid::Grid& grid, std::span<const FlowLimits> limits, const Network& network,
                              const State& base, std::span<const Complex> voltages);
 
+/// Draws the thresholds of flows in to `percent` of their limits. `thresholds` are from `outage_thresholds`.
+void add_warning_level(const grid::Grid& grid, std::span<const FlowLimits> limits, const Network& network,
+                       std::span<const Complex> voltages, std::uint32_t percent, Thresholds& thresholds);
+
 /// Whatever is past its threshold.
 center::OutageFindings find_violations(const Network& network, const State& state, std::span<const Complex> voltages,
                                        const Thresholds& thresholds);
@@ -42,7 +46,9 @@ center::OutageFindings find_violations(const Network& network, const State& stat
 void add_violations_of(const Network& network, int line, const Line& like, Complex from, Complex to,
                        const Thresholds& thresholds, center::OutageFindings& findings);
 
-void add_violation(center::OutageFindings& findings, center::ViolationKind kind, int index, double value_pu);
+/// Or a warning. The value is past its threshold.
+void add_violation(center::OutageFindings& findings, const Thresholds& thresholds, center::ViolationKind kind,
+                   int index, double value_pu);
 
 std::vector<Node> darkened_buses(const Network& before, const Network& after);
 

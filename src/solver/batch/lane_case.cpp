@@ -158,7 +158,7 @@ void LaneCase::note(const LaneArea& area, const Excess& excess) {
     }
     weakness.note_voltage(ratio);
   }
-  add_violation(violations, excess.kind, is_flow ? excess.index : bus, value);
+  add_violation(violations, base.thresholds, excess.kind, is_flow ? excess.index : bus, value);
 }
 
 void LaneCase::read_devices(const LaneArea& area, const std::function<Complex(Node)>& voltage) {

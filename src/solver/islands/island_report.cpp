@@ -142,6 +142,13 @@ void IslandReport::add_violations(const center::OutageFindings& findings, AreaRe
   }
 }
 
+void IslandReport::add_warnings(const center::OutageFindings& findings, AreaReport& report) const {
+  for (const center::Violation& warning : findings.warnings()) {
+    report.warnings.push_back(add_violation(warning, OutageKey{findings.key()}, report));
+    report.violations.pop_back();
+  }
+}
+
 void add_losses(const center::OutageFindings& findings, AreaReport& report) {
   const OutageKey key{findings.key()};
   if (findings.dark_buses() > 0 || findings.has_lost_generation_mw()) {

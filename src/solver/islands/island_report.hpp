@@ -28,6 +28,7 @@ class IslandReport {
   void add_outage(const peer::OutageResult& outage, const Settled* area, const center::OutageState* state,
                   const center::OutageFindings& findings, AreaReport& report) const;
   void add_violations(const center::OutageFindings& findings, AreaReport& report) const;
+  void add_warnings(const center::OutageFindings& findings, AreaReport& report) const;
   void add_weak_buses(const center::OutageFindings& findings, AreaReport& report) const;
 
  private:

@@ -152,11 +152,13 @@ AreaReport report_base(const AreaSolver& solver, const grid::Snapshot& snapshot,
   const Baseline base(solver, snapshot, results);
   AreaReport report = base.report([](const IslandReport& island, AreaReport& rows) { island.add_base(rows); });
   report.unlisted_violations = base.violations_after_outages > most_violations ? base.violations_after_outages : 0;
+  report.warning_percent = results.warning_percent();
   std::vector<center::OutageFindings> of_one_outage;
   for (center::OutageFindings findings : all_findings(results)) {
     if (report.unlisted_violations == 0) {
       base.islands.at(findings.island()).add_violations(findings, report);
     }
+    base.islands.at(findings.island()).add_warnings(findings, report);
     add_losses(findings, report);
     if (!of_one_outage.empty() && of_one_outage.front().key() != findings.key()) {
       base.add_moved(std::exchange(of_one_outage, {}), report);

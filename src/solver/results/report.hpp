@@ -156,8 +156,11 @@ struct AreaReport {
   std::vector<ViolationReport> worst_unlisted;  ///< For each limit that those pass.
   /// Where the base case passes a limit for outages. An outage is listed there only if it makes that worse.
   std::vector<ViolationReport> past_outage_limits;
-  SettledEffect once_settled;      ///< Of an outage's instant state.
-  std::size_t untied_islands = 0;  ///< The solved ones.
+  /// Flows after outages that are near a limit. For each limit, they are the highest of each stage.
+  std::vector<ViolationReport> warnings;
+  std::uint32_t warning_percent = 0;  ///< 0 if none were stored.
+  SettledEffect once_settled;         ///< Of an outage's instant state.
+  std::size_t untied_islands = 0;     ///< The solved ones.
   std::size_t solved_islands = 0;
   std::vector<LossReport> losses;
   std::map<grid::TableRow, DeviceReport> devices;

@@ -13,6 +13,7 @@
 #include "grid/stored/packed_numbers.hpp"
 #include "solver/island.hpp"
 #include "solver/results/state_groups.hpp"
+#include "solver/results/warnings.hpp"
 #include "solver/sort_unique.hpp"
 
 namespace tieline::solver {
@@ -61,7 +62,7 @@ using Keys = std::vector<std::uint64_t>;
 /// What one center's details say of the outages that rest on them.
 class Picked {
  public:
-  explicit Picked(std::span<const peer::Manifest* const> manifests) {
+  explicit Picked(std::span<const peer::Manifest* const> manifests) : warnings_(manifests) {
     // A group of fewer does not pay for its predictor.
     constexpr int fewest_for_a_group = 64;
     std::map<std::uint32_t, int> counts;
@@ -113,12 +114,22 @@ class Picked {
     pack_groups().AppendToString(&record.states);
     std::vector<std::string> findings(findings_.size());
     for_each_block(static_cast<int>(findings.size()), findings_per_task, [&](int first, int count) {
+      HighestWarnings::Block block = warnings_.block();
       for (int index = first; index < first + count; ++index) {
-        findings[index] = parse_findings(findings_[index].bytes).SerializeAsString();
+        center::OutageFindings each = parse_findings(findings_[index].bytes);
+        block.take_from(each, index);
+        findings[index] = says_anything(each) ? each.SerializeAsString() : "";
       }
+      warnings_.add(block);
     });
+    // Messages that follow each other are merged when they are parsed.
+    for (const auto& [index, highest] : warnings_.by_place()) {
+      highest.AppendToString(&findings[index]);
+    }
     for (std::string& each : findings) {
-      record.results.add_findings(std::move(each));
+      if (!each.empty()) {
+        record.results.add_findings(std::move(each));
+      }
     }
     return record;
   }
@@ -205,6 +216,7 @@ class Picked {
   }
 
   std::vector<std::pair<std::uint64_t, std::uint32_t>> owners_;  ///< Of all keys, in order.
+  HighestWarnings warnings_;
   Groups groups_;
   std::vector<SerialisedItem> saved_states_;
   std::vector<SerialisedItem> findings_;
