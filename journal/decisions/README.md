@@ -137,6 +137,7 @@
 - [Bytes and memory by design](runtime/bytes-and-memory-by-design.md): How does an outage stay within 5 MB, and why did a federation keep growing?
 - [The heap and the workers' priority](runtime/heap-and-worker-priority.md): Which allocator, and who yields to whom? *Partly superseded.*
 - [Keeping the heap](runtime/keeping-the-heap.md): When does a replica give its free pages back?
+- [One worker on one machine](runtime/one-worker-on-one-machine.md): What do three replicas cost above one, and how much of that is needed?
 - [What a node adds to the solver](runtime/what-a-node-adds-to-the-solver.md): Where does a federation spend the CPU time that the solver does not?
 - [What the cluster adds](runtime/what-the-cluster-adds.md): What do the heap, idle cores and polling cost on a real list, and which allocator is best?
 

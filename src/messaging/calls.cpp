@@ -75,7 +75,8 @@ void Calls::gather(const Scope& scope, const peer::Stamp& stamp, std::vector<Cal
   for (Call& call : calls) {
     const Duration usual = usual_latency(call.center, call.call_kind);
     const bool is_quick = usual > Duration() && usual <= slack;
-    if (const ReplicaId partner = partner_in(call.center); is_quick && !call.preferred && !liveness_.lagging(partner)) {
+    if (const ReplicaId partner = partner_in(call.center);
+        is_quick && !call.preferred && !context_.has_one_worker(call.center) && !liveness_.lagging(partner)) {
       call.preferred = partner.index;
     }
     Running running = prepare(scope, stamp, std::move(call));
@@ -108,7 +109,7 @@ bool Calls::suits(const Call& call, ReplicaId replica) const {
 ReplicaId Calls::first_choice(const Call& call) {
   const std::uint32_t replicas = context_.membership.at(call.center).replicas;
   std::uint32_t& turn = turns_.try_emplace(call.center, context_.self.index + raw(context_.self.center)).first->second;
-  const std::uint32_t first = call.preferred.value_or(turn);
+  const std::uint32_t first = call.preferred.value_or(context_.has_one_worker(call.center) ? 0 : turn);
   std::optional<ReplicaId> lagging;
   for (std::uint32_t step = 0; step < replicas; ++step) {
     const ReplicaId replica{call.center, (first + step) % replicas};
@@ -257,7 +258,7 @@ bool Calls::hopeless(const Running& call) const {
 
 bool Calls::late(const Running& call) {
   if (call.call_kind == CallKind::waiting || call.legs.size() > 1 || call.legs.front().leaving || hedge_credit_ < 1 ||
-      call.is_among_many()) {
+      call.is_among_many() || context_.has_one_worker(call.center)) {
     return false;
   }
   // A batch is dear, so it is doubled only when there is nothing else to do.
@@ -308,8 +309,12 @@ bool Calls::probe_due(const Running& call, const Leg& leg, bool closely) {
   if (!closely && now - leg.checked_at < context_.deadline / least_probes_in_a_deadline) {
     return false;
   }
+  // A center's one worker is watched by its siblings, which tell all when it falls silent.
+  const bool is_watched = context_.has_one_worker(call.center) && context_.membership.at(call.center).replicas > 2 &&
+                          leg.to.index == 0 && !call.is_poll;
   const Duration least =
-      std::max(liveness_.patience(call.center) / 2, latencies_[{call.center, CallKind::question}].mean);
+      std::max(is_watched ? 2 * liveness_.patience(call.center) : liveness_.patience(call.center) / 2,
+               latencies_[{call.center, CallKind::question}].mean);
   const Duration age = now - leg.sent_at;
   Duration period = std::max(least, liveness_.probe_period(age));
   // All centers wait for the same few. And where there is no sibling to turn to, a probe finds only a lost request.

@@ -52,6 +52,7 @@ class Calls {
   void gather(const Scope& scope, const peer::Stamp& stamp, std::vector<Call> calls);
   void receive(ReplicaId from, center::Response response);
   void probe_replied(ReplicaId from, const peer::Probe& reply);
+  [[nodiscard]] bool is_idle() const { return running_.empty(); }
   [[nodiscard]] bool review_due() const;
   void tick();
   /// How long the slowest center has lately taken over a question about a path, and so how long such an exchange takes.

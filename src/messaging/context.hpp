@@ -1,6 +1,7 @@
 #pragma once
 
 #include <functional>
+#include <set>
 #include <string_view>
 
 #include "base/federation.hpp"
@@ -26,7 +27,14 @@ struct Context {
   std::function<bool()> has_room;
   /// Hears of events that operators count. It may be empty.
   std::function<void(std::string_view what)> counted;
+  /// The centers whose replicas all run on one machine.
+  std::set<CenterId> on_one_machine;
 
+  /// Its replicas share their cores, so dividing its work would only have each prepare the area and fill its caches.
+  /// The first that is fit does it all. Across a wide area each has its own share of the link, so they do divide it.
+  [[nodiscard]] bool has_one_worker(CenterId center) const {
+    return on_one_machine.contains(center) && !peers.reaches_far();
+  }
   [[nodiscard]] bool has_many_centers() const { return std::ssize(membership.centers) > few_centers; }
   [[nodiscard]] const Center& center() const { return membership.at(self.center); }
 };

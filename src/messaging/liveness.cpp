@@ -24,6 +24,8 @@ constexpr Duration most_patience = 2s;
 constexpr Duration silent_probe_period = 400ms;
 constexpr int allowances_between_reports = 4;
 constexpr Duration announcement_gap = 2s;
+/// No work waits for a sibling that stands by.
+constexpr int standby_watched_times_less = 4;
 constexpr int gone_after_patiences = 3;
 constexpr Duration lagging_for = 3s;
 constexpr Duration long_pause = 500ms;
@@ -73,6 +75,14 @@ Duration Liveness::tick_period() const {
   return std::min(least_patience(), most_allowance) / 4;
 }
 
+bool Liveness::is_calm() const {
+  return std::ranges::all_of(in_doubt_, [this](ReplicaId replica) {
+    const Peer& peer = peers_.at(replica);
+    return !silent(replica) && !peer.isolated &&
+           (!peer.waiting_since || context_.runtime.now() - *peer.waiting_since < tick_period());
+  });
+}
+
 Duration Liveness::patience(CenterId center) const {
   const LatencyEstimate& round_trip = round_trips_.at(center);
   const Duration usual = round_trip.samples == 0 ? std::max(first_patience, least_patience())
@@ -108,6 +118,11 @@ bool Liveness::is_well_connected(ReplicaId replica) const {
   return trusted(replica) && !peers_.at(replica).isolated;
 }
 
+bool Liveness::stands_by(ReplicaId replica) const {
+  const auto works = [&](std::uint32_t index) { return fit({replica.center, index}); };
+  return context_.has_one_worker(replica.center) && std::ranges::any_of(std::views::iota(0U, replica.index), works);
+}
+
 bool Liveness::gone(ReplicaId replica) const {
   const Peer& peer = peers_.at(replica);
   return !outbox_.connected(replica) ||
@@ -116,11 +131,12 @@ bool Liveness::gone(ReplicaId replica) const {
 }
 
 // On a crowded machine a silence is mostly a wait for a core, and a second copy of the work makes the next one
-// likelier.
+// likelier. Once cores are idle, that explains nothing, and the snapshot waits for these batches alone.
 bool Liveness::worth_awaiting(ReplicaId replica) const {
   const Peer& peer = peers_.at(replica);
   const Duration limit = std::min(8 * (least_patience() - scheduling_allowance), most_patience / 2);
-  return silent(replica) && peer.waiting_since && outbox_.connected(replica) &&
+  const bool are_cores_idle = load_ > 0 && load_ < 1 && !is_held_up();
+  return silent(replica) && peer.waiting_since && outbox_.connected(replica) && !are_cores_idle &&
          context_.runtime.now() - *peer.waiting_since < limit;
 }
 
@@ -372,7 +388,8 @@ void Liveness::heard(ReplicaId replica) {
 
 void Liveness::watch_siblings(Duration recently) {
   for (const ReplicaId sibling : outbox_.siblings()) {
-    watch(sibling, std::max(recently, least_patience()));
+    const Duration period = std::max(recently, least_patience());
+    watch(sibling, recently > Duration() && stands_by(sibling) ? standby_watched_times_less * period : period);
   }
 }
 

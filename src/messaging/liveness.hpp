@@ -38,6 +38,8 @@ class Liveness {
   [[nodiscard]] Duration longest_round_trip() const;
   /// How often `tick` is due.
   [[nodiscard]] Duration tick_period() const;
+  /// No replica is silent or isolated, and no reply is overdue.
+  [[nodiscard]] bool is_calm() const;
   /// See Strain::stretched.
   [[nodiscard]] Duration stretched(Duration wait) const { return strain_.stretched(wait); }
   /// The time between probes of a wait of this age. It grows, so that a saturated machine sees few probes, but stays
@@ -55,6 +57,9 @@ class Liveness {
   /// What it replies to probes: it is isolated, or it alone in its center is held up so often that its siblings do its
   /// work sooner.
   [[nodiscard]] bool steps_aside() const { return isolated_ || sluggish_; }
+  /// Its center has one worker, which is another replica.
+  [[nodiscard]] bool stands_by(ReplicaId replica) const;
+  [[nodiscard]] bool stands_by() const { return stands_by(context_.self); }
   /// Down, or silent for much longer than a busy machine explains.
   [[nodiscard]] bool gone(ReplicaId replica) const;
   /// Silent on a crowded machine, and not yet for long enough to begin its batches again.

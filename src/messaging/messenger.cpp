@@ -118,8 +118,12 @@ void Messenger::tell_decided(ReplicaId replica, SnapshotId snapshot) {
 }
 
 void Messenger::schedule_tick() {
-  tick_due_at_ = runtime.now() + liveness.tick_period();
-  scope_.after(liveness.tick_period(), [this] { tick(); });
+  // A replica that stands by has only its worker to probe, and the next tick shows whether that has replied.
+  constexpr int periods_while_nothing_is_due = 4;
+  const bool is_nothing_due = tick_due_at_ && liveness.stands_by() && calls.is_idle() && liveness.is_calm();
+  const Duration period = (is_nothing_due ? periods_while_nothing_is_due : 1) * liveness.tick_period();
+  tick_due_at_ = runtime.now() + period;
+  scope_.after(period, [this] { tick(); });
 }
 
 void Messenger::note_running() {

@@ -33,6 +33,16 @@ Settings own_settings(const NodeConfig& config) {
   return settings;
 }
 
+std::set<CenterId> centers_on_one_machine(const FederationConfig& federation) {
+  std::set<CenterId> centers;
+  for (const auto& [center, card] : federation.cards) {
+    if (card.is_on_one_machine()) {
+      centers.insert(center);
+    }
+  }
+  return centers;
+}
+
 void log_outcome(const FederationConfig& federation, const ledger::Entry& entry) {
   if (entry.record.has_published()) {
     const peer::Published& published = entry.record.published();
@@ -80,6 +90,7 @@ Node::Node(NodeConfig config, store::RowsFailed rows_failed)
                 .provenance = provenance_,
                 .host = host_of(config_),
                 .former_host = former_host_of(config_),
+                .on_one_machine = centers_on_one_machine(config_.federation),
                 .protocols = config_.protocols,
                 .study_limits = {.per_minute = config_.studies_per_minute,
                                  .threads = static_cast<int>((config_.threads + 1) / 2)}},

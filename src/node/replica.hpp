@@ -36,6 +36,7 @@ class Replica {
     ledger::Provenance provenance = ledger::Provenance::own;
     std::uint64_t host = 0;  ///< These two are as for ReplicatedStore::create.
     std::optional<std::uint64_t> former_host;
+    std::set<CenterId> on_one_machine;  ///< As in messaging::Context.
     ledger::Protocols protocols;
     study::Limits study_limits;
   };

@@ -175,7 +175,7 @@ void Batches::stepped(Conducted& conducted, solver::Step& step) {
     } else {
       solve_.host.outbox.count("hard_outage");
       waiting_.push_back({batch, std::move(task)});
-      if (running_hard_tasks_ + std::ssize(waiting_) > hard_task_window) {
+      if (running_hard_tasks_ + std::ssize(waiting_) > most_hard_tasks_) {
         solve_.host.outbox.count("hard_outage_waited");
       }
     }
@@ -219,7 +219,7 @@ bool Batches::holds_back_hard_tasks() const {
 }
 
 void Batches::start_hard_tasks() {
-  for (; !waiting_.empty() && running_hard_tasks_ < hard_task_window && !holds_back_hard_tasks();
+  for (; !waiting_.empty() && running_hard_tasks_ < most_hard_tasks_ && !holds_back_hard_tasks();
        waiting_.pop_front()) {
     ++running_hard_tasks_;
     ++batches_[waiting_.front().batch].running_hard_tasks;

@@ -21,6 +21,11 @@ inline constexpr int least_batch_window = 2;
 /// bounds the bytes in flight, and the work that one owner can queue at the others.
 inline constexpr int hard_task_window = 8;
 
+/// A center's one worker has the windows of all its replicas.
+inline int windows_at(const SolveHost& host, CenterId center) {
+  return host.has_one_worker(center) ? static_cast<int>(host.membership.at(center).replicas) : 1;
+}
+
 /// Conducts the batches of this center's outages that a lead gives to this replica, each at most once.
 class Batches {
  public:
@@ -104,6 +109,7 @@ class Batches {
   std::deque<HardTask> waiting_;
   AnswerCredit credit_{solve_.cancellation};
   int running_hard_tasks_ = 0;
+  int most_hard_tasks_ = hard_task_window * windows_at(solve_.host, solve_.host.self.center);
 };
 
 }  // namespace tieline::round

@@ -166,7 +166,8 @@ Calls::Call Equivalents::call_to_source(CenterId author) {
     return call_to({author, members_answerer}, author);
   }
   const CenterId source = source_of(author, self, *solve_.base, membership);
-  return call_to({source, source == author ? raw(self) : fetcher_at(source, membership.at(source).replicas, author)},
+  const std::uint32_t first_hand = solve_.host.has_one_worker(author) ? solve_.lead_of(author) : raw(self);
+  return call_to({source, source == author ? first_hand : fetcher_at(source, membership.at(source).replicas, author)},
                  author);
 }
 

@@ -42,9 +42,14 @@ void Lead::start(std::shared_ptr<const solver::AreaSolver> solver) {
   dispatch();
 }
 
+ReplicaId Lead::worker_for(std::uint32_t index) const {
+  const SolveHost& host = solve_.host;
+  return host.has_one_worker(host.self.center) ? host.self : ReplicaId{host.self.center, index};
+}
+
 bool Lead::has_room(std::uint32_t index) const {
   const SolveHost& host = solve_.host;
-  const ReplicaId replica{host.self.center, index};
+  const ReplicaId replica = worker_for(index);
   return running_[index] < window_ &&
          (replica == host.self || (host.liveness.fit(replica) && !host.liveness.lagging(replica)));
 }
@@ -93,7 +98,7 @@ void Lead::give(std::uint32_t replica, std::uint32_t batch) {
   ++running_[replica];
   places_[batch] = replica;
   Calls::Call call{.center = solve_.host.self.center,
-                   .preferred = replica,
+                   .preferred = worker_for(replica).index,
                    .call_kind = CallKind::batch,
                    .done = [this, batch](const Result& result) {
                      batches_.offer(batch, result.keep(result->batch()), result.from());

@@ -26,6 +26,8 @@ class Lead {
   static Joined join(const std::vector<std::shared_ptr<const peer::Manifest>>& parts, const solver::AreaSolver& solver);
 
   void start(std::shared_ptr<const solver::AreaSolver> solver);
+  /// The replica that works in that one's place.
+  [[nodiscard]] ReplicaId worker_for(std::uint32_t index) const;
   [[nodiscard]] bool has_room(std::uint32_t index) const;
   void give(std::uint32_t replica, std::uint32_t batch);
   void free_place(std::uint32_t batch);

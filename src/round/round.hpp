@@ -4,6 +4,7 @@
 #include <functional>
 #include <memory>
 #include <optional>
+#include <set>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -62,6 +63,7 @@ class Rounds {
     ledger::Ledger& ledger;
     store::ReplicatedStore& store;
     ModelCache& model_cache;
+    std::set<CenterId> on_one_machine;  ///< As in messaging::Context.
   };
 
   struct Events {

@@ -9,6 +9,8 @@ namespace {
 
 /// Up to this size, a question about a path takes about as long as waking a thread.
 constexpr int most_light_buses = 1000;
+/// A replica that stands by settles one of so many all the same, so that its next base case would start from nearby.
+constexpr int snapshots_per_warm_start = 16;
 
 }  // namespace
 
@@ -30,8 +32,8 @@ SolveAttempt::SolveAttempt(Site& site, Solve solve, const SolveAttempt* earlier)
       equivalents_.offer(std::move(own));
     }));
   });
-  if (!settled_.get()) {
-    solve_.area.open(solve_.scope.guard([this](const auto& open) { settle(open->area_case); }));
+  if (!solve_.host.liveness.stands_by() || solve_.host.runtime.random() % snapshots_per_warm_start == 0) {
+    settle();
   }
   if (owner_.get() || solve_.is_latecomer) {
     return;
@@ -71,7 +73,13 @@ void SolveAttempt::prefetch_whole_result() {
   }
 }
 
-void SolveAttempt::settle(std::shared_ptr<const solver::AreaCase> area_case) {
+void SolveAttempt::settle() {
+  if (settled_.claim()) {
+    solve_.area.open(solve_.scope.guard([this](const auto& open) { settle_from(open->area_case); }));
+  }
+}
+
+void SolveAttempt::settle_from(std::shared_ptr<const solver::AreaCase> area_case) {
   auto compute = [this, area_case = std::move(area_case)](Details::Held details) {
     solve_.scope.compute(
         Urgency::critical,
@@ -82,6 +90,7 @@ void SolveAttempt::settle(std::shared_ptr<const solver::AreaCase> area_case) {
         },
         [this](auto settled) {
           solve_.reached("settled");
+          solve_.host.outbox.count("settled");
           settled_.set(std::move(settled));
         },
         solve_.refusing("a base case"));
@@ -93,6 +102,7 @@ void SolveAttempt::settle(std::shared_ptr<const solver::AreaCase> area_case) {
 // The reduction takes more time and memory than all else that a replica without a batch does.
 void SolveAttempt::own_when_ready() {
   if (owner_.claim()) {
+    settle();
     gather_equivalents();
     others_.when(
         [this](const auto& others) { settled_.when([this, others](const auto& settled) { own(settled, others); }); });
@@ -134,11 +144,15 @@ void SolveAttempt::serve(const Duty& duty) {
   } else if (common.has_region_questions()) {
     merger_.serve(duty);
   } else if (common.has_members_equivalents()) {
+    settle();
     equivalents_.serve_members(duty);
   } else if (common.has_manifests()) {
     manifest_relay_.serve(duty);
   } else if (common.has_equivalent() &&
              solve_.host.membership.find(CenterId{common.equivalent().center()}) != nullptr) {
+    if (CenterId{common.equivalent().center()} == solve_.host.self.center) {
+      settle();
+    }
     equivalents_.serve(duty);
   } else if (common.has_manifest()) {
     lead_.serve(duty);
@@ -184,11 +198,15 @@ void SolveAttempt::when_able(bool to_propose, const Task& answer) {
     own_when_ready();
     owner_.when(go_on);
   } else {
+    settle();
     settled_.when(go_on);
   }
 }
 
 void SolveAttempt::review_batches() {
+  if (!solve_.host.liveness.stands_by()) {
+    settle();
+  }
   batches_.review();
   lead_.dispatch();
 }

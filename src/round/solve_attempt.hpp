@@ -23,6 +23,8 @@ class SolveAttempt {
   ~SolveAttempt() { solve_.host.discard(settled_.release(), owner_.release()); }
 
   [[nodiscard]] bool settled() const { return settled_.get() != nullptr; }
+  /// A replica that stands by does this only at need.
+  void settle();
   void serve(const Duty& duty);
   void review_batches();
   void review_answerers() { merger_.review(); }
@@ -34,7 +36,7 @@ class SolveAttempt {
   void rebuild(store::Rebuilt done) { copyist_.rebuild(std::move(done)); }
 
  private:
-  void settle(std::shared_ptr<const solver::AreaCase> area_case);
+  void settle_from(std::shared_ptr<const solver::AreaCase> area_case);
   void gather_equivalents();
   void remember(const Equivalents::All& others);
   void prefetch_whole_result();

@@ -73,7 +73,7 @@ void Work::prepare() {
     if (const auto second = standby()) {
       to.push_back(*second);
     }
-    if (!site_.liveness.steps_aside()) {
+    if (!site_.liveness.steps_aside() && !site_.liveness.stands_by()) {
       site_.outbox.send(to, std::move(message));
     }
   });
@@ -147,7 +147,8 @@ void Work::serve(const Asked& asked) {
     // Without its siblings, the details of its answers would be nowhere else, and it could not seal them.
     site_.outbox.decline(*asked, peer::DECLINE_REASON_BUSY);
   } else if (asked->message.common().has_question() &&
-             site_.outbox.open_questions(asked->from) > most_questions_of_one_asker) {
+             site_.outbox.open_questions(asked->from) >
+                 most_questions_of_one_asker * windows_at(site_, asked->from.center)) {
     site_.outbox.count("question_declined");
     site_.outbox.decline(*asked, peer::DECLINE_REASON_BUSY);
   } else if (!pin || better_base(stamp, best_base())) {
@@ -283,6 +284,9 @@ void Work::adopt(std::shared_ptr<const peer::Base> base) {
             .reopen = [this](const auto& lost) { reopen(lost); },
             .stored = [this](store::Saved saved) { context_.deadline.stored(saved); }},
       attempt_.get());
+  if (arrival_ != Arrival::in_time) {
+    attempt_->settle();  // It declines all work until then.
+  }
   if (combiner_ && combiner_->standby()) {
     combiner_->rest();
   } else if (combiner_) {

@@ -29,6 +29,9 @@ Federation::Federation(std::uint64_t seed, Shape shape)
     const std::size_t index = membership_.centers.size();
     membership_.centers.push_back({center, "area-" + std::to_string(raw(center)),
                                    index < shape.sizes.size() ? shape.sizes[index] : shape.replicas});
+    if (shape.is_on_one_machine) {
+      on_one_machine_.insert(center);
+    }
   }
   founding_ = membership_;
   peers_.tap(std::bind_front(&Federation::sent, this));
@@ -66,7 +69,8 @@ void Federation::install(ReplicaId id) {
         node::Replica::Setup{.self = id,
                              .membership = amended_.contains(id) ? membership_ : founding_,
                              .settings = settings_,
-                             .center_key = center_key(id.center)},
+                             .center_key = center_key(id.center),
+                             .on_one_machine = on_one_machine_},
         connections ? node::Replica::Ports{*connections, machine(id).disk(), *connections, siblings_.link(id)}
                     : node::Replica::Ports{machine(id), machine(id).disk(), peers_.link(id), siblings_.link(id)});
     const auto receive = [raw = replica.get()](ReplicaId from, const auto& envelope) { raw->receive(from, envelope); };

@@ -32,6 +32,7 @@ class Federation {
     bool settles = false;  ///< With that setting, and a study that has devices.
     /// If it is set, centers talk over Connections and not over `peers`, and so many of the first are hubs.
     std::optional<int> hubs;
+    bool is_on_one_machine = false;  ///< As far as the replicas are told.
   };
   using Match = std::function<bool(ReplicaId from, ReplicaId to, const peer::RoundMessage&)>;
 
@@ -122,6 +123,7 @@ class Federation {
   std::set<ledger::Slot> approvals_;
   Settings settings_;
   std::optional<int> hubs_;
+  std::set<CenterId> on_one_machine_;
   Connections::Directory connections_;
   std::map<ReplicaId, std::weak_ptr<node::Replica>> replicas_;
   std::map<CenterId, Model> models_;

@@ -43,7 +43,9 @@ ThreadedRuntime::ThreadedRuntime(unsigned workers, std::function<CoreUse()> core
       most_unhurried_(workers),
       most_computing_(static_cast<int>(workers + reserved)),
       most_with_idle_cores_(most_computing_ + static_cast<int>(further)) {
-  for (unsigned index = 0; index <= workers + reserved; ++index) {
+  // The rest start at need. Most replicas on a crowded machine never have that.
+  constexpr unsigned most_at_first = 7;
+  for (unsigned index = 0; index <= std::min(workers + reserved, most_at_first); ++index) {
     workers_.emplace_back([this] { work(); });
   }
 }

@@ -108,7 +108,10 @@ unsigned default_threads(const DataConfig& config) {
   constexpr unsigned most_shares = 6;
   const unsigned shares = std::min((config.replicas_on_host + 1) / 2, most_shares);
   const unsigned cores = usable_cores();
-  return std::max(std::clamp(cores, 2U, 4U), (cores + shares - 1) / shares);
+  const unsigned own = std::max(std::clamp(cores, 2U, 4U), (cores + shares - 1) / shares);
+  // With no peer far away, one replica of such a center does the work of all.
+  const bool works_for_all = config.card().is_on_one_machine() && config.card().replicas.front().is_loopback();
+  return works_for_all ? std::max(own, std::min(cores, own * config.center().replicas)) : own;
 }
 
 DataConfig data_config(const fs::path& file, const TomlTable& table, std::optional<FederationConfig> charter) {

@@ -147,6 +147,10 @@ std::string Address::url_for(const Address& chartered) const {
   return address && address->is_unspecified() ? "https://" + Address{chartered.host, port}.text() : url();
 }
 
+bool Card::is_on_one_machine() const {
+  return std::ranges::adjacent_find(replicas, std::not_equal_to(), &Address::host) == replicas.end();
+}
+
 std::string Card::fingerprint() const {
   constexpr std::size_t digits = 32;
   std::string letters = chartered_pem.value_or(authority_pem);

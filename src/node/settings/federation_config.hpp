@@ -43,6 +43,7 @@ struct Card {
   /// What the charter itself says, where a replica that has missed an amendment trusts later authorities.
   std::optional<std::string> chartered_pem;
 
+  [[nodiscard]] bool is_on_one_machine() const;
   /// Of the authority, and short enough to compare by telephone.
   [[nodiscard]] std::string fingerprint() const;
 };
