@@ -93,6 +93,7 @@
 - [Relaxing the limits](hard-outages/relaxing-the-limits.md): What closed the false `no_solution` of tangled limits, and how is a lower branch recognised? *Superseded.*
 - [Searches by what the curve shows](hard-outages/searches-by-what-the-curve-shows.md): How does a large network get the verdicts of a small one, without paying for every search?
 - [Small networks in lockstep, from limit to limit](hard-outages/small-networks-in-lockstep.md): How is a leap to another legal state ruled out? *Partly superseded.*
+- [Sparing distant areas](hard-outages/sparing-distant-areas.md): Why did one hard outage of `areas-70k` send 12 MB, and which areas need not hear of a point?
 - [The last state that held](hard-outages/the-last-state-that-held.md): Why did it lie past the nose, what does correcting it cost, and how do several islands come to one share? *Partly superseded.*
 - [The owner decides alone](hard-outages/the-owner-decides-alone.md): Which of a hard outage's exchanges can its owner do without?
 - [The start's branch by a small matrix](hard-outages/the-starts-branch-by-a-small-matrix.md): How is an outage's start shown to be upper without six factorisations, or five Jacobians from every area?

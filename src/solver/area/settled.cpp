@@ -6,6 +6,7 @@
 #include "grid/model/dc_lines.hpp"
 #include "solver/area/flow_sketch.hpp"
 #include "solver/area/jacobian.hpp"
+#include "solver/area/near_nose.hpp"
 #include "solver/area/pieces.hpp"
 #include "solver/area/starts.hpp"
 #include "solver/area/unit_outputs.hpp"
@@ -197,6 +198,11 @@ Settled::Settled(std::shared_ptr<const AreaSolver> solver, std::shared_ptr<const
   *equivalent_.mutable_scope() = scope;
   equivalent_.mutable_scope()->clear_rival_pmax_mw();
   describe(voltages);
+  if (!scope.has_whole_island()) {
+    WeakBuses weak;
+    weak.add(intact(equivalent_.scope()));
+    equivalent_.set_is_frail(weak.frailty > least_frailty);
+  }
 }
 
 void Settled::describe(std::span<const Complex> voltages) {
@@ -285,17 +291,25 @@ std::shared_ptr<Problem> Settled::pose(const Change& change, const peer::Scope* 
   return problem;
 }
 
+Interior Settled::unevaluated(const peer::Scope& scope) const {
+  auto problem = std::make_shared<Problem>(
+      Problem{layout_, {base_, &base_->network}, base_->state, scope, {}, outage_tolerance_pu});
+  problem->base_sign = base_->factors.sign();
+  return Interior(std::move(problem), base_tangent(), packed_);
+}
+
+Interior Settled::intact(const peer::Scope& scope) const {
+  Interior area = unevaluated(scope);
+  area.set_ramp(0);
+  area.evaluate();
+  return area;
+}
+
 PathPoint Settled::start(const Change& change, const peer::Scope& scope) const {
   const bool is_unchanged =
       change.lines.empty() && change.units.empty() && change.moves.empty() && leaves_alone(scope, equivalent_);
-  auto intact = std::make_shared<Problem>(
-      Problem{layout_, {base_, &base_->network}, base_->state, scope, {}, outage_tolerance_pu});
-  intact->base_sign = base_->factors.sign();
-  Interior area(std::move(intact), base_tangent(), packed_);
   if (is_unchanged) {
-    area.set_ramp(0);
-    area.evaluate();
-    return {std::move(area), jacobian_};
+    return {intact(scope), jacobian_};
   }
   const std::shared_ptr<Problem> problem = pose(change, &scope);
   release_lone_plants(*problem);
@@ -309,7 +323,7 @@ PathPoint Settled::start(const Change& change, const peer::Scope& scope) const {
   point.area.evaluate();
   // An anchor's spring is in the factors, and may have moved.
   if (!has_cheap_factors(base_->network) && !problem->anchor && !equivalent_.scope().has_whole_island()) {
-    point.area.refactor_from(area);
+    point.area.refactor_from(unevaluated(scope));
   }
   return point;
 }

@@ -45,6 +45,8 @@ class Settled {
   [[nodiscard]] Change elements_of(int outage, std::span<const grid::Move> moves) const;
   /// The network after `change`, within `scope` if there is one.
   [[nodiscard]] Network network_after(const Change& change, const peer::Scope* scope) const;
+  /// At the base solution and a share of 0, evaluated, with the base factors. `scope` takes nothing from it.
+  [[nodiscard]] Interior intact(const peer::Scope& scope) const;
   /// Where the path of an outage begins. `change` has only moves, unless this area owns it.
   [[nodiscard]] PathPoint start(const Change& change, const peer::Scope& scope) const;
   /// For a solution, or the last state before the question's nose: completes the answer, and gives its private side.
@@ -64,6 +66,7 @@ class Settled {
 
  private:
   void describe(std::span<const Complex> voltages);
+  [[nodiscard]] Interior unevaluated(const peer::Scope& scope) const;
 
   std::shared_ptr<const Layout> layout_;
   std::shared_ptr<const BaseSolution> base_;

@@ -295,6 +295,13 @@ bool is_too_rough_for_a_result(const Interior& area, const Interior& before, con
           turn_within_tolerance_rad(area) > largest_error_pu);
 }
 
+Precision precision_for(const Interior& area, const peer::Move& move, bool is_base_case) {
+  if (move.wants_updates()) {
+    return Precision::rough;
+  }
+  return move.wants_rounded() || (is_base_case && !is_small(area.network())) ? Precision::close : Precision::exact;
+}
+
 template <typename List>
 void assign(List* list, std::span<const double> values) {
   list->Assign(values.begin(), values.end());
@@ -418,11 +425,8 @@ PathPoint PathPoint::after(const peer::Move& move, bool is_base_case) const {
   if (!next.area.problem().relief.empty() || next.area.problem().ramped) {
     assign(next.answer.mutable_by_share(), reduced.flows(ReducedArea::by_share));
   }
-  const Precision precision = (is_small(area.network()) || !is_base_case) && !move.wants_updates()
-                                  ? Precision::exact
-                                  : (is_base_case ? Precision::close : Precision::rough);
   next.history.note_step(area.boundary(), next.area.boundary());
-  next.jacobian = tell_jacobian(reduced, jacobian, next.history, precision, next.answer);
+  next.jacobian = tell_jacobian(reduced, jacobian, next.history, precision_for(area, move, is_base_case), next.answer);
   return next;
 }
 

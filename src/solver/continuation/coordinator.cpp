@@ -10,6 +10,7 @@
 #include "solver/codec/path_code.hpp"
 #include "solver/continuation/area_path.hpp"
 #include "solver/continuation/constants.hpp"
+#include "solver/continuation/sparing.hpp"
 #include "solver/continuation/tracer.hpp"
 
 namespace tieline::solver {
@@ -245,6 +246,7 @@ peer::Move Coordinator::plain_move() const {
   peer::Move move;
   move.set_stops_at_set_points(stops_at_set_points_);
   move.set_wants_updates(wants_updates());
+  move.set_wants_rounded(parties_->send_updates && wants_whole_jacobians_);
   if (slack_range_) {
     move.mutable_slack_range()->set_least(slack_range_->least);
     move.mutable_slack_range()->set_most(slack_range_->most);
@@ -435,6 +437,7 @@ Task<CheckedPoint> Coordinator::predict_limits(const CurvePoint& from, double sh
 Task<CheckedPoint> Coordinator::renew_factors(const CurvePoint& from, std::vector<bool> parties) {
   peer::Move move = prediction(*from, from->at.parameter, {});
   move.set_wants_updates(false);
+  move.set_wants_rounded(parties_->send_updates);
   parties.push_back(true);
   return ask_in_lockstep(from->at, std::move(move), std::move(parties));
 }
@@ -456,11 +459,21 @@ Task<std::optional<std::vector<peer::LinkAnswer>>> Coordinator::ask_about_link(
     co_return std::nullopt;
   }
   ++exchanges_;
-  charge_question(to->at, to.others());
+  EquivalentList asked = to.others();
+  for (std::size_t party = 0; party < asked.size(); ++party) {
+    if (is_spared_the_link(parties_->others[party], *from.others()[party], *asked[party], questions[party])) {
+      asked[party] = nullptr;
+    }
+  }
+  charge_question(to->at, asked);
   const Request request{.links = std::move(questions), .linked_from = from.others()};
-  const PerCenter<peer::Answer> answers = co_await exchange(to.others(), request);
+  const PerCenter<peer::Answer> answers = co_await exchange(asked, request);
   std::vector<peer::LinkAnswer> links;
   for (const Parties::Party& party : std::span(parties_->others).first(to.others().size())) {
+    if (!answers.contains(party.center)) {
+      links.push_back(link_of_one_state(party));
+      continue;
+    }
     const Answer& answer = answers.at(party.center).path();
     if (answer.failed()) {
       traffic_->was_cut_short = true;
@@ -472,7 +485,7 @@ Task<std::optional<std::vector<peer::LinkAnswer>>> Coordinator::ask_about_link(
   co_return links;
 }
 
-Task<CheckedPoint> Coordinator::conclude(const CheckedPoint& point) {
+Task<CheckedPoint> Coordinator::conclude(CheckedPoint point) {
   budget_ = exchanges_ + 1;
   Request request{.concludes = true, .nose = point->at.parameter == 1 ? nullptr : point.point, .is_last = true};
   const bool is_asked = std::ranges::all_of(point.others(), [](const auto& area) { return area->path != nullptr; });
@@ -480,7 +493,21 @@ Task<CheckedPoint> Coordinator::conclude(const CheckedPoint& point) {
     request.move = plain_move();
     request.nose = point.point;
   }
-  return ask(point->at, request, {});
+  CheckedPoint kept = co_await ask(point->at, request, {});
+  // A plant of an area that was spared may have switched, which its last answer could not show.
+  constexpr int most_corrections = 2;
+  constexpr double largest_correction_pu = 1e-3;
+  constexpr double negligible_mismatch_pu = 5e-4;
+  const bool has_spared = std::ranges::any_of(point.others(), [](const auto& area) { return area->is_spared; });
+  for (int count = 0; has_spared && count < most_corrections && kept && kept->length_of(0) < largest_correction_pu &&
+                      kept.mismatch_pu() > point.mismatch_pu() + negligible_mismatch_pu;
+       ++count) {
+    Position corrected = kept->after(0, 1);
+    evaluate(corrected);
+    request.move = plain_move();
+    kept = co_await ask(std::move(corrected), request, {});
+  }
+  co_return kept;
 }
 
 peer::PathQuestion Coordinator::question_for(std::size_t party, const Equivalent& area, const Request& request,
@@ -538,6 +565,28 @@ Task<PerCenter<peer::Answer>> Coordinator::exchange(const EquivalentList& areas,
   co_return answers;
 }
 
+// Newton's steps in lockstep belong to searches, which leave the curve in every area.
+bool Coordinator::may_spare(const Position& position, const Request& request) const {
+  return request.move && !request.move->has_newton() && !request.move->restarts() && request.asked.empty() &&
+         !request.only_unknown && !request.concludes && !request.tests_branch && position.parameter != 0 &&
+         position.parameter != 1 && slack_range_ && !slack_range_->is_spent_at(position.boundary.rbegin()[1]);
+}
+
+std::shared_ptr<Equivalent> Coordinator::about_to_answer(const Parties::Party& party, const Equivalent& before,
+                                                         const Position& position, const Request& request) const {
+  auto area = std::make_shared<Equivalent>(before);
+  std::optional<peer::Move> move = request.move;
+  // A step along the curve sets out from where the area stands, so one that was spared follows its own curve instead.
+  if (std::exchange(area->is_spared, false) && (!move || move->has_curve())) {
+    move = move.value_or(plain_move());
+    move->clear_curve();
+  }
+  if (move) {
+    area->path = extended(*area, party, placed(std::move(*move), position.boundary, party.x_nodes));
+  }
+  return area;
+}
+
 Task<CheckedPoint> Coordinator::ask(Position position, Request request, Answer own) {
   if (must_restart_at(position) || !(request.is_last || has_budget()) || own.failed()) {
     co_return failure_among(own, {}).value_or(CheckedPoint{});
@@ -545,13 +594,13 @@ Task<CheckedPoint> Coordinator::ask(Position position, Request request, Answer o
   const Equivalents& before = equivalents_at(position);
   EquivalentList areas = before.areas();
   std::vector<std::shared_ptr<Equivalent>> moved(areas.size());
+  const bool spares = may_spare(position, request);
   for (std::size_t party = 0; party < areas.size(); ++party) {
-    if ((request.asked.empty() || request.asked[party]) && (!request.only_unknown || !areas[party]->part)) {
-      areas[party] = moved[party] = std::make_shared<Equivalent>(*areas[party]);
-    }
-    if (moved[party] && request.move) {
-      peer::Move move = placed(*request.move, position.boundary, parties_->others[party].x_nodes);
-      moved[party]->path = extended(*moved[party], parties_->others[party], std::move(move));
+    const Parties::Party& told = parties_->others[party];
+    if (spares && may_be_spared(told, *areas[party], part_of(position.boundary, told.x_nodes))) {
+      areas[party] = spared(told, areas[party]);
+    } else if ((request.asked.empty() || request.asked[party]) && (!request.only_unknown || !areas[party]->part)) {
+      areas[party] = moved[party] = about_to_answer(told, *areas[party], position, request);
     }
   }
   const bool asks_any = !request.only_unknown || std::ranges::count(moved, nullptr) < std::ssize(moved);

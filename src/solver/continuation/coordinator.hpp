@@ -153,7 +153,7 @@ class Coordinator {
   Task<std::optional<std::vector<peer::LinkAnswer>>> ask_about_link(CheckedPoint from, CheckedPoint to,
                                                                     std::vector<peer::LinkQuestion> questions);
   /// Has the areas conclude at a point where they were not asked to. It may exceed the budget.
-  Task<CheckedPoint> conclude(const CheckedPoint& point);
+  Task<CheckedPoint> conclude(CheckedPoint point);
 
  private:
   struct Request {
@@ -181,6 +181,11 @@ class Coordinator {
   Task<CheckedPoint> ask(Position position, Request request, peer::PathAnswer own);
   /// The same for a move that the driver's own area makes as the others do.
   Task<CheckedPoint> ask_in_lockstep(Position position, peer::Move move, std::vector<bool> asked = {});
+  /// Whether the areas that hardly feel it need not be asked.
+  [[nodiscard]] bool may_spare(const Position& position, const Request& request) const;
+  /// With the request's move on its path.
+  [[nodiscard]] std::shared_ptr<Equivalent> about_to_answer(const Parties::Party& party, const Equivalent& before,
+                                                            const Position& position, const Request& request) const;
   Task<PerCenter<peer::Answer>> exchange(const EquivalentList& areas, const Request& request);
   [[nodiscard]] peer::PathQuestion question_for(std::size_t party, const Equivalent& area, const Request& request,
                                                 bool whole_path) const;

@@ -145,12 +145,15 @@ void Equivalents::use(std::shared_ptr<const Reduction> reduction) {
     return;
   }
   origin_.assign(2 * parties_->x_count + 2, 0);
-  for (const auto& area : areas_) {
-    for (int place = 0; place < area->part->jacobian.rows(); ++place) {
-      origin_[row_of(area->part->x_nodes, place)] = area->boundary[place];
+  // Most areas are spared or none, so the origin is theirs, and the fewest flows must be brought there.
+  for (const bool is_spared : {false, true}) {
+    for (const auto& area : areas_) {
+      for (int place = 0; area->is_spared == is_spared && place < area->part->jacobian.rows(); ++place) {
+        origin_[row_of(area->part->x_nodes, place)] = area->boundary[place];
+      }
     }
-    std::copy(area->boundary.end() - 2, area->boundary.end(), origin_.end() - 2);
   }
+  std::copy_n(areas_.back()->boundary.end() - 2, 2, origin_.end() - 2);
   sides_ = Matrix(2 * parties_->x_count + 1, 2);
   // Each area's voltages are rounded in its own way, by too little to matter short of a result.
   const double rounding_pu = parties_->send_updates && origin_.back() < 1 ? continuation::voltage_rounding_pu : 0;
@@ -252,7 +255,9 @@ std::vector<double> Equivalents::mismatches_pu(const Position& position) const {
   }
   Matrix sums(2 * parties_->x_count, 1);
   for (const auto& area : areas_) {
-    add_column(area->answer.flows(), 1, area->part->x_nodes, 0, sums);
+    const std::vector<int>& x_nodes = area->part->x_nodes;
+    area->is_spared ? add_column(flows_at(*area, part_of(position.boundary, x_nodes), 0), 1, x_nodes, 0, sums)
+                    : add_column(area->answer.flows(), 1, x_nodes, 0, sums);
   }
   if (position.area) {
     add_column(position.area->tie_flows(), 1, own_x_nodes(), 0, sums);

@@ -36,7 +36,10 @@ struct Parties {
     std::vector<int> x_nodes;
     std::optional<int> voltage_exponent;  ///< Set if its questions and answers travel rounded.
     std::vector<std::uint32_t> pieces;    ///< In a base case: behind each of its X-nodes.
-    bool has_plants = true;               ///< False if it is known to have none that regulates or shares the slack.
+    /// Set if an outage may spare it the points that it hardly feels: see sparing.hpp. Without the Jacobian's values.
+    const peer::Equivalent* spared_by = nullptr;
+    double base_slack = 0;
+    bool has_plants = true;  ///< False if it is known to have none that regulates or shares the slack.
   };
 
   std::vector<Party> others;
@@ -82,6 +85,7 @@ struct Equivalent {
   AnswerId answer_id{};
   std::shared_ptr<const BoundaryPart> part;
   std::uint64_t part_id = 0;
+  bool is_spared = false;  ///< The point has moved on from `boundary`, and the area has not been asked.
 };
 
 using EquivalentList = std::vector<std::shared_ptr<const Equivalent>>;

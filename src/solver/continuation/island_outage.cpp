@@ -56,7 +56,12 @@ std::shared_ptr<const Parties> parties_of(const OwnerView& view, const Island& m
       parties->others.push_back(
           {center, main.scopes.at(center), std::move(x_nodes),
            parties->send_updates ? std::optional(voltage_exponent(stiffness_of(part, whole))) : std::nullopt});
-      parties->others.back().has_plants = shows_plants(view.equivalents.at(center));
+      const peer::Equivalent& equivalent = view.equivalents.at(center);
+      parties->others.back().has_plants = shows_plants(equivalent);
+      if (parties->send_updates && !equivalent.is_frail() && leaves_alone(main.scopes.at(center), equivalent)) {
+        parties->others.back().spared_by = &equivalent;
+        parties->others.back().base_slack = view.area->base()->state.slack;
+      }
     }
   }
   const auto& own_halves = view.area->equivalent().outline().halves();

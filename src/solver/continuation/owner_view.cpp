@@ -14,10 +14,13 @@ peer::Equivalent without_values(const peer::Equivalent& whole) {
   peer::Equivalent rest;
   *rest.mutable_outline() = whole.outline();
   *rest.mutable_scope() = whole.scope();
+  *rest.mutable_voltages() = whole.voltages();
   *rest.mutable_flows() = whole.flows();
   rest.mutable_jacobian()->set_id(whole.jacobian().id());
   *rest.mutable_slack_range() = whole.slack_range();
   rest.set_holds_voltage(whole.holds_voltage());
+  rest.set_is_frail(whole.is_frail());
+  rest.set_move_by_slack(whole.move_by_slack());
   return rest;
 }
 
@@ -76,8 +79,8 @@ std::shared_ptr<const OwnerView> view_interconnection(std::shared_ptr<const Sett
   whole->reduction = std::make_shared<const Reduction>(parts, std::ssize(whole->x_nodes),
                                                        whole->parts.at(own.solver->center()).x_nodes);
   whole->base_mismatch_pu = area->base_mismatch_pu();
-  view->base_branch = std::make_shared<const BaseBranch>(
-      [area] { return area->start({}, area->equivalent().scope()).area; }, whole->reduction);
+  view->base_branch =
+      std::make_shared<const BaseBranch>([area] { return area->intact(area->equivalent().scope()); }, whole->reduction);
   view->area = std::move(area);
   view->interconnection = std::move(whole);
   return view;

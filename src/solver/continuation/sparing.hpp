@@ -1,0 +1,25 @@
+#pragma once
+
+// An outage fades with distance, so most areas of a large island hardly move between the points of its curve. Such an
+// area is *spared* a point: its last answer stands for it, to first order. It is asked again once it has moved further,
+// and at every state that may be the result. One link then covers all that it was spared. An area with a bus near its
+// nose is never spared, and nor is one that the outage takes anything from.
+
+#include "solver/continuation/equivalents.hpp"
+
+namespace tieline::solver {
+
+/// Whether the area's last answer is as good as one at `boundary`, which is its part of a point's.
+bool may_be_spared(const Parties::Party& party, const Equivalent& area, std::span<const double> boundary);
+
+/// What is known of it at such a point.
+std::shared_ptr<const Equivalent> spared(const Parties::Party& party, std::shared_ptr<const Equivalent> area);
+
+/// One state stands for the area at both ends of a link, and the question's steps would not move it either.
+bool is_spared_the_link(const Parties::Party& party, const Equivalent& from, const Equivalent& to,
+                        const peer::LinkQuestion& question);
+
+/// What it would answer about that link.
+peer::LinkAnswer link_of_one_state(const Parties::Party& party);
+
+}  // namespace tieline::solver

@@ -1,0 +1,74 @@
+// Which areas a hard outage asks about the points of its curve.
+
+#include <gmock/gmock.h>
+
+#include "solver/side_by_side.hpp"
+#include "solver/small_grids.hpp"
+#include "solver_support/audit.hpp"
+#include "synth/synth.hpp"
+
+namespace tieline::solver::testing {
+namespace {
+
+struct Asked {
+  int on_the_way = 0;  ///< Questions that conclude nothing.
+  std::map<std::string, std::pair<peer::Reason, bool>> verdicts;
+};
+
+Asked ask(bool are_all_frail) {
+  synth::Options options;
+  options.areas = 12;
+  options.buses = 3000;
+  options.ties = 120;
+  options.contingencies = 30;
+  options.collapse_share = 0.2;
+  const synth::Study study = synth::make_study(options);
+  Asked asked;
+  const Tap tap = [&](CenterId, peer::Question question, const peer::Answer&) {
+    for_each_question(question, [&](peer::Question& each) {
+      asked.on_the_way += each.path().outage() != 0 && !each.path().concludes() ? 1 : 0;
+    });
+  };
+  const Tamper tamper = [&](google::protobuf::Message& message) {
+    if (auto* equivalent = dynamic_cast<peer::Equivalent*>(&message); equivalent != nullptr && are_all_frail) {
+      equivalent->set_is_frail(true);
+    }
+  };
+  const auto run = Federation(study.grid, study.outages, {.lanes = false, .tap = &tap, .tamper = &tamper}).solve();
+  if (!are_all_frail) {
+    EXPECT_THAT(audit(*run, study.grid, study.outages, {}).faults, ::testing::IsEmpty());
+  }
+  for (const grid::Outage& outage : study.outages) {
+    asked.verdicts[outage.id] = {run->outage(outage.id).no_solution(), run->outage(outage.id).connected()};
+  }
+  return asked;
+}
+
+TEST(DistantAreas, AreSparedTheWayUnlessTheyAreFrail) {
+  const Asked firm = ask(false);
+  const Asked frail = ask(true);
+  EXPECT_EQ(firm.verdicts, frail.verdicts);
+  EXPECT_LT(firm.on_the_way, 0.85 * frail.on_the_way);
+}
+
+// Its nose is at 500 MW.
+TEST(DistantAreas, SayThatTheyAreFrail) {
+  for (const auto& [load_mw, is_frail] : {std::pair(300, false), {498, true}}) {
+    SmallGrid grid(3);
+    grid.set_areas({1, 2, 2});
+    grid.unit(1, load_mw);
+    grid.line(1, 2, 0.001);
+    grid.line(2, 3, 0.099);
+    grid.load(3, load_mw, 0);
+    bool has_told = false;
+    const Tamper tamper = [&](google::protobuf::Message& message) {
+      const auto* equivalent = dynamic_cast<peer::Equivalent*>(&message);
+      has_told = has_told || (equivalent != nullptr && equivalent->is_frail());
+    };
+    ASSERT_EQ(Federation(grid, {}, {.tamper = &tamper}).solve()->base().refusal(), peer::REASON_NONE);
+    EXPECT_EQ(has_told, is_frail) << load_mw;
+  }
+}
+
+}  // namespace
+}  // namespace tieline::solver::testing
