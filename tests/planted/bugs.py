@@ -541,7 +541,7 @@ BUGS = (
     ),
     Bug(
         "fast-path-keeps-distant-state",
-        "src/solver/batch/group.cpp",
+        "src/solver/batch/doubts.cpp",
         "!switches.empty() && tables_.contrary_lines.rows() > 0",
         "false",
         (gtest("solver", "solver", "FastPath.HandsOnADistantState*"),),
@@ -745,7 +745,7 @@ BUGS = (
     Bug(
         "fast-path-passes-its-own-dip",
         "src/solver/batch/detour.cpp",
-        "|| state.takes_a_bus_toward_its_nose()",
+        "|| state.takes_a_bus_toward_its_nose(falls)",
         "",
         (gtest("solver", "solver", "FastPath.*DipAndComeBack"),),
     ),
@@ -766,8 +766,8 @@ BUGS = (
     Bug(
         "fast-path-misses-a-middle-plant",
         "src/solver/batch/corners.cpp",
-        "trace.plants_past_limits()",
-        "trace.plants_past_limits().first(0)",
+        "trace.plants_past_limits(changes, plants)",
+        "std::vector<int>()",
         (audited_network("turn-at-own-middle-plant"),),
     ),
     Bug(

@@ -271,6 +271,19 @@ class BatchDriver : public SolveDriver, public std::enable_shared_from_this<Batc
     });
   }
 
+  void trace_the_closed() const {
+    std::vector<LaneCase*> untraced;
+    for (const auto& attempt : attempts_) {
+      if (attempt->closed_within_pu && attempt->own.last_group != nullptr) {
+        untraced.push_back(&attempt->own);
+      }
+    }
+    fail_where_the_curve_dips(area_, *model_, untraced, nullptr);
+    for (const auto& attempt : attempts_) {
+      attempt->failed = attempt->failed || !attempt->own.residual_pu;
+    }
+  }
+
   void judge(AnswerId own_id, Step& step) {
     const PerCenter<peer::Answer>& answers = questions_.answers();
     for (const auto& attempt : attempts_) {
@@ -280,6 +293,7 @@ class BatchDriver : public SolveDriver, public std::enable_shared_from_this<Batc
     }
     flow_digests_ = judge_answers(*owner_, *model_, questions_, exchanges_, attempts_);
     read_proposals(*owner_, answers, attempts_);
+    trace_the_closed();
     fail_where_a_dip_reaches_a_nose(*owner_, answers, attempts_);
     fail_where_limits_allow_several_states(*owner_, *model_, attempts_);
     std::vector<LaneCase*> closed;

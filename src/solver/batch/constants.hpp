@@ -17,9 +17,11 @@ inline constexpr int patience = 6;
 inline constexpr double sweep_rounding_pu = 1e-6;
 inline constexpr double sweep_tolerance_pu = interior_tolerance_pu - sweep_rounding_pu;
 /// No bus is calm whose squared voltage has changed by more than the first share of itself, or that has moved against a
-/// neighbour by more than the second.
+/// neighbour by more than the second. So no line at a calm bus has turned by 0.1 rad.
 inline constexpr double calm_growth = 0.1;
-inline constexpr double calm_across = 0.1;
+inline constexpr double calm_across = 0.09;
+/// A case that the base factors solve in so many iterations has bent little, and has turned no line far.
+inline constexpr int straight_iterations = 4;
 /// A weak case is rounded this much more finely.
 inline constexpr double weak_fineness = 8;
 /// Switching all regulators together is quick, but can cycle. After this many rounds, only the worst one switches.

@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <cmath>
 #include <limits>
-#include <map>
 
 #include "solver/algebra/wide_loops.hpp"
 #include "solver/sort_unique.hpp"
@@ -86,11 +85,7 @@ class Trace {
  public:
   Trace(const LinearModel& model, const Correction& correction, std::span<const int> plants, const Voltages& end,
         int lane)
-      : model_(model), lane_(lane) {
-    for (int plant = 0; const Tables::Regulator& regulator : model.tables().regulators) {
-      base_outputs_.push_back(static_cast<float>(regulator.base_output));
-      output_changes_.push_back(static_cast<float>(end.regulators(plant++, 1, lane) - regulator.base_output));
-    }
+      : model_(model) {
     for (const Correction::Cut& cut : correction.cuts()) {
       ports_.push_back({.row = cut.row, .has_side = cut.holding_plant < 0, .is_exchanged = true});
       responses_.push_back(cut.response);
@@ -119,50 +114,61 @@ class Trace {
     }
   }
 
-  /// For each plant, the corner at which it is deepest.
-  std::vector<Corner> corners(double least_pu) {
-    std::vector<Corner> deepest(ports_.size());
+  /// Goes from corner to corner, to the end.
+  void follow() {
+    deepest_.resize(ports_.size());
     // Where the limits allow one state, each plant switches a few times at most. Any other case fails for that.
-    for (int switches = 0; switches < 4 * size() && advance(); ++switches) {
-      note_plants_past_limits();
-      for (int index = 0; index < size(); ++index) {
-        const double depth_pu = ports_[index].mode == Mode::scheduled ? 0 : ports_[index].depth_pu(share_);
-        if (depth_pu > std::max(least_pu, deepest[index].depth_pu)) {
-          deepest[index] = {share_, depth_pu};
-          keep_sides();
+    while (std::ssize(shares_) < 4 * size() && advance()) {
+      for (int index = 0; const Port& port : ports_) {
+        offsets_.push_back(port.input_offset(share_));
+        const double depth_pu = port.mode == Mode::scheduled ? 0 : port.depth_pu(share_);
+        if (Depth& deepest = deepest_[index++]; depth_pu > deepest.pu) {
+          deepest = {depth_pu, shares_.size()};
         }
       }
+      shares_.push_back(share_);
     }
-    std::ranges::sort(deepest, std::greater{}, &Corner::depth_pu);
+  }
+
+  /// Of the corners at which some plant is deepest.
+  std::vector<Corner> deepest_corners(double least_pu) {
+    std::ranges::sort(deepest_, std::greater{}, &Depth::pu);
     std::vector<Corner> chosen;
-    for (Corner& corner : deepest) {
-      if (corner.depth_pu > 0 && chosen.size() < most_corners && sides_.contains(corner.share)) {
-        corner.sides = std::move(sides_.extract(corner.share).mapped());
-        chosen.push_back(std::move(corner));
+    for (const auto& [depth_pu, corner] : deepest_) {
+      if (depth_pu > least_pu && chosen.size() < most_corners &&
+          std::ranges::count(chosen, shares_[corner], &Corner::share) == 0) {
+        chosen.push_back({shares_[corner], depth_pu, sides_at(corner)});
       }
     }
     return chosen;
   }
 
-  /// After `corners`: those that some corner has out of their base modes, traced or not.
-  [[nodiscard]] std::span<const int> plants_past_limits() const { return past_limits_; }
+  /// Those that some corner has out of their base modes, traced or not. `changes` are as in CornerOutputs.
+  [[nodiscard]] std::vector<int> plants_past_limits(std::span<const float> changes, std::span<const int> known) const {
+    if (shares_.empty()) {
+      return {};
+    }
+    constexpr std::size_t together = CornerOutputs::together;
+    std::vector<float> shares((shares_.size() + together - 1) / together * together);
+    std::vector<float> offsets(ports_.size() * shares.size());
+    for (std::size_t corner = 0; corner < shares_.size(); ++corner) {
+      shares[corner] = static_cast<float>(shares_[corner]);
+      for (std::size_t port = 0; port < ports_.size(); ++port) {
+        offsets[port * shares.size() + corner] = offsets_[corner * ports_.size() + port];
+      }
+    }
+    const Tables& tables = model_.tables();
+    return kernels_for(most_lanes)
+        .find_past_limits(tables, {changes, responses_, shares, offsets, known}, tables.switch_margin_pu);
+  }
 
  private:
-  [[nodiscard]] int size() const { return static_cast<int>(ports_.size()); }
+  struct Depth {
+    double pu = 0;
+    std::size_t corner = 0;
+  };
 
-  void note_plants_past_limits() {
-    const Tables& tables = model_.tables();
-    std::vector<float> straight(tables.lowest.size());
-    std::ranges::transform(
-        base_outputs_, output_changes_, straight.begin(),
-        [share = static_cast<float>(share_)](float base, float change) { return base + share * change; });
-    std::vector<float> offsets(ports_.size());
-    std::ranges::transform(ports_, offsets.begin(), [this](const Port& port) { return port.input_offset(share_); });
-    std::vector<float> outputs(straight.size());
-    kernels_for(most_lanes)
-        .superpose(tables, straight.data(), responses_, offsets, tables.switch_margin_pu, outputs.data(), past_limits_);
-    sort_unique(past_limits_);
-  }
+  [[nodiscard]] int size() const { return static_cast<int>(ports_.size()); }
 
   /// Makes what was given at one port follow, and what followed given.
   void exchange(int index) {
@@ -204,54 +210,56 @@ class Trace {
     return true;
   }
 
-  void keep_sides() {
-    const auto [kept, is_new] = sides_.try_emplace(share_);
-    for (const Port& port : std::span(ports_).first(is_new ? ports_.size() : 0)) {
-      if (port.has_side) {
-        kept->second.push_back(model_.side_of(port.row, lane_, port.input_offset(share_)));
+  [[nodiscard]] std::vector<Side> sides_at(std::size_t corner) const {
+    std::vector<Side> sides;
+    for (std::size_t index = 0; index < ports_.size(); ++index) {
+      if (ports_[index].has_side) {
+        sides.push_back(model_.side_of(ports_[index].row, 0, offsets_[corner * ports_.size() + index]));
       }
     }
+    return sides;
   }
 
   const LinearModel& model_;
-  int lane_;
   std::vector<Port> ports_;
-  std::vector<const float*> responses_;  ///< By port.
-  std::vector<float> base_outputs_;      ///< By regulator, as is the next.
-  std::vector<float> output_changes_;
-  std::vector<int> past_limits_;
+  std::vector<const float*> responses_;  ///< By port, as is the next.
+  std::vector<Depth> deepest_;
   Matrix table_;  ///< What follows at each port, by what is given at each and then by the share.
   double share_ = 0;
-  std::map<double, std::vector<Side>> sides_;  ///< By share.
+  std::vector<double> shares_;  ///< By corner.
+  std::vector<float> offsets_;  ///< By corner and then by port: of the inputs from their straight lines.
 };
 
 }  // namespace
 
+bool may_dip(const Tables& tables, const Correction& correction) {
+  // A plant that only stops at QMAX bends every voltage downward, so the curve lies above the line.
+  return !std::ranges::all_of(correction.ever_switched(), [&](int plant) {
+    const auto change = std::ranges::find(correction.switches(), plant, &Correction::Switch::plant);
+    return tables.regulators[plant].mode == Mode::holding && change != correction.switches().end() &&
+           change->mode == Mode::at_q_max;
+  });
+}
+
 std::vector<Corner> corners_of(const LinearModel& model, Correction& correction, const Voltages& end, int lane,
                                double least_pu) {
-  std::vector<int> plants = correction.ever_switched();
-  // A plant that only stops at QMAX bends every voltage downward, so the curve lies above the line.
-  const auto only_stops = [&](int plant) {
-    const auto change = std::ranges::find(correction.switches(), plant, &Correction::Switch::plant);
-    return model.tables().regulators[plant].mode == Mode::holding && change != correction.switches().end() &&
-           change->mode == Mode::at_q_max;
-  };
-  if (std::ranges::all_of(plants, only_stops)) {
-    return {};
+  const Tables& tables = model.tables();
+  std::vector<float> changes(tables.base_outputs.size());
+  for (int plant = 0; plant < std::ssize(tables.regulators); ++plant) {
+    changes[plant] = static_cast<float>(end.regulators(plant, 1, lane) - tables.base_outputs[plant]);
   }
-  while (true) {
+  for (std::vector<int> plants = correction.ever_switched();; plants = correction.ever_switched()) {
     std::vector<int> traced = plants;
     std::ranges::transform(correction.switches(), std::back_inserter(traced), &Correction::Switch::plant);
     sort_unique(traced);
     Trace trace(model, correction, traced, end, lane);
-    std::vector<Corner> corners = trace.corners(least_pu);
-    for (const int plant : trace.plants_past_limits()) {
+    trace.follow();
+    for (const int plant : trace.plants_past_limits(changes, plants)) {
       correction.note_near_switch(plant);
     }
     if (correction.ever_switched() == plants) {
-      return corners;
+      return trace.deepest_corners(least_pu);
     }
-    plants = correction.ever_switched();
   }
 }
 

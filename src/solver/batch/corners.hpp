@@ -13,6 +13,9 @@ struct Corner {
   std::vector<Side> sides;  ///< They lead there from that line.
 };
 
+/// Whether the plants switch in a way that could give the curve a corner below its straight line.
+bool may_dip(const Tables& tables, const Correction& correction);
+
 /// The deepest few, of those deeper than `least_pu`. The curve ends at `end` in that lane, with the correction's modes.
 /// A plant that is at a limit only between two corners is added to those that have ever switched.
 std::vector<Corner> corners_of(const LinearModel& model, Correction& correction, const Voltages& end, int lane,

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <cmath>
-#include <ranges>
 
 #include "solver/area/near_nose.hpp"
 #include "solver/batch/corners.hpp"
@@ -17,28 +16,23 @@ constexpr double linear_share_of_sag = 0.5;
 /// One lane of `offsets` leads from the straight line to the corner.
 class CornerState {
  public:
-  CornerState(const LaneArea& area, const LaneCase& outage, const LinearLanes& offsets, int lane, double share,
-              std::function<double(Node)> end_vm)
-      : area_(area),
-        base_(*area.base),
-        outage_(outage),
-        offsets_(offsets),
-        lane_(lane),
-        share_(share),
-        end_vm_(std::move(end_vm)) {}
+  CornerState(const LaneArea& area, const LaneCase& outage, const Voltages& end, const LinearLanes& offsets, int lane,
+              double share)
+      : area_(area), base_(*area.base), outage_(outage), end_(end), offsets_(offsets), lane_(lane), share_(share) {}
 
-  [[nodiscard]] bool takes_a_bus_toward_its_nose() const {
+  /// `falls` are as Kernels::find_falls gives them.
+  [[nodiscard]] bool takes_a_bus_toward_its_nose(std::span<const std::pair<int, unsigned>> falls) const {
     const Tables& tables = area_.tables;
-    return std::ranges::any_of(std::views::iota(0, tables.bus_count), [&](int position) {
-      const double offset = offsets_.steps(position, 1, lane_);
+    return std::ranges::any_of(falls, [&](const auto& fall) {
+      const auto [position, lanes] = fall;
       const Node bus = tables.solves.node_at[position];
-      if (offset > -least_dip_pu || base_.network.energised[bus] == 0 || outage_.is_dark(position)) {
+      if ((lanes >> static_cast<unsigned>(lane_) & 1U) == 0 || base_.network.energised[bus] == 0) {
         return false;
       }
-      const double end = end_vm_(bus) - base_.state.vm[bus];
-      const double corner = share_ * end + offset;
+      const double end = rise_of(bus);
+      const double corner = share_ * end + offsets_.steps(position, 1, lane_);
       return std::min(end, 0.0) - corner > least_dip_pu &&
-             corner < linear_share_of_sag * (tables.lowest_vm[bus] - base_.state.vm[bus]);
+             corner < linear_share_of_sag * (tables.lowest_vm[bus] - base_.state.vm[bus]) && !outage_.is_dark(position);
     });
   }
 
@@ -58,8 +52,7 @@ class CornerState {
         }
         const EndFlow flow =
             end_flow(half.y_tt, half.y_tf, area_.tables.terminal(half.to), area_.tables.terminal(half.from));
-        dip_pu = std::max(dip_pu, (along - share_) * (end_vm_(half.to) - base_.state.vm[half.to]) -
-                                      offsets_.steps(half.to, 1, lane_));
+        dip_pu = std::max(dip_pu, (along - share_) * rise_of(half.to) - offsets_.steps(half.to, 1, lane_));
         drawn_pu += std::max(0.0, (share_ - along) * outage_.flow_changes_pu[2 * place + 1] +
                                       reactive(flow.by_near, half.to) + reactive(flow.by_far, half.from));
       }
@@ -70,6 +63,11 @@ class CornerState {
   }
 
  private:
+  /// At the end.
+  [[nodiscard]] double rise_of(Node node) const {
+    return std::sqrt(std::norm(end_.at(area_.tables, node, outage_.last_lane))) - base_.state.vm[node];
+  }
+
   [[nodiscard]] double reactive(const Block& block, Node node) const {
     const int position = area_.position_of(node);
     return block.q_by_angle * offsets_.steps(position, 0, lane_) +
@@ -79,10 +77,10 @@ class CornerState {
   const LaneArea& area_;
   const BaseSolution& base_;
   const LaneCase& outage_;
+  const Voltages& end_;
   const LinearLanes& offsets_;
   int lane_;
   double share_;
-  std::function<double(Node)> end_vm_;
 };
 
 /// Its steps show by how much the base case understates both factors of the frailty. An area that has only lost its
@@ -98,15 +96,27 @@ bool ends_near_a_nose(const Tables& tables, const LaneCase& own) {
 }  // namespace
 
 void fail_where_the_curve_dips(const LaneArea& area, const LinearModel& model, std::span<LaneCase* const> cases,
-                               const Voltages& voltages, const std::function<Complex(Node, int lane)>& voltage) {
+                               const Voltages* group) {
   const Tables& tables = area.tables;
-  std::vector<std::pair<int, Corner>> corners;
-  for (int lane = 0; lane < std::ssize(cases); ++lane) {
-    cases[lane]->dip_pu = 0;
-    if (cases[lane]->residual_pu) {
-      for (Corner& corner : corners_of(model, cases[lane]->correction, voltages, lane, least_dip_pu)) {
-        corners.emplace_back(lane, std::move(corner));
-      }
+  const auto end_of = [group](const LaneCase& each) -> const Voltages& {
+    return group != nullptr ? *group : *each.last_group;
+  };
+  std::vector<LaneCase*> traced;
+  std::vector<Row> rows;
+  for (LaneCase* each : cases) {
+    each->dip_pu = 0;
+    if (each->residual_pu && !each->only_steers && may_dip(tables, each->correction)) {
+      traced.push_back(each);
+      std::ranges::transform(each->correction.ever_switched(), std::back_inserter(rows),
+                             [&](int plant) { return row_at(tables.regulators[plant].position, 1); });
+    }
+  }
+  // Those that no step has needed fill the lanes only if they are computed together.
+  std::ignore = model.responses(rows);
+  std::vector<std::pair<LaneCase*, Corner>> corners;
+  for (LaneCase* each : traced) {
+    for (Corner& corner : corners_of(model, each->correction, end_of(*each), each->last_lane, least_dip_pu)) {
+      corners.emplace_back(each, std::move(corner));
     }
   }
   for (std::size_t first = 0; first < corners.size(); first += most_lanes) {
@@ -121,15 +131,14 @@ void fail_where_the_curve_dips(const LaneArea& area, const LinearModel& model, s
     offsets.clear(tables);
     model.add_step(sides, offsets);
     kernels_for(offsets.width).backward(tables, 0, tables.bus_count, offsets);
+    const auto falls = kernels_for(offsets.width).find_falls(tables, offsets, -least_dip_pu);
     for (int place = 0; place < std::ssize(some); ++place) {
-      const int lane = some[place].first;
-      LaneCase& each = *cases[lane];
-      const CornerState state(area, each, offsets, place, some[place].second.share,
-                              [&](Node node) { return std::sqrt(std::norm(voltage(node, lane))); });
+      LaneCase& each = *some[place].first;
+      const CornerState state(area, each, end_of(each), offsets, place, some[place].second.share);
       // The plants that switch cause the dip, so no sound bus falls further below its line than they do.
       const double dip_pu = std::min(state.dip_elsewhere_pu(), some[place].second.depth_pu);
       each.dip_pu = std::max(each.dip_pu, dip_pu);
-      if (dip_pu > most_dip_at_x_node_pu || state.takes_a_bus_toward_its_nose()) {
+      if (dip_pu > most_dip_at_x_node_pu || state.takes_a_bus_toward_its_nose(falls)) {
         each.residual_pu.reset();
       }
     }

@@ -4,17 +4,17 @@
 // way and come back, and a nose may lie in that dip. So the switches are traced in the linear model, from the base
 // solution to the state found, and the corners that lie furthest below the straight line are judged too.
 
-#include <functional>
 #include <span>
 
 #include "solver/batch/outage_iteration.hpp"
 
 namespace tieline::solver {
 
-/// Fails the solved cases of a group whose corners take a bus toward its nose, or take a tie so far out of its way that
-/// other areas may feel a dip. The general path decides those. `voltage` gives where a node has ended.
+/// Fails the solved cases whose corners take a bus toward its nose, or take a tie so far out of its way that other
+/// areas may feel a dip. The general path decides those. Each has ended in its `last_lane` of `group`, or if that is
+/// null, of its `last_group`.
 void fail_where_the_curve_dips(const LaneArea& area, const LinearModel& model, std::span<LaneCase* const> cases,
-                               const Voltages& voltages, const std::function<Complex(Node, int lane)>& voltage);
+                               const Voltages* group);
 
 /// It is 0 if no bus is near its nose. Every dip counts if a shallow one could take the island's last plants to QMAX.
 double frailty_in_base(const Tables& tables, bool others_hold_voltage);

@@ -7,28 +7,14 @@
 #include <utility>
 
 #include "base/spare_threads.hpp"
-#include "solver/batch/altered_groups.hpp"
 #include "solver/batch/border.hpp"
 #include "solver/batch/detour.hpp"
+#include "solver/batch/doubts.hpp"
 #include "solver/batch/kept_voltages.hpp"
-#include "solver/batch/one_state.hpp"
 #include "solver/batch/overlay.hpp"
-#include "solver/results/constants.hpp"
-#include "solver/results/rebuild.hpp"
 
 namespace tieline::solver {
 namespace {
-
-/// With the angle weighed by the line's share of resistance. A case that the base factors solve in the second number of
-/// iterations has turned none so far.
-constexpr double far_across_resistance_rad = 0.1;
-constexpr int straight_iterations = 4;
-/// Sound networks keep nine tenths or more in nearly every outage.
-constexpr double least_voltage_stiffness_kept = 0.6;
-
-bool must_give_up(const LaneCase& each) {
-  return each.weakness.is_too_much() || each.correction.is_exhausted() || each.regroups;
-}
 
 class Group {
  public:
@@ -128,7 +114,7 @@ class Group {
   }
 
   /// An outage that bends so far may have left a bus behind a high impedance, or near its nose.
-  [[nodiscard]] bool is_bent() const { return iteration_ >= straight_iterations; }
+  [[nodiscard]] bool is_bent() const { return iteration_ >= batch::straight_iterations; }
 
   /// Behind a high impedance, a residual within the tolerance can stand for a large error, which the steps show. In an
   /// area with no tie it can also be a lack of power, which no step need show.
@@ -165,90 +151,6 @@ class Group {
                  batch::last_step_pu &&
              !cases_[lane]->is_dark(position);
     });
-  }
-
-  /// Near a nose or beside a contrary line the limits can allow several states, far apart, and the base voltages show
-  /// too little of a distant one.
-  [[nodiscard]] bool may_have_left_curve(int lane) const {
-    const LaneCase& each = *cases_[lane];
-    if (each.weakness.of_steps() > batch::weak_steps && !each.correction.ever_switched().empty()) {
-      return true;
-    }
-    const std::vector<Correction::Switch>& switches = each.correction.switches();
-    // No corner is traced for a plant whose setpoint moves, though it may leave that and come back as others switch.
-    const auto has_moved_set_point = [](const Correction::Switch& change) {
-      return change.altered && change.held != 0 && change.q_min < change.q_max;
-    };
-    const auto has_switched = [this](const Correction::Switch& change) {
-      return change.mode != tables_.regulators[change.plant].mode;
-    };
-    if (std::ranges::any_of(switches, has_moved_set_point) && std::ranges::any_of(switches, has_switched)) {
-      return true;
-    }
-    return !switches.empty() && tables_.contrary_lines.rows() > 0 && switches_near_contrary_lines(lane);
-  }
-
-  /// A held area first tries the larger doubt that rules out an anchor, which most pass.
-  [[nodiscard]] bool switches_near_contrary_lines(int lane) const {
-    LaneCase& each = *cases_[lane];
-    std::vector<int> plants;
-    std::vector<double> doubts;
-    bool is_at_border = false;
-    for (const Correction::Switch& change : each.correction.switches()) {
-      const Tables::Regulator& regulator = tables_.regulators[change.plant];
-      const double voltage = voltages_.regulators(change.plant, regulator.mode == Mode::holding ? 0 : 1, lane);
-      const double move_pu = std::abs(voltage - regulator.base_output) / regulator.stiffness;
-      plants.push_back(change.plant);
-      doubts.push_back(batch::least_capacitor_doubt + batch::capacitor_doubt_by_move * move_pu);
-      is_at_border = is_at_border || regulator.is_at_border_capacitor;
-    }
-    const auto lean = [&](std::span<const double> doubts_of_plants) {
-      return lean_on_contrary_lines(model_, each.correction.cuts(), plants, doubts_of_plants);
-    };
-    if (!is_owner()) {
-      each.switches_near_capacitor = lean(std::vector(plants.size(), batch::resonance_doubt));
-      return each.switches_near_capacitor && lean(doubts);
-    }
-    // A neighbour's plant may work against one at the border, and the neighbour cannot know that it should tell of it.
-    // The held X-node stands for that plant.
-    return lean(doubts) || (is_at_border && lean_on_contrary_lines(area_.held, {}, plants, doubts));
-  }
-
-  /// Across a resistance the angle drives reactive power. Where it has turned far, as behind a unit that exports at a
-  /// held voltage, the base voltages no longer show which way the limits work.
-  [[nodiscard]] bool twists_a_resistive_line(int lane) const {
-    const LaneCase& each = *cases_[lane];
-    const Network& network = area_.base->network;
-    const auto turn_of = [&](Node node) {
-      return voltage_at(node, lane) * std::conj(tables_.voltages[area_.position_of(node)]);
-    };
-    const auto is_twisted = [&](int index) {
-      const Line& line = network.lines[index];
-      const Complex twist = turn_of(line.from) * std::conj(turn_of(line.to));
-      return line.live && std::abs(twist.imag()) > far_across_resistance_rad * twist.real() &&
-             std::abs(std::arg(twist)) * std::cos(std::arg(series_admittance(line))) > far_across_resistance_rad &&
-             !each.is_dark(area_.position_of(line.from)) && std::ranges::count(each.cut_lines, index) == 0;
-    };
-    return each.iterations > straight_iterations &&
-           std::ranges::any_of(std::views::iota(0, static_cast<int>(network.lines.size())), is_twisted);
-  }
-
-  /// The outage takes the magnitudes toward a nose or a series resonance, where only the blends tell the branch.
-  /// A group that loses its path to its bus would look the same.
-  [[nodiscard]] bool loosens_voltages(const LaneCase& each) const {
-    return is_owner() && each.dark.empty() && area_.base->network.groups.empty() && each.change.moves.empty() &&
-           each.correction.voltage_stiffness_kept() < least_voltage_stiffness_kept;
-  }
-
-  /// No step shows where the curve leads between the base case and the solution. It may touch the limit of any plant
-  /// that has moved by a good part of its distance from there.
-  void note_near_switches(int lane) const {
-    for (int plant = 0; const Tables::Regulator& regulator : tables_.regulators) {
-      if (!regulator.is_quiet_at(voltages_.regulators(plant, 1, lane))) {
-        cases_[lane]->correction.note_near_switch(plant);
-      }
-      ++plant;
-    }
   }
 
   /// Takes the step, and gives the worst residual of each lane that is moving.
@@ -301,7 +203,7 @@ class Group {
       best_at_[lane] = iteration_;
     }
     if (!std::isfinite(residual) || iteration_ == batch::most_iterations ||
-        iteration_ - best_at_[lane] == batch::patience || must_give_up(*cases_[lane])) {
+        iteration_ - best_at_[lane] == batch::patience || cases_[lane]->must_give_up()) {
       moving_[lane] = 0;
     }
   }
@@ -367,38 +269,6 @@ class Group {
     }
   }
 
-  /// With nothing left to hold a voltage, or past a fold, the root found could be the low one. The general path
-  /// decides.
-  [[nodiscard]] bool is_in_doubt(int lane, bool has_moved_far) const {
-    const LaneCase& each = *cases_[lane];
-    const bool relies_on_others = each.leaves_control_elsewhere && !has_moved_far;
-    return each.correction.is_past_fold() || each.weakness.is_repelled() ||
-           (each.correction.loses_all_control() && !relies_on_others && !each.darkens_all(area_)) ||
-           must_give_up(each) || !encodable(each.flow_changes_pu) || may_have_left_curve(lane) ||
-           switches_opposed_members(area_, model_, each) || twists_a_resistive_line(lane) || loosens_voltages(each) ||
-           (is_owner() && each.correction.reverses_a_mode());
-  }
-
-  /// Of the area when it is held at its X-nodes, which an owner's solve does not show.
-  [[nodiscard]] static bool may_have_made_resonance(LaneCase& each) {
-    return each.residual_pu && each.correction.capacitor_share() > batch::least_resonant_share;
-  }
-
-  [[nodiscard]] bool needs_trial_read(LaneCase& each) const {
-    const Network& network = area_.base->network;
-    // Within the lanes' reach, a group's level is in doubt only where a stiff link pins the voltage of its bus.
-    constexpr double pinned_pu = 5e3;
-    const auto has_switched = [&](Node bus) {
-      const int plant = tables_.plant_at[area_.position_of(bus)];
-      return plant >= 0 && tables_.regulators[plant].stiffness > pinned_pu &&
-             std::ranges::count(each.correction.switches(), plant, &Correction::Switch::plant) > 0;
-    };
-    return each.keeps_voltages || each.weakness.of_steps() > batch::weak_steps ||
-           (area_.base->resonates && (is_owner() || each.iterations > reading::few_iterations)) ||
-           (area_.live_ties.empty() ? each.weakness.is_notable() : is_owner() && may_have_made_resonance(each)) ||
-           changes_controls(network, each.change, has_switched);
-  }
-
   /// A lane that has stopped keeps its voltages, so the last evaluation holds for all.
   void conclude() {
     for (LaneCase* each : cases_) {
@@ -409,40 +279,58 @@ class Group {
     }
     border_.conclude();
     const Excesses excesses = kernels_.find_excesses(tables_, voltages_, equations_);
+    Doubts doubts(area_, model_, voltages_, equations_);
     for (int lane = 0; lane < count(); ++lane) {
-      LaneCase& each = *cases_[lane];
-      each.flow_sketch = sketch_of(each.flow_changes_pu);
-      if (each.residual_pu && is_in_doubt(lane, excesses.far_lanes[lane])) {
-        each.residual_pu.reset();
+      note_end(lane);
+      if (cases_[lane]->residual_pu) {
+        doubts.judge(*cases_[lane], excesses.far_lanes[lane]);
       }
-      note_near_switches(lane);
-      if (const auto reference = area_.base->reference) {
-        const int bus = tables_.evaluation.arrival_of[*reference];
-        each.reference_turn_rad = border_.turn_rad(lane) + std::arg(voltages_.ratio(bus, lane));
-      }
-      each.trial_voltages = needs_trial_read(each) ? voltages_of(lane) : std::vector<Complex>();
-      each.last_lane = lane;
-      each.last_turn_rad = border_.turn_rad(lane);
     }
-    const auto voltage = [this](Node node, int lane) { return voltage_at(node, lane); };
-    fail_where_the_curve_dips(area_, model_, cases_, voltages_, voltage);
+    note_near_switches();
     for (const Excess& excess : excesses.found) {
       if (excess.lane < count() && cases_[excess.lane]->residual_pu && excess.is_past()) {
         cases_[excess.lane]->note(area_, excess);
       }
     }
-    for (int lane = 0; area_.base->devices && lane < count(); ++lane) {
-      if (cases_[lane]->residual_pu) {
-        cases_[lane]->read_devices(area_, [this, lane](Node node) { return voltage_at(node, lane); });
+    const bool is_kept = is_owner() && std::ranges::any_of(cases_, &LaneCase::is_far_reaching);
+    if (!is_kept) {
+      fail_where_the_curve_dips(area_, model_, cases_, &voltages_);
+    }
+    for (int lane = 0; lane < count(); ++lane) {
+      LaneCase& each = *cases_[lane];
+      each.trial_voltages =
+          each.residual_pu && doubts.needs_trial_read(each) ? voltages_of(lane) : std::vector<Complex>();
+      if (area_.base->devices && each.residual_pu) {
+        each.read_devices(area_, [this, lane](Node node) { return voltage_at(node, lane); });
       }
     }
     if (equations_.state_weights != nullptr) {
-      set_anchors(area_, cases_, voltages_, excesses, voltage);
+      set_anchors(area_, cases_, voltages_, excesses, [this](Node node, int lane) { return voltage_at(node, lane); });
     }
-    const bool worth_keeping = is_owner() && std::ranges::any_of(cases_, &LaneCase::is_far_reaching);
-    const std::shared_ptr<const KeptVoltages> kept = worth_keeping ? keep_voltages(tables_, voltages_) : nullptr;
+    const std::shared_ptr<const Voltages> kept = is_kept ? keep_voltages(tables_, voltages_) : nullptr;
     for (LaneCase* each : cases_) {
       each->last_group = kept;
+    }
+  }
+
+  void note_end(int lane) const {
+    LaneCase& each = *cases_[lane];
+    each.flow_sketch = sketch_of(each.flow_changes_pu);
+    if (const auto reference = area_.base->reference) {
+      const int bus = tables_.evaluation.arrival_of[*reference];
+      each.reference_turn_rad = border_.turn_rad(lane) + std::arg(voltages_.ratio(bus, lane));
+    }
+    each.last_lane = lane;
+    each.last_turn_rad = border_.turn_rad(lane);
+  }
+
+  /// No step shows where the curve leads between the base case and the solution. It may touch the limit of any plant
+  /// that has moved by a good part of its distance from there.
+  void note_near_switches() const {
+    for (const auto& [plant, lane] : kernels_.find_outputs_outside(voltages_, area_.quiet_outputs)) {
+      if (lane < count()) {
+        cases_[lane]->correction.note_near_switch(plant);
+      }
     }
   }
 
@@ -451,8 +339,7 @@ class Group {
     if (const int tie = node - tables_.bus_count; tie >= 0) {
       return {equations_.x_nodes(tie, 0, lane), equations_.x_nodes(tie, 1, lane)};
     }
-    const int arrival = tables_.evaluation.arrival_of[node];
-    return tables_.arrivals[arrival].voltage * voltages_.ratio(arrival, lane);
+    return voltages_.at(tables_, node, lane);
   }
 
   const LaneArea& area_;

@@ -10,13 +10,8 @@
 
 namespace tieline::solver {
 
-struct KeptVoltages {
-  LaneArray<float, 2> changes;
-  LaneArray<double, 2> regulators;
-};
-
-/// Takes the changes and the regulators out of `voltages`.
-std::shared_ptr<const KeptVoltages> keep_voltages(const Tables& tables, Voltages& voltages);
+/// Moves `voltages` to the result, without their rests.
+std::shared_ptr<const Voltages> keep_voltages(const Tables& tables, Voltages& voltages);
 /// Gives each lane the rounded voltages at which its case's last solve ended.
 void resume_voltages(std::span<LaneCase* const> cases, Voltages& voltages);
 

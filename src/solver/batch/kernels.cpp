@@ -10,6 +10,7 @@
 
 #include "solver/batch/evaluation-inl.hpp"
 #include "solver/batch/excesses-inl.hpp"
+#include "solver/batch/outputs-inl.hpp"
 #include "solver/batch/solves-inl.hpp"
 
 HWY_BEFORE_NAMESPACE();
@@ -136,6 +137,17 @@ struct Loops {
     return lanes_of(most);
   }
 
+  static std::vector<std::pair<int, unsigned>> find_falls(const Tables& tables, const LinearLanes& linear,
+                                                          float lowest) {
+    std::vector<std::pair<int, unsigned>> found;
+    for (int bus = 0; bus < tables.bus_count; ++bus) {
+      if (const unsigned lanes = Single::all(lowest).lanes_above(Single::load(linear.steps.row(bus) + Width))) {
+        found.emplace_back(bus, lanes);
+      }
+    }
+    return found;
+  }
+
   static PerLane<float> overreach(const Tables& tables, const EquationLanes& equations, const LinearLanes& linear) {
     Single worst = Single::all(0);
     for (int plant = 0; plant < std::ssize(tables.regulators); ++plant) {
@@ -242,7 +254,7 @@ struct Loops {
     return weaknesses;
   }
 
-  static constexpr Kernels table(decltype(Kernels::superpose) superpose) {
+  static constexpr Kernels table() {
     return {Evaluation<Width>::run,
             ExcessFinder<Width>::run,
             find_outputs_outside,
@@ -258,36 +270,17 @@ struct Loops {
             Solves<Width>::backward,
             predict,
             largest_steps,
+            find_falls,
             overreach,
             accelerate,
-            superpose};
+            Outputs::superpose,
+            Outputs::find_past_limits};
   }
 };
 
-void superpose(const Tables& tables, const float* start, std::span<const float* const> columns,
-               std::span<const float> weights, float margin, float* outputs, std::vector<int>& outside) {
-  using Run = Pack<float, most_lanes>;
-  for (int first = 0; first < std::ssize(tables.lowest); first += most_lanes) {
-    Run sum = Run::load(start + first);
-    for (std::size_t column = 0; column < columns.size(); ++column) {
-      sum = sum + Run::load(columns[column] + first) * weights[column];
-    }
-    sum.store(outputs + first);
-    const Run beyond = (sum - Run::load(&tables.highest[first])).max(Run::load(&tables.lowest[first]) - sum);
-    if (beyond.passes(Run::all(margin))) {
-      const PerLane<float> lanes = lanes_of(beyond);
-      for (int lane = 0; lane < most_lanes; ++lane) {
-        if (lanes[lane] > margin) {
-          outside.push_back(first + lane);
-        }
-      }
-    }
-  }
-}
-
 const Kernels* choose_kernels(int width) {
-  static constexpr Kernels wide = Loops<most_lanes>::table(superpose);
-  static constexpr Kernels narrow = Loops<fewest_lanes>::table(superpose);
+  static constexpr Kernels wide = Loops<most_lanes>::table();
+  static constexpr Kernels narrow = Loops<fewest_lanes>::table();
   return width == most_lanes ? &wide : &narrow;
 }
 

@@ -71,6 +71,12 @@ struct Voltages {
     return {1 + part(0), part(1)};
   }
 
+  /// An X-node's is rounded. It lacks the lane's turn.
+  [[nodiscard]] Complex at(const Tables& tables, Node node, int lane) const {
+    const int arrival = tables.evaluation.arrival_of[node];
+    return tables.arrivals[arrival].voltage * ratio(arrival, lane);
+  }
+
   Origin origin = Origin::base;
   LaneArray<float, 2> changes;      ///< By arrival: those from the base solution, as shares of it.
   LaneArray<float, 2> rests;        ///< What later steps have added, and a float could not hold beside those.
@@ -239,6 +245,17 @@ struct OutputRange {
   double highest = 0;
 };
 
+/// One lane's outputs at the corners of its curve: the straight line, and `offsets` times the `columns` beside it.
+struct CornerOutputs {
+  static constexpr int together = 8;
+
+  std::span<const float> changes;  ///< From the base solution to the end, padded as the bounds are.
+  std::span<const float* const> columns;
+  std::span<const float> shares;   ///< By corner, and then zeros up to a multiple of `together`.
+  std::span<const float> offsets;  ///< By column, and then as `shares`.
+  std::span<const int> known;      ///< The regulators that are of no interest.
+};
+
 struct Kernels {
   /// Moves the voltages by `steps`, in the lanes where `moving` is 1.
   /// Evaluates the true equations there, and leaves the next step's sides in `halfway`.
@@ -274,6 +291,8 @@ struct Kernels {
   void (*predict)(const Tables&, const Voltages* from, LinearLanes&);
   /// Of any bus, in each lane.
   PerLane<float> (*largest_steps)(const Tables&, const LinearLanes&);
+  /// Each position at which some magnitude's step is below `lowest`, with a bit for each such lane.
+  std::vector<std::pair<int, unsigned>> (*find_falls)(const Tables&, const LinearLanes&, float lowest);
   /// How far each lane's `outputs` pass a bound.
   PerLane<float> (*overreach)(const Tables&, const EquationLanes&, const LinearLanes&);
   /// Anderson's method of depth one: replaces `steps` with the best mix of it and the step before, and renews the
@@ -285,6 +304,8 @@ struct Kernels {
   /// more than `margin`.
   void (*superpose)(const Tables&, const float* start, std::span<const float* const> columns,
                     std::span<const float> weights, float margin, float* outputs, std::vector<int>& outside);
+  /// The regulators that pass a bound by more than `margin` at some corner.
+  std::vector<int> (*find_past_limits)(const Tables&, const CornerOutputs&, float margin);
 };
 
 /// For this processor. `width` is `most_lanes` or `fewest_lanes`.

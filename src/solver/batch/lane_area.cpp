@@ -42,6 +42,9 @@ LaneArea::LaneArea(const Schedule& schedule, std::shared_ptr<const Settled> area
     const Complex flow = end_flow(line.y_tt, line.y_tf, tables.terminal(line.to), tables.terminal(line.from)).power;
     base_flows_pu.insert(base_flows_pu.end(), {flow.real(), flow.imag()});
   }
+  for (const Tables::Regulator& each : tables.regulators) {
+    quiet_outputs.push_back({each.base_output - each.quiet_move, each.base_output + each.quiet_move});
+  }
 }
 
 std::vector<int> LaneArea::ends_of(std::span<const int> lines) const {

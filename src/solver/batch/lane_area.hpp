@@ -38,8 +38,9 @@ class LaneArea {
   const std::shared_ptr<const BaseSolution> base;
   const Tables tables;
   const WeakLines weak_lines{tables};
-  const std::vector<int> live_ties;   ///< A boundary has these half ties' X-nodes, in this order.
-  std::vector<double> base_flows_pu;  ///< P and Q into each, at its X-node.
+  const std::vector<int> live_ties;        ///< A boundary has these half ties' X-nodes, in this order.
+  std::vector<double> base_flows_pu;       ///< P and Q into each, at its X-node.
+  std::vector<OutputRange> quiet_outputs;  ///< By regulator: see Regulator::quiet_move.
   const Prediction prediction;
   const std::vector<float> tie_gains;  ///< See Kernels::tie_gains.
   const LinearModel held;              ///< For other centers' outages, as is the next.

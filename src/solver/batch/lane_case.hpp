@@ -18,8 +18,6 @@
 
 namespace tieline::solver {
 
-struct KeptVoltages;
-
 /// One outage as one area solves it.
 struct LaneCase {
   /// `dead_ties` are half ties whose X-nodes have no live half left.
@@ -34,6 +32,7 @@ struct LaneCase {
            trial_voltages.empty() && !switches_near_capacitor;
   }
 
+  [[nodiscard]] bool must_give_up() const { return weakness.is_too_much() || correction.is_exhausted() || regroups; }
   /// For an owner: it has moved a tie flow so far that it may need another exchange.
   [[nodiscard]] bool is_far_reaching() const;
   /// What its moves add to the load of some buses, or take from their generation.
@@ -66,12 +65,15 @@ struct LaneCase {
   bool keeps_voltages = false;            ///< It gets `trial_voltages` in any case.
   bool is_declined = false;               ///< It needs the general path, so it is not solved.
 
+  bool only_steers = false;  ///< No result rests on it, so its curve is of no interest.
+
   /// Given to a held area. An owner finds it.
   std::vector<double> boundary;
   /// For an owner: its flows' change plus the surroundings' J times the boundary must equal this.
   std::vector<double> surroundings_side;
-  /// The group, and the lane in it, where its last solve ended, if that was worth keeping.
-  std::shared_ptr<const KeptVoltages> last_group;
+  /// The group, and the lane in it, where its last solve ended, if that was worth keeping. Its corners have then not
+  /// been traced, since only the solve that closes it needs that.
+  std::shared_ptr<const Voltages> last_group;
   int last_lane = 0;
   double last_turn_rad = 0;  ///< What was left out of all that lane's angles.
   Curvature curvature;       ///< For an owner.

@@ -167,6 +167,7 @@ void propose(const LaneArea& area, const BoundaryGrid& grid, const peer::BatchQu
     // A lost tie's X-node hangs on the surroundings' half.
     pointers.push_back(&joined.emplace_back(area, model, each.key, each.change, std::span<int>()));
     joined.back().boundary = each.boundary;
+    joined.back().only_steers = true;
     joined.back().least_passes = 2;  // A stiff plant magnifies what the first leaves.
   }
   place_sources(area, *owner->surroundings, from_columns(rows, count, assumed, std::identity{}), pointers);

@@ -277,6 +277,9 @@ void Tables::add_regulators() {
   const std::size_t padded = (regulators.size() + most_lanes - 1) / most_lanes * most_lanes;
   lowest.resize(padded, -unbounded);
   highest.resize(padded, unbounded);
+  base_outputs.resize(padded);
+  std::ranges::transform(regulators, base_outputs.begin(),
+                         [](const Regulator& regulator) { return static_cast<float>(regulator.base_output); });
 }
 
 void Tables::add_quiet_moves() {

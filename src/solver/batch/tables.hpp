@@ -115,6 +115,7 @@ struct Tables {
   Rows<Sensitivity> outputs;  ///< By regulator: how its output follows a step.
   std::vector<float> lowest;  ///< Bounds on the outputs, padded to whole vectors.
   std::vector<float> highest;
+  std::vector<float> base_outputs;  ///< Padded likewise.
 
   SweepTables sweep;
 

@@ -56,7 +56,7 @@ void spare_trial_reads(const LaneArea& area, const BoundaryGrid& grid, std::span
     for (const LaneCase* each : group) {
       pointers.push_back(&held.emplace_back(area, model, each->key, each->change, std::span<int>()));
       held.back().boundary = each->boundary;
-      held.back().keeps_voltages = true;
+      held.back().keeps_voltages = held.back().only_steers = true;
     }
     solve_in_lanes(area, model, grid, pointers);
     for (std::size_t lane = 0; lane < group.size(); ++lane) {

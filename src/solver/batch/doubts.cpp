@@ -1,0 +1,136 @@
+#include "solver/batch/doubts.hpp"
+
+#include <algorithm>
+#include <cmath>
+
+#include "solver/batch/altered_groups.hpp"
+#include "solver/batch/one_state.hpp"
+#include "solver/results/constants.hpp"
+#include "solver/results/rebuild.hpp"
+
+namespace tieline::solver {
+namespace {
+
+/// With the angle weighed by the line's share of resistance.
+constexpr double far_across_resistance_rad = 0.1;
+static_assert(batch::calm_across / (1 - batch::calm_growth) <= far_across_resistance_rad);
+/// Sound networks keep nine tenths or more in nearly every outage.
+constexpr double least_voltage_stiffness_kept = 0.6;
+
+std::vector<int> lines_with_no_calm_end(const Tables& tables, const EquationLanes& equations) {
+  const auto is_calm = [&](Node node) {
+    return node < tables.bus_count && equations.was_disturbed[tables.evaluation.equation_of[node]] == 0;
+  };
+  std::vector<int> lines;
+  for (int index = 0; const Line& line : tables.base.network.lines) {
+    if (!is_calm(line.from) && !is_calm(line.to)) {
+      lines.push_back(index);
+    }
+    ++index;
+  }
+  return lines;
+}
+
+}  // namespace
+
+// With nothing left to hold a voltage, or past a fold, the root found could be the low one.
+void Doubts::judge(LaneCase& each, bool has_moved_far) {
+  const bool relies_on_others = each.leaves_control_elsewhere && !has_moved_far;
+  if (each.correction.is_past_fold() || each.weakness.is_repelled() ||
+      (each.correction.loses_all_control() && !relies_on_others && !each.darkens_all(area_)) || each.must_give_up() ||
+      !encodable(each.flow_changes_pu) || may_have_left_curve(each) || switches_opposed_members(area_, model_, each) ||
+      (has_moved_far && twists_a_resistive_line(each)) || loosens_voltages(each) ||
+      (is_owner() && each.correction.reverses_a_mode())) {
+    each.residual_pu.reset();
+  }
+}
+
+// Near a nose or beside a contrary line the limits can allow several states, far apart, and the base voltages show
+// too little of a distant one.
+bool Doubts::may_have_left_curve(LaneCase& each) const {
+  if (each.weakness.of_steps() > batch::weak_steps && !each.correction.ever_switched().empty()) {
+    return true;
+  }
+  const std::vector<Correction::Switch>& switches = each.correction.switches();
+  // No corner is traced for a plant whose setpoint moves, though it may leave that and come back as others switch.
+  const auto has_moved_set_point = [](const Correction::Switch& change) {
+    return change.altered && change.held != 0 && change.q_min < change.q_max;
+  };
+  const auto has_switched = [this](const Correction::Switch& change) {
+    return change.mode != tables_.regulators[change.plant].mode;
+  };
+  if (std::ranges::any_of(switches, has_moved_set_point) && std::ranges::any_of(switches, has_switched)) {
+    return true;
+  }
+  return !switches.empty() && tables_.contrary_lines.rows() > 0 && switches_near_contrary_lines(each);
+}
+
+// A held area first tries the larger doubt that rules out an anchor, which most pass.
+bool Doubts::switches_near_contrary_lines(LaneCase& each) const {
+  std::vector<int> plants;
+  std::vector<double> doubts;
+  bool is_at_border = false;
+  for (const Correction::Switch& change : each.correction.switches()) {
+    const Tables::Regulator& regulator = tables_.regulators[change.plant];
+    const double voltage = voltages_.regulators(change.plant, regulator.mode == Mode::holding ? 0 : 1, each.last_lane);
+    const double move_pu = std::abs(voltage - regulator.base_output) / regulator.stiffness;
+    plants.push_back(change.plant);
+    doubts.push_back(batch::least_capacitor_doubt + batch::capacitor_doubt_by_move * move_pu);
+    is_at_border = is_at_border || regulator.is_at_border_capacitor;
+  }
+  const auto lean = [&](std::span<const double> doubts_of_plants) {
+    return lean_on_contrary_lines(model_, each.correction.cuts(), plants, doubts_of_plants);
+  };
+  if (!is_owner()) {
+    each.switches_near_capacitor = lean(std::vector(plants.size(), batch::resonance_doubt));
+    return each.switches_near_capacitor && lean(doubts);
+  }
+  // A neighbour's plant may work against one at the border, and the neighbour cannot know that it should tell of it.
+  // The held X-node stands for that plant.
+  return lean(doubts) || (is_at_border && lean_on_contrary_lines(area_.held, {}, plants, doubts));
+}
+
+// Across a resistance the angle drives reactive power. Where it has turned far, as behind a unit that exports at a held
+// voltage, the base voltages no longer show which way the limits work.
+bool Doubts::twists_a_resistive_line(const LaneCase& each) {
+  if (each.iterations <= batch::straight_iterations) {
+    return false;
+  }
+  if (!disturbed_lines_) {
+    disturbed_lines_ = lines_with_no_calm_end(tables_, equations_);
+  }
+  const auto turn_of = [&](Node node) { return voltages_.ratio(tables_.evaluation.arrival_of[node], each.last_lane); };
+  return std::ranges::any_of(*disturbed_lines_, [&](int index) {
+    const Line& line = area_.base->network.lines[index];
+    const Complex twist = turn_of(line.from) * std::conj(turn_of(line.to));
+    return std::abs(twist.imag()) > far_across_resistance_rad * twist.real() && line.live &&
+           std::abs(std::arg(twist)) * std::cos(std::arg(series_admittance(line))) > far_across_resistance_rad &&
+           !each.is_dark(area_.position_of(line.from)) && std::ranges::count(each.cut_lines, index) == 0;
+  });
+}
+
+// The outage takes the magnitudes toward a nose or a series resonance, where only the blends tell the branch.
+// A group that loses its path to its bus would look the same.
+bool Doubts::loosens_voltages(const LaneCase& each) const {
+  return is_owner() && each.dark.empty() && area_.base->network.groups.empty() && each.change.moves.empty() &&
+         each.correction.voltage_stiffness_kept() < least_voltage_stiffness_kept;
+}
+
+bool Doubts::needs_trial_read(LaneCase& each) const {
+  const Network& network = area_.base->network;
+  // Within the lanes' reach, a group's level is in doubt only where a stiff link pins the voltage of its bus.
+  constexpr double pinned_pu = 5e3;
+  const auto has_switched = [&](Node bus) {
+    const int plant = tables_.plant_at[area_.position_of(bus)];
+    return plant >= 0 && tables_.regulators[plant].stiffness > pinned_pu &&
+           std::ranges::count(each.correction.switches(), plant, &Correction::Switch::plant) > 0;
+  };
+  // Of the area when it is held at its X-nodes, which an owner's solve does not show.
+  const auto may_have_made_resonance = [&] { return each.correction.capacitor_share() > batch::least_resonant_share; };
+  return each.keeps_voltages || each.weakness.of_steps() > batch::weak_steps ||
+         (area_.base->resonates && (is_owner() || each.iterations > reading::few_iterations)) ||
+         (area_.live_ties.empty() ? each.weakness.is_notable() : is_owner() && may_have_made_resonance()) ||
+         changes_controls(network, each.change, has_switched);
+}
+
+}  // namespace tieline::solver
