@@ -44,6 +44,7 @@
 
 ## Fast path
 
+- [A ladder in the lanes](fast-path/a-ladder-in-the-lanes.md): How do solvable faults that a guard doubts stay on the fast path, and what do the guards cost?
 - [A proof in place of a sweep](fast-path/a-proof-in-place-of-a-sweep.md): How crude may a bound be, and what costs more than the sweeps?
 - [Drafts in single precision](fast-path/drafts-in-single-precision.md): How near are the lanes to their roofline, and why did cheaper evaluations gain only a tenth? *Superseded.*
 - [Estimates in single precision](fast-path/estimates-in-single-precision.md): What does the fast path spend where ties are many, and how much of that needs double precision?

@@ -745,8 +745,8 @@ BUGS = (
     Bug(
         "fast-path-passes-its-own-dip",
         "src/solver/batch/detour.cpp",
-        "|| state.takes_a_bus_toward_its_nose(falls)",
-        "",
+        "state.takes_a_bus_toward_its_nose(falls)",
+        "(state.takes_a_bus_toward_its_nose(falls) && false)",
         (gtest("solver", "solver", "FastPath.*DipAndComeBack"),),
     ),
     Bug(

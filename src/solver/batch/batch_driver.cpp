@@ -11,6 +11,7 @@
 #include "solver/batch/detour.hpp"
 #include "solver/batch/exchange.hpp"
 #include "solver/batch/group.hpp"
+#include "solver/batch/ladder.hpp"
 #include "solver/batch/one_state.hpp"
 #include "solver/batch/questions.hpp"
 #include "solver/batch/trial_solve.hpp"
@@ -181,6 +182,7 @@ class BatchDriver : public SolveDriver, public std::enable_shared_from_this<Batc
         std::make_unique<OutageIteration>(outage, LaneCase(area_, *model_, key, std::move(found.change), dead_ties),
                                           effort, std::move(dark_x_nodes), is_islanding, std::move(corrections));
     attempt->own.leaves_control_elsewhere = found.leaves_control_elsewhere;
+    attempt->own.may_climb = attempt->dark_x_nodes.empty() && has_rungs(attempt->own);
     attempt->starts_from_memory = recalled || !last.curvature.empty();
     attempt->own.curvature = std::move(last.curvature);
     attempt->own.curvature.scale_to(effort.second);
@@ -284,6 +286,19 @@ class BatchDriver : public SolveDriver, public std::enable_shared_from_this<Batc
     }
   }
 
+  void climb_the_doubted() const {
+    std::vector<OutageIteration*> doubted;
+    for (const auto& attempt : attempts_) {
+      if (attempt->closed_within_pu && !attempt->failed && attempt->own.needs_ladder) {
+        doubted.push_back(attempt.get());
+      }
+    }
+    for_each_index(
+        static_cast<int>(doubted.size()),
+        [&](int index) { doubted[index]->failed = !climbs(area_, *model_, owner_->own_grid, doubted[index]->own); },
+        area_.tables.node_count >= batch::fewest_nodes_for_spare_threads);
+  }
+
   void judge(AnswerId own_id, Step& step) {
     const PerCenter<peer::Answer>& answers = questions_.answers();
     for (const auto& attempt : attempts_) {
@@ -295,6 +310,7 @@ class BatchDriver : public SolveDriver, public std::enable_shared_from_this<Batc
     read_proposals(*owner_, answers, attempts_);
     trace_the_closed();
     fail_where_a_dip_reaches_a_nose(*owner_, answers, attempts_);
+    climb_the_doubted();
     fail_where_limits_allow_several_states(*owner_, *model_, attempts_);
     std::vector<LaneCase*> closed;
     for (const auto& attempt : attempts_) {

@@ -91,6 +91,17 @@ inline constexpr double least_resonant_share = 0.2;
 /// would round that bus's residual away if the drift had no bound.
 inline constexpr double wildest_dark_vm_pu = 10;
 
+// A ladder.
+
+/// A rung is near enough to its root after a step this short, with no larger residual than the second.
+inline constexpr float rung_step_pu = 1e-4F;
+inline constexpr double rung_residual_pu = 1e-2;
+/// The most that a voltage's second difference may be, as a share of its base value. It is half of the narrowest turn
+/// that a link must see.
+inline constexpr float largest_rung_bend = 0.005F;
+/// For one outage. The general path takes as long as about ten.
+inline constexpr int most_ladders = 4;
+
 // Weak cases, in which a small residual stands for a large error of voltage.
 
 /// By how much the base factors understate the steps: past the first a case is weak, and past the second the rounding

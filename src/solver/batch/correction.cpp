@@ -1,5 +1,6 @@
 #include "solver/batch/correction.hpp"
 
+#include <Eigen/Eigenvalues>
 #include <Eigen/LU>
 #include <algorithm>
 #include <cmath>
@@ -14,6 +15,28 @@ namespace {
 
 Wish wish_of(const Correction::Switch& change, double voltage, double q) {
   return solver::wish_of(change.mode, voltage - change.held, q, change.q_min, change.q_max);
+}
+
+/// What the lost lines leave of the Jacobian, as their ends see it.
+Eigen::MatrixXd kept_by(std::span<const Correction::Cut> cuts) {
+  const auto size = std::ssize(cuts);
+  Eigen::MatrixXd kept = Eigen::MatrixXd::Identity(size, size);
+  for (int row = 0; row < size; ++row) {
+    for (int column = 0; column < size; ++column) {
+      kept(row, column) -= cuts[row].flow_of(cuts[column].response);
+    }
+  }
+  return kept;
+}
+
+std::vector<int> active_rows_of(std::span<const Correction::Cut> cuts) {
+  std::vector<int> active;
+  for (int row = 0; row < std::ssize(cuts); ++row) {
+    if (raw(cuts[row].row) % 2 == 0) {
+      active.push_back(row);
+    }
+  }
+  return active;
 }
 
 }  // namespace
@@ -417,17 +440,8 @@ double Correction::strain() {
 }
 
 double Correction::voltage_stiffness_kept() const {
-  const auto size = std::ssize(cuts_);
-  Eigen::MatrixXd kept = Eigen::MatrixXd::Identity(size, size);
-  std::vector<int> active;
-  for (int row = 0; row < size; ++row) {
-    for (int column = 0; column < size; ++column) {
-      kept(row, column) -= cuts_[row].flow_of(cuts_[column].response);
-    }
-    if (raw(cuts_[row].row) % 2 == 0) {
-      active.push_back(row);
-    }
-  }
+  const Eigen::MatrixXd kept = kept_by(cuts_);
+  const std::vector<int> active = active_rows_of(cuts_);
   return active.empty() ? 1 : kept.determinant() / std::pow(kept(active, active).determinant(), 2);
 }
 
@@ -452,11 +466,11 @@ double Correction::capacitor_share() {
   return std::transform_reduce(across.begin(), across.end(), across.begin(), 0.0) / std::abs(product);
 }
 
-bool Correction::reverses_a_mode() const {
+int Correction::count_reversed_modes() const {
   constexpr int rows_of_a_line = 4;
   const int size = static_cast<int>(cuts_.size());
   if (size <= rows_of_a_line) {
-    return false;
+    return 0;
   }
   Matrix probed(size, size);
   for (int row = 0; row < size; ++row) {
@@ -471,7 +485,15 @@ bool Correction::reverses_a_mode() const {
     factors.solve(side.view());
     return std::vector<double>(side[0], side[size]);
   };
-  return !std::ranges::all_of(reversed_modes(size, ratio), &ReversedMode::is_marginal);
+  return static_cast<int>(std::ranges::count(reversed_modes(size, ratio), false, &ReversedMode::is_marginal));
+}
+
+int Correction::count_reversed_angles() const {
+  // Where the lost lines leave a bus dark, an eigenvalue is all but zero.
+  constexpr double marginal = 0.002;
+  const std::vector<int> active = active_rows_of(cuts_);
+  const Eigen::MatrixXd angles = kept_by(cuts_)(active, active);
+  return static_cast<int>((angles.eigenvalues().real().array() < -marginal).count());
 }
 
 double Correction::added_impedance_pu(std::span<const int> positions) {

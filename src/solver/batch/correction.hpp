@@ -31,6 +31,8 @@ class Correction {
     bool altered = false;  ///< It has lost a unit.
     double input = 0;      ///< After the step d0.
     const float* response = nullptr;
+
+    [[nodiscard]] bool has_moved_set_point() const { return altered && held != 0 && q_min < q_max; }
   };
 
   /// One equation of a lost line.
@@ -118,8 +120,10 @@ class Correction {
   /// After a solve: the capacitors' E of contrary_lines.hpp for the step that the lost lines alone cause, over the
   /// product of their powers with that step. It is the part of the way round them that capacitors make up.
   [[nodiscard]] double capacitor_share();
-  /// Several lost lines have turned some mode round. Two such modes leave every determinant its sign.
-  [[nodiscard]] bool reverses_a_mode() const;
+  /// How many modes several lost lines have turned round. Two such modes leave every determinant its sign.
+  [[nodiscard]] int count_reversed_modes() const;
+  /// How many of those the angles have by themselves.
+  [[nodiscard]] int count_reversed_angles() const;
 
   /// After a solve: adds the w that corrects any further small step in `linear`, with the modes as they are.
   void respond(const LinearLanes& linear, int lane, std::vector<Side>& sides);

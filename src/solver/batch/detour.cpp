@@ -138,7 +138,9 @@ void fail_where_the_curve_dips(const LaneArea& area, const LinearModel& model, s
       // The plants that switch cause the dip, so no sound bus falls further below its line than they do.
       const double dip_pu = std::min(state.dip_elsewhere_pu(), some[place].second.depth_pu);
       each.dip_pu = std::max(each.dip_pu, dip_pu);
-      if (dip_pu > most_dip_at_x_node_pu || state.takes_a_bus_toward_its_nose(falls)) {
+      // Between two rungs, only a bus that is near its nose from the start could reach it unseen.
+      const bool climbs = each.needs_ladder && tables.weak_arrivals.empty();
+      if (dip_pu > most_dip_at_x_node_pu || (!climbs && state.takes_a_bus_toward_its_nose(falls))) {
         each.residual_pu.reset();
       }
     }

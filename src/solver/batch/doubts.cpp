@@ -17,6 +17,11 @@ static_assert(batch::calm_across / (1 - batch::calm_growth) <= far_across_resist
 /// Sound networks keep nine tenths or more in nearly every outage.
 constexpr double least_voltage_stiffness_kept = 0.6;
 
+/// There the limits can allow several states, far apart, and the base voltages show too little of a distant one.
+bool switches_near_a_nose(const LaneCase& each) {
+  return each.weakness.of_steps() > batch::weak_steps && !each.correction.ever_switched().empty();
+}
+
 std::vector<int> lines_with_no_calm_end(const Tables& tables, const EquationLanes& equations) {
   const auto is_calm = [&](Node node) {
     return node < tables.bus_count && equations.was_disturbed[tables.evaluation.equation_of[node]] == 0;
@@ -38,28 +43,42 @@ void Doubts::judge(LaneCase& each, bool has_moved_far) {
   const bool relies_on_others = each.leaves_control_elsewhere && !has_moved_far;
   if (each.correction.is_past_fold() || each.weakness.is_repelled() ||
       (each.correction.loses_all_control() && !relies_on_others && !each.darkens_all(area_)) || each.must_give_up() ||
-      !encodable(each.flow_changes_pu) || may_have_left_curve(each) || switches_opposed_members(area_, model_, each) ||
-      (has_moved_far && twists_a_resistive_line(each)) || loosens_voltages(each) ||
-      (is_owner() && each.correction.reverses_a_mode())) {
+      !encodable(each.flow_changes_pu) || switches_opposed_members(area_, model_, each) || may_have_left_curve(each) ||
+      (is_owner() && (loosens_voltages(each) || starts_on_lower_branch(each)))) {
     each.residual_pu.reset();
+  } else if (switches_near_a_nose(each) || (has_moved_far && twists_a_resistive_line(each))) {
+    each.doubt_the_way();
   }
 }
 
-// Near a nose or beside a contrary line the limits can allow several states, far apart, and the base voltages show
-// too little of a distant one.
-bool Doubts::may_have_left_curve(LaneCase& each) const {
-  if (each.weakness.of_steps() > batch::weak_steps && !each.correction.ever_switched().empty()) {
-    return true;
+// A negative reactance that outweighs the other lines of its bus, as at a transformer's star, reverses a mode of the
+// angles and one of the magnitudes, at any load. To lose it turns both back. A nose reverses only the latter.
+bool Doubts::starts_on_lower_branch(const LaneCase& each) const {
+  const int reversed = each.correction.count_reversed_modes();
+  if (reversed == 0) {
+    return false;
   }
+  const auto is_outweighed = [&](Node bus) {
+    return bus < tables_.bus_count && !is_held(area_.base->state, bus) &&
+           tables_.equations[tables_.evaluation.equation_of[bus]].admittance.imag() > 0;
+  };
+  const auto outweighs = [&](int index) {
+    const Line& line = area_.base->network.lines[index];
+    return series_admittance(line).imag() > 0 && (is_outweighed(line.from) || is_outweighed(line.to));
+  };
+  return reversed > 2 * std::ranges::count_if(each.cut_lines, outweighs) ||
+         reversed != 2 * each.correction.count_reversed_angles();
+}
+
+// Beside a contrary line the limits can allow several states, too near to each other for a ladder to tell apart.
+bool Doubts::may_have_left_curve(LaneCase& each) const {
   const std::vector<Correction::Switch>& switches = each.correction.switches();
   // No corner is traced for a plant whose setpoint moves, though it may leave that and come back as others switch.
-  const auto has_moved_set_point = [](const Correction::Switch& change) {
-    return change.altered && change.held != 0 && change.q_min < change.q_max;
-  };
   const auto has_switched = [this](const Correction::Switch& change) {
     return change.mode != tables_.regulators[change.plant].mode;
   };
-  if (std::ranges::any_of(switches, has_moved_set_point) && std::ranges::any_of(switches, has_switched)) {
+  if (std::ranges::any_of(switches, &Correction::Switch::has_moved_set_point) &&
+      std::ranges::any_of(switches, has_switched)) {
     return true;
   }
   return !switches.empty() && tables_.contrary_lines.rows() > 0 && switches_near_contrary_lines(each);
@@ -112,7 +131,7 @@ bool Doubts::twists_a_resistive_line(const LaneCase& each) {
 // The outage takes the magnitudes toward a nose or a series resonance, where only the blends tell the branch.
 // A group that loses its path to its bus would look the same.
 bool Doubts::loosens_voltages(const LaneCase& each) const {
-  return is_owner() && each.dark.empty() && area_.base->network.groups.empty() && each.change.moves.empty() &&
+  return each.dark.empty() && area_.base->network.groups.empty() && each.change.moves.empty() &&
          each.correction.voltage_stiffness_kept() < least_voltage_stiffness_kept;
 }
 
@@ -127,7 +146,7 @@ bool Doubts::needs_trial_read(LaneCase& each) const {
   };
   // Of the area when it is held at its X-nodes, which an owner's solve does not show.
   const auto may_have_made_resonance = [&] { return each.correction.capacitor_share() > batch::least_resonant_share; };
-  return each.keeps_voltages || each.weakness.of_steps() > batch::weak_steps ||
+  return each.keeps_voltages || each.needs_ladder || each.weakness.of_steps() > batch::weak_steps ||
          (area_.base->resonates && (is_owner() || each.iterations > reading::few_iterations)) ||
          (area_.live_ties.empty() ? each.weakness.is_notable() : is_owner() && may_have_made_resonance()) ||
          changes_controls(network, each.change, has_switched);

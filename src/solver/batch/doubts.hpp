@@ -16,7 +16,8 @@ class Doubts {
   Doubts(const LaneArea& area, const LinearModel& model, const Voltages& voltages, const EquationLanes& equations)
       : area_(area), tables_(area.tables), model_(model), voltages_(voltages), equations_(equations) {}
 
-  /// Fails a solved case that the general path must decide. For `has_moved_far`, see Excesses::far_lanes.
+  /// Fails a solved case that the general path must decide, or asks for its ladder. For `has_moved_far`, see
+  /// Excesses::far_lanes.
   void judge(LaneCase& each, bool has_moved_far);
   /// Whether the area may have another root nearby when it is held at its X-nodes, as a read holds it.
   [[nodiscard]] bool needs_trial_read(LaneCase& each) const;
@@ -27,6 +28,7 @@ class Doubts {
   [[nodiscard]] bool switches_near_contrary_lines(LaneCase& each) const;
   [[nodiscard]] bool twists_a_resistive_line(const LaneCase& each);
   [[nodiscard]] bool loosens_voltages(const LaneCase& each) const;
+  [[nodiscard]] bool starts_on_lower_branch(const LaneCase& each) const;
 
   const LaneArea& area_;
   const Tables& tables_;

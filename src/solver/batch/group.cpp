@@ -32,6 +32,7 @@ class Group {
         border_(area, model, grid, cases, equations_, linear_) {
     for (int lane = 0; lane < count(); ++lane) {
       cases_[lane]->residual_pu.reset();
+      cases_[lane]->needs_ladder = false;
       moving_[lane] = 1;
     }
     best_.fill(std::numeric_limits<double>::infinity());
@@ -44,7 +45,9 @@ class Group {
     const bool from_base = cases_.front()->last_group == nullptr;
     // What a remembered curvature lacks shows in the first iteration.
     const bool is_warm = 2 * std::ranges::count_if(cases_, &Curvature::empty, &LaneCase::curvature) < count();
-    const int curvature_iterations = !is_owner() || !from_base ? 0 : is_warm ? 1 : batch::curvature_iterations;
+    const int curvature_iterations = !is_owner() || !from_base || is_ladder() ? 0
+                                     : is_warm                                ? 1
+                                                                              : batch::curvature_iterations;
     std::vector<Side> sides;
     if (from_base) {
       sides = start_at_base();
@@ -56,12 +59,13 @@ class Group {
       take_out_units(area_, cases_, equations_);
       judge(evaluate(iteration_ < curvature_iterations));
     }
-    conclude();
+    is_ladder() ? keep() : conclude();
   }
 
  private:
   [[nodiscard]] int count() const { return static_cast<int>(cases_.size()); }
   [[nodiscard]] bool is_owner() const { return model_.surroundings() != nullptr; }
+  [[nodiscard]] bool is_ladder() const { return cases_.front()->is_rung; }
 
   /// Where a solve starts, the interior is in balance but for the outage, so the first step needs no evaluation. Gives
   /// its sides.
@@ -161,7 +165,7 @@ class Group {
     for (int lane = 0; lane < count(); ++lane) {
       const double fineness = cases_[lane]->weakness.is_notable() ? batch::weak_fineness : 1;
       const bool has_failed = moving_[lane] == 0 && !cases_[lane]->residual_pu;
-      equations_.fineness[lane] = has_failed ? 0 : static_cast<float>(fineness * grid_.largest_weight());
+      equations_.fineness[lane] = has_failed || is_ladder() ? 0 : static_cast<float>(fineness * grid_.largest_weight());
     }
     const Residuals inside = kernels_.evaluate(tables_, moving_, voltages_, equations_, linear_);
     if (notes_curvature) {
@@ -217,6 +221,11 @@ class Group {
       const double residual = residuals[lane];
       note_progress(lane, residual);
       each.iterations = std::max(each.iterations, iteration_ + 1);
+      if (is_ladder() && is_bent() && residual < batch::rung_residual_pu && step_lengths_[lane] < batch::rung_step_pu) {
+        each.residual_pu = residual;
+        moving_[lane] = 0;
+        continue;
+      }
       if (residual < interior_tolerance_pu && !each.weakness.is_here()) {
         each.accuracy.weak_move_pu = weak_move_pu(lane);
         if (each.accuracy.weak_move_pu > batch::felt_pu ||
@@ -292,7 +301,9 @@ class Group {
         cases_[excess.lane]->note(area_, excess);
       }
     }
-    const bool is_kept = is_owner() && std::ranges::any_of(cases_, &LaneCase::is_far_reaching);
+    const bool is_kept = is_owner() && std::ranges::any_of(cases_, [](const LaneCase* each) {
+                           return each->needs_ladder || each->is_far_reaching();
+                         });
     if (!is_kept) {
       fail_where_the_curve_dips(area_, model_, cases_, &voltages_);
     }
@@ -307,6 +318,10 @@ class Group {
     if (equations_.state_weights != nullptr) {
       set_anchors(area_, cases_, voltages_, excesses, [this](Node node, int lane) { return voltage_at(node, lane); });
     }
+    keep(is_kept);
+  }
+
+  void keep(bool is_kept = true) {
     const std::shared_ptr<const Voltages> kept = is_kept ? keep_voltages(tables_, voltages_) : nullptr;
     for (LaneCase* each : cases_) {
       each->last_group = kept;

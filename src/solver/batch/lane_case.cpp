@@ -118,7 +118,10 @@ bool LaneCase::is_far_reaching() const {
 
 std::vector<std::pair<Node, Complex>> LaneCase::added_demands(const Network& base, double slack) const {
   std::vector<std::pair<Node, Complex>> demands;
-  demands.reserve(moved.buses.size() + moved.units.size());
+  demands.reserve(stand_ins.size() + moved.buses.size() + moved.units.size());
+  for (const auto& [node, power] : stand_ins) {
+    demands.emplace_back(node, -power);
+  }
   for (const auto& [bus, gain] : moved.buses) {
     demands.emplace_back(bus, gain.load);
   }
@@ -128,6 +131,14 @@ std::vector<std::pair<Node, Complex>> LaneCase::added_demands(const Network& bas
                          before.scheduled.real() + before.move(slack) - now.scheduled.real() - now.move(slack));
   }
   return demands;
+}
+
+void LaneCase::doubt_the_way() {
+  if (may_climb) {
+    needs_ladder = true;
+  } else {
+    residual_pu.reset();
+  }
 }
 
 void LaneCase::return_to_base() {
@@ -152,11 +163,15 @@ void LaneCase::note(const LaneArea& area, const Excess& excess) {
   const double ratio = value / base.state.vm[bus];
   if (!is_flow) {
     const bool within_thresholds = value >= base.thresholds.vm_low[bus] && value <= base.thresholds.vm_high[bus];
-    if (value <= area.tables.lowest_vm[bus] || ratio >= batch::highest_swell ||
-        value >= continuation::highest_plausible_vm_pu || within_thresholds) {
+    if (value <= continuation::lowest_plausible_vm_pu || value >= continuation::highest_plausible_vm_pu) {
       residual_pu.reset();
+    } else if (value <= area.tables.lowest_vm[bus] || ratio >= batch::highest_swell || within_thresholds) {
+      doubt_the_way();
     }
     weakness.note_voltage(ratio);
+    if (within_thresholds) {
+      return;
+    }
   }
   add_violation(violations, base.thresholds, excess.kind, is_flow ? excess.index : bus, value);
 }

@@ -35,11 +35,13 @@ struct LaneCase {
   [[nodiscard]] bool must_give_up() const { return weakness.is_too_much() || correction.is_exhausted() || regroups; }
   /// For an owner: it has moved a tie flow so far that it may need another exchange.
   [[nodiscard]] bool is_far_reaching() const;
-  /// What its moves add to the load of some buses, or take from their generation.
+  /// What its moves and stand-ins add to the load of some buses, or take from their generation.
   [[nodiscard]] std::vector<std::pair<Node, Complex>> added_demands(const Network& base, double slack) const;
+  /// Its root may not be the end of its curve. It fails, unless a ladder can tell.
+  void doubt_the_way();
   /// For an owner that has not kept where its last solve ended.
   void return_to_base();
-  /// Lists a violation, unless it is on a dark bus or a lost line. A voltage that has moved too far fails the case.
+  /// Lists a violation, unless it is on a dark bus or a lost line. A voltage that has moved too far raises a doubt.
   void note(const LaneArea& area, const Excess& excess);
   /// After the last `note`: judges the lines that have stepped, and reads the devices.
   void read_devices(const LaneArea& area, const std::function<Complex(Node)>& voltage);
@@ -67,6 +69,11 @@ struct LaneCase {
 
   bool only_steers = false;  ///< No result rests on it, so its curve is of no interest.
 
+  bool may_climb = false;  ///< For an owner: see ladder.hpp.
+  bool is_rung = false;    ///< It need only come near its root, and keeps its group.
+  /// For a rung: what some nodes still get in place of what is lost.
+  std::vector<std::pair<Node, Complex>> stand_ins;
+
   /// Given to a held area. An owner finds it.
   std::vector<double> boundary;
   /// For an owner: its flows' change plus the surroundings' J times the boundary must equal this.
@@ -83,7 +90,8 @@ struct LaneCase {
   /// The worst residual at the end, unless the solve failed. The fields below go with it.
   std::optional<double> residual_pu;
   Accuracy accuracy;
-  double dip_pu = 0;  ///< Of the shallow detour on which its curve takes the ties: see area/near_nose.hpp.
+  bool needs_ladder = false;  ///< It then has its `last_group`.
+  double dip_pu = 0;          ///< Of the shallow detour on which its curve takes the ties: see area/near_nose.hpp.
   bool switches_near_capacitor = false;  ///< Its switches may have taken the area toward a resonance.
   std::shared_ptr<const Anchor> anchor;  ///< At a held area: where its next question may be proved from.
   std::vector<double> flow_changes_pu;
