@@ -41,6 +41,10 @@ std::string message_of(const node::Diagnosis& diagnosis, peer::Reason reason, co
   if (diagnosis.unreadable) {
     return "this center's submission has expired, or is not in this replica's reach now";
   }
+  if (diagnosis.lone_submitter) {
+    return fmt::format("{} alone had submitted this ID by its deadline; its exporter may be ahead of the others'",
+                       membership.name_of(*diagnosis.lone_submitter));
+  }
   if (diagnosis.lead_s) {
     return fmt::format("this center's measured_at is {:.1f} s {} the other centers'", std::abs(*diagnosis.lead_s),
                        *diagnosis.lead_s < 0 ? "before" : "after");

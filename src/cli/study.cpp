@@ -180,8 +180,8 @@ void run_advisory(const AdvisoryOptions& options) {
 
 void add_advisory(CLI::App& app) {
   const auto options = std::make_shared<AdvisoryOptions>();
-  CLI::App& command =
-      *app.add_subcommand("advisory", "Ask for an estimate in each cycle that lacks a center, or show the newest");
+  CLI::App& command = *app.add_subcommand(
+      "advisory", "Show the newest estimate of a cycle that lacked a center, or turn them off or on");
   options->where.declare(command);
   command.add_option("setting", options->setting, "Without it, the newest advisory study is shown")
       ->check(CLI::IsMember({"on", "off"}));

@@ -146,7 +146,11 @@ ledger::Ledger::Events Replica::ledger_events() {
 store::ReplicatedStore::Events Replica::store_events() {
   return {
       .ready = [this] { start_when_caught_up(); },
-      .accepted = [this](SnapshotId snapshot, const Digest& submission) { rounds_->confirmed(snapshot, submission); },
+      .accepted =
+          [this](SnapshotId snapshot, const Digest& submission) {
+            rounds_->confirmed(snapshot, submission);
+            studies_->submitted(snapshot);
+          },
       .confirmed = [this](SnapshotId snapshot, const Digest& submission) { rounds_->confirmed(snapshot, submission); },
       .unconfirmed = [this](SnapshotId snapshot) { rounds_->unconfirmed(snapshot); },
       .model = [this](const Digest& model) { rounds_->model(model); },

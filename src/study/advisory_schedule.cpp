@@ -19,6 +19,8 @@ constexpr Duration burst_span = 50ms;
 constexpr Duration first_turn = 500ms;
 /// An order reaches every center's replicas in this time.
 constexpr Duration turn_length = 250ms;
+/// An estimate costs as much as a solution, so it is not begun for a feed that is only a little slower than the rest.
+constexpr Duration usual_spread_of_feeds = 2500ms;
 constexpr int cycles_allowed = 4;
 
 }  // namespace
@@ -46,45 +48,111 @@ std::vector<AdvisorySchedule::Lack> AdvisorySchedule::best_of(std::vector<Lack> 
   return lacks;
 }
 
-void AdvisorySchedule::review(const std::vector<round::Pending>& pending) {
+Duration AdvisorySchedule::patience() const {
+  return std::min<Duration>(usual_spread_of_feeds, context_.settings.deadline / 2);
+}
+
+bool AdvisorySchedule::is_hopeless(const round::Pending& pending, Instant quiet_since) const {
+  const bool has_waited =
+      pending.overdue || (is_minority(pending.missing.size()) && host_.runtime.now() - quiet_since >= patience());
+  return !pending.missing.empty() && std::ranges::all_of(pending.missing, [&](CenterId id) {
+    const Center& center = host_.membership.at(id);
+    return host_.liveness.present(center) ? has_waited && !host_.liveness.untried(center)
+                                          : host_.liveness.known_down(center);
+  });
+}
+
+void AdvisorySchedule::review(const std::vector<round::Pending>& pending, bool is_solving) {
   std::vector<Lack> due;
-  undecided_.clear();
+  auto before = std::exchange(undecided_, {});
   for (const round::Pending& each : pending) {
-    undecided_.insert(undecided_.end(), each.snapshot);
-    const auto will_be_missed = [&](CenterId id) {
-      const Center& center = host_.membership.at(id);
-      return host_.liveness.present(center) ? each.overdue && !host_.liveness.untried(center)
-                                            : host_.liveness.known_down(center);
-    };
-    if (each.missing.empty() || !std::ranges::all_of(each.missing, will_be_missed)) {
-      planned_.erase(each.snapshot);
-    } else {
+    Wait& wait = undecided_.emplace_hint(undecided_.end(), each.snapshot, std::move(before[each.snapshot]))->second;
+    if (wait.missing != each.missing || is_solving) {
+      wait = {each.missing, host_.runtime.now()};
+    }
+    if (is_hopeless(each, wait.since)) {
       std::ranges::transform(each.missing, std::back_inserter(due.emplace_back(each.snapshot).absent), raw<CenterId>);
+    } else {
+      planned_.erase(each.snapshot);
     }
   }
   std::erase_if(planned_, [this](const auto& each) { return !undecided_.contains(each.first); });
   for (Lack& lack : best_of(std::move(due))) {
     if (planned_.try_emplace(lack.snapshot, host_.runtime).second) {
-      plan(lack.snapshot, std::move(lack.absent), Occasion::known_down);
+      plan(lack.snapshot, std::move(lack.absent), Occasion::pending);
     }
+  }
+}
+
+void AdvisorySchedule::submitted(SnapshotId snapshot) {
+  const peer::Record outcome = context_.outcome_of(snapshot);
+  if (outcome.has_incomplete()) {
+    follow(outcome.incomplete());
+  } else if (!outcome.has_published()) {
+    undecided_.try_emplace(snapshot);
   }
 }
 
 void AdvisorySchedule::decided(const peer::Record& record) {
   const SnapshotId snapshot{record.has_published() ? record.published().snapshot() : record.incomplete().snapshot()};
   planned_.erase(snapshot);
-  if (undecided_.erase(snapshot) == 0 || !record.has_incomplete()) {
-    return;
+  if (undecided_.erase(snapshot) > 0 && record.has_incomplete()) {
+    follow(record.incomplete());
   }
-  if (refused_.empty()) {
-    scope_.after(burst_span, [this] {
-      for (Lack& lack : best_of(std::exchange(refused_, {}))) {
-        plan(lack.snapshot, std::move(lack.absent), Occasion::refusal);
+}
+
+// Where most centers were missing, it is the others that were early. Their readings are of another time, and those of
+// the rest may come at any moment.
+void AdvisorySchedule::follow(const peer::Incomplete& refusal) {
+  const SnapshotId snapshot{refusal.snapshot()};
+  const auto& missing = refusal.missing_centers();
+  const auto& accused = refusal.suspect_centers().empty() ? refusal.unfinished_centers() : refusal.suspect_centers();
+  if (missing.empty()) {
+    if (is_minority(accused.size())) {
+      plan_soon({snapshot, {accused.begin(), accused.end()}});
+    }
+  } else if (std::ranges::count(missing, raw(host_.self.center)) == 0) {
+    plan_soon({snapshot, {missing.begin(), missing.end()}});
+  } else if (is_minority(host_.membership.centers.size() - missing.size())) {
+    Lack lack{snapshot};
+    for (const Center& center : host_.membership.centers) {
+      if (std::ranges::count(missing, raw(center.id)) == 0) {
+        lack.absent.push_back(raw(center.id));
+      }
+    }
+    scope_.after(patience(), [this, lack] {
+      if (context_.store.submission_of(lack.snapshot)) {
+        host_.outbox.count("advisory_without_the_early");
+        plan_soon(lack);
       }
     });
   }
-  const auto& missing = record.incomplete().missing_centers();
-  refused_.push_back({snapshot, {missing.begin(), missing.end()}});
+}
+
+void AdvisorySchedule::finished(const Study& study) {
+  const center::StudyOrder& order = *study.order;
+  const bool is_recent = microseconds_of(host_.runtime.wall_time() - context_.settings.cycle) < order.asked_at_us();
+  if (!order.automatic() || !study.has_failed() || !is_recent ||
+      study.outcome->failure() == peer::STUDY_FAILURE_NO_EQUIVALENT) {
+    return;
+  }
+  std::set<std::uint32_t> absent(order.absent().begin(), order.absent().end());
+  absent.insert(study.outcome->failed_at().begin(), study.outcome->failed_at().end());
+  if (std::ssize(absent) > order.absent_size() && is_minority(absent.size() - order.absent_size())) {
+    host_.outbox.count("advisory_without_more");
+    plan_soon({SnapshotId{order.snapshot()}, {absent.begin(), absent.end()}});
+  }
+}
+
+void AdvisorySchedule::plan_soon(Lack lack) {
+  if (refused_.empty()) {
+    scope_.after(burst_span, [this] {
+      for (Lack& each : best_of(std::exchange(refused_, {}))) {
+        plan(each.snapshot, std::move(each.absent), Occasion::refusal);
+      }
+    });
+  }
+  refused_.push_back(std::move(lack));
 }
 
 // Twice as many centers have each turn as the one before, so the last of hundreds waits for seconds at most.
@@ -97,9 +165,6 @@ Duration AdvisorySchedule::turn() const {
 }
 
 void AdvisorySchedule::plan(SnapshotId snapshot, std::vector<std::uint32_t> absent, Occasion occasion) {
-  if (std::ranges::count(absent, raw(host_.self.center)) > 0) {
-    return;
-  }
   std::ranges::sort(absent);
   const Digest name =
       Digest::of(fmt::format("advisory {} {} {}", raw(snapshot), raw(occasion), fmt::join(absent, " ")));
@@ -121,7 +186,8 @@ void AdvisorySchedule::start(const center::StudyOrder& order) {
              study.order->absent_size() <= order.absent_size();
     };
     const std::vector<Study> known = jobs_.newest_first();
-    if (is_wanted() && std::ranges::none_of(known, serves) &&
+    if (is_wanted() && !context_.outcome_of(SnapshotId{order.snapshot()}).has_published() &&
+        std::ranges::none_of(known, serves) &&
         std::cmp_less(std::ranges::count_if(known, goes_first), 2 * most_at_once)) {
       jobs_.start(order, [](bool) {});
     }

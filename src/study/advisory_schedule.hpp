@@ -15,28 +15,44 @@ namespace tieline::study {
 center::StudyOrder advisory_order(StudyId id, SnapshotId snapshot, std::span<const std::uint32_t> absent,
                                   const Settings& settings);
 
-/// Starts an advisory study for each snapshot that lacks other centers, while this center wants that. All centers that
-/// want it come to the same order, and take turns, so that the first conducts it for the others too.
+/// Starts an advisory study for each snapshot that other centers keep from publishing, unless this center wants none.
+/// All centers come to the same order, and take turns, so that the first conducts it for the others too.
 class AdvisorySchedule {
  public:
   AdvisorySchedule(const Context& context, Notes& notes, Jobs& jobs) : context_(context), notes_(notes), jobs_(jobs) {}
 
   [[nodiscard]] bool is_wanted() const { return notes_.wants_advisories(); }
-  /// A center that is known to be down need not be awaited until the deadline.
-  void review(const std::vector<round::Pending>& pending);
+  /// A center that is known to be down, or whose feed stays silent after most others', need not be awaited until the
+  /// deadline. Silence means nothing while a snapshot `is_solving`, since announcements may wait for that.
+  void review(const std::vector<round::Pending>& pending, bool is_solving);
+  /// This center has. The snapshot may have been refused long ago, for a stray submission of another's.
+  void submitted(SnapshotId snapshot);
   void decided(const peer::Record& record);
+  /// One that has failed for a further center is ordered again without it.
+  void finished(const Study& study);
 
  private:
-  enum class Occasion : std::uint8_t { known_down, refusal };
+  enum class Occasion : std::uint8_t { pending, refusal };
 
   struct Lack {
     SnapshotId snapshot{};
     std::vector<std::uint32_t> absent;
   };
 
+  /// Of an undecided snapshot.
+  struct Wait {
+    std::vector<CenterId> missing;
+    Instant since;  ///< Just those have been missing.
+  };
+
+  [[nodiscard]] bool is_hopeless(const round::Pending& pending, Instant quiet_since) const;
+  [[nodiscard]] bool is_minority(std::size_t centers) const { return 2 * centers <= host_.membership.centers.size(); }
   /// The few that are most worth a study.
   [[nodiscard]] std::vector<Lack> best_of(std::vector<Lack> lacks) const;
+  [[nodiscard]] Duration patience() const;
   [[nodiscard]] Duration turn() const;
+  void follow(const peer::Incomplete& refusal);
+  void plan_soon(Lack lack);
   void plan(SnapshotId snapshot, std::vector<std::uint32_t> absent, Occasion occasion);
   void start(const center::StudyOrder& order);
 
@@ -44,9 +60,9 @@ class AdvisorySchedule {
   round::SolveHost& host_ = context_.host;
   Notes& notes_;
   Jobs& jobs_;
-  std::set<SnapshotId> undecided_;       ///< Those that this run has seen.
-  std::map<SnapshotId, Scope> planned_;  ///< Those of them that have a study, or will at their turn.
-  std::vector<Lack> refused_;            ///< Just now.
+  std::map<SnapshotId, Wait> undecided_;  ///< Those that this run has seen.
+  std::map<SnapshotId, Scope> planned_;   ///< Those of them that have a study, or will at their turn.
+  std::vector<Lack> refused_;             ///< Just now.
   Scope scope_{host_.runtime};
 };
 

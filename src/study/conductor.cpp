@@ -5,6 +5,7 @@
 
 #include "round/base_summary.hpp"
 #include "round/suspects.hpp"
+#include "study/last_equivalents.hpp"
 #include "study/last_solution.hpp"
 #include "study/stand_in.hpp"
 
@@ -148,6 +149,13 @@ void Conductor::fetch_last_equivalents() {
   });
   for (const CenterId center : present | std::views::take(most_asked_for_equivalents)) {
     holders_.push_back(delegates_.all().at(center));
+  }
+  for (const std::uint32_t absent : order_->absent()) {
+    for (const CenterId keeper : keepers_of(CenterId{absent}, host_.membership)) {
+      if (joined_.contains(keeper) && std::ranges::count(holders_, keeper, &ReplicaId::center) == 0) {
+        holders_.push_back(delegates_.all().at(keeper));
+      }
+    }
   }
   for (const Center& center : host_.membership.centers) {
     if (!joined_.contains(center.id)) {

@@ -4,6 +4,7 @@
 #include <string>
 #include <vector>
 
+#include "proto/ledger.pb.h"
 #include "round/model_cache.hpp"
 #include "round/solve_host.hpp"
 #include "study/study.hpp"
@@ -26,8 +27,9 @@ struct Context {
   std::function<bool(const Study&)> is_in_doubt;
   store::ReplicatedStore& store;
   round::ModelCache& model_cache;
-  std::function<std::uint64_t()> last_solved;       ///< As in peer::JoinedStudy.
-  std::function<peer::Published()> last_published;  ///< Empty before the first solution.
+  std::function<peer::Record(SnapshotId)> outcome_of;  ///< Empty while it is undecided.
+  std::function<std::uint64_t()> last_solved;          ///< As in peer::JoinedStudy.
+  std::function<peer::Published()> last_published;     ///< Empty before the first solution.
   /// This center's, in the solutions that may have been the latest at that time. The likeliest is first.
   std::function<std::vector<Digest>(std::int64_t time_us)> models_at;
   std::function<void(const Study&)> finished;

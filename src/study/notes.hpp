@@ -47,7 +47,7 @@ class Notes {
   Runtime& runtime_;
   store::ReplicatedStore& store_;
   std::map<std::string, std::size_t> forecast_bytes_;  ///< By key.
-  bool wants_advisories_ = false;
+  bool wants_advisories_ = true;
 };
 
 }  // namespace tieline::study

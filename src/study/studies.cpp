@@ -79,7 +79,9 @@ class ReplicaStudies final : public Studies {
 
   void decided(const ledger::Entry& entry) override {
     schedule_.decided(entry.record);
-    equivalents_.published(SnapshotId{entry.record.published().snapshot()});
+    if (entry.record.has_published()) {
+      equivalents_.published();
+    }
     for (const std::uint32_t absent : entry.record.incomplete().missing_centers()) {
       if (schedule_.is_wanted()) {
         equivalents_.save(CenterId{absent});
@@ -87,6 +89,8 @@ class ReplicaStudies final : public Studies {
     }
     notes_.drop_past_forecasts();
   }
+
+  void submitted(SnapshotId snapshot) override { schedule_.submitted(snapshot); }
 
   void inputs(SnapshotId snapshot, std::function<void(std::shared_ptr<const Inputs>)> done) override {
     load_inputs(context_, scope_, snapshot, done);
@@ -149,26 +153,33 @@ class ReplicaStudies final : public Studies {
 
  private:
   Context context_for(const Setup& setup) {
-    return {.host = host_,
-            .settings = setup.settings,
-            .settings_digest = round::settings_digest(host_.membership, setup.settings),
-            .ledger_position = [&ledger = setup.ledger] { return ledger.position(); },
-            .is_in_doubt =
-                [this, &ledger = setup.ledger](const Study& study) {
-                  return !study.outcome && ledger.recovered_slot(host_.self.center) > study.order->after_slot();
-                },
-            .store = setup.store,
-            .model_cache = setup.model_cache,
-            .last_solved = [this] { return equivalents_.newest_snapshot(); },
-            .last_published =
-                [&ledger = setup.ledger] {
-                  const std::optional<ledger::Entry> latest = ledger.latest_published();
-                  return latest ? latest->record.published() : peer::Published();
-                },
-            .models_at = [this, &ledger = setup.ledger](
-                             std::int64_t time_us) { return models_at(ledger, host_.self.center, time_us); },
-            .finished = [this](const Study& study) { tell_readers(study); },
-            .missed = [this] { lookup_.catch_up_soon(); }};
+    return {
+        .host = host_,
+        .settings = setup.settings,
+        .settings_digest = round::settings_digest(host_.membership, setup.settings),
+        .ledger_position = [&ledger = setup.ledger] { return ledger.position(); },
+        .is_in_doubt =
+            [this, &ledger = setup.ledger](const Study& study) {
+              return !study.outcome && ledger.recovered_slot(host_.self.center) > study.order->after_slot();
+            },
+        .store = setup.store,
+        .model_cache = setup.model_cache,
+        .outcome_of = [&ledger = setup.ledger](
+                          SnapshotId snapshot) { return ledger.outcome(snapshot).value_or(ledger::Entry()).record; },
+        .last_solved = [this] { return equivalents_.newest_snapshot(); },
+        .last_published =
+            [&ledger = setup.ledger] {
+              const std::optional<ledger::Entry> latest = ledger.latest_published();
+              return latest ? latest->record.published() : peer::Published();
+            },
+        .models_at = [this, &ledger = setup.ledger](
+                         std::int64_t time_us) { return models_at(ledger, host_.self.center, time_us); },
+        .finished =
+            [this](const Study& study) {
+              schedule_.finished(study);
+              tell_readers(study);
+            },
+        .missed = [this] { lookup_.catch_up_soon(); }};
   }
 
   void tell_readers(const Study& study) {
@@ -272,7 +283,7 @@ class ReplicaStudies final : public Studies {
       const std::vector<round::Pending> pending = rounds_.all_pending();
       next_advisory_review_at_ =
           runtime_.now() + advisory_review_period * (1 + std::ssize(pending) / reviewed_in_a_period);
-      schedule_.review(pending);
+      schedule_.review(pending, rounds_.is_solving());
     }
     runtime_.release();
   }
@@ -284,7 +295,7 @@ class ReplicaStudies final : public Studies {
   YieldingRuntime runtime_;
   RateLimit rate_limit_;
   Notes notes_;
-  LastEquivalents equivalents_{host_.last_solve, disk_};
+  LastEquivalents equivalents_{context_, disk_};
   EndRegister ends_{host_.runtime, context_.store};
   Jobs jobs_{context_, runtime_, ends_, [this](const peer::Stamp& stamp) { return participant_of(stamp); }};
   Lookup lookup_{context_, jobs_, ends_};

@@ -44,6 +44,9 @@ class Studies {
   /// From Ledger::Events::decided.
   virtual void decided(const ledger::Entry& entry) = 0;
 
+  /// From ReplicatedStore::Events::accepted.
+  virtual void submitted(SnapshotId snapshot) = 0;
+
   /// Gives null if this replica cannot get them.
   virtual void inputs(SnapshotId snapshot, std::function<void(std::shared_ptr<const Inputs>)> done) = 0;
   /// Gives the order's ID, or a new one if it has none. One ID is one study. Nothing if too many studies wait, or no

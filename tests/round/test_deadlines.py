@@ -138,3 +138,20 @@ def test_late_submissions_are_refused_though_a_replica_slept_through_the_first(p
             sleeper.resume()
             submit_at_once(snapshot, measured_at)
             promised(late[0].outcome(snapshot)["state"] != "published", "submissions over 2 s late were published")
+
+
+def test_a_lone_submitter_is_named_and_those_that_follow_get_an_estimate(program, study, tmp_path):
+    with Deployment(program, study, tmp_path, "--deadline", 5, "--replicas", 1).running() as federation:
+        *others, early = federation.replicas
+        snapshot = federation.publish_first() + 1
+        federation.submit(snapshot, [early])
+        assert early.outcome(snapshot)["where_to_look"]["message"].startswith(f"{early.center} alone had submitted")
+        federation.submit(snapshot, others)
+        for replica in others:
+
+            def estimates(replica=replica):
+                listed = replica.get(f"/v1/studies?snapshot={snapshot}")["studies"]
+                return [each["absent"] for each in listed if each["state"] == "done"]
+
+            wait_until(estimates, "there is an estimate")
+            assert estimates() == [[early.center]]

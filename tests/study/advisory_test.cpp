@@ -71,14 +71,31 @@ TEST(Advisory, UsesNoEquivalentFromAnEarlierAbsence) {
   StudiedFederation federation;
   EXPECT_TRUE(federation.run(of_all_outages(1, {third})).is_done());
   federation.publish(2);
-  federation.world().run_for(1s);
+  federation.world().run_for(100ms);  // Too soon for the new ones to be saved.
   for (const CenterId center : {first, second}) {
     federation.each_replica_of(center, &Machine::restart);
-    ASSERT_TRUE(federation.await_ready(60s));
   }
+  ASSERT_TRUE(federation.await_ready(60s));
   const Study study = federation.run(of_all_outages(1, {third}));
   EXPECT_EQ(study.outcome->failure(), peer::STUDY_FAILURE_NO_EQUIVALENT);
   EXPECT_THAT(study.outcome->failed_at(), ElementsAre(3));
+}
+
+TEST(Advisory, HasTheLastEquivalentThoughAllOthersRestartBeforeAnyoneIsAbsent) {
+  for (const int centers : {3, 20}) {
+    StudiedFederation federation(1, {.centers = centers, .buses = 30 * centers, .outages = 4 * centers});
+    federation.publish(2);
+    federation.world().run_for(1s);
+    const CenterId absent{static_cast<std::uint32_t>(centers - 2)};
+    for (const ReplicaId id : federation.membership().replicas()) {
+      federation.machine(id).restart();
+    }
+    ASSERT_TRUE(federation.await_ready(60s));
+    const ReplicaId at{CenterId{static_cast<std::uint32_t>(centers - 1)}, 0};
+    const Study study = federation.ended(at, federation.start(at, of_all_outages(1, {absent})));
+    ASSERT_TRUE(study.is_done());
+    EXPECT_EQ(study.outcome->inputs().stand_ins(0).snapshot(), 2);
+  }
 }
 
 TEST(Advisory, FindsAnEquivalentAmongManyCentersWhereFewReplicasFetchThem) {
@@ -98,11 +115,9 @@ TEST(Advisory, IsNotHeldUpByTheSnapshotInWhichTheCenterFailed) {
   EXPECT_THAT(advised(federation, asker), ElementsAre(2));
 }
 
-TEST(Advisory, IsConductedOnceACycleForAllThatAskedAndNoOther) {
+TEST(Advisory, IsConductedOnceACycleForAllButThoseThatWantNone) {
   StudiedFederation federation(1, {.centers = 6, .buses = 300});
-  for (const std::uint32_t center : {2U, 4U, 5U, 6U}) {
-    ASSERT_EQ(federation.set_advisories({CenterId{center}, 1}, true), Studies::Kept::yes);
-  }
+  ASSERT_EQ(federation.set_advisories(asker, false), Studies::Kept::yes);
   federation.publish(2);
   federation.each_replica_of(third, &Machine::crash);
   submit_without(federation, 3, third);
@@ -203,6 +218,10 @@ TEST(Advisory, StaysAskedForThroughRestartsUntilItIsTakenBack) {
   ASSERT_TRUE(federation.await_ready(60s));
   refuse_without(federation, 3, third);
   EXPECT_THAT(advised(federation, {first, 1}), ElementsAre(2));
+  federation.each_replica_of(first, &Machine::restart);
+  ASSERT_TRUE(federation.await_ready(60s));
+  refuse_without(federation, 4, third);
+  EXPECT_THAT(advised(federation, {first, 1}), IsEmpty());
 
   federation.machine({first, 1}).crash();
   federation.machine({first, 2}).pause();

@@ -89,7 +89,8 @@ def test_the_commands_look_ahead_and_advise(program, federation, center):
     program.succeed("forecast", center, evening.replace("18:00:00Z", "19:00:00+01:00"), center / "snapshots/2.csv")
     ahead = program.succeed("study", center, "--for", evening, "--base-case")
     assert "NO FORECAST from area-2, area-3" in ahead
-    assert "are off" in program.succeed("advisory", center)
+    assert "are on" in program.succeed("advisory", center)
+    assert "are off" in program.succeed("advisory", center, "off")
     assert "are on" in program.succeed("advisory", center, "on")
     cycle_without_the_third(federation)
     text = program.succeed("advisory", center)
@@ -118,6 +119,8 @@ def test_the_python_client_studies_and_is_advised(federation, center):
         ahead = client.studies.run(outages=[], forecast_for=evening)
         assert (ahead.without_forecast, ahead.differences().branches.empty) == (("area-2", "area-3"), False)
 
+        assert client.studies.advises_every_cycle()
+        client.studies.advise_every_cycle(False)
         assert not client.studies.advises_every_cycle()
         client.studies.advise_every_cycle()
         cycle_without_the_third(federation)
@@ -169,6 +172,9 @@ def test_the_console_starts_a_study_and_points_to_an_advisory_one(federation, ce
         find("#study-form button").click()
         see("#study-summary", " 1 solved")
         wait_until(find("[name=everyCycle]").is_enabled, "the setting has been read")
+        assert find("[name=everyCycle]").is_selected()
+        find("[name=everyCycle]").click()
+        wait_until(lambda: not find("[name=everyCycle]").is_selected(), "the center has taken it back")
         find("[name=everyCycle]").click()
         wait_until(find("[name=everyCycle]").is_selected, "the center has confirmed it")
         find("#studies .panel-head button").click()

@@ -98,6 +98,7 @@ struct Diagnosis {
   std::vector<Tie> ties;                    ///< Its ends of the disputed ones.
   std::vector<DcLine> dc_lines;             ///< Likewise.
   std::optional<double> lead_s;             ///< How much later than the others it measured.
+  std::optional<CenterId> lone_submitter;
   bool unreadable = false;
   std::shared_ptr<const grid::Grid> model;  ///< For the names of those.
 };

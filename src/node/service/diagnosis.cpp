@@ -34,6 +34,19 @@ double lead_s(const peer::Incomplete& refusal, const peer::SealedArea& own) {
   return 1e-6 * static_cast<double>(own.measured_at_us() - others_us.at(others_us.size() / 2));
 }
 
+/// Of two centers, either may be the one that is out of step.
+std::optional<CenterId> lone_submitter(const peer::Incomplete& refusal, const Membership& membership) {
+  std::vector<CenterId> in_time;
+  for (const Center& center : membership.centers) {
+    if (std::ranges::count(refusal.missing_centers(), raw(center.id)) == 0) {
+      in_time.push_back(center.id);
+    }
+  }
+  const bool is_lone =
+      refusal.unfinished() == peer::STAGE_SUBMISSIONS && refusal.missing_centers_size() > 1 && in_time.size() == 1;
+  return is_lone ? std::optional(in_time.front()) : std::nullopt;
+}
+
 Diagnosis of_ties(const peer::Incomplete& refusal, const grid::Grid& model) {
   Diagnosis diagnosis;
   for (const std::uint32_t id : refusal.disputed_ties()) {
@@ -52,6 +65,10 @@ Diagnosis of_ties(const peer::Incomplete& refusal, const grid::Grid& model) {
 }  // namespace
 
 void Diagnoses::of(const peer::Incomplete& refusal, Done done) {
+  if (const std::optional<CenterId> lone = lone_submitter(refusal, context_.membership)) {
+    done(std::make_shared<const Diagnosis>(Diagnosis{.lone_submitter = lone}));
+    return;
+  }
   const peer::SealedArea* own = area_of(context_.self.center, refusal.areas());
   if (own == nullptr || !suspects(refusal, context_.self.center)) {
     done(nullptr);

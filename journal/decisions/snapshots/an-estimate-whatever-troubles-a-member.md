@@ -1,0 +1,29 @@
+# An estimate, whatever troubles a member
+
+> When does an estimate start, whom does it do without, and why does a lone submitter still start the deadline?
+
+**The problem.** Estimates were off by default. Turned on, they came for a center that was down, and at the deadline for a
+silent feed. A stale or diverged state estimate got none (`bad-estimate-leaves-no-advisory`), and neither did an ID that one
+exporter had sent a cycle early (`feed-one-id-ahead-stops-all`). If all others restarted before the first refusal, nobody had the equivalent.
+
+**One rule.** The estimate does without whoever keeps the snapshot from publishing, as soon as that is plain: those that
+are down, those that stay silent for 2.5 s after most have submitted, and those that a refusal names as missing, as suspect
+or as unfinished. If it then fails for a further center, it is ordered again without that one. That last step also covers two
+troubles at once, and a center that is paused just after a refusal (`paused-center-gets-no-advisory`).
+
+**The lone submitter.** The advice was that it should start no deadline for the others, and be refused alone at its own. But a center
+that has shown `incomplete` can never seal that ID, and its one submission cannot be replaced. So that design publishes no snapshot
+more. It would change whom the refusal names, and leave every stray ID undecided in the ledger for good, with no event. We kept the
+refusal. A center that submits a refused ID now gets an estimate without the centers that were early, and `where_to_look` tells all
+of them who was alone. With one exporter a cycle ahead, 4 of 4 cycles have an estimate, and none had before. We did not call the lone
+center a suspect: among three, it may be the only one whose feed works.
+
+**Why 2.5 s.** An estimate costs as much as a solution. Feeds that are a second or two apart must not double the work of every cycle.
+The wait begins anew with each announcement, and does not run while a snapshot is being solved, since among many centers announcements are
+withheld then. With it, a word by which a center says that it has no readings would gain 2.5 s, so we did not add one.
+
+**Saving equivalents.** Every replica saving all of them is a write that grows with the centers times the square of their ties, in
+the database that the next submission must sync. So each center's is saved by the three centers that follow it in the list, 250 ms after a
+solution. All others still save that of a center once it is absent. An equivalent from before the latest solution is not used.
+
+**Test.** `tests/study/troubled_member_test.cpp` strikes with eight troubles in drawn orders, beside a crash in another center.
