@@ -199,6 +199,16 @@ class Machine:
         if self.data.exists():
             shutil.rmtree(self.data)
 
+    def set_backup_site(self, replicas: list[int]) -> None:
+        """From its next start. With none, the center has no such site."""
+        usual = re.sub(r"(?m)^backup_replicas = .*\n", "", self.settings.read_text())
+        self.settings.write_text(f"backup_replicas = {replicas}\n" * bool(replicas) + usual)
+
+    def become_a_standby(self) -> None:
+        """It forgets that it has ever served."""
+        self.empty_disk()
+        (self.settings.parent / f"keys/replica-{self.node.replica}.seat").unlink(missing_ok=True)
+
     def flip_bit_in_log(self, draw: random.Random) -> None:
         """In what the log has gained since the copy, if it has grown. SQLite silently drops every commit after that."""
         log, copied = self.data / "rows.db-wal", self.backup / "rows.db-wal"

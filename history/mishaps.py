@@ -20,7 +20,7 @@ from pathlib import Path
 from harness.processes import spawn
 from history.client import Node
 from history.episode import RECOVERY_S, Episode
-from history.machines import Machine
+from history.machines import Machine, cut
 from history.record import now_s
 from history.write_ahead_log import LOG_FRAME, LOG_HEADER
 
@@ -28,6 +28,7 @@ EXIT_S = 20
 NOTICE_S = 4
 """A replica looks at its archive every second."""
 READ_BACK_S = 30
+TAKEOVER_TRIES = 5
 
 
 class Mishaps(Episode):
@@ -47,6 +48,44 @@ class Mishaps(Episode):
                 if (code := victim.await_exit(EXIT_S)) != 2:
                     self._fault.complaints.append(f"{victim.node.name} took a neighbour's disk: exit code {code}")
         self._replace_the_others(self._strike(victims, Machine.restore_backup))
+
+    def lost_site(self) -> None:
+        """It is cut off, paused or dead, and may return before the standbys start in its place."""
+        center = self._lose_center()
+        *primary, backup = center
+        self._restart_with_backup_site(center, [backup.node.replica])
+        for _ in range(TAKEOVER_TRIES):
+            self._await_health(center)
+            time.sleep(self._draw.uniform(3, 5))
+            self._cut(primary, self._others(primary))
+            self._strike(primary, *self._draw.choice([(), (Machine.pause,), (Machine.kill,)]))
+            words = [str(backup.program), "takeover", str(backup.settings.parent)]
+            command = subprocess.Popen(words, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True)
+            assert command.stdout
+            is_taken_over = "has shut out" in command.stdout.readline()
+            time.sleep(self._draw.uniform(0, 8))
+            self._cuts.clear()
+            self._recover_from_takeover(primary, is_taken_over)
+            if command.wait() == 0:
+                break
+        else:
+            self._fault.complaints.append(f"{backup.node.name} would always have lost something")
+        self._await_health(center)
+        self._restart_with_backup_site(center, [])
+        self._replace_the_others(primary)
+
+    def _restart_with_backup_site(self, center: Sequence[Machine], replicas: list[int]) -> None:
+        for machine in center:
+            machine.set_backup_site(replicas)
+            self._await_health(self._strike([machine], Machine.stop, Machine.start))
+
+    def _recover_from_takeover(self, primary: list[Machine], is_taken_over: bool) -> None:
+        cut([])
+        self._strike(primary, Machine.resume, Machine.start)
+        for machine in primary if is_taken_over else []:
+            if (code := machine.await_exit(EXIT_S)) != 2:
+                self._fault.complaints.append(f"{machine.node.name} was not shut out: exit code {code}")
+        self._strike(primary if is_taken_over else [], Machine.become_a_standby, Machine.start)
 
     def passed_over_disks(self) -> None:
         """Of a history that was given up, in which the solutions had expired. Each comes back by itself."""

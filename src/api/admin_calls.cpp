@@ -60,6 +60,19 @@ void Calls::recover(Request& request, const Respond& respond) {
   })(service_.override_wait(!accepted, certificates_.kept_waiting()));
 }
 
+void Calls::assess_takeover(Request& /*request*/, const Respond& respond) {
+  or_refuse<node::SiteTakeover>(respond, [&](const node::SiteTakeover& takeover) {
+    respond({.start = render_takeover(takeover, identity_)});
+  })(service_.assess_takeover());
+}
+
+void Calls::take_over(Request& request, const Respond& respond) {
+  const auto tell = [self = shared_from_this(), respond](const node::SiteTakeover& takeover) {
+    respond({.start = render_takeover(takeover, self->identity_)});
+  };
+  service_.take_over(request.query.flag("accept_loss").value_or(false), or_refuse<node::SiteTakeover>(respond, tell));
+}
+
 void Calls::model_ranks(Request& /*request*/, const Respond& respond) {
   service_.model_ranks(or_refuse<store::RankedModels>(
       respond, [respond](const store::RankedModels& models) { respond({.start = render_ranks(models)}); }));

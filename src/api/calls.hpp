@@ -64,6 +64,8 @@ class Calls : public std::enable_shared_from_this<Calls> {
   void raise_ranks(Request& request, const Respond& respond);
   void register_model(Request& request, const Respond& respond);
   void recover(Request& request, const Respond& respond);
+  void assess_takeover(Request& request, const Respond& respond);
+  void take_over(Request& request, const Respond& respond);
   void retire(Request& request, const Respond& respond);
   void extend(Request& request, const Respond& respond);
   void submit(Request& request, const Respond& respond);

@@ -30,6 +30,7 @@ std::string render_approval(std::uint64_t revision, const std::vector<std::strin
                             const std::vector<node::Address>& held_for = {});
 std::string render_health(const std::optional<node::UnreadyReason>& unready_reason, ledger::Slot position,
                           const Membership& membership);
+std::string render_takeover(const node::SiteTakeover& takeover, const Identity& identity);
 std::string render_override(const node::Override& result, bool accepted, const Identity& identity);
 std::string render_status(const node::Overview& overview, const Identity& identity, WallTime now,
                           const std::vector<std::string>& machine_warnings,

@@ -66,7 +66,7 @@ void WriteGate::pass(Call call, const Serve& serve, const Respond& respond) {
   call.target = fit_for_the_log(call.method, call.target);
   const std::string_view subject = subject_of(call.target);
   // At a replica that is not healthy, an approval only brings the authorities that it may be waiting for.
-  if (subject == "recovery" || subject == "certificates" || call.method == "DELETE" ||
+  if (subject == "recovery" || subject == "takeover" || subject == "certificates" || call.method == "DELETE" ||
       (subject == "approvals" && !service_.healthy())) {
     mend(call, serve, respond);
   } else if (subject == "snapshots" || (subject == "models" && !call.target.starts_with("/v1/models/ranks"))) {

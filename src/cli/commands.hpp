@@ -50,6 +50,7 @@ void add_study(CLI::App& app);  ///< And forecast and advisory.
 void add_token(CLI::App& app);  ///< In access, like the next.
 void add_audit(CLI::App& app);
 void add_recover(CLI::App& app);
+void add_takeover(CLI::App& app);
 void add_export(CLI::App& app);
 void add_verify(CLI::App& app);
 void add_backup(CLI::App& app);  ///< And restore.

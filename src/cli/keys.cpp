@@ -20,6 +20,7 @@
 #include "grid/formats/study.hpp"
 #include "node/identity/certificates.hpp"
 #include "node/identity/provision.hpp"
+#include "node/settings/toml_table.hpp"
 
 namespace tieline::cli {
 namespace {
@@ -30,6 +31,7 @@ struct KeyOptions {
   fs::path folder;
   std::uint32_t index = 0;
   fs::path out;
+  bool standby = false;
   bool tokens = false;
   bool drop_old_tokens = false;
   bool authority = false;
@@ -224,7 +226,7 @@ void run_retire(const fs::path& folder, std::uint32_t index) {
              card.center.name, index, node::keys_folder(folder).string());
 }
 
-void run_pack(const fs::path& folder, std::uint32_t index, const fs::path& out) {
+void run_pack(const fs::path& folder, std::uint32_t index, const fs::path& out, bool is_standby) {
   update_charter(folder);
   const PublicCard card = own_card(folder);
   require_replica(card, index);
@@ -252,6 +254,12 @@ void run_pack(const fs::path& folder, std::uint32_t index, const fs::path& out) 
   }
   for (const fs::path& file : others) {
     files[file] = read_file(folder / file);
+  }
+  if (is_standby) {
+    if (!node::read_replica_settings(node::replica_file(folder, index)).has("backup_replicas")) {
+      throw InputError(fmt::format("{} needs backup_replicas first", node::replica_file(folder, index).string()));
+    }
+    files[node::replica_file("", index)].insert(0, "standby = true\n");
   }
   const std::string charter = read_file(federation_file_of(folder));
 
@@ -308,7 +316,8 @@ void add_pack(CLI::App& app) {
       add_center_command(app, "pack", "Write the folder for one replica's machine, with only its key", options->folder);
   command.add_option("REPLICA", options->index, "The replica's number, from 0")->required();
   command.add_option("OUT", options->out, "A new or empty folder, which becomes that machine's FED")->required();
-  command.callback([options] { run_pack(options->folder, options->index, options->out); });
+  command.add_flag("--standby", options->standby, "For a machine at the backup site, which waits for a takeover");
+  command.callback([options] { run_pack(options->folder, options->index, options->out, options->standby); });
 }
 
 }  // namespace tieline::cli

@@ -52,6 +52,7 @@ void add_commands(CLI::App& app) {
   add_study(app);
   add_export(app);
   add_recover(app);
+  add_takeover(app);
   add_token(app);
   add_audit(app);
 

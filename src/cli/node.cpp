@@ -21,6 +21,7 @@
 #include "cli/processes.hpp"
 #include "cli/restart.hpp"
 #include "cli/stop_signals.hpp"
+#include "cli/takeover.hpp"
 #include "node/folder_owner.hpp"
 #include "node/runtime/scheduling.hpp"
 #include "node/succession.hpp"
@@ -231,7 +232,10 @@ std::optional<Run> serve(Run run, const std::shared_ptr<const node::Tokens>& tok
     node.runtime().stop();
   };
   const auto displaced = [&] {
-    give_up("another process has started as this replica, and has taken its place in the federation");
+    give_up(node.replica().ledger().is_ousted()
+                ? "the center's backup site has taken over, and has shut this machine out. To use it again, give it a "
+                  "newly packed folder"
+                : "another process has started as this replica, and has taken its place in the federation");
   };
   node.replica().subscribe({.displaced = displaced, .unsupported = give_up});
   node.runtime().run();
@@ -262,6 +266,9 @@ void run_node(const std::filesystem::path& config_file) {
   }
   node::NodeConfig config = node::read_node_config(config_file);
   require_owner_of_data(config);
+  if (!await_takeover(config)) {
+    return;
+  }
   restart_with_tuned_heap(config_file, config);
   log_to_stderr(config.federation.name_of(config.self));
   allow_all_descriptors();

@@ -43,6 +43,8 @@ struct Context {
   bool withholds_offer = false;
   /// See Ledger::come_from_a_backup.
   bool from_a_backup = false;
+  /// See Ledger::place_at.
+  std::vector<std::uint32_t> backups;
 
   [[nodiscard]] Standing standing() const;
   /// Its log has yet to activate the version that it speaks, or has activated a later one.

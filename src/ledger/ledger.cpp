@@ -16,6 +16,7 @@
 #include "ledger/offers.hpp"
 #include "ledger/proposer.hpp"
 #include "ledger/relay.hpp"
+#include "ledger/site_lease.hpp"
 #include "ledger/survey.hpp"
 #include "ledger/tally.hpp"
 #include "ledger/version_gate.hpp"
@@ -83,6 +84,10 @@ class Replica final : public Ledger {
       case peer::LedgerMessage::kChallengeMet:
         incumbents_.hear(from, message);
         break;
+      case peer::LedgerMessage::kLeaseWanted:
+      case peer::LedgerMessage::kLease:
+        lease_.hear(from, message, enrolled());
+        break;
       case peer::LedgerMessage::kRollCall:
       case peer::LedgerMessage::kPresent:
         gate_.hear_roll_call(from, message);
@@ -103,6 +108,7 @@ class Replica final : public Ledger {
   }
   void declare(peer::Absence absence) override {
     if (enrolled()) {
+      absence.mutable_backups()->Assign(context_.backups.begin(), context_.backups.end());
       declarations_.declare(std::move(absence));
       proposer_.wake();
     }
@@ -116,6 +122,14 @@ class Replica final : public Ledger {
     lineage_ = std::move(lineage);
     if (!lineage_.boots.empty()) {
       lineage_.boots.push_back(raw(context_.boot));
+    }
+  }
+  void place_at(Place place) override {
+    context_.backups = std::move(place.backups);
+    seated_before_ = place.seated_at;
+    if (is_ousted()) {
+      context_.ended = true;
+      context_.runtime.after({}, events_.displaced ? events_.displaced : [] {});
     }
   }
   void catch_up() override { follower_.ask_around(); }
@@ -180,6 +194,17 @@ class Replica final : public Ledger {
   }
   [[nodiscard]] const peer::Absence* declaring() const override { return declarations_.own(); }
   [[nodiscard]] Slot recovered_slot(CenterId center) const override { return context_.log.recovered_slot(center); }
+  [[nodiscard]] bool admits(const peer::Record& record) const override { return context_.log.admits(record); }
+  [[nodiscard]] const std::vector<std::uint32_t>& backups() const override { return context_.backups; }
+  [[nodiscard]] Slot ousted_slot(ReplicaId replica) const override {
+    return context_.log.declared(replica).ousted_slot();
+  }
+  [[nodiscard]] bool is_ousted() const override {
+    const Slot seated_at = std::max(seat_claim().seated_at, seated_before_);
+    return seated_at > 0 && seated_at < ousted_slot(context_.self);
+  }
+  [[nodiscard]] bool holds_lease() const override { return lease_.is_held(); }
+  [[nodiscard]] bool counts(ReplicaId sibling, Slot at) const override { return lease_.counts(sibling, at); }
   [[nodiscard]] std::optional<peer::Amendment> amendment() const override {
     return context_.log.amended_slot() > 0 ? std::optional(context_.log.amendment()) : std::nullopt;
   }
@@ -380,6 +405,7 @@ class Replica final : public Ledger {
   void report(const Entry& entry) {
     stop_if_too_old();
     watch_seat();
+    lease_.decided(entry.record);
     gate_.decided(entry.record);
     offers_.slot_filled();
     proposer_.slot_filled(entry);
@@ -389,7 +415,9 @@ class Replica final : public Ledger {
   /// A boot takes a seat only after it has seen the holder take it. So the two have run at the same time.
   void watch_seat() {
     const Log::Seat seat = context_.log.seat(context_.self);
-    if (seat.boot == context_.boot) {
+    if (is_ousted()) {
+      displace();
+    } else if (seat.boot == context_.boot) {
       was_seated_ = true;
       lineage_ = {{raw(seat.boot)}, seat.since};
       context_.log.note_own_seat(seat.since);
@@ -447,6 +475,13 @@ class Replica final : public Ledger {
     awake_since_ = awake_since();
     ticked_at_ = context_.runtime.now();
     follower_.gossip();
+    lease_.tick(enrolled());
+    if (const peer::Absence& last = declared(context_.self);
+        caught_up_once(context_.self) && !std::ranges::equal(last.backups(), context_.backups)) {
+      peer::Absence next;
+      *next.mutable_excused() = last.excused();
+      declare(std::move(next));
+    }
     // The record may be chosen, and even reported by its proposer, with no running replica knowing.
     if (slot_is_stalled()) {
       proposer_.finish_slot();
@@ -461,6 +496,7 @@ class Replica final : public Ledger {
   Declarations declarations_{context_};
   VersionGate gate_{context_, survey_};
   Incumbents incumbents_{context_, survey_};
+  SiteLease lease_{context_};
   Forks forks_;
   Proposer proposer_;
   Tally tally_{context_};
@@ -469,6 +505,7 @@ class Replica final : public Ledger {
   bool enrolled_ = false;
   bool was_seated_ = false;
   Lineage lineage_;
+  Slot seated_before_ = 0;
   Instant ticked_at_ = context_.runtime.now();
   Instant awake_since_ = ticked_at_;
   std::optional<Request> early_request_;  ///< For a slot that is not open here yet.

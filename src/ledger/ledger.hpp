@@ -49,6 +49,12 @@ struct SeatClaim {
   Slot seated_at = 0;  ///< Where it, or an earlier process on its disk, last took the seat. 0 if none has.
 };
 
+/// What a machine knows of its place in its center.
+struct Place {
+  std::vector<std::uint32_t> backups;  ///< The replicas at the center's backup site, if it has one.
+  Slot seated_at = 0;                  ///< Where this machine last took the seat, even with another disk.
+};
+
 /// Whether a caller's seat has passed to another process that is running.
 enum class Rivalry { none, in_doubt, replaced };
 
@@ -74,7 +80,7 @@ class Ledger {
     Task superseded;
     /// Optional. `other_histories` has changed, and perhaps `forked`.
     Task histories_compared;
-    /// Optional. Another process runs as this replica, and has taken its seat. This run is over. Called once.
+    /// Optional. Another process has taken this replica's seat, or it `is_ousted`. This run is over. Called once.
     Task displaced;
     /// Optional. This program lacks the active protocol version. This run is over. Called once.
     std::function<void(const std::string& message)> unsupported;
@@ -112,6 +118,8 @@ class Ledger {
   /// Before any message: the `lineage` of the run before this one. Any other boot that has taken the seat since
   /// displaces this.
   virtual void descend_from(Lineage lineage) = 0;
+  /// Before any message.
+  virtual void place_at(Place place) = 0;
   /// Asks other replicas for entries beyond `position()`, when the caller has heard that there are some.
   virtual void catch_up() = 0;
   /// Fetches from a replica that the caller has heard to be at this position, if that is ahead.
@@ -164,6 +172,17 @@ class Ledger {
   [[nodiscard]] virtual const peer::Absence* declaring() const = 0;
   /// The slot in which a replica of the center last declared a recovery, or 0. No seal from before it is published.
   [[nodiscard]] virtual Slot recovered_slot(CenterId center) const = 0;
+  /// Whether the rules allow the record in the open slot.
+  [[nodiscard]] virtual bool admits(const peer::Record& record) const = 0;
+  [[nodiscard]] virtual const std::vector<std::uint32_t>& backups() const = 0;
+  /// The slot of the last takeover that shut the replica's machines out, or 0.
+  [[nodiscard]] virtual Slot ousted_slot(ReplicaId replica) const = 0;
+  /// This machine is one of those.
+  [[nodiscard]] virtual bool is_ousted() const = 0;
+  /// False while this replica may have been ousted without knowing it.
+  [[nodiscard]] virtual bool holds_lease() const = 0;
+  /// Whether a sibling whose ledger ends there may be part of a majority with this replica.
+  [[nodiscard]] virtual bool counts(ReplicaId sibling, Slot position) const = 0;
   /// The last amendment that was adopted.
   [[nodiscard]] virtual std::optional<peer::Amendment> amendment() const = 0;
   /// A center's approvals, of any revision, that are on the disk.

@@ -95,6 +95,24 @@ void Log::adopt(const Entry& last_approval) {
   seats_.clear();
 }
 
+// Like a recovery, it cancels the writes and seals that are under way.
+void Log::oust(ReplicaId replica) {
+  seats_[replica] = {.since = position_};
+  rows::Declared& declared = declared_[replica] = {};
+  declared.mutable_absence()->set_center(raw(replica.center));
+  declared.mutable_absence()->set_replica(replica.index);
+  declared.set_slot(position_);
+  declared.set_recovered_slot(position_);
+  declared.set_ousted_slot(position_);
+}
+
+bool Log::is_outdated(const peer::Takeover& takeover) const {
+  return (latest_published_ && latest_published_->slot > takeover.after_slot()) ||
+         amended_slot_ > takeover.after_slot() || std::ranges::any_of(declared_, [&](const auto& each) {
+           return each.first.center == CenterId{takeover.center()} && last_word(each.first) > takeover.after_slot();
+         });
+}
+
 // Commits take effect in order, and the log's own may have to wait. So this one precedes every row of the new version.
 void Log::activate(Protocol protocol) {
   protocol_ = protocol;
@@ -213,6 +231,9 @@ bool Log::admits(const peer::Record& record) const {
                                 std::ranges::count(amendment.approvers(), record.approval().center()) == 0)) {
     return false;
   }
+  if (record.has_takeover() && is_outdated(record.takeover())) {
+    return false;
+  }
   const std::uint64_t latest = latest_published_ ? latest_published_->record.published().snapshot() : 0;
   if (record.has_published() && record.published().snapshot() <= latest) {
     return false;
@@ -253,6 +274,9 @@ Entry Log::append(peer::Record record) {
     declared.set_slot(entry.slot);
     declared.set_caught_up_once(declared.caught_up_once() || !absence.recovers());
     declared.set_recovered_slot(absence.recovers() ? entry.slot : declared.recovered_slot());
+  }
+  for (const std::uint32_t index : entry.record.takeover().ousted()) {
+    oust({CenterId{entry.record.takeover().center()}, index});
   }
   if (entry.record.has_approval() && awaited(entry.record.approval().amendment()).empty()) {
     adopt(entry);

@@ -62,7 +62,7 @@ class Log {
   [[nodiscard]] Slot last_word(ReplicaId replica) const;
   /// The slot in which a replica of the center last declared a recovery, or 0.
   [[nodiscard]] Slot recovered_slot(CenterId center) const;
-  /// Whether the rules allow an outcome, a model or an approval in the open slot.
+  /// Whether the rules allow an outcome, a model, an approval or a takeover in the open slot.
   [[nodiscard]] bool admits(const peer::Record& record) const;
   [[nodiscard]] bool admits(const peer::Absence& absence) const;
 
@@ -85,6 +85,8 @@ class Log {
  private:
   void load();
   void adopt(const Entry& last_approval);
+  void oust(ReplicaId replica);
+  [[nodiscard]] bool is_outdated(const peer::Takeover& takeover) const;
   void activate(Protocol protocol);
   [[nodiscard]] Disk::Write activated_row() const;
   [[nodiscard]] std::optional<Entry> read_entry(Slot slot) const;

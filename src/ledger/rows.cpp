@@ -47,6 +47,8 @@ std::optional<std::string> subject_key(const peer::Record& record) {
              Digest::of(record.model_registered().model()).hex();
     case peer::Record::kApproval:
       return approval_key(record.approval().amendment(), CenterId{record.approval().center()});
+    case peer::Record::kTakeover:
+      return ordered_key(ordered_key("ledger/takeover/", record.takeover().center()), record.takeover().after_slot());
     default:
       return std::nullopt;
   }

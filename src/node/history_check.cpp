@@ -28,6 +28,9 @@ HistoryCheck::HistoryCheck(std::string_view center_key, Runtime& runtime, ledger
       events_(std::move(events)) {}
 
 void HistoryCheck::send(std::span<const ReplicaId> to, center::StoreMessage message) {
+  if (ledger_.is_ousted()) {  // At its position it would pass for its successor.
+    return;
+  }
   message.set_ledger_position(ledger_.position());
   message.set_ledger_chain(ledger_.chain().bytes());
   message.set_center_key(key_fingerprint_);

@@ -56,6 +56,11 @@ void log_outcome(const FederationConfig& federation, const ledger::Entry& entry)
     const peer::Approval& approval = entry.record.approval();
     spdlog::info("event=approval revision={} slot={} center={}", approval.amendment().revision(), entry.slot,
                  federation.membership.name_of(CenterId{approval.center()}));
+  } else if (entry.record.has_takeover()) {
+    const peer::Takeover& takeover = entry.record.takeover();
+    spdlog::warn("event=takeover center={} slot={} ousted={}",
+                 federation.membership.name_of(CenterId{takeover.center()}), entry.slot,
+                 fmt::join(takeover.ousted(), ","));
   }
   if (entry.record.activates() > 0) {
     spdlog::info("event=protocol_activated version={} slot={}", entry.record.activates(), entry.slot);
@@ -93,7 +98,8 @@ Node::Node(NodeConfig config, store::RowsFailed rows_failed)
                 .on_one_machine = centers_on_one_machine(config_.federation),
                 .protocols = config_.protocols,
                 .study_limits = {.per_minute = config_.studies_per_minute,
-                                 .threads = static_cast<int>((config_.threads + 1) / 2)}},
+                                 .threads = static_cast<int>((config_.threads + 1) / 2)},
+                .place = {config_.backup_replicas, seat_file_.slot()}},
                {runtime_, *disk_, transport_->peers(), transport_->siblings()}) {
   allow_writes_once_active();
   const auto record_certificate = [this](ReplicaId changed) {

@@ -24,7 +24,7 @@ Replica::Replica(Setup setup, Ports ports)
       history_check_(setup_.center_key, ports.runtime, *ledger_, store_link_,
                      {.deliver =
                           [this](ReplicaId from, const auto& message) {
-                            if (hears_siblings()) {
+                            if (hears_siblings() && ledger_->counts(from, message.ledger_position())) {
                               store_->receive(from, message);
                             }
                           },
@@ -52,7 +52,9 @@ Replica::Replica(Setup setup, Ports ports)
                                        .ledger = *ledger_,
                                        .store = *store_,
                                        .model_cache = *model_cache_,
-                                       .disk = ports.disk})) {}
+                                       .disk = ports.disk})) {
+  ledger_->place_at(setup_.place);
+}
 
 template <typename Envelope>
 bool Replica::refuses(ReplicaId from, const Envelope& envelope) const {
@@ -113,7 +115,7 @@ ledger::Ledger::Events Replica::ledger_events() {
                   return;
                 }
                 history_check_.ledger_advanced();
-                if (entry.record.has_absences()) {
+                if (entry.record.has_absences() || entry.record.has_takeover()) {
                   store_->witnessed();
                 }
                 rounds_->decided(entry);

@@ -39,6 +39,7 @@ class Replica {
     std::set<CenterId> on_one_machine;  ///< As in messaging::Context.
     ledger::Protocols protocols;
     study::Limits study_limits;
+    ledger::Place place;
   };
 
   struct Ports {

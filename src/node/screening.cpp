@@ -176,6 +176,8 @@ class Screen {
       reason(record.incomplete().reason());
     } else if (record.has_registrations()) {
       registrations(record.registrations());
+    } else if (record.has_takeover()) {
+      require(!record.takeover().ousted().empty(), "a takeover ousts a replica");
     } else if (record.has_refusals()) {
       require(!record.refusals().each().empty(), "a proposal fills a slot");
       for (const peer::Incomplete& refusal : record.refusals().each()) {

@@ -155,9 +155,7 @@ bool Proof::can_spare(const Want& want) {
   }
   // Any other blob belongs to a write that was never confirmed.
   const Record record = catalog_.get(want.record);
-  const bool published = !record.named_seal().empty() && find_attempt(record, record.named_seal()) != nullptr;
-  if ((!published && record.content().confirmed() != want.digest.bytes()) ||
-      std::ranges::count(record.lost_blobs(), want.digest.bytes()) > 0) {
+  if (!is_saved(record, want.digest)) {
     return true;
   }
   if (!is_final) {

@@ -162,6 +162,12 @@ bool lacks_seal(const Record& record, const Digest& seal) {
   return find_attempt(record, seal.bytes()) == nullptr && record.expired() != Record::EVERYTHING;
 }
 
+bool is_saved(const Record& record, const Digest& blob) {
+  const bool published = !record.named_seal().empty() && find_attempt(record, record.named_seal()) != nullptr;
+  return (published || record.content().confirmed() == blob.bytes()) &&
+         std::ranges::count(record.lost_blobs(), blob.bytes()) == 0;
+}
+
 References references_of(const Record& record) {
   References references;
   auto& kept = record.expired() == Record::EVERYTHING ? references.expired : references.live;

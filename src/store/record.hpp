@@ -53,6 +53,8 @@ bool is_tied(const Record& record);
 
 /// Whether the record should have an attempt with this seal, which the ledger names, and has none.
 bool lacks_seal(const Record& record, const Digest& seal);
+/// The blob is its confirmed content or may be part of its solution, and has not been given up for lost.
+bool is_saved(const Record& record, const Digest& blob);
 /// Null if the record has no attempt with this seal.
 const center::StoredAttempt* find_attempt(const Record& record, std::string_view seal);
 

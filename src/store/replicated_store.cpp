@@ -168,6 +168,22 @@ class StoreOfThree final : public ReplicatedStore {
   [[nodiscard]] bool has_expired(SnapshotId snapshot) const override {
     return catalog_.get(name_of(snapshot)).expired() == Record::EVERYTHING;
   }
+  [[nodiscard]] bool holds(SnapshotId snapshot, const Digest& seal) const override {
+    const Record record = catalog_.get(name_of(snapshot));
+    const center::StoredAttempt* attempt = find_attempt(record, seal.bytes());
+    const auto is_held = [this](const std::string& blob) { return blob_index_.at_hand(to_digest(blob)); };
+    return attempt != nullptr && record.expired() != Record::EVERYTHING && is_held(attempt->seal()) &&
+           std::ranges::all_of(attempt->kept(), is_held) &&
+           (record.expired() == Record::DETAILS || std::ranges::all_of(attempt->expiring(), is_held));
+  }
+  [[nodiscard]] bool lacks_saved_files() const override {
+    constexpr std::size_t most_wants = 1024;
+    const std::vector<Want> wants = blob_index_.wants("", most_wants);
+    return wants.size() == most_wants || std::ranges::any_of(wants, [this](const Want& want) {
+             return !blob_index_.at_hand(want.digest) &&
+                    (want.record.empty() || is_saved(catalog_.get(want.record), want.digest));
+           });
+  }
   void override_wait() override { catch_up_.override_wait(); }
 
   void hand_over(std::function<void(std::optional<center::LogCursor>)> done) override {

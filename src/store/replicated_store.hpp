@@ -137,6 +137,10 @@ class ReplicatedStore {
   [[nodiscard]] virtual Loss loss() const = 0;
   [[nodiscard]] virtual bool has_lost(SnapshotId snapshot) const = 0;
   [[nodiscard]] virtual bool has_expired(SnapshotId snapshot) const = 0;
+  /// This disk has all of that solution that has not expired, and that is not nothing.
+  [[nodiscard]] virtual bool holds(SnapshotId snapshot, const Digest& seal) const = 0;
+  /// It knows of a confirmed blob that it has yet to copy.
+  [[nodiscard]] virtual bool lacks_saved_files() const = 0;
   /// An operator accepts the loss of what only the absent siblings hold. Any majority is then enough for this start.
   virtual void override_wait() = 0;
   /// For a run that another follows in the same process. Gives the end of its log of changes once that is synced, or

@@ -21,6 +21,7 @@ constexpr Duration first_turn = 500ms;
 constexpr Duration turn_length = 250ms;
 /// An estimate costs as much as a solution, so it is not begun for a feed that is only a little slower than the rest.
 constexpr Duration usual_spread_of_feeds = 2500ms;
+constexpr int most_without_a_rush = 3;
 constexpr int cycles_allowed = 4;
 
 }  // namespace
@@ -62,12 +63,15 @@ bool AdvisorySchedule::is_hopeless(const round::Pending& pending, Instant quiet_
   });
 }
 
-void AdvisorySchedule::review(const std::vector<round::Pending>& pending, bool is_solving) {
+// Silence means nothing during a solve or a rush, since announcements may wait for those.
+void AdvisorySchedule::review(const std::vector<round::Pending>& pending) {
+  const auto lacks_few = [this](const round::Pending& each) { return is_minority(each.missing.size()); };
+  const bool is_busy = context_.is_solving() || std::ranges::count_if(pending, lacks_few) > most_without_a_rush;
   std::vector<Lack> due;
   auto before = std::exchange(undecided_, {});
   for (const round::Pending& each : pending) {
     Wait& wait = undecided_.emplace_hint(undecided_.end(), each.snapshot, std::move(before[each.snapshot]))->second;
-    if (wait.missing != each.missing || is_solving) {
+    if (wait.missing != each.missing || is_busy) {
       wait = {each.missing, host_.runtime.now()};
     }
     if (is_hopeless(each, wait.since)) {
@@ -170,28 +174,52 @@ void AdvisorySchedule::plan(SnapshotId snapshot, std::vector<std::uint32_t> abse
       Digest::of(fmt::format("advisory {} {} {}", raw(snapshot), raw(occasion), fmt::join(absent, " ")));
   const StudyId id{std::stoull(name.hex().substr(0, 2 * sizeof(StudyId)), nullptr, 16)};
   const Scope& scope = occasion == Occasion::refusal ? scope_ : planned_.at(snapshot);
-  scope.after(turn(), [this, order = advisory_order(id, snapshot, absent, context_.settings)] { start(order); });
+  scope.after(turn(), [this, order = advisory_order(id, snapshot, absent, context_.settings)] {
+    const auto worth = [](const center::StudyOrder& each) { return std::pair(-each.absent_size(), each.snapshot()); };
+    waiting_.insert(std::ranges::upper_bound(waiting_, worth(order), std::greater{}, worth), order);
+    waiting_.resize(std::min(waiting_.size(), 2 * most_at_once));
+    proceed();
+  });
 }
 
 // This replica may have been away when the center took its wish back.
-void AdvisorySchedule::start(const center::StudyOrder& order) {
-  notes_.read_advisories(scope_.guard([this, order](std::optional<bool> /*confirmed*/) {
+void AdvisorySchedule::proceed() {
+  notes_.read_advisories(scope_.guard([this](std::optional<bool> /*confirmed*/) {
+    start_next();
+    if (!waiting_.empty() && !std::exchange(will_proceed_, true)) {
+      scope_.after(turn(), [this] {
+        will_proceed_ = false;
+        proceed();
+      });
+    }
+  }));
+}
+
+// An estimate needs an earlier solution, and a later one makes it useless. Many at once would take the messages and
+// cores that the refusals and the next solution need.
+void AdvisorySchedule::start_next() {
+  std::vector<Study> known = jobs_.newest_first();
+  std::erase_if(known, [](const Study& study) { return !study.order->automatic() || study.has_failed(); });
+  const std::uint64_t latest = context_.last_published().snapshot();
+  std::erase_if(waiting_, [&](const center::StudyOrder& order) {
     const auto serves = [&](const Study& study) {
-      return study.order->automatic() && study.order->snapshot() == order.snapshot() && !study.has_failed() &&
+      return study.order->snapshot() == order.snapshot() &&
              (study.outcome ? std::ranges::includes(order.absent(), study.order->absent())
                             : std::ranges::equal(study.order->absent(), order.absent()));
     };
+    return !is_wanted() || latest == 0 || latest >= order.snapshot() || std::ranges::any_of(known, serves);
+  });
+  const auto next = std::ranges::find_if(waiting_, [&](const center::StudyOrder& order) {
     const auto goes_first = [&](const Study& study) {
-      return study.order->automatic() && !study.outcome && !context_.is_in_doubt(study) &&
-             study.order->absent_size() <= order.absent_size();
+      return !study.outcome && !context_.is_in_doubt(study) &&
+             std::ranges::equal(study.order->absent(), order.absent());
     };
-    const std::vector<Study> known = jobs_.newest_first();
-    if (is_wanted() && !context_.outcome_of(SnapshotId{order.snapshot()}).has_published() &&
-        std::ranges::none_of(known, serves) &&
-        std::cmp_less(std::ranges::count_if(known, goes_first), 2 * most_at_once)) {
-      jobs_.start(order, [](bool) {});
-    }
-  }));
+    return std::ranges::none_of(known, goes_first);
+  });
+  if (next != waiting_.end() && !context_.is_solving()) {
+    jobs_.start(*next, [](bool) {});
+    waiting_.erase(next);
+  }
 }
 
 }  // namespace tieline::study

@@ -23,8 +23,8 @@ class AdvisorySchedule {
 
   [[nodiscard]] bool is_wanted() const { return notes_.wants_advisories(); }
   /// A center that is known to be down, or whose feed stays silent after most others', need not be awaited until the
-  /// deadline. Silence means nothing while a snapshot `is_solving`, since announcements may wait for that.
-  void review(const std::vector<round::Pending>& pending, bool is_solving);
+  /// deadline.
+  void review(const std::vector<round::Pending>& pending);
   /// This center has. The snapshot may have been refused long ago, for a stray submission of another's.
   void submitted(SnapshotId snapshot);
   void decided(const peer::Record& record);
@@ -54,15 +54,18 @@ class AdvisorySchedule {
   void follow(const peer::Incomplete& refusal);
   void plan_soon(Lack lack);
   void plan(SnapshotId snapshot, std::vector<std::uint32_t> absent, Occasion occasion);
-  void start(const center::StudyOrder& order);
+  void proceed();
+  void start_next();
 
   const Context& context_;
   round::SolveHost& host_ = context_.host;
   Notes& notes_;
   Jobs& jobs_;
-  std::map<SnapshotId, Wait> undecided_;  ///< Those that this run has seen.
-  std::map<SnapshotId, Scope> planned_;   ///< Those of them that have a study, or will at their turn.
-  std::vector<Lack> refused_;             ///< Just now.
+  std::map<SnapshotId, Wait> undecided_;     ///< Those that this run has seen.
+  std::map<SnapshotId, Scope> planned_;      ///< Those of them that have a study, or will at their turn.
+  std::vector<Lack> refused_;                ///< Just now.
+  std::vector<center::StudyOrder> waiting_;  ///< For another to end. The best is first.
+  bool will_proceed_ = false;
   Scope scope_{host_.runtime};
 };
 

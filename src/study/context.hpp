@@ -28,6 +28,7 @@ struct Context {
   store::ReplicatedStore& store;
   round::ModelCache& model_cache;
   std::function<peer::Record(SnapshotId)> outcome_of;  ///< Empty while it is undecided.
+  std::function<bool()> is_solving;                    ///< As in round::Rounds.
   std::function<std::uint64_t()> last_solved;          ///< As in peer::JoinedStudy.
   std::function<peer::Published()> last_published;     ///< Empty before the first solution.
   /// This center's, in the solutions that may have been the latest at that time. The likeliest is first.

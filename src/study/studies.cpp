@@ -166,6 +166,7 @@ class ReplicaStudies final : public Studies {
         .model_cache = setup.model_cache,
         .outcome_of = [&ledger = setup.ledger](
                           SnapshotId snapshot) { return ledger.outcome(snapshot).value_or(ledger::Entry()).record; },
+        .is_solving = [this] { return rounds_.is_solving(); },
         .last_solved = [this] { return equivalents_.newest_snapshot(); },
         .last_published =
             [&ledger = setup.ledger] {
@@ -283,7 +284,7 @@ class ReplicaStudies final : public Studies {
       const std::vector<round::Pending> pending = rounds_.all_pending();
       next_advisory_review_at_ =
           runtime_.now() + advisory_review_period * (1 + std::ssize(pending) / reviewed_in_a_period);
-      schedule_.review(pending, rounds_.is_solving());
+      schedule_.review(pending);
     }
     runtime_.release();
   }

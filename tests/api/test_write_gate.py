@@ -48,7 +48,7 @@ def entries(replica, name):
 def test_no_open_call_outlasts_its_token_and_each_write_is_logged(federation):
     replica, sibling, _ = federation.centers["area-1"]
     anna, routes = add_token(replica, "anna", "admin"), writing_routes(replica)
-    with_body = [call for call in routes if not call.startswith(("DELETE", "POST /v1/recovery"))]
+    with_body = [call for call in routes if not call.startswith(("DELETE", "POST /v1/recovery", "POST /v1/takeover"))]
     writes = [begin(replica, call, anna, 1) for call in with_body]
     read = begin(replica, "GET /v1/snapshots/2?wait=600", anna)
     sibling.succeed("DELETE", "/v1/tokens/anna")

@@ -99,6 +99,8 @@ def test_every_answer_fits_the_document(program, study, tmp_path):
         check("get", "/v1/models/ranks")
         check("post", "/v1/models/ranks", body=b'{"ranks": {}}')
         check("post", "/v1/recovery", status=409)
+        check("get", "/v1/takeover", status=409)
+        check("post", "/v1/takeover", status=409)
         for other in (replica, *federation.replicas[2:]):
             federation.kill(other)
         federation.start([replica])

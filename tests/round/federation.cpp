@@ -24,6 +24,7 @@ Federation::Federation(std::uint64_t seed, Shape shape)
     : inputs_(Inputs::of(shape.centers, shape.buses, shape.outages, shape.ties_per_center, shape.settles)),
       settings_{.physics = {.settles = shape.settles}, .deadline = shape.deadline},
       hubs_(shape.hubs),
+      backups_(shape.backups),
       world_(seed) {
   for (const auto& [center, model] : inputs_.models()) {
     const std::size_t index = membership_.centers.size();
@@ -70,7 +71,9 @@ void Federation::install(ReplicaId id) {
                              .membership = amended_.contains(id) ? membership_ : founding_,
                              .settings = settings_,
                              .center_key = center_key(id.center),
-                             .on_one_machine = on_one_machine_},
+                             .host = hosts_[id],
+                             .on_one_machine = on_one_machine_,
+                             .place = {backups_}},
         connections ? node::Replica::Ports{*connections, machine(id).disk(), *connections, siblings_.link(id)}
                     : node::Replica::Ports{machine(id), machine(id).disk(), peers_.link(id), siblings_.link(id)});
     const auto receive = [raw = replica.get()](ReplicaId from, const auto& envelope) { raw->receive(from, envelope); };
@@ -206,9 +209,13 @@ void Federation::expect_caught_up(ReplicaId ready) {
     return;
   }
   const Membership& membership = replica(ready)->setup().membership;
+  // A standby serves before it has copied the old solutions, and counts as a lost disk until it has.
+  const auto owes_history = [this](ReplicaId id) {
+    return replica(id) != nullptr && replica(id)->ledger().ousted_slot(id) > 0 && !replica(id)->store().healthy();
+  };
   const auto expect_kept = [&](const Digest& blob) {
     const auto holders = std::ranges::count_if(membership.replicas_of(ready.center), [&](ReplicaId id) {
-      return has_amnesia(id) || machine(id).disk().holds(blob);
+      return has_amnesia(id) || owes_history(id) || machine(id).disk().holds(blob);
     });
     EXPECT_GE(holders, membership.at(ready.center).majority()) << "P6: a replica is ready without what was saved";
   };
@@ -323,6 +330,11 @@ void Federation::lose_disk(ReplicaId id, simulation::SimulatedDisk::Image image)
   disk_lost_at_[id] = world_.elapsed();
   amnesiacs_.insert(id);
   world_.count("disk lost");
+}
+
+void Federation::replace_machine(ReplicaId id) {
+  lose_disk(id);
+  ++hosts_[id];
 }
 
 void Federation::cut_off(CenterId center) {

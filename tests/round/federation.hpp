@@ -33,6 +33,7 @@ class Federation {
     /// If it is set, centers talk over Connections and not over `peers`, and so many of the first are hubs.
     std::optional<int> hubs;
     bool is_on_one_machine = false;  ///< As far as the replicas are told.
+    std::vector<std::uint32_t> backups;  ///< The replicas at each center's backup site.
   };
   using Match = std::function<bool(ReplicaId from, ReplicaId to, const peer::RoundMessage&)>;
 
@@ -64,6 +65,8 @@ class Federation {
   void each_replica_of(CenterId center, void (simulation::Machine::*action)());
   /// Leaves the machine down, with `image` on its disk.
   void lose_disk(ReplicaId id, simulation::SimulatedDisk::Image image = {});
+  /// The same with another machine in its place, which has never served.
+  void replace_machine(ReplicaId id);
   /// From the loss of its disk until it is ready again.
   [[nodiscard]] bool has_amnesia(ReplicaId id) const { return amnesiacs_.contains(id); }
   [[nodiscard]] bool serves(ReplicaId id);
@@ -124,6 +127,8 @@ class Federation {
   Settings settings_;
   std::optional<int> hubs_;
   std::set<CenterId> on_one_machine_;
+  std::vector<std::uint32_t> backups_;
+  std::map<ReplicaId, std::uint64_t> hosts_;
   Connections::Directory connections_;
   std::map<ReplicaId, std::weak_ptr<node::Replica>> replicas_;
   std::map<CenterId, Model> models_;

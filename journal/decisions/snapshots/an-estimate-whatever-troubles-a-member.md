@@ -22,6 +22,11 @@ center a suspect: among three, it may be the only one whose feed works.
 The wait begins anew with each announcement, and does not run while a snapshot is being solved, since among many centers announcements are
 withheld then. With it, a word by which a center says that it has no readings would gain 2.5 s, so we did not add one.
 
+**What the default broke.** Up to 16 estimates ran at once, as they always had for a center that asked. Now that all ask, a
+simulated rush among 24 centers on 2% of a core each refused the snapshot after it, and in two other rushes a running center
+was named beside a dead one. So estimates of one absence run one at a time, the newest first. None starts during a solve,
+for a silence during a rush, before the first solution, or after a later one.
+
 **Saving equivalents.** Every replica saving all of them is a write that grows with the centers times the square of their ties, in
 the database that the next submission must sync. So each center's is saved by the three centers that follow it in the list, 250 ms after a
 solution. All others still save that of a center once it is absent. An equivalent from before the latest solution is not used.

@@ -17,6 +17,7 @@
 #include "node/service/read_watermark.hpp"
 #include "node/service/recent_outcomes.hpp"
 #include "node/service/registration.hpp"
+#include "node/service/site_takeover.hpp"
 #include "node/service/solution_list.hpp"
 #include "node/service/unready_reason.hpp"
 
@@ -111,6 +112,12 @@ class ReplicaService final : public ClientService {
 
   Answer<Override> override_wait(bool dry_run, const std::vector<ReplicaId>& unvouched) override {
     return node::override_wait(context_, dry_run, unvouched);
+  }
+
+  Answer<SiteTakeover> assess_takeover() override { return node::assess_takeover(context_, held_); }
+
+  void take_over(bool accepts_loss, Answered<SiteTakeover> done) override {
+    node::take_over(context_, held_, watermark_, accepts_loss, done);
   }
 
   void overview(std::function<void(Overview)> done) override {
@@ -355,9 +362,15 @@ class ReplicaService final : public ClientService {
   void read_stale(const ledger::Entry& entry, const Answered<SolutionRead>& done) {
     using Read = Answer<SolutionRead>;
     read(entry, true,
-         or_nothing_after<Read>(context_.runtime, stale_read_limit, [done](const std::optional<Read>& answer) {
-           done(answer.value_or(
-               Refusal{Obstacle::unavailable, "this replica lacks the newest solution that it knows of"}));
+         or_nothing_after<Read>(context_.runtime, stale_read_limit, [this, done](const std::optional<Read>& answer) {
+           if (answer && std::holds_alternative<SolutionRead>(*answer)) {
+             done(*answer);
+           } else if (const std::optional<ledger::Entry> held = held_.newest()) {
+             read(*held, true, done);
+           } else {
+             done(answer.value_or(
+                 Refusal{Obstacle::unavailable, "this replica has none of the solutions that it knows of"}));
+           }
          }));
   }
 
@@ -615,6 +628,7 @@ class ReplicaService final : public ClientService {
   Archive archive_;
   Diagnoses diagnoses_;
   ReadWatermark watermark_;
+  HeldSolutions held_{context_};
   RecentOutcomes recent_{context_.ledger};
   Instant followed_until_ = Instant::min();
   std::deque<round::Timeline> timelines_;  ///< Newest first.

@@ -178,6 +178,15 @@ struct Override {
   std::vector<std::string> risks;
 };
 
+/// Of a center by its backup site.
+struct SiteTakeover {
+  std::vector<ReplicaId> shuts_out;
+  std::vector<ReplicaId> vacant;  ///< Those that are shut out, and whose successors have yet to catch up.
+  std::vector<std::string> losses;
+
+  [[nodiscard]] bool is_done() const { return vacant == shuts_out; }
+};
+
 struct Overview {
   struct Peer {
     CenterId center{};
@@ -252,6 +261,9 @@ class ClientService {
   /// Lets this start go on without the absent siblings, at the risk of what only they hold.
   /// The `unvouched` siblings answer, and will be let in.
   virtual Answer<Override> override_wait(bool dry_run, const std::vector<ReplicaId>& unvouched) = 0;
+  /// See site_takeover.hpp.
+  virtual Answer<SiteTakeover> assess_takeover() = 0;
+  virtual void take_over(bool accepts_loss, Answered<SiteTakeover> done) = 0;
   virtual void overview(std::function<void(Overview)> done) = 0;
 
   virtual void model_ranks(Answered<store::RankedModels> done) = 0;

@@ -10,6 +10,9 @@
 namespace tieline::node {
 namespace {
 
+constexpr std::string_view without_lease =
+    "it hears neither its backup site nor most other centers, so the backup site may have taken over";
+
 /// The siblings that its storage or its ledger waits for.
 std::vector<ReplicaId> absent_siblings(const ClientService::Context& context) {
   std::set<ReplicaId> absent;
@@ -86,6 +89,8 @@ UnreadyReason unready_reason_of(const ClientService::Context& context) {
         ": too few replicas answer to show that its ledger is whole. It serves the solutions that its "
         "center has shown{}, and takes no submission",
         context.membership.at(context.self.center).replicas == 1 ? ", but only by ID or as possibly stale" : "");
+  } else if (!context.ledger.holds_lease()) {
+    unready_reason.message += fmt::format(": {}", without_lease);
   } else if (const std::string obstacle = context.store.wait().obstacle; !obstacle.empty()) {
     unready_reason.message += ": " + obstacle;
   }
@@ -98,6 +103,9 @@ UnreadyReason unready_reason_of(const ClientService::Context& context) {
 }
 
 UnreadyReason without_majority(const ClientService::Context& context, std::string message) {
+  if (!context.ledger.holds_lease()) {
+    message += "; " + std::string(without_lease);
+  }
   UnreadyReason unready_reason{std::move(message), context.membership.replicas_of(context.self.center)};
   std::erase(unready_reason.awaited, context.self);
   return unready_reason;

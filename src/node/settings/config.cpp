@@ -135,13 +135,30 @@ DataConfig data_config(const fs::path& file, const TomlTable& table, std::option
   return config;
 }
 
+void read_site(const TomlTable& table, NodeConfig& config) {
+  if (table.has("backup_replicas")) {
+    const std::vector<std::int64_t> listed = table.integers("backup_replicas");
+    const std::set<std::int64_t> backups(listed.begin(), listed.end());
+    if (*backups.begin() < 0 || *backups.rbegin() >= config.center().replicas ||
+        2 * backups.size() >= config.center().replicas) {
+      table.refuse("backup_replicas", "must be the numbers of a minority of this center's replicas");
+    }
+    config.backup_replicas.assign(backups.begin(), backups.end());
+  }
+  config.is_standby = table.has("standby") && table.flag("standby");
+  if (config.is_standby &&
+      (config.backup_replicas.empty() || std::ranges::count(config.backup_replicas, config.self.index) > 0)) {
+    table.refuse("standby", "needs backup_replicas, and is for a replica that is not among them");
+  }
+}
+
 }  // namespace
 
 TomlTable read_replica_settings(const fs::path& file) {
   TomlTable settings = versioned(TomlTable::read(file));
   settings.allow_only({"format", "federation", "center", "replica", "address", "data_dir", "http", "certificate",
                        "private_key", "center_key", "tokens", "threads", "grace_s", "retention", "newest_protocol",
-                       "studies_per_minute", "warning_percent"});
+                       "studies_per_minute", "warning_percent", "backup_replicas", "standby"});
   return settings;
 }
 
@@ -236,6 +253,7 @@ NodeConfig read_node_config(const fs::path& file, std::optional<FederationConfig
   if (table.has("warning_percent")) {
     config.warning_percent = table.integer("warning_percent", 50, 100);
   }
+  read_site(table, config);
   if (table.has("newest_protocol")) {
     config.newest_protocol =
         table.integer("newest_protocol", ledger::first_protocol, std::numeric_limits<ledger::Protocol>::max());

@@ -53,6 +53,8 @@ struct NodeConfig : DataConfig {
   std::map<Role, std::filesystem::path> token_files;
   int studies_per_minute = 120;  ///< Of each other center.
   std::uint32_t warning_percent = Physics().warning_percent;
+  std::vector<std::uint32_t> backup_replicas;
+  bool is_standby = false;  ///< It first starts after a takeover.
   std::chrono::milliseconds grace = std::chrono::seconds(10);
   store::Retention retention;
   std::string shared_settings;  ///< See shared_settings.hpp.

@@ -91,6 +91,14 @@ std::vector<std::string> TomlTable::texts(std::string_view key) const {
   return all;
 }
 
+std::vector<std::int64_t> TomlTable::integers(std::string_view key) const {
+  std::vector<std::int64_t> all;
+  for (const toml::node& value : list(key, toml::node_type::integer, "a list of one or more whole numbers")) {
+    all.push_back(*value.value<std::int64_t>());
+  }
+  return all;
+}
+
 bool TomlTable::flag(std::string_view key) const {
   return at(key, toml::node_type::boolean, "true or false").ref<bool>();
 }

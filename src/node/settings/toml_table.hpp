@@ -32,6 +32,7 @@ class TomlTable {
   [[nodiscard]] std::vector<std::string> texts(std::string_view key) const;
   [[nodiscard]] bool flag(std::string_view key) const;
   [[nodiscard]] std::int64_t integer(std::string_view key, std::int64_t least, std::int64_t most) const;
+  [[nodiscard]] std::vector<std::int64_t> integers(std::string_view key) const;
   [[nodiscard]] double number(std::string_view key, double least, double most) const;
   /// Absolute. A relative one counts from the settings file.
   [[nodiscard]] std::filesystem::path path(std::string_view key) const;

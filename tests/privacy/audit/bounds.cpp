@@ -168,6 +168,8 @@ std::map<std::string, std::size_t> list_bounds(const PublicSizes& sizes) {
       {"Joined.boots", centers * replicas},
       {"Absences.declared", centers * replicas},
       {"Absence.excused", replicas},
+      {"Absence.backups", replicas},
+      {"Takeover.ousted", replicas},
       {"Amendment.approvers", centers},
       {"Entries.records", entries_at_once},
       {"Refusals.each", refusals_at_once},

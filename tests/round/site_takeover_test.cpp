@@ -1,0 +1,215 @@
+// A center loses the site that has two of its three replicas, and the other site takes over.
+
+#include <gmock/gmock.h>
+
+#include <algorithm>
+
+#include "node/service/client_service.hpp"
+#include "round/federation.hpp"
+
+namespace tieline::round::testing {
+namespace {
+
+using node::Answer;
+using node::SiteTakeover;
+using simulation::Machine;
+
+constexpr CenterId home{1};
+constexpr std::array<ReplicaId, 2> primary{{{home, 0}, {home, 1}}};
+constexpr ReplicaId backup{home, 2};
+
+/// The first center's clients go on writing and reading at the primary site, whatever happens to it.
+class TwoSites : public Federation {
+ public:
+  explicit TwoSites(std::uint64_t seed, std::vector<std::uint32_t> backups = {backup.index})
+      : Federation(seed, {.centers = 4, .buses = 100, .outages = 12, .backups = std::move(backups)}) {
+    world().conditions().between_centers = {5ms, 20ms};
+    world().conditions().within_center = {1ms, 8ms};
+    publish(1);
+    world().run_for(5s);
+    use_the_primary();
+  }
+
+  void part_the_primary_from(std::vector<ReplicaId> others) {
+    std::erase_if(others, [](ReplicaId id) { return std::ranges::count(primary, id) > 0; });
+    world().partition(primary, others);
+  }
+
+  void at_the_primary(void (Machine::*action)()) {
+    for (const ReplicaId id : primary) {
+      (machine(id).*action)();
+    }
+  }
+
+  Answer<SiteTakeover> take_over(bool accepts_loss) {
+    node::ClientService& service = *services_.emplace_back(node::ClientService::create(*replica(backup)));
+    const auto answer = std::make_shared<std::optional<Answer<SiteTakeover>>>();
+    service.take_over(accepts_loss, [answer](Answer<SiteTakeover> given) { *answer = std::move(given); });
+    EXPECT_TRUE(world().run_until([&] { return answer->has_value(); }, 20s));
+    return answer->value_or(node::Refusal());
+  }
+
+  void start_the_standbys() {
+    has_standbys_ = true;
+    for (const ReplicaId id : primary) {
+      replace_machine(id);
+    }
+    world().heal();
+    at_the_primary(&Machine::start);
+  }
+
+  void expect_confirmed_notes() {
+    ASSERT_FALSE(confirmed_.empty());
+    for (const std::string& key : confirmed_) {
+      EXPECT_EQ(replica(primary[0])->store().note(key).version(), 1) << "a confirmed write is lost";
+    }
+  }
+
+  /// The last time that the primary site was sure of `latest`.
+  Duration served_at{};
+
+ private:
+  void use_the_primary() {
+    if (has_standbys_) {
+      return;
+    }
+    world().after(world().random().between(20ms, 300ms), [this] { use_the_primary(); });
+    const ReplicaId at = primary.at(world().random().below(primary.size()));
+    if (replica(at) == nullptr || machine(at).paused() || !replica(at)->store().serves()) {
+      return;
+    }
+    center::Note note;
+    note.set_version(1);
+    const std::string key = "test/" + std::to_string(++notes_);
+    replica(at)->store().write_note(key, note, [this, key](store::Saved saved) {
+      if (saved == store::Saved::yes) {
+        confirmed_.push_back(key);
+        expect_no_successor();
+      }
+    });
+    replica(at)->store().read_position(0, [this](std::optional<std::uint64_t> position) {
+      if (position) {
+        served_at = world().elapsed();
+        expect_no_successor();
+      }
+    });
+  }
+
+  void expect_no_successor() {
+    if (const node::Replica* pivot = replica(backup); pivot != nullptr && pivot->ledger().ousted_slot(primary[0]) > 0) {
+      world().count("served under its last lease");
+      EXPECT_FALSE(pivot->ledger().counts(primary[0], pivot->ledger().position())) << "two sites may serve at once";
+    }
+  }
+
+  std::vector<std::unique_ptr<node::ClientService>> services_;
+  std::vector<std::string> confirmed_;
+  int notes_ = 0;
+  bool has_standbys_ = false;
+};
+
+enum class Fate : std::uint8_t { dead, paused, cut_off, cut_off_after_going_on_alone };
+
+void strike(TwoSites& sites, Fate fate) {
+  if (fate == Fate::cut_off_after_going_on_alone) {
+    sites.part_the_primary_from({backup});
+    sites.world().run_for(sites.world().random().between(8s, 30s));
+  }
+  sites.submit_everywhere(2);
+  sites.world().run_for(sites.world().random().between(0ms, 1500ms));
+  if (fate == Fate::dead || fate == Fate::paused) {
+    sites.at_the_primary(fate == Fate::dead ? &Machine::crash : &Machine::pause);
+  } else {
+    sites.part_the_primary_from(sites.membership().replicas());
+  }
+}
+
+void come_back(TwoSites& sites) {
+  sites.at_the_primary(&Machine::resume);
+  sites.at_the_primary(&Machine::start);
+  sites.world().heal();
+  sites.world().run_for(4s);
+  for (const ReplicaId id : primary) {
+    EXPECT_TRUE(sites.replica(id)->ledger().is_ousted());
+    EXPECT_FALSE(sites.serves(id));
+  }
+}
+
+class LostSite : public ::testing::TestWithParam<int> {};
+
+TEST_P(LostSite, IsShutOutAndLosesOnlyWhatWasAnnounced) {
+  const auto fate = static_cast<Fate>(GetParam() % 4);
+  TwoSites sites(GetParam());
+  simulation::Random& random = sites.world().random();
+  strike(sites, fate);
+  sites.world().run_for(random.between(0s, 3s));
+  Answer<SiteTakeover> answer = sites.take_over(false);
+  ASSERT_TRUE(std::holds_alternative<SiteTakeover>(answer)) << std::get<node::Refusal>(answer).message;
+  const bool loses = !std::get<SiteTakeover>(answer).losses.empty();
+  EXPECT_EQ(std::get<SiteTakeover>(answer).is_done(), !loses);
+  EXPECT_TRUE(loses || fate != Fate::cut_off_after_going_on_alone);
+  if (loses) {
+    EXPECT_EQ(sites.replica(backup)->ledger().ousted_slot(primary[0]), 0);
+    sites.allow_losses();
+    answer = sites.take_over(true);
+    ASSERT_TRUE(std::holds_alternative<SiteTakeover>(answer) && std::get<SiteTakeover>(answer).is_done());
+  }
+  const Duration taken_over_at = sites.world().elapsed();
+  sites.world().run_for(random.between(0s, 15s));
+  if (random.chance(0.5)) {
+    come_back(sites);
+  }
+  sites.start_the_standbys();
+  ASSERT_TRUE(sites.await_ready(30s));
+  sites.publish(3);
+  EXPECT_LT(sites.world().elapsed() - taken_over_at, 30s);
+  if (!loses) {
+    const auto is_whole = [&](ReplicaId id) { return sites.replica(id)->store().healthy(); };
+    ASSERT_TRUE(sites.world().run_until([&] { return std::ranges::all_of(primary, is_whole); }, 30s));
+    sites.lose_disk(backup);
+    sites.expect_confirmed_notes();
+    sites.audit(1);
+    if (sites.outcome(2).has_published()) {
+      sites.audit(2);
+    }
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, LostSite, ::testing::Range(0, 48));
+
+TEST(BackupSite, TakesNothingOverFromACenterThatHasAMajority) {
+  TwoSites sites(1);
+  sites.machine(primary[0]).crash();
+  EXPECT_THAT(std::get<node::Refusal>(sites.take_over(true)).message, ::testing::HasSubstr("nothing to take over"));
+}
+
+TEST(BackupSite, IsNotNeededForThePrimaryToServe) {
+  TwoSites sites(1);
+  sites.machine(backup).crash();
+  sites.world().run_for(60s);
+  sites.publish(2);
+  EXPECT_GT(sites.counted("lease_from_a_quorum"), 0);
+  EXPECT_GT(sites.served_at, sites.world().elapsed() - 1s);
+}
+
+TEST(BackupSite, KeepsItsCenterServingWhileAllOthersAreOutOfReach) {
+  TwoSites sites(1);
+  sites.cut_off(home);
+  sites.world().run_for(60s);
+  EXPECT_GT(sites.served_at, sites.world().elapsed() - 1s);
+}
+
+TEST(PrimarySite, StopsServingOnceItIsAloneOnlyIfThereIsABackupSite) {
+  for (const bool has_one : {true, false}) {
+    TwoSites sites(1, has_one ? std::vector{backup.index} : std::vector<std::uint32_t>());
+    sites.part_the_primary_from(sites.membership().replicas());
+    sites.world().run_for(20s);
+    EXPECT_EQ(sites.served_at < sites.world().elapsed() - 7s, has_one);
+    sites.world().heal();
+    sites.world().run_for(5s);
+    sites.publish(2);
+  }
+}
+
+}  // namespace
+}  // namespace tieline::round::testing
