@@ -156,6 +156,7 @@
 - [A late failure in a long list](snapshots/a-late-failure-in-a-long-list.md): What does a replica that fails near the end of `faults-65k` add, and what would cut that?
 - [A snapshot's critical path](snapshots/a-snapshots-critical-path.md): What is the floor across a wide area, and which queues stood in its way?
 - [A study is a job](snapshots/a-study-is-a-job.md): How does a solve that is never published run beside the live ones?
+- [An estimate, whatever troubles a member](snapshots/an-estimate-whatever-troubles-a-member.md): When does an estimate start, whom does it do without, and why does a lone submitter still start the deadline?
 - [Between the base case and the outages](snapshots/between-the-base-case-and-the-outages.md): Who reduces the boundary system, on how many threads, and how do large equivalents travel?
 - [Fifty and a hundred centers](snapshots/fifty-and-a-hundred-centers.md): What sets the time with many centers on small machines?
 - [Keeping bulk off the critical path](snapshots/keeping-bulk-off-the-critical-path.md): Which bytes and hops need nobody wait for?
@@ -170,6 +171,7 @@
 
 ## Storage
 
+- [A backup site takes over](storage/a-backup-site-takes-over.md): How does one replica of three go on, without a fork, while the other two may still run?
 - [A disk that fills](storage/a-disk-that-fills.md): How many days are left, and where do old solutions go?
 - [Agreeing on removal](storage/agreeing-on-removal.md): What keeps one mistyped limit from erasing a center's history?
 - [An ID that nobody confirms](storage/an-id-that-nobody-confirms.md): How does a tie of rival submissions end?

@@ -214,9 +214,9 @@ void AdvisorySchedule::start_next() {
       return !study.outcome && !context_.is_in_doubt(study) &&
              std::ranges::equal(study.order->absent(), order.absent());
     };
-    return std::ranges::none_of(known, goes_first);
+    return std::ranges::count_if(known, goes_first) < most_without_a_rush;
   });
-  if (next != waiting_.end() && !context_.is_solving()) {
+  if (next != waiting_.end() && !context_.is_solving() && !jobs_.is_unsettled()) {
     jobs_.start(*next, [](bool) {});
     waiting_.erase(next);
   }

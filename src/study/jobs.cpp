@@ -17,6 +17,7 @@ constexpr int most_kept = 500;
 constexpr std::size_t most_kept_bytes = std::size_t{128} << 20;
 constexpr Duration first_pause = 50ms;
 constexpr int most_doublings = 5;
+constexpr Duration pause_after_starving = 500ms;
 /// Gives the other center time for its next attempt.
 constexpr Duration pause_after_collecting = 2s;
 /// A replica that has written an end tells its siblings in this time, unless it has failed.
@@ -259,6 +260,14 @@ Conductor* Jobs::conductor_of(const peer::Stamp& stamp) const {
   return found == jobs_.end() ? nullptr : found->conductor.get();
 }
 
+// While hubs fail or cores are short, no center hears of another's estimate in time. All would conduct it, again and
+// again, and delay the refusal.
+bool Jobs::is_unsettled() const {
+  const auto is_untried = [&](const Center& center) { return host_.liveness.untried(center); };
+  return runtime_.now() < host_.liveness.starved_at() + pause_after_starving ||
+         std::ranges::any_of(host_.membership.centers, is_untried);
+}
+
 void Jobs::conduct_queued() {
   std::map<bool, int> conducted;
   for (const Job& job : jobs_) {
@@ -268,7 +277,8 @@ void Jobs::conduct_queued() {
     // An advisory study is the control room's only assessment, and there is one in a cycle.
     int& of_its_kind = conducted[job.study.order->all_outages()];
     if (job.state == State::queued && !job.end_written_at && runtime_.now() >= job.not_before &&
-        runtime_.now() < job.deadline && (of_its_kind < most_conducted || job.study.order->automatic())) {
+        runtime_.now() < job.deadline &&
+        (job.study.order->automatic() ? !is_unsettled() : of_its_kind < most_conducted)) {
       ++of_its_kind;
       conduct(job);
     }

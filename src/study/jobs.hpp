@@ -45,6 +45,8 @@ class Jobs {
   [[nodiscard]] bool knows(StudyId id) { return job_of(id) != nullptr; }
   [[nodiscard]] bool has_unfinished() const;
   [[nodiscard]] bool has_room() const;
+  /// Automatic studies wait meanwhile.
+  [[nodiscard]] bool is_unsettled() const;
 
   /// A sibling's request about an order.
   void serve(const Duty& duty);

@@ -24,8 +24,14 @@ withheld then. With it, a word by which a center says that it has no readings wo
 
 **What the default broke.** Up to 16 estimates ran at once, as they always had for a center that asked. Now that all ask, a
 simulated rush among 24 centers on 2% of a core each refused the snapshot after it, and in two other rushes a running center
-was named beside a dead one. So estimates of one absence run one at a time, the newest first. None starts during a solve,
+was named beside a dead one. So estimates of one absence run three at a time, the newest first. (With one, a snapshot
+each second left the third without its estimate.) None starts during a solve,
 for a silence during a rush, before the first solution, or after a later one.
+
+A hub that died just as the turns began showed the same on starved cores. No order reached the later turns, so the study
+was conducted up to 32 times, and the refusal came 4.8 s after the deadline, against at most 3.7 s without estimates (30
+seeds). Holding back only the order while hubs fail or cores are short left 4.8 s. Holding back only the conducting gave
+4.0 s and 30 times. Both give 3.7 s, and at most 5 times.
 
 **Saving equivalents.** Every replica saving all of them is a write that grows with the centers times the square of their ties, in
 the database that the next submission must sync. So each center's is saved by the three centers that follow it in the list, 250 ms after a
