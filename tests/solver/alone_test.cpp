@@ -36,7 +36,7 @@ Found quiet_turn_of(const SmallGrid& grid) {
   const CurveEnd expected = plan_curve(last_state.point, 1, 1).turn;
   EXPECT_TRUE(expected.beyond);
   const int before = ramp.coordinator().exchanges();
-  const CurveEnd turn = ramp.run([&](Coordinator& each) { return find_quiet_turn(each, {}, last_state, expected); });
+  const CurveEnd turn = ramp.run([&](Coordinator& each) { return find_quiet_turn(each, last_state, expected); });
   EXPECT_TRUE(!turn.has_turn() || shows_turn(last_state, turn));
   return {turn, ramp.coordinator().exchanges() - before};
 }

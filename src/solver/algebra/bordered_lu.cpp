@@ -203,8 +203,32 @@ Pattern::Pattern(int node_count, int interior_count, std::span<const std::pair<N
     is_late_[position_of_[each.node]] = 1;
   }
 
-  const Lists upper = upper_structure(neighbours, node_at_, position_of_, interior_count);
-  Lists lower(node_count);
+  place(upper_structure(neighbours, node_at_, position_of_, interior_count));
+}
+
+Pattern::Pattern(const Pattern& whole, std::span<const Node> nodes)
+    : interior_count_(static_cast<int>(nodes.size()) - (whole.node_count() - whole.interior_count())),
+      node_at_(nodes.size()),
+      is_late_(nodes.size()) {
+  std::iota(node_at_.begin(), node_at_.end(), 0);
+  position_of_ = node_at_;
+  std::vector<int> places(whole.node_count());
+  for (int place = 0; place < node_count(); ++place) {
+    places[whole.position_of(nodes[place])] = place;
+    is_late_[place] = whole.is_late_[whole.position_of(nodes[place])];
+  }
+  Lists upper(interior_count_);
+  for (int place = 0; place < interior_count_; ++place) {
+    const std::span reach = whole.reach(whole.position_of(nodes[place]));
+    upper[place].resize(reach.size());
+    std::ranges::transform(reach, upper[place].begin(), [&](int later) { return places[later]; });
+  }
+  place(upper);
+}
+
+void Pattern::place(const Lists& upper) {
+  const int interior_count = interior_count_;
+  Lists lower(node_count());
   for (int position = 0; position < interior_count; ++position) {
     for (const int later : upper[position]) {
       lower[later].push_back(position);
@@ -402,6 +426,14 @@ void BorderedLu::factor_again(std::span<const Node> changed, const RowFiller& fi
   if (has_new_border) {
     border_mark_ = std::make_shared<char>();
   }
+}
+
+int BorderedLu::sign_of_pivots(std::span<const Node> nodes) const {
+  int sign = 1;
+  for (const Node node : nodes) {
+    sign *= node < pattern_->interior_count() ? sign_of(blocks_[pattern_->diagonal_slot(node)]) : 1;
+  }
+  return sign;
 }
 
 void BorderedLu::allocate() {

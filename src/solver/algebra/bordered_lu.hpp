@@ -81,6 +81,10 @@ class Pattern {
   Pattern(int node_count, int interior_count, std::span<const std::pair<Node, Node>> edges,
           std::span<const LateNode> late = {});
 
+  /// The rows and columns of `nodes`, which are numbered in their order. That is the order of their pivots, and they
+  /// include all their ancestors and the whole border.
+  Pattern(const Pattern& whole, std::span<const Node> nodes);
+
   [[nodiscard]] int node_count() const { return static_cast<int>(node_at_.size()); }
   [[nodiscard]] int interior_count() const { return interior_count_; }
   [[nodiscard]] int slot_count() const { return static_cast<int>(columns_.size()); }
@@ -115,6 +119,8 @@ class Pattern {
  private:
   using Lists = std::vector<std::vector<int>>;
 
+  /// From the later positions that each interior pivot touches.
+  void place(const Lists& upper);
   void find_runs(const Lists& lower, const Lists& upper);
   [[nodiscard]] std::vector<int> sorted_rows(const Run& run, const Lists& upper, const Lists& part) const;
   void place_rows(const Lists& lower, const Lists& upper);
@@ -166,6 +172,8 @@ class BorderedLu {
   }
   /// Of the determinant of A.
   [[nodiscard]] int sign() const { return sign_; }
+  /// Of the product of those nodes' pivots. The border has none.
+  [[nodiscard]] int sign_of_pivots(std::span<const Node> nodes) const;
   /// Factors that have the same one have the same S.
   [[nodiscard]] const std::shared_ptr<const void>& border_mark() const { return border_mark_; }
   /// Adds part of S to the top left of `sum`: two rows and two columns for each of `border`, which counts from the

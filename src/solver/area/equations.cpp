@@ -13,9 +13,8 @@ double made_by(const Plant& plant, Mode mode, double wanted) {
   return mode == Mode::holding ? std::max(plant.q_min, std::min(wanted, plant.q_max)) : given_reactive(plant, mode);
 }
 
-}  // namespace
-
-Layout::Layout(const grid::Grid& grid) {
+Layout layout_of(const grid::Grid& grid) {
+  std::vector<std::pair<Node, Node>> edges;
   const int bus_count = static_cast<int>(grid.buses.size());
   edges.reserve(grid.branches.size() + grid.ties.size());
   for (const grid::Branch& branch : grid.branches) {
@@ -25,7 +24,17 @@ Layout::Layout(const grid::Grid& grid) {
   for (const grid::HalfTie& tie : grid.ties) {
     edges.emplace_back(tie.bus, node_count++);
   }
-  pattern = std::make_shared<const Pattern>(node_count, bus_count, edges, controller_nodes(grid));
+  auto pattern = std::make_shared<const Pattern>(node_count, bus_count, edges, controller_nodes(grid));
+  return {std::move(edges), std::move(pattern)};
+}
+
+}  // namespace
+
+Layout::Layout(const grid::Grid& grid) : Layout(layout_of(grid)) {}
+
+Layout::Layout(std::vector<std::pair<Node, Node>> given_edges, std::shared_ptr<const Pattern> given_pattern)
+    : edges(std::move(given_edges)), pattern(std::move(given_pattern)) {
+  const int node_count = pattern->node_count();
   std::vector<std::vector<End>> by_node(node_count);
   for (int line = 0; const auto& [from, to] : edges) {
     by_node[from].push_back({line, to, pattern->slot(from, to), true});

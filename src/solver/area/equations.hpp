@@ -30,6 +30,8 @@ struct Layout {
   };
 
   explicit Layout(const grid::Grid& grid);
+  /// The pattern has a slot for both ends of each edge.
+  Layout(std::vector<std::pair<Node, Node>> given_edges, std::shared_ptr<const Pattern> given_pattern);
 
   [[nodiscard]] std::span<const End> ends_of_row(int position) const {
     return {ends.data() + end_ranges[position].first, ends.data() + end_ranges[position].second};
@@ -64,6 +66,13 @@ inline EndFlow end_flow(Complex y_near, Complex y_far, const Terminal& near, con
   return {own * near.vm + mutual,
           {-mutual.imag(), by_near.real(), mutual.real(), by_near.imag()},
           {mutual.imag(), by_far.real(), -mutual.real(), by_far.imag()}};
+}
+
+/// At flat voltages a series capacitor can cancel its area's lines exactly, which would leave no equivalent. So the
+/// Jacobian takes its mutual admittance for a little larger.
+inline Complex detuned(Complex mutual) {
+  constexpr double detuning = 2e-7;
+  return mutual.imag() < 0 ? mutual * (1 + detuning) : mutual;
 }
 
 /// Without the tap, the shift and the charging.

@@ -67,6 +67,13 @@ InteriorImpedance::InteriorImpedance(const Network& network) {
   std::ranges::replace(by_node_pu_, std::numeric_limits<double>::infinity(), 0.0);
 }
 
+InteriorImpedance InteriorImpedance::at_nodes(std::span<const Node> nodes) const {
+  InteriorImpedance part;
+  part.largest_pu_ = largest_pu_;
+  std::ranges::transform(nodes, std::back_inserter(part.by_node_pu_), [this](Node node) { return at(node); });
+  return part;
+}
+
 double InteriorImpedance::narrowed(double tolerance_pu) const {
   return std::min(tolerance_pu, std::max(allowed_move_pu / largest_pu_, least_tolerance_pu));
 }

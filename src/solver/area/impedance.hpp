@@ -22,8 +22,12 @@ class InteriorImpedance {
   [[nodiscard]] bool is_high_through(const Line& line) const;
   /// Of the best path from this node.
   [[nodiscard]] double at(Node node) const { return by_node_pu_[node]; }
+  /// For a part of the area, whose nodes are these.
+  [[nodiscard]] InteriorImpedance at_nodes(std::span<const Node> nodes) const;
 
  private:
+  InteriorImpedance() = default;
+
   std::vector<double> by_node_pu_;
   double largest_pu_ = 0;
 };

@@ -7,6 +7,7 @@
 #include "solver/algebra/vectors.hpp"
 #include "solver/area/circulation.hpp"
 #include "solver/area/drawn_start.hpp"
+#include "solver/area/vicinity.hpp"
 #include "solver/continuation/constants.hpp"
 
 namespace tieline::solver {
@@ -90,6 +91,17 @@ std::vector<double> Interior::boundary() const {
   return boundary;
 }
 
+Interior Interior::moved_to(State state, double ramp) const {
+  Interior moved(problem_, {}, network_ == problem_->network ? packed_ : nullptr);
+  moved.state_ = std::move(state);
+  moved.mark_ = mark_;
+  moved.orientation_ = orientation_;
+  moved.set_slack_range(slack_range_);
+  moved.set_ramp(ramp);
+  moved.evaluate();
+  return moved;
+}
+
 void Interior::place(std::span<const double> boundary) {
   require(boundary.size() == 2 * ties_.size() + 2, "a boundary covers the area's live halves");
   for (std::size_t place = 0; place < ties_.size(); ++place) {
@@ -113,10 +125,7 @@ double Interior::follow(std::span<const double> boundary, double length) {
   std::vector<double> from = this->boundary();
   require(boundary.size() == from.size(), "a boundary covers the area's live halves");
   std::vector<Pair> step = newton_side(length);
-  const double slack_step = boundary[2 * ties_.size()] - state_.slack;
-  for (const Unit& unit : packed_->sharing_units) {
-    step[unit.bus].p += slack_range_.slope(unit, state_.slack) * slack_step;
-  }
+  add_by_slack(state_.slack - boundary[2 * ties_.size()], step);
   tangent_.factors->forward(step);
   std::fill(step.begin() + network_->bus_count(), step.end(), Pair{});
   for (std::size_t place = 0; place < ties_.size(); ++place) {
@@ -160,7 +169,7 @@ bool Interior::is_within(double distance, const State& earlier) const {
 }
 
 std::vector<Complex> Interior::network_powers() const {
-  if (groups_ || droops_) {
+  if (groups_ || droops_ || problem_->far) {
     return packed_->node_powers(voltages_);
   }
   std::vector<Complex> powers = powers_;
@@ -210,6 +219,10 @@ void Interior::evaluate() {
 void Interior::find_powers() {
   voltages_ = phasors(state_);
   powers_ = packed_->node_powers(voltages_);
+  if (const FarBuses* far = problem_->far.get()) {
+    std::ranges::transform(powers_, far->flows, powers_.begin(), std::plus{});
+    far->vicinity->add_flows(far->origin, state_, powers_);
+  }
   for (std::size_t bus = 0; ramp_ != 1 && bus < problem_->relief.size(); ++bus) {
     powers_[bus] -= (1 - ramp_) * problem_->relief[bus];
   }
@@ -363,6 +376,16 @@ void Interior::end_droops() {
   }
 }
 
+void Interior::add_by_slack(double scale, std::span<Pair> by_node, std::optional<double> slack) const {
+  for (const Unit& unit : packed_->sharing_units) {
+    by_node[unit.bus].p -= scale * slack_range_.slope(unit, slack.value_or(state_.slack));
+  }
+  if (problem_->far) {
+    std::ranges::transform(by_node, problem_->far->vicinity->by_slack(), by_node.begin(),
+                           [scale](Pair sum, Pair far) { return Pair{sum.p + scale * far.p, sum.q + scale * far.q}; });
+  }
+}
+
 std::vector<Pair> Interior::residuals_by_share() const {
   if (problem_->ramped) {
     std::vector<Pair> slopes(residuals_.size());
@@ -483,6 +506,12 @@ BorderedLu::RowFiller Interior::jacobian_rows(bool divided, std::shared_ptr<cons
   BorderedLu::RowFiller rows = solver::jacobian_rows(*problem_->layout, *network_, *packed_, state_, voltages_,
                                                      problem_->anchor, residuals.first(divided ? residuals.size() : 0));
   rows = with_terms(std::move(rows), *problem_->layout->pattern, std::move(terms));
+  if (problem_->far) {
+    rows = [this, rows = std::move(rows)](int position, std::span<Block> blocks) {
+      problem_->far->vicinity->add_row(position, blocks);
+      rows(position, blocks);
+    };
+  }
   if (!droops_) {
     return rows;
   }
@@ -540,7 +569,7 @@ void Interior::refactor_moved(double oldest, std::vector<Node> changed, bool div
 void Interior::refactor_from(const Interior& other) {
   std::vector<Node> changed;
   const PackedNetwork& earlier = *other.packed_;
-  for (std::size_t line = 0; line < earlier.ends.size(); ++line) {
+  for (std::size_t line = 0; &earlier != packed_.get() && line < earlier.ends.size(); ++line) {
     if (packed_->y_ft[line] != earlier.y_ft[line]) {
       changed.insert(changed.end(), {network_->lines[line].from, network_->lines[line].to});
     }

@@ -20,6 +20,8 @@
 
 namespace tieline::solver {
 
+struct FarBuses;
+
 /// What stays the same along a path.
 struct Problem {
   std::shared_ptr<const Layout> layout;
@@ -38,6 +40,7 @@ struct Problem {
   /// In a base case: the limit states that the model gives, and what area/opposed_plants.hpp says.
   std::vector<Mode> stated_modes;
   bool has_opposed_plants = false;
+  std::shared_ptr<const FarBuses> far;  ///< Set if the network is a vicinity. The relief is then by node.
 };
 
 /// Gives `problem` the reliefs with which its start is a solution. `reactive` is as for `relief_at`.
@@ -80,6 +83,9 @@ class Interior {
   [[nodiscard]] bool is_near_mark(double distance) const {
     return is_within(distance, mark_ ? *mark_ : problem_->start);
   }
+
+  /// The same equations at another state and share, evaluated, and with no factors.
+  [[nodiscard]] Interior moved_to(State state, double ramp) const;
 
   /// Moves the boundary, and no bus.
   void place(std::span<const double> boundary);
@@ -129,6 +135,8 @@ class Interior {
   bool lift_limits(std::size_t rank);
   /// They take the limit states that they have reached. `evaluate` must follow.
   void end_droops();
+  /// Adds `scale` times dF by the slack, with the units linearised at their present slack or at that one.
+  void add_by_slack(double scale, std::span<Pair> by_node, std::optional<double> slack = {}) const;
   /// By node: dF by the share. Empty if the share changes nothing.
   [[nodiscard]] std::vector<Pair> residuals_by_share() const;
   /// By bus, where a plant regulates: `reactive` to first order, after a `step` by node and one of the share.

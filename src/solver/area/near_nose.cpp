@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "base/malformed.hpp"
+#include "solver/area/vicinity.hpp"
 #include "solver/batch/constants.hpp"
 
 namespace tieline::solver {
@@ -45,10 +46,12 @@ Matrix x_node_magnifications(std::span<const AreaWeakness> areas, int x_count,
   return rises;
 }
 
-/// By node, where the X-nodes rise by one, and so do the setpoints of the holding plants that `follow`.
-std::vector<Pair> rises_of(const Interior& area, const std::function<bool(Node)>& follow) {
+/// By node, where the X-nodes rise by one, and so do the setpoints of the holding plants that `follow`. `rises` has
+/// what far ones add to that side.
+std::vector<Pair> rises_of(const Interior& area, const std::function<bool(Node)>& follow,
+                           std::vector<Pair> rises = {}) {
   const Network& network = area.network();
-  std::vector<Pair> rises(network.node_count());
+  rises.resize(network.node_count());
   for (const PackedNetwork::Regulator& regulator : area.packed().regulators) {
     rises[regulator.bus].q = is_held(area.state(), regulator.bus) && follow(regulator.bus) ? 1 : 0;
   }
@@ -59,7 +62,18 @@ std::vector<Pair> rises_of(const Interior& area, const std::function<bool(Node)>
 }
 
 std::vector<Pair> magnifications_of(const Interior& area) {
-  return rises_of(area, [](Node /*bus*/) { return true; });
+  const std::span far = area.problem().far ? area.problem().far->vicinity->by_rise() : std::span<const Pair>();
+  return rises_of(area, [](Node /*bus*/) { return true; }, {far.begin(), far.end()});
+}
+
+std::vector<WeakBuses::Bus> weak_among(std::span<const Pair> magnifications) {
+  std::vector<WeakBuses::Bus> buses;
+  for (Node node = 0; node < std::ssize(magnifications); ++node) {
+    if (const double own = std::abs(magnifications[node].q); own > batch::weak_magnification) {
+      buses.push_back({node, own});
+    }
+  }
+  return buses;
 }
 
 double frailty_of(const Interior& area, std::span<const Pair> magnifications) {
@@ -102,16 +116,18 @@ double value_of_grade(std::uint32_t grade, double least) {
   return grade == 0 ? 0 : std::ldexp(least, static_cast<int>(grade));
 }
 
+std::vector<WeakBuses::Bus> weak_buses_of(const Interior& area) {
+  return weak_among(magnifications_of(area));
+}
+
 void WeakBuses::add(const Interior& area) {
-  const std::size_t before = buses.size();
   const std::vector<Pair> magnifications = magnifications_of(area);
-  for (Node node = 0; node < std::ssize(magnifications); ++node) {
-    if (const double own = std::abs(magnifications[node].q); own > batch::weak_magnification) {
-      buses.push_back({node, own});
-      magnification = std::max(magnification, own);
-    }
+  const std::vector<Bus> weak = weak_among(magnifications);
+  for (const Bus& bus : weak) {
+    buses.push_back(bus);
+    magnification = std::max(magnification, bus.magnification);
   }
-  frailty = std::max(frailty, buses.size() > before ? frailty_of(area, magnifications) : 0);
+  frailty = std::max(frailty, weak.empty() ? 0 : frailty_of(area, magnifications));
 }
 
 std::vector<double> frailties_within_reach(std::span<const AreaWeakness> areas, int x_count,

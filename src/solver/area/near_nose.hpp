@@ -67,6 +67,8 @@ struct WeakBuses {
   double frailty = 0;
 };
 
+std::vector<WeakBuses::Bus> weak_buses_of(const Interior& area);
+
 /// What an area's limits do to its ties between two states, and what it must fear from the others'.
 struct Dips {
   double depth_pu = 0;

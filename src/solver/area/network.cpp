@@ -352,15 +352,15 @@ int active_buses_of(const Network& network) {
 }
 
 bool is_modest(const Network& network) {
-  return network.bus_count() <= continuation::modest_area_buses;
+  return network.bus_count() + network.far_buses <= continuation::modest_area_buses;
 }
 
 bool has_cheap_factors(const Network& network) {
-  return network.bus_count() <= continuation::cheaply_factored_buses;
+  return network.bus_count() + network.far_buses <= continuation::cheaply_factored_buses;
 }
 
 bool is_small(const Network& network) {
-  return network.bus_count() <= continuation::small_area_buses;
+  return network.bus_count() + network.far_buses <= continuation::small_area_buses;
 }
 
 }  // namespace tieline::solver

@@ -130,6 +130,7 @@ struct Network {
   std::shared_ptr<const ControlZones> zones;  ///< Null if there is no controller.
   std::vector<VoltageGroup> groups;
   std::shared_ptr<const ReferenceBays> reference_bays;  ///< Null if no switch can join a unit to a reference bus.
+  int far_buses = 0;  ///< If it is a vicinity (vicinity.hpp): those of its area that it lacks.
 
   /// The bus whose voltage a bus's plant regulates.
   [[nodiscard]] Node regulated_by(Node bus) const {

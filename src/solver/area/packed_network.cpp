@@ -144,11 +144,9 @@ BorderedLu::RowFiller jacobian_rows(const Layout& layout, const Network& network
     Complex mutuals;
     Complex own = packed.own[node];
     for (auto [admittance, far, slot] : std::span(packed.couplings).first(end).subspan(first)) {
-      // At flat voltages a series capacitor can cancel its area's lines exactly, which would leave no equivalent.
       if (admittance.imag() < 0) [[unlikely]] {
-        constexpr double detuning = 2e-7;
-        own -= detuning * admittance;
-        admittance *= 1 + detuning;
+        own -= detuned(admittance) - admittance;
+        admittance = detuned(admittance);
       }
       const Complex mutual = near * std::conj(admittance * voltages[far]);
       const Complex by_far = mutual / state.vm[far];

@@ -7,6 +7,8 @@
 
 #include "base/malformed.hpp"
 #include "solver/algebra/boundary_system.hpp"
+#include "solver/algebra/wide_loops.hpp"
+#include "solver/algebra/wide_sides.hpp"
 #include "solver/codec/path_code.hpp"
 #include "solver/continuation/constants.hpp"
 #include "solver/continuation/linearisation.hpp"
@@ -58,11 +60,11 @@ double output_of(std::span<const Weights::value_type> weights, std::span<const P
   return output;
 }
 
-/// Gives `scale` times the part of `by_node` that is at the live X-nodes.
-void copy_x_nodes(const Interior& area, std::span<const Pair> by_node, double scale, double* rows) {
+/// Gives `scale` times the part of one side that is at the live X-nodes.
+void copy_x_nodes(const Interior& area, const WideSides& sides, int side, double scale, double* rows) {
   for (const int tie : area.ties()) {
-    *rows++ = scale * by_node[area.network().bus_count() + tie].p;
-    *rows++ = scale * by_node[area.network().bus_count() + tie].q;
+    *rows++ = scale * sides[area.network().bus_count() + tie].p[side];
+    *rows++ = scale * sides[area.network().bus_count() + tie].q[side];
   }
 }
 
@@ -106,12 +108,11 @@ class UnitInputs {
   explicit UnitInputs(const Interior& area, std::span<const WeakBuses::Bus> weak = {})
       : area_(area), weak_(weak), rows_(2 * static_cast<int>(area.ties().size())) {}
 
-  /// Three take one pass over the factors.
   void solve_for(std::span<const Node> plants) {
     std::vector<Node> wanted;
     std::ranges::copy_if(plants, std::back_inserter(wanted), [this](Node plant) { return !effects_.contains(plant); });
-    for (std::size_t first = 0; first < wanted.size(); first += sides_.size()) {
-      solve_together(std::span(wanted).subspan(first, std::min(sides_.size(), wanted.size() - first)));
+    for (std::size_t first = 0; first < wanted.size(); first += WideSides::count) {
+      solve_together(std::span(wanted).subspan(first, std::min<std::size_t>(WideSides::count, wanted.size() - first)));
     }
   }
 
@@ -144,61 +145,76 @@ class UnitInputs {
   }
 
   void prepare() {
+    sides_.emplace(*area_.tangent().factors);
     for (const PackedNetwork::Regulator& regulator : area_.packed().regulators) {
       add_output_weights(area_, regulator.bus, weights_);
       starts_.push_back(weights_.size());
     }
     by_slack_.resize(area_.network().node_count());
-    for (const Unit& unit : area_.packed().sharing_units) {
-      by_slack_[unit.bus].p += area_.slack_range().slope(unit, area_.state().slack);
-    }
+    area_.add_by_slack(-1, by_slack_);
     by_slack_ = area_.response(std::move(by_slack_));
   }
 
   void solve_together(std::span<const Node> plants) {
-    if (by_slack_.empty()) {
+    if (!sides_) {
       prepare();
     }
-    const BorderedLu& factors = *area_.tangent().factors;
-    std::vector<Pair*> sides;
-    for (const Node plant : plants) {
-      std::vector<Pair>& side = sides_[sides.size()];
-      side.assign(by_slack_.size(), {});
-      side[plant].q = 1;
-      sides.push_back(side.data());
+    std::vector<Effect> effects(plants.size(),
+                                {std::vector<double>(starts_.size() - 1), std::vector<double>(2 * rows_ + 1)});
+    WideSides& sides = *sides_;
+    sides.clear();
+    for (int side = 0; side < std::ssize(plants); ++side) {
+      sides.add(plants[side], side, {0, 1});
     }
-    factors.solve(Triangle::lower, sides);
-    for (std::size_t index = 0; index < plants.size(); ++index) {
-      std::vector<double>& sums = effects_[plants[index]].sums = std::vector<double>(2 * rows_ + 1);
-      copy_x_nodes(area_, sides_[index], -1, sums.data());
-      std::fill(sides_[index].begin() + area_.network().bus_count(), sides_[index].end(), Pair{});
+    sides.forward();
+    for (int side = 0; side < std::ssize(plants); ++side) {
+      copy_x_nodes(area_, sides, side, -1, effects[side].sums.data());
     }
-    factors.solve(Triangle::upper, sides);
-    for (std::size_t index = 0; index < plants.size(); ++index) {
-      complete(plants[index], sides_[index]);
+    sides.backward();
+    read_steps(effects);
+    sides.clear();
+    for (int side = 0; side < std::ssize(plants); ++side) {
+      for (const auto& [node, weight] : weights_at(place_of(plants[side]))) {
+        sides.add(node, side, weight);
+      }
+    }
+    sides.border_sensitivities();
+    for (int side = 0; side < std::ssize(plants); ++side) {
+      Effect& effect = effects[side];
+      copy_x_nodes(area_, sides, side, 1, effect.sums.data() + rows_);
+      effect.sums.back() = area_.problem().anchor ? 0 : output_of(weights_at(place_of(plants[side])), by_slack_);
+      effects_[plants[side]] = std::move(effect);
     }
   }
 
-  /// `side` has the plant's step, and is used up.
-  void complete(Node plant, std::vector<Pair>& side) {
-    Effect& effect = effects_[plant];
+  /// Gives each effect the outputs and the harm of its side's step.
+  void read_steps(std::span<Effect> effects) const {
+    const WideSides& steps = *sides_;
     const std::optional<Node> anchor = area_.problem().anchor;
-    const double slack = anchor ? -side[*anchor].p / by_slack_[*anchor].p : 0;
-    effect.outputs.resize(starts_.size() - 1);
-    for (std::size_t other = 0; other < effect.outputs.size(); ++other) {
-      effect.outputs[other] =
-          output_of(weights_at(other), side) + (anchor ? slack * output_of(weights_at(other), by_slack_) : 0);
-    }
+    run_wide([&] {
+      for (std::size_t place = 0; place + 1 < starts_.size(); ++place) {
+        WideSides::Values outputs{};
+        const auto add = [&](Node node, Pair weight) {
+          for (int side = 0; side < WideSides::count; ++side) {
+            outputs[side] += weight.p * steps[node].p[side] + weight.q * steps[node].q[side];
+          }
+        };
+        for (const auto& [node, weight] : weights_at(place)) {
+          add(node, weight);
+        }
+        if (anchor) {
+          add(*anchor, {-output_of(weights_at(place), by_slack_) / by_slack_[*anchor].p, 0});
+        }
+        for (std::size_t side = 0; side < effects.size(); ++side) {
+          effects[side].outputs[place] = outputs[side];
+        }
+      }
+    });
     for (const auto& [node, magnification] : weak_) {
-      effect.harm = std::max(effect.harm, std::abs(side[node].q) * magnification);
+      for (std::size_t side = 0; side < effects.size(); ++side) {
+        effects[side].harm = std::max(effects[side].harm, std::abs(steps[node].q[side]) * magnification);
+      }
     }
-    std::ranges::fill(side, Pair{});
-    for (const auto& [node, weight] : weights_at(place_of(plant))) {
-      side[node] = {side[node].p + weight.p, side[node].q + weight.q};
-    }
-    area_.tangent().factors->border_sensitivities(side);
-    copy_x_nodes(area_, side, 1, effect.sums.data() + rows_);
-    effect.sums.back() = anchor ? 0 : output_of(weights_at(place_of(plant)), by_slack_);
   }
 
   const Interior& area_;
@@ -207,7 +223,7 @@ class UnitInputs {
   std::vector<Pair> by_slack_;
   Weights weights_;
   std::vector<std::size_t> starts_{0};  ///< By regulator: of its weights.
-  std::array<std::vector<Pair>, 3> sides_;
+  std::optional<WideSides> sides_;
   std::map<Node, Effect> effects_;
 };
 

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "solver/continuation/focus.hpp"
 #include "solver/continuation/jobs.hpp"
 #include "solver/continuation/link.hpp"
 #include "solver/continuation/method.hpp"
@@ -23,16 +24,25 @@ bool hardly_moves_x_nodes(const Position& from, const Position& to) {
   return x_node_move(from, to) < quiet_move_pu;
 }
 
+/// The state of `point`, which is of the same buses, with the equivalents and the far buses of `other`.
+CurvePoint in_equations_of(const Linearisation& other, const Linearisation& point) {
+  const Interior& area = point.at.area.value();
+  Position position{other.at.area.value().moved_to(area.state(), area.ramp()), point.at.boundary, point.at.parameter,
+                    other.at.condition};
+  position.area->refactor_from(area);
+  return std::make_shared<const Linearisation>(std::move(position));
+}
+
 /// By the secant method or, where a limit may lead the curve away, from one limit to the next.
-Task<CurveEnd> turn_after(Coordinator& coordinator, CurvePoint earlier, CheckedPoint from, CurveEnd expected) {
+Task<CurveEnd> turn_after(Coordinator& coordinator, CheckedPoint from, CurveEnd expected) {
   std::vector<Job<CheckedPoint>> jobs;
   for (const CheckedPoint& side : {expected.last, expected.beyond}) {
     jobs.emplace_back([&from, side](Coordinator& each) {
-      return confirm(each, with_condition(side.point, from->at.condition), from->sign, 1 - continuation::doubtful_share,
+      return confirm(each, in_equations_of(*from.point, *side.point), from->sign, 1 - continuation::doubtful_share,
                      Role::side_of_turn);
     });
   }
-  TurnSearch search(std::move(earlier), from);
+  TurnSearch search(nullptr, from);
   search.take_all(co_await in_parallel(coordinator, std::move(jobs)));
   const bool is_found = co_await search.close_in(coordinator);
   if (is_found && !search.may_be_off_curve()) {
@@ -81,17 +91,23 @@ bool is_quiet(const Linearisation& last_state, const CurveEnd& turn) {
          std::ranges::count(beyond.area.value().state().modes, Mode::holding) > 0;
 }
 
-Task<CurveEnd> find_quiet_turn(Coordinator& coordinator, CurvePoint earlier, CheckedPoint last_state,
-                               CurveEnd expected) {
+Task<CurveEnd> find_quiet_turn(Coordinator& coordinator, CheckedPoint last_state, CurveEnd expected) {
   Coordinator apart = coordinator;
-  const CurveEnd turn = co_await turn_after(apart, std::move(earlier), alone(last_state), std::move(expected));
-  if (!is_quiet(*last_state.point, turn)) {
+  const CheckedPoint whole = alone(last_state);
+  CheckedPoint from{near_part_of(whole.point, vicinity_of(*expected.last.point)), whole.own};
+  CurveEnd turn = co_await turn_after(apart, from, expected);
+  if (turn.beyond && !is_linear_outside(*whole.point, *turn.beyond.point)) {
+    expected = {{whole_of(turn.last.point)}, {whole_of(turn.beyond.point)}};
+    from = whole;
+    turn = co_await turn_after(apart, from, expected);
+  }
+  if (!is_quiet(*from.point, turn)) {
     co_return CurveEnd{};
   }
   std::vector<double> step = turn.beyond->at.boundary;
   std::ranges::transform(step, last_state->at.boundary, step.begin(), std::minus{});
   const double allowed_pu =
-      quiet_part / 2 * std::min(longest_told_move_pu, distance_between(last_state->at, turn.beyond->at));
+      quiet_part / 2 * std::min(longest_told_move_pu, distance_between(from->at, turn.beyond->at));
   const bool switches = co_await passes_limits_elsewhere(coordinator, last_state, std::move(step), allowed_pu);
   co_return switches ? CurveEnd{} : turn;
 }
@@ -100,7 +116,7 @@ Task<CurveEnd> checked_by_all(Coordinator& coordinator, CheckedPoint last_state,
   std::vector<Job<CheckedPoint>> jobs;
   for (const CheckedPoint& side : {turn.last, turn.beyond}) {
     jobs.emplace_back([&last_state, side](Coordinator& each) {
-      Position position = side->at;
+      Position position = linearise(whole_of(side.point)->at, 0)->at;
       position.condition = last_state->at.condition;
       return each.check(std::move(position));
     });

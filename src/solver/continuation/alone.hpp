@@ -22,9 +22,8 @@ bool is_alone(const CheckedPoint& point);
 bool is_quiet(const Linearisation& last_state, const CurveEnd& turn);
 
 /// The quiet turn that is `expected` just after `last_state`, or an end with no turn. That takes one exchange.
-/// `earlier` may be null.
-Task<CurveEnd> find_quiet_turn(Coordinator& coordinator, CurvePoint earlier, CheckedPoint last_state,
-                               CurveEnd expected);
+/// It is of a vicinity if the expected one is, and that serves.
+Task<CurveEnd> find_quiet_turn(Coordinator& coordinator, CheckedPoint last_state, CurveEnd expected);
 
 /// Has all areas follow to both sides of a quiet turn. It has no turn if they do not bear it out.
 Task<CurveEnd> checked_by_all(Coordinator& coordinator, CheckedPoint last_state, CurveEnd turn);

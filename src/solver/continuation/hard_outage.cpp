@@ -6,6 +6,7 @@
 
 #include "solver/area/opposed_plants.hpp"
 #include "solver/continuation/alone.hpp"
+#include "solver/continuation/focus.hpp"
 #include "solver/continuation/outage_curve.hpp"
 #include "solver/continuation/plan.hpp"
 #include "solver/continuation/relaxation.hpp"
@@ -96,11 +97,10 @@ bool reaches_opposed_plants(const Interior& area) {
 /// among many those that the outage reaches.
 bool is_tangled(const Parties& parties, const Chain& chain, const CurveEnd& end) {
   constexpr double least_felt_move_pu = 0.002;
-  const CheckedPoint& far = end.beyond ? end.beyond : end.last;
   const CheckedPoint& start = chain.start();
-  const EquivalentList& others = (is_alone(far) ? chain.end() : far).others();
+  const CheckedPoint& far = is_alone(end.last) ? chain.end() : (end.beyond ? end.beyond : end.last);
   for (std::size_t party = 0; party < parties.others.size(); ++party) {
-    if (others[party]->answer.has_opposed_plants() &&
+    if (far.others()[party]->answer.has_opposed_plants() &&
         (parties.has_few_plants() || move_at(parties.others[party].x_nodes, start->at, far->at) > least_felt_move_pu)) {
       return true;
     }
@@ -185,7 +185,8 @@ class SearchOffCurve {
         {is_wide_, [this](Coordinator& each) { return try_flat_start(each); }},
         {!is_short_ || !parties.is_large(),
          [this, is_plain = !is_in_doubt && !is_wide_](Coordinator& each) {
-           return solve_alone_first(each, is_plain ? solve_once_from_flat : solve_from_flat);
+           return is_plain ? solve_alone_first(each, solve_once_from_flat, vicinity_of(*end_.last.point))
+                           : solve_alone_first(each, solve_from_flat);
          }},
         {is_below, [this](Coordinator& each) { return solve_from_above(each, end_.last, start_, outage_tolerance); }},
     }};
@@ -198,13 +199,14 @@ class SearchOffCurve {
     return jobs;
   }
 
+  [[nodiscard]] const CheckedPoint& last_whole() const { return is_alone(end_.last) ? last_state_ : end_.last; }
   [[nodiscard]] bool is_flat() const { return is_collapse_ && end_.last->top_speed() < continuation::steep_tangent; }
 
   /// The curve may come forward again soon after its turn: it has been seen to, a limit sends the voltages back
   /// the way that they came, as at the bottom of a dip, or the whole curve is no longer than a switchback.
   [[nodiscard]] bool may_be_narrow() const {
     const bool is_faint = start_->top_speed() < continuation::steep_tangent &&
-                          distance_between(start_->at, end_.last->at) < continuation::longest_switchback;
+                          distance_between(start_->at, last_whole()->at) < continuation::longest_switchback;
     return end_.beyond && (end_.may_come_forward || !turns_back(*end_.last.point, *end_.beyond.point) || is_faint);
   }
 
@@ -359,9 +361,14 @@ class SearchOffCurve {
   }
 
   /// It takes no exchange unless the other areas' equivalents leave the owner a root.
-  Task<Candidate> solve_alone_first(Coordinator& coordinator, decltype(&relax) solve) const {
+  Task<Candidate> solve_alone_first(Coordinator& coordinator, decltype(&relax) solve,
+                                    const Vicinity* vicinity = nullptr) const {
     coordinator.set_budget(coordinator.exchanges() + continuation::brief_search_exchanges);
-    const Candidate found = co_await solve(coordinator, alone(start_), outage_tolerance);
+    const CheckedPoint from = alone({near_part_of(start_.point, vicinity), start_.own});
+    const Candidate found = co_await solve(coordinator, from, outage_tolerance);
+    if (found.point && vicinity != nullptr) {
+      co_return co_await solve_alone_first(coordinator, solve);
+    }
     if (!found.point) {
       co_return Candidate{};
     }

@@ -4,6 +4,7 @@
 #include <limits>
 #include <tuple>
 
+#include "base/check.hpp"
 #include "solver/algebra/boundary_system.hpp"
 #include "solver/algebra/vectors.hpp"
 #include "solver/area/jacobian.hpp"
@@ -41,13 +42,12 @@ ReducedArea::ReducedArea(const Interior& area, double slack, std::vector<Pair> s
     : area_(area), columns_{area.residuals(), std::vector<Pair>(area.residuals().size()), std::move(slopes)} {
   const SlackRange& range = area.slack_range();
   const double now = area.state().slack;
-  for (const Unit& unit : area.packed().sharing_units) {
-    const double slope = range.slope(unit, slack);
-    if (slack != now) {
-      columns_[residuals][unit.bus].p += range.move(unit, now) - range.move(unit, slack) - slope * (now - slack);
-    }
-    columns_[by_slack][unit.bus].p -= slope;
+  for (const Unit& unit :
+       std::span(area.packed().sharing_units).first(slack != now ? area.packed().sharing_units.size() : 0)) {
+    columns_[residuals][unit.bus].p +=
+        range.move(unit, now) - range.move(unit, slack) - range.slope(unit, slack) * (now - slack);
   }
+  area.add_by_slack(1, columns_[by_slack], slack);
   const std::array sides{columns_[residuals].data(), columns_[by_slack].data(), columns_[by_share].data()};
   area.tangent().factors->solve(Triangle::lower, std::span(sides).first(columns_[by_share].empty() ? 2 : 3));
 }
@@ -173,7 +173,9 @@ Position Linearisation::after(double parameter_step, double length) const {
 }
 
 double distance_between(const Position& one, const Position& other) {
-  return largest_along(one.coordinates(), -1, other.coordinates());
+  const std::array both{one.coordinates(), other.coordinates()};
+  check(both[0].size() == both[1].size(), "two positions are of the same buses");
+  return largest_along(both[0], -1, both[1]);
 }
 
 }  // namespace tieline::solver

@@ -187,7 +187,9 @@ std::optional<Responses> responses_of(const Interior& from, const Interior& to, 
                                       std::span<const Pair> step_to, bool stops_short = false) {
   WeakBuses weak;
   weak.add(from);
-  weak.add(to);
+  if (to.tangent().factors != from.tangent().factors || !weak.buses.empty()) {
+    weak.add(to);
+  }
   // Plants with no impedance between them hand over all at once, and their limit states make no difference.
   if (std::abs(to.ramp() - from.ramp()) < same_state && from.distance_from(to.state()) < same_state &&
       !creeps_past_a_limit(from, to)) {

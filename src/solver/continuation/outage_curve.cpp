@@ -7,6 +7,7 @@
 
 #include "solver/continuation/alone.hpp"
 #include "solver/continuation/closing_check.hpp"
+#include "solver/continuation/focus.hpp"
 #include "solver/continuation/method.hpp"
 #include "solver/continuation/plan.hpp"
 #include "solver/continuation/stride.hpp"
@@ -114,7 +115,10 @@ std::vector<CheckedPoint> fit_for_chain(const CheckedPoint& from, const std::vec
 class OutageCurve {
  public:
   OutageCurve(Coordinator& coordinator, Chain& chain)
-      : coordinator_(coordinator), chain_(chain), lockstep_is_cheap_(!coordinator.parties()->is_large()) {}
+      : coordinator_(coordinator),
+        chain_(chain),
+        focus_(chain.start().point),
+        lockstep_is_cheap_(!coordinator.parties()->is_large()) {}
 
   Task<CurveEnd> follow() {
     for (bool goes_on = true; goes_on && !has_ended() && coordinator_.has_budget();) {
@@ -183,19 +187,19 @@ class OutageCurve {
       chain_.cut_at(until - continuation::last_state_clearance);
     }
     const double widest_share = failure_ ? (until - chain_.share()) / sections_before_a_failure : 1;
-    return offer(plan_curve(chain_.end().point, until, widest_share), until);
+    return offer(focus_.plan(chain_.end().point, until, widest_share), until);
   }
 
   /// The owner goes from limit to limit against the equivalents, and the states of that chain are its plan.
   Task<bool> advance_in_own_lockstep() {
     const CheckedPoint from = chain_.end();
     Coordinator apart = coordinator_;
-    Chain own(alone(from));
+    Chain own(alone({focus_.near(from.point), from.own}));
     OutageCurve curve(apart, own);
     for (bool goes_on = true; goes_on && own.states().size() == 1 && !curve.has_ended() && apart.has_budget();) {
       goes_on = co_await curve.advance_in_lockstep();
     }
-    Plan plan{.turn = curve.has_ended() && own.share() < 1 ? curve.end_ : CurveEnd{}};
+    Plan plan{.turn = curve.has_ended() && own.share() < 1 ? curve.end_ : CurveEnd{}, .from = own.start().point};
     for (const CheckedPoint& state : own.states().subspan(1)) {
       plan.waypoints.push_back(with_condition(state.point, from->at.condition));
     }
@@ -232,7 +236,7 @@ class OutageCurve {
     for (int legs = 1;; ++legs) {
       const CheckedPoint from = offer.states.empty() ? chain_.end() : offer.states.back();
       const bool ends_before_turn = end_.has_turn() || plan.turn.beyond;
-      if (works_alone() && is_quiet(*(plan.waypoints.empty() ? from.point : plan.waypoints.back()), plan.turn)) {
+      if (works_alone() && is_quiet(*(plan.waypoints.empty() ? plan.from : plan.waypoints.back()), plan.turn)) {
         offer.quiet_turn = std::exchange(plan.turn, {});
       }
       offer.points = co_await check(coordinator_, plan, until, ends_before_turn);
@@ -245,7 +249,7 @@ class OutageCurve {
       if (!is_on_its_way || ends_before_turn || plan.is_lost || failure_ || lockstep_is_cheap_ || legs == most_legs) {
         co_return offer;
       }
-      plan = plan_curve(states.back().point, until, 1);
+      plan = focus_.plan(states.back().point, until, 1);
     }
   }
 
@@ -264,7 +268,7 @@ class OutageCurve {
       sequel.turn = is_found ? search.end() : CurveEnd{};
       sequel.may_be_off_curve = search.may_be_off_curve();
     } else if (quiet_turn.beyond && is_borne_out) {
-      sequel.turn = co_await find_quiet_turn(coordinator, earlier, last, quiet_turn);
+      sequel.turn = co_await find_quiet_turn(coordinator, last, quiet_turn);
     }
     sequel.has_turned = search.end().beyond || first_beyond(points, chain_end->sign) != points.end();
     co_return sequel;
@@ -324,7 +328,7 @@ class OutageCurve {
       area.shrink();
       area.drop_tangent();
     }
-    return {std::make_shared<Span>(*coordinator_.parties(), chain_.end(), waypoints, halfway_between),
+    return {std::make_shared<Span>(*coordinator_.parties(), chain_.end(), waypoints, halfway_between, plan.from),
             [this, between = std::move(between), until = waypoints.back()->at.parameter](Coordinator& each) {
               Plan again;
               for (Position position : between) {
@@ -340,7 +344,7 @@ class OutageCurve {
                                         bool ends_before_turn) const {
     std::vector<Job<CheckedPoint>> jobs;
     const auto add = [&, sign = chain_.end()->sign](const CurvePoint& point, double latest, Role role) {
-      jobs.emplace_back([=](Coordinator& each) { return confirm(each, point, sign, latest, role); });
+      jobs.emplace_back([=](Coordinator& each) { return confirm(each, whole_of(point), sign, latest, role); });
     };
     for (const CurvePoint& point : plan.waypoints) {
       const bool is_last = point == plan.waypoints.back() && ends_before_turn;
@@ -417,6 +421,7 @@ class OutageCurve {
 
   Coordinator& coordinator_;
   Chain& chain_;
+  Focus focus_;
   bool lockstep_is_cheap_;
   CurveEnd end_;
   std::optional<double> failure_;  ///< The share at which a plan has failed, unless lockstep has got further since.

@@ -162,7 +162,9 @@ bool is_felt_elsewhere(const Position& from, const Position& to) {
 }
 
 Plan plan_curve(const CurvePoint& from, double until, double widest_share) {
-  return Planner(from, until, widest_share).run();
+  Plan plan = Planner(from, until, widest_share).run();
+  plan.from = from;
+  return plan;
 }
 
 }  // namespace tieline::solver

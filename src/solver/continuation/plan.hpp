@@ -12,6 +12,7 @@ struct Plan {
   std::vector<CurvePoint> waypoints;
   CurveEnd turn;         ///< If it meets one: shortly after the last waypoint, or after its start if it has none.
   bool is_lost = false;  ///< The owner finds no way on from there.
+  CurvePoint from;
 };
 
 /// It takes no exchange. It ends at the share `until`, before a turn, or where the equivalents are no longer trusted.

@@ -5,6 +5,7 @@
 
 #include "base/spare_threads.hpp"
 #include "solver/algebra/vectors.hpp"
+#include "solver/continuation/focus.hpp"
 #include "solver/continuation/jobs.hpp"
 #include "solver/continuation/tracer.hpp"
 
@@ -56,11 +57,16 @@ std::vector<double> x_node_coordinates(const Linearisation& point) {
 
 }  // namespace
 
-Span::Span(const Parties& parties, CheckedPoint from, std::vector<CurvePoint> waypoints, Finder find)
-    : parties_(parties), from_(std::move(from)), expected_(waypoints.back()), find_(std::move(find)) {
+Span::Span(const Parties& parties, CheckedPoint from, std::vector<CurvePoint> waypoints, Finder find,
+           CurvePoint near_from)
+    : parties_(parties),
+      from_(std::move(from)),
+      near_from_(near_from ? std::move(near_from) : from_.point),
+      expected_(waypoints.back()),
+      find_(std::move(find)) {
   waypoints.pop_back();
   std::vector<Sections> parts(waypoints.size());
-  waypoints.insert(waypoints.begin(), from_.point);
+  waypoints.insert(waypoints.begin(), near_from_);
   for_each_index(
       static_cast<int>(parts.size()),
       [&](int index) { parts[index] = sections_between(waypoints[index], waypoints[index + 1], most_halvings); },
@@ -72,10 +78,10 @@ Span::Span(const Parties& parties, CheckedPoint from, std::vector<CurvePoint> wa
 }
 
 Span::Sections Span::sections_between(const CurvePoint& from, const CurvePoint& to, int halvings) const {
-  if (to->at.parameter < from->at.parameter || (to != to_.point && !is_legal(*to))) {
+  if (to->at.parameter < from->at.parameter || (to != near_to_ && !is_legal(*to))) {
     return {};
   }
-  const CurvePoint& planned = to == to_.point ? expected_ : to;
+  const CurvePoint& planned = to == near_to_ ? expected_ : to;
   if (std::optional<OwnLink> link = link_in_own_area(parties_, *from, *to, largest_own_bend)) {
     // It may end a dip that another section has begun, and the other areas see neither.
     link->dips.depth_pu = std::max(link->dips.depth_pu, link->dips.recovery_pu);
@@ -90,7 +96,7 @@ Span::Sections Span::sections_between(const CurvePoint& from, const CurvePoint& 
 
 bool Span::is_legal(const Linearisation& point) const {
   return point.at.condition == from_->at.condition && point.sign == from_->sign && lies_between_ends(point) &&
-         obeys_limits_once_corrected(point) &&
+         keeps_rim_between_ends(point) && obeys_limits_once_corrected(point) &&
          point.at.area.value().slack_range().excess(point.at.boundary.rbegin()[1]) == 0;
 }
 
@@ -120,9 +126,21 @@ bool Span::lies_between_ends(const Linearisation& point) const {
          is_within([](const auto& one, const auto& other) { return std::abs(one.rbegin()[1] - other.rbegin()[1]); });
 }
 
+// Likewise for the far buses of a vicinity.
+bool Span::keeps_rim_between_ends(const Linearisation& point) const {
+  const Vicinity* vicinity = vicinity_of(point);
+  return vicinity == nullptr || std::ranges::all_of(vicinity->rim(), [&](Node node) {
+           const auto vm_at = [node](const Linearisation& each) {
+             return each.at.area->state().vm[node] + each.corrector.nodes[node].q;
+           };
+           const auto [least, most] = std::minmax({vm_at(*near_from_), vm_at(*expected_)});
+           return std::abs(vm_at(point) - std::clamp(vm_at(point), least, most)) < widest_excursion_pu;
+         });
+}
+
 // They miss most at the end, but a weaker state magnifies that.
 bool Span::has_right_equivalents() const {
-  const double missed_pu = largest_along(coordinates_on_curve(*to_.point), -1, coordinates_on_curve(*expected_));
+  const double missed_pu = largest_along(coordinates_on_curve(*near_to_), -1, coordinates_on_curve(*expected_));
   const auto bears_it = [&](const Section& each) {
     const double error_pu = missed_pu * std::max(1.0, each.speed / to_->top_speed());
     return is_small_error(each.error_pu + error_pu, each.speed) &&
@@ -140,11 +158,9 @@ Task<bool> Span::holds_elsewhere(Coordinator& coordinator, std::vector<double> e
     return std::max(x_node_distance(link.misses[0], none), x_node_distance(link.misses[1], none)) / link.allowed_pu;
   };
   const OwnLink& worst = std::ranges::max_element(sections_, {}, part_used)->link;
-  // Near a nose, the tangent would lead far beyond the other end.
-  const double back = std::min(share(), distance_between(from_->at, to_->at) / to_->top_speed());
-  auto questions = questions_about({from_, to_}, worst.allowed_pu,
-                                   {sum_of(worst.misses[0], -1, error), sum_of(worst.misses[1], 1, error)},
-                                   {from_->boundary_step(share()), to_->boundary_step(-back)});
+  auto questions = questions_about(
+      {from_, to_}, worst.allowed_pu, {sum_of(worst.misses[0], -1, error), sum_of(worst.misses[1], 1, error)},
+      {from_->boundary_step(share()), to_->boundary_step(-share_back(*from_.point, *to_.point))});
   const auto answers = co_await coordinator.ask_about_link(from_, to_, std::move(questions));
   const auto dips = [&](const Section& each) { return each.link.dips_near_a_nose(parties_, *answers, {from_, to_}); };
   if (!answers || std::ranges::any_of(*answers, &peer::LinkAnswer::bends) || std::ranges::any_of(sections_, dips)) {
@@ -159,10 +175,23 @@ Task<bool> Span::holds_elsewhere(Coordinator& coordinator, std::vector<double> e
 
 Task<bool> Span::leads_to(Coordinator& coordinator, CheckedPoint to) {
   to_ = std::move(to);
-  const Sections rest = last_ && to_->sign == from_->sign
-                            ? sections_between(std::exchange(last_, {}), to_.point, most_halvings)
-                            : Sections();
+  const Vicinity* vicinity = vicinity_of(*expected_);
+  if (!last_ || to_->sign != from_->sign ||
+      (vicinity != nullptr && !is_linear_outside(*vicinity, *from_.point, *to_.point))) {
+    co_return false;
+  }
+  near_to_ = near_part_of(to_.point, vicinity);
+  const Sections rest =
+      near_to_->sign == to_->sign ? sections_between(std::exchange(last_, {}), near_to_, most_halvings) : Sections();
   sections_.insert(sections_.end(), rest.begin(), rest.end());
+  if (vicinity != nullptr) {
+    // A far plant may shield a weak bus from less of a dip than its vicinity shows.
+    WeakBuses weak;
+    weak.add(from_->at.area.value());
+    for (Section& section : sections_) {
+      section.link.dips.frailty = std::max(section.link.dips.frailty, weak.frailty);
+    }
+  }
   if (rest.empty() || !has_right_equivalents()) {
     co_return false;
   }

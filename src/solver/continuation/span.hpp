@@ -15,7 +15,9 @@ class Span {
 
   /// The waypoints have the equivalents of `from`, and the last is where those expect the end. The links before that
   /// are tested at once, so that the waypoints' factors need not be kept while the other areas answer.
-  Span(const Parties& parties, CheckedPoint from, std::vector<CurvePoint> waypoints, Finder find);
+  /// If they are of a vicinity, `near_from` is the start in that.
+  Span(const Parties& parties, CheckedPoint from, std::vector<CurvePoint> waypoints, Finder find,
+       CurvePoint near_from = {});
 
   /// Whether it links its start to that state. That takes one exchange, and can be asked once.
   Task<bool> leads_to(Coordinator& coordinator, CheckedPoint to);
@@ -32,6 +34,7 @@ class Span {
   [[nodiscard]] Sections sections_between(const CurvePoint& from, const CurvePoint& to, int halvings) const;
   [[nodiscard]] bool is_legal(const Linearisation& point) const;
   [[nodiscard]] bool lies_between_ends(const Linearisation& point) const;
+  [[nodiscard]] bool keeps_rim_between_ends(const Linearisation& point) const;
   [[nodiscard]] bool has_right_equivalents() const;
   [[nodiscard]] double share() const { return expected_->at.parameter - from_->at.parameter; }
   Task<bool> holds_elsewhere(Coordinator& coordinator, std::vector<double> error) const;
@@ -39,6 +42,8 @@ class Span {
   const Parties& parties_;
   CheckedPoint from_;
   CheckedPoint to_;
+  CurvePoint near_from_;  ///< Like the next, of the same buses as the waypoints.
+  CurvePoint near_to_;
   CurvePoint expected_;
   CurvePoint last_;  ///< Where the sections end. Null if one has failed.
   Finder find_;

@@ -279,6 +279,10 @@ bool turns_back(const Linearisation& before, const Linearisation& beyond) {
   return std::transform_reduce(one.begin(), one.end(), beyond.tangent.coordinates.begin(), 0.0) < 0;
 }
 
+double share_back(const Linearisation& from, const Linearisation& to) {
+  return std::min(to.at.parameter - from.at.parameter, distance_between(from.at, to.at) / to.top_speed());
+}
+
 double heading_toward(const Linearisation& from, const Position& to) {
   std::vector<double> way = to.coordinates();
   std::ranges::transform(way, from.at.coordinates(), way.begin(), std::minus{});

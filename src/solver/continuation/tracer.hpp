@@ -29,6 +29,9 @@ Bracket bracket_between(const Linearisation& before, const Linearisation& beyond
 /// At a nose, a rise of the parameter moves the voltages one way before it and the other way beyond.
 bool turns_back(const Linearisation& before, const Linearisation& beyond);
 
+/// How far the tangent at `to` is followed back toward `from`. Near a nose, the whole share would lead far beyond that.
+double share_back(const Linearisation& from, const Linearisation& to);
+
 /// The cosine between the tangent at `from`, toward a higher parameter, and the way to `to`. It is 1 if there is none.
 double heading_toward(const Linearisation& from, const Position& to);
 
