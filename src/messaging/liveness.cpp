@@ -120,7 +120,8 @@ bool Liveness::is_well_connected(ReplicaId replica) const {
 
 bool Liveness::stands_by(ReplicaId replica) const {
   const auto works = [&](std::uint32_t index) { return fit({replica.center, index}); };
-  return context_.has_one_worker(replica.center) && std::ranges::any_of(std::views::iota(0U, replica.index), works);
+  return context_.has_one_worker(replica.center) && !divides_batches_ &&
+         std::ranges::any_of(std::views::iota(0U, replica.index), works);
 }
 
 bool Liveness::gone(ReplicaId replica) const {

@@ -57,7 +57,7 @@ class Liveness {
   /// What it replies to probes: it is isolated, or it alone in its center is held up so often that its siblings do its
   /// work sooner.
   [[nodiscard]] bool steps_aside() const { return isolated_ || sluggish_; }
-  /// Its center has one worker, which is another replica.
+  /// Of this center: another replica is its one worker, and takes all the batches.
   [[nodiscard]] bool stands_by(ReplicaId replica) const;
   [[nodiscard]] bool stands_by() const { return stands_by(context_.self); }
   /// Down, or silent for much longer than a busy machine explains.
@@ -125,6 +125,9 @@ class Liveness {
   /// Gives the time at which the probe was sent.
   Instant replied(ReplicaId replica, const peer::Probe& reply);
   void mark_lagging(ReplicaId replica);
+  /// Whether this center's list is so long that it divides its batches even on one machine.
+  void set_divides_batches(bool divides) { divides_batches_ = divides; }
+  [[nodiscard]] bool divides_batches() const { return divides_batches_; }
 
   /// `stalled` is the time for which this replica did not run, which it must not hold against others. See Strain::tick.
   void tick(Duration stalled, Duration idle);
@@ -210,6 +213,7 @@ class Liveness {
   Instant paused_at_ = Instant::min();
   Instant starved_at_ = Instant::min();
   bool was_stalled_ = false;
+  bool divides_batches_ = false;
   bool has_said_parted_ = false;
   bool isolated_ = false;
   bool sluggish_ = false;

@@ -21,9 +21,17 @@ inline constexpr int least_batch_window = 2;
 /// bounds the bytes in flight, and the work that one owner can queue at the others.
 inline constexpr int hard_task_window = 8;
 
-/// A center's one worker has the windows of all its replicas.
+/// A center's one worker keeps a list that fits one window. Of a longer one its failure would take too much, and
+/// preparing the area at its siblings hardly counts.
+inline bool divides_batches(const SolveHost& host, const solver::AreaSolver& solver) {
+  return !host.has_one_worker(host.self.center) || solver.batch_count() > batch_window;
+}
+
+/// A worker that keeps all batches has the windows of all its center's replicas.
 inline int windows_at(const SolveHost& host, CenterId center) {
-  return host.has_one_worker(center) ? static_cast<int>(host.membership.at(center).replicas) : 1;
+  const bool may_keep_all =
+      host.has_one_worker(center) && (center != host.self.center || !host.liveness.divides_batches());
+  return may_keep_all ? static_cast<int>(host.membership.at(center).replicas) : 1;
 }
 
 /// Conducts the batches of this center's outages that a lead gives to this replica, each at most once.

@@ -44,7 +44,7 @@ void Lead::start(std::shared_ptr<const solver::AreaSolver> solver) {
 
 ReplicaId Lead::worker_for(std::uint32_t index) const {
   const SolveHost& host = solve_.host;
-  return host.has_one_worker(host.self.center) ? host.self : ReplicaId{host.self.center, index};
+  return divides_batches(host, *solver_) ? ReplicaId{host.self.center, index} : host.self;
 }
 
 bool Lead::has_room(std::uint32_t index) const {

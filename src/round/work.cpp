@@ -66,6 +66,7 @@ void Work::prepare() {
   }
   area_.open([this](const auto& open) {
     context_.reached("opened");
+    site_.liveness.set_divides_batches(divides_batches(site_, *open->solver));
     peer::RoundMessage message = about(context_.snapshot);
     message.mutable_opened()->set_submission(context_.announcements.announcements().at(site_.self.center).submission());
     *message.mutable_opened()->mutable_outline() = open->area_case->outline();

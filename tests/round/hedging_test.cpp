@@ -143,6 +143,32 @@ TEST(Round, CrowdedMachineBeginsNoBatchAgainForAShortSilence) {
   }
 }
 
+TEST(Round, StrainedMachineBeginsBatchesAgainOnceItsCoresAreIdle) {
+  for (const double load : {1.5, 0.1}) {
+    Federation federation(1, busy);
+    simulation::World& world = federation.world();
+    world.conditions().load = load;
+    world.conditions().compute = {100ms, 100ms};
+    for (int spell = 0; spell < 4; ++spell) {
+      for (const ReplicaId id : federation.membership().replicas()) {
+        world.after(100ms + spell * 400ms, [&, id] { federation.machine(id).pause(); });
+        world.after(400ms + spell * 400ms, [&, id] { federation.machine(id).resume(); });
+      }
+    }
+    bool paused = false;
+    federation.siblings().drop_if([&](ReplicaId from, ReplicaId to, const auto& envelope) {
+      if (from != to && envelope.intra_center().request().has_batch() && !std::exchange(paused, true)) {
+        federation.machine(to).pause();
+        world.after(1s, [&, to] { federation.machine(to).resume(); });
+      }
+      return false;
+    });
+    federation.publish(1);
+    EXPECT_GT(federation.counted("silent_replica"), 0);
+    EXPECT_EQ(federation.counted("batch_doubled") == 0, load > 1);
+  }
+}
+
 TEST(Round, RequestLostOnTheWayToATalkativeReplicaIsSentAgain) {
   Federation federation(1, busy);
   spread_out(federation);

@@ -56,6 +56,11 @@ TEST(OneWorker, IsNotChosenAcrossAWideArea) {
   EXPECT_THAT(workers_in(federation, 1), ElementsAre(0, 1, 2));
 }
 
+TEST(OneWorker, DividesTheBatchesOfALongList) {
+  Federation federation(1, {.centers = 2, .buses = 1600, .outages = 2600, .is_on_one_machine = true});
+  EXPECT_THAT(workers_in(federation, 1), ElementsAre(0, 1, 2));
+}
+
 class OneWorkerInEveryPhase : public ::testing::TestWithParam<Phase> {};
 
 INSTANTIATE_TEST_SUITE_P(Round, OneWorkerInEveryPhase, ::testing::ValuesIn(all_phases),

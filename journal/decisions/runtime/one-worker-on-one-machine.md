@@ -32,5 +32,7 @@ windows of all three. The others store the submission, the details, the equivale
 Replicas on separate machines behind one address are taken for one machine, as they already were in the count of threads.
 
 **The price** is that the worker's failure takes all of the center's work in flight, and its successor remembers nothing of the last snapshot's outages.
+At first the worker kept any list. With every eighth fault of `faults-65k` it had all batches of the largest center under way at once, and a pause at 5 s of 8 had them all begin
+again: 52 CPU-s in place of 32, and 15 s. So a list of more batches than one window is divided as before. Its center's answers still come from one replica.
 
 **Tests.** `OneWorker` and `OneWorkerInEveryPhase`.
