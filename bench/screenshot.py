@@ -2,7 +2,7 @@
 
 import argparse
 import base64
-import subprocess
+import json
 import tempfile
 from pathlib import Path
 
@@ -10,10 +10,16 @@ from selenium.webdriver.common.by import By
 
 from harness.browser import chromium
 from harness.federation import Program, split
-from harness.replica import wait_until
+from harness.replica import Replica, wait_until
 
-SNAPSHOTS = 7
-CYCLE_S = 30
+SNAPSHOTS = 3
+
+
+def acknowledge_some(replica: Replica) -> None:
+    seen = replica.get("/v1/constraints")
+    ids = [row["id"] for row in seen["constraints"] if row["alarm"]]
+    body = {"snapshot": seen["snapshot"], "note": "Redispatch is ready", "constraints": ids[2:]}
+    replica.succeed("PUT", "/v1/constraints/acknowledgement", json.dumps(body).encode())
 
 
 def main() -> None:
@@ -27,17 +33,21 @@ def main() -> None:
         study = Path(name, "study")
         program.succeed("synth", study, "--snapshots", SNAPSHOTS)
         federation = split(program, study, Path(name, "federation"), *split_options)
-        # On one disk with all the others, or at a faster cycle, it would rightly warn that the disk will soon be full.
+        # On one disk with all the others, it would rightly warn that the disk will soon be full.
         (federation.folder / "centers/area-8/data").mkdir()
         (federation.folder / "centers/area-8/data/replica-0").symlink_to(own_disk)
         with federation.running():
-            subprocess.run([program.path, "replay", federation.folder, "--period", str(CYCLE_S)], check=True)
             replica = federation.centers["area-8"][0]
+            for snapshot in range(1, SNAPSHOTS + 1):
+                federation.publish(snapshot, federation.snapshot_files(snapshot))
+                if snapshot == SNAPSHOTS - 1:
+                    acknowledge_some(replica)
             with chromium() as browser:
                 browser.get(f"{replica.url}/#token={replica.token}")
-                wait_until(lambda: browser.find_elements(By.CSS_SELECTOR, "#map .corridor"), "the map is drawn")
+                wait_until(lambda: browser.find_elements(By.CSS_SELECTOR, "#tiles div"), "the solution is shown")
+                browser.find_element(By.ID, "horn").click()
                 page = browser.find_element(By.TAG_NAME, "body").rect | {"scale": 1}
-                page["height"] = browser.find_element(By.ID, "unsolved").rect["y"]
+                page["height"] = browser.find_element(By.ID, "causes").rect["y"]
                 whole = browser.execute_cdp_cmd("Page.captureScreenshot", {"captureBeyondViewport": True, "clip": page})
     options.picture.write_bytes(base64.b64decode(whole["data"]))
 

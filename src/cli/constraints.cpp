@@ -76,7 +76,9 @@ std::string time_text(const Json& time) {
 std::string remark_on(const Json& row) {
   std::vector<std::string> parts;
   if (const Json why = row.value("why", Json()); !why.is_null()) {
-    parts.emplace_back(why == "no_solution" ? "an outage that violated it has NO SOLUTION" : "it is DARK OR UNSOLVED");
+    parts.emplace_back(why == "no_solution"       ? "an outage that violated it has NO SOLUTION"
+                       : why == "not_solved_here" ? "it is DARK OR UNSOLVED"
+                                                  : "NO SOLUTION has shown that it is gone");
   }
   if (row.value("only_estimated", false)) {
     parts.emplace_back("raised by an estimate");

@@ -1,1 +1,2 @@
 tieline_tests(api tieline_cli tieline_simulation)
+target_sources(api_test PRIVATE ../round/connections.cpp ../round/federation.cpp ../round/inputs.cpp)

@@ -262,7 +262,8 @@ def test_an_estimate_raises_alarms_in_every_view_and_ends_none(shire):
     assert line.startswith("ESTIMATE of snapshot 2 without area-3")
 
     estimate(shire, barn(50))
-    assert alarm_of(shire) == "unacknowledged"
+    assert (alarm_of(shire), by_title(live(shire[2]))["Lane"]["why"]) == ("unacknowledged", "not_solved_since")
+    assert "Within its limits again" not in shire.command("constraints", 2).stdout
     acknowledge(shire)
     assert alarm_of(shire) == "acknowledged"
     with shire.client(2) as client:

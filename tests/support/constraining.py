@@ -57,7 +57,6 @@ def acknowledge(scene, title="Lane", snapshot=None, **more):
 
 
 def lose_the_far_center(scene: Scene):
-    scene.client(2).studies.advise_every_cycle(True)
     for replica in scene.federation.centers["area-3"]:
         scene.federation.kill(replica)
 

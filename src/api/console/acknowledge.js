@@ -12,7 +12,8 @@ let seen = null;
 export function askToAcknowledge(snapshot, rows, all = rows) {
   seen = { snapshot, rows, all };
   byId("acknowledge-subject").textContent =
-    `${rows.length ? some(rows.map((row) => row.title), "; ") : "Nothing on this page"}, as in snapshot ${snapshot}.`;
+    `${rows.length ? some(rows.map((row) => row.title + (row.note ? ` (${row.acknowledged_by}: ${row.note})` : "")), "; ")
+      : "Nothing on this page"}, as in snapshot ${snapshot}.`;
   byId("acknowledge-all").hidden = all.length === rows.length;
   byId("acknowledge-all-count").textContent = count(all.length);
   byId("acknowledge-problem").textContent = "";

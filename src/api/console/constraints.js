@@ -38,7 +38,11 @@ export const outageTitle = (row) => (row.contingency_title ?? `${row.center} ${r
   + (row.stage === "settled" ? ", once settled" : "");
 export const peakText = (peak) =>
   (peak ? stressText(peak) + (peak.contingency ? ` after ${outageTitle(peak)}` : "") : "–");
-export const doubts = { no_solution: "an outage that violated it has no solution", not_solved_here: "it is dark or unsolved" };
+export const doubts = {
+  no_solution: "an outage that violated it has no solution",
+  not_solved_here: "it is dark or unsolved",
+  not_solved_since: "no solution has shown that it is gone",
+};
 
 function stressColumn(title, state, toneOf) {
   const stressOf = (line) => ({ value: line[`${state}_value`], limit: line[`${state}_limit`], unit: line[`${state}_unit`] });
@@ -85,7 +89,7 @@ function remarkOn(line) {
   const peak = line.peak_now ?? line.peak_after_outage;
   return [line.why && doubts[line.why], line.only_estimated && "raised by an estimate",
     peak && !isViolated(line) && `was ${peakText(peak)}`,
-    line.acknowledged_by && [line.acknowledged_by, line.note ?? []].flat().join(": ")].filter(Boolean).join("; ");
+    line.acknowledged_by && (line.note ? `${line.note} (${line.acknowledged_by})` : `by ${line.acknowledged_by}`)].filter(Boolean).join("; ");
 }
 
 const whole = (text) => html("span", { title: text }, text);

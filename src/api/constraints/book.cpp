@@ -229,14 +229,14 @@ bool record(Alarm& alarm, const Acknowledgement& given) {
   return true;
 }
 
-void acknowledge(const AlarmBook& book, Alarm& alarm, const Acknowledgement& given) {
+bool acknowledge(const AlarmBook& book, Alarm& alarm, const Acknowledgement& given) {
   const std::uint64_t turn = turn_of(book, SnapshotId{given.snapshot()});
   const int count = alarm.acknowledgements_size();
   // A proxy may deliver a call after a later one.
   const bool is_overtaken =
       alarm.has_acknowledged() && turn_of(book, SnapshotId{alarm.acknowledgements(count - 1).snapshot()}) > turn;
   if (!record(alarm, given)) {
-    return;
+    return false;
   }
   if (const int last = alarm.acknowledgements_size() - 1; is_overtaken) {
     alarm.mutable_acknowledgements()->SwapElements(last - 1, last);
@@ -244,6 +244,7 @@ void acknowledge(const AlarmBook& book, Alarm& alarm, const Acknowledgement& giv
     const std::uint64_t age = book.shown().turn() - turn;
     *alarm.mutable_acknowledged() = age == 0 ? alarm.latest() : (age == 1 ? alarm.previous() : alarm.least());
   }
+  return true;
 }
 
 }  // namespace
@@ -275,11 +276,15 @@ void take(AlarmBook& book, AlarmSource source, const Constraints& constraints) {
     source.set_turn(book.shown().turn() + 1);
     *book.mutable_shown() = source;
   }
-  Taking taking(book, source, constraints);
-  taking.add_new_alarms();
-  for (Alarm& alarm : *book.mutable_alarms()) {
-    taking.update(alarm);
-    alarm.set_is_near_after_worst(alarm.is_near_after_worst() && source.has_study());
+  // A second estimate of a past snapshot would raise anew what has been dealt with since the first.
+  if (source.turn() > 0 || !source.has_study() ||
+      std::ranges::count(book.recent(), source.snapshot(), &AlarmSource::snapshot) == 0) {
+    Taking taking(book, source, constraints);
+    taking.add_new_alarms();
+    for (Alarm& alarm : *book.mutable_alarms()) {
+      taking.update(alarm);
+      alarm.set_is_near_after_worst(alarm.is_near_after_worst() && source.has_study());
+    }
   }
   book.set_raised(book.raised() + source.raised());
   if (!source.has_study()) {
@@ -359,19 +364,21 @@ bool is_covered(const AlarmBook& book, const Alarm& alarm, SnapshotId seen) {
   return turn_of(book, seen) >= alarm.covered_from_turn();
 }
 
-void acknowledge(AlarmBook& book, const center::AcknowledgementInbox::Entry& entry) {
+bool acknowledge(AlarmBook& book, const center::AcknowledgementInbox::Entry& entry) {
   absl::flat_hash_map<std::uint64_t, std::uint64_t> first_snapshots;
   for (int place = 0; place < std::min(entry.ids_size(), entry.first_snapshots_size()); ++place) {
     first_snapshots[entry.ids(place)] = entry.first_snapshots(place);
   }
+  bool is_new = false;
   for (auto* alarms : {book.mutable_alarms(), book.mutable_ended()}) {
     for (Alarm& alarm : *alarms) {
       if (const auto found = first_snapshots.find(alarm.id());
           found != first_snapshots.end() && found->second == alarm.first_snapshot()) {
-        acknowledge(book, alarm, entry.acknowledgement());
+        is_new = acknowledge(book, alarm, entry.acknowledgement()) || is_new;
       }
     }
   }
+  return is_new;
 }
 
 }  // namespace tieline::api

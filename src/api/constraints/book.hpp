@@ -52,7 +52,7 @@ void end_cleared(AlarmBook& book);
 bool has_shown(const AlarmBook& book, SnapshotId snapshot);
 /// Whether an operator who saw that snapshot has seen all that the alarm was raised for.
 bool is_covered(const AlarmBook& book, const center::Alarm& alarm, SnapshotId seen);
-/// It is harmless to do this again.
-void acknowledge(AlarmBook& book, const center::AcknowledgementInbox::Entry& entry);
+/// False if the book had it already.
+bool acknowledge(AlarmBook& book, const center::AcknowledgementInbox::Entry& entry);
 
 }  // namespace tieline::api

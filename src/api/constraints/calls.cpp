@@ -11,7 +11,7 @@ namespace tieline::api {
 namespace {
 
 using Json = nlohmann::json;
-using Result = Acknowledged::Result;
+using Result = AcknowledgementResult;
 
 constexpr std::size_t longest_note = 1000;
 /// A scrape must not wait for busy compute threads.
@@ -82,8 +82,8 @@ void Calls::constraints(Request& request, const Respond& respond) {
         auto work = [=] { return share(render_constraints(*found, limit, self->identity_.membership)); };
         node::compute_answer(self->runtime_, Urgency::read, std::move(work), done);
       };
-      self->desk_->constraints(solution, stage,
-                               node::then<std::shared_ptr<const Constraints>>(done, std::move(render)));
+      self->desk_->sources().constraints(solution, stage,
+                                         node::then<std::shared_ptr<const Constraints>>(done, std::move(render)));
     });
   });
 }
@@ -95,7 +95,9 @@ void Calls::live_list(Request& request, const Respond& respond) {
     const auto render = [&](const node::Answered<Text>& rendered) {
       auto work = [=] { return share(render_live_list(list, limit, self->identity_.membership)); };
       // A console asks for the head alone, to see whether anything has changed, and must not wait for a solve.
-      limit == 0 ? rendered(work()) : node::compute_answer(self->runtime_, Urgency::read, std::move(work), rendered);
+      limit == 0 ? rendered(work())
+                 : node::compute_answer(self->runtime_, limit == UINT64_MAX ? alarm_urgency : Urgency::read,
+                                        std::move(work), rendered);
     };
     self->live_lists_.get({list.revision, list.source.snapshot(), limit}, render,
                           or_refuse<Text>(respond, [=](Text members) {

@@ -13,14 +13,13 @@
 #include <string>
 #include <vector>
 
-#include "api/constraints/book.hpp"
-#include "node/service/answers.hpp"
-
-namespace tieline::node {
-class StudyService;
-}
+#include "api/constraints/notes.hpp"
+#include "api/constraints/sources.hpp"
 
 namespace tieline::api {
+
+/// Of the steps that take milliseconds. An acknowledgement must not wait until a long list of outages leaves a gap.
+inline constexpr Urgency alarm_urgency = Urgency::long_chain;
 
 struct LiveList {
   std::shared_ptr<const AlarmBook> book;
@@ -30,18 +29,8 @@ struct LiveList {
   bool possibly_stale = false;
 };
 
-struct AcknowledgementRequest {
-  std::vector<ConstraintId> ids;
-  SnapshotId snapshot{};
-  std::string by;
-  std::string note;
-  std::function<bool()> may_act = [] { return true; };
-};
-
 struct Acknowledged {
-  enum class Result : std::uint8_t { saved, no_alarm, raised_since };
-
-  std::vector<Result> results;  ///< One for each ID.
+  std::vector<AcknowledgementResult> results;  ///< One for each ID.
   std::shared_ptr<const AlarmBook> book;
 };
 
@@ -61,15 +50,14 @@ class Desk : public std::enable_shared_from_this<Desk> {
 
   Desk(node::Replica& replica, node::ClientService& service, node::StudyService& studies);
 
-  void constraints(const Shared<node::Solution>& solution, std::optional<Stage> stage,
-                   node::Answered<Shared<Constraints>> done);
   /// It has all that any replica of this center has shown or confirmed before, unless it is marked as possibly stale.
-  void live(bool allow_stale, node::Answered<LiveList> done);
+  void live(bool allow_stale, const node::Answered<LiveList>& done);
   /// Answers once a majority has saved it.
   void acknowledge(AcknowledgementRequest request, node::Answered<Acknowledged> done);
   /// The alarms that stand, and those that have ended since then.
-  void handover(WallTime since, node::Answered<Handover> done);
+  void handover(WallTime since, const node::Answered<Handover>& done);
 
+  [[nodiscard]] Sources& sources() const { return *sources_; }
   /// As of this replica's last pass.
   [[nodiscard]] const AlarmBook& known_book() const { return *known_.book; }
 
@@ -92,24 +80,19 @@ class Desk : public std::enable_shared_from_this<Desk> {
   struct Writer {
     AcknowledgementRequest request;
     node::Answered<Acknowledged> done;
-    std::vector<Acknowledged::Result> results;
+    std::vector<AcknowledgementResult> results;
   };
 
   void update(bool allow_stale, node::Answered<Edition> done);
   void start_pass();
   /// Once a second.
   void review();
-  void constraints_of(const AlarmSource& source, const node::Answered<Shared<Constraints>>& done);
-  void constraints_of_estimate(const AlarmSource& source, const node::Answered<Shared<Constraints>>& done);
-  /// Those of refused snapshots that this replica has, and `book` has not taken. The oldest comes first.
-  [[nodiscard]] std::vector<AlarmSource> new_estimates(const AlarmBook& book) const;
 
   node::Replica& replica_;
   node::ClientService& service_;
-  node::StudyService& studies_;
   Runtime& runtime_;
   store::ReplicatedStore& store_;
-  node::AnswerCache<std::pair<Digest, std::optional<Stage>>, Constraints> constraints_;
+  std::shared_ptr<Sources> sources_;
   Edition known_;
   bool is_passing_ = false;
   std::vector<Reader> readers_;  ///< For the next pass, like the next.

@@ -59,12 +59,12 @@ void write_peak(JsonWriter& json, std::string_view name, const Alarm::Peak& peak
 }
 
 /// What the live list and the handover both say of it.
-void write_course(JsonWriter& json, const Alarm& alarm, const Membership& membership) {
+void write_course(JsonWriter& json, const Alarm& alarm, std::string_view doubt, const Membership& membership) {
   json.field("since", time_text(alarm.since_us()))
       .field("raised_in", alarm.raised_snapshot())
       .field("times_raised", alarm.times_raised())
       .field("returned_at", time_text(alarm.returned_at_us()))
-      .field("why", unless_empty(doubt_names.at(alarm.doubt())))
+      .field("why", unless_empty(doubt))
       .field("only_estimated", !alarm.was_ever_solved());
   write_peak(json, "peak_now", alarm.peak_now(), membership);
   write_peak(json, "peak_after_outage", alarm.peak_after_outage(), membership);
@@ -129,7 +129,7 @@ class ListWriter {
     write_states(row);
   }
 
-  void write_alarm(const Alarm* alarm) {
+  void write_alarm(const Constraint& row, const Alarm* alarm) {
     const bool is_acknowledged = alarm != nullptr && alarm->has_acknowledged();
     const center::Acknowledgement& last =
         is_acknowledged ? *alarm->acknowledgements().rbegin() : center::Acknowledgement::default_instance();
@@ -137,7 +137,9 @@ class ListWriter {
         .field("note", unless_empty(last.note()))
         .field("acknowledged_by", unless_empty(last.by()));
     if (alarm != nullptr) {
-      write_course(json, *alarm, membership_);
+      // An estimate lacks the absent centers' outages, and shows nothing to be gone.
+      const bool awaits_solution = alarm->is_violated() && !row.is_violated();
+      write_course(json, *alarm, awaits_solution ? "not_solved_since" : doubt_names.at(alarm->doubt()), membership_);
     } else {
       json.field("since", std::nullopt);
     }
@@ -228,7 +230,7 @@ std::string render_live_list(const LiveList& list, std::uint64_t limit, const Me
   json.objects("constraints", first_of(rows, limit), [&](const Constraint& row) {
     const Alarm* alarm = find_alarm(*list.book, row.id);
     row.row.position == grid::no_row ? writer.write_removed(row, *alarm) : writer.write_row(row);
-    writer.write_alarm(alarm);
+    writer.write_alarm(row, alarm);
   });
   return json.take() + '}';
 }
@@ -266,7 +268,7 @@ std::string render_handover(const Handover& handover, WallTime since, CenterId c
           .field("alarm", alarm.ended_at_us() != 0 ? "ended" : latch_names[raw(latch_of(alarm))])
           .field("duration_s", std::max(0.0, duration.count()))
           .field("ended_at", time_text(alarm.ended_at_us()));
-      write_course(json, alarm, membership);
+      write_course(json, alarm, doubt_names.at(alarm.doubt()), membership);
       json.objects("acknowledgements", alarm.acknowledgements(), [&](const center::Acknowledgement& each) {
         json.field("time", time_text(each.at_us()))
             .field("by", each.by())
