@@ -93,10 +93,9 @@ def test_too_much_reactive_load_is_refused_as_diverged_within_the_deadline(progr
         promised(outcome["reason"] != "late", outcome)
 
 
-@open_bug("heavy-readings-end-as-late")
 @in_namespaces
 def test_too_much_active_load_is_refused_as_diverged_within_the_deadline(program, tmp_path):
-    # The cycle has room for 75 exchanges on any machine, and one attempt of this search takes 80.
+    # The cycle has room for 75 exchanges on any machine, and one attempt of Newton's method could take 80.
     """Newton's method wanders for long on these readings, and each of its steps needs the one before."""
     study = synth(program, tmp_path, "--areas 3 --buses 150 --ties 12 --contingencies 10")
     federation = WideArea(program, study, tmp_path, "--replicas", 1)

@@ -128,7 +128,7 @@ TEST(ABaseCaseWithNoSolution, TakesLittleLongerThanItsLongestSearch) {
   const Federation federation(grid, {});
   ASSERT_EQ(federation.solve(drifted(grid, {}, 1))->base().refusal(), peer::REASON_NONE);
   for (const auto [area, active, reactive] :
-       {std::array{2, 1, 10}, {1, 1, 10}, {1, 1, 7}, {2, 1, 4}, {2, 5, 1}, {1, 5, 1}}) {
+       {std::array{2, 1, 10}, {1, 1, 10}, {1, 1, 7}, {2, 1, 4}, {2, 5, 1}, {1, 5, 1}, {2, 3, 1}}) {
     grid::Snapshot heavy;
     for (int bus = 0; bus < std::ssize(grid.buses); ++bus) {
       if (grid.buses[bus].area == area) {
@@ -137,10 +137,10 @@ TEST(ABaseCaseWithNoSolution, TakesLittleLongerThanItsLongestSearch) {
       }
     }
     const auto run = federation.solve(heavy);
-    // That load is twice the units' PMAX, and the lines carry all that they can make.
+    // That load is well over the units' PMAX, and the lines carry all that they can make.
     const bool runs_out_first = area == 2 && active > 1;
     EXPECT_EQ(run->base().refusal(), runs_out_first ? peer::REASON_SHORTFALL : peer::REASON_DIVERGED);
-    EXPECT_LE(run->base_case.exchanges, 85) << area << ' ' << active << ' ' << reactive;
+    EXPECT_LE(run->base_case.exchanges, 70) << area << ' ' << active << ' ' << reactive;
   }
 }
 

@@ -1,6 +1,6 @@
 # Readings that are only somewhat too heavy are refused as `late`
 
-Open bug `heavy-readings-end-as-late`, partly cured. It is what remains of [a find](impossible-readings-end-as-late.md) by a model tester of the whole cluster.
+Bug `heavy-readings-end-as-late`, cured in two steps. This is the first, and [the second](../../decisions/base-case/refusing-sooner.md) leaves only networks with opposed plants slow. It is what remains of [a find](impossible-readings-end-as-late.md) by a model tester of the whole cluster.
 
 **How it showed.** With 300 ms between centers, ten times one center's reactive load ended as `late`. About 90 exchanges fit, and the refusal took 142. A minor island with no solution delays its snapshot in the same way.
 
@@ -18,7 +18,7 @@ A search from the last solution that nears the end of the slack's range begins a
 
 **Cost.** A search that is not needed has cost its work and bytes, so those of many attempts run early only with up to 100 ties. A base case that is solved within 12 exchanges asks nothing more.
 
-**What remains.** Just past the nose the fallback runs, and takes 80 to 140 exchanges. One attempt of Newton's method can take 80, and so can one drawn curve. Each step needs the last, so only less reach would shorten those.
+**What remained.** Just past the nose the fallback runs, and takes 80 to 140 exchanges. One attempt of Newton's method can take 80, and so can one drawn curve. Each step needs the last, so only less reach would shorten those.
 Six refusals of `case118` in three areas take 71 to 151.
 
 **What failed.**
@@ -28,6 +28,6 @@ Six refusals of `case118` in three areas take 71 to 151.
 - A preview ran all the fallback's starts and draws early and side by side, and the fallback was skipped if that met no root. It sent up to four times the bytes. Two tests of the privacy audit failed,
   since one exchange held more questions than ties and outages explain. That is probably why an earlier form with three times as many draws at once failed two as well.
 
-**Tests.** `ABaseCaseWithNoSolution.TakesLittleLongerThanItsLongestSearch` counts exchanges. In `tests/round/test_distant_searches.py` the reactive load passes, and three times the active load at 400 ms is expected to fail.
+**Tests.** `ABaseCaseWithNoSolution.TakesLittleLongerThanItsLongestSearch` counts exchanges. In `tests/round/test_distant_searches.py` the reactive load passes, and so does three times the active load at 400 ms.
 
 **Later searches.** Loading in lockstep first ran after all others, and took the reactive case from 64 exchanges to 98, which its test caught. It now runs beside them, and not after a plain collapse.

@@ -1,5 +1,6 @@
 #include <array>
 #include <cmath>
+#include <limits>
 
 #include "solver/continuation/canonical_state.hpp"
 #include "solver/continuation/constants.hpp"
@@ -20,6 +21,11 @@ using Start = peer::PathStart;
 
 /// A weak bus in another area magnifies the X-nodes' error, and a base case must be ten times as exact as an outage.
 constexpr Tolerance base_tolerance{continuation::base_tie_tolerance_pu, continuation::last_boundary_step / 10};
+
+/// Newton's method with switching takes fewer from a flat start, unless the limits are tangled or a nose is near.
+constexpr int brief_textbook_exchanges = 20;
+/// With many ties, each of the fallback's questions brings megabytes of Jacobians.
+constexpr Extent fallback_extent{.buses = std::numeric_limits<std::int64_t>::max(), .bytes = 1'000'000'000};
 
 /// A curve that gets this far may have been ended by tangled limits, and not by the load.
 constexpr double nearly_whole_share = 0.9;
@@ -66,10 +72,9 @@ bool is_overwhelmed(const CheckedPoint& unloaded, const Candidate& end) {
          unloaded->top_speed() > least_move_pu;
 }
 
-/// The voltages run away well before the full load. Pivoting finds the states that tangled limits hide, and takes a
-/// hundred exchanges to find none here.
-bool is_plain_collapse(const Candidate& end) {
-  return !end.is_root() && end.reason != peer::REASON_UNDETERMINED && end.margin < nearly_whole_share && end.point &&
+/// The curve has shown a nose at which the voltages run away.
+bool ends_steeply(const Candidate& end) {
+  return !end.is_root() && end.reason != peer::REASON_UNDETERMINED && end.point &&
          end.point->top_speed() > continuation::steep_tangent;
 }
 
@@ -85,6 +90,7 @@ class BaseCase {
     count_halves_of_plants(direct);
     if (!direct || direct.any(&Answer::has_opposed_plants)) {
       const CheckedPoint start = co_await begin(problem_.start(Start::MODEL));
+      is_tangled_ = !start || start.any(&Answer::has_opposed_plants);
       if (start && start.any(&Answer::has_opposed_plants)) {
         co_await take_canonical_state(start);
       }
@@ -131,6 +137,7 @@ class BaseCase {
     flat_relaxation,
     twin,
     headroom,
+    brief_textbook,
     textbook,
     regaining,
     loading
@@ -142,7 +149,7 @@ class BaseCase {
 
   [[nodiscard]] bool must_restart() const { return problem_.parties->slack_ends.must_restart(); }
 
-  /// The widest search can then be afforded, and get somewhere. The areas' sizes are private, and their ties are not.
+  /// The work of the widest search then does not matter. The areas' sizes are private, and their ties are not.
   [[nodiscard]] bool has_few_ties() const { return halves_of_plants_ <= 2 * continuation::small_network_ties; }
 
   /// An area that has no plant adds no limit states to search among.
@@ -155,10 +162,12 @@ class BaseCase {
   }
 
   /// With few ties it looks beyond a sound root, unless that has headroom, and is ordinary or what the model states.
+  /// No search finds another where the limits allow only one.
   [[nodiscard]] bool is_settled() const {
-    return best_.is_sound() && (!has_few_ties() || rank_of(best_) >= 1 ||
+    return best_.is_sound() && (!may_find_better() || rank_of(best_) >= 1 ||
                                 (best_.reason == peer::REASON_NONE && !best_.point.any(&Answer::has_shifted)));
   }
+  [[nodiscard]] bool may_find_better() const { return has_few_ties() && !is_only_state(best_.point); }
 
   /// `start` is that of the direct solve.
   Task<bool> search_and_choose(CheckedPoint start) {
@@ -193,7 +202,7 @@ class BaseCase {
   /// lose. That curve has not plainly collapsed.
   [[nodiscard]] bool may_have_misjudged_a_root() const {
     const bool is_turned_down = coordinator_.lower_root() || (has_met_implausible_root_ && !best_.is_root());
-    return has_few_ties() && !best_.is_sound() && is_turned_down && !has_collapsed_ && !is_overwhelmed_;
+    return !best_.is_sound() && is_turned_down && !has_collapsed_ && !is_overwhelmed_;
   }
 
   /// Where there is no solution every search runs to its end, and one after another they would outlast the deadline
@@ -215,8 +224,10 @@ class BaseCase {
     };
     const auto afresh = [&](Channel& own) -> Task<bool> {
       coordinator_ = coordinator_.on(own);
-      consider(co_await follow_from(start));
-      searches = !is_settled() || (has_few_ties() && sag_of(best_.point) > 0);
+      const Candidate direct = co_await follow_from(start);
+      consider(direct);
+      has_failed_ = !best_.is_sound() && (has_few_ties() || !direct.folded.empty());
+      searches = !is_settled() || (may_find_better() && sag_of(best_.point) > 0);
       if (searches) {
         co_await search_afresh();
       }
@@ -224,8 +235,8 @@ class BaseCase {
       co_return true;
     };
     std::vector<std::function<Task<bool>(Channel&)>> jobs;
-    for (const Stage stage : {given_curve, given_relaxation, no_load_curve, flat_relaxation, twin, headroom, textbook,
-                              regaining, loading}) {
+    for (const Stage stage : {given_curve, given_relaxation, no_load_curve, flat_relaxation, twin, headroom,
+                              brief_textbook, textbook, regaining, loading}) {
       jobs.emplace_back([this, stage](Channel& own) { return search_ahead(own, stage); });
     }
     // The last may wait for the others, and must see their ends in the same turn.
@@ -240,16 +251,29 @@ class BaseCase {
 
   [[nodiscard]] bool is_doubtful() const {
     return !problem_.parties->others.empty() &&
-           coordinator_.exchanges() >= (has_few_ties() ? continuation::doubtful_exchanges_with_few_ties
-                                                       : continuation::doubtful_base_exchanges);
+           (has_failed_ || coordinator_.exchanges() >= (has_few_ties() ? continuation::doubtful_exchanges_with_few_ties
+                                                                       : continuation::doubtful_base_exchanges));
   }
 
-  /// Those from `twin` on make several attempts at once, which with many ties is too dear to risk in vain.
+  /// Some make several attempts at once, which with many ties is too dear to risk in vain.
   [[nodiscard]] bool is_worth_running_ahead(Stage stage) const {
-    return is_doubtful() && !best_.is_sound() && !early_[stage].has_begun() && (stage < twin || has_few_ties()) &&
-           (stage != twin || (coordinator_.lower_root() && !has_sought_twin_)) &&
-           (stage != loading || may_have_misjudged_a_root()) &&
-           (stage != regaining || coordinator_.has_lost_voltage_control());
+    if (!is_doubtful() || best_.is_sound() || early_[stage].has_begun()) {
+      return false;
+    }
+    switch (stage) {
+      case twin:
+        return has_few_ties() && coordinator_.lower_root() && !has_sought_twin_;
+      case brief_textbook:
+        return !is_tangled_ && (has_few_ties() || has_failed_);
+      case textbook:
+        return is_tangled_ && (has_few_ties() || has_failed_);
+      case regaining:
+        return has_few_ties() && coordinator_.has_lost_voltage_control();
+      case loading:
+        return has_few_ties() && may_have_misjudged_a_root();
+      default:
+        return true;
+    }
   }
 
   /// A scout makes the start that the stage will have in its turn, and searches from there.
@@ -272,7 +296,7 @@ class BaseCase {
   Task<CheckedPoint> begin_stage(Stage stage) {
     if (stage != no_load_curve && stage != flat_relaxation && stage != loading) {
       origin_ = co_await begin(problem_.start(Start::MODEL));
-      if (stage != twin && stage != textbook) {
+      if (stage != twin && stage != brief_textbook && stage != textbook) {
         co_return origin_;
       }
     }
@@ -294,8 +318,10 @@ class BaseCase {
         return solve_from_above(coordinator_, lower_, std::move(start), base_tolerance);
       case headroom:
         return exhaust_headroom(coordinator_, std::move(start));
+      case brief_textbook:
       case textbook:
-        coordinator_.set_budget(coordinator_.exchanges() + continuation::base_fallback_exchanges);
+        coordinator_.set_budget(coordinator_.exchanges() +
+                                (stage == textbook ? continuation::base_fallback_exchanges : brief_textbook_exchanges));
         return solve_as_central_solver(coordinator_, std::move(start), base_tolerance, rank_as_base_case);
       case regaining:
         return regain_voltage_control(coordinator_, std::move(start), base_tolerance);
@@ -362,14 +388,16 @@ class BaseCase {
     if (is_overwhelmed_ && !has_met_a_solution() && !must_restart()) {
       give_up_hope();
     }
-    const bool pivots = has_few_ties() && (best_.is_root() || !(has_collapsed_ || is_overwhelmed_));
+    // Pivoting finds the states that tangled limits hide, and takes a hundred exchanges to find none.
+    const bool pivots = best_.is_sound() ? is_tangled_ : best_.is_root() || !(has_collapsed_ || is_overwhelmed_);
+    if (!is_settled() && !(pivots && has_few_ties())) {
+      co_await solve_as_textbook();
+    }
     if (pivots && !is_settled()) {
       co_await fall_back(
           std::max(continuation::lockstep_exchanges - coordinator_.exchanges(), continuation::base_fallback_exchanges));
-    } else if (pivots && sag_of(best_.point) > 0) {
+    } else if (is_settled() && may_find_better() && sag_of(best_.point) > 0) {
       co_await fall_back(continuation::brief_search_exchanges);
-    } else if (!is_settled()) {
-      co_await solve_as_textbook();
     }
     co_await seek_upper_twin();
     if (!best_.is_sound() && coordinator_.has_lost_voltage_control()) {
@@ -449,6 +477,7 @@ class BaseCase {
     origin_ = start;
     const Candidate candidate = co_await in_turn(given_curve, origin_);
     folded_ = candidate.folded;
+    has_failed_ = has_failed_ || !candidate.is_root();
     has_come_near_ = !candidate.is_root() && candidate.margin >= nearly_whole_share;
     consider(candidate);
     if (!is_done()) {
@@ -473,7 +502,7 @@ class BaseCase {
     }
     const Candidate loaded = co_await in_turn(no_load_curve, unloaded);
     is_overwhelmed_ = !has_come_near_ && is_overwhelmed(unloaded, loaded);
-    has_collapsed_ = !has_come_near_ && is_plain_collapse(loaded);
+    has_collapsed_ = ends_steeply(loaded) && (!is_tangled_ || (!has_come_near_ && loaded.margin < nearly_whole_share));
     if (loaded.is_root()) {
       loaded_ = co_await begin(loaded.point->at, true);
       consider(co_await follow_from(loaded_, true), Standing::implausible);
@@ -502,6 +531,9 @@ class BaseCase {
 
   Task<bool> fall_back(int exchanges) {
     coordinator_.set_budget(coordinator_.exchanges() + exchanges);
+    if (!has_few_ties()) {
+      coordinator_.limit_search(fallback_extent);
+    }
     std::vector<CheckedPoint> starts(1);
     starts[0] = co_await coordinator_.begin(problem_.start(Start::MODEL));
     starts.insert(starts.end(), {loaded_, plain_start()});
@@ -518,9 +550,14 @@ class BaseCase {
     co_return true;
   }
 
-  /// The part of the fallback that a large network can afford.
+  /// Where the curve from no load has collapsed and no limit can hide a state, Newton's method only wanders for longer.
   Task<bool> solve_as_textbook() {
-    if (origin_) {
+    bool needs_longer = is_tangled_;
+    if (origin_ && !is_tangled_) {
+      consider(co_await in_turn(brief_textbook, plain_start(), static_cast<bool>(flat_)));
+      needs_longer = !has_collapsed_ && !best_.is_sound() && coordinator_.exchanges() >= coordinator_.budget();
+    }
+    if (origin_ && needs_longer) {
       consider(co_await in_turn(textbook, plain_start(), static_cast<bool>(flat_)));
     }
     co_return true;
@@ -552,6 +589,8 @@ class BaseCase {
   std::array<EarlySearch, loading + 1> early_;
   CheckedPoint lower_;  ///< The root whose twin is sought.
   std::ptrdiff_t halves_of_plants_ = 0;
+  bool is_tangled_ = false;  ///< Some area has opposed plants, so the limits may hide states from every curve.
+  bool has_failed_ = false;  ///< In a way that a distant start alone does not explain.
   bool has_sought_twin_ = false;
   bool has_met_implausible_root_ = false;
   bool was_warm_search_cut_short_ = false;

@@ -18,6 +18,9 @@ namespace tieline::solver {
 /// The deepest of any area. The driver sees only the X-nodes, and the lower of two roots may show at none of them.
 float sag_of(const CheckedPoint& root);
 
+/// No plants are opposed, and too many hold a voltage for the level to pass from them to others.
+bool is_only_state(const CheckedPoint& root);
+
 /// A sound root is that state if it has the model's limit states, or if the limits allow no other. They can where
 /// plants are opposed, and where so few hold a voltage that the level can pass from them to others. The borders may
 /// make this doubt a root, which only costs exchanges.

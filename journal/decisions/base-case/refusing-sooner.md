@@ -1,0 +1,40 @@
+# Refusing a base case sooner
+
+> Which searches does a base case without a solution still need, and what decides that, if not its size?
+
+**The problem.** Heavy readings took 40 to 123 round trips to refuse, and a minor island with no headroom held `strained-62k` up for 129: 14 s between centers 40 ms apart.
+A trace of each search's first and last exchange showed two long poles. Newton's method from other starts wandered for its whole budget of 80, and pivoting among drawn limit states took 90.
+Which of them ran depended on the number of ties, so a large network also went without two searches that a small one had.
+
+**The rule.** Pivoting finds the states that opposed plants hide. Every area already tells whether it has any, and if none has, the island has none, wherever its borders run. So that bit and the curve from no load decide, and size only sets a budget.
+
+| Change | Gain by itself, read from the traces |
+|---|---|
+| Without opposed plants, no pivoting beyond a sound root, nor after a steep nose however near the whole load | The minor island: about 85 exchanges fewer |
+| A sound root ends the search if no plants are opposed and over three hold a voltage, since it is then the only one | Three heavy snapshots that have a solution: 45 exchanges become 5 |
+| Without opposed plants, Newton's method gets 20 exchanges, and its 80 only if the curve from no load has not collapsed | 60 fewer wherever it wandered |
+| The later searches begin as soon as the direct solve fails, with many ties only if an area has met a nose | 6 to 30 fewer |
+| With many ties, pivoting and loading from nothing run too, the first within 1 GB of estimated answers | None: it is the guard that size used to switch off |
+
+| Exchanges of a refusal | Before | After |
+|---|--:|--:|
+| 150 buses, seven sets of heavy readings | 40 to 104 | 27 to 51 |
+| `strained-62k`, one area's reactive load times 3 | 123 | 27 |
+| `strained-62k`, one area's load times 1.6 | 113 | 62 |
+| `europe-13k`, one area's reactive load times 4 | 73 | 36 |
+| `west-10k`, just past its nose | 107 | 45 |
+
+**A wrong guess.** I first dropped pivoting wherever no plants are opposed, and 12,000 random networks agreed. A test of the fast path then found feeder network 4747 refused, once padded: resistances tangle its limits.
+Its curves end flat, so a base case with no root still pivots unless its nose is steep.
+
+**What it loses.** Nothing else that was found. Even with that first form, no verdict and no finding of the audit differs in 4,000 random networks, 4,000 with narrow ranges, 4,000 with feeders, 500 overloaded ones, and the 268 kept cases, padded or not.
+Their mean exchanges fell from 25 to 22, 60 to 33, 16 to 14, 120 to 79 and 57 to 52.
+
+**Why not a dozen.** A ladder of six shares in each exchange refuses in 6 to 13, by an earlier prototype, but only by leaving out relaxation and the flat start. Each of those takes 11 to 20 exchanges in a row, after
+two or three for its start, and the method promises both. So the ladder would save nothing while they stay, and was not built.
+
+**What stands in the way.**
+
+- A network with opposed plants still takes up to 700 exchanges. In the random ones, which are full of series capacitors, one base case in ten takes over 65. None of the large studies has such plants.
+- The curve from the model's voltages can wander for its 56 exchanges, as in the row with 62. Its root would come first, so the others wait for it.
+- Outages still wait for a minor island. They name the base result by its digest, which covers every island, so not waiting needs a result in two parts.
