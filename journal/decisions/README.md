@@ -8,6 +8,7 @@
 
 ## Base case
 
+- [A cheaper test of the branch](base-case/a-cheaper-test-of-the-branch.md): What can be cut from the test of a base case's branch, without publishing anything untested?
 - [Area factors and equivalents: a bordered block LU, not KLU](base-case/area-factors-and-equivalents.md): Why a bordered block LU, and not KLU?
 - [How a base case is solved](base-case/base-case-ladder.md): What is tried, and in what order, before a snapshot is refused? *Superseded.*
 - [The work before the first outage](base-case/before-the-first-outage.md): What can be cut from the time in which no outage is being solved?
@@ -19,6 +20,7 @@
 - [One base state in every cut](base-case/one-base-state-in-every-cut.md): Which of several legal base states is published, and how do the borders stay out of it?
 - [Pivoting from drawn limit states](base-case/pivoting-from-drawn-limit-states.md): Why did random switches refuse 97 base cases in a million, and what replaced them?
 - [Plants that switch, across borders](base-case/plants-that-switch.md): How is dQ/dV of all areas' plants tested, if no area may list them?
+- [Refusing a base case sooner](base-case/refusing-sooner.md): Which searches does a base case without a solution still need, and what decides that, if not its size?
 - [Relaxing a base case](base-case/relaxing-a-base-case.md): Why was one solvable base case in 30 refused, and why did a closing breaker cost up to 70 exchanges?
 - [The per-unit base](base-case/the-per-unit-base.md): What should tolerances be a share of, if not the file's base?
 - [Thousands of ties](base-case/thousands-of-ties.md): Why did a large case cut at random take so long?

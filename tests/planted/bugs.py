@@ -486,8 +486,8 @@ BUGS = (
     Bug(
         "two-noses-at-the-owner",
         "src/solver/continuation/upper_branch.cpp",
-        "own.hides_two_noses = hides_two_noses(area, own.blends);",
-        "",
+        "parties.x_count, own_hides_two);",
+        "parties.x_count);",
         (gtest("solver", "solver", "TwoLowFeeders.*"),),
     ),
     Bug(

@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "solver/area_solver.hpp"
+#include "solver/side_by_side.hpp"
 #include "solver/small_grids.hpp"
 #include "solver_support/audit.hpp"
 #include "solver_support/random_grids.hpp"
@@ -33,6 +34,21 @@ TEST(Effort, OrdinarySnapshotsTakeAFewExchangesAndStayInTheLanes) {
   }
   const grid::Snapshot last = synth::make_snapshot(study, options, 4);
   EXPECT_LE(federation.solve(drifted(study.grid, last, 1))->base_case.exchanges, 6);
+}
+
+TEST(Effort, TheTestOfABaseCasesBranchSharesItsLastExchange) {
+  const synth::Study study = synth::make_study(small_study());
+  int shared = 0;
+  int apart = 0;
+  const Tap tap = [&](CenterId, peer::Question question, const peer::Answer&) {
+    for_each_question(question, [&](peer::Question& each) {
+      (each.path().concludes() ? shared : apart) += each.path().tests_branch() ? 1 : 0;
+    });
+  };
+  const auto run = Federation(study.grid, {}, {.tap = &tap}).solve(drifted(study.grid, {}, 1));
+  ASSERT_EQ(run->base().refusal(), peer::REASON_NONE);
+  EXPECT_EQ(shared, small_study().areas);
+  EXPECT_EQ(apart, 0);
 }
 
 // With one area there are no corrections to remember, so the gain is the curvature's.

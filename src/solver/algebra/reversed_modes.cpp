@@ -12,6 +12,8 @@ using Eigen::MatrixXd;
 using Eigen::VectorXd;
 
 constexpr double cayley_factor = 2 * (1 - probed_weight);
+/// Of a drawn vector, in which each mode has a length of about 0.3.
+constexpr double faded = 1e-4;
 
 /// The Cayley transform takes just the left half-plane outside the unit circle.
 VectorXd transformed(const VectorXd& mode, const ModeRatio& ratio) {
@@ -23,6 +25,22 @@ VectorXd drawn(Eigen::Index size, std::mt19937& random) {
   VectorXd mode(size);
   std::ranges::generate(mode, [&] { return static_cast<double>(random()) / std::mt19937::max(); });
   return mode;
+}
+
+/// Any factor from the Cayley transform's up leaves a reversed mode at least as long, so each step takes the one that
+/// shortens the whole most. Most modes hardly depend on the load, and a factor near 1 all but removes those.
+bool fades_quickly(VectorXd mode, const ModeRatio& ratio) {
+  constexpr int most_steps = 24;
+  const double longest = 100 * mode.norm();
+  for (int step = 0; step < most_steps && mode.norm() < longest; ++step) {
+    const std::vector<double> values = ratio({mode.data(), mode.data() + mode.size()});
+    const auto by = VectorXd::Map(values.data(), mode.size());
+    mode -= std::clamp(mode.dot(by) / by.squaredNorm(), cayley_factor, 1.0) * by;
+    if (mode.norm() < faded) {
+      return true;
+    }
+  }
+  return false;
 }
 
 /// An orthonormal basis, and its transform.
@@ -59,7 +77,6 @@ KrylovSpace krylov_space(const VectorXd& first, const ModeRatio& ratio, std::mt1
 
 std::vector<ReversedMode> reversed_modes(int size, const ModeRatio& ratio) {
   constexpr int most_powers = 200;
-  constexpr double faded = 1e-4;
   constexpr double grown = 1e6;
   constexpr double least_marginal_growth = 0.96;
   constexpr double least_growth = 1.004;
@@ -67,6 +84,9 @@ std::vector<ReversedMode> reversed_modes(int size, const ModeRatio& ratio) {
   // Nearly always there is none, and a few powers show that.
   std::mt19937 random;
   VectorXd lasting = drawn(size, random);
+  if (fades_quickly(lasting, ratio)) {
+    return {};
+  }
   for (int power = 0; power < most_powers && lasting.norm() < grown; ++power) {
     if (lasting.norm() < faded) {
       return {};

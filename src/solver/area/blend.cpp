@@ -66,8 +66,7 @@ std::vector<Blend> blends_of(const Interior& area) {
   return blends;
 }
 
-bool hides_two_noses(const Interior& area, std::span<const Blend> blends) {
-  // One nose is for the determinants to judge. It may be only the anchor's, which here takes the imbalance alone.
+int noses_held(const Interior& area) {
   BlendedMatrices matrices(area);
   matrices.dissolve_groups();
   const int bus_count = area.network().bus_count();
@@ -85,7 +84,7 @@ bool hides_two_noses(const Interior& area, std::span<const Blend> blends) {
   const auto counts = [](const ReversedMode& mode) {
     return !mode.is_marginal && is_past_a_nose((1.0 + mode.eigenvalue) / 2.0, mode.eigenvalue);
   };
-  return std::ranges::count_if(reversed_modes(2 * bus_count, ratio), counts) >= (has_turned(blends) ? 3 : 2);
+  return static_cast<int>(std::ranges::count_if(reversed_modes(2 * bus_count, ratio), counts));
 }
 
 std::vector<Pair> rises_by_capacitors(const Interior& area) {
@@ -98,25 +97,29 @@ std::vector<Pair> rises_by_capacitors(const Interior& area) {
 }
 
 void tell_blends(const std::vector<Blend>& blends, peer::PathAnswer& answer) {
-  peer::Jacobian last;
-  for (const auto& [sign, jacobian] : blends) {
-    const int x_count = jacobian.rows() / 2;
-    peer::Jacobian whole = rounded(pack(jacobian), x_count);
-    peer::Blend& told = *answer.add_blends();
-    told.set_is_negative(sign < 0);
-    *told.mutable_jacobian() =
-        whole.rounded().empty() || last.rounded().empty() ? whole : change_from(last, whole, x_count);
-    last = std::move(whole);
+  const int count = static_cast<int>(blends.size());
+  const int x_count = blends.front().jacobian.rows() / 2;
+  const bool is_dear = 2 * x_count >= least_shared_rows;
+  std::vector<peer::Jacobian> wholes(count);
+  for_each_index(count, [&](int index) { wholes[index] = rounded(pack(blends[index].jacobian), x_count); }, is_dear);
+  for (const Blend& blend : blends) {
+    answer.add_blends()->set_is_negative(blend.sign < 0);
   }
+  const auto tell = [&](int index) {
+    const peer::Jacobian& whole = wholes[index];
+    const bool is_change = index > 0 && !whole.rounded().empty() && !wholes[index - 1].rounded().empty();
+    *answer.mutable_blends(index)->mutable_jacobian() =
+        is_change ? change_from(wholes[index - 1], whole, x_count) : whole;
+  };
+  for_each_index(count, tell, is_dear);
 }
 
 std::vector<Blend> blends_in(const peer::PathAnswer& answer, int x_count) {
   require(answer.blends_size() == blend_weights.size(), "an answer has a blend for each weight");
   std::vector<Blend> blends;
-  peer::Jacobian last;
+  JacobianReader reader(x_count);
   for (const peer::Blend& told : answer.blends()) {
-    last = told.jacobian().has_changed_from() ? with_change(last, told.jacobian(), x_count) : told.jacobian();
-    blends.push_back({told.is_negative() ? -1 : 1, unpack(last, x_count)});
+    blends.push_back({told.is_negative() ? -1 : 1, reader.read(told.jacobian())});
   }
   return blends;
 }

@@ -41,8 +41,14 @@ inline bool is_past_a_nose(Complex halfway, Complex loaded) {
   return !is_aside;
 }
 
-/// With its X-nodes held, the area is past at least two more noses than the signs of its `blends` show.
-bool hides_two_noses(const Interior& area, std::span<const Blend> blends);
+/// How many noses the area is past, with its X-nodes held.
+int noses_held(const Interior& area);
+
+/// They are at least two more than the signs of its blends show. One is for the determinants to judge, since it may be
+/// only the anchor's, which there takes the imbalance alone.
+inline bool hides_two_noses(int noses, bool has_turned) {
+  return noses >= (has_turned ? 3 : 2);
+}
 
 /// By node: how far the capacitors alone would raise the voltages, to first order, with the X-nodes held.
 std::vector<Pair> rises_by_capacitors(const Interior& area);

@@ -41,10 +41,20 @@ float step_for(std::span<float> sizes) {
   return std::ldexp(1.0F, std::ilogb(step));
 }
 
-void read_rounded_row(BitReader& reader, int row, std::span<std::int64_t> counts, double* target) {
+/// An earlier count, in steps that are `ratio` times as fine.
+std::int64_t carried_over(std::int64_t count, double ratio) {
+  constexpr double largest_count = 1 << (most_bits + 2);
+  const double scaled = ratio * static_cast<double>(count);
+  return static_cast<std::int64_t>(std::abs(scaled) < largest_count ? scaled : 0);
+}
+
+/// `amend` may change the counts of each half of the row, and is told their step.
+template <typename Amend>
+void read_rounded_row(BitReader& reader, int row, std::span<std::int64_t> counts, double* target, const Amend& amend) {
   const float step = get_float(reader);
   for (const int part : {0, 1}) {
     reader.get_run(counts);
+    amend(row, part, step, counts);
     for (std::size_t x_node = 0; x_node < counts.size(); ++x_node) {
       target[2 * x_node + part] = static_cast<float>(counts[x_node]) * step;
     }
@@ -63,7 +73,6 @@ peer::Jacobian named(peer::Jacobian whole) {
 
 /// Adds `sign` times the earlier counts, in the steps of `given`, to its own.
 peer::Jacobian shifted(const peer::Jacobian& given, int sign, const peer::Jacobian& earlier, int x_count) {
-  constexpr double largest_count = 1 << (most_bits + 2);
   BitReader reader(given.rounded());
   BitReader earlier_reader(earlier.rounded());
   BitWriter writer;
@@ -77,8 +86,7 @@ peer::Jacobian shifted(const peer::Jacobian& given, int sign, const peer::Jacobi
       reader.get_run(counts);
       earlier_reader.get_run(earlier_counts);
       for (int x_node = 0; x_node < x_count; ++x_node) {
-        const double count = ratio * static_cast<double>(earlier_counts[x_node]);
-        counts[x_node] += sign * static_cast<std::int64_t>(std::abs(count) < largest_count ? count : 0);
+        counts[x_node] += sign * carried_over(earlier_counts[x_node], ratio);
       }
       writer.put_run(counts);
     }
@@ -92,6 +100,41 @@ peer::Jacobian shifted(const peer::Jacobian& given, int sign, const peer::Jacobi
   result.set_id(given.id());
   result.set_rounded(writer.finish());
   return result;
+}
+
+template <typename Amend>
+Matrix unpack(const peer::Jacobian& packed, int x_count, const Amend& amend) {
+  const int size = 2 * x_count;
+  const bool is_rounded = !packed.rounded().empty();
+  require((is_rounded || packed.values_size() == size * (size + 1)) &&
+              (packed.remainders().empty() || packed.remainders_size() == size * (size + 1)),
+          "a Jacobian covers its area's live halves");
+  Matrix jacobian(size, size + 1);
+  BitReader reader(packed.rounded());
+  std::vector<std::int64_t> counts(x_count);
+  for (int row = 0; row < size; ++row) {
+    double* target = jacobian[row];
+    if (is_rounded) {
+      read_rounded_row(reader, row, counts, target, amend);
+    } else {
+      std::copy_n(packed.values().data() + row * (size + 1), size + 1, target);
+    }
+    if (!packed.remainders().empty()) {
+      std::transform(target, target + size + 1, packed.remainders().data() + row * (size + 1), target, std::plus{});
+    }
+    const int own = row / 2 * 2;
+    Pair others;
+    for (int column = 0; column < size; column += 2) {
+      if (column != own) {
+        others.p += target[column];
+        others.q += target[column + 1];
+      }
+    }
+    target[own] -= others.p;
+    target[own + 1] -= others.q;
+  }
+  require(reader.at_end(), "a rounded Jacobian covers its area's live halves");
+  return jacobian;
 }
 
 }  // namespace
@@ -181,37 +224,25 @@ peer::Jacobian with_change(const peer::Jacobian& earlier, const peer::Jacobian& 
 }
 
 Matrix unpack(const peer::Jacobian& packed, int x_count) {
-  const int size = 2 * x_count;
-  const bool is_rounded = !packed.rounded().empty();
-  require((is_rounded || packed.values_size() == size * (size + 1)) &&
-              (packed.remainders().empty() || packed.remainders_size() == size * (size + 1)),
-          "a Jacobian covers its area's live halves");
-  Matrix jacobian(size, size + 1);
-  BitReader reader(packed.rounded());
-  std::vector<std::int64_t> counts(x_count);
-  for (int row = 0; row < size; ++row) {
-    double* target = jacobian[row];
-    if (is_rounded) {
-      read_rounded_row(reader, row, counts, target);
-    } else {
-      std::copy_n(packed.values().data() + row * (size + 1), size + 1, target);
+  return unpack(packed, x_count, [](int, int, float, std::span<std::int64_t>) {});
+}
+
+Matrix JacobianReader::read(const peer::Jacobian& packed) {
+  const bool is_change = packed.has_changed_from();
+  require(!is_change || (packed.changed_from() == last_id_ && !packed.rounded().empty()),
+          "a change is from the rounded Jacobian before it");
+  last_id_ = packed.rounded().empty() ? std::nullopt : std::optional(packed.id());
+  steps_.resize(2 * x_count_);
+  counts_.resize(steps_.size() * steps_.size());
+  return unpack(packed, x_count_, [&](int row, int part, float step, std::span<std::int64_t> counts) {
+    const double ratio = is_change ? static_cast<double>(steps_[row]) / step : 0;
+    const std::span kept = std::span(counts_).subspan((2 * row + part) * counts.size());
+    for (std::size_t x_node = 0; x_node < counts.size(); ++x_node) {
+      counts[x_node] += carried_over(kept[x_node], ratio);
+      kept[x_node] = static_cast<std::int32_t>(counts[x_node]);
     }
-    if (!packed.remainders().empty()) {
-      std::transform(target, target + size + 1, packed.remainders().data() + row * (size + 1), target, std::plus{});
-    }
-    const int own = row / 2 * 2;
-    Pair others;
-    for (int column = 0; column < size; column += 2) {
-      if (column != own) {
-        others.p += target[column];
-        others.q += target[column + 1];
-      }
-    }
-    target[own] -= others.p;
-    target[own + 1] -= others.q;
-  }
-  require(reader.at_end(), "a rounded Jacobian covers its area's live halves");
-  return jacobian;
+    steps_[row] = part == 1 ? step : steps_[row];
+  });
 }
 
 bool has_moved(const Matrix& old, const Matrix& fresh) {

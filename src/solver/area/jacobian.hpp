@@ -2,7 +2,10 @@
 
 // An area's J: the derivatives of its tie flows by its X-node voltages and the slack, with its interior in balance.
 
+#include <cstdint>
+#include <optional>
 #include <span>
+#include <vector>
 
 #include "proto/solve.pb.h"
 #include "solver/algebra/bordered_lu.hpp"
@@ -22,6 +25,20 @@ peer::Jacobian rounded(const peer::Jacobian& packed, int x_count);
 peer::Jacobian change_from(const peer::Jacobian& earlier, const peer::Jacobian& whole, int x_count);
 peer::Jacobian with_change(const peer::Jacobian& earlier, const peer::Jacobian& change, int x_count);
 Matrix unpack(const peer::Jacobian& packed, int x_count);
+
+/// Unpacks Jacobians of one size, of which each may be the change from the one before.
+class JacobianReader {
+ public:
+  explicit JacobianReader(int x_count) : x_count_(x_count) {}
+
+  Matrix read(const peer::Jacobian& packed);
+
+ private:
+  int x_count_;
+  std::optional<std::uint64_t> last_id_;  ///< Unset unless that was rounded.
+  std::vector<float> steps_;              ///< Its rows'.
+  std::vector<std::int32_t> counts_;
+};
 
 /// Whether Newton's method would converge noticeably faster with `fresh`.
 bool has_moved(const Matrix& old, const Matrix& fresh);

@@ -6,6 +6,7 @@
 
 #include "base/malformed.hpp"
 #include "base/spare_threads.hpp"
+#include "solver/algebra/vectors.hpp"
 #include "solver/area/jacobian.hpp"
 #include "solver/codec/path_code.hpp"
 #include "solver/continuation/area_path.hpp"
@@ -90,6 +91,21 @@ void record(const peer::Answer& given, std::span<const int> x_nodes, Equivalent&
     area.answer.clear_jacobian();
   }
   require(area.part || area.answer.failed(), "an answer has a Jacobian unless its asker knows one");
+}
+
+/// Newton's step to `position` is so short that a base case will almost surely be solved there. The test of its branch
+/// then shares that exchange.
+bool is_last_step(const Parties& parties, const Position& position) {
+  // A wrong guess sends the blends twice, which with few ties takes less than a round trip.
+  const double longest_step = parties.x_count > continuation::small_network_ties ? 1e-6 : 1e-4;
+  const EquivalentList& areas = equivalents_at(position).areas();
+  for (std::size_t party = 0; party < areas.size(); ++party) {
+    const std::vector<double> boundary = part_of(position.boundary, parties.others[party].x_nodes);
+    if (!is_solved(areas[party]->answer) || !(largest_along(boundary, -1, areas[party]->boundary) < longest_step)) {
+      return false;
+    }
+  }
+  return !areas.empty();
 }
 
 /// No point, and the least part of the step that a failed area allows.
@@ -345,7 +361,9 @@ Task<CheckedPoint> Coordinator::begin(Position position, bool restarts, std::uin
 
 Task<CheckedPoint> Coordinator::check(Position position) {
   const bool concludes = position.parameter == 1;
-  return ask(std::move(position), {.move = plain_move(), .concludes = concludes}, {});
+  const bool tests_branch =
+      concludes && concludes_on_the_way_ && outage_ == OutageKey{} && is_last_step(*parties_, position);
+  return ask(std::move(position), {.move = plain_move(), .concludes = concludes, .tests_branch = tests_branch}, {});
 }
 
 Task<CheckedPoint> Coordinator::check_before_nose(const CurvePoint& point) {
@@ -443,7 +461,7 @@ Task<CheckedPoint> Coordinator::renew_factors(const CurvePoint& from, std::vecto
 }
 
 Task<CheckedPoint> Coordinator::test_branch(CheckedPoint point) {
-  if (point.others().empty()) {
+  if (std::ranges::none_of(point.others(), [](const auto& area) { return area->answer.blends().empty(); })) {
     co_return point;
   }
   Request request{.tests_branch = true, .is_last = true};

@@ -35,14 +35,26 @@ bool passes_a_pole(const Stiffnesses& stiffnesses) {
 
 class IslandBlends {
  public:
-  IslandBlends(std::span<const AreaBlends> areas, int x_count) : areas_(areas), x_count_(x_count) {}
+  /// It takes the areas' matrices.
+  IslandBlends(std::span<AreaBlends> areas, int x_count) : areas_(areas), x_count_(x_count) {
+    for (AreaBlends& area : areas) {
+      for (std::size_t index = 0; !area.x_nodes.empty() && index < parts_.size(); ++index) {
+        parts_[index].emplace_back(area.x_nodes, std::move(area.blends[index].jacobian));
+      }
+    }
+  }
 
-  [[nodiscard]] bool have_one_sign() const {
+  /// It also factors the matrix that `boundary_modes` needs, beside the others.
+  [[nodiscard]] bool have_one_sign() {
     std::array<int, blend_weights.size()> signs{};
     for_each_index(
-        signs.size(),
+        signs.size() + 1,
         [&](int index) {
-          const std::optional<BoundaryLu> system = factored(parts_at(index));
+          if (index == std::ssize(signs)) {
+            probed_ = factored(probed_parts());
+            return;
+          }
+          const std::optional<BoundaryLu> system = factored(parts_[index]);
           signs[index] = system ? system->sign() : 1;
           for (const AreaBlends& area : areas_) {
             signs[index] *= area.blends[index].sign;
@@ -54,21 +66,13 @@ class IslandBlends {
 
   /// They are sought as flows, in which neither the gauge of the angles nor the scale of the slack has a part.
   [[nodiscard]] std::vector<std::pair<ReversedMode, Stiffnesses>> boundary_modes() const {
-    // An equivalent is not linear in the weight, so its two ends are blended anew.
-    const std::vector<BoundaryPart> unloaded = parts_at(0);
-    std::vector<BoundaryPart> probed = parts_at(blend_weights.size() - 1);
-    for (std::size_t part = 0; part < probed.size(); ++part) {
-      Matrix& matrix = probed[part].jacobian;
-      std::transform(matrix[0], matrix[matrix.rows()], unloaded[part].jacobian[0], matrix[0],
-                     [](double full, double none) { return std::lerp(none, full, probed_weight); });
-    }
-    const std::optional<BoundaryLu> system = factored(probed);
+    const std::vector<BoundaryPart>& unloaded = parts_.front();
     const auto step_for = [&](std::span<const double> flows) {
       Matrix side(2 * x_count_ + 1, 1);
       for (std::size_t place = 0; place < flows.size(); ++place) {
         side[live_rows_[place]][0] = flows[place];
       }
-      system.value().solve(side);
+      probed_.value().solve(side);
       return std::vector<double>(side[0], side[side.rows()]);
     };
     const auto ratio = [&](std::span<const double> flows) { return flows_of(unloaded, step_for(flows)); };
@@ -84,7 +88,7 @@ class IslandBlends {
       modes.emplace_back(mode, Stiffnesses{});
     }
     for (std::size_t index = 0; index < blend_weights.size() && !modes.empty(); ++index) {
-      const std::vector<BoundaryPart> parts = parts_at(index);
+      const std::vector<BoundaryPart>& parts = parts_[index];
       for (auto step = steps.begin(); auto& [mode, stiffnesses] : modes) {
         const std::vector<double> real = flows_of(parts, step->front());
         const std::vector<double> imaginary = flows_of(parts, step++->back());
@@ -122,14 +126,15 @@ class IslandBlends {
     return live;
   }
 
-  [[nodiscard]] std::vector<BoundaryPart> parts_at(std::size_t index) const {
-    std::vector<BoundaryPart> parts;
-    for (const AreaBlends& area : areas_) {
-      if (!area.x_nodes.empty()) {
-        parts.emplace_back(area.x_nodes, area.blends[index].jacobian);
-      }
+  /// An equivalent is not linear in the weight, so its two ends are blended anew.
+  [[nodiscard]] std::vector<BoundaryPart> probed_parts() const {
+    std::vector<BoundaryPart> probed = parts_.back();
+    for (std::size_t part = 0; part < probed.size(); ++part) {
+      Matrix& matrix = probed[part].jacobian;
+      std::transform(matrix[0], matrix[matrix.rows()], parts_.front()[part].jacobian[0], matrix[0],
+                     [](double full, double none) { return std::lerp(none, full, probed_weight); });
     }
-    return parts;
+    return probed;
   }
 
   /// Nothing if the island has no tie.
@@ -142,14 +147,19 @@ class IslandBlends {
   std::span<const AreaBlends> areas_;
   int x_count_;
   std::vector<int> live_rows_ = rows_of(live_x_nodes());
+  std::array<std::vector<BoundaryPart>, blend_weights.size()> parts_;
+  std::optional<BoundaryLu> probed_;
 };
 
 }  // namespace
 
-Noses noses_of(std::span<const AreaBlends> areas, int x_count) {
-  const IslandBlends island(areas, x_count);
+Noses noses_of(std::vector<AreaBlends> areas, int x_count, const std::function<bool()>& last_hides_two_noses) {
+  IslandBlends island(areas, x_count);
   if (!island.have_one_sign()) {
     return Noses::some;
+  }
+  if (last_hides_two_noses) {
+    areas.back().hides_two_noses = last_hides_two_noses();
   }
   int noses = 0;
   for (const AreaBlends& area : areas) {

@@ -25,6 +25,7 @@ enum class Noses : std::uint8_t {
   some
 };
 
-Noses noses_of(std::span<const AreaBlends> areas, int x_count);
+/// What the driver's own area hides is dear to find past a nose, so it is asked for only if the signs agree.
+Noses noses_of(std::vector<AreaBlends> areas, int x_count, const std::function<bool()>& last_hides_two_noses = {});
 
 }  // namespace tieline::solver

@@ -25,12 +25,6 @@ using Answer = peer::PathAnswer;
 /// Two solves of one root differ by less.
 constexpr double same_root = 1e-5;
 
-AreaBlends own_blends(const Interior& area, std::vector<int> x_nodes) {
-  AreaBlends own{std::move(x_nodes), blends_of(area)};
-  own.hides_two_noses = hides_two_noses(area, own.blends);
-  return own;
-}
-
 /// `tested` has the other areas' blends.
 Noses noses_at(const Parties& parties, const CheckedPoint& tested) {
   std::vector<AreaBlends> areas(parties.others.size() + (tested->at.area ? 1 : 0));
@@ -42,11 +36,18 @@ Noses noses_at(const Parties& parties, const CheckedPoint& tested) {
   for_each_index(
       static_cast<int>(areas.size()),
       [&](int area) {
-        areas[area] = area < std::ssize(parties.others) ? told_by(area)
-                                                        : own_blends(tested->at.area.value(), parties.own_x_nodes);
+        areas[area] = area < std::ssize(parties.others)
+                          ? told_by(area)
+                          : AreaBlends{parties.own_x_nodes, blends_of(tested->at.area.value())};
       },
       parties.x_count >= least_shared_rows);
-  return noses_of(areas, parties.x_count);
+  std::function<bool()> own_hides_two;
+  if (const std::optional<Interior>& own = tested->at.area) {
+    own_hides_two = [&own, turned = has_turned(areas.back().blends)] {
+      return hides_two_noses(noses_held(*own), turned);
+    };
+  }
+  return noses_of(std::move(areas), parties.x_count, own_hides_two);
 }
 
 /// Newton's method comes down from above to the upper twin of a lower root, and to an upper root itself.
@@ -103,14 +104,24 @@ bool circulates_through_ties(const Parties& parties, const CheckedPoint& tested)
 }  // namespace
 
 void test_branch(const Interior& area, bool is_base_case, Answer& answer) {
-  const std::vector<Blend> blends = blends_of(area);
-  tell_blends(blends, answer);
+  bool turned = false;
+  int noses = 0;
+  const auto work = [&](int part) {
+    if (part == 0) {
+      noses = noses_held(area);
+      return;
+    }
+    const std::vector<Blend> blends = blends_of(area);
+    turned = has_turned(blends);
+    tell_blends(blends, answer);
+  };
+  for_each_index(2, work, !has_cheap_factors(area.network()) || 2 * std::ssize(area.ties()) >= least_shared_rows);
   if (is_base_case) {
     Rings rings = rings_of(area.network(), area.state());
     const std::vector<int> turns = quarter_turns_of(area.network(), area.state(), rings);
     answer.mutable_quarter_turns()->Assign(turns.begin(), turns.end());
   }
-  answer.set_hides_two_noses(hides_two_noses(area, blends));
+  answer.set_hides_two_noses(hides_two_noses(noses, turned));
 }
 
 Task<bool> is_upper(Coordinator& coordinator, CheckedPoint point) {
