@@ -121,8 +121,10 @@
 - [After a cut](network/after-a-cut.md): Why was a replica silent for seconds on a network that had healed?
 - [Bytes and queues on a wide-area link](network/bytes-and-queues-on-a-wide-area-link.md): Where does the time go when links are slow?
 - [Credit for long answers](network/credit-for-long-answers.md): Why was `areas-70k` refused on 52 machines that were mostly idle?
+- [Gathering announcements](network/gathering-announcements.md): Why did a rush of snapshots end late, and what did a hundred restarts send?
 - [Going round a lost route](network/going-round-a-lost-route.md): Where does relaying sit, so that it needs no setting and the relay can forge nothing?
 - [Hubs](network/hubs.md): How do hundreds of replicas reach each other without a connection, and a wake-up, for every pair?
+- [Members as delegates](network/members-as-delegates.md): How do 300 members solve a snapshot without a message for every pair and exchange?
 - [Messages among many centers](network/messages-among-many-centers.md): What did 120 centers spend on messages and connections, and why do all replicas still connect? *Partly superseded.*
 - [One pace for all connections](network/one-pace-for-all-connections.md): Why did 189 kB take 363 ms on an idle link?
 - [The transport between replicas](network/transport-between-replicas.md): What carries the messages, and at what cost?
@@ -144,6 +146,7 @@
 - [The heap and the workers' priority](runtime/heap-and-worker-priority.md): Which allocator, and who yields to whom? *Partly superseded.*
 - [Keeping the heap](runtime/keeping-the-heap.md): When does a replica give its free pages back?
 - [One worker on one machine](runtime/one-worker-on-one-machine.md): What do three replicas cost above one, and how much of that is needed?
+- [Room for hard outages](runtime/room-for-hard-outages.md): Why did 52 meshed centers use up 125 GB, and what bounds a replica now?
 - [What a node adds to the solver](runtime/what-a-node-adds-to-the-solver.md): Where does a federation spend the CPU time that the solver does not?
 - [What the cluster adds](runtime/what-the-cluster-adds.md): What do the heap, idle cores and polling cost on a real list, and which allocator is best?
 

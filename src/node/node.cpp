@@ -2,14 +2,16 @@
 
 #include <spdlog/spdlog.h>
 
-#include <bit>
+#include <algorithm>
 
 #include "node/folder_owner.hpp"
 #include "node/host.hpp"
 #include "node/identity/certificates.hpp"
 #include "node/maintenance/backup.hpp"
 #include "node/runtime/block_cache.hpp"
+#include "node/runtime/limits.hpp"
 #include "node/settings/layout.hpp"
+#include "round/solve_host.hpp"
 #include "store/disk/backup.hpp"
 
 namespace tieline::node {
@@ -101,6 +103,9 @@ Node::Node(NodeConfig config, store::RowsFailed rows_failed)
                                  .threads = static_cast<int>((config_.threads + 1) / 2)},
                 .place = {config_.backup_replicas, seat_file_.slot()}},
                {runtime_, *disk_, transport_->peers(), transport_->siblings()}) {
+  replica_.rounds().host().spare_bytes = [this](double shares) {
+    return static_cast<double>(available_bytes()) * std::min(1.0, shares / config_.replicas_on_host);
+  };
   allow_writes_once_active();
   const auto record_certificate = [this](ReplicaId changed) {
     if (changed == config_.self) {
@@ -232,16 +237,17 @@ void Node::review_heap() {
 }
 
 void Node::watch_long_snapshots(SnapshotId oldest, int seconds) {
-  // Most of what is given back is soon faulted in again, so the gaps double.
+  // Replicas meet their worst outages at different times, and would each keep what that took. So all on a machine
+  // together keep only this part of its memory free.
+  constexpr unsigned parts = 8;
   constexpr int least_seconds = 4;
   runtime_.after(std::chrono::seconds(1), [=, this] {
     const std::vector<round::Pending> pending = replica_.rounds().all_pending();
     const SnapshotId now = pending.empty() ? SnapshotId{} : pending.front().snapshot;
     const int age = !pending.empty() && now == oldest ? seconds + 1 : 0;
     const Task go_on = [=, this] { watch_long_snapshots(now, age); };
-    const Task trim = [sharers = config_.replicas_on_host] { trim_heap_to_its_share(sharers); };
-    const bool is_due = age >= least_seconds && std::has_single_bit(static_cast<unsigned>(age));
-    is_due ? runtime_.compute(Urgency::background, trim, go_on) : go_on();
+    const Task trim = [sharers = parts * config_.replicas_on_host] { trim_heap_to_its_share(sharers); };
+    age >= least_seconds ? runtime_.compute(Urgency::background, trim, go_on) : go_on();
   });
 }
 

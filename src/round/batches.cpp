@@ -4,6 +4,7 @@
 #include <set>
 
 #include "round/manifests.hpp"
+#include "round/room.hpp"
 
 namespace tieline::round {
 namespace {
@@ -26,7 +27,10 @@ void Batches::serve(const Duty& duty) {
   const std::uint32_t batch = duty->batch();
   if (batches_[batch].manifest.claim()) {
     const Scope& scope = *(batches_[batch].scope = std::make_unique<Scope>(solve_.host.runtime));
-    owner_.when(scope.guard([this, batch](const auto& owner) { start(batch, owner); }));
+    owner_.when(scope.guard([this, batch](const auto&) {
+      waiting_batches_.push_back(batch);
+      start_waiting();
+    }));
   }
   batches_[batch].manifest.when([this, duty](const auto& manifest) {
     center::Response response;
@@ -35,8 +39,9 @@ void Batches::serve(const Duty& duty) {
   });
 }
 
-void Batches::start(std::uint32_t batch, const std::shared_ptr<const solver::OutageOwner>& owner) {
+void Batches::start(std::uint32_t batch) {
   Batch& running = batches_[batch];
+  running.is_on_fast_path = true;
   if (running.checkpoint && !has_details_of(*running.checkpoint)) {
     running.checkpoint = running.earlier_checkpoint;
   }
@@ -46,12 +51,11 @@ void Batches::start(std::uint32_t batch, const std::shared_ptr<const solver::Out
   }
   running.scope->compute(
       Urgency::long_chain,
-      [owner, batch, checkpoint = running.checkpoint] {
+      [owner = owner_.get(), batch, checkpoint = running.checkpoint] {
         return checkpoint ? solver::resume_batch(*owner, batch, *checkpoint) : owner->conduct(batch);
       },
       [this, batch, &running](auto driver) {
         running.drivers = running.fast_path_drivers = 1;
-        running.is_on_fast_path = true;
         conduct(batch, std::move(driver), false);
       },
       solve_.refusing("a request for a batch"));
@@ -104,8 +108,9 @@ void Batches::keep(std::uint32_t batch, std::shared_ptr<const peer::Manifest> ma
   batches_[batch].checkpoint = batches_[batch].earlier_checkpoint = nullptr;
   batches_[batch].is_on_fast_path = false;
   running_hard_tasks_ -= std::exchange(batches_[batch].running_hard_tasks, 0);
+  std::erase(waiting_batches_, batch);
   std::erase_if(waiting_, [batch](const HardTask& hard_task) { return hard_task.batch == batch; });
-  start_hard_tasks();
+  start_waiting();
   batches_[batch].manifest.set(std::move(manifest));
 }
 
@@ -175,13 +180,13 @@ void Batches::stepped(Conducted& conducted, solver::Step& step) {
     } else {
       solve_.host.outbox.count("hard_outage");
       waiting_.push_back({batch, std::move(task)});
-      if (running_hard_tasks_ + std::ssize(waiting_) > most_hard_tasks_) {
+      if (running_hard_tasks_ + std::ssize(waiting_) > most_hard_tasks()) {
         solve_.host.outbox.count("hard_outage_waited");
       }
     }
   }
   running.is_on_fast_path = running.is_on_fast_path && !leaves_fast_path;
-  start_hard_tasks();
+  start_waiting();
   if (has_ended && --running.drivers == 0) {
     running.scope->compute(
         Urgency::critical, [parts = std::exchange(running.parts, {})] { return share(merged(parts)); },
@@ -218,8 +223,21 @@ bool Batches::holds_back_hard_tasks() const {
          std::ranges::any_of(batches_, [](const auto& each) { return each.second.is_on_fast_path; });
 }
 
-void Batches::start_hard_tasks() {
-  for (; !waiting_.empty() && running_hard_tasks_ < most_hard_tasks_ && !holds_back_hard_tasks();
+int Batches::most_hard_tasks() const {
+  const SolveHost& host = solve_.host;
+  const bool is_idle = host.peers.reaches_far() && host.runtime.load() < 1;
+  return is_idle ? far_hard_task_window : hard_task_window * windows_at(host, host.self.center);
+}
+
+void Batches::start_waiting() {
+  const auto is_on_fast_path = [](const auto& each) { return each.second.is_on_fast_path; };
+  auto batches = static_cast<int>(std::ranges::count_if(batches_, is_on_fast_path));
+  for (; !waiting_batches_.empty() && (batches == 0 || has_room_for({batches + 1, running_hard_tasks_}, solve_.host));
+       waiting_batches_.pop_front(), ++batches) {
+    start(waiting_batches_.front());
+  }
+  for (; !waiting_.empty() && running_hard_tasks_ < most_hard_tasks() && !holds_back_hard_tasks() &&
+         (running_hard_tasks_ == 0 || has_room_for({batches, running_hard_tasks_ + 1}, solve_.host));
        waiting_.pop_front()) {
     ++running_hard_tasks_;
     ++batches_[waiting_.front().batch].running_hard_tasks;

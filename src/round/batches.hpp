@@ -20,11 +20,13 @@ inline constexpr int least_batch_window = 2;
 /// The same for the hard-outage tasks that a replica conducts. Each has one question open at each center, so this also
 /// bounds the bytes in flight, and the work that one owner can queue at the others.
 inline constexpr int hard_task_window = 8;
+/// Across a wide area they mostly wait for round trips, so more are let in while cores are idle.
+inline constexpr int far_hard_task_window = 32;
 
 /// A center's one worker keeps a list that fits one window. Of a longer one its failure would take too much, and
-/// preparing the area at its siblings hardly counts.
+/// preparing the area at its siblings hardly counts. But among many centers each would hold all their equivalents.
 inline bool divides_batches(const SolveHost& host, const solver::AreaSolver& solver) {
-  return !host.has_one_worker(host.self.center) || solver.batch_count() > batch_window;
+  return !host.has_one_worker(host.self.center) || (solver.batch_count() > batch_window && !host.has_many_centers());
 }
 
 /// A worker that keeps all batches has the windows of all its center's replicas.
@@ -97,12 +99,14 @@ class Batches {
   void review_offers();
   void keep(std::uint32_t batch, std::shared_ptr<const peer::Manifest> manifest);
   [[nodiscard]] bool has_details_of(const peer::Manifest& manifest) const;
-  void start(std::uint32_t batch, const std::shared_ptr<const solver::OutageOwner>& owner);
+  void start(std::uint32_t batch);
   void conduct(std::uint32_t batch, std::shared_ptr<solver::SolveDriver> driver, bool is_hard_task);
   void stepped(Conducted& conducted, solver::Step& step);
   void checkpoint_soon(std::uint32_t batch);
   [[nodiscard]] bool holds_back_hard_tasks() const;
-  void start_hard_tasks();
+  [[nodiscard]] int most_hard_tasks() const;
+  /// One of each kind is always let in, so a want of memory costs only time.
+  void start_waiting();
   void tell(std::span<const ReplicaId> siblings, std::uint32_t batch, const peer::Manifest& manifest, bool is_finished);
   void finish(std::uint32_t batch, std::shared_ptr<const peer::Manifest> manifest);
 
@@ -114,10 +118,10 @@ class Batches {
   std::set<std::uint32_t> past_fast_path_;
   std::map<std::uint32_t, Batch> batches_;
   std::map<std::uint32_t, Offered> offers_;
+  std::deque<std::uint32_t> waiting_batches_;
   std::deque<HardTask> waiting_;
   AnswerCredit credit_{solve_.cancellation};
   int running_hard_tasks_ = 0;
-  int most_hard_tasks_ = hard_task_window * windows_at(solve_.host, solve_.host.self.center);
 };
 
 }  // namespace tieline::round

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <algorithm>
+#include <functional>
 #include <memory>
 #include <optional>
 #include <string>
@@ -54,6 +55,8 @@ struct SolveHost : messaging::Messenger {
     wake();
   }
 
+  /// The memory that its machine has left for so many of the replicas there. If it is empty, there is always room.
+  std::function<double(double shares)> spare_bytes;
   /// The newest of each center, this one too. The next are sent as changes from them.
   solver::PerCenter<std::shared_ptr<const peer::Equivalent>> last_equivalents;
   LastSolve last_solve;

@@ -11,9 +11,6 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr std::size_t most_held = 4096;
-/// Twice what an asker's windows allow. More pile up only at a replica so slow that the asker has had them answered by
-/// its siblings, and has gone on.
-constexpr int most_questions_of_one_asker = 2 * (batch_window + hard_task_window);
 /// A request that has waited this many times our patience for the pin or the base is better served by a sibling.
 constexpr int patiences_held = 8;
 /// The next two in order watch the combiner from the start. More join as time passes, in case those are down too.
@@ -25,6 +22,13 @@ constexpr int most_doublings = 8;
 /// A sibling that pauses late in a long list holds up its batches until this has passed. A busy one is heard anyway.
 constexpr Duration longest_sibling_silence = 150ms;
 constexpr Duration newcomer_for = 2s;
+
+/// Twice what an asker's windows allow. More pile up only at a replica so slow that the asker has had them answered by
+/// its siblings, and has gone on.
+int most_questions_of(CenterId asker, const SolveHost& host) {
+  const int hard_tasks = host.peers.reaches_far() ? far_hard_task_window : hard_task_window;
+  return 2 * (batch_window + hard_tasks) * windows_at(host, asker);
+}
 
 }  // namespace
 
@@ -148,8 +152,7 @@ void Work::serve(const Asked& asked) {
     // Without its siblings, the details of its answers would be nowhere else, and it could not seal them.
     site_.outbox.decline(*asked, peer::DECLINE_REASON_BUSY);
   } else if (asked->message.common().has_question() &&
-             site_.outbox.open_questions(asked->from) >
-                 most_questions_of_one_asker * windows_at(site_, asked->from.center)) {
+             site_.outbox.open_questions(asked->from) > most_questions_of(asked->from.center, site_)) {
     site_.outbox.count("question_declined");
     site_.outbox.decline(*asked, peer::DECLINE_REASON_BUSY);
   } else if (!pin || better_base(stamp, best_base())) {

@@ -31,25 +31,47 @@ bool about_hard_outage(const peer::Request& request) {
   return request.has_question() && !request.question().has_batch() && !request.stamp().base().empty();
 }
 
-TEST(BackPressure, AnOwnerKeepsNoMoreQuestionsOpenThanItsWindows) {
-  Federation federation(1, {.replicas = 1, .deadline = 60s});
-  list_hard_outages(federation);
+/// The most questions about hard outages that the owner has open at one center.
+std::size_t most_open_in(Federation& federation, int outages) {
+  list_hard_outages(federation, outages);
   std::set<std::uint64_t> open;
   std::size_t most_open = 0;
-  federation.on_first(
-      [&](ReplicaId from, ReplicaId to, const peer::RoundMessage& sent) {
-        if (from.center == owner && to.center == CenterId{2} && about_hard_outage(sent.request())) {
-          open.insert(sent.request().nonce());
-        }
-        open.erase(sent.response().nonce());
-        most_open = std::max(most_open, open.size());
-        return false;
-      },
-      {});
+  federation.peers().drop_if([&](ReplicaId from, ReplicaId to, const wire::PeerEnvelope& envelope) {
+    const peer::RoundMessage& sent = envelope.round();
+    if (from.center == owner && to.center == CenterId{2} && about_hard_outage(sent.request())) {
+      open.insert(sent.request().nonce());
+    }
+    open.erase(sent.response().nonce());
+    most_open = std::max(most_open, open.size());
+    return false;
+  });
   federation.submit_everywhere(1);
-  ASSERT_TRUE(federation.outcome(1).has_published());
+  EXPECT_TRUE(federation.outcome(1).has_published());
+  federation.peers().drop_if({});
+  return most_open;
+}
+
+TEST(BackPressure, AnOwnerKeepsNoMoreQuestionsOpenThanItsWindows) {
+  Federation federation(1, {.replicas = 1, .deadline = 60s});
+  EXPECT_THAT(most_open_in(federation, 700), ::testing::AllOf(::testing::Gt(1), ::testing::Le(hard_task_window)));
   EXPECT_GT(federation.counted("hard_outage_waited"), 0);
-  EXPECT_THAT(most_open, ::testing::AllOf(::testing::Gt(1), ::testing::Le(hard_task_window)));
+}
+
+TEST(BackPressure, AcrossAWideAreaTheWindowGrowsWhileCoresAreIdle) {
+  for (const double load : {0.0, 2.0}) {
+    Federation federation(1, {.replicas = 1, .deadline = 60s});
+    spread_out(federation);
+    federation.world().conditions().load = load;
+    const std::size_t most_open = most_open_in(federation, 700);
+    EXPECT_EQ(most_open > hard_task_window, load < 1);
+    EXPECT_LE(most_open, far_hard_task_window);
+  }
+}
+
+TEST(BackPressure, WithNoMemoryToSpareHardOutagesTakeTurns) {
+  Federation federation(1, {.replicas = 1, .deadline = 60s});
+  federation.replica({owner, 0})->rounds().host().spare_bytes = [](double) { return 0.0; };
+  EXPECT_EQ(most_open_in(federation, 700), 1);
 }
 
 // Otherwise batches would still be waiting when the hard outages are cut short, and the snapshot would be late.

@@ -64,3 +64,5 @@ take 54 of 146 CPU-seconds. Every replica that starts still announces to all, an
 **Tests.** `Crowd.FewAskAllWhenAReplicaOfEachCenterRestarts`, `Crowding.AProbeAboutACallPassesThoseThatOnlyLookForSignsOfLife` and
 `Crowding.AReplicaThatIsSlowToStartIsLeftAloneUntilItSaysThatItIsReady`. The flood of messages, though not
 the refusal, shows in `test_restarts_cost_few_messages` of `tests/round/test_open_bugs.py`.
+
+**Since then,** announcements are [gathered, and starters leave the work to their siblings](../../decisions/network/gathering-announcements.md). The test is now `Restarts.CostFewMessages`.

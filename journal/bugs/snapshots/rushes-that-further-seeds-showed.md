@@ -1,6 +1,6 @@
 # A rush can end late, or name a running center
 
-Open: `rush-of-lagging-feeds-ends-late` and `rush-blames-a-running-center`. A model found both in the simulator, when it gave
+Bugs `rush-of-lagging-feeds-ends-late` and `rush-blames-a-running-center`. A model found both in the simulator, when it gave
 the tests of [the cure for overloads](overload-of-many-members-publishes-nothing.md) more seeds. Neither was tried on real
 processes, and no cause was traced.
 
@@ -30,3 +30,5 @@ seed 37 names center 6. So the test now begins there.
 **Tests.** Two in `tests/round/test_open_bugs.py`, which are expected to fail. The second is too rare to be strict.
 
 **Since then,** the blame has been [settled](../../decisions/snapshots/a-centers-own-word-clears-it.md).
+
+The late end is cured by [gathering announcements](../../decisions/network/gathering-announcements.md).

@@ -87,9 +87,14 @@ std::optional<OwnersChange> with_moves(const BaseSolution& base, std::optional<O
 struct GroupSize {
   std::size_t fill = 0;    ///< So many go into one group before another is formed.
   std::size_t window = 0;  ///< So many of a group are under way at a time.
+  std::size_t most_groups = continuation::hard_outage_groups;
 };
 
 GroupSize group_size_of(const IslandMap& map) {
+  // Each may then hold reductions of the whole boundary. So each waits for room by itself.
+  if (map.tie_count() >= least_shared_x_nodes) {
+    return {1, 1, std::size_t{continuation::hard_outage_groups} * continuation::group_window};
+  }
   const Network& network = *map.area().whole().network;
   const bool is_light = is_modest(network) && map.tie_count() <= continuation::most_ties_of_wide_groups;
   const int window = is_light ? continuation::modest_group_window : continuation::group_window;
@@ -115,7 +120,7 @@ class Grouping final : public SolveDriver {
       }
     }
     std::vector<std::vector<std::shared_ptr<SolveDriver>>> groups(
-        std::min<std::size_t>((hard.size() + size_.fill - 1) / size_.fill, continuation::hard_outage_groups));
+        std::min<std::size_t>((hard.size() + size_.fill - 1) / size_.fill, size_.most_groups));
     for (std::size_t index = 0; index < hard.size(); ++index) {
       groups[index % groups.size()].push_back(std::move(hard[index]));
     }
