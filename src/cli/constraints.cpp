@@ -78,7 +78,7 @@ std::string remark_on(const Json& row) {
   if (const Json why = row.value("why", Json()); !why.is_null()) {
     parts.emplace_back(why == "no_solution"       ? "an outage that violated it has NO SOLUTION"
                        : why == "not_solved_here" ? "it is DARK OR UNSOLVED"
-                                                  : "NO SOLUTION has shown that it is gone");
+                                                  : "only a solution can show that it is gone");
   }
   if (row.value("only_estimated", false)) {
     parts.emplace_back("raised by an estimate");

@@ -65,6 +65,9 @@ rebuilt. That costs nothing while alarms stand or have not been acknowledged.
 | A further read | 0.005 to 0.016 |
 | CPU of all 14 centers' books, for a snapshot that costs 265 | 0.82, 0.75 |
 
+With 0.5% of noise in every load of the Texas case, one center had 110 alarms at first. All were acknowledged, and eleven
+more cycles raised four: one new element, and three buses at 1.1000 pu that became `now` for the first time.
+
 Unasked, only a center's first replica reads the solution, three seconds after it and between solves.
 
 ## Warnings

@@ -41,7 +41,7 @@ export const peakText = (peak) =>
 export const doubts = {
   no_solution: "an outage that violated it has no solution",
   not_solved_here: "it is dark or unsolved",
-  not_solved_since: "no solution has shown that it is gone",
+  not_solved_since: "only a solution can show that it is gone",
 };
 
 function stressColumn(title, state, toneOf) {
@@ -134,10 +134,10 @@ const acknowledgePage = html("button", {
 }, "Acknowledge page");
 byId("constraints").querySelector("h2").after(summary, byId("horn"), acknowledgePage);
 
-function summaryOf({ source, snapshot, levels, alarms }) {
+function summaryOf({ source, levels, alarms }) {
   const waiting = alarms ? alarms.unacknowledged + alarms.returned : 0;
   return [
-    ...(source === "estimate" ? [html("span", { class: "badge" }, `ESTIMATE ${snapshot}`), " "] : []),
+    ...(source === "estimate" ? [html("span", { class: "badge" }, "ESTIMATE"), " "] : []),
     html("span", { class: levels.now ? "alarm-text" : "" }, `${count(levels.now)} now`),
     `, ${count(levels.after_outage)} after outages`,
     ...(waiting ? [", ", html("span", { class: "alarm-text" }, `${count(waiting)} to acknowledge`)] : []),

@@ -88,7 +88,7 @@ const tables = {
   }),
 };
 
-function tile(title, figure, level, note, onclick) {
+function anyTile(title, figure, level, note, onclick) {
   const heading = onclick ? html("button", { "data-focus": title, onclick }, title) : title;
   return html("div", { class: figure !== 0 ? level : "" },
     html("dt", {}, heading), html("dd", { class: "figure" }, count(figure)), html("dd", { class: "note" }, note));
@@ -104,7 +104,9 @@ export function showTiles({ solution, area, settled }, estimate) {
   tiled = [area, estimate?.constraints];
   const [unsolved, losses] = [unsolvedOutages(area, settled), lossesOf(area, settled)];
   const estimated = (title, figure, level) =>
-    tile(`${title}, ESTIMATED`, figure, level, `Elements, in snapshot ${estimate.snapshot}`, visitConstraints);
+    anyTile(title, figure, level, `Elements, ESTIMATED for snapshot ${estimate.snapshot}`, visitConstraints);
+  const tile = (title, figure, level, note, onclick) =>
+    anyTile(title, figure, level, estimate ? `NOT CURRENT: in solution ${solution.snapshot}` : note, onclick);
   const { base_case: now, after_outages: after, compared_with: earlier } = area.alarms;
   const fresh = earlier === null ? "No earlier solution to compare with"
     : `${count(after.new)} new since solution ${earlier}, ${count(after.cleared)} cleared`
@@ -123,7 +125,7 @@ export function showTiles({ solution, area, settled }, estimate) {
       `Slack taken here: ${fixed(area.slack_mw, 1)} MW`),
     ...(area.lost_generation_mw
       ? [tile("Generation lost now, MW", Math.round(10 * area.lost_generation_mw) / 10, "alarm", "At dark buses")] : []),
-    estimate ? estimated("After an outage", estimate.levels.after_outage, "caution")
+    estimate ? estimated("Violated after outages", estimate.levels.after_outage, "caution")
       : tile("Violations after an outage", after.new + after.standing, "caution", fresh, () => tables.violations.visit("All")),
     tile("Outages without a solution", counts.no_solution, "alarm",
       `${count(area.no_solution.filter(isOwn).length)} here; ${count(counts.total)} listed in all centers${margin}`,
