@@ -10,7 +10,7 @@ Which of them ran depended on the number of ties, so a large network also went w
 
 | Change | Gain by itself, read from the traces |
 |---|---|
-| Without opposed plants, no pivoting beyond a sound root, nor after a steep nose however near the whole load | The minor island: about 85 exchanges fewer |
+| Without opposed plants, no pivoting beyond a sound root, nor where both curves end steeply near the whole load | The minor island: about 85 exchanges fewer |
 | A sound root ends the search if no plants are opposed and over three hold a voltage, since it is then the only one | Three heavy snapshots that have a solution: 45 exchanges become 5 |
 | Without opposed plants, Newton's method gets 20 exchanges, and its 80 only if the curve from no load has not collapsed | 60 fewer wherever it wandered |
 | The later searches begin as soon as the direct solve fails, with many ties only if an area has met a nose | 6 to 30 fewer |
@@ -26,6 +26,7 @@ Which of them ran depended on the number of ties, so a large network also went w
 
 **A wrong guess.** I first dropped pivoting wherever no plants are opposed, and 12,000 random networks agreed. A test of the fast path then found feeder network 4747 refused, once padded: resistances tangle its limits.
 Its curves end flat, so a base case with no root still pivots unless its nose is steep.
+I also let an early nose from no load count though the model's curve had come near the whole load. The regression `resistive-feeder-seems-overwhelmed` showed that, after it had been on main for five minutes.
 
 **What it loses.** Nothing else that was found. Even with that first form, no verdict and no finding of the audit differs in 4,000 random networks, 4,000 with narrow ranges, 4,000 with feeders, 500 overloaded ones, and the 268 kept cases, padded or not.
 Their mean exchanges fell from 25 to 22, 60 to 33, 16 to 14, 120 to 79 and 57 to 52.

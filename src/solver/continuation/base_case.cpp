@@ -478,6 +478,7 @@ class BaseCase {
     const Candidate candidate = co_await in_turn(given_curve, origin_);
     folded_ = candidate.folded;
     has_failed_ = has_failed_ || !candidate.is_root();
+    has_ended_steeply_ = ends_steeply(candidate);
     has_come_near_ = !candidate.is_root() && candidate.margin >= nearly_whole_share;
     consider(candidate);
     if (!is_done()) {
@@ -502,7 +503,9 @@ class BaseCase {
     }
     const Candidate loaded = co_await in_turn(no_load_curve, unloaded);
     is_overwhelmed_ = !has_come_near_ && is_overwhelmed(unloaded, loaded);
-    has_collapsed_ = ends_steeply(loaded) && (!is_tangled_ || (!has_come_near_ && loaded.margin < nearly_whole_share));
+    // Near the whole load it takes both curves to show that, and no opposed plants.
+    has_collapsed_ = ends_steeply(loaded) &&
+                     (loaded.margin < nearly_whole_share ? !has_come_near_ : has_ended_steeply_ && !is_tangled_);
     if (loaded.is_root()) {
       loaded_ = co_await begin(loaded.point->at, true);
       consider(co_await follow_from(loaded_, true), Standing::implausible);
@@ -594,7 +597,8 @@ class BaseCase {
   bool has_sought_twin_ = false;
   bool has_met_implausible_root_ = false;
   bool was_warm_search_cut_short_ = false;
-  bool has_come_near_ = false;  ///< On the curve from the given voltages. Then the one from no load proves nothing.
+  bool has_come_near_ = false;      ///< On the curve from the given voltages. Then the one from no load proves nothing.
+  bool has_ended_steeply_ = false;  ///< That curve.
   bool is_overwhelmed_ = false;
   bool has_collapsed_ = false;
   bool has_run_out_ = false;  ///< The headroom ends before the network gives way.
