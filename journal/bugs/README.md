@@ -239,6 +239,7 @@
 
 ## Controls
 
+- [A listed scheme changed the survivor on one path only](controls/a-listed-scheme-changes-the-survivor.md)
 - [Activation refuses a tapped tie](controls/activation-refuses-a-tapped-tie.md)
 - [The audit faulted right stages of named models](controls/audit-faults-right-stages.md)
 - [A condenser that watches another island ended the base case](controls/condenser-that-watches-another-island-throws.md)

@@ -115,3 +115,20 @@ def test_a_neighbours_relays_act_in_two_islands_at_once(solve_named):
     assert inside["CoastE"] == pytest.approx(inside["CoastW"], abs=1e-4)
     assert inside["CoastE"] < inside["IsleE"] - 0.03
     assert settled(2) == pytest.approx(inside, abs=1e-4)
+
+
+@pytest.mark.parametrize("coast", [1, 2])
+@pytest.mark.parametrize("action", ["load,Town,p,20", "load,Resort,p,90"])
+def test_a_listed_scheme_counts_in_which_part_survives(solve_named, coast, action):
+    """Without it the mainland has 70 MW of load, and the isle 50."""
+    tables = {
+        "bus": f"name,base_kv,reference,area; Hill,400,1,1; Coast,400,,{coast}; Isle,400,,1",
+        "branch": "name,from_bus,to_bus,x_pu; Tie,Hill,Coast,0.03; Cable,Hill,Isle,0.03",
+        "gen": "name,bus,pg_mw,pmax_mw; Main,Hill,70,500; Diesel,Isle,50,300",
+        "load": "name,bus,p_mw,q_mvar; Town,Hill,60,5; Port,Coast,10,1; Resort,Isle,50,5",
+        "scheme": "name; Relief",
+        "action": f"scheme,table,element,field,value; Relief,{action}",
+    }
+    solution = solve_named(tables, "Plain,branch,Cable; Fault,branch,Cable; Fault,scheme,Relief")
+    assert solution.lost_mw("Plain") == [50, 50]
+    assert solution.lost_mw("Fault") == [70, 70]

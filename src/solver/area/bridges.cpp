@@ -63,7 +63,7 @@ Holdings::Split Holdings::after(const Change& change) const {
     }
   }
   split.units_left -= split.units_cut_off;
-  split.keeps_most_load = 2 * dark_w < running_w;
+  split.lead_w = split.units_cut_off == 0 ? std::numeric_limits<double>::infinity() : running_w - 2 * dark_w;
   return split;
 }
 
@@ -214,8 +214,7 @@ std::vector<int> Bridges::cut_off(std::span<const int> lines) const {
   return lost;
 }
 
-bool Bridges::keeps_main_part(const Change& change, std::span<const FarPiece> cut_off) const {
-  const Holdings::Split own = holdings_.after(change);
+bool Bridges::keeps_main_part(const Change& change, Holdings::Split own, std::span<const FarPiece> cut_off) const {
   const auto far_units = std::ranges::count_if(cut_off, &FarPiece::has_unit);
   const bool keeps_unit = own.units_left > 0 || std::ranges::count_if(far_pieces_, [](const auto& each) {
                                                   return each.second.has_unit;
@@ -260,7 +259,9 @@ std::optional<OwnersChange> Bridges::local_change(Change elements) const {
       live_tie_count_ > 0 && std::ssize(dead_ties) - std::ssize(found.dark_ties) == live_tie_count_;
   std::ranges::sort(dead_ties);
   const auto is_cut_off = [&](const OtherArea& other) { return std::ranges::includes(dead_ties, other.ties); };
-  found.needs_survey = loses_all_ties || std::ranges::any_of(others_, is_cut_off) || !keeps_main_part(change, far);
+  const Holdings::Split own = holdings_.after(change);
+  found.lead_w = own.lead_w;
+  found.needs_survey = loses_all_ties || std::ranges::any_of(others_, is_cut_off) || !keeps_main_part(change, own, far);
   // An area that goes dark does not look for a plant that still holds a voltage, so one that stays must.
   const auto keeps_control = [&](const OtherArea& other) { return other.holds_voltage && !is_cut_off(other); };
   found.leaves_control_elsewhere = std::ranges::any_of(others_, keeps_control);

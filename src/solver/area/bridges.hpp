@@ -3,6 +3,7 @@
 // Tells what an outage darkens, if it stays within what the lanes can do: it must leave the main island, its reference
 // bus and the unit that takes a reference slack in place. Each area vouches for its own buses.
 
+#include <limits>
 #include <map>
 #include <memory>
 #include <optional>
@@ -20,6 +21,7 @@ struct OwnersChange {
   bool needs_survey = false;     ///< No area can vouch that what stays is the main part, so loads must be compared.
   bool leaves_control_elsewhere = false;  ///< An area that holds a voltage stays, and fails the outage if it stops.
   std::vector<int> closed_lines;          ///< By its moves.
+  double lead_w = std::numeric_limits<double>::infinity();  ///< As Holdings::Split::lead_w.
 };
 
 /// An area's load and running units, by which it judges what an outage leaves of it.
@@ -28,10 +30,11 @@ class Holdings {
   struct Split {
     int units_left = 0;
     int units_cut_off = 0;
-    bool keeps_most_load = false;
+    /// By how much the load that stays exceeds what is cut off. Infinite if no unit could carry that.
+    double lead_w = 0;
 
     /// What is cut off cannot be the main part, unless it has buses of another area too.
-    [[nodiscard]] bool is_minor() const { return units_cut_off == 0 || keeps_most_load; }
+    [[nodiscard]] bool is_minor() const { return lead_w > 0; }
   };
 
   /// `network` must outlive this.
@@ -83,7 +86,8 @@ class Bridges {
   void link(const PerCenter<peer::Equivalent>& equivalents);
   void search();
   [[nodiscard]] std::vector<int> cut_off(std::span<const int> lines) const;
-  [[nodiscard]] bool keeps_main_part(const Change& change, std::span<const FarPiece> cut_off) const;
+  [[nodiscard]] bool keeps_main_part(const Change& change, Holdings::Split own,
+                                     std::span<const FarPiece> cut_off) const;
 
   std::shared_ptr<const Settled> area_;
   std::vector<int> arc_starts_;

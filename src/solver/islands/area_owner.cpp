@@ -66,13 +66,27 @@ class WholeBatch final : public SolveDriver {
   }
 };
 
+/// At least as much as the moves change the load of all parts together, as the choice of the main part counts it.
+double most_moved_load_w(const BaseSolution& base, const Moves& moves) {
+  const grid::Alteration altered = base.devices->altered_by(moves);
+  double moved_mw = 0;
+  for (const grid::Alteration::LoadChange& load : altered.loads) {
+    moved_mw += std::abs(load.after_mw - load.before_mw);
+  }
+  for (const auto& [unit, generator] : altered.generators) {
+    const double before_mw = base.network.units[unit].scheduled.real() * base.network.base_mva;
+    moved_mw += std::max(-generator.pg_mw, 0.0) + std::max(-before_mw, 0.0);
+  }
+  return 1e6 * moved_mw;
+}
+
 /// Nothing if that takes the general path.
 std::optional<OwnersChange> with_moves(const BaseSolution& base, std::optional<OwnersChange> found, Moves moves) {
   if (!found || moves.empty()) {
     return found;
   }
-  if (found->needs_survey && fires_scheme(moves)) {
-    return std::nullopt;  // The survey weighs the loads without it.
+  if (fires_scheme(moves) && (found->needs_survey || most_moved_load_w(base, moves) >= found->lead_w)) {
+    return std::nullopt;  // The parts' loads were weighed without it.
   }
   found->change.moves = std::move(moves);
   std::optional<MoveEffects> effects = base.devices->effects_of(base.network, found->change);
