@@ -331,12 +331,37 @@ TEST(ASpan, TakesTheSlackNoFurtherThanTheOtherAreasHaveLooked) {
 }
 
 /// Never finds a state, so that no link is halved.
-Task<CheckedPoint> find_none(Coordinator& /*coordinator*/, CheckedPoint /*from*/, CheckedPoint /*to*/) {
-  co_return CheckedPoint{};
+Task<std::vector<CheckedPoint>> find_none(Coordinator& /*coordinator*/, CheckedPoint /*from*/, CheckedPoint /*to*/,
+                                          bool /*was_cut*/) {
+  co_return std::vector<CheckedPoint>();
 }
 
 bool offer(LoadRamp& ramp, ClosingCheck& check, const std::vector<CheckedPoint>& states) {
   return ramp.run([&](Coordinator& each) { return check.chain().extend(each, states, find_none, 0); });
+}
+
+TEST(AChain, TakesSeveralStatesIntoAWayThatHasFailedTwice) {
+  LoadRamp ramp(feeder(1000));
+  std::map<int, CheckedPoint> by_eighths;
+  constexpr double last_share = 0.36;
+  for (int eighths = 1; eighths <= 8; ++eighths) {
+    by_eighths[eighths] = ramp.state_at(last_share * eighths / 8);
+  }
+  int finds = 0;
+  const StateFinder find = [&](Coordinator&, CheckedPoint from, CheckedPoint /*to*/,
+                               bool was_cut) -> Task<std::vector<CheckedPoint>> {
+    ++finds;
+    const int first = from.point == ramp.start.point ? 0 : 4;
+    std::vector<CheckedPoint> states;
+    for (int eighths = was_cut ? first + 1 : 4; eighths <= (was_cut ? first + 3 : 4); ++eighths) {
+      states.push_back(by_eighths.at(eighths));
+    }
+    co_return states;
+  };
+  Chain chain(ramp.start);
+  EXPECT_TRUE(ramp.run([&](Coordinator& each) { return chain.extend(each, {by_eighths.at(8)}, find, 3); }));
+  EXPECT_EQ(chain.states().size(), 9);
+  EXPECT_EQ(finds, 3);
 }
 
 CurveEnd follow(LoadRamp& ramp, ClosingCheck& check) {

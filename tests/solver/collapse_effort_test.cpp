@@ -75,6 +75,15 @@ TEST(AModestNetworkWithASeriesCapacitor, SearchesAtItsNosesSideBySide) {
   EXPECT_LE(std::reduce(exchanges.begin(), exchanges.end()), 70 * std::ssize(exchanges));
 }
 
+// It takes 31 exchanges, and 13 steps against the equivalents.
+TEST(AModestNetworkWithASeriesCapacitor, CountsNoStepAloneTowardALongSearch) {
+  grid::Grid grid = public_case("case300");
+  grid::partition(grid, 2);
+  const auto hurried = std::make_shared<std::atomic<CancellationLevel>>(CancellationLevel::ends_searches);
+  const auto run = Federation(grid, std::vector{branch_outage(59)}, {.cancellation = hurried}).solve();
+  EXPECT_EQ(run->outage("branch-59").no_solution(), peer::REASON_COLLAPSE);
+}
+
 // A replica runs eight groups at a time, so what they take in all decides how many must wait.
 TEST(AModestNetworkWithASeriesCapacitor, HasItsCollapsesInFewGroups) {
   const auto run = case300_in_two(true);

@@ -10,6 +10,7 @@
 #include "solver_support/narrow_ranges.hpp"
 #include "solver_support/padding.hpp"
 
+#include "solver/probe.hpp"
 namespace tieline::solver::testing {
 namespace {
 
@@ -99,7 +100,7 @@ TEST(AmongManyTies, ANarrowBorderShowsNoNoseBeforeTheTrueOne) {
 }
 
 TEST(AmongManyTies, AWideBorderFeignsNoTurn) {
-  EXPECT_THAT(outcome_of(with_split_ties(kept("newton-wanders-first/16390", "branch-2"))).faults, IsEmpty());
+  expect_reason(outcome_of(with_split_ties(kept("newton-wanders-first/16390", "branch-2"))), peer::REASON_COLLAPSE);
   EXPECT_THAT(outcome_of(with_split_ties(kept("legal-state-behind-a-nose/5200753", "busbar-73"))).faults, IsEmpty());
 }
 

@@ -30,8 +30,11 @@ Against equivalents that are taken for exact, every search already ran with no e
 | The searches round a quiet turn are made alone first | 3 of 4 then ask nobody |
 | The links of several plans in a row share their exchanges | Two fewer for each further plan, where the others feel the outage |
 | Beyond a plain nose, the flat start ends at its first failure, and keeps the rows that have not moved | From 41 steps to 12 to 26. Its share fell from about 110 ms a collapse to 30 |
+| A link that has failed twice is cut in four at once | The slowest snapshot's solved outages take at most 12 exchanges for 32 |
+| A root that the owner finds alone is dropped as soon as the others' answers slide it back along the curve, and is not tested again if it is the curve's own | Up to 5 exchanges of a collapse across a border. The three `undetermined` outages take two tests of the branch for three |
+| Steps alone do not count toward a long search, which a deadline ends first | Two more collapses of `case300` are ordinary ones |
 
-Together with the weighing of dips, 7 of the 554 hard outages of those snapshots take over 12 exchanges, where 65 of 782 did. No verdict changed.
+With the first six rows and the weighing of dips, 7 of the 554 hard outages of those snapshots take over 12 exchanges, where 65 of 782 did. No verdict changed.
 
 ## What failed, and wrong guesses
 
@@ -39,3 +42,21 @@ Together with the weighing of dips, 7 of the 554 hard outages of those snapshots
   A plant now counts if it could move a voltage by a tenth of the last step, and 2 are.
 - **The owner's lockstep for any turn.** One that was not quiet was refused by the others, sought alone again, and so on until the budget ended: two kept cases became `undetermined`.
   What has failed once is not tried alone again until the chain has got further.
+- **Rounded Jacobians are good enough for the review of a turn.** They were made so to save bytes, and `AWideBorderFeignsNoTurn` then had a collapse at 0.112 for 0.844.
+  With only the review exact again, it was `undetermined` after 300 exchanges. So they are exact from the moment that a review or lockstep fails, and it takes 68.
+
+## What stands in the way
+
+`lockstep-at-noses-fills-the-cycle` is not cured. At 400 ms, long searches end at the 47th round trip, and the outages begin at about the 19th. Six collapses of `case300` are in doubt,
+and so get every search: 64 exchanges round the turn, 38 at a switchback, 30 for a central solver's attempts, and then 14 to regain a voltage. One of them has spent 18 on its curve.
+
+| Tried | Longest |
+|---|--:|
+| As it is | 80 |
+| The way round ends after 24 exchanges backward | 69 |
+| It has 32 exchanges in all | 69, and four of the test's outages were still `undetermined` |
+
+Only budgets that gut those searches would fit into 28, and they are what finds the states of padded networks. Neither was kept. A cure must make a step in lockstep pass several limits.
+
+Padded networks with narrow ranges still have 0.9% `undetermined` (10 of 1,068). Nine of them are the searches' doubts: in six of seven networks, a flat turn with no voltage held, a lower start and over
+twelve plants. The oracle would accept a collapse in those six, but the way round shows nothing that tells them from seed 1125, where it is false.

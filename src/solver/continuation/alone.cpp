@@ -50,7 +50,7 @@ Task<CurveEnd> turn_after(Coordinator& coordinator, CheckedPoint from, CurveEnd 
       co_return *turn;
     }
   }
-  coordinator.ask_for_whole_jacobians();
+  coordinator.ask_for_exact_jacobians();
   const double until = std::min(1.0, from->at.parameter + continuation::margin_accuracy);
   const Stretch way = co_await follow_in_lockstep(coordinator, from, outage_tolerance, until);
   const auto is_near = [&](const CheckedPoint& point) { return hardly_moves_x_nodes(from->at, point->at); };

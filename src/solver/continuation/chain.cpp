@@ -1,6 +1,7 @@
 #include "solver/continuation/chain.hpp"
 
 #include <algorithm>
+#include <bit>
 #include <cmath>
 #include <list>
 
@@ -65,27 +66,32 @@ Task<bool> divide_span(Coordinator& coordinator, CheckedPoint from, std::list<St
 /// Drops a stage that cannot be halved, and all after it.
 Task<bool> halve_failures(Coordinator& coordinator, CheckedPoint from, std::list<Stage>& stages,
                           const StateFinder& find, int most_halvings) {
-  std::vector<Job<CheckedPoint>> jobs;
+  std::vector<Job<std::vector<CheckedPoint>>> jobs;
   std::vector<std::list<Stage>::iterator> halved;
   for (auto stage = stages.begin(); stage != stages.end() && std::ssize(jobs) < most_halved_at_a_time; ++stage) {
     if (stage->is_linked == false) {
-      if (stage->halvings == most_halvings) {
+      if (stage->halvings >= most_halvings) {
         stages.erase(stage, stages.end());
         break;
       }
-      jobs.emplace_back([&find, from, stage](Coordinator& each) { return find(each, from, stage->to); });
+      jobs.emplace_back(
+          [&find, from, stage](Coordinator& each) { return find(each, from, stage->to, stage->halvings > 0); });
       halved.push_back(stage);
     }
     from = stage->to;
   }
-  const std::vector<CheckedPoint> middles = co_await in_parallel(coordinator, std::move(jobs));
-  for (std::size_t index = 0; index < middles.size(); ++index) {
-    if (!middles[index]) {
+  std::vector<std::vector<CheckedPoint>> found = co_await in_parallel(coordinator, std::move(jobs));
+  for (std::size_t index = 0; index < found.size(); ++index) {
+    std::erase_if(found[index], std::logical_not{});
+    if (found[index].empty()) {
       stages.erase(halved[index], stages.end());
       break;
     }
     halved[index]->is_linked.reset();
-    stages.insert(halved[index], Stage{middles[index], ++halved[index]->halvings});
+    halved[index]->halvings += static_cast<int>(std::bit_width(found[index].size()));
+    for (const CheckedPoint& state : found[index]) {
+      stages.insert(halved[index], Stage{state, halved[index]->halvings});
+    }
   }
   co_return true;
 }

@@ -12,8 +12,10 @@ namespace tieline::solver {
 /// a state of its share.
 bool is_on_curve(const CheckedPoint& point);
 
-/// Seeks a state about halfway between two. It is not trusted.
-using StateFinder = std::function<Task<CheckedPoint>(Coordinator&, CheckedPoint from, CheckedPoint to)>;
+/// Seeks states that cut the way between two in about equal parts: one, or up to three if the way has been cut before.
+/// They are not trusted, and may be null.
+using StateFinder =
+    std::function<Task<std::vector<CheckedPoint>>(Coordinator&, CheckedPoint from, CheckedPoint to, bool was_cut)>;
 
 /// A way to a state that spares the other areas its waypoints.
 struct Shortcut {

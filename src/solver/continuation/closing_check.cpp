@@ -138,13 +138,14 @@ Task<Candidate> ClosingCheck::root_of_chain(Coordinator& coordinator) {
 Task<bool> ClosingCheck::link_to(Coordinator& coordinator, Candidate root) {
   constexpr int most_halvings = 14;  // Enough to pass two plants that hand over at one share.
   constexpr double roughest_pu = 1e-5;
-  const StateFinder find = [](Coordinator& each, CheckedPoint from, CheckedPoint to) -> Task<CheckedPoint> {
+  const StateFinder find = [](Coordinator& each, CheckedPoint from, CheckedPoint to,
+                              bool /*was_cut*/) -> Task<std::vector<CheckedPoint>> {
     const double share = std::midpoint(from->at.parameter, to->at.parameter);
     Candidate found = co_await solve_briefly(each, to, share, outage_tolerance);
     if (!found.point) {
       found = co_await solve_briefly(each, from, share, outage_tolerance);
     }
-    co_return found.point;
+    co_return std::vector(1, found.point);
   };
   Chain chain = chain_;
   // The plants of a rough state may stand at the wrong limits.

@@ -214,7 +214,7 @@ void Coordinator::charge_question(const Position& position, const EquivalentList
     searched_->buses += std::min(searched_areas * own_buses, most_searched_buses);
     searched_->bytes += bytes;
   }
-  traffic_->questions += has_left_curve_ ? 1 : 0;
+  traffic_->questions += has_left_curve_ && !equivalents_at(position).is_assumed() ? 1 : 0;
   // With updates the boundary system is not reduced again, and most areas keep their factors.
   const bool is_light = wants_updates();
   const double pairs = std::pow(parties_->x_count, 2) / (is_light ? 16 : 1);
@@ -262,7 +262,7 @@ peer::Move Coordinator::plain_move() const {
   peer::Move move;
   move.set_stops_at_set_points(stops_at_set_points_);
   move.set_wants_updates(wants_updates());
-  move.set_wants_rounded(parties_->send_updates && wants_whole_jacobians_);
+  move.set_wants_rounded(parties_->send_updates && wants_whole_jacobians_ && !wants_exact_jacobians_);
   if (slack_range_) {
     move.mutable_slack_range()->set_least(slack_range_->least);
     move.mutable_slack_range()->set_most(slack_range_->most);
@@ -455,7 +455,7 @@ Task<CheckedPoint> Coordinator::predict_limits(const CurvePoint& from, double sh
 Task<CheckedPoint> Coordinator::renew_factors(const CurvePoint& from, std::vector<bool> parties) {
   peer::Move move = prediction(*from, from->at.parameter, {});
   move.set_wants_updates(false);
-  move.set_wants_rounded(parties_->send_updates);
+  move.set_wants_rounded(false);  // Rounding can feign a turn as well as an update can.
   parties.push_back(true);
   return ask_in_lockstep(from->at, std::move(move), std::move(parties));
 }

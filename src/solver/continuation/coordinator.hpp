@@ -119,6 +119,8 @@ class Coordinator {
   /// From now on, they send whole Jacobians. An update is true only along the last few steps, which can be too little
   /// to locate a limit.
   void ask_for_whole_jacobians() { wants_whole_jacobians_ = true; }
+  /// A large island's are still rounded, which can mislead lockstep beside a nose. From now on they are not.
+  void ask_for_exact_jacobians() { wants_whole_jacobians_ = wants_exact_jacobians_ = true; }
 
   /// From now on, its questions are about roots off the curve. The first bounds on work and time to be reached end
   /// those.
@@ -211,6 +213,7 @@ class Coordinator {
   std::optional<SlackRange> slack_range_;
   bool stops_at_set_points_ = false;
   bool wants_whole_jacobians_ = false;
+  bool wants_exact_jacobians_ = false;
   bool has_left_curve_ = false;
   bool concludes_on_the_way_ = true;
   int exchanges_ = 0;

@@ -77,10 +77,26 @@ CurvePoint halfway_between(const CurvePoint& from, const CurvePoint& to) {
              : stride(from, Aim::onward, {to->sign, continuation::longest_step, middle}, Role::planned);
 }
 
-Task<CheckedPoint> reach_halfway(Coordinator& coordinator, const CheckedPoint& from, const CheckedPoint& to) {
-  const CurvePoint point = halfway_between(from.point, to.point);
-  return confirm(coordinator, point, to->sign, point ? std::midpoint(point->at.parameter, to->at.parameter) : 0,
-                 Role::waypoint);
+/// Each cut takes two exchanges. Where those are dear, a way that has failed twice is cut in four at once.
+Task<std::vector<CheckedPoint>> reach_between(Coordinator& coordinator, CheckedPoint from, CheckedPoint to,
+                                              bool was_cut) {
+  std::vector<CurvePoint> points{halfway_between(from.point, to.point), to.point};
+  const auto leads_on = [&](const CurvePoint& point) {
+    return point && point->sign == to->sign && point->at.parameter > from->at.parameter &&
+           point->at.parameter < to->at.parameter;
+  };
+  if (was_cut && coordinator.parties()->is_large() && leads_on(points[0])) {
+    points = {halfway_between(from.point, points[0]), points[0], halfway_between(points[0], to.point), to.point};
+  }
+  std::erase(points, nullptr);
+  std::vector<Job<CheckedPoint>> jobs;
+  for (std::size_t index = 0; index + 1 < points.size(); ++index) {
+    const double latest = std::midpoint(points[index]->at.parameter, points[index + 1]->at.parameter);
+    jobs.emplace_back([&, index, latest](Coordinator& each) {
+      return confirm(each, points[index], to->sign, latest, Role::waypoint);
+    });
+  }
+  co_return co_await in_parallel(coordinator, std::move(jobs));
 }
 
 /// Runs the jobs side by side, and gives their states up to the first that has none.
@@ -136,7 +152,7 @@ class OutageCurve {
         const std::optional<CurveEnd> turn = co_await review_turn(coordinator_, chain_.end(), end_);
         end_ = turn.value_or(CurveEnd{});
         if (!turn) {
-          coordinator_.ask_for_whole_jacobians();
+          coordinator_.ask_for_exact_jacobians();
           note_failure(chain_.share());
         }
       }
@@ -282,8 +298,8 @@ class OutageCurve {
     const Offer offer = co_await check_legs(plan, until);
     Sequel sequel;
     std::vector<Job<bool>> tests{[&](Coordinator& each) {
-                                   return chain_.extend(each, offer.states, reach_halfway,
-                                                        halvings_of_a_plan + (lockstep_is_cheap_ ? 0 : 2),
+                                   return chain_.extend(each, offer.states, reach_between,
+                                                        halvings_of_a_plan + (lockstep_is_cheap_ ? 0 : 4),
                                                         std::move(shortcut));
                                  },
                                  [&](Coordinator& each) -> Task<bool> {
@@ -370,8 +386,11 @@ class OutageCurve {
     if (way.end.has_turn() && (chain_.share() > goal || !holds(chain_.end()))) {
       chain_.cut_at(goal - continuation::same_place);
     }
-    const StateFinder find = [&way](Coordinator& each, const CheckedPoint& from, const CheckedPoint& to) {
-      return state_on(each, way, from, halfway_on(way, from->at.parameter, to->at.parameter));
+    const StateFinder find = [&way](Coordinator& each, CheckedPoint from, CheckedPoint to,
+                                    bool /*was_cut*/) -> Task<std::vector<CheckedPoint>> {
+      const CheckedPoint state =
+          co_await state_on(each, way, from, halfway_on(way, from->at.parameter, to->at.parameter));
+      co_return std::vector(1, state);
     };
     std::vector<Job<CheckedPoint>> jobs;
     for (const double share : waypoints_on(way, goal)) {
@@ -391,7 +410,7 @@ class OutageCurve {
           chain_.end().point == way.passed[0].point) {
         chain_.cut_at(way.passed[1]->at.parameter);
       }
-      coordinator_.ask_for_whole_jacobians();
+      coordinator_.ask_for_exact_jacobians();
       scale_ *= finer_scale;
       note_failure(chain_.share());
       co_return ++breaks_ < (is_linked ? most_stalls : most_breaks);

@@ -173,6 +173,9 @@ Task<CheckedPoint> confirm(Coordinator& coordinator, CurvePoint point, int forwa
       }
     }
     point = corrections.after(here.point, coordinator);
+    if (role == Role::root && point && point->at.parameter < 1) {
+      break;
+    }
   }
   co_return fitting;
 }

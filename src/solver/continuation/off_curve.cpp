@@ -1,0 +1,396 @@
+#include "solver/continuation/off_curve.hpp"
+
+#include <array>
+#include <atomic>
+#include <ranges>
+
+#include "solver/area/opposed_plants.hpp"
+#include "solver/continuation/alone.hpp"
+#include "solver/continuation/closing_check.hpp"
+#include "solver/continuation/focus.hpp"
+#include "solver/continuation/method.hpp"
+#include "solver/continuation/outage_curve.hpp"
+#include "solver/continuation/plan.hpp"
+#include "solver/continuation/relaxation.hpp"
+#include "solver/continuation/stride.hpp"
+#include "solver/continuation/switchback.hpp"
+#include "solver/continuation/switching.hpp"
+#include "solver/continuation/tracer.hpp"
+#include "solver/continuation/upper_branch.hpp"
+
+namespace tieline::solver {
+namespace {
+
+using Answer = peer::PathAnswer;
+
+/// Where the voltages run away faster, no other limit states carry the curve on at the same voltages.
+constexpr double steepest_switchback_tangent = 1;
+
+bool is_steeper(const CurveEnd& end, double tangent) {
+  return end.has_turn() && end.last->top_speed() > tangent;
+}
+
+/// Of the X-nodes and the driver's own buses, the voltage that moves fastest along the curve rises.
+bool is_rising(const Linearisation& point) {
+  std::vector<double> speeds{0};
+  std::ranges::transform(point.tangent.nodes, std::back_inserter(speeds), &Pair::q);
+  for (std::size_t row = 1; row + 2 < point.tangent.boundary.size(); row += 2) {
+    speeds.push_back(point.tangent.boundary[row]);
+  }
+  const auto [lowest, highest] = std::ranges::minmax(speeds);
+  return highest > -lowest;
+}
+
+/// The outage would take a group across its whole range. If that is because the group has lost its hold on its bus, the
+/// curve is steep and can turn at a limit, though the network is far from any collapse.
+bool has_overwhelmed_group(const Linearisation& start) {
+  const Network& network = start.at.area.value().network();
+  return std::ranges::any_of(network.groups, [&](const VoltageGroup& group) {
+    const Plant& plant = network.buses[group.controller].plant;
+    return push_per_step * std::abs(start.tangent.nodes[group.controller].q) > plant.q_max - plant.q_min;
+  });
+}
+
+bool has_usual_voltages(const CheckedPoint& point) {
+  const auto [lowest, highest] = voltage_range_of(point->at);
+  return lowest > continuation::lowest_usual_vm_pu && highest < 1 + continuation::ordinary_deviation_pu &&
+         !point.any(&Answer::implausible);
+}
+
+/// Of the owner's series capacitors, those that the outage does not reach are taken for reactors.
+bool reaches_opposed_plants(const Interior& area) {
+  constexpr double least_felt_flow_pu = 0.02;
+  const State& start = area.problem().start;
+  const auto step_at = [&](Node node) {
+    return Complex(area.state().vm[node] - start.vm[node], area.state().va[node] - start.va[node]);
+  };
+  Network near = area.network();
+  for (Line& line : near.lines) {
+    if (line.y_tt.imag() > 0 && std::abs(line.y_tt * (step_at(line.from) - step_at(line.to))) < least_felt_flow_pu) {
+      for (Complex* admittance : {&line.y_ff, &line.y_ft, &line.y_tf, &line.y_tt}) {
+        *admittance = -*admittance;
+      }
+    }
+  }
+  return may_have_opposed_plants(*area.problem().layout, near);
+}
+
+/// Plants that work against each other can give the limit rules several states. Among few plants any such count, and
+/// among many those that the outage reaches.
+bool is_tangled(const Parties& parties, const Chain& chain, const CurveEnd& end) {
+  constexpr double least_felt_move_pu = 0.002;
+  const CheckedPoint& start = chain.start();
+  const CheckedPoint& far = is_alone(end.last) ? chain.end() : (end.beyond ? end.beyond : end.last);
+  for (std::size_t party = 0; party < parties.others.size(); ++party) {
+    if (far.others()[party]->answer.has_opposed_plants() &&
+        (parties.has_few_plants() || move_at(parties.others[party].x_nodes, start->at, far->at) > least_felt_move_pu)) {
+      return true;
+    }
+  }
+  const Interior& own = far->at.area.value();
+  return parties.has_few_plants() ? may_have_opposed_plants(*own.problem().layout, own.network())
+                                  : has_series_capacitor(own.network()) && reaches_opposed_plants(own);
+}
+
+Task<Candidate> solve_by_textbook(Coordinator& coordinator, CheckedPoint start, Tolerance tolerance) {
+  return solve_as_central_solver(coordinator, std::move(start), tolerance, rank_of);
+}
+
+class SearchOffCurve {
+ public:
+  SearchOffCurve(const Parties& parties, const Chain& chain, CurveEnd end, bool starts_upper)
+      : start_(chain.start()),
+        last_state_(chain.end()),
+        end_(std::move(end)),
+        starts_upper_(starts_upper),
+        is_short_(chain.passes_headroom()),
+        is_collapse_(!is_short_ && shows_turn(chain.end(), end_)),
+        is_tangled_(is_tangled(parties, chain, end_)) {}
+
+  /// After `run`.
+  [[nodiscard]] bool leaves_doubt(const Parties& parties) const {
+    // With no voltage held and a start that fails the test of the branch, every limit can make a flat turn.
+    const bool is_adrift = is_flat() && !starts_upper_ && !end_.last.any(&Answer::holds_voltage) &&
+                           parties.own_plants > continuation::switchback_breadth;
+    return (is_tangled_ && !is_wide_ && (is_short_ || is_flat())) || (is_collapse_ && is_unsettled_) || is_adrift;
+  }
+
+  /// Gives the best root.
+  Task<Candidate> run(Coordinator& coordinator) {
+    coordinator.leave_curve();
+    coordinator.conclude_only_on_demand();
+    // A root that the curve leads to past a narrow turn comes before any other.
+    const std::function<bool(const Candidate&)> is_nearest = [this](const Candidate&) { return nearest_.has_value(); };
+    const std::vector<Candidate> found =
+        co_await in_parallel(coordinator, searches(*coordinator.parties()), is_nearest);
+    Candidate best;
+    for (const Candidate& each : found) {
+      best = each.is_sound() && (!best.point || rank(each) > rank(best)) ? each : best;
+    }
+    best = nearest_.value_or(best);
+    const bool may_lose_control =
+        !is_wide_ && !is_at_root() && rests_on_few_plants(is_alone(end_.last) ? last_state_ : end_.furthest());
+    if (!is_solution(best) && (coordinator.has_lost_voltage_control() || may_lose_control)) {
+      const Candidate regained = co_await regain_voltage_control(coordinator, start_, outage_tolerance);
+      best = regained.is_sound() && (!best.point || is_solution(regained)) ? regained : best;
+    }
+    // Of a turn and the end of the headroom, the first decides. A narrow turn on the way does not count.
+    co_return is_solution(best) || !end_.has_turn() ? best : narrowly_short_;
+  }
+
+ private:
+  /// What the curve shows decides which searches are due. Size decides only two things: a small island also makes those
+  /// that are not due, and one with many plants cannot make the wide ones, which go from limit to limit.
+  std::vector<Job<Candidate>> searches(const Parties& parties) {
+    const bool has_ended = !is_at_root();
+    const bool is_below = !has_ended && !starts_upper_;
+    if (is_below && parties.is_large()) {
+      // No verdict rests on these searches, since it has none without a root.
+      return {[this](Coordinator& each) { return solve_alone_first(each, solve_from_flat); }};
+    }
+    const bool is_astray = !starts_upper_ || !(is_short_ || is_collapse_) ||
+                           !end_.furthest().any(&Answer::holds_voltage) || end_.last.any(&Answer::implausible) ||
+                           (is_alone(end_.last) && last_state_.any(&Answer::implausible));
+    const bool is_in_doubt =
+        is_astray || is_tangled_ || is_flat() || may_be_narrow() || has_overwhelmed_group(*start_.point);
+    const bool runs_upward = is_collapse_ && is_rising(*end_.last.point);
+    is_wide_ = parties.is_small() || (is_in_doubt && parties.has_few_plants());
+    const std::array<std::pair<bool, Job<Candidate>>, 8> all{{
+        {has_ended && (is_in_doubt || is_wide_), [this](Coordinator& each) { return pass_switchbacks(each); }},
+        {is_wide_, [this](Coordinator& each) { return try_limit_states(each); }},
+        {(is_wide_ || may_be_narrow()) && end_.beyond, [this](Coordinator& each) { return go_round(each); }},
+        {is_astray || runs_upward || (has_ended && (is_in_doubt || is_wide_)),
+         [this](Coordinator& each) { return solve_from_start(each, relax); }},
+        {is_astray || (is_tangled_ && !is_wide_),
+         [this](Coordinator& each) { return solve_from_start(each, solve_by_textbook); }},
+        {is_wide_, [this](Coordinator& each) { return try_flat_start(each); }},
+        {!is_short_ || !parties.is_large(),
+         [this, is_plain = !is_in_doubt && !is_wide_](Coordinator& each) {
+           return is_plain ? solve_alone_first(each, solve_once_from_flat, vicinity_of(*end_.last.point))
+                           : solve_alone_first(each, solve_from_flat);
+         }},
+        {is_below, [this](Coordinator& each) { return solve_from_above(each, end_.last, start_, outage_tolerance); }},
+    }};
+    std::vector<Job<Candidate>> jobs;
+    for (const auto& [is_due, job] : all) {
+      if (is_due) {
+        jobs.push_back(job);
+      }
+    }
+    return jobs;
+  }
+
+  [[nodiscard]] const CheckedPoint& last_whole() const { return is_alone(end_.last) ? last_state_ : end_.last; }
+  [[nodiscard]] bool is_flat() const { return is_collapse_ && end_.last->top_speed() < continuation::steep_tangent; }
+
+  /// The curve may come forward again soon after its turn: it has been seen to, a limit sends the voltages back
+  /// the way that they came, as at the bottom of a dip, or the whole curve is no longer than a switchback.
+  [[nodiscard]] bool may_be_narrow() const {
+    const bool is_faint = start_->top_speed() < continuation::steep_tangent &&
+                          distance_between(start_->at, last_whole()->at) < continuation::longest_switchback;
+    return end_.beyond && (end_.may_come_forward || !turns_back(*end_.last.point, *end_.beyond.point) || is_faint);
+  }
+
+  [[nodiscard]] bool is_at_root() const { return end_.last->at.parameter == 1 && !end_.has_turn(); }
+
+  [[nodiscard]] double rank(const Candidate& root) const {
+    // Of two roots that are both unusual, the one with the low voltage is the one that has collapsed.
+    const bool has_sunk = voltage_range_of(root.point->at).min < continuation::lowest_usual_vm_pu;
+    const double by_voltages = rank_of(root) - (has_sunk ? continuation::sunk_root_pu : 0);
+    return root.point->sign == start_->sign ? by_voltages : std::min(by_voltages, 1.0) - continuation::twin_roots_pu;
+  }
+
+  /// No search near that end of the curve is worth its exchanges.
+  [[nodiscard]] static bool has_run_away(const CurveEnd& end) {
+    return !end.has_turn() && end.last.any(&Answer::implausible);
+  }
+
+  /// The curve's end, at which all areas stand. Nothing if that is a quiet turn, and the owner finds no way on alone.
+  Task<CurveEnd> turn_worth_asking(Coordinator& coordinator, Job<bool> finds_way_on) {
+    if (!is_alone(end_.last)) {
+      co_return end_;
+    }
+    Coordinator apart = coordinator;
+    bool is_worth_it = is_tangled_;
+    if (!is_worth_it) {
+      is_worth_it = co_await finds_way_on(apart);
+    }
+    if (!is_worth_it) {
+      co_return CurveEnd{};
+    }
+    const CurveEnd checked = co_await checked_by_all(coordinator, last_state_, end_);
+    is_unsettled_ = is_unsettled_ || !checked.has_turn();
+    co_return checked;
+  }
+
+  /// From one piece of the curve to the next.
+  Task<Candidate> pass_switchbacks(Coordinator& coordinator) {
+    const int last_exchange = coordinator.exchanges() + continuation::curve_exchanges / 2;
+    const bool is_large = coordinator.parties()->is_large();
+    const auto pass = [&](Coordinator& each, const CurveEnd& end) {
+      const bool searches =
+          (!is_large || is_tangled_ || may_be_narrow()) && !is_steeper(end, steepest_switchback_tangent);
+      return pass_in_lockstep(each, end, searches);
+    };
+    const CurveEnd first = co_await turn_worth_asking(
+        coordinator, [&](Coordinator& each) -> Task<bool> { co_return static_cast<bool>(co_await pass(each, end_)); });
+    CurveEnd end = first;
+    if (!end.last) {
+      co_return Candidate{};
+    }
+    bool has_shifted = false;
+    for (double share = 0; !outage_tolerance.is_met_at(end.last);) {
+      // The last jump may have led back to where it began.
+      if (share == 1 || has_run_away(end) || coordinator.exchanges() >= last_exchange ||
+          end.furthest()->at.parameter < share - continuation::margin_resolution / 4) {
+        co_return Candidate{};
+      }
+      const CheckedPoint past = co_await pass(coordinator, end);
+      if (!past) {
+        co_return Candidate{};
+      }
+      share = past->at.parameter;
+      has_shifted = has_shifted || past.any(&Answer::has_shifted);
+      coordinator.set_budget(last_exchange);
+      if (is_large) {
+        Chain piece(past);
+        end = co_await follow_outage_curve(coordinator, piece);
+      } else {
+        const Stretch piece = co_await follow_in_lockstep(coordinator, past, outage_tolerance);
+        end = piece.end;
+      }
+    }
+    const Candidate root = co_await with_standing(coordinator, candidate_at_root(end.last));
+    if (root.is_sound() && !has_shifted) {
+      (is_solution(root) ? nearest_.emplace() : narrowly_short_) = root;
+    }
+    co_return root;
+  }
+
+  /// The curve itself may come forward again, however far it has turned back.
+  Task<Candidate> go_round(Coordinator& coordinator) {
+    coordinator.set_budget(coordinator.exchanges() + continuation::search_exchanges);
+    const CurveEnd turn = co_await turn_worth_asking(coordinator, [this](Coordinator& each) -> Task<bool> {
+      const Stretch round = co_await follow_round_turn(each, end_, outage_tolerance, 1, true);
+      co_return std::ranges::count(round.passed | std::views::drop(1), start_->sign,
+                                   [](const auto& point) { return point->sign; }) > 0;
+    });
+    if (!turn.last) {
+      co_return Candidate{};
+    }
+    Stretch round = co_await follow_round_turn(coordinator, turn, outage_tolerance, 1, true);
+    const auto is_under_way = [&] {
+      return !round.has_arrived && coordinator.exchanges() >= coordinator.budget() &&
+             round.end.last->at.parameter > end_.share() + continuation::margin_accuracy &&
+             distance_between(end_.last->at, round.end.last->at) < continuation::longest_switchback;
+    };
+    // Many plants with little range each make a turn as they hand over.
+    if (is_under_way()) {
+      coordinator.set_budget(coordinator.exchanges() + continuation::curve_exchanges / 2);
+      const CurveEnd reached{.last = turn.last, .beyond = round.end.last, .is_at_limit = true};
+      round = co_await follow_round_turn(coordinator, reached, outage_tolerance, 1, true);
+      is_unsettled_ = is_unsettled_ || is_under_way();
+    }
+    if (!round.has_arrived) {
+      co_return Candidate{};
+    }
+    co_return co_await with_standing(coordinator, candidate_at_root(round.end.last));
+  }
+
+  Task<Candidate> try_limit_states(Coordinator& coordinator) const {
+    // Where the voltages are far from usual the losses are high, and another root may well have headroom.
+    const bool is_in_doubt = is_short_ ? !has_usual_voltages(end_.last) : !is_collapse_;
+    Search search{
+        .starts = {start_},
+        .attempts = is_at_root() && !is_in_doubt ? continuation::textbook_attempts : continuation::switching_attempts,
+        .tolerance = outage_tolerance,
+        .rank = [this](const Candidate& each) { return rank(each); },
+        .drawing_exchanges =
+            is_short_ || is_collapse_ ? continuation::brief_drawing_exchanges : continuation::drawing_exchanges,
+        .tries_flat_start = is_in_doubt};
+    coordinator.set_budget(coordinator.exchanges() + (is_in_doubt ? 2 : 1) * continuation::search_exchanges);
+    const auto [buses, bytes] = continuation::search_extent;
+    if (is_in_doubt) {
+      // With many ties it would use up the outage's work, and so lose what the curve has shown.
+      coordinator.limit_search({std::numeric_limits<std::int64_t>::max(), 2 * bytes});
+    } else {
+      // Nearly all the roots that this finds lie beyond flat turns.
+      coordinator.limit_search({is_steeper(end_, continuation::steep_tangent) ? buses / 2 : buses, bytes});
+    }
+    if (!is_at_root() && !has_run_away(end_)) {
+      search.starts.insert(search.starts.begin(), end_.last);
+    }
+    co_return co_await switch_between_solves(coordinator, search);
+  }
+
+  /// It has the extent of one attempt of the search beside it.
+  Task<Candidate> try_flat_start(Coordinator& coordinator) const {
+    coordinator.set_budget(coordinator.exchanges() + continuation::brief_search_exchanges);
+    const auto [buses, bytes] = continuation::search_extent;
+    coordinator.limit_search({buses / 2 / continuation::switching_attempts, bytes / continuation::switching_attempts});
+    return solve_from_flat(coordinator, start_, outage_tolerance);
+  }
+
+  /// Where a large network has hardly felt the whole curve, the owner searches alone, and has only a root checked.
+  Task<Candidate> solve_from_start(Coordinator& coordinator, decltype(&relax) solve) const {
+    if (coordinator.parties()->is_large() && !is_felt_elsewhere(start_->at, end_.last->at) &&
+        end_.furthest().own.holds_voltage()) {
+      return solve_alone_first(coordinator, solve);
+    }
+    coordinator.set_budget(coordinator.exchanges() + continuation::brief_search_exchanges);
+    return solve(coordinator, start_, outage_tolerance);
+  }
+
+  /// It takes no exchange unless the other areas' equivalents leave the owner a root.
+  Task<Candidate> solve_alone_first(Coordinator& coordinator, decltype(&relax) solve,
+                                    const Vicinity* vicinity = nullptr) const {
+    Coordinator apart = coordinator;
+    apart.catch_up(0);  // Its steps are no round trips, and do not make a long search of the outage.
+    apart.set_budget(continuation::brief_search_exchanges);
+    const CheckedPoint from = alone({near_part_of(start_.point, vicinity), start_.own});
+    const Candidate found = co_await solve(apart, from, outage_tolerance);
+    if (found.point && vicinity != nullptr) {
+      co_return co_await solve_alone_first(coordinator, solve);
+    }
+    if (!found.point) {
+      co_return Candidate{};
+    }
+    coordinator.set_budget(coordinator.exchanges() + continuation::brief_search_exchanges);
+    const CurvePoint expected = with_condition(found.point.point, start_->at.condition);
+    const CheckedPoint root = co_await confirm(coordinator, expected, expected->sign, 1, Role::root);
+    if (!root || !outage_tolerance.is_met_at(root)) {
+      co_return co_await solve(coordinator, start_, outage_tolerance);
+    }
+    // The curve's own root has had its test, which is dear in a large network.
+    if (is_at_root() && outage_tolerance.is_met_at(end_.last) &&
+        distance_between(root->at, end_.last->at) < 10 * outage_tolerance.step) {
+      co_return Candidate{};
+    }
+    co_return co_await with_standing(coordinator, candidate_at_root(root));
+  }
+
+  CheckedPoint start_;
+  CheckedPoint last_state_;
+  CurveEnd end_;
+  bool starts_upper_;
+  bool is_short_;     ///< The chain has passed the end of the headroom.
+  bool is_collapse_;  ///< Unless a root is found.
+  bool is_tangled_;
+  bool is_wide_ = false;  ///< It goes from limit to limit, wherever that leads.
+  /// A search round the turn was still near it when its budget ended, or the other areas would not follow it there.
+  std::atomic<bool> is_unsettled_ = false;
+  std::optional<Candidate> nearest_;
+  Candidate narrowly_short_;
+};
+
+}  // namespace
+
+Task<FoundOffCurve> search_off_curve(Coordinator& coordinator, const Chain& chain, CurveEnd end, bool starts_upper) {
+  SearchOffCurve search(*coordinator.parties(), chain, std::move(end), starts_upper);
+  FoundOffCurve found;
+  found.best = co_await search.run(coordinator);
+  found.leaves_doubt = search.leaves_doubt(*coordinator.parties());
+  co_return found;
+}
+
+}  // namespace tieline::solver
