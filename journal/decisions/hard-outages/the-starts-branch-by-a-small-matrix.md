@@ -17,7 +17,7 @@ The weights and the fade span a rectangle, on one side of which the base case ha
 
 - The change is the difference of the rows that the Jacobian's own code fills, so groups, taps and lost plants need no case of their own.
 - A dark bus keeps its base rows. It then hangs on the rest without acting on it, and a large pocket costs nothing.
-- A lost tie leaves the neighbour's half in its equivalent, open at the X-node. The sign of the true start must agree, and a mode with under 2% of its stiffness left goes to the whole test.
+- A lost tie leaves the neighbour's half in its equivalent, open at the X-node. The sign of the true start must agree, and a mode with under 0.1% of its stiffness left goes to the whole test. At 2%, six of `areas-70k`'s short ties did so for nothing, at 12 MB each.
 - At no load the others' loaded equivalents stand in. Where they feel the outage, they are asked whether they have opposed plants, in the curve's first exchange.
 
 **Against the whole test,** with both run on every start of the general path:

@@ -20,7 +20,7 @@ constexpr std::size_t most_changed_nodes = 48;
 constexpr double hardly_felt = 0.5;
 /// A neighbour's half of a dead tie stays in its equivalent, with its X-node as an open end. That shows a mode wrongly
 /// only if it is left with less than this part of its stiffness, as it is when a piece of the neighbour goes dark.
-constexpr double least_beside_a_dead_tie = 0.02;
+constexpr double least_beside_a_dead_tie = 1e-3;
 
 /// The eigenvalues of R.
 struct Ratios {
