@@ -74,11 +74,18 @@ std::string time_text(const Json& time) {
 }
 
 std::string remark_on(const Json& row) {
+  static const std::map<std::string, std::string> doubts = {
+      {"no_solution", "an outage that violated it has NO SOLUTION"},
+      {"not_solved_here", "it is DARK OR UNSOLVED"},
+      {"darkens_buses", "an outage that violated it now DARKENS more buses"},
+      {"not_solved_since", "only a solution can show that it is gone"},
+      {"outage_removed", "its worst outage has left the list"},
+      {"limit_removed", "it no longer has a limit"},
+      {"element_removed", "the model no longer has it"}};
   std::vector<std::string> parts;
   if (const Json why = row.value("why", Json()); !why.is_null()) {
-    parts.emplace_back(why == "no_solution"       ? "an outage that violated it has NO SOLUTION"
-                       : why == "not_solved_here" ? "it is DARK OR UNSOLVED"
-                                                  : "only a solution can show that it is gone");
+    const auto known = doubts.find(text_of(why));
+    parts.push_back(known == doubts.end() ? text_of(why) : known->second);
   }
   if (row.value("only_estimated", false)) {
     parts.emplace_back("raised by an estimate");

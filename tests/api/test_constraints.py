@@ -176,6 +176,42 @@ def test_no_alarm_returns_while_its_bus_is_dark(shire):
     ]
 
 
+def test_no_alarm_ends_while_the_outage_that_violated_it_would_black_it_out(shire):
+    follow(shire, [(300, "unacknowledged")], reactive, "Town")
+    acknowledge(shire, "Town")
+    shire.publish({2: ["branch,South,status,0"]})
+    town = by_title(live(shire[2]))["Town"]
+    assert (town["alarm"], town["why"]) == ("acknowledged", "darkens_buses")
+    follow(shire, [(0, None)], reactive, "Town")
+
+
+def test_an_outage_that_has_always_darkened_buses_holds_no_alarm(stage):
+    scene = stage(SHIRE, ["Both,branch,North", "Both,branch,Street"])
+    follow(scene, [(150, "unacknowledged"), (40, "returned")], homes, "South")
+
+
+def test_a_branch_that_is_blacked_out_has_not_returned_and_is_raised_again_when_it_is_back(shire):
+    overloaded = {2: ["branch,Street,rate_a,1", "bus,Suburb,pd,2"]}
+    shire.publish(overloaded)
+    acknowledge(shire, "Street")
+    shire.publish({2: [*overloaded[2], "branch,North,status,0", "branch,South,status,0"]})
+    street = by_title(live(shire[2]))["Street"]
+    assert (street["alarm"], street["why"], street["base_value"]) == ("acknowledged", "not_solved_here", None)
+    shire.publish(overloaded)
+    assert alarm_of(shire, "Street") == "unacknowledged"
+
+
+def test_an_alarm_whose_outage_or_limit_is_removed_says_so_and_can_end(shire):
+    shire.publish({2: ["load,1,p,150", "load,2,p,110"]})
+    shire.revise(2, outages=["Street,branch,Street"])
+    shire.publish({2: ["load,1,p,150", "load,2,p,110", "branch,4,rate_a,0"]})
+    rows = by_title(live(shire[2]))
+    assert [rows[title]["why"] for title in ("South", "Lane")] == ["outage_removed", "limit_removed"]
+    assert "Within its limits again" not in shire.command("constraints", 2).stdout
+    assert shire.command("acknowledge", 2, "--all", "--snapshot", 2).returncode == 0
+    assert live(shire[2])["constraints"] == []
+
+
 def test_an_alarm_follows_its_element_into_another_model_and_outlasts_it(stage):
     lines = [Line(rate_c=500), Line(2, 3, rate_c=40), Line(2, 4, rate_c=40)]
     scene = stage(Network([Bus(1, REFERENCE), Bus(2), Bus(2, pd=50), Bus(2)], lines=lines), [])

@@ -54,6 +54,9 @@ rebuilt. That costs nothing while alarms stand or have not been acknowledged.
 - I took an element and its first snapshot for an alarm's identity. The simulator's fourth seed found a second estimate of
   one snapshot that ended after the next solution. It raised anew an alarm that had ended, and the handover lost the first
   one's acknowledgement. A past snapshot now counts once.
+- I held an alarm only for an outage without a solution. A tester opened the other feeder, so that the outage blacked the
+  bus out and was solved, and the alarm ended. Holding it for any outage that darkens buses would hold those of breaker
+  faults for ever, so an alarm remembers how many each darkened while it was violated.
 
 ## What it costs
 

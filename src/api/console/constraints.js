@@ -41,6 +41,10 @@ export const peakText = (peak) =>
 export const doubts = {
   no_solution: "an outage that violated it has no solution",
   not_solved_here: "it is dark or unsolved",
+  darkens_buses: "an outage that violated it now darkens more buses",
+  outage_removed: "its worst outage has left the list",
+  limit_removed: "it no longer has a limit",
+  element_removed: "the model no longer has it",
   not_solved_since: "only a solution can show that it is gone",
 };
 

@@ -56,10 +56,19 @@ void lower(Excess& least, const Excess& now) {
   least.set_low_after_outage(std::min(least.low_after_outage(), now.low_after_outage()));
 }
 
-/// In order. Two keys that share a half can only hold an alarm for longer.
+/// Two keys that share it can only hold an alarm for longer.
+std::uint32_t half_of(OutageKey key) {
+  return static_cast<std::uint32_t>(raw(key));
+}
+
+std::uint64_t darkening_of(OutageKey key, std::uint32_t buses) {
+  return std::uint64_t{half_of(key)} << 32 | buses;
+}
+
+/// In order.
 std::vector<std::uint32_t> halves_of(std::span<const OutageKey> keys) {
   std::vector<std::uint32_t> halves(keys.size());
-  std::ranges::transform(keys, halves.begin(), [](OutageKey key) { return static_cast<std::uint32_t>(raw(key)); });
+  std::ranges::transform(keys, halves.begin(), half_of);
   std::ranges::sort(halves);
   return halves;
 }
@@ -69,6 +78,59 @@ std::vector<std::uint32_t> unsolved_among(const Alarm& alarm, const std::vector<
   std::ranges::set_intersection(alarm.outages(), unsolved, std::back_inserter(found));
   return found;
 }
+
+/// Which buses those are is not listed, and its element may be among them.
+bool darkens_more(const Alarm& alarm, const std::vector<std::uint64_t>& darkenings) {
+  return std::ranges::any_of(alarm.outages(), [&](std::uint32_t half) {
+    const auto now = std::ranges::lower_bound(darkenings, std::uint64_t{half} << 32);
+    if (now == darkenings.end() || *now >> 32 != half) {
+      return false;
+    }
+    const auto as_many = std::ranges::lower_bound(alarm.darkenings(), *now);
+    return as_many == alarm.darkenings().end() || *as_many >> 32 != half;
+  });
+}
+
+bool is_held(const Alarm& alarm) {
+  return alarm.doubt() != Alarm::NONE && alarm.doubt() < Alarm::OUTAGE_REMOVED;
+}
+
+/// What a solution cannot tell of an element that it does not violate.
+class Doubts {
+ public:
+  explicit Doubts(const Constraints& solution) : solution_(solution), unsolved_(halves_of(solution.unsolved())) {
+    for (const auto& [key, buses] : solution.dark_buses()) {
+      darkenings_.push_back(darkening_of(key, buses));
+    }
+    std::ranges::sort(darkenings_);
+  }
+
+  [[nodiscard]] Alarm::Doubt about(const Alarm& alarm, const std::optional<Constraint>& row) const {
+    if (!row) {
+      return Alarm::ELEMENT_REMOVED;
+    }
+    if (std::isnan(row->base.value)) {
+      return Alarm::NOT_SOLVED_HERE;
+    }
+    if (!unsolved_among(alarm, unsolved_).empty()) {
+      return Alarm::NO_SOLUTION;
+    }
+    if (darkens_more(alarm, darkenings_)) {
+      return Alarm::DARKENS_BUSES;
+    }
+    if (std::isnan(row->base.limit) && row->base.value != 0) {
+      return Alarm::LIMIT_REMOVED;
+    }
+    const bool has_left =
+        alarm.has_peak_after_outage() && !solution_.lists(OutageKey{alarm.peak_after_outage().outage()});
+    return has_left ? Alarm::OUTAGE_REMOVED : Alarm::NONE;
+  }
+
+ private:
+  const Constraints& solution_;
+  std::vector<std::uint32_t> unsolved_;
+  std::vector<std::uint64_t> darkenings_;
+};
 
 bool is_past_peak(const Alarm::Peak& peak, const Stress& stress) {
   return peak.limit() == 0 || stress.share_past() > std::abs(peak.value() / peak.limit() - 1);
@@ -139,7 +201,8 @@ class Taking {
     *alarm.mutable_previous() = std::exchange(*alarm.mutable_latest(), excess);
     lower(*alarm.mutable_least(), excess);
     alarm.set_is_estimated(source_.has_study() && (alarm.is_estimated() || (row && !is_clear(alarm, *row))));
-    if (row && !std::isnan(row->base.value) && is_clear(alarm, row->base)) {
+    // One that comes back from the dark past its limit is news too.
+    if (row && is_clear(alarm, row->base)) {
       alarm.set_has_been_now(false);
     }
   }
@@ -201,6 +264,18 @@ class Taking {
       std::ranges::set_union(unsolved_among(alarm, unsolved_), present, std::back_inserter(all));
     }
     alarm.mutable_outages()->Assign(all.begin(), all.end());
+    std::vector<std::uint64_t> darkenings;
+    std::ranges::copy_if(alarm.darkenings(), std::back_inserter(darkenings), [&](std::uint64_t each) {
+      return std::ranges::binary_search(all, each >> 32) &&
+             (source_.has_study() || !std::ranges::binary_search(present, each >> 32));
+    });
+    for (const OutageKey key : row.outages) {
+      if (const auto dark = constraints_.dark_buses().find(key); dark != constraints_.dark_buses().end()) {
+        darkenings.push_back(darkening_of(key, dark->second));
+      }
+    }
+    std::ranges::sort(darkenings);
+    alarm.mutable_darkenings()->Assign(darkenings.begin(), std::ranges::unique(darkenings).begin());
   }
 
   AlarmBook& book_;
@@ -253,7 +328,7 @@ Latch latch_of(const Alarm& alarm) {
   if (alarm.has_acknowledged()) {
     return Latch::acknowledged;
   }
-  return alarm.is_violated() || alarm.doubt() != Alarm::NONE ? Latch::unacknowledged : Latch::returned;
+  return alarm.is_violated() || is_held(alarm) ? Latch::unacknowledged : Latch::returned;
 }
 
 const Alarm* find_alarm(const AlarmBook& book, ConstraintId id) {
@@ -299,7 +374,7 @@ void take(AlarmBook& book, AlarmSource source, const Constraints& constraints) {
 }
 
 void judge(AlarmBook& book, const Constraints& solution) {
-  const std::vector<std::uint32_t> unsolved = halves_of(solution.unsolved());
+  const Doubts doubts(solution);
   for (Alarm& alarm : *book.mutable_alarms()) {
     const std::optional<Constraint> row = solution.find(ConstraintId{alarm.id()});
     if (alarm.is_estimated() || (row && row->is_violated())) {
@@ -308,14 +383,9 @@ void judge(AlarmBook& book, const Constraints& solution) {
     // Switching may have joined a node to a bus whose violation is listed under another.
     constexpr double unlisted_excess = 1e-5;
     alarm.set_is_violated(row && row->base.excess() > unlisted_excess);
-    alarm.clear_doubt();
-    if (row && std::isnan(row->base.value)) {
-      alarm.set_doubt(Alarm::NOT_SOLVED_HERE);
-    } else if (row && !unsolved_among(alarm, unsolved).empty()) {
-      alarm.set_doubt(Alarm::NO_SOLUTION);
-    }
-    alarm.set_is_clear(alarm.doubt() == Alarm::NONE && (!row || is_clear(alarm, *row)));
-    if (alarm.is_violated() || alarm.doubt() != Alarm::NONE) {
+    alarm.set_doubt(doubts.about(alarm, row));
+    alarm.set_is_clear(!is_held(alarm) && (!row || is_clear(alarm, *row)));
+    if (alarm.is_violated() || is_held(alarm)) {
       alarm.clear_returned_at_us();
     } else if (alarm.returned_at_us() == 0) {
       alarm.set_returned_at_us(book.solution().measured_at_us());
@@ -351,6 +421,7 @@ void end_cleared(AlarmBook& book) {
   for (int place = kept; place < alarms.size(); ++place) {
     Alarm& alarm = *book.add_ended() = std::move(alarms[place]);
     alarm.clear_outages();
+    alarm.clear_darkenings();
     alarm.set_ended_at_us(std::max(book.solution().measured_at_us(), alarm.acknowledgements().rbegin()->at_us()));
   }
   alarms.DeleteSubrange(kept, alarms.size() - kept);

@@ -93,6 +93,9 @@ class Constraints::Builder {
       note_outage(row_at(row_of(warning)), {Stress::of(warning), *warning.outage, stage});
     }
     for (const solver::LossReport& loss : report->losses) {
+      if (loss.dark_buses > 0) {
+        result_.dark_buses_[loss.outage] = std::max(result_.dark_buses_[loss.outage], loss.dark_buses);
+      }
       if (loss.lost_load_mw > 0) {
         lost_mw_[loss.outage] = std::max(lost_mw_[loss.outage], loss.lost_load_mw);
       }
@@ -147,6 +150,15 @@ class Constraints::Builder {
     }
   }
 
+  /// A line that has only been switched out may have dark ends too, and is then simply within its limits.
+  [[nodiscard]] bool is_blacked_out(std::int32_t branch) const {
+    const solver::AreaReport& report = *area_.report;
+    const auto is_dark = [&](bool to_end) {
+      return !report.buses[names_.bus_of(grid::bus_at_end(model_, branch, to_end))].energised;
+    };
+    return (report.lost_load_mw != 0 || report.lost_generation_mw != 0) && is_dark(false) && is_dark(true);
+  }
+
   void index_elements() {
     const solver::AreaReport& report = *area_.report;
     result_.buses_.resize(ids_.buses.size());
@@ -154,6 +166,9 @@ class Constraints::Builder {
     result_.by_id_.reserve(ids_.buses.size() + ids_.branches.size());
     const auto add = [&](TableRow row, std::int32_t place) {
       element(row) = {stress_at(report, row.table, place), place};
+      if (row.table == Table::branch && is_blacked_out(row.position)) {
+        element(row).base.value = NAN;
+      }
       result_.by_id_[ids_.at(row)] = row;
     };
     for (const grid::BusIndex node : names_.shown_nodes()) {

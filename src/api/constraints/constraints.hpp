@@ -5,6 +5,7 @@
 #include <absl/container/flat_hash_map.h>
 
 #include <cmath>
+#include <map>
 #include <memory>
 #include <optional>
 #include <string>
@@ -97,6 +98,9 @@ class Constraints {
   [[nodiscard]] CenterId owner_of(solver::OutageKey outage) const { return outages_.at(outage).owner; }
   /// Empty for another center's.
   [[nodiscard]] std::string outage_title(solver::OutageKey outage) const;
+  [[nodiscard]] bool lists(solver::OutageKey outage) const { return outages_.contains(outage); }
+  /// The outages that darken buses here, and how many in the worse stage.
+  [[nodiscard]] const std::map<solver::OutageKey, std::uint32_t>& dark_buses() const { return dark_buses_; }
   /// Those that lack a solution in either stage.
   [[nodiscard]] const std::vector<solver::OutageKey>& unsolved() const { return unsolved_; }
 
@@ -126,6 +130,7 @@ class Constraints {
   absl::flat_hash_map<ConstraintId, grid::TableRow> by_id_;
   absl::flat_hash_map<solver::OutageKey, Outage> outages_;
   std::vector<solver::OutageKey> unsolved_;
+  std::map<solver::OutageKey, std::uint32_t> dark_buses_;
   std::vector<Constraint> rows_;
   std::vector<Caution> cautions_;
   std::vector<Risk> risks_;

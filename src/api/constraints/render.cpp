@@ -19,7 +19,8 @@ namespace {
 using center::Alarm;
 
 /// By Alarm::Doubt.
-constexpr std::array<std::string_view, 3> doubt_names = {"", "no_solution", "not_solved_here"};
+constexpr std::array<std::string_view, Alarm::Doubt_ARRAYSIZE> doubt_names = {
+    "", "no_solution", "not_solved_here", "darkens_buses", "outage_removed", "limit_removed", "element_removed"};
 
 std::optional<std::string_view> unless_empty(std::string_view text) {
   return text.empty() ? std::nullopt : std::optional(text);
@@ -124,7 +125,7 @@ class ListWriter {
         .field("name", std::nullopt)
         .field("label", std::nullopt)
         .field("title", alarm.title())
-        .field("place", "no longer in the model")
+        .field("place", "")
         .field("kv", alarm.kv() > 0 ? alarm.kv() : NAN);
     write_states(row);
   }
