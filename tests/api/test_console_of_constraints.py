@@ -1,6 +1,7 @@
 """The console's main table, its alarms and its move to a sibling, in Chromium."""
 
 import re
+from datetime import UTC, datetime, timedelta
 
 import pytest
 from constraining import acknowledge, alarm_of, barn, estimate, live, lose_the_far_center, reactive
@@ -82,6 +83,17 @@ def test_a_new_alarm_sounds_until_it_is_acknowledged_with_a_note(shire, browser)
     assert (text(browser, "#horn"), alarm_of(shire)) == ("Sound is on", "unacknowledged")
     press(browser, "#open-handover")
     see(browser, "#handover-list", MARKUP)
+
+
+def test_a_list_that_grows_old_sounds_too(shire, browser):  # noqa: F811
+    shire.publish(barn(50))
+    browser.get(shire.link(2))
+    see(browser, "#tiles", "Violations now")
+    see(browser, LINES, "No element is near a limit")
+    press(browser, "#horn")
+    see(browser, "#horn", "Sound is on")
+    shire.publish(barn(50), measured_at=f"{datetime.now(UTC) - timedelta(minutes=10):%Y-%m-%dT%H:%M:%SZ}")
+    see(browser, "#horn", "Silence")
 
 
 def test_what_is_raised_behind_the_dialog_is_not_acknowledged(shire, browser):  # noqa: F811

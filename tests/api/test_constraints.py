@@ -23,7 +23,7 @@ from constraining import (
 )
 from scene import Scene, with_table, write_study
 from steps import publish
-from test_cautions import DANGERS, in_the_valley
+from test_cautions import DANGERS, in_a_ring, in_the_valley
 from test_named_models import TWO_STATIONS
 from tiny import Bus, Line, Network
 
@@ -430,3 +430,11 @@ def test_every_flow_near_a_limit_has_the_row_that_the_states_after_all_outages_g
                 )
                 warned += rows[element]["level"] == "warning"
         assert warned > 0
+
+
+def test_violations_that_are_too_many_to_list_still_have_their_rows_and_alarms(stage):
+    ring = in_a_ring(stage)
+    ring.publish()
+    rows = [row for row in live(ring[2])["constraints"] if row["level"] == "after_outage"]
+    assert len(rows) == 1500
+    assert {(row["outages"], row["alarm"]) for row in rows} == {(None, "unacknowledged")}

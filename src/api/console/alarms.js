@@ -8,6 +8,9 @@ import { explain, presentFailure } from "./snapshots.js";
 /** A solution is normally replaced when it is one cycle old, plus the time that the next one takes. */
 export const staleAfterS = (status) => 1.5 * status.cycle_s;
 
+/** An estimate comes only once its snapshot has been refused. */
+export const oldAfterS = (status) => staleAfterS(status) + status.deadline_s;
+
 export const cautionBanners = (cautions) =>
   cautions.map(({ level, message }) => html("p", { class: level }, `⚠ ${message}.`));
 
@@ -46,7 +49,7 @@ function* alarms(view, ageS) {
     }
   }
   if (live?.source === "estimate" && !past) {
-    const old = ageOf(live) > 2 * staleAfterS(status) ? ` It is over ${2 * staleAfterS(status)} s old.` : "";
+    const old = ageOf(live) > oldAfterS(status) ? ` It is over ${oldAfterS(status)} s old.` : "";
     yield ["alarm", `ESTIMATE: the constraints are of snapshot ${live.snapshot}, without ${some(live.absent)} and its outages.${old}`];
   }
   if (latest?.possibly_stale || (live?.possibly_stale && !problem)) {

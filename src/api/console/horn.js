@@ -1,4 +1,5 @@
-// Sounds for each alarm that is raised, until it is acknowledged or the operator silences it.
+// Sounds for each alarm that is raised, until it is acknowledged or the operator silences it. Silence must mean that
+// all is well, so it also sounds when the list has grown old.
 
 import { byId } from "./dom.js";
 
@@ -9,9 +10,11 @@ let audio = null;
 let waiting = [];
 /** Null until the first list, whose alarms are not news. */
 let heard = null;
+let isOld = null;
+let hasGrownOld = false;
 
 const isMuted = () => localStorage.getItem("muted") === "yes";
-const isSounding = () => waiting.some((raising) => !heard.has(raising));
+const isSounding = () => hasGrownOld || waiting.some((raising) => !heard.has(raising));
 
 function label() {
   const state = isMuted() ? "off" : isSounding() && audio ? "sounding" : audio ? "on" : "blocked";
@@ -41,9 +44,14 @@ export function soundNewAlarms(rows) {
   waiting.some((raising) => !heard.has(raising) && !earlier.has(raising)) ? sound() : label();
 }
 
+export function soundIfOld(isOldNow) {
+  hasGrownOld = isOldNow && (hasGrownOld || isOld === false);
+  isOld = isOldNow;
+}
+
 button.addEventListener("click", () => {
   if (button.className === "sounding") {
-    heard = new Set(waiting);
+    [heard, hasGrownOld] = [new Set(waiting), false];
   } else if (button.className !== "blocked") {
     localStorage.setItem("muted", isMuted() ? "no" : "yes");
   }

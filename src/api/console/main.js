@@ -1,14 +1,14 @@
 // Signs in, and keeps the page up to date.
 
 import "./access.js";
-import { showAlarms, staleAfterS } from "./alarms.js";
+import { oldAfterS, showAlarms, staleAfterS } from "./alarms.js";
 import { showCauses } from "./causes.js";
 import { showConstraints } from "./constraints.js";
 import { age, byId, clock, dateAndClock, html, some } from "./dom.js";
 import { openOutageNamed, showFindings, showTiles } from "./findings.js";
 import "./handover.js";
 import { openHistory } from "./history.js";
-import { soundNewAlarms } from "./horn.js";
+import { soundIfOld, soundNewAlarms } from "./horn.js";
 import { showMap } from "./map.js";
 import { showMeasurements } from "./measurements.js";
 import { ageOf, now, readLiveList, readTheRest, withAreas } from "./reading.js";
@@ -44,6 +44,9 @@ function tick() {
   const { status, latest } = view;
   const ageS = latest && ageOf(latest);
   const alarmed = showAlarms(view, ageS);
+  if (status && view.live) {
+    soundIfOld(ageOf(view.live) > oldAfterS(status));
+  }
   document.body.classList.toggle("past", view.past !== null);
   if (view.past) {
     const { snapshot, measured_at: time } = view.past.solution;

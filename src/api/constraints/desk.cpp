@@ -51,7 +51,7 @@ void Desk::review() {
                                        (self->replica_.rounds().is_solving() ? seconds_yielded_to_solves : 0);
     self->seconds_behind_ = is_behind ? self->seconds_behind_ + 1 : 0;
     if (self->seconds_behind_ > due) {
-      self->seconds_behind_ = 0;
+      self->seconds_behind_ = -seconds_to_a_turn;  // So that what cannot be read is not tried every second.
       self->update(false, [](const auto& /*edition*/) {});
     }
   });
