@@ -10,7 +10,6 @@
 #include "solver_support/narrow_ranges.hpp"
 #include "solver_support/padding.hpp"
 
-#include "solver/probe.hpp"
 namespace tieline::solver::testing {
 namespace {
 
