@@ -36,3 +36,15 @@ At first the worker kept any list. With every eighth fault of `faults-65k` it ha
 again: 52 CPU-s in place of 32, and 15 s. So a list of more batches than one window is divided as before. Its center's answers still come from one replica.
 
 **Tests.** `OneWorker` and `OneWorkerInEveryPhase`.
+
+## On 32 cores
+
+These are of the first form, in which the worker kept any list. The host's speed drifted by a tenth.
+
+| | `stitched-62k`, two runs: median s; CPU-s; GB | `faults-65k`, one run |
+|---|---|---|
+| Divided | 1.33, 1.18; 27.1, 25.0; 4.5 | 19.8; 538; 15.8. Later 17.6; 485 |
+| One worker | 1.18, 1.14; 23.7, 22.9; 3.8 | 18.6; 516; 11.8 |
+| One answerer, and long lists divided | | 17.6; 489; 15.1 |
+
+With divided work, two pauses and two kills at the largest center took `faults-65k` from 17.6 s to between 19.5 and 20.3.

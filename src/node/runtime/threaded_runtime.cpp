@@ -38,9 +38,9 @@ ThreadedRuntime::ThreadedRuntime(unsigned workers, std::function<CoreUse()> core
                                  unsigned further)
     : random_(seeded()),
       core_use_(std::move(core_use)),
-      reading_first_(workers / 3),
-      most_reading_((workers + 1) / 2),
-      most_unhurried_(workers),
+      reading_first_(static_cast<int>(workers / 3)),
+      most_reading_(static_cast<int>((workers + 1) / 2)),
+      most_unhurried_(static_cast<int>(workers)),
       most_computing_(static_cast<int>(workers + reserved)),
       most_with_idle_cores_(most_computing_ + static_cast<int>(further)) {
   // The rest start at need. Most replicas on a crowded machine never have that.
@@ -78,30 +78,34 @@ void ThreadedRuntime::after(Duration delay, Task task) {
 
 void ThreadedRuntime::compute(Urgency urgency, Task work, Task done) {
   check_thread();
-  {
-    const std::scoped_lock lock(mutex_);
-    waiting_.at(raw(urgency)).push_back({urgency, std::move(work), std::move(done), now()});
-  }
-  wake_.notify_one();
+  std::unique_lock lock(mutex_);
+  waiting_.at(raw(urgency)).push_back({urgency, std::move(work), std::move(done), now()});
+  idle_.wake(1, lock);
 }
 
 void ThreadedRuntime::lend(int most, const Task& help) {
   const CoreUse use = core_use_();
   most = std::min(most, use.cores - use.runnable_threads);
+  if (most <= 0) {
+    return;
+  }
   std::unique_lock lock(mutex_);
   auto& queue = waiting_.at(raw(Urgency::critical));
-  const int lent = std::min(most, std::min(idle_, most_with_idle_cores_ - computing_) - static_cast<int>(queue.size()));
-  for (int count = 0; count < lent; ++count) {
+  const int lent =
+      std::min(most, std::min(idle_.count(), most_with_idle_cores_ - computing_) - static_cast<int>(queue.size()));
+  for (int each = 0; each < lent; ++each) {
     queue.push_back({Urgency::critical, help, nullptr, {}});
   }
-  lock.unlock();
-  for (int count = 0; count < lent; ++count) {
-    wake_.notify_one();
-  }
+  idle_.wake(lent, lock);
 }
 
 void ThreadedRuntime::post(Task task) {
-  boost::asio::post(context_, std::move(task));
+  if (const std::thread::id owner = protocol_thread_;
+      owner == std::thread::id() || owner == std::this_thread::get_id()) {
+    boost::asio::post(context_, std::move(task));
+  } else {
+    mailbox_.post(std::move(task));
+  }
 }
 
 void ThreadedRuntime::run() {
@@ -146,28 +150,30 @@ std::optional<Urgency> ThreadedRuntime::next_urgency() const {
   return std::nullopt;
 }
 
-std::optional<ThreadedRuntime::Job> ThreadedRuntime::next_job(bool was_computing) {
+void ThreadedRuntime::count(Urgency urgency, int workers) {
+  reading_ += can_wait(urgency) ? workers : 0;
+  unhurried_ += urgency >= Urgency::batch ? workers : 0;
+  computing_ += urgency != Urgency::intake ? workers : 0;
+}
+
+std::optional<ThreadedRuntime::Job> ThreadedRuntime::next_job(std::optional<Urgency> last) {
   std::unique_lock lock(mutex_);
-  computing_ -= was_computing ? 1 : 0;
-  while (!stopping_) {
+  if (last) {
+    count(*last, -1);
+  }
+  for (; !stopping_; idle_.sleep(lock)) {
     if (const std::optional<Urgency> urgency = next_urgency()) {
       auto& queue = waiting_.at(raw(*urgency));
       Job job = std::move(queue.front());
       queue.pop_front();
-      reading_ += can_wait(job.urgency) ? 1 : 0;
-      unhurried_ += job.urgency >= Urgency::batch ? 1 : 0;
-      computing_ += job.urgency != Urgency::intake ? 1 : 0;
-      if (was_computing && job.urgency == Urgency::intake) {
-        wake_.notify_one();  // Its place is free.
-      }
+      count(job.urgency, 1);
       if (computing_ == std::ssize(workers_)) {
         workers_.emplace_back([this] { work(); });  // One is always left for the intake.
       }
+      // This worker may have left a place to another kind of job, or more cores may have fallen idle.
+      idle_.wake(last && next_urgency() ? 1 : 0, lock);
       return job;
     }
-    ++idle_;
-    wake_.wait(lock);
-    --idle_;
   }
   return std::nullopt;
 }
@@ -176,32 +182,21 @@ void ThreadedRuntime::work() {
   pthread_setname_np(pthread_self(), "worker");
   schedule_for_arithmetic();
   serve_this_thread();
-  bool was_computing = false;
-  while (std::optional<Job> job = next_job(was_computing)) {
-    was_computing = job->urgency != Urgency::intake;
+  std::optional<Urgency> last;
+  while (std::optional<Job> job = next_job(last)) {
+    last = job->urgency;
     job->work();
     job->work = nullptr;  // Frees its inputs here, off the protocol thread.
     if (job->done) {
       post(std::move(job->done));
     }
-    if (job->urgency >= Urgency::batch) {
-      const std::scoped_lock lock(mutex_);
-      --unhurried_;
-      reading_ -= can_wait(job->urgency) ? 1 : 0;
-      // This worker may take something more urgent next, and leave its place to another.
-      if (std::ranges::any_of(waiting_, [](const auto& queue) { return !queue.empty(); })) {
-        wake_.notify_one();
-      }
-    }
   }
 }
 
 void ThreadedRuntime::join_workers() {
-  {
-    const std::scoped_lock lock(mutex_);
-    stopping_ = true;
-  }
-  wake_.notify_all();
+  std::unique_lock lock(mutex_);
+  stopping_ = true;
+  idle_.wake(idle_.count(), lock);
   workers_.clear();
 }
 

@@ -3,7 +3,6 @@
 #include <array>
 #include <atomic>
 #include <boost/asio/io_context.hpp>
-#include <condition_variable>
 #include <deque>
 #include <mutex>
 #include <optional>
@@ -14,7 +13,9 @@
 #include "base/ports.hpp"
 #include "base/spare_threads.hpp"
 #include "node/runtime/agreed_clock.hpp"
+#include "node/runtime/mailbox.hpp"
 #include "node/runtime/scheduling.hpp"
+#include "node/runtime/sleepers.hpp"
 
 namespace tieline::node {
 
@@ -64,26 +65,28 @@ class ThreadedRuntime final : public Runtime, private SpareThreads {
   [[nodiscard]] bool may_start(Urgency urgency) const;
   [[nodiscard]] bool batch_is_overdue() const;
   [[nodiscard]] std::optional<Urgency> next_urgency() const;
-  /// `was_computing` is for the worker's last job.
-  std::optional<Job> next_job(bool was_computing);
+  /// `last` is of the worker's last job, which ends with this.
+  std::optional<Job> next_job(std::optional<Urgency> last);
+  /// Adds so many to the workers that have such a job.
+  void count(Urgency urgency, int workers);
   void join_workers();
 
   boost::asio::io_context context_{1};
+  Mailbox mailbox_{context_};
   std::atomic<std::thread::id> protocol_thread_;  ///< Nobody's, before and after `run`.
   std::mt19937_64 random_;
   AgreedClock clock_;
   std::function<CoreUse()> core_use_;
 
   std::mutex mutex_;
-  std::condition_variable wake_;
+  Sleepers idle_;
   std::array<std::deque<Job>, 6> waiting_;  ///< By urgency.
-  int idle_ = 0;                            ///< Workers that wait for a job.
-  unsigned reading_ = 0;                    ///< Workers that have a read or background work.
+  int reading_ = 0;                         ///< Workers that have a read or background work.
   /// While fewer have, a read goes before the batches: a long list of outages leaves no gap for seconds on end.
-  unsigned reading_first_;
-  unsigned most_reading_;   ///< The rest stay free for the next snapshot.
-  unsigned unhurried_ = 0;  ///< Workers that have a batch, or something less urgent.
-  unsigned most_unhurried_;
+  int reading_first_;
+  int most_reading_;   ///< The rest stay free for the next snapshot.
+  int unhurried_ = 0;  ///< Workers that have a batch, or something less urgent.
+  int most_unhurried_;
   int computing_ = 0;  ///< Workers that have anything but intake.
   int most_computing_;
   int most_with_idle_cores_;
