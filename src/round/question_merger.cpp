@@ -10,9 +10,9 @@ namespace {
 
 using namespace std::chrono_literals;
 
-/// Questions leave at most three times in what an owner takes from an answer to its next question. That never holds
-/// up a lone chain of exchanges, and merges most when the owners are short of CPU.
-constexpr int gaps_per_step = 3;
+/// Questions leave at most twice in what an owner takes from an answer to its next question. That never holds
+/// up a lone chain of exchanges, and merges most when the owners are short of CPU. The gap shrinks as cores fall idle.
+constexpr int gaps_per_step = 2;
 constexpr Duration longest_step = 300ms;
 /// Enough for a round trip. What a slow member cannot take waits here, and is merged further.
 constexpr int most_calls = 4;
@@ -40,7 +40,7 @@ void QuestionMerger::serve(const Duty& duty) {
   const auto order = std::make_shared<Order>(duty, center::Response(), asked.centers_size());
   for (int index = 0; index < asked.centers_size(); ++index) {
     order->response.mutable_common()->mutable_region_answers()->add_each();
-    queues_[{CenterId{asked.centers(index)}, duty->common().can_wait()}].waiting.push_back({order, index});
+    queues_[CenterId{asked.centers(index)}].waiting.push_back({order, index});
   }
   if (const auto last = answered_at_.find(asked.chain()); last != answered_at_.end()) {
     usual_step_ += (std::min(solve_.host.runtime.now() - last->second, longest_step) - usual_step_) / 4;
@@ -59,21 +59,23 @@ void QuestionMerger::send_soon() {
     return;
   }
   const Instant now = solve_.host.runtime.now();
-  solve_.scope.after(std::max(sent_at_ + usual_step_ / gaps_per_step, now) - now, [this] {
+  const auto gap =
+      std::chrono::round<Duration>(std::min(solve_.host.runtime.load(), 1.0) * usual_step_ / gaps_per_step);
+  solve_.scope.after(std::max(sent_at_ + gap, now) - now, [this] {
     will_send_ = false;
     sent_at_ = solve_.host.runtime.now();
-    for (auto& [key, queue] : queues_) {
+    for (auto& [member, queue] : queues_) {
       while (!queue.waiting.empty() && queue.calls < most_calls) {
-        send(key.first, key.second, queue);
+        send(member, queue);
       }
     }
   });
 }
 
-void QuestionMerger::send(CenterId member, bool can_wait, Queue& queue) {
+void QuestionMerger::send(CenterId member, Queue& queue) {
   Calls::Call call{.center = member, .preferred = members_answerer};
   peer::Request& request = *call.request.mutable_common();
-  request.set_can_wait(can_wait);
+  request.set_can_wait(true);
   solve_.details.report_unused(member, *request.mutable_unused_answers());
   peer::MergedQuestions& merged = *request.mutable_merged_questions();
   std::vector<Item> items;
@@ -81,6 +83,7 @@ void QuestionMerger::send(CenterId member, bool can_wait, Queue& queue) {
   for (; !queue.waiting.empty() && bytes < most_call_bytes; queue.waiting.pop_front()) {
     const Item& item = items.emplace_back(std::move(queue.waiting.front()));
     bytes += (*merged.add_questions() = question_of(item)).size();
+    request.set_can_wait(request.can_wait() && item.order->duty->common().can_wait());
     merged.set_wants_proposals(merged.wants_proposals() ||
                                item.order->duty->common().region_questions().wants_proposals());
   }

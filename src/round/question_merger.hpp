@@ -32,7 +32,6 @@ class QuestionMerger {
     int index = 0;
   };
 
-  /// A member's questions of one urgency.
   struct Queue {
     std::deque<Item> waiting;
     int calls = 0;
@@ -55,12 +54,12 @@ class QuestionMerger {
   static std::string question_of(const Item& item);
 
   void send_soon();
-  void send(CenterId member, bool can_wait, Queue& queue);
+  void send(CenterId member, Queue& queue);
   void take(Answered answered);
   void restore(Log& log, ReplicaId failed);
 
   const Solve& solve_;
-  std::map<std::pair<CenterId, bool>, Queue> queues_;  ///< By member, and by whether they can wait.
+  solver::PerCenter<Queue> queues_;
   solver::PerCenter<Log> logs_;
   std::map<std::uint64_t, Instant> answered_at_;  ///< By chain.
   Duration usual_step_ = std::chrono::milliseconds(60);

@@ -15,6 +15,8 @@ constexpr int most_ties_of_a_member = 16;
 constexpr std::size_t least_near_members = 32;
 constexpr std::size_t least_far_members = 96;
 constexpr std::size_t least_questions_for_a_delegate = 3;
+/// Near members reach a new delegate through a hub, until they have exchanged enough to connect with it.
+constexpr std::uint64_t snapshots_per_near_term = 256;
 
 /// Those that hang on the same center stand together, so that an exchange with an owner's neighbours meets few regions.
 std::vector<CenterId> members_in_the_grids_order(const solver::PerCenter<const peer::Outline*>& outlines) {
@@ -68,8 +70,10 @@ void plan_regions(const solver::PerCenter<const peer::Outline*>& outlines,
   for (std::size_t index = 0; index < count; ++index) {
     const std::size_t first = index * members.size() / count;
     const std::span region(&members[first], (index + 1) * members.size() / count - first);
-    std::ranges::stable_sort(region, {}, latency);
-    const CenterId delegate = region[raw(snapshot) % (region.size() / 2)];
+    if (are_far) {
+      std::ranges::stable_sort(region, {}, latency);
+    }
+    const CenterId delegate = region[raw(snapshot) / (are_far ? 1 : snapshots_per_near_term) % (region.size() / 2)];
     for (const CenterId member : region) {
       (*base.mutable_delegates())[raw(member)] = raw(delegate);
     }

@@ -18,7 +18,8 @@ namespace tieline::round {
 /// a question that builds on another finds that there, whichever way each has come.
 inline constexpr std::uint32_t members_answerer = 0;
 
-/// Fills in the base's `delegates`, unless the members are few. The duty rotates among those that answer soonest.
+/// Fills in the base's `delegates`, unless the members are few. The duty rotates: across a wide area with every
+/// snapshot, among those that answer soonest, and otherwise seldom.
 void plan_regions(const solver::PerCenter<const peer::Outline*>& outlines,
                   const std::function<Duration(CenterId)>& latency, bool are_far, SnapshotId snapshot,
                   peer::Base& base);

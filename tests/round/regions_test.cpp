@@ -27,6 +27,7 @@ constexpr std::array phases_of_a_delegate{
 int requests_among(int centers) {
   Federation federation(1, members(centers, 1));
   federation.world().conditions().compute = {1ms, 5ms};
+  federation.world().conditions().load = 1;
   int requests = 0;
   federation.peers().drop_if([&](ReplicaId, ReplicaId, const wire::PeerEnvelope& envelope) {
     requests += envelope.round().has_request() ? 1 : 0;
@@ -44,8 +45,8 @@ TEST(Regions, ThreeTimesTheMembersMakeUnderSevenTimesTheRequests) {
   EXPECT_LT(many, 2 * 99 * 99);
 }
 
-TEST(Regions, TheDutyRotatesAmongThoseThatAnswerSoonest) {
-  std::vector<peer::Outline> all(36);
+TEST(Regions, AcrossAWideAreaTheDutyRotatesAmongThoseThatAnswerSoonest) {
+  std::vector<peer::Outline> all(100);
   solver::PerCenter<const peer::Outline*> outlines;
   for (std::uint32_t center = 0; center < all.size(); ++center) {
     outlines[CenterId{center}] = &all[center];
@@ -54,10 +55,10 @@ TEST(Regions, TheDutyRotatesAmongThoseThatAnswerSoonest) {
   std::set<std::uint32_t> delegates;
   for (std::uint64_t snapshot = 1; snapshot <= 6; ++snapshot) {
     peer::Base base;
-    plan_regions(outlines, latency, false, SnapshotId{snapshot}, base);
+    plan_regions(outlines, latency, true, SnapshotId{snapshot}, base);
     delegates.insert(base.delegates().at(0));
   }
-  EXPECT_THAT(delegates, ElementsAre(1, 3, 5));
+  EXPECT_THAT(delegates, ElementsAre(1, 3, 5, 7, 9));
 }
 
 class AmongMembers : public ::testing::Test {

@@ -85,6 +85,9 @@ class Storm {
                            .late = random_.pick(std::array{0.0, 0.01}),
                            .between_centers = {farthest / 10, farthest},
                            .sync = {100us, random_.pick(std::array<Duration, 2>{3ms, 30ms})}};
+    if (twist_ == Twist::regions) {
+      world_.conditions().load = random_.pick(std::array{0.0, 1.0});
+    }
     solve_ = 20 * farthest + 4 * world_.conditions().sync.most;
     if (twist_ == Twist::far_siblings || (twist_ == Twist::regions && random_.chance(0.3))) {
       world_.conditions().within_center = {6ms, 15ms};
