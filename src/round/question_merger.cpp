@@ -73,7 +73,7 @@ void QuestionMerger::send_soon() {
 }
 
 void QuestionMerger::send(CenterId member, Queue& queue) {
-  Calls::Call call{.center = member, .preferred = members_answerer};
+  Calls::Call call{.center = member, .preferred = members_answerer, .call_kind = CallKind::question};
   peer::Request& request = *call.request.mutable_common();
   request.set_can_wait(true);
   solve_.details.report_unused(member, *request.mutable_unused_answers());
