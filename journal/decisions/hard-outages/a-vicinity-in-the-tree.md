@@ -26,7 +26,7 @@ A set of nodes that includes its ancestors needs no new order of pivots. The oth
 pattern of the near rows. So the vicinity is an ordinary `Interior`, with the same X-nodes and a constant block added to some rows. Every planner, link and search runs on it unchanged.
 
 What is claimed rests on the rule that a [span](one-span-for-the-other-areas.md) has for other areas. The end is a state of the whole area, and shows what the linear part has missed.
-The rim makes no detour between the ends. And, which is stricter, no far plant switches or comes near a limit, by the step or by either tangent.
+At a waypoint whose rim does not lie between the ends, the far buses are solved for and checked too. And, which is stricter, no far plant switches or comes near a limit, by the step or by either tangent.
 
 ## What each change gains
 
@@ -57,9 +57,38 @@ Small networks were forced into vicinities that are far too tight: drawn at 0.02
 
 - **A near plant takes in its neighbours,** so that the far terms do not depend on its limit state. Plants sit at the top of the tree, whose neighbours bring in more of it: 2,500 nodes for an outage that moves 40.
 - **The first guess can be made good.** Half of all vicinities are widened once, and the plan is then made again. Three times the margin for plants changed little: what moves late is shielded at first by a plant.
+- **A tangent with the first plants switched** foresees more: two such rounds left 20 widenings of 34, but cost two linearisations of the whole area each time. The CPU did not change beyond the noise.
+- **A rim that strays refuses the span,** as X-nodes do. In wide outages some rim node always strays by 0.0005 pu, and three of the slowest five fell back to links of the whole area.
+  The owner has its far buses at hand, so it now checks them there. That saved 12 of the 392 exchanges of the solved hard faults.
 - **The far plants that matter are those that near a limit.** Eight spans of 48 failed for plants that move *away* from one, since the end's tangent leads back past the start.
   The check stands, and the plan now asks it before any exchange.
 
+## The roofline
+
+Every pass over a large area waits for memory: with all cores busy, a solve streams its factors at 2.3 ns a block, and an evaluation takes about 15 ns a bus.
+So the floor is the count of passes that the checks need. This is an estimate, for a collapse in the area of 19,896 nodes, with 45,000 buses elsewhere.
+
+| Part | Passes that it needs | Floor, ms | Share of the measured time |
+|---|---|--:|--:|
+| Plans, links, the turn and the flat start | 25 linearisations and 8 links in 27,000 blocks, and making the vicinity | 8 | 29% |
+| The start, its branch, and the last state on the whole area | 10 solves, 5 evaluations, one pass of factoring | 7 | 28% |
+| The trial read | A factorisation, 4 solves, 3 evaluations | 5 | 9% |
+| The other areas: a point, a link, and the step to the turn | 7 solves and 3 evaluations | 8 | 32% |
+| **In all** | | **28** | |
+
+| Hard outages in one process, on busy cores: `311f6ffe`, and after this page | Count | CPU-s | Each, ms | Over 12 exchanges |
+|---|--:|--:|--:|--:|
+| Collapses of `faults-65k` | 121 | 50.6, 20.2 | 418, 167 | 1, 1 |
+| Collapses of six drifted snapshots of `strained-62k` | 240 | 102, 42 | 425, 174 | 14, 3 |
+
+Those include the cheaper test of the start's branch and the weighing of dips, which are not this page's. So a collapse costs six times its floor, and the aim of 10 CPU-s was **missed** by half.
+
 ## What stands in the way
 
-A step in a vicinity still pays for the top of the tree, the dense system of the owner's X-nodes and a pass over the boundary's fronts, so it costs a quarter of a whole one and not a twentieth.
+No part is over a sixth any more. In the order of their size:
+
+- The other areas solve with their own factors for each outage, and a plant that switches there copies them. Several outages in one pass, as the lanes do it, would take most of that away.
+- Half of all plans are made twice, since their vicinity has to be widened.
+- A step in a vicinity still pays for the top of the tree, the dense system of the owner's X-nodes and a pass over the boundary's fronts. It costs a quarter of a whole one, and not a twentieth.
+- The trial read and the start each pack the whole network anew.
+- `europe-13k` gains nothing. Its backbone has 450 X-nodes, and dense passes over those are most of its collapses' 2 s.

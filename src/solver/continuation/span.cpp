@@ -96,7 +96,8 @@ Span::Sections Span::sections_between(const CurvePoint& from, const CurvePoint& 
 
 bool Span::is_legal(const Linearisation& point) const {
   return point.at.condition == from_->at.condition && point.sign == from_->sign && lies_between_ends(point) &&
-         keeps_rim_between_ends(point) && obeys_limits_once_corrected(point) &&
+         (keeps_rim_between_ends(point) || is_linear_outside(*from_.point, point)) &&
+         obeys_limits_once_corrected(point) &&
          point.at.area.value().slack_range().excess(point.at.boundary.rbegin()[1]) == 0;
 }
 
@@ -126,7 +127,7 @@ bool Span::lies_between_ends(const Linearisation& point) const {
          is_within([](const auto& one, const auto& other) { return std::abs(one.rbegin()[1] - other.rbegin()[1]); });
 }
 
-// Likewise for the far buses of a vicinity.
+// Then the ends show the far buses of a vicinity too, and those need not be solved for.
 bool Span::keeps_rim_between_ends(const Linearisation& point) const {
   const Vicinity* vicinity = vicinity_of(point);
   return vicinity == nullptr || std::ranges::all_of(vicinity->rim(), [&](Node node) {
