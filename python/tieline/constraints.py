@@ -72,7 +72,7 @@ class Acknowledged:
 
 @dataclass(frozen=True)
 class Estimate:
-    """An estimate of a refused snapshot has reached the live list. It is never a solution."""
+    """An estimate of a snapshot that lacks a center has reached the live list. It is never a solution."""
 
     snapshot: int
     study: str

@@ -130,7 +130,11 @@ Identity identity_of(const node::NodeConfig& config) {
 
 std::vector<std::string> consoles_of(const node::NodeConfig& config) {
   std::vector<std::string> urls;
-  for (const node::Address& chartered : config.card().replicas) {
+  const auto card = config.federation.cards.find(config.self.center);
+  if (card == config.federation.cards.end()) {
+    return urls;
+  }
+  for (const node::Address& chartered : card->second.replicas) {
     const node::Address http{chartered.host, static_cast<std::uint16_t>(chartered.port + 1)};
     urls.push_back(urls.size() == config.self.index ? config.url() : http.url());
   }

@@ -30,6 +30,7 @@ from tiny import Bus, Line, Network
 import tieline
 from harness.case import REFERENCE
 from harness.federation import split
+from harness.replica import wait_until
 
 
 @pytest.fixture
@@ -275,7 +276,7 @@ def test_an_estimate_raises_alarms_in_every_view_and_ends_none(shire):
     answer = live(shire[2])
     assert (answer["source"], answer["absent"], alarm_of(shire)) == ("estimate", ["area-3"], "unacknowledged")
     assert shire[2].get("/v1/solutions/latest")["solution"]["snapshot"] == 1
-    assert "an ESTIMATE of refused snapshot 2, without area-3" in shire.command("constraints", 2).stdout
+    assert "an ESTIMATE of snapshot 2, without area-3" in shire.command("constraints", 2).stdout
     assert "A NEWER ESTIMATE" in shire.command("alarms", 2).stdout
 
     metrics = shire.metrics(2)
@@ -307,6 +308,25 @@ def test_an_estimate_raises_alarms_in_every_view_and_ends_none(shire):
         assert [next(events).snapshot for _ in range(3)] == [1, 2, 3], "those who did not ask get only outcomes"
     shire.federation.restart([shire[3]])
     follow(shire, [(50, None)])
+
+
+def test_an_estimate_does_not_await_the_deadline_if_its_center_is_down_but_does_if_it_is_only_late(stage):
+    scene = stage(SHIRE, OUTAGES, "--deadline", 600, "--cycle", 600)
+    scene.publish(barn(50))
+    scene.last += 1
+    for center in (1, 2):
+        scene.submit(center, barn(120).get(center, ()))
+    wait_until(
+        lambda: [each for each in scene[2].get("/v1/studies")["studies"] if each["state"] == "done"], "estimated"
+    )
+    assert live(scene[2])["snapshot"] == 1
+    lose_the_far_center(scene)
+    wait_until(lambda: alarm_of(scene) == "unacknowledged", "the estimate has raised it")
+    scene.federation.restart([scene[3]])
+    scene.submit(3)
+    assert scene[2].outcome(2)["state"] == "published"
+    answer = live(scene[2])
+    assert (answer["source"], answer["snapshot"], answer["alarms"]["raised"]) == ("solution", 2, 1)
 
 
 def test_every_replica_has_the_same_alarms_after_all_have_restarted_and_one_has_lost_its_disk(replicated):

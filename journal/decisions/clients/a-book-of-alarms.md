@@ -71,6 +71,9 @@ rebuilt. That costs nothing while alarms stand or have not been acknowledged.
 With 0.5% of noise in every load of the Texas case, one center had 110 alarms at first. All were acknowledged, and eleven
 more cycles raised four: one new element, and three buses at 1.1000 pu that became `now` for the first time.
 
+While all 14 replicas solve the next snapshot on those two cores, 45 reads took 0.035 s at the median and 0.89 s at worst,
+and acknowledgements 0.11 and 3.2 s.
+
 Unasked, only a center's first replica reads the solution, three seconds after it and between solves.
 
 ## Warnings

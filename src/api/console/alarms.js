@@ -8,7 +8,7 @@ import { explain, presentFailure } from "./snapshots.js";
 /** A solution is normally replaced when it is one cycle old, plus the time that the next one takes. */
 export const staleAfterS = (status) => 1.5 * status.cycle_s;
 
-/** An estimate comes only once its snapshot has been refused. */
+/** An estimate may come only once its snapshot has been refused. */
 export const oldAfterS = (status) => staleAfterS(status) + status.deadline_s;
 
 export const cautionBanners = (cautions) =>

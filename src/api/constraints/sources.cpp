@@ -86,6 +86,20 @@ std::deque<AlarmSource> Sources::with_estimates(const Search& search) const {
   return all;
 }
 
+// A feed that is only late may still bring a solution, and then its estimate should have raised nothing.
+bool Sources::stands_in_for_a_solution(const AlarmSource& estimate) const {
+  const SnapshotId snapshot{estimate.snapshot()};
+  if (const std::optional<ledger::Entry> outcome = replica_.ledger().outcome(snapshot)) {
+    return outcome->record.has_incomplete();
+  }
+  const auto is_down = [this](std::uint32_t center) {
+    const std::vector<ReplicaId> replicas = replica_.setup().membership.replicas_of(CenterId{center});
+    return 2 * std::ranges::count_if(replicas, std::bind_front(&node::Replica::connected, &replica_)) <=
+           std::ssize(replicas);
+  };
+  return replica_.store().has_refused(snapshot) || std::ranges::any_of(estimate.absent(), is_down);
+}
+
 std::vector<AlarmSource> Sources::new_estimates(const AlarmBook& book) const {
   std::vector<AlarmSource> found;
   for (const study::Study& study : replica_.studies().newest_first()) {
@@ -97,11 +111,7 @@ std::vector<AlarmSource> Sources::new_estimates(const AlarmBook& book) const {
     source.set_measured_at_us(measured_at_us(study.outcome->inputs().areas(), replica_.setup().self.center));
     source.set_study(raw(study.id()));
     *source.mutable_absent() = study.order->absent();
-    const auto is_refused = [this](SnapshotId snapshot) {
-      const std::optional<ledger::Entry> outcome = replica_.ledger().outcome(snapshot);
-      return outcome ? outcome->record.has_incomplete() : replica_.store().has_refused(snapshot);
-    };
-    if (!has_taken(book, source) && is_refused(SnapshotId{source.snapshot()})) {
+    if (!has_taken(book, source) && stands_in_for_a_solution(source)) {
       found.push_back(std::move(source));
     }
   }

@@ -25,7 +25,7 @@ class Sources : public std::enable_shared_from_this<Sources> {
 
   /// In the order in which they are to be taken. With `allow_stale`, as far as this replica knows.
   void find_new(Shared<AlarmBook> book, bool allow_stale, node::Answered<std::deque<AlarmSource>> done);
-  /// Those of refused snapshots that this replica has. The oldest comes first.
+  /// Those that this replica has, of snapshots that are refused or lack a center which is down. The oldest comes first.
   [[nodiscard]] std::vector<AlarmSource> new_estimates(const AlarmBook& book) const;
 
   void constraints(const Shared<node::Solution>& solution, std::optional<Stage> stage,
@@ -45,6 +45,7 @@ class Sources : public std::enable_shared_from_this<Sources> {
 
   void go_on(const std::shared_ptr<Search>& search);
   [[nodiscard]] std::deque<AlarmSource> with_estimates(const Search& search) const;
+  [[nodiscard]] bool stands_in_for_a_solution(const AlarmSource& estimate) const;
   void load_estimate(const AlarmSource& source, const node::Answered<Shared<Constraints>>& done);
 
   node::Replica& replica_;
