@@ -5,6 +5,7 @@
 
 #include "round/base_summary.hpp"
 #include "round/suspects.hpp"
+#include "solver/islands/shared_pockets.hpp"
 #include "study/last_equivalents.hpp"
 #include "study/last_solution.hpp"
 #include "study/stand_in.hpp"
@@ -224,8 +225,9 @@ void Conductor::build_stand_ins(const Delegates::Responses& last,
         own->answer_for(center, each.area_case);
         delegates_.appoint(center, host_.self);
       }
-      for (const auto& response : last | std::views::values) {
+      for (const auto& [center, response] : last) {
         start_at_last_voltages(response->last_equivalent(), outlines_);
+        solver::keep_pockets_dark(response->last_equivalent().base(), center, outlines_);
       }
       confirm_slack_units(std::move(built.to_confirm));
     }

@@ -119,3 +119,12 @@ def test_an_estimate_keeps_the_pocket_lit(program, tmp_path):
             study = done(replicas[asker], snapshot=1, absent=[absent], changes=HEADER)["study"]
             for bus in replicas[asker].get(f"/v1/studies/{study}/area")["buses"]:
                 assert bus["vm_pu"] == pytest.approx(exact["", bus["name"]], abs=1e-3), asker
+
+
+def test_an_estimate_keeps_a_pocket_dark_whose_load_is_the_absent_centers(program, tmp_path):
+    with solved(program, tmp_path, Pocket(boundary="-2,0,0"), True) as replicas:
+        assert voltages(replicas)["", "Gate"] is None
+        study = done(replicas["west"], snapshot=1, absent=["east"])["study"]
+        area = replicas["west"].get(f"/v1/studies/{study}/area")
+    assert {bus["name"]: bus["vm_pu"] for bus in area["buses"]}["Gate"] is None
+    assert "dark_here" in {caution["kind"] for caution in area["cautions"]}

@@ -156,4 +156,20 @@ void recall_supplies(const peer::BaseResult& last, peer::Outline& outline) {
   }
 }
 
+void keep_pockets_dark(const peer::BaseResult& last, CenterId absent, PerCenter<peer::Outline>& outlines) {
+  std::set<std::uint32_t> dark;
+  for (const peer::Island& island : last.islands()) {
+    if (island.de_energised() && std::ranges::count(island.members(), raw(absent), &peer::Island::Member::center) > 0) {
+      dark.insert(island.ties().begin(), island.ties().end());
+    }
+  }
+  for (auto& [center, outline] : outlines) {
+    for (peer::Half& half : *outline.mutable_halves()) {
+      if (half.has_supply() && dark.contains(half.id())) {
+        half.mutable_supply()->set_signs(half.supply().signs() & (1U << raw(Sign::has_voltage)));
+      }
+    }
+  }
+}
+
 }  // namespace tieline::solver

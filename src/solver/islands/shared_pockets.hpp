@@ -24,5 +24,7 @@ bool start_outsiders(const FedPieces& fed, CenterId center, const Pieces& pieces
 
 /// For the stand-in of an absent center. Its units are made up, and are taken for what fed the island in `last`.
 void recall_supplies(const peer::BaseResult& last, peer::Outline& outline);
+/// An equivalent lacks the load that was dark in `last`, without which a small flow would seem to feed the rest.
+void keep_pockets_dark(const peer::BaseResult& last, CenterId absent, PerCenter<peer::Outline>& outlines);
 
 }  // namespace tieline::solver
