@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "grid/split/split.hpp"
 #include "solver/side_by_side.hpp"
 #include "solver/small_grids.hpp"
 #include "solver_support/audit.hpp"
@@ -49,6 +50,23 @@ TEST(DistantAreas, AreSparedTheWayUnlessTheyAreFrail) {
   const Asked frail = ask(true);
   EXPECT_EQ(firm.verdicts, frail.verdicts);
   EXPECT_LT(firm.on_the_way, 0.85 * frail.on_the_way);
+}
+
+// The owner has a live X-node, and nobody to ask.
+TEST(DistantAreas, AreNoneIfTheOnlyTieIsOpenAtItsFarEnd) {
+  SmallGrid grid(3);
+  grid.set_areas({1, 1, 2});
+  grid.unit(1, 50);
+  grid.load(2, 50, 10);
+  grid.line(1, 2);
+  grid.line(1, 2);
+  grid.line(2, 3).b_pu = 0.05;
+  grid.unit(3, 10);
+  grid.load(3, 10, 0);
+  PerCenter<grid::Model> models = grid::split(grid, std::vector{branch_outage(1)});
+  models.at(CenterId{2}).grid.ties.front().circuit.in_service = false;
+  const auto run = Federation(models, {.lanes = false}).solve();
+  EXPECT_EQ(run->outage("branch-1").no_solution(), peer::REASON_NONE);
 }
 
 // Its nose is at 500 MW.

@@ -153,7 +153,9 @@ void Equivalents::use(std::shared_ptr<const Reduction> reduction) {
       }
     }
   }
-  std::copy_n(areas_.back()->boundary.end() - 2, 2, origin_.end() - 2);
+  if (!areas_.empty()) {
+    std::copy_n(areas_.back()->boundary.end() - 2, 2, origin_.end() - 2);
+  }
   sides_ = Matrix(2 * parties_->x_count + 1, 2);
   // Each area's voltages are rounded in its own way, by too little to matter short of a result.
   const double rounding_pu = parties_->send_updates && origin_.back() < 1 ? continuation::voltage_rounding_pu : 0;
