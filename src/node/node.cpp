@@ -238,16 +238,16 @@ void Node::review_heap() {
 
 void Node::watch_long_snapshots(SnapshotId oldest, int seconds) {
   // Replicas meet their worst outages at different times, and would each keep what that took. So all on a machine
-  // together keep only this part of its memory free.
+  // together keep only this part of its memory free. A job in the background would wait until the snapshot has ended.
   constexpr unsigned parts = 8;
-  constexpr int least_seconds = 4;
+  constexpr int least_seconds = 2;
   runtime_.after(std::chrono::seconds(1), [=, this] {
     const std::vector<round::Pending> pending = replica_.rounds().all_pending();
     const SnapshotId now = pending.empty() ? SnapshotId{} : pending.front().snapshot;
     const int age = !pending.empty() && now == oldest ? seconds + 1 : 0;
     const Task go_on = [=, this] { watch_long_snapshots(now, age); };
     const Task trim = [sharers = parts * config_.replicas_on_host] { trim_heap_to_its_share(sharers); };
-    age >= least_seconds ? runtime_.compute(Urgency::background, trim, go_on) : go_on();
+    age >= least_seconds ? runtime_.compute(Urgency::critical, trim, go_on) : go_on();
   });
 }
 

@@ -3,13 +3,14 @@
 namespace tieline::round {
 namespace {
 
-/// In the size of all areas' Jacobians. See journal/decisions/runtime/room-for-hard-outages.md.
-constexpr std::size_t jacobians_per_batch = 2;
+/// These two are measured: see journal/decisions/runtime/room-for-hard-outages.md. A batch has several matrices with a
+/// column for each outage, and a hard outage has reductions of all areas' Jacobians.
+constexpr std::size_t batch_bytes_per_row = 7 << 10;
 constexpr std::size_t jacobians_per_hard_task = 5;
 /// For what goes with the owner's own area, where the ties are few.
 constexpr std::size_t least_jacobian_bytes = 1 << 20;
 /// The rest is for the answers to others, and for holes in the heap.
-constexpr double share_for_drivers = 0.5;
+constexpr double share_for_drivers = 0.25;
 
 }  // namespace
 
@@ -27,9 +28,9 @@ bool has_room_for(Drivers drivers, const SolveHost& host) {
     shares += center == host.self.center ? static_cast<double>(rows * host.last_equivalents.size()) : 0;
     jacobian_bytes += rows * rows * sizeof(double);
   }
-  const std::size_t jacobians = drivers.batches * jacobians_per_batch + drivers.hard_tasks * jacobians_per_hard_task;
-  return static_cast<double>(jacobians * jacobian_bytes) <=
-         share_for_drivers * host.spare_bytes(std::max(1.0, shares / all_rows));
+  const double bytes = drivers.batches * all_rows * batch_bytes_per_row +
+                       static_cast<double>(drivers.hard_tasks * jacobians_per_hard_task * jacobian_bytes);
+  return bytes <= share_for_drivers * host.spare_bytes(std::max(1.0, shares / all_rows));
 }
 
 }  // namespace tieline::round

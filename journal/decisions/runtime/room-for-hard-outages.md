@@ -14,12 +14,12 @@ inside `operator new`, and each process wrote out its live samples at its peak. 
 | The others' Jacobians, and the rounded reduction: once for each owner | 2.7 | 2.7 |
 | All | 25.6 | 24.0 |
 
-Both runs were stopped early, the second further on. So nearly all of it goes with *J*, the size of all areas' Jacobians, which is 33 MB here. An owner holds about 3 *J*, a batch 2 *J*, and a hard outage a
+Both runs were stopped early, the second further on. So nearly all of it goes with *J*, the size of all areas' Jacobians, which is 33 MB here. An owner holds about 3 *J*, a batch 95 MB, and a hard outage a
 new reduction for every point at which some area has sent a whole Jacobian. The windows counted drivers: 8 groups of 3 outages at each of 156 replicas.
 
 ## The rule
 
-A driver starts only if all that run, at 2 *J* for a batch and 5 *J* for a hard task, fit in half of the replica's share of the memory that is available
+A driver starts only if all that run, at 28 kB a tie for a batch and 5 *J* for a hard task, fit in a quarter of the replica's share of the memory that is available
 at that moment. One of each kind always runs. Since the share shrinks as the machine fills, a wrong estimate corrects itself.
 
 | Option | Why, or why not |
@@ -38,7 +38,18 @@ Across a wide area the window of hard tasks now grows from 8 to 32 while cores a
 
 ## What it gave
 
-With three replicas and a fifth of the list, the rule alone still passed 33 GB. With the first two changes, and hard outages that spare distant areas, it published at 32.9 GB.
+Three replicas, the first snapshot, on five cores with slowed clocks. The machine was shared, so a run was stopped at 33 to 35 GB.
+
+| List | Each on top of the last | Resident at most |
+|---|---|---|
+| A fifth | The rule, with half of the share | Stopped |
+| A fifth | One outage in a task, no division, and hard outages that spare distant areas | 32.9 GB, published |
+| Whole | Trims each second | Stopped among its first batches, with 20 GB live |
+| Whole | A quarter of the share, and trims that do not wait in the background | Stopped at 35 GB after 80 s, among its hard outages, with 21 GB live |
+
+**So the aim of 40 GB for the whole list is not shown.** The trims had never run in a busy snapshot, since background jobs wait for all others. Every center is at one
+batch and one hard outage by then, so no window can give more. Of the 21 GB, 6.7 are reductions, 2.9 the owners' Jacobians and rounded reductions, 1.1 details
+and about 2 the caches of paths. The sampling misses perhaps a tenth, the idle replicas take 3.3 GB, and the rest is holes in huge pages.
 
 ## What stands in the way
 
