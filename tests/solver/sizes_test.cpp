@@ -157,6 +157,12 @@ TEST(AmongManyPlants, AFlatTurnWithNoVoltageHeldIsNoCollapse) {
   EXPECT_THAT(outcome_of(only("generator-3", narrow_range_study(1125)), padding).faults, IsEmpty());
 }
 
+// Only the neighbours' smallest plants hold a voltage, so none of those areas may be spared.
+TEST(AmongManyPlants, AnOwnerThatHoldsNoVoltageAsksEveryArea) {
+  const Padding padding{.plants = 201, .loaded_buses = many_buses, .ties = many_ties, .plant_mva = 0.1};
+  expect_reason(outcome_of(only("generator-3", narrow_range_study(778000000)), padding), peer::REASON_COLLAPSE);
+}
+
 TEST(AmongManyPlants, TheFastPathPassesNoSuchNose) {
   RandomStudy study = among_many_plants(only("tower-2", feeder_study(861000529)));
   study.conditions.lanes = true;

@@ -42,6 +42,9 @@ With the first six rows and the weighing of dips, 7 of the 554 hard outages of t
   A plant now counts if it could move a voltage by a tenth of the last step, and 2 are.
 - **The owner's lockstep for any turn.** One that was not quiet was refused by the others, sought alone again, and so on until the budget ended: two kept cases became `undetermined`.
   What has failed once is not tried alone again until the chain has got further.
+- **An area can tell by its angles that both ends of a question are one state,** and so that it is asked about a quiet turn. With no active power all angles are 0, so it gave the wider answer
+  about an ordinary turn, and `limit-just-before-a-nose` had a margin of 0.413 for 0.899. That was on main for an hour, since I had not run the Python tests of verdicts. The question now says which it is.
+- **Sparing distant areas costs no verdict.** In padded networks with narrow ranges it made 6 of 276 cases `undetermined`, where only the spared areas' plants held a voltage. Nobody is spared if the owner holds none.
 - **Rounded Jacobians are good enough for the review of a turn.** They were made so to save bytes, and `AWideBorderFeignsNoTurn` then had a collapse at 0.112 for 0.844.
   With only the review exact again, it was `undetermined` after 300 exchanges. So they are exact from the moment that a review or lockstep fails, and it takes 68.
 

@@ -108,7 +108,7 @@ Task<CurveEnd> find_quiet_turn(Coordinator& coordinator, CheckedPoint last_state
   std::ranges::transform(step, last_state->at.boundary, step.begin(), std::minus{});
   const double allowed_pu =
       quiet_part / 2 * std::min(longest_told_move_pu, distance_between(from->at, turn.beyond->at));
-  const bool switches = co_await passes_limits_elsewhere(coordinator, last_state, std::move(step), allowed_pu);
+  const bool switches = co_await passes_limits_elsewhere(coordinator, last_state, step, allowed_pu);
   co_return switches ? CurveEnd{} : turn;
 }
 

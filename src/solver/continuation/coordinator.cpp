@@ -585,6 +585,10 @@ Task<PerCenter<peer::Answer>> Coordinator::exchange(const EquivalentList& areas,
 
 // Newton's steps in lockstep belong to searches, which leave the curve in every area.
 bool Coordinator::may_spare(const Position& position, const Request& request) const {
+  // Where the driver's own area holds no voltage, the smallest plant of another can decide the curve.
+  if (position.area && std::ranges::count(position.area->state().modes, Mode::holding) == 0) {
+    return false;
+  }
   return request.move && !request.move->has_newton() && !request.move->restarts() && request.asked.empty() &&
          !request.only_unknown && !request.concludes && !request.tests_branch && position.parameter != 0 &&
          position.parameter != 1 && slack_range_ && !slack_range_->is_spent_at(position.boundary.rbegin()[1]);

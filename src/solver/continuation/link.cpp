@@ -351,10 +351,10 @@ bool is_straight(std::span<const peer::LinkAnswer> answers) {
   return std::ranges::none_of(answers, &peer::LinkAnswer::bends);
 }
 
-/// `eases_in_passing` in any other area or, if the ends are one, `passes_a_limit`. True if the budget ends.
-Task<bool> eases_elsewhere(Coordinator& coordinator, std::array<CheckedPoint, 2> ends, std::vector<double> step,
+/// `eases_in_passing` in any other area or, if both ends have a step, `passes_a_limit`. True if the budget ends.
+Task<bool> eases_elsewhere(Coordinator& coordinator, std::array<CheckedPoint, 2> ends, EndBoundaries steps,
                            double allowed_pu) {
-  auto questions = questions_about(ends, allowed_pu, {}, {std::move(step), {}});
+  auto questions = questions_about(ends, allowed_pu, {}, steps);
   const auto answers = co_await coordinator.ask_about_link(ends[0], ends[1], std::move(questions));
   co_return !answers || std::ranges::any_of(*answers, &peer::LinkAnswer::eases);
 }
@@ -493,12 +493,13 @@ Task<bool> may_leave_before_turn(Coordinator& coordinator, CheckedPoint last, Ch
     co_return true;
   }
   std::array ends{last, beyond};
-  co_return co_await eases_elsewhere(coordinator, std::move(ends), last->boundary_step(share), largest_miss_pu);
+  EndBoundaries steps{last->boundary_step(share), {}};
+  co_return co_await eases_elsewhere(coordinator, std::move(ends), std::move(steps), largest_miss_pu);
 }
 
-Task<bool> passes_limits_elsewhere(Coordinator& coordinator, const CheckedPoint& state, std::vector<double> step,
+Task<bool> passes_limits_elsewhere(Coordinator& coordinator, const CheckedPoint& state, const std::vector<double>& step,
                                    double allowed_pu) {
-  return eases_elsewhere(coordinator, {state, state}, std::move(step), allowed_pu / 2);
+  return eases_elsewhere(coordinator, {state, state}, {step, step}, allowed_pu / 2);
 }
 
 peer::LinkAnswer answer_link(const Interior& from, const Interior& to, const peer::LinkQuestion& question) {
@@ -511,8 +512,8 @@ peer::LinkAnswer answer_link(const Interior& from, const Interior& to, const pee
   if (!question.ends(0).has_miss()) {
     const std::vector<double> step = restore(question.ends(0).step(), rows);
     const std::vector<Pair> by_node = ReducedArea(from, from.state().slack).expand(step, true);
-    answer.set_eases(from.state().va == to.state().va ? passes_a_limit(from, by_node, step.back(), question.distance())
-                                                      : eases_in_passing(from, to, by_node, step.back()));
+    answer.set_eases(question.ends(1).has_step() ? passes_a_limit(from, by_node, step.back(), question.distance())
+                                                 : eases_in_passing(from, to, by_node, step.back()));
     return answer;
   }
   if (&from == &to && !is_first) {

@@ -30,7 +30,7 @@ Task<bool> are_linked(Coordinator& coordinator, CheckedPoint from, CheckedPoint 
 Task<bool> may_leave_before_turn(Coordinator& coordinator, CheckedPoint last, CheckedPoint beyond, double turn);
 /// Whether that step of the boundary takes another area's plant so far past a limit that a voltage may be off by more
 /// than allowed. It takes one exchange. True if the budget ends.
-Task<bool> passes_limits_elsewhere(Coordinator& coordinator, const CheckedPoint& state, std::vector<double> step,
+Task<bool> passes_limits_elsewhere(Coordinator& coordinator, const CheckedPoint& state, const std::vector<double>& step,
                                    double allowed_pu);
 
 using EndBoundaries = std::array<std::vector<double>, 2>;
