@@ -1,6 +1,8 @@
 """The console's main table, its alarms and its move to a sibling, in Chromium."""
 
+import os
 import re
+import signal
 from datetime import UTC, datetime, timedelta
 
 import pytest
@@ -146,6 +148,21 @@ def test_the_page_moves_to_a_sibling_when_its_replica_fails(replicated, browser)
     press(browser, f"{LINES} .latch")
     browser.switch_to.active_element.send_keys(Keys.ENTER)
     until(browser, lambda: alarm_of(scene) == "acknowledged")
+
+
+def test_an_acknowledgement_at_a_paused_replica_is_confirmed_by_a_sibling(replicated, browser):  # noqa: F811
+    scene, paused = replicated, replicated.federation.centers["area-2"][1]
+    scene.publish(barn(110))
+    browser.get(f"{paused.url}/#token={paused.token}")
+    see(browser, "#link", "replica 1 · live")
+    press(browser, f"{LINES} .latch")
+    os.kill(paused.pid, signal.SIGSTOP)
+    try:
+        browser.switch_to.active_element.send_keys(Keys.ENTER)
+        until(browser, lambda: not browser.find_element(By.ID, "acknowledge").is_displayed())
+    finally:
+        os.kill(paused.pid, signal.SIGCONT)
+    assert alarm_of(scene) == "acknowledged"
 
 
 def test_only_this_centers_consoles_may_call_from_a_browser(replicated):  # noqa: F811

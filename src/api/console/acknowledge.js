@@ -1,7 +1,7 @@
 // The dialog in which alarms are acknowledged.
 
 import { byId, count, some } from "./dom.js";
-import { moveToASibling, send } from "./replica.js";
+import { sendAtAnyReplica } from "./replica.js";
 
 const dialog = byId("acknowledge");
 const fields = byId("acknowledge-form").elements;
@@ -22,17 +22,6 @@ export function askToAcknowledge(snapshot, rows, all = rows) {
   dialog.showModal();
 }
 
-/** A repeat is harmless, so it is tried again at a sibling. */
-async function put(body) {
-  const attempt = () => send("PUT", "/v1/constraints/acknowledgement", body, fields.token.value);
-  return attempt().catch(async (error) => {
-    if ((error.status ?? 503) !== 503 || !(await moveToASibling())) {
-      throw error;
-    }
-    return attempt();
-  });
-}
-
 async function acknowledge() {
   const mostInACall = 10000;
   const { snapshot, rows, all } = seen;
@@ -40,7 +29,8 @@ async function acknowledge() {
   const raised = [];
   for (let first = 0; first < ids.length; first += mostInACall) {
     const body = { snapshot: `${snapshot}`, note: fields.note.value.trim(), constraints: ids.slice(first, first + mostInACall) };
-    raised.push(...(await put(JSON.stringify(body))).raised_since);
+    const answer = await sendAtAnyReplica("PUT", "/v1/constraints/acknowledgement", JSON.stringify(body), fields.token.value);
+    raised.push(...answer.raised_since);
   }
   return all.filter((row) => raised.includes(row.id));
 }

@@ -96,6 +96,19 @@ export async function send(method, path, body, bearer = "") {
   return (await open(path, timeoutMs, { method, body, bearer: bearer.trim() })).json();
 }
 
+/** For a call that is harmless to repeat. If its replica fails, it is sent to the sibling that the page moves to. */
+export async function sendAtAnyReplica(...call) {
+  const first = replica;
+  try {
+    return await send(...call);
+  } catch (error) {
+    if ((error.status ?? 503) !== 503 || (replica === first && !(await moveToASibling()))) {
+      throw error;
+    }
+    return send(...call);
+  }
+}
+
 /** The pages of a list of solutions, until they have `count` rows. */
 export async function* pages(path, list, count, parameters) {
   const query = new URLSearchParams({ ...parameters, allow_stale: true });
