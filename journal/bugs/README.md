@@ -662,6 +662,7 @@
 - [One cut link stalled every exchange](network/one-cut-link-stalls-every-exchange.md)
 - [A paused hub kept dead replicas in reach](network/paused-hub-keeps-a-dead-center-in-reach.md)
 - [A slow hub kept all the traffic](network/slow-hub-keeps-all-traffic.md)
+- [A small federation waited too long for its hubs](network/small-federation-waits-for-its-hubs.md)
 - [Sound peers were called malformed](network/sound-peers-called-malformed.md)
 - [A live peer that stalled for 5 s was dropped](network/stalled-peer-is-dropped.md)
 - [The stated size of a rounded list took all memory](network/stated-size-of-a-list-takes-all-memory.md)

@@ -371,8 +371,9 @@ void Router::review_quorum() {
   reviews_without_quorum_ = has_quorum || reached_ > most_reached_ ? 0 : reviews_without_quorum_ + 1;
   most_reached_ = std::max(most_reached_, reached_);
   has_had_quorum_ = has_had_quorum_ || has_quorum;
-  const int patience =
-      std::min(crowd_ * crowd_, most_reviews_without_quorum) * (has_had_quorum_ ? 1 : times_longer_at_a_start);
+  // One that is no crowd could do without hubs altogether, so once it has started it does not wait.
+  const int usual = std::min(crowd_ * crowd_, most_reviews_without_quorum);
+  const int patience = has_had_quorum_ ? (crowd_ > 1 ? usual : 0) : usual * times_longer_at_a_start;
   reviews_since_connecting_ = does_without_hubs_ ? reviews_since_connecting_ + 1 : 0;
   does_without_hubs_ = !has_quorum && (does_without_hubs_ || reviews_without_quorum_ > patience);
 }

@@ -1,0 +1,14 @@
+# A small federation waited too long for its hubs
+
+`FailingHubs.GetNoOtherCenterBlamedThoughConnectingIsSlow` began to fail after changes that had nothing to do with it.
+
+**How it showed.** On a hundredth of a core, the refusal of a failed hub came up to 0.3 s after its 4 s. Over more seeds it did so in 3 or 4 of 80 such runs, with and without
+[the rules for starvation](../snapshots/starved-replicas-refuse-and-blame.md). So the test had passed by luck.
+
+**Cause.** Replicas turned to direct links only at the second review without a quorum. With the handshakes, the first inquiry began 2 s after the deadline.
+
+**What failed.** Seven inquirers proposed within 0.4 s, and I took their duel for the cause. Staggering them by 0.2 to 0.4 s hardly saved a ballot, and made 5 to 15 of 160 runs late in place of 4.
+
+**Cure.** A federation that is no crowd could do without hubs altogether, so it connects directly at the first such review. The mean time of the refusal fell from 3.4 s to 2.6.
+
+**What remains.** On a hundredth of a core, 2 of those 160 runs are still late. The guarantees say that a shortage of CPU may do that.
