@@ -45,3 +45,18 @@ Newton's steps grew because one outage, `undetermined` before and after, used to
 | `strained-62k` | 20 | 14 |
 
 No verdict changed in those four studies.
+
+**A wrong margin.** The second change also rounded the Jacobians with which a turn is reviewed, and rounding could then feign that turn again. `AmongManyTies.AWideBorderFeignsNoTurn` showed it on main, since I had run only a part of the tests.
+A review, and whatever follows a failed review or a stalled lockstep, has exact Jacobians again.
+
+**Whole Jacobians did not help a slow correction.** Two corrections that did not halve the error made every area send them for the rest of the outage. On the 13 dearest outages of `areas-70k`:
+
+| After two such corrections | MB | Exchanges | CPU-s of new reductions |
+|---|--:|--:|--:|
+| Whole ones from all | 140 | 341 | 13.2 |
+| Only from areas that have moved by 0.004 pu | 5% fewer | 341 | 13.0 |
+| Only where a row has moved by a quarter | 111 | 343 | 11.4 |
+| Only after a third such correction | 124 | 343 | 9.7 |
+| **None** | 60 | 346 | 7.7 |
+
+Those corrections are slow because plants keep switching, which no Jacobian foresees.

@@ -101,9 +101,6 @@ class Corrections {
     if (reversals_ > 0 || checks_ > continuation::free_switching_exchanges) {
       coordinator.stop_at_set_points();
     }
-    if (idle_ > 1) {
-      coordinator.ask_for_whole_jacobians();
-    }
     if (back > 0.5 && reversals_ > 1) {
       return point_after({here, share_step, std::max(0.5 / back, 0.25)}, bounds_.until,
                          continuation::driver_refactor_distance);
