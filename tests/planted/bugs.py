@@ -514,8 +514,8 @@ BUGS = (
     Bug(
         "owners-pocket-unseen",
         "src/solver/continuation/start_branch.cpp",
-        "!std::ranges::equal(unloaded.turned, loaded.turned, is_same_mode)",
-        "!std::ranges::equal(loaded.turned, loaded.turned, is_same_mode)",
+        "return StartBranch::lower;",
+        "return StartBranch::upper;",
         (gtest("solver", "solver", "TheStartOfAnOutage.*"),),
     ),
     Bug(

@@ -38,4 +38,7 @@ A first count showed 533 more, which were solves that had to begin again and so 
 | `strained-62k`: CPU-s of the owner's own test, in 73 hard outages | 3.2 | 0.32 |
 | `europe-13k`: the same, in 22 | 0.21 | 0.04 |
 
-Starts that truly lie below a nose still take the whole test, as do outages that make a neighbour's piece go dark.
+**A start below a nose** needs no whole test either, if the sign turns with the load alone and the others hardly feel it. The whole test failed all 14 such starts in 1,500 fresh networks.
+A large owner now also remembers the lower root of its chain, as a small one did, so the flat start that finds it again is not tested again. Together they take `branch-40232` of `strained-62k` from 7 exchanges and 3.2 MB to 4 and 1.1.
+
+Outages that make a neighbour's piece go dark still take the whole test.

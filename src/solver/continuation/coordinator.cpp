@@ -226,6 +226,7 @@ void Coordinator::charge_question(const Position& position, const EquivalentList
 Coordinator Coordinator::on(Channel& channel) const {
   Coordinator other = *this;
   other.channel_ = &channel;
+  other.is_a_job_ = true;
   return other;
 }
 

@@ -78,6 +78,8 @@ class Coordinator {
   [[nodiscard]] const SlackRange& slack_range() const { return slack_range_.value(); }
   /// For its jobs. Those of a base case watch each other, and so do searches that have an extent.
   [[nodiscard]] bool may_use_threads() const { return outage_ != OutageKey{} && parties_->is_large() && !extent_; }
+  /// Others may be running in other threads.
+  [[nodiscard]] bool may_be_one_of_several_threads() const { return is_a_job_ && parties_->is_large(); }
   /// The count of exchanges at which it stops.
   [[nodiscard]] int budget() const { return budget_; }
   void set_budget(int exchanges) {
@@ -215,6 +217,7 @@ class Coordinator {
   bool wants_whole_jacobians_ = false;
   bool wants_exact_jacobians_ = false;
   bool has_left_curve_ = false;
+  bool is_a_job_ = false;
   bool concludes_on_the_way_ = true;
   int exchanges_ = 0;
   int budget_ = 0;

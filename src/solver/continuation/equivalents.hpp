@@ -50,7 +50,7 @@ struct Parties {
   int own_plants = 0;         ///< Those with a reactive range.
   bool send_updates = false;  ///< A whole Jacobian would have all of a large island reduced again.
   mutable SlackEnds slack_ends;
-  /// Kept unless it is large, as its own area and the X-nodes show them. The X-nodes alone would not tell the roots of
+  /// As its own area and the X-nodes show them. The X-nodes alone would not tell the roots of
   /// a small feeder apart.
   mutable std::vector<std::vector<double>> lower_roots;
   /// In an outage that takes nothing from the other areas but their halves of the owner's ties.

@@ -198,8 +198,13 @@ StartBranch BaseBranch::of_start(const Linearisation& start) const {
   for_each_index(2, [&](int weight) { ratios[weight] = factored_[weight]->ratios_at(area, after, changed); }, is_dear);
   const auto& [unloaded, loaded] = ratios;
   const bool has_lost_ties = area.ties().size() < base.ties().size();
+  if (start.sign * area.problem().base_sign != others_->sign() * factored_[1]->sign() * loaded.sign) {
+    return StartBranch::unknown;
+  }
+  if (unloaded.turned.empty() && loaded.sign < 0 && !unloaded.is_felt && !loaded.is_felt && !has_lost_ties) {
+    return StartBranch::lower;
+  }
   if (!std::ranges::equal(unloaded.turned, loaded.turned, is_same_mode) ||
-      start.sign * area.problem().base_sign != others_->sign() * factored_[1]->sign() * loaded.sign ||
       (has_lost_ties && loaded.least < least_beside_a_dead_tie)) {
     return StartBranch::unknown;
   }

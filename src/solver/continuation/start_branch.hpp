@@ -24,6 +24,7 @@ class Reduction;
 
 enum class StartBranch : std::uint8_t {
   unknown,
+  lower,  ///< The determinant has another sign with the load than without, and the other areas hardly feel that.
   upper_unless_opposed,  ///< Unless another area has opposed plants.
   upper
 };

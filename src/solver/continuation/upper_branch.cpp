@@ -130,6 +130,9 @@ Task<bool> is_upper(Coordinator& coordinator, CheckedPoint point) {
   if (shown == StartBranch::upper) {
     co_return true;
   }
+  if (shown == StartBranch::lower) {
+    co_return false;
+  }
   if (shown == StartBranch::upper_unless_opposed) {
     const CheckedPoint asked = co_await coordinator.check(point->at);
     if (asked && !asked.any(&Answer::has_opposed_plants)) {
@@ -160,7 +163,7 @@ Task<Candidate> with_standing(Coordinator& coordinator, Candidate candidate, boo
     const bool passes = co_await passes_test(coordinator, tested);
     if (!passes) {
       coordinator.note_lower_root(root);
-      if (tested && root->at.area && !parties.is_large()) {
+      if (tested && root->at.area && !coordinator.may_be_one_of_several_threads()) {
         parties.lower_roots.push_back(place_of(root->at));
       }
       co_return candidate;
