@@ -60,3 +60,11 @@ A review, and whatever follows a failed review or a stalled lockstep, has exact 
 | **None** | 60 | 346 | 7.7 |
 
 Those corrections are slow because plants keep switching, which no Jacobian foresees.
+
+**Two more faults reached main.** An owner whose ties are all open at their far ends has X-nodes and nobody to ask, and the equivalents read the last of no areas, which crashed its replica. No random network has such a tie.
+And where the spared areas' small plants were all that held a voltage, outages were left `undetermined`, so nobody is spared while the owner holds none.
+
+**Where it stands.** In the first 8,000 outages of `areas-70k`, the hard ones send 0.27 GB, where 0.8.0's sent 2.3. With the fast path's 0.45 GB and 0.22 for the equivalents and the base case, that is a third of the bytes and not the fifth that was wanted.
+Those two are now most of it. Of the hard ones' bytes, 0.08 GB are one outage's searches, which move every area.
+A distant area still joins about four exchanges of the final state and one link, not two in all.
+The owners' largest costs are passes over the whole boundary system: 20 CPU-s of steps, 23 of taking in answers and 19 of reducing anew, of 142.
