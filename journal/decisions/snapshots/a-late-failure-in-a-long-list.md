@@ -34,3 +34,13 @@ real snapshots of `strained-62k` a replica of every center was paused at a rando
 
 **Idle cost.** The 360 replicas of `members-120` used 0.95 cores before their first snapshot, in one run on three cores. That is 37 wake-ups a second
 at each. Half of the time is the protocol thread's, and half that of the threads that watch the data folder and the tokens. Their periods bound how long a lost file goes unseen, so they stay.
+
+## Since then
+
+The benchmark's client had itself waited at the paused replica, which probably was the 4.3 s. It now turns to a sibling, and `--strikes` times pauses and kills.
+On 32 cores, four strikes at the largest center took `faults-65k` from a median of 17.6 s to between 19.5 and 20.3. Its calm snapshots took up to 18.8.
+
+A lead that had seen delays waited up to a second for a silent sibling's batches. Ending that wait on a second sibling's word would also begin batches again on a crowded machine, where both see the same delay.
+So it ends when cores are idle instead, which is when the wait costs time. That was not timed by itself. `Round.StrainedMachineBeginsBatchesAgainOnceItsCoresAreIdle` shows it.
+
+Second copies of long hard outages were not built, so nothing bounds the loss below the longest one's own time. Nor is a batch checkpointed before its fast path has ended.
