@@ -56,6 +56,7 @@
 - [Impedance by bus](fast-path/impedance-by-bus.md): Why did one weak feeder slow its whole area?
 - [Later questions from an anchor](fast-path/later-questions-from-an-anchor.md): How does an area answer nearly the same question again, without a sweep?
 - [The lanes as long loops](fast-path/long-loops-for-the-lanes.md): Why did a schedule of long loops then beat that walk?
+- [Members that rely on others, batches by place, and lost capacitors](fast-path/members-places-and-lost-capacitors.md): What else left the fast path, or was computed again in every batch?
 - [Members that go dark](fast-path/members-that-go-dark.md): Why did mild outages of small members take the general path?
 - [One sweep in single precision](fast-path/one-sweep-in-single-precision.md): May single precision end a case, and what then limits the lanes?
 - [Outages and reactive limits as corrections to one factorisation](fast-path/outages-as-corrections.md): How do 3,000 outages share one factorisation?

@@ -15,7 +15,7 @@ ModelSolver::ModelSolver(CenterId center, grid::Model model, std::vector<OutageK
       physics_(physics),
       layout_(std::make_shared<const Layout>(model_.grid)),
       schedule_(schedule_lanes(model_.grid, *layout_)),
-      batches_(plan_batches(model_)),
+      batches_(plan_batches(model_, *layout_)),
       outage_memory_(model_.outages.size()) {
   check(keys_.size() == model_.outages.size(), "every outage has a key");
   // Peers see the order of the questions, and a list's own order tells its generators from its branches.

@@ -75,5 +75,13 @@ TEST(NegativeReactance, IsLostInTheLanesWithOtherLinesUnlessThoseLeadPastANose) 
   }
 }
 
+// The plant at bus 2 reaches QMAX. It would feel the winding, which is lost.
+TEST(NegativeReactance, RaisesNoDoubtOfThePlantsOnceItIsLost) {
+  SmallGrid grid = with_a_star(20);
+  grid.unit(2, 0).qmax_mvar = 13.5;
+  EXPECT_TRUE(stays_in_lanes(grid, branch_outage(2)));
+  EXPECT_LT(bus_of(Federation(grid, std::vector{branch_outage(2)}).solve()->report("branch-2"), 2).vm_pu, 0.9999);
+}
+
 }  // namespace
 }  // namespace tieline::solver::testing

@@ -2,6 +2,7 @@
 
 #include <numeric>
 
+#include "solver/area/equations.hpp"
 #include "solver/batch/batches.hpp"
 #include "solver/small_grids.hpp"
 
@@ -37,7 +38,7 @@ TEST(LargeOutages, TakeTheGeneralPath) {
 TEST(LargeOutages, MakeSmallerBatches) {
   const grid::Model model{.grid = corridor(), .outages = std::vector(500, first_lines(20))};
   std::size_t planned = 0;
-  for (const std::vector<int>& batch : plan_batches(model)) {
+  for (const std::vector<int>& batch : plan_batches(model, Layout(model.grid))) {
     EXPECT_THAT(20 * batch.size(), ::testing::AllOf(::testing::Gt(200), ::testing::Le(512)));
     planned += batch.size();
   }

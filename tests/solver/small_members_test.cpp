@@ -4,7 +4,7 @@
 #include "grid/formats/matpower/matpower.hpp"
 #include "grid/model/outages.hpp"
 #include "solver/continuation/constants.hpp"
-#include "solver_support/federation.hpp"
+#include "solver/small_grids.hpp"
 
 namespace tieline::solver::testing {
 namespace {
@@ -42,6 +42,46 @@ TEST(SmallMembers, AreNotChargedToTheBudgetAsIfEachWereAsLargeAsTheOwner) {
   SnapshotBudget budget(most, most);
   const auto run = Federation(whole, outages, {.lanes = false, .budget = &budget}).solve();
   EXPECT_EQ(run->outage("generator-2").no_solution(), peer::REASON_NONE);
+}
+
+/// Bus 3 is a member, whose only plant reaches QMAX when branch 1 is lost. Each further bus is an area with a large
+/// plant.
+SmallGrid member_among(int firm_areas) {
+  SmallGrid grid(3 + firm_areas);
+  grid.set_areas({1, 1});
+  grid.unit(1, 50);
+  grid.load(2, 50, 10);
+  grid.unit(3, 0).qmax_mvar = 3;
+  grid.line(1, 2);
+  grid.line(1, 2);
+  grid.line(2, 3, 0.2);
+  for (int bus = 4; bus < 4 + firm_areas; ++bus) {
+    grid.line(1, bus, 0.02);
+    grid.unit(bus, 0);
+  }
+  return grid;
+}
+
+TEST(SmallMembers, LoseTheirLastPlantInTheLanesIfFirmAreasHoldTheVoltage) {
+  for (const int firm_areas : {1, 5}) {
+    const SmallGrid grid = member_among(firm_areas);
+    const std::vector outages{branch_outage(1)};
+    const auto run = Federation(grid, outages).solve();
+    EXPECT_EQ(run->hard_outages.empty(), firm_areas == 5);
+    EXPECT_LT(bus_of(run->report("branch-1"), 3).vm_pu, 0.9999);
+    EXPECT_THAT(survey(*run, grid, outages, {}).faults, ::testing::IsEmpty());
+  }
+}
+
+TEST(SmallMembers, RelyOnNoFirmAreaThatTheOutageCutsOff) {
+  const SmallGrid grid = member_among(5);
+  const auto is_hard = [&](std::vector<std::int32_t> branches) {
+    return !Federation(grid, std::vector<grid::Outage>{{.id = "ties", .branches = std::move(branches)}})
+                .solve()
+                ->hard_outages.empty();
+  };
+  EXPECT_FALSE(is_hard({3}));
+  EXPECT_TRUE(is_hard({3, 4, 5, 6, 7}));
 }
 
 }  // namespace

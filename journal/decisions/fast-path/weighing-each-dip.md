@@ -45,4 +45,4 @@ A link's dip is now one at the ties, so a dip that stays inside an area no longe
 
 **Audit.** No fault in the kept cases, 6,000 dips beside feeders at their noses, and 2,600 fresh random networks, of which 300 were padded.
 
-**Tests.** `Dips.*` and `Grades.*`.
+**Tests.** `Dips.*`, `Grades.*`, and `test_a_cluster_has_the_hard_outages_of_the_solver_alone`.

@@ -11,18 +11,28 @@ namespace {
 
 using RowMajor = Eigen::Matrix<double, Eigen::Dynamic, Eigen::Dynamic, Eigen::RowMajor>;
 
-Eigen::MatrixXd copy_of(const Matrix& matrix) {
-  return Eigen::Map<const RowMajor>(matrix[0], matrix.rows(), matrix.columns());
+Eigen::Map<const RowMajor> map_of(const Matrix& matrix) {
+  return {matrix[0], matrix.rows(), matrix.columns()};
 }
 
 Eigen::MatrixXd symmetric_part(const Matrix& matrix) {
-  const Eigen::MatrixXd whole = copy_of(matrix);
-  return (whole + whole.transpose()) / 2;
+  return (map_of(matrix) + map_of(matrix).transpose()) / 2;
+}
+
+/// Eigen's own is compiled for the oldest processors, and takes six times as long.
+RowMajor product(const RowMajor& a, const RowMajor& b) {
+  const auto rows = static_cast<int>(a.rows());
+  const auto inner = static_cast<int>(a.cols());
+  const auto columns = static_cast<int>(b.cols());
+  RowMajor sums = RowMajor::Zero(rows, columns);
+  multiply_add(View<double>{sums.data(), rows, columns, columns}, 1, {a.data(), rows, inner, inner},
+               {b.data(), inner, columns, columns});
+  return sums;
 }
 
 /// Turns the rows of `sums` among themselves, to their principal axes. It keeps the `most` of greatest weight, in
 /// falling order, and that is no less than its columns.
-Eigen::MatrixXd principal(Eigen::MatrixXd sums, Eigen::Index most) {
+RowMajor principal(RowMajor sums, Eigen::Index most) {
   if (sums.rows() > most) {
     const Eigen::HouseholderQR<Eigen::MatrixXd> turned(sums);
     sums = turned.matrixQR().topRows(most).triangularView<Eigen::Upper>();
@@ -30,15 +40,19 @@ Eigen::MatrixXd principal(Eigen::MatrixXd sums, Eigen::Index most) {
   if (sums.rows() < 2) {
     return sums;
   }
-  const Eigen::SelfAdjointEigenSolver<Eigen::MatrixXd> axes(-sums * sums.transpose());
-  return axes.eigenvectors().transpose() * sums;
+  const Eigen::SelfAdjointEigenSolver<Eigen::MatrixXd> axes(-product(sums, sums.transpose()));
+  return product(axes.eigenvectors().transpose(), sums);
 }
 
 /// Takes `sums` to coordinates in which `form` is diagonal, and gives that diagonal.
-Eigen::VectorXd diagonalise(const Eigen::MatrixXd& form, Eigen::MatrixXd& sums) {
+Eigen::VectorXd diagonalise(const Eigen::MatrixXd& form, RowMajor& sums) {
   // It is many times as fast for a large form, and nearly all are definite.
   if (const Eigen::LLT<Eigen::MatrixXd> definite(form); definite.info() == Eigen::Success) {
-    definite.matrixL().solveInPlace(sums);
+    if (form.rows() < sums.cols()) {
+      sums = product(definite.matrixL().solve(Eigen::MatrixXd::Identity(form.rows(), form.rows())), sums);
+    } else {
+      definite.matrixL().solveInPlace(sums);
+    }
     return Eigen::VectorXd::Ones(form.rows());
   }
   const Eigen::LDLT<Eigen::MatrixXd> factors(form);
@@ -65,7 +79,7 @@ bool is_positive_definite(const Matrix& matrix) {
 }
 
 NormalForm normal_form(const Matrix& matrix, const Matrix& sums) {
-  Eigen::MatrixXd rows = copy_of(sums);
+  RowMajor rows = map_of(sums);
   const Eigen::VectorXd pivots = diagonalise(symmetric_part(matrix), rows);
   std::vector<int> positive;
   std::vector<int> negative;
@@ -74,8 +88,8 @@ NormalForm normal_form(const Matrix& matrix, const Matrix& sums) {
     (pivots(row) > 0 ? positive : negative).push_back(row);
   }
   // One negative coordinate that no sum reads stands for all such.
-  const Eigen::MatrixXd below = principal(rows(negative, Eigen::all), sums.columns() + 1);
-  const Eigen::MatrixXd above = principal(rows(positive, Eigen::all), sums.columns());
+  const RowMajor below = principal(rows(negative, Eigen::all), sums.columns() + 1);
+  const RowMajor above = principal(rows(positive, Eigen::all), sums.columns());
   NormalForm form{Matrix(static_cast<int>(below.rows() + above.rows()), sums.columns()),
                   static_cast<int>(below.rows())};
   Eigen::Map<RowMajor> all(form.sums[0], form.sums.rows(), form.sums.columns());

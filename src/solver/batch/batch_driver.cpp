@@ -155,7 +155,8 @@ class BatchDriver : public SolveDriver, public std::enable_shared_from_this<Batc
       const double strain = attempt->own.correction.strain() + batch::strain_by_power * size;
       size = std::isfinite(strain) ? strain : std::numeric_limits<double>::max();
       attempt->seems_to_weaken = weakens_x_nodes(*attempt);
-      attempt->failed = attempt->seems_to_weaken && area_.base->network.groups.empty();
+      attempt->failed = (attempt->seems_to_weaken && area_.base->network.groups.empty()) ||
+                        !owner_->keeps_a_firm_area(attempt->dark_x_nodes);
     }
   }
 

@@ -22,7 +22,7 @@ struct Schedule;
 
 std::size_t element_count(const grid::Outage& outage);
 /// Each batch's positions in the outage list.
-std::vector<std::vector<int>> plan_batches(const grid::Model& model);
+std::vector<std::vector<int>> plan_batches(const grid::Model& model, const Layout& layout);
 
 std::shared_ptr<const Schedule> schedule_lanes(const grid::Grid& grid, const Layout& layout);
 /// `schedule` lives as long as the area's solver.

@@ -24,12 +24,23 @@ bool is_capacitive(const Line& line);
 
 class ContraryLines {
  public:
+  /// One line adds `weight` times the steps at `from`, less those at `to`, to this row and the next.
+  struct Entry {
+    int from = 0;
+    int to = 0;
+    int row = 0;
+    float weight = 0;
+    int line = 0;
+  };
+
   ContraryLines(const SolveOrder& solves, const Network& network);
 
   /// The rows of `measure`.
   [[nodiscard]] int rows() const { return rows_; }
   /// The first so many are those of the capacitors.
   [[nodiscard]] int capacitor_rows() const { return capacitor_rows_; }
+  /// Null unless that line is contrary.
+  [[nodiscard]] const Entry* entry_of(int line) const;
   /// The positions whose steps it reads.
   [[nodiscard]] std::vector<int> ends() const;
   /// In each lane, the squares of the rows add up to E. Among many lines, some that lie far apart share their rows,
@@ -37,16 +48,9 @@ class ContraryLines {
   [[nodiscard]] LaneArray<float, 1> measure(const LinearLanes& linear) const;
 
  private:
-  struct Entry {
-    int from = 0;
-    int to = 0;
-    int row = 0;
-    float weight = 0;
-  };
-
   void add(const SolveOrder& solves, const Network& network, bool (*counts)(const Line&));
 
-  std::vector<Entry> entries_;
+  std::vector<Entry> entries_;  ///< In order of line.
   int rows_ = 0;
   int capacitor_rows_ = 0;
 };

@@ -44,7 +44,7 @@ std::vector<int> active_rows_of(std::span<const Correction::Cut> cuts) {
 Correction::Correction(const BaseSolution& base, const LinearModel& model)
     : base_(base), model_(model), tables_(model.tables()) {}
 
-void Correction::cut(int near, int far, const EndFlow& flow) {
+void Correction::cut(int near, int far, const EndFlow& flow, const ContraryLines::Entry* contrary) {
   const int near_place = model_.place_of(near);
   const int far_place = model_.place_of(far);
   cuts_.push_back(
@@ -61,6 +61,9 @@ void Correction::cut(int near, int far, const EndFlow& flow) {
        far_place,
        {flow.by_near.q_by_angle, flow.by_near.q_by_magnitude, flow.by_far.q_by_angle, flow.by_far.q_by_magnitude},
        flow.power.imag()});
+  if (contrary != nullptr && contrary->from == near) {
+    cuts_.back().contrary = contrary;
+  }
   const int plant = tables_.plant_at[near];
   if (plant >= 0 && tables_.regulators[plant].mode == Mode::holding) {
     std::vector<float>& response = direct_responses_.emplace_back(model_.response_size());
@@ -457,8 +460,8 @@ double Correction::capacitor_share() {
   double product = 0;
   for (int column = 0; column < weights.rows(); ++column) {
     const double weight = weights[column][0];
-    std::transform(across.begin(), across.end(), model_.across_contrary_lines(responses_[column]), across.begin(),
-                   [weight](double sum, float step) { return sum + weight * step; });
+    std::ranges::transform(across, contrary_steps(model_, cuts_, responses_[column]), across.begin(),
+                           [weight](double sum, double step) { return sum + weight * step; });
     for (const Cut& cut : cuts_) {
       product += weight * cut.base_flow * responses_[column][cut.near_place + raw(cut.row) % 2];
     }
@@ -541,6 +544,19 @@ void Correction::respond(const LinearLanes& linear, int lane, std::vector<Side>&
   factors_->solve(wanted.view());
   weights_.assign(wanted[0], side);
   add_weights(lane, sides);
+}
+
+std::vector<double> contrary_steps(const LinearModel& model, std::span<const Correction::Cut> cuts,
+                                   const float* response) {
+  const float* across = model.across_contrary_lines(response);
+  std::vector<double> steps(across, across + model.tables().contrary_lines.rows());
+  for (const Correction::Cut& cut : cuts) {
+    for (int part = 0; cut.contrary != nullptr && part < 2; ++part) {
+      steps[cut.contrary->row + part] -=
+          cut.contrary->weight * (response[cut.near_place + part] - response[cut.far_place + part]);
+    }
+  }
+  return steps;
 }
 
 }  // namespace tieline::solver

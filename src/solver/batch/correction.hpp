@@ -46,6 +46,7 @@ class Correction {
     int holding_plant = -1;           ///< Set where the row is not in the factors, and only that output changes.
     double start = 0;                 ///< J_line d0.
     const float* response = nullptr;
+    const ContraryLines::Entry* contrary = nullptr;  ///< Set at the `from` end of such a line.
 
     /// J_line d.
     [[nodiscard]] double flow_of(const LinearLanes& linear, int lane) const;
@@ -60,8 +61,8 @@ class Correction {
 
   Correction(const BaseSolution& base, const LinearModel& model);
 
-  /// Takes a line out of the equations at its `near` end.
-  void cut(int near, int far, const EndFlow& flow);
+  /// Takes a line out of the equations at its `near` end. `contrary` may be null.
+  void cut(int near, int far, const EndFlow& flow, const ContraryLines::Entry* contrary = nullptr);
   /// Gives the bus at `near` more reactive power: `at_once`, and `by_far` times the steps of the magnitude at `far`.
   void add_reactive(int near, double at_once, int far, double by_far);
   /// Gives a regulator what is left of its plant.
@@ -164,5 +165,9 @@ class Correction {
   int rounds_ = 0;
   double dense_work_ = 0;
 };
+
+/// The rows of ContraryLines::measure for a response, without the lines that are cut.
+std::vector<double> contrary_steps(const LinearModel& model, std::span<const Correction::Cut> cuts,
+                                   const float* response);
 
 }  // namespace tieline::solver

@@ -206,7 +206,7 @@ class Group {
       best_[lane] = residual;
       best_at_[lane] = iteration_;
     }
-    if (!std::isfinite(residual) || iteration_ == batch::most_iterations ||
+    if (!std::isfinite(residual) || iteration_ == cases_[lane]->most_iterations ||
         iteration_ - best_at_[lane] == batch::patience || cases_[lane]->must_give_up()) {
       moving_[lane] = 0;
     }

@@ -13,20 +13,21 @@ namespace tieline::solver {
 namespace {
 
 void cut_lines_out(const LaneArea& area, LaneCase& outage) {
-  const auto cut = [&](Node near_node, Node far_node, Complex y_near, Complex y_far) {
+  const auto cut = [&](int line, Node near_node, Node far_node, Complex y_near, Complex y_far) {
     const int near = area.position_of(near_node);
     const int far = area.position_of(far_node);
     // A dark end keeps its line in the factors: the island then follows the rest without acting on it.
     if (!outage.is_dark(near)) {
       outage.correction.cut(near, far,
-                            end_flow(y_near, y_far, area.tables.terminal(near_node), area.tables.terminal(far_node)));
+                            end_flow(y_near, y_far, area.tables.terminal(near_node), area.tables.terminal(far_node)),
+                            area.tables.contrary_lines.entry_of(line));
     }
   };
   for (const int index : outage.change.lines) {
     if (const Line& line = area.base->network.lines[index]; line.live) {
       outage.cut_lines.push_back(index);
-      cut(line.from, line.to, line.y_ff, line.y_ft);
-      cut(line.to, line.from, line.y_tt, line.y_tf);
+      cut(index, line.from, line.to, line.y_ff, line.y_ft);
+      cut(index, line.to, line.from, line.y_tt, line.y_tf);
     }
   }
 }
@@ -197,9 +198,9 @@ void LaneCase::write_state(const LaneArea& area, State& state) const {
     if (area.base->network.energised[bus] != 0 && !is_dark(area.position_of(bus))) {
       const int index = area.tables.evaluation.arrival_of[bus];
       const Complex voltage = trial_voltages[index];
-      state.vm[bus] = std::abs(voltage);
+      state.vm[bus] = std::sqrt(std::norm(voltage));
       state.va[bus] =
-          area.base->state.va[bus] + last_turn_rad + std::arg(voltage / area.tables.arrivals[index].voltage);
+          area.base->state.va[bus] + last_turn_rad + std::arg(voltage * std::conj(area.tables.arrivals[index].voltage));
     }
   }
 }

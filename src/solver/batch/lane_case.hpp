@@ -63,9 +63,11 @@ struct LaneCase {
   std::vector<VoltageGroup> groups;  ///< What is left of those that it changes.
   bool regroups = false;             ///< It takes a running unit out of its group, which only the general path can do.
   int least_passes = 1;              ///< How many evaluations within the tolerance end its solve, unless it is weak.
-  bool leaves_control_elsewhere = false;  ///< For an owner: see OwnersChange.
-  bool keeps_voltages = false;            ///< It gets `trial_voltages` in any case.
-  bool is_declined = false;               ///< It needs the general path, so it is not solved.
+  int most_iterations = batch::most_iterations;  ///< After the first.
+  bool leaves_control_elsewhere =
+      false;                    ///< Some other area stays, and fails the outage if it stops holding a voltage.
+  bool keeps_voltages = false;  ///< It gets `trial_voltages` in any case.
+  bool is_declined = false;     ///< It needs the general path, so it is not solved.
 
   bool only_steers = false;  ///< No result rests on it, so its curve is of no interest.
 

@@ -118,7 +118,7 @@ class OwnPorts {
   /// A row for each of ContraryLines::measure.
   void write_contrary_steps(View<double> steps) const {
     for (int column = 0; column < count(); ++column) {
-      const float* across = model_.across_contrary_lines(responses_[column]);
+      const std::vector<double> across = contrary_steps(model_, cuts_, responses_[column]);
       for (int row = 0; row < steps.rows; ++row) {
         steps[row][column] = across[row];
       }

@@ -210,6 +210,14 @@ const SingleMatrix& Owner::steps_by_own_rows() const {
   return steps_by_own_rows_;
 }
 
+bool Owner::keeps_a_firm_area(std::span<const int> dark_x_nodes) const {
+  return firmest_.empty() || std::ranges::any_of(firmest_, [&](CenterId center) {
+           const std::vector<int>& x_nodes = interconnection->parts.at(center).x_nodes;
+           return center != area->base->solver->center() &&
+                  std::ranges::find_first_of(x_nodes, dark_x_nodes) == x_nodes.end();
+         });
+}
+
 const PerCenter<double>& Owner::frailties_in_reach(const PerCenter<peer::Answer>& answers) const {
   std::call_once(frailties_once_, [&] {
     std::vector<AreaWeakness> areas;

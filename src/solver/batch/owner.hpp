@@ -56,6 +56,8 @@ class Owner : public OutageOwner, public std::enable_shared_from_this<Owner> {
   [[nodiscard]] bool others_hold_voltage(CenterId center) const {
     return !firmest_.empty() && !firmest_.contains(center);
   }
+  /// Whether one of those is left whole without these X-nodes, so that the areas may rely on that word.
+  [[nodiscard]] bool keeps_a_firm_area(std::span<const int> dark_x_nodes) const;
   /// The frailties in the base case that a shallow dip in each area may reach. Any batch's answers give the same.
   [[nodiscard]] const PerCenter<double>& frailties_in_reach(const PerCenter<peer::Answer>& answers) const;
 

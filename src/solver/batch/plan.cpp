@@ -1,9 +1,11 @@
 // How an owner's outages are divided into batches.
 //
 // A group of lanes runs until its slowest outage ends, and a batch asks every area until its slowest outage ends. So
-// outages of like reach go together, and the furthest, which take longest, go first.
+// outages of like reach go together, and the furthest, which take longest, go first. Among those, neighbours go
+// together, since they need the responses of the same buses and plants.
 
 #include <algorithm>
+#include <cmath>
 #include <limits>
 #include <numbers>
 #include <numeric>
@@ -17,6 +19,9 @@
 
 namespace tieline::solver {
 namespace {
+
+/// Below this, no outage needs a second exchange.
+constexpr double least_reach_pu = 0.0156;
 
 /// Roughly how far an outage disturbs the other areas, in pu of power.
 class Reach {
@@ -104,6 +109,14 @@ class Reach {
   std::vector<bool> radial_;    ///< By branch.
 };
 
+/// The pivots are in postorder, so a run of them is a neighbourhood.
+int place_of(const grid::Outage& outage, const grid::Grid& grid, const Layout& layout) {
+  if (!outage.branches.empty()) {
+    return layout.pattern->position_of(grid.branches[outage.branches.front()].from);
+  }
+  return outage.generators.empty() ? 0 : layout.pattern->position_of(grid.generators[outage.generators.front()].bus);
+}
+
 /// As many as the lanes may have to take out. An outage with too many goes to the general path at once.
 std::size_t elements_in_lanes(const grid::Outage& outage) {
   const std::size_t count = element_count(outage);
@@ -126,13 +139,17 @@ std::size_t element_count(const grid::Outage& outage) {
   return outage.branches.size() + outage.ties.size() + outage.generators.size() + outage.dc_lines.size();
 }
 
-std::vector<std::vector<int>> plan_batches(const grid::Model& model) {
+std::vector<std::vector<int>> plan_batches(const grid::Model& model, const Layout& layout) {
   const Reach reach(model.grid);
-  std::vector<double> reaches(model.outages.size());
-  std::ranges::transform(model.outages, reaches.begin(), [&](const grid::Outage& outage) { return reach.of(outage); });
-  std::vector<int> order(reaches.size());
+  std::vector<std::pair<int, int>> ranks(model.outages.size());
+  std::ranges::transform(model.outages, ranks.begin(), [&](const grid::Outage& outage) {
+    // Classes of a factor of four.
+    const int octaves = std::ilogb(std::clamp(reach.of(outage) / least_reach_pu, 1.0, 1e9));
+    return std::pair(-(octaves / 2), place_of(outage, model.grid, layout));
+  });
+  std::vector<int> order(ranks.size());
   std::iota(order.begin(), order.end(), 0);
-  std::ranges::stable_sort(order, std::greater{}, [&](int index) { return reaches[index]; });
+  std::ranges::stable_sort(order, {}, [&](int index) { return ranks[index]; });
 
   // A batch is one thread's job at the owner, so the first is the smallest. A short remainder is not worth its
   // exchanges. Other centers see the sizes, which therefore say nothing of the area unless its outages are large.

@@ -11,7 +11,7 @@ namespace {
 
 /// Both states have residuals of their own, so each gets half of what a trial read allows.
 bool has_come_back(const LaneArea& area, const LaneCase& solved, const LaneCase& held) {
-  if (!held.residual_pu || held.iterations > reading::few_iterations || held.weakness.is_notable()) {
+  if (!held.residual_pu || held.weakness.is_notable()) {
     return false;
   }
   const Complex turn = std::polar(1.0, held.last_turn_rad - solved.last_turn_rad);
@@ -56,6 +56,7 @@ void spare_trial_reads(const LaneArea& area, const BoundaryGrid& grid, std::span
     for (const LaneCase* each : group) {
       pointers.push_back(&held.emplace_back(area, model, each->key, each->change, std::span<int>()));
       held.back().boundary = each->boundary;
+      held.back().most_iterations = reading::few_iterations - 1;
       held.back().keeps_voltages = held.back().only_steers = true;
     }
     solve_in_lanes(area, model, grid, pointers);

@@ -1,0 +1,41 @@
+# Members that rely on others, batches by place, and lost capacitors
+
+> What else left the fast path, or was computed again in every batch?
+
+The machine was busy, so work is counted. It is in millions of buses that a group of sixteen passes, with a narrow group as two thirds, in a warm snapshot.
+
+## A member's last plant
+
+An area failed every outage that took its last plant to a limit, as if the island had lost control of its voltages. In `members-120` that was 16 of the 41 solvable hard outages.
+
+An area that is [told that others hold the voltage](weighing-each-dip.md) now goes on, if no bus has moved by over 5%. That leaves 2. The four firmest areas still guard, so the owner hands on an outage that darkens a tie of each of them.
+
+The prototype also stopped calling such an area weak, and its states lay within 7e-5 pu of the general path's, where 1e-4 is allowed. Here it stays weak, so the outage is solved and rounded finely, and takes up to nine exchanges.
+Only its frailty is no longer the utmost. The oracle finds no fault in five public cases that were cut into 10 to 80 areas, with states within 2.5e-5 pu.
+
+## Batches by place
+
+Each batch computes the responses of its lost lines' ends and of the plants that switch. Batches were sorted by reach alone, so each needed the plants of the whole area.
+They are now sorted by reach in classes of a factor of four, and then by the order of elimination.
+
+| `faults-65k` | Responses | The owners' sweeps | Exchanges of all batches |
+|---|--:|--:|--:|
+| By reach | 233 | 169 | 678 |
+| **By class, and then by place** | 131 | 164 | 648 |
+
+`members-120` has 437 exchanges for 418. Peers see which outages share a batch, and so that those tend to be neighbours. The privacy page now says so.
+
+**Not built:** one store of the plants' responses for all of an owner's batches. Each batch watches other buses, so that store would need every bus: 160 MB for the largest area.
+
+## A capacitor that is lost
+
+Two guards weigh how much of a path is a series capacitor or a negative winding. Both counted the line that the outage takes away, across which the steps are then largest.
+That was half of the trial reads that owners tried in `stitched-62k` and `members-120`, by their buses. Each cut now takes its line out of that sum.
+
+A trial read is spared if the area, held at its X-nodes, comes back in four iterations. Half did not, and were iterated to the end all the same. They now stop there.
+
+## The plants' sums
+
+In `members-120`, the large areas tell of 50 plants on average, over hundreds of ties. Eigen's products are compiled for SSE2, and took 14.3% of the batches. With `multiply_add` that is 6.0%, of which 3.7 is the eigenvalues.
+
+**Tests.** `SmallMembers.*` and `NegativeReactance.RaisesNoDoubtOfThePlantsOnceItIsLost`.
