@@ -285,6 +285,7 @@
 ## Fast path
 
 - [A coupler on a feeder of kilowatts](fast-path/a-coupler-on-a-feeder.md): A state that was stored whole kept the error of a coupler's rounding
+- [A neighbour's last plant touches a limit on the way](fast-path/a-neighbours-last-plant-touches-a-limit.md)
 - [An outage was called connected past a dip that only its middle has](fast-path/connected-past-a-dip-in-the-lanes.md)
 - [The fast path passed a wide turn](fast-path/connected-past-a-wide-turn.md)
 - [A feeder with a coupler of no impedance on one of its own buses is inexact](fast-path/coupler-on-the-feeder-still-inexact.md)

@@ -7,6 +7,7 @@
 #include "solver/small_grids.hpp"
 #include "solver_support/feeders.hpp"
 #include "solver_support/kept_case.hpp"
+#include "solver_support/narrow_ranges.hpp"
 #include "solver_support/padding.hpp"
 #include "solver_support/random_grids.hpp"
 
@@ -79,6 +80,16 @@ TEST(FastPath, HandsOnPlantsThatSwitchBehindAResistanceInAnAreaOfAnySize) {
 // The neighbour's plant, just across the capacitor, works against it.
 TEST(FastPath, HandsOnAPlantThatSwitchesAtABorderCapacitorInAnAreaOfAnySize) {
   expect_handed_on_at_any_size(random_study(914'002'354), "branch-2");
+}
+
+// The island's last plant is a neighbour's. It touches QMIN on the way, and the losses of the new flows bring it back.
+TEST(FastPath, HandsOnTheLossOfALargeLastPlantUnlessSeveralAreasHoldTheVoltage) {
+  for (const auto& [seed, id] : {std::pair(963'000'513, "generator-1"), {924'001'496, "generator-3"}}) {
+    const RandomStudy study = narrow_range_study(seed);
+    expect_handed_on_at_any_size(study, id);
+    const auto run = Federation(study.grid, study.outages, study.conditions).solve();
+    EXPECT_THAT(survey(*run, study.grid, study.outages, study.conditions).faults, ::testing::IsEmpty()) << seed;
+  }
 }
 
 TEST(FastPath, HandsOnAMovedSetpointAmongSwitchingPlantsInAnAreaOfAnySize) {

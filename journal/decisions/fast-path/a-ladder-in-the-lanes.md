@@ -24,12 +24,12 @@ since an owner keeps the voltages of far-reaching outages anyway. Ceilings for e
 
 | Why it was handed on | Solvable before | After | By |
 |---|--:|--:|---|
-| Two modes reversed | 117 | 9 | The rule for negative reactances |
-| Plants switch near a nose | 76 | 13 | A ladder |
+| Two modes reversed | 117 | 1 | The rule for negative reactances |
+| Plants switch near a nose | 76 | 1 | A ladder |
 | A twisted resistive line | 47 | 0 | A ladder |
 | A voltage moves far | 16 | 0 | A ladder |
-| Too weak, exhausted or stalled | 39 | 39 | |
-| A dip at the ties, contrary lines, several states | 32 | 32 | |
+| Too weak, exhausted or stalled | 39 | 40 | |
+| A dip at the ties, contrary lines, several states | 32 | 52 | Some now get that far |
 
 **Negative reactances.** A winding that outweighs the others at its star reverses one mode of the angles and one of the magnitudes, and to lose it turns both back. A fault is excused if its reversed modes are twice those of the angles,
 and it loses that many such lines, each at a bus that holds no voltage. The prototype asked only that the area has some capacitor.

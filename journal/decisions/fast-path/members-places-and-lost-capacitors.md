@@ -34,6 +34,15 @@ That was half of the trial reads that owners tried in `stitched-62k` and `member
 
 A trial read is spared if the area, held at its X-nodes, comes back in four iterations. Half did not, and were iterated to the end all the same. They now stop there.
 
+## Trial reads after a step
+
+Every state with a moved device was [read back on trial](../../bugs/results/settled-states-unreadable.md), which was 39% of a cluster's CPU with `--settle`. The two states that had needed it were a shift of 78 degrees, and a shifter in a stiff tie.
+A trial is now made after a step of over 0.1 in ratio or angle, a step in a tie or a stiff link, a line that closes, any move beside a pinned group, and a change of a power or shunt that takes some bus far.
+
+In 1,000 outages of a synthetic named model, that is 42 trials for 289. With every trial forced on, none of 16,064 reads of 150 random named models failed, and the rule spares about a quarter of those.
+
+**Not built:** no trial for a round that another will follow. The lanes do not know that when they record it.
+
 ## The plants' sums
 
 In `members-120`, the large areas tell of 50 plants on average, over hundreds of ties. Eigen's products are compiled for SSE2, and took 14.3% of the batches. With `multiply_add` that is 6.0%, of which 3.7 is the eigenvalues.

@@ -264,8 +264,8 @@ std::optional<OwnersChange> Bridges::local_change(Change elements) const {
   found.needs_survey = loses_all_ties || std::ranges::any_of(others_, is_cut_off) || !keeps_main_part(change, own, far);
   // An area that goes dark does not look for a plant that still holds a voltage, so one that stays must.
   const auto keeps_control = [&](const OtherArea& other) { return other.holds_voltage && !is_cut_off(other); };
-  found.leaves_control_elsewhere = std::ranges::any_of(others_, keeps_control);
-  const bool fits = (!found.needs_survey || found.leaves_control_elsewhere) &&
+  found.holding_areas = static_cast<int>(std::ranges::count_if(others_, keeps_control));
+  const bool fits = (!found.needs_survey || found.holding_areas > 0) &&
                     std::ranges::none_of(far, &FarPiece::has_dc_line) && keeps_reference(*area_->base(), change);
   return fits ? std::optional(std::move(found)) : std::nullopt;
 }

@@ -19,8 +19,8 @@ struct OwnersChange {
   std::vector<TieId> dark_ties;  ///< Any area's, whose X-nodes go dark.
   bool darkens_others = false;   ///< Some buses of another area go dark with them.
   bool needs_survey = false;     ///< No area can vouch that what stays is the main part, so loads must be compared.
-  bool leaves_control_elsewhere = false;  ///< An area that holds a voltage stays, and fails the outage if it stops.
-  std::vector<int> closed_lines;          ///< By its moves.
+  int holding_areas = 0;  ///< The others that hold a voltage and stay. Some such area fails the outage if it stops.
+  std::vector<int> closed_lines;                            ///< By its moves.
   double lead_w = std::numeric_limits<double>::infinity();  ///< As Holdings::Split::lead_w.
 };
 

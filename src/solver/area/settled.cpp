@@ -11,6 +11,7 @@
 #include "solver/area/starts.hpp"
 #include "solver/area/unit_outputs.hpp"
 #include "solver/area/violations.hpp"
+#include "solver/batch/constants.hpp"
 #include "solver/continuation/slack_ends.hpp"
 #include "solver/controls/closing.hpp"
 #include "solver/controls/devices.hpp"
@@ -75,7 +76,8 @@ std::vector<double> flows_by_slack(const BaseSolution& base, std::span<const int
 /// The last plant may pass its limit by the tolerance unseen, though the curve ends there. With this much room in the
 /// base case, that can happen only in the last half percent of an outage.
 bool holds_voltage_firmly(const BaseSolution& base, const PackedNetwork& packed, std::span<const Complex> voltages) {
-  const double least_room_pu = 200 * packed.impedance.narrowed(interior_tolerance_pu);
+  const double least_room_pu =
+      batch::firm_room_pu * packed.impedance.narrowed(interior_tolerance_pu) / interior_tolerance_pu;
   std::vector<Complex> powers = packed.node_powers(voltages);
   GroupOutputs(base.network, base.state.vm, powers).move_to_controllers(powers);
   return std::ranges::any_of(packed.regulators, [&](const PackedNetwork::Regulator& each) {

@@ -191,7 +191,7 @@ class BatchAnswerer {
                              [&](int line) { return line - area_.base->network.branch_count; });
       cases.emplace_back(area_, area_.held, OutageKey{question_.keys(place)}, std::move(change), dead_ties);
       cases.back().is_declined = !found;
-      cases.back().leaves_control_elsewhere = question_.others_hold_voltage();
+      cases.back().others_hold_voltage = question_.others_hold_voltage();
       if (is_loose_[place]) {
         cases.back().weakness.note_loose();
       }
@@ -252,8 +252,7 @@ class BatchAnswerer {
         *answer_.add_dips() = graded(place, each.dip_pu, least_dip_pu);
       }
       if (each.weakness.is_here()) {
-        *answer_.add_weak() =
-            graded(place, frailty_after(area_.tables, each, question_.others_hold_voltage()), least_frailty);
+        *answer_.add_weak() = graded(place, frailty_after(area_.tables, each), least_frailty);
       }
       for (const TieId tie : overloaded_ties(each.violations, area_.settled->model_grid())) {
         peer::TieInOutage& overloaded = *answer_.add_overloaded();

@@ -182,7 +182,8 @@ class BatchDriver : public SolveDriver, public std::enable_shared_from_this<Batc
     auto attempt =
         std::make_unique<OutageIteration>(outage, LaneCase(area_, *model_, key, std::move(found.change), dead_ties),
                                           effort, std::move(dark_x_nodes), is_islanding, std::move(corrections));
-    attempt->own.leaves_control_elsewhere = found.leaves_control_elsewhere;
+    attempt->own.holding_areas = found.holding_areas;
+    attempt->own.others_hold_voltage = owner_->others_hold_voltage(area_.base->solver->center());
     attempt->own.may_climb = attempt->dark_x_nodes.empty() && has_rungs(attempt->own);
     attempt->starts_from_memory = recalled || !last.curvature.empty();
     attempt->own.curvature = std::move(last.curvature);

@@ -87,6 +87,8 @@ inline constexpr double capacitor_doubt_by_move = 20;
 /// capacitors make up the second share of the way round them.
 inline constexpr double resonance_doubt = 10;
 inline constexpr double least_resonant_share = 0.2;
+/// An area says that it holds a voltage if some plant is this far from both its limits.
+inline constexpr double firm_room_pu = 200 * interior_tolerance_pu;
 /// A dark island drifts with the steps. Its lost line's current is added to the live end's and taken out again, which
 /// would round that bus's residual away if the drift had no bound.
 inline constexpr double wildest_dark_vm_pu = 10;

@@ -161,8 +161,8 @@ double frailty_in_base(const Tables& tables, bool others_hold_voltage) {
 
 // The plants that shielded a weak bus may have reached their limits. And where most of the area's have, the base case
 // says nothing of it, unless the island's voltages rest on others.
-double frailty_after(const Tables& tables, const LaneCase& solved, bool others_hold_voltage) {
-  return !others_hold_voltage && solved.correction.lost_support() > batch::weak_loss_of_support
+double frailty_after(const Tables& tables, const LaneCase& solved) {
+  return !solved.others_hold_voltage && solved.correction.lost_support() > batch::weak_loss_of_support
              ? utmost_frailty
              : std::pow(tables.largest_magnification * solved.weakness.of_steps(), 2);
 }
@@ -175,7 +175,7 @@ void fail_where_a_dip_reaches_a_nose(const Owner& owner, const PerCenter<peer::A
       const auto& [center, depth_pu] = dip;
       return depth_pu > least_dip_pu &&
              is_harmful(depth_pu, std::max({owner.frailties_in_reach(answers).at(center), attempt->frailty_elsewhere,
-                                            ends_near_a_nose(tables, own) ? frailty_after(tables, own, false) : 0}));
+                                            ends_near_a_nose(tables, own) ? frailty_after(tables, own) : 0}));
     };
     if (attempt->closed_within_pu &&
         (harms({tables.base.solver->center(), own.dip_pu}) || std::ranges::any_of(attempt->others_dips_pu, harms))) {

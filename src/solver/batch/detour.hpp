@@ -19,7 +19,7 @@ void fail_where_the_curve_dips(const LaneArea& area, const LinearModel& model, s
 /// It is 0 if no bus is near its nose. Every dip counts if a shallow one could take the island's last plants to QMAX.
 double frailty_in_base(const Tables& tables, bool others_hold_voltage);
 /// For a case that has left the area weak.
-double frailty_after(const Tables& tables, const LaneCase& solved, bool others_hold_voltage);
+double frailty_after(const Tables& tables, const LaneCase& solved);
 
 /// At the owner, for the attempts that have closed: the same for dips so shallow that only a weak bus need fear them.
 void fail_where_a_dip_reaches_a_nose(const Owner& owner, const PerCenter<peer::Answer>& answers, Attempts attempts);

@@ -2,11 +2,11 @@
 
 #include <algorithm>
 #include <cmath>
+#include <numeric>
 
 #include "solver/batch/altered_groups.hpp"
 #include "solver/batch/one_state.hpp"
 #include "solver/results/constants.hpp"
-#include "solver/results/rebuild.hpp"
 
 namespace tieline::solver {
 namespace {
@@ -16,10 +16,23 @@ constexpr double far_across_resistance_rad = 0.1;
 static_assert(batch::calm_across / (1 - batch::calm_growth) <= far_across_resistance_rad);
 /// Sound networks keep nine tenths or more in nearly every outage.
 constexpr double least_voltage_stiffness_kept = 0.6;
+constexpr double stiff_pu = 5e3;
+/// Of a transformer's ratio, or in radians.
+constexpr double largest_slight_step = 0.1;
 
 /// There the limits can allow several states, far apart, and the base voltages show too little of a distant one.
 bool switches_near_a_nose(const LaneCase& each) {
   return each.weakness.of_steps() > batch::weak_steps && !each.correction.ever_switched().empty();
+}
+
+/// A neighbour sees only where the outage ends. On the way, the losses of the new flows bend its plants' outputs by a
+/// quarter of themselves. If those plants are the island's last, that must stay within the room that they are sure to
+/// have.
+bool may_rely_on_others(const LaneCase& each) {
+  const std::vector<double>& flows = each.flow_changes_pu;
+  const double losses_pu =
+      batch::firm_impedance_pu * std::transform_reduce(flows.begin(), flows.end(), flows.begin(), 0.0);
+  return each.others_hold_voltage || losses_pu / 4 < each.holding_areas * batch::firm_room_pu;
 }
 
 std::vector<int> lines_with_no_calm_end(const Tables& tables, const EquationLanes& equations) {
@@ -40,9 +53,12 @@ std::vector<int> lines_with_no_calm_end(const Tables& tables, const EquationLane
 
 // With nothing left to hold a voltage, or past a fold, the root found could be the low one.
 void Doubts::judge(LaneCase& each, bool has_moved_far) {
-  const bool relies_on_others = each.leaves_control_elsewhere && !has_moved_far;
+  const bool is_without_control =
+      each.correction.loses_all_control() ||
+      (tables_.holding_count == 0 && is_owner() && !each.change.units.empty() && !each.others_hold_voltage);
+  const bool relies_on_others = !has_moved_far && may_rely_on_others(each);
   if (each.correction.is_past_fold() || each.weakness.is_repelled() ||
-      (each.correction.loses_all_control() && !relies_on_others && !each.darkens_all(area_)) || each.must_give_up() ||
+      (is_without_control && !relies_on_others && !each.darkens_all(area_)) || each.must_give_up() ||
       !encodable(each.flow_changes_pu) || switches_opposed_members(area_, model_, each) || may_have_left_curve(each) ||
       (is_owner() && (loosens_voltages(each) || starts_on_lower_branch(each)))) {
     each.residual_pu.reset();
@@ -135,21 +151,34 @@ bool Doubts::loosens_voltages(const LaneCase& each) const {
          each.correction.voltage_stiffness_kept() < least_voltage_stiffness_kept;
 }
 
-bool Doubts::needs_trial_read(LaneCase& each) const {
+// A read sets out from the base case's voltages and the level of each group. Small steps of taps and shunts leave those
+// nearer to the state than the loss of a line does. But within the lanes' reach, a group's level is in doubt where a
+// stiff link pins the voltage of its bus.
+bool Doubts::leaves_start_of_read(const LaneCase& each, bool has_moved_far) const {
   const Network& network = area_.base->network;
-  // Within the lanes' reach, a group's level is in doubt only where a stiff link pins the voltage of its bus.
-  constexpr double pinned_pu = 5e3;
-  const auto has_switched = [&](Node bus) {
-    const int plant = tables_.plant_at[area_.position_of(bus)];
-    return plant >= 0 && tables_.regulators[plant].stiffness > pinned_pu &&
-           std::ranges::count(each.correction.switches(), plant, &Correction::Switch::plant) > 0;
+  const auto is_pinned = [&](const VoltageGroup& group) {
+    const int plant = tables_.plant_at[area_.position_of(group.controller)];
+    return plant >= 0 && tables_.regulators[plant].stiffness > stiff_pu &&
+           (!each.change.moves.empty() ||
+            std::ranges::count(each.correction.switches(), plant, &Correction::Switch::plant) > 0);
   };
+  const auto is_large_step = [&](const std::pair<const int, Line>& moved) {
+    const Line& before = network.lines[moved.first];
+    return !before.live || before.to >= tables_.bus_count || std::abs(before.y_ft) > stiff_pu ||
+           std::abs(moved.second.y_ft - before.y_ft) > largest_slight_step * std::abs(before.y_ft);
+  };
+  const bool moves_powers = !each.moved.buses.empty() || !each.moved.units.empty();
+  return std::ranges::any_of(network.groups, is_pinned) || (moves_powers && has_moved_far) ||
+         std::ranges::any_of(each.moved.lines, is_large_step);
+}
+
+bool Doubts::needs_trial_read(LaneCase& each, bool has_moved_far) const {
   // Of the area when it is held at its X-nodes, which an owner's solve does not show.
   const auto may_have_made_resonance = [&] { return each.correction.capacitor_share() > batch::least_resonant_share; };
   return each.keeps_voltages || each.needs_ladder || each.weakness.of_steps() > batch::weak_steps ||
          (area_.base->resonates && (is_owner() || each.iterations > reading::few_iterations)) ||
          (area_.live_ties.empty() ? each.weakness.is_notable() : is_owner() && may_have_made_resonance()) ||
-         changes_controls(network, each.change, has_switched);
+         leaves_start_of_read(each, has_moved_far);
 }
 
 }  // namespace tieline::solver

@@ -20,7 +20,7 @@ class Doubts {
   /// Excesses::far_lanes.
   void judge(LaneCase& each, bool has_moved_far);
   /// Whether the area may have another root nearby when it is held at its X-nodes, as a read holds it.
-  [[nodiscard]] bool needs_trial_read(LaneCase& each) const;
+  [[nodiscard]] bool needs_trial_read(LaneCase& each, bool has_moved_far) const;
 
  private:
   [[nodiscard]] bool is_owner() const { return model_.surroundings() != nullptr; }
@@ -29,6 +29,7 @@ class Doubts {
   [[nodiscard]] bool twists_a_resistive_line(const LaneCase& each);
   [[nodiscard]] bool loosens_voltages(const LaneCase& each) const;
   [[nodiscard]] bool starts_on_lower_branch(const LaneCase& each) const;
+  [[nodiscard]] bool leaves_start_of_read(const LaneCase& each, bool has_moved_far) const;
 
   const LaneArea& area_;
   const Tables& tables_;

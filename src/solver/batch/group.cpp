@@ -309,8 +309,9 @@ class Group {
     }
     for (int lane = 0; lane < count(); ++lane) {
       LaneCase& each = *cases_[lane];
-      each.trial_voltages =
-          each.residual_pu && doubts.needs_trial_read(each) ? voltages_of(lane) : std::vector<Complex>();
+      each.trial_voltages = each.residual_pu && doubts.needs_trial_read(each, excesses.far_lanes[lane])
+                                ? voltages_of(lane)
+                                : std::vector<Complex>();
       if (area_.base->devices && each.residual_pu) {
         each.read_devices(area_, [this, lane](Node node) { return voltage_at(node, lane); });
       }

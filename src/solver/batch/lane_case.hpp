@@ -64,10 +64,10 @@ struct LaneCase {
   bool regroups = false;             ///< It takes a running unit out of its group, which only the general path can do.
   int least_passes = 1;              ///< How many evaluations within the tolerance end its solve, unless it is weak.
   int most_iterations = batch::most_iterations;  ///< After the first.
-  bool leaves_control_elsewhere =
-      false;                    ///< Some other area stays, and fails the outage if it stops holding a voltage.
-  bool keeps_voltages = false;  ///< It gets `trial_voltages` in any case.
-  bool is_declined = false;     ///< It needs the general path, so it is not solved.
+  int holding_areas = 0;                         ///< For an owner: see OwnersChange.
+  bool others_hold_voltage = false;              ///< See Owner::others_hold_voltage.
+  bool keeps_voltages = false;                   ///< It gets `trial_voltages` in any case.
+  bool is_declined = false;                      ///< It needs the general path, so it is not solved.
 
   bool only_steers = false;  ///< No result rests on it, so its curve is of no interest.
 

@@ -271,18 +271,14 @@ bool leads_back(const Settled& area, const StoredOutage& stored, const State& so
              [](double a, double b) { return std::abs(a - b) < reading::same_flow_pu; });
 }
 
-bool changes_controls(const Network& base, const Change& change, const std::function<bool(Node)>& has_switched) {
-  return !change.moves.empty() || std::ranges::any_of(base.groups, has_switched, &VoltageGroup::controller);
-}
-
 center::SavedState save_for_reading(const Settled& area, const Interior& solution, const Change& change) {
   const BaseSolution& base = *area.base();
   center::OutageState saved;
   *saved.mutable_saved() = save_outage(solution, change, base, false);
   const auto has_switched = [&](Node bus) { return solution.state().modes[bus] != base.state.modes[bus]; };
-  const bool has_one_root = !base.resonates && change.lines.empty() &&
-                            !changes_controls(base.network, change, has_switched) && !solution.problem().anchor &&
-                            solution.distance_from(base.state) < reading::near_distance;
+  const bool has_one_root = !base.resonates && change.lines.empty() && change.moves.empty() &&
+                            std::ranges::none_of(base.network.groups, has_switched, &VoltageGroup::controller) &&
+                            !solution.problem().anchor && solution.distance_from(base.state) < reading::near_distance;
   // The last state before a nose may be only near the curve, or past the last headroom, where a read cannot follow.
   const bool is_exact =
       solution.residual_pu() < interior_tolerance_pu && solution.slack_range().excess(solution.state().slack) == 0;

@@ -23,8 +23,4 @@ bool leads_back(const Settled& area, const StoredOutage& stored, const State& so
 /// For the general path: the shortest form from which `rebuild` comes back to `solution`, at its share of the outage.
 center::SavedState save_for_reading(const Settled& area, const Interior& solution, const Change& change);
 
-/// A read sets out from the base case's voltages and the level of each group. A device that has moved, or a group at
-/// another limit, can leave those far from the state, so its read must be tried. `has_switched` takes a plant's bus.
-bool changes_controls(const Network& base, const Change& change, const std::function<bool(Node)>& has_switched);
-
 }  // namespace tieline::solver

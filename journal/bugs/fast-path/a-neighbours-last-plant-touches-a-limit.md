@@ -1,0 +1,16 @@
+# A neighbour's last plant touches a limit on the way
+
+**How it showed.** In narrow-range network 963000513 the fast path called `generator-1` connected, though its curve turns at 0.181, by just over 0.01 pu.
+
+**Cause.** The lost unit stood at a limit, so the only plant that held a voltage was the neighbour's. That area sees only where the outage ends, and its plant is within its range there.
+The voltages rise from its setpoint at the turn, so I infer that it touches QMIN on the way, until the losses of 85 MW of new flows bring it back. The owner's first step would show that of one of its own plants.
+
+**Fix.** An owner that loses a unit and has no plant that holds a voltage may rely on its neighbours in two cases. Either four firm areas hold the voltage, or the losses of the new flows
+bend the plants' outputs by less than their sure room. That is 0.002 pu for each neighbour that says that it holds a voltage, so one neighbour allows 18 MVA. My first version took the room of only one, and lost
+`AMemberThatLosesItsOnlyPlant`.
+
+**Wrong guess.** I first narrowed only the rule for an owner that *loses* its last holding plant. This one never had one, so no guard looked at it.
+
+**Not covered.** The same could happen when such an owner loses a line. No audit has shown it, since the first and second orders of a line's losses seldom have opposite signs.
+
+**Test.** `FastPath.HandsOnTheLossOfALargeLastPlantUnlessSeveralAreasHoldTheVoltage`.
