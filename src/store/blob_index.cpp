@@ -188,7 +188,8 @@ bool BlobIndex::must_wait_for_room(const Digest& digest) const {
   }
   // Without an archive, all solutions may have yet to be copied here.
   const std::uint64_t solutions = rows_.read<center::StoreHead>(Table::head, "").solution_bytes();
-  const std::uint64_t left_free = std::min(solutions, most_room_for_new_solutions) + (has_archive() ? 0 : solutions);
+  const std::uint64_t left_free =
+      std::min(solutions, most_room_for_new_solutions) + (has_archive() ? 0 : solutions) + detail_to_come_();
   return !rows_.has_room(left_free / 2);  // Rows take twice their size.
 }
 

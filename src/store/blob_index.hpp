@@ -44,8 +44,14 @@ class BlobIndex {
     std::function<void(const std::string& digests)> spared;  ///< Their bytes, one after the other.
   };
 
-  BlobIndex(const Context& context, Rows& rows, Disk& disk, Events events)
-      : context_(context), rows_(rows), disk_(disk), events_(std::move(events)) {}
+  /// `detail_to_come` gives the bytes by which detail may yet grow.
+  BlobIndex(const Context& context, Rows& rows, Disk& disk, std::function<std::uint64_t()> detail_to_come,
+            Events events)
+      : context_(context),
+        rows_(rows),
+        disk_(disk),
+        detail_to_come_(std::move(detail_to_come)),
+        events_(std::move(events)) {}
 
   /// Follows a change in what a record refers to.
   void relink(const std::string& record, const References& before, const References& after);
@@ -77,7 +83,8 @@ class BlobIndex {
   bool want_spared(const std::vector<Digest>& digests);
   /// A blob that was only spared has expired after all. False for any other.
   bool let_expire(const Want& want);
-  /// No limit reaches a blob that is only spared, so its copy must not take the room that solutions need.
+  /// No limit reaches a blob that is only spared, so its copy must not take the room that solutions and newer detail
+  /// need.
   [[nodiscard]] bool must_wait_for_room(const Digest& digest) const;
 
   /// Up to `limit` wants with keys above `after`.
@@ -108,6 +115,7 @@ class BlobIndex {
   const Context& context_;
   Rows& rows_;
   Disk& disk_;
+  std::function<std::uint64_t()> detail_to_come_;
   Events events_;
   std::map<Digest, Storing> storing_;
   std::set<Digest> unwritable_;

@@ -143,6 +143,19 @@ bool Expiry::skip() {
   return page.size() == rows_per_search;
 }
 
+std::uint64_t Expiry::detail_to_come() const {
+  const auto oldest = rows_.scan(Table::detail, "", 1);
+  if (oldest.empty()) {
+    return 0;
+  }
+  const std::uint64_t began_at_ms = catalog_.get(name_of(SnapshotId{from_sortable(oldest[0].first)})).decided_at_ms();
+  const std::chrono::duration<double, std::milli> span(std::max(catalog_.service_clock_ms(), began_at_ms + 1) -
+                                                       began_at_ms);
+  const auto held = static_cast<double>(catalog_.head().detail_bytes());
+  const double at_limit = std::min(static_cast<double>(retention_.detail_bytes), held * (retention_.detail_age / span));
+  return static_cast<std::uint64_t>(std::max(at_limit - held, 0.0));
+}
+
 Expiry::Changes Expiry::due_details() const {
   std::uint64_t freed_bytes = 0;
   Changes changes;

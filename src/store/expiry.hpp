@@ -27,6 +27,8 @@ class Expiry {
   void step();
   /// Some of the oldest snapshots, each with what this replica's own limits and clock would erase of it.
   [[nodiscard]] Reply past_limits() const;
+  /// The bytes by which detail grows, at its pace so far, until it meets one of its limits.
+  [[nodiscard]] std::uint64_t detail_to_come() const;
   void changed(const Record& before, const Record& after);
 
  private:

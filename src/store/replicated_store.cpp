@@ -56,7 +56,7 @@ class StoreOfThree final : public ReplicatedStore {
       : context_(std::move(context)),
         events_(std::move(events)),
         rows_(context_.runtime, disk),
-        blob_index_(context_, rows_, disk,
+        blob_index_(context_, rows_, disk, [this] { return expiry_.detail_to_come(); },
                     {.wanted = [this] { repair_.wake(); },
                      .damaged = [this] { on_damage(); },
                      .spared = [this](const std::string& digests) { spared_notes_.note_own(digests); }}),

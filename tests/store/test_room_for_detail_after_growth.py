@@ -5,7 +5,6 @@ from pathlib import Path
 
 from deployment import Deployment, synth
 from namespaces import in_namespaces, mount_disk
-from open_bugs import open_bug, promised
 from studying import counted, with_rows
 from test_detail_after_growth import add_replica
 from test_files_on_one_disk import SHORT_DETAIL, let_detail_expire
@@ -17,7 +16,6 @@ ROOM_FOR_A_SNAPSHOT = 1_500_000
 """With plenty to spare. A disk that filled in mid-solve would keep the test waiting for the deadline."""
 
 
-@open_bug("expired-detail-takes-the-room-of-newer-detail", is_race=True)
 @in_namespaces
 def test_a_newcomer_keeps_room_for_the_detail_that_its_limits_allow(program, tmp_path):
     study = synth(program, tmp_path, "--areas 2 --buses 1000 --ties 150 --contingencies 1000")
@@ -51,5 +49,5 @@ def test_a_newcomer_keeps_room_for_the_detail_that_its_limits_allow(program, tmp
 
         wait_until(has_stopped_copying, "it has copied what it has room for")
         for snapshot in range(31, 46):
-            promised(shutil.disk_usage(new.data_dir).free > ROOM_FOR_A_SNAPSHOT, "expired detail has filled its disk")
+            assert shutil.disk_usage(new.data_dir).free > ROOM_FOR_A_SNAPSHOT, "expired detail has filled its disk"
             publish(snapshot)

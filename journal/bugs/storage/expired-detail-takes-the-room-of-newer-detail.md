@@ -1,6 +1,6 @@
 # Expired detail takes the room of newer detail
 
-> Open. A newcomer leaves room for solutions, but not for the detail that its limits still allow.
+> Fixed. A newcomer left room for solutions, but not for the detail that its limits still allow.
 
 `expired-detail-takes-the-room-of-newer-detail`. Found by a model tester of the whole system, in the last record of 0.8.0.
 
@@ -13,6 +13,9 @@ free. With the detail already at its limit, the newcomer copied what had not exp
 expired detail is not given up when newer detail needs its room.
 
 **Why the copying stays.** The bug needs a disk smaller than the limits plus the expired detail, and it loses nothing.
-Without the copying, one disk's failure loses that detail. It was found after the last fixes, and no cure was tried.
+Without the copying, one disk's failure loses that detail.
+
+**Cure.** It also leaves what detail will grow by, at its pace so far, until it meets either limit. Leaving all of
+`detail_gb` was the first idea. But where the limit on age binds first, a disk under 8 GB would then never copy any.
 
 **Test.** `tests/store/test_room_for_detail_after_growth.py`.
