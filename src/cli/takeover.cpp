@@ -95,7 +95,7 @@ void run_takeover(const TakeoverOptions& options) {
 }  // namespace
 
 bool await_takeover(const node::NodeConfig& config) {
-  if (!config.is_standby || node::has_been_started_on(config) || node::SeatFile(config).slot() > 0) {
+  if (!config.is_standby || node::has_been_started_on(config) || node::SeatFile(config).claim().seated_at > 0) {
     return true;
   }
   const std::filesystem::path folder = absolute(config.settings_file).parent_path();

@@ -7,8 +7,10 @@ Rivalry Incumbents::judge(ReplicaId replica, SeatClaim claim) const {
   const BootId caller{claim.boot};
   // One that has never held the seat is the successor, and the holder will make way for it.
   // A later slot that has not seated it was in a history that a restore has undone.
-  const bool was_succeeded = claim.seated_at > 0 && claim.seated_at != seat.since &&
-                             claim.seated_at <= context_.log.position() && seat.boot != caller;
+  const bool claims_this_seat =
+      claim.seated_at == seat.since && (claim.seated_boot == 0 || BootId{claim.seated_boot} == seat.boot);
+  const bool was_succeeded =
+      claim.seated_at > 0 && !claims_this_seat && claim.seated_at <= context_.log.position() && seat.boot != caller;
   const bool holder_is_connected =
       seat.boot != BootId{} && context_.link.connected(replica) && survey_.last_boot(replica) == seat.boot;
   if (!was_succeeded || !holder_is_connected) {

@@ -155,7 +155,9 @@ class Replica final : public Ledger {
   [[nodiscard]] bool bequeaths_seat() const override { return was_seated_ && !context_.ended && !context_.forked; }
   [[nodiscard]] Lineage lineage() const override { return lineage_; }
   [[nodiscard]] SeatClaim seat_claim() const override {
-    return {raw(context_.boot), std::max(lineage_.since, context_.log.own_seat_slot())};
+    const Slot seated_at = std::max(lineage_.since, context_.log.own_seat_slot());
+    const Log::Seat seat = context_.log.seat(context_.self);
+    return {raw(context_.boot), seated_at, seat.since == seated_at ? raw(seat.boot) : 0};
   }
   [[nodiscard]] Protocol protocol() const override { return context_.log.protocol(); }
   [[nodiscard]] ProtocolStatus protocol_status() const override { return gate_.status(); }

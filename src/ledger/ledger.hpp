@@ -46,7 +46,8 @@ struct Lineage {
 /// What a process says of itself when it asks for a connection.
 struct SeatClaim {
   std::uint64_t boot = 0;
-  Slot seated_at = 0;  ///< Where it, or an earlier process on its disk, last took the seat. 0 if none has.
+  Slot seated_at = 0;             ///< Where it, or an earlier process on its disk, last took the seat. 0 if none has.
+  std::uint64_t seated_boot = 0;  ///< Which took it there, if known. After a restore, a slot can be filled twice.
 };
 
 /// What a machine knows of its place in its center.

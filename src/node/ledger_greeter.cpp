@@ -10,7 +10,9 @@ void LedgerGreeter::introduce(wire::Greeting& own) const {
   own.set_enrolled(ledger_().enrolled());
   const ledger::SeatClaim claim = ledger_().seat_claim();
   own.set_boot(claim.boot);
-  own.set_seated_at(claim.seated_at > 0 ? claim.seated_at : seated_before_);
+  const ledger::SeatClaim& last = claim.seated_at > 0 ? claim : seated_before_;
+  own.set_seated_at(last.seated_at);
+  own.set_seated_boot(last.seated_boot);
   own.set_is_founding(!has_taken_part(config_.self.center));
 }
 
@@ -40,7 +42,8 @@ std::optional<Greeter::Objection> LedgerGreeter::examine(ReplicaId caller, const
   // A slot beyond this ledger may be of a history that a restore has undone. Or this replica lags, and the caller is
   // the successor. So it is kept waiting like the earliest holder, but not ended.
   const bool is_unproven = !greeting.enrolled() && greeting.seated_at() > ledger_().position();
-  const ledger::Rivalry rivalry = ledger_().judge(caller, {greeting.boot(), is_unproven ? 1 : greeting.seated_at()});
+  const ledger::Rivalry rivalry =
+      ledger_().judge(caller, {greeting.boot(), is_unproven ? 1 : greeting.seated_at(), greeting.seated_boot()});
   if (rivalry == ledger::Rivalry::none) {
     return std::nullopt;
   }

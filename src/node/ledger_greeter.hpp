@@ -19,7 +19,7 @@ class LedgerGreeter final : public Greeter {
   using Incompatible = std::function<void(const wire::Greeting&)>;
 
   /// The ledger is made after the transport, but before any greeting. `seated_before` is from the SeatFile.
-  LedgerGreeter(const NodeConfig& config, ledger::Slot seated_before, std::function<ledger::Ledger&()> ledger,
+  LedgerGreeter(const NodeConfig& config, ledger::SeatClaim seated_before, std::function<ledger::Ledger&()> ledger,
                 Incompatible incompatible)
       : config_(config),
         seated_before_(seated_before),
@@ -35,7 +35,7 @@ class LedgerGreeter final : public Greeter {
 
  private:
   const NodeConfig& config_;
-  ledger::Slot seated_before_;
+  ledger::SeatClaim seated_before_;
   std::function<ledger::Ledger&()> ledger_;
   Incompatible incompatible_;
   std::optional<std::vector<std::string>> endorsements_;  ///< An amendment starts a new run, so they are read once.

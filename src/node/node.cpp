@@ -101,7 +101,7 @@ Node::Node(NodeConfig config, store::RowsFailed rows_failed)
                 .protocols = config_.protocols,
                 .study_limits = {.per_minute = config_.studies_per_minute,
                                  .threads = static_cast<int>((config_.threads + 1) / 2)},
-                .place = {config_.backup_replicas, seat_file_.slot()}},
+                .place = {config_.backup_replicas, seat_file_.claim().seated_at}},
                {runtime_, *disk_, transport_->peers(), transport_->siblings()}) {
   replica_.rounds().host().spare_bytes = [this](double shares) {
     return static_cast<double>(available_bytes()) * std::min(1.0, shares / config_.replicas_on_host);
@@ -208,7 +208,7 @@ Transport::Delivery Node::delivery() {
                 envelope.has_access() ? access_.receive(from, envelope.access()) : receive(from, std::move(envelope));
               },
           .greeter = std::make_shared<LedgerGreeter>(
-              config_, seat_file_.slot(), [this]() -> ledger::Ledger& { return replica_.ledger(); },
+              config_, seat_file_.claim(), [this]() -> ledger::Ledger& { return replica_.ledger(); },
               [this](const wire::Greeting& greeting) { incompatible_(greeting); })};
 }
 
@@ -277,8 +277,8 @@ Replica::Observer Node::reporter() {
             std::error_code stays;  // It then only makes a later cold start wait for more centers.
             std::filesystem::remove(config_.data_dir / store::restored_mark, stays);
             runtime_.compute(
-                Urgency::background,
-                [file = seat_file_, slot = replica_.ledger().seat_claim().seated_at] { file.save(slot); }, [] {});
+                Urgency::background, [file = seat_file_, claim = replica_.ledger().seat_claim()] { file.save(claim); },
+                [] {});
             access_.look_for_news([](bool) {});
             retire_absent_keys(std::chrono::seconds(10));
           },

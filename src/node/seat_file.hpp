@@ -13,15 +13,15 @@ class SeatFile {
  public:
   explicit SeatFile(const NodeConfig& config);
 
-  /// As of the start. 0 if it never has.
-  [[nodiscard]] ledger::Slot slot() const { return slot_; }
+  /// As of the start, and with no `boot`. Empty if it never has.
+  [[nodiscard]] ledger::SeatClaim claim() const { return claim_; }
   /// On any thread. A failure is only logged.
-  void save(ledger::Slot slot) const;
+  void save(ledger::SeatClaim claim) const;
 
  private:
   std::filesystem::path file_;
   std::uint64_t host_;
-  ledger::Slot slot_ = 0;
+  ledger::SeatClaim claim_;
 };
 
 }  // namespace tieline::node

@@ -3,7 +3,6 @@
 import pytest
 from deployment import Installed
 from namespaces import in_namespaces
-from open_bugs import open_bug
 from spare_machine import replacing_the_first, three_centers
 
 from harness.replica import wait_until
@@ -14,9 +13,7 @@ def noted_slot(replica):
     return int(file.read_text().split()[1]) if file.exists() else 0
 
 
-@pytest.mark.parametrize(
-    "later_by", [1, pytest.param(0, marks=open_bug("seat-in-the-same-slot-ousts-the-successor", is_race=True))]
-)
+@pytest.mark.parametrize("later_by", [1, 0])
 @in_namespaces
 def test_the_old_machine_exits(program, tmp_path, later_by):
     with three_centers(program, tmp_path).running() as federation:

@@ -53,6 +53,14 @@ TEST_F(Incumbent, TurnsAwayOneWhoseLaterSlotWasInAnotherHistoryButNotOneBeyondIt
   EXPECT_EQ(call({.boot = 77, .seated_at = position}), Rivalry::replaced);
 }
 
+TEST_F(Incumbent, TurnsAwayAMachineThatFilledItsSlotInAnotherHistory) {
+  const SeatClaim own = cluster.ledger(holder).seat_claim();
+  ASSERT_EQ(own.seated_boot, own.boot);
+  EXPECT_EQ(call({.boot = 77, .seated_at = own.seated_at, .seated_boot = own.boot}), Rivalry::none);
+  EXPECT_EQ(call({.boot = 77, .seated_at = own.seated_at, .seated_boot = 66}), Rivalry::in_doubt);
+  EXPECT_EQ(call({.boot = 77, .seated_at = own.seated_at, .seated_boot = 66}), Rivalry::replaced);
+}
+
 TEST_F(Incumbent, DelaysNeitherItselfNorItsSuccessor) {
   const SeatClaim own = cluster.ledger(holder).seat_claim();
   EXPECT_EQ(call({.boot = own.boot, .seated_at = predecessor.seated_at}), Rivalry::none);
