@@ -4,6 +4,8 @@ from __future__ import annotations
 
 import argparse
 import json
+import random
+import re
 from collections import Counter, defaultdict
 from pathlib import Path
 from tempfile import TemporaryDirectory
@@ -11,7 +13,7 @@ from typing import Any
 
 import numpy as np
 
-from harness.federation import Federation, Program, split
+from harness.federation import Federation, Program, Publication, split
 from harness.physics import expect
 from harness.replica import Replica
 
@@ -58,6 +60,10 @@ class Errors:
         for name, rows in (("missed", true - found), ("false", found - true)):
             self.counts[f"elements {name} after some outage"] += len({row[1:] for row in rows})
         self.counts["elements missed altogether"] += len({row[1:] for row in true} - {row[1:] for row in found})
+        every = [{(row["contingency"], row["kind"], row["element"]) for row in area["violations"]} for area in areas]
+        self.counts["violations of the studied outages"] += sum(row[0] in {None, *estimated} for row in every[1])
+        self.counts["of those not listed"] += sum(row[0] in {None, *estimated} for row in every[1] - every[0])
+        self.counts["listed but not true"] += len(every[0] - every[1])
         self.counts.update({"true violations": len(true), "missed": len(true - found), "false": len(found - true)})
 
         def moves_ties_by(key: str) -> float:
@@ -76,23 +82,62 @@ class Errors:
         print(", ".join(f"{name} {count}" for name, count in self.counts.items()))
 
 
-def measure(federation: Federation, studied: int, equivalent: int, most_absent: int) -> Errors:
+def with_more_load(file: bytes, factor: float) -> bytes:
+    return re.sub(rb"(?:(?<=,[pq]d,)|(?<=,pg,))\S+", lambda value: b"%.3f" % (factor * float(value[0])), file)
+
+
+def with_rows(file: bytes, rows: str) -> bytes:
+    return file.replace(b"end,,,", rows.encode() + b"end,,,")
+
+
+def without_largest_unit(file: bytes) -> bytes:
+    unit, _ = max(re.findall(rb"gen,(\d+),pg,(\S+)", file), key=lambda row: float(row[1]))
+    return with_rows(file, f"gen,{int(unit)},status,0\n")
+
+
+def measurements(replica: Replica, error: float) -> str:
+    """Of its ties in the latest solution."""
+    draw, ties = random.Random(replica.center), replica.get("/v1/solutions/latest/area?lists=ties")["ties"]
+    return "".join(
+        f"branch,{tie['element']},{field},{tie[flow] * draw.gauss(1, error):.3f}\n"
+        for tie in ties
+        for field, flow in (("p_measured", "p_mw"), ("q_measured", "q_mvar"))
+        if tie[flow] is not None
+    )
+
+
+def measure(federation: Federation, options: argparse.Namespace) -> Errors:
     """Each center is absent in turn, and the neighbour with most ties to it asks."""
-    for snapshot, number in enumerate((studied, equivalent), 1):
-        publication = federation.publish(snapshot, federation.snapshot_files(number))
+
+    def publish(snapshot: int, files: dict[str, bytes]) -> Publication:
+        publication = federation.publish(snapshot, files)
         expect(publication.solution is not None, f"snapshot {snapshot} is refused: {publication.outcome}")
+        return publication
+
+    studied = {
+        center: with_more_load(file, 1 + options.rise)
+        for center, file in federation.snapshot_files(options.studied).items()
+    }
+    if options.trip:
+        studied[options.trip] = without_largest_unit(studied[options.trip])
+    publish(1, studied)
+    snapshot = 1
+    if options.meter_error is not None:
+        measured = {each.center: measurements(each, options.meter_error) for each in federation.replicas}
+        publish(snapshot := 2, {center: with_rows(file, measured[center]) for center, file in studied.items()})
+    publication = publish(3, federation.snapshot_files(options.equivalent))
     ties = [{tie["from_center"], tie["to_center"]} for tie in publication.solution["ties"]]
     errors = Errors()
-    for absent in list(federation.centers)[:most_absent]:
+    for absent in [options.trip] if options.trip else list(federation.centers)[: options.absent]:
         neighbours = Counter(center for ends in ties if absent in ends for center in ends - {absent})
         replica = federation.centers[neighbours.most_common(1)[0][0]][0]
-        order = json.dumps({"snapshot": 1, "absent": [absent]}).encode()
+        order = json.dumps({"snapshot": snapshot, "absent": [absent]}).encode()
         state = replica.succeed("POST", "/v1/studies", order).json()
         while state["state"] == "pending":
             state = replica.get(f"/v1/studies/{state['study']}?wait=60")
         errors.counts[f"studies {state['reason'] or 'done'}"] += 1
         if state["state"] == "done":
-            errors.add(replica, state["study"], 1)
+            errors.add(replica, state["study"], snapshot)
     return errors
 
 
@@ -103,13 +148,18 @@ def main() -> None:
     parser.add_argument("--studied", type=int, default=2, help="the snapshot file that the others submit")
     parser.add_argument("--equivalent", type=int, default=1, help="the one that the absent center last submitted")
     parser.add_argument("--absent", type=int, default=14, help="how many centers take a turn")
+    parser.add_argument(
+        "--rise", type=float, default=0, help="the share by which all loads and outputs have risen since"
+    )
+    parser.add_argument("--trip", metavar="CENTER", help="it alone is absent, and has lost its largest unit since")
+    parser.add_argument("--meter-error", type=float, help="the ties are measured, with this relative error")
     options, settings = parser.parse_known_args()
     with TemporaryDirectory() as folder:
         settings += ["--replicas", "1", "--deadline", "300"]
         with split(
             Program(options.program.resolve()), options.study, Path(folder) / "federation", *settings
         ).running() as running:
-            measure(running, options.studied, options.equivalent, options.absent).report()
+            measure(running, options).report()
 
 
 if __name__ == "__main__":

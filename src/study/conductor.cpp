@@ -108,6 +108,10 @@ void Conductor::invite(ReplicaId delegate, Instant deadline) {
   join.set_time_left_ms(std::chrono::ceil<std::chrono::milliseconds>(deadline - host_.runtime.now()).count());
   join.set_is_advisory(!order_->absent().empty());
   join.set_settings(context_.settings_digest);
+  // The measurements are of the snapshot as it is, and would undo the effect of a change or a forecast.
+  if (order_->changes().empty() && !order_->has_forecast_for_us() && !order_->is_comparison()) {
+    *join.mutable_fits() = order_->absent();
+  }
   if (order_->automatic()) {
     *join.mutable_shared_without() = order_->absent();
   }
@@ -193,29 +197,31 @@ void Conductor::fetch_last_equivalent(CenterId absent, std::size_t holder) {
   host_.calls.start(delegates_.scope(), stamp(), std::move(call));
 }
 
-void Conductor::stand_in(const Delegates::Responses& last, const std::shared_ptr<const peer::Assessment>& solution) {
+void Conductor::stand_in(const Delegates::Responses& last, std::shared_ptr<const peer::Assessment> solution) {
+  TieFit::Equivalents equivalents;
   for (const auto& [center, response] : last) {
     peer::StudyInputs::StandIn& named = *inputs_.add_stand_ins();
     named.set_center(raw(center));
     named.set_snapshot(response->last_equivalent().snapshot());
     named.set_measured_at_us(response->last_equivalent().measured_at_us());
+    equivalents[center] = response->last_equivalent();
   }
-  build_stand_ins(last, solution, Capacitors::kept);
+  last_solution_ = std::move(solution);
+  fit_.emplace(std::move(equivalents), joined_, context_.settings.physics.slack);
+  build_stand_ins();
 }
 
-void Conductor::build_stand_ins(const Delegates::Responses& last,
-                                const std::shared_ptr<const peer::Assessment>& solution, Capacitors capacitors) {
-  const auto build = [last, solution, capacitors, present = outlines_, physics = context_.settings.physics] {
-    solver::PerCenter<peer::LastEquivalent> absent;
-    for (const auto& [center, response] : last) {
-      absent[center] = response->last_equivalent();
-    }
-    return stand_ins(absent, present, *solution, physics, capacitors);
+void Conductor::build_stand_ins() {
+  for (const auto& [center, joined] : joined_) {
+    outlines_[center] = joined->outline();
+  }
+  std::erase_if(outlines_, [this](const auto& each) { return !joined_.contains(each.first); });
+  const auto build = [fit = *fit_, solution = last_solution_, capacitors = capacitors_, present = outlines_,
+                      physics = context_.settings.physics] {
+    return stand_ins(fit.equivalents(), present, *solution, physics, capacitors);
   };
-  const auto install = [this, last, solution](StandIns built) {
-    if (built.have_capacitors) {
-      try_without_capacitors_ = [=, this] { build_stand_ins(last, solution, Capacitors::left_out); };
-    }
+  const auto install = [this](StandIns built) {
+    has_capacitors_ = built.have_capacitors;
     if (Participant* own = enter(State::standing_in)) {
       for (peer::StudyInputs::StandIn& named : *inputs_.mutable_stand_ins()) {
         const CenterId center{named.center()};
@@ -225,9 +231,9 @@ void Conductor::build_stand_ins(const Delegates::Responses& last,
         own->answer_for(center, each.area_case);
         delegates_.appoint(center, host_.self);
       }
-      for (const auto& [center, response] : last) {
-        start_at_last_voltages(response->last_equivalent(), outlines_);
-        solver::keep_pockets_dark(response->last_equivalent().base(), center, outlines_);
+      for (const auto& [center, last] : fit_->equivalents()) {
+        start_at_last_voltages(last, outlines_);
+        solver::keep_pockets_dark(last.base(), center, outlines_);
       }
       confirm_slack_units(std::move(built.to_confirm));
     }
@@ -235,6 +241,24 @@ void Conductor::build_stand_ins(const Delegates::Responses& last,
   delegates_.scope().compute(Urgency::long_chain, build, install, host_.refusing("an equivalent", [this] {
     finish(failed(peer::STUDY_FAILURE_NO_EQUIVALENT));
   }));
+}
+
+void Conductor::fit_stand_ins(const peer::BaseResult& result) {
+  Participant* own = enter(State::standing_in);
+  if (own == nullptr) {
+    return;
+  }
+  host_.outbox.count("stand_in_fitted");
+  const auto go_on = [this, base = share(result)](Participant::Equivalents settled) {
+    delegates_.scope().compute(
+        Urgency::long_chain, [fit = *fit_, base, settled = std::move(settled)] { return fit.next(*base, settled); },
+        [this](TieFit next) {
+          fit_ = std::move(next);
+          build_stand_ins();
+        },
+        host_.refusing("an equivalent", [this] { finish(failed(peer::STUDY_FAILURE_NO_EQUIVALENT)); }));
+  };
+  own->settle_stand_ins(result, delegates_.scope().guard(go_on));
 }
 
 void Conductor::confirm_slack_units(std::vector<peer::Island> islands) {
@@ -261,8 +285,10 @@ void Conductor::solve_base_case() {
     return;
   }
   const auto stepped = [this](solver::Step& step, solver::AnswerId, const std::optional<std::string>&) {
-    if (step.base) {
-      step.base->refusal() == peer::REASON_NONE ? spread(*step.base) : refuse(*step.base);
+    if (step.base && step.base->refusal() != peer::REASON_NONE) {
+      refuse(*step.base);
+    } else if (step.base) {
+      !fit_ || fit_->is_final(*step.base) ? spread(*step.base) : fit_stand_ins(*step.base);
     }
   };
   delegates_.scope().compute(
@@ -276,8 +302,14 @@ void Conductor::solve_base_case() {
 }
 
 void Conductor::refuse(const peer::BaseResult& result) {
-  if (try_without_capacitors_ && result.refusal() == peer::REASON_DIVERGED) {
-    std::exchange(try_without_capacitors_, nullptr)();
+  if (std::optional<TieFit> unfitted = fit_ ? fit_->abandoned() : std::nullopt) {
+    fit_ = std::move(unfitted);
+    build_stand_ins();
+    return;
+  }
+  if (has_capacitors_ && capacitors_ == Capacitors::kept && result.refusal() == peer::REASON_DIVERGED) {
+    capacitors_ = Capacitors::left_out;
+    build_stand_ins();
     return;
   }
   if (const std::set<CenterId> left = former_neighbours(outlines_, host_.membership);
@@ -310,6 +342,11 @@ void Conductor::name_changed(peer::StudyBase& base) const {
       base.add_changed(area.center());
     }
   }
+  for (const peer::StudyInputs::StandIn& stand_in : inputs_.stand_ins()) {
+    if (has_changed(stand_in) && base.changed_size() < 2) {
+      base.add_changed(stand_in.center());
+    }
+  }
 }
 
 void Conductor::spread(const peer::BaseResult& result) {
@@ -329,7 +366,10 @@ void Conductor::spread(const peer::BaseResult& result) {
   for (const auto& [center, joined] : joined_) {
     (*brief.mutable_delegates())[raw(center)] = delegates_.all().at(center).index;
   }
-  if (!inputs_.stand_ins().empty()) {
+  if (fit_) {
+    for (peer::StudyInputs::StandIn& stand_in : *inputs_.mutable_stand_ins()) {
+      fit_->describe(result, stand_in);
+    }
     name_changed(brief);
   }
   solver::PerCenter<peer::StudyRequest> requests;

@@ -7,6 +7,7 @@
 
 #include "study/participant.hpp"
 #include "study/slack_bound.hpp"
+#include "study/tie_fit.hpp"
 #include "study/ward_equivalent.hpp"
 
 namespace tieline::study {
@@ -46,9 +47,9 @@ class Conductor {
   void take(const Result& joined);
   void fetch_last_equivalents();
   void fetch_last_equivalent(CenterId absent, std::size_t holder);
-  void stand_in(const Delegates::Responses& last, const std::shared_ptr<const peer::Assessment>& solution);
-  void build_stand_ins(const Delegates::Responses& last, const std::shared_ptr<const peer::Assessment>& solution,
-                       Capacitors capacitors);
+  void stand_in(const Delegates::Responses& last, std::shared_ptr<const peer::Assessment> solution);
+  void build_stand_ins();
+  void fit_stand_ins(const peer::BaseResult& result);
   void confirm_slack_units(std::vector<peer::Island> islands);
   void solve_base_case();
   void name_changed(peer::StudyBase& base) const;
@@ -71,13 +72,16 @@ class Conductor {
   Events events_;
   State state_ = State::joining;
   Task lost_;
-  Task try_without_capacitors_;
   Instant probed_at_ = host_.runtime.now();
   solver::PerCenter<Instant> heard_at_;  ///< Of the centers that are present.
   solver::PerCenter<std::shared_ptr<const peer::JoinedStudy>> joined_;
   solver::PerCenter<peer::Outline> outlines_;
   std::vector<ReplicaId> holders_;  ///< Of the last equivalents, the likeliest first.
   Delegates::Responses last_equivalents_;
+  std::shared_ptr<const peer::Assessment> last_solution_;
+  std::optional<TieFit> fit_;  ///< If a center is absent.
+  Capacitors capacitors_ = Capacitors::kept;
+  bool has_capacitors_ = false;
   peer::StudyInputs inputs_;
   std::vector<Duty> awaiting_end_;
   /// Once it is there, it stands for this one. See slack_bound.hpp.

@@ -16,6 +16,8 @@ using messaging::Calls;
 using messaging::Duty;
 using messaging::Result;
 
+class ExtendedModel;
+
 /// What studies use of their replica. They have no ledger, and write only notes to the store, so they can publish
 /// nothing.
 struct Context {
@@ -28,9 +30,10 @@ struct Context {
   store::ReplicatedStore& store;
   round::ModelCache& model_cache;
   std::function<peer::Record(SnapshotId)> outcome_of;  ///< Empty while it is undecided.
-  std::function<bool()> is_solving;                    ///< As in round::Rounds.
-  std::function<std::uint64_t()> last_solved;          ///< As in peer::JoinedStudy.
-  std::function<peer::Published()> last_published;     ///< Empty before the first solution.
+  std::shared_ptr<ExtendedModel> extended_model;
+  std::function<bool()> is_solving;                 ///< As in round::Rounds.
+  std::function<std::uint64_t()> last_solved;       ///< As in peer::JoinedStudy.
+  std::function<peer::Published()> last_published;  ///< Empty before the first solution.
   /// This center's, in the solutions that may have been the latest at that time. The likeliest is first.
   std::function<std::vector<Digest>(std::int64_t time_us)> models_at;
   std::function<void(const Study&)> finished;

@@ -10,6 +10,7 @@
 #include "proto/stored.pb.h"
 #include "solver/results/packed_results.hpp"
 #include "solver/results/results.hpp"
+#include "study/inherited_outages.hpp"
 #include "study/own_network.hpp"
 #include "study/stand_in.hpp"
 
@@ -178,7 +179,8 @@ bool LastSolution::have_others_changed(const Inputs& inputs_now, const peer::Stu
     return each.submission() == inputs_now.names.submission() ||
            std::ranges::count(record.areas(), each.submission(), &peer::SealedArea::submission) > 0;
   };
-  return !all.forecasts_given_at_us().empty() || !std::ranges::all_of(all.areas(), was_published);
+  return !all.forecasts_given_at_us().empty() || std::ranges::any_of(all.stand_ins(), has_changed) ||
+         !std::ranges::all_of(all.areas(), was_published);
 }
 
 Likeness LastSolution::likeness_to(const Inputs& own, const peer::StudyInputs& all,
@@ -279,6 +281,7 @@ void withhold_estimates(const peer::Assessment& last, Likeness likeness, const s
   std::set<std::uint64_t> unproved;
   for (const peer::OutageResult& outage : estimate.outages()) {
     const peer::OutageResult* before = by_key[outage.key()];
+    before = before != nullptr ? before : by_key[inherited_key(outage.key(), CenterId{outage.center()})];
     const peer::OutageResult& settled = outage.has_settled() ? outage.settled() : outage;
     if (is_unproved(outage, before)) {
       unproved.insert(outage.key());

@@ -10,6 +10,7 @@
 #include "study/last_state.hpp"
 #include "study/reactive_support.hpp"
 #include "study/slack_bound.hpp"
+#include "study/tie_fit.hpp"
 
 namespace tieline::study {
 namespace {
@@ -51,6 +52,14 @@ std::vector<const peer::Manifest*> manifests_in(const Delegates::Responses& resp
     manifests.push_back(&response->manifest());
   }
   return manifests;
+}
+
+std::set<CenterId> centers_in(const google::protobuf::RepeatedField<std::uint32_t>& ids) {
+  std::set<CenterId> centers;
+  for (const std::uint32_t id : ids) {
+    centers.insert(CenterId{id});
+  }
+  return centers;
 }
 
 }  // namespace
@@ -159,7 +168,8 @@ void Participant::load_models(const Duty& join, const std::vector<Digest>& names
 
 void Participant::prepare(const Duty& join, const Notes::Forecast& forecast, std::shared_ptr<const Inputs> stored,
                           Models forecast_models) {
-  const auto work = [stored = std::move(stored), forecast, models = std::move(forecast_models), order = order_,
+  const auto work = [asked = join->common().study().join(), extended = context_.extended_model,
+                     stored = std::move(stored), forecast, models = std::move(forecast_models), order = order_,
                      last = last_] {
     std::vector<const grid::Grid*> grids(models.size());
     std::ranges::transform(models, grids.begin(),
@@ -178,10 +188,15 @@ void Participant::prepare(const Duty& join, const Notes::Forecast& forecast, std
     } catch (const InputError&) {
       return Opened();
     }
-    inputs.solver = solver::fork(*inputs.solver, chosen_in(order));
+    InheritedOutages inherited;
+    if (last) {
+      inherited = outages_to_inherit(*last, centers_in(asked.shared_without()), inputs.solver->model());
+      declare_measured_ties(inputs, centers_in(asked.fits()), content);
+    }
+    inputs.solver = solver::fork(*extended->with(inputs.solver, inherited), chosen_in(order));
     auto area_case = last ? open_at_last_state(inputs, *last) : inputs.solver->open(inputs.readings);
     declare_plain_span(grid::with_readings(inputs.solver->model().grid, inputs.readings), content);
-    return Opened{share(std::move(inputs)), std::move(area_case), std::move(content)};
+    return Opened{share(std::move(inputs)), std::move(area_case), std::move(content), std::move(inherited)};
   };
   delegates_.scope().compute(
       Urgency::long_chain, work, [this, join](Opened opened) { joined(join, std::move(opened)); },
@@ -211,6 +226,7 @@ void Participant::joined(const Duty& join, Opened opened) {
   }
   state_ = State::base_case;
   inputs_ = std::move(opened.inputs);
+  inherited_ = std::move(opened.inherited);
   peer::StudyResponse response;
   peer::JoinedStudy& content = *response.mutable_joined() = std::move(opened.joined);
   *content.mutable_outline() = opened.area_case->outline();
@@ -225,6 +241,21 @@ void Participant::joined(const Duty& join, Opened opened) {
 void Participant::answer_for(CenterId area, const std::shared_ptr<const solver::AreaCase>& area_case) {
   areas_.erase(area);
   areas_.try_emplace(area, host_, runtime_, area, area_case, lost_);
+}
+
+void Participant::settle_stand_ins(const peer::BaseResult& base, const std::function<void(Equivalents)>& done) {
+  const auto found = std::make_shared<Equivalents>();
+  for (auto& [center, area] : areas_) {
+    if (center != host_.self.center) {
+      area.settle(share(base));
+      area.when_settled([found, done, id = center, count = areas_.size() - 1](const auto& settled) {
+        (*found)[id] = settled->equivalent();
+        if (found->size() == count) {
+          done(std::move(*found));
+        }
+      });
+    }
+  }
 }
 
 void Participant::serve(const Duty& duty) {
@@ -467,6 +498,7 @@ void Participant::assess(Delegates::Responses responses, Delegates::Responses su
       },
       [this](center::StudyOutcome outcome) {
         outcome.mutable_inputs()->Swap(&study_inputs_);
+        *outcome.mutable_inherited() = inherited_;
         std::exchange(collected_, nullptr)(std::move(outcome));
         if (is_released_) {
           end();

@@ -6,6 +6,7 @@
 
 #include "round/cancellation_timer.hpp"
 #include "study/delegates.hpp"
+#include "study/inherited_outages.hpp"
 #include "study/inputs.hpp"
 #include "study/last_solution.hpp"
 #include "study/notes.hpp"
@@ -36,6 +37,10 @@ class Participant {
   void collect(Collected collected) { collected_ = std::move(collected); }
   void answer_for(CenterId area, const std::shared_ptr<const solver::AreaCase>& area_case);
 
+  /// Of the stand-ins, at a base case that is not to be the study's. They must be replaced afterwards.
+  using Equivalents = solver::PerCenter<peer::Equivalent>;
+  void settle_stand_ins(const peer::BaseResult& base, const std::function<void(Equivalents)>& done);
+
   void serve(const Duty& duty);
   void tick();
 
@@ -51,6 +56,7 @@ class Participant {
     std::shared_ptr<const Inputs> inputs;
     std::shared_ptr<const solver::AreaCase> area_case;  ///< Null if the readings do not fit the model.
     peer::JoinedStudy joined;                           ///< With only what takes long to find.
+    InheritedOutages inherited;
   };
 
   void open_with_forecast(const Duty& join, Notes& forecasts, std::int64_t time_us);
@@ -93,6 +99,7 @@ class Participant {
   round::CancellationTimer cancellation_timer_{host_};
   Later<peer::StudyResponse> joined_;
   std::shared_ptr<const Inputs> inputs_;
+  InheritedOutages inherited_;
   solver::PerCenter<StudiedArea> areas_;
   std::shared_ptr<const peer::BaseResult> base_;
   peer::StudyInputs study_inputs_;

@@ -9,6 +9,7 @@
 #include "solver/islands/island_report.hpp"
 #include "solver/results/saved_state.hpp"
 #include "solver/switched_solver.hpp"
+#include "study/inherited_outages.hpp"
 #include "study/ward_equivalent.hpp"
 
 namespace tieline::study {
@@ -151,6 +152,12 @@ peer::StudyDoubts on_doubtful_support(const Inputs& own, const peer::Equivalent&
   ByTie own_stiffness = own_stiffness_mvar(own_equivalent, stiffness, base_mva);
   const TieVoltages now(own, base, record.results, record.states, estimate, stiffness);
   TieVoltages seen = seen_in(last, stiffness);
+  for (const peer::OutageResult& outage : estimate.outages()) {
+    if (const auto owners = seen.stages.find(inherited_key(outage.key(), CenterId{outage.center()}));
+        owners != seen.stages.end()) {
+      seen.stages.emplace(outage.key(), owners->second);
+    }
+  }
   peer::StudyDoubts doubts;
   for (const auto& [tie, vm_pu] : now.base_case) {
     seen.base_case.try_emplace(tie, vm_pu);

@@ -6,6 +6,7 @@
 #include <numeric>
 
 #include "study/advisory_schedule.hpp"
+#include "study/inherited_outages.hpp"
 #include "study/last_equivalents.hpp"
 #include "study/lookup.hpp"
 #include "study/rate_limit.hpp"
@@ -166,6 +167,7 @@ class ReplicaStudies final : public Studies {
         .model_cache = setup.model_cache,
         .outcome_of = [&ledger = setup.ledger](
                           SnapshotId snapshot) { return ledger.outcome(snapshot).value_or(ledger::Entry()).record; },
+        .extended_model = std::make_shared<ExtendedModel>(),
         .is_solving = [this] { return rounds_.is_solving(); },
         .last_solved = [this] { return equivalents_.newest_snapshot(); },
         .last_published =

@@ -29,6 +29,11 @@ struct Study {
   [[nodiscard]] bool has_failed() const { return outcome && outcome->failure() != peer::STUDY_FAILURE_NONE; }
 };
 
+/// The measured flows on its ties have contradicted its equivalent.
+inline bool has_changed(const peer::StudyInputs::StandIn& absent) {
+  return absent.corrected_mva() > 0 || absent.misfit_mva() > 0;
+}
+
 /// Where a forecast or a setting stands among the others for its key, however late its call arrives.
 struct Turn {
   /// What its client was given before the first try. Without one, it replaces nothing.

@@ -110,6 +110,11 @@ void TappedRun::look_ahead_and_advise() {
   order.set_all_outages(true);
   expect_done(odd_one, std::move(order));
 
+  const auto measure_every_line = [](grid::Model& model, grid::Snapshot& snapshot) {
+    for (std::int32_t row = 0; std::cmp_less(row, model.grid.branches.size() + model.grid.ties.size()); ++row) {
+      snapshot.readings.push_back({grid::Field::branch_p_measured, row, 20});
+    }
+  };
   // After its restart, the first center must fetch the last equivalent from another.
   federation_.each_replica_of(CenterId{1}, &Machine::restart);
   EXPECT_TRUE(federation_.await_ready(60s));
@@ -117,7 +122,7 @@ void TappedRun::look_ahead_and_advise() {
   ++snapshot_;
   for (const auto& [center, model] : study_.models()) {
     if (center != odd_one) {
-      submit(center, {}, {});
+      submit(center, measure_every_line, {});
     }
   }
   expect(peer::REASON_UNREACHABLE);

@@ -107,7 +107,7 @@ TEST(Traffic, HoldsNoMarkOfAStudy) {
   EXPECT_THAT(run.audit().findings(), IsEmpty());
   for (const char* field : {"StudyRequest.question", "StudyRequest.outage_question", "StudyRequest.confirm",
                             "StudyResponse.manifest", "JoinedStudy.forecast_given_at_us", "JoinedStudy.collects",
-                            "LastEquivalent.equivalent", "StudyInputs.stand_ins"}) {
+                            "LastEquivalent.equivalent", "StudyInputs.stand_ins", "JoinedStudy.measured"}) {
     EXPECT_TRUE(run.audit().seen().contains(field)) << field << " never crossed";
   }
 }

@@ -96,6 +96,47 @@ TEST_P(TroubledMember, LeavesTheOthersAnEstimate) {
 
 INSTANTIATE_TEST_SUITE_P(Seeds, TroubledMember, ::testing::Range(1, 17));
 
+/// Each of its neighbours measures 30 MW more on its ties than the last solution had, while replicas fail.
+TEST_P(TroubledMember, IsFittedToItsMeasuredTies) {
+  StudiedFederation federation(GetParam(), {.centers = 5, .buses = 150, .outages = 15, .deadline = 30s});
+  simulation::World& world = federation.world();
+  const CenterId member{1 + static_cast<std::uint32_t>(GetParam()) % 5};
+  const auto from_the_neighbour = [&](const peer::Assessment& assessment) {
+    std::map<TieId, double> flows_mw;
+    for (const peer::TieFlow& tie : assessment.ties()) {
+      if (raw(member) == tie.from_center() || raw(member) == tie.to_center()) {
+        flows_mw[TieId{tie.id()}] = raw(member) == tie.to_center() ? tie.p_from_mw() : tie.p_to_mw();
+      }
+    }
+    return flows_mw;
+  };
+  std::map<TieId, double> measured_mw = from_the_neighbour(federation.published(1));
+  federation.each_replica_of(member, &Machine::crash);
+  for (const auto& [center, model] : federation.inputs().models()) {
+    if (center == member) {
+      continue;
+    }
+    grid::Snapshot snapshot = federation.inputs().readings(center, 1);
+    for (auto row = static_cast<std::int32_t>(model.grid.branches.size()); const grid::HalfTie& tie : model.grid.ties) {
+      if (tie.peer == member) {
+        snapshot.readings.push_back({grid::Field::branch_p_measured, row, measured_mw.at(tie.id) += 30});
+      }
+      ++row;
+    }
+    federation.submit_rival(2, center, snapshot);
+    const ReplicaId struck{center, static_cast<std::uint32_t>(world.random().below(2))};
+    world.after(world.random().between(500ms, 3s), [&federation, struck] { federation.machine(struck).crash(); });
+  }
+  const ReplicaId reader{member == first ? second : first, 2};
+  ASSERT_TRUE(world.run_until([&] { return has_estimate(federation, reader, 2, {raw(member)}); }, 20s));
+  const std::vector<Study> studies = federation.at(reader).newest_first();
+  const Study& estimate = *std::ranges::find_if(studies, &Study::is_done);
+  EXPECT_TRUE(has_changed(estimate.outcome->inputs().stand_ins(0)));
+  for (const auto& [tie, flow_mw] : from_the_neighbour(assessment_of(estimate))) {
+    EXPECT_NEAR(flow_mw, measured_mw.at(tie), 10) << "tie " << raw(tie);
+  }
+}
+
 TEST(LateFeed, GetsAnEstimateAndThenItsSolution) {
   StudiedFederation federation;
   federation.submit(2, first);

@@ -90,8 +90,16 @@ class Account {
     add(Kind::partial, partial.size(), "PARTIAL snapshot from {1}: some values are the model's, not measured",
         some(partial, ", "));
     const bool is_unbalanced = fit.status == Fit::Status::unbalanced;
-    add(is_unbalanced ? Kind::unbalanced : Kind::differs, is_unbalanced ? 1 : fit.differing, "DATA DO NOT FIT: {1}",
-        fit.warning.value_or(""));
+    add(Kind::unbalanced, is_unbalanced ? 1 : 0, "DATA DO NOT FIT: {1}", fit.warning.value_or(""));
+    const std::size_t differing = is_unbalanced ? 0 : fit.differing;
+    std::vector<std::string> misfits(differing > 0 ? 1 : 0, fit.warning.value_or(""));
+    for (const auto& [center, corrected_mva, misfit_mva] : solution_.changed_while_absent) {
+      misfits.push_back(fmt::format(
+          "{} HAS CHANGED while absent, by {:.0f} MVA on a tie. The estimate {}, but keeps its old response to outages",
+          membership_.name_of(center), std::max(corrected_mva, misfit_mva),
+          misfit_mva > 0 ? fmt::format("is still {:.0f} MVA off", misfit_mva) : "follows the measurements"));
+    }
+    add(Kind::differs, differing + solution_.changed_while_absent.size(), "DATA DO NOT FIT: {1}", some(misfits, "; "));
   }
 
   void add_unlisted() {

@@ -132,6 +132,13 @@ struct Solution {
   google::protobuf::Arena arena;
   peer::Assessment& assessment = *google::protobuf::Arena::CreateMessage<peer::Assessment>(&arena);
   bool may_fall_short = false;  ///< Of an advisory study: its base case needs headroom that may not exist.
+  /// Likewise, as in peer::StudyInputs::StandIn.
+  struct Change {
+    CenterId center{};
+    double corrected_mva = 0;
+    double misfit_mva = 0;
+  };
+  std::vector<Change> changed_while_absent;
 };
 
 struct SolutionRead {

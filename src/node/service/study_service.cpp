@@ -179,16 +179,22 @@ void StudyService::result(const study::Study& study, Answered<SharedResult> done
     const auto own = std::ranges::find(areas, raw(replica_.setup().self.center), &peer::SealedArea::center);
     const std::optional<Digest> model = own == areas.end() ? std::nullopt : Digest::from_bytes(own->model());
     replica_.model_cache().load_to_read(model.value_or(Digest()), [this, study, loaded](auto solver) {
-      const auto decode = [study, solver = std::move(solver)]() -> Answer<SharedResult> {
+      const auto decode = [study, extended = extended_model_, solver = std::move(solver)]() -> Answer<SharedResult> {
         if (!solver) {
           return Refusal{Obstacle::unavailable, "no replica in reach has this study's model now"};
         }
         auto result = std::make_shared<StudyResult>();
         result->study = study;
-        result->solver = solver;
+        result->solver = extended->with(solver, study.outcome->inherited());
         result->readings = grid::decode_snapshot(study.outcome->readings());
         result->solution.record.set_snapshot(study.order->snapshot());
         *result->solution.record.mutable_areas() = study.outcome->inputs().areas();
+        for (const peer::StudyInputs::StandIn& absent : study.outcome->inputs().stand_ins()) {
+          if (study::has_changed(absent)) {
+            result->solution.changed_while_absent.push_back(
+                {CenterId{absent.center()}, absent.corrected_mva(), absent.misfit_mva()});
+          }
+        }
         result->solution.may_fall_short = study.outcome->base_case_refusal() == peer::REASON_UNDETERMINED;
         require(result->solution.assessment.ParseFromString(study.outcome->assessment()) &&
                     result->results.ParseFromString(study.outcome->results()),

@@ -9,6 +9,7 @@
 
 #include "node/service/answers.hpp"
 #include "solver/results/results.hpp"
+#include "study/inherited_outages.hpp"
 #include "study/studies.hpp"
 
 namespace tieline::node {
@@ -68,6 +69,7 @@ class StudyService {
   Replica& replica_;
   const ClientService& service_;
   AnswerCache<study::StudyId, StudyResult> results_;
+  std::shared_ptr<study::ExtendedModel> extended_model_ = std::make_shared<study::ExtendedModel>();
 };
 
 /// For a write that has waited so long that a later one may have been confirmed, or whose token has ended.

@@ -121,6 +121,8 @@ std::map<std::string, std::size_t> list_bounds(const PublicSizes& sizes) {
       {"Assessment.ties", ties},
       {"Assessment.outages", centers * outages},
       {"JoinStudy.shared_without", centers},
+      {"JoinStudy.fits", centers},
+      {"JoinedStudy.measured", halves},
       {"StudyBase.changed", 2},
       {"StudyBase.delegates", centers},
       {"StudyDoubts.stages", stages * centers * outages},
