@@ -17,6 +17,8 @@ namespace {
 
 /// Ordinary changes from one cycle to the next lower a tie by more in one outage of a hundred.
 constexpr double least_fall_pu = 0.003;
+/// An outage that lowers no tie by this much asks nothing of the absent center that the base case does not.
+constexpr double least_own_fall_pu = 0.0003;
 /// A base case does not hang on less unproved support than this, nor if its ties would sag less without it.
 constexpr double least_mvar = 5;
 constexpr double least_sag_pu = 0.02;
@@ -130,6 +132,15 @@ struct TieVoltages {
   }
 };
 
+/// At the tie that falls most. One that `from` lacks falls from `otherwise`.
+double fall_pu(const ByTie& from, const ByTie& to, const ByTie& otherwise = {}) {
+  double most = 0;
+  for (const auto& [tie, vm_pu] : to) {
+    most = std::max(most, (from.contains(tie) ? from : otherwise).at(tie) - vm_pu);
+  }
+  return most;
+}
+
 TieVoltages seen_in(const LastSolution& last, const ByTie& wanted) {
   TieVoltages seen;
   // After an amendment of the physics, the saved states may not fit.
@@ -165,12 +176,10 @@ peer::StudyDoubts on_doubtful_support(const Inputs& own, const peer::Equivalent&
       doubts.set_base_case(true);
     }
   }
+  const bool has_sagged = fall_pu(seen.base_case, now.base_case) > least_sag_pu;
   for (const auto& [key, voltages] : now.stages) {
-    const auto draws_more = [&, &before = seen.stages[key]](const auto& each) {
-      const auto& [tie, vm_pu] = each;
-      return (before.contains(tie) ? before : seen.base_case).at(tie) - vm_pu > least_fall_pu;
-    };
-    if (std::ranges::any_of(voltages, draws_more)) {
+    if (fall_pu(seen.stages[key], voltages, seen.base_case) > least_fall_pu &&
+        (has_sagged || fall_pu(now.base_case, voltages) > least_own_fall_pu)) {
       doubts.add_stages(key);
     }
   }

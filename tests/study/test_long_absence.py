@@ -105,7 +105,4 @@ def test_the_loss_of_a_tie_on_the_absent_centers_list_is_still_studied(stage):
     violations = scene[1].get(f"{path}/area")["violations"]
     (found,) = [each for each in violations if outages.get(each["contingency"], {}).get("id") == "absent-owners-tie-3"]
     assert (found["element"], found["value"]) == (true["element"], approx(true["value"], abs=2))
-    assert (outages[found["contingency"]]["id"], outages[found["contingency"]]["reason"]) == (
-        "absent-owners-tie-3",
-        None,
-    )
+    assert outages[found["contingency"]]["reason"] is None
