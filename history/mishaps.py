@@ -59,6 +59,8 @@ class Mishaps(Episode):
             time.sleep(self._draw.uniform(3, 5))
             self._cut(primary, self._others(primary))
             self._strike(primary, *self._draw.choice([(), (Machine.pause,), (Machine.kill,)]))
+            for machine in primary:
+                backup.node.status_of(f"/v1/takeover?standby={machine.node.replica}")
             words = [str(backup.program), "takeover", str(backup.settings.parent)]
             command = subprocess.Popen(words, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True)
             assert command.stdout

@@ -60,10 +60,10 @@ void Calls::recover(Request& request, const Respond& respond) {
   })(service_.override_wait(!accepted, certificates_.kept_waiting()));
 }
 
-void Calls::assess_takeover(Request& /*request*/, const Respond& respond) {
+void Calls::assess_takeover(Request& request, const Respond& respond) {
   or_refuse<node::SiteTakeover>(respond, [&](const node::SiteTakeover& takeover) {
     respond({.start = render_takeover(takeover, identity_)});
-  })(service_.assess_takeover());
+  })(service_.assess_takeover(request.query.count("standby")));
 }
 
 void Calls::take_over(Request& request, const Respond& respond) {

@@ -41,10 +41,6 @@ std::string message_of(const node::Diagnosis& diagnosis, peer::Reason reason, co
   if (diagnosis.unreadable) {
     return "this center's submission has expired, or is not in this replica's reach now";
   }
-  if (diagnosis.lone_submitter) {
-    return fmt::format("{} alone had submitted this ID by its deadline; its exporter may be ahead of the others'",
-                       membership.name_of(*diagnosis.lone_submitter));
-  }
   if (diagnosis.lead_s) {
     return fmt::format("this center's measured_at is {:.1f} s {} the other centers'", std::abs(*diagnosis.lead_s),
                        *diagnosis.lead_s < 0 ? "before" : "after");
@@ -74,7 +70,11 @@ std::string message_of(const node::Diagnosis& diagnosis, peer::Reason reason, co
 }  // namespace
 
 void write_diagnosis(JsonWriter& json, const node::SnapshotState& state, const Membership& membership) {
-  if (!state.diagnosis) {
+  const std::optional<CenterId> lone = state.diagnosis ? state.diagnosis->lone_submitter : std::nullopt;
+  if (lone) {
+    json.field("submitted_alone", membership.name_of(*lone));
+  }
+  if (!state.diagnosis || lone) {
     json.field("where_to_look", std::nullopt);
     return;
   }

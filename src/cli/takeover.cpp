@@ -10,6 +10,7 @@
 #include "cli/stop_signals.hpp"
 #include "cli/wording.hpp"
 #include "node/folder_owner.hpp"
+#include "node/identity/certificates.hpp"
 #include "node/seat_file.hpp"
 
 namespace tieline::cli {
@@ -100,10 +101,15 @@ bool await_takeover(const node::NodeConfig& config) {
   }
   const std::filesystem::path folder = absolute(config.settings_file).parent_path();
   const std::string name = config.federation.name_of(config.self);
+  const std::optional<WallTime> expires_at = node::expiry(config.certificate_pem);
   const auto is_vacant = [&] {
+    if (expires_at < std::chrono::system_clock::now()) {
+      throw std::runtime_error("this standby's certificate has expired, so it could not serve. Pack it anew");
+    }
     const std::vector<Endpoint> replicas = center_endpoints(folder, node::Role::read, config.federation);
     return std::ranges::any_of(config.backup_replicas, [&](std::uint32_t backup) {
-      const Response response = Client(replicas.at(backup)).get(path, short_timeout);
+      const Response response =
+          Client(replicas.at(backup)).get(fmt::format("{}?standby={}", path, config.self.index), short_timeout);
       const Json vacant = response.ok() ? expect(response).at("vacant") : Json::array();
       return std::ranges::count(vacant, Json(name)) > 0;
     });

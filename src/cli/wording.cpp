@@ -93,6 +93,9 @@ std::string explain(const Json& state) {
   } else if (reason == "superseded") {
     cause = "a later snapshot took its place";
   }
+  if (state.contains("submitted_alone")) {
+    cause += fmt::format("; {} alone had submitted it, and may be an ID ahead", text_of(state.at("submitted_alone")));
+  }
   const std::string suspects = text_of(state.at("suspect_areas"));
   return fmt::format("{}: {}{}{}{}", reason, cause, unfinished_text(state.at("unfinished")),
                      suspects.empty() ? "" : "; suspect: the data of " + suspects,

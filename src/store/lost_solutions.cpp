@@ -134,8 +134,15 @@ void LostSolutions::judge(const std::vector<Witness::Solution>& solutions, const
 }
 
 void LostSolutions::changed(const Record& record) {
-  if (!record.named_seal().empty() && lacks_a_lost_blob(record)) {
-    list({.snapshot = *snapshot_of(record), .seal = to_digest(record.named_seal())}, true);
+  if (record.named_seal().empty() || (!record.lost() && record.lost_blobs().empty())) {
+    return;
+  }
+  const Witness::Solution solution{.snapshot = *snapshot_of(record), .seal = to_digest(record.named_seal())};
+  if (lacks_a_lost_blob(record)) {
+    list(solution, true);
+  } else if (context_.healthy && record.lost() && lacks_seal(record, solution.seal)) {
+    watched_.emplace(solution.snapshot, solution);
+    keep_reviewing();
   }
 }
 

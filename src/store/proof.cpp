@@ -4,6 +4,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <ranges>
 #include <utility>
 
 namespace tieline::store {
@@ -66,6 +67,13 @@ bool Proof::suffices(const Polled& polled) {
   }
   if (polled.replicas.size() < majority) {
     return fails("too few of this center's replicas answer");
+  }
+  const auto is_accounted_for = [&](std::uint32_t replica) {
+    return polled.replicas.contains(replica) || context_.witness.is_vacant(replica);
+  };
+  if (context_.witness.enrolled() &&
+      std::ranges::all_of(std::views::iota(0U, context_.center.replicas), is_accounted_for)) {
+    return rests_on(Ground::all_replicas);
   }
   if (overridden_) {
     return rests_on(Ground::operator_override);

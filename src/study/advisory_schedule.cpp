@@ -63,6 +63,24 @@ bool AdvisorySchedule::is_hopeless(const round::Pending& pending, Instant quiet_
   });
 }
 
+std::vector<std::uint32_t> AdvisorySchedule::all_but(const auto& centers) const {
+  std::vector<std::uint32_t> others;
+  for (const Center& center : host_.membership.centers) {
+    if (std::ranges::none_of(centers, [&](auto each) { return CenterId{each} == center.id; })) {
+      others.push_back(raw(center.id));
+    }
+  }
+  return others;
+}
+
+void AdvisorySchedule::note_the_early(const round::Pending& pending, Instant since) {
+  const Duration cycle = std::min(context_.settings.cycle, context_.settings.deadline);
+  if (host_.runtime.now() - since > cycle * 3 / 4 && !is_minority(pending.missing.size()) &&
+      early_.try_emplace(pending.snapshot, all_but(pending.missing)).second) {
+    scope_.after(cycle + context_.settings.deadline, [this, snapshot = pending.snapshot] { early_.erase(snapshot); });
+  }
+}
+
 // Silence means nothing during a solve or a rush, since announcements may wait for those.
 void AdvisorySchedule::review(const std::vector<round::Pending>& pending) {
   const auto lacks_few = [this](const round::Pending& each) { return is_minority(each.missing.size()); };
@@ -72,9 +90,12 @@ void AdvisorySchedule::review(const std::vector<round::Pending>& pending) {
   for (const round::Pending& each : pending) {
     Wait& wait = undecided_.emplace_hint(undecided_.end(), each.snapshot, std::move(before[each.snapshot]))->second;
     if (wait.missing != each.missing || is_busy) {
-      wait = {each.missing, host_.runtime.now()};
+      wait = {each.missing, host_.runtime.now(), wait.seen_at};
     }
-    if (is_hopeless(each, wait.since)) {
+    wait.seen_at = wait.seen_at.value_or(host_.runtime.now());
+    note_the_early(each, *wait.seen_at);
+    // Beside an early center, the refusal is near, and the rest may be a moment behind.
+    if (is_hopeless(each, wait.since) && !early_.contains(each.snapshot)) {
       std::ranges::transform(each.missing, std::back_inserter(due.emplace_back(each.snapshot).absent), raw<CenterId>);
     } else {
       planned_.erase(each.snapshot);
@@ -111,26 +132,27 @@ void AdvisorySchedule::follow(const peer::Incomplete& refusal) {
   const SnapshotId snapshot{refusal.snapshot()};
   const auto& missing = refusal.missing_centers();
   const auto& accused = refusal.suspect_centers().empty() ? refusal.unfinished_centers() : refusal.suspect_centers();
-  if (missing.empty()) {
+  if (const auto early = early_.find(snapshot);
+      early != early_.end() && !std::ranges::count(early->second, raw(host_.self.center))) {
+    plan_without_the_early({snapshot, early->second});
+  } else if (missing.empty()) {
     if (is_minority(accused.size())) {
       plan_soon({snapshot, {accused.begin(), accused.end()}});
     }
   } else if (std::ranges::count(missing, raw(host_.self.center)) == 0) {
     plan_soon({snapshot, {missing.begin(), missing.end()}});
   } else if (is_minority(host_.membership.centers.size() - missing.size())) {
-    Lack lack{snapshot};
-    for (const Center& center : host_.membership.centers) {
-      if (std::ranges::count(missing, raw(center.id)) == 0) {
-        lack.absent.push_back(raw(center.id));
-      }
-    }
-    scope_.after(patience(), [this, lack] {
-      if (context_.store.submission_of(lack.snapshot)) {
-        host_.outbox.count("advisory_without_the_early");
-        plan_soon(lack);
-      }
-    });
+    plan_without_the_early({snapshot, all_but(missing)});
   }
+}
+
+void AdvisorySchedule::plan_without_the_early(const Lack& lack) {
+  scope_.after(patience(), [this, lack] {
+    if (context_.store.submission_of(lack.snapshot)) {
+      host_.outbox.count("advisory_without_the_early");
+      plan_soon(lack);
+    }
+  });
 }
 
 void AdvisorySchedule::finished(const Study& study) {

@@ -43,15 +43,19 @@ class AdvisorySchedule {
   struct Wait {
     std::vector<CenterId> missing;
     Instant since;  ///< Just those have been missing.
+    std::optional<Instant> seen_at;
   };
 
   [[nodiscard]] bool is_hopeless(const round::Pending& pending, Instant quiet_since) const;
   [[nodiscard]] bool is_minority(std::size_t centers) const { return 2 * centers <= host_.membership.centers.size(); }
+  [[nodiscard]] std::vector<std::uint32_t> all_but(const auto& centers) const;
+  void note_the_early(const round::Pending& pending, Instant since);
   /// The few that are most worth a study.
   [[nodiscard]] std::vector<Lack> best_of(std::vector<Lack> lacks) const;
   [[nodiscard]] Duration patience() const;
   [[nodiscard]] Duration turn() const;
   void follow(const peer::Incomplete& refusal);
+  void plan_without_the_early(const Lack& lack);
   void plan_soon(Lack lack);
   void plan(SnapshotId snapshot, std::vector<std::uint32_t> absent, Occasion occasion);
   void proceed();
@@ -61,8 +65,10 @@ class AdvisorySchedule {
   round::SolveHost& host_ = context_.host;
   Notes& notes_;
   Jobs& jobs_;
-  std::map<SnapshotId, Wait> undecided_;     ///< Those that this run has seen.
-  std::map<SnapshotId, Scope> planned_;      ///< Those of them that have a study, or will at their turn.
+  std::map<SnapshotId, Wait> undecided_;  ///< Those that this run has seen.
+  std::map<SnapshotId, Scope> planned_;   ///< Those of them that have a study, or will at their turn.
+  /// The few that were alone with it for most of a cycle. Their readings are of another time.
+  std::map<SnapshotId, std::vector<std::uint32_t>> early_;
   std::vector<Lack> refused_;                ///< Just now.
   std::vector<center::StudyOrder> waiting_;  ///< For another to end. The best is first.
   bool will_proceed_ = false;

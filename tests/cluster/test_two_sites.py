@@ -120,6 +120,28 @@ def test_the_backup_site_takes_over_with_nothing_lost(program, tmp_path, fate):
 
 
 @in_namespaces
+def test_a_takeover_needs_one_standby_that_can_serve(program, tmp_path):
+    with TwoSites(program, tmp_path).running() as sites:
+        sites.must_publish(1)
+        wait_until(lambda: "no standby waits" in sites.take_over("--dry-run").stderr, "the drill tells")
+        sites.start(sites.standbys[1:])
+        sites.await_readiness()
+        sites.cut_off_the_primary()
+        assert sites.take_over().returncode == 0
+        sites.publish_from_the_backup(2)
+
+
+@in_namespaces
+def test_a_standby_whose_certificate_expires_says_so_and_ends(program, tmp_path):
+    sites = TwoSites(program, tmp_path)
+    program.succeed("renew", sites.center_folder("area-1"), "--hours", 0.002)
+    standby = sites.pack_for(REPLICAS, sites.primary[0], tmp_path / "short", "--standby")
+    ended = subprocess.run(standby.command, capture_output=True, text=True, timeout=90)
+    assert ended.returncode != 0
+    assert "certificate has expired" in ended.stderr
+
+
+@in_namespaces
 def test_a_backup_site_that_lags_says_what_it_would_lose_and_the_primary_can_be_used_again(program, tmp_path):
     with TwoSites(program, tmp_path).running() as sites:
         sites.start(sites.standbys)

@@ -115,7 +115,9 @@ void TappedRun::look_ahead_and_advise() {
       snapshot.readings.push_back({grid::Field::branch_p_measured, row, 20});
     }
   };
-  // After its restart, the first center must fetch the last equivalent from another.
+  // The first center restarts before it has saved the last equivalent, and must fetch it from another.
+  submit_everywhere();
+  EXPECT_TRUE(federation_.outcome(snapshot_).has_published());
   federation_.each_replica_of(CenterId{1}, &Machine::restart);
   EXPECT_TRUE(federation_.await_ready(60s));
   federation_.each_replica_of(odd_one, &Machine::crash);

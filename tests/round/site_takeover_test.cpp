@@ -41,9 +41,12 @@ class TwoSites : public Federation {
     }
   }
 
-  Answer<SiteTakeover> take_over(bool accepts_loss) {
+  Answer<SiteTakeover> take_over(bool accepts_loss, bool has_a_standby = true) {
     node::ClientService& service = *services_.emplace_back(node::ClientService::create(*replica(backup)));
     const auto answer = std::make_shared<std::optional<Answer<SiteTakeover>>>();
+    if (has_a_standby) {
+      std::ignore = service.assess_takeover(primary[0].index);
+    }
     service.take_over(accepts_loss, [answer](Answer<SiteTakeover> given) { *answer = std::move(given); });
     EXPECT_TRUE(world().run_until([&] { return answer->has_value(); }, 20s));
     return answer->value_or(node::Refusal());
@@ -176,6 +179,30 @@ TEST_P(LostSite, IsShutOutAndLosesOnlyWhatWasAnnounced) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, LostSite, ::testing::Range(0, 48));
+
+TEST_P(LostSite, IsReplacedByOneStandbyWhileTheOtherIsDown) {
+  TwoSites sites(GetParam());
+  strike(sites, static_cast<Fate>(GetParam() % 4));
+  sites.allow_losses();
+  const Answer<SiteTakeover> answer = sites.take_over(true);
+  ASSERT_TRUE(std::holds_alternative<SiteTakeover>(answer) && std::get<SiteTakeover>(answer).is_done());
+  sites.start_the_standbys();
+  sites.machine(primary[1]).crash();
+  ASSERT_TRUE(sites.world().run_until([&] { return sites.serves(primary[0]) && sites.serves(backup); }, 30s));
+  sites.publish(3);
+  sites.machine(primary[1]).start();
+  ASSERT_TRUE(sites.await_ready(30s));
+  if (std::get<SiteTakeover>(answer).losses.empty()) {
+    sites.expect_confirmed_notes();
+  }
+}
+
+TEST(BackupSite, ShutsNobodyOutWhileNoStandbyWaits) {
+  TwoSites sites(1);
+  sites.at_the_primary(&Machine::crash);
+  EXPECT_THAT(std::get<node::Refusal>(sites.take_over(true, false)).message, ::testing::HasSubstr("no standby waits"));
+  EXPECT_EQ(sites.replica(backup)->ledger().ousted_slot(primary[0]), 0);
+}
 
 TEST(BackupSite, TakesNothingOverFromACenterThatHasAMajority) {
   TwoSites sites(1);

@@ -145,7 +145,7 @@ def test_a_lone_submitter_is_named_and_those_that_follow_get_an_estimate(program
         *others, early = federation.replicas
         snapshot = federation.publish_first() + 1
         federation.submit(snapshot, [early])
-        assert early.outcome(snapshot)["where_to_look"]["message"].startswith(f"{early.center} alone had submitted")
+        assert early.outcome(snapshot)["submitted_alone"] == early.center
         federation.submit(snapshot, others)
         for replica in others:
 

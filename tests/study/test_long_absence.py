@@ -102,7 +102,8 @@ def test_the_loss_of_a_tie_on_the_absent_centers_list_is_still_studied(stage):
     wait_until(newest, "the estimate has ended")
     path = f"/v1/studies/{newest()['study']}"
     outages = {each["key"]: each for each in scene[1].get(f"{path}/contingencies")["contingencies"]}
-    violations = scene[1].get(f"{path}/area")["violations"]
-    (found,) = [each for each in violations if outages.get(each["contingency"], {}).get("id") == "absent-owners-tie-3"]
+    area = scene[1].get(f"{path}/area")
+    keys = {each["id"]: each["key"] for each in area["contingencies"]}
+    (found,) = [each for each in area["violations"] if each["contingency"] == keys["absent-owners-tie-3"]]
     assert (found["element"], found["value"]) == (true["element"], approx(true["value"], abs=2))
     assert outages[found["contingency"]]["reason"] is None

@@ -137,6 +137,24 @@ TEST_P(TroubledMember, IsFittedToItsMeasuredTies) {
   }
 }
 
+/// The others submit a cycle later, which is just when its deadline falls. All are used, and it is not.
+TEST_P(TroubledMember, IsDoneWithoutIfItsDeadlineFallsAmongTheOthers) {
+  StudiedFederation federation(GetParam(), {.centers = 4, .buses = 120, .outages = 12, .deadline = 30s});
+  simulation::World& world = federation.world();
+  federation.submit(2, first, 45s);
+  world.run_for(world.random().between(28s, 30s));
+  const Duration gap = GetParam() % 2 * 1s;
+  for (const CenterId center : {second, third, CenterId{4}}) {
+    federation.submit(2, center);
+    world.run_for(gap);
+  }
+  world.run_for(8s);
+  for (const CenterId center : {second, third, CenterId{4}}) {
+    EXPECT_TRUE(has_estimate(federation, {center, 0}, 2, {raw(first)}));
+    EXPECT_EQ(std::ranges::count_if(federation.at({center, 0}).newest_first(), &Study::is_done), 1);
+  }
+}
+
 TEST(LateFeed, GetsAnEstimateAndThenItsSolution) {
   StudiedFederation federation;
   federation.submit(2, first);

@@ -29,6 +29,11 @@ and the new missed none of 62, so those show no gain. The misses gather in few n
 doubted states were nearly all true: 7,744 against 517 false. So a doubt now takes only the verdict. Of the 12,044 true
 violations in all these states, 6,631 were listed before and 11,261 are now. The false ones rose from 71 to 528.
 
+**A large network showed the price.** With all loads 4% up on 10,000 buses, one tie of the absent center sagged by 0.003 pu in the
+base case, and so in every outage: 86% of them were in doubt. So an outage that itself lowers no tie by 0.0003 pu now keeps its verdict, unless the
+base case has sagged by 0.02 pu. That leaves 29% there. On the record above it misses the same 8, and doubts 0.8%, 9%, 25% and 34%.
+With 0.001 pu it misses 9, and without the proviso 12.
+
 **What stays.** Eight collapses are still `estimated`. In two of them the loads rose by 2% and no tie moved by 0.001 pu: the
 outage was at the brink before. Nothing at the ties tells of those, so the manual says that `estimated` does not exclude a collapse.
 Measured tie flows would not cure it either, since they tell nothing of reactive reserves.

@@ -14,9 +14,14 @@ troubles at once, and a center that is paused just after a refusal (`paused-cent
 **The lone submitter.** The advice was that it should start no deadline for the others, and be refused alone at its own. But a center
 that has shown `incomplete` can never seal that ID, and its one submission cannot be replaced. So that design publishes no snapshot
 more. It would change whom the refusal names, and leave every stray ID undecided in the ledger for good, with no event. We kept the
-refusal. A center that submits a refused ID now gets an estimate without the centers that were early, and `where_to_look` tells all
+refusal. A center that submits a refused ID now gets an estimate without the centers that were early, and `submitted_alone` tells all
 of them who was alone. With one exporter a cycle ahead, 4 of 4 cycles have an estimate, and none had before. We did not call the lone
 center a suspect: among three, it may be the only one whose feed works.
+
+A tester found the likeliest form still open. With the cycle as long as the deadline, the others submit just as the early
+one's deadline falls. The refusal then names nobody, or a healthy center. So each replica notes for itself who was alone for
+most of a cycle, and does without those whatever the refusal says. The hint was first in `where_to_look`, which changed
+the answers for stored refusals, and told healthy centers to look in their own data.
 
 **Why 2.5 s.** An estimate costs as much as a solution. Feeds that are a second or two apart must not double the work of every cycle.
 The wait begins anew with each announcement, and does not run while a snapshot is being solved, since among many centers announcements are

@@ -32,6 +32,11 @@ is refused without that. We feared that the backup would have to stop giving lea
 **Cost.** A takeover waits 13 s for the last lease. A center with two sites stops giving `latest` if it loses its backup site and
 most other centers at once, or if its backup replica restarts while they are away.
 
+**What a tester found.** It shut the primary out although no standby ran, or their certificates had expired meanwhile. And with one
+standby of two, a majority, the center never served: a moved replica waited for every sibling to fence its old process. Now the
+standbys name themselves as they poll, and a takeover needs enough of them. A place that is still vacant holds nothing and
+serves nobody, so a start does not wait for it. A standby whose certificate a later `renew` has retired still passes for ready.
+
 **Addresses** were left to the name server: the dialer already tries every address of a name.
 
 **Tests.** `tests/round/site_takeover_test.cpp` has 48 seeds with clients at the old site throughout. The simulator has one machine for

@@ -114,10 +114,15 @@ class ReplicaService final : public ClientService {
     return node::override_wait(context_, dry_run, unvouched);
   }
 
-  Answer<SiteTakeover> assess_takeover() override { return node::assess_takeover(context_, held_); }
+  Answer<SiteTakeover> assess_takeover(std::optional<std::uint64_t> standby) override {
+    if (standby && *standby < context_.membership.at(context_.self.center).replicas) {
+      standbys_[static_cast<std::uint32_t>(*standby)] = context_.runtime.now();
+    }
+    return node::assess_takeover(context_, held_, standbys_);
+  }
 
   void take_over(bool accepts_loss, Answered<SiteTakeover> done) override {
-    node::take_over(context_, held_, watermark_, accepts_loss, done);
+    node::take_over(context_, held_, standbys_, watermark_, accepts_loss, done);
   }
 
   void overview(std::function<void(Overview)> done) override {
@@ -629,6 +634,7 @@ class ReplicaService final : public ClientService {
   Diagnoses diagnoses_;
   ReadWatermark watermark_;
   HeldSolutions held_{context_};
+  Standbys standbys_;
   RecentOutcomes recent_{context_.ledger};
   Instant followed_until_ = Instant::min();
   std::deque<round::Timeline> timelines_;  ///< Newest first.

@@ -268,8 +268,8 @@ class ClientService {
   /// Lets this start go on without the absent siblings, at the risk of what only they hold.
   /// The `unvouched` siblings answer, and will be let in.
   virtual Answer<Override> override_wait(bool dry_run, const std::vector<ReplicaId>& unvouched) = 0;
-  /// See site_takeover.hpp.
-  virtual Answer<SiteTakeover> assess_takeover() = 0;
+  /// See site_takeover.hpp. A standby that asks gives its replica's number.
+  virtual Answer<SiteTakeover> assess_takeover(std::optional<std::uint64_t> standby) = 0;
   virtual void take_over(bool accepts_loss, Answered<SiteTakeover> done) = 0;
   virtual void overview(std::function<void(Overview)> done) = 0;
 

@@ -11,6 +11,7 @@ namespace tieline::node {
 namespace {
 
 constexpr Duration decision_limit = std::chrono::seconds(10);
+constexpr Duration standby_remembered = std::chrono::seconds(15);
 
 std::vector<std::string> losses_at(const ClientService::Context& context, const HeldSolutions& held) {
   std::vector<std::string> losses;
@@ -40,7 +41,8 @@ std::vector<std::string> losses_at(const ClientService::Context& context, const 
 
 }  // namespace
 
-Answer<SiteTakeover> assess_takeover(const ClientService::Context& context, const HeldSolutions& held) {
+Answer<SiteTakeover> assess_takeover(const ClientService::Context& context, const HeldSolutions& held,
+                                     const Standbys& standbys) {
   const std::vector<std::uint32_t>& backups = context.ledger.backups();
   if (std::ranges::count(backups, context.self.index) == 0) {
     return Refusal{Obstacle::conflict, "this replica is not among the backup_replicas of its settings"};
@@ -69,11 +71,21 @@ Answer<SiteTakeover> assess_takeover(const ClientService::Context& context, cons
                                "them from serving on",
                                names_of(heedless, context.membership))};
   }
+  std::vector<ReplicaId> unmanned = takeover.shuts_out;
+  std::erase_if(unmanned, [&](ReplicaId replica) {
+    return standbys.contains(replica.index) && context.runtime.now() < standbys.at(replica.index) + standby_remembered;
+  });
+  if (takeover.vacant.empty() && unmanned.size() >= context.membership.at(context.self.center).majority()) {
+    return Refusal{Obstacle::conflict,
+                   fmt::format("no standby waits for {}, so the backup site would have no majority. Start one, or pack "
+                               "one anew",
+                               names_of(unmanned, context.membership))};
+  }
   return takeover;
 }
 
-void take_over(const ClientService::Context& context, const HeldSolutions& held, ReadWatermark& watermark,
-               bool accepts_loss, const Answered<SiteTakeover>& done) {
+void take_over(const ClientService::Context& context, const HeldSolutions& held, const Standbys& standbys,
+               ReadWatermark& watermark, bool accepts_loss, const Answered<SiteTakeover>& done) {
   const auto propose = [&context, &watermark, done](SiteTakeover takeover) {
     peer::Record record;
     record.mutable_takeover()->set_center(raw(context.self.center));
@@ -93,8 +105,8 @@ void take_over(const ClientService::Context& context, const HeldSolutions& held,
     };
     watermark.hold(decision_limit, [&context, record] { return !context.ledger.admits(record); }, conclude);
   };
-  const auto go_on = [=, &context, &held](const std::optional<std::uint64_t>& has_majority) {
-    const Answer<SiteTakeover> assessed = assess_takeover(context, held);
+  const auto go_on = [=, &context, &held, &standbys](const std::optional<std::uint64_t>& has_majority) {
+    const Answer<SiteTakeover> assessed = assess_takeover(context, held, standbys);
     const auto* takeover = std::get_if<SiteTakeover>(&assessed);
     if (takeover != nullptr && has_majority) {
       done(Refusal{Obstacle::conflict, "most of this center's replicas answer, so there is nothing to take over"});
