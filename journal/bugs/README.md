@@ -640,7 +640,7 @@
 - [A machine that was replaced while cut off gives an old `latest`](ledger/replaced-machine-serves-an-old-latest.md)
 - [A solution that was sealed again was dropped as a duplicate](ledger/resealed-solution-dropped-as-duplicate.md)
 - [A seat from before a restore ousted the successor](ledger/seat-from-before-a-restore-ousts-the-successor.md)
-- [A seat in the same slot of another history ousts a successor](ledger/seat-in-the-same-slot-ousts-the-successor.md): Open. An equal slot passes for the holder's own disk.
+- [A seat in the same slot of another history ousts a successor](ledger/seat-in-the-same-slot-ousts-the-successor.md): Fixed. An equal slot passed for the holder's own disk. A claim now names the boot that took the seat as well.
 - [A start waits for dead machines](ledger/start-waits-for-dead-machines.md)
 - [The status of an upgrade omitted a frozen replica](ledger/status-omits-a-frozen-replica.md)
 - [A stray disk wrote a foreign charter over federation.toml](ledger/stray-disk-overwrites-the-charter.md)
@@ -841,7 +841,7 @@
 - [A damaged row stopped a running replica](storage/damaged-row-stops-a-running-replica.md)
 - [A disk that had room again still deferred its history](storage/disk-with-room-still-defers-its-history.md)
 - [An emptied replica copied the ledger of a stray](storage/emptied-replica-copies-a-strays-ledger.md)
-- [Expired detail takes the room of newer detail](storage/expired-detail-takes-the-room-of-newer-detail.md): Open. A newcomer leaves room for solutions, but not for the detail that its limits still allow.
+- [Expired detail takes the room of newer detail](storage/expired-detail-takes-the-room-of-newer-detail.md): Fixed. A newcomer left room for solutions, but not for the detail that its limits still allow.
 - [A flipped bit in the log left a mixture of pages](storage/flipped-log-bit-after-a-checkpoint-gives-404.md)
 - [A replica whose folder was emptied under it stayed healthy, and empty](storage/folder-emptied-under-a-running-replica.md)
 - [Forecasts were taken on a full disk](storage/forecasts-are-taken-on-a-full-disk.md)
@@ -949,6 +949,7 @@
 - [A study took a file that was cut off](studies/study-takes-a-cut-off-file.md)
 - [A study took a file that was cut inside a number](studies/study-takes-a-file-cut-inside-a-number.md)
 - [A trend hid an overload that appears once settled](studies/trend-hides-a-settled-overload.md)
+- [Two siblings undid each other's end of a study](studies/two-siblings-undo-each-others-end.md): Fixed. A center that was cut off, with one replica away, could leave a study pending for as long as that lasted.
 - [A study's end was replaced after a disk had gone back](studies/unwitnessed-end-is-replaced.md)
 - [An upgrade turned an empty forecast into failures](studies/upgrade-turns-an-empty-forecast-into-failures.md)
 - [An upgraded replica called a done study pending](studies/upgraded-replica-calls-a-done-study-pending.md)

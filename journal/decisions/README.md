@@ -163,6 +163,7 @@
 
 - [A center's own word clears it](snapshots/a-centers-own-word-clears-it.md): Who is believed when others accuse a center that says it ran?
 - [A late failure in a long list](snapshots/a-late-failure-in-a-long-list.md): What does a replica that fails near the end of `faults-65k` add, and what would cut that?
+- [A long absence](snapshots/a-long-absence.md): What can an estimate still know of a center that has been away for an hour?
 - [A snapshot's critical path](snapshots/a-snapshots-critical-path.md): What is the floor across a wide area, and which queues stood in its way?
 - [A study is a job](snapshots/a-study-is-a-job.md): How does a solve that is never published run beside the live ones?
 - [An estimate, whatever troubles a member](snapshots/an-estimate-whatever-troubles-a-member.md): When does an estimate start, whom does it do without, and why does a lone submitter still start the deadline?

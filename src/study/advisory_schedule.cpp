@@ -132,8 +132,7 @@ void AdvisorySchedule::follow(const peer::Incomplete& refusal) {
   const SnapshotId snapshot{refusal.snapshot()};
   const auto& missing = refusal.missing_centers();
   const auto& accused = refusal.suspect_centers().empty() ? refusal.unfinished_centers() : refusal.suspect_centers();
-  if (const auto early = early_.find(snapshot);
-      early != early_.end() && !std::ranges::count(early->second, raw(host_.self.center))) {
+  if (const auto early = early_.find(snapshot); early != early_.end()) {
     plan_without_the_early({snapshot, early->second});
   } else if (missing.empty()) {
     if (is_minority(accused.size())) {

@@ -425,7 +425,9 @@ void Jobs::choose_end(Job& job, const Outcome& outcome) {
     }
     host_.outbox.count("study_end_tried_again");
     context_.missed();
-    const Duration pause = std::min<Duration>(3 * (runtime_.now() - began_at), 10 * end_told_within) + next_pause(job);
+    // Without the ledger a write takes seconds, and two siblings with equal pauses would undo each other for ever.
+    const Duration span = std::min<Duration>(3 * (runtime_.now() - began_at), 10 * end_told_within);
+    const Duration pause = span + static_cast<int>(runtime_.random() % 3) * span + next_pause(job);
     job.ending_scope->after(pause, [this, &job, outcome] { choose_end(job, outcome); });
   };
   ends_.choose(*job.ending_scope, job.study.order, outcome ? std::optional(outcome->tag()) : std::nullopt, go_on);
