@@ -32,6 +32,7 @@ Against equivalents that are taken for exact, every search already ran with no e
 | Beyond a plain nose, the flat start ends at its first failure, and keeps the rows that have not moved | From 41 steps to 12 to 26. Its share fell from about 110 ms a collapse to 30 |
 | A link that has failed twice is cut in four at once | The slowest snapshot's solved outages take at most 12 exchanges for 32 |
 | A root that the owner finds alone is dropped as soon as the others' answers slide it back along the curve, and is not tested again if it is the curve's own | Up to 5 exchanges of a collapse across a border. The three `undetermined` outages take two tests of the branch for three |
+| Beyond a plain nose, the last state's equivalents must leave the owner a root too, before all areas search | 11 of 290 hard outages of the fresh study 880101 took over 12 exchanges, and then 8. No verdict changed there, in the kept cases or in 900 fresh networks, forced down the large path |
 | Steps alone do not count toward a long search, which a deadline ends first | Two more collapses of `case300` are ordinary ones |
 
 With the first six rows and the weighing of dips, 7 of the 554 hard outages of those snapshots take over 12 exchanges, where 65 of 782 did. No verdict changed.
@@ -63,3 +64,6 @@ Only budgets that gut those searches would fit into 28, and they are what finds 
 
 Padded networks with narrow ranges still have 0.9% `undetermined` (10 of 1,068). Nine of them are the searches' doubts: in six of seven networks, a flat turn with no voltage held, a lower start and over
 twelve plants. The oracle would accept a collapse in those six, but the way round shows nothing that tells them from seed 1125, where it is false.
+
+Those 8 of 290 are 2.8%, where the aim was 2%. In two, a plant eases just before a turn that the other areas feel, and all go in lockstep: 34 and 91 exchanges. In two, all go round a turn that seems narrow.
+The other four take 13 to 15, for a nose that lies in a neighbour or a link that is cut three times.

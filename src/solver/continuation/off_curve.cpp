@@ -166,8 +166,7 @@ class SearchOffCurve {
         {is_wide_, [this](Coordinator& each) { return try_flat_start(each); }},
         {!is_short_ || !parties.is_large(),
          [this, is_plain = !is_in_doubt && !is_wide_](Coordinator& each) {
-           return is_plain ? solve_alone_first(each, solve_once_from_flat, vicinity_of(*end_.last.point))
-                           : solve_alone_first(each, solve_from_flat);
+           return is_plain ? solve_beyond_plain_nose(each) : solve_alone_first(each, solve_from_flat);
          }},
         {is_below, [this](Coordinator& each) { return solve_from_above(each, end_.last, start_, outage_tolerance); }},
     }};
@@ -341,17 +340,33 @@ class SearchOffCurve {
     return solve(coordinator, start_, outage_tolerance);
   }
 
-  /// It takes no exchange unless the other areas' equivalents leave the owner a root.
-  Task<Candidate> solve_alone_first(Coordinator& coordinator, decltype(&relax) solve,
-                                    const Vicinity* vicinity = nullptr) const {
+  /// From the start, against the equivalents that it has.
+  Task<Candidate> solve_alone(const Coordinator& coordinator, decltype(&relax) solve, CurvePoint start) const {
     Coordinator apart = coordinator;
     apart.catch_up(0);  // Its steps are no round trips, and do not make a long search of the outage.
     apart.set_budget(continuation::brief_search_exchanges);
-    const CheckedPoint from = alone({near_part_of(start_.point, vicinity), start_.own});
-    const Candidate found = co_await solve(apart, from, outage_tolerance);
-    if (found.point && vicinity != nullptr) {
-      co_return co_await solve_alone_first(coordinator, solve);
+    const CheckedPoint from = alone({std::move(start), start_.own});
+    co_return co_await solve(apart, from, outage_tolerance);
+  }
+
+  /// In the vicinity, if there is one. The start's equivalents lack the limits that other areas have reached since, and
+  /// can carry the curve to a root of their own. So in a large network those of the last state must leave one too.
+  Task<Candidate> solve_beyond_plain_nose(Coordinator& coordinator) const {
+    const CurvePoint near = near_part_of(start_.point, vicinity_of(*end_.last.point));
+    Candidate found = co_await solve_alone(coordinator, solve_once_from_flat, near);
+    if (found.point && coordinator.parties()->is_large()) {
+      const CurvePoint weakened = with_condition(start_.point, last_state_->at.condition);
+      found = co_await solve_alone(coordinator, solve_once_from_flat, weakened);
     }
+    if (!found.point) {
+      co_return found;
+    }
+    co_return co_await solve_alone_first(coordinator, solve_once_from_flat);
+  }
+
+  /// It takes no exchange unless the other areas' equivalents leave the owner a root.
+  Task<Candidate> solve_alone_first(Coordinator& coordinator, decltype(&relax) solve) const {
+    const Candidate found = co_await solve_alone(coordinator, solve, start_.point);
     if (!found.point) {
       co_return Candidate{};
     }
