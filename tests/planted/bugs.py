@@ -771,6 +771,20 @@ BUGS = (
         (audited_network("turn-at-own-middle-plant"),),
     ),
     Bug(
+        "quiet-turn-asks-nobody",
+        "src/solver/continuation/alone.cpp",
+        "switches ? CurveEnd{} : turn",
+        "switches ? turn : turn",
+        (gtest("solver", "solver", "AQuietTurn.Passes*"),),
+    ),
+    Bug(
+        "far-plants-may-switch",
+        "src/solver/continuation/span.cpp",
+        "vicinity != nullptr && !is_linear_outside(",
+        "vicinity != nullptr && false && !is_linear_outside(",
+        (gtest("solver", "solver", "ASpanInAVicinity.*"),),
+    ),
+    Bug(
         "turn-on-another-piece",
         "src/solver/continuation/outage_curve.cpp",
         "|| sequel.may_be_off_curve",

@@ -8,6 +8,7 @@
 #include "solver/small_grids.hpp"
 #include "solver_support/random_controls.hpp"
 
+#include "solver/probe.hpp"
 namespace tieline::solver::testing {
 namespace {
 
@@ -84,7 +85,9 @@ bool spans_without_the_small_plant(double qmax_mvar) {
   const auto vicinity = Vicinity::around(ramp.start->at.area.value(), {0, 1, 2}, 1);
   EXPECT_FALSE(vicinity->contains(std::array{3}));
   const Plan plan = plan_curve(near_part_of(ramp.start.point, vicinity.get()), 0.4, 1);
-  Span span(*ramp.coordinator().parties(), ramp.start, plan.waypoints, [](auto, auto) { return nullptr; }, plan.from);
+  Span span(
+      *ramp.coordinator().parties(), ramp.start, plan.waypoints, [](const auto&, const auto&) { return nullptr; },
+      plan.from);
   const CheckedPoint end = ramp.state_at(0.4);
   return ramp.run([&](Coordinator& each) { return span.leads_to(each, end); });
 }

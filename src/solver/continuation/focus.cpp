@@ -55,7 +55,8 @@ std::vector<Node> nodes_reached_at(const Position& part, const Linearisation& wh
 /// By its furthest point, and by what a span will ask of its last waypoint.
 std::vector<Node> nodes_reached_by(const Plan& plan, const Linearisation& whole, Reach reach) {
   const Linearisation& last = plan.waypoints.empty() ? *plan.from : *plan.waypoints.back();
-  std::vector<Node> nodes = nodes_reached_at(plan.turn.beyond ? plan.turn.beyond->at : last.at, whole, reach);
+  const Linearisation* beyond = plan.turn.beyond.point.get();
+  std::vector<Node> nodes = nodes_reached_at((beyond != nullptr ? *beyond : last).at, whole, reach);
   const Reach by_tangents{linear_reach.move_pu, reach.overstep};
   for (const std::vector<Node>& more :
        {nodes_reached_at(last.after(-share_back(*plan.from, last), 1), whole, by_tangents),
