@@ -540,6 +540,13 @@ BUGS = (
         (gtest("solver", "solver", "FastPath.*OfAllAreasTogether"),),
     ),
     Bug(
+        "ladder-passes-a-jump",
+        "src/solver/batch/ladder.cpp",
+        "return Climb(area, model, grid, top)",
+        "return true || Climb(area, model, grid, top)",
+        (gtest("solver", "solver", "FastPath.HandsOnTheSame*"),),
+    ),
+    Bug(
         "fast-path-keeps-distant-state",
         "src/solver/batch/doubts.cpp",
         "!switches.empty() && tables_.contrary_lines.rows() > 0",

@@ -47,4 +47,19 @@ In 1,000 outages of a synthetic named model, that is 42 trials for 289. With eve
 
 In `members-120`, the large areas tell of 50 plants on average, over hundreds of ties. Eigen's products are compiled for SSE2, and took 14.3% of the batches. With `multiply_add` that is 6.0%, of which 3.7 is the eigenvalues.
 
+## What stands in the way now
+
+A warm snapshot of `faults-65k` hands on 88 solvable faults, for 330. Its batches take 4.55 times their sweeps and forward solves, for 6.70, though they now also finish those 242 faults. That is 57 to 63 CPU-s on busy cores,
+where the floor is estimated at 45. No verdict of two snapshots has changed.
+
+| Part of the batches | Share | What would cut it |
+|---|--:|---|
+| The owners' iterations | 36% | A group takes 4.3, of which its lanes use 72%. Later solves fill only half of their lanes |
+| The other areas' answers | 29% | They keep no curvature from the last snapshot, so a first question mostly takes two sweeps |
+| Trial reads | 9% | Each packs and factors its whole area, and a sixth of that is `InteriorImpedance`. A read that began from the base factors would be another rule for stored states |
+| The boundary's products, in double precision | 6% | |
+| Ladders | 3% | |
+
+The 88 take 23 CPU-s, and the 125 collapses as much. Of the 88, about 40 are too weak or switch too many plants for the base factors. Some 25 dip at the ties, which only a ladder that all areas climb could settle.
+
 **Tests.** `SmallMembers.*` and `NegativeReactance.RaisesNoDoubtOfThePlantsOnceItIsLost`.
