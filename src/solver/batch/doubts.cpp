@@ -32,7 +32,9 @@ bool may_rely_on_others(const LaneCase& each) {
   const std::vector<double>& flows = each.flow_changes_pu;
   const double losses_pu =
       batch::firm_impedance_pu * std::transform_reduce(flows.begin(), flows.end(), flows.begin(), 0.0);
-  return each.others_hold_voltage || losses_pu / 4 < each.holding_areas * batch::firm_room_pu;
+  // A lost line adds to the losses from the first, so it seldom takes a plant toward a limit and back.
+  return each.others_hold_voltage ||
+         (each.change.units.empty() ? 0 : losses_pu / 4) < each.holding_areas * batch::firm_room_pu;
 }
 
 std::vector<int> lines_with_no_calm_end(const Tables& tables, const EquationLanes& equations) {
