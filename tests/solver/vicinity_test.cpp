@@ -8,7 +8,6 @@
 #include "solver/small_grids.hpp"
 #include "solver_support/random_controls.hpp"
 
-#include "solver/probe.hpp"
 namespace tieline::solver::testing {
 namespace {
 
