@@ -10,10 +10,10 @@ namespace {
 
 using namespace std::chrono_literals;
 
-/// Questions leave at most twice in what an owner takes from an answer to its next question. That never holds
+/// Questions leave at most three times in what an owner takes from an answer to its next question. That never holds
 /// up a lone chain of exchanges, and merges most when the owners are short of CPU. The gap shrinks as cores fall idle.
-constexpr int gaps_per_step = 2;
-constexpr Duration longest_step = 300ms;
+constexpr int gaps_per_step = 3;
+constexpr Duration longest_step = 90ms;
 /// Enough for a round trip. What a slow member cannot take waits here, and is merged further.
 constexpr int most_calls = 4;
 constexpr std::size_t most_call_bytes = 512 << 10;
@@ -144,7 +144,7 @@ void QuestionMerger::review() {
 void QuestionMerger::restore(Log& log, ReplicaId failed) {
   const auto stamp = share(solve_.stamp());
   std::map<std::uint64_t, std::shared_ptr<const Details::Answered>> chains;
-  std::map<std::uint64_t, std::shared_ptr<const Details::Answered>> in_danger;
+  std::vector<std::shared_ptr<const Details::Answered>> in_danger;
   for (Answered& answered : log.calls) {
     const bool is_in_danger = answered.result.from() == failed && solve_.details.may_be_on_its_way(answered.at) &&
                               !std::exchange(answered.is_restored, true);
@@ -160,11 +160,12 @@ void QuestionMerger::restore(Log& log, ReplicaId failed) {
       last = Details::follow_up(
           {stamp, share(std::move(question)), share(std::move(answer)), answered.result.from(), answered.at}, last);
       if (is_in_danger) {
-        in_danger[chain] = last;
+        std::erase(in_danger, last->earlier);
+        in_danger.push_back(last);
       }
     }
   }
-  for (const auto& [chain, last] : in_danger) {
+  for (const auto& last : in_danger) {
     solve_.details.ask_sibling(solve_.scope, *last);
   }
 }

@@ -116,8 +116,9 @@ TEST_F(AmongMembers, ADelegateGoesRoundACutToOneReplica) {
 
 TEST_F(AmongMembers, ADelegateHasTheDetailsOfAFailedReplicaRestored) {
   cost_of(merging, [&](ReplicaId, ReplicaId victim) {
+    // The details of its own batch answer nobody's question, so nobody could have them restored. They come singly.
     federation.siblings().drop_if([this, victim, struck = snapshot](ReplicaId from, ReplicaId, const auto& envelope) {
-      return snapshot == struck && from == victim && envelope.intra_center().has_details();
+      return snapshot == struck && from == victim && envelope.intra_center().details().details_size() > 1;
     });
     federation.world().after(60ms, [this, victim] { federation.machine(victim).crash(); });
   });
