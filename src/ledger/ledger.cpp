@@ -417,14 +417,13 @@ class Replica final : public Ledger {
   /// A boot takes a seat only after it has seen the holder take it. So the two have run at the same time.
   void watch_seat() {
     const Log::Seat seat = context_.log.seat(context_.self);
-    if (is_ousted()) {
-      displace();
-    } else if (seat.boot == context_.boot) {
+    const bool has_a_successor = !lineage_.boots.empty() && seat.boot != BootId{} && seat.since > lineage_.since &&
+                                 std::ranges::count(lineage_.boots, raw(seat.boot)) == 0;
+    if (!is_ousted() && seat.boot == context_.boot) {
       was_seated_ = true;
       lineage_ = {{raw(seat.boot)}, seat.since};
       context_.log.note_own_seat(seat.since);
-    } else if (!lineage_.boots.empty() && seat.boot != BootId{} && seat.since > lineage_.since &&
-               std::ranges::count(lineage_.boots, raw(seat.boot)) == 0) {
+    } else if (is_ousted() || has_a_successor) {
       displace();
     }
   }

@@ -75,7 +75,7 @@ std::vector<std::uint32_t> AdvisorySchedule::all_but(const auto& centers) const 
 
 void AdvisorySchedule::note_the_early(const round::Pending& pending, Instant since) {
   const Duration cycle = std::min(context_.settings.cycle, context_.settings.deadline);
-  if (host_.runtime.now() - since > cycle * 3 / 4 && !is_minority(pending.missing.size()) &&
+  if (host_.runtime.now() - since > cycle / 2 && !is_minority(pending.missing.size()) &&
       early_.try_emplace(pending.snapshot, all_but(pending.missing)).second) {
     scope_.after(cycle + context_.settings.deadline, [this, snapshot = pending.snapshot] { early_.erase(snapshot); });
   }

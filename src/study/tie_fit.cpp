@@ -126,7 +126,7 @@ TieFit::Gaps TieFit::gaps_in(const peer::BaseResult& base, CenterId absent) cons
   for (const peer::TieFlow& tie : base.ties()) {
     const auto found = measured_.find(tie.id());
     const bool is_from = CenterId{tie.to_center()} == absent;
-    if (found == measured_.end() || !(is_from || CenterId{tie.from_center()} == absent) ||
+    if (found == measured_.end() || (!is_from && CenterId{tie.from_center()} != absent) ||
         found->second.by != CenterId{is_from ? tie.from_center() : tie.to_center()}) {
       continue;
     }

@@ -9,7 +9,7 @@ from pathlib import Path
 import pytest
 from deployment import Deployment, Installed, synth
 from namespaces import in_namespaces
-from open_bugs import within
+from open_bugs import open_bug, promised, within
 
 from harness.replica import wait_until
 from history import machines
@@ -139,6 +139,18 @@ def test_a_standby_whose_certificate_expires_says_so_and_ends(program, tmp_path)
     ended = subprocess.run(standby.command, capture_output=True, text=True, timeout=90)
     assert ended.returncode != 0
     assert "certificate has expired" in ended.stderr
+
+
+@open_bug("retired-standby-passes-for-ready")
+@in_namespaces
+def test_the_drill_tells_of_standbys_that_were_packed_before_a_renewal(program, tmp_path):
+    sites = TwoSites(program, tmp_path)
+    program.succeed("renew", sites.center_folder("area-1"))
+    with sites.running():
+        sites.start(sites.standbys)
+        sites.must_publish(1)
+        is_ready = within(30, lambda: "nothing is lost" in sites.take_over("--dry-run").stdout)
+        promised(not is_ready, "the drill passes with standbys whose certificates are retired")
 
 
 @in_namespaces

@@ -27,6 +27,13 @@ ordinary estimate costs no more than before. If a fit has no solution, the estim
 
 The last row is the price. The fitted ties stand where they truly are, which is further from anything that the last solution has proved.
 
+On 62,000 buses the same rise, with three centers absent in turn, left tie flows 15 MW off at the 99th percentile, and 1 MW with
+measurements. With `--trip area-1`, which takes its largest unit, the ties were up to 85 MW off, 124 of 239 violations were missed and 311 were false.
+With measurements that is 0.8 MW, none and 17. Each figure is from one run.
+
+**Time.** With one of those 14 centers dead and all on three cores, every center had its estimate 5.5 s after the first submission. A solution took 3.2 s.
+That run had no measurements. A fit adds three base cases, which we did not time.
+
 **Its ties.** The last solution's states show a neighbour which of its own ties each of the absent center's outages took. It adds those
 to its list for the automatic study. Nothing new crosses for that. Outages inside the absent center cannot be studied by anyone.
 

@@ -20,7 +20,7 @@ center a suspect: among three, it may be the only one whose feed works.
 
 A tester found the likeliest form still open. With the cycle as long as the deadline, the others submit just as the early
 one's deadline falls. The refusal then names nobody, or a healthy center. So each replica notes for itself who was alone for
-most of a cycle, and does without those whatever the refusal says. The hint was first in `where_to_look`, which changed
+half a cycle, and does without those whatever the refusal says. The hint was first in `where_to_look`, which changed
 the answers for stored refusals, and told healthy centers to look in their own data.
 
 **Why 2.5 s.** An estimate costs as much as a solution. Feeds that are a second or two apart must not double the work of every cycle.
