@@ -207,9 +207,14 @@ class Client:
         path = "/v1/constraints" if snapshot is None else f"/v1/solutions/{snapshot}/constraints"
         return Constraints.of(self._replicas.get(path))
 
-    def acknowledge(self, ids: str | Iterable[str], *, snapshot: int, note: str | None = None) -> Acknowledged:
-        """`snapshot` is that of the list which was seen. One ID that cannot be acknowledged raises `Refused`."""
-        body: dict[str, Any] = {"snapshot": int(snapshot), "note": note}
+    def acknowledge(
+        self, ids: str | Iterable[str], *, snapshot: int, note: str | None = None, solved: bool = False
+    ) -> Acknowledged:
+        """`snapshot` is that of the list which was seen. One ID that cannot be acknowledged raises `Refused`.
+
+        If an estimate of it came first, only that counts as seen, unless `solved` says that its solution was.
+        """
+        body: dict[str, Any] = {"snapshot": int(snapshot), "note": note} | ({"study": None} if solved else {})
         if isinstance(ids, str):
             path = f"/v1/constraints/{quote(ids, safe='')}/acknowledgement"
         else:

@@ -29,6 +29,7 @@ struct AcknowledgeOptions {
   ReplicaDiscovery where;
   std::vector<std::string> ids;
   bool all = false;
+  bool solved = false;
   std::uint64_t snapshot = 0;
   std::string note;
 };
@@ -270,10 +271,13 @@ void acknowledge(const AcknowledgeOptions& options) {
   ReplicaClient replica_client =
       options.where.replica_client(node::Role::submit, ReplicaDiscovery::Default::only_center);
   replica_client.find_one_that_answers();
-  const std::string body = Json{{"snapshot", options.snapshot},
-                                {"note", options.note},
-                                {"constraints", ids_to_acknowledge(replica_client, options)}}
-                               .dump(-1, ' ', false, Json::error_handler_t::replace);
+  Json given{{"snapshot", options.snapshot},
+             {"note", options.note},
+             {"constraints", ids_to_acknowledge(replica_client, options)}};
+  if (options.solved) {
+    given["study"] = nullptr;
+  }
+  const std::string body = given.dump(-1, ' ', false, Json::error_handler_t::replace);
   const Json answer = expect(replica_client.insist(
       [&](Client& client) { return client.send("PUT", "/v1/constraints/acknowledgement", "application/json", body); },
       for_seconds(patience_s)));
@@ -300,6 +304,7 @@ void add_acknowledge(CLI::App& app) {
   command.add_option("--snapshot", options->snapshot, "That of the list which you have seen; nothing later is covered")
       ->required()
       ->check(positive_id());
+  command.add_flag("--solved", options->solved, "That list was of its solution, and not of an estimate before it");
   command.add_option("--note", options->note, "For your colleagues, and the handover");
   command.callback([options] { acknowledge(*options); });
 }

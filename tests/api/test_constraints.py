@@ -329,6 +329,21 @@ def test_an_estimate_does_not_await_the_deadline_if_its_center_is_down_but_does_
     assert (answer["source"], answer["snapshot"], answer["alarms"]["raised"]) == ("solution", 2, 1)
 
 
+def test_who_saw_an_estimate_does_not_acknowledge_what_its_snapshots_solution_raised(stage):
+    scene = stage(SHIRE, OUTAGES, "--deadline", 600, "--cycle", 600)
+    scene.publish()
+    lose_the_far_center(scene)
+    estimate(scene, {2: ["branch,Tie 3,rate_a,9.8"]})
+    seen = live(scene[2])
+    assert alarm_of(scene, "Tie 3") == "unacknowledged"
+    scene.federation.restart([scene[3]])
+    scene.submit(3, ["load,3,p,18"])
+    assert scene[2].outcome(2)["state"] == "published"
+    assert [acknowledge(scene, "Tie 3", **more).status for more in ({}, {"study": seen["study"]})] == [409, 409]
+    assert scene.command("acknowledge", 2, "--all", "--snapshot", 2, "--solved").returncode == 0
+    assert alarm_of(scene, "Tie 3") == "acknowledged"
+
+
 def test_every_replica_has_the_same_alarms_after_all_have_restarted_and_one_has_lost_its_disk(replicated):
     federation, replicas = replicated.federation, replicated.federation.centers["area-2"]
     follow(replicated, [(150, "unacknowledged")], homes, "South")

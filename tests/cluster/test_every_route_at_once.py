@@ -22,14 +22,15 @@ from harness.replica import wait_until
 CALLERS = 8
 
 
-def calls_for(folder, snapshot, key, study):
+def calls_for(folder, snapshot, key, study, alarm):
     """Each is a method, a route of the OpenAPI document, what stands for its ID, a query and a body."""
     solution = "/v1/solutions/{id}"
-    reads = ["/v1/health", "/v1/status", "/v1/charter", "/v1/models/ranks", "/v1/events", "/metrics"]
+    reads = ["/v1/health", "/v1/status", "/v1/charter", "/v1/models/ranks", "/v1/takeover", "/v1/events", "/metrics"]
     views = [("", "allow_stale=true"), ("/contingencies", ""), ("/area", ""), ("/case", "")]
     views += [(view, f"contingency={key}") for view in ("/area", "/case")]
-    views += [("/alarms", ""), ("/causes", "")]
+    views += [("/alarms", ""), ("/causes", ""), ("/constraints", "")]
     bus = (folder / "snapshots/1.csv").read_text().split("\nbus,")[1].split(",")[0]
+    seen = {"snapshot": snapshot}
     return [
         *(("GET", route, "", "", None) for route in reads),
         *(("GET", solution + view, which, query, None) for view, query in views for which in ("latest", snapshot)),
@@ -39,6 +40,11 @@ def calls_for(folder, snapshot, key, study):
         ("POST", "/v1/approvals", "", "dry_run=true", (folder.parents[1] / "federation.toml").read_bytes()),
         ("POST", "/v1/certificates", "", "", b"no certificate"),
         *(("GET", route, "", "alarms=true", None) for route in ("/v1/solutions", "/v1/events")),
+        ("GET", "/v1/constraints", "", "", None),
+        ("GET", "/v1/constraints/handover", "", "since=2026-01-31T06:00:00Z", None),
+        ("GET", "/v1/events", "", "estimates=true", None),
+        ("PUT", "/v1/constraints/{id}/acknowledgement", alarm, "", json.dumps(seen).encode()),
+        ("PUT", "/v1/constraints/acknowledgement", "", "", json.dumps(seen | {"constraints": [alarm]}).encode()),
         ("GET", "/v1/trend", "", f"bus={bus}", None),
         *(("GET", route, "", "", None) for route in ("/v1/tokens", "/v1/audit")),
         ("PUT", "/v1/tokens/{id}", f"shift-{snapshot}", "", f"{snapshot:032}".encode()),
@@ -75,6 +81,7 @@ def test_no_replica_fails_under_every_route_at_once(program, study, tmp_path):
             federation.load_another_model(center)  # Submissions now name their model, whatever else is registered.
         keys = [outage["key"] for outage in publish(federation, 1).outages.values() if outage["status"] == "solved"]
         studied = studying.done(federation.replicas[0], snapshot=1)["study"]
+        alarm = federation.replicas[0].get("/v1/constraints")["constraints"][0]["id"]
         victim, newest, done = federation.replicas[1], 1, threading.Event()
         seen = [Counter() for _ in range(CALLERS)]
 
@@ -83,7 +90,9 @@ def test_no_replica_fails_under_every_route_at_once(program, study, tmp_path):
             while not done.is_set():
                 replica = dice.choice([victim, *federation.replicas[:4]])
                 folder = tmp_path / "centers" / replica.center
-                method, route, which, query, body = dice.choice(calls_for(folder, newest, dice.choice(keys), studied))
+                method, route, which, query, body = dice.choice(
+                    calls_for(folder, newest, dice.choice(keys), studied, alarm)
+                )
                 try:
                     path = f"{route.format(id=which)}?{query}"
                     seen[caller][route, status_of(replica, folder, method, path, body)] += 1
@@ -105,7 +114,7 @@ def test_no_replica_fails_under_every_route_at_once(program, study, tmp_path):
                 newest = snapshot
             wait_until(victim.is_healthy, "it serves again")
             routes = set(victim.get("/v1/openapi.json")["paths"])
-            served = routes - {"/v1/certificates", "/v1/recovery"}
+            served = routes - {"/v1/certificates", "/v1/recovery", "/v1/takeover"}  # It has no backup site.
 
             def has_called_all():
                 answers = {answer for each in seen for answer in each.copy()}

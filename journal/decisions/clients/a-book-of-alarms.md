@@ -57,6 +57,8 @@ rebuilt. That costs nothing while alarms stand or have not been acknowledged.
 - I held an alarm only for an outage without a solution. A tester opened the other feeder, so that the outage blacked the
   bus out and was solved, and the alarm ended. Holding it for any outage that darkens buses would hold those of breaker
   faults for ever, so an alarm remembers how many each darkened while it was violated.
+- Once an estimate was shown before the deadline, its snapshot could still be solved. An acknowledgement of the estimate's
+  102% then covered the solution's 180%. It now names the study too, and otherwise counts for the snapshot's first list.
 
 ## What it costs
 

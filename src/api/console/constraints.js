@@ -73,7 +73,7 @@ function alarmCell(line) {
   }
   const state = waiting.some((row) => row.alarm === "unacknowledged") ? "unacknowledged" : waiting.length ? "returned" : "acknowledged";
   const words = { unacknowledged: "● Acknowledge", returned: "○ Returned", acknowledged: "✓ Acknowledged" };
-  const onclick = () => askToAcknowledge(list.snapshot, line.members.filter((row) => row.alarm));
+  const onclick = () => askToAcknowledge(list, line.members.filter((row) => row.alarm));
   return html("button", { class: `latch ${state}`, "data-focus": `${line.id} alarm`, onclick }, words[state]);
 }
 
@@ -134,7 +134,7 @@ const waitingIn = (lines) => lines.flatMap((line) => line.members).filter(awaits
 const summary = html("span", { id: "constraints-summary", role: "status" });
 const acknowledgePage = html("button", {
   id: "acknowledge-page",
-  onclick: () => askToAcknowledge(list.snapshot, waitingIn(table.page), waitingIn(table.found)),
+  onclick: () => askToAcknowledge(list, waitingIn(table.page), waitingIn(table.found)),
 }, "Acknowledge page");
 byId("constraints").querySelector("h2").after(summary, byId("horn"), acknowledgePage);
 

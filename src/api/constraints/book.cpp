@@ -155,12 +155,16 @@ bool replaces_shown(const AlarmBook& book, const AlarmSource& source) {
 }
 
 /// 0 if the list has not shown it lately.
-std::uint64_t turn_of(const AlarmBook& book, SnapshotId snapshot) {
-  std::uint64_t turn = 0;
-  for (const AlarmSource& source : book.recent()) {
-    turn = source.snapshot() == raw(snapshot) ? std::max(turn, source.turn()) : turn;
-  }
-  return turn;
+std::uint64_t turn_of(const AlarmBook& book, const Seen& seen) {
+  const auto found = std::ranges::find_if(book.recent(), [&](const AlarmSource& source) {
+    return source.turn() > 0 && source.snapshot() == raw(seen.snapshot) &&
+           seen.study.value_or(source.study()) == source.study();
+  });
+  return found == book.recent().end() ? 0 : found->turn();
+}
+
+Seen seen_for(const Acknowledgement& given) {
+  return {SnapshotId{given.snapshot()}, given.has_study() ? std::optional(given.study()) : std::nullopt};
 }
 
 /// What one source does to the alarms.
@@ -305,11 +309,11 @@ bool record(Alarm& alarm, const Acknowledgement& given) {
 }
 
 bool acknowledge(const AlarmBook& book, Alarm& alarm, const Acknowledgement& given) {
-  const std::uint64_t turn = turn_of(book, SnapshotId{given.snapshot()});
+  const std::uint64_t turn = turn_of(book, seen_for(given));
   const int count = alarm.acknowledgements_size();
   // A proxy may deliver a call after a later one.
   const bool is_overtaken =
-      alarm.has_acknowledged() && turn_of(book, SnapshotId{alarm.acknowledgements(count - 1).snapshot()}) > turn;
+      alarm.has_acknowledged() && turn_of(book, seen_for(alarm.acknowledgements(count - 1))) > turn;
   if (!record(alarm, given)) {
     return false;
   }
@@ -427,11 +431,11 @@ void end_cleared(AlarmBook& book) {
   alarms.DeleteSubrange(kept, alarms.size() - kept);
 }
 
-bool has_shown(const AlarmBook& book, SnapshotId snapshot) {
-  return turn_of(book, snapshot) > 0;
+bool has_shown(const AlarmBook& book, const Seen& seen) {
+  return turn_of(book, seen) > 0;
 }
 
-bool is_covered(const AlarmBook& book, const Alarm& alarm, SnapshotId seen) {
+bool is_covered(const AlarmBook& book, const Alarm& alarm, const Seen& seen) {
   return turn_of(book, seen) >= alarm.covered_from_turn();
 }
 

@@ -48,10 +48,16 @@ void take_rebuilt(AlarmBook& book, const Constraints& solution, solver::OutageKe
 /// Ends those that are acknowledged and clear.
 void end_cleared(AlarmBook& book);
 
-/// Whether the live list has shown that snapshot lately.
-bool has_shown(const AlarmBook& book, SnapshotId snapshot);
-/// Whether an operator who saw that snapshot has seen all that the alarm was raised for.
-bool is_covered(const AlarmBook& book, const center::Alarm& alarm, SnapshotId seen);
+/// The list that an operator saw. One snapshot may be shown by estimates, and then by its solution.
+struct Seen {
+  SnapshotId snapshot{};
+  std::optional<std::uint64_t> study;  ///< 0 for the solution. Without it, the first of them.
+};
+
+/// Whether the live list has shown that lately.
+bool has_shown(const AlarmBook& book, const Seen& seen);
+/// Whether an operator who saw that has seen all that the alarm was raised for.
+bool is_covered(const AlarmBook& book, const center::Alarm& alarm, const Seen& seen);
 /// False if the book had it already.
 bool acknowledge(AlarmBook& book, const center::AcknowledgementInbox::Entry& entry);
 

@@ -6,6 +6,7 @@
 
 #include "api/constraints/render.hpp"
 #include "api/json_reader.hpp"
+#include "api/studies/request.hpp"
 
 namespace tieline::api {
 namespace {
@@ -40,6 +41,8 @@ AcknowledgementRequest read_acknowledgement(const Request& request) {
       asked.snapshot = parse_snapshot_id(value.is_string() ? value.get<std::string>() : value.dump());
     } else if (name == "note" && (value.is_string() || value.is_null())) {
       asked.note = value.is_null() ? "" : value.get<std::string>();
+    } else if (name == "study" && (value.is_string() || value.is_null())) {
+      asked.study = value.is_null() ? 0 : raw(parse_study_id(value.get<std::string>()));
     } else if (name == "constraints" && value.is_array()) {
       for (const Json& id : value) {
         asked.ids.push_back(id_in(id.is_string() ? id.get<std::string>() : ""));
@@ -122,7 +125,7 @@ void Calls::acknowledge(Request& request, const Respond& respond) {
     } else {
       respond(failure({node::Obstacle::conflict,
                        fmt::format("the alarm of constraint {} has been raised since snapshot {}, so it was not "
-                                   "acknowledged; look at it again in snapshot {}",
+                                   "acknowledged; look at it again in snapshot {}, and give that list's study too",
                                    id, raw(asked.snapshot), saved.book->shown().snapshot())}));
     }
   };

@@ -102,7 +102,7 @@ std::vector<Result> add_entries(const AlarmBook& book, const AcknowledgementRequ
   std::map<std::int64_t, AcknowledgementInbox::Entry> by_time;
   for (const ConstraintId id : request.ids) {
     const Alarm* alarm = alarm_meant(book, id, request);
-    if (alarm == nullptr || !is_covered(book, *alarm, request.snapshot)) {
+    if (alarm == nullptr || !is_covered(book, *alarm, request.seen())) {
       results.push_back(alarm == nullptr ? Result::no_alarm : Result::raised_since);
       continue;
     }
@@ -117,6 +117,9 @@ std::vector<Result> add_entries(const AlarmBook& book, const AcknowledgementRequ
     given.set_snapshot(raw(request.snapshot));
     given.set_at_us(time_us);
     given.set_by(request.by);
+    if (request.study) {
+      given.set_study(*request.study);
+    }
     given.set_note(request.note);
     *inbox.add_entries() = std::move(entry);
   }

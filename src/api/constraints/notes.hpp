@@ -17,6 +17,9 @@ struct AcknowledgementRequest {
   std::string by;
   std::string note;
   std::function<bool()> may_act = [] { return true; };
+  std::optional<std::uint64_t> study;  ///< As in Seen.
+
+  [[nodiscard]] Seen seen() const { return {snapshot, study}; }
 };
 
 enum class AcknowledgementResult : std::uint8_t { saved, no_alarm, raised_since };

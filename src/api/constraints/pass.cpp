@@ -222,7 +222,7 @@ class Desk::Pass : public std::enable_shared_from_this<Pass> {
       writer.done(node::given_up());
       return false;
     }
-    if (!has_shown(book(), request.snapshot)) {
+    if (!has_shown(book(), request.seen())) {
       writer.done(
           Refusal{Obstacle::conflict,
                   fmt::format("nothing was acknowledged: the live list has not shown snapshot {} lately, and is "
