@@ -38,7 +38,8 @@ earlier; I replaced it first, and did not trace it. CPU time did not change meas
 
 | Idea | Result |
 |---|---|
-| A protocol thread that does not preempt workers (`experiments/transport/messages-in-bulk.patch`) | On 32 cores, before the mailbox, `stitched-62k` took 1.14 and 1.08 s for 1.18 and 1.14. With the mailbox, on five cores: 2.58 s for 2.50, and 148 stalls for 117 |
+| A protocol thread that does not preempt workers (`experiments/transport/messages-in-bulk.patch`) | On 32 cores, before the mailbox, `stitched-62k` took 1.14 and 1.08 s for 1.18 and 1.14. With the mailbox, 1.04 and 1.00 for 1.17 and 1.05, and 20.6 CPU-s for 21.6. But on five cores 2.58 s for 2.50, and 148 stalls for 117. It won all four pairs on 32 cores, and is untested with failures and reads, so it is the next to try |
+| Six threads for a center's worker, or two, in place of 18; more start on idle cores | On 32 cores, `stitched-62k` took 1.15 and 1.03 s, or 1.03 and 1.20, for 1.17 and 1.05. `faults-65k` took 14.9 or 14.5 for 13.9. So the count of threads is not the cost |
 | Holding details back for 8 ms, to share frames | Not built. It might save 2% of the CPU time, and a failure would take two or three more details with it |
 | Packing each owner's states as its manifest comes | Not built. All packing is 1.2% of the CPU time of `stitched-62k`, owners' groups are packed side by side already, and the largest owner ends last |
 | Fewer ticks at replicas that work | Not built. All ticks are about 0.15 of a core, which is 0.5% of 32 |

@@ -39,6 +39,7 @@ at each. Half of the time is the protocol thread's, and half that of the threads
 
 The benchmark's client had itself waited at the paused replica, which probably was the 4.3 s. It now turns to a sibling, and `--strikes` times pauses and kills.
 On 32 cores, four strikes at the largest center took `faults-65k` from a median of 17.6 s to between 19.5 and 20.3. Its calm snapshots took up to 18.8.
+At `f62c7110`, three pauses and three kills took it from 13.9 s to 16.6, 15.9, 15.4, 16.4, 15.3 and 14.7, in the order of their moments. The worst adds 19%, and the other calm snapshot took 15.9.
 
 A lead that had seen delays waited up to a second for a silent sibling's batches. Ending that wait on a second sibling's word would also begin batches again on a crowded machine, where both see the same delay.
 So it ends when cores are idle instead, which is when the wait costs time. That was not timed by itself. `Round.StrainedMachineBeginsBatchesAgainOnceItsCoresAreIdle` shows it.
