@@ -14,8 +14,6 @@ from open_bugs import open_bug, promised, within
 from harness.replica import wait_until
 from history import machines
 
-REPLICAS = 9
-
 
 class Placed(Installed):
     """On one of the machines that its name stands for."""
@@ -34,22 +32,23 @@ class Placed(Installed):
 
 
 class TwoSites(Deployment):
-    def __init__(self, program, folder):
-        machines.build_network(REPLICAS + 2)
-        (folder / "hosts").write_text("".join(f"host-{index}\n" for index in range(REPLICAS)))
-        names = "".join(f"{machines.address(index)} host-{index % REPLICAS}\n" for index in range(REPLICAS + 2))
+    def __init__(self, program, folder, centers=3, replicas=3):
+        hosts, primaries = centers * replicas, replicas // 2 + 1
+        machines.build_network(hosts + primaries)
+        (folder / "hosts").write_text("".join(f"host-{index}\n" for index in range(hosts)))
+        names = "".join(f"{machines.address(index)} host-{index % hosts}\n" for index in range(hosts + primaries))
         (folder / "etc-hosts").write_text(names)
         subprocess.run(["mount", "--bind", folder / "etc-hosts", "/etc/hosts"], check=True)
-        study = synth(program, folder, "--areas 3 --buses 90 --ties 6 --contingencies 6")
-        super().__init__(program, study, folder, "--hosts", folder / "hosts")
+        study = synth(program, folder, f"--areas {centers} --buses 90 --ties 6 --contingencies 6")
+        super().__init__(program, study, folder, "--hosts", folder / "hosts", "--replicas", replicas)
         for place, each in enumerate(self.replicas):
             machine = int(each.url.split("host-")[1].split(":")[0])
             self.replicas[place] = Placed(program, each.settings, machine)
-        *self.primary, self.backup = self.centers["area-1"]
+        self.primary, self.backup = self.centers["area-1"][:primaries], self.centers["area-1"][-1]
         for replica in self.centers["area-1"]:
-            replica.set("backup_replicas", [2])
+            replica.set("backup_replicas", list(range(primaries, replicas)))
         self.standbys = [
-            self.pack_for(REPLICAS + each.index, each, folder / f"standby-{each.index}", "--standby")
+            self.pack_for(hosts + each.index, each, folder / f"standby-{each.index}", "--standby")
             for each in self.primary
         ]
 
@@ -135,7 +134,7 @@ def test_a_takeover_needs_one_standby_that_can_serve(program, tmp_path):
 def test_a_standby_whose_certificate_expires_says_so_and_ends(program, tmp_path):
     sites = TwoSites(program, tmp_path)
     program.succeed("renew", sites.center_folder("area-1"), "--hours", 0.002)
-    standby = sites.pack_for(REPLICAS, sites.primary[0], tmp_path / "short", "--standby")
+    standby = sites.pack_for(sites.standbys[0].index, sites.primary[0], tmp_path / "short", "--standby")
     ended = subprocess.run(standby.command, capture_output=True, text=True, timeout=90)
     assert ended.returncode != 0
     assert "certificate has expired" in ended.stderr
@@ -183,3 +182,41 @@ def test_a_backup_site_that_lags_says_what_it_would_lose_and_the_primary_can_be_
         sites.standbys[0] = sites.pack_for(old.index, old, tmp_path / "again")
         sites.restart(sites.standbys[:1])
         sites.publish_from_the_backup(4)
+
+
+@open_bug("up-takes-the-primary-for-its-standby")
+@in_namespaces
+def test_up_does_not_call_a_waiting_standby_healthy(program, tmp_path):
+    with TwoSites(program, tmp_path).running() as sites:
+        on_its_machine, folder = sites.standbys[0].command[:2], tmp_path / "standby-0"
+        started = subprocess.run(
+            [*on_its_machine, program.path, "up", folder, "--timeout", "20"],
+            capture_output=True,
+            text=True,
+            check=False,
+        )
+        assert "Replicas started: 1" in started.stdout, started
+        promised("All are healthy" not in started.stdout, "it has asked the primary's replica of that name")
+
+
+@open_bug("takeover-awaits-every-backup-replica")
+@in_namespaces
+def test_a_backup_site_of_two_replicas_takes_over_with_one(program, tmp_path):
+    with TwoSites(program, tmp_path, replicas=5).running() as sites:
+        sites.start(sites.standbys)
+        sites.must_publish(1)
+        sites.await_readiness()
+        sites.kill(*sites.primary, sites.centers["area-1"][3])
+        wait_until(lambda: sites.backup.call("POST", "/v1/takeover?accept_loss=true").status == 200, "it takes over")
+        promised(within(45, sites.backup.is_healthy), "four of five replicas run, and do not serve")
+
+
+@open_bug("two-centers-cannot-take-over")
+@in_namespaces
+def test_the_drill_promises_no_takeover_that_two_centers_cannot_record(program, tmp_path):
+    with TwoSites(program, tmp_path, centers=2).running() as sites:
+        sites.start(sites.standbys)
+        sites.must_publish(1)
+        if within(20, lambda: sites.take_over("--dry-run").returncode == 0):
+            sites.kill(*sites.primary)
+            promised(sites.take_over("--accept-loss").returncode == 0, "the dry run has passed, and the takeover fails")
