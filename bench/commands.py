@@ -330,7 +330,47 @@ class Tour:
             self.run("replay", folder, "--count", len(TURNS), "--period", 0)
             key = client.contingencies(1).query("reason == 'collapse'").index[0]
             yield Step("Client.last_state", lambda turn: client.last_state(turn, key))
+            yield from self.constraining(client)
+            yield from self.estimating(client)
             yield from self.recovering()
+
+    def constraining(self, client: tieline.Client) -> Iterator[Step]:
+        seen, since = client.constraints(), datetime.now(UTC) - timedelta(hours=8)
+        ids = list(seen.rows.dropna(subset="alarm").index)
+
+        def put(path: str, turn: int, **more: object) -> None:
+            self.call("PUT", path, json.dumps({"snapshot": seen.snapshot, "note": f"{turn}", **more}).encode())
+
+        yield Step("constraints", lambda _: self.run("constraints", self.center))
+        yield from map(self.get, ("/v1/solutions/ID/constraints", "/v1/constraints"))
+        yield Step("Client.constraints", lambda _: client.constraints())
+        standing = seen.rows.query("alarm == 'unacknowledged'").index[0]
+        yield Step(
+            "PUT /v1/constraints/ID/acknowledgement", partial(put, f"/v1/constraints/{standing}/acknowledgement")
+        )
+        yield Step("acknowledge", lambda _: self.run("acknowledge", self.center, standing, "--snapshot", seen.snapshot))
+        several = "/v1/constraints/acknowledgement"
+        yield Step(f"PUT {several}, all", partial(put, several, constraints=ids))
+        yield Step(
+            "Client.acknowledge, all", lambda turn: client.acknowledge(ids, snapshot=seen.snapshot, note=f"{turn}")
+        )
+        yield Step(
+            "GET /v1/constraints/handover", lambda _: self.call("GET", f"/v1/constraints/handover?since={now()}")
+        )
+        yield Step("Client.handover", lambda _: client.handover(since))
+
+    def estimating(self, client: tieline.Client) -> Iterator[Step]:
+        """Another center is down for one snapshot."""
+        absent = next(replicas for name, replicas in self.federation.centers.items() if name != self.center.name)
+        for replica in absent:
+            self.federation.kill(replica)
+        files, snapshot, measured_at = self.federation.snapshot_files(1), next(self.unused_ids), now()
+        for replica in self.federation.one_per_center():
+            if replica not in absent:
+                replica.submit(snapshot, measured_at, files[replica.center])
+        wait_until(lambda: client.constraints().source == "estimate", "the live list has the estimate")
+        yield Step("Client.estimates, the first", lambda _: next(client.estimates()))
+        self.federation.restart(absent)
 
     def recovering(self) -> Iterator[Step]:
         """One replica misses a snapshot. It comes back with one sibling, and both wait for the other."""

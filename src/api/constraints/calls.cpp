@@ -25,6 +25,26 @@ ConstraintId id_in(const std::string& text) {
   throw InputError("a constraint's id is 16 hexadecimal digits, as GET /v1/constraints gives it");
 }
 
+/// False if the body may not have that.
+bool read_member(const std::string& name, const Json& value, AcknowledgementRequest& asked) {
+  const bool is_text_or_null = value.is_string() || value.is_null();
+  if (name == "snapshot") {
+    // JavaScript's numbers cannot hold every ID.
+    asked.snapshot = parse_snapshot_id(value.is_string() ? value.get<std::string>() : value.dump());
+  } else if (name == "note" && is_text_or_null) {
+    asked.note = value.is_null() ? "" : value.get<std::string>();
+  } else if (name == "study" && is_text_or_null) {
+    asked.study = value.is_null() ? 0 : raw(parse_study_id(value.get<std::string>()));
+  } else if (name == "constraints" && value.is_array()) {
+    for (const Json& id : value) {
+      asked.ids.push_back(id_in(id.is_string() ? id.get<std::string>() : ""));
+    }
+  } else {
+    return false;
+  }
+  return true;
+}
+
 /// Without an ID in its path, it lists several.
 AcknowledgementRequest read_acknowledgement(const Request& request) {
   const bool is_of_several = request.id.empty();
@@ -36,18 +56,7 @@ AcknowledgementRequest read_acknowledgement(const Request& request) {
   }
   AcknowledgementRequest asked{.by = request.caller.name, .may_act = request.allowed};
   for (const auto& [name, value] : body.items()) {
-    if (name == "snapshot") {
-      // JavaScript's numbers cannot hold every ID.
-      asked.snapshot = parse_snapshot_id(value.is_string() ? value.get<std::string>() : value.dump());
-    } else if (name == "note" && (value.is_string() || value.is_null())) {
-      asked.note = value.is_null() ? "" : value.get<std::string>();
-    } else if (name == "study" && (value.is_string() || value.is_null())) {
-      asked.study = value.is_null() ? 0 : raw(parse_study_id(value.get<std::string>()));
-    } else if (name == "constraints" && value.is_array()) {
-      for (const Json& id : value) {
-        asked.ids.push_back(id_in(id.is_string() ? id.get<std::string>() : ""));
-      }
-    } else {
+    if (!read_member(name, value, asked)) {
       throw InputError(fmt::format("{}, but \"{}\" does not fit that", form, name));
     }
   }
