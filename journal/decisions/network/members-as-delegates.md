@@ -14,8 +14,8 @@ snapshot of one run. Counts are firm, CPU-s good to a tenth, and seconds flatter
 
 ## The design
 
-Centers with at most 16 ties form regions of √n, in the order of the centers that they hang on. The combiner names a delegate in each,
-from the half that answered its base case soonest.
+Centers with at most 16 ties form regions of √n, in the order of the centers that they hang on. The combiner names a delegate in each:
+across a wide area, from the half that answered its base case soonest.
 
 | What | How | Calls among n members |
 |---|---|---|
@@ -44,9 +44,37 @@ from the half that answered its base case soonest.
 Neither pair shows one change alone. Asking members at their first replica also ended a race that had made 457 hard tasks of 133, and the solver gained 70 CPU-s
 between the second pair. Without delegates `members-300` passed 34 GB and was stopped.
 
+Delegates alone were measured later, on one commit with them on and off. Hard outages had by then learned to spare distant areas, which leaves less to gain.
+
+| `members-120` | Thousands of messages between centers; siblings | Protocol threads | All CPU-s | First and second snapshot, s |
+|---|---|--:|--:|---|
+| Off | 212; 88 | 31 | 97 | 4.0, 4.1 |
+| On, with gaps of up to 150 ms | 51; 37 | 23 | 88 | 3.4, 4.9 |
+| On, up to 30 ms, and a faster solver | 64; 43 | 23 | 78 | 4.0, 3.8 |
+
+So at 120 members on one machine they save a tenth of the CPU, and no time that these runs can show. With the last row's program, `members-300` took 6.4 s and 169 CPU-s, of which the protocol
+threads had 56, for 263,000 messages.
+
 **The gap.** I first let it grow with the orders open at the delegate. But a chain spends most of its time at its owner, so few were open, and a
-message had 1.8 questions. The gap is now a third of what owners take from an answer to their next question, up to 100 ms. That gave 4.7.
-A lone chain is never held, since its own step is longer than the gap.
+message had 1.8 questions. Half of what owners take from an answer to their next question gave 9, and made long chains wait. It is now a third of that, up to 30 ms, and shrinks as cores fall idle.
+The shrinking was never measured, since the machine was never idle. Two queues for each member, by urgency, doubled the messages and were merged.
+
+**Rotation.** Near members reach a new delegate through a hub, and then connect with it, so a new one for each snapshot brought new handshakes. They now keep theirs for 256 snapshots. That was not measured alone.
+
+## Under faults
+
+`members-120` with three replicas and a deadline of 20 s, one run of each. The fault came 1.5 s into a snapshot that takes 4 s.
+
+| Fault | Result |
+|---|---|
+| The first replica of every center paused | Published in 5.5 s |
+| Killed | Published in 3.0 s |
+| One replica of every center killed and started again, on an earlier commit | Published in 9.7 s |
+| A whole member paused | All 119 others named just it, within 20.2 s |
+
+In the simulator, with 1% loss, a snapshot was refused while a delegate's calls were probed as long waits are. They are now probed as questions.
+
+**Not restored:** the details of a chain that went partly direct and partly through the delegate, since neither has all of it. Those outages are solved again.
 
 ## Why not from 32 members across a wide area
 
@@ -60,5 +88,10 @@ thread spends seconds on its messages. Only separate machines can settle it.
   But a member would then store what it has not derived from the manifests that it has checked.
 - **Each batch's manifest as it ends.** Each large center's already passes on when it is complete, and the last manifest to the decision takes a twentieth of the snapshot.
 - **Sending keys once for all snapshots.** Bytes cost little CPU, and it needs state that outlives a snapshot.
+
+## What stands in the way
+
+Of `members-300`'s 169 CPU-s, 56 are still protocol threads, in a flat profile of allocation, wake-ups and TLS. A merged question wakes a member three times: to read, to compute and to send.
+Its first second passes before any member has all equivalents, and 0.6 s follow the last outage. The five large owners take 66 CPU-s.
 
 **Tests.** `tests/round/regions_test.cpp`, the storms `AmongRegions`, and `Traffic.HoldsNoMarkInWhatDelegatesPassOn`.
