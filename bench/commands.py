@@ -321,6 +321,8 @@ class Tour:
         """On a study of its own, since a collapse would add to the time of the other steps."""
         study, folder = self.scratch / "collapsing", self.scratch / "federation-collapsing"
         sizes = dict(zip(self.sizes[::2], self.sizes[1::2], strict=True)) | {"--contingencies": 20}
+        if sizes.get("--areas") in (2, "2"):
+            sizes["--areas"] = 3  # The fewest that can record a takeover.
         self.run("synth", study, "--snapshots", len(TURNS), *chain(*sizes.items()), "--collapse-share", 0.1)
         self.federation, self.center = (
             split(self.federation.program, study, folder, *self.options),
@@ -333,6 +335,7 @@ class Tour:
             yield from self.constraining(client)
             yield from self.estimating(client)
             yield from self.recovering()
+            yield from self.taking_over()
 
     def constraining(self, client: tieline.Client) -> Iterator[Step]:
         seen, since = client.constraints(), datetime.now(UTC) - timedelta(hours=8)
@@ -389,6 +392,23 @@ class Tour:
         wait_until(waits_for_the_third_alone, "it waits")
         yield Step("recover", lambda _: self.run("recover", first.url, *self.admin))
         yield Step("POST /v1/recovery", lambda _: self.call("POST", "/v1/recovery"))
+
+    def taking_over(self) -> Iterator[Step]:
+        """Only the first call shuts the other site out. The rest find that done."""
+        *primary, backup = replicas = self.federation.centers[self.center.name]
+        for replica in replicas:
+            self.federation.kill(replica)
+            settings = self.center / f"replica-{replica.replica}.toml"
+            settings.write_text(f"backup_replicas = [{backup.replica}]\n{settings.read_text()}")
+        self.federation.restart(replicas)
+        admin = replace(backup, token=(self.center / "keys/admin.token").read_text().strip())
+        wait_until(lambda: admin.call("GET", "/v1/takeover?standby=0").status == 200, "the site is ready")
+        yield Step("GET /v1/takeover", lambda _: admin.get("/v1/takeover?standby=0"))
+        for replica in primary:
+            self.federation.kill(replica)
+        yield Step("POST /v1/takeover", lambda _: admin.succeed("POST", "/v1/takeover?accept_loss=true"))
+        yield Step("takeover --dry-run", lambda _: self.run("takeover", self.center, "--dry-run"))
+        admin.hang_up()
 
     @property
     def admin(self) -> tuple[object, ...]:

@@ -211,7 +211,6 @@ def test_a_backup_site_of_two_replicas_takes_over_with_one(program, tmp_path):
         promised(within(45, sites.backup.is_healthy), "four of five replicas run, and do not serve")
 
 
-@open_bug("two-centers-cannot-take-over")
 @in_namespaces
 def test_the_drill_promises_no_takeover_that_two_centers_cannot_record(program, tmp_path):
     with TwoSites(program, tmp_path, centers=2).running() as sites:

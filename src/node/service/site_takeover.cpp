@@ -47,6 +47,9 @@ Answer<SiteTakeover> assess_takeover(const ClientService::Context& context, cons
   if (std::ranges::count(backups, context.self.index) == 0) {
     return Refusal{Obstacle::conflict, "this replica is not among the backup_replicas of its settings"};
   }
+  if (context.membership.centers.size() < 3) {
+    return Refusal{Obstacle::conflict, "a takeover needs three centers or more, so that the others can record it"};
+  }
   if (!context.ledger.enrolled()) {
     return Refusal{Obstacle::unavailable,
                    "a takeover needs most of the other centers, and this replica has not joined them"};
