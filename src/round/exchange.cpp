@@ -188,11 +188,11 @@ class Driver : public std::enable_shared_from_this<Driver> {
     return call;
   }
 
-  // A member's silence makes it late, which a second copy would not mend.
   Calls::Call call_for(CenterId delegate, peer::RegionQuestions questions) {
     Calls::Call call{
         .center = delegate,
         .preferred = members_answerer,
+        .call_kind = urgency_ == Urgency::batch ? CallKind::question : CallKind::newton,
         .done =
             [self = shared_from_this(), centers = questions.centers(), step = steps_](const Result& result) {
               if (step == self->steps_) {

@@ -72,7 +72,8 @@ The shrinking was never measured, since the machine was never idle. Two queues f
 | One replica of every center killed and started again, on an earlier commit | Published in 9.7 s |
 | A whole member paused | All 119 others named just it, within 20.2 s |
 
-In the simulator, with 1% loss, a snapshot was refused while a delegate's calls were probed as long waits are. They are now probed as questions.
+In the simulator, with 1% loss, a snapshot was refused while a delegate's calls were probed as long waits are. They are now probed as questions, and so are the owners' calls to it. That scene stays tight: its snapshots take 5 to 9 s of 10, most of it one long chain
+of exchanges at twice the hops, and a lost manifest costs up to a second at each of two stages where there was one. A lone chain might better go direct.
 
 **Not restored:** the details of a chain that went partly direct and partly through the delegate, since neither has all of it. Those outages are solved again.
 
