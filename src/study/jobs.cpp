@@ -328,7 +328,7 @@ void Jobs::fail_unless_a_sibling_conducts(Job& job, Outcome failure) {
   });
 }
 
-// Replicas that were in each other's way must not all come back at once.
+// Replicas that were in each other's way must not all come back at once. Every center may be after the same estimate.
 Duration Jobs::next_pause(Job& job) {
   const Duration span = first_pause * (1 << std::min(job.attempts++, most_doublings));
   return Duration(runtime_.random() % span.count());
@@ -336,7 +336,9 @@ Duration Jobs::next_pause(Job& job) {
 
 void Jobs::queue_again(Job& job, Duration least_pause) {
   job.state = State::queued;
-  job.not_before = runtime_.now() + least_pause + next_pause(job);
+  const auto rivals =
+      job.study.order->automatic() ? std::max<std::int64_t>(std::ssize(host_.membership.centers) / 4, 1) : 1;
+  job.not_before = runtime_.now() + least_pause + rivals * next_pause(job);
 }
 
 // The minority of a center that this replica still reaches may be just the one that other delegates do not.
@@ -499,6 +501,11 @@ void Jobs::forget_oldest() {
 }
 
 void Jobs::tick() {
+  // An estimate that has yet to begin, or to begin again, is of no use once there is a solution.
+  const auto is_overtaken = [this](const Job& job) {
+    return job.state == State::queued && job.study.order->automatic() &&
+           job.study.order->snapshot() <= context_.last_published().snapshot();
+  };
   for (Job& job : jobs_) {
     if (job.state != State::conducting) {
       job.conductor.reset();
@@ -511,7 +518,7 @@ void Jobs::tick() {
     } else if (!job.proposals.empty() &&
                runtime_.now() >= std::min(job.proposed_at + end_told_within, job.deadline + turn)) {
       propose(job.study.id(), job.proposals.begin()->second);  // Its author's disk may be full.
-    } else if (job.state < State::ending && runtime_.now() >= job.deadline + turn) {
+    } else if (job.state < State::ending && (runtime_.now() >= job.deadline + turn || is_overtaken(job))) {
       propose(job.study.id(), share(failed(peer::STUDY_FAILURE_LATE)));
     } else if (job.state == State::conducting) {
       job.conductor->tick();

@@ -33,6 +33,10 @@ was named beside a dead one. So estimates of one absence run three at a time, th
 each second left the third without its estimate.) None starts during a solve,
 for a silence during a rush, before the first solution, or after a later one.
 
+Among 33 centers with lost messages, many began the same estimate, found the others busy, and tried again hundreds of times a second,
+long after the snapshot had been published. A later snapshot was then refused as `late` (`AmongRegions`). Now the pause grows with the number of centers, and
+an estimate that waits ends once there is a solution. We tried only both together.
+
 A hub that died just as the turns began showed the same on starved cores. No order reached the later turns, so the study
 was conducted up to 32 times, and the refusal came 4.8 s after the deadline, against at most 3.7 s without estimates (30
 seeds). Holding back only the order while hubs fail or cores are short left 4.8 s. Holding back only the conducting gave
