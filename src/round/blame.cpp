@@ -188,6 +188,13 @@ bool has_overslept(const TimeoutReports& timeout_reports, const Center& center) 
   return std::ranges::count_if(given_by(timeout_reports, center), admits_it) > center.replicas - center.majority();
 }
 
+/// What a starved replica had not heard by its deadline may only have waited in a queue.
+void keep_lasting_accusations(peer::TimeoutReport& timeout_report) {
+  auto& accused = *timeout_report.mutable_unreachable();
+  const auto has_lapsed = [&](std::uint32_t center) { return !lists(timeout_report.away_now(), CenterId{center}); };
+  accused.erase(std::remove_if(accused.begin(), accused.end(), has_lapsed), accused.end());
+}
+
 /// If nobody else is missing or was down, a center that has refused alone was the one out of reach.
 void keep_the_reason_told(const TimeoutReports& timeout_reports, const Membership& membership,
                           peer::Incomplete& incomplete) {
@@ -257,6 +264,8 @@ peer::Incomplete blame(const TimeoutReports& given, const Membership& membership
       }
     }
   }
+  std::ranges::for_each(timeout_reports | std::views::values | std::views::filter(&peer::TimeoutReport::starved),
+                        keep_lasting_accusations);
   const bool unwitnessed = std::ranges::none_of(timeout_reports | std::views::values, &peer::TimeoutReport::witness);
   const std::set<CenterId> present = cleared(given, membership);
   peer::Incomplete incomplete;

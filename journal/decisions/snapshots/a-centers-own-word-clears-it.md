@@ -39,3 +39,6 @@ whose siblings were slow listed its own center in a lone refusal. The mark shows
 center has one replica paused and one that sends no report, and nothing in the reports tells that from two paused replicas.
 
 **Tests.** `RandomFaults.GetNoRunningCenterNamed`, which `scripts/simulate blame` runs on further seeds, and the scenes of those bugs.
+
+**Since then,** a starved witness's accusation counts only if it still holds as the witness testifies. Before that, a center whose report
+had not yet passed the starved hub was named in 3 of 60 seeds, by witnesses that no longer missed it. None of 100 seeds names one now.
