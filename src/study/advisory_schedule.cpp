@@ -132,7 +132,11 @@ void AdvisorySchedule::follow(const peer::Incomplete& refusal) {
   const SnapshotId snapshot{refusal.snapshot()};
   const auto& missing = refusal.missing_centers();
   const auto& accused = refusal.suspect_centers().empty() ? refusal.unfinished_centers() : refusal.suspect_centers();
-  if (const auto early = early_.find(snapshot); early != early_.end()) {
+  // Behind hubs that have failed, each center has seemed to itself to be alone.
+  const auto is_away = [this](std::uint32_t id) { return !host_.liveness.present(host_.membership.at(CenterId{id})); };
+  const auto early = early_.find(snapshot);
+  if (early != early_.end() &&
+      (std::ranges::count(early->second, raw(host_.self.center)) == 0 || std::ranges::none_of(missing, is_away))) {
     plan_without_the_early({snapshot, early->second});
   } else if (missing.empty()) {
     if (is_minority(accused.size())) {

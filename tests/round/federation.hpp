@@ -32,7 +32,7 @@ class Federation {
     bool settles = false;  ///< With that setting, and a study that has devices.
     /// If it is set, centers talk over Connections and not over `peers`, and so many of the first are hubs.
     std::optional<int> hubs;
-    bool is_on_one_machine = false;  ///< As far as the replicas are told.
+    bool is_on_one_machine = false;      ///< As far as the replicas are told.
     std::vector<std::uint32_t> backups;  ///< The replicas at each center's backup site.
   };
   using Match = std::function<bool(ReplicaId from, ReplicaId to, const peer::RoundMessage&)>;

@@ -111,7 +111,7 @@ std::map<std::string, std::size_t> list_bounds(const PublicSizes& sizes) {
       {"BatchAnswer.dips", outages},
       {"OutageResult.overloaded_ties", ties},
       {"UsedAnswer.outages", outages},
-      {"Manifest.outages", stages * outages},
+      {"Manifest.outages", stages * (outages + halves)},  // An estimate adds an absent owner's ties.
       {"Manifest.used", stages * outages},
       {"Settling.rounds", outages},
       {"Settling.history", exchanges_of_a_driver},
