@@ -4,8 +4,8 @@ import socket
 
 from deployment import synth
 from namespaces import in_namespaces
-from open_bugs import within
-from studying import counted
+from open_bugs import open_bug, promised, within
+from studying import ask, counted, outcome
 from wide_area import WideArea
 
 SIZES = "--areas 4 --buses 400 --ties 16 --contingencies 40"
@@ -24,6 +24,17 @@ def test_snapshots_publish_while_a_route_is_lost_and_the_first_to_carry_them_fai
         assert within(
             30, lambda: all(each.metric("connected_peers") == len(federation.replicas) - 3 for each in one + other)
         )
+
+
+@open_bug("study-gives-up-before-the-detour", is_race=True)
+@in_namespaces
+def test_a_study_waits_for_the_detour(program, tmp_path):
+    with WideArea(program, synth(program, tmp_path, SIZES), tmp_path, "--deadline", 60).running() as federation:
+        one, other, *_ = federation.centers.values()
+        federation.must_publish(1)
+        federation.part(one, other)
+        end = outcome(one[0], ask(one[0], snapshot=1))
+        promised(end["state"] == "done", end)
 
 
 @in_namespaces
