@@ -51,14 +51,14 @@ def readings_of(tables):
 
 
 @contextmanager
-def solved(program, folder, pocket, is_parted, *settings):
+def solved(program, folder, pocket, is_parted, *settings, easts_outages="Lane,branch,Lane\n"):
     """By name, each center's replica. The solution has been verified if the block ends."""
     folder, models = folder / str(is_parted), pocket.models(is_parted)
     for name, tables in models.items():
         (own := folder / name / "model").mkdir(parents=True)
         text = [line for table, rows in tables.items() for line in (f"[{table}]", *rows_of(rows))]
         (own / "model.csv").write_text("\n".join(["tieline model,1", "base_mva,100", *text, "[end]", ""]))
-        listed = [f"{each},branch,{each}\n" for each in (OUTAGES if name == "west" else ["Lane"])]
+        listed = [f"{each},branch,{each}\n" for each in OUTAGES] if name == "west" else [easts_outages]
         (own / "contingencies.csv").write_text(f"id,kind,element\n{''.join(listed)}end,,\n")
     with federated(program, folder, models, *settings) as centers:
         published = at_once(models, lambda name: centers[name].publish(1, {name: readings_of(models[name])}))
@@ -128,3 +128,21 @@ def test_an_estimate_keeps_a_pocket_dark_whose_load_is_the_absent_centers(progra
         area = replicas["west"].get(f"/v1/studies/{study}/area")
     assert {bus["name"]: bus["vm_pu"] for bus in area["buses"]}["Gate"] is None
     assert "dark_here" in {caution["kind"] for caution in area["cautions"]}
+
+
+def test_an_estimate_keeps_the_flows_that_fed_a_pocket(program, tmp_path):
+    """Farm has the load and an infeed of its own, so it survives the loss of both lines."""
+    pocket = Pocket(boundary="-10,-2,0")
+    models = pocket.models(True)
+    models["east"] = extended(models["east"], tie="Third,Farm,400,X3,0.03,-40,-5,0")
+    pocket.models = lambda _: models
+    with solved(program, tmp_path, pocket, True, easts_outages="Both,branch,Lane\nBoth,branch,Track\n") as replicas:
+        east = replicas["east"]
+        [key] = [row["key"] for row in east.get("/v1/solutions/1/area")["contingencies"] if row["id"] == "Both"]
+        study = done(east, snapshot=1, absent=["west"])["study"]
+        exact, estimated = (
+            east.get(f"/v1/{path}/area?contingency={key}")["buses"][0]["vm_pu"]
+            for path in ("solutions/1", f"studies/{study}")
+        )
+    assert exact
+    assert estimated == pytest.approx(exact, abs=0.02)

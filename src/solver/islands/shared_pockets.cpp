@@ -59,11 +59,24 @@ void add_outsider(std::uint32_t piece, peer::Outline& outline) {
   }
 }
 
-bool was_fed(const peer::Island& island, const FedPieces& fed) {
-  return std::ranges::any_of(fed, [&](const peer::FedPiece& each) {
+Sign sign_that_fed(const peer::Island& island, const FedPieces& fed) {
+  const auto piece = std::ranges::find_if(fed, [&](const peer::FedPiece& each) {
     const auto member = std::ranges::find(island.members(), each.center(), &peer::Island::Member::center);
     return member != island.members().end() && std::ranges::count(member->pieces(), each.piece()) > 0;
   });
+  return piece != fed.end() && peer::FedPiece::Sign_IsValid(piece->sign()) ? static_cast<Sign>(piece->sign())
+                                                                           : Sign::none;
+}
+
+/// A stand-in has no flows to add up, so it tells which sign fed the island. It marks that with the bit of `none`,
+/// which no area sets.
+Sign recalled_sign(const Supply& supply) {
+  for (const Sign sign : {Sign::takes_surplus, Sign::delivers_power, Sign::has_voltage}) {
+    if (supply.signs[raw(Sign::none)] && supply.has(sign)) {
+      return sign;
+    }
+  }
+  return Sign::none;
 }
 
 }  // namespace
@@ -103,15 +116,21 @@ Task<FedPieces> feed_pockets(Channel& channel, std::vector<Part>& parts, PerCent
   FedPieces fed;
   for (Part& part : parts) {
     Supply whole;
-    for_each_half(part, outlines, [&](CenterId, const peer::Half& half) { whole.add(supply_behind(half)); });
-    if (whole.goes_by_flows()) {
+    Sign recalled = Sign::none;
+    for_each_half(part, outlines, [&](CenterId, const peer::Half& half) {
+      whole.add(supply_behind(half));
+      recalled = std::max(recalled, recalled_sign(supply_behind(half)));
+    });
+    const bool is_recalled = recalled != Sign::none && !whole.runs_itself() && !whole.has(Sign::has_voltage);
+    if (!is_recalled && whole.goes_by_flows()) {
       whole.surplus_mw = co_await sum_over(channel, part, Question::SURPLUS);
       whole.infeed_mw = co_await sum_over(channel, part, Question::INFEED);
     }
-    const Sign sign = whole.feeders();
+    const Sign sign = is_recalled ? recalled : whole.feeders();
     std::set<std::pair<CenterId, std::uint32_t>> feeding;
     for_each_half(part, outlines, [&](CenterId center, const peer::Half& half) {
-      if (supply_behind(half).has(sign)) {
+      if (const Supply supply = supply_behind(half);
+          supply.has(sign) || (sign != Sign::none && recalled_sign(supply) != Sign::none)) {
         feeding.emplace(center, half.piece());
       }
     });
@@ -149,8 +168,9 @@ void recall_supplies(const peer::BaseResult& last, peer::Outline& outline) {
     }
     half.clear_supply();
     for (const peer::Island& island : last.islands()) {
-      if (was_fed(island, last.fed_pieces()) && std::ranges::count(island.ties(), half.id()) > 0) {
-        half.mutable_supply()->set_signs(1U << raw(Sign::has_voltage));
+      const Sign sign = sign_that_fed(island, last.fed_pieces());
+      if (sign != Sign::none && std::ranges::count(island.ties(), half.id()) > 0) {
+        half.mutable_supply()->set_signs(1U << raw(sign) | 1U << raw(Sign::none));
       }
     }
   }
