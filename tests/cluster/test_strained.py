@@ -34,9 +34,11 @@ def test_a_long_step_across_a_limit_does_not_land_on_the_lower_root(program, tmp
     assert about.startswith("10000 buses, 16 areas, 2808 outages, loads up by 12%"), "another study was drawn"
     options = ["--snapshots=1", "--only=branch-9262", "--audit=all", "--each"]
     command = [program.path.with_name("solve_study"), tmp_path, *options]
-    audit = subprocess.run(command, capture_output=True, text=True, check=False)
-    assert audit.returncode == 0, audit.stdout + audit.stderr
-    assert "branch-9262, REASON_NONE" in audit.stdout
+    for path in ([], ["--no-lanes"]):
+        audit = subprocess.run(command + path, capture_output=True, text=True, check=False)
+        assert audit.returncode == 0, audit.stdout + audit.stderr
+        assert "solved by both 2 " in audit.stdout, "the base case and the outage"
+    assert "branch-9262, REASON_NONE" in audit.stdout, "the general path, whose step it was, did not solve it"
 
 
 def test_a_piece_finds_a_neighbour_though_one_area_has_only_lower_voltages():
