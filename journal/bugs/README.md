@@ -929,6 +929,7 @@
 - [An advisory study withheld the asker's own collapse](studies/advisory-withholds-the-askers-own-collapse.md)
 - [An advisory study withheld every loss of the reference unit](studies/advisory-withholds-the-loss-of-the-reference-unit.md)
 - [Alarms that were read during an amendment were all new](studies/amendment-makes-standing-alarms-new.md)
+- [An estimate forgot what fed a pocket](studies/an-estimate-forgot-what-fed-a-pocket.md)
 - [An estimate lit a dark pocket](studies/an-estimate-lit-a-dark-pocket.md)
 - [A study that corrected a refused snapshot failed as unbalanced](studies/correction-study-fails-as-unbalanced.md)
 - [A forecast that every replica had dropped gave no reason](studies/dropped-forecast-has-no-reason.md)

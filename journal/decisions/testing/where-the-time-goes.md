@@ -125,3 +125,46 @@ three more. The work is the busiest center's share of the floor, on its 8 cores.
 The answer is both, by study. A long list is bound by the busiest center's cores, which were 84% full while the other thirteen machines idled.
 The other two are bound by round trips. The base case alone takes 0.8 s, and one of `strained-62k` took about 14 s. Two of its four snapshots
 would have been hurried at the default deadline of 30 s, which no run on one machine shows.
+
+## After the first speed work: `048437f1`, one machine
+
+The machine and the method are as before, in three runs that alternated with `fc607054`. Its first run was disturbed: its cores waited 400 s for the host's.
+
+| Study | Slowest in each run, s | `fc607054` | Ratio of the medians | CPU-s | `fc607054` | Spread evenly, s | Limit, s | Times the limit |
+|---|---|---|--:|---|---|--:|--:|--:|
+| `stitched-62k` | 1.02, 0.93, 1.02 | 1.44, 1.26, 1.27 | 0.80 | 19, 18, 20 | 29, 27, 27 | 0.59 | 0.4 | 2.5 |
+| `strained-62k` | 3.1, 2.0, 2.9 | 20.4, 3.6, 15.3 | 0.19 | 76, 49, 75 | 399, 72, 327 | 2.4 | 0.6 | 5 |
+| `faults-65k` | 11.1, 12.4, 11.1 | 21.7, 19.9, 18.0 | 0.56 | 295, 337, 302 | 535, 541, 488 | 10.5 | 3.2 | 3.5 |
+| `members-120` | 5.8, 5.4, 5.1 | 23.5, 22.7, 17.6 | 0.24 | 131, 125, 116 | 597, 633, 475 | 3.9 | 1.8 | 3 |
+
+| Study | Phase | Half, s | Nine tenths | Last | Computing | Messages | Idle | Disk |
+|---|---|--:|--:|--:|--:|--:|--:|--:|
+| `stitched-62k` | Base case | 0.17 | 0.17 | 0.17 | 25 | 5 | 70 | 3 |
+| | Equivalents | 0.21 | 0.21 | 0.21 | 22 | 12 | 66 | 0 |
+| | Outages | 0.84 | 0.89 | 0.92 | 64 | 8 | 29 | 0 |
+| | Sealed | 0.97 | 0.98 | 1.01 | 34 | 7 | 59 | 20 |
+| | Decided | 1.02 | 1.02 | 1.02 | 10 | 13 | 77 | 11 |
+| `strained-62k` | Base case | 0.24 | 0.24 | 0.24 | 14 | 4 | 83 | 2 |
+| | Outages | 2.94 | 3.01 | 3.03 | 77 | 6 | 17 | 0 |
+| | Decided | 3.12 | 3.12 | 3.13 | 16 | 13 | 71 | 14 |
+| `faults-65k` | Base case | 0.22 | 0.22 | 0.22 | 14 | 4 | 82 | 2 |
+| | Outages | 12.0 | 12.0 | 12.0 | 82 | 6 | 12 | 0 |
+| | Sealed | 12.2 | 12.3 | 12.4 | 45 | 7 | 48 | 7 |
+| `members-120` | Opened | 0.18 | 0.24 | 0.28 | 27 | 16 | 56 | 59 |
+| | Base case | 0.57 | 0.58 | 0.58 | 16 | 16 | 68 | 21 |
+| | Equivalents | 0.76 | 0.97 | 1.08 | 46 | 21 | 34 | 1 |
+| | Outages | 4.64 | 4.64 | 4.73 | 67 | 16 | 17 | 0 |
+| | Sealed | 5.16 | 5.18 | 5.18 | 36 | 16 | 48 | 48 |
+| | Decided | 5.33 | 5.38 | 5.39 | 36 | 16 | 48 | 48 |
+
+The last replica of the outages still has more work in each study: 1.5, 5, 52 and 25 CPU-s. The medians no longer compare, since most
+replicas now only keep copies where a center shares a machine.
+
+**What stands in the way.** The cores are still 72 to 88% busy during the outages, so it is work.
+
+- `faults-65k` takes about 111 CPU-s in `solve_study` on the faster cores, and 300 here. The slower processor explains a factor of 1.7, and the protocol threads
+  a fifteenth. About 90 CPU-s are not explained, and are the first thing to profile.
+- A collapse costs 167 ms, and a third of that is the other areas' answers.
+- In `members-120`, 1.2 s lie before the equivalents and after the outages, half of it with the one disk busy. That is a cost of sharing a machine.
+
+This commit was not timed on separate machines.
