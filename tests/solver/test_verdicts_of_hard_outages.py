@@ -422,6 +422,11 @@ def test_a_curve_counts_whose_ends_only_the_five_signs_take_for_lower(program):
     audit(program, 421132588, "--only", "branch-12")
 
 
+@open_bug("fast-path-passes-a-narrow-turn")
+def test_the_fast_path_connects_no_state_past_a_turn_just_wider_than_the_limit(program):
+    audit(program, 953021076, "--only", "branch-46")
+
+
 @pytest.mark.parametrize("seed", [915011250, 915021714, 915025184])
 def test_the_state_at_the_end_of_an_unbroken_curve_is_connected(program, seed):
     audit(program, seed)

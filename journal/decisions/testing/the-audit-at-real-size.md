@@ -97,3 +97,24 @@ It was of `98797bb3`, and each range was run whole. The grafts and the padded ke
 The six faults are in 972000013, 972000124, 972000138, 972000680 and 972000738. In each, a part with more load goes dark. The audit's `judge_survivors`
 still takes any running unit to carry an island, and since `322d9566` one that holds no voltage and shares no slack does not. All five seeds pass
 with the solver before that commit, and with a trial of the audit that skips such units. That change to the audit is not made yet. It needs a second reader, and then a new range.
+
+## Run 3, during and after the first speed work
+
+The named audit has the rule on fixed plants now. A first pass, of `56e8343a`, took 1,000 narrow ranges from 963000000, 1,000 feeders from 330000,
+2,000 small networks from 953000000, 600 padded ones and 400 named models. It found three faults, all older than the speed work. Two were
+wrong answers, and are cured: 963000513, and [973000130](../../bugs/controls/a-listed-scheme-changes-the-survivor.md). Only the end of each listing was kept, so the pass gave no totals.
+
+The second pass was of `e98a4866`.
+
+| Range | First seed | Networks | Cases | Faults | `undetermined` |
+|---|--:|--:|--:|--:|--:|
+| Narrow ranges | 963020000 | 1,000 | 8,266 | 0 | 27 |
+| Feeders | 350000 | 1,000 | 21,189 | 0 | 142 |
+| Small | 953020000 | 2,000 | 138,442 | 1 | 278 |
+| Narrow, with 33 working plants added | 993020000 | 500 | 4,447 | 0 | 37 |
+| Narrow, with 201 | 983020000 | 100 | 953 | 3 | 8 |
+| Named | 973020000 | 400 | 69,383 | 0 | 1,777 |
+
+- 953021076, `branch-46`, is `connected` past a turn of 0.0105 pu. It is older than the speed work, and `--no-lanes` gets it right. It is open as `fast-path-passes-a-narrow-turn`.
+- The three others have the right state without the mark `connected`: 983020066 `generator-1`, 983020068 `branch-6` and 983020072 `branch-2`.
+  **They are new.** Of the seven networks from 983020066, `311f6ffe` has no such fault, `56e8343a` has one, `12d9a4ee` seven and `e98a4866` three. The cause is not traced.
