@@ -15,7 +15,7 @@ recorded each call's start, end and answer, and the record was checked afterward
 | A lost route costs only time | Cuts during a solve among centers 40 ms apart: one way, two routes, with a hub, and with a restart | All published. The first took 7 s, and later ones 0.5 to 1.0 s against a usual 0.5. |
 | An estimate in every cycle, and never a solution | A center dead, paused, cut off, silent, late, an ID behind, diverged, with a stale clock, with 38 IDs in a rush, and while all others restarted | Done after 1 to 5 s. `latest` never moved, and the ID gave 404. |
 | Rows are right, alarms latch, and no acknowledgement is lost | Three shifts with noise, trips, a new model and an absent center. Replicas were killed, paused or wiped within 80 ms of acknowledgements. Rows were derived from the view of each outage. | 492 acknowledgements, none lost or undone, and no row differed. |
-| Measured ties show a change in the absent center | 15 random federations | No false caution. Changes under the 10 MW threshold pass in silence, and left loadings up to 9.5 points off. |
+| Measured ties show a change in the absent center | 13 random federations | No false `HAS CHANGED`. Changes under the 10 MW threshold pass in silence, and left loadings up to 9.5 points off. |
 | The day's speed work changes no verdict | 58 federations with random switching, also of single ends of ties, against the program of that morning | 424 solutions and 17,000 outages agreed. |
 | Pockets do not depend on borders | 24 random pockets with schemes, whole and in three members | 434 states agreed within 0.0006 pu. |
 | `.con` moves in percent, and a fixed plant's `qg` | 60 chains of moves on radial lines, against plain arithmetic | All flows agreed. A move off a bus with a negative load counts that load's share as lost load, as the manual's rule has it. |
