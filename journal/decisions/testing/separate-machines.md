@@ -76,3 +76,17 @@ No second design was built for any miss, since wrong answers were open for nearl
   struck. The deadline caps the other times, so they do not show what a fault adds. In the first pass, pauses added up to 2.2 s to a like snapshot.
 - One cluster timed nothing, since I had left out SciPy.
 - The first check of `hundred` did not end in 100 s. It read the list of 80,000 outages at every center, and `--compared` now limits that. The large studies' lists were compared at three centers, and their solutions at all.
+
+## The questions after delegates
+
+These were written before any machine was borrowed again. One machine cannot hold `hundred`, nor `areas-70k` or `members-300` with three replicas.
+Delegates, spans and the sparing of distant areas have never run across real distance.
+
+| Question | Aim, for the slowest snapshot | Least that answers it |
+|---|---|---|
+| Is `hundred` now bound by its combiner, by one link's bytes, or by its outages? | 30 s | 100 machines of 4 or 8 cores, by area |
+| Do the hard outages of `areas-70k` still fill the links, or is it now their round trips? | 15 s | 52 of the same |
+| Does `strained-62k` still wait for chains of exchanges? It took up to 45 s | No outage lost to the clock | 14 of the same |
+| Do 900 replicas work, and do 29 members at 150 ms and 10 Mbit/s hold up `members-300`? | 15 s | 9 machines of 8 cores, and 291 of one |
+
+Each is asked briefly now, to choose what to work on, and again when that work is in.
