@@ -305,6 +305,7 @@
 
 ## Files
 
+- [A pocket's slack depended on the borders](files/a-pockets-slack-depended-on-the-borders.md)
 - [A machine that a study adds has its plant's whole range](files/added-machine-has-its-plants-range.md)
 - [A unit in another island gets idle members refused](files/another-island-keeps-idle-units-idle.md)
 - [An apostrophe in a name moves a RAW bus out of its area](files/apostrophe-in-a-name-moves-a-bus-out-of-its-area.md)

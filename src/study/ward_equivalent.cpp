@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "base/malformed.hpp"
+#include "grid/model/pockets.hpp"
 #include "solver/algebra/dense.hpp"
 #include "solver/area/jacobian.hpp"
 #include "solver/area/network.hpp"
@@ -266,14 +267,17 @@ class WardEquivalent {
   /// ties too, which the lines between them must not do again.
   void add_slack_unit(std::span<const int> ties) {
     constexpr double least_share = 0.01;
+    constexpr double most_outsiders = 1000;
     std::vector<int> arms;
     std::ranges::copy_if(ties, std::back_inserter(arms), [this](int tie) { return slack_share(tie) > least_share; });
     BusIndex bus = first_bus_ + (arms.empty() ? ties.front() : arms.front());
+    double shares = 0;
+    for (const int arm : arms) {
+      shares += slack_share(arm);
+    }
     if (arms.size() > 1) {
-      double shares = 0;
       double strength = unlimited;
       for (const int arm : arms) {
-        shares += slack_share(arm);
         for (const int other : arms) {
           if (other != arm) {
             const double allowed = std::max(coupling(arm, other), least_susceptance_pu);
@@ -289,9 +293,12 @@ class WardEquivalent {
         }
       }
     }
-    grid::Generator& unit = add_unit(grid_, bus, false);
-    unit.pmax_mw = had_largest_unit(equivalent_) && !arms.empty() ? unlimited : 0;
-    grid_.buses[bus].pd_mw += arms.empty() ? 0 : equivalent_.slack() * grid_.base_mva;
+    // Each outsider takes as much as the one unit would.
+    const bool has_outsiders = half(ties.front()).reference_unit_rank() == grid::outsider_rank;
+    for (long left = has_outsiders ? std::lround(std::clamp(shares, 1.0, most_outsiders)) : 1; left > 0; --left) {
+      add_unit(grid_, bus, false).pmax_mw = had_largest_unit(equivalent_) && !arms.empty() ? unlimited : 0;
+      grid_.buses[bus].pd_mw += arms.empty() ? 0 : equivalent_.slack() * grid_.base_mva;
+    }
     mark_reference(half(ties.front()), bus);
   }
 

@@ -112,6 +112,21 @@ def test_a_members_unit_leaves_the_ties_to_non_members_their_flows(program, tmp_
     assert mill["p_mw"] == pytest.approx(40, abs=0.01)
 
 
+def test_outsiders_of_two_members_share_a_reference_slack_in_an_estimate_too(program, tmp_path):
+    pocket = Pocket(load_mw=160)
+    models = pocket.models(True)
+    models["east"] = extended(models["east"], tie="Third,Farm,400,X3,0.03,-10,-5,1.02")
+    pocket.models = lambda _: models
+    with solved(program, tmp_path, pocket, True, "--slack", "reference") as replicas:
+        for asker, absent in (("west", "east"), ("east", "west")):
+            study = done(replicas[asker], snapshot=1, absent=[absent], changes=HEADER)["study"]
+            for path in ("solutions/1", f"studies/{study}"):
+                ties = replicas[asker].get(f"/v1/{path}/area")["ties"]
+                # The three lack 90 MW, so each of West's two gives 60.
+                across_mw = sum(abs(tie["p_mw"]) for tie in ties if tie["name"] in LINES)
+                assert across_mw == pytest.approx(120, abs=0.5), (asker, path)
+
+
 def test_an_estimate_keeps_the_pocket_lit(program, tmp_path):
     with solved(program, tmp_path, Pocket(), True) as replicas:
         exact = voltages(replicas)

@@ -17,7 +17,8 @@ namespace tieline::grid {
 /// What shows that a network behind a tie is live, from the weakest sign to the strongest. As peer::FedPiece::Sign.
 enum class Sign : std::uint8_t { none, takes_surplus, delivers_power, has_voltage };
 
-/// An outsider's bus is a reference of the last rank.
+/// An outsider's bus is a reference of the last rank. Outsiders have no order that all centers know, so where one
+/// would take the whole slack, all of its island share that equally.
 inline constexpr std::int32_t outsider_rank = std::numeric_limits<std::int32_t>::max();
 
 /// What a part of an island has to run on.

@@ -22,12 +22,10 @@ bool keeps_reference(const BaseSolution& base, const Change& change) {
       return false;
     }
   }
-  if (base.solver->physics().slack != SlackRule::reference) {
-    return true;
-  }
-  const auto taker = std::ranges::find_if(units, [](const Unit& unit) { return unit.weight > 0; });
-  return taker == units.end() ||
-         (!is_dark(taker->bus) && !std::ranges::binary_search(change.units, taker - units.begin()));
+  const auto is_lost_taker = [&](const Unit& unit) {
+    return unit.weight > 0 && (is_dark(unit.bus) || std::ranges::binary_search(change.units, &unit - units.data()));
+  };
+  return base.solver->physics().slack != SlackRule::reference || std::ranges::none_of(units, is_lost_taker);
 }
 
 }  // namespace

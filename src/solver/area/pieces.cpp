@@ -6,6 +6,7 @@
 #include <set>
 
 #include "base/rules.hpp"
+#include "grid/model/pockets.hpp"
 #include "solver/area/disjoint_sets.hpp"
 #include "solver/sort_unique.hpp"
 
@@ -317,10 +318,12 @@ void confine(Network& network, const peer::Scope& scope, const grid::Grid& grid,
   }
   if (physics.slack == SlackRule::reference) {
     const int taker = scope.takes_slack() ? slack_unit(network).value_or(-1) : -1;
+    const bool is_pocket = taker >= 0 && network.units[taker].reference_rank == grid::outsider_rank;
     for (int index = 0; index < std::ssize(network.units); ++index) {
       Unit& unit = network.units[index];
-      unit.weight = index == taker ? 1 : 0;
-      unit.room_down = unit.room_up = index == taker ? unlimited : 0;
+      const bool takes = is_pocket ? unit.running && unit.reference_rank == grid::outsider_rank : index == taker;
+      unit.weight = takes ? 1 : 0;
+      unit.room_down = unit.room_up = takes ? unlimited : 0;
     }
   }
 }

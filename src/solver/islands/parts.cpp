@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <map>
 
+#include "grid/model/pockets.hpp"
 #include "solver/area/disjoint_sets.hpp"
 
 namespace tieline::solver {
@@ -20,6 +21,14 @@ std::optional<CenterId> first_with(const Part& part, const PerCenter<peer::Outli
     }
   });
   return first ? std::optional(first->second) : std::nullopt;
+}
+
+bool has_only_outsiders(const Part& part, const PerCenter<peer::Outline>& outlines) {
+  bool has_other = false;
+  for_each_half(part, outlines, [&](CenterId, const peer::Half& half) {
+    has_other = has_other || (half.reaches_reference_unit() && half.reference_unit_rank() != grid::outsider_rank);
+  });
+  return !has_other;
 }
 
 Task<CenterId> center_of_largest_unit(Survey& survey, const Part& part, const PerCenter<peer::Outline>& outlines) {
@@ -103,6 +112,13 @@ Task<Island> scope_out(Survey& survey, const Part& part, const PerCenter<peer::O
   island.scopes[(giver ? giver : largest).value()].set_gives_reference(true);
   if (has_taker) {
     island.scopes[(taker ? taker : largest).value()].set_takes_slack(true);
+  }
+  if (has_taker && taker && has_only_outsiders(part, outlines)) {
+    for_each_half(part, outlines, [&](CenterId center, const peer::Half& half) {
+      if (half.reaches_reference_unit()) {
+        island.scopes[center].set_takes_slack(true);
+      }
+    });
   }
   co_return island;
 }
