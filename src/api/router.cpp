@@ -355,7 +355,7 @@ const std::vector<Route>& routes() {
       {"GET", "/v1/audit", Role::read, {"after", "before", "days", "limit", "name", "subject"}, 0, &AccessCalls::audit},
       {"GET", "/metrics", Role::read, {}, 0, &Calls::metrics, std::nullopt},
       {"POST", "/v1/studies", Role::submit, {"key"}, most_snapshot_bytes, &StudyCalls::start, CallKind::write},
-      {"GET", "/v1/studies", Role::read, {"advisory", "limit", "snapshot"}, 0, &StudyCalls::list},
+      {"GET", "/v1/studies", Role::read, {"advisory", "limit", "shared", "snapshot"}, 0, &StudyCalls::list},
       {"GET", "/v1/studies/{id}", Role::read, {"wait"}, 0, &StudyCalls::state},
       {"GET",
        "/v1/studies/{id}/contingencies",

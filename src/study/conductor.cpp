@@ -19,6 +19,7 @@ constexpr Duration unreachable_after = std::chrono::seconds(5);
 /// Centers, those whose delegates have the newest first.
 constexpr int most_asked_for_equivalents = 16;
 constexpr int attempts_in_step = 3;
+constexpr int most_unknown_named = 5;
 /// A center that takes so long to join is asked whether its replicas hear each other.
 constexpr Duration slow_to_join = std::chrono::milliseconds(500);
 
@@ -108,8 +109,12 @@ void Conductor::invite(ReplicaId delegate, Instant deadline) {
   join.set_time_left_ms(std::chrono::ceil<std::chrono::milliseconds>(deadline - host_.runtime.now()).count());
   join.set_is_advisory(!order_->absent().empty());
   join.set_settings(context_.settings_digest);
+  join.set_all_outages(order_->all_outages());
+  *join.mutable_outages() = order_->outages();
+  *join.mutable_layers() = order_->layers();
+  join.set_is_shared(order_->has_title());
   // The measurements are of the snapshot as it is, and would undo the effect of a change or a forecast.
-  if (order_->changes().empty() && !order_->has_forecast_for_us() && !order_->is_comparison()) {
+  if (!has_changes(*order_) && !order_->has_forecast_for_us() && !order_->is_comparison()) {
     *join.mutable_fits() = order_->absent();
   }
   if (order_->automatic()) {
@@ -134,6 +139,20 @@ void Conductor::take(const Result& joined) {
   if (joined_.size() < heard_at_.size()) {
     return;
   }
+  if (const std::set<std::uint64_t> unknown = unknown_outages(); !unknown.empty()) {
+    center::StudyOutcome outcome = failed(peer::STUDY_FAILURE_UNKNOWN_OUTAGE);
+    for (const std::uint64_t key : unknown | std::views::take(most_unknown_named)) {
+      outcome.add_unknown_outages(key);
+    }
+    finish(std::move(outcome));
+    return;
+  }
+  *inputs_.mutable_layers() = order_->layers();
+  if (!order_->changes().empty()) {
+    peer::StudyLayer& own = *inputs_.add_layers();
+    own.set_study(order_->id());
+    own.set_center(raw(host_.self.center));
+  }
   for (const auto& [id, each] : joined_) {
     outlines_[id] = each->outline();
     (*inputs_.add_areas() = each->inputs()).set_center(raw(id));
@@ -144,6 +163,20 @@ void Conductor::take(const Result& joined) {
     }
   }
   joined_.size() == host_.membership.centers.size() ? solve_base_case() : fetch_last_equivalents();
+}
+
+// The solution that a study is compared with may have another list.
+std::set<std::uint64_t> Conductor::unknown_outages() const {
+  if (order_->is_comparison()) {
+    return {};
+  }
+  std::set<std::uint64_t> unknown(order_->outages().begin(), order_->outages().end());
+  for (const auto& joined : joined_ | std::views::values) {
+    for (const std::uint64_t key : joined->outages()) {
+      unknown.erase(key);
+    }
+  }
+  return unknown;
 }
 
 void Conductor::fetch_last_equivalents() {
@@ -337,7 +370,7 @@ void Conductor::name_changed(peer::StudyBase& base) const {
   for (const peer::SealedArea& area : inputs_.areas()) {
     const bool is_same = std::ranges::count(last.areas(), area.submission(), &peer::SealedArea::submission) > 0 &&
                          !inputs_.forecasts_given_at_us().contains(area.center()) &&
-                         (CenterId{area.center()} != host_.self.center || order_->changes().empty());
+                         std::ranges::count(inputs_.layers(), area.center(), &peer::StudyLayer::center) == 0;
     if (!is_same && base.changed_size() < 2) {
       base.add_changed(area.center());
     }
@@ -365,6 +398,9 @@ void Conductor::spread(const peer::BaseResult& result) {
   brief.set_all_outages(order_->all_outages());
   for (const auto& [center, joined] : joined_) {
     (*brief.mutable_delegates())[raw(center)] = delegates_.all().at(center).index;
+    if (!joined->outages().empty()) {
+      brief.add_owners(raw(center));
+    }
   }
   if (fit_) {
     for (peer::StudyInputs::StandIn& stand_in : *inputs_.mutable_stand_ins()) {
@@ -375,7 +411,7 @@ void Conductor::spread(const peer::BaseResult& result) {
   solver::PerCenter<peer::StudyRequest> requests;
   for (const auto& [center, joined] : joined_) {
     peer::StudyBase& base = *requests[center].mutable_base() = brief;
-    if (center == host_.self.center || (order_->automatic() && joined->collects())) {
+    if (center == host_.self.center || joined->collects()) {
       *base.mutable_result() = result;
       *base.mutable_inputs() = inputs_;
     }
@@ -385,8 +421,9 @@ void Conductor::spread(const peer::BaseResult& result) {
 
 void Conductor::check_slack(center::StudyOutcome outcome) {
   const bool has_forecast = inputs_.forecasts_given_at_us().count(raw(host_.self.center)) > 0;
-  if (context_.settings.physics.slack != SlackRule::shared || (order_->changes().empty() && !has_forecast)) {
-    finish(std::move(outcome));
+  if (context_.settings.physics.slack != SlackRule::shared || order_->is_comparison() ||
+      (!has_changes(*order_) && !has_forecast)) {
+    conclude(std::move(outcome));
     return;
   }
   const Participant* own = enter(state_);
@@ -404,53 +441,115 @@ void Conductor::check_slack(center::StudyOutcome outcome) {
       Urgency::long_chain,
       [done, inputs = own->inputs(), plain = plain_span(others)] { return BeyondBound(*done, inputs, plain); },
       [this, done](const BeyondBound& beyond) {
-        beyond.is_empty() ? finish(std::move(*done)) : compare_with_unchanged(done, beyond);
+        beyond.is_empty() ? conclude(std::move(*done)) : compare_with_unchanged(done, beyond);
       },
       host_.refusing("a study's results", lost_));
 }
 
+// The delegates of a shared study hold their results meanwhile.
 void Conductor::compare_with_unchanged(const Unjudged& outcome, const BeyondBound& beyond) {
-  if (!end()) {
+  if (order_->has_title() ? state_ == State::ended : !end()) {
     return;
   }
   state_ = State::comparing;
-  compare(outcome, beyond, without_own_changes(*order_, beyond.has_outages()));
+  const center::StudyOrder usual = without_changes(*order_, beyond.has_outages());
+  if (!beyond.is_refused() || order_->layers().empty()) {
+    compare(outcome, beyond, usual, false);
+    return;
+  }
+  center::StudyOrder beneath = usual;
+  *beneath.mutable_layers() = order_->layers();
+  solve_beside(std::move(beneath), [=, this](const center::StudyOutcome& layers) {
+    if (layers.failure() != peer::STUDY_FAILURE_NONE) {
+      finish(moved_too_far());
+      return;
+    }
+    BeyondBound above = beyond;
+    above.stand_on(layers.balance());
+    compare(outcome, above, usual, false);
+  });
 }
 
-void Conductor::compare(const Unjudged& outcome, const BeyondBound& beyond, const Order& usual_order) {
+void Conductor::compare(const Unjudged& outcome, const BeyondBound& beyond, const center::StudyOrder& usual_order,
+                        bool is_last) {
   // The changes may be what mends a snapshot, or balances a neighbour's forecast. The asker has seen the latest
   // solution.
   const std::uint64_t latest = context_.last_published().snapshot();
-  const bool is_last = unchanged_ || latest == 0 || (latest == order_->snapshot() && !order_->has_forecast_for_us());
+  is_last |= latest == 0 || (latest == order_->snapshot() && !order_->has_forecast_for_us());
   const auto judge = [=, this](const BeyondBound& left) {
     if (left.is_empty() || is_last) {
       delegates_.scope().compute(
           Urgency::long_chain, [outcome, left] { return left.withhold(std::move(*outcome)); },
-          [this](center::StudyOutcome shown) { finish(std::move(shown)); }, host_.refusing("a study's results", lost_));
+          [this, stages = left.stages()](center::StudyOutcome shown) { conclude(std::move(shown), stages); },
+          host_.refusing("a study's results", lost_));
     } else {
-      auto published = std::make_shared<center::StudyOrder>(*usual_order);
-      published->set_snapshot(latest);
-      published->clear_forecast_for_us();
-      delegates_.scope().after({}, [=, this] { compare(outcome, left, published); });
+      center::StudyOrder published = usual_order;
+      published.set_snapshot(latest);
+      published.clear_forecast_for_us();
+      compare(outcome, left, published, true);
     }
   };
-  Events events = events_;
-  events.finished = [this, judge, beyond](center::StudyOutcome usual) {
-    if (usual.failure() == peer::STUDY_FAILURE_NONE) {
-      const auto work = [beyond, done = share(std::move(usual))] {
-        BeyondBound left = beyond;
-        left.compare(*done);
-        return left;
-      };
-      delegates_.scope().compute(Urgency::long_chain, work, judge, host_.refusing("a study's results", lost_));
-    } else if (usual.failure() != peer::STUDY_FAILURE_NO_BASE_CASE) {
-      finish(std::move(usual));
-    } else {
+  solve_beside(usual_order, [this, judge, beyond](center::StudyOutcome usual) {
+    if (usual.failure() != peer::STUDY_FAILURE_NONE) {
       judge(beyond);
+      return;
+    }
+    const auto work = [beyond, done = share(std::move(usual))] {
+      BeyondBound left = beyond;
+      left.compare(*done);
+      return left;
+    };
+    delegates_.scope().compute(Urgency::long_chain, work, judge, host_.refusing("a study's results", lost_));
+  });
+}
+
+// `done` may replace the conductor that calls it, so it waits for that to return.
+void Conductor::solve_beside(center::StudyOrder order, std::function<void(center::StudyOutcome)> done) {
+  if (state_ == State::ended) {
+    return;
+  }
+  Events events = events_;
+  events.finished = [this, done = std::move(done)](center::StudyOutcome outcome) {
+    if (outcome.failure() == peer::STUDY_FAILURE_NONE || outcome.failure() == peer::STUDY_FAILURE_NO_BASE_CASE) {
+      delegates_.scope().after({}, [done, outcome = std::move(outcome)]() mutable { done(std::move(outcome)); });
+    } else {
+      finish(std::move(outcome));
     }
   };
-  unchanged_ =
-      std::make_unique<Conductor>(context_, runtime_, usual_order, deadline_, lost_attempts_, std::move(events));
+  events.lost = lost_;
+  events.busy = [this] {
+    if (end()) {
+      events_.busy();
+    }
+  };
+  unchanged_ = std::make_unique<Conductor>(context_, runtime_, share(std::move(order)), deadline_, lost_attempts_,
+                                           std::move(events));
+}
+
+void Conductor::conclude(center::StudyOutcome outcome, const std::set<std::uint64_t>& beyond_bound) {
+  if (!order_->has_title() || outcome.failure() != peer::STUDY_FAILURE_NONE) {
+    finish(std::move(outcome));
+    return;
+  }
+  unchanged_.reset();
+  if (enter(State::sharing) == nullptr) {
+    return;
+  }
+  peer::SharedStudy shared;
+  shared.set_title(order_->title());
+  if (order_->has_with()) {
+    shared.set_with(order_->with());
+  }
+  shared.mutable_beyond_bound()->Assign(beyond_bound.begin(), beyond_bound.end());
+  solver::PerCenter<peer::StudyRequest> requests;
+  for (const CenterId center : joined_ | std::views::keys) {
+    if (center != host_.self.center) {
+      *requests[center].mutable_share() = shared;
+    }
+  }
+  delegates_.gather(std::move(requests), [this, outcome = std::move(outcome)](const Delegates::Responses&) mutable {
+    finish(std::move(outcome));
+  });
 }
 
 Participant* Conductor::enter(State state) {

@@ -40,11 +40,12 @@ class Conductor {
   bool end();
 
  private:
-  enum class State : std::uint8_t { joining, standing_in, base_case, outages, comparing, ended };
+  enum class State : std::uint8_t { joining, standing_in, base_case, outages, comparing, sharing, ended };
 
   [[nodiscard]] std::uint32_t delegate_in(const Center& center, int lost_attempts) const;
   void invite(ReplicaId delegate, Instant deadline);
   void take(const Result& joined);
+  [[nodiscard]] std::set<std::uint64_t> unknown_outages() const;
   void fetch_last_equivalents();
   void fetch_last_equivalent(CenterId absent, std::size_t holder);
   void stand_in(const Delegates::Responses& last, std::shared_ptr<const peer::Assessment> solution);
@@ -58,7 +59,11 @@ class Conductor {
   void check_slack(center::StudyOutcome outcome);
   using Unjudged = std::shared_ptr<center::StudyOutcome>;
   void compare_with_unchanged(const Unjudged& outcome, const BeyondBound& beyond);
-  void compare(const Unjudged& outcome, const BeyondBound& beyond, const Order& usual_order);
+  void compare(const Unjudged& outcome, const BeyondBound& beyond, const center::StudyOrder& usual_order, bool is_last);
+  /// Has `done` called unless that fails for another reason than its base case.
+  void solve_beside(center::StudyOrder order, std::function<void(center::StudyOutcome)> done);
+  /// The outcome is within the bound, without those stages of outages. The others get their parts if it is shared.
+  void conclude(center::StudyOutcome outcome, const std::set<std::uint64_t>& beyond_bound = {});
   void finish(center::StudyOutcome outcome);
   /// Null if the attempt has ended, or is lost with this replica's participant.
   Participant* enter(State state);
@@ -84,7 +89,7 @@ class Conductor {
   bool has_capacitors_ = false;
   peer::StudyInputs inputs_;
   std::vector<Duty> awaiting_end_;
-  /// Once it is there, it stands for this one. See slack_bound.hpp.
+  /// While it is there, it stands for this one. See slack_bound.hpp.
   std::unique_ptr<Conductor> unchanged_;
   Delegates delegates_;
 };

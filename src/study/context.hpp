@@ -37,6 +37,8 @@ struct Context {
   /// This center's, in the solutions that may have been the latest at that time. The likeliest is first.
   std::function<std::vector<Digest>(std::int64_t time_us)> models_at;
   std::function<void(const Study&)> finished;
+  std::function<void(StudyId, std::function<void(Study, bool all_answered)>)> find;  ///< As in Lookup.
+  std::function<void(center::StudyOrder, Outcome, Task)> receive;                    ///< As in Jobs.
   Task missed;  ///< Siblings may know more of some study than this replica does.
 };
 

@@ -33,6 +33,12 @@ auto place(const center::StudyOrder& order) {
   return std::tuple(rank_of(order), order.id(), order.home());
 }
 
+void run_all(std::vector<Task>& tasks) {
+  for (const Task& task : std::exchange(tasks, {})) {
+    task();
+  }
+}
+
 }  // namespace
 
 Jobs::Job* Jobs::job_of(StudyId id) {
@@ -97,12 +103,16 @@ void Jobs::call_for_outcome(Job& job, std::uint32_t source) {
   host_.wake();
 }
 
-void Jobs::start(center::StudyOrder order, std::function<void(bool)> done) {
+center::StudyOrder Jobs::as_newest(center::StudyOrder order) const {
   order.set_home(host_.self.index);
   order.set_asked_at_us(microseconds_of(runtime_.wall_time()));
   order.set_rank(jobs_.empty() ? 0 : rank_of(*jobs_.back().study.order) + 1);
+  return order;
+}
+
+void Jobs::start(center::StudyOrder order, std::function<void(bool)> done) {
   center::SiblingStudyRequest request;
-  *request.mutable_keep_order() = *adopt(order, order.home()).study.order;
+  *request.mutable_keep_order() = *adopt(as_newest(std::move(order)), host_.self.index).study.order;
   ask_siblings(host_, scope_, request, [this, done = std::move(done)](const std::vector<Result>& replies) {
     done(is_majority(replies.size()));
   });
@@ -121,6 +131,19 @@ void Jobs::collect_from(Participant& participant, const peer::Stamp& stamp, cent
     job.collected_under = stamp;
     participant.collect([this, id](center::StudyOutcome outcome) { propose(id, share(std::move(outcome))); });
   }
+}
+
+void Jobs::receive(center::StudyOrder order, Outcome outcome, Task kept) {
+  const StudyId id{order.id()};
+  Job& job = knows(id) ? *job_of(id) : add(as_newest(std::move(order)));
+  if (job.state == State::finished) {
+    kept();
+    return;
+  }
+  host_.outbox.count("study_received");
+  job.awaiting_spread.push_back(std::move(kept));
+  propose(id, std::move(outcome));
+  host_.wake();
 }
 
 void Jobs::learn(const std::vector<Result>& replies) {
@@ -276,8 +299,8 @@ void Jobs::conduct_queued() {
   for (Job& job : jobs_) {
     // An advisory study is the control room's only assessment, and there is one in a cycle.
     int& of_its_kind = conducted[job.study.order->all_outages()];
-    if (job.state == State::queued && !job.end_written_at && runtime_.now() >= job.not_before &&
-        runtime_.now() < job.deadline &&
+    if (job.state == State::queued && !job.study.order->has_asker() && !job.end_written_at &&
+        runtime_.now() >= job.not_before && runtime_.now() < job.deadline &&
         (job.study.order->automatic() ? !is_unsettled() : of_its_kind < most_conducted)) {
       ++of_its_kind;
       conduct(job);
@@ -406,6 +429,7 @@ void Jobs::spread_proposal(Job& job, const Outcome& outcome) {
       }
     }
     if (is_spread(replies)) {
+      run_all(job.awaiting_spread);
       choose_end(job, outcome);
     } else {
       job.ending_scope->after(next_pause(job), [this, &job, outcome] { spread_proposal(job, outcome); });
@@ -471,6 +495,7 @@ void Jobs::finish(Job& job, EndTag chosen, Outcome outcome) {
     give_outcome(job, chosen, duty);
   }
   job.holders.clear();
+  run_all(job.awaiting_spread);
   scope_.after({}, [this, study = job.study] {
     context_.finished(study);
     tick();

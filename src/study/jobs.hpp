@@ -27,9 +27,12 @@ class Jobs {
 
   /// `done` is called once the siblings in reach have the order, and told whether that makes a majority.
   void start(center::StudyOrder order, std::function<void(bool)> done);
-  /// The same for another center's shared study, whose results `participant` gets. This replica conducts the study
+  /// The same for another center's automatic study, whose results `participant` gets. This replica conducts the study
   /// only if that comes to nothing.
   void collect_from(Participant& participant, const peer::Stamp& stamp, center::StudyOrder order);
+  /// This center's results of a study that another has shared. No replica here ever conducts it: the asker tries again
+  /// until `kept` is called, which is once a majority holds them.
+  void receive(center::StudyOrder order, Outcome outcome, Task kept);
   /// The siblings' replies to a request to find one study.
   void learn(const std::vector<Result>& replies);
   /// Takes over a sibling's earlier deadline. True if it has more to tell.
@@ -78,6 +81,7 @@ class Jobs {
     int lost_attempts = 0;
     peer::Stamp collected_under;
     std::vector<Duty> followers;
+    std::vector<Task> awaiting_spread;
     std::unique_ptr<Conductor> conductor;
     std::unique_ptr<Scope> call_scope;
     std::unique_ptr<Scope> ending_scope;
@@ -85,6 +89,7 @@ class Jobs {
 
   [[nodiscard]] Job* job_of(StudyId id);
   [[nodiscard]] Order dated(center::StudyOrder order) const;
+  [[nodiscard]] center::StudyOrder as_newest(center::StudyOrder order) const;
   Job& add(const center::StudyOrder& order);
   /// Unless it is known. `source` is the replica to call for its outcome.
   Job& adopt(const center::StudyOrder& order, std::uint32_t source);

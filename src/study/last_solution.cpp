@@ -179,8 +179,11 @@ bool LastSolution::have_others_changed(const Inputs& inputs_now, const peer::Stu
     return each.submission() == inputs_now.names.submission() ||
            std::ranges::count(record.areas(), each.submission(), &peer::SealedArea::submission) > 0;
   };
-  return !all.forecasts_given_at_us().empty() || std::ranges::any_of(all.stand_ins(), has_changed) ||
-         !std::ranges::all_of(all.areas(), was_published);
+  const auto is_of_another = [&](const peer::StudyLayer& layer) {
+    return CenterId{layer.center()} != inputs_now.solver->center();
+  };
+  return std::ranges::any_of(all.layers(), is_of_another) || !all.forecasts_given_at_us().empty() ||
+         std::ranges::any_of(all.stand_ins(), has_changed) || !std::ranges::all_of(all.areas(), was_published);
 }
 
 Likeness LastSolution::likeness_to(const Inputs& own, const peer::StudyInputs& all,

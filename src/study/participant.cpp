@@ -9,6 +9,7 @@
 #include "study/headroom.hpp"
 #include "study/last_state.hpp"
 #include "study/reactive_support.hpp"
+#include "study/sharing.hpp"
 #include "study/slack_bound.hpp"
 #include "study/tie_fit.hpp"
 
@@ -26,15 +27,25 @@ void add_answers_of(CenterId center, const peer::Manifest& whole, peer::Manifest
   }
 }
 
-solver::ChosenOutages chosen_in(const Order& order) {
-  if (!order || order->all_outages()) {
+solver::ChosenOutages chosen_in(const peer::JoinStudy& asked) {
+  if (asked.all_outages()) {
     return std::nullopt;
   }
   std::set<solver::OutageKey> keys;
-  for (const std::uint64_t key : order->outages()) {
+  for (const std::uint64_t key : asked.outages()) {
     keys.insert(solver::OutageKey{key});
   }
   return keys;
+}
+
+void declare_own_outages(const solver::AreaSolver& solver, const solver::ChosenOutages& chosen,
+                         peer::JoinedStudy& joined) {
+  for (const solver::OutageKey key : solver.keys()) {
+    if (chosen && chosen->contains(key)) {
+      joined.add_outages(raw(key));
+    }
+  }
+  std::ranges::sort(*joined.mutable_outages());  // The list's order stays at home.
 }
 
 solver::PerCenter<peer::Equivalent> equivalents_in(const Delegates::Responses& responses) {
@@ -75,14 +86,32 @@ Participant::Participant(const Context& context, Runtime& runtime, Notes& foreca
       runtime_(runtime),
       conductor_(join.from()),
       deadline_(runtime.now() + bounded_deadline(join->common().study().join().time_left_ms())),
+      asked_(join.keep(join->common().study().join())),
       order_(std::move(order)),
       delegates_(host_, runtime, join->common().stamp(), lost_) {
   await_end();
-  if (const peer::JoinStudy& asked = join->common().study().join(); asked.has_forecast_for_us() && !is_comparison()) {
-    open_with_forecast(join, forecasts, asked.forecast_for_us());
-  } else {
-    open(join, nullptr);
+  if (asked_->is_shared() && !order_) {
+    collect([this](center::StudyOutcome outcome) { held_.set(share(std::move(outcome))); });
   }
+  open_with_layers(join, forecasts);
+}
+
+void Participant::open_with_layers(const Duty& join, Notes& forecasts) {
+  find_own_layers(context_, delegates_.scope(), *asked_, [this, join, &forecasts](OwnLayers own) {
+    layers_ = std::move(own.orders);
+    if (own.lack == OwnLayers::Lack::out_of_reach) {
+      excuse(join, Lack::other);
+    } else if (own.lack == OwnLayers::Lack::gone) {
+      if (!has_ended()) {
+        refuse_to_join(host_, join, peer::STUDY_FAILURE_LAYER_GONE);
+      }
+      end();
+    } else if (asked_->has_forecast_for_us() && !is_comparison()) {
+      open_with_forecast(join, forecasts, asked_->forecast_for_us());
+    } else {
+      open(join, nullptr);
+    }
+  });
 }
 
 // A center that collects a shared study may still lack some manifests when the conductor has them all.
@@ -170,7 +199,7 @@ void Participant::prepare(const Duty& join, const Notes::Forecast& forecast, std
                           Models forecast_models) {
   const auto work = [asked = join->common().study().join(), extended = context_.extended_model,
                      stored = std::move(stored), forecast, models = std::move(forecast_models), order = order_,
-                     last = last_] {
+                     layers = layers_, last = last_] {
     std::vector<const grid::Grid*> grids(models.size());
     std::ranges::transform(models, grids.begin(),
                            [](const auto& each) { return each ? &each->model().grid : nullptr; });
@@ -184,6 +213,9 @@ void Participant::prepare(const Duty& join, const Notes::Forecast& forecast, std
         inputs.lay_over(expected);
         content.set_forecast_given_at_us(static_cast<std::int64_t>(forecast->version()));
       }
+      for (const Order& layer : layers) {
+        inputs.apply(layer->changes(), "changes");
+      }
       inputs.apply(order ? order->changes() : "", "changes");
     } catch (const InputError&) {
       return Opened();
@@ -193,7 +225,9 @@ void Participant::prepare(const Duty& join, const Notes::Forecast& forecast, std
       inherited = outages_to_inherit(*last, centers_in(asked.shared_without()), inputs.solver->model());
       declare_measured_ties(inputs, centers_in(asked.fits()), content);
     }
-    inputs.solver = solver::fork(*extended->with(inputs.solver, inherited), chosen_in(order));
+    const solver::ChosenOutages chosen = chosen_in(asked);
+    declare_own_outages(*inputs.solver, chosen, content);
+    inputs.solver = solver::fork(*extended->with(inputs.solver, inherited), chosen);
     auto area_case = last ? open_at_last_state(inputs, *last) : inputs.solver->open(inputs.readings);
     declare_plain_span(grid::with_readings(inputs.solver->model().grid, inputs.readings), content);
     return Opened{share(std::move(inputs)), std::move(area_case), std::move(content), std::move(inherited)};
@@ -273,6 +307,8 @@ void Participant::serve(const Duty& duty) {
     take_base(duty);
   } else if (request.has_manifest()) {
     serve_manifest(duty);
+  } else if (request.has_share()) {
+    keep_shared(duty);
   } else if (request.has_doubts()) {
     own_area().when_settled([this, duty](const auto& /*settled*/) { serve_doubts(duty); });
   } else {
@@ -314,7 +350,8 @@ void Participant::take_base(const Duty& duty) {
     delegates_.appoint(center.id, is_present ? ReplicaId{center.id, delegate->second} : conductor_);
     if (!is_present) {
       absent_.insert(center.id);
-    } else if (base.all_outages() || center.id == conductor_.center) {
+    } else if (base.all_outages() || std::ranges::count(base.owners(), raw(center.id)) > 0 ||
+               (center.id == host_.self.center && collected_)) {
       owners_.insert(center.id);
     }
   }
@@ -505,6 +542,23 @@ void Participant::assess(Delegates::Responses responses, Delegates::Responses su
         }
       },
       host_.refusing("a manifest or a detail", lost_));
+}
+
+void Participant::keep_shared(const Duty& duty) {
+  held_.when([this, duty](const Outcome& held) {
+    const auto shared = duty.keep(duty->common().study().share());
+    delegates_.scope().compute(
+        Urgency::long_chain,
+        [held, shared] {
+          return without_stages(*held, {shared->beyond_bound().begin(), shared->beyond_bound().end()});
+        },
+        [this, duty, shared](center::StudyOutcome shown) {
+          const Outcome outcome = share(std::move(shown));
+          context_.receive(received_order(conductor_.center, *asked_, *shared, *outcome), outcome,
+                           delegates_.scope().guard([this, duty] { respond(host_, duty); }));
+        },
+        host_.refusing("a study's results", lost_));
+  });
 }
 
 void Participant::tick() {

@@ -59,6 +59,7 @@ class Participant {
     InheritedOutages inherited;
   };
 
+  void open_with_layers(const Duty& join, Notes& forecasts);
   void open_with_forecast(const Duty& join, Notes& forecasts, std::int64_t time_us);
   void open(const Duty& join, const Notes::Forecast& forecast);
   using Models = std::vector<std::shared_ptr<const solver::AreaSolver>>;
@@ -82,6 +83,7 @@ class Participant {
   void serve_doubts(const Duty& duty);
   void find_doubts(Delegates::Responses equivalents, Delegates::Responses manifests);
   void assess(Delegates::Responses responses, Delegates::Responses support);
+  void keep_shared(const Duty& duty);
   void end();
   [[nodiscard]] bool is_comparison() const { return order_ && order_->is_comparison(); }
   [[nodiscard]] StudiedArea& own_area() { return areas_.at(host_.self.center); }
@@ -91,10 +93,13 @@ class Participant {
   Runtime& runtime_;
   ReplicaId conductor_;
   Instant deadline_;
+  std::shared_ptr<const peer::JoinStudy> asked_;
   Order order_;
+  std::vector<Order> layers_;  ///< This center's.
   State state_ = State::opening;
   bool is_released_ = false;  ///< The conductor needs it no more.
   Collected collected_;
+  Later<center::StudyOutcome> held_;  ///< Of another center's shared study.
   Task lost_ = [this] { end(); };
   round::CancellationTimer cancellation_timer_{host_};
   Later<peer::StudyResponse> joined_;

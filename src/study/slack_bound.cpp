@@ -132,8 +132,9 @@ SlackSpan BeyondBound::allowed_around(const SlackSpan& usual) const {
 // By this center's own schedules, since the neighbours' answers to a study with no solution are what must not show.
 bool BeyondBound::is_made_up_for(const center::StudyOutcome::Balance& usual) const {
   const OwnNetwork network(*own_);
+  const center::StudyOutcome::Balance& from = beneath_ ? *beneath_ : usual;
   const auto excess_mw = [&](double slack) {
-    return network.tied_surplus_mw(slack) - usual.own_surplus_mw() + usual.others_share_mw() * (slack - usual.slack());
+    return network.tied_surplus_mw(slack) - from.own_surplus_mw() + from.others_share_mw() * (slack - from.slack());
   };
   SlackSpan span;
   span.add(usual.slack());
@@ -163,19 +164,31 @@ void BeyondBound::compare(const center::StudyOutcome& usual) {
   });
 }
 
+center::StudyOutcome moved_too_far() {
+  center::StudyOutcome refusal;
+  refusal.set_failure(peer::STUDY_FAILURE_RATE_LIMITED);
+  refusal.set_moves_slack_too_far(true);
+  return refusal;
+}
+
 // If no comparison has a solution, nothing says that the changes are why the study has none.
 center::StudyOutcome BeyondBound::withhold(center::StudyOutcome outcome) const {
   if (!base_slacks_.empty() || (is_refused_ && has_been_compared_)) {
-    center::StudyOutcome refusal;
-    refusal.set_failure(peer::STUDY_FAILURE_RATE_LIMITED);
-    refusal.set_moves_slack_too_far(true);
-    return refusal;
+    return moved_too_far();
   }
-  if (has_outages()) {
-    std::set<std::uint64_t> stages = shortfalls_;
-    for (const OutageSlack& each : outage_slacks_) {
-      stages.insert(each.key);
-    }
+  return without_stages(std::move(outcome), stages());
+}
+
+std::set<std::uint64_t> BeyondBound::stages() const {
+  std::set<std::uint64_t> keys = shortfalls_;
+  for (const OutageSlack& each : outage_slacks_) {
+    keys.insert(each.key);
+  }
+  return keys;
+}
+
+center::StudyOutcome without_stages(center::StudyOutcome outcome, const std::set<std::uint64_t>& stages) {
+  if (!stages.empty()) {
     Parsed studied(outcome);
     outcome.set_outages_beyond_bound(withhold_stages(stages, studied.assessment, studied.results));
     outcome.set_assessment(studied.assessment.SerializeAsString());
@@ -205,15 +218,16 @@ center::StudyOutcome::Balance balance_of(const Inputs& own, const center::AreaRe
   return balance;
 }
 
-Order without_own_changes(const center::StudyOrder& order, bool with_outages) {
-  auto unchanged = std::make_shared<center::StudyOrder>(order);
-  unchanged->clear_changes();
-  unchanged->set_is_comparison(true);
+center::StudyOrder without_changes(center::StudyOrder order, bool with_outages) {
+  order.clear_changes();
+  order.clear_layers();
+  order.clear_title();
+  order.set_is_comparison(true);
   if (!with_outages) {
-    unchanged->clear_all_outages();
-    unchanged->clear_outages();
+    order.clear_all_outages();
+    order.clear_outages();
   }
-  return unchanged;
+  return order;
 }
 
 }  // namespace tieline::study

@@ -3,11 +3,13 @@
 // An area's export bends wherever the shared slack takes one of its units to a limit. A center that could move the
 // slack at will would therefore read off its neighbours' units. So its changes and its forecast may take the slack only
 // a little beyond where the same study takes it without them, or as far as no further unit of a neighbour reaches a
-// limit. A shortfall tells where their headroom ends, so it counts as going that far.
+// limit. A shortfall tells where their headroom ends, so it counts as going that far. The changes of the studies that
+// it is `with` count as its own, or centers could take turns.
 
 #include <algorithm>
 #include <map>
 #include <memory>
+#include <optional>
 #include <set>
 #include <vector>
 
@@ -53,11 +55,16 @@ class BeyondBound {
   /// The study is done, or its base case has no solution.
   BeyondBound(const center::StudyOutcome& outcome, std::shared_ptr<const Inputs> own, SlackSpan plain);
 
-  /// Drops what is near enough to the outcome of an order from `without_own_changes`.
+  /// For a study with no solution that has layers: what they alone do, since this center knows only its own changes.
+  void stand_on(const center::StudyOutcome::Balance& layers) { beneath_ = layers; }
+  [[nodiscard]] bool is_refused() const { return is_refused_; }
+  /// Drops what is near enough to the outcome of an order from `without_changes`.
   void compare(const center::StudyOutcome& usual);
 
   [[nodiscard]] bool is_empty() const { return !is_refused_ && base_slacks_.empty() && !has_outages(); }
   [[nodiscard]] bool has_outages() const { return !outage_slacks_.empty() || !shortfalls_.empty(); }
+  /// Of outages, by key.
+  [[nodiscard]] std::set<std::uint64_t> stages() const;
   /// The study's outcome without all that is left.
   [[nodiscard]] center::StudyOutcome withhold(center::StudyOutcome outcome) const;
 
@@ -69,13 +76,19 @@ class BeyondBound {
   SlackSpan plain_;
   bool is_refused_;
   bool has_been_compared_ = false;
+  std::optional<center::StudyOutcome::Balance> beneath_;
   std::vector<double> base_slacks_;
   std::vector<OutageSlack> outage_slacks_;
   std::set<std::uint64_t> shortfalls_;  ///< By the key of the stage.
 };
 
-/// The same study, with this center as it is in the snapshot.
-Order without_own_changes(const center::StudyOrder& order, bool with_outages);
+/// The outcome of a study whose base case is beyond the bound.
+center::StudyOutcome moved_too_far();
+/// The outcome of a study that is done, with these stages of outages left undetermined.
+center::StudyOutcome without_stages(center::StudyOutcome outcome, const std::set<std::uint64_t>& stages);
+
+/// The same study, unshared, with no changes and without this center's forecast.
+center::StudyOrder without_changes(center::StudyOrder order, bool with_outages);
 center::StudyOutcome::Balance balance_of(const Inputs& own, const center::AreaResults& results,
                                          const peer::BaseResult& base,
                                          const solver::PerCenter<peer::Equivalent>& others);

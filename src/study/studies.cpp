@@ -182,6 +182,9 @@ class ReplicaStudies final : public Studies {
               schedule_.finished(study);
               tell_readers(study);
             },
+        .find = [this](StudyId id, const Lookup::Found& done) { lookup_.find(id, done); },
+        .receive = [this](center::StudyOrder order, Outcome outcome,
+                          Task kept) { jobs_.receive(std::move(order), std::move(outcome), std::move(kept)); },
         .missed = [this] { lookup_.catch_up_soon(); }};
   }
 

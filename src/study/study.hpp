@@ -19,6 +19,11 @@ enum class StudyId : std::uint64_t {};
 using Order = std::shared_ptr<const center::StudyOrder>;
 using Outcome = std::shared_ptr<const center::StudyOutcome>;
 
+/// Of this center or any other.
+inline bool has_changes(const center::StudyOrder& order) {
+  return !order.changes().empty() || !order.layers().empty();
+}
+
 struct Study {
   Order order;
   Outcome outcome;  ///< Null while it is pending.
@@ -50,6 +55,12 @@ struct Limits {
   int threads = 1;
 };
 
+inline constexpr std::size_t longest_title_bytes = 200;
+/// The studies whose changes lie beneath another's.
+inline constexpr int most_layers = 32;
+
+/// A sibling may have said `done` a moment before this replica gets the results.
+inline constexpr Duration end_heard_within = std::chrono::seconds(2);
 inline constexpr std::chrono::milliseconds usual_deadline = std::chrono::minutes(5);
 /// No study holds another center's memory for longer.
 inline constexpr std::chrono::milliseconds longest_deadline = std::chrono::hours(1);

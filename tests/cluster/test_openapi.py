@@ -83,7 +83,7 @@ def test_every_answer_fits_the_document(program, study, tmp_path):
         check("get", "/v1/audit")
         evening = tomorrow()
         check("put", "/v1/forecast", query=f"for={evening}", body=federation.snapshot_files(2)[replica.center])
-        for order in ({"snapshot": 1}, {"forecast_for": evening}, {"absent": ["area-3"]}):
+        for order in ({"snapshot": 1}, {"forecast_for": evening}, {"absent": ["area-3"]}, {"share": "Title"}):
             started = check("post", "/v1/studies", body=json.dumps({"snapshot": 2} | order).encode())["study"]
             check("get", "/v1/studies/{id}", started, "wait=60")
             for view in ("area", "contingencies", "differences"):

@@ -97,6 +97,26 @@ void TappedRun::study_changes(bool all_outages) {
   expect_done(odd_one, std::move(order));
 }
 
+void TappedRun::share_studies() {
+  const peer::Assessment published =
+      federation_.assessment_at({odd_one, 0}, federation_.outcome(snapshot_).published());
+  center::StudyOrder order;
+  order.set_title("A planned outage");
+  for (const CenterId asker : {odd_one, CenterId{1}}) {
+    order.set_changes(other_readings(asker));
+    order.clear_outages();
+    for (const peer::OutageResult& outage : published.outages()) {
+      if (CenterId{outage.center()} != asker) {
+        order.add_outages(outage.key());
+      }
+    }
+    expect_done(asker, order);
+    const study::Study done = federation_.replica({asker, 0})->studies().newest_first().front();
+    order.set_with(raw(done.id()));
+    *order.mutable_layers() = done.outcome->inputs().layers();
+  }
+}
+
 void TappedRun::look_ahead_and_advise() {
   const WallTime time = federation_.machine({odd_one, 0}).wall_time() + 1h;
   for (const auto& [center, model] : study_.models()) {

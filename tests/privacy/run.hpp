@@ -33,6 +33,8 @@ class TappedRun {
   void survive_faults();
   /// One center studies the last snapshot with every reading changed. It names two of its outages, or asks for all.
   void study_changes(bool all_outages);
+  /// Two centers in turn, the second `with` the first, each with outages of the other.
+  void share_studies();
   /// Every center has a forecast, and then two get advisory studies while the third is down.
   void look_ahead_and_advise();
 

@@ -71,9 +71,9 @@ TEST(Schema, EveryFieldIsListedOnceInTheDocs) {
   EXPECT_THAT(listed, ::testing::IsEmpty()) << "proto/README.md lists fields that are not in the schema";
 }
 
-TEST(Schema, HasNoTextAndNoMessageFromAnotherPackage) {
+TEST(Schema, HasNoTextButATitleAndNoMessageFromAnotherPackage) {
   for (const Field* field : peer_fields()) {
-    EXPECT_NE(field->type(), Field::TYPE_STRING) << name_of(*field);
+    EXPECT_EQ(field->type() == Field::TYPE_STRING, name_of(*field) == "SharedStudy.title") << name_of(*field);
     if (const Descriptor* type = field->message_type()) {
       EXPECT_EQ(type->file()->package(), peer_package) << name_of(*field);
     }

@@ -112,6 +112,18 @@ TEST(Traffic, HoldsNoMarkOfAStudy) {
   }
 }
 
+TEST(Traffic, HoldsNoMarkOfSharedStudies) {
+  const MarkedStudy study(buses);
+  TappedRun run(study, 1);
+  run.publish();
+  run.share_studies();
+  EXPECT_THAT(run.audit().findings(), IsEmpty());
+  for (const char* field : {"JoinStudy.outages", "JoinStudy.layers", "JoinedStudy.outages", "StudyBase.owners",
+                            "StudyInputs.layers", "SharedStudy.title", "SharedStudy.with"}) {
+    EXPECT_TRUE(run.audit().seen().contains(field)) << field << " never crossed";
+  }
+}
+
 TEST(Traffic, OfAStudyOfChosenOutagesHasNeitherTheAskersEquivalentNorItsVerdicts) {
   const MarkedStudy study(buses);
   TappedRun run(study, 1);

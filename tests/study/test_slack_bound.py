@@ -137,3 +137,30 @@ def test_a_study_within_the_bound_keeps_its_reason(program, tmp_path, federation
         asker = nearly_full.replicas[0]
         state = outcome(asker, ask(asker, snapshot=1, changes=f"{HEADER}bus,1,pd,315"))
         assert (state["contingencies"]["shortfall"], state["outages_beyond_bound"]) == (1, 0)
+
+
+def shared_by_the_neighbour(federation, rows):
+    neighbour = federation.replicas[1]
+    state = outcome(neighbour, ask(neighbour, snapshot=1, changes=HEADER + rows, outages=[], share="First"))
+    assert state["state"] == "done"
+    return {"with": state["study"], "outages": []}
+
+
+def test_centers_cannot_take_turns_at_moving_the_slack(federation):
+    beneath = shared_by_the_neighbour(federation, "bus,2,pd,360")
+    ends = [end_of(federation, changes=f"{HEADER}bus,1,pd,{mw}", **beneath) for mw in (330, 360)]
+    assert ends == ["done", "unbalanced"]
+    diverging = [end_of(federation, changes=f"{HEADER}bus,1,qd,9000\nbus,1,pd,{mw}", **beneath) for mw in (330, 360)]
+    assert diverging == ["diverged", "unbalanced"]
+
+
+def test_a_shared_study_shows_no_center_what_is_beyond_the_bound(federation):
+    asker, neighbour = federation.replicas
+    refused = outcome(asker, ask(asker, snapshot=1, changes=f"{HEADER}bus,1,pd,410", share="Too far"))
+    assert refused["reason"] == "unbalanced"
+    assert neighbour.call("GET", f"/v1/studies/{refused['study']}").status == 404
+    study = ask(asker, snapshot=1, changes=f"{HEADER}bus,1,pd,500\ngen,2,pg,350", share="One outage too far")
+    key = next(each["key"] for each in asker.get("/v1/solutions/1/area")["contingencies"] if each["id"] == "gen-2")
+    for reader in (asker, neighbour):
+        assert outcome(reader, study)["outages_beyond_bound"] == 1
+        assert reader.call("GET", f"/v1/studies/{study}/area?contingency={key}").status == 409

@@ -76,9 +76,10 @@ void StudyCalls::start(Request& request, const Respond& respond) {
 }
 
 void StudyCalls::list(Request& request, const Respond& respond) {
-  const auto is_wanted = [snapshot = request.query.count("snapshot"),
-                          advisory = request.query.flag("advisory")](const study::Study& study) {
-    return (!snapshot || *snapshot == study.order->snapshot()) && (!advisory || *advisory == study.is_advisory());
+  const auto is_wanted = [snapshot = request.query.count("snapshot"), advisory = request.query.flag("advisory"),
+                          shared = request.query.flag("shared")](const study::Study& study) {
+    return (!snapshot || *snapshot == study.order->snapshot()) && (!advisory || *advisory == study.is_advisory()) &&
+           (!shared || *shared == study.order->has_title());
   };
   const std::uint64_t limit = request.query.count("limit").value_or(usually_listed);
   const auto answer = [self = shared_from_this(), respond, is_wanted, limit](const std::vector<study::Study>& all) {
@@ -132,9 +133,7 @@ void StudyCalls::read(const Request& request, const Respond& respond, const Rend
       in_turn(study);
     }
   };
-  // A sibling may have said `done` a moment before this replica gets the results.
-  constexpr Duration wait_for_results = std::chrono::seconds(2);
-  studies_.find(parse_study_id(request.id), wait_for_results, or_refuse<study::Study>(respond, found));
+  studies_.find(parse_study_id(request.id), study::end_heard_within, or_refuse<study::Study>(respond, found));
 }
 
 void StudyCalls::compute(std::function<std::string()> text, const node::Answered<Text>& done) {
@@ -163,7 +162,7 @@ void StudyCalls::area(Request& request, const Respond& respond) {
     }
     AreaChoice choice = asked;
     choice.provenance = provenance_of(result->study);
-    choice.is_as_measured = result->study.order->changes().empty() && !result->study.order->has_forecast_for_us();
+    choice.is_as_measured = !study::has_changes(*result->study.order) && !result->study.order->has_forecast_for_us();
     const auto render = [self, result, choice, done](const node::AreaRead& area) {
       if (area.report->unlisted_violations > 0 && choice.has("violations")) {
         done(node::Refusal{

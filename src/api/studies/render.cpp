@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <map>
+#include <set>
 
 #include "api/names.hpp"
 #include "api/render_solution.hpp"
@@ -29,17 +30,28 @@ void write_centers(JsonWriter& json, std::string_view name, const auto& centers,
 }
 
 /// No count of an area's interior may cross, so a study cannot tell what it does there.
-void write_scope(JsonWriter& json, CenterId asker, const Membership& membership) {
+void write_scope(JsonWriter& json, CenterId own, const Membership& membership) {
   std::vector<std::uint32_t> others;
   for (const Center& center : membership.centers) {
-    if (center.id != asker) {
+    if (center.id != own) {
       others.push_back(raw(center.id));
     }
   }
   write_centers(json, "not_assessed", others, membership);
   json.field("scope", fmt::format("Violations and lost load are those of {} alone. Other centers are NOT ASSESSED, "
                                   "and may have new ones.",
-                                  membership.name_of(asker)));
+                                  membership.name_of(own)));
+}
+
+std::set<std::uint32_t> centers_with_changes(const center::StudyOrder& order, CenterId own) {
+  std::set<std::uint32_t> centers;
+  for (const peer::StudyLayer& layer : order.layers()) {
+    centers.insert(layer.center());
+  }
+  if (!order.changes().empty()) {
+    centers.insert(raw(own));
+  }
+  return centers;
 }
 
 const center::StudyOutcome& outcome_of(const study::Study& study) {
@@ -66,6 +78,10 @@ std::optional<std::string_view> failure_name(const center::StudyOutcome& outcome
       return reason_name(outcome.base_case_refusal());
     case peer::STUDY_FAILURE_BAD_READINGS:
       return "bad_readings";
+    case peer::STUDY_FAILURE_UNKNOWN_OUTAGE:
+      return "unknown_outage";
+    case peer::STUDY_FAILURE_LAYER_GONE:
+      return "changes_gone";
     case peer::STUDY_FAILURE_INTERRUPTED:
       return "interrupted";
     default:
@@ -96,9 +112,11 @@ std::string describe_lack(const study::Study& study, const Membership& membershi
                          study.order->snapshot(), centers);
     case peer::STUDY_FAILURE_RATE_LIMITED:
       if (outcome.moves_slack_too_far()) {
-        return "its base case has no solution within the bound on the shared slack. This center's changes or forecast "
-               "would move that by over 1/16 of the units' PMAX, and show the neighbours' limits; make up for them "
-               "with this center's own units";
+        return fmt::format(
+            "its base case has no solution within the bound on the shared slack. This center's changes or forecast{} "
+            "would move that by over 1/16 of the units' PMAX, and show the neighbours' limits; make up for them "
+            "with this center's own units",
+            study.order->layers().empty() ? "" : ", together with those of the shared studies,");
       }
       return fmt::format("{} takes part in no more of this center's studies in this minute", centers);
     case peer::STUDY_FAILURE_NO_EQUIVALENT:
@@ -108,7 +126,14 @@ std::string describe_lack(const study::Study& study, const Membership& membershi
       return fmt::format("its base case has no solution ({})", failure_name(outcome).value_or(""));
     case peer::STUDY_FAILURE_BAD_READINGS:
       return fmt::format(
-          "the forecast of {} does not fit its model and readings in this study, and must be given again", centers);
+          "the forecast {}of {} does not fit its model and readings in this study, and must be given again",
+          study.order->layers().empty() ? "" : "or the sum of the changes ", centers);
+    case peer::STUDY_FAILURE_UNKNOWN_OUTAGE:
+      return fmt::format("no center that takes part has the outage {:016x} on its list for snapshot {}",
+                         fmt::join(outcome.unknown_outages(), " or "), study.order->snapshot());
+    case peer::STUDY_FAILURE_LAYER_GONE:
+      return fmt::format("{} no longer has a shared study whose changes this one needs, and must share it again",
+                         centers);
     case peer::STUDY_FAILURE_INTERRUPTED:
       return "it was begun again and again, and each time some replica that took part failed";
     default:
@@ -116,7 +141,7 @@ std::string describe_lack(const study::Study& study, const Membership& membershi
   }
 }
 
-void write_study_marks(JsonWriter& json, const study::Study& study, WallTime now, CenterId asker,
+void write_study_marks(JsonWriter& json, const study::Study& study, WallTime now, CenterId own,
                        const Membership& membership) {
   const peer::StudyInputs& inputs = outcome_of(study).inputs();
   const auto oldest = std::ranges::min_element(inputs.areas(), {}, &peer::SealedArea::measured_at_us);
@@ -124,7 +149,7 @@ void write_study_marks(JsonWriter& json, const study::Study& study, WallTime now
       .field("age_s",
              oldest == inputs.areas().end() ? std::nullopt : std::optional(age_s(oldest->measured_at_us(), now)))
       .field("advisory", study.is_advisory());
-  write_scope(json, asker, membership);
+  write_scope(json, own, membership);
   write_centers(json, "absent", study.order->absent(), membership);
   json.key("equivalent_age_s").object([&] {
     for (const std::uint32_t center : study.order->absent()) {
@@ -135,20 +160,25 @@ void write_study_marks(JsonWriter& json, const study::Study& study, WallTime now
     }
   });
   const center::StudyOrder& order = *study.order;
+  const std::string& asked_by = membership.name_of(order.has_asker() ? CenterId{order.asker()} : own);
+  json.field("asker", order.automatic() ? std::nullopt : std::optional(asked_by))
+      .field("title", order.has_title() ? std::optional(order.title()) : std::nullopt)
+      .field("with", order.has_with() ? std::optional(node::study_name(study::StudyId{order.with()})) : std::nullopt);
+  write_centers(json, "changed_by", centers_with_changes(order, own), membership);
   json.field("forecast_for",
              order.has_forecast_for_us() ? std::optional(format_time(time_at(order.forecast_for_us()))) : std::nullopt);
   write_centers(json, "without_forecast", inputs.without_forecast(), membership);
 }
 
 void write_study(JsonWriter& json, const study::Study& study, const node::StudyResult* result, WallTime now,
-                 CenterId asker, const Membership& membership) {
+                 CenterId own, const Membership& membership) {
   const center::StudyOrder& order = *study.order;
-  write_study_marks(json, study, now, asker, membership);
+  write_study_marks(json, study, now, own, membership);
   json.field("state", !study.outcome ? "pending" : (study.has_failed() ? "failed" : "done"))
       .field("snapshot", order.snapshot())
       .field("asked_at", format_time(time_at(order.asked_at_us())))
       .field("automatic", order.automatic())
-      .field("has_changes", !order.changes().empty())
+      .field("has_changes", study::has_changes(order))
       .field("chosen_outages", order.all_outages() ? std::nullopt : std::optional(order.outages_size()))
       .field("reason", failure_name(outcome_of(study)));
   if (study.has_failed()) {

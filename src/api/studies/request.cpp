@@ -3,7 +3,6 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <charconv>
 #include <nlohmann/json.hpp>
 
 #include "api/http.hpp"
@@ -65,11 +64,21 @@ std::chrono::milliseconds deadline_in(const Json& seconds) {
   return std::chrono::round<std::chrono::milliseconds>(asked);
 }
 
+std::string title_in(const Json& json) {
+  const std::string expected =
+      fmt::format("a title that every center reads: text of 1 to {} bytes", study::longest_title_bytes);
+  std::string title = text_in(json, "share", expected);
+  if (title.empty() || title.size() > study::longest_title_bytes) {
+    throw InputError(fmt::format("share must be {}, not {}", expected, title.size()));
+  }
+  return title;
+}
+
 }  // namespace
 
 node::StudyRequest read_study_request(const std::string& body, const Membership& membership, CenterId own) {
-  const Json json = read_object(
-      body, {"snapshot", "changes", "changes_from_file", "outages", "absent", "forecast_for", "deadline_s"});
+  const Json json = read_object(body, {"snapshot", "changes", "changes_from_file", "outages", "absent", "forecast_for",
+                                       "deadline_s", "share", "with"});
   if (!json.contains("snapshot")) {
     throw InputError("snapshot is required: the ID of the snapshot that the study starts from");
   }
@@ -89,7 +98,8 @@ node::StudyRequest read_study_request(const std::string& body, const Membership&
     request.changes += '\n';
   }
   if (json.contains("outages") && json["outages"] != "all") {
-    request.outages = texts_in(json, "outages", "\"all\", or a list of this center's outage IDs as text");
+    request.outages =
+        texts_in(json, "outages", "\"all\", or a list of texts: this center's outage IDs, or any center's keys");
   }
   if (json.contains("absent")) {
     for (const std::string& name : texts_in(json, "absent", "a list of centers' names")) {
@@ -101,6 +111,12 @@ node::StudyRequest read_study_request(const std::string& body, const Membership&
   }
   if (json.contains("deadline_s")) {
     request.deadline = deadline_in(json["deadline_s"]);
+  }
+  if (json.contains("share")) {
+    request.title = title_in(json);
+  }
+  if (json.contains("with")) {
+    request.with = parse_study_id(text_in(json, "with", "the ID of a shared study, as text"));
   }
   return request;
 }
@@ -114,11 +130,11 @@ bool read_advisory_setting(const std::string& body) {
 }
 
 study::StudyId parse_study_id(std::string_view text) {
-  std::uint64_t id = 0;
-  if (text.size() != 2 * sizeof id || std::from_chars(text.begin(), text.end(), id, 16).ptr != text.end()) {
+  const std::optional<std::uint64_t> id = node::parse_key(text);
+  if (!id) {
     throw InputError(fmt::format("a study's ID has 16 hexadecimal digits, not \"{}\"", text));
   }
-  return study::StudyId{id};
+  return study::StudyId{*id};
 }
 
 }  // namespace tieline::api

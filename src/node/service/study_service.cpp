@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <charconv>
 #include <set>
 #include <unordered_map>
 
@@ -22,18 +23,53 @@ std::set<solver::OutageKey> keys_of(const std::vector<std::string>& ids, const s
   std::set<solver::OutageKey> keys;
   for (const std::string& id : ids) {
     const auto found = known.find(id);
-    if (found == known.end()) {
+    const std::optional<std::uint64_t> key = found == known.end() ? parse_key(id) : raw(found->second);
+    if (!key) {
       throw InputError(
-          fmt::format("outages: this center's list has no outage \"{}\"; a study can name only its own "
-                      "center's, or ask for \"all\"",
+          fmt::format("outages: this center's list has no outage \"{}\"; name another center's by its key of 16 "
+                      "hexadecimal digits, or ask for \"all\"",
                       id));
     }
-    keys.insert(found->second);
+    keys.insert(solver::OutageKey{*key});
   }
   return keys;
 }
 
-center::StudyOrder order_for(const StudyRequest& request, study::Inputs inputs) {
+/// It looks ahead to the same time, and does without the same centers.
+void lay_on(const study::Study& beneath, center::StudyOrder& order) {
+  const center::StudyOrder& shared = *beneath.order;
+  const auto refuse = [&](const std::string& why) {
+    throw InputError(fmt::format("with: study {} {}", study_name(beneath.id()), why));
+  };
+  if (!shared.has_title()) {
+    refuse("is not shared; ask for it again with a title in share");
+  }
+  if (!beneath.is_done()) {
+    refuse(beneath.has_failed() ? "has failed" : "is still pending; wait until it is done");
+  }
+  if (shared.snapshot() != order.snapshot()) {
+    refuse(fmt::format("is of snapshot {}, not {}", shared.snapshot(), order.snapshot()));
+  }
+  if (order.has_forecast_for_us() && order.forecast_for_us() != shared.forecast_for_us()) {
+    refuse("does not look ahead to the time in forecast_for");
+  }
+  if (shared.has_forecast_for_us()) {
+    order.set_forecast_for_us(shared.forecast_for_us());
+  }
+  order.set_with(shared.id());
+  *order.mutable_layers() = beneath.outcome->inputs().layers();
+  if (order.layers_size() >= study::most_layers) {
+    refuse(fmt::format("has the changes of {} studies, which is the most; begin again", study::most_layers));
+  }
+  std::set<std::uint32_t> absent(order.absent().begin(), order.absent().end());
+  absent.insert(shared.absent().begin(), shared.absent().end());
+  order.mutable_absent()->Assign(absent.begin(), absent.end());
+  if (std::ranges::any_of(order.layers(), [&](const auto& layer) { return absent.contains(layer.center()); })) {
+    refuse("has changes of a center that is named as absent, and only that center knows them");
+  }
+}
+
+center::StudyOrder order_for(const StudyRequest& request, const study::Study& beneath, study::Inputs inputs) {
   inputs.apply(request.changes, "changes");
   center::StudyOrder order;
   order.set_id(raw(request.id.value_or(study::StudyId{})));
@@ -50,6 +86,12 @@ center::StudyOrder order_for(const StudyRequest& request, study::Inputs inputs) 
     order.add_absent(raw(center));
   }
   order.set_deadline_ms(request.deadline.count());
+  if (request.title) {
+    order.set_title(*request.title);
+  }
+  if (beneath.order) {
+    lay_on(beneath, order);
+  }
   return order;
 }
 
@@ -92,6 +134,13 @@ Refusal given_up() {
           "connection, or its token has ended; send it again"};
 }
 
+std::optional<std::uint64_t> parse_key(std::string_view text) {
+  std::uint64_t key = 0;
+  const bool is_key =
+      text.size() == 2 * sizeof key && std::from_chars(text.begin(), text.end(), key, 16).ptr == text.end();
+  return is_key ? std::optional(key) : std::nullopt;
+}
+
 std::string study_name(study::StudyId id) {
   return fmt::format("{:016x}", raw(id));
 }
@@ -124,6 +173,17 @@ void StudyService::inputs(SnapshotId snapshot, const Answered<SharedInputs>& don
 }
 
 void StudyService::start(StudyRequest request, const Answered<study::Study>& done) {
+  if (const std::optional<study::StudyId> with = request.with) {
+    find(*with, study::end_heard_within,
+         then<study::Study>(done, [this, request = std::move(request), done](const study::Study& beneath) {
+           start_on(beneath, request, done);
+         }));
+  } else {
+    start_on({}, std::move(request), done);
+  }
+}
+
+void StudyService::start_on(const study::Study& beneath, StudyRequest request, const Answered<study::Study>& done) {
   const auto start = [this, done](center::StudyOrder order) {
     replica_.studies().start(std::move(order), [this, done](std::optional<study::StudyId> id) {
       id ? find(*id, {}, done)
@@ -134,10 +194,10 @@ void StudyService::start(StudyRequest request, const Answered<study::Study>& don
   };
   const SnapshotId snapshot = request.snapshot;
   inputs(snapshot, then<SharedInputs>(done, [this, request = std::make_shared<const StudyRequest>(std::move(request)),
-                                             start, done](SharedInputs inputs) {
+                                             beneath, start, done](SharedInputs inputs) {
            compute_answer(
                replica_.runtime(), Urgency::read,
-               [request, inputs = std::move(inputs)] { return order_for(*request, *inputs); },
+               [request, beneath, inputs = std::move(inputs)] { return order_for(*request, beneath, *inputs); },
                then<center::StudyOrder>(done, start));
          }));
 }

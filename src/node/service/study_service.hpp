@@ -18,7 +18,10 @@ struct StudyRequest {
   SnapshotId snapshot{};
   std::optional<WallTime> forecast_for;
   std::string changes;
-  std::optional<std::vector<std::string>> outages;  ///< This center's IDs. Without it, those of every center.
+  /// This center's IDs, and any center's keys. Without it, all of every center.
+  std::optional<std::vector<std::string>> outages;
+  std::optional<std::string> title;  ///< If it is to be shared.
+  std::optional<study::StudyId> with;
   std::vector<CenterId> absent;
   std::chrono::milliseconds deadline = study::usual_deadline;
   std::optional<study::StudyId> id;  ///< Of every try of this call. Without it, the study gets a new one.
@@ -62,6 +65,7 @@ class StudyService {
  private:
   using SharedInputs = std::shared_ptr<const study::Inputs>;
 
+  void start_on(const study::Study& beneath, StudyRequest request, const Answered<study::Study>& done);
   /// Gives the form in which it is kept.
   void check_forecast(std::string rows, const SharedInputs& latest, const Answered<std::string>& done);
   void inputs(SnapshotId snapshot, const Answered<SharedInputs>& done);
@@ -74,6 +78,9 @@ class StudyService {
 
 /// For a write that has waited so long that a later one may have been confirmed, or whose token has ended.
 Refusal given_up();
+
+/// Sixteen hexadecimal digits, as in a study's ID and an outage's key.
+std::optional<std::uint64_t> parse_key(std::string_view text);
 
 /// As clients see it.
 std::string study_name(study::StudyId id);

@@ -23,6 +23,8 @@ constexpr double rounding = 1e-14;
 /// Among millions of 32-bit words one matches a mark by chance. Two in one list or digest do not.
 constexpr int telling_matches = 2;
 constexpr std::string_view unknown_origin = "changes from something that has not crossed";
+constexpr std::string_view title = "SharedStudy.title";
+constexpr std::size_t longest_title_bytes = 200;
 constexpr std::string_view too_exact = "more bits than the solver needs";
 
 /// For an end of the slack's range.
@@ -97,7 +99,7 @@ bool holds_digests(const Field& field) {
       "BatchAnswer.corrections",   "Jacobian.rounded",          "Rounded.counts",
       "Corrections.flows",         "RegionQuestions.questions", "RegionQuestions.common",
       "MergedQuestions.questions", "SerialisedAnswers.each"};
-  return field.cpp_type() == Field::CPPTYPE_STRING && !codes.contains(name_of(field));
+  return field.cpp_type() == Field::CPPTYPE_STRING && !codes.contains(name_of(field)) && name_of(field) != title;
 }
 
 void Audit::inspect(const wire::PeerEnvelope& envelope) {
@@ -286,6 +288,10 @@ void Audit::inspect_scalar(const Message& message, const Field& field, int index
     case Field::CPPTYPE_STRING:
       if (holds_digests(field)) {
         inspect_digest(name, get(&Reflection::GetString, &Reflection::GetRepeatedString));
+      } else if (name == title) {
+        const std::string text = get(&Reflection::GetString, &Reflection::GetRepeatedString);
+        expect(text.size() <= longest_title_bytes, name, "more than a title");
+        marked = holds_mark(marks_, text);
       } else if (name == "Jacobian.rounded") {
         inspect_rounded(get(&Reflection::GetString, &Reflection::GetRepeatedString));
       }

@@ -29,6 +29,7 @@ std::map<std::string, std::size_t> list_bounds(const PublicSizes& sizes) {
   constexpr std::size_t other_requests = 16;
   constexpr std::size_t unused_answers = 400;
   constexpr std::size_t repeats = 64;
+  constexpr std::size_t layers = 32;
   constexpr std::size_t exchanges_of_a_driver = 1000;
   return {
       {"Circuits.halves", halves},
@@ -122,6 +123,12 @@ std::map<std::string, std::size_t> list_bounds(const PublicSizes& sizes) {
       {"Assessment.outages", centers * outages},
       {"JoinStudy.shared_without", centers},
       {"JoinStudy.fits", centers},
+      {"JoinStudy.outages", centers * outages},
+      {"JoinStudy.layers", layers},
+      {"JoinedStudy.outages", outages},
+      {"SharedStudy.beyond_bound", stages * centers * outages},
+      {"StudyBase.owners", centers},
+      {"StudyInputs.layers", layers},
       {"JoinedStudy.measured", halves},
       {"StudyBase.changed", 2},
       {"StudyBase.delegates", centers},
