@@ -8,7 +8,7 @@
 #include "base/malformed.hpp"
 #include "solver/area/network.hpp"
 #include "solver/area/starts.hpp"
-#include "solver/islands/parts.hpp"
+#include "solver/islands/idle_units.hpp"
 #include "solver/islands/shared_circuits.hpp"
 #include "solver/islands/shared_pockets.hpp"
 
@@ -17,24 +17,62 @@ namespace {
 
 constexpr double unlimited = std::numeric_limits<double>::infinity();
 
-/// `restated` are the ties that the present centers declare.
-grid::Grid network_of(const peer::LastEquivalent& last, SlackRule slack, const std::set<std::uint32_t>& restated,
+using Ties = std::set<std::uint32_t>;
+
+bool has_one_of(const Ties& ties, const peer::Outline& outline) {
+  return std::ranges::any_of(outline.halves(), [&](const peer::Half& half) { return ties.contains(half.id()); });
+}
+
+/// `restated` are the ties that the present centers declare. In an island with a `relieved` one, the units were idle,
+/// and shared the slack only because it had no other.
+grid::Grid network_of(const peer::LastEquivalent& last, SlackRule slack, const Ties& restated, const Ties& relieved,
                       Capacitors capacitors) {
   grid::Grid grid{.base_mva = solver::base_mva_at(last.base().base_decades())};
   for (const peer::Equivalent* island : islands_of(last.equivalent())) {
     if (island->has_island() && !island->outline().halves().empty()) {
       const double rotation_rad = last.base().islands().at(static_cast<int>(island->island())).rotation_rad();
+      const std::size_t first_unit = grid.generators.size();
       add_ward_equivalent(*island, rotation_rad, slack, restated, capacitors, grid);
+      if (has_one_of(relieved, island->outline())) {
+        for (grid::Generator& unit : std::span(grid.generators).subspan(first_unit)) {
+          unit.pmax_mw = unit.pmin_mw = 0;
+        }
+      }
     }
   }
   return grid;
 }
 
-/// Its units were idle, and shared the slack only because no center had another.
-void hold_at_schedule(grid::Grid& grid) {
-  for (grid::Generator& unit : grid.generators) {
-    unit.pmax_mw = unit.pmin_mw = 0;
+/// The stand-in's units that share only as idle ones are no slack of its pieces.
+void recall_idle_units(const peer::BaseResult& last, peer::Outline& outline) {
+  const auto idle = solver::IdleUnits::of(last);
+  outline.set_has_outside_tie(idle.share);
+  outline.set_has_idle_untied_piece(false);
+  for (peer::Half& half : *outline.mutable_halves()) {
+    half.set_reaches_slack(half.reaches_slack() && !idle.share_behind(half.id()));
   }
+}
+
+/// The ties behind which an absent center's idle units shared the slack, and whose island now has another.
+Ties relieved_ties(const solver::PerCenter<peer::LastEquivalent>& absent,
+                   const solver::PerCenter<peer::Outline>& outlines, const Ties& relieved_before) {
+  Ties relieved;
+  for (const solver::Part& part : solver::parts_of(outlines, {})) {
+    const bool has_slack = solver::has_slack(part, outlines);
+    solver::for_each_half(part, outlines, [&](CenterId center, const peer::Half& half) {
+      if (!absent.contains(center) || !half.reaches_unit()) {
+        return;
+      }
+      const bool was_idle = solver::IdleUnits::of(absent.at(center).base()).share_behind(half.id());
+      if (was_idle && has_slack) {
+        relieved.insert(half.id());
+      }
+      const bool shows_idle_units = was_idle && !has_one_of(relieved_before, outlines.at(center));
+      require(has_slack || shows_idle_units || solver::are_whole_case(outlines),
+              "the equivalents tell how idle units share the slack");
+    });
+  }
+  return relieved;
 }
 
 /// A tie that was not live in the equivalent stays open.
@@ -202,6 +240,29 @@ void state_as_neighbours_do(const solver::PerCenter<peer::Outline>& present, con
   }
 }
 
+StandIn open_stand_in(CenterId center, grid::Grid grid, const peer::LastEquivalent& last,
+                      const peer::Assessment& solution, Physics physics) {
+  if (grid.buses.empty()) {
+    add_infinite_bus(grid);
+  }
+  // A neighbour's new model may have dropped a tie.
+  std::erase_if(grid.ties, [](const grid::HalfTie& tie) { return tie.peer == CenterId{}; });
+  std::ranges::sort(grid.ties, {}, &grid::HalfTie::id);
+  std::ranges::sort(grid.dc_terminals, {}, &grid::DcTerminal::element);
+  for (auto element = static_cast<std::int32_t>(grid.branches.size()); grid::HalfTie & tie : grid.ties) {
+    tie.element = ++element;
+    rate_as_agreed(solution.ties(), tie);
+    rate_as_agreed(last.base().ties(), tie);
+  }
+  StandIn stand_in;
+  stand_in.area_case = solver::AreaSolver::create(center, {std::move(grid)}, {}, physics)->open({});
+  stand_in.outline = stand_in.area_case->outline();
+  keep_dead(solution, stand_in.outline);
+  solver::recall_supplies(last.base(), stand_in.outline);
+  recall_idle_units(last.base(), stand_in.outline);
+  return stand_in;
+}
+
 }  // namespace
 
 // The solver starts an X-node at the mean of what its two owners state.
@@ -242,55 +303,35 @@ bool can_stand_in(CenterId absent, const peer::LastEquivalent& last) {
 StandIns stand_ins(const solver::PerCenter<peer::LastEquivalent>& absent,
                    const solver::PerCenter<peer::Outline>& present, const peer::Assessment& solution, Physics physics,
                    Capacitors capacitors) {
-  std::set<std::uint32_t> restated;
+  Ties restated;
   for (const peer::Outline& outline : present | std::views::values) {
     std::ranges::transform(outline.halves(), std::inserter(restated, restated.end()), &peer::Half::id);
   }
-  const auto was_idle = [](const peer::LastEquivalent& last) { return last.base().all_share_slack(); };
-  bool all_lack_slack = std::ranges::all_of(present | std::views::values, &peer::Outline::lacks_slack);
-  const bool idle_units_share = all_lack_slack && std::ranges::all_of(absent | std::views::values, was_idle);
-  const auto stops_sharing = [&](CenterId center) { return was_idle(absent.at(center)) && !idle_units_share; };
-  solver::PerCenter<grid::Grid> grids;
-  for (const auto& [center, last] : absent) {
-    grid::Grid& grid = grids[center] = network_of(last, physics.slack, restated, capacitors);
-    if (stops_sharing(center)) {
-      hold_at_schedule(grid);
-    }
-    join_to_present(center, last, present, grid);
-  }
-  join_to_each_other(solution, grids);
   solver::PerCenter<peer::Outline> outlines = present;
   solver::PerCenter<StandIn> built;
   bool have_capacitors = false;
-  for (auto& [center, grid] : grids) {
-    if (grid.buses.empty()) {
-      add_infinite_bus(grid);
+  const auto build = [&](const Ties& relieved) {
+    solver::PerCenter<grid::Grid> grids;
+    for (const auto& [center, last] : absent) {
+      grids[center] = network_of(last, physics.slack, restated, relieved, capacitors);
+      join_to_present(center, last, present, grids[center]);
     }
-    // A neighbour's new model may have dropped a tie.
-    std::erase_if(grid.ties, [](const grid::HalfTie& tie) { return tie.peer == CenterId{}; });
-    std::ranges::sort(grid.ties, {}, &grid::HalfTie::id);
-    std::ranges::sort(grid.dc_terminals, {}, &grid::DcTerminal::element);
-    for (auto element = static_cast<std::int32_t>(grid.branches.size()); grid::HalfTie & tie : grid.ties) {
-      tie.element = ++element;
-      rate_as_agreed(solution.ties(), tie);
-      rate_as_agreed(absent.at(center).base().ties(), tie);
+    join_to_each_other(solution, grids);
+    for (auto& [center, grid] : grids) {
+      have_capacitors =
+          have_capacitors || std::ranges::any_of(grid.branches, [](const auto& line) { return line.circuit.x_pu < 0; });
+      StandIn& stand_in = built[center] = open_stand_in(center, std::move(grid), absent.at(center), solution, physics);
+      state_as_neighbours_do(present, absent.at(center).base().shared_circuits(), stand_in.outline);
+      if (!has_one_of(relieved, stand_in.outline)) {
+        stand_in.headroom = headroom_of(absent.at(center).equivalent());
+      }
+      outlines[center] = stand_in.outline;
     }
-    have_capacitors =
-        have_capacitors || std::ranges::any_of(grid.branches, [](const auto& line) { return line.circuit.x_pu < 0; });
-    StandIn& stand_in = built[center];
-    stand_in.area_case = solver::AreaSolver::create(center, {std::move(grid)}, {}, physics)->open({});
-    stand_in.outline = stand_in.area_case->outline();
-    state_as_neighbours_do(present, absent.at(center).base().shared_circuits(), stand_in.outline);
-    keep_dead(solution, stand_in.outline);
-    solver::recall_supplies(absent.at(center).base(), stand_in.outline);
-    all_lack_slack = all_lack_slack && (stand_in.outline.lacks_slack() || was_idle(absent.at(center)));
-    stand_in.outline.set_lacks_slack(was_idle(absent.at(center)));
-    if (!stops_sharing(center)) {
-      stand_in.headroom = headroom_of(absent.at(center).equivalent());
-    }
-    outlines[center] = stand_in.outline;
+    return physics.slack == SlackRule::shared ? relieved_ties(absent, outlines, relieved) : Ties();
+  };
+  if (const Ties relieved = build({}); !relieved.empty()) {
+    build(relieved);
   }
-  require(idle_units_share || !all_lack_slack, "the equivalents tell how idle units share the slack");
   std::vector<peer::Island> to_confirm;
   if (physics.slack == SlackRule::reference) {
     for (const solver::Part& part : solver::parts_of(outlines, {})) {

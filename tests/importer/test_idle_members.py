@@ -3,7 +3,7 @@
 import pytest
 from assessing import neighbours, own_files
 from founding import own_flows, submitted
-from open_bugs import open_bug, promised
+from open_bugs import promised
 from raw_records import changed, network, raw, record
 from sample_networks import FEEDERS, MEMBERS
 from studying import HEADER, ask, done, outcome
@@ -96,9 +96,51 @@ def test_they_are_solved_beside_an_island_with_its_own_unit(program, tmp_path):
     promise_publication(program, tmp_path, 5.7391, island_runs=1)
 
 
-@open_bug("another-island-keeps-idle-units-idle")
 def test_that_island_may_reach_into_a_second_member(program, tmp_path):
     promise_publication(program, tmp_path, 5.7391, island_runs=1, far_area=1)
+
+
+def two_islands(island_kind=2, far_area=1):
+    """Beside the idle members of `chain`, an island that has a unit at 2 MW and an idle one."""
+    return raw(
+        network(
+            bus=[
+                *(f"ibus={bus} baskv=230 area={bus} ide=2" for bus in (1, 2)),
+                "ibus=3 baskv=230 area=3 ide=3 va=5",
+                f"ibus=4 baskv=20 area=2 ide={island_kind}",
+                f"ibus=5 baskv=20 area={far_area} ide=2",
+            ],
+            load=["ibus=1 pl=100", "ibus=4 pl=3"],
+            generator=[
+                f"{unit} pb=0" for unit in (*IDLE, "ibus=3 pg=100 pt=200", "ibus=4 pg=2 pt=9", "ibus=5 pg=0 pt=9")
+            ],
+            acline=[
+                *("ibus=1 jbus=2 xpu=0.1", "ibus=1 jbus=2 ckt='2' xpu=0.1"),
+                *("ibus=2 jbus=3 xpu=0.1", "ibus=4 jbus=5 xpu=0.1"),
+            ],
+        )
+    )
+
+
+@pytest.mark.parametrize("island_kind", [2, 3])
+@pytest.mark.parametrize("far_area", [1, 2])
+def test_each_island_decides_whether_its_idle_units_share(program, tmp_path, island_kind, far_area):
+    content = two_islands(island_kind, far_area)
+    with own_files(program, tmp_path, dict.fromkeys(MEMBERS, content)) as centers:
+        assert first_outcome(centers, content)["state"] == "published"
+        found = outputs_mw(*(replica.get("/v1/solutions/1/area") for replica, _ in centers.values()))
+    assert sorted(found) == pytest.approx([0, 3, 3.21, 9.63], abs=0.02)
+
+
+@pytest.mark.parametrize(("pg_mw", "expected"), [(0, 3.21), (1, 12.84)])
+def test_a_stand_in_shares_in_each_island_as_its_center_would(program, tmp_path, pg_mw, expected):
+    content = two_islands()
+    with own_files(program, tmp_path, dict.fromkeys(MEMBERS, content)) as centers:
+        assert first_outcome(centers, content)["state"] == "published"
+        west = centers["west"][0]
+        study = done(west, snapshot=1, absent=["east"], changes=HEADER + f"gen,B1-G1,pg,{pg_mw}\n")["study"]
+        found = outputs_mw(west.get(f"/v1/studies/{study}/area"))
+    assert sorted(found) == pytest.approx([0, expected], abs=0.1)
 
 
 @pytest.mark.parametrize("absent", [["east"], []])

@@ -7,6 +7,7 @@
 #include "base/malformed.hpp"
 #include "solver/continuation/island_base.hpp"
 #include "solver/islands/dc_lines.hpp"
+#include "solver/islands/idle_units.hpp"
 #include "solver/islands/resonance.hpp"
 #include "solver/islands/shared_circuits.hpp"
 #include "solver/islands/shared_pockets.hpp"
@@ -57,7 +58,6 @@ class BaseDriver final : public ScriptedDriver {
       require(outline.stored_voltages_size() == 2 * outline.halves_size(), "an outline has a voltage for every half");
       base_decades_ = std::min(base_decades_, outline.base_decades());
       forget_ = forget_ || outline.rejoins();
-      all_share_slack_ = all_share_slack_ && outline.lacks_slack();
     }
     for (auto& [center, outline] : outlines_) {
       if (forget_) {
@@ -74,6 +74,9 @@ class BaseDriver final : public ScriptedDriver {
       ties_ = match_halves(outlines_);
     }
     fed_pieces_ = co_await feed_pockets(channel, parts_, outlines_);
+    if (physics_.slack == SlackRule::shared) {
+      idle_units_ = choose_idle_units(parts_, outlines_);
+    }
     find_islands();
     if (!ties_.disputed.empty() || !dc_lines_.disputed.empty()) {
       step.base = disagreement();
@@ -150,7 +153,8 @@ class BaseDriver final : public ScriptedDriver {
   /// As Division::Terms reads them, in a question or in the result.
   void state_terms(auto& message) const {
     message.set_base_decades(base_decades_);
-    message.set_all_share_slack(all_share_slack_);
+    message.set_all_share_slack(idle_units_.share);
+    *message.mutable_ties_with_slack() = idle_units_.ties_with_slack;
     if (!shared_circuits_.halves().empty()) {
       *message.mutable_shared_circuits() = shared_circuits_;
     }
@@ -319,7 +323,7 @@ class BaseDriver final : public ScriptedDriver {
   std::vector<CenterId> precedence_;
   std::uint32_t base_decades_ = UINT32_MAX;
   bool forget_ = false;
-  bool all_share_slack_ = true;
+  IdleUnits idle_units_;
   peer::Circuits shared_circuits_;
   FedPieces fed_pieces_;
   TieList ties_;

@@ -5,7 +5,6 @@
 #include "base/malformed.hpp"
 #include "base/rules.hpp"
 #include "solver/islands/dc_lines.hpp"
-#include "solver/islands/idle_units.hpp"
 #include "solver/islands/shared_circuits.hpp"
 #include "solver/islands/shared_pockets.hpp"
 
@@ -43,10 +42,10 @@ Division::Division(std::shared_ptr<const ModelSolver> solver, grid::Grid at_snap
   share_circuits(terms.shared_circuits, *grid);
   const auto network = std::make_shared<Network>(build_network(*grid, physics));
   pieces_.emplace(*network);
-  if (terms.all_share_slack) {
-    let_idle_units_share(*network, *pieces_, *grid);
+  if (terms.idle_units.share) {
+    let_idle_units_share(terms.idle_units, *network, *pieces_, *grid);
   }
-  if (start_outsiders(terms.fed_pieces, solver->center(), *pieces_, *grid) || terms.all_share_slack) {
+  if (start_outsiders(terms.fed_pieces, solver->center(), *pieces_, *grid) || terms.idle_units.share) {
     *network = build_network(*grid, physics);
     pieces_.emplace(*network);
   }

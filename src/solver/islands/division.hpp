@@ -12,6 +12,7 @@
 
 #include "solver/area/pieces.hpp"
 #include "solver/area_solver.hpp"
+#include "solver/islands/idle_units.hpp"
 
 namespace tieline::solver {
 
@@ -53,15 +54,15 @@ class Division {
   struct Terms {
     std::uint32_t base_decades = 0;
     peer::Circuits shared_circuits;
-    bool all_share_slack = false;
+    IdleUnits idle_units;
     google::protobuf::RepeatedPtrField<peer::FedPiece> fed_pieces;
 
     /// Of a question of the base case, or of its result.
     static Terms of(const auto& message) {
-      return {message.base_decades(), message.shared_circuits(), message.all_share_slack(), message.fed_pieces()};
+      return {message.base_decades(), message.shared_circuits(), IdleUnits::of(message), message.fed_pieces()};
     }
     [[nodiscard]] bool are_usual() const {
-      return base_decades == 0 && shared_circuits.halves().empty() && !all_share_slack && fed_pieces.empty();
+      return base_decades == 0 && shared_circuits.halves().empty() && !idle_units.share && fed_pieces.empty();
     }
   };
 

@@ -76,8 +76,7 @@ class OpenArea final : public AreaCase {
       }
     }
     declare_boundaries(registered);
-    outline_.set_lacks_slack(solver->physics().slack == SlackRule::shared &&
-                             lacks_slack(*whole_.network, division_->pieces()));
+    declare_slack(registered, *whole_.network, division_->pieces(), outline_);
     outline_.set_is_senseless(grid::find_contradiction(*whole_.grid, solver->physics()).has_value());
     outline_.set_may_resonate(grid::may_resonate(*whole_.grid));
     outline_.set_base_decades(base_decades_for(*whole_.grid));

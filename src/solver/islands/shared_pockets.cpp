@@ -53,6 +53,7 @@ void add_outsider(std::uint32_t piece, peer::Outline& outline) {
       half.set_reference_rank(half.reaches_reference() ? half.reference_rank() : grid::outsider_rank);
       half.set_reference_unit_rank(half.reaches_reference_unit() ? half.reference_unit_rank() : grid::outsider_rank);
       half.set_reaches_unit(true);
+      half.set_reaches_slack(true);
       half.set_reaches_reference(true);
       half.set_reaches_reference_unit(true);
     }
