@@ -12,7 +12,7 @@ from history.impostor import Impostor
 from history.machines import Machine, lose_packets
 from history.record import DECISION_S, now_s
 
-DETOUR_S = 8
+DETOUR_S = 2
 AIMED_STRIKES = 8
 READABLE_S = 15
 """How long a replica may take from its restart to its first `latest`."""

@@ -1,10 +1,15 @@
 """Two centers that have lost the route between them go round it through a third."""
 
+import os
+import re
+import signal
 import socket
+import time
 
+import pytest
 from deployment import synth
 from namespaces import in_namespaces
-from open_bugs import open_bug, promised, within
+from open_bugs import within
 from studying import ask, counted, outcome
 from wide_area import WideArea
 
@@ -26,7 +31,6 @@ def test_snapshots_publish_while_a_route_is_lost_and_the_first_to_carry_them_fai
         )
 
 
-@open_bug("study-gives-up-before-the-detour", is_race=True)
 @in_namespaces
 def test_a_study_waits_for_the_detour(program, tmp_path):
     with WideArea(program, synth(program, tmp_path, SIZES), tmp_path, "--deadline", 60).running() as federation:
@@ -34,7 +38,7 @@ def test_a_study_waits_for_the_detour(program, tmp_path):
         federation.must_publish(1)
         federation.part(one, other)
         end = outcome(one[0], ask(one[0], snapshot=1))
-        promised(end["state"] == "done", end)
+        assert end["state"] == "done", end
 
 
 @in_namespaces
@@ -59,3 +63,36 @@ def test_a_ticket_that_was_never_given_opens_no_tunnel(program, tmp_path):
             caller.sendall(b"T" + bytes(16))
             assert caller.recv(1) == b""
         federation.must_publish(1)
+
+
+@pytest.mark.parametrize("is_sent_by_the_dialler", [True, False])
+@in_namespaces
+def test_a_detour_stands_before_the_kernel_gives_the_route_up(program, tmp_path, is_sent_by_the_dialler):
+    """The kernel ends a cut connection after five seconds. A detour that comes first is logged first."""
+    study = synth(program, tmp_path, SIZES)
+    with WideArea(program, study, tmp_path, "--deadline", 60, "--replicas", 1).running() as federation:
+        dialler, listener, *_ = federation.replicas
+        federation.must_publish(1)
+        time.sleep(1.5)  # A third vouches only for connections that have lasted.
+        federation.part([dialler], [listener])
+        sender = dialler if is_sent_by_the_dialler else listener
+        assert outcome(sender, ask(sender, snapshot=1))["state"] == "done"
+        events = re.findall(r"event=(detour|disconnected) peer=area-2/0", federation.log(dialler))
+        assert events[0] == "detour", events
+
+
+@in_namespaces
+def test_a_paused_peer_gets_no_detour(program, tmp_path):
+    study = synth(program, tmp_path, SIZES)
+    with WideArea(program, study, tmp_path, "--deadline", 60).running() as federation:
+        federation.must_publish(1)
+        time.sleep(1.5)
+        paused = federation.centers["area-2"][2]
+        os.kill(paused.pid, signal.SIGSTOP)
+        try:
+            federation.must_publish(2, federation.one_per_center(0))
+            time.sleep(2)
+        finally:
+            os.kill(paused.pid, signal.SIGCONT)
+        federation.must_publish(3)
+        assert not any(counted(each, "detour_taken") for each in federation.replicas)

@@ -17,6 +17,8 @@ using namespace std::chrono_literals;
 // These are as in the real transport.
 constexpr Duration retransmission = 200ms;
 constexpr Duration redial_gap = 200ms;
+constexpr Duration stalled_after = 300ms;
+constexpr int hops_in_a_detour = 16;
 constexpr Duration keep_while_down = 1s;
 constexpr int seconds_per_tick = 5;
 constexpr int most_quiet_ticks = 4;
@@ -26,6 +28,11 @@ constexpr Duration handshake_cost = 1ms;
 
 bool is_cut_either_way(const simulation::World& world, ReplicaId one, ReplicaId other) {
   return world.is_cut(one, other) || world.is_cut(other, one);
+}
+
+bool is_cut_on_the_way(const simulation::World& world, ReplicaId one, ReplicaId other, const auto& carrier) {
+  return carrier ? is_cut_either_way(world, one, carrier->id) || is_cut_either_way(world, carrier->id, other)
+                 : is_cut_either_way(world, one, other);
 }
 
 std::vector<ReplicaId> strangers_to(ReplicaId self, const Membership& membership) {
@@ -40,8 +47,13 @@ std::vector<ReplicaId> strangers_to(ReplicaId self, const Membership& membership
 class Connections::Stream : public std::enable_shared_from_this<Stream> {
  public:
   Stream(simulation::World& world, ReplicaId from, ReplicaId to, std::uint64_t connection,
-         std::weak_ptr<Connections> receiver)
-      : world_(world), from_(from), to_(to), connection_(connection), receiver_(std::move(receiver)) {}
+         std::weak_ptr<Connections> receiver, std::optional<Carrier> carrier = {})
+      : world_(world),
+        from_(from),
+        to_(to),
+        connection_(connection),
+        receiver_(std::move(receiver)),
+        carrier_(std::move(carrier)) {}
 
   /// The receiver ignores it if it has closed this connection.
   void write(Frame frame, Duration written_in = {}) {
@@ -60,9 +72,13 @@ class Connections::Stream : public std::enable_shared_from_this<Stream> {
     write([from = from_](Connections& receiver) { receiver.close(from); });
   }
 
+  /// `stalled` is called whenever a cut has held a frame up for long.
+  void when_stalled(Task stalled) { stalled_ = std::move(stalled); }
+
   void carry(Frame frame, Duration written_in = {}) {
     const simulation::Conditions& conditions = world_.conditions();
     const Duration delay =
+        (carrier_ ? conditions.between_centers.most : Duration()) +
         (from_.center == to_.center ? conditions.within_center : conditions.between_centers).draw(world_.random()) +
         (world_.random().chance(conditions.loss) ? retransmission : Duration());
     frames_.emplace_back(world_.elapsed() + written_in + delay, std::move(frame));
@@ -77,11 +93,23 @@ class Connections::Stream : public std::enable_shared_from_this<Stream> {
   }
 
   void arrive() {
-    if (!receiver_.expired() && is_cut_either_way(world_, from_, to_)) {
+    const bool is_held_by_carrier = carrier_ && world_.machine(carrier_->id).paused();
+    if (const bool is_cut = is_cut_on_the_way(world_, from_, to_, carrier_);
+        !receiver_.expired() && (is_cut || is_held_by_carrier)) {
+      if (is_cut && stalled_ && world_.elapsed() - frames_.front().first >= stalled_after) {
+        stalled_();
+      }
       arrive_after(retransmission);
       return;
     }
     Frame frame = std::move(frames_.front().second);
+    if (carrier_ && carrier_->life.expired()) {
+      frame = [from = from_, connection = connection_](Connections& receiver) {
+        if (receiver.channels_.at(from).connection == connection) {
+          receiver.close(from);
+        }
+      };
+    }
     frames_.pop_front();
     if (!frames_.empty()) {
       arrive_after(frames_.front().first - world_.elapsed());
@@ -96,6 +124,8 @@ class Connections::Stream : public std::enable_shared_from_this<Stream> {
   ReplicaId to_;
   std::uint64_t connection_;
   std::weak_ptr<Connections> receiver_;
+  std::optional<Carrier> carrier_;
+  Task stalled_;
   std::deque<std::pair<Duration, Frame>> frames_;
 };
 
@@ -197,6 +227,13 @@ bool Connections::answers(ReplicaId peer) const {
   return world_.machine(peer).up() && !world_.machine(peer).paused() && !is_cut_either_way(world_, self_, peer);
 }
 
+bool Connections::is_heard(ReplicaId peer) const {
+  const std::optional<Carrier>& carrier = channels_.at(peer).carrier;
+  return carrier
+             ? world_.machine(peer).up() && !world_.machine(peer).paused() && answers(carrier->id) && !is_stalled(peer)
+             : answers(peer);
+}
+
 void Connections::dial(ReplicaId peer) {
   if ((self_ < peer || !is_always_connected(peer)) && !std::exchange(channels_.at(peer).is_dialling, true)) {
     constexpr int hops_in_a_handshake = 5;
@@ -208,12 +245,15 @@ void Connections::dial(ReplicaId peer) {
 
 // Only the lower of two replicas opens a connection. The higher knocks.
 void Connections::try_to_connect(ReplicaId peer) {
-  if (is_open(peer) || (router_ && !is_always_connected(peer) && !router_->wants_connection(peer))) {
+  if ((is_open(peer) && !(channels_.at(peer).carrier && self_ < peer)) ||
+      (router_ && !is_always_connected(peer) && !router_->wants_connection(peer))) {
     channels_.at(peer).is_dialling = false;
     return;
   }
   if (answers(peer) && self_ < peer) {
     open(peer, random() | 1, directory_.at(peer));
+  } else if (self_ < peer) {
+    go_round(peer);
   } else if (answers(peer) && !connected(peer)) {
     std::make_shared<Stream>(world_, self_, peer, 0, directory_.at(peer))->carry([from = self_](Connections& lower) {
       if (lower.router_) {
@@ -225,19 +265,50 @@ void Connections::try_to_connect(ReplicaId peer) {
   after(world_.random().between(gap * 3 / 4, gap), [this, peer] { try_to_connect(peer); });
 }
 
-void Connections::open(ReplicaId peer, std::uint64_t connection, const std::weak_ptr<Connections>& other) {
+bool Connections::is_stalled(ReplicaId peer) const {
+  return is_cut_on_the_way(world_, self_, peer, channels_.at(peer).carrier);
+}
+
+void Connections::go_round(ReplicaId peer) {
+  if (!world_.conditions().detours || peer.center == self_.center || !is_stalled(peer) ||
+      std::exchange(channels_.at(peer).is_going_round, true)) {
+    return;
+  }
+  after(hops_in_a_detour * world_.conditions().between_centers.most, [this, peer] {
+    channels_.at(peer).is_going_round = false;
+    std::vector<ReplicaId> thirds;
+    std::ranges::copy_if(channels_ | std::views::keys, std::back_inserter(thirds), [&](ReplicaId third) {
+      return third.center != self_.center && third.center != peer.center && is_open(third) && answers(third) &&
+             directory_.at(third).lock()->is_open(peer) && directory_.at(third).lock()->answers(peer);
+    });
+    if (is_stalled(peer) && !thirds.empty()) {
+      const ReplicaId third = world_.random().pick(thirds);
+      world_.count(is_open(peer) ? "detour round a stall" : "detour");
+      open(peer, random() | 1, directory_.at(peer), Carrier{third, directory_.at(third)});
+    }
+  });
+}
+
+void Connections::open(ReplicaId peer, std::uint64_t connection, const std::weak_ptr<Connections>& other,
+                       const std::optional<Carrier>& carrier) {
   close(peer);
   machine_.spend(handshake_cost);
   if (!is_always_connected(peer)) {
     world_.count("connection past the hubs");
   }
   Channel& channel = channels_.at(peer);
-  channel.outgoing = std::make_shared<Stream>(world_, self_, peer, connection, other);
+  channel.outgoing = std::make_shared<Stream>(world_, self_, peer, connection, other, carrier);
+  channel.outgoing->when_stalled([dialler = self_ < peer ? weak_from_this() : other, to = std::max(self_, peer)] {
+    if (const auto lower = dialler.lock(); lower && lower->is_open(to)) {
+      lower->go_round(to);
+    }
+  });
   channel.connection = connection;
+  channel.carrier = carrier;
   channel.quiet_ticks = 0;
   if (self_ < peer) {
-    channel.outgoing->carry([from = self_, connection, caller = weak_from_this()](Connections& listener) {
-      listener.open(from, connection, caller);
+    channel.outgoing->carry([from = self_, connection, carrier, caller = weak_from_this()](Connections& listener) {
+      listener.open(from, connection, caller, carrier);
     });
   }
   note_change(peer);
@@ -254,6 +325,7 @@ void Connections::close(ReplicaId peer) {
   if (const auto stream = std::exchange(channel.outgoing, nullptr)) {
     stream->hang_up();
     channel.connection = 0;
+    channel.carrier.reset();
     clock_.note_disconnected(peer);
     note_change(peer);
     dial(peer);
@@ -321,11 +393,12 @@ void Connections::every_second() {
   for (auto& [peer, channel] : channels_) {
     const bool is_sibling = peer.center == self_.center;
     const bool ticks = seconds_ % (seconds_per_tick * (is_sibling ? 1 : crowd_)) == 0;
-    channel.quiet_ticks = !channel.outgoing || answers(peer) ? 0 : channel.quiet_ticks + (ticks ? 1 : 0);
+    channel.quiet_ticks = !channel.outgoing || is_heard(peer) ? 0 : channel.quiet_ticks + (ticks ? 1 : 0);
     if (channel.quiet_ticks >= most_quiet_ticks) {
       world_.count("silent connection closed");
       close(peer);
-    } else if (channel.outgoing && channel.outgoing->is_orphaned()) {
+    } else if (channel.outgoing &&
+               (channel.outgoing->is_orphaned() || (channel.carrier && channel.carrier->life.expired()))) {
       close(peer);
     } else if (channel.outgoing && (reads_all || (ticks && is_sibling))) {
       ask_for_clocks(peer, clocks_.question(local()));

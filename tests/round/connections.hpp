@@ -17,7 +17,8 @@ namespace tieline::round::testing {
 /// One life's transport between centers: the production router, hub and agreed clock, over simulated connections.
 ///
 /// Like TCP's, these keep their order and lose nothing until they close. A lost packet or a cut holds up all that
-/// follows. A crash closes them at once, and a long silence in the end.
+/// follows. A crash closes them at once, and a long silence in the end. If the conditions say so, one that is stalled
+/// or cannot be dialled is replaced by a detour through a third center, and what was under way in it is lost.
 class Connections final : public Link<wire::PeerEnvelope>,
                           public Runtime,
                           public std::enable_shared_from_this<Connections> {
@@ -53,12 +54,20 @@ class Connections final : public Link<wire::PeerEnvelope>,
   using Frame = std::function<void(Connections&)>;
   class Stream;
 
+  /// Of a detour.
+  struct Carrier {
+    ReplicaId id;
+    std::weak_ptr<Connections> life;
+  };
+
   struct Channel {
     std::shared_ptr<Stream> outgoing;  ///< Null while it is closed.
     std::uint64_t connection = 0;
+    std::optional<Carrier> carrier;
     std::deque<std::pair<Instant, node::Dispatch>> waiting;
     int quiet_ticks = 0;
     bool is_dialling = false;
+    bool is_going_round = false;
 
     Channel() = default;
     Channel(const Channel&) = delete;
@@ -70,9 +79,14 @@ class Connections final : public Link<wire::PeerEnvelope>,
   [[nodiscard]] bool is_open(ReplicaId peer) const { return channels_.at(peer).outgoing != nullptr; }
   [[nodiscard]] bool is_always_connected(ReplicaId peer) const;
   [[nodiscard]] bool answers(ReplicaId peer) const;
+  /// On the open connection.
+  [[nodiscard]] bool is_heard(ReplicaId peer) const;
   void dial(ReplicaId peer);
   void try_to_connect(ReplicaId peer);
-  void open(ReplicaId peer, std::uint64_t connection, const std::weak_ptr<Connections>& other);
+  [[nodiscard]] bool is_stalled(ReplicaId peer) const;
+  void go_round(ReplicaId peer);
+  void open(ReplicaId peer, std::uint64_t connection, const std::weak_ptr<Connections>& other,
+            const std::optional<Carrier>& carrier = {});
   void close(ReplicaId peer);
   void note_change(ReplicaId peer);
   void queue(ReplicaId peer, const node::Dispatch& dispatch);

@@ -279,6 +279,48 @@ simulation::Counters run_studies_beside_minorities(std::uint64_t seed) {
   return world.counters();
 }
 
+/// In each snapshot two centers lose their route, and a replica of each center may crash. That lasts until all has
+/// ended.
+simulation::Counters run_lost_routes(std::uint64_t seed) {
+  Federation federation(seed, {.centers = 4, .buses = 100, .outages = 12, .sizes = {3, 5, 1}, .hubs = seed % 3});
+  simulation::World& world = federation.world();
+  simulation::Random& random = world.random();
+  const Membership& membership = federation.membership();
+  if (seed % 2 == 0) {
+    world.conditions().between_centers = {9ms, 11ms};
+  }
+  world.conditions().detours = true;
+  StudyDesk desk(federation);
+  federation.publish(1);
+  for (int snapshot = 2; snapshot <= snapshots; ++snapshot) {
+    world.run_for(random.between(1s, 3s));
+    for (const Center& center : membership.centers) {
+      const ReplicaId asked = random.pick(membership.replicas_of(center.id));
+      world.after(random.between(0s, 600ms), [&, asked] { desk.order(asked, snapshot - 1, 10s); });
+      if (const ReplicaId victim = random.pick(membership.replicas_of(center.id));
+          center.replicas > 1 && random.chance(0.3)) {
+        world.after(random.between(0s, 2s), [&, victim] { federation.machine(victim).crash(); });
+      }
+    }
+    world.after(random.between(0s, 300ms), [&] { federation.submit_everywhere(snapshot); });
+    world.run_for(random.between(0s, 600ms));
+    const std::size_t one = random.below(4);
+    world.partition(membership.replicas_of(membership.centers[one].id),
+                    membership.replicas_of(membership.centers[(one + 1 + random.below(3)) % 4].id));
+    world.run_for(12s);
+    world.heal();
+    for (const ReplicaId id : membership.replicas()) {
+      federation.machine(id).start();
+    }
+    EXPECT_TRUE(federation.await_ready(30s));
+    EXPECT_TRUE(desk.await_ends(30s));
+    federation.audit(snapshot);
+  }
+  desk.check_at_rest(snapshots);
+  desk.expect_all_done();
+  return world.counters();
+}
+
 TEST(RandomFaults, LostDisksLoseNoSolution) {
   for_each_seed(run_lost_disks<Siblings::near>, {"disk lost"});
 }
@@ -397,6 +439,15 @@ TEST_P(WithHubsAndStudies, InMinoritiesFailNothing) {
 }
 
 INSTANTIATE_TEST_SUITE_P(RandomFaults, WithHubsAndStudies, ::testing::Range(0, 2));
+
+TEST(RandomFaults, WithDetoursBreakNoPromise) {
+  for_each_seed([](std::uint64_t seed) { return run_storm(seed, Twist::lost_routes); },
+                {"published", "detour", "detour round a stall", "study checked", "disk lost"}, 0, 100);
+}
+
+TEST(RandomFaults, ALostRouteFailsNothing) {
+  for_each_seed(run_lost_routes, {"detour round a stall", "detour", "study checked"}, 0, 40);
+}
 
 TEST(RandomFaults, WhileACenterGrowsBreakNoPromise) {
   for_each_seed([](std::uint64_t seed) { return run_storm(seed, Twist::growth); },

@@ -21,6 +21,10 @@ Federation::Shape draw_shape(std::uint64_t seed, Twist twist) {
     shape.hubs = random.pick(std::array{0, 1, 1, 2});
     shape.centers += *shape.hubs > 0 ? 1 : 0;
   }
+  if (twist == Twist::lost_routes) {
+    shape.hubs = random.pick(std::array{0, 0, 1, 2});
+    ++shape.centers;
+  }
   if (twist == Twist::regions) {
     shape = {.centers = 33, .buses = 400, .outages = 40, .ties_per_center = 2, .deadline = 4s};
   }
@@ -47,6 +51,10 @@ class Storm {
     if (twist == Twist::studies) {
       desk_.emplace(federation_);
       faults_ = {&Storm::jump_clocks_of_center, &Storm::part_center};
+    }
+    if (twist == Twist::lost_routes) {
+      desk_.emplace(federation_);
+      faults_.insert(faults_.end(), 10, &Storm::lose_route);
     }
   }
 
@@ -85,6 +93,7 @@ class Storm {
                            .late = random_.pick(std::array{0.0, 0.01}),
                            .between_centers = {farthest / 10, farthest},
                            .sync = {100us, random_.pick(std::array<Duration, 2>{3ms, 30ms})}};
+    world_.conditions().detours = twist_ == Twist::lost_routes;
     if (twist_ == Twist::regions) {
       world_.conditions().load = random_.pick(std::array{0.0, 1.0});
     }
@@ -246,6 +255,13 @@ class Storm {
 
   Task cut_center(ReplicaId id) {
     federation_.cut_off(id.center);
+    return [this] { world_.heal(); };
+  }
+
+  Task lose_route(ReplicaId id) {
+    if (const ReplicaId other = random_.pick(all_); other.center != id.center) {
+      world_.partition(siblings_of(id), siblings_of(other));
+    }
     return [this] { world_.heal(); };
   }
 

@@ -11,6 +11,7 @@ enum class Twist {
   growth,        ///< A center goes from three replicas to five, in mid-solve.
   far_siblings,  ///< They are a wide-area link apart, and so each builds the seal.
   studies,       ///< Centers order studies too, agree on the time, and talk over connections, mostly through hubs.
+  lost_routes,   ///< The same, but connections go round cuts, and two centers often lose the route between them.
   strays,        ///< Replicas also start on disks of another federation, and on passed-over ones.
   regions,       ///< So many centers that they deal with each other through delegates.
 };

@@ -47,6 +47,7 @@ struct Conditions {
   std::optional<double> cores;
   /// Of the link on which all of a center's messages to other centers leave, one after the other.
   std::optional<double> link_bytes_per_s;
+  bool detours = false;  ///< Whether connections go round cuts.
 };
 
 /// How often each named path ran.

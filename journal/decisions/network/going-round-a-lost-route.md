@@ -12,8 +12,8 @@ tie (`cut-between-two-centers-stops-all`). Every owner asks every area, so each 
 | TLS inside the frames of the third's two connections | No forgery. But it needs a stream with its own flow control, and a second kind of `Connection`. |
 | **A TCP tunnel, with the two ends' own handshake inside** | `Connection`, the pace and all checks of certificates stay as they are, and so does everything above them. The third keeps two sockets and 128 kB for each pair. |
 
-Only the last was built. The protocol sees a link that was down and is up again, which the simulator's storms already
-have, so the tunnel itself is tested with real sockets: `tests/node/test_detours.py`, and `lose_a_route` in the history checker.
+Only the last was built. The tunnel is tested with real sockets: `tests/node/test_detours.py`, and `lose_a_route` in the history checker.
+The simulator's connections model it, with a carrier that can fail: `WithDetoursBreakNoPromise` and `ALostRouteFailsNothing`.
 
 **Tickets.** A proxy that is asked in a TLS connection of its own would cost a handshake for each try, and every dead
 machine makes all others try for as long as it is dead. So the question goes as a notice over a connection that stands, to
@@ -23,7 +23,25 @@ replica which has just started from getting a detour in a race with its direct c
 **Only through a third center.** A replica that has lost all other centers could go through a sibling. But its siblings
 already do its work then, and it would double the load on their links.
 
-**What it leaves.** The kernel ends a cut connection after 5 s, and the detour follows 0.5 s later. The snapshot that is under
-way at the cut waits that long, once. Dialling round sooner, on a second without an acknowledgement, would replace working
-connections on a saturated link, so we did not. A carrier that is paused keeps its tunnels silent for up to 20 s. The nine
+**When.** At first the detour waited until the kernel had ended the cut connection, after 5 s. The snapshot under way lost six
+seconds, and studies gave up (`study-gives-up-before-the-detour`). I had feared that an earlier one would replace working connections on a saturated link.
+
+| Option | Why not, or why |
+|---|---|
+| A longer wait in studies | It leaves the six seconds |
+| A shorter limit in the kernel | It ends sound connections on a lossy link, before anything can take their place |
+| The protocol's probes | They cannot tell a cut from a pause, and a detour to a paused replica is of no use |
+| **Nothing acknowledged for 250 ms and three round trips** | A slow link acknowledges something, and so does a paused replica's kernel. The old connection stays until the detour has reached the peer, and is left alone if it has moved by then |
+
+Only one end dials, and it may have nothing to send. So the other end tells it of a stall, through a third center.
+
+| Five centers, 8,000 buses, 0.25 s when calm | Cut before the snapshot, twice | At 0.3 of it | At 0.6 |
+|---|---|--:|--:|
+| When the kernel gives up | 6.22, 6.26 | 6.14 | 6.16 |
+| On a stall | 0.77, 0.87 | 0.73 | 0.70 |
+
+So a cut adds half a second, once, and the aim of twice the usual time holds only for snapshots that take that long. Less would take a lost packet for a cut.
+From 64 replicas on, the look for stalls is rarer, as all upkeep is.
+
+**What it leaves.** A carrier that is paused keeps its tunnels silent for up to 20 s. The nine
 pairs of replicas draw their carriers apart, so that is a partial cut, which costs a snapshot no more than it did.

@@ -58,14 +58,46 @@ void Detours::connection_changed(ReplicaId peer, bool connected) {
   }
 }
 
-void Detours::connect(ReplicaId peer, std::shared_ptr<Connection> connection, Done done) {
+std::vector<ReplicaId> Detours::draw_thirds(ReplicaId peer) {
   std::vector<ReplicaId> thirds;
   std::ranges::copy_if(connected_since_ | std::views::keys, std::back_inserter(thirds),
                        [peer](ReplicaId each) { return each.center != peer.center; });
   std::ranges::shuffle(thirds, random_);
+  std::vector<ReplicaId> sound;
+  for (auto next = thirds.begin(); next != thirds.end() && std::ssize(sound) < asked_at_once; ++next) {
+    if (!channels_.at(*next).is_stalled()) {
+      sound.push_back(*next);
+    }
+  }
+  return sound;
+}
+
+void Detours::report_stall(ReplicaId peer) {
+  wire::Notice notice;
+  notice.add_stalled_towards(wire_name(peer));
+  for (const ReplicaId third : draw_thirds(peer)) {
+    channels_.at(third).notify(notice);
+  }
+}
+
+void Detours::pass_on_stall(ReplicaId from, ReplicaId to) {
+  if (connected_since_.contains(to)) {
+    wire::Notice notice;
+    notice.add_stalled_at(wire_name(from));
+    channels_.at(to).notify(notice);
+  }
+}
+
+void Detours::note_taken(ReplicaId peer) {
+  metrics_.count("detour_taken");
+  spdlog::warn("event=detour peer={} through={}", config_.federation.name_of(peer),
+               config_.federation.name_of(carriers_.at(peer)));
+}
+
+void Detours::connect(ReplicaId peer, std::shared_ptr<Connection> connection, Done done) {
   wire::Notice notice;
   notice.add_detours_wanted(wire_name(peer));
-  for (const ReplicaId third : thirds | std::views::take(asked_at_once)) {
+  for (const ReplicaId third : draw_thirds(peer)) {
     lookup_of(third);
     channels_.at(third).notify(notice);
   }
@@ -85,6 +117,14 @@ void Detours::receive(ReplicaId from, const wire::Notice& notice) {
   for (const std::uint64_t name : notice.detours_wanted()) {
     offer(from, replica_named(name));
   }
+  for (const std::uint64_t name : notice.stalled_towards()) {
+    pass_on_stall(from, replica_named(name));
+  }
+  for (const std::uint64_t name : notice.stalled_at()) {
+    if (const ReplicaId peer = replica_named(name); config_.self < peer && connected_since_.contains(peer)) {
+      channels_.at(peer).presume_stall();
+    }
+  }
   for (const auto& [name, ticket] : notice.detour_tickets()) {
     follow(replica_named(name), from, ticket);
   }
@@ -93,7 +133,7 @@ void Detours::receive(ReplicaId from, const wire::Notice& notice) {
 void Detours::offer(ReplicaId from, ReplicaId to) {
   const auto since = connected_since_.find(to);
   if (to.center == from.center || since == connected_since_.end() ||
-      std::chrono::steady_clock::now() - since->second < crowd_ * proven_after) {
+      std::chrono::steady_clock::now() - since->second < crowd_ * proven_after || channels_.at(to).is_stalled()) {
     return;
   }
   lookup_of(to);
@@ -111,14 +151,8 @@ void Detours::follow(ReplicaId peer, ReplicaId through, const std::string& ticke
   const auto connection = search.mapped().connection;
   const auto bytes = std::make_shared<std::string>(ticket);
   const Done done = search.mapped().done;
-  const auto passed = [this, peer, through, connection, bytes, done](error_code failed, std::size_t) {
-    if (!failed) {
-      metrics_.count("detour_taken");
-      spdlog::warn("event=detour peer={} through={}", config_.federation.name_of(peer),
-                   config_.federation.name_of(through));
-    }
-    done(failed);
-  };
+  carriers_[peer] = through;
+  const auto passed = [connection, bytes, done](error_code failed, std::size_t) { done(failed); };
   const auto shown = [=](error_code failed, std::size_t) {
     failed ? done(failed) : asio::async_read(connection->socket(), asio::buffer(*bytes, 1), passed);
   };

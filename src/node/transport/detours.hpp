@@ -8,6 +8,7 @@
 #include <memory>
 #include <random>
 #include <string>
+#include <vector>
 
 #include "node/metrics.hpp"
 #include "node/transport/name_lookup.hpp"
@@ -31,6 +32,10 @@ class Detours {
 
   /// Connects the socket to the peer. One attempt at a time for each peer, which closing the socket may cut short.
   void connect(ReplicaId peer, std::shared_ptr<Connection> connection, Done done);
+  /// Its handshake has succeeded.
+  void note_taken(ReplicaId peer);
+  /// Tells the end that dials, through others, that its connection is stalled.
+  void report_stall(ReplicaId peer);
   void connection_changed(ReplicaId peer, bool connected);
   void receive(ReplicaId from, const wire::Notice& notice);
   /// Whether the bytes that wait there are a ticket, and no handshake.
@@ -53,6 +58,9 @@ class Detours {
     std::weak_ptr<Tunnel> tunnel;
   };
 
+  /// A few of neither center, whose connections are sound.
+  std::vector<ReplicaId> draw_thirds(ReplicaId peer);
+  void pass_on_stall(ReplicaId from, ReplicaId to);
   void offer(ReplicaId from, ReplicaId to);
   void follow(ReplicaId peer, ReplicaId through, const std::string& ticket);
   NameLookup& lookup_of(ReplicaId replica);
@@ -65,6 +73,7 @@ class Detours {
   std::map<ReplicaId, Instant> connected_since_;  ///< Of other centers' replicas.
   std::map<ReplicaId, NameLookup> lookups_;
   std::map<ReplicaId, Search> searches_;
+  std::map<ReplicaId, ReplicaId> carriers_;  ///< By the peer at the other end.
   std::map<Ends, Passage> passages_;
   std::minstd_rand random_{std::random_device()()};
 };

@@ -48,6 +48,9 @@ Dialer::Dialer(asio::io_context& loop, Authentication& authentication, Admission
       patience_(loop),
       timer_(loop),
       lookup_(loop, address()) {
+  if (way_ == Way::direct && peer_.center != own_center_) {
+    channel_.when_stalled([this] { only_knocks_ ? detours_.report_stall(peer_) : wake_detour(); });
+  }
   dial_after(asks_for_welcome() ? first_knock : Duration());
 }
 
@@ -126,16 +129,25 @@ void Dialer::go_round_unless_answered() {
   }
   patience_.expires_after(unanswered_after * admission_.crowd());
   patience_.async_wait([this](error_code cancelled) {
-    if (cancelled || !is_unanswered_) {
-      return;
+    if (!cancelled && is_unanswered_) {
+      wake_detour();
     }
-    if (!detour_) {
-      const auto need = [this] { return is_unanswered_ && !channel_.connected() ? need_() : Need::none; };
-      detour_ = std::make_unique<Dialer>(loop_, authentication_, admission_, gates_, detours_, config_, peer_, service_,
-                                         channel_, need, Way::detour);
-    }
-    detour_->wake();
   });
+}
+
+// It asks again before its handshake, so a connection that has moved on meanwhile is left alone.
+void Dialer::wake_detour() {
+  if (!detour_) {
+    const auto need = [this] {
+      if (channel_.is_stalled()) {
+        return Need::own;
+      }
+      return is_unanswered_ && !channel_.connected() ? need_() : Need::none;
+    };
+    detour_ = std::make_unique<Dialer>(loop_, authentication_, admission_, gates_, detours_, config_, peer_, service_,
+                                       channel_, need, Way::detour);
+  }
+  detour_->wake();
 }
 
 void Dialer::go_round() {
@@ -224,7 +236,11 @@ void Dialer::take_reply(const std::shared_ptr<Connection>& connection, const wir
       return;
     }
     timer_.cancel();
-    channel_.open(connection, [this] { dial_after(redial_gap / 10); });
+    sleeps_ = way_ == Way::detour;  // That may stall too.
+    if (sleeps_) {
+      detours_.note_taken(peer_);
+    }
+    channel_.open(connection, [this] { way_ == Way::detour ? wake() : dial_after(redial_gap / 10); });
   }
 }
 

@@ -20,8 +20,9 @@ namespace tieline::node {
 ///
 /// Only the lower of two replicas opens connections. The higher one's dialer only knocks while it has none: at a
 /// sibling to learn whether it has stopped or is out of reach, and at other centers to be dialled, or without a quorum
-/// to hear whether its own has left. While another center's address does not answer, a second dialer goes round
-/// through a third center. The first goes on trying, and its connection takes the detour's place.
+/// to hear whether its own has left. While another center's address does not answer, or its connection is stalled, a
+/// second dialer goes round through a third center. The first goes on trying, and its connection takes the detour's
+/// place.
 class Dialer {
  public:
   /// Shared by a replica's dialers. Opening a connection costs little, but hundreds at once overflow queues on the way.
@@ -56,6 +57,7 @@ class Dialer {
   void connect();
   void go_round();
   void go_round_unless_answered();
+  void wake_detour();
   void limit(const std::shared_ptr<Connection>& connection, Duration time);
   void in_turn(HandshakeGate& gate, Task step);
   void shake_hands(const std::shared_ptr<Connection>& connection);

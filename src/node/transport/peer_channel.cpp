@@ -146,6 +146,29 @@ void PeerChannel::spare_stalled_peer() {
   may_be_sending_ = may_be_sending_ && session_ && !session_->connection->spare_stalled_peer();
 }
 
+void PeerChannel::look_for_stall() {
+  if (!stalled_ || !session_ || !session_->may_be_owed) {
+    return;
+  }
+  const TcpState state = tcp_state();
+  session_->may_be_owed = state.unacknowledged_for || state.unsent_bytes > 0;
+  if (session_->stall.begins(std::chrono::steady_clock::now(), state)) {
+    stalled_();
+  }
+}
+
+// The ping gives a sound route the chance to end it.
+void PeerChannel::presume_stall() {
+  if (!stalled_ || !session_ || is_stalled()) {
+    return;
+  }
+  session_->stall.presume(tcp_state());
+  if (!session_->writing) {
+    ping();
+  }
+  stalled_();
+}
+
 void PeerChannel::tick() {
   ticks_ = (ticks_ + 1) % crowd_;
   if (ticks_ != 0 || !session_) {
@@ -164,7 +187,7 @@ void PeerChannel::write(const wire::Frame& frame) {
 }
 
 void PeerChannel::transmit(const wire::Frame& frame) {
-  may_be_sending_ = session_->writing = session_->wrote_since_tick = true;
+  may_be_sending_ = session_->may_be_owed = session_->writing = session_->wrote_since_tick = true;
   session_->connection->write(frame, [this, session = session_](bool ok) {
     session->writing = !ok;  // After a failure the read fails too, and ends the session.
     flush();

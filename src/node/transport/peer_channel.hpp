@@ -42,6 +42,12 @@ class PeerChannel {
   void close();
   /// Called once, when the open connection closes.
   void when_closed(Task closed) { closed_ = std::move(closed); }
+  /// Called whenever a stall begins. See StallWatch.
+  void when_stalled(Task stalled) { stalled_ = std::move(stalled); }
+  [[nodiscard]] bool is_stalled() const { return session_ && session_->stall.lasts(tcp_state()); }
+  void look_for_stall();
+  /// The peer is said to have seen one, which this end cannot while it sends nothing.
+  void presume_stall();
   /// Of the open connection.
   [[nodiscard]] const std::string& peer_certificate() const { return session_->connection->peer_certificate(); }
   [[nodiscard]] bool connected() const { return connected_; }
@@ -80,11 +86,13 @@ class PeerChannel {
     Task ended;
     Inbox inbox;
     Route route;
+    StallWatch stall;
     std::optional<wire::Notice> notice;
     Instant began_at = std::chrono::steady_clock::now();
     Instant pinged_at = began_at;
     bool far = false;
     bool writing = false;
+    bool may_be_owed = false;  ///< An acknowledgement.
     bool wrote_since_tick = true;
   };
 
@@ -104,6 +112,7 @@ class PeerChannel {
   bool may_be_sending_ = false;
   Instant next_ping_at_;
   Task closed_;
+  Task stalled_;
   Events events_;
   Outbox outbox_;
   std::shared_ptr<Session> session_;

@@ -17,6 +17,7 @@ Pinger::Pinger(boost::asio::io_context& loop, std::vector<PeerChannel*> channels
 }
 
 void Pinger::tick() {
+  std::ranges::for_each(channels_, &PeerChannel::look_for_stall);
   const auto under_way = [](const PeerChannel* channel) {
     return channel->may_be_sending() && channel->tcp_state().flying_bytes > 0;
   };

@@ -10,7 +10,7 @@
 namespace tieline::node {
 
 /// Has the channels ping their peers in turn, at moments when nothing of this replica's is under way. So its own queue
-/// never passes for a longer route.
+/// never passes for a longer route. It has them look for stalls too.
 class Pinger {
  public:
   /// The channels must last as long as the loop runs.

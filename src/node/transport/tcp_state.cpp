@@ -26,8 +26,10 @@ TcpState TcpState::of(int socket) {
     ioctl(socket, SIOCOUTQ, &queued);
   }
   const std::int64_t outstanding = std::int64_t{queued} - info.tcpi_notsent_bytes;
+  const std::chrono::milliseconds quiet_for(std::min(info.tcpi_last_data_sent, info.tcpi_last_ack_recv));
   return {.least_round_trip = std::chrono::microseconds(info.tcpi_min_rtt),
           .since_arrival = std::chrono::milliseconds(info.tcpi_last_data_recv),
+          .unacknowledged_for = info.tcpi_unacked > 0 ? std::optional(quiet_for) : std::nullopt,
           .unsent_bytes = info.tcpi_notsent_bytes,
           .flying_bytes = std::max<std::int64_t>(0, outstanding - segment * (info.tcpi_sacked + info.tcpi_lost + 1)),
           .lost_bytes = segment * info.tcpi_lost,
@@ -42,6 +44,21 @@ TcpState TcpState::of(int socket) {
 std::int64_t TcpState::overflow_since(const TcpState& before) const {
   // A new connection counts from nothing.
   return interrupted ? 0 : std::max<std::int64_t>(0, resent_bytes - before.resent_bytes);
+}
+
+// A lone packet that is lost is sent again after 200 ms and a round trip or two.
+bool StallWatch::begins(Instant now, const TcpState& state) {
+  constexpr std::chrono::milliseconds beyond_round_trips(250);
+  if (!is_owed_still(state)) {
+    debt_ = state.unacknowledged_for ? std::optional(Debt{now - *state.unacknowledged_for, state.delivered_bytes})
+                                     : std::nullopt;
+  }
+  return debt_ && now - debt_->since > beyond_round_trips + 3 * state.least_round_trip &&
+         !std::exchange(debt_->is_overdue, true);
+}
+
+bool StallWatch::is_owed_still(const TcpState& state) const {
+  return debt_ && state.unacknowledged_for && state.delivered_bytes == debt_->delivered_bytes;
 }
 
 bool LossWatch::is_lossy(const TcpState& state) {

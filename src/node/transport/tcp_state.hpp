@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 
 #include "base/ports.hpp"
 
@@ -10,6 +11,8 @@ namespace tieline::node {
 struct TcpState {
   Duration least_round_trip{};
   Duration since_arrival{};  ///< Of the latest bytes from the peer, to within a few milliseconds.
+  /// If bytes await their acknowledgement: the time since any last left, or any acknowledgement came.
+  std::optional<Duration> unacknowledged_for;
   std::int64_t unsent_bytes = 0;
   /// Without the last segment, whose acknowledgement the receiver may delay.
   std::int64_t flying_bytes = 0;
@@ -25,6 +28,28 @@ struct TcpState {
   static TcpState of(int socket);
   /// What has been sent again for want of room on the link. What a cut swallows says nothing about that.
   [[nodiscard]] std::int64_t overflow_since(const TcpState& before) const;
+};
+
+/// Tells a route that is cut from one that is slow or lossy, and from a peer that is paused: the peer's machine has
+/// acknowledged nothing at all for longer than a lost packet explains.
+class StallWatch {
+ public:
+  /// To be called often while bytes are under way. True once for each stall.
+  bool begins(Instant now, const TcpState& state);
+  /// The peer has seen one. It lasts until something is acknowledged.
+  void presume(const TcpState& state) { debt_ = {.delivered_bytes = state.delivered_bytes, .is_overdue = true}; }
+  [[nodiscard]] bool lasts(const TcpState& state) const { return is_owed_still(state) && debt_->is_overdue; }
+
+ private:
+  struct Debt {
+    Instant since;
+    std::int64_t delivered_bytes = 0;
+    bool is_overdue = false;
+  };
+
+  [[nodiscard]] bool is_owed_still(const TcpState& state) const;
+
+  std::optional<Debt> debt_;
 };
 
 /// Tells whether a connection has lately lost over one segment in a hundred.
