@@ -772,6 +772,7 @@
 - [The fixes made `continent-250k` miss its deadline](snapshots/continent-is-late-after-the-fixes.md)
 - [A cut-off center showed an overdue snapshot as pending](snapshots/cut-off-center-stays-pending.md)
 - [An early feed holds back a complete snapshot](snapshots/early-feed-holds-back-a-complete-snapshot.md)
+- [Every replica a latecomer](snapshots/every-replica-a-latecomer.md): Why did a whole member's restart make a snapshot take ten times as long?
 - [The first center to return blamed the survivor](snapshots/first-to-return-blames-the-survivor.md)
 - [A center that froze while the hubs failed went unnamed](snapshots/frozen-center-hides-behind-failing-hubs.md)
 - [A minority that returns gets healthy centers blamed](snapshots/healed-minority-gets-healthy-centers-blamed.md)

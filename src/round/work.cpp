@@ -267,6 +267,7 @@ void Work::adopt(std::shared_ptr<const peer::Base> base) {
     site_.outbox.count("attempt_lost");
     site_.outbox.decline_all(base_->stamp(), peer::DECLINE_REASON_LOST);
     state_ = State::given_up;
+    arrival_ = Arrival::in_time;  // For the next attempt.
     attempt_scope_.reset();
     attempt_.reset();
   };
@@ -403,10 +404,15 @@ bool Work::catching_up(const Asked& asked) const {
 }
 
 // They have done the work or begun it, and among many centers a second lead or sealer would ask all of those again. A
-// caller that comes back has found no other.
+// caller that comes back has found no other, as when they are all latecomers, and so would every later one.
 bool Work::leaves_to_siblings(const Asked& asked) {
-  return is_latecomer() && !asked->message.common().stamp().base().empty() &&
-         left_to_siblings_.insert(asked->message.common().nonce()).second;
+  if (!is_latecomer() || asked->message.common().stamp().base().empty()) {
+    return false;
+  }
+  if (!left_to_siblings_.insert(asked->message.common().nonce()).second) {
+    arrival_ = Arrival::in_time;
+  }
+  return is_latecomer();
 }
 
 bool Work::is_latecomer() const {

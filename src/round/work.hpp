@@ -58,7 +58,7 @@ class Work {
     given_up,   ///< Something that the attempt rested on is gone from this replica. A better base begins the next.
   };
 
-  /// Whether this replica was there when the solve began.
+  /// Whether this replica was there when the solve began. One that its center cannot spare counts as in time.
   enum class Arrival : std::uint8_t { in_time, just_started, missed_base };
 
   struct Held {

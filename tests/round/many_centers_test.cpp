@@ -129,6 +129,18 @@ TEST_F(ManyCenters, LoseLittleTimeToAKilledReplica) {
   expect_cost_in_each_phase(1000, [&](ReplicaId from, ReplicaId) { federation.machine(from).crash(); });
 }
 
+// All its replicas have missed the base, so none may leave the work to the others.
+TEST_F(ManyCenters, SolveOnceMoreAtTheUsualPaceAfterAWholeCenterRestarts) {
+  const CenterId center = federation.membership().centers[7].id;
+  federation.on_first(outages.match(), [&](ReplicaId, ReplicaId, const auto&) {
+    federation.each_replica_of(center, &simulation::Machine::restart);
+  });
+  const double took_ms = publish_ms();
+  fmt::print("{:.0f} ms for {:.0f}\n", took_ms, usual_ms);
+  EXPECT_LT(took_ms, 2 * usual_ms + 1000);
+  federation.audit(snapshot);
+}
+
 TEST_F(ManyCenters, LoseLittleTimeToAPausedCombiner) {
   expect_cost_in_each_phase(1000, [&](ReplicaId, ReplicaId) {
     federation.machine(rendezvous_order(SnapshotId(snapshot), federation.membership()).front()).pause();
