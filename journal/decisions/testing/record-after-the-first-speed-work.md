@@ -46,10 +46,12 @@ The checker kept its rules, and its clients already sent ranks. These were added
 
 **A study gives up before the detour stands (6102, 6104, 6105).** No snapshot was refused for a lost route, though one waited 7.0 s of its 8.
 But 33 studies failed as `unreachable`, and named the running center across the cut. A study gives up after 5 s, and a detour takes about six.
-This is now a known issue. Estimates were also made without that center. Two more complaints of 6104 were not looked into.
+That has since been [cured](../network/going-round-a-lost-route.md). Estimates were also made without that center. Two more complaints of 6104 were not looked into.
 
 **Studies ended `late` (6105).** 16 with a deadline of 40 s did, all ordered in the first minute, while only minorities and one route failed. Snapshots go first and came
-without a rest, so it may be a lack of CPU. But 6101 and 6102 had none. Untraced.
+without a rest, so it may be a lack of CPU. But 6101 and 6102 had none.
+Five later runs of 70 s, four with hubs, had no late study. But on one core, studies queued for up to 56 s with hubs and 120 s without: they compute only between
+snapshots, and were ordered faster than those gaps served them. So a lack of CPU explains it, and nothing points at hubs. That run itself was not traced.
 
 **A study vanished (6103).** One replica was paused 0.4 s after the order, and the other two were then killed. The check of 0.9.0 had the same, and the manual allows it.
 
@@ -78,7 +80,7 @@ Two more were refused, naming just the restarted centers. Then the load rose to 
 The tester first took this for a stall. To tell, the seed ran again with a longer deadline and at normal priority, which does not make the first run a pass. All were then published.
 But each of eight restarts that came early made its snapshot take 12 to 21 s and 25 to 44 CPU-s, against 1.1 to 1.6 s and 6 to 8. That holds for ordinary members as for delegates.
 The base case is solved again and ends after 6 to 9 s, and the outages then take 6 to 10 s in place of one. A guess that the new connections count as far, and so turn delegates off, was wrong: in 6204
-a few members still sent most of the bytes. The cause is untraced. No promise covers it.
+a few members still sent most of the bytes. [The cause](../../bugs/snapshots/every-replica-a-latecomer.md) has since been cured.
 
 ## The scripts of known bugs
 
