@@ -300,6 +300,7 @@
 - [A solved outage was inexact where one unit had all the headroom](fast-path/outage-inexact-with-little-headroom.md)
 - [A board on its reserve cable was 50 tolerances out](fast-path/reserve-feed-escapes-the-narrow-tolerance.md)
 - [A feeder left on a neighbour's cable was solved 0.005 pu from exact](fast-path/reserve-tie-escapes-the-narrow-tolerance.md)
+- [Rounding passed the test of switching plants](fast-path/rounding-passes-the-plants-test.md)
 - [Short lines were wrong where all load is shunts](fast-path/short-lines-and-no-constant-power-load.md)
 - [An answer was rebuilt from the wrong predecessor](fast-path/wrong-outage-after-a-kill-among-unlike-processors.md)
 

@@ -422,9 +422,26 @@ def test_a_curve_counts_whose_ends_only_the_five_signs_take_for_lower(program):
     audit(program, 421132588, "--only", "branch-12")
 
 
-@open_bug("fast-path-passes-a-narrow-turn")
 def test_the_fast_path_connects_no_state_past_a_turn_just_wider_than_the_limit(program):
+    """Beside a link of no impedance, rounding outweighs the plants' dQ/dV."""
     audit(program, 953021076, "--only", "branch-46")
+
+
+def test_a_stiff_tie_hides_no_neighbours_plant_behind_a_capacitor(program):
+    audit(program, 953200008, "--stiff-links", "--only", "generator-3,busbar-12")
+
+
+def test_a_lost_load_can_take_a_neighbours_last_plant_to_a_limit_and_back(program):
+    audit(program, 963202634, "--narrow-ranges", "--stiff-links", "--only", "branch-5")
+
+
+def test_a_lost_tie_that_only_an_unsolved_island_charges_is_not_studied(program):
+    audit(program, 953100012, "--open-ties", "--only", "branch-35,busbar-56")
+
+
+@pytest.mark.parametrize("option", ["--open-ties", "--stiff-links"])
+def test_the_audit_finds_no_fault_with(program, option):
+    audit_study(program, "--random", "953100000", "40", option)
 
 
 @pytest.mark.parametrize("seed", [915011250, 915021714, 915025184])

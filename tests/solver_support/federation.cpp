@@ -67,6 +67,15 @@ OutageKey key_of_next_round(OutageKey earlier, std::uint64_t id) {
   return OutageKey{key};
 }
 
+PerCenter<grid::Model> models_of(const grid::Grid& whole, std::span<const grid::Outage> outages,
+                                 const Conditions& conditions) {
+  PerCenter<grid::Model> models = grid::split(whole, outages);
+  if (conditions.change_models) {
+    conditions.change_models(models);
+  }
+  return models;
+}
+
 }  // namespace
 
 Cost& Cost::operator+=(const Cost& more) {
@@ -315,7 +324,7 @@ std::vector<PerCenter<Moves>> Solve::moves_by_round(const std::string& outage_id
 }
 
 Federation::Federation(grid::Grid whole, std::span<const grid::Outage> outages, const Conditions& conditions)
-    : Federation(grid::split(whole, outages), conditions) {
+    : Federation(models_of(whole, outages, conditions), conditions) {
   whole_ = std::move(whole);
   conditions_.precedence = grid::precedence_of(whole_);
 }

@@ -35,6 +35,8 @@ struct Conditions {
   const Tamper* tamper = nullptr;
   SharedCancellation cancellation;
   std::vector<CenterId> precedence;  ///< A federation that is cut from a whole case has that of `split`.
+  /// May change the models once they are cut from a whole case.
+  std::function<void(PerCenter<grid::Model>&)> change_models;
   /// May check each joined report, and drop rows from it.
   std::function<void(AreaReport&)> reduce_report;
 };

@@ -19,6 +19,7 @@
 #include "solver_support/named_audit.hpp"
 #include "solver_support/named_models.hpp"
 #include "solver_support/narrow_ranges.hpp"
+#include "solver_support/open_ties.hpp"
 #include "solver_support/other_cuts.hpp"
 #include "solver_support/padding.hpp"
 #include "solver_support/parallel.hpp"
@@ -50,6 +51,8 @@ struct Options {
   bool narrow_ranges = false;
   bool feeders = false;
   bool named = false;
+  bool open_ties = false;
+  bool stiff_links = false;
   std::string controls;
   bool each_hard_outage = false;
   std::uint64_t cut_seed = 0;
@@ -182,7 +185,7 @@ PaddedGrid padded(const RandomStudy& study, const Options& options) {
   return {std::move(grid), padding};
 }
 
-Audit survey_one(const std::string& label, RandomStudy study, const Options& options) {
+Audit survey_one(const std::string& label, RandomStudy study, const Options& options, const OpenTies& open_ties = {}) {
   select(study.outages, options);
   const PaddedGrid grid = padded(study, options);
   const grid::Grid& whole = grid.whole();
@@ -195,7 +198,12 @@ Audit survey_one(const std::string& label, RandomStudy study, const Options& opt
   if (options.other_cuts > 0) {
     return {.faults = differences_among_cuts({whole, study.outages, study.conditions}, options.other_cuts)};
   }
-  study.conditions.reduce_report = [&](AreaReport& report) { grid.reduce_to_core(report); };
+  const grid::Grid core = open_ties.with_open_ends(grid.core());
+  study.conditions.change_models = [&](PerCenter<grid::Model>& models) { open_ties.open_in(models); };
+  study.conditions.reduce_report = [&](AreaReport& report) {
+    grid.reduce_to_core(report);
+    open_ties.add_open_ends(report, core);
+  };
   const auto run = Federation(whole, study.outages, study.conditions).solve();
   if (options.each_hard_outage) {
     print(*run, true);
@@ -204,9 +212,10 @@ Audit survey_one(const std::string& label, RandomStudy study, const Options& opt
   if (options.audit == "none") {
     return {};
   }
-  Audit found = survey(*run, grid.core(), study.outages, study.conditions);
-  if (options.narrow_ranges && options.padding.plant_mva == 0 && found.faults.empty()) {
-    found += {.faults = try_every_limit_state(*run, study, grid.core()).faults};
+  Audit found = survey(*run, core, study.outages, study.conditions);
+  // That search knows only one island.
+  if (options.narrow_ranges && !options.open_ties && options.padding.plant_mva == 0 && found.faults.empty()) {
+    found += {.faults = try_every_limit_state(*run, study, core).faults};
   }
   return found;
 }
@@ -240,6 +249,10 @@ int run_random(std::pair<int, int> seeds, const std::function<RandomStudy(int)>&
       bus.pd_mw *= options.overload;
       bus.qd_mvar *= options.overload;
     }
+    if (options.stiff_links) {
+      add_stiff_links(study.grid, seed);
+    }
+    const OpenTies open_ties = options.open_ties ? OpenTies(study.grid, seed) : OpenTies();
     if (!options.write.empty()) {
       write_study_folder({padded(study, options).whole(), study.outages, study.conditions},
                          options.write / std::to_string(seed));
@@ -247,7 +260,7 @@ int run_random(std::pair<int, int> seeds, const std::function<RandomStudy(int)>&
     Audit found;
     try {
       grid::refuse_resonant_loops(study.grid, "the case");
-      found = survey_one(std::to_string(seed), std::move(study), options);
+      found = survey_one(std::to_string(seed), std::move(study), options, open_ties);
     } catch (const InputError& refusal) {
       found.refused_models.emplace_back(refusal.what());
     }
@@ -403,6 +416,10 @@ int main(int argc, char** argv) try {
       ->check(CLI::IsMember({"tame", "unkind"}));
   app.add_option("--other-cuts", options.other_cuts,
                  "In place of the audit, compare each random or kept network with so many other cuts of it");
+  app.add_flag("--open-ties", options.open_ties, "Open some ties of each random network at one end")
+      ->excludes("--named", "--controls", "--other-cuts", "--write");
+  app.add_flag("--stiff-links", options.stiff_links, "Give each random network more links of almost no impedance")
+      ->excludes("--named", "--controls");
   app.add_option("--areas", options.areas, "Partition the case anew");
   app.add_option("--snapshots", options.snapshots, "At most this many");
   app.add_option("--outages", options.outages, "At most this many");

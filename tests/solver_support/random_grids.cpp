@@ -211,6 +211,19 @@ grid::Grid random_grid(int bus_count, std::uint64_t seed) {
   return grid;
 }
 
+void add_stiff_links(grid::Grid& grid, std::uint64_t seed) {
+  Dice dice(seed * 5 + 2);
+  std::vector<bool> is_linked(grid.buses.size());
+  for (auto& [element, from, to, circuit] : grid.branches) {
+    const bool ends_at_unit = std::ranges::any_of(
+        grid.generators, [&](const grid::Generator& unit) { return unit.bus == from || unit.bus == to; });
+    if (ends_at_unit && !(is_linked[from] && is_linked[to]) && dice.chance(1.0 / 3)) {
+      circuit = {.x_pu = std::array{0.0, 1e-6, 1e-5}[dice.below(3)] * grid.base_mva / 100};
+      is_linked[from] = is_linked[to] = true;
+    }
+  }
+}
+
 void enlarge(grid::Grid& grid, int bus, int added) {
   for (int count = 0; count < added; ++count) {
     grid.buses.push_back({.number = 100000 + static_cast<int>(grid.buses.size()),

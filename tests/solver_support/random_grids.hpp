@@ -17,6 +17,9 @@ void cut_at_random(grid::Grid& grid, int areas, std::uint64_t seed);
 /// impedance, tight limits, several units on a bus, and elements out of service. Its stored voltages are flat.
 grid::Grid random_grid(int bus_count, std::uint64_t seed);
 
+/// Takes nearly all the impedance from a third of the branches that end at a unit. None of them closes a loop of such.
+void add_stiff_links(grid::Grid& grid, std::uint64_t seed);
+
 inline constexpr int many_buses = 8000;
 
 /// Hangs unloaded buses on one bus.

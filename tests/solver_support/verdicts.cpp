@@ -1,4 +1,6 @@
 #include "solver_support/verdicts.hpp"
+#include <ranges>
+#include "solver_support/open_ties.hpp"
 
 #include <fmt/format.h>
 
@@ -342,7 +344,12 @@ Verdict read_verdict(const Solve& run, const std::string& id, const Reported& ba
     const AreaReport report = run.report(id);
     verdict.solved = check_report(report, after, physics, &base);
     check_public_part(result, report, after);
-    require(result.islanding() == (verdict.solved->state.energised != base.state.energised), "a loss is unlisted");
+    const bool loses_a_bus =
+        std::ranges::any_of(std::views::iota(std::size_t{0}, after.buses.size()), [&](std::size_t bus) {
+          return verdict.solved->state.energised[bus] != base.state.energised[bus] &&
+                 after.buses[bus].number < first_open_end;
+        });
+    require(result.islanding() == loses_a_bus, "a loss is unlisted");
     require(result.has_connected(), "it does not say whether it is connected");
     verdict.connected = result.connected();
   } else if (result.no_solution() == peer::REASON_COLLAPSE) {

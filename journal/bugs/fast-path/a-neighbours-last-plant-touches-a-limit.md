@@ -11,7 +11,10 @@ bend the plants' outputs by less than their sure room. That is 0.002 pu for each
 
 **Wrong guess.** I first narrowed only the rule for an owner that *loses* its last holding plant. This one never had one, so no guard looked at it.
 
-**Not covered.** The same could happen when such an owner loses a line. No audit has shown it, since the first and second orders of a line's losses seldom have opposite signs.
+**The same with a lost load.** With `--stiff-links`, narrow-range network 963202634 showed it for `branch-5`, which darkens 72 MW. To apply the owner's rule to lost loads handed on sound outages, since the owner knows
+nothing of the true room. So now the neighbour also weighs that bend against its own plants' room above QMIN, for any change of its net exchange.
+
+**Not covered.** The same could happen when such an owner loses a line and no bus.
 For a few minutes the rule also took lines that bring an owner's last plant to a limit. Then `branch-20` of network 926002389 went to the general path, which wrongly leaves it not connected (`unbroken-curve-is-not-connected`).
 
 **Test.** `FastPath.HandsOnTheLossOfALargeLastPlantUnlessSeveralAreasHoldTheVoltage`.

@@ -115,6 +115,6 @@ The second pass was of `e98a4866`.
 | Narrow, with 201 | 983020000 | 100 | 953 | 3 | 8 |
 | Named | 973020000 | 400 | 69,383 | 0 | 1,777 |
 
-- 953021076, `branch-46`, is `connected` past a turn of 0.0105 pu. It is older than the speed work, and `--no-lanes` gets it right. It is open as `fast-path-passes-a-narrow-turn`.
+- 953021076, `branch-46`, is `connected` past a turn of 0.0105 pu. It is older than the speed work, and `--no-lanes` gets it right. It was [rounding beside a stiff link](../../bugs/fast-path/rounding-passes-the-plants-test.md).
 - The three others have the right state without the mark `connected`: 983020066 `generator-1`, 983020068 `branch-6` and 983020072 `branch-2`.
   **They are new.** Of the seven networks from 983020066, `311f6ffe` has no such fault, `56e8343a` has one, `12d9a4ee` seven and `e98a4866` three. The cause is not traced.

@@ -25,16 +25,29 @@ bool switches_near_a_nose(const LaneCase& each) {
   return each.weakness.of_steps() > batch::weak_steps && !each.correction.ever_switched().empty();
 }
 
-/// A neighbour sees only where the outage ends. On the way, the losses of the new flows bend its plants' outputs by a
-/// quarter of themselves. If those plants are the island's last, that must stay within the room that they are sure to
-/// have.
+/// A neighbour sees only where the outage ends. On the way, the losses of the new flows bend its plants' outputs
+/// downward, by a quarter of themselves.
+double bend_of_outputs_pu(std::span<const double> flows) {
+  return batch::firm_impedance_pu * std::transform_reduce(flows.begin(), flows.end(), flows.begin(), 0.0) / 4;
+}
+
+/// If those plants are the island's last, that must stay within the room that they are sure to have.
 bool may_rely_on_others(const LaneCase& each) {
-  const std::vector<double>& flows = each.flow_changes_pu;
-  const double losses_pu =
-      batch::firm_impedance_pu * std::transform_reduce(flows.begin(), flows.end(), flows.begin(), 0.0);
-  // A lost line adds to the losses from the first, so it seldom takes a plant toward a limit and back.
-  return each.others_hold_voltage ||
-         (each.change.units.empty() ? 0 : losses_pu / 4) < each.holding_areas * batch::firm_room_pu;
+  return each.others_hold_voltage || (each.change.units.empty() ? 0 : bend_of_outputs_pu(each.flow_changes_pu)) <
+                                         each.holding_areas * batch::firm_room_pu;
+}
+
+/// A spring that holds the magnitude at a watched position.
+Correction::Cut holding(const LinearModel& model, int position) {
+  constexpr double spring_pu = 1e8;
+  const int place = model.place_of(position);
+  const Row row = row_at(position, 1);
+  return {.row = row,
+          .far = position,
+          .near_place = place,
+          .far_place = place,
+          .by_step = {0, -spring_pu, 0, 0},
+          .response = model.responses({&row, 1}).front()};
 }
 
 std::vector<int> lines_with_no_calm_end(const Tables& tables, const EquationLanes& equations) {
@@ -61,12 +74,32 @@ void Doubts::judge(LaneCase& each, bool has_moved_far) {
   const bool relies_on_others = !has_moved_far && may_rely_on_others(each);
   if (each.correction.is_past_fold() || each.weakness.is_repelled() ||
       (is_without_control && !relies_on_others && !each.darkens_all(area_)) || each.must_give_up() ||
-      !encodable(each.flow_changes_pu) || switches_opposed_members(area_, model_, each) || may_have_left_curve(each) ||
+      !encodable(each.flow_changes_pu) || may_lose_control_on_the_way(each) ||
+      switches_opposed_members(area_, model_, each) || may_have_left_curve(each) ||
       (is_owner() && (loosens_voltages(each) || starts_on_lower_branch(each)))) {
     each.residual_pu.reset();
   } else if (switches_near_a_nose(each) || (has_moved_far && twists_a_resistive_line(each))) {
     each.doubt_the_way();
   }
+}
+
+// Only the neighbour knows how near to QMIN its plants are at both ends, and whether the owner has lost power. A lost
+// line adds to the losses from the first, so it seldom takes a plant toward a limit and back.
+bool Doubts::may_lose_control_on_the_way(const LaneCase& each) const {
+  if (is_owner() || each.others_hold_voltage || tables_.holding_count == 0) {
+    return false;
+  }
+  double net_pu = 0;
+  for (std::size_t row = 0; row < each.flow_changes_pu.size(); row += 2) {
+    net_pu += each.flow_changes_pu[row];
+  }
+  double left_pu = std::min(bend_of_outputs_pu(each.flow_changes_pu), bend_of_outputs_pu({&net_pu, 1}));
+  for (int plant = 0; plant < std::ssize(tables_.regulators) && left_pu > batch::firm_room_pu; ++plant) {
+    if (tables_.regulators[plant].mode == Mode::holding) {
+      left_pu -= std::min(voltages_.regulators(plant, 1, each.last_lane), 0.0) - tables_.lowest[plant];
+    }
+  }
+  return left_pu > batch::firm_room_pu;
 }
 
 // A negative reactance that outweighs the other lines of its bus, as at a transformer's star, reverses a mode of the
@@ -113,7 +146,7 @@ bool Doubts::switches_near_contrary_lines(LaneCase& each) const {
     const double move_pu = std::abs(voltage - regulator.base_output) / regulator.stiffness;
     plants.push_back(change.plant);
     doubts.push_back(batch::least_capacitor_doubt + batch::capacitor_doubt_by_move * move_pu);
-    is_at_border = is_at_border || regulator.is_at_border_capacitor;
+    is_at_border = is_at_border || (regulator.is_at_border_capacitor && !each.only_steers);
   }
   const auto lean = [&](std::span<const double> doubts_of_plants) {
     return lean_on_contrary_lines(model_, each.correction.cuts(), plants, doubts_of_plants);
@@ -123,8 +156,14 @@ bool Doubts::switches_near_contrary_lines(LaneCase& each) const {
     return each.switches_near_capacitor && lean(doubts);
   }
   // A neighbour's plant may work against one at the border, and the neighbour cannot know that it should tell of it.
-  // The held X-node stands for that plant.
-  return lean(doubts) || (is_at_border && lean_on_contrary_lines(area_.held, {}, plants, doubts));
+  // Held X-nodes stand for that plant: all together, and each alone, since one can shield the plants from another.
+  const auto leans_with_held = [&](int x_node) {
+    std::vector<Correction::Cut> cuts(each.correction.cuts().begin(), each.correction.cuts().end());
+    cuts.push_back(holding(model_, x_node));
+    return lean_on_contrary_lines(model_, cuts, plants, std::vector<double>(plants.size()));
+  };
+  return lean(doubts) || (is_at_border && (lean_on_contrary_lines(area_.held, {}, plants, doubts) ||
+                                           std::ranges::any_of(tables_.x_nodes_at_capacitors, leans_with_held)));
 }
 
 // Across a resistance the angle drives reactive power. Where it has turned far, as behind a unit that exports at a held

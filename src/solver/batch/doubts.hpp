@@ -24,6 +24,7 @@ class Doubts {
 
  private:
   [[nodiscard]] bool is_owner() const { return model_.surroundings() != nullptr; }
+  [[nodiscard]] bool may_lose_control_on_the_way(const LaneCase& each) const;
   [[nodiscard]] bool may_have_left_curve(LaneCase& each) const;
   [[nodiscard]] bool switches_near_contrary_lines(LaneCase& each) const;
   [[nodiscard]] bool twists_a_resistive_line(const LaneCase& each);

@@ -35,6 +35,24 @@ double output_scale(const Tables& tables, int plant) {
   return 1 / (tables.regulators[plant].stiffness * tables.regulators[plant].base_vm);
 }
 
+// A flow is an admittance times the difference of two steps in single precision. Across a link of no impedance, its
+// rounding can outweigh a plant's dQ/dV. So each plant's own entry of a form is taken to be less by that.
+double rounding_of(const Tables& tables, int plant, const float* response, std::span<const Correction::Cut> cuts) {
+  constexpr double rounding = 0x1p-22;
+  const Tables::Regulator& regulator = tables.regulators[plant];
+  double sum = 0;
+  if (regulator.mode == Mode::holding && !regulator.is_group) {
+    for (const Tables::Sensitivity& entry : tables.outputs[plant]) {
+      sum += (std::abs(entry.by_angle) + std::abs(entry.by_magnitude)) / std::pow(regulator.stiffness, 2);
+    }
+  }
+  for (const Correction::Cut& cut : cuts) {
+    const float* step = response + cut.near_place;
+    sum += std::abs(cut.by_step[2]) * step[0] * step[0] + std::abs(cut.by_step[3]) * step[1] * step[1];
+  }
+  return rounding * sum;
+}
+
 /// What is left of a matrix once its first `count` unknowns have been eliminated by its first rows.
 Matrix schur_complement(const Matrix& whole, int count) {
   Matrix first(count, count);
@@ -108,10 +126,12 @@ class OwnPorts {
       ++row;
     }
     for (const int plant : plants_) {
-      std::ranges::transform(responses_, outputs[row++],
+      std::ranges::transform(responses_, outputs[row],
                              [plant, scale = output_scale(model_.tables(), plant)](const float* response) {
                                return scale * response[plant];
                              });
+      outputs[row][row] -= row < fixed_count_ ? 0 : rounding_of(model_.tables(), plant, responses_[row], cuts_);
+      ++row;
     }
   }
 
@@ -362,6 +382,7 @@ peer::PlantResponse response_of(const LaneArea& area, std::span<const int> plant
     const int plant = plants[index];
     const double scale = output_scale(tables, plant);
     std::ranges::transform(responses, response.outputs[index], [&](const float* each) { return scale * each[plant]; });
+    response.outputs[index][index] -= rounding_of(tables, plant, responses[index], {});
     std::transform(by_boundary[plant], by_boundary[plant + 1], response.sums[index] + rows,
                    [scale](float output) { return scale * output; });
   }

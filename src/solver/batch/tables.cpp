@@ -287,6 +287,11 @@ void Tables::add_quiet_moves() {
   const std::vector<std::uint8_t> is_near = nodes_near(network, is_capacitive);
   const std::vector<std::uint8_t> is_at_border =
       nodes_near(network, [&](const Line& line) { return line.to >= network.bus_count() && is_near[line.to] != 0; });
+  for (const Line& half : std::span(network.lines).subspan(network.branch_count)) {
+    if (half.live && is_near[half.to] != 0) {
+      x_nodes_at_capacitors.push_back(half.to);
+    }
+  }
   for (int plant = 0; Regulator & regulator : regulators) {
     const double room = std::min(regulator.base_output - lowest[plant], highest[plant] - regulator.base_output);
     const double output_by_voltage = regulator.mode == Mode::holding

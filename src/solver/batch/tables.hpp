@@ -112,8 +112,9 @@ struct Tables {
 
   std::vector<Regulator> regulators;  ///< In the order of their stations.
   int holding_count = 0;
-  Rows<Sensitivity> outputs;  ///< By regulator: how its output follows a step.
-  std::vector<float> lowest;  ///< Bounds on the outputs, padded to whole vectors.
+  std::vector<int> x_nodes_at_capacitors;  ///< The live ones within a few lines of a series capacitor.
+  Rows<Sensitivity> outputs;               ///< By regulator: how its output follows a step.
+  std::vector<float> lowest;               ///< Bounds on the outputs, padded to whole vectors.
   std::vector<float> highest;
   std::vector<float> base_outputs;  ///< Padded likewise.
 

@@ -122,8 +122,9 @@ IslandMap::Reach IslandMap::reach_of(int outage) const {
   }
   for (const int tie : lost.ties) {
     const OwnIsland* island = area_->island_at(grid.ties[tie].bus);
-    found.note(island, island != nullptr && island->base ? grid.ties[tie].circuit.in_service
-                                                         : area_->is_live_in_unsolved_island(grid.ties[tie].id));
+    found.note(island, island != nullptr && island->base && grid.ties[tie].circuit.in_service);
+    // If it is open at this end, the island at the other may still charge it.
+    found.changes_unsolved = found.changes_unsolved || area_->is_live_in_unsolved_island(grid.ties[tie].id);
     if (const auto far = island_of(grid.ties[tie].id)) {
       found.islands.insert(*far);
     }
