@@ -10,6 +10,8 @@ from verdicts import PUBLIC_CASES
 KEPT = Path(__file__).with_name("cases")
 WORKING_PLANTS = ["--pad-mva", 0.1, "--pad-loaded", 101, "--pad-ties", 0]
 
+MANY_PLANTS = ["--narrow-ranges", "--padded", "--pad-plants", 201, "--pad-mva", 0.1]
+
 
 def audit(program, *options, least_solved):
     command = [program.path.with_name("solve_study"), *map(str, options)]
@@ -26,6 +28,18 @@ def audit(program, *options, least_solved):
 )
 def test_padded_random_networks(program, networks, padding):
     audit(program, "--random", *networks, "--padded", *padding, least_solved=40)
+
+
+@pytest.mark.parametrize(
+    ("seed", "outage"),
+    [(983020066, "generator-1"), (983020068, "branch-6"), (983020072, "branch-2"), (983030002, "branch-3")],
+)
+def test_a_curve_is_connected_where_plants_hand_over_at_rough_states(program, seed, outage):
+    audit(program, "--random", seed, 1, "--only", outage, *MANY_PLANTS, least_solved=2)
+
+
+def test_more_narrow_turns_than_a_search_can_pass_are_no_collapse(program):
+    audit(program, "--random", 983030055, 1, "--only", "branch-10", *MANY_PLANTS, least_solved=0)
 
 
 def test_padded_named_models(program):

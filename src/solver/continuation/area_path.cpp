@@ -161,6 +161,16 @@ void switch_by_rank(Interior& area, const peer::CurveStep& step, std::vector<Bre
   answer.set_limits_id(limits_id_of(area.state()));
 }
 
+/// A large island's X-nodes are rounded, and many ties together would keep their bus from ever being in balance.
+std::vector<Pair> step_for_rounding(const Linearisation& from, const peer::Move& move) {
+  std::vector<double> rest = from.boundary_step(move.curve().length());
+  for (int row = 0; row < std::ssize(rest); ++row) {
+    rest[row] = row + 2 < std::ssize(rest) ? move.boundary().at(row) - from.at.boundary[row] - rest[row] : 0;
+  }
+  const Interior& area = from.at.area.value();
+  return ReducedArea(area, area.state().slack, {}).expand(rest, false);
+}
+
 void step_along_curve(Interior& area, const peer::Move& move, Answer& answer) {
   const peer::CurveStep& step = move.curve();
   std::vector<double> from = area.boundary();
@@ -193,6 +203,9 @@ void step_along_curve(Interior& area, const peer::Move& move, Answer& answer) {
     return;
   }
   area.take(point->node_step(step.length(), 1), 1);
+  if (point->length_of(step.length()) < continuation::same_place) {
+    area.take(step_for_rounding(*point, move), 1);
+  }
   area.place(boundary_of(move));
   area.evaluate();
   area.set_modes(std::move(modes));

@@ -133,6 +133,14 @@ Task<bool> Chain::extend(Coordinator& coordinator, std::vector<CheckedPoint> sta
   co_return states.empty() || end().point == states.back().point;
 }
 
+bool Chain::cut_rough() {
+  const std::size_t count = states_.size();
+  while (states_.size() > 1 && (end().has_spared() || end()->length_of(0) > continuation::exact_state_pu)) {
+    states_.pop_back();
+  }
+  return states_.size() < count;
+}
+
 void Chain::cut_at(double share) {
   while (states_.size() > 1 && this->share() > share) {
     states_.pop_back();

@@ -41,6 +41,9 @@ class Chain {
                     Shortcut shortcut = {});
   /// Drops the states beyond that share, but never the start.
   void cut_at(double share);
+  /// Drops the last states, as long as they are rough or have spared some area. The plants of those may stand at the
+  /// wrong limits, and then no link or step leads on from them, however short. False if there is none.
+  bool cut_rough();
 
  private:
   std::vector<CheckedPoint> states_;

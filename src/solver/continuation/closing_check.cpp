@@ -137,7 +137,6 @@ Task<Candidate> ClosingCheck::root_of_chain(Coordinator& coordinator) {
 
 Task<bool> ClosingCheck::link_to(Coordinator& coordinator, Candidate root) {
   constexpr int most_halvings = 14;  // Enough to pass two plants that hand over at one share.
-  constexpr double roughest_pu = 1e-5;
   const StateFinder find = [](Coordinator& each, CheckedPoint from, CheckedPoint to,
                               bool /*was_cut*/) -> Task<std::vector<CheckedPoint>> {
     const double share = std::midpoint(from->at.parameter, to->at.parameter);
@@ -148,10 +147,7 @@ Task<bool> ClosingCheck::link_to(Coordinator& coordinator, Candidate root) {
     co_return std::vector(1, found.point);
   };
   Chain chain = chain_;
-  // The plants of a rough state may stand at the wrong limits.
-  while (chain.share() > 0 && chain.end()->length_of(0) > roughest_pu) {
-    chain.cut_at(std::nextafter(chain.share(), 0.0));
-  }
+  chain.cut_rough();
   Coordinator apart = coordinator.for_an_extra(continuation::curve_exchanges / 2);
   std::vector<CheckedPoint> states{root.point};
   // They still show where the curve runs. Halving alone could leave it for another that passes close by.

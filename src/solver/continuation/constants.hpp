@@ -71,6 +71,8 @@ inline constexpr double shortest_lockstep_scale = 1e-5;
 inline constexpr double largest_turn_error = 1e-3;
 /// A step ends this far past the slack at which a unit reaches a limit, so that the next has the right slope.
 inline constexpr double past_a_bend = 1e-7;
+/// In a state that is no further off, the plants stand at the limits of the curve.
+inline constexpr double exact_state_pu = 1e-5;
 /// The last state that held lies this far before a nose, where Newton's method still converges quickly.
 inline constexpr double last_state_clearance = 0.01;
 /// Just past a nose, a switchback is looked for.

@@ -144,6 +144,10 @@ double CheckedPoint::mismatch_pu() const {
   return mismatches.empty() ? 0 : std::ranges::max(mismatches);
 }
 
+bool CheckedPoint::has_spared() const {
+  return std::ranges::any_of(others(), [](const auto& area) { return area->is_spared; });
+}
+
 bool CheckedPoint::is_concluded() const {
   return point && std::ranges::all_of(others(), [](const auto& area) { return area->answer.has_concluded(); });
 }
@@ -235,6 +239,7 @@ Coordinator Coordinator::for_an_extra(int exchanges) const {
   other.traffic_ = std::make_shared<Traffic>();
   other.traffic_->questions = continuation::ordinary_questions + 1;
   other.conclude_only_on_demand();
+  other.take_care();
   other.set_budget(exchanges_ + exchanges);
   return other;
 }
@@ -517,8 +522,7 @@ Task<CheckedPoint> Coordinator::conclude(CheckedPoint point) {
   constexpr int most_corrections = 2;
   constexpr double largest_correction_pu = 1e-3;
   constexpr double negligible_mismatch_pu = 5e-4;
-  const bool has_spared = std::ranges::any_of(point.others(), [](const auto& area) { return area->is_spared; });
-  for (int count = 0; has_spared && count < most_corrections && kept && kept->length_of(0) < largest_correction_pu &&
+  for (int count = 0; point.has_spared() && count < most_corrections && kept && kept->length_of(0) < largest_correction_pu &&
                       kept.mismatch_pu() > point.mismatch_pu() + negligible_mismatch_pu;
        ++count) {
     Position corrected = kept->after(0, 1);
@@ -590,7 +594,7 @@ bool Coordinator::may_spare(const Position& position, const Request& request) co
   if (position.area && std::ranges::count(position.area->state().modes, Mode::holding) == 0) {
     return false;
   }
-  return request.move && !request.move->has_newton() && !request.move->restarts() && request.asked.empty() &&
+  return !takes_care_ && request.move && !request.move->has_newton() && !request.move->restarts() && request.asked.empty() &&
          !request.only_unknown && !request.concludes && !request.tests_branch && position.parameter != 0 &&
          position.parameter != 1 && slack_range_ && !slack_range_->is_spent_at(position.boundary.rbegin()[1]);
 }

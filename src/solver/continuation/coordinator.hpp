@@ -24,6 +24,8 @@ struct CheckedPoint {
   [[nodiscard]] bool any(const std::function<bool(const peer::PathAnswer&)>& holds) const;
   [[nodiscard]] bool all(const std::function<bool(const peer::PathAnswer&)>& holds) const;
   [[nodiscard]] double mismatch_pu() const;
+  /// Some area's last answer only stands for it here.
+  [[nodiscard]] bool has_spared() const;
   /// The other areas have kept their states here.
   [[nodiscard]] bool is_concluded() const;
 };
@@ -124,6 +126,10 @@ class Coordinator {
   /// A large island's are still rounded, which can mislead lockstep beside a nose. From now on they are not.
   void ask_for_exact_jacobians() { wants_whole_jacobians_ = wants_exact_jacobians_ = true; }
 
+  /// From now on, every area answers at every point, and waypoints are exact. False if that was so already.
+  bool take_care() { return !std::exchange(takes_care_, true); }
+  [[nodiscard]] bool takes_care() const { return takes_care_; }
+
   /// From now on, its questions are about roots off the curve. The first bounds on work and time to be reached end
   /// those.
   void leave_curve() { has_left_curve_ = true; }
@@ -216,6 +222,7 @@ class Coordinator {
   bool stops_at_set_points_ = false;
   bool wants_whole_jacobians_ = false;
   bool wants_exact_jacobians_ = false;
+  bool takes_care_ = false;
   bool has_left_curve_ = false;
   bool is_a_job_ = false;
   bool concludes_on_the_way_ = true;

@@ -179,6 +179,12 @@ class SearchOffCurve {
     return jobs;
   }
 
+  void doubt_if(bool is_unsettled) {
+    if (is_unsettled) {
+      is_unsettled_ = true;
+    }
+  }
+
   [[nodiscard]] const CheckedPoint& last_whole() const { return is_alone(end_.last) ? last_state_ : end_.last; }
   [[nodiscard]] bool is_flat() const { return is_collapse_ && end_.last->top_speed() < continuation::steep_tangent; }
 
@@ -218,7 +224,7 @@ class SearchOffCurve {
       co_return CurveEnd{};
     }
     const CurveEnd checked = co_await checked_by_all(coordinator, last_state_, end_);
-    is_unsettled_ = is_unsettled_ || !checked.has_turn();
+    doubt_if(!checked.has_turn());
     co_return checked;
   }
 
@@ -239,6 +245,8 @@ class SearchOffCurve {
     }
     bool has_shifted = false;
     for (double share = 0; !outage_tolerance.is_met_at(end.last);) {
+      // Many plants with little range each make a turn as they hand over, and no budget would pass them all.
+      doubt_if(share > 0 && !has_shifted && coordinator.exchanges() >= last_exchange);
       // The last jump may have led back to where it began.
       if (share == 1 || has_run_away(end) || coordinator.exchanges() >= last_exchange ||
           end.furthest()->at.parameter < share - continuation::margin_resolution / 4) {
@@ -288,7 +296,7 @@ class SearchOffCurve {
       coordinator.set_budget(coordinator.exchanges() + continuation::curve_exchanges / 2);
       const CurveEnd reached{.last = turn.last, .beyond = round.end.last, .is_at_limit = true};
       round = co_await follow_round_turn(coordinator, reached, outage_tolerance, 1, true);
-      is_unsettled_ = is_unsettled_ || is_under_way();
+      doubt_if(is_under_way());
     }
     if (!round.has_arrived) {
       co_return Candidate{};

@@ -195,6 +195,16 @@ class OutageCurve {
     ++setbacks_;
   }
 
+  /// Where no link or step leads on from a rough state, a large island goes back to its last exact one.
+  bool starts_over_with_care() {
+    if (lockstep_is_cheap_ || is_alone(chain_.end()) || !coordinator_.take_care() || !chain_.cut_rough()) {
+      return false;
+    }
+    end_ = {};
+    failure_.reset();
+    return true;
+  }
+
   Task<bool> advance_by_plan() {
     const bool ends_at_turn = end_.has_turn();
     double until = failure_.value_or(1);
@@ -307,6 +317,9 @@ class OutageCurve {
                                    co_return true;
                                  }};
     const std::vector<bool> passed = co_await in_parallel(coordinator_, std::move(tests));
+    if (!passed.front() && starts_over_with_care()) {
+      co_return true;
+    }
     if (!passed.front() || sequel.may_be_off_curve) {
       end_ = {};
       note_failure(chain_.share());
@@ -403,6 +416,9 @@ class OutageCurve {
     }
     const bool is_linked = co_await chain_.extend(coordinator_, std::move(states), find, halvings_in_lockstep);
     const bool has_stalled = !way.has_arrived && !has_ended();
+    if ((!is_linked || has_stalled) && starts_over_with_care()) {
+      co_return true;
+    }
     if (!is_linked || has_stalled) {
       // The plants of a rough state may stand at the wrong limits, and then no step leads on from it.
       chain_.cut_at(way.passed.size() == 1 ? std::nextafter(chain_.share(), 0.0) : 1);

@@ -72,9 +72,12 @@ bool fits(const CheckedPoint& point, Role role) {
 }
 
 /// Of a point that fits its role: how near it is still worth taking it.
-double aimed_error_pu(Role role) {
+double aimed_error_pu(Role role, bool takes_care) {
   if (role == Role::side_of_turn) {
     return std::numeric_limits<double>::infinity();
+  }
+  if (takes_care) {
+    return continuation::exact_state_pu;
   }
   return role == Role::last_state ? aimed_last_state_pu : aimed_waypoint_pu;
 }
@@ -165,7 +168,7 @@ Task<CheckedPoint> confirm(Coordinator& coordinator, CurvePoint point, int forwa
     }
     if (const Role taken = here->sign == forward_sign ? role : Role::side_of_turn; fits(here, taken)) {
       fitting = here;
-      if (here->length_of(0) < aimed_error_pu(taken)) {
+      if (here->length_of(0) < aimed_error_pu(taken, coordinator.takes_care())) {
         break;
       }
     }
