@@ -591,6 +591,7 @@
 - [The oracle disputed a feeder's high root](hard-outages/oracle-disputes-a-feeders-high-root.md)
 - [The outage of two feeders was connected on the lower branch](hard-outages/outage-of-two-feeders-is-connected-on-the-lower-branch.md)
 - [A neighbour's bus was rough beside its nose](hard-outages/rough-beside-a-neighbours-nose.md)
+- [Rough states break the curve](hard-outages/rough-states-break-the-curve.md)
 - [Rounding feigned a collapse on a steep curve](hard-outages/rounding-feigns-a-collapse-on-a-steep-curve.md)
 - [Two wrong verdicts on curves that are all but vertical](hard-outages/rounding-on-a-vertical-curve.md)
 - [Short links crept past a turn](hard-outages/short-links-creep-past-a-turn.md)

@@ -449,12 +449,13 @@ def test_the_state_at_the_end_of_an_unbroken_curve_is_connected(program, seed):
     audit(program, seed)
 
 
-@pytest.mark.parametrize(
-    ("seed", "options"),
-    [pytest.param(916009216, [], marks=open_bug("unbroken-curve-is-not-connected")), (926002389, ["--narrow-ranges"])],
-)
+@pytest.mark.parametrize(("seed", "options"), [(916009216, []), (926002389, ["--narrow-ranges"])])
 def test_two_plants_that_switch_within_the_band_of_the_limit_rules_feign_no_turn(program, seed, options):
     audit(program, seed, *options)
+
+
+def test_two_plants_that_hand_over_before_the_headroom_ends_make_no_collapse(program):
+    assert "generator-20, REASON_SHORTFALL" in audit(program, 953100372, "--only", "generator-20", "--each")
 
 
 def test_rounding_on_a_steep_curve_that_no_plant_holds_is_no_collapse(program):

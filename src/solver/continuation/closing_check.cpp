@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <cmath>
-#include <numeric>
 
 #include "solver/continuation/method.hpp"
 #include "solver/continuation/switching.hpp"
@@ -133,36 +132,6 @@ Task<Candidate> ClosingCheck::root_of_chain(Coordinator& coordinator) {
                                    is_known_upper && !chain_.passes_headroom());
   }
   co_return root_.value_or(Candidate{});
-}
-
-Task<bool> ClosingCheck::link_to(Coordinator& coordinator, Candidate root) {
-  constexpr int most_halvings = 14;  // Enough to pass two plants that hand over at one share.
-  const StateFinder find = [](Coordinator& each, CheckedPoint from, CheckedPoint to,
-                              bool /*was_cut*/) -> Task<std::vector<CheckedPoint>> {
-    const double share = std::midpoint(from->at.parameter, to->at.parameter);
-    Candidate found = co_await solve_briefly(each, to, share, outage_tolerance);
-    if (!found.point) {
-      found = co_await solve_briefly(each, from, share, outage_tolerance);
-    }
-    co_return std::vector(1, found.point);
-  };
-  Chain chain = chain_;
-  chain.cut_rough();
-  Coordinator apart = coordinator.for_an_extra(continuation::curve_exchanges / 2);
-  std::vector<CheckedPoint> states{root.point};
-  // They still show where the curve runs. Halving alone could leave it for another that passes close by.
-  if (chain_.share() > chain.share() + continuation::margin_accuracy) {
-    const double share = chain_.share() - continuation::last_state_clearance;
-    if (const Candidate found = co_await solve_briefly(apart, chain_.end(), share, outage_tolerance); found.point) {
-      states.insert(states.begin(), found.point);
-    }
-  }
-  const bool is_linked = co_await chain.extend(apart, std::move(states), find, most_halvings);
-  if (is_linked) {
-    chain_ = std::move(chain);
-    root_ = std::move(root);
-  }
-  co_return is_linked;
 }
 
 Verdict ClosingCheck::judge(const Candidate& own, const CurveEnd& end, const Candidate& other) const {

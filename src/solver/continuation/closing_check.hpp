@@ -55,9 +55,6 @@ class ClosingCheck {
   /// The chain's end with its standing, if that is a root. The chain must grow no more.
   Task<Candidate> root_of_chain(Coordinator& coordinator);
 
-  /// Lockstep can lose a curve that is unbroken. This takes `root` for the chain's end, if links lead there.
-  Task<bool> link_to(Coordinator& coordinator, Candidate root);
-
   /// `end` is where the curve was found to end, and `other` the best root that was found off the chain, if any.
   Task<Verdict> decide(Coordinator& coordinator, CurveEnd end, Candidate other);
 

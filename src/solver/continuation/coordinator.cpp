@@ -522,8 +522,9 @@ Task<CheckedPoint> Coordinator::conclude(CheckedPoint point) {
   constexpr int most_corrections = 2;
   constexpr double largest_correction_pu = 1e-3;
   constexpr double negligible_mismatch_pu = 5e-4;
-  for (int count = 0; point.has_spared() && count < most_corrections && kept && kept->length_of(0) < largest_correction_pu &&
-                      kept.mismatch_pu() > point.mismatch_pu() + negligible_mismatch_pu;
+  for (int count = 0;
+       point.has_spared() && count < most_corrections && kept && kept->length_of(0) < largest_correction_pu &&
+       kept.mismatch_pu() > point.mismatch_pu() + negligible_mismatch_pu;
        ++count) {
     Position corrected = kept->after(0, 1);
     evaluate(corrected);
@@ -594,9 +595,10 @@ bool Coordinator::may_spare(const Position& position, const Request& request) co
   if (position.area && std::ranges::count(position.area->state().modes, Mode::holding) == 0) {
     return false;
   }
-  return !takes_care_ && request.move && !request.move->has_newton() && !request.move->restarts() && request.asked.empty() &&
-         !request.only_unknown && !request.concludes && !request.tests_branch && position.parameter != 0 &&
-         position.parameter != 1 && slack_range_ && !slack_range_->is_spent_at(position.boundary.rbegin()[1]);
+  return !takes_care_ && request.move && !request.move->has_newton() && !request.move->restarts() &&
+         request.asked.empty() && !request.only_unknown && !request.concludes && !request.tests_branch &&
+         position.parameter != 0 && position.parameter != 1 && slack_range_ &&
+         !slack_range_->is_spent_at(position.boundary.rbegin()[1]);
 }
 
 std::shared_ptr<Equivalent> Coordinator::about_to_answer(const Parties::Party& party, const Equivalent& before,

@@ -1,5 +1,7 @@
 #include "solver/continuation/hard_outage.hpp"
 
+#include <numeric>
+
 #include "solver/continuation/off_curve.hpp"
 #include "solver/continuation/outage_curve.hpp"
 #include "solver/continuation/switching.hpp"
@@ -36,6 +38,39 @@ Task<CurveEnd> follow_and_test_start(Coordinator& coordinator, ClosingCheck& che
   co_return ends.front();
 }
 
+/// Lockstep can lose a curve that is unbroken. If links lead to that state and on to a root, the chain takes them.
+Task<bool> mend(const Coordinator& coordinator, Chain& lost, CheckedPoint state) {
+  constexpr int most_halvings = 14;  // Enough to pass two plants that hand over at one share.
+  const StateFinder find = [](Coordinator& each, CheckedPoint from, CheckedPoint to,
+                              bool /*was_cut*/) -> Task<std::vector<CheckedPoint>> {
+    const double share = std::midpoint(from->at.parameter, to->at.parameter);
+    Candidate found = co_await solve_briefly(each, to, share, outage_tolerance);
+    if (!found.point) {
+      found = co_await solve_briefly(each, from, share, outage_tolerance);
+    }
+    co_return std::vector(1, found.point);
+  };
+  Chain chain = lost;
+  chain.cut_rough();
+  Coordinator apart = coordinator.for_an_extra(continuation::curve_exchanges / 2);
+  std::vector<CheckedPoint> states{std::move(state)};
+  // The rough states still show where the curve runs. Halving alone could leave it for another that passes close by.
+  if (lost.share() > chain.share() + continuation::margin_accuracy) {
+    const double share = lost.share() - continuation::last_state_clearance;
+    if (const Candidate found = co_await solve_briefly(apart, lost.end(), share, outage_tolerance); found.point) {
+      states.insert(states.begin(), found.point);
+    }
+  }
+  const bool is_linked = co_await chain.extend(apart, std::move(states), find, most_halvings);
+  if (is_linked) {
+    co_await follow_outage_curve(apart, chain);
+  }
+  if (outage_tolerance.is_met_at(chain.end())) {
+    lost = std::move(chain);
+  }
+  co_return true;
+}
+
 }  // namespace
 
 Task<Verdict> solve_outage(Channel& channel, const IslandProblem& problem, OutageKey key) {
@@ -52,13 +87,14 @@ Task<Verdict> solve_outage(Channel& channel, const IslandProblem& problem, Outag
   Chain beyond_leap(released);
   ClosingCheck check(start);
   Chain& chain = released.point == start.point ? check.chain() : beyond_leap;
-  const CurveEnd end = co_await follow_and_test_start(coordinator, check, chain);
+  CurveEnd end = co_await follow_and_test_start(coordinator, check, chain);
   const Candidate own = co_await check.root_of_chain(coordinator);
   // Only part of the outage is asked for once another island has collapsed. Its margin is the first turn in any.
   if (start->at.area.value().problem().scope.has_share() && shows_turn(chain.end(), end)) {
     co_return co_await check.decide(coordinator, end, {});
   }
   Candidate other;
+  CheckedPoint past_handover;
   if (!own.is_root() && outage_tolerance.is_met_at(end.last)) {
     other = co_await with_standing(coordinator, candidate_at_root(end.last));
   }
@@ -69,10 +105,14 @@ Task<Verdict> solve_outage(Channel& channel, const IslandProblem& problem, Outag
     if (!is_solution(other) && found.leaves_doubt) {
       co_return Verdict();
     }
+    past_handover = found.past_handover;
+  }
+  if (past_handover) {
+    end = CurveEnd{end.last};
   }
   const bool is_lost = !end.has_turn() && !own.is_root() && released.point == start.point;
   if (is_lost && is_solution(other)) {
-    co_await check.link_to(coordinator, other);
+    co_await mend(coordinator, chain, past_handover ? past_handover : other.point);
   }
   co_return co_await check.decide(coordinator, end, std::move(other));
 }

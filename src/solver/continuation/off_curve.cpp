@@ -26,6 +26,9 @@ using Answer = peer::PathAnswer;
 /// Where the voltages run away faster, no other limit states carry the curve on at the same voltages.
 constexpr double steepest_switchback_tangent = 1;
 
+/// A turn that is no wider hides no shortfall beyond it.
+constexpr double widest_handover_pu = 1e-3;
+
 bool is_steeper(const CurveEnd& end, double tangent) {
   return end.has_turn() && end.last->top_speed() > tangent;
 }
@@ -114,6 +117,8 @@ class SearchOffCurve {
                            parties.own_plants > continuation::switchback_breadth;
     return (is_tangled_ && !is_wide_ && (is_short_ || is_flat())) || (is_collapse_ && is_unsettled_) || is_adrift;
   }
+
+  [[nodiscard]] const CheckedPoint& past_handover() const { return past_handover_; }
 
   /// Gives the best root.
   Task<Candidate> run(Coordinator& coordinator) {
@@ -244,6 +249,8 @@ class SearchOffCurve {
       co_return Candidate{};
     }
     bool has_shifted = false;
+    double widest_pu = 0;
+    CheckedPoint first_past;
     for (double share = 0; !outage_tolerance.is_met_at(end.last);) {
       // Many plants with little range each make a turn as they hand over, and no budget would pass them all.
       doubt_if(share > 0 && !has_shifted && coordinator.exchanges() >= last_exchange);
@@ -257,6 +264,8 @@ class SearchOffCurve {
         co_return Candidate{};
       }
       share = past->at.parameter;
+      first_past = first_past ? first_past : past;
+      widest_pu = std::max(widest_pu, distance_between(end.last->at, past->at));
       has_shifted = has_shifted || past.any(&Answer::has_shifted);
       coordinator.set_budget(last_exchange);
       if (is_large) {
@@ -270,6 +279,7 @@ class SearchOffCurve {
     const Candidate root = co_await with_standing(coordinator, candidate_at_root(end.last));
     if (root.is_sound() && !has_shifted) {
       (is_solution(root) ? nearest_.emplace() : narrowly_short_) = root;
+      past_handover_ = first.has_turn() && widest_pu < widest_handover_pu ? first_past : CheckedPoint{};
     }
     co_return root;
   }
@@ -404,6 +414,7 @@ class SearchOffCurve {
   std::atomic<bool> is_unsettled_ = false;
   std::optional<Candidate> nearest_;
   Candidate narrowly_short_;
+  CheckedPoint past_handover_;
 };
 
 }  // namespace
@@ -413,6 +424,7 @@ Task<FoundOffCurve> search_off_curve(Coordinator& coordinator, const Chain& chai
   FoundOffCurve found;
   found.best = co_await search.run(coordinator);
   found.leaves_doubt = search.leaves_doubt(*coordinator.parties());
+  found.past_handover = search.past_handover();
   co_return found;
 }
 

@@ -17,6 +17,8 @@ struct FoundOffCurve {
   Candidate best;
   /// The reason that the curve gives may not hold in other limit states, and those were too many to try.
   bool leaves_doubt = false;
+  /// Set if the curve's turn is only two plants handing over: the state just past it, from which it goes on to `best`.
+  CheckedPoint past_handover;
 };
 
 Task<FoundOffCurve> search_off_curve(Coordinator& coordinator, const Chain& chain, CurveEnd end, bool starts_upper);
