@@ -34,6 +34,21 @@ TEST(Framing, ShortEnvelopesShareAFrameAndPassLongOnes) {
   EXPECT_THAT(drain(outbox), ElementsAre("first", "second", long_text('a'), long_text('b')));
 }
 
+TEST(Framing, ANewStreamRepeatsTheShortEnvelopesThatMayBeLost) {
+  Outbox outbox;
+  outbox.keep_from_now();
+  push(outbox, "arrived");
+  drain(outbox);
+  outbox.keep_from_now();
+  push(outbox, "first");
+  push(outbox, long_text('a'));
+  push(outbox, "second");
+  drain(outbox);
+  push(outbox, "waiting");
+  outbox.repeat_kept();
+  EXPECT_THAT(drain(outbox), ElementsAre("first", "second", "waiting"));
+}
+
 TEST(Framing, ShortEnvelopesThatSmallFramesBeganAreFinishedByLargeOnes) {
   Outbox outbox;
   Inbox inbox;

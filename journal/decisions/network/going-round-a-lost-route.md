@@ -35,12 +35,13 @@ seconds, and studies gave up (`study-gives-up-before-the-detour`). I had feared 
 
 Only one end dials, and it may have nothing to send. So the other end tells it of a stall, through a third center.
 
-| Five centers, 8,000 buses, 0.25 s when calm | Cut before the snapshot, twice | At 0.3 of it | At 0.6 |
-|---|---|--:|--:|
-| When the kernel gives up | 6.22, 6.26 | 6.14 | 6.16 |
-| On a stall | 0.77, 0.87 | 0.73 | 0.70 |
+| Five centers, 8,000 buses, s: cut twice before the snapshot, and at 0.3 and 0.6 of it | Near, 0.25 when calm | 40 ms apart, 0.7 when calm |
+|---|---|---|
+| When the kernel gives up | 6.22, 6.26, 6.14, 6.16 | |
+| On a stall | 0.77, 0.87, 0.73, 0.70 | 1.77, 2.12, 1.85, 1.93 |
+| And the detour repeats the short messages that the cut may have swallowed | 0.59, 0.78, 0.63, 0.55 | 1.45, 1.53, 1.47, 1.43 |
 
-So a cut adds half a second, once, and the aim of twice the usual time holds only for snapshots that take that long. Less would take a lost packet for a cut.
+So a cut adds 0.4 s, or 0.8 across a wide area, once. The aim of twice the usual time holds only for snapshots that take that long. Less would take a lost packet for a cut.
 From 64 replicas on, the look for stalls is rarer, as all upkeep is.
 
 **What it leaves.** A carrier that is paused keeps its tunnels silent for up to 20 s. The nine

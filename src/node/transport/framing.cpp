@@ -9,6 +9,7 @@ namespace {
 
 // Counted for each entry, so that the limits also bound a queue of tiny envelopes.
 constexpr std::size_t entry_bytes = 128;
+constexpr std::size_t most_kept = 64;
 
 Lane lane_of(CancellationLevel cancellation, std::size_t bytes) {
   if (cancellation == CancellationLevel::background) {
@@ -34,6 +35,14 @@ void Outbox::Queue::pop() {
   bytes -= front().size() + entry_bytes;
   sent_of_first = 0;
   entries.pop_front();
+}
+
+void Outbox::Queue::pop_sent() {
+  if (kept) {
+    kept->erase(kept->begin(), kept->begin() + (kept->size() == most_kept ? most_kept / 2 : 0));
+    kept->push_back(entries.front());
+  }
+  pop();
 }
 
 bool Outbox::push(Envelope envelope, Instant now, CancellationLevel cancellation, SnapshotId serves) {
@@ -79,6 +88,20 @@ void Outbox::rewind() {
   }
 }
 
+void Outbox::keep_from_now() {
+  queues_[hasty_lane].kept.emplace();
+  queues_[short_lane].kept.emplace();
+}
+
+void Outbox::repeat_kept() {
+  for (Queue& queue : queues_) {
+    for (; queue.kept && !queue.kept->empty(); queue.kept->pop_back()) {
+      queue.bytes += queue.kept->back().envelope->size() + entry_bytes;
+      queue.entries.push_front(std::move(queue.kept->back()));
+    }
+  }
+}
+
 std::optional<Lane> Outbox::first_lane() const {
   for (const Lane lane : {hasty_lane, short_lane}) {
     if (!queues_.at(lane).entries.empty()) {
@@ -99,7 +122,7 @@ std::optional<Lane> Outbox::first_long_lane() const {
 
 void Outbox::take_whole(Lane lane, std::size_t bytes, wire::Frame& frame) {
   Queue& queue = queues_.at(lane);
-  for (std::size_t taken = 0; !queue.entries.empty() && queue.sent_of_first == 0; queue.pop()) {
+  for (std::size_t taken = 0; !queue.entries.empty() && queue.sent_of_first == 0; queue.pop_sent()) {
     if (taken + queue.front().size() > bytes) {
       return;
     }
@@ -115,7 +138,7 @@ void Outbox::take_piece(Lane lane, std::size_t bytes, wire::Frame& frame) {
   queue.sent_of_first += frame.piece().size();
   if (queue.sent_of_first == queue.front().size()) {
     frame.set_last_piece(true);
-    queue.pop();
+    queue.pop_sent();
   }
 }
 

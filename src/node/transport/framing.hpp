@@ -48,6 +48,10 @@ class Outbox {
   std::size_t drop_older(Instant limit);
   /// For a new stream, which has not seen the pieces sent so far.
   void rewind();
+  /// From now on it keeps the last short envelopes that leave, and no earlier ones.
+  void keep_from_now();
+  /// Puts those ahead of all that waits. For a new stream, which takes the place of one that may have swallowed them.
+  void repeat_kept();
 
   [[nodiscard]] bool empty() const { return !first_lane(); }
   [[nodiscard]] bool has_hasty() const { return first_lane() == hasty_lane; }
@@ -70,9 +74,11 @@ class Outbox {
     std::deque<Entry> entries;
     std::size_t bytes = 0;
     std::size_t sent_of_first = 0;
+    std::optional<std::vector<Entry>> kept;
 
     [[nodiscard]] const std::string& front() const { return *entries.front().envelope; }
     void pop();
+    void pop_sent();
   };
 
   [[nodiscard]] std::optional<Lane> first_lane() const;

@@ -26,8 +26,13 @@ PeerChannel::~PeerChannel() {
 }
 
 void PeerChannel::open(std::shared_ptr<Connection> connection, Task ended) {
+  // The protocol would find the loss too, but only after a probe and its reply.
+  const bool may_have_swallowed = tcp_state().unacknowledged_for.has_value();
   close();
   drop_stale();
+  if (may_have_swallowed) {
+    outbox_.repeat_kept();
+  }
   session_ = std::make_shared<Session>(Session{.connection = std::move(connection), .ended = std::move(ended)});
   session_->far = tcp_state().least_round_trip >= far_round_trip;
   session_->connection->set_keepalive(std::chrono::seconds(crowd_));
@@ -152,6 +157,9 @@ void PeerChannel::look_for_stall() {
   }
   const TcpState state = tcp_state();
   session_->may_be_owed = state.unacknowledged_for || state.unsent_bytes > 0;
+  if (!session_->may_be_owed) {
+    outbox_.keep_from_now();
+  }
   if (session_->stall.begins(std::chrono::steady_clock::now(), state)) {
     stalled_();
   }
