@@ -32,10 +32,11 @@ double cpu_ms_of(const std::function<void()>& work) {
 }
 
 /// For work that all centers do side by side.
-void add_beside(Cost& cost, const std::function<void()>& work) {
+double add_beside(Cost& cost, const std::function<void()>& work) {
   const double ms = cpu_ms_of(work);
   cost.cpu_ms += ms;
   cost.critical_ms = std::max(cost.critical_ms, ms);
+  return ms;
 }
 
 void append(AreaReport& whole, const AreaReport& part) {
@@ -109,10 +110,10 @@ Solve::Solve(const PerCenter<std::vector<std::shared_ptr<const AreaSolver>>>& so
       ids_[keys_[name] = center.solver->keys()[outage]] = name;
     }
   }
-  std::vector<std::shared_ptr<SolveDriver>> none;
-  base_ = drive(*conduct_base(std::move(outlines), conditions.physics, conditions.cancellation, conditions.precedence),
-                base_case, none)
-              .base.value();
+  std::vector<Task> none;
+  const Task task{
+      .driver = conduct_base(std::move(outlines), conditions.physics, conditions.cancellation, conditions.precedence)};
+  base_ = drive(task, base_case, none).base.value();
   if (base_.refusal() == peer::REASON_NONE) {
     settle();
     seal();
@@ -126,19 +127,25 @@ void Solve::keep(AnswerId id, std::optional<center::Detail> detail) {
   }
 }
 
-PerCenter<peer::Answer> Solve::ask(const PerCenter<peer::Question>& questions, Cost& cost) {
+PerCenter<peer::Answer> Solve::ask(std::optional<CenterId> asker, const PerCenter<peer::Question>& questions,
+                                   Cost& cost) {
   PerCenter<peer::Answer> answers;
   Cost exchange{.exchanges = 1};
   for (const auto& each : questions) {
     const Center& center = centers_.at(each.first);
-    const int replica = cost.exchanges % conditions_.replicas;
+    // A history is for the replica that has just asked for it.
+    const int replica = (cost.exchanges - (each.second.settling().history().empty() ? 0 : 1)) % conditions_.replicas;
     const AnswerId id{++last_id_};
     const peer::Question question = carried(each.second);
+    if (!conditions_.owners.empty() && !question.batch().assumed().empty()) {
+      owner_at(each.first);
+    }
     Reply reply;
-    add_beside(exchange, [&] {
+    const double ms = add_beside(exchange, [&] {
       reply = center.bases.empty() ? center.cases[replica]->answer(question, id)
                                    : center.bases[replica]->answer(question, id);
     });
+    bill.add_answer(asker, each.first, each.second, reply.answer, ms);
     exchange.bytes += each.second.ByteSizeLong() + reply.answer.ByteSizeLong();
     if (conditions_.tap != nullptr) {
       (*conditions_.tap)(each.first, each.second, reply.answer);
@@ -152,26 +159,29 @@ PerCenter<peer::Answer> Solve::ask(const PerCenter<peer::Question>& questions, C
   return answers;
 }
 
-Step Solve::drive(SolveDriver& driver, Cost& cost, std::vector<std::shared_ptr<SolveDriver>>& hard_tasks) {
+Step Solve::drive(const Task& task, Cost& cost, std::vector<Task>& hard_tasks) {
   // One conductor takes all of an outage's rounds.
   const int most_exchanges = 2500 * (conditions_.physics.settles ? most_rounds : 1);
   PerCenter<peer::Answer> answers;
   for (;;) {
     const AnswerId own_id{++last_id_};
     Step step;
-    const double ms = cpu_ms_of([&] { step = driver.advance(answers, own_id); });
+    const double ms = cpu_ms_of([&] { step = task.driver->advance(answers, own_id); });
+    bill.add_step(task.owner, ms);
     cost += {.cpu_ms = ms, .critical_ms = ms};
     keep(own_id, std::move(step.detail));
     {
       const std::scoped_lock lock(mutex_);
       merge(manifest_, carried(step.finished));
-      hard_tasks.insert(hard_tasks.end(), step.hard_tasks.begin(), step.hard_tasks.end());
+      for (const std::shared_ptr<SolveDriver>& driver : step.hard_tasks) {
+        hard_tasks.push_back({task.owner, driver});
+      }
     }
     if (step.questions.empty()) {
       return step;
     }
     check(cost.exchanges < most_exchanges, "a conductor ends");
-    answers = ask(step.questions, cost);
+    answers = ask(task.owner, step.questions, cost);
   }
 }
 
@@ -187,51 +197,66 @@ void Solve::settle() {
   }
 }
 
-std::vector<std::shared_ptr<SolveDriver>> Solve::first_drivers() {
-  std::vector<std::shared_ptr<SolveDriver>> drivers;
-  for (const auto& [id, center] : centers_) {
+std::shared_ptr<const OutageOwner> Solve::owner_at(CenterId id) {
+  const std::scoped_lock lock(owners_mutex_);
+  auto& owners = owners_[id];
+  if (owners.empty()) {
     PerCenter<peer::Equivalent> others;
     for (const auto& [other_id, other] : centers_) {
       if (other_id != id) {
         others[other_id] = carried(other.bases.front()->equivalent());
       }
     }
-    for (const auto& base : std::span(center.bases).last(conditions_.siblings_reduce ? center.bases.size() : 1)) {
-      add_beside(owning, [&] { owners_.push_back(base->own(others, conditions_.cancellation)); });
+    const auto& bases = centers_.at(id).bases;
+    for (const auto& base : std::span(bases).last(conditions_.siblings_reduce ? bases.size() : 1)) {
+      bill.add_reduction(id,
+                         add_beside(owning, [&] { owners.push_back(base->own(others, conditions_.cancellation)); }));
     }
-    const std::shared_ptr<const OutageOwner>& owner = owners_.back();
+  }
+  return owners.back();
+}
+
+std::vector<Solve::Task> Solve::first_tasks() {
+  std::vector<Task> tasks;
+  for (const auto& [id, center] : centers_) {
+    if (!conditions_.owners.empty() && !conditions_.owners.contains(id)) {
+      continue;
+    }
+    const std::shared_ptr<const OutageOwner> owner = owner_at(id);
     // An outage that is conducted alone has no settled stage. A batch that is resumed has, and skips the lanes too.
     const bool in_batches = conditions_.lanes || conditions_.physics.settles;
     for (std::size_t batch = 0; in_batches && batch < center.solver->batch_count(); ++batch) {
-      drivers.push_back(conditions_.lanes ? owner->conduct(batch) : resume_batch(*owner, batch, {}));
+      tasks.push_back({id, conditions_.lanes ? owner->conduct(batch) : resume_batch(*owner, batch, {})});
     }
     for (int outage = 0; !in_batches && outage < std::ssize(center.solver->keys()); ++outage) {
-      drivers.push_back(dynamic_cast<const AreaOwner&>(*owner).conduct_alone(outage));
-      dynamic_cast<OutageDriver&>(*drivers.back())
+      tasks.push_back({id, dynamic_cast<const AreaOwner&>(*owner).conduct_alone(outage)});
+      dynamic_cast<OutageDriver&>(*tasks.back().driver)
           .set_handover({.budget = {owner, conditions_.budget}, .cancellation = conditions_.cancellation});
     }
   }
-  return drivers;
+  return tasks;
 }
 
 void Solve::solve_outages() {
   if (base_.refusal() != peer::REASON_NONE) {
     return;
   }
-  std::vector<std::shared_ptr<SolveDriver>> drivers = first_drivers();
-  for (bool alone = !conditions_.lanes; !drivers.empty(); alone = true) {
-    std::vector<std::shared_ptr<SolveDriver>> hard_tasks;
-    in_parallel(drivers.size(), conditions_.threads, [&](std::size_t index) {
+  std::vector<Task> tasks = first_tasks();
+  for (bool alone = !conditions_.lanes; !tasks.empty(); alone = true) {
+    std::vector<Task> hard_tasks;
+    in_parallel(tasks.size(), conditions_.threads, [&](std::size_t index) {
       Cost cost;
-      const Step last = drive(*std::exchange(drivers[index], nullptr), cost, hard_tasks);
+      const Step last = drive(std::exchange(tasks[index], {}), cost, hard_tasks);
       const std::scoped_lock lock(mutex_);
       const bool is_one = alone && last.finished.outages_size() == 1 && !last.finished.outages(0).has_settles();
       (is_one ? hard_outages[ids_.at(OutageKey{last.finished.outages(0).key()})] : batches) += cost;
     });
-    drivers.clear();
-    for (std::shared_ptr<SolveDriver>& hard_task : hard_tasks) {
+    tasks.clear();
+    for (const auto& [owner, hard_task] : hard_tasks) {
       const auto* group = conditions_.groups ? nullptr : dynamic_cast<DriverGroup*>(hard_task.get());
-      std::ranges::copy(group != nullptr ? group->members() : std::vector{hard_task}, std::back_inserter(drivers));
+      for (const std::shared_ptr<SolveDriver>& driver : group != nullptr ? group->members() : std::vector{hard_task}) {
+        tasks.push_back({owner, driver});
+      }
     }
   }
   owners_.clear();
@@ -331,7 +356,10 @@ Federation::Federation(grid::Grid whole, std::span<const grid::Outage> outages, 
 
 Federation::Federation(const PerCenter<grid::Model>& models, const Conditions& conditions) : conditions_(conditions) {
   std::uint64_t last_key = 0;
-  for (const auto& [center, model] : models) {
+  for (auto [center, model] : models) {
+    if (!conditions.owners.empty() && !conditions.owners.contains(center)) {
+      model.outages.clear();
+    }
     std::vector<OutageKey> keys(model.outages.size());
     std::ranges::generate(keys, [&] { return OutageKey{++last_key}; });
     for (int replica = 0; replica < conditions.replicas; ++replica) {

@@ -7,12 +7,14 @@
 #include <map>
 #include <memory>
 #include <mutex>
+#include <set>
 #include <string>
 #include <vector>
 
 #include "solver/continuation/work_budget.hpp"
 #include "solver/results/report.hpp"
 #include "solver/results/results.hpp"
+#include "solver_support/bill.hpp"
 
 namespace tieline::solver::testing {
 
@@ -37,6 +39,8 @@ struct Conditions {
   std::vector<CenterId> precedence;  ///< A federation that is cut from a whole case has that of `split`.
   /// May change the models once they are cut from a whole case.
   std::function<void(PerCenter<grid::Model>&)> change_models;
+  /// If there are any, only these centers have outages, and another reduces the equivalents only to make proposals.
+  std::set<CenterId> owners;
   /// May check each joined report, and drop rows from it.
   std::function<void(AreaReport&)> reduce_report;
 };
@@ -90,6 +94,7 @@ class Solve {
   /// Each center's moves in each round that settled the outage. Results keep only the last round's.
   [[nodiscard]] std::vector<PerCenter<std::vector<grid::Move>>> moves_by_round(const std::string& outage_id) const;
 
+  Bill bill;
   Cost opening;
   Cost base_case;
   Cost settling;
@@ -98,19 +103,27 @@ class Solve {
   std::map<std::string, Cost> hard_outages;  ///< Those that took the general path.
 
  private:
-  PerCenter<peer::Answer> ask(const PerCenter<peer::Question>& questions, Cost& cost);
-  Step drive(SolveDriver& driver, Cost& cost, std::vector<std::shared_ptr<SolveDriver>>& hard_tasks);
+  struct Task {
+    std::optional<CenterId> owner;
+    std::shared_ptr<SolveDriver> driver;
+  };
+
+  PerCenter<peer::Answer> ask(std::optional<CenterId> asker, const PerCenter<peer::Question>& questions, Cost& cost);
+  Step drive(const Task& task, Cost& cost, std::vector<Task>& hard_tasks);
+  std::shared_ptr<const OutageOwner> owner_at(CenterId id);
   void keep(AnswerId id, std::optional<center::Detail> detail);
   template <typename Message>
   [[nodiscard]] Message carried(Message message) const;
   void settle();
-  std::vector<std::shared_ptr<SolveDriver>> first_drivers();
+  std::vector<Task> first_tasks();
   void seal();
   [[nodiscard]] AreaReport reduced(AreaReport whole) const;
 
   Conditions conditions_;
   PerCenter<Center> centers_;
-  std::vector<std::shared_ptr<const OutageOwner>> owners_;  ///< Of every replica, while outages are being solved.
+  std::mutex owners_mutex_;
+  /// Of every replica, while outages are being solved.
+  PerCenter<std::vector<std::shared_ptr<const OutageOwner>>> owners_;
   std::map<std::string, OutageKey> keys_;
   std::map<OutageKey, std::string> ids_;
   peer::BaseResult base_;

@@ -55,6 +55,7 @@ struct Options {
   bool stiff_links = false;
   std::string controls;
   bool each_hard_outage = false;
+  bool bills = false;
   std::uint64_t cut_seed = 0;
   std::string audit;
   double load_factor = 1;
@@ -359,6 +360,9 @@ int run(const Options& options) {
     const auto solved = federation.solve(snapshot);
     fmt::print("snapshot {}: {}\n", number, peer::Reason_Name(solved->base().refusal()));
     print(*solved, options.each_hard_outage);
+    if (options.bills) {
+      solved->bill.print();
+    }
     write_verdicts(std::to_string(number), *solved, study.outages, options);
     if (options.audit == "all" && !options.controls.empty()) {
       faults += print(
@@ -446,6 +450,11 @@ int main(int argc, char** argv) try {
   app.add_flag_callback("--reference-slack", [&] { options.conditions.physics.slack = tieline::SlackRule::reference; });
   app.add_flag("--each", options.each_hard_outage, "Print the cost of each outage on the general path");
   app.add_flag("--groups", options.conditions.groups, "Let hard outages share their exchanges, as in a node");
+  app.add_flag("--bill", options.bills,
+               "Print the cost of each exchange of the base case, and of each center's outages");
+  app.add_option("--owners", options.conditions.owners, "Solve only the outages of these centers, by their numbers")
+      ->delimiter(',')
+      ->excludes("--verdicts", "--audit");
   CLI11_PARSE(app, argc, argv);
   if (!options.kept.empty()) {
     return run_kept(options);
