@@ -299,7 +299,8 @@ class SettlingDriver final : public SolveDriver {
         question.mutable_settling();
       }
       for (const auto& [key, settling] : under_way_) {
-        if (settling.round.stepped.contains(center) || settling.round.number >= most_rounds) {
+        // Naming a spoilt round would have the whole history sent again in each of its exchanges.
+        if (!settling.is_spoilt && (settling.round.stepped.contains(center) || settling.round.number >= most_rounds)) {
           const std::vector<peer::Round> rounds = named(settling, center);
           question.mutable_settling()->mutable_rounds()->Add(rounds.begin(), rounds.end());
         }
