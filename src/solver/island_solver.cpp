@@ -80,11 +80,15 @@ IslandBase::IslandBase(std::shared_ptr<const Settled> area, const ModelSolver& s
     : area_(std::move(area)),
       moves_(std::move(moves)),
       lanes_(prepare_lanes(solver.schedule(), area_)),
-      paths_([this](const peer::Scope& scope,
-                    const peer::PathStart& /*start*/) { return area_->start(change_in(scope), scope); },
-             [this](const Interior& interior, const peer::PathQuestion& question, peer::PathAnswer& answer) {
-               return area_->conclude(interior, change_in(interior.problem().scope), question, answer);
-             }) {}
+      paths_(
+          [this](const peer::Scope& scope, const peer::PathStart& /*start*/) {
+            Interior start = area_->start(change_in(scope), scope);
+            auto known = start.tangent().is_base ? area_->known_jacobian() : nullptr;
+            return PathPoint{std::move(start), std::move(known)};
+          },
+          [this](const Interior& interior, const peer::PathQuestion& question, peer::PathAnswer& answer) {
+            return area_->conclude(interior, change_in(interior.problem().scope), question, answer);
+          }) {}
 
 Change IslandBase::change_in(const peer::Scope& scope) const {
   return {.moves = moves_ && scope.has_round() ? moves_(OutageKey{scope.round()}) : Moves()};

@@ -436,7 +436,7 @@ BUGS = (
     ),
     Bug(
         "exact-slack-range",
-        "src/solver/continuation/slack_ends.cpp",
+        "src/solver/controls/slack_ends.cpp",
         "range.set_most(told(exact.most));",
         "range.set_most(exact.most);",
         (audit("Traffic.*"), REAL_AUDIT),

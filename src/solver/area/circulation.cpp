@@ -3,10 +3,13 @@
 #include <cmath>
 #include <limits>
 
-#include "solver/continuation/constants.hpp"
+#include "solver/area/constants.hpp"
 
 namespace tieline::solver {
 namespace {
+
+/// Newton's method takes a smaller flow that circulates at the start in its stride, as a flat start has at every tap.
+constexpr double least_circulating_pu = 5;
 
 /// By node: the currents into the lines whose flows their buses can neither supply nor take. Empty if there are none.
 std::vector<Pair> circulating_currents(const Problem& problem) {
@@ -18,13 +21,13 @@ std::vector<Pair> circulating_currents(const Problem& problem) {
   std::vector<Pair> currents;
   for (const Line& line : network.lines) {
     const double most_pu = 2 * std::sqrt(std::min(mismatch(line.from), mismatch(line.to)));
-    if (!line.live || most_pu < continuation::least_circulating_pu) {
+    if (!line.live || most_pu < least_circulating_pu) {
       continue;
     }
     const Complex from = std::polar(state.vm[line.from], state.va[line.from]);
     const Complex to = std::polar(state.vm[line.to], state.va[line.to]);
     const Complex series = line.y_tf * from + line.y_tt * to;
-    if (const double flow_pu = std::abs(series); flow_pu > continuation::least_circulating_pu && flow_pu < most_pu) {
+    if (const double flow_pu = std::abs(series); flow_pu > least_circulating_pu && flow_pu < most_pu) {
       currents.resize(network.node_count());
       for (const auto& [node, current] : {std::pair(line.from, line.y_ff * from + line.y_ft * to), {line.to, series}}) {
         currents[node].p += current.real();

@@ -5,10 +5,14 @@
 #include <map>
 #include <random>
 
-#include "solver/continuation/constants.hpp"
-
 namespace tieline::solver {
 namespace {
+
+/// An area draws a share of its plants to start at a limit, from this to all. With all holding their voltages, a series
+/// capacitor between two would send every curve the same wrong way.
+constexpr double least_share_at_limits = 0.2;
+/// Such a plant starts up to this far from its setpoint.
+constexpr double widest_clearance_pu = 0.1;
 
 /// The standard fixes an engine's output, but not that of the distributions.
 double between(std::minstd_rand& engine, double low, double high) {
@@ -30,7 +34,7 @@ void relieve_in_drawn_states(Problem& problem, std::uint64_t draw) {
   const Network& network = *problem.network;
   State& start = problem.start;
   std::minstd_rand common = engine_for(draw, {}, {});
-  const double at_limits = between(common, continuation::least_share_at_limits, 1);
+  const double at_limits = between(common, least_share_at_limits, 1);
   std::map<Node, std::minstd_rand> engines;
   for (const Unit& unit : network.units) {
     if (unit.running) {
@@ -48,7 +52,7 @@ void relieve_in_drawn_states(Problem& problem, std::uint64_t draw) {
   relieve(problem, reactive);
   for (auto& [bus, engine] : engines) {
     if (const Mode mode = start.modes[bus]; mode == Mode::at_q_max || mode == Mode::at_q_min) {
-      const double clearance = between(engine, 0, continuation::widest_clearance_pu);
+      const double clearance = between(engine, 0, widest_clearance_pu);
       problem.set_point_relief[bus] =
           start.vm[bus] - network.buses[bus].plant.set_point + (mode == Mode::at_q_max ? clearance : -clearance);
     }

@@ -6,9 +6,9 @@
 #include "base/malformed.hpp"
 #include "solver/algebra/vectors.hpp"
 #include "solver/area/circulation.hpp"
+#include "solver/area/constants.hpp"
 #include "solver/area/drawn_start.hpp"
 #include "solver/area/vicinity.hpp"
-#include "solver/continuation/constants.hpp"
 
 namespace tieline::solver {
 namespace {

@@ -5,9 +5,13 @@
 #include <numbers>
 #include <numeric>
 
-#include "solver/continuation/constants.hpp"
-
 namespace tieline::solver {
+namespace {
+
+/// The angles round a ring add up to its shifts, or to a whole turn more or less. A sum of over 225 degrees is that.
+constexpr double circulating_rad = 3.93;
+
+}  // namespace
 
 using std::numbers::pi;
 
@@ -51,7 +55,7 @@ void Rings::join(int from, int to, double angle_rad) {
   const auto [other, to_lead] = origin_of(to);
   const double lead_rad = angle_rad + to_lead - from_lead;
   if (one == other) {
-    circulates_ = circulates_ || std::abs(lead_rad) > continuation::circulating_rad;
+    circulates_ = circulates_ || std::abs(lead_rad) > circulating_rad;
   } else {
     parents_[std::max(one, other)] = std::min(one, other);
     leads_rad_[std::max(one, other)] = one > other ? lead_rad : -lead_rad;
@@ -77,7 +81,7 @@ bool has_circulating_ring(const Network& network, const PackedNetwork& packed, c
   const auto is_wide = [&](PackedNetwork::Ends line) {
     return std::abs(state.va[line.from] - state.va[line.to]) > pi / 2;
   };
-  return (shifts_rad > continuation::circulating_rad || !packed.shifting_lines.empty() ||
+  return (shifts_rad > circulating_rad || !packed.shifting_lines.empty() ||
           std::ranges::any_of(packed.ends, is_wide)) &&
          rings_of(network, state).circulates();
 }

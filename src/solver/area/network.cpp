@@ -8,9 +8,9 @@
 
 #include "base/rules.hpp"
 #include "grid/model/moves.hpp"
+#include "solver/area/constants.hpp"
 #include "solver/area/reference_bays.hpp"
 #include "solver/area/slack_weight.hpp"
-#include "solver/continuation/constants.hpp"
 #include "solver/controls/grouping.hpp"
 
 namespace tieline::solver {

@@ -9,9 +9,8 @@
 #include "solver/algebra/boundary_system.hpp"
 #include "solver/algebra/wide_loops.hpp"
 #include "solver/algebra/wide_sides.hpp"
+#include "solver/area/constants.hpp"
 #include "solver/codec/path_code.hpp"
-#include "solver/continuation/constants.hpp"
-#include "solver/continuation/linearisation.hpp"
 #include "solver/sort_unique.hpp"
 
 namespace tieline::solver {

@@ -5,6 +5,7 @@
 
 #include "grid/model/dc_lines.hpp"
 #include "solver/area/flow_sketch.hpp"
+#include "solver/area/giving_way.hpp"
 #include "solver/area/jacobian.hpp"
 #include "solver/area/near_nose.hpp"
 #include "solver/area/pieces.hpp"
@@ -12,9 +13,9 @@
 #include "solver/area/unit_outputs.hpp"
 #include "solver/area/violations.hpp"
 #include "solver/batch/constants.hpp"
-#include "solver/continuation/slack_ends.hpp"
 #include "solver/controls/closing.hpp"
 #include "solver/controls/devices.hpp"
+#include "solver/controls/slack_ends.hpp"
 #include "solver/results/rebuild.hpp"
 #include "solver/results/saved_state.hpp"
 #include "solver/sort_unique.hpp"
@@ -307,11 +308,11 @@ Interior Settled::intact(const peer::Scope& scope) const {
   return area;
 }
 
-PathPoint Settled::start(const Change& change, const peer::Scope& scope) const {
+Interior Settled::start(const Change& change, const peer::Scope& scope) const {
   const bool is_unchanged =
       change.lines.empty() && change.units.empty() && change.moves.empty() && leaves_alone(scope, equivalent_);
   if (is_unchanged) {
-    return {intact(scope), jacobian_};
+    return intact(scope);
   }
   const std::shared_ptr<Problem> problem = pose(change, &scope);
   release_lone_plants(*problem);
@@ -320,14 +321,14 @@ PathPoint Settled::start(const Change& change, const peer::Scope& scope) const {
     end_at(scope.share(), *problem);
     close_gradually(base_->network, scope.share(), *problem);
   }
-  PathPoint point{Interior(problem)};
-  point.area.set_ramp(0);
-  point.area.evaluate();
+  Interior area(problem);
+  area.set_ramp(0);
+  area.evaluate();
   // An anchor's spring is in the factors, and may have moved.
   if (!has_cheap_factors(base_->network) && !problem->anchor && !equivalent_.scope().has_whole_island()) {
-    point.area.refactor_from(unevaluated(scope));
+    area.refactor_from(unevaluated(scope));
   }
-  return point;
+  return area;
 }
 
 center::Detail Settled::conclude(const Interior& reached, const Change& change, const peer::PathQuestion& question,

@@ -6,8 +6,8 @@
 #include <optional>
 
 #include "solver/area/base_solution.hpp"
-#include "solver/continuation/area_path.hpp"
-#include "solver/continuation/jacobian_update.hpp"
+#include "solver/area/interior.hpp"
+#include "solver/area/known_jacobian.hpp"
 
 namespace tieline::solver {
 
@@ -35,6 +35,7 @@ class Settled {
 
   [[nodiscard]] const std::shared_ptr<const BaseSolution>& base() const { return base_; }
   [[nodiscard]] const peer::Equivalent& equivalent() const { return equivalent_; }
+  [[nodiscard]] const std::shared_ptr<const KnownJacobian>& known_jacobian() const { return jacobian_; }
   /// The equivalent's, before it was rounded.
   [[nodiscard]] const Matrix& exact_jacobian() const { return jacobian_->exact; }
   [[nodiscard]] double base_mismatch_pu() const { return base_mismatch_pu_; }
@@ -48,7 +49,7 @@ class Settled {
   /// At the base solution and a share of 0, evaluated, with the base factors. `scope` takes nothing from it.
   [[nodiscard]] Interior intact(const peer::Scope& scope) const;
   /// Where the path of an outage begins. `change` has only moves, unless this area owns it.
-  [[nodiscard]] PathPoint start(const Change& change, const peer::Scope& scope) const;
+  [[nodiscard]] Interior start(const Change& change, const peer::Scope& scope) const;
   /// For a solution, or the last state before the question's nose: completes the answer, and gives its private side.
   center::Detail conclude(const Interior& reached, const Change& change, const peer::PathQuestion& question,
                           peer::PathAnswer& answer) const;

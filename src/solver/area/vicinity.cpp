@@ -5,7 +5,7 @@
 #include <ranges>
 
 #include "solver/algebra/wide_loops.hpp"
-#include "solver/continuation/constants.hpp"
+#include "solver/area/constants.hpp"
 
 namespace tieline::solver {
 namespace {

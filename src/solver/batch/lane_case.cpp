@@ -3,9 +3,9 @@
 #include <algorithm>
 #include <cmath>
 
+#include "solver/area/constants.hpp"
 #include "solver/area/flow_sketch.hpp"
 #include "solver/batch/altered_groups.hpp"
-#include "solver/continuation/constants.hpp"
 #include "solver/controls/devices.hpp"
 #include "solver/results/rebuild.hpp"
 

@@ -6,10 +6,10 @@
 #include <utility>
 
 #include "base/check.hpp"
+#include "solver/area/constants.hpp"
 #include "solver/area/near_nose.hpp"
 #include "solver/batch/constants.hpp"
 #include "solver/batch/kernels.hpp"
-#include "solver/continuation/constants.hpp"
 
 namespace tieline::solver {
 namespace {

@@ -8,10 +8,14 @@
 #include "base/malformed.hpp"
 #include "solver/codec/bit_stream.hpp"
 #include "solver/codec/flow_digest.hpp"
-#include "solver/continuation/constants.hpp"
 
 namespace tieline::solver {
 namespace {
+
+/// Flows are counts of 2 to this power. Near a nose their error is magnified a thousand times in the next step.
+constexpr int flow_exponent = -30;
+/// A slope only steers, so the largest of its list keeps this many bits. That is still finer than a Jacobian.
+constexpr int slope_bits = 16;
 
 using Counts = std::vector<std::int64_t>;
 using Values = std::vector<double>;
@@ -80,16 +84,15 @@ std::optional<peer::RoundedFlows> round_flows(const peer::PathAnswer& answer, co
   const Values by_share = values_of(answer.by_share());
   Values balancing = values_of(answer.balanced_flows());
   std::ranges::transform(balancing, flows, balancing.begin(), std::minus{});
-  const int slack_exponent = exponent_for(by_slack, continuation::slope_bits);
-  const int share_exponent = exponent_for(by_share, continuation::slope_bits);
-  if (flows.empty() || !can_count(flows, continuation::flow_exponent) ||
-      !can_count(balancing, continuation::flow_exponent) || !can_count(by_slack, slack_exponent) ||
-      !can_count(by_share, share_exponent)) {
+  const int slack_exponent = exponent_for(by_slack, slope_bits);
+  const int share_exponent = exponent_for(by_share, slope_bits);
+  if (flows.empty() || !can_count(flows, flow_exponent) || !can_count(balancing, flow_exponent) ||
+      !can_count(by_slack, slack_exponent) || !can_count(by_share, share_exponent)) {
     return std::nullopt;
   }
   peer::RoundedFlows rounded;
-  *rounded.mutable_flows() = round_to(continuation::flow_exponent, flows, values_of(known.flows()));
-  *rounded.mutable_balancing() = round_to(continuation::flow_exponent, balancing);
+  *rounded.mutable_flows() = round_to(flow_exponent, flows, values_of(known.flows()));
+  *rounded.mutable_balancing() = round_to(flow_exponent, balancing);
   *rounded.mutable_by_slack() = round_to(slack_exponent, by_slack, values_of(known.by_slack()));
   if (!by_share.empty()) {
     *rounded.mutable_by_share() = round_to(share_exponent, by_share, values_of(known.by_share()));
@@ -150,7 +153,7 @@ Values restore(const peer::Rounded& rounded, std::size_t size, std::span<const d
 }
 
 int voltage_exponent(double stiffness_pu) {
-  return std::max(least_voltage_exponent, std::ilogb(continuation::voltage_rounding_pu / std::max(1.0, stiffness_pu)));
+  return std::max(least_voltage_exponent, std::ilogb(voltage_rounding_pu / std::max(1.0, stiffness_pu)));
 }
 
 void round_voltages(peer::Move& move, int exponent) {
@@ -179,8 +182,7 @@ void restore(peer::Move& move, std::span<const double> before) {
 
 void shorten(peer::PathQuestion& question) {
   const Values tangent = values_of(question.tangent());
-  if (const int exponent = exponent_for(tangent, continuation::slope_bits);
-      !tangent.empty() && can_count(tangent, exponent)) {
+  if (const int exponent = exponent_for(tangent, slope_bits); !tangent.empty() && can_count(tangent, exponent)) {
     *question.mutable_rounded_tangent() = round_to(exponent, tangent);
     question.clear_tangent();
   }
@@ -196,7 +198,7 @@ void restore(peer::PathQuestion& question) {
 std::uint64_t digest_of_state(std::uint64_t outage, std::span<const double> boundary, const peer::PathAnswer& answer) {
   Values counts = values_of(answer.flows());
   std::ranges::transform(counts, counts.begin(),
-                         [](double flow) { return std::nearbyint(std::ldexp(flow, -continuation::flow_exponent)); });
+                         [](double flow) { return std::nearbyint(std::ldexp(flow, -flow_exponent)); });
   FlowDigest digest;
   digest.add(outage);
   digest.add(boundary);

@@ -11,6 +11,10 @@
 
 namespace tieline::solver {
 
+/// A large island's outage travels rounded. The X-node voltages are so fine that no flow moves by more than this, a
+/// hundredth of the tolerance.
+inline constexpr double voltage_rounding_pu = 1e-7;
+
 /// `values` less `known`, which may be empty. Both are rounded first, so no error gathers along a path.
 peer::Rounded round_to(int exponent, std::span<const double> values, std::span<const double> known = {});
 /// The rounded values, of which there must be `size`.

@@ -32,7 +32,4 @@ struct PathPoint {
   [[nodiscard]] PathPoint after(const peer::Move& move, bool is_base_case) const;
 };
 
-/// By bus, the fastest first: those that run away along the tangent that `question` gives.
-std::vector<Node> buses_giving_way(const Interior& area, const peer::PathQuestion& question);
-
 }  // namespace tieline::solver

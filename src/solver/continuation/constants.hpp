@@ -3,6 +3,7 @@
 // The tuned constants of the searches for base cases and hard outages.
 // The tolerances that define a solved result are in area/network.hpp.
 
+#include "solver/area/constants.hpp"
 #include "solver/area/network.hpp"
 #include "solver/continuation/work_budget.hpp"
 
@@ -12,20 +13,10 @@ namespace tieline::solver::continuation {
 inline constexpr double longest_step = 0.1;
 /// A small network can afford shorter steps.
 inline constexpr double small_networks_step = 0.04;
-/// An angle across a line bends the equations a third as much as a magnitude does.
-inline constexpr double angle_weight = 1.0 / 3;
 /// A point counts as on the curve when its corrector is shorter than this part of the step that reached it.
 inline constexpr double on_curve_share = 0.2;
 /// The whole path counts as this far, so that a point is not near the curve if it is near only at another share.
 inline constexpr double parameter_weight = 0.1;
-/// A start from which the tangent moves a voltage further than this is no guide to a base case.
-inline constexpr double farthest_start = 0.4;
-/// Newton's method takes a smaller flow that circulates at the start in its stride, as a flat start has at every tap.
-inline constexpr double least_circulating_pu = 5;
-/// The angles round a ring add up to its shifts, or to a whole turn more or less. A sum of over 225 degrees is that.
-inline constexpr double circulating_rad = 3.93;
-/// A nose is bracketed to this share of the outage. The middle is then good to 0.05, with room for the equivalents.
-inline constexpr double margin_resolution = 0.08;
 /// A margin claims no more than this beyond the last state that held.
 inline constexpr double margin_accuracy = 0.05;
 /// The X-nodes move by less across its bracket, so that the same equivalents hold on both sides.
@@ -104,14 +95,8 @@ inline constexpr int free_switching_exchanges = 4;
 /// A smaller error in the units' response to the slack is left to the next step's corrector.
 inline constexpr double negligible_generation_pu = 1e-4;
 
-/// Factors are kept until the state is this far from where they were taken: where their tangents decide a verdict, and
-/// in an area that answers a base case.
-inline constexpr double driver_refactor_distance = 3e-3;
+/// An area that answers a base case keeps its factors until the state is this far from where they were taken.
 inline constexpr double answerer_refactor_distance = 0.02;
-/// In an outage, a change is passed on up the tree of the factors until it alters no step by this part. An X-node's own
-/// surroundings count as the second.
-inline constexpr double kept_row_error = 0.01;
-inline constexpr double least_path_impedance_pu = 0.25;
 /// An answering area of a large island that moves less than this follows no curve.
 inline constexpr double short_move = 0.03;
 /// Kept factors must shrink the corrector to this part with each step.
@@ -126,11 +111,6 @@ inline constexpr double last_boundary_step = 3e-6;
 inline constexpr double slack_per_step = 10;
 inline constexpr double base_tie_tolerance_pu = 5e-7;
 inline constexpr double outage_tie_tolerance_pu = 1e-5;
-
-/// The equations also have roots at which a bus is all but short-circuited, or at several times its rating. They count
-/// only where the curve leads to them.
-inline constexpr double lowest_plausible_vm_pu = 0.25;
-inline constexpr double highest_plausible_vm_pu = 1.5;
 
 /// Among several roots, one with all voltages this close to 1 pu ends the search.
 inline constexpr double ordinary_deviation_pu = 0.12;
@@ -157,24 +137,8 @@ inline constexpr double stiffest_update_pu = 100;
 inline constexpr int affordable_rank = 32;
 /// An area with up to this many X-nodes can afford an update in every direction, which is as good as a whole Jacobian.
 inline constexpr int most_x_nodes_of_a_full_update = 24;
-/// An area judges a change as if the rest of the interconnection were this weak at each X-node, which errs toward
-/// sending more.
-inline constexpr double weak_surroundings_pu = 2;
 /// With fewer X-nodes, a base case sends a new Jacobian however little it has moved.
 inline constexpr int fewest_x_nodes_to_keep = 12;
-
-/// A large island's outage travels rounded. The X-node voltages are so fine that no flow moves by more than this, a
-/// hundredth of the tolerance.
-inline constexpr double voltage_rounding_pu = 1e-7;
-/// Flows are counts of 2 to this power. Near a nose their error is magnified a thousand times in the next step.
-inline constexpr int flow_exponent = -30;
-/// A slope only steers, so the largest of its list keeps this many bits. That is still finer than a Jacobian.
-inline constexpr int slope_bits = 16;
-
-/// A bus gave way if it moves at least this part as fast as the fastest one at the nose, and has moved this far.
-inline constexpr double giving_way_share = 0.5;
-inline constexpr double giving_way_distance = 0.02;
-inline constexpr int most_weak_buses = 10;
 
 /// The fallback gives Newton's method up after this many steps that bring no progress: from its start, from which it
 /// may wander before it converges, and after a switch.
@@ -190,11 +154,6 @@ inline constexpr int brief_drawing_exchanges = 24;
 inline constexpr int brief_search_exchanges = 40;
 /// A full one beyond a nose takes no more than this. At a true collapse the drawn curves would use up any budget.
 inline constexpr int search_exchanges = 64;
-/// An area draws a share of its plants to start at a limit, from this to all. With all holding their voltages, a series
-/// capacitor between two would send every curve the same wrong way.
-inline constexpr double least_share_at_limits = 0.2;
-/// Such a plant starts up to this far from its setpoint.
-inline constexpr double widest_clearance_pu = 0.1;
 /// Only the end of a curve from a drawn start counts, so its steps are long. It is given up after this many.
 inline constexpr double pivoting_step = 0.05;
 inline constexpr int most_pivoting_steps = 60;
@@ -257,32 +216,16 @@ inline constexpr int modest_group_fill = 8;
 /// A search's points grow with the square of the ties. With more than this in all, a modest area groups as a large one:
 /// outages that are under way together add up their memory, and are all lost when the snapshot's bytes run out.
 inline constexpr std::size_t most_ties_of_wide_groups = 32;
+/// With up to this many ties in all, the work of a small area's search does not matter.
+inline constexpr int small_network_ties = 100;
 /// Lockstep and pivoting take two exchanges for each limit, so among more plants than this they get nowhere. Another
 /// area does not tell how many it has, and counts as one for each of its ties if it has any.
 inline constexpr int most_plants_of_a_wide_search = 200;
-/// Up to this many ties in all, and buses in the driver's area, the work of a search does not matter.
-inline constexpr int small_area_buses = 100;
-inline constexpr int small_network_ties = 100;
-/// Up to this many buses, it can still afford to go from limit to limit among any number of plants.
-inline constexpr int modest_area_buses = 1500;
-/// An area with up to this many buses makes all its factors anew whenever it needs any.
-inline constexpr int cheaply_factored_buses = 500;
 
 }  // namespace tieline::solver::continuation
 
 namespace tieline::solver::relaxation {
 
-/// In its first step a plant's voltage droops by this much over its reactive range. That outweighs most series
-/// capacitors, and leaves a strained network nearly all its support.
-inline constexpr double first_droop_pu = 0.05;
-/// A wider range, or one with no limit, counts as this.
-inline constexpr double widest_range_pu = 100;
-/// A plant that keeps returning to a limit leaves it with its gain halved up to this many times.
-inline constexpr int most_halvings = 3;
-/// A gain does not grow in a step that takes the voltage past its setpoint by more than this.
-inline constexpr double least_overshoot_pu = 1e-5;
-/// This is as stiff as a link of no impedance.
-inline constexpr double highest_gain_pu = 1e7;
 /// The most that a step moves a voltage which the driver sees. Only the end counts, so that is far.
 inline constexpr double longest_step = 2 * continuation::longest_step;
 /// It gives up when its long steps outnumber its short ones by this, as they soon do where there is no solution.

@@ -8,6 +8,7 @@
 #include "base/spare_threads.hpp"
 #include "solver/algebra/vectors.hpp"
 #include "solver/area/jacobian.hpp"
+#include "solver/codec/path_code.hpp"
 #include "solver/continuation/jacobian_update.hpp"
 
 namespace tieline::solver {
@@ -158,7 +159,7 @@ void Equivalents::use(std::shared_ptr<const Reduction> reduction) {
   }
   sides_ = Matrix(2 * parties_->x_count + 1, 2);
   // Each area's voltages are rounded in its own way, by too little to matter short of a result.
-  const double rounding_pu = parties_->send_updates && origin_.back() < 1 ? continuation::voltage_rounding_pu : 0;
+  const double rounding_pu = parties_->send_updates && origin_.back() < 1 ? voltage_rounding_pu : 0;
   std::vector<std::vector<double>> flows(areas_.size());
   for_each_index(
       static_cast<int>(areas_.size()),

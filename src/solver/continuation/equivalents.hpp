@@ -15,8 +15,8 @@
 
 #include "solver/continuation/constants.hpp"
 #include "solver/continuation/linearisation.hpp"
-#include "solver/continuation/slack_ends.hpp"
 #include "solver/continuation/updated_reduction.hpp"
+#include "solver/controls/slack_ends.hpp"
 #include "solver/solver.hpp"
 
 namespace tieline::solver {

@@ -143,7 +143,7 @@ Task<IslandOutcome> leave_to_another(Channel& channel, const Settled& area, Outa
   for (const auto& [center, answer] : answers) {
     conclusion.add(center, AnswerId{answer.id()}, answer.path());
   }
-  Interior dark = area.start(change, own_scope).area;
+  Interior dark = area.start(change, own_scope);
   dark.set_ramp(1);
   dark.evaluate();
   peer::PathQuestion question;
@@ -172,7 +172,7 @@ Task<IslandOutcome> solve_island_outage(Channel& channel, const OwnerView& view,
   }
   const std::shared_ptr<const Parties> parties = parties_of(view, main);
   const auto start = [&](peer::PathStart::Kind /*kind*/) {
-    Position position{area.start(change, main.scopes.at(owner)).area};
+    Position position{area.start(change, main.scopes.at(owner))};
     for (const Interconnection::XNode& x_node : view.interconnection->x_nodes) {
       position.boundary.insert(position.boundary.end(), {x_node.va, x_node.vm});
     }

@@ -6,7 +6,6 @@
 #include <ranges>
 
 #include "solver/area/jacobian.hpp"
-#include "solver/batch/constants.hpp"
 #include "solver/codec/path_code.hpp"
 #include "solver/continuation/constants.hpp"
 
@@ -94,7 +93,8 @@ class Directions {
     std::vector<std::pair<double, int>> changed;
     for (int row = 0; row < size_; ++row) {
       const Line& tie = network.lines[network.branch_count + area.ties()[row / 2]];
-      const bool is_weak = std::abs(tie.y_tt) * batch::firm_impedance_pu < 1 || area.packed().impedance.is_high();
+      const bool is_weak =
+          std::abs(tie.y_tt) * continuation::least_path_impedance_pu < 1 || area.packed().impedance.is_high();
       const double stiffness_pu = own_block_of(known_.exact, row / 2 * 2);
       const double part = own_block_of(change_, row / 2 * 2) / stiffness_pu;
       if (is_weak && stiffness_pu < feeder_stiffness_pu && part > negligible_on_feeder) {
@@ -298,19 +298,6 @@ void UpdateHistory::note_step(std::span<const double> from, std::vector<double> 
   to.resize(to.size() - 2);
   steps.insert(steps.begin(), std::make_shared<const std::vector<double>>(std::move(to)));
   steps.resize(std::min<std::size_t>(steps.size(), continuation::remembered_steps));
-}
-
-const DenseLu& KnownJacobian::closed() const {
-  std::call_once(once_, [this] {
-    const int size = exact.rows();
-    Matrix closed(size, size);
-    for (int row = 0; row < size; ++row) {
-      std::copy_n(exact[row], size, closed[row]);
-      closed[row][row] += continuation::weak_surroundings_pu;
-    }
-    closed_ = DenseLu(std::move(closed));
-  });
-  return closed_;
 }
 
 std::shared_ptr<const KnownJacobian> tell_jacobian(const ReducedArea& area, std::shared_ptr<const KnownJacobian> known,

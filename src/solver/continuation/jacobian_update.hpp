@@ -5,32 +5,12 @@
 // the area sends these directions V and their products (J - J_known) V, in place of the whole matrix.
 
 #include <memory>
-#include <mutex>
 
 #include "proto/solve.pb.h"
-#include "solver/algebra/dense.hpp"
-#include "solver/continuation/linearisation.hpp"
+#include "solver/area/known_jacobian.hpp"
+#include "solver/area/reduced_area.hpp"
 
 namespace tieline::solver {
-
-/// A Jacobian that has been sent whole.
-class KnownJacobian {
- public:
-  KnownJacobian(Matrix exact, peer::Jacobian sent, const BorderedLu& factors)
-      : exact(std::move(exact)), sent(std::move(sent)), border_mark(factors.border_mark()) {}
-
-  /// The factors behind Z, as if weak sources stood at the X-nodes.
-  [[nodiscard]] const DenseLu& closed() const;
-  [[nodiscard]] std::size_t bytes() const { return 2 * sizeof(double) * exact.rows() * exact.columns(); }
-
-  const Matrix exact;
-  const peer::Jacobian sent;
-  const std::shared_ptr<const void> border_mark;  ///< Of the factors that it came from.
-
- private:
-  mutable std::once_flag once_;
-  mutable DenseLu closed_;
-};
 
 /// U V^T, with a row for each of U's and V's columns.
 struct LowRank {

@@ -1,7 +1,7 @@
 #include "solver/continuation/path_cache.hpp"
 
 #include "solver/codec/path_code.hpp"
-#include "solver/continuation/slack_ends.hpp"
+#include "solver/controls/slack_ends.hpp"
 
 namespace tieline::solver {
 

@@ -5,14 +5,25 @@
 #include <limits>
 #include <utility>
 
-#include "solver/continuation/constants.hpp"
 #include "solver/controls/reactive_limits.hpp"
 
 namespace tieline::solver {
 namespace {
 
+/// In its first step a plant's voltage droops by this much over its reactive range. That outweighs most series
+/// capacitors, and leaves a strained network nearly all its support.
+constexpr double first_droop_pu = 0.05;
+/// A wider range, or one with no limit, counts as this.
+constexpr double widest_range_pu = 100;
+/// A plant that keeps returning to a limit leaves it with its gain halved up to this many times.
+constexpr int most_halvings = 3;
+/// A gain does not grow in a step that takes the voltage past its setpoint by more than this.
+constexpr double least_overshoot_pu = 1e-5;
+/// This is as stiff as a link of no impedance.
+constexpr double highest_gain_pu = 1e7;
+
 double first_gain(const Plant& plant) {
-  return std::min(plant.q_max - plant.q_min, relaxation::widest_range_pu) / relaxation::first_droop_pu;
+  return std::min(plant.q_max - plant.q_min, widest_range_pu) / first_droop_pu;
 }
 
 double within_limits(const Plant& plant, double reactive) {
@@ -93,15 +104,15 @@ bool Droops::Droop::advance(Plant plant, double vm) {
   if (const Wish wish = wish_of(mode, -error, made, plant.q_min, plant.q_max); wish.size > 0) {
     mode = wish.mode;
     if (mode == Mode::holding) {
-      gain = std::ldexp(first_gain(plant), -std::min(returns, relaxation::most_halvings));
+      gain = std::ldexp(first_gain(plant), -std::min(returns, most_halvings));
     } else {
       gain = 0;
       returns += std::exchange(last_limit, mode) == mode ? 1 : 0;
     }
     return false;
   }
-  if (error * last_error >= 0 || std::abs(error) < relaxation::least_overshoot_pu) {
-    gain = std::min(gain * (1 + 1.0 / (1 + returns)), relaxation::highest_gain_pu);
+  if (error * last_error >= 0 || std::abs(error) < least_overshoot_pu) {
+    gain = std::min(gain * (1 + 1.0 / (1 + returns)), highest_gain_pu);
   }
   return mode != Mode::holding || std::abs(error) < set_point_tolerance_pu;
 }

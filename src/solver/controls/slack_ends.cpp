@@ -1,4 +1,4 @@
-#include "solver/continuation/slack_ends.hpp"
+#include "solver/controls/slack_ends.hpp"
 
 #include <cmath>
 
