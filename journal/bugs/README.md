@@ -938,6 +938,7 @@
 - [A study that corrected a refused snapshot failed as unbalanced](studies/correction-study-fails-as-unbalanced.md)
 - [A forecast that every replica had dropped gave no reason](studies/dropped-forecast-has-no-reason.md)
 - [The ends of studies are never removed](studies/ends-of-studies-are-never-removed.md)
+- [Estimates of pockets were off, with nothing changed](studies/estimates-of-pockets-were-off.md)
 - [Estimates leaned on what a stand-in cannot know](studies/estimates-that-lean-on-a-stand-in.md)
 - [A forecast changed another load in a new model](studies/forecast-changes-the-wrong-load-in-a-new-model.md)
 - [A forecast for an idle node is ignored](studies/forecast-for-an-idle-node-is-ignored.md): If a UCTE node draws 0 MW in the snapshot, a forecast of its load is confirmed and has no effect.

@@ -145,8 +145,8 @@ Table::Row cells_of(const Line& line, bool is_live) {
 
 std::string source_text(const Json& answer) {
   return answer.value("source", "") == "estimate"
-             ? fmt::format("an ESTIMATE of snapshot {}, without {} and its outages", text_of(answer.at("snapshot")),
-                           text_of(answer.at("absent")))
+             ? fmt::format("an ESTIMATE of snapshot {}, without {} and its outages, which may miss a collapse",
+                           text_of(answer.at("snapshot")), text_of(answer.at("absent")))
              : "solution " + text_of(answer.at("snapshot"));
 }
 

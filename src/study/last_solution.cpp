@@ -268,12 +268,16 @@ std::uint32_t withhold_stages(const std::set<std::uint64_t>& stages, peer::Asses
 }
 
 void withhold_estimates(const peer::Assessment& last, Likeness likeness, const std::set<std::uint64_t>& doubtful,
-                        peer::Assessment& estimate, center::AreaResults& results) {
+                        const std::set<std::uint64_t>& astray, peer::Assessment& estimate,
+                        center::AreaResults& results) {
   std::map<std::uint64_t, const peer::OutageResult*> by_key;
   for (const peer::OutageResult& outage : last.outages()) {
     by_key[outage.key()] = &outage;
   }
   const auto is_unproved = [&](const peer::OutageResult& now, const peer::OutageResult* before) {
+    if (is_solved(now) && astray.contains(now.key())) {
+      return true;
+    }
     const bool is_doubtful = is_solved(now) && doubtful.contains(now.key());
     if (before == nullptr || (is_doubtful && likeness != Likeness::same_inputs)) {
       return is_doubtful;
@@ -293,7 +297,9 @@ void withhold_estimates(const peer::Assessment& last, Likeness likeness, const s
       unproved.insert(settled.key());
     }
   }
-  withhold_stages(unproved, estimate, results, doubtful);
+  std::set<std::uint64_t> indicative = doubtful;
+  indicative.insert(astray.begin(), astray.end());
+  withhold_stages(unproved, estimate, results, indicative);
 }
 
 }  // namespace tieline::study

@@ -57,8 +57,10 @@ std::uint32_t withhold_stages(const std::set<std::uint64_t>& stages, peer::Asses
 /// A stand-in lacks most of its center's limits. So an outage that had no solution in `last` becomes undetermined, if
 /// the `estimate` has one. So does any other new verdict while nothing has changed, since the stand-in may be its
 /// only cause. The `doubtful` stages keep their verdict only if `last` has solved the very same. They keep their
-/// violations in any case: if the absent center gives less than was assumed, things are no better.
+/// violations in any case: if the absent center gives less than was assumed, things are no better. The `astray` ones
+/// keep only those, since `last` has shown that the stand-in does not answer them as its center does.
 void withhold_estimates(const peer::Assessment& last, Likeness likeness, const std::set<std::uint64_t>& doubtful,
-                        peer::Assessment& estimate, center::AreaResults& results);
+                        const std::set<std::uint64_t>& astray, peer::Assessment& estimate,
+                        center::AreaResults& results);
 
 }  // namespace tieline::study

@@ -5,6 +5,7 @@
 #include <numbers>
 
 #include "base/malformed.hpp"
+#include "grid/model/pockets.hpp"
 #include "solver/area/starts.hpp"
 #include "solver/islands/division.hpp"
 #include "solver/islands/open_area.hpp"
@@ -51,8 +52,9 @@ bool may_rejoin(const solver::Network& before, const solver::Network& now, const
 
 /// A grid states a plant's limit by its units' reactive power, which does nothing else while they regulate.
 void store(const solver::State& state, const solver::Network& network, grid::Grid& grid) {
+  const std::vector<grid::BusIndex> gauges = grid::gauges_of_outsiders(grid);  // Their voltages are more than a start.
   for (Node bus = 0; bus < network.bus_count(); ++bus) {
-    grid.buses[bus].vm_pu = state.vm[bus];
+    grid.buses[bus].vm_pu = std::ranges::count(gauges, bus) > 0 ? grid.buses[bus].vm_pu : state.vm[bus];
     grid.buses[bus].va_deg = state.va[bus] * 180 / std::numbers::pi;
   }
   for (std::size_t row = 0; row < grid.generators.size(); ++row) {

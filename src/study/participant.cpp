@@ -367,7 +367,7 @@ void Participant::begin_outages(const peer::StudyBase& base) {
     if (center.id != host_.self.center) {
       for_equivalents[center.id].mutable_equivalent();
     }
-    if (!absent_.contains(center.id) && !base.changed().empty()) {
+    if (!absent_.contains(center.id) && !absent_.empty()) {
       for_doubts[center.id].mutable_doubts();
     }
   }
@@ -522,7 +522,11 @@ void Participant::assess(Delegates::Responses responses, Delegates::Responses su
             doubts.base_case |= response->doubts().base_case();
             doubts.stages.insert(response->doubts().stages().begin(), response->doubts().stages().end());
           }
-          withhold_estimates(last->assessment, likeness, doubts.stages, assessment, record.results);
+          std::set<std::uint64_t> astray;
+          for (const auto& [neighbour, response] : support) {
+            astray.insert(response->doubts().astray().begin(), response->doubts().astray().end());
+          }
+          withhold_estimates(last->assessment, likeness, doubts.stages, astray, assessment, record.results);
           if (doubts.base_case && likeness == Likeness::none) {
             outcome.set_base_case_refusal(peer::REASON_UNDETERMINED);
           }

@@ -19,6 +19,8 @@ namespace {
 constexpr double least_fall_pu = 0.003;
 /// An outage that lowers no tie by this much asks nothing of the absent center that the base case does not.
 constexpr double least_own_fall_pu = 0.0003;
+/// What an outage does to a tie's voltage may differ by this much from what it did in the latest solution.
+constexpr double most_astray_pu = 0.01;
 /// A base case does not hang on less unproved support than this, nor if its ties would sag less without it.
 constexpr double least_mvar = 5;
 constexpr double least_sag_pu = 0.02;
@@ -83,6 +85,19 @@ struct TieVoltages {
         add(island, index, assessment, wanted);
       }
     }
+  }
+
+  /// The most by which that stage's effect on a tie differs from its effect in the `other` states.
+  [[nodiscard]] double astray_pu(std::uint64_t key, const TieVoltages& other) const {
+    double most = 0;
+    if (const auto theirs = other.stages.find(key); theirs != other.stages.end()) {
+      for (const auto& [tie, vm_pu] : stages.at(key)) {
+        if (const auto there = theirs->second.find(tie); there != theirs->second.end()) {
+          most = std::max(most, std::abs((vm_pu - base_case.at(tie)) - (there->second - other.base_case.at(tie))));
+        }
+      }
+    }
+    return most;
   }
 
   [[nodiscard]] double lowest_at(std::uint32_t tie) const {
@@ -163,13 +178,19 @@ peer::StudyDoubts on_doubtful_support(const Inputs& own, const peer::Equivalent&
   ByTie own_stiffness = own_stiffness_mvar(own_equivalent, stiffness, base_mva);
   const TieVoltages now(own, base, record.results, record.states, estimate, stiffness);
   TieVoltages seen = seen_in(last, stiffness);
+  peer::StudyDoubts doubts;
+  for (const auto& [key, voltages] : now.stages) {
+    if (now.astray_pu(key, seen) > most_astray_pu) {
+      doubts.add_astray(key);
+    }
+  }
+  // The owner's outage may have taken more than the tie, so it only bounds the inherited one.
   for (const peer::OutageResult& outage : estimate.outages()) {
     if (const auto owners = seen.stages.find(inherited_key(outage.key(), CenterId{outage.center()}));
         owners != seen.stages.end()) {
       seen.stages.emplace(outage.key(), owners->second);
     }
   }
-  peer::StudyDoubts doubts;
   for (const auto& [tie, vm_pu] : now.base_case) {
     seen.base_case.try_emplace(tie, vm_pu);
     if ((seen.lowest_at(tie) - vm_pu) * stiffness.at(tie) > std::max(least_mvar, least_sag_pu * own_stiffness[tie])) {

@@ -5,6 +5,9 @@
 // that its ties had then: another outage may have taken one tie lower, but not all of them at once. A state that leans
 // on more may be a collapse. Only a tie's present owner has those states, so each neighbour of an absent center judges
 // its own ties.
+//
+// Those states also test the stand-in, which is right only near the base case: an outage must move the ties' voltages
+// about as it did then.
 
 #include "solver/results/results.hpp"
 #include "study/last_solution.hpp"

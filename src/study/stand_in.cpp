@@ -59,6 +59,10 @@ Ties relieved_ties(const solver::PerCenter<peer::LastEquivalent>& absent,
   Ties relieved;
   for (const solver::Part& part : solver::parts_of(outlines, {})) {
     const bool has_slack = solver::has_slack(part, outlines);
+    std::uint32_t present_signs = 0;
+    solver::for_each_half(part, outlines, [&](CenterId center, const peer::Half& half) {
+      present_signs |= absent.contains(center) ? 0 : half.supply().signs();
+    });
     solver::for_each_half(part, outlines, [&](CenterId center, const peer::Half& half) {
       if (!absent.contains(center) || !half.reaches_unit()) {
         return;
@@ -68,7 +72,8 @@ Ties relieved_ties(const solver::PerCenter<peer::LastEquivalent>& absent,
         relieved.insert(half.id());
       }
       const bool shows_idle_units = was_idle && !has_one_of(relieved_before, outlines.at(center));
-      require(has_slack || shows_idle_units || solver::are_whole_case(outlines),
+      const bool is_fed_again = (half.supply().signs() & present_signs) != 0;  // By outsiders, which have yet to start.
+      require(has_slack || is_fed_again || shows_idle_units || solver::are_whole_case(outlines),
               "the equivalents tell how idle units share the slack");
     });
   }

@@ -6,6 +6,7 @@
 #include <limits>
 #include <map>
 #include <numbers>
+#include <ranges>
 #include <span>
 #include <vector>
 
@@ -119,7 +120,12 @@ class WardEquivalent {
       return half(piece.second.front()).reaches_unit() &&
              std::ranges::any_of(piece.second, [&](int tie) { return is_firm(tie, piece.second, capacitors); });
     });
-    for (const auto& [name, ties] : pieces) {
+    std::vector<std::vector<int>> in_turn;
+    std::ranges::copy(pieces | std::views::values, std::back_inserter(in_turn));
+    if (slack == SlackRule::reference) {  // Among reference units of one rank, the first takes the slack.
+      std::ranges::stable_partition(in_turn, [this](const auto& ties) { return !arms_among(ties).empty(); });
+    }
+    for (const std::vector<int>& ties : in_turn) {
       const bool has_capacitors = capacitors == Capacitors::kept && is_compensated(ties);
       if (half(ties.front()).reaches_unit()) {
         // Its load is not known, so no other piece may take it for a minor part.
@@ -263,13 +269,19 @@ class WardEquivalent {
     mark_reference(half(ties.front()), first_bus_ + ties.front());
   }
 
+  /// Those that carry the slack of a unit which takes it all.
+  [[nodiscard]] std::vector<int> arms_among(std::span<const int> ties) const {
+    constexpr double least_share = 0.01;
+    std::vector<int> arms;
+    std::ranges::copy_if(ties, std::back_inserter(arms), [this](int tie) { return slack_share(tie) > least_share; });
+    return arms;
+  }
+
   /// One unit takes it all, so it stands at the hub of a star whose arms give each tie its share. The star couples the
   /// ties too, which the lines between them must not do again.
   void add_slack_unit(std::span<const int> ties) {
-    constexpr double least_share = 0.01;
     constexpr double most_outsiders = 1000;
-    std::vector<int> arms;
-    std::ranges::copy_if(ties, std::back_inserter(arms), [this](int tie) { return slack_share(tie) > least_share; });
+    const std::vector<int> arms = arms_among(ties);
     BusIndex bus = first_bus_ + (arms.empty() ? ties.front() : arms.front());
     double shares = 0;
     for (const int arm : arms) {

@@ -117,6 +117,17 @@ def test_a_collapse_that_a_heavier_transfer_through_the_absent_area_causes_is_no
     assert len(in_doubt & found.keys()) > len(in_doubt) / 2 > 10, "an outage in doubt keeps its violations"
 
 
+def test_a_collapse_is_not_missed_where_the_last_solution_shows_the_stand_in_to_be_too_firm(program, tmp_path):
+    with running(program, tmp_path, 7300017, "reference") as federation:
+        files, asker = federation.snapshot_files(1), federation.replicas[0]
+        more = re.sub(r"(?<=,[pq]d,)\S+", lambda load: str(1.3 * float(load[0])), files[asker.center].decode())
+        for snapshot, readings in enumerate((files | {asker.center: more.encode()}, files), 1):
+            assert federation.publish(snapshot, readings, federation.replicas).solution
+        assert "collapse" in verdicts_and_losses(asker, "/v1/solutions/1").values()
+        for state in estimates(federation, Counter()):
+            assert "NOT SHOWN TO BE SECURE" in state["scope"]
+
+
 def test_a_collapse_that_the_asker_has_cured_is_not_kept(program, tmp_path):
     with running(program, tmp_path, 5029, "reference") as federation:
         files, asker = federation.snapshot_files(1), federation.replicas[0].center

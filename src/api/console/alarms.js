@@ -50,7 +50,7 @@ function* alarms(view, ageS) {
   }
   if (live?.source === "estimate" && !past) {
     const old = ageOf(live) > oldAfterS(status) ? ` It is over ${oldAfterS(status)} s old.` : "";
-    yield ["alarm", `ESTIMATE: the constraints are of snapshot ${live.snapshot}, without ${some(live.absent)} and its outages.${old}`];
+    yield ["alarm", `ESTIMATE: the constraints are of snapshot ${live.snapshot}, without ${some(live.absent)} and its outages. It may miss a collapse.${old}`];
   }
   if (latest?.possibly_stale || (live?.possibly_stale && !problem)) {
     yield ["alarm", "POSSIBLY STALE: this replica cannot reach its siblings, so a newer solution may exist."];

@@ -30,7 +30,7 @@ void write_centers(JsonWriter& json, std::string_view name, const auto& centers,
 }
 
 /// No count of an area's interior may cross, so a study cannot tell what it does there.
-void write_scope(JsonWriter& json, CenterId own, const Membership& membership) {
+void write_scope(JsonWriter& json, CenterId own, bool is_advisory, const Membership& membership) {
   std::vector<std::uint32_t> others;
   for (const Center& center : membership.centers) {
     if (center.id != own) {
@@ -39,8 +39,11 @@ void write_scope(JsonWriter& json, CenterId own, const Membership& membership) {
   }
   write_centers(json, "not_assessed", others, membership);
   json.field("scope", fmt::format("Violations and lost load are those of {} alone. Other centers are NOT ASSESSED, "
-                                  "and may have new ones.",
-                                  membership.name_of(own)));
+                                  "and may have new ones.{}",
+                                  membership.name_of(own),
+                                  is_advisory ? " An estimated outage is NOT SHOWN TO BE SECURE: it may collapse on an "
+                                                "absent center's limits."
+                                              : ""));
 }
 
 std::set<std::uint32_t> centers_with_changes(const center::StudyOrder& order, CenterId own) {
@@ -149,7 +152,7 @@ void write_study_marks(JsonWriter& json, const study::Study& study, WallTime now
       .field("age_s",
              oldest == inputs.areas().end() ? std::nullopt : std::optional(age_s(oldest->measured_at_us(), now)))
       .field("advisory", study.is_advisory());
-  write_scope(json, own, membership);
+  write_scope(json, own, study.is_advisory(), membership);
   write_centers(json, "absent", study.order->absent(), membership);
   json.key("equivalent_age_s").object([&] {
     for (const std::uint32_t center : study.order->absent()) {

@@ -125,6 +125,16 @@ void start_outsider(Generator& outsider, Grid& grid) {
   outsider.in_service = true;
 }
 
+std::vector<BusIndex> gauges_of_outsiders(const Grid& grid) {
+  std::vector<BusIndex> buses;
+  for (const Generator& unit : grid.generators) {
+    if (is_idle_outsider(unit) && sign_of(unit, grid) != Sign::has_voltage) {
+      buses.push_back(std::ranges::find(grid.branches, unit.bus, &Branch::to)->from);
+    }
+  }
+  return buses;
+}
+
 void start_outsiders(const std::function<Sign(BusIndex)>& feeders_at, Grid& grid) {
   for (Generator& unit : grid.generators) {
     if (const Sign sign = is_idle_outsider(unit) ? sign_of(unit, grid) : Sign::none;

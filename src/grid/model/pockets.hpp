@@ -49,6 +49,8 @@ void add_outsider(std::int32_t branch, double vm_pu, Grid& grid);
 /// Turns the load at its bus into its output, which has no limits. The bus keeps its angle, since the solver takes a
 /// reference's angle from the model, whatever the snapshot.
 void start_outsider(Generator& outsider, Grid& grid);
+/// The buses from whose stored voltage an outsider that is still off would take its own.
+std::vector<BusIndex> gauges_of_outsiders(const Grid& grid);
 /// Those whose sign is the one that `feeders_at` gives for their bus.
 void start_outsiders(const std::function<Sign(BusIndex)>& feeders_at, Grid& grid);
 /// Those of the pockets that have no tie to a member.

@@ -130,8 +130,8 @@ Task<FedPieces> feed_pockets(Channel& channel, std::vector<Part>& parts, PerCent
     const Sign sign = is_recalled ? recalled : whole.feeders();
     std::set<std::pair<CenterId, std::uint32_t>> feeding;
     for_each_half(part, outlines, [&](CenterId center, const peer::Half& half) {
-      if (const Supply supply = supply_behind(half);
-          supply.has(sign) || (sign != Sign::none && recalled_sign(supply) != Sign::none)) {
+      // A stand-in has no outsider to start. Those that its center had are among its units already.
+      if (const Supply supply = supply_behind(half); supply.has(sign) && recalled_sign(supply) == Sign::none) {
         feeding.emplace(center, half.piece());
       }
     });

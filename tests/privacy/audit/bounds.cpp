@@ -134,6 +134,7 @@ std::map<std::string, std::size_t> list_bounds(const PublicSizes& sizes) {
       {"JoinedStudy.measured", halves},
       {"StudyBase.changed", 2},
       {"StudyBase.delegates", centers},
+      {"StudyDoubts.astray", stages * centers * outages},
       {"StudyDoubts.stages", stages * centers * outages},
       {"StudyInputs.areas", centers},
       {"StudyInputs.forecasts_given_at_us", centers},
