@@ -174,6 +174,7 @@
 - [One kind of call for everything in a snapshot](snapshots/one-kind-of-call-for-a-snapshot.md): How does everything that must arrive survive a failed replica?
 - [Overload that fed itself](snapshots/overload-that-fed-itself.md): Why did a shortage of CPU stop the federation, and which changes ended that?
 - [Replicas that are up but cannot work](snapshots/replicas-that-answer-but-cannot-work.md): What does a starting or half cut-off replica cost?
+- [Sharing a study](snapshots/sharing-a-study.md): How does each neighbour get its own results of a study, and add its own changes, while all changes stay at home?
 - [Standing in for an absent center](snapshots/standing-in-for-an-absent-center.md): What answers at the ties of a center that an advisory study does without?
 - [What a failed replica cost](snapshots/what-a-failed-replica-cost.md): Why did one pause cost seconds on real machines, and not in the simulator?
 - [Where a refusal points](snapshots/where-a-refusal-points.md): How does a center find its one mistyped reading, with nothing crossing?

@@ -319,12 +319,7 @@ void Jobs::conduct(Job& job) {
                                      ? fail_unless_a_sibling_conducts(job, shared)
                                      : propose(job.study.id(), shared);
                                },
-                           .lost =
-                               [this, &job] {
-                                 ++job.lost_attempts < most_lost_attempts
-                                     ? try_again(job)
-                                     : propose(job.study.id(), share(failed(peer::STUDY_FAILURE_INTERRUPTED)));
-                               },
+                           .lost = [this, &job] { try_again(job); },
                            .busy = [this, &job] { queue_again(job, {}); }};
   job.conductor = std::make_unique<Conductor>(context_, runtime_, job.study.order, job.deadline, job.lost_attempts,
                                               std::move(events));
@@ -364,8 +359,10 @@ void Jobs::queue_again(Job& job, Duration least_pause) {
   job.not_before = runtime_.now() + least_pause + rivals * next_pause(job);
 }
 
-// The minority of a center that this replica still reaches may be just the one that other delegates do not.
+// The minority of a center that this replica still reaches may be just the one that other delegates do not. Then the
+// loss says nothing of the study's inputs.
 void Jobs::try_again(Job& job) {
+  ++job.lost_attempts;
   queue_again(job, {});
   const auto is_half_lost = [&](const Center& center) {
     return center.id != host_.self.center && std::ranges::count(job.study.order->absent(), raw(center.id)) == 0 &&
@@ -375,6 +372,8 @@ void Jobs::try_again(Job& job) {
     host_.outbox.count("study_handed_on");
     job.state = State::following;
     call_for_outcome(job, (host_.self.index + 1) % host_.center().replicas);
+  } else if (++job.unexplained_losses >= most_lost_attempts) {
+    propose(job.study.id(), share(failed(peer::STUDY_FAILURE_INTERRUPTED)));
   }
 }
 

@@ -79,6 +79,7 @@ class Jobs {
     std::set<std::pair<ReplicaId, EndTag>> holders;  ///< Of this replica's proposal.
     int attempts = 0;
     int lost_attempts = 0;
+    int unexplained_losses = 0;
     peer::Stamp collected_under;
     std::vector<Duty> followers;
     std::vector<Task> awaiting_spread;
@@ -99,7 +100,7 @@ class Jobs {
   void conduct_queued();
   void conduct(Job& job);
   void queue_again(Job& job, Duration least_pause);
-  /// After a lost attempt: here, or at a sibling.
+  /// After a lost attempt: here, at a sibling, or no more.
   void try_again(Job& job);
   void take_outcome(StudyId id, const Result& reply);
   /// With a null outcome it only finds out which end is chosen.

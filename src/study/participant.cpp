@@ -335,9 +335,10 @@ void Participant::confirm_slack_unit(const Duty& duty) {
 
 void Participant::take_base(const Duty& duty) {
   respond(host_, duty);
-  if (std::exchange(state_, State::outages) == State::outages) {
+  if (state_ >= State::outages) {
     return;
   }
+  state_ = State::outages;
   const peer::StudyBase& base = duty->common().study().base();
   base_ = share(base.result());
   study_inputs_ = base.inputs();
@@ -557,6 +558,10 @@ void Participant::keep_shared(const Duty& duty) {
           return without_stages(*held, {shared->beyond_bound().begin(), shared->beyond_bound().end()});
         },
         [this, duty, shared](center::StudyOutcome shown) {
+          if (has_ended()) {
+            return;
+          }
+          state_ = State::sharing;
           const Outcome outcome = share(std::move(shown));
           context_.receive(received_order(conductor_.center, *asked_, *shared, *outcome), outcome,
                            delegates_.scope().guard([this, duty] { respond(host_, duty); }));
@@ -567,10 +572,14 @@ void Participant::keep_shared(const Duty& duty) {
 
 void Participant::tick() {
   cancellation_timer_.tick(deadline_, std::nullopt);
-  // Nobody tells a replica that has lost a whole center that its attempt is lost.
+  // Nobody tells a replica that has lost a whole center that its attempt is lost. And one that has lost its
+  // siblings cannot keep a shared study.
   const auto is_gone = [this](const auto& delegate) { return host_.liveness.gone(delegate.second); };
-  if (runtime_.now() >= deadline_ || (host_.liveness.isolated() && (host_.liveness.gone(conductor_) ||
-                                                                    std::ranges::any_of(delegates_.all(), is_gone)))) {
+  const bool cannot_keep =
+      state_ == State::sharing && host_.liveness.isolated() && !host_.liveness.reachable(host_.center());
+  if (runtime_.now() >= deadline_ || cannot_keep ||
+      (host_.liveness.isolated() &&
+       (host_.liveness.gone(conductor_) || std::ranges::any_of(delegates_.all(), is_gone)))) {
     end();
   }
 }

@@ -49,6 +49,7 @@ class Participant {
     opening,    ///< It reads its inputs.
     base_case,  ///< It has given its outline.
     outages,    ///< It has the base.
+    sharing,    ///< Its siblings are to get its results.
     ended,
   };
 

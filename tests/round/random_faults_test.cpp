@@ -428,7 +428,7 @@ TEST_P(WithHubsAndStudies, BreakNoPromise) {
   for_each_seed([](std::uint64_t seed) { return run_storm(seed, Twist::studies); },
                 {"published", "message relayed", "silent_hub", "connection past the hubs", "silent connection closed",
                  "clock jump", "disk lost", "study checked", "forecast checked", "advisory study done",
-                 "STUDY_FAILURE_LATE", "study_conducted_again", "study_end_tried_again"},
+                 "STUDY_FAILURE_LATE", "study_conducted_again", "study_end_tried_again", "study with another received"},
                 GetParam() * seeds, seeds);
 }
 
@@ -436,6 +436,10 @@ TEST_P(WithHubsAndStudies, InMinoritiesFailNothing) {
   constexpr std::uint64_t seeds = 30;
   for_each_seed(run_studies_beside_minorities, {"silent_hub", "study checked", "study_conducted_again"},
                 GetParam() * seeds, seeds);
+}
+
+TEST(RandomFaults, AStudyOutlastsManyAttemptsWhileItsCenterHearsAMinorityOfAnother) {
+  run_studies_beside_minorities(68);
 }
 
 INSTANTIATE_TEST_SUITE_P(RandomFaults, WithHubsAndStudies, ::testing::Range(0, 2));

@@ -35,7 +35,24 @@ void StudyDesk::order(ReplicaId at, int snapshot, std::chrono::milliseconds dead
   if (world_.random().chance(0.4)) {
     order.set_forecast_for_us(microseconds_of(forecast_for_));
   }
+  if (++orders_ % 2 == 0) {
+    share(at, order);
+  }
   start(at, order);
+}
+
+// Its changes change nothing, so it must still equal the solution.
+void StudyDesk::share(ReplicaId at, center::StudyOrder& order) {
+  order.set_title("Title");
+  order.set_changes("table,element,field,value\n");
+  for (const Seen& seen : seen_[at.center] | std::views::values) {
+    const Study& other = seen.study;
+    if (other.is_done() && other.order->has_title() && other.order->snapshot() == order.snapshot() &&
+        other.outcome->inputs().layers_size() > order.layers_size()) {
+      order.set_with(raw(other.id()));
+      *order.mutable_layers() = other.outcome->inputs().layers();
+    }
+  }
 }
 
 void StudyDesk::start(ReplicaId at, const center::StudyOrder& order) {
@@ -43,7 +60,7 @@ void StudyDesk::start(ReplicaId at, const center::StudyOrder& order) {
     return;
   }
   std::map<ReplicaId, std::uint64_t> lives;
-  for (const ReplicaId id : federation_.membership().replicas_of(at.center)) {
+  for (const ReplicaId id : federation_.membership().replicas()) {
     lives[id] = federation_.machine(id).life();
   }
   studies_at(at).start(order, [this, at, lives, least = confirmed_forecasts_](std::optional<StudyId> id) {
@@ -114,6 +131,9 @@ void StudyDesk::take(CenterId center, const Study& study, bool had_ended) {
     if (study.is_done() && study.is_advisory()) {
       world_.count("advisory study done");
     }
+    if (study.is_done() && study.order->has_asker()) {
+      world_.count(study.order->has_with() ? "study with another received" : "shared study received");
+    }
     check_forecasts(seen);
   }
 }
@@ -165,14 +185,21 @@ void StudyDesk::check_lists(const Center& center) {
     lists.insert(ids);
   }
   EXPECT_EQ(lists.size(), 1) << "siblings list different studies: " << ::testing::PrintToString(lists);
-  for (const auto& [id, seen] : seen_[center.id]) {
-    const auto has_restarted = [this](const auto& each) {
-      return federation_.machine(each.first).life() != each.second;
-    };
-    EXPECT_TRUE(std::ranges::count(*lists.begin(), id) == 1 || seen.lives.empty() ||
-                std::ranges::count_if(seen.lives, has_restarted) >= center.majority())
-        << "a study has vanished";
+  for (const auto& [asker, studies] : seen_) {
+    for (const auto& [id, seen] : studies) {
+      if (asker == center.id || (seen.study.is_done() && seen.study.order->has_title())) {
+        EXPECT_TRUE(std::ranges::count(*lists.begin(), id) == 1 || may_have_lost(center, seen))
+            << (asker == center.id ? "a study has vanished" : "a center lacks a shared study");
+      }
+    }
   }
+}
+
+bool StudyDesk::may_have_lost(const Center& center, const Seen& seen) const {
+  const auto has_restarted = [&](const auto& each) {
+    return each.first.center == center.id && federation_.machine(each.first).life() != each.second;
+  };
+  return seen.lives.empty() || std::ranges::count_if(seen.lives, has_restarted) >= center.majority();
 }
 
 void StudyDesk::check_at_rest(int snapshot) {
