@@ -303,11 +303,22 @@ void Calls::review(std::uint64_t nonce) {
   }
 }
 
+// An exchange among many centers has so many messages that a little loss strikes most of them. Patience is no measure
+// for those, since it grows with the centers, and with the loss itself.
+bool Calls::is_overdue(const Running& call, Duration age) const {
+  const auto usual = latencies_.find({call.center, call.call_kind});
+  return context_.has_many_centers() && call.call_kind != CallKind::batch && usual != latencies_.end() &&
+         usual->second.samples > 0 && age > 2 * usual->second.mean + 4 * usual->second.spread;
+}
+
 // Probes thin out as a wait grows and as the center's answers slow down, so a saturated machine sees few of them.
 bool Calls::probe_due(const Running& call, const Leg& leg, bool closely) {
   const Instant now = context_.runtime.now();
   if (!closely && now - leg.checked_at < context_.deadline / least_probes_in_a_deadline) {
     return false;
+  }
+  if (closely && leg.checked_at == leg.sent_at && is_overdue(call, now - leg.sent_at)) {
+    return true;
   }
   // A center's one worker is watched by its siblings, which tell all when it falls silent.
   const bool is_watched = context_.has_one_worker(call.center) && context_.membership.at(call.center).replicas > 2 &&

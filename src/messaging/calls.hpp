@@ -91,6 +91,7 @@ class Calls {
   [[nodiscard]] std::optional<ReplicaId> next_choice(const Running& call);
   [[nodiscard]] bool hopeless(const Running& call) const;
   [[nodiscard]] bool late(const Running& call);
+  [[nodiscard]] bool is_overdue(const Running& call, Duration age) const;
   [[nodiscard]] bool probe_due(const Running& call, const Leg& leg, bool closely);
   [[nodiscard]] Duration pause_after_busy(const Running& call) const;
   void transmit(const Running& call, Leg& leg);
