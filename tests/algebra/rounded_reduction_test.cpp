@@ -2,8 +2,10 @@
 
 #include <gtest/gtest.h>
 
+#include <array>
 #include <numeric>
 #include <random>
+#include <utility>
 
 namespace tieline::solver {
 namespace {
@@ -53,6 +55,33 @@ TEST(ARoundedReduction, KeepsFiveDigitsHoweverStiffALinkIs) {
     for (int entry = 0; entry < steps.rows() * columns; ++entry) {
       ASSERT_NEAR(rounded_steps[0][entry], steps[0][entry], 1e-5) << stiffness;
     }
+  }
+}
+
+TEST(AReduction, SharesTheFrontsOverUnchangedPartsAndChangesNoBit) {
+  std::mt19937 random(area_count);
+  const std::vector<BoundaryPart> parts = ring_of_areas(0, random);
+  const std::vector<BoundaryPart> changed = ring_of_areas(0, random);
+  const std::vector<BoundaryPart> changed_again = ring_of_areas(0, random);
+  std::vector<const BoundaryPart*> others(parts.size() - 1);
+  std::iota(others.begin(), others.end(), &parts[1]);
+  const auto steps_by = [](const Reduction& reduction) {
+    Matrix steps(2 * x_count + 1, 1);
+    std::iota(steps[0], steps[steps.rows()], 1.0);
+    reduction.reduce(steps);
+    reduction.expand(steps);
+    const Matrix& equivalent = reduction.equivalent().jacobian;
+    return std::pair(std::vector(steps[0], steps[steps.rows()]),
+                     std::vector(equivalent[0], equivalent[equivalent.rows()]));
+  };
+  Reduction last(others, x_count, parts[0].x_nodes);
+  for (const auto& [area, from] : {std::pair(1, &changed), {1, &changed_again}, {8, &changed}, {4, &changed}}) {
+    others[area - 1] = &(*from)[area];
+    Reduction next(others, x_count, parts[0].x_nodes, std::array{&std::as_const(last)});
+    EXPECT_EQ(steps_by(next), steps_by(Reduction(others, x_count, parts[0].x_nodes))) << area;
+    const auto is_shared = [&](const auto& front) { return std::ranges::count(last.fronts(), front) > 0; };
+    EXPECT_TRUE(area == 1 || std::ranges::any_of(next.fronts(), is_shared)) << area;
+    last = std::move(next);
   }
 }
 

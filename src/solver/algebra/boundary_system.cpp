@@ -118,11 +118,14 @@ struct Reduction::Plan {
   EliminationTree tree;
 };
 
-Reduction::Reduction(std::span<const BoundaryPart* const> parts, int x_count, std::vector<int> kept) {
+Reduction::Reduction(std::span<const BoundaryPart* const> parts, int x_count, std::vector<int> kept,
+                     std::span<const Reduction* const> alike) {
   std::vector<std::vector<int>> x_nodes(parts.size());
   std::ranges::transform(parts, x_nodes.begin(), &BoundaryPart::x_nodes);
   const Plan plan{parts, x_count, {std::move(x_nodes), x_count, kept}};
   fronts_.resize(plan.tree.mergers.size());
+  share_fronts(plan, alike);
+  note_wanted_remainders(plan, alike);
   const auto roots = parts_at(plan, plan.tree.roots);
 
   const std::vector<int> places = places_of(kept, x_count);
@@ -130,6 +133,54 @@ Reduction::Reduction(std::span<const BoundaryPart* const> parts, int x_count, st
   equivalent_ = {std::move(kept), Matrix(size, size + 1)};
   for (const auto& root : roots) {
     add_part(*root, places, places, equivalent_.jacobian);
+  }
+}
+
+Reduction::Front Reduction::outline_of(const Plan& plan, std::size_t merger) const {
+  const auto& [children, inner, outer] = plan.tree.mergers[merger];
+  Front front{.inner_rows = rows_of(inner), .outer_rows = rows_of(outer)};
+  front.outer_rows.push_back(2 * plan.x_count);
+  for (const int child : children) {
+    const std::ptrdiff_t below = child - std::ssize(plan.parts);
+    front.sources.push_back(below < 0 ? static_cast<const void*>(plan.parts[child]) : fronts_[below].get());
+  }
+  return front;
+}
+
+void Reduction::share_fronts(const Plan& plan, std::span<const Reduction* const> alike) {
+  std::multimap<const void*, std::shared_ptr<const Front>> by_first_source;
+  for (const Reduction* other : alike) {
+    for (const auto& front : other->fronts_) {
+      by_first_source.emplace(front->sources.front(), front);
+    }
+  }
+  for (std::size_t merger = 0; merger < fronts_.size() && !alike.empty(); ++merger) {
+    const Front wanted = outline_of(plan, merger);
+    for (auto [each, end] = by_first_source.equal_range(wanted.sources.front()); each != end; ++each) {
+      if (const Front& front = *each->second; front.sources == wanted.sources &&
+                                              front.inner_rows == wanted.inner_rows &&
+                                              front.outer_rows == wanted.outer_rows) {
+        fronts_[merger] = each->second;
+      }
+    }
+  }
+}
+
+void Reduction::note_wanted_remainders(const Plan& plan, std::span<const Reduction* const> alike) {
+  std::vector<int> wanted = plan.tree.roots;
+  for (std::size_t merger = 0; merger < fronts_.size(); ++merger) {
+    if (!fronts_[merger]) {
+      std::ranges::copy(plan.tree.mergers[merger].children, std::back_inserter(wanted));
+    }
+  }
+  for (const int node : wanted) {
+    if (const std::ptrdiff_t merger = node - std::ssize(plan.parts); merger >= 0 && fronts_[merger]) {
+      auto& remainder = remainders_[fronts_[merger].get()];
+      for (const Reduction* other : alike) {
+        const auto found = other->remainders_.find(fronts_[merger].get());
+        remainder = found != other->remainders_.end() ? found->second : remainder;
+      }
+    }
   }
 }
 
@@ -146,7 +197,11 @@ std::vector<std::shared_ptr<const BoundaryPart>> Reduction::parts_at(const Plan&
   for_each_index(
       static_cast<int>(merged.size()),
       [&](int index) {
-        parts[merged[index]] = std::make_shared<BoundaryPart>(merge(plan, nodes[merged[index]] - plan.parts.size()));
+        const std::size_t merger = nodes[merged[index]] - plan.parts.size();
+        const auto kept = remainders_.find(fronts_[merger].get());
+        auto& part = kept != remainders_.end() ? kept->second : parts[merged[index]];
+        part = part ? part : std::make_shared<BoundaryPart>(merge(plan, merger));
+        parts[merged[index]] = part;
       },
       plan.x_count >= least_shared_rows);
   return parts;
@@ -157,10 +212,8 @@ BoundaryPart Reduction::merge(const Plan& plan, std::size_t merger) {
   const auto parts = parts_at(plan, children);
   const std::vector<int> inner_places = places_of(inner, plan.x_count);
   const std::vector<int> outer_places = places_of(outer, plan.x_count);
-  Front& front = fronts_[merger] = {rows_of(inner), rows_of(outer)};
-  const int inner_size = static_cast<int>(front.inner_rows.size());
-  const int outer_size = static_cast<int>(front.outer_rows.size());
-  front.outer_rows.push_back(2 * plan.x_count);
+  const int inner_size = 2 * static_cast<int>(inner.size());
+  const int outer_size = 2 * static_cast<int>(outer.size());
 
   const auto assembled = [&](int rows, int columns, std::span<const int> row_places,
                              std::span<const int> column_places) {
@@ -170,24 +223,28 @@ BoundaryPart Reduction::merge(const Plan& plan, std::size_t merger) {
     }
     return sum;
   };
-  BoundaryPart rest{outer};
-  const auto prepare = [&](int half) {
-    if (half == 0) {
-      front.inner = DenseLu(assembled(inner_size, inner_size, inner_places, inner_places));
-    } else {
-      front.response = assembled(inner_size, outer_size + 1, inner_places, outer_places);
-      front.outer_by_inner = assembled(outer_size, inner_size, outer_places, inner_places);
-      rest.jacobian = assembled(outer_size, outer_size + 1, outer_places, outer_places);
-    }
-  };
-  for_each_index(2, prepare, inner_size >= least_shared_rows);
-  front.inner.solve(front.response.view());
-  multiply_add(rest.jacobian.view(), -1, front.outer_by_inner.view(), front.response.view());
+  BoundaryPart rest{outer, assembled(outer_size, outer_size + 1, outer_places, outer_places)};
+  if (!fronts_[merger]) {
+    Front front = outline_of(plan, merger);
+    const auto prepare = [&](int half) {
+      if (half == 0) {
+        front.inner = DenseLu(assembled(inner_size, inner_size, inner_places, inner_places));
+      } else {
+        front.response = assembled(inner_size, outer_size + 1, inner_places, outer_places);
+        front.outer_by_inner = assembled(outer_size, inner_size, outer_places, inner_places);
+      }
+    };
+    for_each_index(2, prepare, inner_size >= least_shared_rows);
+    front.inner.solve(front.response.view());
+    fronts_[merger] = std::make_shared<const Front>(std::move(front));
+  }
+  multiply_add(rest.jacobian.view(), -1, fronts_[merger]->outer_by_inner.view(), fronts_[merger]->response.view());
   return rest;
 }
 
 void Reduction::reduce(Matrix& sides) const {
-  for (const Front& front : fronts_) {
+  for (const auto& shared : fronts_) {
+    const Front& front = *shared;
     // Most sides lie in a few areas, and so pass few of the fronts.
     const ColumnRuns passing = nonzero_columns(sides, front.inner_rows);
     if (passing.count() == 0) {
@@ -204,16 +261,16 @@ void Reduction::reduce(Matrix& sides) const {
 }
 
 void Reduction::expand(Matrix& steps) const {
-  std::for_each(fronts_.rbegin(), fronts_.rend(), [&steps](const Front& front) {
-    multiply_add(pick(steps.view(), front.inner_rows), -1, front.response.view(),
-                 pick<const double>(steps.view(), front.outer_rows));
+  std::for_each(fronts_.rbegin(), fronts_.rend(), [&steps](const auto& front) {
+    multiply_add(pick(steps.view(), front->inner_rows), -1, front->response.view(),
+                 pick<const double>(steps.view(), front->outer_rows));
   });
 }
 
 int Reduction::sign() const {
   int sign = 1;
-  for (const Front& front : fronts_) {
-    sign *= front.inner.sign();
+  for (const auto& front : fronts_) {
+    sign *= front->inner.sign();
   }
   return sign;
 }

@@ -7,6 +7,7 @@
 // X-nodes are numbered from 0 over the whole interconnection. In a matrix of sides or steps, X-node x has rows 2x and
 // 2x + 1 (P and Q, or angle and magnitude), the last row is the slack's step, and each column is a case.
 
+#include <map>
 #include <memory>
 #include <span>
 #include <vector>
@@ -44,6 +45,7 @@ struct BoundaryPart {
 class Reduction {
  public:
   struct Front {
+    std::vector<const void*> sources;  ///< The parts and fronts that it merges. They only tell it from others.
     std::vector<int> inner_rows;
     std::vector<int> outer_rows;  ///< The slack's row is last.
     DenseLu inner;
@@ -51,8 +53,10 @@ class Reduction {
     Matrix response;  ///< inner^-1 * inner_by_outer.
   };
 
-  /// An X-node that is in no part is ignored, and its rows are left alone.
-  Reduction(std::span<const BoundaryPart* const> parts, int x_count, std::vector<int> kept);
+  /// An X-node that is in no part is ignored, and its rows are left alone. It shares each front of the `alike` ones
+  /// that has the very same parts below it, so their parts must still exist, unchanged. That changes no bit.
+  Reduction(std::span<const BoundaryPart* const> parts, int x_count, std::vector<int> kept,
+            std::span<const Reduction* const> alike = {});
 
   /// All the parts as the kept X-nodes see them, in the order of `kept`.
   [[nodiscard]] const BoundaryPart& equivalent() const { return equivalent_; }
@@ -61,17 +65,22 @@ class Reduction {
   /// Given those intermediates, and the steps of the kept X-nodes and the slack, fills in the other steps.
   void expand(Matrix& steps) const;
   /// In the order of elimination.
-  [[nodiscard]] std::span<const Front> fronts() const { return fronts_; }
+  [[nodiscard]] std::span<const std::shared_ptr<const Front>> fronts() const { return fronts_; }
   /// Of the determinant of what was eliminated.
   [[nodiscard]] int sign() const;
 
  private:
   struct Plan;
 
+  [[nodiscard]] Front outline_of(const Plan& plan, std::size_t merger) const;
+  void share_fronts(const Plan& plan, std::span<const Reduction* const> alike);
+  void note_wanted_remainders(const Plan& plan, std::span<const Reduction* const> alike);
   std::vector<std::shared_ptr<const BoundaryPart>> parts_at(const Plan& plan, std::span<const int> nodes);
   BoundaryPart merge(const Plan& plan, std::size_t merger);
 
-  std::vector<Front> fronts_;
+  std::vector<std::shared_ptr<const Front>> fronts_;
+  /// What the highest shared fronts leave. The next reduction mostly differs in the same parts, and needs these again.
+  std::map<const Front*, std::shared_ptr<const BoundaryPart>> remainders_;
   BoundaryPart equivalent_;
 };
 

@@ -9,7 +9,7 @@ namespace tieline::solver {
 
 RoundedReduction::RoundedReduction(const Reduction& exact) : fronts_(exact.fronts().size()) {
   const auto round = [&](int index) {
-    const Reduction::Front& front = exact.fronts()[index];
+    const Reduction::Front& front = *exact.fronts()[index];
     const int size = front.response.rows();
     const int outer_size = front.outer_by_inner.rows();
     Matrix passing(size + outer_size, size);
@@ -21,7 +21,7 @@ RoundedReduction::RoundedReduction(const Reduction& exact) : fronts_(exact.front
     multiply_add(passing.view().part(size, 0, outer_size, size), 1, front.outer_by_inner.view(), inverse);
     fronts_[index] = {front.inner_rows, front.outer_rows, SingleMatrix(passing), SingleMatrix(front.response)};
   };
-  const auto is_large = [](const Reduction::Front& front) { return front.response.rows() >= least_shared_rows; };
+  const auto is_large = [](const auto& front) { return front->response.rows() >= least_shared_rows; };
   for_each_index(static_cast<int>(fronts_.size()), round, std::ranges::any_of(exact.fronts(), is_large));
 }
 

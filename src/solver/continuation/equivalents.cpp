@@ -90,7 +90,8 @@ bool is_all_but(std::span<const double> one, std::span<const double> other) {
 }
 
 /// Null if there is no X-node, or if some area has no Jacobian yet.
-std::shared_ptr<const Reduction> reduction_of(const Parties& parties, const EquivalentList& areas) {
+std::shared_ptr<const Reduction> reduction_of(const Parties& parties, const EquivalentList& areas,
+                                              const Reduction* earlier) {
   std::vector<const BoundaryPart*> parts;
   std::vector<int> kept = parties.own_x_nodes;
   for (const auto& area : areas) {
@@ -100,7 +101,9 @@ std::shared_ptr<const Reduction> reduction_of(const Parties& parties, const Equi
     }
   }
   const bool can_reduce = !kept.empty() && std::ranges::count(parts, nullptr) == 0;
-  return can_reduce ? std::make_shared<const Reduction>(parts, parties.x_count, kept) : nullptr;
+  std::vector alike{parties.base_reduction.get(), earlier};
+  std::erase(alike, nullptr);
+  return can_reduce ? std::make_shared<const Reduction>(parts, parties.x_count, kept, alike) : nullptr;
 }
 
 }  // namespace
@@ -121,12 +124,13 @@ bool Parties::has_few_plants() const {
 
 Equivalents::Equivalents(std::shared_ptr<const Parties> parties, EquivalentList areas, const Equivalents* earlier)
     : parties_(std::move(parties)), areas_(std::move(areas)) {
-  const bool is_same = earlier != nullptr && earlier->reduction_ &&
-                       std::ranges::equal(areas_, earlier->areas_, {}, &Equivalent::part, &Equivalent::part);
+  const std::shared_ptr<const Reduction> last =
+      earlier != nullptr && earlier->reduction_ ? earlier->reduction_->without_updates() : nullptr;
+  const bool is_same = last && std::ranges::equal(areas_, earlier->areas_, {}, &Equivalent::part, &Equivalent::part);
   if (earlier != nullptr) {
     relief_ = earlier->relief_;
   }
-  use(is_same ? earlier->reduction_->without_updates() : reduction_of(*parties_, areas_));
+  use(is_same ? last : reduction_of(*parties_, areas_, last.get()));
 }
 
 Equivalents::Equivalents(std::shared_ptr<const Reduction> reduction, std::shared_ptr<const Parties> parties,

@@ -55,6 +55,8 @@ struct Parties {
   mutable std::vector<std::vector<double>> lower_roots;
   /// In an outage that takes nothing from the other areas but their halves of the owner's ties.
   std::shared_ptr<const BaseBranch> base_branch;
+  /// In an outage: that of the base case's equivalents, with which later ones share fronts. It keeps its parts alive.
+  std::shared_ptr<const Reduction> base_reduction;
 
   void note_own_area(const Network& network);
   /// The work of a search does not matter.

@@ -47,6 +47,7 @@ std::shared_ptr<const Parties> parties_of(const OwnerView& view, const Island& m
   auto parties = std::make_shared<Parties>(
       Parties{.x_count = x_count, .send_updates = x_count > continuation::small_network_ties});
   parties->note_own_area(view.area->base()->network);
+  parties->base_reduction = {view.interconnection, whole.reduction.get()};
   for (const auto& [center, part] : whole.parts) {
     std::vector<int> x_nodes = part.x_nodes;
     std::erase_if(x_nodes, [&](int x_node) { return !main.live_ties.contains(raw(whole.x_nodes[x_node].id)); });

@@ -124,7 +124,7 @@ void UpdatedReduction::reduce(std::vector<Update> updates, Matrix& coupling) {
   const std::span fronts = reduction_->fronts();
   std::vector<int> turns(flows_.front().rows.size(), static_cast<int>(fronts.size()));
   for (int turn = 0; turn < std::ssize(fronts); ++turn) {
-    std::ranges::for_each(fronts[turn].inner_rows, [&](int row) { turns[row] = turn; });
+    std::ranges::for_each(fronts[turn]->inner_rows, [&](int row) { turns[row] = turn; });
   }
   std::vector<std::vector<Rising>> waiting(fronts.size() + 1);
   const auto pass_on = [&](Rising rising) {
@@ -141,7 +141,7 @@ void UpdatedReduction::reduce(std::vector<Update> updates, Matrix& coupling) {
     if (waiting[turn].empty()) {
       continue;
     }
-    const Reduction::Front& front = fronts[turn];
+    const Reduction::Front& front = *fronts[turn];
     std::vector<int> rows = front.inner_rows;
     rows.insert(rows.end(), front.outer_rows.begin(), front.outer_rows.end());
     const auto [here, weights] = joined(std::exchange(waiting[turn], {}), std::move(rows), places);
