@@ -94,26 +94,17 @@ bool most_accuse(const TimeoutReports& timeout_reports, const Membership& member
   return margin > 0;
 }
 
-/// Where all have started or paused since, none bears witness. Then a center is away if most others had lost it before
-/// their pause, or if it does not testify and most others cannot reach it now.
-bool is_away_unwitnessed(const TimeoutReports& timeout_reports, const Membership& membership, const Center& accused) {
+/// Where all have started or paused since, none bears witness. What most had seen before their pause then counts.
+bool was_away_before_all_paused(const TimeoutReports& timeout_reports, const Membership& membership, CenterId center) {
+  const auto is_anothers = [center](const auto& each) { return each.first.center != center && each.second.witness(); };
   int margin = 0;
-  int margin_before = 0;
-  for (const Center& center : membership.centers) {
-    const auto given = given_by(timeout_reports, center);
-    if (center.id == accused.id || given.empty()) {
-      continue;
+  for (const Center& other : membership.centers) {
+    const auto missed = [&](const peer::TimeoutReport& each) { return lists(each.away_before_pause(), center); };
+    if (const auto given = given_by(timeout_reports, other); other.id != center && !given.empty()) {
+      margin += std::ranges::any_of(given, missed) ? 1 : -1;
     }
-    if (std::ranges::any_of(given, &peer::TimeoutReport::witness)) {
-      return false;
-    }
-    const auto misses = [&](const peer::TimeoutReport& each) { return lists(each.unreachable(), accused.id); };
-    margin += std::ranges::any_of(given, misses) ? 1 : -1;
-    const auto missed = [&](const peer::TimeoutReport& each) { return lists(each.away_before_pause(), accused.id); };
-    margin_before += std::ranges::any_of(given, missed) ? 1 : -1;
   }
-  return margin_before > 0 ||
-         (margin > 0 && std::ranges::distance(given_by(timeout_reports, accused)) < accused.majority());
+  return margin > 0 && std::ranges::none_of(timeout_reports, is_anothers);
 }
 
 bool most_missed(const TimeoutReports& timeout_reports, const Membership& membership, CenterId center) {
@@ -136,14 +127,6 @@ std::map<CenterId, std::uint32_t> replicas_in_touch(const TimeoutReports& timeou
     counts[replica.center] += timeout_report.has_in_touch_ms() && timeout_report.in_touch_ms() > overdue_ms ? 1 : 0;
   }
   return counts;
-}
-
-/// Its replicas answer the other centers, but none of them heard a majority of its own.
-bool has_fallen_apart(const TimeoutReports& timeout_reports, const Center& center) {
-  auto witnesses = given_by(timeout_reports, center) | std::views::filter(&peer::TimeoutReport::witness);
-  const auto is_parted = [&](const peer::TimeoutReport& each) { return lists(each.unreachable(), center.id); };
-  return std::ranges::distance(witnesses) > center.replicas - center.majority() &&
-         std::ranges::all_of(witnesses, is_parted);
 }
 
 /// A replica that is cut off from its siblings has no submission and can store no seal, whatever its center has.
@@ -254,19 +237,16 @@ void discount_latecomers(TimeoutReports& timeout_reports, const Membership& memb
 
 peer::Incomplete blame(const TimeoutReports& given, const Membership& membership) {
   TimeoutReports timeout_reports = given;
-  std::map<CenterId, std::uint32_t> witnesses_of_own_cut;
   for (const CenterId center : cut_off(given, membership)) {
     for (auto& [replica, timeout_report] : timeout_reports) {
       if (replica.center == center && timeout_report.witness()) {
         timeout_report.set_witness(false);
         timeout_report.clear_unreachable();
-        ++witnesses_of_own_cut[center];
       }
     }
   }
   std::ranges::for_each(timeout_reports | std::views::values | std::views::filter(&peer::TimeoutReport::starved),
                         keep_lasting_accusations);
-  const bool unwitnessed = std::ranges::none_of(timeout_reports | std::views::values, &peer::TimeoutReport::witness);
   const std::set<CenterId> present = cleared(given, membership);
   peer::Incomplete incomplete;
   incomplete.set_reason(peer::REASON_LATE);
@@ -279,11 +259,8 @@ peer::Incomplete blame(const TimeoutReports& given, const Membership& membership
     const auto absent = [&](const peer::TimeoutReport& each) {
       return unreachable(each) || (!is_excused && lists(each.unannounced(), center.id));
     };
-    const bool away =
-        !is_cleared && (most_accuse(timeout_reports, membership, center.id, unreachable) ||
-                        most_accuse(timeout_reports, membership, center.id, unreachable, has_surveyed) ||
-                        has_fallen_apart(given, center) || is_away_unwitnessed(timeout_reports, membership, center) ||
-                        (unwitnessed && witnesses_of_own_cut[center.id] >= center.majority()));
+    const bool away = !is_cleared && (most_accuse(timeout_reports, membership, center.id, unreachable, has_surveyed) ||
+                                      was_away_before_all_paused(timeout_reports, membership, center.id));
     if (away || most_accuse(timeout_reports, membership, center.id, absent) || admits(timeout_reports, center)) {
       incomplete.add_missing_centers(raw(center.id));
     }

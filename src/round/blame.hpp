@@ -23,8 +23,7 @@ void discount_latecomers(TimeoutReports& timeout_reports, const Membership& memb
 ///
 /// Otherwise a center is missing if most of the other centers that bear witness say so, or if a majority of its own
 /// replicas testify and admit to having no submission or no working storage. A center that was on the smaller side of a
-/// cut, or paused, blames nobody. With no witness at all, it is missing if it is out of reach now, or if it is known to
-/// have been on that side.
+/// cut, or paused, blames nobody. With no witness at all, it is missing if most had lost it before their pause.
 peer::Incomplete blame(const TimeoutReports& timeout_reports, const Membership& membership);
 
 /// Some center is accused, does not testify, and may yet: one of its replicas says that it was in touch, or its
