@@ -497,5 +497,21 @@ TEST(Blame, OneDissentingReplicaOrCenterAccusesNobody) {
   EXPECT_THAT(blame(timeout_reports, membership).missing_centers(), ElementsAre(3));
 }
 
+TEST(Blame, AmongManyCentersOneThatHadSubmittedIsNotNamedForItsAnnouncement) {
+  Membership membership;
+  TimeoutReports timeout_reports;
+  for (std::uint32_t id = 1; id <= 40; ++id) {
+    membership.centers.push_back({CenterId{id}, std::to_string(id), 1});
+    peer::TimeoutReport& report = timeout_reports[{CenterId{id}, 0}];
+    report.set_witness(true);
+    report.set_submitted(id != 4);
+    report.add_unannounced(4);
+    if (id != 3) {
+      report.add_unannounced(3);
+    }
+  }
+  EXPECT_THAT(blame(timeout_reports, membership).missing_centers(), ElementsAre(4));
+}
+
 }  // namespace
 }  // namespace tieline::round::testing

@@ -72,8 +72,9 @@ The shrinking was never measured, since the machine was never idle. Two queues f
 | One replica of every center killed and started again, on an earlier commit | Published in 9.7 s |
 | A whole member paused | All 119 others named just it, within 20.2 s |
 
-In the simulator, with 1% loss, a snapshot was refused while a delegate's calls were probed as long waits are. They are now probed as questions, and so are the owners' calls to it. That scene stays tight: its snapshots take 5 to 9 s of 10, most of it one long chain
-of exchanges at twice the hops, and a lost manifest costs up to a second at each of two stages where there was one. A lone chain might better go direct.
+In the simulator, with 1% loss, a snapshot was refused while a delegate's calls were probed as long waits are. They are now probed as questions, and so are the owners' calls to it. That scene stayed tight: its snapshots took 5.2 to 9.5 s of 10. A trace of every call showed one chain of 35 to 55 exchanges, each of 74 messages, so half of
+them lost one. Finding that took 100 to 600 ms, because probes went by the patience, which grows with the centers and with the loss itself. A question is now probed once it has taken twice
+its usual time and four spreads. The same twelve snapshots took 3.3 to 6.4 s, with 72,000 probes in place of 119,000.
 
 **Not restored:** the details of a chain that went partly direct and partly through the delegate, since neither has all of it. Those outages are solved again.
 

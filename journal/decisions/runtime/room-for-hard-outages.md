@@ -51,7 +51,13 @@ Three replicas, the first snapshot, on five cores with slowed clocks. The machin
 batch and one hard outage by then, so no window can give more. Of the 21 GB, 6.7 are reductions, 2.9 the owners' Jacobians and rounded reductions, 1.1 details
 and about 2 the caches of paths. The sampling misses perhaps a tenth, the idle replicas take 3.3 GB, and the rest is holes in huge pages.
 
-## What stands in the way
+## Shared fronts
 
-One hard outage can still take 600 MB, in reductions that differ only on the way from one area to the root. Sharing the other fronts between them would save
-perhaps half. Doing so without computing them again needs each merger's remainder kept, which is 90 MB more for each owner.
+One hard outage could still take 600 MB, in reductions that differ only on the way from some areas to the root. I expected sharing to save half, since the top fronts looked the largest.
+They are not: over 43 new reductions, 8.9 MB of 44.2 were new, and a fifth of the products. A front is shared if the very same parts lie below it, so no bit changes.
+
+| Option for what the shared fronts leave to their parents | Why, or why not |
+|---|---|
+| Keep every remainder | 90 MB more for each owner |
+| Pass differences up the tree | Twice the products on that way, and other bits |
+| **Multiply again, and keep the highest for the next reduction** | Chosen. Five hard outages took 6.5 CPU-s in place of 7.7 |

@@ -11,7 +11,22 @@ its replicas says that it was in touch, or if its accusers no longer miss it. Me
 so one inquirer's bad links decide nothing. It adds one field to a report, and no message to a snapshot that publishes.
 
 **What it did not replace.** The plan was to delete the older rules. But a center's own word clears nobody where no quorum existed, and
-most of those rules rank the sides of such a cut, or pauses and restarts of everybody. They remain, and deleting them one by one was not tried.
+most of those rules rank the sides of such a cut, or pauses and restarts of everybody. So each of twelve was later switched off by itself, under the simulator's scenes of refusals.
+
+| Rule | Without it | So |
+|---|---|---|
+| Witnesses that have not surveyed accuse too | Nothing fails. The inquirer surveys for absent surveyors | Deleted |
+| A center whose replicas all say that they are parted | Nothing. Their probes' replies say so to all | Deleted |
+| With no witness, a center that is silent and missed now | Nothing. `gone_since` says the same | Deleted |
+| With no witness, a center that admits its own cut | Nothing. It has refused alone, and says that | Deleted |
+| The smaller side of a cut accuses nobody | `NamesTheCenterThatWasCutOffWithAnEarlySubmission` fails | Kept |
+| Latecomers bear no witness | `NamesThoseThatWereDownThoughOneReturnsLongBeforeTheOther` | Kept |
+| With no witness, what most saw before their pause | `NamesADeadCenterThoughAllOthersStallNearTheDeadline` | Kept |
+| A center that overslept is not excused | `DoesNotExcuseACenterThatWasPaused` | Kept |
+| The two rules of starvation | `AHubThatIsFarBehindGetsNoRunningCenterBlamed`, with both off | Kept |
+| An announcement that was held up among many centers | No scene fails, but a center that had submitted would be named | Kept, with a test |
+
+The first four that stay all decide scenes with no quorum at the deadline, where the one rule is silent. No test changed, and 400 new seeds of `GetNoRunningCenterNamed` pass.
 
 | Bug | Cure |
 |---|---|
