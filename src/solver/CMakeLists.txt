@@ -3,6 +3,11 @@ find_library(CAMD_LIBRARY camd REQUIRED)
 tieline_library(solver tieline_base tieline_proto tieline_grid hwy::hwy ${CAMD_LIBRARY})
 find_package(Eigen3 REQUIRED)
 target_link_libraries(tieline_solver PRIVATE Eigen3::Eigen)
+find_package(PkgConfig REQUIRED)
+pkg_check_modules(CLP REQUIRED clp)
+target_link_libraries(tieline_solver PRIVATE ${CLP_LINK_LIBRARIES})
+list(TRANSFORM CLP_INCLUDE_DIRS PREPEND -isystem)
+set_source_files_properties(relief/linear_program.cpp PROPERTIES COMPILE_OPTIONS "${CLP_INCLUDE_DIRS}")
 # As in synth, with which it shares Eigen's templates.
 set_source_files_properties(algebra/quadratic_form.cpp algebra/reversed_modes.cpp PROPERTIES
   COMPILE_DEFINITIONS EIGEN_DONT_VECTORIZE COMPILE_OPTIONS -ffp-contract=off)

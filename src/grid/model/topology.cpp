@@ -154,6 +154,7 @@ class Merger {
   }
 
   Grid take() { return std::move(grid_); }
+  Placement take_placement() { return grid_.placement ? *grid_.placement : std::move(placement_); }
 
  private:
   [[nodiscard]] std::int32_t place_of(std::int32_t branch) const {
@@ -299,12 +300,12 @@ class Merger {
   }
 
   void place_movables() {
+    placement_.bus_of_node = bus_of_;
     if (equipment_.taps.empty() && equipment_.shunts.empty() && equipment_.schemes.empty()) {
       return;
     }
     placement_.rules = rules_;
     placement_.equipment = stated_.equipment;
-    placement_.bus_of_node = bus_of_;
     placement_.branch_count = places_.branch_count;
     placement_.branch_of_tie = places_.of_tie;
     for (const auto& [element, branch] : places_.of_switch) {
@@ -558,6 +559,10 @@ void add_load(const Load& load, Bus& bus, double times) {
 
 Grid bus_branch_grid(const Grid& stated, const Topology& topology, Rules rules) {
   return Merger(stated, topology, rules).take();
+}
+
+Placement placement_of(const Grid& stated, Rules rules) {
+  return Merger(stated, topology_of(stated), rules).take_placement();
 }
 
 std::vector<std::int32_t> closed_gauges(const Grid& model, const Snapshot& snapshot, Rules rules) {

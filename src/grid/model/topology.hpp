@@ -59,6 +59,8 @@ void add_load(const Load& load, Bus& bus, double times = 1);
 
 /// With loads and shunts summed, and tap positions applied. It has no names and no equipment.
 Grid bus_branch_grid(const Grid& stated, const Topology& topology, Rules rules = Rules::current);
+/// The buses of the nodes, loads and shunts in such a grid, even if nothing can move.
+Placement placement_of(const Grid& stated, Rules rules);
 
 /// For each bus of such a grid, the first of those that closed switches join to it. They are pieces of one true bus.
 std::vector<BusIndex> true_buses(const Grid& grid);

@@ -257,6 +257,7 @@ class Grouping {
     const auto names_it = [](const SwitchedPlant* plant) { return plant->named == plant->target(); };
     const Regulation& first = *(*std::ranges::find_if(plants, names_it))->units.front();
     group.set_point = network_.units[first.unit].set_point;
+    group.leader = first.unit;
     group.slope = first.slope;
     // A plant with no range has no say in the kind of the others' keys.
     std::vector<const SwitchedPlant*> sorted(plants.begin(), plants.end());

@@ -46,6 +46,7 @@ struct VoltageGroup {
   std::vector<Node> hosts;  ///< By place in `units`: the member that makes its reactive power.
   /// The units of each plant that switches have cut into several members, and whose range is unlimited.
   std::vector<std::vector<int>> unlimited_plants;
+  int leader = 0;  ///< The unit that gives the setpoint.
 };
 
 /// What one member makes, and how that follows the *push*: the change of the total that the level causes.

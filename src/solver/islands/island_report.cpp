@@ -18,11 +18,6 @@ namespace {
 
 using grid::Selection;
 
-double rotation_of(const peer::OutageResult& outage, std::uint32_t island) {
-  const auto found = std::ranges::find(outage.rotations(), island, &peer::OutageResult::Rotation::island);
-  return found == outage.rotations().end() ? outage.rotation_rad() : found->rotation_rad();
-}
-
 /// What schemes have taken off in a rebuilt state. For a solution, that is what its findings have beyond the dark
 /// buses.
 Stake shed_in(const Interior& state, const BaseSolution& base, const center::OutageFindings& findings,
@@ -38,6 +33,11 @@ Stake shed_in(const Interior& state, const BaseSolution& base, const center::Out
 }
 
 }  // namespace
+
+double rotation_of(const peer::OutageResult& outage, std::uint32_t island) {
+  const auto found = std::ranges::find(outage.rotations(), island, &peer::OutageResult::Rotation::island);
+  return found == outage.rotations().end() ? outage.rotation_rad() : found->rotation_rad();
+}
 
 IslandReport::IslandReport(AreaIsland island)
     : island_(std::move(island)),

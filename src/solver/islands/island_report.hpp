@@ -28,6 +28,8 @@ class IslandReport {
   void add_outage(const peer::OutageResult& outage, const Settled* area, const center::OutageState* state,
                   const center::OutageFindings& findings, AreaReport& report) const;
   void add_violations(const center::OutageFindings& findings, AreaReport& report) const;
+  ViolationReport& add_violation(const center::Violation& violation, std::optional<OutageKey> outage,
+                                 AreaReport& report) const;
   void add_warnings(const center::OutageFindings& findings, AreaReport& report) const;
   void add_weak_buses(const center::OutageFindings& findings, AreaReport& report) const;
 
@@ -39,8 +41,6 @@ class IslandReport {
                                    const Thresholds& limits) const;
   void add_standing(const center::OutageFindings& own, const Network& network_after, const State& state_after,
                     AreaReport& report) const;
-  ViolationReport& add_violation(const center::Violation& violation, std::optional<OutageKey> outage,
-                                 AreaReport& report) const;
 
   AreaIsland island_;
   const grid::Grid& grid_;
@@ -55,6 +55,7 @@ class IslandReport {
   Watches watches_;
 };
 
+double rotation_of(const peer::OutageResult& outage, std::uint32_t island);
 void add_losses(const center::OutageFindings& findings, AreaReport& report);
 
 }  // namespace tieline::solver

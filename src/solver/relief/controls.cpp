@@ -1,0 +1,286 @@
+#include "solver/relief/controls.hpp"
+
+#include <algorithm>
+#include <map>
+#include <numbers>
+
+#include "grid/model/fields.hpp"
+#include "grid/model/moves.hpp"
+#include "grid/model/topology.hpp"
+
+namespace tieline::solver {
+namespace {
+
+using grid::Field;
+using grid::Selection;
+
+void set_room(Control& control, double low, double high) {
+  control.down = std::max(control.value - low, 0.0);
+  control.up = std::max(high - control.value, 0.0);
+}
+
+class Listing {
+ public:
+  explicit Listing(const SolvedArea& area)
+      : merged_(area.grid()), stated_(grid::with_readings(area.solver().model().grid, area.readings())) {
+    if (stated_.equipment) {
+      placement_ = grid::placement_of(stated_, area.solver().physics().rules);
+    }
+  }
+
+  std::vector<Control> take() && {
+    add_units();
+    add_buses();
+    if (stated_.equipment) {
+      add_loads();
+      add_shunts();
+    }
+    add_transformers();
+    return std::move(controls_);
+  }
+
+ private:
+  void add_units() {
+    for (std::int32_t row = 0; row < std::ssize(stated_.generators); ++row) {
+      if (const grid::Generator& unit = stated_.generators[row]; unit.in_service) {
+        set_room(add(Field::gen_pg, row, unit.pg_mw, row), unit.pmin_mw, unit.pmax_mw);
+        const grid::Bus& bus = merged_.buses[merged_.generators[row].regulated_bus()];
+        if (unit.vg_pu > 0) {
+          set_room(add(Field::gen_vg, row, unit.vg_pu, row), bus.vmin_pu > 0 ? bus.vmin_pu : -Control::no_range,
+                   bus.vmax_pu > 0 ? bus.vmax_pu : Control::no_range);
+        }
+      }
+    }
+  }
+
+  void add_buses() {
+    for (std::int32_t row = 0; row < std::ssize(stated_.buses); ++row) {
+      const grid::Bus& bus = stated_.buses[row];
+      for (const auto& [field, value] : {std::pair(Field::bus_pd, bus.pd_mw), {Field::bus_bs, bus.bs_mvar}}) {
+        if (value != 0) {
+          add(field, row, value, stated_.equipment ? placement_.bus_of_node[row] : row);
+        }
+      }
+    }
+  }
+
+  void add_loads() {
+    for (std::int32_t row = 0; row < std::ssize(stated_.equipment->loads); ++row) {
+      if (const grid::Load& load = stated_.equipment->loads[row]; load.in_service) {
+        Control& control = add(Field::load_p, row, load.p_mw, placement_.bus_of_load[row]);
+        control.current_share = load.p_current;
+        control.impedance_share = load.p_impedance;
+      }
+    }
+  }
+
+  void add_shunts() {
+    std::map<std::int32_t, std::vector<Control::Step>> steps;
+    for (const grid::ShuntStep& step : stated_.equipment->shunt_steps) {
+      steps[step.shunt].push_back({step.position, step.b_mvar});
+    }
+    for (std::int32_t row = 0; row < std::ssize(stated_.equipment->shunts); ++row) {
+      if (const grid::Shunt& shunt = stated_.equipment->shunts[row]; shunt.in_service) {
+        set_steps(add(Field::shunt_b, row, shunt.b_mvar, placement_.bus_of_shunt[row]), shunt.position, steps[row]);
+      }
+    }
+  }
+
+  static void set_steps(Control& control, std::int32_t position, std::vector<Control::Step> steps) {
+    const auto present = std::ranges::find(steps, position, &Control::Step::position);
+    if (present == steps.end()) {
+      return;
+    }
+    for (const double present_mvar = present->move; Control::Step& step : steps) {
+      step.move -= present_mvar;
+    }
+    std::ranges::sort(steps, {}, &Control::Step::move);
+    set_room(control, control.value + steps.front().move, control.value + steps.back().move);
+    control.steps = std::move(steps);
+  }
+
+  /// How far a branch's tap changers can take its ratio and shift from where they stand.
+  struct Reach {
+    std::array<double, 2> ratios{1, 1};
+    std::array<double, 2> shifts_deg{};
+  };
+
+  [[nodiscard]] std::map<std::int32_t, Reach> reaches() const {
+    std::map<std::int32_t, Reach> by_branch;
+    if (!stated_.equipment) {
+      return by_branch;
+    }
+    std::map<std::int32_t, std::vector<grid::TapStep>> by_tap;
+    for (const grid::TapStep& step : stated_.equipment->tap_steps) {
+      by_tap[step.tap].push_back(step);
+    }
+    for (const auto& [tap, steps] : by_tap) {
+      const grid::TapChanger& changer = stated_.equipment->taps[tap];
+      const auto found = std::ranges::find(steps, changer.position, &grid::TapStep::position);
+      const grid::TapStep present = found == steps.end() ? grid::TapStep() : *found;
+      const auto [lowest, highest] = std::ranges::minmax(steps, {}, &grid::TapStep::ratio);
+      const auto [least, most] = std::ranges::minmax(steps, {}, &grid::TapStep::shift_deg);
+      auto& [ratios, shifts_deg] = by_branch[changer.branch];
+      ratios = {ratios[0] * lowest.ratio / present.ratio, ratios[1] * highest.ratio / present.ratio};
+      shifts_deg = {shifts_deg[0] + least.shift_deg - present.shift_deg,
+                    shifts_deg[1] + most.shift_deg - present.shift_deg};
+    }
+    return by_branch;
+  }
+
+  // A MATPOWER case keeps no mark of a transformer at its nominal ratio, but a line has charging.
+  [[nodiscard]] bool looks_like_transformer(std::int32_t row) const {
+    const grid::Circuit& circuit = circuit_at(stated_, row);
+    const auto tie = row - std::ssize(stated_.branches);
+    const double far_kv = tie < 0 ? stated_.buses[stated_.branches[row].to].base_kv : stated_.ties[tie].base_kv;
+    return circuit.tap != 1 || circuit.shift_deg != 0 ||
+           stated_.buses[grid::bus_at_end(stated_, row, false)].base_kv != far_kv ||
+           (!stated_.equipment && circuit.b_pu <= 0);
+  }
+
+  void add_transformers() {
+    const std::map<std::int32_t, Reach> by_branch = reaches();
+    for (std::int32_t row = 0; row < grid::table_size(stated_, grid::Table::branch); ++row) {
+      const grid::Circuit& circuit = circuit_at(stated_, row);
+      const auto reach = by_branch.find(row);
+      const bool has_taps = reach != by_branch.end();
+      if (!circuit.in_service || grid::belongs_to_peer(stated_, Field::branch_tap, row) ||
+          !(has_taps || looks_like_transformer(row))) {
+        continue;
+      }
+      const auto place = static_cast<std::int32_t>(grid::number_at(stated_, grid::Table::branch, row));
+      if (Control& tap = add(Field::branch_tap, row, circuit.tap, place); has_taps) {
+        set_room(tap, tap.value * reach->second.ratios[0], tap.value * reach->second.ratios[1]);
+      }
+      if (has_taps && reach->second.shifts_deg[0] < reach->second.shifts_deg[1]) {
+        set_room(add(Field::branch_shift, row, circuit.shift_deg, place),
+                 circuit.shift_deg + reach->second.shifts_deg[0], circuit.shift_deg + reach->second.shifts_deg[1]);
+      } else if (circuit.shift_deg != 0) {
+        add(Field::branch_shift, row, circuit.shift_deg, place);
+      }
+    }
+  }
+
+  Control& add(Field field, std::int32_t index, double value, std::int32_t place) {
+    return controls_.emplace_back(Control{.field = field, .index = index, .value = value, .place = place});
+  }
+
+  const grid::Grid& merged_;
+  grid::Grid stated_;
+  grid::Placement placement_;
+  std::vector<Control> controls_;
+};
+
+class Effects {
+ public:
+  explicit Effects(const LinearIsland& island) : island_(island), model_(island.model()), network_(island.network()) {
+    std::vector<bool> is_led(network_.bus_count());
+    for (int index = 0; index < std::ssize(network_.units); ++index) {
+      if (const Unit& unit = network_.units[index];
+          unit.running && unit.may_regulate && !unit.controller && !is_led[unit.bus]) {
+        is_led[unit.bus] = true;
+        plant_led_by_[index] = unit.bus;
+      }
+    }
+    for (const VoltageGroup& group : network_.groups) {
+      plant_led_by_[group.leader] = group.controller;
+    }
+  }
+
+  [[nodiscard]] std::optional<Effect> of(const Control& control) const {
+    switch (grid::info(control.field).table) {
+      case grid::Table::gen:
+        return of_unit(control);
+      case grid::Table::branch:
+        return of_transformer(control);
+      default:
+        return at_bus(control);
+    }
+  }
+
+ private:
+  /// A bus that holds its voltage has no equation for Q.
+  [[nodiscard]] std::pair<Node, Pair> injected(Node node, Complex power) const {
+    return {node, {power.real(), node < network_.bus_count() && is_held(island_.state(), node) ? 0 : power.imag()}};
+  }
+
+  [[nodiscard]] std::optional<Effect> of_unit(const Control& control) const {
+    const std::optional<int> index = model_.in_island(&Selection::generators, control.place);
+    if (!index || !network_.units[*index].running) {
+      return std::nullopt;
+    }
+    if (control.field == Field::gen_pg) {
+      return Effect{{injected(network_.units[*index].bus, 1 / network_.base_mva)}};
+    }
+    const auto plant = plant_led_by_.find(*index);
+    if (plant == plant_led_by_.end() || !is_held(island_.state(), plant->second)) {
+      return std::nullopt;
+    }
+    return Effect{{std::pair(plant->second, Pair{0, 1})}};
+  }
+
+  [[nodiscard]] std::optional<Effect> at_bus(const Control& control) const {
+    const std::optional<Node> bus = model_.in_island(&Selection::buses, control.place);
+    if (!bus || network_.energised[*bus] == 0) {
+      return std::nullopt;
+    }
+    const double vm = island_.state().vm[*bus];
+    const bool is_shunt = control.field == Field::bus_bs || control.field == Field::shunt_b;
+    const Complex power = is_shunt ? Complex(0, vm * vm)
+                                   : -1 - control.current_share * (vm - 1) - control.impedance_share * (vm * vm - 1);
+    return Effect{{injected(*bus, power / network_.base_mva)}};
+  }
+
+  [[nodiscard]] std::optional<Effect> of_transformer(const Control& control) const {
+    const std::optional<int> index = lines_.find(control.place);
+    if (!index || !network_.lines[*index].live) {
+      return std::nullopt;
+    }
+    const Line& line = network_.lines[*index];
+    const Pair behind = control.field == Field::branch_tap ? Pair{0, -island_.state().vm[line.from] / control.value}
+                                                           : Pair{-std::numbers::pi / 180, 0};
+    return Effect{.side = {injected(line.from, -times(flow_at(island_, line, false).by_near, behind)),
+                           injected(line.to, -times(flow_at(island_, line, true).by_far, behind))},
+                  .line = *index,
+                  .behind = behind};
+  }
+
+  const LinearIsland& island_;
+  const IslandModel& model_;
+  const Network& network_;
+  mutable grid::Numbering lines_{*model_.grid, grid::Table::branch};
+  std::map<int, Node> plant_led_by_;  ///< By the unit that gives its setpoint.
+};
+
+}  // namespace
+
+std::vector<Control> controls_of(const SolvedArea& area) {
+  return Listing(area).take();
+}
+
+Element element_of(const SolvedArea& area, const center::ReliefOrder& order) {
+  const grid::Grid& model = area.solver().model().grid;
+  if (order.is_voltage()) {
+    return {model.equipment ? grid::topology_of(model, area.readings()).bus_of.at(order.position()) : order.position()};
+  }
+  const std::int64_t number = grid::number_at(model, grid::Table::branch, order.position());
+  const std::int32_t place = grid::Numbering(area.grid(), grid::Table::branch).find(number).value();
+  return {grid::bus_at_end(area.grid(), place, false), number};
+}
+
+double Effect::product(std::span<const Pair> multipliers) const {
+  double sum = 0;
+  for (const auto& [node, added] : side) {
+    sum += multipliers[node].p * added.p + multipliers[node].q * added.q;
+  }
+  return sum;
+}
+
+std::vector<std::optional<Effect>> effects_in(const LinearIsland& island, std::span<const Control> controls) {
+  const Effects effects(island);
+  std::vector<std::optional<Effect>> all(controls.size());
+  std::ranges::transform(controls, all.begin(), [&](const Control& control) { return effects.of(control); });
+  return all;
+}
+
+}  // namespace tieline::solver

@@ -1,0 +1,57 @@
+#pragma once
+
+// The fields of a snapshot by which a center can move a flow or a voltage, and the side that each adds to the
+// equations.
+
+#include <limits>
+#include <optional>
+#include <vector>
+
+#include "solver/relief/limits.hpp"
+#include "solver/relief/solved_area.hpp"
+
+namespace tieline::solver {
+
+struct Control {
+  static constexpr double no_range = std::numeric_limits<double>::infinity();
+  /// A shunt's position, and how far it would move the field.
+  struct Step {
+    std::int32_t position = 0;
+    double move = 0;
+  };
+
+  grid::Field field{};
+  std::int32_t index = 0;  ///< As in a grid::Reading.
+  double value = 0;
+  double down = no_range;
+  double up = no_range;
+  std::vector<Step> steps;
+
+  /// A position in the area's buses or generators, as the solver has them, or a branch's number.
+  std::int32_t place = 0;
+  double current_share = 0;  ///< Of a load, like the next.
+  double impedance_share = 0;
+};
+
+/// Those that are in service.
+std::vector<Control> controls_of(const SolvedArea& area);
+/// One that the model has.
+Element element_of(const SolvedArea& area, const center::ReliefOrder& order);
+
+/// Of one unit of a control's field, in one state.
+struct Effect {
+  std::array<std::pair<Node, Pair>, 2> side{};
+  int line = -1;  ///< A tap or shift changes the voltage that this line's from end sees,
+  Pair behind;    ///< by so much.
+
+  [[nodiscard]] double product(std::span<const Pair> multipliers) const;
+  /// What it adds to the limit's quantity while the voltages stand still.
+  [[nodiscard]] Complex directly(const Limit& limit) const {
+    return line >= 0 && line == limit.line ? times(limit.terms.front().by_step, behind) : 0;
+  }
+};
+
+/// By control. It is unset for one that is dark or lost, or sets nothing while a plant is in its limit state.
+std::vector<std::optional<Effect>> effects_in(const LinearIsland& island, std::span<const Control> controls);
+
+}  // namespace tieline::solver

@@ -1,0 +1,296 @@
+#include "solver/relief/proposal.hpp"
+
+#include <algorithm>
+#include <deque>
+#include <map>
+#include <ranges>
+
+#include "solver/relief/linear_program.hpp"
+
+namespace tieline::solver {
+namespace {
+
+using grid::Field;
+
+constexpr double endless = std::numeric_limits<double>::infinity();
+
+/// A unit that stands for a converter has the power of its DC line.
+bool can_be_dispatched(const Control& control, const LinearIsland& island) {
+  const int index = island.model().in_island(&grid::Selection::generators, control.place).value();
+  const grid::UnitControl& kind = island.model().grid->generators[index].control;
+  return island.network().units[index].link == DcLink() && !kind.converter && !kind.compensator && !kind.dc_end;
+}
+
+/// A shunt with no stated range can only be switched out, in whole or in part. A setpoint with none stays plausible.
+Lever lever_of(const Control& control, double base_mva) {
+  constexpr double widest_setpoint_move_pu = 0.1;
+  Lever lever{.control = control, .per_pu = base_mva, .least = -control.down, .most = control.up};
+  if (control.field == Field::gen_vg) {
+    lever = {control, 1, std::max(lever.least, -widest_setpoint_move_pu), std::min(lever.most, widest_setpoint_move_pu),
+             relief::setpoint_cost};
+  } else if (control.field != Field::gen_pg) {
+    lever.cost = relief::shunt_cost;
+    if (control.steps.empty()) {
+      std::tie(lever.least, lever.most) = std::minmax({0.0, -control.value});
+    }
+  }
+  lever.least /= lever.per_pu;
+  lever.most /= lever.per_pu;
+  return lever;
+}
+
+class Program {
+ public:
+  Program(std::span<const Lever> levers, std::span<const PlanTerms> states, std::span<const double> from, double budget)
+      : levers_(levers), from_(from) {
+    std::vector<Control> controls(levers.size());
+    std::ranges::transform(levers, controls.begin(), &Lever::control);
+    for (const PlanTerms& each : states) {
+      states_.push_back({each.island, effects_in(*each.island, controls), each.kept});
+    }
+    add_levers(budget);
+    relieved_excess_ = program_.add_column(relief::excess_cost, 0, endless);
+    for (const PlanTerms::Kept& kept : states_.front().kept) {
+      if (kept.is_relieved && kept.limit->measure() > kept.bound) {
+        add_row(states_.front(), kept, kept.limit->z);
+      }
+    }
+  }
+
+  std::optional<ProposedMoves> solve() {
+    if (!close()) {
+      return std::nullopt;
+    }
+    for (std::size_t lever = 0; lever < levers_.size(); ++lever) {
+      if (!levers_[lever].control.steps.empty() && !take_step(lever)) {
+        return std::nullopt;
+      }
+    }
+    ProposedMoves proposal{.moves = moves(), .excess = -endless};
+    const std::vector<Pair> step = forecast(states_.front());
+    for (const PlanTerms::Kept& kept : states_.front().kept) {
+      if (kept.is_relieved) {
+        proposal.excess = std::max(proposal.excess, kept.limit->excess(kept.limit->after(step)));
+      }
+    }
+    for (const State& state : states_) {
+      std::vector<Limit::Name>& names = proposal.obstacles.emplace_back();
+      for (const auto& [row, limit] : state.other_rows) {
+        if (program_.price(row) > 0 && limit->name.second >= 0) {
+          names.push_back(limit->name);
+        }
+      }
+    }
+    return proposal;
+  }
+
+ private:
+  struct State {
+    const LinearIsland* island = nullptr;
+    std::vector<std::optional<Effect>> effects;  ///< By lever.
+    std::vector<PlanTerms::Kept> kept;
+    std::map<const Limit*, int> excesses;  ///< Columns.
+    std::vector<std::pair<int, const Limit*>> other_rows;
+    std::map<Node, std::array<Limit, 2>> plants;  ///< Those whose setpoints have moved.
+  };
+
+  /// Each has a column for up, and one for down. A setpoint that has taken its plant to a limit stays there, though it
+  /// now seems to do nothing.
+  void add_levers(double budget) {
+    std::vector<LinearProgram::Entry> balance;
+    std::vector<LinearProgram::Entry> costs;
+    for (std::size_t place = 0; const Lever& lever : levers_) {
+      for (const double sign : {1, -1}) {
+        const int column = program_.add_column(lever.cost, 0, 0);
+        costs.push_back({column, lever.cost});
+        if (lever.control.field == Field::gen_pg) {
+          balance.push_back({column, sign});
+        }
+      }
+      const bool stays = lever.control.field == Field::gen_vg && !states_.front().effects[place];
+      bound(place, stays ? from_[place] : lever.least, stays ? from_[place] : lever.most);
+      ++place;
+    }
+    program_.add_row(balance, 0, 0);
+    program_.add_row(costs, 0, budget);
+  }
+
+  void bound(std::size_t lever, double least, double most) {
+    program_.set_bounds(2 * static_cast<int>(lever), std::max(least, 0.0), std::max(most, 0.0));
+    program_.set_bounds(2 * static_cast<int>(lever) + 1, std::max(-most, 0.0), std::max(-least, 0.0));
+  }
+
+  [[nodiscard]] double move_of(std::size_t lever) const {
+    return program_.value(2 * static_cast<int>(lever)) - program_.value(2 * static_cast<int>(lever) + 1);
+  }
+
+  [[nodiscard]] std::vector<double> moves() const {
+    std::vector<double> all(levers_.size());
+    for (std::size_t lever = 0; lever < all.size(); ++lever) {
+      all[lever] = move_of(lever);
+    }
+    return all;
+  }
+
+  /// It holds the limit in the direction of `at`.
+  void add_row(State& state, const PlanTerms::Kept& kept, Complex at) {
+    constexpr double least_entry = 1e-9;
+    const Limit& limit = *kept.limit;
+    const Complex direction = limit.direction(at);
+    const std::vector<Pair> multipliers =
+        state.island->multipliers(limit.weights(direction, state.island->network().node_count()));
+    double room = kept.bound - (std::conj(direction) * limit.z).real();
+    std::vector<LinearProgram::Entry> entries;
+    for (int lever = 0; const std::optional<Effect>& effect : state.effects) {
+      if (const double slope = effect ? effect->product(multipliers) * levers_[lever].per_pu : 0;
+          std::abs(slope) > least_entry) {
+        entries.insert(entries.end(), {{2 * lever, slope}, {2 * lever + 1, -slope}});
+        room += slope * from_[lever];
+      }
+      ++lever;
+    }
+    const auto [excess, is_new] = state.excesses.try_emplace(&limit, relieved_excess_);
+    if (is_new && !kept.is_relieved) {
+      excess->second = program_.add_column(relief::new_excess_cost, 0, endless);
+    }
+    entries.push_back({excess->second, -1});
+    if (const int row = program_.add_row(entries, -endless, room); !kept.is_relieved) {
+      state.other_rows.emplace_back(row, &limit);
+    }
+  }
+
+  [[nodiscard]] std::vector<Pair> forecast(const State& state) const {
+    std::vector<Pair> side(state.island->network().node_count());
+    for (std::size_t lever = 0; lever < levers_.size(); ++lever) {
+      const double change = (move_of(lever) - from_[lever]) * levers_[lever].per_pu;
+      for (const auto& [node, added] : state.effects[lever].value_or(Effect()).side) {
+        side[node] = {side[node].p + change * added.p, side[node].q + change * added.q};
+      }
+    }
+    return state.island->step(std::move(side));
+  }
+
+  /// A setpoint does nothing beyond its plant's limits. Other plants are free to reach theirs.
+  void watch_moved_plants() {
+    State& state = states_.front();
+    for (std::size_t lever = 0; lever < levers_.size(); ++lever) {
+      const std::optional<Effect>& effect = state.effects[lever];
+      if (levers_[lever].control.field != Field::gen_vg || !effect || move_of(lever) == 0 ||
+          state.plants.contains(effect->side.front().first)) {
+        continue;
+      }
+      const Node plant = effect->side.front().first;
+      for (const Limit& limit : state.plants[plant] = reactive_limits_of(*state.island, plant)) {
+        state.kept.push_back({&limit, std::max(limit.bound, limit.measure())});
+      }
+    }
+  }
+
+  struct Passed {
+    double by = 0;
+    State* state = nullptr;
+    PlanTerms::Kept kept;
+    Complex at;
+  };
+
+  [[nodiscard]] std::vector<Passed> passed_limits() {
+    std::vector<Passed> passed;
+    for (State& state : states_) {
+      const std::vector<Pair> step = forecast(state);
+      for (const PlanTerms::Kept& kept : state.kept) {
+        const Limit& limit = *kept.limit;
+        const auto excess = state.excesses.find(&limit);
+        const double paid = kept.is_relieved                 ? program_.value(relieved_excess_)
+                            : excess == state.excesses.end() ? 0
+                                                             : program_.value(excess->second);
+        const Complex at = limit.after(step);
+        const double by = (limit.measure(at) - kept.bound - paid) / (limit.size() * margins_of(limit.name).negligible);
+        if (by > 1) {
+          passed.push_back({by, &state, kept, at});
+        }
+      }
+    }
+    std::ranges::stable_sort(passed, std::greater{}, &Passed::by);
+    return passed;
+  }
+
+  /// Solves it, and adds rows until the forecast passes no other limit.
+  bool close() {
+    while (program_.solve()) {
+      watch_moved_plants();
+      const std::vector<Passed> passed = ++rounds_ > relief::most_row_rounds ? std::vector<Passed>() : passed_limits();
+      if (passed.empty()) {
+        return true;
+      }
+      for (const Passed& each : passed | std::views::take(relief::most_rows_at_once)) {
+        add_row(*each.state, each.kept, each.at);
+      }
+    }
+    return false;
+  }
+
+  /// Puts a shunt on the cheaper of the steps that its move lies between.
+  bool take_step(std::size_t place) {
+    constexpr double rounding_pu = 1e-7;
+    const Lever& lever = levers_[place];
+    const double move = move_of(place) * lever.per_pu;
+    const auto& steps = lever.control.steps;
+    const auto above = std::ranges::lower_bound(steps, move - rounding_pu * lever.per_pu, {}, &Control::Step::move);
+    const auto fix = [&](const Control::Step& step) { bound(place, step.move / lever.per_pu, step.move / lever.per_pu); };
+    if (above == steps.begin() || above == steps.end() || above->move < move + rounding_pu * lever.per_pu) {
+      fix(above == steps.end() ? steps.back() : *above);
+      return true;
+    }
+    const auto cost_at = [&](const Control::Step& step) {
+      fix(step);
+      return close() ? program_.cost() : endless;
+    };
+    const double lower_cost = cost_at(*std::prev(above));
+    return cost_at(*above) < lower_cost || cost_at(*std::prev(above)) < endless;
+  }
+
+  std::span<const Lever> levers_;
+  std::span<const double> from_;
+  std::deque<State> states_;
+  LinearProgram program_;
+  int relieved_excess_ = 0;
+  int rounds_ = 0;
+};
+
+}  // namespace
+
+std::vector<Lever> levers_for(const Limit& relieved, const LinearIsland& island, const LinearIsland& base_case,
+                              std::span<const Control> controls) {
+  const std::vector<Pair> multipliers = island.multipliers(relieved.weights(1, island.network().node_count()));
+  const std::vector<std::optional<Effect>> effects = effects_in(island, controls);
+  const std::vector<std::optional<Effect>> before = effects_in(base_case, controls);
+  std::vector<std::pair<Lever, double>> found;
+  std::map<Field, double> largest;
+  for (std::size_t place = 0; place < controls.size(); ++place) {
+    const Field field = controls[place].field;
+    const bool is_reactive = field == Field::gen_vg || field == Field::bus_bs || field == Field::shunt_b;
+    if (field == Field::gen_pg && before[place] && can_be_dispatched(controls[place], island)) {
+      found.emplace_back(lever_of(controls[place], island.network().base_mva), endless);
+    } else if (is_reactive && effects[place] && !relieved.is_flow()) {
+      Lever lever = lever_of(controls[place], island.network().base_mva);
+      const double felt = std::abs(effects[place]->product(multipliers)) * lever.per_pu;
+      largest[field] = std::max(largest[field], felt);
+      found.emplace_back(std::move(lever), felt);
+    }
+  }
+  std::vector<Lever> levers;
+  for (auto& [lever, felt] : found) {
+    if (lever.least < lever.most &&
+        felt >= std::max(relief::least_lever_factor, relief::least_lever_share * largest[lever.control.field])) {
+      levers.push_back(std::move(lever));
+    }
+  }
+  return levers;
+}
+
+std::optional<ProposedMoves> propose(std::span<const Lever> levers, std::span<const PlanTerms> states,
+                                std::span<const double> from, double budget) {
+  return levers.empty() ? std::nullopt : Program(levers, states, from, budget).solve();
+}
+
+}  // namespace tieline::solver

@@ -1,0 +1,95 @@
+#include "solver/relief/solved_area.hpp"
+
+#include <algorithm>
+
+#include "base/malformed.hpp"
+#include "solver/area/jacobian.hpp"
+#include "solver/island.hpp"
+#include "solver/islands/island_report.hpp"
+#include "solver/results/rebuild.hpp"
+#include "solver/results/results.hpp"
+#include "solver/switched_solver.hpp"
+
+namespace tieline::solver {
+namespace {
+
+void add_tangent(std::uint32_t number, const LinearIsland& island, bool is_rounded,
+                 google::protobuf::RepeatedPtrField<peer::Tangent>& tangents) {
+  if (const std::vector<std::uint32_t> ties = island.tie_ids(); !ties.empty()) {
+    peer::Tangent& tangent = *tangents.Add();
+    tangent.set_island(number);
+    tangent.mutable_ties()->Add(ties.begin(), ties.end());
+    const peer::Jacobian packed = pack(island.jacobian());
+    *tangent.mutable_jacobian() = is_rounded ? rounded(packed, tangent.ties_size()) : packed;
+  }
+}
+
+}  // namespace
+
+RelievedState RelievedState::in(const peer::Assessment& assessment, std::shared_ptr<const std::string> states,
+                                const peer::ReliefState& name) {
+  const auto& outages = assessment.outages();
+  const auto found = std::ranges::find(outages, name.outage(), &peer::OutageResult::key);
+  if (!name.has_outage() || found == outages.end()) {
+    return {name};
+  }
+  const StateIndex index(std::move(states), outages);
+  const peer::OutageResult stage = name.is_settled() && found->has_settled()
+                                       ? found->settled()
+                                       : index.with_rotation(assessment, static_cast<int>(found - outages.begin()));
+  if (stage.no_solution() != peer::REASON_NONE) {
+    return {name};
+  }
+  return {name, stage, index.find(OutageKey{stage.key()}).value()};
+}
+
+SolvedArea::SolvedArea(std::shared_ptr<const AreaSolver> solver, grid::Snapshot readings,
+                       const center::AreaResults& results, RelievedState relieved)
+    : solver_(std::move(solver)),
+      readings_(std::move(readings)),
+      relieved_(std::move(relieved)),
+      saved_(std::make_unique<google::protobuf::RepeatedPtrField<center::IslandState>>(results.islands())) {
+  peer::BaseResult base;
+  require(base.ParseFromString(results.base_result()), "stored results hold a base result");
+  AreaAtSnapshot area = at_snapshot(*solver_, readings_);
+  division_ = std::make_unique<const Division>(std::move(area.solver), std::move(area.grid), Division::Terms::of(base));
+  islands_ = division_->islands_in(base, *saved_);
+}
+
+const AreaIsland* SolvedArea::island(std::uint32_t number) const {
+  const auto found = std::ranges::find(islands_.all, number, &AreaIsland::number);
+  return found == islands_.all.end() || found->saved == nullptr ? nullptr : &*found;
+}
+
+const AreaIsland* SolvedArea::island_at(grid::BusIndex bus) const {
+  const int place = islands_.of_bus[bus];
+  return place < 0 || islands_.all[place].saved == nullptr ? nullptr : &islands_.all[place];
+}
+
+LinearIsland SolvedArea::linearised(const AreaIsland& island, bool after_outage) const {
+  const IslandModel& model = island.model;
+  const Settled area(model.solver, model.solver->layout(), *model.grid, *model.network, island.result, *island.saved,
+                     Settled::Purpose::reading);
+  if (const auto state = std::ranges::find(relieved_.states, island.number, &center::OutageState::island);
+      after_outage && state != relieved_.states.end()) {
+    return {island, rebuild(area, *state, rotation_of(relieved_.outage.value(), island.number)), true};
+  }
+  const std::shared_ptr<Problem> problem = area.pose({}, nullptr);
+  problem->anchor = anchor_of(*problem->network, island.saved->scope());
+  return {island, Interior(problem), after_outage};
+}
+
+peer::Tangents SolvedArea::tangents() const {
+  peer::Tangents all;
+  for (const AreaIsland& island : islands_.all) {
+    if (is_solved() && island.saved != nullptr && island.number < first_untied_island) {
+      add_tangent(island.number, in_relieved_state(island), false, *all.mutable_relieved());
+      if (relieved().has_outage()) {
+        add_tangent(island.number, in_base_case(island), true, *all.mutable_base());
+      }
+    }
+  }
+  return all;
+}
+
+}  // namespace tieline::solver
